@@ -1,0 +1,134 @@
+// Package call is the vocabulary of the call path, shared by the node and every adapter in front of it.
+package call
+
+import (
+	"fmt"
+	"time"
+)
+
+// Limits that users can reach. docs/reference.md lists them.
+const (
+	MaxNameBytes      = 512 // of a function, group or method
+	MaxRequestIDBytes = 256
+	MaxArgumentBytes  = 1 << 20
+	MaxResultBytes    = 8 << 20
+	MaxGroupBytes     = 8 << 20 // keys, values, timers and unsent messages; not request records
+	DefaultTimeout    = 5 * time.Second
+	MaxTimeout        = time.Minute
+	DefaultBound      = 2 * time.Second
+)
+
+// Level is a group's consistency.
+type Level uint8
+
+// The zero Level stands for the function's default.
+const (
+	Strict Level = iota + 1
+	Bounded
+	Causal
+)
+
+func (l Level) String() string {
+	switch l {
+	case Strict:
+		return "strict"
+	case Bounded:
+		return "bounded"
+	case Causal:
+		return "causal"
+	}
+	return ""
+}
+
+// MarshalText gives the level's name.
+func (l Level) MarshalText() ([]byte, error) { return []byte(l.String()), nil }
+
+// UnmarshalText accepts a level's name.
+func (l *Level) UnmarshalText(text []byte) error {
+	for level := Strict; level <= Causal; level++ {
+		if string(text) == level.String() {
+			*l = level
+			return nil
+		}
+	}
+	return fmt.Errorf("unknown consistency %q: use strict, bounded or causal", text)
+}
+
+// Group names one piece of a function's state. Functions whose names start with "$" are the platform's own.
+type Group struct {
+	Function string `json:"function"`
+	Name     string `json:"group"`
+}
+
+func (g Group) String() string { return g.Function + "/" + g.Name }
+
+// CallerKind says on whose authority a call runs.
+type CallerKind uint8
+
+// The kinds of caller.
+const (
+	Admin     CallerKind = iota
+	Player               // ID is the subject of the player's token
+	FromGroup            // a message; ID is the sender, as FUNCTION/GROUP
+	FromTimer            // ID is the timer's name
+)
+
+// Caller is who makes a call. Adapters authenticate it; the node authorizes it.
+type Caller struct {
+	Kind CallerKind
+	ID   string
+}
+
+// Request is one call as a client made it.
+type Request struct {
+	Group    Group
+	Method   string
+	Argument []byte
+	ID       string // the request ID; the entry mints one for a write that has none
+	Session  string // the last token that the client received for this group
+	Caller   Caller
+	Timeout  time.Duration // zero means DefaultTimeout
+	NoCreate bool          // an absent group is Overloaded, not born: the caller has created its share
+
+	// Watch holds a read back until Reply.Version would exceed After, or for WatchWindow at most.
+	Watch bool
+	After uint64
+}
+
+// WatchWindow is the longest that a watching read is held back. Its Timeout must be longer.
+const WatchWindow = 10 * time.Second
+
+// Saved says how far a write has spread.
+type Saved uint8
+
+// A read has the zero Saved.
+const (
+	SavedYes Saved = iota + 1
+	SavedLocal
+)
+
+// Reply is the outcome of a Request. With an error, the other fields may be empty.
+type Reply struct {
+	Err             *Error
+	Result          []byte
+	Session         string
+	Node            string // where the function ran
+	Level           Level
+	Epoch, Version  uint64 // the version rises with every write
+	Saved           Saved
+	FunctionVersion uint64
+	Created         bool // this call gave birth to the group
+	Path            Path
+}
+
+// Path records what slowed a call down, so that every late answer can be given a cause.
+type Path uint8
+
+// The flags of a Path.
+const (
+	ColdRoute Path = 1 << iota // the entry had to ask where the group is
+	Rerouted                   // the first node tried was not the owner
+	Retried                    // the entry sent the call more than once
+	Failover                   // the call waited for a takeover
+	CaughtUp                   // a copy or site was missing or behind, so the owner answered
+)

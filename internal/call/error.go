@@ -1,0 +1,38 @@
+package call
+
+import "fmt"
+
+// Code is the kind of an Error, as clients see it.
+type Code string
+
+// The codes of the public interface.
+const (
+	BadRequest      Code = "bad_request"
+	Unauthenticated Code = "unauthenticated"
+	Forbidden       Code = "forbidden"
+	NotFound        Code = "not_found"
+	Conflict        Code = "conflict"
+	RequestExpired  Code = "request_expired"
+	TooLarge        Code = "too_large"
+	FunctionError   Code = "function_error"
+	Overloaded      Code = "overloaded"
+	NoQuorum        Code = "no_quorum"
+	Stale           Code = "stale"
+	SessionBehind   Code = "session_behind"
+	Timeout         Code = "timeout"
+)
+
+// Error is a refusal or a failure, with its cause.
+type Error struct {
+	Code   Code
+	Detail string
+	// MaybeApplied is false only if no attempt made for this request has changed state or ever will.
+	MaybeApplied bool
+}
+
+// Errorf makes an Error for a request that changed nothing.
+func Errorf(code Code, format string, args ...any) *Error {
+	return &Error{Code: code, Detail: fmt.Sprintf(format, args...)}
+}
+
+func (e *Error) Error() string { return string(e.Code) + ": " + e.Detail }

@@ -1,0 +1,90 @@
+// Package env declares all that a node needs from the world, so that one node runs on a machine and in a simulator alike.
+//
+// A node works in turns, one at a time. In a turn its host hands it any number of events (frames, calls,
+// callbacks) and then calls its EndTurn. The node uses its Env only within a turn, and is called back only within a later one.
+package env
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"tagalong/internal/function"
+)
+
+// Env is a node's world.
+type Env struct {
+	Clock   Clock
+	Network Network
+	Disk    Disk
+	Runner  function.Runner
+	Host    Host
+	Rand    *rand.Rand // must differ from run to run
+	Log     *slog.Logger
+}
+
+// Clock tells the time.
+type Clock interface {
+	// Now is monotonic, counts time spent paused or suspended, and is within 1% of the true rate. It is read afresh on each use.
+	Now() time.Duration
+	// Wall may be wrong, and may step.
+	Wall() time.Time
+}
+
+// Lane separates traffic that must not wait for each other.
+type Lane uint8
+
+// Bulk yields to Prompt.
+const (
+	Prompt Lane = iota
+	Bulk
+)
+
+// MaxFrameBytes bounds a frame.
+const MaxFrameBytes = 32 << 20
+
+// Network carries frames between authenticated nodes. It may lose, delay and reorder them,
+// and may repeat one to the same run of its receiver. It never alters one.
+type Network interface {
+	// Learn gives a peer's address. A peer that has sent to this node can be answered without it.
+	Learn(peer, address string)
+	// Send never blocks, and doesn't keep frame.
+	Send(peer string, lane Lane, frame []byte)
+}
+
+// Reader reads ordered keys. The slices it gives are valid until its next use, and must not be changed.
+type Reader interface {
+	Get(key []byte) (value []byte, ok bool)
+	// Scan visits from <= key < to in order, until visit returns false. Visit must not use the Reader or its Disk.
+	Scan(from, to []byte, visit func(key, value []byte) bool)
+}
+
+// Snapshot is a Reader frozen in time, which one other goroutine may use.
+type Snapshot interface {
+	Reader
+	Close()
+}
+
+// Disk is an ordered store that reads its own writes at once, and copies the slices it is given.
+// A crash keeps the writes of some first turns, each turn whole, and among them every synced one.
+// A disk that fails stops the node rather than return an error.
+type Disk interface {
+	Reader
+	Set(key, value []byte)
+	Delete(key []byte)
+	DeleteRange(from, to []byte)
+	Snapshot() Snapshot
+	// Sync calls done once all writes up to the end of this turn are durable. The node has one Sync in flight at most.
+	Sync(done func())
+}
+
+// Host is the program around the node.
+type Host interface {
+	// Condemn says that the disk is an old copy or was retired. The node has stopped;
+	// the host sets the disk aside and starts a new node on an empty one.
+	Condemn(reason string)
+	// Health reports a change in the verdict on a peer or, under the node's own name, on whether it hears any peer.
+	Health(node string, up bool)
+	// Answer serves a peer's Query.
+	Answer(from string, question []byte) []byte
+}

@@ -1,0 +1,133 @@
+// Package function is the contract between a node and whatever runs its functions.
+package function
+
+import (
+	"encoding/binary"
+	"strings"
+	"time"
+
+	"tagalong/internal/call"
+)
+
+// Access says which players may call a method. The admin, groups and timers may call any.
+type Access uint8
+
+// The default refuses players.
+const (
+	NoPlayers Access = iota
+	OwnPlayer        // the player whose ID is the group's name, or the part of it before the first "/"
+	AnyPlayer
+)
+
+// Allows reports whether caller may use a method with this access on the named group.
+func (a Access) Allows(caller call.Caller, group string) bool {
+	if caller.Kind != call.Player || a == AnyPlayer {
+		return true
+	}
+	owner, _, _ := strings.Cut(group, "/")
+	return a == OwnPlayer && owner == caller.ID
+}
+
+// Method is one entry point of a function.
+type Method struct {
+	Write  bool   `json:"write"`
+	Access Access `json:"access"`
+}
+
+// MigrateMethod, if a function has it, is a write that runs on a group before its first call under another version.
+// Its argument is {"from": VERSION, "to": VERSION}. Clients can't call it.
+const MigrateMethod = "$migrate"
+
+// Manifest is what a function declares about itself.
+type Manifest struct {
+	Level   call.Level        `json:"consistency"`
+	Bound   time.Duration     `json:"bound_ns,omitempty"` // for bounded groups; zero means call.DefaultBound
+	Methods map[string]Method `json:"methods"`
+}
+
+// Code locates a function's code. One module may hold several functions.
+type Code struct {
+	Module string `json:"module"` // SHA-256, in hex
+	Export string `json:"export"` // the function's name inside the module
+}
+
+// Deployment is one version of a named function. A rollback is a new version with earlier code.
+type Deployment struct {
+	Name     string   `json:"name"`
+	Version  uint64   `json:"version"`
+	Code     Code     `json:"code"`
+	Manifest Manifest `json:"manifest"`
+}
+
+// State is a group's keys as they stood when a call began. The slices it gives are valid until its next use.
+type State interface {
+	Get(key string) (value []byte, ok bool)
+	// Scan visits, in order, the keys that have the prefix and are at least from, until visit returns false.
+	// Visit must not use the State.
+	Scan(prefix, from string, visit func(key, value []byte) bool)
+}
+
+// Invocation is all that one run of a method can see.
+type Invocation struct {
+	Code     Code
+	Group    call.Group
+	Method   string
+	Write    bool // a read that makes an effect fails
+	Argument []byte
+	Caller   call.Caller
+	Now      time.Time
+	Seed     uint64 // of the call's randomness
+	State    State  // the runner lays the call's own effects over it
+}
+
+// Op is the kind of an Effect.
+type Op uint8
+
+// The effects, and the fields that each uses.
+const (
+	Put         Op = iota + 1 // Key, Value; with At, the key expires then
+	Delete                    // Key
+	Add                       // Key, N: see Counter. Keeps the key's expiry
+	Send                      // To, Method, Value
+	SetTimer                  // Key is its name; Method, Value, At; with N, it repeats every N milliseconds
+	CancelTimer               // Key
+)
+
+// Effect is one change that a write asks for. Effects apply in order, all or none.
+type Effect struct {
+	Op     Op
+	Key    string
+	Value  []byte
+	N      int64
+	At     int64 // Unix milliseconds
+	To     call.Group
+	Method string
+}
+
+// Counter reads a value as Add does: eight bytes, little-endian. Anything else counts as zero.
+func Counter(value []byte) int64 {
+	if len(value) != 8 {
+		return 0
+	}
+	return int64(binary.LittleEndian.Uint64(value))
+}
+
+// Outcome is the end of one run. It owns its slices. With an error there are no effects.
+type Outcome struct {
+	Result  []byte
+	Effects []Effect
+	Err     *call.Error
+}
+
+// Runner runs functions for one node. The node calls it, and is called back, only within its turns.
+type Runner interface {
+	// Loaded reports whether the module can run at once.
+	Loaded(module string) bool
+	// Load makes the module ready, and calls done in a later turn.
+	Load(module string, done func(error))
+	// Try runs a call within the turn, and gives up if it would hold the node for long.
+	Try(inv *Invocation) (outcome Outcome, finished bool)
+	// Run runs a call beside the node with its full limits, and calls done in a later turn.
+	// The invocation's State is safe on another goroutine.
+	Run(inv *Invocation, done func(Outcome))
+}

@@ -1,0 +1,67 @@
+// Package member describes the nodes of a cluster.
+package member
+
+import (
+	"hash/fnv"
+	"math"
+)
+
+// ID stands for a node's name in messages and on disk. A cluster refuses a name whose ID is taken.
+type ID uint32
+
+// IDOf gives the ID of a name. It is never zero.
+func IDOf(name string) ID {
+	h := fnv.New32a()
+	_, _ = h.Write([]byte(name))
+	return ID(max(h.Sum32(), 1))
+}
+
+// Kind is a node's role.
+type Kind string
+
+// The kinds of node.
+const (
+	Edge     Kind = "edge"
+	Regional Kind = "regional"
+)
+
+// Profile is what a node is told about itself.
+type Profile struct {
+	Name      string  `json:"name"`
+	Kind      Kind    `json:"kind"`
+	Metro     string  `json:"metro"`
+	Domain    string  `json:"domain"`
+	Lat       float64 `json:"lat"`
+	Lon       float64 `json:"lon"`
+	Cores     int     `json:"cores"`
+	MemoryMiB int     `json:"memory_mib"`
+	Address   string  `json:"address"` // for peers
+	URL       string  `json:"url"`     // for clients
+}
+
+// Standing is how far a node takes part.
+type Standing string
+
+// A draining node gives its seats away. A removed node's disk no longer counts.
+const (
+	Active   Standing = "active"
+	Draining Standing = "draining"
+	Removed  Standing = "removed"
+)
+
+// Member is a node as the cluster records it.
+type Member struct {
+	Profile
+	ID          ID       `json:"id"`
+	Incarnation uint32   `json:"incarnation"` // rises with each new disk
+	DiskID      uint64   `json:"disk_id"`
+	Standing    Standing `json:"standing"`
+}
+
+// Kilometres is the great-circle distance between two points.
+func Kilometres(lat1, lon1, lat2, lon2 float64) float64 {
+	const radians, earthRadiusKm = math.Pi / 180, 6371
+	a := math.Sin((lat2 - lat1) * radians / 2)
+	b := math.Sin((lon2 - lon1) * radians / 2)
+	return 2 * earthRadiusKm * math.Asin(math.Sqrt(min(1, a*a+math.Cos(lat1*radians)*math.Cos(lat2*radians)*b*b)))
+}

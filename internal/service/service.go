@@ -1,0 +1,119 @@
+// Package service is what a node offers to the adapters in front of it.
+package service
+
+import (
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/member"
+)
+
+// Node may be used only within a turn. Each done is called exactly once, within this turn or a later one, and must not block.
+type Node interface {
+	// Call runs a method. It checks names, sizes and access.
+	Call(req call.Request, done func(call.Reply))
+	// Approach says that a caller who uses this group is now attached here, so that its first call finds it near.
+	// It creates nothing. Its effect on copies and sites lasts for ApproachLasts.
+	Approach(group call.Group, session string, caller call.Caller)
+
+	Create(group call.Group, level call.Level, done func(*call.Error))
+	Inspect(group call.Group, done func(GroupInfo, *call.Error))
+	Move(group call.Group, to string, done func(*call.Error))
+	// Delete ends a group for good: later calls to its name are NotFound.
+	Delete(group call.Group, done func(*call.Error))
+	// List gives a page of a function's groups in no useful order. The first cursor and the one after the last page are empty.
+	List(function, cursor string, done func(names []string, next string, err *call.Error))
+	// Export gives a group's state at one linearizable point, in a versioned binary form.
+	Export(group call.Group, done func(archive []byte, err *call.Error))
+	// Import replaces a group's state with an archive's, creating the group at the archive's level if need be.
+	Import(group call.Group, archive []byte, done func(*call.Error))
+
+	// PutBlob and GetBlob keep bytes, MaxBlobBytes at most, in a strict group of their own on regionals.
+	PutBlob(name string, data []byte, done func(*call.Error))
+	GetBlob(name string, done func(data []byte, err *call.Error))
+	// Deploy makes code the next version of a function, unless it is the current one, and answers when the nodes in reach have loaded it.
+	Deploy(name string, code function.Code, manifest function.Manifest, done func(function.Deployment, *call.Error))
+	// SetStanding drains, removes or reinstates a node.
+	SetStanding(node string, standing member.Standing, done func(*call.Error))
+	// SetSetting stores a small value that every node learns; an empty value deletes it.
+	SetSetting(name string, value []byte, done func(*call.Error))
+	// Query asks a peer's env.Host, or this node's own.
+	Query(node string, question []byte, done func(answer []byte, err *call.Error))
+
+	// The rest is this node's own knowledge. Results are never changed later, and must not be changed.
+
+	// CatalogVersion rises whenever Members, Functions or Setting would change.
+	CatalogVersion() uint64
+	Members() []member.Member
+	// Functions lists every version of every function, by name and version.
+	Functions() []function.Deployment
+	Setting(name string) []byte
+	Status() Status
+	// Time is the wall clock, corrected by the peers' clocks.
+	Time() time.Time
+}
+
+// Limits of the operations above.
+const (
+	ApproachLasts = 2 * time.Minute
+	MaxBlobBytes  = 1 << 20
+)
+
+// GroupInfo says where a group is, and why.
+type GroupInfo struct {
+	Consistency call.Level `json:"consistency"`
+	Owner       string     `json:"owner"`
+	Replicas    []string   `json:"replicas"`
+	Copies      []string   `json:"copies"`
+	Moves       uint64     `json:"moves"`
+	Bytes       int64      `json:"bytes"`
+	Epoch       uint64     `json:"epoch"`
+	Version     uint64     `json:"version"`
+	Records     int64      `json:"request_records"`
+	RecentMoves []Move     `json:"recent_moves"`
+}
+
+// Move is one change of owner.
+type Move struct {
+	Group  call.Group `json:"group"`
+	At     time.Time  `json:"at"`
+	From   string     `json:"from"`
+	To     string     `json:"to"`
+	Reason string     `json:"reason"`
+}
+
+// Status is one node's state of health.
+type Status struct {
+	Name          string   `json:"name"`
+	Ready         bool     `json:"ready"` // joined, with the catalog known and its functions loaded
+	Isolated      bool     `json:"isolated"`
+	Down          []string `json:"down"`     // peers that it can't reach
+	Awaiting      []string `json:"awaiting"` // peers whose word on its disk it still needs
+	Seats         int64    `json:"seats"`
+	Owned         int64    `json:"owned"`
+	Resident      int64    `json:"resident"`
+	Copies        int64    `json:"copies"`
+	UnderStrength int64    `json:"under_strength"` // groups that it must still repair
+	InFlight      int64    `json:"in_flight"`
+	RecentMoves   []Move   `json:"recent_moves"` // the last few to this node
+	Counters      Counters `json:"counters"`
+}
+
+// Counters count from the start of the process.
+type Counters struct {
+	Calls       uint64 `json:"calls"` // that entered here
+	Runs        uint64 `json:"runs"`  // of functions
+	Births      uint64 `json:"births"`
+	Moves       uint64 `json:"moves"`     // handoffs from here
+	Reversals   uint64 `json:"reversals"` // of those, back to the previous owner within a minute
+	Takeovers   uint64 `json:"takeovers"`
+	Repairs     uint64 `json:"repairs"`
+	Evictions   uint64 `json:"evictions"`
+	BytesCopied uint64 `json:"bytes_copied"`
+	Syncs       uint64 `json:"syncs"`
+	Verdicts    uint64 `json:"verdicts"` // peers found to be down
+	// The longest that a call waited here for a handoff and for a takeover.
+	MoveStall     time.Duration `json:"move_stall_ns"`
+	FailoverStall time.Duration `json:"failover_stall_ns"`
+}
