@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tagalong/internal/city"
+)
+
+func init() { register(cityCommand) }
+
+func cityCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "city NAME|FILE",
+		GroupID: groupTest,
+		Short:   "Print a built-in city's file, or check a city file",
+		Long: "Print a built-in city's file, or check a city file and print it with its defaults filled in.\n\n" +
+			"Built in: " + strings.Join(city.Names(), ", ") + ".\nA number of edges may stand for the size, as in far-400.",
+		Example: `  tagalong city far-town > town.toml
+  tagalong city near-24 --around 53.41,-2.98,8 --mixed`,
+		Args:      operands(1, 1),
+		ValidArgs: city.Names(),
+	}
+	flags := cmd.Flags()
+	mixed := flags.Bool("mixed", false, "make some edges a quarter of the usual size and some double")
+	around := flags.Float64Slice("around", nil, "put all nodes in one metro, at `LAT,LON,RADIUS_KM`")
+	link := flags.Float64("link-mbit", 0, "cap each link between two nodes at this many `Mbit/s`")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		load := func() (*city.City, error) { return city.Load(args[0]) }
+		if flags.NFlag() > 0 {
+			spec, ok := city.Named(args[0])
+			if !ok {
+				return fmt.Errorf("flags shape a built-in city, and %q is not one of %s", args[0], strings.Join(city.Names(), ", "))
+			}
+			spec.Mixed, spec.LinkMbit = *mixed, *link
+			if at := *around; len(at) == 3 {
+				spec.Metros = []city.Area{{Name: "metro", Lat: at[0], Lon: at[1], RadiusKm: at[2]}}
+			} else if len(at) > 0 {
+				return fmt.Errorf("--around takes LAT,LON,RADIUS_KM, not %d numbers", len(at))
+			}
+			load = spec.Generate
+		}
+		c, err := load()
+		if err != nil {
+			return err
+		}
+		_, err = cmd.OutOrStdout().Write(c.TOML())
+		return err
+	}
+	return cmd
+}

@@ -1,0 +1,90 @@
+// Package cli is the tagalong command: one file for each command or family of commands, and no logic of its own.
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// The sections of the root's help, for a command's GroupID.
+const (
+	groupRun     = "run"
+	groupDevelop = "develop"
+	groupOperate = "operate"
+	groupTest    = "test"
+)
+
+// commands is filled by each command's file, through register.
+var commands []func() *cobra.Command
+
+func register(constructors ...func() *cobra.Command) { commands = append(commands, constructors...) }
+
+// Main runs the command line and gives its exit code. SIGINT and SIGTERM cancel the command's context; a second one ends the process.
+func Main() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+	if err := newRoot().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "tagalong:", err)
+		return 1
+	}
+	return 0
+}
+
+func newRoot() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "tagalong",
+		Short: "Run sandboxed functions next to moving users, with their state replicated beside them",
+		Example: `  tagalong demo
+  tagalong up
+  tagalong call inventory/alice grant '{"item":"lantern","n":1}'`,
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.SetFlagErrorFunc(usageError)
+	root.AddGroup(
+		&cobra.Group{ID: groupRun, Title: "Run a cluster:"},
+		&cobra.Group{ID: groupDevelop, Title: "Write functions:"},
+		&cobra.Group{ID: groupOperate, Title: "Operate:"},
+		&cobra.Group{ID: groupTest, Title: "Test:"},
+	)
+	for _, command := range commands {
+		root.AddCommand(command())
+	}
+	return root
+}
+
+func usageError(cmd *cobra.Command, err error) error {
+	return fmt.Errorf("%w\nusage: %s\nsee %s --help", err, cmd.UseLine(), cmd.CommandPath())
+}
+
+// operands accepts from least to most operands; a negative most is no limit.
+func operands(least, most int) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		switch {
+		case len(args) < least:
+			return usageError(cmd, fmt.Errorf("%s is missing an operand", cmd.Name()))
+		case most >= 0 && len(args) > most:
+			return usageError(cmd, fmt.Errorf("unexpected operand %q", args[most]))
+		}
+		return nil
+	}
+}
+
+// jsonFlag adds --json to a command that reports.
+func jsonFlag(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("json", false, "print JSON")
+}
+
+func printJSON(cmd *cobra.Command, value any) error {
+	out := json.NewEncoder(cmd.OutOrStdout())
+	out.SetIndent("", "  ")
+	out.SetEscapeHTML(false)
+	return out.Encode(value)
+}
