@@ -1,0 +1,102 @@
+// Package history records what clients sent and got, so that package check can judge it.
+//
+// A history is JSON, one Record to a line, and begins with a Header. Otherwise records may come in any order,
+// so the histories of several machines are merged by joining their files, or by naming them all to the checker.
+// A file whose name ends in ".zst" is compressed.
+package history
+
+import (
+	"encoding/json"
+	"time"
+
+	"tagalong/internal/call"
+)
+
+// Format is the version of the format that this package writes and reads.
+const Format = 1
+
+// Record is one line. Exactly one of its fields is set.
+type Record struct {
+	Header   *Header   `json:"header,omitempty"`
+	Group    *Group    `json:"group,omitempty"`
+	Op       *Op       `json:"op,omitempty"`
+	DiskLoss *DiskLoss `json:"disk_loss,omitempty"`
+}
+
+// Time counts nanoseconds on a clock that never steps, from an origin that all merged histories share.
+type Time int64
+
+// Clock tells history time on a real machine: Unix time at its creation, and monotonic from then on.
+type Clock struct{ origin time.Time }
+
+// NewClock starts a Clock.
+func NewClock() Clock { return Clock{time.Now()} }
+
+// Now is the present.
+func (c Clock) Now() Time { return c.At(time.Now()) }
+
+// At converts a reading of time.Now.
+func (c Clock) At(t time.Time) Time { return Time(c.origin.UnixNano()) + Time(t.Sub(c.origin)) }
+
+// Header opens a history.
+type Header struct {
+	Format int `json:"format"`
+	// ClockError bounds how far this recorder's clock is from the shared one. It is zero if there is one recorder.
+	ClockError time.Duration `json:"clock_error_ns,omitempty"`
+}
+
+// Group says what a group was before its first Op, and may be repeated.
+// A group without one starts empty, at its function's default level.
+type Group struct {
+	Name  string        `json:"name"` // FUNCTION/GROUP
+	Level call.Level    `json:"level,omitempty"`
+	Bound time.Duration `json:"bound_ns,omitempty"` // zero means call.DefaultBound
+	// Initial is what a read of the whole group (list, get, nearby or dump) would have given.
+	Initial json.RawMessage `json:"initial,omitempty"`
+}
+
+// NoAnswer is the Code of an Op whose client heard nothing. It may have been applied.
+const NoAnswer call.Code = "no_answer"
+
+// Op is one valid request and its answer. Each retry is an Op with the same ID.
+// Attempts that a client library makes unseen may be one Op, which spans them all.
+type Op struct {
+	Group string `json:"group"` // FUNCTION/GROUP
+	// Client names the session: each Op sent the last token that its client had received for the group.
+	// It is unique across merged histories. Zero sent no token.
+	Client   uint64          `json:"client,omitempty"`
+	ID       string          `json:"id,omitempty"`
+	Method   string          `json:"method"`
+	Argument json.RawMessage `json:"argument,omitempty"`
+	Start    Time            `json:"start"` // no later than the request left
+	End      Time            `json:"end"`   // no earlier than the answer came
+	Entry    string          `json:"entry,omitempty"`
+	// Final marks a read made after all faults and writes had ended and the replicas had had their time to converge.
+	Final bool `json:"final,omitempty"`
+
+	Code         call.Code       `json:"code,omitempty"` // empty on success
+	MaybeApplied bool            `json:"maybe_applied,omitempty"`
+	Result       json.RawMessage `json:"result,omitempty"`
+	Node         string          `json:"node,omitempty"`
+	Epoch        uint64          `json:"epoch,omitempty"`
+	Version      uint64          `json:"version,omitempty"`
+	Local        bool            `json:"local,omitempty"` // Tagalong-Saved was "local"
+}
+
+// SetReply fills in the answer.
+func (op *Op) SetReply(reply call.Reply) {
+	if reply.Err != nil {
+		op.Code, op.MaybeApplied = reply.Err.Code, reply.Err.MaybeApplied
+		return
+	}
+	op.Result, op.Node, op.Epoch, op.Version = reply.Result, reply.Node, reply.Epoch, reply.Version
+	op.Local = reply.Saved == call.SavedLocal
+}
+
+// DiskLoss says that a node's disk was wiped or put back to an old copy, which excuses the loss of what only it held.
+type DiskLoss struct {
+	Node string `json:"node"`
+	// The node stopped no earlier than Start, and no later than End.
+	Start Time `json:"start"`
+	End   Time `json:"end"`
+}

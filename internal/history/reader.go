@@ -1,0 +1,81 @@
+package history
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/segmentio/encoding/json"
+)
+
+// MaxLineBytes bounds a record. It has room for the largest argument and result.
+const MaxLineBytes = 64 << 20
+
+// Lines visits each record of the history at path, undecoded, with its line number. A line is valid only during its visit.
+func Lines(path string, visit func(number int, line []byte) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	var source io.Reader = file
+	if strings.HasSuffix(path, compressedSuffix) {
+		unpacker, err := zstd.NewReader(file)
+		if err != nil {
+			return err
+		}
+		defer unpacker.Close()
+		source = unpacker
+	}
+	scanner := bufio.NewScanner(source)
+	scanner.Buffer(make([]byte, 1<<20), MaxLineBytes)
+	opened := false
+	for number := 1; scanner.Scan(); number++ {
+		line := bytes.TrimSpace(bytes.TrimPrefix(scanner.Bytes(), []byte("\ufeff")))
+		if len(line) == 0 {
+			continue
+		}
+		if !opened {
+			var first Record
+			if json.Unmarshal(line, &first) != nil || first.Header == nil {
+				return fmt.Errorf("%s is not a history: it doesn't begin with a header", path)
+			}
+			opened = true
+		}
+		if err := visit(number, line); err != nil {
+			return err
+		}
+	}
+	if err := scanner.Err(); err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	if !opened {
+		return fmt.Errorf("%s is not a history: it is empty", path)
+	}
+	return nil
+}
+
+// Decode parses one line. The record points into the line.
+func Decode(line []byte) (Record, error) {
+	var r Record
+	rest, err := json.Parse(line, &r, json.ZeroCopy)
+	switch {
+	case err != nil:
+	case len(rest) > 0:
+		err = errors.New("text follows the record")
+	case r.Header != nil && r.Header.Format != Format:
+		err = fmt.Errorf("the history has format %d, and this program reads format %d", r.Header.Format, Format)
+	case r.Op != nil && r.Op.End < r.Op.Start:
+		err = errors.New("the operation ends before it starts")
+	case r.Op != nil && (r.Op.Group == "" || r.Op.Method == ""):
+		err = errors.New("the operation lacks a group or a method")
+	case r == Record{}:
+		err = errors.New("the record is of no known kind")
+	}
+	return r, err
+}
