@@ -1,6 +1,14 @@
 package transport
 
-import "time"
+import (
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"tagalong/internal/env"
+	"tagalong/internal/loop"
+)
 
 // Conditions make a local or test cluster's network behave like a city's. The zero value changes nothing.
 type Conditions struct {
@@ -12,4 +20,104 @@ type Conditions struct {
 	LinkMbit float64
 	// Switchboard is the path of the file that says which links are cut.
 	Switchboard string
+}
+
+func (c *Conditions) slows() bool { return c.RoundTrip != nil || c.Jitter > 0 || c.LinkMbit > 0 }
+
+func (c *Conditions) roundTrip(peer string) time.Duration {
+	if c.RoundTrip == nil {
+		return 0
+	}
+	return c.RoundTrip(peer)
+}
+
+// path times the frames of one connection. They cross the real socket at once and wait at the receiver, counting from
+// when they were sent: so the machine's own latency is inside the delay, and frames from many peers share a wake-up.
+type path struct {
+	lane           env.Lane
+	oneWay, jitter time.Duration
+	sameClock      bool
+	downlink       *pipe
+	last           time.Duration
+}
+
+// grain is what arrivals are rounded to, so that close ones share a turn.
+const grain = 100 * time.Microsecond
+
+func (n *Network) pathFrom(c *conn) *path {
+	conditions := &n.cfg.Conditions
+	if !conditions.slows() {
+		return nil
+	}
+	local, remote := c.socket.LocalAddr().(*net.TCPAddr).IP, c.socket.RemoteAddr().(*net.TCPAddr).IP
+	return &path{
+		lane:      c.lane,
+		oneWay:    conditions.roundTrip(c.holder.Name) / 2,
+		jitter:    conditions.Jitter / 2,
+		sameClock: remote.IsLoopback() || remote.Equal(local),
+		downlink:  n.downlink,
+	}
+}
+
+// arrival says when a frame is due, or that the capped link dropped it. Frames keep their order, as on TCP.
+func (p *path) arrival(h header) (at time.Duration, arrives bool) {
+	at = loop.Now()
+	if p.sameClock && h.sentAt > 0 {
+		at = min(at, h.sentAt)
+	}
+	queued, arrives := p.downlink.pass(at, p.lane, h.length)
+	if !arrives {
+		return 0, false
+	}
+	// The two links carry a frame at the same time, so the slower decides.
+	at += max(h.queued, queued) + p.oneWay + rand.N(p.jitter+1)
+	p.last = max(p.last, at.Round(grain))
+	return p.last, true
+}
+
+// pipe is one direction of a capped link with fair queueing, such as Linux's default: a prompt frame waits for other
+// prompt frames and for the one bulk packet that is on the wire, and bulk gets what is left.
+type pipe struct {
+	nanosPerByte float64
+
+	mu     sync.Mutex
+	freeAt [lanes]time.Duration
+}
+
+const (
+	packetBytes         = 1500
+	packetOverheadBytes = 74 // IP, TCP and TLS
+	maxPipeQueue        = 2 * time.Second
+)
+
+func newPipe(mbit float64) *pipe {
+	if mbit <= 0 {
+		return nil
+	}
+	return &pipe{nanosPerByte: 8000 / mbit}
+}
+
+// pass says how long a frame takes to get through, or that the queue is full.
+func (p *pipe) pass(now time.Duration, lane env.Lane, length int) (takes time.Duration, fits bool) {
+	if p == nil {
+		return 0, true
+	}
+	length += headerBytes
+	onWire := time.Duration(p.nanosPerByte * float64(length+packetOverheadBytes*(1+length/packetBytes)))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.freeAt[lane]-now > maxPipeQueue {
+		return 0, false
+	}
+	bulkBusy := p.freeAt[env.Bulk] > max(now, p.freeAt[env.Prompt])
+	p.freeAt[env.Bulk] = max(p.freeAt[env.Bulk], now) + onWire
+	if lane == env.Bulk {
+		return p.freeAt[env.Bulk] - now, true
+	}
+	p.freeAt[env.Prompt] = max(p.freeAt[env.Prompt], now) + onWire
+	takes = p.freeAt[env.Prompt] - now
+	if bulkBusy {
+		takes += time.Duration(p.nanosPerByte * packetBytes)
+	}
+	return takes, true
 }

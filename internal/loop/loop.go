@@ -1,0 +1,224 @@
+// Package loop runs a node's turns, one at a time, with as few wake-ups as it can.
+//
+// A loop has no goroutine of its own. Whoever posts an event while no turn is running runs the turn, so an event that
+// finds the node idle costs no hand-off; events that find it busy gather, and share the next turn.
+package loop
+
+import (
+	"container/heap"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Never is a time that doesn't come.
+const Never = time.Duration(math.MaxInt64)
+
+const (
+	// borrowFor is how long a poster is kept running other posters' turns before a new goroutine takes over.
+	borrowFor = 200 * time.Microsecond
+	// maxTurnEvents ends a turn early under load, so that what its first events sent and wrote gets under way.
+	maxTurnEvents = 256
+)
+
+// Loop orders events into turns. Its queue is bounded by its posters, which each limit what they have outstanding.
+type Loop struct {
+	alarm *alarm
+	// waitingSince is when the oldest event that has not run was queued, or zero.
+	waitingSince atomic.Int64
+
+	mu       sync.Mutex
+	idle     sync.Cond
+	queue    []func()
+	queuedAt time.Duration // of queue[0]
+	timed    timedEvents
+	posted   uint64 // timed events so far
+	wakeAt   time.Duration
+	armedAt  time.Duration
+	running  bool // the goroutine that set it owns spare, and may call endTurn
+	stopped  bool
+
+	spare   []func()
+	endTurn func() (wakeAt time.Duration)
+}
+
+// New makes a loop that holds events until Start.
+func New() (*Loop, error) {
+	l := &Loop{running: true, wakeAt: Never, armedAt: Never}
+	l.idle.L = &l.mu
+	var err error
+	l.alarm, err = newAlarm(l.ring)
+	return l, err
+}
+
+// Start runs the first turn. endTurn ends every turn, and says when the next is due even if no event comes.
+// All that the caller did before Start counts as part of the first turn.
+func (l *Loop) Start(endTurn func() (wakeAt time.Duration)) {
+	l.mu.Lock()
+	l.endTurn, l.wakeAt = endTurn, 0
+	l.drain()
+}
+
+// Do runs event in a turn: at once and on this goroutine if none is running, and otherwise in a later one.
+func (l *Loop) Do(event func()) {
+	l.mu.Lock()
+	l.enqueue(event)
+	l.runUnlessBusy()
+}
+
+// Queue is Do for all but the last of a batch of events, which are to share a turn. Do or Flush must follow.
+func (l *Loop) Queue(event func()) {
+	l.mu.Lock()
+	l.enqueue(event)
+	l.mu.Unlock()
+}
+
+// QueueAt is Queue for an event that must wait until Now reaches at. Events due at one time keep their order.
+func (l *Loop) QueueAt(at time.Duration, event func()) {
+	l.mu.Lock()
+	if !l.stopped {
+		l.posted++
+		heap.Push(&l.timed, timedEvent{at, l.posted, event})
+	}
+	l.mu.Unlock()
+}
+
+// Flush ends a batch of Queue and QueueAt.
+func (l *Loop) Flush() {
+	l.mu.Lock()
+	l.runUnlessBusy()
+}
+
+// Backlog is how long the oldest event that has not run has waited.
+func (l *Loop) Backlog() time.Duration {
+	since := l.waitingSince.Load()
+	if since == 0 {
+		return 0
+	}
+	return Now() - time.Duration(since)
+}
+
+// Stop drops all waiting and later events. A turn that is running goes on to its end; Wait waits for that.
+func (l *Loop) Stop() {
+	l.mu.Lock()
+	already := l.stopped
+	l.stopped, l.queue, l.timed = true, nil, nil
+	l.running = l.running && l.endTurn != nil
+	l.mu.Unlock()
+	if !already {
+		go l.alarm.close() // waits for the alarm's goroutine, which may be this one
+	}
+}
+
+// Wait returns when no turn is running.
+func (l *Loop) Wait() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.running {
+		l.idle.Wait()
+	}
+}
+
+func (l *Loop) enqueue(event func()) {
+	if l.stopped {
+		return
+	}
+	if len(l.queue) == 0 {
+		l.queuedAt = Now()
+		l.waitingSince.CompareAndSwap(0, int64(l.queuedAt))
+	}
+	l.queue = append(l.queue, event)
+}
+
+func (l *Loop) ring() {
+	l.mu.Lock()
+	l.armedAt = 0 // unknown, so the next drain sets the alarm
+	l.runUnlessBusy()
+}
+
+// runUnlessBusy is called with mu held, and releases it.
+func (l *Loop) runUnlessBusy() {
+	if l.running {
+		l.mu.Unlock()
+		return
+	}
+	l.running = true
+	l.drain()
+}
+
+// drain runs turns until nothing is due. It is called with mu held and running set, and releases mu.
+func (l *Loop) drain() {
+	began := Now()
+	for now := began; !l.stopped && (len(l.queue) > 0 || l.nextDue() <= now); now = Now() {
+		if now-began > borrowFor {
+			go func() { l.mu.Lock(); l.drain() }()
+			l.mu.Unlock()
+			return
+		}
+		l.runTurns(now)
+	}
+	if due := l.nextDue(); due != l.armedAt && !l.stopped {
+		l.armedAt = due
+		l.alarm.set(due)
+	}
+	l.running = false
+	l.idle.Broadcast()
+	l.mu.Unlock()
+}
+
+func (l *Loop) nextDue() time.Duration {
+	if len(l.timed) > 0 {
+		return min(l.wakeAt, l.timed[0].at)
+	}
+	return l.wakeAt
+}
+
+// runTurns runs all that is due, with mu released.
+func (l *Loop) runTurns(now time.Duration) {
+	events := l.queue
+	l.queue = l.spare
+	for len(l.timed) > 0 && l.timed[0].at <= now {
+		events = append(events, heap.Pop(&l.timed).(timedEvent).run)
+	}
+	l.mu.Unlock()
+
+	for i, event := range events {
+		if i > 0 && i%maxTurnEvents == 0 {
+			l.endTurn()
+		}
+		event()
+	}
+	wakeAt := l.endTurn()
+	clear(events)
+	l.spare = events[:0]
+
+	l.mu.Lock()
+	l.wakeAt = wakeAt
+	if len(l.queue) == 0 {
+		l.queuedAt = 0
+	}
+	l.waitingSince.Store(int64(l.queuedAt))
+}
+
+type timedEvent struct {
+	at    time.Duration
+	order uint64
+	run   func()
+}
+
+type timedEvents []timedEvent
+
+func (h timedEvents) Len() int { return len(h) }
+func (h timedEvents) Less(i, j int) bool {
+	return h[i].at < h[j].at || h[i].at == h[j].at && h[i].order < h[j].order
+}
+func (h timedEvents) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h *timedEvents) Push(x any)   { *h = append(*h, x.(timedEvent)) }
+func (h *timedEvents) Pop() any {
+	last := len(*h) - 1
+	event := (*h)[last]
+	(*h)[last] = timedEvent{}
+	*h = (*h)[:last]
+	return event
+}

@@ -1,0 +1,87 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"io"
+	"time"
+
+	"tagalong/internal/env"
+	"tagalong/internal/loop"
+	"tagalong/internal/pki"
+)
+
+// frameOverheadBytes is about what a waiting frame costs beyond its bytes.
+const frameOverheadBytes = 128
+
+// conn is one authenticated connection.
+type conn struct {
+	tls      *tls.Conn
+	socket   *socket
+	holder   pki.Holder
+	lane     env.Lane
+	dialed   bool
+	openedAt time.Duration
+
+	// Turns own these.
+	link    *link
+	used    bool
+	dropped bool
+}
+
+// serve reads a connection until it ends. All the frames that the socket holds share one turn.
+func (n *Network) serve(c *conn, adopted func()) {
+	defer context.AfterFunc(n.ctx, c.socket.close)()
+	c.openedAt = loop.Now()
+	c.socket.open(&n.unsent[c.lane], c.lane == env.Prompt, n.cfg.Loop.Flush)
+	n.cfg.Loop.Do(func() { n.adopt(c); adopted() })
+	err := n.readFrames(c)
+	n.cfg.Log.Debug("connection ended", "peer", c.holder.Name, "cause", err)
+	c.socket.close()
+	n.cfg.Loop.Do(func() {
+		delete(n.conns, c)
+		if c.link.conn == c {
+			c.link.conn = nil
+		}
+	})
+}
+
+func (n *Network) readFrames(c *conn) error {
+	reader := bufio.NewReaderSize(c.tls, 2048)
+	inbox := n.inbox[c.lane]
+	path := n.pathFrom(c)
+	for {
+		h, err := readHeader(reader)
+		if err != nil {
+			return err
+		}
+		weight := min(int64(h.length+frameOverheadBytes), n.cfg.QueueBytes)
+		frame := make([]byte, h.length)
+		if _, err := io.ReadFull(reader, frame); err != nil {
+			return err
+		}
+		// Room is taken only for a whole frame, or a peer that stopped in mid-frame would hold it against all others.
+		if !inbox.TryAcquire(weight) {
+			n.cfg.Loop.Flush()
+			if err := inbox.Acquire(n.ctx, weight); err != nil {
+				return err
+			}
+		}
+		deliver := func() {
+			inbox.Release(weight)
+			if from := c.link.peer; *from.cutFrom == 0 && !c.dropped {
+				c.used = true
+				from.received.Add(uint64(headerBytes + len(frame)))
+				n.cfg.Receive(from.name, frame)
+			}
+		}
+		if path == nil {
+			n.cfg.Loop.Queue(deliver)
+		} else if at, arrives := path.arrival(h); arrives {
+			n.cfg.Loop.QueueAt(at, deliver)
+		} else {
+			inbox.Release(weight)
+		}
+	}
+}

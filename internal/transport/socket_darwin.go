@@ -1,0 +1,18 @@
+package transport
+
+import "golang.org/x/sys/unix"
+
+func readNow(fd uintptr, buffer []byte) (int, error) {
+	n, err := unix.Read(int(fd), buffer)
+	return max(n, 0), err
+}
+
+func writeNow(fd uintptr, data []byte) (int, error) {
+	n, err := unix.Write(int(fd), data)
+	return max(n, 0), err
+}
+
+// giveUpWhenUnacknowledged ends a connection across a dead path, which TCP would retry ever more rarely.
+func giveUpWhenUnacknowledged(fd uintptr) {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(unacknowledgedFor.Seconds()))
+}
