@@ -1,0 +1,119 @@
+package placement
+
+import (
+	"slices"
+
+	"tagalong/internal/member"
+)
+
+const (
+	neighbourEdges     = 36
+	neighbourRegionals = 6
+	distantEdges       = 3 // in this metro, to show how delay grows with distance
+	foreignRegionals   = 3
+	audienceRegionals  = 48
+	audienceEdges      = 96 // of a regional
+	otherMetroKm       = 1e5
+)
+
+// Neighbours lists whom to measure and whom to ask for a route: the nearest edges, nearest first,
+// then the metro's nearest regionals, then a few far nodes.
+func (p *Planner) Neighbours() []member.ID {
+	a := p.atlas()
+	self := a.self
+	if self == nil || a.neighbours != nil {
+		return a.neighbours
+	}
+	near := a.nearbyOf(self)
+	near = near[:min(len(near), neighbourEdges)]
+	home := a.metros[self.metro]
+	a.neighbours = idsOf(slices.Concat(
+		near,
+		cheapestFew(home.regionals, neighbourRegionals, func(n *node) float64 { return unless(n == self, regionalOrder(self, n)) }),
+		cheapestFew(home.edges, distantEdges, func(n *node) float64 {
+			return unless(n == self || slices.Contains(near, n), draw(uint64(self.id), n.id))
+		}),
+		cheapestFew(a.regionals, foreignRegionals, func(n *node) float64 {
+			return unless(n.metro == self.metro, draw(uint64(self.id), n.id))
+		}),
+	))
+	return a.neighbours
+}
+
+// regionalOrder spreads a metro's nodes evenly over its regionals, in [0, 1).
+func regionalOrder(from, regional *node) float64 { return draw(uint64(from.id), regional.id) }
+
+func unless(barred bool, cost float64) float64 {
+	if barred {
+		return never
+	}
+	return cost
+}
+
+// Watchers gives the two nodes that get a node's heartbeats: near it, of its kind, and in other domains
+// where possible. Nodes with the same members give the same answer.
+func (p *Planner) Watchers(of member.ID) []member.ID {
+	a := p.atlas()
+	n := a.byID[of]
+	if n == nil {
+		return nil
+	}
+	if n.watchers == nil {
+		peers := a.metros[n.metro].edges
+		if !n.edge {
+			peers = a.metros[n.metro].regionals
+		}
+		l := layoutOf(n)
+		cost := func(w *node) float64 {
+			km := distance(n, w)
+			if w.metro != n.metro {
+				km += otherMetroKm
+			}
+			return unless(l.has(w), km+l.crowding(w, false))
+		}
+		for range 2 {
+			w := cheapest(peers, cost)
+			if w == nil || l.crowding(w, false) > 0 {
+				w = cheapest(a.nodes, cost)
+			}
+			if w != nil {
+				l.add(w)
+			}
+		}
+		n.watchers = l.ids()[1:]
+	}
+	return n.watchers
+}
+
+// Watched lists the nodes that have this one among their Watchers.
+func (p *Planner) Watched() []member.ID {
+	a := p.atlas()
+	if a.watched == nil {
+		a.watched = []member.ID{}
+		for _, n := range a.nodes {
+			if slices.Contains(p.Watchers(n.id), p.selfID) {
+				a.watched = append(a.watched, n.id)
+			}
+		}
+	}
+	return a.watched
+}
+
+// Audience lists whom to warn when a node goes silent: those likely to share seats with it or to route to it.
+func (p *Planner) Audience(of member.ID) []member.ID {
+	a := p.atlas()
+	n := a.byID[of]
+	if n == nil {
+		return nil
+	}
+	home := a.metros[n.metro]
+	edges, regionals := a.nearbyOf(n), home.regionals
+	if !n.edge {
+		edges = cheapestFew(home.edges, audienceEdges, func(e *node) float64 { return regionalOrder(e, n) })
+	}
+	if !n.edge || len(regionals) == 0 {
+		regionals = a.regionals
+	}
+	regionals = cheapestFew(regionals, audienceRegionals, func(r *node) float64 { return unless(r == n, distance(n, r)) })
+	return idsOf(slices.Concat(edges, regionals))
+}

@@ -1,0 +1,191 @@
+// Package placement decides where groups live: measurements in, plans out.
+//
+// Each node has one Planner and places the groups that it owns. Nothing here reads a clock, draws a
+// random number or depends on map order, and nothing here bears on safety: a bad plan costs only time.
+// A Planner is not safe for concurrent use. Callers must not change the slices of IDs that it returns
+// from Neighbours, Watchers and Watched.
+package placement
+
+import (
+	"fmt"
+	"slices"
+
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+)
+
+// Policy is a rule for choosing a group's place.
+type Policy string
+
+// Follow is the product; the others are baselines to measure it against.
+const (
+	Follow   Policy = "follow"   // move when callers gain enough
+	Static   Policy = "static"   // stay where born
+	Regional Policy = "regional" // regionals only
+	Greedy   Policy = "greedy"   // always chase the last caller
+)
+
+// ParsePolicy accepts a policy's name. The empty name is Follow.
+func ParsePolicy(name string) (Policy, error) {
+	switch policy := Policy(name); policy {
+	case "":
+		return Follow, nil
+	case Follow, Static, Regional, Greedy:
+		return policy, nil
+	}
+	return "", fmt.Errorf("unknown placement policy %q: use follow, static, regional or greedy", name)
+}
+
+// Health is what a node believes about the others, and about itself.
+type Health interface {
+	Up(member.ID) bool   // not believed down just now
+	Lost(member.ID) bool // down so long that its seats should be replaced
+	Full(member.ID) bool // under CPU, memory or disk pressure
+}
+
+// Group is what an owner knows about one of its groups.
+type Group struct {
+	Level  call.Level
+	System bool        // one of the platform's own, which live on regionals
+	Seats  []member.ID // the voters, this node among them
+	Dead   []member.ID // seats lost with their disk; their nodes may be used again
+	Bytes  int64
+	Tally  *Tally // nil for a group whose callers are not known
+}
+
+// Plan is where a group should live. A node named both here and in Group.Dead needs a new seat.
+type Plan struct {
+	Seats  []member.ID // the owner first, then in order of succession
+	Reason string
+}
+
+// The reasons for a Plan.
+const (
+	ReasonRepair = "repair" // a seat is missing, or on a node that must give it up
+	ReasonShed   = "shed"   // the owner is under pressure
+	ReasonLate   = "late"   // calls are about to miss their deadline
+	ReasonCloser = "closer" // calls are on time, but have settled somewhere else
+	ReasonReseat = "reseat" // the owner stays, with better partners
+	ReasonChase  = "chase"  // Greedy's only reason
+)
+
+// Planner places the groups of one node.
+type Planner struct {
+	policy Policy
+	selfID member.ID
+	health Health
+
+	members []member.Member
+	indexed *atlas // of members; nil until needed
+	gauges  map[member.ID]*gauge
+	model   model
+	fits    int // counts the model's changes
+	budget  budget
+}
+
+// NewPlanner returns the planner of node self. It can seat nothing until SetMembers names that node.
+func NewPlanner(policy Policy, self member.ID, health Health) *Planner {
+	if policy == "" {
+		policy = Follow
+	}
+	return &Planner{policy: policy, selfID: self, health: health, gauges: map[member.ID]*gauge{}, model: prior}
+}
+
+// SetMembers replaces the list of nodes.
+func (p *Planner) SetMembers(members []member.Member) {
+	p.members = append(p.members[:0], members...)
+	p.indexed = nil
+}
+
+func (p *Planner) atlas() *atlas {
+	if p.indexed == nil {
+		p.indexed = newAtlas(p.members, p.selfID)
+		for _, n := range p.indexed.nodes {
+			n.gauge = p.gauges[n.id]
+		}
+		p.refit()
+	}
+	return p.indexed
+}
+
+// KeepsCopies reports whether this node may hold bounded copies and causal sites.
+func (p *Planner) KeepsCopies() bool {
+	self := p.atlas().self
+	return self != nil && self.active && (p.policy != Regional || !self.edge) && !p.health.Full(self.id)
+}
+
+// Birth gives the first seats of a group that was first called here, owner first.
+// It gives nil if the cluster cannot seat a group yet.
+func (p *Planner) Birth() []member.ID {
+	self := p.atlas().self
+	if self == nil {
+		return nil
+	}
+	s := search{Planner: p, demand: demandAt(self), regionalsOnly: p.policy == Regional}
+	for _, s.desperate = range []bool{false, true} {
+		var best choice
+		if s.mayOwn(self) {
+			s.offerMenu(&best, self)
+			best.cost -= leastGain
+		}
+		if best.size == 0 || p.policy == Follow {
+			s.offerAll(&best)
+		}
+		if best.size > 0 {
+			return best.ids()
+		}
+	}
+	return nil
+}
+
+// Seat gives the seats for a forced move of g to owner. It gives nil if that node can take no seat.
+func (p *Planner) Seat(owner member.ID, g Group) []member.ID {
+	n := p.atlas().byID[owner]
+	if n == nil || !n.active || g.System && n.edge {
+		return nil
+	}
+	s := p.searchFor(g)
+	s.demand = demandAt(n)
+	for _, s.desperate = range []bool{false, true} {
+		if l, ok := s.around(n); ok {
+			return l.ids()
+		}
+	}
+	return nil
+}
+
+// SystemSeats gives three regionals for a system group, in different metros where there are that many.
+// Nodes with the same members give the same answer. It gives nil with under three regionals.
+func (p *Planner) SystemSeats(key uint64) []member.ID {
+	var l layout
+	for l.size < 3 {
+		next := cheapest(p.atlas().regionals, func(n *node) float64 {
+			if !n.active || l.has(n) {
+				return never
+			}
+			return l.crowding(n, true) + draw(key, n.id)
+		})
+		if next == nil {
+			return nil
+		}
+		l.add(next)
+	}
+	return l.ids()
+}
+
+// Buddies gives the two nearest usable nodes in other domains, to back a causal site here.
+func (p *Planner) Buddies() []member.ID {
+	a := p.atlas()
+	if a.self == nil {
+		return nil
+	}
+	s := search{Planner: p}
+	pool := a.regionals
+	if p.policy != Regional {
+		pool = slices.Concat(a.partnersOf(a.self), pool)
+	}
+	l := layoutOf(a.self)
+	s.extend(&l, pool)
+	s.extend(&l, pool)
+	return l.ids()[1:]
+}

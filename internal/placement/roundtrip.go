@@ -1,0 +1,194 @@
+package placement
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"tagalong/internal/member"
+)
+
+// Inside this package, delays are float64 milliseconds.
+func milliseconds(d time.Duration) float64 { return float64(d) / float64(time.Millisecond) }
+
+const (
+	gaugeWindow  = 8
+	trustedAfter = 3 // samples; the first ones pay for a handshake
+)
+
+// gauge estimates the round trip to one peer as the least of its recent samples, since queues only ever add.
+type gauge struct {
+	samples [gaugeWindow]float64
+	count   int
+	least   float64
+	fitted  float64 // least, when the model was last fitted
+}
+
+// Observe records a measured round trip to a peer.
+func (p *Planner) Observe(peer member.ID, roundTrip time.Duration) {
+	n := p.atlas().byID[peer]
+	if n == nil || peer == p.selfID || roundTrip < 0 {
+		return
+	}
+	if n.gauge == nil {
+		n.gauge = &gauge{}
+		p.gauges[peer] = n.gauge
+	}
+	g := n.gauge
+	g.samples[g.count%gaugeWindow] = milliseconds(roundTrip)
+	g.count++
+	g.least = slices.Min(g.samples[:min(g.count, gaugeWindow)])
+	if g.count <= trustedAfter || math.Abs(g.least-g.fitted) > 0.3+g.fitted/20 {
+		p.refit()
+	}
+}
+
+// RoundTrip gives this node's own measurement where it has one, and otherwise a prediction.
+func (p *Planner) RoundTrip(a, b member.ID) time.Duration {
+	if a == b {
+		return 0
+	}
+	byID := p.atlas().byID
+	ms := prior.base[acrossMetros] + 2*prior.base[edgeToRegional]
+	if from, to := byID[a], byID[b]; from != nil && to != nil {
+		ms = p.roundTrip(from, to)
+	}
+	return time.Duration(math.Round(ms * float64(time.Millisecond)))
+}
+
+func (p *Planner) roundTrip(a, b *node) float64 {
+	var g *gauge
+	switch {
+	case a == b:
+		return 0
+	case a.id == p.selfID:
+		g = b.gauge
+	case b.id == p.selfID:
+		g = a.gauge
+	}
+	switch {
+	case g == nil:
+		return p.model.predict(a, b)
+	case g.count < trustedAfter:
+		return min(g.least, p.model.predict(a, b))
+	}
+	return g.least
+}
+
+// class sorts pairs of nodes by the kind of path between them.
+type class int
+
+const (
+	sameDomain class = iota
+	edgeToEdge
+	edgeToRegional
+	regionalToRegional
+	acrossMetros // last, because its fit needs edgeToRegional's
+	classes
+)
+
+func classOf(a, b *node) class {
+	switch {
+	case a.metro != b.metro:
+		return acrossMetros
+	case a.domain == b.domain:
+		return sameDomain
+	case a.edge && b.edge:
+		return edgeToEdge
+	case a.edge || b.edge:
+		return edgeToRegional
+	}
+	return regionalToRegional
+}
+
+// model predicts the round trips that this node cannot measure, from those that it can.
+type model struct {
+	base     [classes]float64
+	perKm    float64 // between edges
+	measured bool    // rests on at least one trusted gauge
+}
+
+var prior = model{
+	base:  [classes]float64{sameDomain: 1.5, edgeToEdge: 3, edgeToRegional: 10, regionalToRegional: 2, acrossMetros: 16},
+	perKm: 0.25,
+}
+
+func (m *model) predict(a, b *node) float64 {
+	c := classOf(a, b)
+	ms := m.base[c]
+	switch c {
+	case edgeToEdge:
+		ms += m.perKm * a.at.km(b.at)
+	case acrossMetros:
+		for _, end := range [...]*node{a, b} {
+			if end.edge {
+				ms += m.base[edgeToRegional]
+			}
+		}
+	}
+	return ms
+}
+
+// refit fits the model with medians, so that a few slow peers do not bend it.
+func (p *Planner) refit() {
+	self := p.indexed.self
+	if self == nil {
+		return
+	}
+	var peers [classes][]*node
+	var ratios []float64
+	m := prior
+	for _, n := range p.indexed.nodes {
+		if g := n.gauge; g != nil {
+			g.fitted = g.least
+			c := classOf(self, n)
+			peers[c] = append(peers[c], n)
+			ratios = append(ratios, g.least/prior.predict(self, n))
+			m.measured = m.measured || g.count >= trustedAfter
+		}
+	}
+	if len(ratios) == 0 {
+		return
+	}
+	// A class with no sample keeps its prior, shrunk if this network is faster than the prior's.
+	scale := min(1, median(ratios))
+	m.perKm = slope(self, peers[edgeToEdge], prior.perKm*scale)
+	for c, nodes := range peers {
+		m.base[c] *= scale
+		if len(nodes) > 0 {
+			m.base[c] = max(0, m.base[c]+medianOf(nodes, func(n *node) float64 { return n.gauge.least - m.predict(self, n) }))
+		}
+	}
+	p.model = m
+	p.fits++
+}
+
+// slope is the delay per kilometre between the nearer half of the edges and the farthest, if they lie far enough apart to tell.
+func slope(self *node, edges []*node, otherwise float64) float64 {
+	if len(edges) < 2 {
+		return otherwise
+	}
+	km := func(n *node) float64 { return self.at.km(n.at) }
+	ms := func(n *node) float64 { return n.gauge.least }
+	slices.SortStableFunc(edges, func(a, b *node) int { return cmp.Compare(km(a), km(b)) })
+	near, far := edges[:len(edges)/2], edges[len(edges)-min(len(edges)/2, distantEdges):]
+	apart := medianOf(far, km) - medianOf(near, km)
+	if apart < 1 {
+		return otherwise
+	}
+	return max(0, (medianOf(far, ms)-medianOf(near, ms))/apart)
+}
+
+func medianOf(nodes []*node, value func(*node) float64) float64 {
+	values := make([]float64, len(nodes))
+	for i, n := range nodes {
+		values[i] = value(n)
+	}
+	return median(values)
+}
+
+func median(values []float64) float64 {
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}

@@ -1,0 +1,316 @@
+package placement
+
+import (
+	"slices"
+
+	"tagalong/internal/member"
+)
+
+// What a candidate for a seat pays on top of its round trip, in milliseconds.
+const (
+	newSeatCost    = 0.75 // a seat that exists needs no copy
+	perKmCost      = 0.02 // where round trips are all alike, partners stay the same few
+	regionalSpread = 1.5
+	smallSeatCost  = 0.5
+	fullCost       = 100
+	downCost       = 1e4
+)
+
+const ownersNearCentre = 12
+
+// search looks for a good layout for one group.
+type search struct {
+	*Planner
+	demand        demand
+	held          layout // the seats that the group may keep
+	regionalsOnly bool
+	spreadMetros  bool
+	desperate     bool // nodes that are down or full will do
+}
+
+func (p *Planner) searchFor(g Group) search {
+	s := search{Planner: p, regionalsOnly: g.System || p.policy == Regional, spreadMetros: g.System}
+	a := p.atlas()
+	if a.self != nil && a.self.active {
+		s.held.add(a.self)
+	}
+	for _, id := range g.Seats {
+		n := a.byID[id]
+		if n != nil && n.active && s.held.size < maxSeats && !s.held.has(n) && !slices.Contains(g.Dead, id) && !p.health.Lost(id) {
+			s.held.add(n)
+		}
+	}
+	return s
+}
+
+func (s *search) up(n *node) bool { return n.id == s.selfID || s.health.Up(n.id) }
+
+func (s *search) mayOwn(n *node) bool {
+	return n.active && (!n.edge || !s.regionalsOnly) && s.up(n) && (s.desperate || !s.health.Full(n.id))
+}
+
+// extend adds the best seat of the pool to l, if it has one.
+func (s *search) extend(l *layout, pool []*node) bool {
+	owner := l.owner()
+	next := cheapest(pool, func(n *node) float64 {
+		if !n.active || l.has(n) {
+			return never
+		}
+		cost := s.roundTrip(owner, n) + l.crowding(n, s.spreadMetros)
+		if n.edge {
+			// The partners must be near each other too, for when one of them takes over.
+			for _, seat := range l.nodes()[1:] {
+				if seat.edge {
+					cost += s.roundTrip(seat, n) / 2
+				}
+			}
+			cost += perKmCost*owner.at.km(n.at) + smallSeatCost*n.smallness
+		} else {
+			cost += regionalSpread * regionalOrder(owner, n)
+		}
+		held := s.held.has(n)
+		if !held {
+			cost += newSeatCost
+			if !n.edge {
+				cost += regionalSpread
+			}
+		}
+		if s.health.Full(n.id) && (!held || n.id == s.selfID) {
+			cost += fullCost
+		}
+		if !s.up(n) {
+			return unless(!s.desperate && !held, cost+downCost)
+		}
+		return cost
+	})
+	if next != nil {
+		l.add(next)
+	}
+	return next != nil
+}
+
+// sound reports whether l may be planned: a regional among its seats, a majority of them up,
+// and no two in one domain unless the cluster leaves no choice.
+func (s *search) sound(l *layout) bool {
+	up, spread := 0, layout{}
+	for _, n := range l.nodes() {
+		if s.up(n) {
+			up++
+		}
+		if spread.crowding(n, false) > 0 && (l.size > 3 || s.hasThirdDomain(l.owner())) {
+			return false
+		}
+		spread.add(n)
+	}
+	return l.hasRegional() && up > l.size/2
+}
+
+// hasThirdDomain reports whether owner could have two partners, a regional among them, with no domain used twice.
+func (s *search) hasThirdDomain(owner *node) bool {
+	a := s.atlas()
+	pool := a.regionals
+	if !s.regionalsOnly {
+		pool = slices.Concat(pool, a.partnersOf(owner))
+	}
+	l := layoutOf(owner)
+	for _, n := range pool {
+		if n.active && l.size < 3 && l.crowding(n, false) == 0 {
+			l.add(n)
+		}
+	}
+	return l.size == 3 && l.hasRegional()
+}
+
+// choice keeps the cheapest layout offered to it.
+type choice struct {
+	layout
+	cost float64
+}
+
+// copyCost is what a new seat adds to a layout's cost, so that a handoff among voters wins a close contest.
+const copyCost = 0.25
+
+func (s *search) offer(best *choice, l layout) {
+	if !s.sound(&l) {
+		return
+	}
+	s.order(&l)
+	cost := s.cost(&l, &s.demand) + copyCost*float64(s.copies(&l))
+	for _, n := range l.nodes() {
+		if !s.up(n) {
+			cost += copyCost
+		}
+	}
+	if best.size == 0 || cost < best.cost {
+		*best = choice{l, cost}
+	}
+}
+
+// order puts first among the successors the one that would serve the callers best without the owner.
+func (s *search) order(l *layout) {
+	var costs [maxSeats]float64
+	for i := 1; i < l.size; i++ {
+		costs[i] = s.commit(l, i, 0)
+		for _, c := range s.demand.callers() {
+			costs[i] += c.share * s.roundTrip(c.entry, l.seats[i])
+		}
+	}
+	for i := 2; i < l.size; i++ {
+		for j := i; j > 1 && costs[j] < costs[j-1]; j-- {
+			costs[j], costs[j-1] = costs[j-1], costs[j]
+			l.seats[j], l.seats[j-1] = l.seats[j-1], l.seats[j]
+		}
+	}
+}
+
+// copies counts the seats of l that the group does not hold yet.
+func (s *search) copies(l *layout) int {
+	count := 0
+	for _, n := range l.nodes() {
+		if !s.held.has(n) {
+			count++
+		}
+	}
+	return count
+}
+
+// offerHandoff offers the seats that the group has, if owner is among them.
+func (s *search) offerHandoff(best *choice, owner *node) {
+	same := s.held
+	if i := slices.Index(same.nodes(), owner); i >= 0 && same.size >= 3 && same.size%2 == 1 {
+		same.seats[0], same.seats[i] = same.seats[i], same.seats[0]
+		s.offer(best, same)
+	}
+}
+
+// offerMenu offers each kind of replica set that owner could lead.
+func (s *search) offerMenu(best *choice, owner *node) {
+	a := s.atlas()
+	if !s.health.Full(s.selfID) {
+		s.offerHandoff(best, owner)
+	}
+	anchored := layoutOf(owner)
+	if owner.edge && !s.extend(&anchored, a.regionals) {
+		return
+	}
+	if l := anchored; s.fill(&l, 3, a.regionals) {
+		s.offer(best, l)
+	}
+	if s.regionalsOnly || !owner.edge && best.size > 0 {
+		return
+	}
+	edges := append(make([]*node, 0, partnerEdges+maxSeats), a.partnersOf(owner)...)
+	for _, n := range s.held.nodes() {
+		if n.edge {
+			edges = append(edges, n)
+		}
+	}
+	l := anchored
+	if !owner.edge {
+		s.extend(&l, a.regionals)
+	}
+	for _, size := range [...]int{3, 5} {
+		if s.fill(&l, size, edges) {
+			s.offer(best, l)
+		}
+	}
+}
+
+func (s *search) fill(l *layout, size int, pool []*node) bool {
+	for l.size < size {
+		if !s.extend(l, pool) {
+			return false
+		}
+	}
+	return true
+}
+
+// around gives the best layout with the given owner.
+func (s *search) around(owner *node) (layout, bool) {
+	var best choice
+	s.offerMenu(&best, owner)
+	return best.layout, best.size > 0
+}
+
+// anywhere gives the best layout with any owner.
+func (s *search) anywhere() (layout, bool) {
+	var best choice
+	s.offerAll(&best)
+	return best.layout, best.size > 0
+}
+
+// ideal is the best that can be done for calls from one entry while all nodes are well. Most groups have one caller,
+// so remembering it saves nearly every search.
+type ideal struct {
+	owner *node
+	cost  float64
+	fits  int // of the model that it rests on
+}
+
+type allWell struct{}
+
+func (allWell) Up(member.ID) bool   { return true }
+func (allWell) Lost(member.ID) bool { return false }
+func (allWell) Full(member.ID) bool { return false }
+
+func (p *Planner) idealFor(entry *node) ideal {
+	if entry.ideal.owner == nil || entry.ideal.fits != p.fits {
+		well := *p
+		well.health = allWell{}
+		s := search{Planner: &well, demand: demandAt(entry), regionalsOnly: p.policy == Regional}
+		var best choice
+		s.offerNear(&best)
+		entry.ideal = ideal{best.owner(), best.cost - copyCost*float64(best.size), p.fits}
+	}
+	return entry.ideal
+}
+
+// offerAll offers every layout worth a look.
+func (s *search) offerAll(best *choice) {
+	if s.demand.size == 1 {
+		if owner := s.idealFor(s.demand.list[0].entry).owner; owner != nil && s.mayOwn(owner) {
+			s.offerMenu(best, owner)
+			for _, voter := range s.held.nodes() {
+				if voter != owner && s.mayOwn(voter) && !s.health.Full(s.selfID) {
+					s.offerHandoff(best, voter)
+				}
+			}
+			if best.size > 0 {
+				return
+			}
+		}
+	}
+	s.offerNear(best)
+}
+
+// offerNear offers the layouts whose owner is a voter, an edge near the callers, or a regional.
+func (s *search) offerNear(best *choice) {
+	a := s.atlas()
+	centre := s.centre()
+	near := a.nearbyOf(centre)
+	regional := cheapest(a.regionals, func(n *node) float64 {
+		return unless(!s.mayOwn(n), s.roundTrip(centre, n)+regionalSpread*regionalOrder(centre, n))
+	})
+	owners := slices.Concat([]*node{centre}, s.held.nodes(), near[:min(len(near), ownersNearCentre)], []*node{regional})
+	for i, n := range owners {
+		if n != nil && s.mayOwn(n) && !slices.Contains(owners[:i], n) {
+			s.offerMenu(best, n)
+		}
+	}
+}
+
+// centre is the entry nearest to all callers.
+func (s *search) centre() *node {
+	var centre *node
+	least := never
+	for _, from := range s.demand.callers() {
+		sum := 0.0
+		for _, to := range s.demand.callers() {
+			sum += to.share * s.roundTrip(from.entry, to.entry)
+		}
+		if sum < least {
+			centre, least = from.entry, sum
+		}
+	}
+	return centre
+}

@@ -1,0 +1,87 @@
+package placement
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"tagalong/internal/member"
+)
+
+const (
+	tallySamples = 18
+	sampleGap    = 50 * time.Millisecond // a hot group is sampled, so that its tally spans more than one burst
+	pinnedStay   = time.Minute
+	longestStay  = 10 * time.Minute
+	tallyVersion = 1
+)
+
+// Tally is what an owner remembers of where one group is used from. The zero value is empty.
+type Tally struct {
+	entries [tallySamples]member.ID // newest first
+	calls   uint32                  // bit i is set if entries[i] is a call, not an approach
+	left    member.ID               // the owner before the last move
+
+	sampled  time.Duration // when entries[0] was recorded
+	arrived  time.Duration // since when the samples have all been of that entry
+	reviewed time.Duration // when a crowd's place was last searched for
+	held     time.Duration // until when the group stays
+
+	unseen    uint8 // samples since the last review
+	reversals uint8
+	pinned    bool // held by a forced move
+}
+
+// Note records a call that entered at entry and needed the owner.
+func (t *Tally) Note(entry member.ID, now time.Duration) { t.record(entry, now, 1) }
+
+// Approach records that a client of the group is attached at entry.
+func (t *Tally) Approach(entry member.ID, now time.Duration) { t.record(entry, now, 0) }
+
+func (t *Tally) record(entry member.ID, now time.Duration, call uint32) {
+	if entry == 0 || t.entries[tallySamples-1] != 0 && now-t.sampled < sampleGap && call == 1 {
+		return
+	}
+	if entry != t.entries[0] {
+		t.arrived = now
+	}
+	copy(t.entries[1:], t.entries[:])
+	t.entries[0], t.calls, t.sampled = entry, t.calls<<1|call, now
+	t.unseen = min(t.unseen+1, tallySamples)
+}
+
+// Pin makes placement leave the group where it is for a minute, except to repair it.
+func (t *Tally) Pin(now time.Duration) { *t = Tally{held: now + pinnedStay, pinned: true} }
+
+// tallyRecord is a Tally in transit. Its times are milliseconds from the moment of sending, since clocks differ.
+type tallyRecord struct {
+	Version, Reversals     uint8
+	Pinned                 bool
+	Calls                  uint32
+	Left                   member.ID
+	Sampled, Arrived, Held uint32
+	Entries                [tallySamples]member.ID
+}
+
+// Append adds the tally's encoding to b, to travel with a handoff.
+func (t *Tally) Append(b []byte, now time.Duration) []byte {
+	span := func(d time.Duration) uint32 { return uint32(min(max(0, d.Milliseconds()), math.MaxUint32)) }
+	b, _ = binary.Append(b, binary.LittleEndian, tallyRecord{ // a record of fixed size always encodes
+		Version: tallyVersion, Reversals: t.reversals, Pinned: t.pinned, Calls: t.calls, Left: t.left, Entries: t.entries,
+		Sampled: span(now - t.sampled), Arrived: span(now - t.arrived), Held: span(t.held - now),
+	})
+	return b
+}
+
+// ReadTally decodes what Append wrote. Anything else gives an empty tally.
+func ReadTally(b []byte, now time.Duration) Tally {
+	var r tallyRecord
+	if _, err := binary.Decode(b, binary.LittleEndian, &r); err != nil || r.Version != tallyVersion {
+		return Tally{}
+	}
+	span := func(ms uint32) time.Duration { return time.Duration(ms) * time.Millisecond }
+	return Tally{
+		entries: r.Entries, calls: r.Calls, left: r.Left, reversals: min(r.Reversals, maxReversals), pinned: r.Pinned,
+		sampled: now - span(r.Sampled), arrived: now - span(r.Arrived), held: now + min(span(r.Held), longestStay),
+	}
+}
