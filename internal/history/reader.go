@@ -24,7 +24,7 @@ func Lines(path string, visit func(number int, line []byte) error) error {
 	}
 	defer func() { _ = file.Close() }()
 	var source io.Reader = file
-	if strings.HasSuffix(path, compressedSuffix) {
+	if strings.HasSuffix(path, CompressedSuffix) {
 		unpacker, err := zstd.NewReader(file)
 		if err != nil {
 			return err
@@ -78,4 +78,11 @@ func Decode(line []byte) (Record, error) {
 		err = errors.New("the record is of no known kind")
 	}
 	return r, err
+}
+
+// PeekGroup finds an Op's group without decoding its line, if the line is laid out as Writer does it.
+func PeekGroup(line []byte) (name []byte, ok bool) {
+	rest, isOp := bytes.CutPrefix(line, []byte(`{"op":{"group":"`))
+	name, _, closed := bytes.Cut(rest, []byte(`"`))
+	return name, isOp && closed && bytes.IndexByte(name, '\\') < 0
 }

@@ -14,7 +14,8 @@ import (
 	"github.com/segmentio/encoding/json"
 )
 
-const compressedSuffix = ".zst"
+// CompressedSuffix ends the name of a compressed history.
+const CompressedSuffix = ".zst"
 
 // Writer streams a history to a file. It is safe for concurrent use, keeps nothing that it is given,
 // and holds its first error for Close.
@@ -33,7 +34,7 @@ func Create(path string, clockError time.Duration) (*Writer, error) {
 	}
 	var sink io.Writer = file
 	layers := []io.Closer{file}
-	if strings.HasSuffix(path, compressedSuffix) {
+	if strings.HasSuffix(path, CompressedSuffix) {
 		packer, err := zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedFastest))
 		if err != nil {
 			return nil, errors.Join(err, file.Close())
