@@ -1,0 +1,24 @@
+#!/usr/bin/env bash
+# Builds a release archive for each platform, and their checksums.
+# usage: packaging/release.sh [FOLDER [OS/ARCH...]]
+set -euo pipefail
+
+mkdir -p "${1:-dist}"
+out=$(cd "${1:-dist}" && pwd)
+platforms=("${@:2}")
+[ ${#platforms[@]} -gt 0 ] || platforms=(linux/amd64 linux/arm64 darwin/amd64 darwin/arm64)
+cd "$(dirname "$0")/.."
+version=$(git describe --tags --match 'v*' --always --dirty)
+stage=$(mktemp -d)
+trap 'rm -rf "$stage"' EXIT
+
+for platform in "${platforms[@]}"; do
+	name=tagalong-$version-${platform/\//-}
+	mkdir "$stage/$name"
+	CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -trimpath -ldflags=-s -o "$stage/$name/tagalong" ./cmd/tagalong
+	cp -R README.md CHANGELOG.md docs packaging/tagalong.service packaging/node.env "$stage/$name"
+	tar -C "$stage" -czf "$out/$name.tar.gz" "$name"
+	echo "$out/$name.tar.gz"
+done
+cd "$out"
+sha256sum "tagalong-$version"-*.tar.gz >SHA256SUMS
