@@ -1,0 +1,193 @@
+package api
+
+import (
+	"strings"
+	"sync/atomic"
+	"time"
+	"unicode/utf8"
+
+	"tagalong/internal/api/players"
+	"tagalong/internal/api/schema"
+	"tagalong/internal/call"
+)
+
+// What things cost in memory beside their payloads, roughly.
+const (
+	httpCallBytes   = 32 << 10 // a goroutine and the connection's buffers
+	socketCallBytes = 2 << 10
+	socketBytes     = 20 << 10
+)
+
+// maxBacklog is the queueing delay past which new calls are refused, so that those accepted still finish.
+const maxBacklog = 100 * time.Millisecond
+
+// A budget bounds bytes in use.
+type budget struct {
+	limit int64
+	used  atomic.Int64
+}
+
+// take reserves n bytes. One request may exceed an empty budget, or a small node could never take a large one.
+func (b *budget) take(n int) bool {
+	if used := b.used.Add(int64(n)); used > b.limit && used > int64(n) {
+		b.give(n)
+		return false
+	}
+	return true
+}
+
+// force counts bytes that exist already.
+func (b *budget) force(n int) { b.used.Add(int64(n)) }
+func (b *budget) give(n int)  { b.used.Add(-int64(n)) }
+
+func (s *Server) reserve(n int) *call.Error {
+	if !s.requests.take(n) {
+		return call.Errorf(call.Overloaded, "requests in flight fill the %d MiB that node %s has for them", s.requests.limit>>20, s.cfg.Self.Name)
+	}
+	return nil
+}
+
+func (s *Server) checkBacklog() *call.Error {
+	if backlog := s.cfg.Host.Backlog(); backlog > maxBacklog {
+		return call.Errorf(call.Overloaded, "node %s is %v behind", s.cfg.Self.Name, backlog.Round(time.Millisecond))
+	}
+	return nil
+}
+
+// An identity is whom a token stands for.
+type identity struct {
+	call.Caller
+	expires time.Time // zero for the admin
+}
+
+// identify checks a bearer token. It may block on the login service.
+func (s *Server) identify(token string) (identity, *call.Error) {
+	if token == "" {
+		return identity{}, call.Errorf(call.Unauthenticated, "no bearer token was given")
+	}
+	if s.cfg.Host.IsAdmin(token) {
+		return identity{Caller: call.Caller{Kind: call.Admin}}, nil
+	}
+	c, err := s.catalog(catalogLasts)
+	if err != nil {
+		return identity{}, err
+	}
+	player, expires, err := c.login.Verify(token, s.now())
+	if err != nil { // perhaps under a key that the node has only just learned
+		if fresh, _ := s.catalog(0); fresh != nil && fresh.login != c.login {
+			player, expires, err = fresh.login.Verify(token, s.now())
+		} else if len(c.members) == 0 {
+			err = call.Errorf(call.NoQuorum, "node %s has not joined its cluster yet, so it can't check this token", s.cfg.Self.Name)
+		}
+	}
+	return identity{call.Caller{Kind: call.Player, ID: player}, expires}, err
+}
+
+// A ticket is an admitted call's claim on the node, until finish.
+type ticket struct {
+	call.Request
+	bytes     int
+	arrived   time.Time
+	allowance *players.Allowance // nil for the admin
+}
+
+// admit makes every check that needs no turn. Whatever it says, finish must follow.
+func (s *Server) admit(t *ticket, overhead int) *call.Error {
+	t.arrived = time.Now()
+	if err := checkRequest(&t.Request); err != nil {
+		return err
+	}
+	if err := s.checkBacklog(); err != nil {
+		return err
+	}
+	if t.Caller.Kind == call.Player {
+		err := players.CheckRequestID(t.ID, s.now())
+		if err != nil {
+			return err
+		}
+		if t.allowance, err = s.known.Load().limits.Spend(t.Caller.ID, t.arrived); err != nil {
+			return err
+		}
+		t.allowance.Begin(&t.Request, t.arrived)
+	}
+	bytes := overhead + len(t.Argument) + len(t.Session)
+	if err := s.reserve(bytes); err != nil {
+		return err
+	}
+	t.bytes = bytes
+	return nil
+}
+
+// finish releases a ticket and counts its outcome.
+func (s *Server) finish(t *ticket, reply *call.Reply) {
+	now := time.Now()
+	s.requests.give(t.bytes)
+	if t.allowance != nil {
+		t.allowance.End(&t.Request, reply, now)
+	}
+	if !t.Watch {
+		s.meter.count(reply, now.Sub(t.arrived), now.Add(time.Duration(s.skew.Load())))
+	}
+}
+
+func checkRequest(req *call.Request) *call.Error {
+	if err := checkGroup(req.Group); err != nil {
+		return err
+	}
+	if err := checkName("method", req.Method); err != nil {
+		return err
+	}
+	switch {
+	case strings.HasPrefix(req.Method, "$"):
+		return call.Errorf(call.NotFound, "function %q has no method %q", req.Group.Function, req.Method)
+	case len(req.ID) > call.MaxRequestIDBytes:
+		return errTooLarge("request ID", call.MaxRequestIDBytes)
+	case len(req.Session) > schema.MaxSessionBytes:
+		return errTooLarge("session", schema.MaxSessionBytes)
+	case len(req.Argument) > call.MaxArgumentBytes:
+		return errTooLarge("argument", call.MaxArgumentBytes)
+	}
+	return nil
+}
+
+func checkGroup(group call.Group) *call.Error {
+	if err := checkFunction(group.Function); err != nil {
+		return err
+	}
+	return checkName("group", group.Name)
+}
+
+// checkFunction keeps the platform's own functions out of reach.
+func checkFunction(name string) *call.Error {
+	if err := checkName("function", name); err != nil {
+		return err
+	}
+	if strings.HasPrefix(name, "$") {
+		return call.Errorf(call.NotFound, `there is no function %q: names that start with "$" are reserved`, name)
+	}
+	return nil
+}
+
+func checkName(what, name string) *call.Error {
+	switch {
+	case name == "":
+		return call.Errorf(call.BadRequest, "the %s's name is empty", what)
+	case len(name) > call.MaxNameBytes:
+		return call.Errorf(call.BadRequest, "the %s's name is longer than %d bytes", what, call.MaxNameBytes)
+	case !utf8.ValidString(name):
+		return call.Errorf(call.BadRequest, "the %s's name %q is not UTF-8", what, name)
+	}
+	return nil
+}
+
+func errTooLarge(what string, limit int) *call.Error {
+	return call.Errorf(call.TooLarge, "the %s is larger than %d bytes", what, limit)
+}
+
+// checkWatchable refuses to watch a write, which would run again and again.
+func (s *Server) checkWatchable(req *call.Request) *call.Error {
+	if s.known.Load().manifests[req.Group.Function].Methods[req.Method].Write {
+		return call.Errorf(call.BadRequest, "method %q writes, and only reads can be watched", req.Method)
+	}
+	return nil
+}

@@ -1,0 +1,60 @@
+package api
+
+import (
+	"hash/maphash"
+	"time"
+
+	"tagalong/internal/api/schema"
+	"tagalong/internal/call"
+	"tagalong/internal/service"
+)
+
+const (
+	// Reminders are merged for one to two generations. With a minute between a client's, a group hears one before its last runs out.
+	approachGeneration = service.ApproachLasts / 6
+	maxRecentGroups    = 1 << 16
+)
+
+// approach gives the work that passes a hint to the node, or nil if the hint is dropped. Hints are the first thing to go under load.
+func (s *Server) approach(req call.Request, arriving bool) func(service.Node) {
+	if checkGroup(req.Group) != nil || len(req.Session) > schema.MaxSessionBytes || s.cfg.Host.Backlog() > maxBacklog/4 {
+		return nil
+	}
+	if req.Caller.Kind == call.Player {
+		c := s.known.Load()
+		if _, err := c.limits.Spend(req.Caller.ID, time.Now()); err != nil || !c.opens(req.Group, req.Caller) {
+			return nil
+		}
+	}
+	return func(n service.Node) {
+		// A hundred players remind this entry of one neighbourhood. Only one who has just arrived may bring news.
+		if fresh := s.approaches.add(req.Group, time.Now()); fresh || arriving {
+			n.Approach(req.Group, req.Session, req.Caller)
+		}
+	}
+}
+
+// recentGroups remembers the groups that were added lately, by hash. It is used only within turns.
+type recentGroups struct {
+	young, old map[uint64]struct{}
+	born       time.Time
+}
+
+var groupSeed = maphash.MakeSeed()
+
+// add reports whether the group is new to the set.
+func (r *recentGroups) add(group call.Group, now time.Time) bool {
+	if age := now.Sub(r.born); age > approachGeneration || len(r.young) >= maxRecentGroups {
+		if r.old = r.young; age > 2*approachGeneration {
+			r.old = nil
+		}
+		r.young, r.born = map[uint64]struct{}{}, now
+	}
+	key := maphash.Comparable(groupSeed, group)
+	_, young := r.young[key]
+	if _, old := r.old[key]; young || old {
+		return false
+	}
+	r.young[key] = struct{}{}
+	return true
+}

@@ -1,0 +1,82 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"strconv"
+	"strings"
+	"time"
+
+	"tagalong/internal/api/schema"
+	"tagalong/internal/call"
+	"tagalong/internal/service"
+)
+
+// call serves one call over plain HTTP.
+func (s *Server) call(x *exchange) *call.Error {
+	t := new(ticket)
+	if err := x.readCall(&t.Request); err != nil {
+		return err
+	}
+	x.release() // the ticket takes the argument over
+	reply := call.Reply{Err: s.admit(t, httpCallBytes)}
+	if reply.Err == nil {
+		// The wait ignores a client that hangs up: its call holds memory in the node until it ends.
+		var err *call.Error
+		if reply, err = ask(context.Background(), s, func(n service.Node, done func(call.Reply, *call.Error)) {
+			s.start(n, &t.Request, func(r call.Reply) { done(r, nil) })
+		}); err != nil {
+			reply.Err = err
+		}
+	}
+	s.finish(t, &reply)
+
+	schema.WriteReply(x.w.Header(), &reply)
+	x.w.Header()[schema.TimeMs] = []string{strconv.FormatInt(s.now().UnixMilli(), 10)}
+	switch {
+	case reply.Err != nil:
+		return reply.Err
+	case json.Valid(reply.Result):
+		return x.sendBytes("application/json", reply.Result)
+	default:
+		return x.sendBytes("application/octet-stream", reply.Result)
+	}
+}
+
+// start hands an admitted call to the node, within a turn.
+func (s *Server) start(n service.Node, req *call.Request, done func(call.Reply)) {
+	if req.Watch {
+		if err := s.checkWatchable(req); err != nil {
+			done(call.Reply{Err: err})
+			return
+		}
+	}
+	n.Call(*req, done)
+}
+
+func (x *exchange) readCall(req *call.Request) (err *call.Error) {
+	*req = call.Request{
+		Group:   call.Group{Function: x.names[0], Name: x.names[1]},
+		Method:  x.names[2],
+		ID:      x.Header.Get(schema.RequestID),
+		Session: strings.Join(x.Header[schema.Session], ","),
+		Caller:  x.caller,
+	}
+	if text := x.Header.Get(schema.TimeoutMs); text != "" {
+		ms, err := strconv.ParseUint(text, 10, 64)
+		if err != nil && !errors.Is(err, strconv.ErrRange) {
+			return call.Errorf(call.BadRequest, "%s must be a whole number of milliseconds, not %.40q", schema.TimeoutMs, text)
+		}
+		req.Timeout = time.Duration(max(1, min(ms, uint64(call.MaxTimeout.Milliseconds())))) * time.Millisecond
+	}
+	if text := x.Header.Get(schema.After); text != "" {
+		after, err := strconv.ParseUint(text, 10, 64)
+		if err != nil {
+			return call.Errorf(call.BadRequest, "%s must be a %s, not %.40q", schema.After, schema.Version, text)
+		}
+		req.Watch, req.After, req.Timeout = true, after, watchTimeout
+	}
+	req.Argument, err = x.body("argument", call.MaxArgumentBytes)
+	return err
+}

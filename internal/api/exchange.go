@@ -1,0 +1,153 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"tagalong/internal/api/schema"
+	"tagalong/internal/call"
+)
+
+const (
+	maxJSONBytes = 64 << 10
+	// A client that stalls this long, per MiB, loses its connection and the memory that it held.
+	transferTime = 30 * time.Second
+	// Up to this much of an oversized body is read and dropped, or a client that sends before it listens would see only a reset.
+	maxDiscardBytes = 64 << 20
+)
+
+// An exchange is one HTTP request and its answer.
+type exchange struct {
+	*http.Request
+	w      http.ResponseWriter
+	server *Server
+	names  []string // from the path, in order
+	caller call.Caller
+	held   int // bytes of the request budget
+}
+
+func (x *exchange) release() {
+	x.server.requests.give(x.held)
+	x.held = 0
+}
+
+func (x *exchange) token() string {
+	scheme, token, _ := strings.Cut(x.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return strings.TrimSpace(token)
+}
+
+func transferDeadline(bytes int) time.Time {
+	return time.Now().Add(transferTime * time.Duration(1+bytes>>20))
+}
+
+// body reads the body, once there is room for it.
+func (x *exchange) body(what string, limit int) ([]byte, *call.Error) {
+	if x.ContentLength == 0 {
+		return nil, nil
+	}
+	size := limit
+	if x.ContentLength > 0 {
+		size = int(min(x.ContentLength, int64(limit)))
+	}
+	_ = http.NewResponseController(x.w).SetReadDeadline(transferDeadline(size)) // net/http lifts it at the body's end
+	if x.ContentLength <= int64(limit) {
+		if err := x.server.reserve(size); err != nil {
+			return nil, err
+		}
+		x.held += size
+		var data []byte
+		var err error
+		if x.ContentLength > 0 {
+			data = make([]byte, size)
+			_, err = io.ReadFull(x.Body, data)
+		} else {
+			data, err = io.ReadAll(io.LimitReader(x.Body, int64(limit)+1))
+		}
+		if err != nil {
+			return nil, call.Errorf(call.BadRequest, "the %s did not arrive whole: %v", what, err)
+		}
+		if len(data) <= limit {
+			return data, nil
+		}
+	}
+	if x.Header.Get("Expect") == "" {
+		_, _ = io.CopyN(io.Discard, x.Body, maxDiscardBytes)
+	}
+	return nil, errTooLarge(what, limit)
+}
+
+// decode reads a JSON body. An empty one counts as {}.
+func (x *exchange) decode(into any) *call.Error {
+	data, err := x.body("body", maxJSONBytes)
+	if data = bytes.TrimSpace(bytes.TrimPrefix(data, []byte("\uFEFF"))); err != nil || len(data) == 0 {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(into); err != nil {
+		return call.Errorf(call.BadRequest, "bad JSON body: %v", err)
+	}
+	if decoder.InputOffset() < int64(len(data)) {
+		return call.Errorf(call.BadRequest, "bad JSON body: more follows the first value")
+	}
+	return nil
+}
+
+// query reads optional parameters, given as pairs of a name and a pointer to a number or bool.
+func (x *exchange) query(pairs ...any) *call.Error {
+	values := x.URL.Query()
+	for i := 0; i < len(pairs); i += 2 {
+		name := pairs[i].(string)
+		if text := values.Get(name); text != "" && json.Unmarshal([]byte(text), pairs[i+1]) != nil {
+			return call.Errorf(call.BadRequest, "parameter %s can't be %.40q", name, text)
+		}
+	}
+	return nil
+}
+
+// send answers with JSON, unless there is an error to pass on.
+func (x *exchange) send(value any, err *call.Error) *call.Error {
+	if err != nil {
+		return err
+	}
+	return x.sendBytes("application/json", append(mustJSON(value), '\n'))
+}
+
+func (x *exchange) sendBytes(contentType string, data []byte) *call.Error {
+	x.server.requests.force(len(data))
+	x.held += len(data)
+	h := x.w.Header()
+	h["Content-Type"], h["Content-Length"] = []string{contentType}, []string{strconv.Itoa(len(data))}
+	if len(data) > 4<<10 { // smaller answers fit the kernel's buffer
+		_ = http.NewResponseController(x.w).SetWriteDeadline(transferDeadline(len(data)))
+	}
+	_, _ = x.w.Write(data) // fails only if the client has gone
+	return nil
+}
+
+func (x *exchange) refuse(err *call.Error) { writeProblem(x.w, schema.ProblemOf(err)) }
+
+// mustJSON encodes a value whose type always can be.
+func mustJSON(value any) []byte {
+	data, err := json.Marshal(value)
+	if err != nil {
+		panic(err)
+	}
+	return data
+}
+
+// orEmpty makes a nil slice encode as [], not null.
+func orEmpty[T any](items []T) []T {
+	if items == nil {
+		return []T{}
+	}
+	return items
+}

@@ -1,0 +1,77 @@
+package api
+
+import (
+	"slices"
+	"strings"
+
+	"tagalong/internal/api/schema"
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/service"
+)
+
+const maxModuleBytes = 32 << 20
+
+func (s *Server) listFunctions(x *exchange) *call.Error {
+	all, err := look(x.Context(), s, service.Node.Functions)
+	return x.send(schema.Functions{Functions: orEmpty(all)}, err)
+}
+
+func (s *Server) deploy(x *exchange) *call.Error {
+	name := x.names[0]
+	if err := checkName("function", name); err != nil {
+		return err
+	}
+	if strings.HasPrefix(name, "$") {
+		return call.Errorf(call.BadRequest, `a function's name can't start with "$"`)
+	}
+	module, err := x.body("module", maxModuleBytes)
+	if err != nil {
+		return err
+	}
+	return x.send(s.cfg.Host.Deploy(x.Context(), name, module, x.URL.Query().Get("export")))
+}
+
+func (s *Server) rollBack(x *exchange) *call.Error {
+	var body schema.Rollback
+	if err := x.decode(&body); err != nil {
+		return err
+	}
+	name := x.names[0]
+	return x.send(ask(x.Context(), s, func(n service.Node, done func(function.Deployment, *call.Error)) {
+		if earlier, err := findVersion(n.Functions(), name, body.Version); err != nil {
+			done(earlier, err)
+		} else {
+			n.Deploy(name, earlier.Code, earlier.Manifest, done)
+		}
+	}))
+}
+
+// findVersion gives a function's version, or for zero the one before its current.
+func findVersion(all []function.Deployment, name string, version uint64) (found function.Deployment, _ *call.Error) {
+	versions := slices.DeleteFunc(slices.Clone(all), func(d function.Deployment) bool { return d.Name != name })
+	i := slices.IndexFunc(versions, func(d function.Deployment) bool { return d.Version == version })
+	switch {
+	case len(versions) == 0:
+		return found, errNoFunction(name)
+	case version == 0 && len(versions) == 1:
+		return found, call.Errorf(call.Conflict, "function %q has no earlier version", name)
+	case version == 0:
+		return versions[len(versions)-2], nil
+	case i < 0:
+		return found, call.Errorf(call.NotFound, "function %q has no version %d", name, version)
+	}
+	return versions[i], nil
+}
+
+func errNoFunction(name string) *call.Error {
+	return call.Errorf(call.NotFound, "there is no function %.200q", name)
+}
+
+func (s *Server) module(x *exchange) *call.Error {
+	module, err := s.cfg.Host.Module(x.Context(), x.names[0])
+	if err != nil {
+		return err
+	}
+	return x.sendBytes("application/wasm", module)
+}

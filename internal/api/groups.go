@@ -1,0 +1,81 @@
+package api
+
+import (
+	"tagalong/internal/api/schema"
+	"tagalong/internal/call"
+	"tagalong/internal/service"
+)
+
+// maxArchiveBytes has room for the largest group and its request records.
+const maxArchiveBytes = 256 << 20
+
+// onGroup checks the names of an endpoint under /v1/groups/{function}/{group}.
+func onGroup(serve func(*exchange, call.Group) *call.Error) func(*exchange) *call.Error {
+	return func(x *exchange) *call.Error {
+		group := call.Group{Function: x.names[0], Name: x.names[1]}
+		if err := checkGroup(group); err != nil {
+			return err
+		}
+		return serve(x, group)
+	}
+}
+
+func (s *Server) createGroup(x *exchange, group call.Group) *call.Error {
+	var body schema.GroupLevel
+	if err := x.decode(&body); err != nil {
+		return err
+	}
+	if body.Consistency == 0 {
+		return call.Errorf(call.BadRequest, `the body must give "consistency": strict, bounded or causal`)
+	}
+	return x.send(body, s.order(x.Context(), func(n service.Node, done func(*call.Error)) { n.Create(group, body.Consistency, done) }))
+}
+
+func (s *Server) inspectGroup(x *exchange, group call.Group) *call.Error {
+	info, err := ask(x.Context(), s, func(n service.Node, done func(service.GroupInfo, *call.Error)) { n.Inspect(group, done) })
+	info.Replicas, info.Copies, info.RecentMoves = orEmpty(info.Replicas), orEmpty(info.Copies), orEmpty(info.RecentMoves)
+	return x.send(info, err)
+}
+
+func (s *Server) moveGroup(x *exchange, group call.Group) *call.Error {
+	var body schema.Destination
+	if err := x.decode(&body); err != nil {
+		return err
+	}
+	if body.To == "" {
+		return call.Errorf(call.BadRequest, `the body must give "to": a node's name`)
+	}
+	return x.send(body, s.order(x.Context(), func(n service.Node, done func(*call.Error)) { n.Move(group, body.To, done) }))
+}
+
+func (s *Server) deleteGroup(x *exchange, group call.Group) *call.Error {
+	return x.send(struct{}{}, s.order(x.Context(), func(n service.Node, done func(*call.Error)) { n.Delete(group, done) }))
+}
+
+func (s *Server) exportGroup(x *exchange, group call.Group) *call.Error {
+	archive, err := ask(x.Context(), s, func(n service.Node, done func([]byte, *call.Error)) { n.Export(group, done) })
+	if err != nil {
+		return err
+	}
+	return x.sendBytes("application/octet-stream", archive)
+}
+
+func (s *Server) importGroup(x *exchange, group call.Group) *call.Error {
+	archive, err := x.body("archive", maxArchiveBytes)
+	if err != nil {
+		return err
+	}
+	return x.send(struct{}{}, s.order(x.Context(), func(n service.Node, done func(*call.Error)) { n.Import(group, archive, done) }))
+}
+
+func (s *Server) listGroups(x *exchange) *call.Error {
+	if err := checkFunction(x.names[0]); err != nil {
+		return err
+	}
+	cursor := x.URL.Query().Get("cursor")
+	return x.send(ask(x.Context(), s, func(n service.Node, done func(schema.GroupPage, *call.Error)) {
+		n.List(x.names[0], cursor, func(names []string, next string, err *call.Error) {
+			done(schema.GroupPage{Groups: orEmpty(names), Next: next}, err)
+		})
+	}))
+}

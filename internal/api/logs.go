@@ -1,0 +1,175 @@
+package api
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"tagalong/internal/api/schema"
+	"tagalong/internal/call"
+)
+
+const (
+	logLinesKept    = 500 // for each function, at each node
+	maxLogLineBytes = 4 << 10
+	minLogPoll      = 250 * time.Millisecond
+)
+
+// A logBook keeps each function's last lines in memory, for whoever asks.
+type logBook struct {
+	mu    sync.Mutex
+	rings map[string]*logRing
+}
+
+type logRing struct {
+	run   int64 // tells this ring's positions from those of an earlier process
+	next  uint64
+	lines []schema.LogLine
+}
+
+// A logCursor is a place in one node's ring.
+type logCursor struct {
+	Run  int64  `json:"run"`
+	Next uint64 `json:"next"`
+}
+
+type logQuestion struct {
+	call.Group           // with no Name for all of the function's groups
+	From       logCursor `json:"from"`
+}
+
+type logPage struct {
+	Lines  []schema.LogLine `json:"lines"`
+	Missed uint64           `json:"missed"`
+	Cursor logCursor        `json:"cursor"`
+}
+
+// FunctionLog records a line that a function logged. It may be called from any goroutine.
+func (s *Server) FunctionLog(group call.Group, method, text string) {
+	if len(text) > maxLogLineBytes {
+		text = strings.ToValidUTF8(text[:maxLogLineBytes], "") + "…"
+	}
+	s.logs.add(schema.LogLine{Time: s.now().UTC(), Node: s.cfg.Self.Name, Group: group, Method: method, Text: text})
+}
+
+func (b *logBook) add(line schema.LogLine) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	ring := b.rings[line.Function]
+	if ring == nil {
+		if b.rings == nil {
+			b.rings = map[string]*logRing{}
+		}
+		ring = &logRing{run: line.Time.UnixNano()}
+		b.rings[line.Function] = ring
+	}
+	if len(ring.lines) < logLinesKept {
+		ring.lines = append(ring.lines, line)
+	} else {
+		ring.lines[ring.next%logLinesKept] = line
+	}
+	ring.next++
+}
+
+func (b *logBook) read(q logQuestion) (page logPage) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	ring := b.rings[q.Function]
+	if ring == nil {
+		return page
+	}
+	from := ring.next - uint64(len(ring.lines))
+	if q.From.Run == ring.run {
+		page.Missed = from - min(from, q.From.Next)
+		from = max(from, q.From.Next)
+	}
+	for ; from < ring.next; from++ {
+		if line := ring.lines[from%logLinesKept]; q.Name == "" || q.Name == line.Name {
+			page.Lines = append(page.Lines, line)
+		}
+	}
+	page.Cursor = logCursor{ring.run, ring.next}
+	return page
+}
+
+// A logReader follows one function's lines at every node.
+type logReader struct {
+	x       *exchange
+	group   call.Group
+	cursors map[string]logCursor
+	lines   []schema.LogLine // heard, not yet written
+}
+
+func (s *Server) streamLogs(x *exchange) *call.Error {
+	var follow bool
+	if err := x.query("follow", &follow); err != nil {
+		return err
+	}
+	c, err := s.catalog(0)
+	if err != nil {
+		return err
+	}
+	r := &logReader{x: x, group: call.Group{Function: x.names[0], Name: x.URL.Query().Get("group")}, cursors: map[string]logCursor{}}
+	if _, ok := c.manifests[r.group.Function]; !ok {
+		return errNoFunction(r.group.Function)
+	}
+	x.w.Header().Set("Content-Type", "application/jsonl")
+	for s.alive.Err() == nil && s.cfg.Host.IsAdmin(x.token()) {
+		nodes := present(s.known.Load().members)
+		// A round of a large cluster is spread out, to about a thousand questions a second.
+		round := max(minLogPoll, time.Duration(len(nodes))*time.Millisecond)
+		next := time.After(round)
+		wait := statusWait
+		if follow {
+			wait = max(round, glanceWait) // a node that misses one round is asked for the same lines in the next
+		}
+		for _, a := range s.gather(x.Context(), nodes, r.questionFor, wait) {
+			r.hear(a, s.now())
+		}
+		if !r.write() || !follow {
+			break
+		}
+		select {
+		case <-next:
+		case <-x.Context().Done():
+			return nil
+		}
+	}
+	return nil
+}
+
+func (r *logReader) questionFor(node string) question {
+	return question{Logs: &logQuestion{r.group, r.cursors[node]}}
+}
+
+func (r *logReader) hear(a answer, now time.Time) {
+	var page logPage
+	if a.decode(&page) != nil {
+		return
+	}
+	if page.Missed > 0 {
+		if len(page.Lines) > 0 {
+			now = page.Lines[0].Time
+		}
+		r.lines = append(r.lines, schema.LogLine{Time: now, Node: a.node, Group: r.group, Text: fmt.Sprintf("(%d lines came too fast to keep)", page.Missed)})
+	}
+	r.lines, r.cursors[a.node] = append(r.lines, page.Lines...), page.Cursor
+}
+
+// write sends the lines heard, in order of time, and reports whether the client is still there.
+func (r *logReader) write() bool {
+	slices.SortStableFunc(r.lines, func(a, b schema.LogLine) int { return a.Time.Compare(b.Time) })
+	control, encoder := http.NewResponseController(r.x.w), json.NewEncoder(r.x.w)
+	_ = control.SetWriteDeadline(transferDeadline(0))
+	for _, line := range r.lines {
+		if encoder.Encode(line) != nil {
+			return false
+		}
+	}
+	r.lines = nil
+	return control.Flush() == nil
+}

@@ -1,0 +1,104 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"tagalong/internal/api/schema"
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/service"
+)
+
+const (
+	defaultEntries = 8
+	maxEntries     = 64
+)
+
+func (s *Server) healthz(x *exchange) *call.Error {
+	ctx, cancel := context.WithTimeout(x.Context(), 2*time.Second)
+	defer cancel()
+	ready, err := look(ctx, s, func(n service.Node) bool { return n.Status().Ready })
+	if err != nil || !ready {
+		return call.Errorf(call.NoQuorum, "the node is not ready: it is joining its cluster, loading functions or stalled")
+	}
+	return x.sendBytes("text/plain; charset=utf-8", []byte("ok\n"))
+}
+
+func (s *Server) listMembers(x *exchange) *call.Error {
+	members, err := look(x.Context(), s, service.Node.Members)
+	return x.send(schema.Members{Members: orEmpty(members)}, err)
+}
+
+func (s *Server) setStanding(x *exchange) *call.Error {
+	var body schema.Standing
+	if err := x.decode(&body); err != nil {
+		return err
+	}
+	if !slices.Contains([]member.Standing{member.Active, member.Draining, member.Removed}, body.Standing) {
+		return call.Errorf(call.BadRequest, `the body must give "standing": active, draining or removed`)
+	}
+	return x.send(body, s.order(x.Context(), func(n service.Node, done func(*call.Error)) { n.SetStanding(x.names[0], body.Standing, done) }))
+}
+
+// entries tells a client where to attach.
+func (s *Server) entries(x *exchange) *call.Error {
+	lat, lon, limit := s.cfg.Self.Lat, s.cfg.Self.Lon, defaultEntries
+	if err := x.query("lat", &lat, "lon", &lon, "limit", &limit); err != nil {
+		return err
+	}
+	if math.Abs(lat) > 90 || math.Abs(lon) > 180 || limit < 1 || limit > maxEntries {
+		return call.Errorf(call.BadRequest, "lat must be within ±90, lon within ±180, and limit between 1 and %d", maxEntries)
+	}
+	c, err := s.catalog(catalogLasts)
+	if err != nil {
+		return err
+	}
+	if x.caller.Kind == call.Player {
+		if _, err := c.limits.Spend(x.caller.ID, time.Now()); err != nil {
+			return err
+		}
+	}
+	return x.send(schema.Entries{Time: s.now().UnixMilli(), Entries: nearest(c.members, lat, lon, limit)}, nil)
+}
+
+// nearest ranks the active nodes for a place. Each of the first three is in a domain of its own
+// if there are that many, so that a client's standby doesn't fail with its entry.
+func nearest(members []member.Member, lat, lon float64, limit int) []schema.Entry {
+	// A regional counts as this much farther off than it is: it sits behind the edges' uplinks.
+	const regionalDetourKm = 50
+	type candidate struct {
+		*member.Member
+		km float64
+	}
+	var ranked []candidate
+	for i := range members {
+		if m := &members[i]; m.Standing == member.Active && m.URL != "" {
+			km := member.Kilometres(lat, lon, m.Lat, m.Lon)
+			if m.Kind == member.Regional {
+				km += regionalDetourKm
+			}
+			ranked = append(ranked, candidate{m, km})
+		}
+	}
+	slices.SortStableFunc(ranked, func(a, b candidate) int { return cmp.Compare(a.km, b.km) })
+	entries := []schema.Entry{}
+	for len(entries) < limit && len(ranked) > 0 {
+		next := 0
+		if len(entries) < 3 {
+			next = max(0, slices.IndexFunc(ranked, func(c candidate) bool {
+				return !slices.ContainsFunc(entries, func(e schema.Entry) bool { return e.Domain == c.Domain })
+			}))
+		}
+		entries = append(entries, entryOf(ranked[next].Profile))
+		ranked = slices.Delete(ranked, next, next+1)
+	}
+	return entries
+}
+
+func entryOf(p member.Profile) schema.Entry {
+	return schema.Entry{Name: p.Name, URL: p.URL, Kind: p.Kind, Metro: p.Metro, Domain: p.Domain, Lat: p.Lat, Lon: p.Lon}
+}

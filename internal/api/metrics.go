@@ -1,0 +1,151 @@
+package api
+
+import (
+	"cmp"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"tagalong/internal/api/schema"
+	"tagalong/internal/call"
+	"tagalong/internal/service"
+)
+
+// entryBudget is what is left of a player's 30 ms after 12 ms of radio.
+const entryBudget = 18 * time.Millisecond
+
+// A meter counts the calls that enter here. No label holds a user's text, so the number of series is fixed.
+type meter struct {
+	registry *prometheus.Registry
+	calls    *prometheus.CounterVec
+	onTime   prometheus.Counter
+	duration *prometheus.HistogramVec
+
+	mu      sync.Mutex
+	seconds history
+}
+
+func newMeter() *meter {
+	m := &meter{
+		registry: prometheus.NewRegistry(),
+		calls: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "tagalong_calls_total", Help: "Calls that entered here, by outcome: ok or an error's code.",
+		}, []string{"code"}),
+		onTime: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "tagalong_calls_on_time_total", Help: "Calls whose function's result or refusal left this entry within 18 ms.",
+		}),
+		duration: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "tagalong_call_duration_seconds", Help: "Time at this entry of the calls that succeeded.",
+			Buckets: []float64{.001, .002, .004, .008, .012, entryBudget.Seconds(), .03, .05, .1, .25, 1, 5},
+		}, []string{"level", "kind"}),
+	}
+	m.calls.WithLabelValues("ok")
+	for code := range schema.Statuses {
+		m.calls.WithLabelValues(string(code))
+	}
+	m.registry.MustRegister(m.calls, m.onTime, m.duration, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return m
+}
+
+func (m *meter) count(reply *call.Reply, took time.Duration, now time.Time) {
+	second := schema.Second{At: now.Unix(), Calls: 1}
+	if reply.Err != nil {
+		m.calls.WithLabelValues(string(reply.Err.Code)).Inc()
+	} else {
+		kind := "read"
+		if reply.Saved != 0 {
+			kind = "write"
+		}
+		m.calls.WithLabelValues("ok").Inc()
+		m.duration.WithLabelValues(reply.Level.String(), kind).Observe(took.Seconds())
+	}
+	if took <= entryBudget && (reply.Err == nil || reply.Err.Code == call.FunctionError) {
+		second.OnTime = 1
+		m.onTime.Inc()
+	}
+	m.mu.Lock()
+	m.seconds.add(second)
+	m.mu.Unlock()
+}
+
+func (m *meter) between(after, before int64) []schema.Second {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.seconds.between(after, before)
+}
+
+// A history sums calls by the second, for the last five minutes.
+type history [300]schema.Second
+
+func (h *history) slot(at int64) *schema.Second { return &h[uint64(at)%uint64(len(h))] }
+
+func (h *history) add(second schema.Second) {
+	switch slot := h.slot(second.At); {
+	case slot.At == second.At:
+		slot.Calls += second.Calls
+		slot.OnTime += second.OnTime
+	case slot.At < second.At:
+		*slot = second
+	}
+}
+
+// between gives the seconds that had calls, oldest first, without either bound.
+func (h *history) between(after, before int64) (seconds []schema.Second) {
+	for at := max(min(after, before)+1, before-int64(len(h))); at < before; at++ {
+		if slot := h.slot(at); slot.At == at {
+			seconds = append(seconds, *slot)
+		}
+	}
+	return seconds
+}
+
+func (s *Server) metrics(x *exchange) *call.Error {
+	status, err := look(x.Context(), s, service.Node.Status)
+	if err != nil {
+		return err
+	}
+	scrape := prometheus.NewRegistry()
+	gauge := func(name, help string, value float64) {
+		scrape.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "tagalong_" + name, Help: help}, func() float64 { return value }))
+	}
+	counter := func(name, help string, value uint64) {
+		scrape.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "tagalong_" + name + "_total", Help: help}, func() float64 { return float64(value) }))
+	}
+	oneIf := map[bool]float64{true: 1}
+	gauge("ready", "1 once the node has joined and loaded its functions.", oneIf[status.Ready])
+	gauge("cut_off", "1 while the node hears no peer.", oneIf[status.Isolated])
+	gauge("peers_down", "Peers that the node can't reach.", float64(len(status.Down)))
+	gauge("peers_awaited", "Peers whose word on its disk the node still needs.", float64(len(status.Awaiting)))
+	gauge("seats", "Replicas held.", float64(status.Seats))
+	gauge("groups_owned", "Groups owned.", float64(status.Owned))
+	gauge("groups_resident", "Groups in memory.", float64(status.Resident))
+	gauge("groups_under_strength", "Groups that the node must still repair.", float64(status.UnderStrength))
+	gauge("copies", "Non-voting copies and causal sites held.", float64(status.Copies))
+	gauge("calls_in_flight", "Calls that entered here and are not answered yet.", float64(status.InFlight))
+	gauge("sockets", "Open WebSockets.", float64(s.sockets.count()))
+	gauge("request_bytes", "Memory held by requests in flight.", float64(s.requests.used.Load()))
+	gauge("request_limit_bytes", "Memory that requests in flight may hold.", float64(s.requests.limit))
+	gauge("memory_limit_bytes", "The node's memory budget.", float64(int64(s.cfg.Self.MemoryMiB)<<20))
+	gauge("backlog_seconds", "How long the oldest event has waited for the node.", s.cfg.Host.Backlog().Seconds())
+	c := status.Counters
+	counter("function_runs", "Runs of functions.", c.Runs)
+	counter("births", "Groups created.", c.Births)
+	counter("moves", "Groups handed to another owner.", c.Moves)
+	counter("move_reversals", "Moves back to the previous owner within a minute.", c.Reversals)
+	counter("takeovers", "Groups taken over from a silent owner.", c.Takeovers)
+	counter("repairs", "Lost replicas replaced.", c.Repairs)
+	counter("evictions", "Groups dropped from memory.", c.Evictions)
+	counter("copied_bytes", "Bytes of state copied to other nodes.", c.BytesCopied)
+	counter("disk_syncs", "Syncs of the disk.", c.Syncs)
+	counter("peer_verdicts", "Times that a peer was found to be down.", c.Verdicts)
+	self := s.cfg.Self
+	scrape.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tagalong_node_info", Help: "Always 1; the labels describe the node.",
+		ConstLabels: prometheus.Labels{"node": self.Name, "kind": string(self.Kind), "metro": self.Metro, "domain": self.Domain, "version": cmp.Or(s.cfg.Version, "unknown")},
+	}, func() float64 { return 1 }))
+	promhttp.HandlerFor(prometheus.Gatherers{s.meter.registry, scrape}, promhttp.HandlerOpts{}).ServeHTTP(x.w, x.Request)
+	return nil
+}

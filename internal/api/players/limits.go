@@ -1,0 +1,89 @@
+package players
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/google/uuid"
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/time/rate"
+
+	"tagalong/internal/api/schema"
+	"tagalong/internal/call"
+)
+
+// maxIDLead bounds how far ahead of the cluster's clock a player's request ID may be.
+// A group forgets IDs in order, so one from the future would hold its records, or expire everyone else's.
+const maxIDLead = time.Minute
+
+// Limits holds each recent player's allowance at this entry.
+type Limits struct {
+	settings   schema.Players
+	allowances *lru.Cache[string, *Allowance]
+}
+
+// Allowance is what one player may still do.
+type Allowance struct {
+	calls, births *rate.Limiter
+	mayCreate     atomic.Int64 // calls in flight that could each give birth to a group
+}
+
+// NewLimits starts every player with a full allowance.
+func NewLimits(settings schema.Players) *Limits {
+	allowances, _ := lru.New[string, *Allowance](remembered) // fails only on a size below one
+	return &Limits{WithDefaults(settings), allowances}
+}
+
+// Spend takes one call from a player's allowance.
+func (l *Limits) Spend(player string, now time.Time) (*Allowance, *call.Error) {
+	a, ok := l.allowances.Get(player)
+	if !ok {
+		a = &Allowance{
+			calls:  rate.NewLimiter(rate.Limit(l.settings.CallsPerSecond), l.settings.CallBurst),
+			births: rate.NewLimiter(rate.Limit(l.settings.GroupsPerHour/3600), l.settings.GroupBurst),
+		}
+		if first, raced, _ := l.allowances.PeekOrAdd(player, a); raced {
+			a = first
+		}
+	}
+	if !a.calls.AllowN(now, 1) {
+		return nil, call.Errorf(call.Overloaded, "a player may make %g calls a second", l.settings.CallsPerSecond)
+	}
+	return a, nil
+}
+
+// Begin decides whether the request may create its group. End must follow.
+func (a *Allowance) Begin(req *call.Request, now time.Time) {
+	if float64(a.mayCreate.Add(1)) > a.births.TokensAt(now) {
+		a.mayCreate.Add(-1)
+		req.NoCreate = true
+	}
+}
+
+// End charges for the group that the request created.
+func (a *Allowance) End(req *call.Request, reply *call.Reply, now time.Time) {
+	if req.NoCreate {
+		return
+	}
+	// A caller who won't wait for a birth may have started one all the same.
+	leftEarly := reply.Err != nil && reply.Err.Code == call.Timeout && req.Timeout > 0 && req.Timeout < time.Second
+	if reply.Created || leftEarly {
+		a.births.ReserveN(now, 1)
+	}
+	a.mayCreate.Add(-1)
+}
+
+// CheckRequestID refuses an ID that a group would have to keep for longer than usual.
+func CheckRequestID(id string, now time.Time) *call.Error {
+	if id == "" {
+		return nil
+	}
+	parsed, err := uuid.Parse(id)
+	if err != nil || parsed.Version() != 7 || parsed.Variant() != uuid.RFC4122 || parsed.String() != id {
+		return call.Errorf(call.BadRequest, "a player's request ID must be a UUIDv7, in lower case with hyphens")
+	}
+	if lead := time.Unix(parsed.Time().UnixTime()).Sub(now); lead > maxIDLead {
+		return call.Errorf(call.BadRequest, "the request ID is %v ahead of the cluster's clock: correct yours by %s", lead.Round(time.Second), schema.TimeMs)
+	}
+	return nil
+}

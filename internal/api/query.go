@@ -1,0 +1,153 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"tagalong/internal/api/schema"
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/service"
+)
+
+// A question is what one node's Server asks another's. It has one of its fields.
+type question struct {
+	Report *reportQuestion `json:"report,omitempty"`
+	Glance *glanceQuestion `json:"glance,omitempty"`
+	Logs   *logQuestion    `json:"logs,omitempty"`
+}
+
+type reportQuestion struct {
+	Links bool `json:"links"`
+}
+
+// Answer serves a peer's Query, within a turn.
+func (s *Server) Answer(n service.Node, _ string, asked []byte) []byte {
+	s.learn(n)
+	var q question
+	_ = json.Unmarshal(asked, &q) // what this version can't read gets no answer
+	switch {
+	case q.Report != nil:
+		report := schema.NodeReport{Status: new(n.Status()), Process: s.process()}
+		if q.Report.Links {
+			report.Sent, report.Received = s.cfg.Host.Traffic()
+		}
+		return mustJSON(report)
+	case q.Glance != nil:
+		return mustJSON(s.glance(n, *q.Glance))
+	case q.Logs != nil:
+		return mustJSON(s.logs.read(*q.Logs))
+	}
+	return nil
+}
+
+// An answer is one node's, or why there is none.
+type answer struct {
+	node string
+	at   time.Time
+	data []byte
+	err  *call.Error
+}
+
+func (a answer) decode(into any) *call.Error {
+	if a.err != nil {
+		return a.err
+	}
+	if err := json.Unmarshal(a.data, into); err != nil {
+		return call.Errorf(call.Conflict, "its answer is unreadable, so it may run another version: %v", err)
+	}
+	return nil
+}
+
+// queryBatch is how many nodes are asked in one turn, so that calls get turns in between.
+const queryBatch = 32
+
+// put asks each node its question, and sends one answer for each to a channel that must have room for them.
+func (s *Server) put(nodes []string, questionFor func(node string) question, answers chan<- answer) {
+	for batch := range slices.Chunk(nodes, queryBatch) {
+		questions := make([][]byte, len(batch))
+		for i, node := range batch {
+			questions[i] = mustJSON(questionFor(node))
+		}
+		s.inTurn(func(n service.Node) {
+			for i, node := range batch {
+				n.Query(node, questions[i], func(data []byte, err *call.Error) { answers <- answer{node, time.Now(), data, err} })
+			}
+		})
+	}
+}
+
+// gather gives every node's answer, or an error for those that gave none within the wait.
+func (s *Server) gather(ctx context.Context, nodes []string, questionFor func(node string) question, wait time.Duration) map[string]answer {
+	gathered := make(map[string]answer, len(nodes))
+	silence := call.Errorf(call.Timeout, "no answer reached %s within %v", s.cfg.Self.Name, wait)
+	for _, node := range nodes {
+		gathered[node] = answer{node: node, err: silence}
+	}
+	answers := make(chan answer, len(nodes))
+	s.put(nodes, questionFor, answers)
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	for range nodes {
+		select {
+		case a := <-answers:
+			gathered[a.node] = a
+		case <-ctx.Done():
+			return gathered
+		}
+	}
+	return gathered
+}
+
+// roster lists the cluster's nodes. One that has not joined yet knows only itself.
+func (s *Server) roster(ctx context.Context) ([]member.Member, *call.Error) {
+	members, err := look(ctx, s, service.Node.Members)
+	if len(members) == 0 {
+		members = []member.Member{{Profile: s.cfg.Self, ID: member.IDOf(s.cfg.Self.Name), Standing: member.Active}}
+	}
+	return members, err
+}
+
+// present names the members that have not been removed.
+func present(members []member.Member) (names []string) {
+	for _, m := range members {
+		if m.Standing != member.Removed {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
+const statusWait = 3 * time.Second
+
+func (s *Server) status(x *exchange) *call.Error {
+	var q reportQuestion
+	if err := x.query("links", &q.Links); err != nil {
+		return err
+	}
+	members, err := s.roster(x.Context())
+	if err != nil {
+		return err
+	}
+	if name := x.URL.Query().Get("node"); name != "" {
+		i := slices.IndexFunc(members, func(m member.Member) bool { return m.Name == name })
+		if i < 0 {
+			return call.Errorf(call.NotFound, "there is no node %.200q", name)
+		}
+		members = members[i : i+1]
+	}
+	status := schema.ClusterStatus{Time: s.now().UTC(), Nodes: make([]schema.NodeStatus, len(members))}
+	answers := s.gather(x.Context(), present(members), func(string) question { return question{Report: &q} }, statusWait)
+	for i, m := range members {
+		node := &status.Nodes[i]
+		node.Member = m
+		if m.Standing == member.Removed {
+			node.Error = "it was removed"
+		} else if err := answers[m.Name].decode(&node.NodeReport); err != nil {
+			node.Error, node.NodeReport = err.Detail, schema.NodeReport{}
+		}
+	}
+	return x.send(status, nil)
+}

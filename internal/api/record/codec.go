@@ -1,0 +1,66 @@
+package record
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// A codec either appends fields to data or takes them from it.
+type codec struct {
+	data    []byte
+	reading bool
+	short   bool // data ran out; later fields read as zero
+}
+
+func number[T ~uint8 | ~uint64 | ~int64](c *codec, v *T) {
+	if !c.reading {
+		c.data = binary.AppendUvarint(c.data, uint64(*v))
+		return
+	}
+	x, n := binary.Uvarint(c.data)
+	if n <= 0 {
+		c.data, c.short = nil, true
+		return
+	}
+	*v, c.data = T(x), c.data[n:]
+}
+
+func (c *codec) flag(v *bool) {
+	var n uint64
+	if *v {
+		n = 1
+	}
+	if number(c, &n); c.reading {
+		*v = n != 0
+	}
+}
+
+func (c *codec) text(fields ...*string) {
+	for _, v := range fields {
+		if c.reading {
+			*v = string(c.take())
+		} else {
+			c.data = append(binary.AppendUvarint(c.data, uint64(len(*v))), *v...)
+		}
+	}
+}
+
+func (c *codec) bytes(v *[]byte) {
+	if c.reading {
+		*v = slices.Clone(c.take())
+	} else {
+		c.data = append(binary.AppendUvarint(c.data, uint64(len(*v))), *v...)
+	}
+}
+
+// take reads a length and gives that many bytes, in place.
+func (c *codec) take() []byte {
+	var n uint64
+	if number(c, &n); n > uint64(len(c.data)) {
+		c.data, c.short = nil, true
+		return nil
+	}
+	taken := c.data[:n]
+	c.data = c.data[n:]
+	return taken
+}

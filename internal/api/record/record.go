@@ -1,0 +1,153 @@
+// Package record encodes what clients and entries say to each other over a WebSocket. See docs/websocket.md.
+package record
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"tagalong/internal/call"
+)
+
+// The socket's address, version and limits.
+const (
+	Path        = "/v1/socket"
+	Subprotocol = "tagalong.v1"
+	// MaxMessageBytes bounds a client's message. It holds the largest call.
+	MaxMessageBytes = 2 << 20
+	// MaxObserved bounds the nodes that one socket hears about. The oldest makes room.
+	MaxObserved = 64
+)
+
+// Type says which fields of a Record count.
+type Type uint8
+
+// From the client.
+const (
+	Auth     Type = iota + 1 // Token
+	Call                     // Tag, Request
+	Watch                    // Tag, Request
+	Cancel                   // Tag
+	Approach                 // Arriving, and the Request's Group and Session
+	Observe                  // Node
+	Ping                     // Tag
+)
+
+// From the entry.
+const (
+	Welcome Type = iota + 129 // Node, Time, Expires
+	Result                    // Tag, Reply
+	Error                     // Tag, Reply with Err
+	Health                    // Node, Up
+	Pong                      // Tag, Time
+)
+
+// Record is one statement in either direction.
+type Record struct {
+	Type          Type
+	Tag           uint64
+	Token, Node   string
+	Arriving, Up  bool
+	Time, Expires int64 // Unix milliseconds
+	Request       call.Request
+	Reply         call.Reply
+}
+
+// Answer makes the Result or Error that carries a reply.
+func Answer(tag uint64, reply call.Reply) Record {
+	if reply.Err != nil {
+		return Record{Type: Error, Tag: tag, Reply: reply}
+	}
+	return Record{Type: Result, Tag: tag, Reply: reply}
+}
+
+// fields states each layout once, for both directions.
+func (r *Record) fields(c *codec) {
+	request, reply := &r.Request, &r.Reply
+	switch r.Type {
+	case Auth:
+		c.text(&r.Token)
+	case Call, Watch:
+		number(c, &r.Tag)
+		ms := uint64((request.Timeout + time.Millisecond - 1) / time.Millisecond)
+		if number(c, &ms); c.reading {
+			request.Timeout = time.Duration(min(ms, uint64(call.MaxTimeout/time.Millisecond))) * time.Millisecond
+		}
+		c.text(&request.Group.Function, &request.Group.Name, &request.Method, &request.ID, &request.Session)
+		c.bytes(&request.Argument)
+	case Cancel, Ping:
+		number(c, &r.Tag)
+	case Approach:
+		c.flag(&r.Arriving)
+		c.text(&request.Group.Function, &request.Group.Name, &request.Session)
+	case Observe:
+		c.text(&r.Node)
+	case Welcome:
+		c.text(&r.Node)
+		number(c, &r.Time)
+		number(c, &r.Expires)
+	case Result:
+		number(c, &r.Tag)
+		number(c, &reply.Level)
+		number(c, &reply.Saved)
+		number(c, &reply.Path)
+		c.flag(&reply.Created)
+		number(c, &reply.Epoch)
+		number(c, &reply.Version)
+		number(c, &reply.FunctionVersion)
+		c.text(&reply.Node, &reply.Session)
+		c.bytes(&reply.Result)
+	case Error:
+		if c.reading {
+			reply.Err = new(call.Error)
+		}
+		number(c, &r.Tag)
+		c.flag(&reply.Err.MaybeApplied)
+		c.text((*string)(&reply.Err.Code), &reply.Err.Detail, &reply.Session, &reply.Node)
+		number(c, &reply.Level)
+		number(c, &reply.Path)
+		number(c, &reply.Epoch)
+		number(c, &reply.Version)
+	case Health:
+		c.text(&r.Node)
+		c.flag(&r.Up)
+	case Pong:
+		number(c, &r.Tag)
+		number(c, &r.Time)
+	}
+}
+
+// Append adds the record to a message.
+func (r *Record) Append(message []byte) []byte {
+	// Most bodies need a length of one byte, so leave that much room and shift only the others.
+	c := codec{data: append(message, byte(r.Type), 0)}
+	body := len(c.data)
+	r.fields(&c)
+	var length [binary.MaxVarintLen64]byte
+	size := len(c.data) - body
+	n := binary.PutUvarint(length[:], uint64(size))
+	if n > 1 {
+		c.data = append(c.data, length[1:n]...)
+		copy(c.data[body+n-1:], c.data[body:body+size])
+	}
+	copy(c.data[body-1:], length[:n])
+	return c.data
+}
+
+// ErrMalformed reports a record that is cut short.
+var ErrMalformed = errors.New("malformed record")
+
+// Parse reads the first record of a message into r, which shares no memory with it.
+func (r *Record) Parse(message []byte) (rest []byte, err error) {
+	if len(message) == 0 {
+		return nil, ErrMalformed
+	}
+	*r = Record{Type: Type(message[0])}
+	outer := codec{reading: true, data: message[1:]}
+	body := codec{reading: true, data: outer.take()}
+	r.fields(&body)
+	if outer.short || body.short {
+		return nil, ErrMalformed
+	}
+	return outer.data, nil
+}

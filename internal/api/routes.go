@@ -1,0 +1,188 @@
+package api
+
+import (
+	"cmp"
+	_ "embed"
+	"encoding/json"
+	"net/http"
+	"net/http/pprof"
+	"net/url"
+	"strings"
+
+	"tagalong/internal/api/record"
+	"tagalong/internal/api/schema"
+	"tagalong/internal/call"
+)
+
+//go:embed openapi.yaml
+var openAPI []byte
+
+// audience says whose token an endpoint takes.
+type audience uint8
+
+const (
+	adminOnly audience = iota
+	anyPlayer
+	anyone
+)
+
+// A route matches a path segment by segment. "{name}" takes any one segment, and a final "..." the rest.
+//
+// http.ServeMux won't do: it redirects paths with "." or ".." in them and doesn't match a segment "%2F", and those are names here.
+type route struct {
+	method   string
+	segments []string
+	audience audience
+	serve    func(*exchange) *call.Error
+}
+
+func (s *Server) endpoints() []route {
+	at := func(pattern string, who audience, serve func(*exchange) *call.Error) route {
+		method, path, _ := strings.Cut(pattern, " ")
+		return route{method, strings.Split(path, "/"), who, serve}
+	}
+	routes := []route{
+		at("POST /v1/call/{function}/{group}/{method}", anyPlayer, s.call),
+		at("GET "+record.Path, anyone, s.openSocket), // browsers can't set its headers, so its first record has the token
+		at("GET /v1/entries", anyPlayer, s.entries),
+
+		at("GET /v1/groups/{function}", adminOnly, s.listGroups),
+		at("PUT /v1/groups/{function}/{group}", adminOnly, onGroup(s.createGroup)),
+		at("GET /v1/groups/{function}/{group}", adminOnly, onGroup(s.inspectGroup)),
+		at("DELETE /v1/groups/{function}/{group}", adminOnly, onGroup(s.deleteGroup)),
+		at("POST /v1/groups/{function}/{group}/move", adminOnly, onGroup(s.moveGroup)),
+		at("GET /v1/groups/{function}/{group}/archive", adminOnly, onGroup(s.exportGroup)),
+		at("PUT /v1/groups/{function}/{group}/archive", adminOnly, onGroup(s.importGroup)),
+
+		at("GET /v1/functions", adminOnly, s.listFunctions),
+		at("PUT /v1/functions/{function}", adminOnly, s.deploy),
+		at("POST /v1/functions/{function}/rollback", adminOnly, s.rollBack),
+		at("GET /v1/functions/{function}/logs", adminOnly, s.streamLogs),
+		at("GET /v1/modules/{hash}", adminOnly, s.module),
+
+		at("GET /v1/members", adminOnly, s.listMembers),
+		at("PUT /v1/members/{node}/standing", adminOnly, s.setStanding),
+		at("GET /v1/status", adminOnly, s.status),
+		at("GET /v1/overview", adminOnly, s.showOverview),
+
+		at("GET /v1/players", adminOnly, s.playerSettings),
+		at("PUT /v1/players", adminOnly, s.setPlayerSettings),
+		at("POST /v1/tokens", adminOnly, s.mintToken),
+		at("POST /v1/credentials/{credential}/rotate", adminOnly, s.rotate),
+
+		at("GET /healthz", anyone, s.healthz),
+		at("GET /metrics", adminOnly, s.metrics),
+		at("GET /openapi.yaml", anyone, func(x *exchange) *call.Error { return x.sendBytes("application/yaml", openAPI) }),
+		at("GET /debug/pprof/profile", adminOnly, handOver(pprof.Profile)),
+		at("GET /debug/pprof/trace", adminOnly, handOver(pprof.Trace)),
+		at("GET /debug/pprof/...", adminOnly, handOver(pprof.Index)),
+	}
+	if s.cfg.Console != nil {
+		toConsole := handOver(http.RedirectHandler("/console/", http.StatusFound).ServeHTTP)
+		routes = append(routes, at("GET /console/...", anyone, handOver(s.cfg.Console.ServeHTTP)), at("GET /console", anyone, toConsole), at("GET /", anyone, toConsole))
+	}
+	return routes
+}
+
+func handOver(handler http.HandlerFunc) func(*exchange) *call.Error {
+	return func(x *exchange) *call.Error {
+		handler(x.w, x.Request)
+		return nil
+	}
+}
+
+// match gives the segments that stand for the route's names, still escaped.
+func (r *route) match(segments []string) (names []string, ok bool) {
+	for i, want := range r.segments {
+		switch {
+		case i == len(segments):
+			return nil, false
+		case want == "...":
+			return names, true
+		case strings.HasPrefix(want, "{"):
+			names = append(names, segments[i])
+		case want != segments[i]:
+			return nil, false
+		}
+	}
+	return names, len(segments) == len(r.segments)
+}
+
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.Header.Get("Origin") == "" {
+		s.dispatch(w, r)
+	} else if c, err := s.catalog(catalogLasts); err != nil {
+		writeProblem(w, schema.ProblemOf(err))
+	} else {
+		c.cors.ServeHTTP(w, r, s.dispatch)
+	}
+}
+
+func (s *Server) dispatch(w http.ResponseWriter, r *http.Request) {
+	x := &exchange{Request: r, w: w, server: s}
+	defer x.release()
+	w.Header()["X-Content-Type-Options"] = []string{"nosniff"}
+	method := r.Method
+	if method == http.MethodHead {
+		method = http.MethodGet
+	}
+	// RawPath is the path as sent. EscapedPath would turn its "%2F" into "/" if it also held an unescaped letter such as "é".
+	segments := strings.Split(cmp.Or(r.URL.RawPath, r.URL.EscapedPath()), "/")
+	var allowed []string
+	for i := range s.routes {
+		route := &s.routes[i]
+		names, ok := route.match(segments)
+		if ok && route.method == method {
+			if err := s.enter(x, route, names); err != nil {
+				x.refuse(err)
+			}
+			return
+		}
+		if ok {
+			allowed = append(allowed, route.method)
+		}
+	}
+	if _, err := s.identify(x.token()); err != nil {
+		x.refuse(err)
+	} else if len(allowed) == 0 {
+		x.refuse(call.Errorf(call.NotFound, `there is no endpoint %.200q; a "/" inside a name is written %%2F`, r.URL.EscapedPath()))
+	} else {
+		w.Header().Set("Allow", strings.Join(allowed, ", "))
+		problem := schema.ProblemOf(call.Errorf(call.BadRequest, "this endpoint takes %s", strings.Join(allowed, " or ")))
+		problem.Status, problem.Title = http.StatusMethodNotAllowed, http.StatusText(http.StatusMethodNotAllowed)
+		writeProblem(w, problem)
+	}
+}
+
+func (s *Server) enter(x *exchange, route *route, names []string) *call.Error {
+	if route.audience != anyone {
+		who, err := s.identify(x.token())
+		if err != nil {
+			return err
+		}
+		if route.audience == adminOnly && who.Kind != call.Admin {
+			return call.Errorf(call.Forbidden, "this endpoint needs the admin token")
+		}
+		x.caller = who.Caller
+	}
+	for i, escaped := range names {
+		var err error
+		if names[i], err = url.PathUnescape(escaped); err != nil {
+			return call.Errorf(call.BadRequest, "bad path: %v", err)
+		}
+	}
+	x.names = names
+	return route.serve(x)
+}
+
+func writeProblem(w http.ResponseWriter, p schema.Problem) {
+	switch p.Code {
+	case call.Unauthenticated:
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	case call.Overloaded:
+		w.Header().Set("Retry-After", "1")
+	}
+	w.Header().Set("Content-Type", schema.ProblemType)
+	w.WriteHeader(p.Status)
+	_ = json.NewEncoder(w).Encode(p) // fails only if the client has gone
+}

@@ -1,0 +1,134 @@
+// Package schema holds the headers and JSON bodies that the HTTP API and its Go client share.
+package schema
+
+import (
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tagalong/internal/call"
+)
+
+// The headers of a call, in canonical form.
+const (
+	RequestID       = "Idempotency-Key"
+	Session         = "Tagalong-Session"
+	TimeoutMs       = "Tagalong-Timeout-Ms"
+	After           = "Tagalong-After"
+	Node            = "Tagalong-Node"
+	Epoch           = "Tagalong-Epoch"
+	Version         = "Tagalong-Version"
+	Saved           = "Tagalong-Saved"
+	Consistency     = "Tagalong-Consistency"
+	Path            = "Tagalong-Path"
+	FunctionVersion = "Tagalong-Function-Version"
+	Created         = "Tagalong-Created"
+	TimeMs          = "Tagalong-Time-Ms"
+)
+
+// ReplyHeaders lists those that a browser must be allowed to read.
+var ReplyHeaders = []string{Session, Node, Epoch, Version, Saved, Consistency, Path, FunctionVersion, Created, TimeMs}
+
+// MaxSessionBytes bounds the tokens that one call carries.
+const MaxSessionBytes = 32 << 10
+
+var (
+	savedNames = []string{"", call.SavedYes: "yes", call.SavedLocal: "local"}
+	pathNames  = []string{"cold_route", "rerouted", "retried", "failover", "caught_up"} // by bit
+)
+
+// WriteReply puts all of a reply but its result and error into headers.
+func WriteReply(h http.Header, r *call.Reply) {
+	values := make([]string, 0, len(ReplyHeaders)) // one allocation for all
+	set := func(name, value string) {
+		if value != "" {
+			values = append(values, value)
+			h[name] = slices.Clip(values[len(values)-1:])
+		}
+	}
+	set(Session, r.Session)
+	set(Node, r.Node)
+	set(Consistency, r.Level.String())
+	set(Saved, savedNames[r.Saved])
+	if r.Node != "" {
+		if r.Level == call.Strict || r.Epoch != 0 {
+			set(Epoch, strconv.FormatUint(r.Epoch, 10))
+		}
+		set(Version, strconv.FormatUint(r.Version, 10))
+		set(FunctionVersion, strconv.FormatUint(r.FunctionVersion, 10))
+	}
+	if r.Created {
+		set(Created, "yes")
+	}
+	var path []string
+	for bit, name := range pathNames {
+		if r.Path&(1<<bit) != 0 {
+			path = append(path, name)
+		}
+	}
+	set(Path, strings.Join(path, ","))
+}
+
+// ReadReply undoes WriteReply. What is absent or unknown reads as zero.
+func ReadReply(h http.Header) call.Reply {
+	r := call.Reply{Session: h.Get(Session), Node: h.Get(Node), Created: h.Get(Created) != ""}
+	_ = r.Level.UnmarshalText([]byte(h.Get(Consistency)))
+	r.Saved = call.Saved(max(0, slices.Index(savedNames, h.Get(Saved))))
+	r.Epoch, _ = strconv.ParseUint(h.Get(Epoch), 10, 64)
+	r.Version, _ = strconv.ParseUint(h.Get(Version), 10, 64)
+	r.FunctionVersion, _ = strconv.ParseUint(h.Get(FunctionVersion), 10, 64)
+	for name := range strings.SplitSeq(h.Get(Path), ",") {
+		if bit := slices.Index(pathNames, name); bit >= 0 {
+			r.Path |= 1 << bit
+		}
+	}
+	return r
+}
+
+// ProblemType is the content type of an error.
+const ProblemType = "application/problem+json"
+
+// Problem is an error as RFC 9457 has it.
+type Problem struct {
+	Title   string    `json:"title"`
+	Status  int       `json:"status"`
+	Code    call.Code `json:"code"`
+	Detail  string    `json:"detail"`
+	Applied string    `json:"applied"`
+}
+
+// Statuses gives the HTTP status of every code.
+var Statuses = map[call.Code]int{
+	call.BadRequest:      http.StatusBadRequest,
+	call.Unauthenticated: http.StatusUnauthorized,
+	call.Forbidden:       http.StatusForbidden,
+	call.NotFound:        http.StatusNotFound,
+	call.Conflict:        http.StatusConflict,
+	call.RequestExpired:  http.StatusGone,
+	call.TooLarge:        http.StatusRequestEntityTooLarge,
+	call.FunctionError:   http.StatusUnprocessableEntity,
+	call.Overloaded:      http.StatusTooManyRequests,
+	call.NoQuorum:        http.StatusServiceUnavailable,
+	call.Stale:           http.StatusServiceUnavailable,
+	call.SessionBehind:   http.StatusServiceUnavailable,
+	call.Timeout:         http.StatusGatewayTimeout,
+}
+
+// ProblemOf describes an error.
+func ProblemOf(err *call.Error) Problem {
+	p := Problem{Status: http.StatusInternalServerError, Code: err.Code, Detail: err.Detail, Applied: "no"}
+	if status, ok := Statuses[err.Code]; ok {
+		p.Status = status
+	}
+	if err.MaybeApplied {
+		p.Applied = "unknown"
+	}
+	p.Title = http.StatusText(p.Status)
+	return p
+}
+
+// Err undoes ProblemOf.
+func (p Problem) Err() *call.Error {
+	return &call.Error{Code: p.Code, Detail: p.Detail, MaybeApplied: p.Applied != "no"}
+}

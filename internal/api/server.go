@@ -1,0 +1,137 @@
+// Package api serves a node to clients and operators, over HTTP and a multiplexed WebSocket.
+//
+// Both adapters decode a call, pass it through admit, and hand it to the node within a turn.
+// The node's callbacks run within turns too, so they only ever queue an answer for another goroutine to write.
+package api
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/member"
+	"tagalong/internal/service"
+)
+
+// Host is the process around the node.
+type Host interface {
+	// Do runs f within a turn, on this goroutine or later on another. It must not be called within one.
+	Do(f func(service.Node))
+	// Backlog is how long the oldest event has waited for its turn.
+	Backlog() time.Duration
+	IsAdmin(token string) bool
+	// Deploy checks a module, stores it and makes its export the next version of a function.
+	Deploy(ctx context.Context, name string, module []byte, export string) (function.Deployment, *call.Error)
+	Module(ctx context.Context, hash string) ([]byte, *call.Error)
+	// Traffic counts the bytes exchanged with each peer. It is called within a turn.
+	Traffic() (sent, received map[string]uint64)
+	// Rotate replaces a credential and gives the new one.
+	Rotate(ctx context.Context, what, adminToken string) (string, *call.Error)
+}
+
+// Config is what a Server needs.
+type Config struct {
+	Self    member.Profile
+	Host    Host
+	Log     *slog.Logger
+	Version string
+	Console http.Handler // if not nil, served to anyone under /console/
+}
+
+// Server is an http.Handler for one life of one node.
+type Server struct {
+	cfg     Config
+	routes  []route
+	started time.Time
+	alive   context.Context
+	stop    context.CancelFunc
+
+	known    atomic.Pointer[catalog]
+	knownAt  atomic.Int64 // when known was last found current, as time since started
+	skew     atomic.Int64 // the cluster's clock less this machine's
+	requests budget       // for calls in flight and answers not yet written
+	idle     budget       // for open sockets
+
+	sockets    socketSet
+	silent     sync.Map // names of the nodes that are held to be down
+	approaches recentGroups
+	meter      *meter
+	logs       logBook
+	overview   overview
+}
+
+// New makes a Server. It starts no goroutine, and takes no turn.
+func New(cfg Config) *Server {
+	s := &Server{cfg: cfg, started: time.Now()}
+	s.alive, s.stop = context.WithCancel(context.Background())
+	memory := int64(cfg.Self.MemoryMiB) << 20
+	s.requests.limit = max(memory/8, 16<<20)
+	s.idle.limit = max(memory/4, 16<<20)
+	s.meter = newMeter()
+	s.routes = s.endpoints()
+	return s
+}
+
+// Close fails the requests in flight and drops every socket.
+func (s *Server) Close() {
+	s.stop()
+	for _, k := range s.sockets.list() {
+		k.close()
+	}
+	if c := s.known.Load(); c != nil {
+		c.login.Close()
+	}
+}
+
+// inTurn runs f within a turn, and keeps the Server's copy of the catalog and clock fresh on the way.
+func (s *Server) inTurn(f func(service.Node)) {
+	s.cfg.Host.Do(func(n service.Node) {
+		s.learn(n)
+		f(n)
+	})
+}
+
+// now is the time on the cluster's clock.
+func (s *Server) now() time.Time { return time.Now().Add(time.Duration(s.skew.Load())) }
+
+func errStopping() *call.Error {
+	return &call.Error{Code: call.Timeout, Detail: "the node is stopping", MaybeApplied: true}
+}
+
+// ask starts an operation within a turn, and waits for its outcome.
+func ask[T any](ctx context.Context, s *Server, start func(n service.Node, done func(T, *call.Error))) (value T, _ *call.Error) {
+	type outcome struct {
+		value T
+		err   *call.Error
+	}
+	finished := make(chan outcome, 1)
+	s.inTurn(func(n service.Node) {
+		start(n, func(value T, err *call.Error) { finished <- outcome{value, err} })
+	})
+	select {
+	case o := <-finished:
+		return o.value, o.err
+	case <-ctx.Done():
+		return value, &call.Error{Code: call.Timeout, Detail: "the node did not finish in time", MaybeApplied: true}
+	case <-s.alive.Done():
+		return value, errStopping()
+	}
+}
+
+// order is ask for an operation that gives nothing back.
+func (s *Server) order(ctx context.Context, start func(n service.Node, done func(*call.Error))) *call.Error {
+	_, err := ask(ctx, s, func(n service.Node, done func(struct{}, *call.Error)) {
+		start(n, func(err *call.Error) { done(struct{}{}, err) })
+	})
+	return err
+}
+
+// look is ask for what the node knows at once.
+func look[T any](ctx context.Context, s *Server, read func(service.Node) T) (T, *call.Error) {
+	return ask(ctx, s, func(n service.Node, done func(T, *call.Error)) { done(read(n), nil) })
+}

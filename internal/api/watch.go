@@ -1,0 +1,115 @@
+package api
+
+import (
+	"crypto/sha256"
+	"time"
+
+	"tagalong/internal/api/record"
+	"tagalong/internal/call"
+	"tagalong/internal/service"
+)
+
+const (
+	watchTimeout = call.WatchWindow + call.DefaultTimeout
+	// watchPace is the least time between two runs of one watch, so that a hot group's watchers cost it a bounded rate.
+	watchPace        = 50 * time.Millisecond
+	maxPlayerWatches = 64 // on one socket
+)
+
+// A watch turns a chain of held-back reads into pushed results. One read, or one pause, is under way at a time.
+type watch struct {
+	ticket
+	socket *socket
+	tag    uint64
+	last   *[sha256.Size]byte // of the result last pushed
+}
+
+func (k *socket) watch(tag uint64, req call.Request) func(service.Node) {
+	req.ID, req.Watch = "", true
+	w := &watch{ticket: ticket{Request: req}, socket: k, tag: tag}
+	err := k.server.admit(&w.ticket, socketCallBytes)
+	k.mu.Lock()
+	if err == nil && req.Caller.Kind == call.Player && len(k.watches) >= maxPlayerWatches {
+		err = call.Errorf(call.Overloaded, "a player's socket may hold %d watches", maxPlayerWatches)
+	} else if err == nil && !k.closed {
+		if k.watches == nil {
+			k.watches = map[uint64]*watch{}
+		}
+		k.watches[tag] = w
+	}
+	k.mu.Unlock()
+	if err != nil {
+		k.server.finish(&w.ticket, &call.Reply{})
+		k.refuse(tag, err)
+		return nil
+	}
+	return w.read
+}
+
+func (k *socket) cancelWatch(tag uint64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	delete(k.watches, tag)
+}
+
+func (w *watch) read(n service.Node) {
+	s, req, began := w.socket.server, w.Request, time.Now()
+	if err := s.checkWatchable(&req); err != nil {
+		w.end(call.Reply{Err: err})
+		return
+	}
+	if req.Watch, req.Timeout = w.last != nil, call.DefaultTimeout; req.Watch {
+		req.Timeout = watchTimeout
+	}
+	n.Call(req, func(reply call.Reply) {
+		if w.allowance != nil { // only the first read can create the group
+			w.allowance.End(&w.Request, &reply, time.Now())
+			w.allowance = nil
+		}
+		if reply.Err != nil {
+			w.end(reply)
+			return
+		}
+		w.push(reply)
+		time.AfterFunc(watchPace-time.Since(began), w.again)
+	})
+}
+
+// push sends a result on, unless it is the one that the client has.
+func (w *watch) push(reply call.Reply) {
+	w.After = reply.Version
+	if reply.Session != "" {
+		w.Session = reply.Session
+	}
+	if digest := sha256.Sum256(reply.Result); w.last == nil || digest != *w.last {
+		w.last = &digest
+		w.socket.send(record.Answer(w.tag, reply))
+	}
+}
+
+func (w *watch) again() {
+	k := w.socket
+	k.mu.Lock()
+	wanted, behind := k.watches[w.tag] == w, k.unsent != nil && k.unsent.Len() > pauseBytes
+	k.mu.Unlock()
+	if !wanted {
+		k.server.finish(&w.ticket, &call.Reply{})
+	} else if _, err := k.caller(); err != nil {
+		w.end(call.Reply{Err: err})
+	} else if behind || k.server.checkBacklog() != nil { // a slow client or a busy node skips versions
+		time.AfterFunc(watchPace, w.again)
+	} else {
+		k.server.inTurn(w.read)
+	}
+}
+
+func (w *watch) end(reply call.Reply) {
+	k := w.socket
+	k.server.finish(&w.ticket, &reply)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.watches[w.tag] == w {
+		delete(k.watches, w.tag)
+		k.sendLocked(new(record.Answer(w.tag, reply)))
+	}
+}
