@@ -1,0 +1,208 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"math"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"tagalong/internal/api/schema"
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/member"
+	"tagalong/internal/service"
+)
+
+// What Admin sends and receives. docs/reference.md describes the fields.
+type (
+	GroupInfo     = service.GroupInfo
+	Deployment    = function.Deployment
+	Member        = member.Member
+	Standing      = member.Standing
+	ClusterStatus = schema.ClusterStatus
+	NodeStatus    = schema.NodeStatus
+	Overview      = schema.Overview
+	LogLine       = schema.LogLine
+	Token         = schema.Token
+	Players       = schema.Players
+)
+
+// Admin manages a cluster through one of its nodes. Each method is one HTTP request, and its errors are [*Error].
+type Admin struct {
+	url string
+	web *web
+}
+
+// NewAdmin needs the admin token in cfg.
+func NewAdmin(url string, cfg Config) *Admin {
+	return &Admin{strings.TrimSuffix(url, "/"), newWeb(cfg)}
+}
+
+// Close frees its idle connections.
+func (a *Admin) Close() { a.web.http.CloseIdleConnections() }
+
+func (a *Admin) groupURL(function, group string) string {
+	return join(a.url+"/v1/groups", function, group)
+}
+
+func (a *Admin) functionURL(name string) string { return join(a.url+"/v1/functions", name) }
+
+func (a *Admin) do(ctx context.Context, method, address string, body any) error {
+	_, err := exchange[[]byte](ctx, a.web, method, address, body)
+	return err
+}
+
+// Ready gives nil if the node is ready for calls.
+func (a *Admin) Ready(ctx context.Context) error {
+	return a.do(ctx, http.MethodGet, a.url+"/healthz", nil)
+}
+
+// Call makes one attempt at a call, with the given session tokens. Use a [Client] for anything more.
+func (a *Admin) Call(ctx context.Context, req Request, session ...string) (Reply, error) {
+	reply := Reply{ID: req.ID, Entry: a.url, Attempts: 1, Reply: a.web.call(ctx, a.url, &call.Request{
+		Group: req.group(), Method: req.Method, Argument: req.Argument, ID: req.ID, Timeout: req.Timeout, Session: strings.Join(session, ","),
+	})}
+	if reply.Err != nil {
+		return reply, reply.Err
+	}
+	return reply, nil
+}
+
+// Create makes a group at a level. It is a Conflict if the group exists at another.
+func (a *Admin) Create(ctx context.Context, function, group string, level Level) error {
+	return a.do(ctx, http.MethodPut, a.groupURL(function, group), schema.GroupLevel{Consistency: level})
+}
+
+// Inspect says where a group is, and why.
+func (a *Admin) Inspect(ctx context.Context, function, group string) (GroupInfo, error) {
+	return exchange[GroupInfo](ctx, a.web, http.MethodGet, a.groupURL(function, group), nil)
+}
+
+// Move returns once the node owns the group.
+func (a *Admin) Move(ctx context.Context, function, group, to string) error {
+	return a.do(ctx, http.MethodPost, a.groupURL(function, group)+"/move", schema.Destination{To: to})
+}
+
+// Delete ends a group for good.
+func (a *Admin) Delete(ctx context.Context, function, group string) error {
+	return a.do(ctx, http.MethodDelete, a.groupURL(function, group), nil)
+}
+
+// List gives a page of a function's groups. The first cursor and the one after the last page are empty.
+func (a *Admin) List(ctx context.Context, function, cursor string) (groups []string, next string, _ error) {
+	page, err := exchange[schema.GroupPage](ctx, a.web, http.MethodGet, join(a.url+"/v1/groups", function)+"?cursor="+url.QueryEscape(cursor), nil)
+	return page.Groups, page.Next, err
+}
+
+// Export gives a group's state as an archive.
+func (a *Admin) Export(ctx context.Context, function, group string) ([]byte, error) {
+	return exchange[[]byte](ctx, a.web, http.MethodGet, a.groupURL(function, group)+"/archive", nil)
+}
+
+// Import replaces a group's state with an archive's.
+func (a *Admin) Import(ctx context.Context, function, group string, archive []byte) error {
+	return a.do(ctx, http.MethodPut, a.groupURL(function, group)+"/archive", archive)
+}
+
+// Deploy makes a module's export the next version of a function. Export may be empty if the module has one function.
+func (a *Admin) Deploy(ctx context.Context, name string, module []byte, export string) (Deployment, error) {
+	return exchange[Deployment](ctx, a.web, http.MethodPut, a.functionURL(name)+"?export="+url.QueryEscape(export), module)
+}
+
+// Functions lists every version of every function.
+func (a *Admin) Functions(ctx context.Context) ([]Deployment, error) {
+	list, err := exchange[schema.Functions](ctx, a.web, http.MethodGet, a.url+"/v1/functions", nil)
+	return list.Functions, err
+}
+
+// Rollback deploys an earlier version's code as the next version. Zero means the one before the current.
+func (a *Admin) Rollback(ctx context.Context, name string, version uint64) (Deployment, error) {
+	return exchange[Deployment](ctx, a.web, http.MethodPost, a.functionURL(name)+"/rollback", schema.Rollback{Version: version})
+}
+
+// Module gives the code with a hash.
+func (a *Admin) Module(ctx context.Context, hash string) ([]byte, error) {
+	return exchange[[]byte](ctx, a.web, http.MethodGet, join(a.url+"/v1/modules", hash), nil)
+}
+
+// LogQuery narrows Logs to one group, or has it wait for more lines.
+type LogQuery struct {
+	Group  string
+	Follow bool
+}
+
+// Logs visits a function's recent lines from every node. Following ends without an error only when the context does.
+func (a *Admin) Logs(ctx context.Context, function string, q LogQuery, visit func(LogLine)) error {
+	query := url.Values{"group": {q.Group}, "follow": {strconv.FormatBool(q.Follow)}}
+	response, failure := a.web.open(ctx, http.MethodGet, a.functionURL(function)+"/logs?"+query.Encode(), nil, nil)
+	if failure != nil {
+		return failure
+	}
+	defer func() { _ = response.Body.Close() }()
+	for lines := json.NewDecoder(response.Body); ; {
+		var line LogLine
+		switch err := lines.Decode(&line); {
+		case err == nil:
+			visit(line)
+		case q.Follow && ctx.Err() != nil, !q.Follow && err == io.EOF:
+			return nil
+		default:
+			return call.Errorf(Unavailable, "the log from %s broke off: %v", a.url, err)
+		}
+	}
+}
+
+// Members lists the cluster's nodes.
+func (a *Admin) Members(ctx context.Context) ([]Member, error) {
+	list, err := exchange[schema.Members](ctx, a.web, http.MethodGet, a.url+"/v1/members", nil)
+	return list.Members, err
+}
+
+// SetStanding makes a node "active", "draining" or "removed".
+func (a *Admin) SetStanding(ctx context.Context, node string, standing Standing) error {
+	return a.do(ctx, http.MethodPut, join(a.url+"/v1/members", node, "standing"), schema.Standing{Standing: standing})
+}
+
+// StatusQuery narrows Status to one node, or adds the bytes exchanged with each peer.
+type StatusQuery struct {
+	Node  string
+	Links bool
+}
+
+// Status asks the nodes how they are. One that doesn't answer has an Error and no Status.
+func (a *Admin) Status(ctx context.Context, q StatusQuery) (ClusterStatus, error) {
+	query := url.Values{"node": {q.Node}, "links": {strconv.FormatBool(q.Links)}}
+	return exchange[ClusterStatus](ctx, a.web, http.MethodGet, a.url+"/v1/status?"+query.Encode(), nil)
+}
+
+// Overview gives what the console shows.
+func (a *Admin) Overview(ctx context.Context) (Overview, error) {
+	return exchange[Overview](ctx, a.web, http.MethodGet, a.url+"/v1/overview", nil)
+}
+
+// Players gives the settings for players' logins and limits.
+func (a *Admin) Players(ctx context.Context) (Players, error) {
+	return exchange[Players](ctx, a.web, http.MethodGet, a.url+"/v1/players", nil)
+}
+
+// SetPlayers replaces them.
+func (a *Admin) SetPlayers(ctx context.Context, settings Players) error {
+	return a.do(ctx, http.MethodPut, a.url+"/v1/players", settings)
+}
+
+// MintToken makes a player's token for development. A zero ttl means an hour.
+func (a *Admin) MintToken(ctx context.Context, player string, ttl time.Duration) (Token, error) {
+	seconds := int64(math.Ceil(ttl.Seconds()))
+	return exchange[Token](ctx, a.web, http.MethodPost, a.url+"/v1/tokens", schema.TokenOrder{Player: player, TTLSeconds: seconds})
+}
+
+// Rotate replaces a credential, and gives the new one.
+func (a *Admin) Rotate(ctx context.Context, credential string) (string, error) {
+	token, err := exchange[Token](ctx, a.web, http.MethodPost, join(a.url+"/v1/credentials", credential, "rotate"), nil)
+	return token.Token, err
+}

@@ -1,0 +1,130 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"tagalong/internal/call"
+)
+
+// Options describe one Client of a Pool.
+type Options struct {
+	// Entries are the entry, a standby in another domain, and perhaps more, best first.
+	Entries []Entry
+	// Delay holds back every message to or from the named entry, to play a radio link in tests. It must not use the Client.
+	Delay func(entry string) time.Duration
+	// OnAttempt hears how each attempt ended, even one that ends after its call. It must not block.
+	OnAttempt func(Attempt)
+}
+
+// A Client is one player's session with a cluster. It is safe for concurrent use.
+type Client struct {
+	pool      *Pool
+	index     int // in the Pool, under its lock
+	ownsPool  bool
+	delay     func(entry string) time.Duration
+	onAttempt func(Attempt)
+
+	mu        sync.Mutex
+	deferred  []func() // run once the lock is released
+	routes    []*route
+	home      *route // where calls go
+	groups    map[call.Group]*group
+	calls     []*operation
+	roundTrip time.Duration // smoothed
+	unsaved   int
+	closed    bool
+}
+
+// NewClient starts to connect, and doesn't wait.
+func (p *Pool) NewClient(options Options) *Client {
+	c := &Client{pool: p, delay: options.Delay, onAttempt: options.OnAttempt, roundTrip: 50 * time.Millisecond}
+	p.add(c)
+	c.SetEntries(options.Entries...)
+	return c
+}
+
+// unlock releases the lock and runs what was put off, so that no callback or link is entered under it.
+func (c *Client) unlock() {
+	deferred := c.deferred
+	c.deferred = nil
+	c.mu.Unlock()
+	for _, f := range deferred {
+		f()
+	}
+}
+
+func (c *Client) later(f func()) { c.deferred = append(c.deferred, f) }
+
+// travel runs f after a message's way to or from an entry. The lock must not be held.
+func (c *Client) travel(l *link, f func()) {
+	if c.delay == nil {
+		f()
+	} else {
+		time.AfterFunc(c.delay(l.label()), f)
+	}
+}
+
+// transmit is travel for those who hold the lock.
+func (c *Client) transmit(l *link, f func()) { c.later(func() { c.travel(l, f) }) }
+
+// Go starts a call without a goroutine of its own. Done is called once, and must not block.
+func (c *Client) Go(req Request, done func(Reply, error)) {
+	c.start(&operation{request: req, done: done})
+}
+
+// Call runs a method, trying again under one request ID until it is answered or its time is up.
+// The error holds an [*Error], and also the context's error if that ended the call.
+func (c *Client) Call(ctx context.Context, req Request) (Reply, error) {
+	if err := ctx.Err(); err != nil {
+		return Reply{}, fmt.Errorf("%w: %w", call.Errorf(Timeout, "the call was not started"), err)
+	}
+	if deadline, ok := ctx.Deadline(); ok && req.Timeout == 0 {
+		req.Timeout = time.Until(deadline)
+	}
+	var reply Reply
+	finished := make(chan error, 1)
+	op := &operation{request: req, done: func(r Reply, err error) {
+		reply = r
+		finished <- err
+	}}
+	c.start(op)
+	var err error
+	select {
+	case err = <-finished:
+	case <-ctx.Done():
+		op.abandon()
+		if err = <-finished; err != nil {
+			err = fmt.Errorf("%w: %w", err, ctx.Err())
+		}
+	}
+	return reply, err
+}
+
+// Close fails the calls in flight, and drops the writes that [Client.Flush] would have saved.
+func (c *Client) Close() {
+	if c.leave(); c.ownsPool {
+		c.pool.Close()
+	}
+}
+
+func (c *Client) leave() {
+	c.mu.Lock()
+	defer c.unlock()
+	if c.closed {
+		return
+	}
+	c.closed = true
+	for len(c.calls) > 0 {
+		c.calls[0].fail(errClosed())
+	}
+	for _, r := range c.routes {
+		c.detach(r)
+	}
+	c.routes, c.home = nil, nil
+	c.pool.remove(c)
+}
+
+func errClosed() *Error { return call.Errorf(Unavailable, "the client is closed") }

@@ -1,0 +1,195 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"tagalong/internal/api/record"
+	"tagalong/internal/call"
+)
+
+const (
+	connectWithin = 5 * time.Second
+	pingEvery     = 15 * time.Second
+	deadAfter     = 3 * pingEvery
+)
+
+// A connection is one WebSocket. It ends with the entry's process, so what the entry held when it opened, it holds still.
+type connection struct {
+	ws     *websocket.Conn
+	drop   context.CancelFunc
+	buffer bytes.Buffer // the reader's
+}
+
+// backoff is the pause before another try: random, so that clients that failed together don't return together.
+func backoff(failures int, first, longest time.Duration) time.Duration {
+	ceiling := min(first<<min(failures, 16), longest)
+	return ceiling/2 + rand.N(ceiling/2)
+}
+
+func (l *link) stayConnected() {
+	for failures := 0; l.alive.Err() == nil; failures++ {
+		began := time.Now()
+		l.fail(l.converse())
+		if time.Since(began) > 2*connectWithin {
+			failures = 0
+		}
+		select {
+		case <-l.alive.Done():
+		case <-time.After(backoff(failures, 100*time.Millisecond, 2*time.Second)):
+		}
+	}
+}
+
+// converse runs one connection from dial to end, and says why it ended.
+func (l *link) converse() *Error {
+	ctx, drop := context.WithCancel(l.alive)
+	defer drop()
+	tooSlow := time.AfterFunc(connectWithin, drop)
+	defer tooSlow.Stop()
+	web := l.pool.web
+	token, failure := web.tokens.get(ctx)
+	if failure != nil {
+		return failure
+	}
+	unavailable := func(err error) *Error {
+		if ctx.Err() != nil {
+			return call.Errorf(Unavailable, "%s stopped answering", l.label())
+		}
+		return call.Errorf(Unavailable, "no connection to %s: %v", l.label(), err)
+	}
+	ws, response, err := websocket.Dial(ctx, l.url+record.Path, &websocket.DialOptions{HTTPClient: web.http, Subprotocols: []string{record.Subprotocol}})
+	if err != nil && response != nil && response.StatusCode >= 400 {
+		failure = problemIn(response)
+		failure.MaybeApplied = false
+		return failure
+	} else if err != nil {
+		return unavailable(err)
+	}
+	context.AfterFunc(ctx, func() { _ = ws.CloseNow() })
+	ws.SetReadLimit(-1) // the entry bounds what it holds for a client
+	c := &connection{ws: ws, drop: drop}
+	if err := c.write((&record.Record{Type: record.Auth, Token: token}).Append(nil)); err != nil {
+		return unavailable(err)
+	}
+	for welcomed := false; ; {
+		err := c.read(func(r *record.Record) {
+			refused := r.Type == record.Error && r.Tag == 0
+			switch {
+			case r.Type == record.Welcome && !welcomed:
+				welcomed = true
+				tooSlow.Stop()
+				l.open(ctx, c, r.Node)
+			case refused && !welcomed:
+				failure = r.Reply.Err
+			}
+			l.hear(r, c)
+		})
+		if failure != nil {
+			return failure
+		} else if err != nil {
+			return unavailable(err)
+		}
+		l.mu.Lock()
+		l.heard = time.Now()
+		l.mu.Unlock()
+	}
+}
+
+func (c *connection) write(message []byte) error {
+	return c.ws.Write(context.Background(), websocket.MessageBinary, message)
+}
+
+// read visits the records of the next message.
+func (c *connection) read(visit func(*record.Record)) error {
+	_, reader, err := c.ws.Reader(context.Background())
+	if err != nil {
+		return err
+	}
+	if c.buffer.Reset(); c.buffer.Cap() > 256<<10 {
+		c.buffer = bytes.Buffer{}
+	}
+	if _, err := c.buffer.ReadFrom(reader); err != nil {
+		return err
+	}
+	var r record.Record
+	for message := c.buffer.Bytes(); len(message) > 0; visit(&r) {
+		if message, err = r.Parse(message); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *link) open(ctx context.Context, c *connection, node string) {
+	l.publish("", func(n *news) {
+		n.node, n.connection, n.failure, n.silent = node, c, nil, nil
+		l.news, l.heard, l.pinged = n, time.Now(), time.Now()
+		for _, other := range l.observed {
+			l.queue(&record.Record{Type: record.Observe, Node: other})
+		}
+	})
+	go l.write(ctx, c)
+}
+
+func (l *link) write(ctx context.Context, c *connection) {
+	defer c.drop()
+	for {
+		l.mu.Lock()
+		var messages [][]byte
+		if l.news.connection == c {
+			messages, l.unsent, l.bytes = l.unsent, nil, 0
+		}
+		l.mu.Unlock()
+		for _, message := range messages {
+			if c.write(message) != nil {
+				return
+			}
+		}
+		select {
+		case <-l.wake:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (l *link) hear(r *record.Record, c *connection) {
+	web := l.pool.web
+	switch r.Type {
+	case record.Result, record.Error:
+		if r.Reply.Err != nil && r.Reply.Err.Code == Unauthenticated {
+			web.tokens.refused()
+		}
+		l.deliver(r.Tag, r.Reply, c)
+	case record.Health:
+		l.publish(r.Node, func(n *news) {
+			if n.silent = slices.DeleteFunc(slices.Clone(n.silent), func(node string) bool { return node == r.Node }); !r.Up {
+				n.silent = append(n.silent, r.Node)
+			}
+		})
+	case record.Welcome, record.Pong:
+		if web.clock.set(r.Time); r.Expires != 0 {
+			web.tokens.expiresAt(time.UnixMilli(r.Expires), time.UnixMilli(r.Time))
+		}
+	}
+}
+
+// fail ends every attempt on the link. Until it is open again, new ones fail at once.
+func (l *link) fail(failure *Error) {
+	var orphans map[uint64]*attempt
+	ended := *failure
+	l.publish("", func(n *news) {
+		ended.MaybeApplied = n.connection != nil // nothing is written before the welcome
+		n.connection, n.failure, n.silent = nil, failure, nil
+		orphans, l.pending, l.unsent, l.bytes = l.pending, map[uint64]*attempt{}, nil, 0
+	})
+	for _, a := range orphans {
+		a.answer(call.Reply{Err: &ended}, nil)
+	}
+}

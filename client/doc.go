@@ -1,0 +1,113 @@
+// Package client calls Tagalong functions from Go.
+//
+// A [Client] stands for one player. It keeps a WebSocket to its entry and another to a standby, changes between them when
+// one is out, and carries what the platform's promises need: request IDs, session tokens, and writes saved only locally.
+//
+//	player, err := client.Dial(ctx, client.Config{TokenSource: logIn}, "https://edge.example")
+//	reply, err := player.Call(ctx, client.Request{Function: "inventory", Group: "alice", Method: "list"})
+//
+// A [Pool] lets many Clients share sockets. [Admin] manages a cluster over plain HTTP.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"time"
+
+	"tagalong/internal/api/schema"
+	"tagalong/internal/call"
+)
+
+// Config says how to reach a cluster.
+type Config struct {
+	// Token is a bearer token that never changes. TokenSource, if set, is asked instead: at first,
+	// before its last token expires, and when one is refused. Its tokens must all name the same player.
+	Token       string
+	TokenSource func(context.Context) (string, error)
+	// HTTP makes each attempt a plain request. Such a client hears no notices, so it learns of an outage only by waiting.
+	HTTP bool
+	TLS  *tls.Config
+}
+
+// Entry is a node to attach to. Only its URL is required; its Name lets a standby report on it before it has answered.
+type Entry = schema.Entry
+
+// Request is one call.
+type Request struct {
+	Function, Group, Method string
+	Argument                []byte // must not change until the call ends
+	// ID makes a write apply at most once. Leave it empty, unless this repeats an earlier call.
+	ID      string
+	Timeout time.Duration // for all attempts together; zero means 5 s
+	Once    bool          // make a single attempt
+}
+
+func (r *Request) group() call.Group { return call.Group{Function: r.Function, Name: r.Group} }
+
+// Reply is the outcome of a call. With an error, only ID, Entry and Attempts are sure to be set.
+type Reply struct {
+	call.Reply
+	ID       string // the request ID: pass it in a Request to repeat this call safely
+	Entry    string // the entry that answered
+	Attempts int
+}
+
+// Attempt is one sending of a call to one entry, and what came of it.
+type Attempt struct {
+	Request        Request
+	Session        string // as sent
+	Entry          string
+	Sent, Received time.Time
+	Resend         bool // of a write that was saved only locally
+	Reply          Reply
+	Err            *Error
+}
+
+// Error is a refusal or a failure. Its MaybeApplied is false only if none of the call's attempts has changed state or ever will.
+type Error = call.Error
+
+// Code is the kind of an Error.
+type Code = call.Code
+
+// The codes of the HTTP API, and Unavailable, which means that no answer came from the entry.
+const (
+	BadRequest           = call.BadRequest
+	Unauthenticated      = call.Unauthenticated
+	Forbidden            = call.Forbidden
+	NotFound             = call.NotFound
+	Conflict             = call.Conflict
+	RequestExpired       = call.RequestExpired
+	TooLarge             = call.TooLarge
+	FunctionError        = call.FunctionError
+	Overloaded           = call.Overloaded
+	NoQuorum             = call.NoQuorum
+	Stale                = call.Stale
+	SessionBehind        = call.SessionBehind
+	Timeout              = call.Timeout
+	Unavailable     Code = "unavailable"
+)
+
+// CodeOf gives the code of the Error in err, or "" if there is none.
+func CodeOf(err error) Code {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.Code
+	}
+	return ""
+}
+
+// Level is a group's consistency.
+type Level = call.Level
+
+// The levels.
+const (
+	Strict  = call.Strict
+	Bounded = call.Bounded
+	Causal  = call.Causal
+)
+
+// How far a write has spread. A Client keeps one that is SavedLocal, and sends it again until it is SavedYes.
+const (
+	SavedYes   = call.SavedYes
+	SavedLocal = call.SavedLocal
+)

@@ -1,0 +1,150 @@
+package client
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"tagalong/internal/call"
+)
+
+const (
+	// An entry is told of the groups that are followed or were used this lately, up to this many.
+	recentUse     = 5 * time.Minute
+	maxApproaches = 32
+	never         = -time.Duration(1 << 62)
+)
+
+// A group is what a Client remembers of one.
+type group struct {
+	session  string
+	used     time.Duration // on the Pool's monotonic clock
+	site     *link         // the entry that gave a causal group's last token
+	unsaved  *unsavedWrites
+	causal   bool
+	tied     bool // other entries may be unable to meet the token
+	followed bool
+}
+
+func (c *Client) group(name call.Group) *group {
+	g := c.groups[name]
+	if g == nil {
+		if c.groups == nil {
+			c.groups = map[call.Group]*group{}
+		}
+		g = &group{used: never}
+		c.groups[name] = g
+	}
+	return g
+}
+
+// absorb takes in what a reply says about its group.
+func (c *Client) absorb(g *group, a *attempt, reply *call.Reply) {
+	if reply.Err != nil && reply.Err.Code == SessionBehind {
+		g.tied = true
+		return
+	}
+	if reply.Session == "" {
+		return
+	}
+	if reply.Level == Strict { // whose token is only a route
+		g.session = reply.Session
+		return
+	}
+	g.session, a.session = advance(g.session, a.session, reply.Session), reply.Session
+	if reply.Level == Causal {
+		r := c.routeTo(a.link)
+		g.causal, g.site = true, a.link
+		g.tied = reply.Saved == SavedLocal || r != nil && c.condition(r) == cutOff
+	}
+}
+
+// advance updates a set of tokens. A reply's token covers those that its call carried, but not those of calls that ran beside it.
+func advance(held, carried, got string) string {
+	if held == carried {
+		return got
+	}
+	covered := strings.Split(carried, ",")
+	kept := slices.DeleteFunc(strings.Split(held, ","), func(t string) bool { return t == "" || t == got || slices.Contains(covered, t) })
+	return strings.Join(append(kept, got), ",")
+}
+
+// Session gives a group's token, to hand this player's causal past to another Client or to keep across a restart.
+func (c *Client) Session(function, name string) string {
+	c.mu.Lock()
+	defer c.unlock()
+	if g := c.groups[call.Group{Function: function, Name: name}]; g != nil {
+		return g.session
+	}
+	return ""
+}
+
+// AddSession makes later calls to a group see all that a token stands for.
+func (c *Client) AddSession(function, name, token string) {
+	c.mu.Lock()
+	defer c.unlock()
+	if token != "" {
+		g := c.group(call.Group{Function: function, Name: name})
+		g.session, g.causal = advance(g.session, "", token), true
+	}
+}
+
+// Follow has a group kept near this Client although it may not be called for long.
+func (c *Client) Follow(function, name string) {
+	c.mu.Lock()
+	defer c.unlock()
+	id := call.Group{Function: function, Name: name}
+	if g := c.group(id); !g.followed && max(len(function), len(name)) <= call.MaxNameBytes {
+		g.followed = true
+		c.announce([]call.Request{{Group: id, Session: g.session}}, true)
+	}
+}
+
+// Forget stops drawing a group along until it is next called or followed. What the player has seen of it is still remembered.
+func (c *Client) Forget(function, name string) {
+	c.mu.Lock()
+	defer c.unlock()
+	if g := c.groups[call.Group{Function: function, Name: name}]; g != nil {
+		g.followed, g.used = false, never
+	}
+}
+
+// approach tells the entry which groups to expect calls for.
+func (c *Client) approach(arriving bool) {
+	now := c.elapsed()
+	var wanted []call.Request
+	for id, g := range c.groups {
+		if g.followed || now-g.used < recentUse {
+			wanted = append(wanted, call.Request{Group: id, Session: g.session})
+		}
+	}
+	age := func(r call.Request) time.Duration {
+		if g := c.groups[r.Group]; !g.followed {
+			return now - g.used
+		}
+		return 0
+	}
+	slices.SortFunc(wanted, func(a, b call.Request) int { return cmp.Compare(age(a), age(b)) })
+	c.announce(wanted[:min(len(wanted), maxApproaches)], arriving)
+}
+
+func (c *Client) announce(groups []call.Request, arriving bool) {
+	if c.home != nil && c.home.link != nil && len(groups) > 0 && !c.pool.plain {
+		l := c.home.link
+		c.transmit(l, func() { l.approach(groups, arriving) })
+	}
+}
+
+// remind renews the Client's hints, and drops what it no longer needs. A causal token is a promise, so it stays.
+func (c *Client) remind() {
+	c.mu.Lock()
+	defer c.unlock()
+	now := c.elapsed()
+	for _, op := range c.calls {
+		op.group.used = now
+	}
+	maps.DeleteFunc(c.groups, func(_ call.Group, g *group) bool { return !g.followed && !g.causal && now-g.used > 2*recentUse })
+	c.approach(false)
+}

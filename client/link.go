@@ -1,0 +1,222 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"tagalong/internal/api/record"
+	"tagalong/internal/call"
+)
+
+// What one link holds for an entry that doesn't answer.
+const (
+	maxPending     = 1 << 17
+	maxUnsentBytes = 64 << 20
+)
+
+type address struct{ name, url string }
+
+// A link is a Pool's line to one entry, across reconnections.
+type link struct {
+	address
+	pool  *Pool
+	alive context.Context
+	stop  context.CancelFunc
+
+	mu       sync.Mutex
+	news     *news
+	clients  map[*Client]struct{}
+	pending  map[uint64]*attempt
+	lastTag  uint64
+	unsent   [][]byte // whole messages
+	bytes    int      // in unsent
+	wake     chan struct{}
+	observed []string
+	needed   time.Time // when last seen in use
+	heard    time.Time
+	pinged   time.Time
+}
+
+// news is what a link knows at one moment. It never changes, so a Client knows only the last that has reached it.
+// With neither a connection nor a failure, the first dial is under way.
+type news struct {
+	serial     uint64
+	node       string
+	connection *connection
+	failure    *Error
+	silent     []string // the nodes that the entry can't hear; itself, if it is cut off
+}
+
+func newLink(p *Pool, at address) *link {
+	l := &link{
+		address: at, pool: p, news: &news{node: at.name}, needed: time.Now(),
+		clients: map[*Client]struct{}{}, pending: map[uint64]*attempt{}, wake: make(chan struct{}, 1),
+	}
+	l.alive, l.stop = context.WithCancel(p.alive)
+	if !p.plain {
+		go l.stayConnected()
+	}
+	return l
+}
+
+func (l *link) label() string { return cmp.Or(l.name, l.url) }
+
+func (l *link) detach(c *Client) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.clients, c)
+}
+
+// publish changes the news, and tells the Clients that care about the node; all of them, if none is named.
+func (l *link) publish(about string, change func(*news)) {
+	l.mu.Lock()
+	next := *l.news
+	next.serial++
+	change(&next)
+	l.news = &next
+	clients := slices.Collect(maps.Keys(l.clients))
+	l.mu.Unlock()
+	for _, c := range clients {
+		c.offer(l, &next, about)
+	}
+}
+
+// observe asks the entry for notices about other nodes, and gives the news so far.
+func (l *link) observe(nodes []string) *news {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, node := range nodes {
+		if node != "" && node != l.news.node && !slices.Contains(l.observed, node) {
+			l.observed = append(l.observed[max(0, len(l.observed)+1-record.MaxObserved):], node)
+			l.queue(&record.Record{Type: record.Observe, Node: node})
+		}
+	}
+	return l.news
+}
+
+// send starts an attempt, which hears exactly one end unless it is a watch that is cancelled.
+func (l *link) send(a *attempt) {
+	l.mu.Lock()
+	refusal := l.news.failure
+	switch {
+	case a.cancelled:
+	case refusal != nil:
+	case l.alive.Err() != nil || a.needs != nil && a.needs != l.news.connection:
+		refusal = call.Errorf(Unavailable, "the connection to %s was closed", l.label())
+	case len(l.pending) >= maxPending || l.bytes >= maxUnsentBytes:
+		refusal = call.Errorf(Overloaded, "too many calls are waiting for %s", l.label())
+	default:
+		l.lastTag++
+		a.tag, l.pending[l.lastTag] = l.lastTag, a
+		if l.pool.plain {
+			var ctx context.Context
+			ctx, a.abort = context.WithCancel(l.alive)
+			go l.post(ctx, a, a.request)
+		} else if a.watching {
+			l.queue(&record.Record{Type: record.Watch, Tag: a.tag, Request: a.request})
+		} else {
+			l.queue(&record.Record{Type: record.Call, Tag: a.tag, Request: a.request})
+		}
+	}
+	l.mu.Unlock()
+	if refusal != nil {
+		a.answer(call.Reply{Err: refusal}, nil)
+	}
+}
+
+// cancel ends a watch.
+func (l *link) cancel(a *attempt) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if a.cancelled = true; l.pending[a.tag] == a {
+		delete(l.pending, a.tag)
+		l.queue(&record.Record{Type: record.Cancel, Tag: a.tag})
+		if a.abort != nil {
+			a.abort()
+		}
+	}
+}
+
+// deliver passes a reply to its attempt, and reports whether that waits for more.
+func (l *link) deliver(tag uint64, reply call.Reply, from *connection) (more bool) {
+	l.mu.Lock()
+	a := l.pending[tag]
+	if more = a != nil && a.watching && reply.Err == nil; !more {
+		delete(l.pending, tag)
+	}
+	l.mu.Unlock()
+	if a != nil {
+		a.answer(reply, from)
+	}
+	return more
+}
+
+// post is an attempt over plain HTTP. A watch is a chain of them.
+func (l *link) post(ctx context.Context, a *attempt, req call.Request) {
+	defer a.abort()
+	for {
+		reply := l.pool.web.call(ctx, l.url, &req)
+		if !l.deliver(a.tag, reply, nil) {
+			return
+		}
+		req.Watch, req.After, req.Session = true, reply.Version, cmp.Or(reply.Session, req.Session)
+	}
+}
+
+func (l *link) approach(groups []call.Request, arriving bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, group := range groups {
+		l.queue(&record.Record{Type: record.Approach, Arriving: arriving, Request: group})
+	}
+}
+
+func (l *link) authenticate(token string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.queue(&record.Record{Type: record.Auth, Token: token})
+}
+
+// queue needs the link's lock. Records gather into one message until the writer is ready for it.
+func (l *link) queue(r *record.Record) {
+	const messageBytes = 48 << 10
+	if l.pool.plain || l.news.failure != nil || l.bytes >= maxUnsentBytes {
+		return
+	}
+	if n := len(l.unsent); n == 0 || len(l.unsent[n-1]) >= messageBytes {
+		l.unsent = append(l.unsent, make([]byte, 0, 256+len(r.Request.Argument)))
+	}
+	last := &l.unsent[len(l.unsent)-1]
+	before := len(*last)
+	*last = r.Append(*last)
+	l.bytes += len(*last) - before
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// tend keeps the connection alive, and reports whether the link is still wanted.
+func (l *link) tend(now time.Time) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.clients) > 0 || len(l.pending) > 0 {
+		l.needed = now
+	} else if now.Sub(l.needed) > idleSocket {
+		l.stop()
+		return false
+	}
+	if connection := l.news.connection; connection != nil {
+		if now.Sub(l.heard) > deadAfter {
+			connection.drop()
+		} else if now.Sub(l.pinged) > pingEvery {
+			l.pinged = now
+			l.queue(&record.Record{Type: record.Ping})
+		}
+	}
+	return true
+}

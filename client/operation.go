@@ -1,0 +1,378 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"tagalong/internal/call"
+)
+
+const (
+	firstBackoff   = 4 * time.Millisecond
+	longestBackoff = time.Second
+	// An entry is unusually silent after this many of a Client's usual round trips, within these bounds.
+	hedgeAfterTrips           = 3
+	soonestHedge, latestHedge = 50 * time.Millisecond, time.Second
+)
+
+// An operation is one call, across its attempts. The Client's lock guards it.
+type operation struct {
+	client  *Client
+	index   int // in the Client's calls
+	group   *group
+	request Request
+	done    func(Reply, error)
+	push    func(Reply) // set for a watch, which has no deadline
+	resend  *unsavedWrite
+
+	deadline  time.Time
+	timer     *time.Timer
+	open      []*attempt // not yet answered
+	attempts  int
+	failures  int
+	retryDue  bool
+	failedAt  *link
+	clearedAt *link // where its group's unsaved writes were just confirmed
+	lastError *Error
+	mintedAt  int64 // the clock's setting when the ID was made; zero for the caller's own ID
+	maybe     bool  // an attempt that has ended may have changed state
+	finished  bool
+}
+
+// An attempt is one sending of an operation.
+type attempt struct {
+	op       *operation
+	link     *link
+	request  call.Request
+	sent     time.Time
+	watching bool
+	needs    *connection // if set, no other will do
+	session  string      // the last that this attempt carried or, for a watch, brought
+	pushed   uint64      // of the results that the link has passed on, the last to arrive
+
+	// The link's:
+	tag       uint64
+	results   uint64
+	cancelled bool
+	abort     context.CancelFunc
+}
+
+func (c *Client) start(op *operation) {
+	c.mu.Lock()
+	defer c.unlock()
+	if !c.enlist(op) {
+		return
+	}
+	op.group.used = c.elapsed()
+	if op.request.ID == "" && op.push == nil {
+		op.mintID()
+	}
+	op.try()
+}
+
+// enlist makes an operation one of the Client's calls, or fails it.
+func (c *Client) enlist(op *operation) bool {
+	op.client, op.group, op.index = c, c.group(op.request.group()), len(c.calls)
+	op.deadline = time.Now().Add(cmp.Or(op.request.Timeout, call.DefaultTimeout))
+	c.calls = append(c.calls, op)
+	req := &op.request
+	switch {
+	case c.closed:
+		op.fail(errClosed())
+	case len(c.routes) == 0:
+		op.fail(call.Errorf(Unavailable, "the client has no entry"))
+	// An oversized call would cost everyone on the socket their connection.
+	case len(req.Argument) > call.MaxArgumentBytes:
+		op.fail(call.Errorf(TooLarge, "the argument is larger than %d bytes", call.MaxArgumentBytes))
+	case len(req.ID) > call.MaxRequestIDBytes:
+		op.fail(call.Errorf(TooLarge, "the request ID is larger than %d bytes", call.MaxRequestIDBytes))
+	case max(len(req.Function), len(req.Group), len(req.Method)) > call.MaxNameBytes:
+		op.fail(call.Errorf(BadRequest, "a name is longer than %d bytes", call.MaxNameBytes))
+	case op.resend == nil && c.unsaved >= maxUnsaved && op.group.unsaved != nil:
+		op.fail(call.Errorf(Overloaded, "%d writes are still saved only at a cut-off site", c.unsaved))
+	}
+	return !op.finished
+}
+
+func (op *operation) mintID() {
+	clock := &op.client.pool.web.clock
+	op.mintedAt, op.request.ID = clock.startMs.Load(), clock.newID()
+}
+
+func (op *operation) waitsOn(l *link) bool {
+	return slices.ContainsFunc(op.open, func(a *attempt) bool { return a.link == l })
+}
+
+// try makes the next attempt, at the best entry that hasn't one open.
+func (op *operation) try() {
+	op.retryDue = false
+	if r, _ := op.client.pick(op); r != nil {
+		op.tryAt(r)
+	} else if op.push != nil {
+		op.setback(nil, call.Errorf(Unavailable, "the client has no entry"))
+	} else {
+		op.wakeIn(latestHedge)
+	}
+}
+
+func (op *operation) tryAt(r *route) {
+	if op.client.holdBack(op, r) {
+		op.wakeIn(time.Until(op.deadline))
+	} else {
+		op.send(r, op.group.session)
+	}
+}
+
+func (op *operation) send(r *route, session string) {
+	c, req, now := op.client, &op.request, time.Now()
+	a := &attempt{op: op, link: r.link, sent: now, watching: op.push != nil, session: session, request: call.Request{
+		Group: req.group(), Method: req.Method, Argument: req.Argument, ID: req.ID, Session: session,
+	}}
+	if !a.watching {
+		a.request.Timeout = min(max(op.deadline.Sub(now), time.Millisecond), call.MaxTimeout)
+	}
+	if op.group.unsaved != nil && op.resend == nil {
+		a.needs = r.connection()
+	}
+	op.open, op.clearedAt = append(op.open, a), nil
+	op.attempts++
+	c.transmit(a.link, func() { a.link.send(a) })
+	op.wakeIn(c.patience())
+}
+
+func (c *Client) patience() time.Duration {
+	return min(max(hedgeAfterTrips*c.roundTrip, soonestHedge), latestHedge)
+}
+
+// wakeIn sets the operation's one timer, for no later than its end.
+func (op *operation) wakeIn(d time.Duration) {
+	if op.push == nil {
+		d = min(d, time.Until(op.end()))
+	} else if !op.retryDue {
+		return
+	}
+	if op.timer == nil {
+		op.timer = time.AfterFunc(d, op.wake)
+	} else {
+		op.timer.Reset(d)
+	}
+}
+
+func (op *operation) end() time.Time {
+	if len(op.open) > 0 {
+		return op.deadline.Add(grace)
+	}
+	return op.deadline
+}
+
+func (op *operation) wake() {
+	c := op.client
+	c.mu.Lock()
+	defer c.unlock()
+	switch now := time.Now(); {
+	case op.finished:
+	case op.push == nil && !now.Before(op.end()):
+		op.fail(op.whyLate())
+	case op.push == nil && !now.Before(op.deadline):
+		op.wakeIn(grace)
+	case op.retryDue:
+		op.try()
+	case op.push == nil:
+		op.hedge()
+	}
+}
+
+func (op *operation) whyLate() *Error {
+	if op.lastError != nil {
+		return op.lastError
+	}
+	return call.Errorf(Timeout, "no answer came in time")
+}
+
+// hedge tries a second entry if the first has told this Client nothing for unusually long.
+func (op *operation) hedge() {
+	c := op.client
+	if len(op.open) == 1 && !op.request.Once {
+		first := c.routeTo(op.open[0].link)
+		if next, its := c.pick(op); next != nil && its == fit && (first == nil || c.elapsed()-first.heard >= c.patience()) {
+			op.tryAt(next)
+			return
+		}
+	}
+	op.wakeIn(c.patience())
+}
+
+// reconsider tries elsewhere at once if every entry that has the operation is out, and a better one is at hand.
+func (op *operation) reconsider() {
+	c := op.client
+	if op.finished || len(op.open) == 0 {
+		return
+	}
+	if op.push != nil {
+		op.followHome()
+		return
+	}
+	state := unreached
+	for _, a := range op.open {
+		r := c.routeTo(a.link)
+		if r == nil { // left behind at a change of cell, and as good as ever
+			return
+		}
+		state = min(state, c.condition(r))
+	}
+	if state < cutOff || state == cutOff && op.group.causal {
+		return
+	}
+	if op.resend != nil {
+		op.fail(call.Errorf(Unavailable, "%s went silent", op.open[0].link.label()))
+	} else if next, its := c.pick(op); next != nil && its < state && !op.request.Once {
+		op.retryDue = false
+		op.tryAt(next)
+	}
+}
+
+// answer takes a reply from the link to the Client. No lock is held.
+func (a *attempt) answer(reply call.Reply, from *connection) {
+	c := a.op.client
+	var serial uint64
+	if a.watching && reply.Err == nil { // these come from one goroutine, and may overtake each other on the way
+		a.results++
+		serial = a.results
+	}
+	c.travel(a.link, func() {
+		c.mu.Lock()
+		defer c.unlock()
+		if serial == 0 || serial > a.pushed {
+			a.pushed = serial
+			a.op.receive(a, reply, from)
+		}
+	})
+}
+
+func (op *operation) receive(a *attempt, got call.Reply, from *connection) {
+	c, now := op.client, time.Now()
+	reply := Reply{Reply: got, ID: a.request.ID, Entry: a.link.label(), Attempts: op.attempts}
+	if c.onAttempt != nil {
+		report := Attempt{Request: op.request, Session: a.request.Session, Entry: reply.Entry, Sent: a.sent, Received: now, Resend: op.resend != nil, Reply: reply, Err: got.Err}
+		report.Request.ID = a.request.ID
+		c.later(func() { c.onAttempt(report) })
+	}
+	c.judge(a, got.Err, from != nil, now)
+	i := slices.Index(op.open, a)
+	if op.finished || i < 0 {
+		return
+	}
+	c.absorb(op.group, a, &got)
+	if a.watching && got.Err == nil {
+		op.failures = 0
+		op.push(reply)
+		return
+	}
+	op.open = slices.Delete(op.open, i, i+1)
+	if got.Err != nil {
+		op.maybe = op.maybe || got.Err.MaybeApplied
+		op.setback(&reply, got.Err)
+		op.failedAt = a.link
+		return
+	}
+	for _, loser := range op.open {
+		if r := c.routeTo(loser.link); r != nil && loser.sent.Before(a.sent) && c.elapsed()-r.heard >= now.Sub(loser.sent) {
+			c.suspect(r)
+		}
+	}
+	if got.Saved == SavedLocal {
+		c.keep(op, a, from)
+	}
+	op.finish(reply, nil)
+}
+
+// judge learns about an entry from how an attempt ended.
+func (c *Client) judge(a *attempt, err *Error, overSocket bool, now time.Time) {
+	r := c.routeTo(a.link)
+	switch {
+	case r == nil:
+	case overSocket || c.pool.plain && (err == nil || err.Code != Unavailable && err.Code != Timeout):
+		r.heard, r.suspectUntil = c.elapsed(), 0
+		if err == nil && !a.watching {
+			c.roundTrip += (min(now.Sub(a.sent), 2*c.patience()) - c.roundTrip) / 4
+		}
+	case c.pool.plain:
+		c.suspect(r)
+	}
+}
+
+func (c *Client) suspect(r *route) {
+	r.suspectUntil = c.elapsed() + suspectFor
+	c.attachEnough()
+}
+
+// setback plans another attempt after an error, or ends the operation with it.
+func (op *operation) setback(reply *Reply, err *Error) {
+	if op.lastError = err; op.request.Once || !op.curable(err) {
+		op.failWith(reply, err)
+		return
+	}
+	first := firstBackoff
+	if err.Code == Overloaded {
+		first *= 8
+	}
+	op.retryDue = true
+	op.wakeIn(backoff(op.failures, first, longestBackoff))
+	op.failures++
+}
+
+// curable reports whether another attempt may fare better.
+func (op *operation) curable(err *Error) bool {
+	web := op.client.pool.web
+	switch err.Code {
+	case Overloaded, NoQuorum, Stale, SessionBehind, Timeout, Unavailable:
+		return true
+	case Unauthenticated:
+		return web.tokens.source != nil
+	case BadRequest, RequestExpired:
+		// The ID may have come from a clock that has since been found wrong. While it has had no effect, another can replace it.
+		drift := time.Duration(web.clock.startMs.Load()-op.mintedAt) * time.Millisecond
+		if op.mintedAt != 0 && drift.Abs() > 10*time.Second && !op.maybe && len(op.open) == 0 {
+			op.mintID()
+			return true
+		}
+	}
+	return false
+}
+
+func (op *operation) abandon() {
+	op.client.mu.Lock()
+	defer op.client.unlock()
+	if !op.finished {
+		op.fail(op.whyLate())
+	}
+}
+
+func (op *operation) fail(err *Error) { op.failWith(nil, err) }
+
+func (op *operation) failWith(last *Reply, cause *Error) {
+	reply := Reply{ID: op.request.ID, Attempts: op.attempts}
+	if last != nil {
+		reply = *last
+	}
+	// An attempt that is still open may yet run, whatever the others were told.
+	reply.Err = &Error{Code: cause.Code, Detail: cause.Detail, MaybeApplied: op.push == nil && (op.maybe || len(op.open) > 0)}
+	op.finish(reply, reply.Err)
+}
+
+func (op *operation) finish(reply Reply, err error) {
+	c := op.client
+	op.finished = true
+	if op.timer != nil {
+		op.timer.Stop()
+	}
+	if op.push != nil {
+		op.unsubscribe()
+	}
+	last := c.calls[len(c.calls)-1]
+	c.calls[op.index], last.index = last, op.index
+	c.calls = slices.Delete(c.calls, len(c.calls)-1, len(c.calls))
+	c.later(func() { op.done(reply, err) })
+}

@@ -1,0 +1,233 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+)
+
+// suspectFor is how long an entry is avoided after the standby answered a call on which it stayed silent.
+const suspectFor = 5 * time.Second
+
+// A route is what one Client knows of one entry.
+type route struct {
+	address
+	link    *link // nil unless attached
+	news    *news // nil until the first arrives
+	leaving bool  // no longer listed, and kept until its successor is ready
+	// On the Pool's monotonic clock:
+	heard, suspectUntil time.Duration
+}
+
+// A condition says how fit an entry is for calls, best first.
+type condition int
+
+const (
+	fit        condition = 0
+	connecting condition = 6
+	cutOff     condition = 8 // still serves causal groups
+	silent     condition = 12
+	unreached  condition = 16
+)
+
+func (c *Client) elapsed() time.Duration { return time.Since(c.pool.web.clock.start) }
+
+func (r *route) node() string {
+	if r.news != nil {
+		return r.news.node
+	}
+	return r.name
+}
+
+func (r *route) connection() *connection {
+	if r.news == nil {
+		return nil
+	}
+	return r.news.connection
+}
+
+func (r *route) reports(node string) bool {
+	return r.news != nil && slices.Contains(r.news.silent, node)
+}
+
+func (c *Client) condition(r *route) condition {
+	switch {
+	case r.link == nil || r.news != nil && r.news.failure != nil:
+		return unreached
+	case r.reports(r.node()):
+		return cutOff
+	// To a witness that is itself cut off, everyone is silent.
+	case slices.ContainsFunc(c.routes, func(witness *route) bool { return witness.reports(r.node()) && !witness.reports(witness.node()) }):
+		return silent
+	case r.connection() == nil && !c.pool.plain && r != c.home && c.home != nil:
+		return connecting
+	}
+	return fit
+}
+
+// SetEntries moves the Client to another cell. It goes on using its last entry until the new one is connected.
+func (c *Client) SetEntries(entries ...Entry) {
+	c.mu.Lock()
+	defer c.unlock()
+	if c.closed {
+		return
+	}
+	old := c.routes
+	c.routes = make([]*route, 0, len(entries)+1)
+	for _, e := range entries {
+		at := address{e.Name, strings.TrimSuffix(e.URL, "/")}
+		same := func(r *route) bool { return r.url == at.url }
+		if i := slices.IndexFunc(old, same); i >= 0 {
+			old[i].leaving = false
+			c.routes = append(c.routes, old[i])
+			old = slices.Delete(old, i, i+1)
+		} else if !slices.ContainsFunc(c.routes, same) {
+			c.routes = append(c.routes, &route{address: at})
+		}
+	}
+	for _, r := range old {
+		if r.leaving = true; r == c.home {
+			c.routes = append(c.routes, r)
+		} else {
+			c.detach(r)
+		}
+	}
+	c.steer()
+}
+
+// Entry names the entry that calls go to now.
+func (c *Client) Entry() string {
+	c.mu.Lock()
+	defer c.unlock()
+	if c.home == nil {
+		return ""
+	}
+	return cmp.Or(c.home.node(), c.home.url)
+}
+
+func (c *Client) detach(r *route) {
+	if r.link != nil {
+		r.link.detach(c)
+		r.link, r.news = nil, nil
+	}
+}
+
+// steer follows any change in what the Client knows: it settles which entries to hold and which is home, and moves calls off those that are out.
+func (c *Client) steer() {
+	c.attachEnough()
+	before := c.home
+	var best *route
+	for _, r := range c.routes {
+		if best == nil || c.condition(r) < c.condition(best) {
+			best = r
+		}
+	}
+	c.home = best
+	if best != nil && best != before && best.link != nil {
+		c.approach(true)
+	}
+	c.routes = slices.DeleteFunc(c.routes, func(r *route) bool {
+		if r.leaving && r != c.home {
+			c.detach(r)
+			return true
+		}
+		return false
+	})
+	for _, op := range slices.Clone(c.calls) {
+		op.reconsider()
+	}
+}
+
+// attachEnough holds a link to each entry, in order, until two of them are not known to be out.
+func (c *Client) attachEnough() {
+	usable, attached := 0, false
+	for _, r := range c.routes {
+		if usable >= 2 && r != c.home {
+			c.detach(r)
+			continue
+		}
+		if r.link == nil {
+			r.link, attached = c.pool.attach(c, &r.address), true
+		}
+		if c.condition(r) <= connecting && c.elapsed() >= r.suspectUntil {
+			usable++
+		}
+	}
+	if attached {
+		c.observe()
+	}
+}
+
+// observe asks each entry to report on the others.
+func (c *Client) observe() {
+	var nodes []string
+	for _, r := range c.routes {
+		if r.link != nil {
+			nodes = append(nodes, r.node())
+		}
+	}
+	for _, r := range c.routes {
+		if l := r.link; l != nil && !c.pool.plain {
+			c.transmit(l, func() { c.offer(l, l.observe(nodes), "") })
+		}
+	}
+}
+
+// offer sends news on its way to the Client, unless it is about a node that is nothing to it.
+func (c *Client) offer(l *link, n *news, about string) {
+	c.mu.Lock()
+	defer c.unlock()
+	if about == "" || about == n.node || slices.ContainsFunc(c.routes, func(r *route) bool { return r.link != nil && r.node() == about }) {
+		c.transmit(l, func() { c.learn(l, n) })
+	}
+}
+
+func (c *Client) learn(l *link, n *news) {
+	c.mu.Lock()
+	defer c.unlock()
+	r := c.routeTo(l)
+	if r == nil || r.news != nil && r.news.serial >= n.serial {
+		return
+	}
+	renamed := r.node() != n.node
+	if r.news = n; renamed {
+		c.observe()
+	}
+	c.steer()
+}
+
+func (c *Client) routeTo(l *link) *route {
+	if i := slices.IndexFunc(c.routes, func(r *route) bool { return r.link == l }); i >= 0 && l != nil {
+		return c.routes[i]
+	}
+	return nil
+}
+
+// pick chooses the entry for an operation's next attempt, or nil if each has one already.
+func (c *Client) pick(op *operation) (best *route, its condition) {
+	const away, justFailed, suspect = 1, 2, 4
+	now, lowest := c.elapsed(), condition(0)
+	for _, r := range c.routes {
+		if r.link == nil || op.waitsOn(r.link) {
+			continue
+		}
+		state := c.condition(r)
+		cost := state
+		if r.link == op.group.site && op.group.tied && state <= cutOff {
+			cost = -away // it alone holds what this client has seen
+		} else if r != c.home {
+			cost += away
+		}
+		if r.link == op.failedAt {
+			cost += justFailed
+		}
+		if now < r.suspectUntil {
+			cost += suspect
+		}
+		if best == nil || cost < lowest {
+			best, its, lowest = r, state, cost
+		}
+	}
+	return best, its
+}

@@ -1,0 +1,93 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"tagalong/internal/call"
+)
+
+// renewPause keeps a refused token from turning every call into a request to the login service.
+const renewPause = time.Second
+
+// tokens holds the current bearer token, and asks the source for one at a time.
+type tokens struct {
+	source  func(context.Context) (string, error)
+	renewed func(token string)
+
+	mu       sync.Mutex
+	current  string
+	failure  error
+	renewing chan struct{} // closed when the source has answered
+	asked    time.Time
+	due      time.Time // on the cluster's clock
+}
+
+// get waits for a renewal that is under way.
+func (t *tokens) get(ctx context.Context) (string, *Error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.current == "" {
+		t.renewLocked()
+	}
+	if renewing := t.renewing; renewing != nil && t.due.IsZero() {
+		t.mu.Unlock()
+		select {
+		case <-renewing:
+		case <-ctx.Done():
+		}
+		t.mu.Lock()
+	}
+	if t.current == "" && t.source != nil {
+		return "", call.Errorf(Unauthenticated, "the token source gave no token: %v", t.failure)
+	}
+	return t.current, nil
+}
+
+// refused says that the current token is no good.
+func (t *tokens) refused() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.due = time.Time{}
+	t.renewLocked()
+}
+
+// expiresAt plans a renewal for when a quarter of the token's remaining life is left.
+func (t *tokens) expiresAt(expires, now time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.due.IsZero() {
+		t.due = expires.Add(-expires.Sub(now) / 4)
+	}
+}
+
+func (t *tokens) renewIfDue(now time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.due.IsZero() && now.After(t.due) {
+		t.renewLocked()
+	}
+}
+
+func (t *tokens) renewLocked() {
+	if t.source == nil || t.renewing != nil || time.Since(t.asked) < renewPause {
+		return
+	}
+	t.renewing, t.asked = make(chan struct{}), time.Now()
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
+		defer cancel()
+		token, err := t.source(ctx)
+		t.mu.Lock()
+		if t.failure = err; err == nil {
+			t.current, t.due = token, time.Time{}
+		}
+		close(t.renewing)
+		t.renewing = nil
+		t.mu.Unlock()
+		if err == nil && t.renewed != nil {
+			t.renewed(token)
+		}
+	}()
+}

@@ -1,0 +1,176 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"tagalong/internal/call"
+)
+
+const (
+	maxUnsaved   = 1024 // in one Client
+	resendEvery  = time.Second
+	resendWithin = time.Second
+)
+
+// An unsavedWrite was acknowledged by a cut-off site alone, and would be lost with that site's disk.
+type unsavedWrite struct {
+	request    Request
+	session    string // as first sent: what the write depends on
+	link       *link  // where it is held
+	connection *connection
+}
+
+// unsavedWrites are one group's, in order.
+//
+// A call must see them, so it goes only to an entry that has confirmed them on the connection that it will use.
+// Otherwise it waits for a pass, which sends them to that entry one at a time.
+type unsavedWrites struct {
+	writes  []*unsavedWrite
+	waiting []*operation
+	passing bool
+	timer   *time.Timer // for the next pass that no call asks for
+	saved   chan struct{}
+}
+
+// keep remembers a write that was saved only locally.
+func (c *Client) keep(op *operation, a *attempt, from *connection) {
+	g := op.group
+	if g.unsaved == nil {
+		g.unsaved = &unsavedWrites{saved: make(chan struct{})}
+		g.unsaved.timer = time.AfterFunc(resendEvery, func() { c.resendUnasked(g) })
+	}
+	u := g.unsaved
+	i := slices.IndexFunc(u.writes, func(w *unsavedWrite) bool { return w.request.ID == op.request.ID })
+	if i < 0 {
+		request := op.request
+		request.Argument, request.Timeout, request.Once = slices.Clone(request.Argument), resendWithin, true
+		i, u.writes = len(u.writes), append(u.writes, &unsavedWrite{request: request, session: a.request.Session})
+		c.unsaved++
+	}
+	u.writes[i].link, u.writes[i].connection = a.link, from
+}
+
+func (u *unsavedWrites) allAt(r *route) bool {
+	return !slices.ContainsFunc(u.writes, func(w *unsavedWrite) bool { return w.link != r.link || w.connection != r.connection() })
+}
+
+// holdBack makes an operation wait if its group's unsaved writes aren't known to be at the entry.
+func (c *Client) holdBack(op *operation, r *route) bool {
+	u := op.group.unsaved
+	// Plain HTTP can't tell a restarted entry from the same one, so there each call asks.
+	if u == nil || u.allAt(r) && (!c.pool.plain || op.clearedAt == r.link) {
+		return false
+	}
+	if !slices.Contains(u.waiting, op) {
+		u.waiting = append(u.waiting, op)
+	}
+	if !u.passing {
+		u.passing = true
+		c.resend(op.group, r.link, 0, "")
+	}
+	return true
+}
+
+func (c *Client) resendUnasked(g *group) {
+	c.mu.Lock()
+	defer c.unlock()
+	if u := g.unsaved; u != nil && !u.passing && !c.closed {
+		if r, _ := c.pick(&operation{group: g}); r != nil {
+			u.passing = true
+			c.resend(g, r.link, 0, "")
+		} else {
+			u.timer.Reset(resendEvery)
+		}
+	}
+}
+
+// resend goes on with a pass from the i-th write. Each carries the token of the one before, which keeps their order.
+func (c *Client) resend(g *group, l *link, i int, previous string) {
+	u, r := g.unsaved, c.routeTo(l)
+	if i == len(u.writes) || i > 0 && r != nil && u.allAt(r) {
+		c.endPass(g, l, nil)
+		return
+	}
+	if r == nil {
+		c.endPass(g, l, call.Errorf(Unavailable, "the client has left %s", l.label()))
+		return
+	}
+	w := u.writes[i]
+	op := &operation{request: w.request, resend: w}
+	op.done = func(reply Reply, _ error) {
+		c.mu.Lock()
+		defer c.unlock()
+		switch {
+		case reply.Err != nil && (op.curable(reply.Err) || reply.Err.Code == Unauthenticated):
+			c.endPass(g, l, reply.Err)
+		case reply.Saved == SavedLocal:
+			c.resend(g, l, i+1, reply.Session)
+		default: // saved, or refused for good: if the first site's disk survives, it counts all the same
+			u.writes = slices.Delete(u.writes, i, i+1)
+			c.unsaved--
+			c.resend(g, l, i, cmp.Or(reply.Session, previous))
+		}
+	}
+	if c.enlist(op) {
+		session := w.session
+		if previous != "" {
+			session = advance(session, "", previous)
+		}
+		op.send(r, session)
+	}
+}
+
+func (c *Client) endPass(g *group, l *link, failure *Error) {
+	u := g.unsaved
+	waiting := u.waiting
+	u.passing, u.waiting = false, nil
+	if len(u.writes) == 0 {
+		u.timer.Stop()
+		close(u.saved)
+		g.unsaved = nil
+	} else {
+		u.timer.Reset(resendEvery)
+	}
+	for _, op := range waiting {
+		switch {
+		case op.finished:
+		case failure != nil:
+			op.failedAt = l
+			op.setback(nil, failure)
+		default:
+			op.clearedAt, op.failedAt = l, nil
+			op.try()
+		}
+	}
+}
+
+// Unsaved counts the writes that are so far held only by a cut-off site and this Client.
+func (c *Client) Unsaved() int {
+	c.mu.Lock()
+	defer c.unlock()
+	return c.unsaved
+}
+
+// Flush waits until the writes that are unsaved now have been saved. Use it before Close.
+func (c *Client) Flush(ctx context.Context) error {
+	c.mu.Lock()
+	var awaited []chan struct{}
+	for _, g := range c.groups {
+		if g.unsaved != nil {
+			awaited = append(awaited, g.unsaved.saved)
+			g.unsaved.timer.Reset(0)
+		}
+	}
+	c.unlock()
+	for _, saved := range awaited {
+		select {
+		case <-saved:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}

@@ -1,0 +1,63 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"iter"
+)
+
+// Watch gives the result of a read method, and again whenever it changes, across changes of cell and outages.
+// A slow reader skips to the newest. The sequence ends with the context, or with an error that trying again can't cure.
+func (c *Client) Watch(ctx context.Context, req Request) iter.Seq2[Reply, error] {
+	return func(yield func(Reply, error) bool) {
+		newest, ended := make(chan Reply, 1), make(chan error, 1)
+		var last *Reply
+		req.ID, req.Once = "", false
+		op := &operation{request: req, done: func(_ Reply, err error) { ended <- err }}
+		op.push = func(reply Reply) {
+			// After a change of entry, a bounded group's copy may be behind the last one.
+			if last != nil && reply.Level != Causal && reply.Version < last.Version {
+				return
+			}
+			changed := last == nil || !bytes.Equal(reply.Result, last.Result)
+			if last = &reply; changed {
+				select {
+				case <-newest:
+				default:
+				}
+				newest <- reply
+			}
+		}
+		c.start(op)
+		defer op.abandon()
+		for {
+			select {
+			case reply := <-newest:
+				if !yield(reply, nil) {
+					return
+				}
+			case err := <-ended:
+				yield(Reply{}, err)
+				return
+			case <-ctx.Done():
+				return
+			}
+		}
+	}
+}
+
+// followHome moves a watch to where a new one would go.
+func (op *operation) followHome() {
+	if best, _ := op.client.pick(&operation{group: op.group}); best != nil && best.link != op.open[0].link {
+		op.unsubscribe()
+		op.failedAt = nil
+		op.try()
+	}
+}
+
+func (op *operation) unsubscribe() {
+	for _, a := range op.open {
+		op.client.transmit(a.link, func() { a.link.cancel(a) })
+	}
+	op.open = nil
+}

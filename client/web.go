@@ -1,0 +1,167 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"tagalong/internal/api/schema"
+	"tagalong/internal/call"
+)
+
+// web makes authenticated HTTP requests.
+type web struct {
+	http   *http.Client
+	tokens tokens
+	clock  clock
+}
+
+func newWeb(cfg Config) *web {
+	transport := &http.Transport{
+		Proxy: http.ProxyFromEnvironment, TLSClientConfig: cfg.TLS, DisableCompression: true,
+		MaxIdleConnsPerHost: 256, IdleConnTimeout: 30 * time.Second, TLSHandshakeTimeout: connectWithin,
+	}
+	w := &web{http: &http.Client{Transport: transport}}
+	w.tokens.source, w.tokens.current = cfg.TokenSource, cfg.Token
+	w.clock.start = time.Now()
+	w.clock.set(w.clock.start.UnixMilli())
+	return w
+}
+
+// join adds names to a path, each as one segment whatever it holds.
+func join(path string, names ...string) string {
+	for _, name := range names {
+		if name == "." || name == ".." {
+			path += "/" + strings.Repeat("%2E", len(name))
+		} else {
+			path += "/" + url.PathEscape(name)
+		}
+	}
+	return path
+}
+
+// open sends a request. It gives the response if there was one, and an error unless that was a success, whose body the caller must close.
+func (w *web) open(ctx context.Context, method, address string, header http.Header, body []byte) (*http.Response, *Error) {
+	token, failure := w.tokens.get(ctx)
+	if failure != nil {
+		return nil, failure
+	}
+	// net/http sends a request again by itself when a kept connection breaks, so count them.
+	var connections atomic.Int32
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connections.Add(1) }})
+	request, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(body))
+	if err != nil {
+		return nil, call.Errorf(BadRequest, "%v", err)
+	}
+	if header != nil {
+		request.Header = header
+	}
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := w.http.Do(request)
+	if err != nil {
+		return nil, lost(err, connections.Load() > 0)
+	}
+	if ms, err := strconv.ParseInt(response.Header.Get(schema.TimeMs), 10, 64); err == nil {
+		w.clock.set(ms)
+	}
+	if response.StatusCode/100 == 2 {
+		return response, nil
+	}
+	failure = problemIn(response)
+	failure.MaybeApplied = failure.MaybeApplied || connections.Load() > 1
+	if failure.Code == Unauthenticated {
+		w.tokens.refused()
+	}
+	return response, failure
+}
+
+func problemIn(response *http.Response) *Error {
+	defer func() { _ = response.Body.Close() }()
+	var problem schema.Problem
+	data, _ := io.ReadAll(io.LimitReader(response.Body, 1<<20))
+	if json.Unmarshal(data, &problem) != nil || problem.Code == "" { // from a proxy, say
+		return &Error{Code: Unavailable, Detail: response.Status + ": " + strconv.Quote(string(data[:min(len(data), 200)])), MaybeApplied: true}
+	}
+	return problem.Err()
+}
+
+// lost describes a request that got no answer.
+func lost(err error, sent bool) *Error {
+	code := Unavailable
+	if errors.Is(err, context.DeadlineExceeded) {
+		code = Timeout
+	}
+	return &Error{Code: code, Detail: err.Error(), MaybeApplied: sent}
+}
+
+func readAll(response *http.Response, failure *Error) ([]byte, *Error) {
+	if failure != nil {
+		return nil, failure
+	}
+	defer func() { _ = response.Body.Close() }()
+	data, err := io.ReadAll(response.Body)
+	if err != nil {
+		return nil, lost(err, true)
+	}
+	return data, nil
+}
+
+// grace is how long after a call's time is up the entry's own account of it is still awaited.
+const grace = 250 * time.Millisecond
+
+// call makes one attempt.
+func (w *web) call(ctx context.Context, base string, req *call.Request) (reply call.Reply) {
+	timeout := cmp.Or(req.Timeout, call.DefaultTimeout)
+	header := http.Header{schema.TimeoutMs: {strconv.FormatInt(timeout.Milliseconds(), 10)}}
+	if req.ID != "" {
+		header.Set(schema.RequestID, req.ID)
+	}
+	if req.Session != "" {
+		header.Set(schema.Session, req.Session)
+	}
+	if req.Watch {
+		header.Set(schema.After, strconv.FormatUint(req.After, 10))
+		timeout += call.WatchWindow
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout+grace)
+	defer cancel()
+	response, failure := w.open(ctx, http.MethodPost, join(base+"/v1/call", req.Group.Function, req.Group.Name, req.Method), header, req.Argument)
+	if response != nil {
+		reply = schema.ReadReply(response.Header)
+	}
+	reply.Result, reply.Err = readAll(response, failure)
+	return reply
+}
+
+// exchange sends bytes as they are and anything else as JSON, and reads the answer likewise.
+func exchange[T any](ctx context.Context, w *web, method, address string, in any) (out T, _ error) {
+	body, raw := in.([]byte)
+	header := http.Header{"Content-Type": {"application/octet-stream"}}
+	if !raw && in != nil {
+		var err error
+		if body, err = json.Marshal(in); err != nil {
+			return out, call.Errorf(BadRequest, "%v", err)
+		}
+		header.Set("Content-Type", "application/json")
+	}
+	data, failure := readAll(w.open(ctx, method, address, header, body))
+	if failure != nil {
+		return out, failure
+	}
+	if raw, ok := any(&out).(*[]byte); ok {
+		*raw = data
+	} else if err := json.Unmarshal(data, &out); err != nil {
+		return out, lost(err, true)
+	}
+	return out, nil
+}
