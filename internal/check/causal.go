@@ -40,8 +40,8 @@ type attempt struct {
 // its own writes, those that it read, and all that they in turn depended on.
 type causalCheck struct {
 	*group
-	keys   map[key]*causalKey
-	chains int32
+	keys  map[key]*causalKey
+	forks int32
 }
 
 func (g *group) causal(ctx context.Context, requests []*request) *Finding {
@@ -91,10 +91,10 @@ func (c *causalCheck) attempts(requests []*request) (attempts []*attempt) {
 	slices.SortStableFunc(attempts, func(a, b *attempt) int { return cmp.Compare(a.op.Start, b.op.Start) })
 
 	sessions, latest := map[uint64]*session{}, map[uint64]*attempt{}
-	for _, a := range attempts {
+	for i, a := range attempts {
 		client := a.op.Client
 		if sessions[client] == nil || client == 0 {
-			sessions[client] = &session{past: past{own: mark{chain: c.newChain()}}}
+			sessions[client] = &session{past: past{own: mark{chain: int32(i + 1)}}}
 		}
 		a.session, a.alone = sessions[client], true
 		if client == 0 || a.op.Code == history.NoAnswer {
@@ -108,11 +108,6 @@ func (c *causalCheck) attempts(requests []*request) (attempts []*attempt) {
 		}
 	}
 	return attempts
-}
-
-func (c *causalCheck) newChain() int32 {
-	c.chains++
-	return c.chains
 }
 
 // classify says how far a request can be relied on as a write, or gives nil if it wrote nothing.
@@ -159,7 +154,8 @@ func (c *causalCheck) begin(a *attempt) {
 		w.past = a.session.past
 		w.past.own.position++
 	} else {
-		w.past = a.session.past.fork(c.newChain())
+		c.forks++
+		w.past = a.session.past.fork(-c.forks)
 	}
 	c.keys[w.key].place(w)
 }
@@ -205,7 +201,11 @@ func (c *causalCheck) finish(a *attempt) (found *Finding) {
 	learned := knew
 	for _, v := range views {
 		if !v.key.counter {
-			if source, _ := v.checkValue(v.known(knew, v.until)); source != nil {
+			source, wrong := v.checkValue(v.known(knew, v.until))
+			if wrong != nil {
+				return wrong
+			}
+			if source != nil {
 				learned = learned.with(source.past)
 			}
 		}
@@ -213,7 +213,7 @@ func (c *causalCheck) finish(a *attempt) (found *Finding) {
 	for _, v := range views {
 		if v.key.counter {
 			found = v.checkCount(learned, s, a.alone)
-		} else {
+		} else if len(views) > 1 {
 			_, found = v.checkValue(v.known(learned, v.until))
 		}
 		if found != nil {

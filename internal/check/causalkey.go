@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -94,26 +95,13 @@ func (h *causalKey) known(p past, until history.Time) (writes []*causalWrite) {
 // It gives that write, if only one fits.
 func (v view) checkValue(known []*causalWrite) (source *causalWrite, wrong *Finding) {
 	fitting := 0
-	var newer *causalWrite
-	replaced := func(by func(*causalWrite) bool) bool {
-		var first *causalWrite
-		for _, w := range known {
-			if by(w) && (first == nil || w.start < first.start) {
-				first = w
-			}
-		}
-		if newer == nil {
-			newer = first
-		}
-		return first != nil
-	}
 	candidates := v.byValue[v.seen]
 	for i, w := range slices.Backward(candidates) {
 		if w.start > v.until {
 			continue
 		}
 		placed := w.past.own.position > 0
-		if placed && w.doubtAt > v.until && replaced(func(k *causalWrite) bool { return k != w && k.past.holds(w.past.own) }) {
+		if placed && w.doubtAt > v.until && slices.ContainsFunc(known, w.precedes) {
 			continue
 		}
 		// Among many writes of one value, the search for a sole source isn't worth its time.
@@ -122,16 +110,23 @@ func (v view) checkValue(known []*causalWrite) (source *causalWrite, wrong *Find
 		}
 		source = w
 	}
-	if v.seen == v.initial && !replaced(func(*causalWrite) bool { return true }) {
+	if v.seen == v.initial && len(known) == 0 {
 		return nil, nil
 	}
-	switch {
-	case source != nil:
+	if source != nil {
 		return source, nil
-	case newer != nil:
-		return nil, v.wrong("though it had to know of this later write", newer.attempts[0])
+	}
+	slices.SortFunc(known, func(a, b *causalWrite) int { return cmp.Compare(b.start, a.start) })
+	for _, newer := range known {
+		if v.seen == v.initial || slices.ContainsFunc(candidates, func(w *causalWrite) bool { return w.precedes(newer) }) {
+			return nil, v.wrong("though it had to know of this later write", newer.attempts[0])
+		}
 	}
 	return nil, v.wrong("which nobody had written")
+}
+
+func (w *causalWrite) precedes(other *causalWrite) bool {
+	return w != other && w.past.own.position > 0 && w.start <= other.start && other.past.holds(w.past.own)
 }
 
 // checkCount demands that a count holds the adds that its client knew of, and no more than had begun.

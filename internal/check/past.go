@@ -6,6 +6,7 @@ import (
 )
 
 // mark names a causal write: writes that follow each other in one session form a chain.
+// A write that overlapped others of its session, or was retried, is a fork: a chain of its own, numbered from -1 down.
 type mark struct{ chain, position int32 }
 
 // past is a vector clock: the writes that something depends on. It is never changed, so copies share others.
@@ -42,6 +43,10 @@ func (p past) fork(chain int32) past {
 	return past{own: mark{chain, 1}, others: join(p.others, []mark{p.own})}
 }
 
+// forksKept bounds the forks that a past remembers, or a hot group would cost the square of its length.
+// Forgetting the oldest can hide a fault, and never invents one.
+const forksKept = 256
+
 func join(a, b []mark) []mark {
 	joined := make([]mark, 0, max(len(a), len(b))+1)
 	for len(a) > 0 && len(b) > 0 {
@@ -55,5 +60,7 @@ func join(a, b []mark) []mark {
 			a, b = a[1:], b[1:]
 		}
 	}
-	return append(append(joined, a...), b...)
+	joined = append(append(joined, a...), b...)
+	forks, _ := slices.BinarySearchFunc(joined, 0, byChain)
+	return slices.Delete(joined, min(forks, forksKept), forks)
 }
