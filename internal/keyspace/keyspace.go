@@ -1,0 +1,46 @@
+// Package keyspace divides a node's disk among the packages that use it.
+package keyspace
+
+import "encoding/binary"
+
+// Format numbers the layout below and every record in it.
+const Format = 1
+
+// Space is the first byte of a key.
+type Space byte
+
+// The spaces, and what follows the first byte.
+const (
+	Copy      Space = 'c' // group
+	Data      Space = 'd' // slot, key
+	Effect    Space = 'e' // group, stream, position
+	Seat      Space = 'g' // group
+	Identity  Space = 'i'
+	Catalog   Space = 'k' // name
+	Census    Space = 'n'
+	Run       Space = 'r' // run
+	Tombstone Space = 't' // group
+	Witness   Space = 'v' // peer
+	Wake      Space = 'w' // time, group
+	Partial   Space = 'z' // slot
+)
+
+// Key gives the space's key for a name.
+func (s Space) Key(name string) []byte {
+	return append(append(make([]byte, 0, 1+len(name)), byte(s)), name...)
+}
+
+// Numbered gives a key that sorts by n, then by name.
+func (s Space) Numbered(n uint64, name string) []byte {
+	key := append(make([]byte, 0, 9+len(name)), byte(s))
+	return append(binary.BigEndian.AppendUint64(key, n), name...)
+}
+
+// Split takes a Numbered key apart.
+func Split(key []byte) (n uint64, name []byte) { return binary.BigEndian.Uint64(key[1:]), key[9:] }
+
+// Start is the lowest key of the space.
+func (s Space) Start() []byte { return []byte{byte(s)} }
+
+// End is the lowest key past the space.
+func (s Space) End() []byte { return []byte{byte(s) + 1} }

@@ -1,0 +1,160 @@
+package mesh
+
+import (
+	"fmt"
+	"time"
+
+	"tagalong/internal/keyspace"
+	"tagalong/internal/member"
+	"tagalong/internal/turn"
+	"tagalong/internal/wire"
+)
+
+// A node that starts from an old copy of its disk has forgotten votes, and can't tell. Its peers can:
+// whoever relies on a vote first stores how far the voter's disk was synced. A restarted node shows itself
+// to a peer before it says anything guarded to it, and gives up its disk if the peer saw more than the disk holds.
+
+const introduceEvery = 100 * time.Millisecond
+
+// testimony is what a node has stored about a peer's disk.
+type testimony struct {
+	incarnation uint32
+	run         uint64
+	mark        turn.Mark
+	// Each run that is vouched for gets a new pass. Without it, a vote still in flight
+	// from an earlier run could be counted after the testimony was given.
+	pass, passRun uint64
+}
+
+func (t *testimony) Code(c *wire.Coder) {
+	wire.Uint(c, &t.incarnation)
+	wire.Fixed64(c, &t.run)
+	wire.Uint(c, &t.mark)
+	wire.Uint(c, &t.pass)
+	wire.Fixed64(c, &t.passRun)
+}
+
+type standing struct {
+	testimony testimony // ours, about the peer
+
+	vouched, asked bool // the peer, for us
+	askedAt        time.Duration
+	pass           uint64
+	held           []byte
+}
+
+type introduce struct{}
+
+func (*introduce) Kind() wire.Kind  { return wire.Introduce }
+func (*introduce) Code(*wire.Coder) {}
+
+type vouch struct{ testimony }
+
+func (*vouch) Kind() wire.Kind { return wire.Vouch }
+
+func (m *Mesh) startWitness() {
+	m.Disk.Scan(keyspace.Witness.Start(), keyspace.Witness.End(), func(key, value []byte) bool {
+		id, _ := keyspace.Split(key)
+		wire.MustDecode(value, &m.peer(member.ID(id)).testimony)
+		return true
+	})
+	Handle(m, func(from Sender, _ *introduce) { m.testify(from) })
+	Handle(m, m.onVouch)
+	m.Await(m.firstMark, func() {
+		for _, p := range m.known {
+			if m.SharesWith(p.id) {
+				m.VouchedBy(p.id)
+			}
+		}
+	})
+}
+
+// SharesWith reports whether this node has ever relied on the peer's disk.
+func (m *Mesh) SharesWith(id member.ID) bool { return m.peer(id).testimony.mark > 0 }
+
+// VouchedBy reports whether the peer has found nothing wrong with this disk, and asks it if it has yet to.
+func (m *Mesh) VouchedBy(id member.ID) bool {
+	if m.Fresh || id == m.Self {
+		return true
+	}
+	p := m.peer(id)
+	if !p.vouched && (!p.asked || m.Now()-p.askedAt > introduceEvery) {
+		p.asked, p.askedAt = true, m.Now()
+		m.Send(id, &introduce{})
+	}
+	return p.vouched
+}
+
+// Awaited lists the peers whose word was needed lately, and hasn't come.
+func (m *Mesh) Awaited() []string {
+	return m.names(func(p *peer) bool { return p.asked && !p.vouched && m.Now()-p.askedAt < time.Minute })
+}
+
+// current gives the testimony about the sender's incarnation, or nil if that has been replaced.
+func (m *Mesh) current(from Sender) *testimony {
+	t := &m.peer(from.ID).testimony
+	if from.header.incarnation < t.incarnation {
+		return nil
+	}
+	if from.header.incarnation > t.incarnation {
+		*t = testimony{incarnation: from.header.incarnation}
+	}
+	return t
+}
+
+func (m *Mesh) admits(from Sender) bool {
+	if from.ID == m.Self {
+		return true
+	}
+	t := m.current(from)
+	if t == nil || t.pass > 0 && (t.pass != from.header.pass || t.passRun != from.Run) {
+		m.testify(from)
+		return false
+	}
+	return m.Incarnation > 0
+}
+
+func (m *Mesh) testify(from Sender) {
+	if t := m.current(from); t != nil && t.passRun != from.Run {
+		t.pass, t.passRun = t.pass+1, from.Run
+		m.store(from.ID, t)
+	}
+	reply := &vouch{m.peer(from.ID).testimony}
+	reply.passRun = from.Run
+	m.Await(m.witnessed, func() { m.Send(from.ID, reply) })
+}
+
+func (m *Mesh) onVouch(from Sender, v *vouch) {
+	if v.passRun != m.Run {
+		return
+	}
+	reached, known := m.Reached(v.run)
+	replaced := v.incarnation > m.Incarnation && (m.Incarnation > 0 || !m.Fresh)
+	if replaced || v.incarnation == m.Incarnation && v.mark > 0 && (!known || reached < v.mark) {
+		m.OnOldDisk(fmt.Sprintf("%s has seen a later state of this node's disk", m.Name(from.ID)))
+		return
+	}
+	p := m.peer(from.ID)
+	p.vouched, p.pass = true, v.pass
+	p.outbox, p.held = append(p.outbox, p.held...), nil
+	m.enqueue(p, true)
+}
+
+// Witness stores how far the sender's disk had got. Whatever relies on its message must await Witnessed.
+func (m *Mesh) Witness(from Sender) {
+	if from.ID == m.Self {
+		return
+	}
+	if t := m.current(from); t != nil && from.header.mark > t.mark {
+		t.run, t.mark = from.Run, from.header.mark
+		m.store(from.ID, t)
+	}
+}
+
+// Witnessed is the mark that covers all testimony.
+func (m *Mesh) Witnessed() turn.Mark { return m.witnessed }
+
+func (m *Mesh) store(id member.ID, t *testimony) {
+	m.Disk.Set(keyspace.Witness.Numbered(uint64(id), ""), wire.Encode(t))
+	m.witnessed = m.Unsynced()
+}

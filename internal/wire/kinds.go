@@ -1,0 +1,63 @@
+package wire
+
+// Version numbers the messages below. Nodes ignore frames of another version.
+const Version = 1
+
+// Kind tags a message in a frame.
+type Kind uint8
+
+// Message is a Value that travels between nodes.
+type Message interface {
+	Value
+	Kind() Kind
+}
+
+// Every message, by the package that defines it.
+const (
+	// mesh
+	Ping Kind = iota + 1
+	Pong
+	Suspect
+	Introduce
+	Vouch
+
+	// route
+	Call
+	Answer
+	Where
+	Hint
+
+	// catalog
+	Pull
+	Changes
+	Preload
+	Preloaded
+
+	// causal streams
+	Hold
+	Held
+	Flush
+
+	// groups
+	Audit
+
+	// node
+	Query
+	QueryAnswer
+
+	// core, whose messages all speak for a disk
+	Update
+	Ack
+	Prepare
+	Promise
+	Nudge
+	Handoff
+	Enlist
+	Enlisted
+	Release
+
+	Kinds
+)
+
+// Guarded reports whether a message of this kind could do harm if it came from an old copy of a disk.
+func (k Kind) Guarded() bool { return k >= Update }

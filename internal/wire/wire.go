@@ -1,0 +1,188 @@
+// Package wire is the binary encoding of messages and stored records.
+// A type describes itself once, in a Code method that serves for both writing and reading.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// Value is anything that can be encoded.
+type Value interface{ Code(*Coder) }
+
+// ErrMalformed reports bytes that no Code method wrote.
+var ErrMalformed = errors.New("malformed encoding")
+
+// Coder either appends fields to a buffer or reads them from one. Byte slices that it reads alias the buffer.
+type Coder struct {
+	buf             []byte
+	reading, failed bool
+}
+
+// Append encodes v after buf.
+func Append(buf []byte, v Value) []byte {
+	c := Coder{buf: buf}
+	v.Code(&c)
+	return c.buf
+}
+
+// Encode encodes v in a new slice.
+func Encode(v Value) []byte { return Append(make([]byte, 0, 64), v) }
+
+// Next decodes v from the start of buf, and returns what follows it.
+func Next(buf []byte, v Value) (rest []byte, err error) {
+	c := Coder{buf: buf, reading: true}
+	v.Code(&c)
+	if c.failed {
+		return nil, ErrMalformed
+	}
+	return c.buf, nil
+}
+
+// Decode decodes v from the whole of buf.
+func Decode(buf []byte, v Value) error {
+	rest, err := Next(buf, v)
+	if len(rest) > 0 {
+		return ErrMalformed
+	}
+	return err
+}
+
+// MustDecode is Decode for a node's own records, which the disk has checksummed: a failure is a bug.
+func MustDecode(buf []byte, v Value) {
+	if err := Decode(buf, v); err != nil {
+		panic("stored record: " + err.Error())
+	}
+}
+
+func (c *Coder) take(n uint64) []byte {
+	if n > uint64(len(c.buf)) {
+		c.buf, c.failed = nil, true
+		return nil
+	}
+	taken := c.buf[:n:n]
+	c.buf = c.buf[n:]
+	return taken
+}
+
+func (c *Coder) uvarint(v uint64) uint64 {
+	if !c.reading {
+		c.buf = binary.AppendUvarint(c.buf, v)
+		return v
+	}
+	v, n := binary.Uvarint(c.buf)
+	if n <= 0 {
+		c.buf, c.failed = nil, true
+		return 0
+	}
+	c.buf = c.buf[n:]
+	return v
+}
+
+// Uint codes a number that is usually small.
+func Uint[T ~uint8 | ~uint32 | ~uint64](c *Coder, p *T) {
+	if v := c.uvarint(uint64(*p)); c.reading {
+		*p = T(v)
+	}
+}
+
+// Int codes a signed number that is usually small.
+func Int[T ~int64](c *Coder, p *T) {
+	if v := c.uvarint(uint64(*p<<1) ^ uint64(*p>>63)); c.reading {
+		*p = T(v>>1) ^ -T(v&1)
+	}
+}
+
+// Fixed32 codes a number whose bits are all in use.
+func Fixed32[T ~uint32](c *Coder, p *T) {
+	if !c.reading {
+		c.buf = binary.BigEndian.AppendUint32(c.buf, uint32(*p))
+	} else if b := c.take(4); !c.failed {
+		*p = T(binary.BigEndian.Uint32(b))
+	}
+}
+
+// Fixed64 codes a number whose bits are all in use.
+func Fixed64(c *Coder, p *uint64) {
+	if !c.reading {
+		c.buf = binary.BigEndian.AppendUint64(c.buf, *p)
+	} else if b := c.take(8); !c.failed {
+		*p = binary.BigEndian.Uint64(b)
+	}
+}
+
+// Flags codes up to 64 booleans in one number.
+func Flags(c *Coder, flags ...*bool) {
+	var bits uint64
+	for i, flag := range flags {
+		if *flag {
+			bits |= 1 << i
+		}
+	}
+	if bits = c.uvarint(bits); c.reading {
+		for i, flag := range flags {
+			*flag = bits&(1<<i) != 0
+		}
+	}
+}
+
+// Bytes codes a byte slice.
+func Bytes(c *Coder, p *[]byte) {
+	if n := c.uvarint(uint64(len(*p))); c.reading {
+		*p = c.take(n)
+	} else {
+		c.buf = append(c.buf, *p...)
+	}
+}
+
+// String codes a string.
+func String[T ~string](c *Coder, p *T) {
+	if n := c.uvarint(uint64(len(*p))); c.reading {
+		*p = T(c.take(n))
+	} else {
+		c.buf = append(c.buf, *p...)
+	}
+}
+
+// Each codes a slice whose elements take at least a byte each.
+func Each[T any](c *Coder, p *[]T, code func(*Coder, *T)) {
+	n := c.uvarint(uint64(len(*p)))
+	if !c.reading {
+		for i := range *p {
+			code(c, &(*p)[i])
+		}
+		return
+	}
+	*p = nil
+	if n > 0 {
+		*p = make([]T, 0, min(n, 64)) // a false count must not be able to take memory
+	}
+	for ; n > 0 && !c.failed; n-- {
+		var zero T
+		*p = append(*p, zero)
+		code(c, &(*p)[len(*p)-1])
+	}
+}
+
+// Pointer is a *T that is a Value.
+type Pointer[T any] interface {
+	*T
+	Value
+}
+
+// Slice codes a slice of Values.
+func Slice[T any, P Pointer[T]](c *Coder, p *[]T) {
+	Each(c, p, func(c *Coder, v *T) { P(v).Code(c) })
+}
+
+// Optional codes a Value that may be nil.
+func Optional[T any, P Pointer[T]](c *Coder, p **T) {
+	present := *p != nil
+	if Flags(c, &present); !present {
+		return
+	}
+	if c.reading {
+		*p = new(T)
+	}
+	P(*p).Code(c)
+}
