@@ -1,0 +1,145 @@
+package wasm
+
+import "iter"
+
+// Op is an opcode. Those behind the prefix 0xfc have it as their high byte.
+type Op uint16
+
+// The opcodes that Tagalong reads or writes by name.
+const (
+	Unreachable   Op = 0x00
+	Nop           Op = 0x01
+	Block         Op = 0x02
+	Loop          Op = 0x03
+	If            Op = 0x04
+	Else          Op = 0x05
+	End           Op = 0x0b
+	Br            Op = 0x0c
+	BrIf          Op = 0x0d
+	BrTable       Op = 0x0e
+	Return        Op = 0x0f
+	Call          Op = 0x10
+	CallIndirect  Op = 0x11
+	Drop          Op = 0x1a
+	Select        Op = 0x1b
+	SelectTyped   Op = 0x1c
+	LocalGet      Op = 0x20
+	LocalSet      Op = 0x21
+	LocalTee      Op = 0x22
+	GlobalGet     Op = 0x23
+	GlobalSet     Op = 0x24
+	I32Load       Op = 0x28
+	I64Load       Op = 0x29
+	I32Store      Op = 0x36
+	I64Store      Op = 0x37
+	I64Store32    Op = 0x3e
+	MemorySize    Op = 0x3f
+	MemoryGrow    Op = 0x40
+	I32Const      Op = 0x41
+	I64Const      Op = 0x42
+	F32Const      Op = 0x43
+	F64Const      Op = 0x44
+	I32Eqz        Op = 0x45
+	I64LtS        Op = 0x53
+	I32Add        Op = 0x6a
+	I64Add        Op = 0x7c
+	I64Sub        Op = 0x7d
+	I64Or         Op = 0x84
+	I32WrapI64    Op = 0xa7
+	I64ExtendI32U Op = 0xad
+	I64Extend32S  Op = 0xc4
+	MemoryCopy    Op = 0xfc0a
+	MemoryFill    Op = 0xfc0b
+
+	prefix        Op = 0xfc
+	firstTruncSat Op = 0xfc00
+	lastTruncSat  Op = 0xfc07
+)
+
+// Void is the type of a block with no parameters and no results.
+const Void = -0x40
+
+// Code is a sequence of encoded instructions.
+type Code []byte
+
+// Op appends an instruction whose immediates are unsigned.
+func (c Code) Op(op Op, immediates ...uint32) Code {
+	if op > 0xff {
+		c = append(c, byte(prefix))
+	}
+	c = append(c, byte(op))
+	for _, immediate := range immediates {
+		c = appendU32(c, immediate)
+	}
+	return c
+}
+
+// Begin appends a Block, Loop or If whose type is Void or a type's index.
+func (c Code) Begin(op Op, blockType int64) Code { return appendSigned(c.Op(op), blockType) }
+
+// I32 appends a constant.
+func (c Code) I32(value int32) Code { return appendSigned(c.Op(I32Const), int64(value)) }
+
+// I64 appends a constant.
+func (c Code) I64(value int64) Code { return appendSigned(c.Op(I64Const), value) }
+
+// Instruction is one decoded instruction.
+type Instruction struct {
+	Op     Op
+	Index  uint32   // of a function, type, local or global
+	Value  int64    // an integer constant, or a block's type
+	Labels []uint32 // of a branch
+	Bytes  []byte
+}
+
+// Instructions visits well-formed code, such as Decode gives.
+func (c Code) Instructions() iter.Seq[Instruction] {
+	return func(yield func(Instruction) bool) {
+		for r := (reader{rest: c}); len(r.rest) > 0 && yield(r.instruction()); {
+		}
+	}
+}
+
+// instruction reads one instruction from the list of those allowed.
+func (r *reader) instruction() (in Instruction) {
+	start := r.rest
+	in.Op = Op(r.byte())
+	if in.Op == prefix {
+		in.Op = prefix<<8 | Op(min(r.u32(), 0xff))
+	}
+	switch op := in.Op; {
+	case op == Unreachable, op == Nop, op == Else, op == End, op == Return, op == Drop, op == Select,
+		op >= I32Eqz && op <= I64Extend32S, op >= firstTruncSat && op <= lastTruncSat:
+	case op == Block, op == Loop, op == If, op == I32Const, op == I64Const:
+		in.Value = r.signed()
+	case op == Br, op == BrIf:
+		in.Labels = []uint32{r.u32()}
+	case op == BrTable:
+		in.Labels = append(vector(r, r.u32), r.u32())
+	case op == Call, op >= LocalGet && op <= GlobalSet:
+		in.Index = r.u32()
+	case op == CallIndirect:
+		in.Index = r.u32()
+		r.u32()
+	case op == SelectTyped:
+		if len(vector(r, r.valueType)) != 1 {
+			r.fail("a select must have one type")
+		}
+	case op >= I32Load && op <= I64Store32:
+		r.u32()
+		r.u32()
+	case op == MemorySize, op == MemoryGrow, op == MemoryFill:
+		r.expect(0, "a second memory")
+	case op == MemoryCopy:
+		r.expect(0, "a second memory")
+		r.expect(0, "a second memory")
+	case op == F32Const:
+		r.take(4)
+	case op == F64Const:
+		r.take(8)
+	default:
+		r.fail("instruction %#x is not allowed: there are no SIMD, thread, exception, tail-call, reference, table or passive-segment instructions", uint16(op))
+	}
+	in.Bytes = start[:len(start)-len(r.rest)]
+	return in
+}
