@@ -1,0 +1,131 @@
+package guest
+
+import (
+	"iter"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"tagalong/guest/internal/abi"
+)
+
+// Call is one run of a method on one group. It reads its own writes, which take effect all together or not at all.
+// Passing a limit, or making an effect in a read, ends the call with an error that the handler can't intercept.
+type Call struct{ host abi.Host }
+
+// CallerKind says on whose authority a call runs.
+type CallerKind int
+
+// The kinds of caller.
+const (
+	Admin     CallerKind = iota
+	Player               // ID is the subject of the player's token
+	FromGroup            // a message; ID is its sender, as FUNCTION/GROUP
+	FromTimer            // ID is the timer's name
+)
+
+// Caller is who makes a call, as the platform has verified.
+type Caller struct {
+	Kind CallerKind
+	ID   string
+}
+
+// Argument is the body of the request.
+func (c *Call) Argument() []byte { return c.host.Input(abi.Argument) }
+
+// Function is the name under which the function is deployed.
+func (c *Call) Function() string { return string(c.host.Input(abi.Function)) }
+
+// Group is the group's name, without its function's.
+func (c *Call) Group() string { return string(c.host.Input(abi.Group)) }
+
+// Caller tells who makes the call.
+func (c *Call) Caller() Caller {
+	return Caller{CallerKind(c.host.CallerKind()), string(c.host.Input(abi.CallerID))}
+}
+
+// Now is the time at which the call began, to the millisecond.
+func (c *Call) Now() time.Time { return time.UnixMilli(c.host.Now()).UTC() }
+
+// Rand gives randomness that differs from call to call. It is fit for dice, not for keys.
+func (c *Call) Rand() *rand.Rand { return rand.New(c.host) }
+
+// Log writes a line to the function's log. So does printing.
+func (c *Call) Log(line string) { c.host.Log(line) }
+
+// Get reads a key.
+func (c *Call) Get(key string) (value []byte, ok bool) { return c.host.Get(key) }
+
+// Put stores a key for good.
+func (c *Call) Put(key string, value []byte) { c.host.Put(key, value, 0) }
+
+// PutFor stores a key that expires.
+func (c *Call) PutFor(key string, value []byte, lifetime time.Duration) {
+	c.host.Put(key, value, max(1, c.after(lifetime)))
+}
+
+// Delete removes a key.
+func (c *Call) Delete(key string) { c.host.Delete(key) }
+
+// Add changes a counter, and gives its new value. An overflow ends the call.
+// In a causal group concurrent adds sum, where a Get and a Put would lose one.
+func (c *Call) Add(key string, n int64) int64 { return c.host.Add(key, n) }
+
+// Count reads a counter. An absent one is zero.
+func (c *Call) Count(key string) int64 {
+	value, _ := c.Get(key)
+	return Counter(value)
+}
+
+// Counter decodes a counter's value, as Scan gives it.
+func Counter(value []byte) (n int64) {
+	for i := 0; len(value) == 8 && i < 8; i++ {
+		n |= int64(value[i]) << (8 * i)
+	}
+	return n
+}
+
+// Scan visits the keys that have a prefix, in byte order. Writes made during a scan may or may not be visited.
+func (c *Call) Scan(prefix string) iter.Seq2[string, []byte] {
+	return c.ScanFrom(prefix, "", math.MaxInt)
+}
+
+// ScanFrom is Scan over at most limit keys, none less than from. It costs what it visits.
+func (c *Call) ScanFrom(prefix, from string, limit int) iter.Seq2[string, []byte] {
+	const maxPage = 256
+	return func(yield func(string, []byte) bool) {
+		for from, left := from, limit; left > 0; {
+			page, more := c.host.Scan(prefix, from, min(left, maxPage))
+			for _, entry := range page {
+				if !yield(entry.Key, entry.Value) {
+					return
+				}
+			}
+			if !more {
+				return
+			}
+			from, left = page[len(page)-1].Key+"\x00", left-len(page)
+		}
+	}
+}
+
+// Send has a write of another group called once this call has committed: exactly once, and in the order sent.
+// There is no reply, and a message whose method fails is dropped, so answer a refusal with another Send.
+func (c *Call) Send(function, group, method string, argument []byte) {
+	c.host.Send(function, group, method, argument)
+}
+
+// After sets a durable timer that calls one of this group's writes once. It replaces any timer of the same name.
+func (c *Call) After(name string, delay time.Duration, method string, argument []byte) {
+	c.host.SetTimer(name, method, argument, c.after(delay), 0)
+}
+
+// Every is After, repeated until the timer is cancelled.
+func (c *Call) Every(name string, period time.Duration, method string, argument []byte) {
+	c.host.SetTimer(name, method, argument, c.after(period), max(1, period.Milliseconds()))
+}
+
+// CancelTimer removes a timer, if there is one.
+func (c *Call) CancelTimer(name string) { c.host.CancelTimer(name) }
+
+func (c *Call) after(delay time.Duration) int64 { return c.host.Now() + delay.Milliseconds() }

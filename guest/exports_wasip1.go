@@ -1,0 +1,40 @@
+package guest
+
+import (
+	"runtime"
+
+	"tagalong/guest/internal/abi"
+)
+
+//go:wasmexport tagalong_call
+func exportCall() {
+	var host abi.Platform
+	abi.Finish(find(abi.Text(host.Input(abi.Export))).Serve(host))
+}
+
+//go:wasmexport tagalong_manifest
+func exportManifest() {
+	text := "{"
+	for i, f := range functions {
+		if i > 0 {
+			text += ","
+		}
+		text += quote(f.name) + ":" + string(f.Manifest())
+	}
+	abi.Finish([]byte(text+"}"), nil)
+	warmHeap()
+}
+
+var sink any
+
+// warmHeap runs just before the snapshot from which every call starts. It leaves room, so that a usual call
+// needn't grow the memory, and a span ready in each small size class, so that it writes few pages.
+func warmHeap() {
+	sink = make([]byte, 3<<19)
+	sink = nil
+	runtime.GC()
+	for size := 8; size <= 512; size += 8 {
+		sink = make([]byte, size)
+		sink = make([]*byte, size/8)
+	}
+}

@@ -1,0 +1,134 @@
+// Package guest is the SDK for writing Tagalong functions in Go.
+//
+// A program declares its functions while it initializes, and leaves main empty:
+//
+//	var counter = guest.Define("counter", guest.Strict).
+//		Write("add", guest.AnyPlayer, add).
+//		Read("get", guest.AnyPlayer, get)
+//
+//	func main() {}
+//
+// Every call starts from the memory that initialization left. Only what it stores through its [Call] lasts.
+package guest
+
+import (
+	"errors"
+	"strconv"
+	"time"
+
+	"tagalong/guest/internal/abi"
+)
+
+// Level is the consistency of a group.
+type Level string
+
+// The levels.
+const (
+	Strict  Level = "strict"  // linearizable
+	Bounded Level = "bounded" // reads may lag, within a bound
+	Causal  Level = "causal"  // answered at the nearest site; concurrent adds sum, and one of concurrent puts wins
+)
+
+// Access says which players may call a method. The admin, groups and timers may call any.
+type Access int
+
+// The kinds of access.
+const (
+	NoPlayers Access = iota
+	OwnPlayer        // the player whose ID is the group's name, or the part of it before the first "/"
+	AnyPlayer
+)
+
+// Handler runs a method. After an error or a panic the caller gets its text, and the call has no effect.
+// Package typed makes Handlers from functions over structs.
+type Handler func(c *Call) (result []byte, err error)
+
+// Function is a named set of methods.
+type Function struct {
+	name    string
+	level   Level
+	bound   time.Duration
+	methods []method
+}
+
+type method struct {
+	name    string
+	write   bool
+	access  Access
+	handler Handler
+}
+
+const migrateMethod = "$migrate"
+
+var functions []*Function
+
+// Define declares a function, and the level at which its groups are created.
+func Define(name string, level Level) *Function {
+	if find(name) != nil {
+		panic("guest: function " + name + " is defined twice")
+	}
+	f := &Function{name: name, level: level}
+	functions = append(functions, f)
+	return f
+}
+
+func find(name string) *Function {
+	for _, f := range functions {
+		if f.name == name {
+			return f
+		}
+	}
+	return nil
+}
+
+// Bound sets how far the reads of a bounded group may lag. The default is two seconds.
+func (f *Function) Bound(lag time.Duration) *Function {
+	f.bound = lag
+	return f
+}
+
+// Read declares a method that changes nothing.
+func (f *Function) Read(name string, access Access, handler Handler) *Function {
+	return f.declare(method{name, false, access, handler})
+}
+
+// Write declares a method that may change state, send messages and set timers.
+func (f *Function) Write(name string, access Access, handler Handler) *Function {
+	return f.declare(method{name, true, access, handler})
+}
+
+// Migrate declares a hook that runs on a group before its first call under another version of the function.
+// Versions count deploys. A rollback is a later version with earlier code.
+func (f *Function) Migrate(hook func(c *Call, from, to uint64) error) *Function {
+	return f.Write(migrateMethod, NoPlayers, func(c *Call) ([]byte, error) {
+		argument := string(c.Argument())
+		return nil, hook(c, numberAfter(argument, `"from"`), numberAfter(argument, `"to"`))
+	})
+}
+
+func (f *Function) declare(m method) *Function {
+	if _, taken := f.method(m.name); taken {
+		panic("guest: method " + m.name + " is declared twice")
+	}
+	f.methods = append(f.methods, m)
+	return f
+}
+
+func (f *Function) method(name string) (method, bool) {
+	for _, m := range f.methods {
+		if m.name == name {
+			return m, true
+		}
+	}
+	return method{}, false
+}
+
+// Serve runs one call for its host: the platform, or package guesttest.
+func (f *Function) Serve(host abi.Host) ([]byte, error) {
+	name := host.Input(abi.Method)
+	m, ok := f.method(string(name))
+	if !ok {
+		return nil, errors.New("there is no method " + strconv.Quote(string(name)))
+	}
+	return m.handler(&Call{host})
+}

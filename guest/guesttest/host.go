@@ -1,0 +1,142 @@
+package guesttest
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+
+	"tagalong/guest"
+	"tagalong/guest/internal/abi"
+)
+
+type group struct {
+	version uint64
+	keys    map[string]entry
+	timers  map[string]timer
+}
+
+type entry struct {
+	value   []byte
+	expires int64
+}
+
+type timer struct {
+	request
+	at, period int64
+}
+
+// host serves one call on a copy of its group.
+type host struct {
+	request
+	world      *World
+	deployment *deployment
+	draft      group
+	sent       []request
+	err        error
+}
+
+// transact runs a call, and keeps its effects if it succeeds.
+func (w *World) transact(d *deployment, r request) (result []byte, err error) {
+	h := &host{request: r, world: w, deployment: d, draft: group{d.version, map[string]entry{}, map[string]timer{}}}
+	if g := w.groups[r.group]; g != nil {
+		maps.Copy(h.draft.keys, g.keys)
+		maps.Copy(h.draft.timers, g.timers)
+	}
+	maps.DeleteFunc(h.draft.keys, func(_ string, e entry) bool { return e.expires != 0 && e.expires <= h.Now() })
+	done := make(chan struct{})
+	go func() { // its own goroutine, which fail can end past any recover
+		defer close(done)
+		defer func() {
+			if reason := recover(); reason != nil {
+				h.err = fmt.Errorf("panic: %v\n%s", reason, debug.Stack())
+			}
+		}()
+		result, h.err = d.function.Serve(h)
+	}()
+	if <-done; h.err != nil {
+		return nil, h.err
+	}
+	w.groups[r.group], w.messages = &h.draft, append(w.messages, h.sent...)
+	return result, nil
+}
+
+func (h *host) fail(format string, args ...any) {
+	h.err = fmt.Errorf(format, args...)
+	runtime.Goexit()
+}
+
+func (h *host) mustWrite() {
+	if !h.deployment.Methods[h.method].Write {
+		h.fail("%q is declared a read, so it can't change state, send or set timers", h.method)
+	}
+}
+
+func (h *host) Input(field abi.Field) []byte {
+	function, name, _ := strings.Cut(h.group, "/")
+	return []byte([...]string{
+		abi.Export: h.deployment.function.Name(), abi.Method: h.method, abi.Argument: string(h.argument),
+		abi.Function: function, abi.Group: name, abi.CallerID: h.caller.ID,
+	}[field])
+}
+
+func (h *host) CallerKind() uint32 { return uint32(h.caller.Kind) }
+func (h *host) Now() int64         { return h.world.now.UnixMilli() }
+func (h *host) Uint64() uint64     { return h.world.random.Uint64() }
+func (h *host) Log(line string)    { h.world.t.Logf("%s %s: %s", h.group, h.method, line) }
+
+func (h *host) Get(key string) ([]byte, bool) {
+	e, ok := h.draft.keys[key]
+	return slices.Clone(e.value), ok
+}
+
+func (h *host) Scan(prefix, from string, limit int) (page []abi.Entry, more bool) {
+	for _, key := range slices.Sorted(maps.Keys(h.draft.keys)) {
+		if strings.HasPrefix(key, prefix) && key >= from && len(page) < limit {
+			page = append(page, abi.Entry{Key: key, Value: slices.Clone(h.draft.keys[key].value)})
+		}
+	}
+	return page, len(page) == limit
+}
+
+func (h *host) Put(key string, value []byte, expires int64) {
+	if h.Delete(key); expires == 0 || expires > h.Now() {
+		h.draft.keys[key] = entry{slices.Clone(value), expires}
+	}
+}
+
+func (h *host) Delete(key string) {
+	h.mustWrite()
+	delete(h.draft.keys, key)
+}
+
+func (h *host) Add(key string, n int64) int64 {
+	h.mustWrite()
+	e := h.draft.keys[key]
+	old := guest.Counter(e.value)
+	if (old+n > old) != (n > 0) {
+		h.fail("adding %d to %q would overflow a 64-bit integer", n, key)
+	}
+	h.draft.keys[key] = entry{binary.LittleEndian.AppendUint64(nil, uint64(old+n)), e.expires}
+	return old + n
+}
+
+func (h *host) Send(function, group, method string, argument []byte) {
+	h.mustWrite()
+	h.sent = append(h.sent, request{function + "/" + group, method, slices.Clone(argument), guest.Caller{Kind: guest.FromGroup, ID: h.group}})
+}
+
+func (h *host) SetTimer(name, method string, argument []byte, at, period int64) {
+	if h.mustWrite(); !h.deployment.Methods[method].Write {
+		h.fail("timer %q must call one of the function's writes, and %q is not one", name, method)
+	}
+	h.draft.timers[name] = timer{request{h.group, method, slices.Clone(argument), guest.Caller{Kind: guest.FromTimer, ID: name}}, at, period}
+}
+
+func (h *host) CancelTimer(name string) {
+	h.mustWrite()
+	delete(h.draft.timers, name)
+}

@@ -1,0 +1,172 @@
+// Package guesttest runs functions in an ordinary Go test, with no cluster and no WebAssembly.
+//
+// A World keeps the platform's rules for access, atomic calls, expiry, messages and timers. It has one replica of
+// each group, applies no limits, and doesn't reset package variables between calls as the platform does.
+package guesttest
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tagalong/guest"
+)
+
+// ErrForbidden is the error of a player's call to a method that is closed to that player.
+var ErrForbidden = errors.New("forbidden")
+
+// World holds functions, their groups, and a clock that moves only when told to.
+type World struct {
+	// Hold keeps messages back until Deliver is called. Otherwise they arrive before the call that sent them returns.
+	Hold bool
+
+	t         testing.TB
+	functions map[string]*deployment
+	groups    map[string]*group // by FUNCTION/GROUP
+	messages  []request
+	now       time.Time
+	random    *rand.Rand
+}
+
+type deployment struct {
+	function *guest.Function
+	version  uint64
+	Methods  map[string]struct {
+		Write  bool
+		Access guest.Access
+	}
+}
+
+type request struct {
+	group, method string
+	argument      []byte
+	caller        guest.Caller
+}
+
+// New makes a World with each function deployed under its own name.
+func New(t testing.TB, functions ...*guest.Function) *World {
+	w := &World{
+		t: t, functions: map[string]*deployment{}, groups: map[string]*group{},
+		now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), random: rand.New(rand.NewPCG(1, 2)),
+	}
+	for _, f := range functions {
+		w.Deploy(f.Name(), f)
+	}
+	return w
+}
+
+// Deploy makes f the next version of the named function. Groups migrate at their next call.
+func (w *World) Deploy(name string, f *guest.Function) {
+	d := &deployment{function: f, version: 1}
+	if last := w.functions[name]; last != nil {
+		d.version = last.version + 1
+	}
+	if err := json.Unmarshal(f.Manifest(), d); err != nil {
+		w.t.Fatal(err)
+	}
+	w.functions[name] = d
+}
+
+// Call calls a method of FUNCTION/GROUP as the admin.
+func (w *World) Call(group, method, argument string) (result string, err error) {
+	return w.call(request{group, method, []byte(argument), guest.Caller{Kind: guest.Admin}})
+}
+
+// CallAs calls a method of FUNCTION/GROUP as a player.
+func (w *World) CallAs(player, group, method, argument string) (result string, err error) {
+	return w.call(request{group, method, []byte(argument), guest.Caller{Kind: guest.Player, ID: player}})
+}
+
+// Want calls a method as the admin, and fails the test unless it gives this result.
+func (w *World) Want(group, method, argument, want string) {
+	w.t.Helper()
+	if got, err := w.Call(group, method, argument); err != nil || got != want {
+		w.t.Fatalf("%s %s %s gave %s, %v; want %s", group, method, argument, got, err, want)
+	}
+}
+
+func (w *World) call(r request) (string, error) {
+	result, err := w.run(r)
+	w.settle()
+	return string(result), err
+}
+
+func (w *World) settle() {
+	for !w.Hold && w.Deliver() {
+	}
+}
+
+// Deliver delivers one message, and reports whether there was one. Messages between
+// the same two groups keep their order; otherwise the order is random, and the same in every run.
+func (w *World) Deliver() bool {
+	if len(w.messages) == 0 {
+		return false
+	}
+	drawn := w.messages[w.random.IntN(len(w.messages))]
+	first := slices.IndexFunc(w.messages, func(m request) bool { return m.group == drawn.group && m.caller == drawn.caller })
+	message := w.messages[first]
+	w.messages = slices.Delete(w.messages, first, first+1)
+	w.runUnanswered(message)
+	return true
+}
+
+// Advance moves the clock on, and fires the timers that fall due, each at its own time.
+func (w *World) Advance(by time.Duration) {
+	end := w.now.Add(by)
+	for {
+		var timers []timer
+		for _, g := range w.groups {
+			timers = slices.AppendSeq(timers, maps.Values(g.timers))
+		}
+		timers = slices.DeleteFunc(timers, func(t timer) bool { return t.at > end.UnixMilli() })
+		if len(timers) == 0 {
+			w.now = end
+			return
+		}
+		due := slices.MinFunc(timers, func(a, b timer) int {
+			return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.group, b.group), cmp.Compare(a.caller.ID, b.caller.ID))
+		})
+		w.now = time.UnixMilli(max(due.at, w.now.UnixMilli()))
+		if delete(w.groups[due.group].timers, due.caller.ID); due.period > 0 {
+			w.groups[due.group].timers[due.caller.ID] = timer{due.request, due.at + due.period, due.period}
+		}
+		w.runUnanswered(due.request)
+		w.settle()
+	}
+}
+
+func (w *World) runUnanswered(r request) {
+	if _, err := w.run(r); err != nil {
+		w.t.Logf("%s %s, for %s, failed: %v", r.group, r.method, r.caller.ID, err)
+	}
+}
+
+func (w *World) run(r request) ([]byte, error) {
+	function, name, _ := strings.Cut(r.group, "/")
+	d := w.functions[function]
+	if d == nil || name == "" {
+		return nil, fmt.Errorf("%q is not FUNCTION/GROUP for a function of this world", r.group)
+	}
+	method, ok := d.Methods[r.method]
+	if !ok || strings.HasPrefix(r.method, "$") {
+		return nil, fmt.Errorf("function %q has no method %q", function, r.method)
+	}
+	owner, _, _ := strings.Cut(name, "/")
+	if r.caller.Kind == guest.Player && method.Access != guest.AnyPlayer && (method.Access != guest.OwnPlayer || owner != r.caller.ID) {
+		return nil, ErrForbidden
+	}
+	if g := w.groups[r.group]; g != nil && g.version != d.version && d.Methods["$migrate"].Write {
+		argument := fmt.Appendf(nil, `{"from":%d,"to":%d}`, g.version, d.version)
+		if _, err := w.transact(d, request{group: r.group, method: "$migrate", argument: argument}); err != nil {
+			return nil, fmt.Errorf("migrating: %w", err)
+		}
+	}
+	return w.transact(d, r)
+}

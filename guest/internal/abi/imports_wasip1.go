@@ -1,0 +1,55 @@
+package abi
+
+import "unsafe"
+
+// A string parameter is passed as its address and length.
+
+//go:wasmimport tagalong_v1 input
+func hostInput(field Field) int32
+
+//go:wasmimport tagalong_v1 take
+//go:noescape
+func hostTake(to unsafe.Pointer)
+
+//go:wasmimport tagalong_v1 caller_kind
+func hostCallerKind() uint32
+
+//go:wasmimport tagalong_v1 now
+func hostNow() int64
+
+//go:wasmimport tagalong_v1 random
+//go:noescape
+func hostRandom(to unsafe.Pointer, length uint32)
+
+//go:wasmimport tagalong_v1 get
+func hostGet(key string) int32
+
+//go:wasmimport tagalong_v1 scan
+func hostScan(prefix, from string, limit uint32) int32
+
+//go:wasmimport tagalong_v1 put
+func hostPut(key, value string, expires int64)
+
+//go:wasmimport tagalong_v1 delete
+func hostDelete(key string)
+
+//go:wasmimport tagalong_v1 add
+func hostAdd(key string, n int64) int64
+
+//go:wasmimport tagalong_v1 send
+func hostSend(function, group, method, argument string)
+
+//go:wasmimport tagalong_v1 set_timer
+func hostSetTimer(name, method, argument string, at, period int64)
+
+//go:wasmimport tagalong_v1 cancel_timer
+func hostCancelTimer(name string)
+
+//go:wasmimport tagalong_v1 log
+func hostLog(line string)
+
+//go:wasmimport tagalong_v1 result
+func hostResult(result string)
+
+//go:wasmimport tagalong_v1 fail
+func hostFail(reason string)

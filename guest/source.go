@@ -1,0 +1,10 @@
+//go:build !wasm
+
+package guest
+
+import "embed"
+
+// Source is the SDK itself, which `tagalong init` copies beside a new function. The copy leaves this file out.
+//
+//go:embed *.go internal typed guesttest
+var Source embed.FS
