@@ -1,0 +1,202 @@
+package sandbox
+
+import (
+	"encoding/binary"
+	"math"
+	"strings"
+	"unicode/utf8"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+)
+
+// The names of version 1 of the guest ABI, which docs/abi.md specifies.
+const (
+	abiModule        = "tagalong_v1"
+	initializeExport = "_initialize"
+	manifestExport   = "tagalong_manifest"
+	callExport       = "tagalong_call"
+)
+
+// scanPageBytes ends a page of a scan, whatever its limit.
+const scanPageBytes = 32 << 10
+
+// hostFunction is one import. In its signature i is an i32 and I an i64. It leaves its result in args[0].
+type hostFunction struct {
+	params, results string
+	call            func(in *instance, args []uint64)
+}
+
+var abi = map[string]hostFunction{
+	"input":        {"i", "i", (*instance).input},
+	"take":         {"i", "", func(in *instance, a []uint64) { copy(in.bytes(a[0], uint64(len(in.pending))), in.pending) }},
+	"caller_kind":  {"", "i", func(in *instance, a []uint64) { a[0] = uint64(in.inv.Caller.Kind) }},
+	"now":          {"", "I", func(in *instance, a []uint64) { a[0] = uint64(in.inv.Now.UnixMilli()) }},
+	"random":       {"ii", "", func(in *instance, a []uint64) { in.fillRandom(in.bytes(a[0], a[1])) }},
+	"get":          {"ii", "i", (*instance).get},
+	"scan":         {"iiiii", "i", (*instance).scan},
+	"put":          {"iiiiI", "", (*instance).put},
+	"delete":       {"ii", "", func(in *instance, a []uint64) { in.delete(in.key(a[0], a[1])) }},
+	"add":          {"iiI", "I", (*instance).add},
+	"send":         {"iiiiiiii", "", (*instance).send},
+	"set_timer":    {"iiiiiiII", "", (*instance).setTimer},
+	"cancel_timer": {"ii", "", (*instance).cancelTimer},
+	"log":          {"ii", "", func(in *instance, a []uint64) { in.print(in.bytes(a[0], a[1])); in.print([]byte{'\n'}) }},
+	"result":       {"ii", "", (*instance).setResult},
+	"fail":         {"ii", "", (*instance).refuse},
+}
+
+func (in *instance) input(a []uint64) {
+	fields := [...]string{in.inv.Code.Export, in.inv.Method, "", in.inv.Group.Function, in.inv.Group.Name, in.inv.Caller.ID}
+	const argumentField = 2
+	switch field := uint32(a[0]); {
+	case field == argumentField:
+		in.pending = append(in.pending[:0], in.inv.Argument...)
+	case field < uint32(len(fields)):
+		in.pending = append(in.pending[:0], fields[field]...)
+	default:
+		in.fail("there is no input %d", field)
+	}
+	in.offer(a)
+}
+
+// offer answers with the length of the pending bytes.
+func (in *instance) offer(a []uint64) {
+	in.charge(len(in.pending))
+	a[0] = uint64(len(in.pending))
+}
+
+func (in *instance) get(a []uint64) {
+	in.charge(stateFuel)
+	value, ok := in.state.get(in.key(a[0], a[1]))
+	in.pending = append(in.pending[:0], value...)
+	if in.offer(a); !ok {
+		a[0] = math.MaxUint32
+	}
+}
+
+// scan charges only once the State has returned, since a charge may unwind the stack.
+func (in *instance) scan(a []uint64) {
+	prefix, from, limit := in.key(a[0], a[1]), in.key(a[2], a[3]), max(1, uint32(a[4]))
+	in.charge(stateFuel + entryFuel*len(in.state.written))
+	page, count := append(in.pending[:0], 0), uint32(0)
+	in.state.scan(prefix, from, func(key, value []byte) bool {
+		page = binary.LittleEndian.AppendUint32(page, uint32(len(key)))
+		page = binary.LittleEndian.AppendUint32(page, uint32(len(value)))
+		page = append(append(page, key...), value...)
+		if count++; count == limit || len(page) >= scanPageBytes {
+			page[0] = 1 // there may be more
+		}
+		return page[0] == 0
+	})
+	in.pending = page
+	in.charge(entryFuel * int(count))
+	in.offer(a)
+}
+
+func (in *instance) put(a []uint64) {
+	key, expires := in.key(a[0], a[1]), int64(a[4])
+	if expires != 0 && expires <= in.inv.Now.UnixMilli() {
+		in.delete(key)
+		return
+	}
+	value := in.copyOf(a[2], a[3], call.MaxGroupBytes, "a value")
+	in.record(function.Effect{Op: function.Put, Key: key, Value: value, At: expires})
+	in.state.written[key] = value
+}
+
+func (in *instance) delete(key string) {
+	in.record(function.Effect{Op: function.Delete, Key: key})
+	in.state.written[key] = nil
+}
+
+func (in *instance) add(a []uint64) {
+	key, n := in.key(a[0], a[1]), int64(a[2])
+	in.record(function.Effect{Op: function.Add, Key: key, N: n})
+	sum, ok := in.state.add(key, n)
+	if !ok {
+		in.fail("adding %d to %.100q would overflow a 64-bit integer", n, key)
+	}
+	a[0] = uint64(sum)
+}
+
+func (in *instance) send(a []uint64) {
+	to := call.Group{Function: in.publicName(a[0], a[1], "function"), Name: in.name(a[2], a[3], "group")}
+	in.record(function.Effect{
+		Op: function.Send, To: to, Method: in.publicName(a[4], a[5], "method"),
+		Value: in.copyOf(a[6], a[7], call.MaxArgumentBytes, "a message"),
+	})
+}
+
+func (in *instance) setTimer(a []uint64) {
+	name, method, period := in.name(a[0], a[1], "timer"), in.publicName(a[2], a[3], "method"), int64(a[7])
+	if !in.methods[method].Write {
+		in.fail("timer %q must call one of the function's writes, and %q is not one", name, method)
+	}
+	if period != 0 && period < minTimerPeriod.Milliseconds() {
+		in.fail("timer %q may repeat every %v at most", name, minTimerPeriod)
+	}
+	in.record(function.Effect{
+		Op: function.SetTimer, Key: name, Method: method, At: int64(a[6]), N: period,
+		Value: in.copyOf(a[4], a[5], call.MaxArgumentBytes, "a timer's argument"),
+	})
+}
+
+func (in *instance) cancelTimer(a []uint64) {
+	in.record(function.Effect{Op: function.CancelTimer, Key: in.name(a[0], a[1], "timer")})
+}
+
+func (in *instance) setResult(a []uint64) {
+	in.result = in.copyOf(a[0], a[1], call.MaxResultBytes, "the result")
+}
+
+// refuse lets the guest return by itself, which is much cheaper than unwinding it.
+func (in *instance) refuse(a []uint64) {
+	in.refusal = &call.Error{Code: call.FunctionError, Detail: clip(string(in.bytes(a[0], a[1])))}
+}
+
+// bytes gives a view of the guest's memory, and charges for its length.
+func (in *instance) bytes(address, length uint64) []byte {
+	from, to := uint64(uint32(address)), uint64(uint32(address))+uint64(uint32(length))
+	if to > uint64(in.size) {
+		in.fail("the function passed the host bytes %d to %d, which lie outside its memory", from, to)
+	}
+	in.charge(int(to - from))
+	return in.memory.Bytes()[from:to:to]
+}
+
+func (in *instance) bounded(address, length uint64, limit int, what string) []byte {
+	if int(uint32(length)) > limit {
+		in.fail("%s has %d bytes, and the limit is %d", what, uint32(length), limit)
+	}
+	return in.bytes(address, length)
+}
+
+// copyOf never gives nil, which the overlay would take for a deleted key.
+func (in *instance) copyOf(address, length uint64, limit int, what string) []byte {
+	return append([]byte{}, in.bounded(address, length, limit, what)...)
+}
+
+func (in *instance) key(address, length uint64) string {
+	return string(in.bounded(address, length, maxKeyBytes, "a key"))
+}
+
+func (in *instance) name(address, length uint64, of string) string {
+	name := string(in.bounded(address, length, call.MaxNameBytes, "a name"))
+	if !validName(name) {
+		in.fail("%q can't name a %s: use 1 to %d bytes of UTF-8", name, of, call.MaxNameBytes)
+	}
+	return name
+}
+
+func (in *instance) publicName(address, length uint64, of string) string {
+	name := in.name(address, length, of)
+	if strings.HasPrefix(name, "$") || strings.Contains(name, "/") {
+		in.fail(`%q can't name a %s: it may not start with "$" or hold "/"`, name, of)
+	}
+	return name
+}
+
+func validName(name string) bool {
+	return name != "" && len(name) <= call.MaxNameBytes && utf8.ValidString(name)
+}

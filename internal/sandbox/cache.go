@@ -1,0 +1,152 @@
+package sandbox
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+)
+
+// Module describes a module that can be deployed.
+type Module struct {
+	Hash      string                       // of the bytes as uploaded
+	Functions map[string]function.Manifest // by export
+}
+
+// Function picks the export called name, or else the module's only one.
+func (m Module) Function(name string) (function.Code, function.Manifest, error) {
+	exports := slices.Sorted(maps.Keys(m.Functions))
+	if len(exports) == 1 {
+		name = exports[0]
+	}
+	manifest, ok := m.Functions[name]
+	if !ok {
+		return function.Code{}, manifest, call.Errorf(call.BadRequest, "the module has no function %q, only %q", name, exports)
+	}
+	return function.Code{Module: m.Hash, Export: name}, manifest, nil
+}
+
+// Validate compiles and initializes an upload in a child process, and leaves its image in the cache.
+// If the fault is the module's, the error is a *call.Error.
+func Validate(ctx context.Context, cacheDir string, binary []byte) (Module, error) {
+	if len(binary) > MaxModuleBytes {
+		return Module{}, call.Errorf(call.TooLarge, "the module has %d bytes, and the limit is %d", len(binary), MaxModuleBytes)
+	}
+	module := Module{Hash: hashOf(binary)}
+	err := cache(cacheDir).open(ctx, module.Hash, func() ([]byte, error) { return binary, nil }, func(dir string) error {
+		m, err := readMeta(dir)
+		module.Functions = m.Functions
+		return err
+	})
+	return module, err
+}
+
+func hashOf(binary []byte) string {
+	sum := sha256.Sum256(binary)
+	return hex.EncodeToString(sum[:])
+}
+
+// cache is a folder of images, which the processes of one machine may share. Any of it may be deleted at any time.
+type cache string
+
+const maxCachedImages = 64
+
+// open calls read on a module's image. If that fails, the image is absent or damaged, so it builds one and calls read again.
+func (c cache) open(ctx context.Context, hash string, fetch func() ([]byte, error), read func(dir string) error) error {
+	if sum, err := hex.DecodeString(hash); err != nil || len(sum) != sha256.Size {
+		return fmt.Errorf("%q is not a module's hash", hash)
+	}
+	dir := filepath.Join(string(c), imageFormat+"-"+hash)
+	if read(dir) == nil {
+		_ = os.Chtimes(dir, time.Time{}, time.Now()) // for prune
+		return nil
+	}
+	binary, err := fetch()
+	if err != nil {
+		return fmt.Errorf("fetching module %s: %w", hash, err)
+	}
+	if got := hashOf(binary); got != hash {
+		return fmt.Errorf("the bytes fetched for module %s have the hash %s", hash, got)
+	}
+	unlock, err := c.lock(ctx)
+	if err != nil {
+		return err
+	}
+	// Another process may have built it meanwhile. Checking is quick, and reading is done after unlocking.
+	_, unusable := readMeta(dir)
+	if unusable == nil {
+		if unlock(); read(dir) == nil {
+			return nil
+		}
+		if unlock, err = c.lock(ctx); err != nil {
+			return err
+		}
+	}
+	defer unlock()
+	if err := c.build(ctx, binary, dir); err != nil {
+		return err
+	}
+	c.prune()
+	return read(dir)
+}
+
+func (c cache) build(ctx context.Context, binary []byte, dir string) error {
+	draft := filepath.Join(string(c), "draft")
+	defer func() { _ = os.RemoveAll(draft) }()
+	if err := errors.Join(os.RemoveAll(draft), os.Mkdir(draft, 0o700)); err != nil {
+		return err
+	}
+	if err := buildInChild(ctx, binary, draft); err != nil {
+		return err
+	}
+	return errors.Join(os.RemoveAll(dir), os.Rename(draft, dir))
+}
+
+// lock allows one build at a time, which also bounds what compilers take from the machine.
+func (c cache) lock(ctx context.Context) (unlock func(), err error) {
+	if err := os.MkdirAll(string(c), 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(filepath.Join(string(c), "lock"), os.O_CREATE|os.O_RDWR, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	unlock = func() { _ = file.Close() }
+	for {
+		err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		if err == nil {
+			return unlock, nil
+		}
+		if !errors.Is(err, syscall.EWOULDBLOCK) || ctx.Err() != nil {
+			unlock()
+			return nil, fmt.Errorf("locking %s: %w", file.Name(), errors.Join(ctx.Err(), err))
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+// prune deletes the images that were opened longest ago. Processes that have one open keep its files.
+func (c cache) prune() {
+	entries, _ := os.ReadDir(string(c))
+	var images []os.FileInfo
+	for _, entry := range entries {
+		isImage, _ := filepath.Match("v[0-9]*-*", entry.Name())
+		if info, err := entry.Info(); err == nil && isImage && len(entry.Name()) > 2*sha256.Size {
+			images = append(images, info)
+		}
+	}
+	slices.SortFunc(images, func(a, b os.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
+	for _, old := range images[min(len(images), maxCachedImages):] {
+		_ = os.RemoveAll(filepath.Join(string(c), old.Name()))
+	}
+}

@@ -1,0 +1,86 @@
+package sandbox
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tetratelabs/wazero"
+	"github.com/tetratelabs/wazero/api"
+	"github.com/tetratelabs/wazero/imports/wasi_snapshot_preview1"
+
+	"tagalong/internal/sandbox/meter"
+)
+
+// engine is one metered module as native code, linked to the host's functions.
+type engine struct {
+	cache    wazero.CompilationCache
+	runtime  wazero.Runtime
+	compiled wazero.CompiledModule
+}
+
+// newEngine compiles a module, or finds its native code in dir.
+func newEngine(ctx context.Context, dir string, metered []byte) (*engine, error) {
+	cache, err := wazero.NewCompilationCacheWithDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	e := &engine{cache: cache, runtime: wazero.NewRuntimeWithConfig(ctx, wazero.NewRuntimeConfig().WithCompilationCache(cache))}
+	if err = e.link(ctx); err == nil {
+		e.compiled, err = e.runtime.CompileModule(ctx, metered)
+	}
+	if err != nil {
+		e.close()
+		return nil, err
+	}
+	return e, nil
+}
+
+func (e *engine) close() {
+	_ = e.runtime.Close(context.Background())
+	_ = e.cache.Close(context.Background())
+}
+
+func (e *engine) link(ctx context.Context) error {
+	// The stock WASI module lends its signatures, never its code, which is neither metered nor replayable.
+	stock, err := wasi_snapshot_preview1.NewBuilder(e.runtime).Compile(ctx)
+	if err != nil {
+		return err
+	}
+	system := e.runtime.NewHostModuleBuilder(wasiModule)
+	for name, definition := range stock.ExportedFunctions() {
+		implementation, ok := wasi[name]
+		if !ok {
+			implementation = func(*instance, []uint64) uint64 { return errnoNotSupported }
+		}
+		export(system, name, definition.ParamTypes(), definition.ResultTypes(), func(in *instance, a []uint64) {
+			a[0] = implementation(in, a)
+		})
+	}
+	platform := e.runtime.NewHostModuleBuilder(abiModule)
+	for name, f := range abi {
+		export(platform, name, valueTypes(f.params), valueTypes(f.results), f.call)
+	}
+	metering := e.runtime.NewHostModuleBuilder(meter.HostModule)
+	export(metering, meter.Checkpoint, nil, nil, (*instance).refuel)
+
+	for _, module := range []wazero.HostModuleBuilder{system, platform, metering} {
+		_, failure := module.Instantiate(ctx)
+		err = errors.Join(err, failure)
+	}
+	return err
+}
+
+func export(module wazero.HostModuleBuilder, name string, params, results []api.ValueType, call func(*instance, []uint64)) {
+	module.NewFunctionBuilder().WithGoFunction(api.GoFunc(func(ctx context.Context, args []uint64) {
+		in := ctx.Value(instanceKey{}).(*instance)
+		in.charge(hostCallFuel)
+		call(in, args)
+	}), params, results).Export(name)
+}
+
+func valueTypes(signature string) (types []api.ValueType) {
+	for _, letter := range signature {
+		types = append(types, map[rune]api.ValueType{'i': api.ValueTypeI32, 'I': api.ValueTypeI64}[letter])
+	}
+	return types
+}

@@ -1,0 +1,143 @@
+package sandbox
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tetratelabs/wazero"
+	"github.com/tetratelabs/wazero/api"
+	"github.com/tetratelabs/wazero/experimental"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/sandbox/memory"
+	"tagalong/internal/sandbox/meter"
+	"tagalong/internal/wasm"
+)
+
+// instance is a module with memory of its own, which runs one call at a time.
+type instance struct {
+	run
+
+	ctx         context.Context // leads host functions back here
+	module      api.Module
+	entry       api.Function
+	fuel, stack api.MutableGlobal
+	globals     []api.MutableGlobal
+
+	memory      *memory.Memory
+	size, limit int
+	grown       bool // in memory or native stack, neither of which can shrink
+	deep        bool
+}
+
+type instanceKey struct{}
+
+func (e *engine) instantiate(snapshot *memory.Snapshot, limit int) (*instance, error) {
+	space, err := memory.New(snapshot, limit)
+	if err != nil {
+		return nil, err
+	}
+	in := &instance{memory: space, limit: limit}
+	in.state.written = map[string][]byte{}
+	in.ctx = context.WithValue(context.Background(), instanceKey{}, in)
+	ctx := experimental.WithMemoryAllocator(in.ctx, experimental.MemoryAllocatorFunc(func(_, _ uint64) experimental.LinearMemory { return in }))
+	in.module, err = e.runtime.InstantiateModule(ctx, e.compiled, wazero.NewModuleConfig().WithName("").WithStartFunctions())
+	if err != nil {
+		space.Close()
+		return nil, err
+	}
+	in.module.Memory().Grow(uint32(max(0, snapshot.Size()-in.size) / wasm.PageBytes))
+	in.entry = in.module.ExportedFunction(callExport)
+	in.fuel, in.stack = in.global(meter.Fuel), in.global(meter.Stack)
+	for global := in.global(meter.GlobalName(0)); global != nil; global = in.global(meter.GlobalName(len(in.globals))) {
+		in.globals = append(in.globals, global)
+	}
+	return in, nil
+}
+
+func (in *instance) global(name string) api.MutableGlobal {
+	global, _ := in.module.ExportedGlobal(name).(api.MutableGlobal)
+	return global
+}
+
+func (in *instance) close() {
+	_ = in.module.Close(context.Background())
+	in.memory.Close()
+}
+
+// Reallocate serves the engine when the memory grows.
+func (in *instance) Reallocate(size uint64) []byte {
+	if running := in.inv != nil; running {
+		in.outgrowTurn()
+		if size > uint64(in.limit) {
+			in.fail("the function asked for more than its %d MiB of memory", in.limit>>20)
+		}
+		in.grown = true
+	}
+	in.size = int(size)
+	return in.memory.Bytes()[:size:size]
+}
+
+// Free leaves the memory to close.
+func (in *instance) Free() {}
+
+// refuel is the checkpoint that metered code calls.
+func (in *instance) refuel([]uint64) {
+	if left := int64(in.stack.Get()); left < 0 {
+		if in.deep {
+			in.fail("the function's calls nest too deeply: its stack may use %d MiB", maxStackBytes>>20)
+		}
+		in.outgrowTurn()
+		in.deep, in.grown = true, true
+		in.stack.Set(uint64(left + maxStackBytes - tryStackBytes))
+	}
+	in.checkpoint(sliceFuel - int64(in.fuel.Get()))
+	in.fuel.Set(sliceFuel)
+}
+
+// report is the end of one attempt at a call.
+type report struct {
+	function.Outcome
+	output string // what the guest logged
+	large  bool   // it needed more than a turn allows; an inline attempt then has no outcome
+}
+
+// execute runs an export under the limits. It leaves the guest's memory as the guest did.
+func (in *instance) execute(export api.Function, r run) report {
+	r.state, r.pending = overlay{r.inv.State, in.state.written}, in.pending[:0]
+	in.run, in.deep = r, false
+	in.fuel.Set(sliceFuel)
+	in.stack.Set(tryStackBytes)
+	var err error
+	in.memory.Use(func() { err = export.CallWithStack(in.ctx, nil) })
+
+	done := report{output: string(in.output), large: in.large}
+	switch {
+	case errors.Is(in.stopped, errNotInline):
+	case in.refusal != nil:
+		done.Err = in.refusal
+	case err != nil:
+		done.Err = in.failure(err)
+	default:
+		done.Result, done.Effects = in.result, in.effects
+	}
+	in.forget()
+	return done
+}
+
+// forget drops the last call, and keeps its scratch space if that is small.
+func (in *instance) forget() {
+	written, pending := in.state.written, in.pending
+	if len(written) > 8 {
+		written = map[string][]byte{}
+	}
+	if clear(written); cap(pending) > 2*scanPageBytes {
+		pending = nil
+	}
+	in.run = run{state: overlay{written: written}, pending: pending, ticks: in.ticks}
+}
+
+func failed(code call.Code, format string, args ...any) report {
+	return report{Outcome: function.Outcome{Err: call.Errorf(code, format, args...)}}
+}

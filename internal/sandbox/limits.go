@@ -1,0 +1,46 @@
+package sandbox
+
+import (
+	"time"
+
+	"tagalong/internal/call"
+)
+
+// Limits that functions can reach. docs/functions.md lists them.
+const (
+	MaxModuleBytes = 32 << 20
+
+	maxFuel        = 2_000_000_000
+	maxRunTime     = 2 * time.Second // for code that is slow for its fuel
+	maxStackBytes  = 4 << 20
+	maxMemoryBytes = 64 << 20
+	maxKeyBytes    = call.MaxArgumentBytes
+	maxEffectBytes = 2 * call.MaxGroupBytes // enough to rewrite a whole group
+	maxLogBytes    = 16 << 10               // of one call; the rest is dropped
+	maxDetailBytes = 4 << 10
+	minTimerPeriod = 100 * time.Millisecond
+
+	maxCompileTime  = 20 * time.Second // of CPU
+	maxCompileBytes = 768 << 20
+)
+
+// What a call may use within a node's turn.
+const (
+	tryFuel       = 4_000_000
+	tryTime       = time.Millisecond
+	tryStackBytes = 256 << 10
+)
+
+// Prices in fuel of the host's work, besides one unit for each byte copied.
+const (
+	hostCallFuel = 200
+	stateFuel    = 2_000 // to look up a key or start a scan
+	entryFuel    = 300   // for each key that a scan passes
+)
+
+// A guest calls the host after each slice of fuel.
+const (
+	sliceFuel = 250_000
+	// A slice that seems longer than this was paused or descheduled, which is not the guest's fault.
+	maxSliceTime = 2 * time.Millisecond
+)

@@ -1,0 +1,75 @@
+package memory
+
+import (
+	"encoding/binary"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Bits of an entry in /proc/self/pagemap.
+const (
+	present    = 1 << 63
+	swapped    = 1 << 62
+	fileBacked = 1 << 61
+)
+
+// pagemap is nil on kernels, such as emulated ones, that don't report both faults and private pages.
+var pagemap = sync.OnceValue(func() *os.File {
+	file, err := os.Open("/proc/self/pagemap")
+	if err != nil {
+		return nil
+	}
+	page, err := unix.Mmap(-1, 0, os.Getpagesize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err == nil {
+		probe := Memory{space: page, snapshot: &Snapshot{bytes: page}}
+		defer probe.Close()
+		if threadFaults(func() { page[0] = 1 }) && probe.readPagemap(file) && len(probe.private) == 1 {
+			return file
+		}
+	}
+	_ = file.Close()
+	return nil
+})
+
+// faults runs write, and reports whether it may have made a page private. That takes a page fault,
+// and the thread's count of faults is far cheaper to read than the page map.
+func faults(write func()) bool { return threadFaults(write) || pagemap() == nil }
+
+func threadFaults(write func()) bool {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var before, after unix.Rusage
+	errBefore := unix.Getrusage(unix.RUSAGE_THREAD, &before)
+	write()
+	errAfter := unix.Getrusage(unix.RUSAGE_THREAD, &after)
+	return errBefore != nil || errAfter != nil || after.Minflt != before.Minflt || after.Majflt != before.Majflt
+}
+
+func (m *Memory) findPrivate() bool { return pagemap() != nil && m.readPagemap(pagemap()) }
+
+func (m *Memory) readPagemap(file *os.File) bool {
+	size := os.Getpagesize()
+	pages := m.snapshot.Size() / size
+	m.entries = slices.Grow(m.entries[:0], 8*pages)[:8*pages]
+	if _, err := file.ReadAt(m.entries, int64(uintptr(unsafe.Pointer(&m.space[0])))/int64(size)*8); err != nil {
+		return false
+	}
+	m.private = m.private[:0]
+	for page := range pages {
+		entry := binary.NativeEndian.Uint64(m.entries[8*page:])
+		if entry&(present|swapped) == 0 || entry&fileBacked != 0 {
+			continue
+		}
+		if last := len(m.private) - 1; last >= 0 && m.private[last].to == page*size {
+			m.private[last].to += size
+		} else {
+			m.private = append(m.private, span{page * size, (page + 1) * size})
+		}
+	}
+	return true
+}

@@ -1,0 +1,143 @@
+package sandbox
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+)
+
+// errNotInline stops a call that has used what it may within a turn.
+var errNotInline = errors.New("the call is too large to run within a turn")
+
+// run is the host's side of one call.
+type run struct {
+	inv     *function.Invocation
+	methods map[string]function.Method
+	inline  bool
+	yield   func() bool // see Runner.yield; nil unless on a worker
+
+	state       overlay
+	effects     []function.Effect
+	effectBytes int
+	result      []byte
+	refusal     *call.Error
+	pending     []byte // the answer that the guest may take
+	random      *rand.ChaCha8
+	ticks       uint64 // the guest's monotonic clock, in nanoseconds
+	output      []byte // log lines and standard streams
+	lastWords   []byte // standard error, where runtimes explain a crash
+
+	spent      int64 // fuel, up to the last checkpoint
+	hostFuel   int64 // since the last checkpoint
+	elapsed    time.Duration
+	sliceStart time.Time
+	large      bool  // it needed more than a turn allows
+	stopped    error // why the host ended it
+}
+
+// stop unwinds the guest. The engine recovers the panic.
+func (r *run) stop(reason error) {
+	r.stopped = reason
+	panic(reason)
+}
+
+func (r *run) fail(format string, args ...any) {
+	r.stop(call.Errorf(call.FunctionError, format, args...))
+}
+
+// outgrowTurn ends an inline call, which will start again beside the node.
+func (r *run) outgrowTurn() {
+	r.large = true
+	if r.inline {
+		r.stop(errNotInline)
+	}
+}
+
+// charge bills the guest for the host's work.
+func (r *run) charge(fuel int) {
+	if r.hostFuel += int64(fuel); r.hostFuel > sliceFuel {
+		r.checkpoint(0)
+	}
+}
+
+// checkpoint enforces the limits on work. The first slice isn't timed, so that most calls never read the clock.
+func (r *run) checkpoint(guestFuel int64) {
+	r.spent += guestFuel + r.hostFuel
+	r.hostFuel = 0
+	if !r.sliceStart.IsZero() {
+		r.elapsed += min(time.Since(r.sliceStart), maxSliceTime)
+	}
+	switch {
+	case r.spent > maxFuel:
+		r.fail("the function ran out of fuel: a call may run about %d million instructions", maxFuel/1_000_000)
+	case r.elapsed > slowdown*maxRunTime:
+		r.fail("the function ran for more than %v", maxRunTime)
+	case r.spent > tryFuel || r.elapsed > tryTime:
+		r.outgrowTurn()
+	}
+	if r.yield != nil && !r.yield() {
+		r.stop(call.Errorf(call.Overloaded, "the node is stopping"))
+	}
+	r.sliceStart = time.Now()
+}
+
+func (r *run) record(effect function.Effect) {
+	const overhead = 128 // what the host holds for each effect
+	if !r.inv.Write {
+		r.fail("%q is declared a read, so it can't change state, send or set timers", r.inv.Method)
+	}
+	r.effectBytes += overhead + len(effect.Key) + len(effect.Value) + len(effect.To.Function) + len(effect.To.Name) + len(effect.Method)
+	if r.effectBytes > maxEffectBytes {
+		r.fail("the call's effects pass the limit of %d MiB", maxEffectBytes>>20)
+	}
+	r.charge(stateFuel)
+	r.effects = append(r.effects, effect)
+}
+
+func (r *run) fillRandom(buffer []byte) {
+	if r.random == nil {
+		var seed [32]byte
+		binary.LittleEndian.PutUint64(seed[:], r.inv.Seed)
+		r.random = rand.NewChaCha8(seed)
+	}
+	r.charge(4 * len(buffer))
+	_, _ = r.random.Read(buffer) // never fails
+}
+
+func (r *run) print(text []byte) { r.output = appendUpTo(r.output, text, maxLogBytes) }
+
+func appendUpTo(buffer, more []byte, limit int) []byte {
+	return append(buffer, more[:min(len(more), limit-len(buffer))]...)
+}
+
+// failure explains why the guest ended with err.
+func (r *run) failure(err error) *call.Error {
+	if refusal, ok := r.stopped.(*call.Error); ok {
+		return refusal
+	}
+	detail := "the function trapped: " + err.Error()
+	words := string(r.lastWords)
+	for _, marker := range []string{"panic: ", "fatal error: "} {
+		if at := strings.Index(words, marker); at >= 0 {
+			return &call.Error{Code: call.FunctionError, Detail: clip(words[at:])}
+		}
+	}
+	if words != "" {
+		detail = clip(words) + "\n" + detail
+	}
+	return &call.Error{Code: call.FunctionError, Detail: clip(detail)}
+}
+
+// clip makes a guest's bytes into text of bounded length.
+func clip(text string) string {
+	if len(text) > maxDetailBytes {
+		text = fmt.Sprintf("%s... (%d bytes more)", text[:maxDetailBytes], len(text)-maxDetailBytes)
+	}
+	return strings.ToValidUTF8(strings.TrimSpace(text), "\uFFFD")
+}
