@@ -78,7 +78,7 @@ func (c *causalCheck) attempts(requests []*request) (attempts []*attempt) {
 		var write *causalWrite
 		if r.verb != unmodelled && r.verb != getAll {
 			if c.keys[r.key] == nil {
-				c.keys[r.key] = newCausalKey(r.key, c.initial[r.key])
+				c.keys[r.key] = newCausalKey(r.key, c.initial[r.key], c.sample.lasts)
 			}
 			if write = c.classify(r); write != nil {
 				c.keys[r.key].expect(write)

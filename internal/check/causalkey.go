@@ -14,6 +14,7 @@ import (
 type causalKey struct {
 	key     key
 	initial cell
+	lasts   history.Time            // see sample
 	writes  []*causalWrite          // by start
 	byValue map[cell][]*causalWrite // of a register, by start
 	begun   []totals                // of a counter: the sums of writes[:i]
@@ -33,8 +34,8 @@ type link struct {
 	certain totals
 }
 
-func newCausalKey(k key, initial cell) *causalKey {
-	return &causalKey{key: k, initial: initial, byValue: map[cell][]*causalWrite{}, chains: map[int32][]link{}, doubtAt: never}
+func newCausalKey(k key, initial cell, lasts history.Time) *causalKey {
+	return &causalKey{key: k, initial: initial, lasts: lasts, byValue: map[cell][]*causalWrite{}, chains: map[int32][]link{}, doubtAt: never}
 }
 
 // expect takes in a write before the replay, since with unsure clocks a read may seem to end before its source began.
@@ -94,6 +95,9 @@ func (h *causalKey) known(p past, until history.Time) (writes []*causalWrite) {
 // checkValue demands that a register's value came from a write that none of the known ones had replaced.
 // It gives that write, if only one fits.
 func (v view) checkValue(known []*causalWrite) (source *causalWrite, wrong *Finding) {
+	if v.expired(known) {
+		return nil, nil
+	}
 	fitting := 0
 	candidates := v.byValue[v.seen]
 	for i, w := range slices.Backward(candidates) {
@@ -123,6 +127,16 @@ func (v view) checkValue(known []*causalWrite) (source *causalWrite, wrong *Find
 		}
 	}
 	return nil, v.wrong("which nobody had written")
+}
+
+// expired reports whether the view shows an absence that a write's expiry can explain.
+func (v view) expired(known []*causalWrite) bool {
+	if v.lasts == 0 || v.seen.set {
+		return false
+	}
+	return len(known) == 0 || slices.ContainsFunc(v.writes, func(w *causalWrite) bool {
+		return w.start+v.lasts < v.until && !slices.ContainsFunc(known, w.precedes)
+	})
 }
 
 func (w *causalWrite) precedes(other *causalWrite) bool {
@@ -165,25 +179,27 @@ func (h *causalKey) begunBy(t history.Time) totals {
 
 // checkFinal demands that the final reads agree, and hold every write that was acknowledged and not excused.
 func (h *causalKey) checkFinal(ctx context.Context) *Finding {
-	if len(h.finals) == 0 {
+	var last []*causalWrite
+	for _, chain := range h.chains {
+		for _, l := range slices.Backward(chain) {
+			if l.required {
+				last = append(last, l.causalWrite)
+				break
+			}
+		}
+	}
+	// A key may expire between two final reads.
+	finals := slices.DeleteFunc(h.finals, func(v view) bool { return v.expired(last) && (len(last) > 0 || h.initial.set) })
+	if len(finals) == 0 {
 		return nil
 	}
-	v := h.finals[0]
-	for _, other := range h.finals {
+	v := finals[0]
+	for _, other := range finals {
 		if other.seen != v.seen {
 			return violation(Converges, fmt.Sprintf("one final read saw %s, and another %s", h.key.show(v.seen), h.key.show(other.seen)), v.op, other.op)
 		}
 	}
 	if !h.key.counter {
-		var last []*causalWrite
-		for _, chain := range h.chains {
-			for _, l := range slices.Backward(chain) {
-				if l.required {
-					last = append(last, l.causalWrite)
-					break
-				}
-			}
-		}
 		_, wrong := v.checkValue(last)
 		return wrong
 	}

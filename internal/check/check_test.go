@@ -152,6 +152,10 @@ var scripts = []struct {
 		initial {"players":[{"player":"a","lat":1,"lon":1}]}
 		1 0 1 update {"player":"p","lat":1,"lon":1} {}
 		1 4 5 nearby {"limit":«1|2»} {"players":[{"player":"a","lat":1,"lon":1}]}`},
+	{"presence gone before its time", "presence/g", 0, CausalOrder, `
+		1 0 1 update {"player":"p","lat":1,"lon":1} {}
+		1 «600000 600001|500000 500001» nearby {} {"players":[]}
+		0 600002 600003 nearby {} {"players":[]} final`},
 	{"effect before its cause", "kv/g", call.Causal, CausalOrder, `
 		1 0 1 put {"key":"question","value":"q"} {}
 		2 2 3 get {"key":"question"} {"value":«null|"q"»}

@@ -49,6 +49,12 @@ func (g *group) ordered(ctx context.Context, requests []*request) *Finding {
 		}
 		if keys[r.key] == nil {
 			keys[r.key] = &keyHistory{key: r.key, initial: g.initial[r.key]}
+			if g.sample.lasts > 0 && g.initial[r.key].set {
+				keys[r.key].unknown.add(action{verb: put, key: r.key}, math.MinInt64)
+			}
+		}
+		if g.sample.lasts > 0 && r.new.set && r.fate != rejected {
+			keys[r.key].unknown.add(action{verb: put, key: r.key}, r.start+g.sample.lasts)
 		}
 		if r.fate == unknown {
 			keys[r.key].unknown.add(r.action, r.start-g.clockError)

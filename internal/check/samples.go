@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"time"
 
 	"github.com/segmentio/encoding/json"
 
 	"tagalong/internal/call"
+	"tagalong/internal/history"
 )
 
 // key is a counter or a register.
@@ -76,13 +78,17 @@ type outcome struct {
 type sample struct {
 	level call.Level
 	verbs map[string]verb
+	lasts history.Time // if not zero, a key may expire this long after its write began, and an initial key at any time
 }
 
+// presenceLasts is the sample's ten minutes, less a margin for the nodes' wall clocks.
+const presenceLasts = history.Time(9 * time.Minute)
+
 var samples = map[string]sample{
-	"inventory": {call.Strict, map[string]verb{"grant": add, "spend": spend, "list": getAll}},
-	"score":     {call.Bounded, map[string]verb{"add": add, "get": get}},
-	"presence":  {call.Causal, map[string]verb{"update": put, "leave": put, "nearby": getAll}},
-	"kv":        {call.Strict, map[string]verb{"put": put, "delete": put, "get": get, "add": add, "count": get, "cas": cas, "dump": getAll}},
+	"inventory": {call.Strict, map[string]verb{"grant": add, "spend": spend, "list": getAll}, 0},
+	"score":     {call.Bounded, map[string]verb{"add": add, "get": get}, 0},
+	"presence":  {call.Causal, map[string]verb{"update": put, "leave": put, "nearby": getAll}, presenceLasts},
+	"kv":        {call.Strict, map[string]verb{"put": put, "delete": put, "get": get, "add": add, "count": get, "cas": cas, "dump": getAll}, 0},
 }
 
 type position struct {
@@ -102,7 +108,7 @@ type argument struct {
 	Item  string  `json:"item"`
 	Key   string  `json:"key"`
 	N     int64   `json:"n"`
-	Limit int64   `json:"limit"`
+	Limit *int64  `json:"limit"`
 	Value *string `json:"value"`
 	Old   *string `json:"old"`
 	New   *string `json:"new"`
@@ -145,10 +151,8 @@ func (s sample) action(method string, text []byte) action {
 		a.new = arg.cell()
 	case "cas":
 		a.old, a.new = register(arg.Old), register(arg.New)
-	case "nearby":
-		a.n = arg.Limit
-	case "list", "dump":
-		a.n = math.MaxInt64
+	case "list", "dump", "nearby":
+		a.n = *cmp.Or(arg.Limit, new(int64(math.MaxInt64)))
 	}
 	return a
 }
@@ -235,6 +239,8 @@ func eachSeen[T any](g *group, r *request, written map[key]T, visit func(key, T,
 				visit(k, t, cell{})
 			}
 		}
+	}
+	if !o.partial && g.sample.lasts == 0 {
 		for k := range g.initial {
 			compare(k)
 		}
