@@ -11,6 +11,39 @@ import (
 	"tagalong/internal/member"
 )
 
+// TokenUse is what a token is good for.
+type TokenUse string
+
+// Regionals have a join token of their own, because a new one is handed the authority.
+const (
+	Admin        TokenUse = "admin"
+	EdgeJoin     TokenUse = "edge-join"
+	RegionalJoin TokenUse = "regional-join"
+)
+
+// JoinAs gives the use of the token that admits a kind of node.
+func JoinAs(kind member.Kind) TokenUse { return TokenUse(kind) + "-join" }
+
+// NewToken makes a random token. A join token also names the root, so that a joiner can tell a true seed.
+func NewToken(use TokenUse, root Root) string {
+	if use == Admin {
+		return string(use) + "_" + rand.Text()
+	}
+	fingerprint := root.Fingerprint()
+	return string(use) + "_" + hex.EncodeToString(fingerprint[:]) + "_" + rand.Text()
+}
+
+// ParseJoinToken gives a token's use, and the fingerprint of its cluster's root.
+func ParseJoinToken(token string) (use TokenUse, fingerprint [sha256.Size]byte, err error) {
+	if parts := strings.Split(token, "_"); len(parts) == 3 {
+		use = TokenUse(parts[0])
+		if sum, err := hex.DecodeString(parts[1]); err == nil && len(sum) == sha256.Size && (use == EdgeJoin || use == RegionalJoin) {
+			return use, [sha256.Size]byte(sum), nil
+		}
+	}
+	return "", fingerprint, errors.New("that is not a whole join token: those start with edge-join_ or regional-join_")
+}
+
 // TokenHash recognises a token without revealing it. Tokens are random, so they need no salt or stretching.
 type TokenHash []byte
 
@@ -24,23 +57,4 @@ func HashToken(token string) TokenHash {
 func (h TokenHash) Matches(token string) bool {
 	sum := sha256.Sum256([]byte(token))
 	return subtle.ConstantTimeCompare(h, sum[:]) == 1
-}
-
-// NewAdminToken makes a bearer token.
-func NewAdminToken() string { return "admin-" + rand.Text() }
-
-// NewJoinToken makes a token that admits nodes of one kind. It names the root, so a joiner can tell a true seed.
-func NewJoinToken(root Root, kind member.Kind) string {
-	fingerprint := root.Fingerprint()
-	return strings.Join([]string{"join", string(kind), hex.EncodeToString(fingerprint[:]), rand.Text()}, "-")
-}
-
-// ParseJoinToken gives the kind of node that a token admits, and the fingerprint of its cluster's root.
-func ParseJoinToken(token string) (kind member.Kind, fingerprint [sha256.Size]byte, err error) {
-	if parts := strings.Split(token, "-"); len(parts) == 4 && parts[0] == "join" {
-		if sum, err := hex.DecodeString(parts[2]); err == nil && len(sum) == sha256.Size {
-			return member.Kind(parts[1]), [sha256.Size]byte(sum), nil
-		}
-	}
-	return "", fingerprint, errors.New("that is not a join token: those start with join-edge- or join-regional-")
 }

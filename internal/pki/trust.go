@@ -1,40 +1,71 @@
 package pki
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
-
-	"tagalong/internal/member"
+	"maps"
+	"reflect"
+	"slices"
 )
 
-// Trust says which tokens and certificates a cluster accepts. It holds no secret, so every node keeps a copy;
-// the authority signs it, so no edge can change it.
+// Trust says which tokens and certificates a cluster accepts. It holds no secret, so every node keeps a copy, and the
+// authority signs it, so no edge can change it. Copies merge: neither a race nor a replay of an old one undoes a change.
 type Trust struct {
-	Serial uint64 `json:"serial"` // rises with each change
-
-	AdminToken TokenHash                 `json:"admin_token"`
-	JoinTokens map[member.Kind]TokenHash `json:"join_tokens"`
-
+	Serial uint64             `json:"serial"` // rises with each change
+	Tokens map[TokenUse]Token `json:"tokens"`
 	// A node whose certificate has a serial below RenewBelow gets a new one. One below RefuseBelow is void.
-	RenewBelow  uint64 `json:"renew_below"`
-	RefuseBelow uint64 `json:"refuse_below"`
-	// Revoked is RefuseBelow for single nodes, by name.
-	Revoked map[string]uint64 `json:"revoked,omitempty"`
+	RenewBelow  uint64   `json:"renew_below"`
+	RefuseBelow uint64   `json:"refuse_below"`
+	Revoked     []string `json:"revoked"` // names, sorted, that are never let in again
 }
+
+// Token is the token that is good for some use, and the serial of the change that made it so.
+type Token struct {
+	Hash   TokenHash `json:"hash"`
+	Serial uint64    `json:"serial"`
+}
+
+// Accepts reports whether token is the one for this use.
+func (t Trust) Accepts(use TokenUse, token string) bool { return t.Tokens[use].Hash.Matches(token) }
 
 // Admits says why a certificate's holder is no longer let in, or nil.
 func (t Trust) Admits(holder Holder) error {
-	if holder.Serial < t.Revoked[holder.Name] {
-		return fmt.Errorf("the certificate of %q was revoked", holder.Name)
+	if slices.Contains(t.Revoked, holder.Name) {
+		return fmt.Errorf("the name %q was revoked", holder.Name)
 	}
 	if holder.Serial < t.RefuseBelow {
 		return fmt.Errorf("the certificate of %q was ended by a rotation", holder.Name)
 	}
 	return nil
 }
+
+// Merge gives a Trust with the changes of both.
+func (t Trust) Merge(other Trust) Trust {
+	merged := Trust{
+		Serial:      max(t.Serial, other.Serial),
+		Tokens:      map[TokenUse]Token{},
+		RenewBelow:  max(t.RenewBelow, other.RenewBelow),
+		RefuseBelow: max(t.RefuseBelow, other.RefuseBelow),
+		Revoked:     slices.Concat(t.Revoked, other.Revoked),
+	}
+	slices.Sort(merged.Revoked)
+	merged.Revoked = slices.Compact(merged.Revoked)
+	maps.Copy(merged.Tokens, t.Tokens)
+	for use, token := range other.Tokens {
+		if held := merged.Tokens[use]; cmp.Or(cmp.Compare(token.Serial, held.Serial), bytes.Compare(token.Hash, held.Hash)) > 0 {
+			merged.Tokens[use] = token
+		}
+	}
+	return merged
+}
+
+// Covers reports whether t has every change that other has.
+func (t Trust) Covers(other Trust) bool { return reflect.DeepEqual(t.Merge(other), t.Merge(Trust{})) }
 
 // SignedTrust is a signature followed by a Trust in JSON.
 type SignedTrust []byte

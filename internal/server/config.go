@@ -5,9 +5,15 @@
 package server
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
 	"log/slog"
+	"net"
+	"path/filepath"
 
 	"tagalong/internal/member"
+	"tagalong/internal/placement"
 	"tagalong/internal/transport"
 )
 
@@ -18,6 +24,9 @@ const (
 	DefaultCores        = 4
 	DefaultMemoryMiB    = 2048
 )
+
+// MinMemoryMiB is the smallest budget that a node can keep to.
+const MinMemoryMiB = 64
 
 // Config is all that a node process is told.
 type Config struct {
@@ -36,6 +45,10 @@ type Config struct {
 	JoinToken string
 
 	Placement string // a policy's name; empty means follow
+	// DeploySamples makes this node deploy those sample functions that the cluster lacks.
+	DeploySamples bool
+	// CacheDir keeps compiled functions. The nodes of one machine may share it. It defaults to a folder in DataDir.
+	CacheDir string
 
 	// Conditions are the delays and partitions of a local or test cluster.
 	Conditions transport.Conditions
@@ -43,4 +56,36 @@ type Config struct {
 	Log *slog.Logger
 	// OnReady, if set, is called once, when the node first can take calls, with the addresses that it advertises.
 	OnReady func(self member.Profile)
+}
+
+// complete fills in the defaults, and refuses what can't work.
+func (c *Config) complete() error {
+	c.PeerListen = cmp.Or(c.PeerListen, DefaultPeerListen)
+	c.ClientListen = cmp.Or(c.ClientListen, DefaultClientListen)
+	c.Self.Cores = cmp.Or(c.Self.Cores, DefaultCores)
+	c.Self.MemoryMiB = cmp.Or(c.Self.MemoryMiB, DefaultMemoryMiB)
+	c.Placement = cmp.Or(c.Placement, string(placement.Follow))
+	c.CacheDir = cmp.Or(c.CacheDir, filepath.Join(c.DataDir, "cache"))
+	c.Log = cmp.Or(c.Log, slog.Default())
+	switch {
+	case c.Self.Name == "":
+		return errors.New("the node has no name")
+	case c.Self.Kind != member.Edge && c.Self.Kind != member.Regional:
+		return fmt.Errorf("unknown kind %q: use edge or regional", c.Self.Kind)
+	case c.DataDir == "":
+		return errors.New("the node has no data folder")
+	case c.Self.Cores < 1:
+		return fmt.Errorf("a node can't run on %d cores", c.Self.Cores)
+	case c.Self.MemoryMiB < MinMemoryMiB:
+		return fmt.Errorf("%d MiB of memory is too little: a node needs at least %d", c.Self.MemoryMiB, MinMemoryMiB)
+	case (c.ClientCertFile == "") != (c.ClientKeyFile == ""):
+		return errors.New("HTTPS needs both a certificate file and a key file")
+	}
+	for _, seed := range c.Seeds {
+		if _, _, err := net.SplitHostPort(seed.Address); err != nil {
+			return fmt.Errorf("seed %q is not HOST:PORT", seed.Address)
+		}
+	}
+	_, err := placement.ParsePolicy(c.Placement)
+	return err
 }

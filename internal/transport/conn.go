@@ -37,9 +37,15 @@ func (n *Network) serve(c *conn, adopted func()) {
 	c.socket.open(&n.unsent[c.lane], c.lane == env.Prompt, n.cfg.Loop.Flush)
 	n.cfg.Loop.Do(func() { n.adopt(c); adopted() })
 	err := n.readFrames(c)
-	n.cfg.Log.Debug("connection ended", "peer", c.holder.Name, "cause", err)
 	c.socket.close()
+	refused := isRefusal(err) // TLS tells a dialer only now that its certificate was refused
+	if refused && n.complaints.allow() {
+		n.cfg.Log.Warn("a peer ended its connection", "peer", c.holder.Name, "cause", err)
+	}
 	n.cfg.Loop.Do(func() {
+		if refused {
+			c.link.redialAt = loop.Now() + redialAfterNo
+		}
 		delete(n.conns, c)
 		if c.link.conn == c {
 			c.link.conn = nil

@@ -156,10 +156,11 @@ func (n *Network) dial(l *link, address string, notBefore time.Duration) {
 	n.serve(c, ended)
 }
 
-// isRefusal tells a failed handshake that an operator should hear of from a peer that is merely down.
+// isRefusal tells a failure that an operator should hear of from a peer that is merely down.
 func isRefusal(err error) bool {
 	var errno syscall.Errno
-	return err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) && !errors.As(err, &errno)
+	gone := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.As(err, &errno)
+	return err != nil && !gone && !errors.Is(err, net.ErrClosed) && !errors.Is(err, context.Canceled)
 }
 
 // complaints keeps a peer that retries from flooding the log.

@@ -1,0 +1,59 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
+)
+
+// folder is a node's data folder, locked against other processes.
+type folder struct {
+	dir  string
+	lock *os.File
+}
+
+func lockFolder(dir string) (*folder, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, fmt.Errorf("make the data folder: %w", err)
+	}
+	lock, err := os.OpenFile(filepath.Join(dir, "lock"), os.O_CREATE|os.O_RDWR, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("lock the data folder: %w", err)
+	}
+	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		_ = lock.Close()
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			return nil, fmt.Errorf("the data folder %s is in use by another node", dir)
+		}
+		return nil, fmt.Errorf("lock the data folder %s: %w", dir, err)
+	}
+	return &folder{dir, lock}, nil
+}
+
+func (f *folder) unlock() {
+	_ = unix.Flock(int(f.lock.Fd()), unix.LOCK_UN) // a child in mid-fork would otherwise keep it
+	_ = f.lock.Close()
+}
+
+func (f *folder) credentials() string { return filepath.Join(f.dir, "credentials.json") }
+func (f *folder) store() string       { return filepath.Join(f.dir, "store") }
+
+// writePrivate replaces a file atomically and durably.
+func writePrivate(path string, content []byte) error {
+	parent := filepath.Dir(path)
+	if err := os.MkdirAll(parent, 0o700); err != nil {
+		return err
+	}
+	if err := renameio.WriteFile(path, content, 0o600, renameio.WithTempDir(parent)); err != nil {
+		return err
+	}
+	dir, err := os.Open(parent)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

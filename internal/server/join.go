@@ -1,0 +1,215 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"tagalong/internal/member"
+	"tagalong/internal/pki"
+	"tagalong/internal/transport"
+)
+
+const (
+	joinTimeout         = 5 * time.Second
+	seedRetryAfter      = 500 * time.Millisecond
+	maxJoinRequestBytes = 8 << 10
+	maxJoinAnswerBytes  = 1 << 20
+)
+
+// A joinRequest asks a seed to certify a key, which never leaves the joiner.
+type joinRequest struct {
+	Token string            `json:"token"`
+	Name  string            `json:"name"`
+	Kind  member.Kind       `json:"kind"`
+	Key   ed25519.PublicKey `json:"key"`
+}
+
+type joinAnswer struct {
+	Refusal     string      `json:"refusal,omitempty"`
+	Credentials credentials `json:"credentials"`
+}
+
+var errJoinRefused = errors.New("the seed refused")
+
+// join gets credentials from a seed. It waits for seeds that are down, and gives up on a refusal.
+func join(ctx context.Context, cfg Config) (credentials, error) {
+	token := strings.TrimSpace(strings.TrimPrefix(cfg.JoinToken, "\ufeff"))
+	if token == "" || len(cfg.Seeds) == 0 {
+		return credentials{}, fmt.Errorf("%s belongs to no cluster yet: give the node a seed and a join token, or found a cluster with it", cfg.DataDir)
+	}
+	use, fingerprint, err := pki.ParseJoinToken(token)
+	if err != nil {
+		return credentials{}, err
+	}
+	if needed := pki.JoinAs(cfg.Self.Kind); use != needed {
+		return credentials{}, fmt.Errorf("the token is for %s, and this node needs the one for %s", use, needed)
+	}
+	public, key := pki.NewKey()
+	request := joinRequest{token, cfg.Self.Name, cfg.Self.Kind, public}
+	for round := 0; ; round++ {
+		var failures []error
+		strangers := 0
+		for _, i := range rand.Perm(len(cfg.Seeds)) {
+			c, err := request.send(ctx, cfg.Seeds[i].Address, fingerprint)
+			if err == nil {
+				c.Identity.Key = key
+				_, err = c.Identity.Holder()
+				return c, err
+			}
+			err = fmt.Errorf("join through %s: %w", cfg.Seeds[i].Address, err)
+			if errors.Is(err, errJoinRefused) {
+				return c, err
+			}
+			if failures = append(failures, err); errors.Is(err, transport.ErrNotASeed) {
+				strangers++
+			}
+		}
+		if strangers == len(cfg.Seeds) {
+			return credentials{}, errors.Join(failures...)
+		}
+		if round%60 == 0 {
+			cfg.Log.Warn("waiting for a seed", "cause", errors.Join(failures...))
+		}
+		if !sleep(ctx, seedRetryAfter) {
+			return credentials{}, ctx.Err()
+		}
+	}
+}
+
+func (r joinRequest) send(ctx context.Context, address string, fingerprint [32]byte) (credentials, error) {
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	conn, seed, err := transport.DialSeed(ctx, address, fingerprint)
+	if err != nil {
+		return credentials{}, err
+	}
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	if err := json.NewEncoder(conn).Encode(r); err != nil {
+		return credentials{}, err
+	}
+	var answer joinAnswer
+	if err := json.NewDecoder(io.LimitReader(conn, maxJoinAnswerBytes)).Decode(&answer); err != nil {
+		return credentials{}, fmt.Errorf("%s gave no answer: %w", seed, err)
+	}
+	if answer.Refusal != "" {
+		return credentials{}, fmt.Errorf("%w: %s", errJoinRefused, answer.Refusal)
+	}
+	answer.Credentials.SeedNames = map[string]string{address: seed}
+	return answer.Credentials, nil
+}
+
+// serveJoiner is a regional's side of join.
+func (l *life) serveJoiner(conn net.Conn) {
+	var request joinRequest
+	if json.NewDecoder(io.LimitReader(conn, maxJoinRequestBytes)).Decode(&request) != nil {
+		return
+	}
+	members, failure := l.members(l.ctx)
+	if failure != nil || len(members) == 0 {
+		return // a seed that has yet to join may not know of a rotation, so the joiner is to try again
+	}
+	var answer joinAnswer
+	var err error
+	if answer.Credentials, err = request.grant(l.keys.get(), members); err != nil {
+		answer = joinAnswer{Refusal: err.Error()}
+	}
+	l.cfg.Log.Info("a node asked to join", "name", request.Name, "from", conn.RemoteAddr().String(), "refusal", answer.Refusal)
+	_ = json.NewEncoder(conn).Encode(answer) // if it is lost, the joiner asks again
+}
+
+func (r joinRequest) grant(own *credentials, members []member.Member) (credentials, error) {
+	holder := pki.Holder{Name: r.Name, Kind: r.Kind, Serial: own.Trust.Serial}
+	if !own.Trust.Accepts(pki.JoinAs(r.Kind), r.Token) {
+		return credentials{}, errors.New("the join token is wrong, or has been rotated")
+	}
+	if err := own.Trust.Admits(holder); err != nil {
+		return credentials{}, err
+	}
+	// A name may be used again, for a box that was replaced.
+	if i := slices.IndexFunc(members, func(m member.Member) bool { return m.ID == member.IDOf(r.Name) }); i >= 0 {
+		if m := members[i]; m.Name != r.Name || m.Kind != r.Kind {
+			return credentials{}, fmt.Errorf("the name %q clashes with that of the %s %q", r.Name, m.Kind, m.Name)
+		}
+	}
+	certificate, err := own.Authority.Issue(holder, r.Key)
+	granted := credentials{Identity: pki.Identity{Root: own.Identity.Root, Certificate: certificate}, Trust: own.Trust}
+	if r.Kind == member.Regional {
+		granted.Authority = own.Authority
+	}
+	return granted, err
+}
+
+// nameSeeds gives the seeds whose names are known, asking those that it has never met.
+// With needOne, it waits until there is at least one.
+func nameSeeds(ctx context.Context, cfg Config, keys *keyring, needOne bool) ([]member.Profile, error) {
+	for round := 0; ; round++ {
+		names := map[string]string{}
+		maps.Copy(names, keys.get().SeedNames)
+		seeds := slices.Clone(cfg.Seeds)
+		var asking sync.WaitGroup
+		for i := range seeds {
+			seed := &seeds[i]
+			if seed.Name = cmp.Or(seed.Name, names[seed.Address]); seed.Name == "" && seed.Address != cfg.Self.Address {
+				asking.Go(func() { seed.Name = askName(ctx, seed.Address, keys.Identity().Root) })
+			}
+		}
+		asking.Wait()
+		for i, seed := range seeds {
+			if cfg.Seeds[i].Name == "" && seed.Name != "" {
+				names[seed.Address] = seed.Name
+			}
+		}
+		if !maps.Equal(names, keys.get().SeedNames) {
+			keys.change(func(c *credentials) { c.SeedNames = names })
+			if err := keys.save(); err != nil {
+				return nil, err
+			}
+		}
+		seeds = slices.DeleteFunc(seeds, func(seed member.Profile) bool { return seed.Name == "" })
+		if !needOne || slices.ContainsFunc(seeds, func(seed member.Profile) bool { return seed.Name != cfg.Self.Name }) {
+			return seeds, nil
+		}
+		if len(cfg.Seeds) == 0 {
+			return nil, fmt.Errorf("the store in %s is empty: give the node a seed, through which to join its cluster", cfg.DataDir)
+		}
+		if round%60 == 0 {
+			cfg.Log.Warn("waiting for a seed")
+		}
+		if !sleep(ctx, seedRetryAfter) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func askName(ctx context.Context, address string, root pki.Root) string {
+	ctx, cancel := context.WithTimeout(ctx, seedRetryAfter)
+	defer cancel()
+	conn, name, err := transport.DialSeed(ctx, address, root.Fingerprint())
+	if err != nil {
+		return ""
+	}
+	_ = conn.Close()
+	return name
+}
+
+// sleep reports whether the time passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,120 @@
+package server
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"tagalong/internal/member"
+	"tagalong/internal/pki"
+)
+
+const credentialsVersion = 1
+
+// credentials are what a node keeps beside its store. They outlive a store that is set aside.
+type credentials struct {
+	Version   int            `json:"version"`
+	Identity  pki.Identity   `json:"identity"`
+	Authority *pki.Authority `json:"authority,omitempty"` // on regionals only
+	Trust     pki.Trust      `json:"trust"`
+	// HadStore stays set when the store is set aside, so that the folder can't found its cluster a second time.
+	HadStore bool `json:"had_store,omitempty"`
+	// SeedNames are the names of the seeds that were given by address alone.
+	SeedNames map[string]string `json:"seed_names,omitempty"`
+}
+
+// keyring holds a node's current credentials, for any goroutine.
+type keyring struct {
+	path    string
+	current atomic.Pointer[credentials] // never changed in place
+	saving  sync.Mutex
+	// savedSerial is that of the certificate with which the node would restart.
+	savedSerial atomic.Uint64
+}
+
+func newKeyring(f *folder, c credentials) (*keyring, error) {
+	k := &keyring{path: f.credentials()}
+	c.Version = credentialsVersion
+	k.current.Store(&c)
+	return k, k.save()
+}
+
+// loadKeyring fails with fs.ErrNotExist if the folder has no credentials.
+func loadKeyring(f *folder) (*keyring, pki.Holder, error) {
+	k := &keyring{path: f.credentials()}
+	text, err := os.ReadFile(k.path)
+	if err != nil {
+		return nil, pki.Holder{}, err
+	}
+	var c credentials
+	var holder pki.Holder
+	if err = json.Unmarshal(text, &c); err == nil {
+		if c.Version > credentialsVersion {
+			return nil, holder, fmt.Errorf("%s is from a newer tagalong", k.path)
+		}
+		holder, err = c.Identity.Holder()
+	}
+	if err != nil {
+		return nil, holder, fmt.Errorf("%s is %w (%v): delete it, and start the node with a join token", k.path, errDamagedCredentials, err)
+	}
+	k.current.Store(&c)
+	k.savedSerial.Store(holder.Serial)
+	return k, holder, nil
+}
+
+var errDamagedCredentials = errors.New("damaged")
+
+// loadKeyringOf is loadKeyring for a folder that must be the given node's.
+func loadKeyringOf(f *folder, self member.Profile) (*keyring, error) {
+	k, holder, err := loadKeyring(f)
+	if err == nil && (holder.Name != self.Name || holder.Kind != self.Kind) {
+		err = fmt.Errorf("%s belongs to the %s %q, not to the %s %q", f.dir, holder.Kind, holder.Name, self.Kind, self.Name)
+	}
+	return k, err
+}
+
+func (k *keyring) get() *credentials { return k.current.Load() }
+
+// change alters the credentials in memory. edit gets a shallow copy, and may be called again.
+func (k *keyring) change(edit func(*credentials)) {
+	for {
+		old := k.get()
+		next := *old
+		edit(&next)
+		if k.current.CompareAndSwap(old, &next) {
+			return
+		}
+	}
+}
+
+func (k *keyring) trust(news pki.Trust) {
+	k.change(func(c *credentials) { c.Trust = c.Trust.Merge(news) })
+}
+
+func (k *keyring) save() error {
+	k.saving.Lock()
+	defer k.saving.Unlock()
+	c := k.get()
+	holder, err := c.Identity.Holder()
+	if err != nil {
+		return err
+	}
+	text, err := json.MarshalIndent(c, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := writePrivate(k.path, append(text, '\n')); err != nil {
+		return err
+	}
+	k.savedSerial.Store(holder.Serial)
+	return nil
+}
+
+// Identity and Admits make a keyring the transport's Credentials.
+
+func (k *keyring) Identity() pki.Identity { return k.get().Identity }
+
+func (k *keyring) Admits(holder pki.Holder) error { return k.get().Trust.Admits(holder) }

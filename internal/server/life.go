@@ -1,0 +1,232 @@
+package server
+
+import (
+	"context"
+	crand "crypto/rand"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"tagalong/internal/api"
+	"tagalong/internal/call"
+	"tagalong/internal/env"
+	"tagalong/internal/loop"
+	"tagalong/internal/member"
+	"tagalong/internal/node"
+	"tagalong/internal/pki"
+	"tagalong/internal/placement"
+	"tagalong/internal/sandbox"
+	"tagalong/internal/service"
+	"tagalong/internal/store"
+	"tagalong/internal/transport"
+	"tagalong/internal/version"
+)
+
+// life is one node on one store, with all that surrounds it. It is the node's env.Host and the API's Host.
+type life struct {
+	*process
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	failed  chan struct{} // closed when the store fails
+	failure error         // why; set before that
+
+	loop    *loop.Loop
+	store   *store.Store
+	network *transport.Network
+	runner  *sandbox.Runner
+	api     *api.Server
+
+	published    atomic.Pointer[pki.Trust]
+	trustChanged chan struct{}
+
+	// Turns own these.
+	node           *node.Node
+	condemned      bool
+	catalogVersion uint64
+	publishedAs    pki.SignedTrust
+}
+
+var errCondemned = errors.New("the cluster no longer counts this store")
+
+// newLife makes all the parts of a life but the node.
+func (p *process) newLife() (_ *life, err error) {
+	l := &life{process: p, failed: make(chan struct{}), trustChanged: make(chan struct{}, 1)}
+	l.ctx, l.cancel = context.WithCancelCause(context.Background())
+	if l.loop, err = loop.New(); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			err = l.end(err)
+		}
+	}()
+	shares := shareOut(p.cfg.Self)
+	l.api = api.New(api.Config{Self: p.cfg.Self, Host: l, Log: p.cfg.Log, Version: version.String()})
+	if err := l.openStore(shares.store); err != nil {
+		return nil, err
+	}
+	network := transport.Config{
+		Name: p.cfg.Self.Name, Credentials: p.keys, Loop: l.loop, QueueBytes: shares.queue, Conditions: p.cfg.Conditions, Log: p.cfg.Log,
+		Receive: func(from string, frame []byte) { l.node.Receive(from, frame) },
+	}
+	if p.keys.get().Authority != nil {
+		network.ServeJoiner = l.serveJoiner
+	}
+	if l.network, err = transport.New(network); err != nil {
+		return nil, err
+	}
+	l.runner, err = sandbox.New(sandbox.Config{
+		Post: l.loop.Do, CacheDir: p.cfg.CacheDir, MemoryBytes: shares.sandbox,
+		Log: func(line sandbox.LogLine) { l.api.FunctionLog(line.Group, line.Method, line.Text) },
+		Fetch: func(ctx context.Context, hash string) ([]byte, error) {
+			module, failure := l.Module(ctx, hash)
+			return module, asError(failure)
+		},
+	})
+	return l, err
+}
+
+func (l *life) openStore(memory int64) error {
+	return l.besideStore(func() (err error) {
+		l.store, err = store.Open(store.Options{
+			Dir: l.folder.store(), MemoryBytes: memory, Post: l.loop.Do, Log: l.cfg.Log,
+			Fail: func(err error) {
+				l.failure = fmt.Errorf("the disk under %s failed: %w", l.folder.dir, err)
+				l.stop(l.failure)
+				close(l.failed)
+			},
+		})
+		return err
+	})
+}
+
+// besideStore runs work on a goroutine of its own, which a failing store may keep.
+func (l *life) besideStore(work func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- work() }()
+	select {
+	case err := <-done:
+		return err
+	case <-l.failed:
+		return l.failure
+	}
+}
+
+func (l *life) isEmpty() (bool, error) {
+	empty := true
+	err := l.besideStore(func() error {
+		l.store.Scan(nil, []byte{0xff, 0xff}, func(_, _ []byte) bool { empty = false; return false })
+		return nil
+	})
+	return err == nil && empty, err
+}
+
+func (l *life) nodeConfig(seeds []member.Profile) node.Config {
+	return node.Config{Self: l.cfg.Self, Seeds: seeds, Policy: placement.Policy(l.cfg.Placement)}
+}
+
+func (l *life) env() env.Env {
+	var seed [32]byte
+	_, _ = crand.Read(seed[:]) // never fails
+	return env.Env{
+		Clock: loop.Clock{}, Network: l.network, Disk: l.store, Runner: l.runner, Host: l,
+		Rand: rand.New(rand.NewChaCha8(seed)), Log: l.cfg.Log,
+	}
+}
+
+// start makes the node, and opens it to peers and clients.
+func (l *life) start(seeds []member.Profile) error {
+	return l.besideStore(func() (err error) {
+		if l.node, err = node.New(l.nodeConfig(seeds), l.env()); err != nil {
+			return err
+		}
+		l.loop.Start(l.endTurn)
+		l.current.Store(l)
+		go l.followTrust()
+		go l.becomeReady()
+		return nil
+	})
+}
+
+// endTurn starts the sync before it sends, because the sync takes longer.
+func (l *life) endTurn() (wakeAt time.Duration) {
+	if !l.condemned {
+		wakeAt = l.node.EndTurn()
+	}
+	if l.condemned {
+		return loop.Never
+	}
+	if now := l.node.CatalogVersion(); now != l.catalogVersion {
+		l.catalogVersion = now
+		l.learnTrust()
+	}
+	l.store.EndTurn()
+	l.network.EndTurn()
+	return wakeAt
+}
+
+func (l *life) becomeReady() {
+	for {
+		ready, _ := await(l.ctx, l, func(n service.Node, done func(bool, *call.Error)) { done(n.Status().Ready, nil) })
+		if ready && (!l.cfg.DeploySamples || l.deploySamples()) {
+			l.announce(l.cfg.Self)
+			return
+		}
+		if !sleep(l.ctx, 25*time.Millisecond) {
+			return
+		}
+	}
+}
+
+// stop ends the turns, and has the process end this life. The first cause stands.
+func (l *life) stop(cause error) {
+	l.loop.Stop()
+	l.cancel(cause)
+}
+
+// end releases all that the life holds, and says why it ended.
+func (l *life) end(cause error) error {
+	l.stop(cause)
+	l.current.CompareAndSwap(l, nil)
+	l.api.Close()
+	if l.network != nil {
+		l.network.Close()
+	}
+	err := l.besideStore(func() error {
+		l.loop.Wait()
+		if l.runner != nil {
+			l.runner.Close()
+		}
+		if l.store == nil {
+			return nil
+		}
+		return l.store.Close()
+	})
+	if cause = context.Cause(l.ctx); err != nil && errors.Is(cause, context.Canceled) {
+		return err
+	}
+	return cause
+}
+
+// Condemn ends this life; the next starts on an empty store.
+func (l *life) Condemn(reason string) {
+	l.condemned = true
+	l.stop(fmt.Errorf("%w: %s", errCondemned, reason))
+}
+
+// Health passes a verdict on to the API, which tells its clients.
+func (l *life) Health(node string, up bool) { l.api.Health(node, up) }
+
+// Do runs f within a turn.
+func (l *life) Do(f func(service.Node)) { l.loop.Do(func() { f(l.node) }) }
+
+// Backlog is how long the oldest event has waited for its turn.
+func (l *life) Backlog() time.Duration { return l.loop.Backlog() }
+
+// IsAdmin reports whether token is the current admin token.
+func (l *life) IsAdmin(token string) bool { return l.keys.get().Trust.Accepts(pki.Admin, token) }
+
+// Traffic counts the bytes exchanged with each peer.
+func (l *life) Traffic() (sent, received map[string]uint64) { return l.network.Traffic() }

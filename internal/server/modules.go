@@ -1,0 +1,146 @@
+package server
+
+import (
+	"bytes"
+	"cmp"
+	"compress/gzip"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/sandbox"
+	"tagalong/internal/service"
+	"tagalong/samples"
+)
+
+// A module is kept in the cluster as a gzip stream cut into blobs. The sandbox caches what it builds from it.
+func blobName(hash string, part int) string { return fmt.Sprintf("module/%s/%d", hash, part) }
+
+// Deploy checks a module, stores it and makes its export the next version of a function.
+func (l *life) Deploy(ctx context.Context, name string, module []byte, export string) (function.Deployment, *call.Error) {
+	checked, err := sandbox.Validate(ctx, l.cfg.CacheDir, module)
+	if err != nil {
+		return function.Deployment{}, asRefusal(err)
+	}
+	code, manifest, err := checked.Function(cmp.Or(export, name))
+	if err == nil && export != "" && code.Export != export {
+		err = call.Errorf(call.BadRequest, "the module has no function %.200q, only %q", export, code.Export)
+	}
+	if err != nil {
+		return function.Deployment{}, asRefusal(err)
+	}
+	if failure := l.putModule(ctx, checked.Hash, module); failure != nil {
+		return function.Deployment{}, failure
+	}
+	return l.publish(ctx, name, code, manifest)
+}
+
+// asRefusal passes on what is the module's fault. Anything else is the machine's, and worth another try.
+func asRefusal(err error) *call.Error {
+	if refusal, ok := errors.AsType[*call.Error](err); ok {
+		return refusal
+	}
+	return call.Errorf(call.Overloaded, "the node could not check the module: %v", err)
+}
+
+func (l *life) publish(ctx context.Context, name string, code function.Code, manifest function.Manifest) (function.Deployment, *call.Error) {
+	return await(ctx, l, func(n service.Node, done func(function.Deployment, *call.Error)) {
+		n.Deploy(name, code, manifest, done)
+	})
+}
+
+func (l *life) putModule(ctx context.Context, hash string, module []byte) *call.Error {
+	deployed, failure := l.functions(ctx)
+	if failure != nil || slices.ContainsFunc(deployed, func(d function.Deployment) bool { return d.Code.Module == hash }) {
+		return failure
+	}
+	var packed bytes.Buffer
+	packer, _ := gzip.NewWriterLevel(&packed, gzip.BestSpeed) // none of these can fail
+	_, _ = packer.Write(module)
+	_ = packer.Close()
+	for part := 0; packed.Len() > 0; part++ {
+		blob := packed.Next(service.MaxBlobBytes)
+		if failure := order(ctx, l, func(n service.Node, done func(*call.Error)) { n.PutBlob(blobName(hash, part), blob, done) }); failure != nil {
+			return call.Errorf(failure.Code, "can't store the module: %s", failure.Detail) // a stray blob deploys nothing
+		}
+	}
+	return nil
+}
+
+// Module gives the bytes of a deployed module.
+func (l *life) Module(ctx context.Context, hash string) ([]byte, *call.Error) {
+	if hash == samples.Hash() {
+		return samples.Module(), nil
+	}
+	var module []byte
+	unpacker, err := gzip.NewReader(&blobReader{ctx: ctx, life: l, hash: hash})
+	if err == nil {
+		unpacker.Multistream(false)
+		module, err = io.ReadAll(io.LimitReader(unpacker, sandbox.MaxModuleBytes+1))
+	}
+	if failure, ok := errors.AsType[*call.Error](err); ok {
+		return nil, call.Errorf(failure.Code, "can't fetch module %.64q: %s", hash, failure.Detail)
+	}
+	if sum := sha256.Sum256(module); err != nil || hex.EncodeToString(sum[:]) != hash {
+		return nil, call.Errorf(call.Conflict, "the stored module doesn't match its hash, %.64q", hash)
+	}
+	return module, nil
+}
+
+// blobReader reads a module's blobs one after another. The stream in them says where it ends.
+type blobReader struct {
+	ctx  context.Context
+	life *life
+	hash string
+	next int
+	blob bytes.Reader
+}
+
+func (r *blobReader) Read(into []byte) (int, error) {
+	if r.blob.Len() == 0 {
+		name := blobName(r.hash, r.next)
+		blob, failure := await(r.ctx, r.life, func(n service.Node, done func([]byte, *call.Error)) { n.GetBlob(name, done) })
+		if failure != nil {
+			return 0, failure
+		}
+		r.blob.Reset(blob)
+		r.next++
+	}
+	return r.blob.Read(into)
+}
+
+func (l *life) functions(ctx context.Context) ([]function.Deployment, *call.Error) {
+	return await(ctx, l, func(n service.Node, done func([]function.Deployment, *call.Error)) { done(n.Functions(), nil) })
+}
+
+// deploySamples deploys the samples that the cluster lacks, and tries until it has or the life ends.
+// They are stored like any module, for the day when a node runs a program with other samples built in.
+func (l *life) deploySamples() bool {
+	complainAt := time.Now().Add(30 * time.Second)
+	for _, name := range samples.Names() {
+		for {
+			deployed, failure := l.functions(l.ctx)
+			if failure == nil && !slices.ContainsFunc(deployed, func(d function.Deployment) bool { return d.Name == name }) {
+				_, failure = l.Deploy(l.ctx, name, samples.Module(), name)
+			}
+			if failure == nil {
+				break
+			}
+			if time.Now().After(complainAt) {
+				l.cfg.Log.Warn("can't yet deploy the samples", "cause", failure)
+				complainAt = time.Now().Add(30 * time.Second)
+			}
+			if !sleep(l.ctx, 100*time.Millisecond) {
+				return false
+			}
+		}
+	}
+	return true
+}

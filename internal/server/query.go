@@ -1,0 +1,130 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/service"
+)
+
+// await starts an operation within a turn, and waits for its outcome. It must not be called within one.
+func await[T any](ctx context.Context, l *life, start func(n service.Node, done func(T, *call.Error))) (value T, _ *call.Error) {
+	type outcome struct {
+		value T
+		err   *call.Error
+	}
+	finished := make(chan outcome, 1)
+	l.Do(func(n service.Node) { start(n, func(value T, err *call.Error) { finished <- outcome{value, err} }) })
+	select {
+	case o := <-finished:
+		return o.value, o.err
+	case <-ctx.Done():
+	case <-l.ctx.Done():
+	}
+	return value, &call.Error{Code: call.Timeout, Detail: "the node did not finish in time", MaybeApplied: true}
+}
+
+// order is await for an operation that gives nothing back.
+func order(ctx context.Context, l *life, start func(n service.Node, done func(*call.Error))) *call.Error {
+	_, err := await(ctx, l, func(n service.Node, done func(struct{}, *call.Error)) {
+		start(n, func(err *call.Error) { done(struct{}{}, err) })
+	})
+	return err
+}
+
+func asError(failure *call.Error) error {
+	if failure == nil {
+		return nil
+	}
+	return failure
+}
+
+func (l *life) members(ctx context.Context) ([]member.Member, *call.Error) {
+	return await(ctx, l, func(n service.Node, done func([]member.Member, *call.Error)) { done(n.Members(), nil) })
+}
+
+// questionPrefix tells the questions of one server to another from the API's, which are JSON.
+var questionPrefix = []byte("server:")
+
+// A question has one of its fields.
+type question struct {
+	Serial bool         `json:"serial,omitempty"` // of the node's saved certificate
+	Renew  *renewal     `json:"renew,omitempty"`
+	Change *trustChange `json:"change,omitempty"`
+}
+
+type answer struct {
+	Data []byte      `json:"data,omitempty"`
+	Err  *call.Error `json:"error,omitempty"`
+}
+
+// Answer serves a peer's Query, within a turn.
+func (l *life) Answer(from string, asked []byte) []byte {
+	text, ours := bytes.CutPrefix(asked, questionPrefix)
+	if !ours {
+		return l.api.Answer(l.node, from, asked)
+	}
+	var q question
+	_ = json.Unmarshal(text, &q) // what this version can't read is refused below
+	var a answer
+	switch own := l.keys.get(); {
+	case q.Serial:
+		a.Data = strconv.AppendUint(nil, l.keys.savedSerial.Load(), 10)
+	case q.Renew != nil && own.Authority != nil:
+		a.Data, a.Err = q.Renew.grant(own, from)
+	case q.Change != nil && own.Authority != nil:
+		a.Data, a.Err = q.Change.grant(own)
+	default:
+		a.Err = call.Errorf(call.Conflict, "%s can't answer that", l.cfg.Self.Name)
+	}
+	text, _ = json.Marshal(a)
+	return text
+}
+
+func (l *life) ask(ctx context.Context, node string, q question) ([]byte, *call.Error) {
+	text, _ := json.Marshal(q)
+	text, failure := await(ctx, l, func(n service.Node, done func([]byte, *call.Error)) {
+		n.Query(node, slices.Concat(questionPrefix, text), done)
+	})
+	if failure != nil {
+		return nil, failure
+	}
+	var a answer
+	if err := json.Unmarshal(text, &a); err != nil {
+		return nil, call.Errorf(call.Conflict, "the answer of %s is unreadable: %v", node, err)
+	}
+	return a.Data, a.Err
+}
+
+// askRegional asks this node if it is a regional, and otherwise a few regionals in turn until one answers.
+func (l *life) askRegional(ctx context.Context, q question) ([]byte, *call.Error) {
+	if l.keys.get().Authority != nil {
+		return l.ask(ctx, l.cfg.Self.Name, q)
+	}
+	regionals, failure := await(ctx, l, func(n service.Node, done func([]string, *call.Error)) {
+		var names []string
+		down := n.Status().Down
+		for _, m := range n.Members() {
+			if m.Kind == member.Regional && m.Standing != member.Removed && !slices.Contains(down, m.Name) {
+				names = append(names, m.Name)
+			}
+		}
+		done(names, nil)
+	})
+	if len(regionals) == 0 && failure == nil {
+		failure = call.Errorf(call.NoQuorum, "%s can reach no regional", l.cfg.Self.Name)
+	}
+	for _, i := range rand.Perm(len(regionals))[:min(len(regionals), 3)] {
+		var data []byte
+		if data, failure = l.ask(ctx, regionals[i], q); failure == nil || failure.Code == call.Unauthenticated {
+			return data, failure
+		}
+	}
+	return nil, failure
+}

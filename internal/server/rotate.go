@@ -1,0 +1,158 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/pki"
+	"tagalong/internal/service"
+)
+
+// renewalWait is how long a rotation of certificates waits for every node to have its new one.
+const renewalWait = 20 * time.Second
+
+// A trustChange asks a regional to sign one change. The regional checks the admin token itself, so an edge can't forge one.
+type trustChange struct {
+	AdminToken string `json:"admin_token"`
+
+	Use         pki.TokenUse  `json:"use,omitempty"`
+	Hash        pki.TokenHash `json:"hash,omitempty"`
+	Revoke      string        `json:"revoke,omitempty"`
+	Renew       bool          `json:"renew,omitempty"`
+	RefuseBelow uint64        `json:"refuse_below,omitempty"`
+}
+
+func (c trustChange) after(trust pki.Trust) pki.Trust {
+	news := pki.Trust{Serial: nextSerial(trust), RefuseBelow: min(c.RefuseBelow, trust.RenewBelow)}
+	if c.Use != "" {
+		news.Tokens = map[pki.TokenUse]pki.Token{c.Use: {Hash: c.Hash, Serial: news.Serial}}
+	}
+	if c.Revoke != "" {
+		news.Revoked = []string{c.Revoke}
+	}
+	if c.Renew {
+		news.RenewBelow = news.Serial
+	}
+	return trust.Merge(news)
+}
+
+func (c trustChange) grant(own *credentials) ([]byte, *call.Error) {
+	if !own.Trust.Accepts(pki.Admin, c.AdminToken) {
+		return nil, call.Errorf(call.Unauthenticated, "the admin token has been rotated")
+	}
+	signed, err := own.Authority.Sign(c.after(own.Trust))
+	if err != nil {
+		return nil, call.Errorf(call.BadRequest, "%v", err)
+	}
+	return signed, nil
+}
+
+func (l *life) changeTrust(ctx context.Context, change trustChange) (pki.Trust, *call.Error) {
+	signed, failure := l.askRegional(ctx, question{Change: &change})
+	if failure != nil {
+		return pki.Trust{}, call.Errorf(failure.Code, "%s", failure.Detail) // signing changes nothing
+	}
+	trust, err := l.keys.Identity().Root.Open(signed)
+	if err != nil {
+		return trust, call.Errorf(call.Conflict, "%v", err)
+	}
+	return trust, l.publishTrust(ctx, signed)
+}
+
+// Rotate replaces a token and gives the new one, or replaces every node's key and certificate.
+func (l *life) Rotate(ctx context.Context, what, adminToken string) (string, *call.Error) {
+	if what == "certificates" {
+		return "", l.rotateCertificates(ctx, adminToken)
+	}
+	use := pki.TokenUse(what)
+	if _, known := l.keys.get().Trust.Tokens[use]; !known {
+		return "", call.Errorf(call.NotFound, "there is no credential %.200q: use admin, edge-join, regional-join or certificates", what)
+	}
+	token := pki.NewToken(use, l.keys.Identity().Root)
+	_, failure := l.changeTrust(ctx, trustChange{AdminToken: adminToken, Use: use, Hash: pki.HashToken(token)})
+	if failure == nil {
+		return token, nil
+	}
+	if failure.MaybeApplied {
+		failure.Detail += "; if the change takes effect after all, the new token is " + token
+	}
+	return "", failure
+}
+
+// rotateCertificates ends the old certificates only once every node has saved a new one, so it locks nobody out.
+func (l *life) rotateCertificates(ctx context.Context, adminToken string) *call.Error {
+	trust, failure := l.changeTrust(ctx, trustChange{AdminToken: adminToken, Renew: true})
+	if failure != nil {
+		return failure
+	}
+	members, failure := l.members(ctx)
+	if failure != nil {
+		return failure
+	}
+	var behind []string
+	for _, m := range members {
+		if m.Standing != member.Removed && !slices.Contains(trust.Revoked, m.Name) {
+			behind = append(behind, m.Name)
+		}
+	}
+	waiting, cancel := context.WithTimeout(ctx, renewalWait)
+	defer cancel()
+	for len(behind) > 0 {
+		if !sleep(waiting, 100*time.Millisecond) {
+			return &call.Error{Code: call.Conflict, MaybeApplied: true, Detail: "the old certificates are still accepted, because these nodes " +
+				"have no new one: " + strings.Join(behind, ", ") + ". Start or remove them, and rotate again"}
+		}
+		behind = l.notRenewed(waiting, behind, trust.RenewBelow)
+	}
+	_, failure = l.changeTrust(ctx, trustChange{AdminToken: adminToken, RefuseBelow: trust.RenewBelow})
+	return failure
+}
+
+func (l *life) notRenewed(ctx context.Context, nodes []string, serial uint64) (behind []string) {
+	var mu sync.Mutex
+	var asking errgroup.Group
+	asking.SetLimit(64)
+	for _, node := range nodes {
+		asking.Go(func() error {
+			answer, _ := l.ask(ctx, node, question{Serial: true})
+			if held, _ := strconv.ParseUint(string(answer), 10, 64); held < serial {
+				mu.Lock()
+				defer mu.Unlock()
+				behind = append(behind, node)
+			}
+			return nil
+		})
+	}
+	_ = asking.Wait()
+	slices.Sort(behind)
+	return behind
+}
+
+// Revoke makes every node refuse an edge's name for good, and removes the edge so that its groups are repaired.
+func (l *life) Revoke(ctx context.Context, node, adminToken string) *call.Error {
+	members, failure := l.members(ctx)
+	if failure != nil {
+		return failure
+	}
+	i := slices.IndexFunc(members, func(m member.Member) bool { return m.Name == node })
+	switch {
+	case i < 0:
+		return call.Errorf(call.NotFound, "there is no node %.200q", node)
+	case members[i].Kind == member.Regional:
+		return call.Errorf(call.Conflict, "%q is a regional, which holds the cluster's authority: if it was stolen, restore a backup into a new cluster", node)
+	case node == l.cfg.Self.Name:
+		return call.Errorf(call.Conflict, "ask another node to revoke %q, and rotate the admin token, which it has now seen", node)
+	}
+	if _, failure := l.changeTrust(ctx, trustChange{AdminToken: adminToken, Revoke: node}); failure != nil {
+		return failure
+	}
+	return order(ctx, l, func(n service.Node, done func(*call.Error)) { n.SetStanding(node, member.Removed, done) })
+}

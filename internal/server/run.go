@@ -1,0 +1,163 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tagalong/internal/member"
+	"tagalong/internal/store"
+)
+
+// process is what outlasts a node's lives. A life ends, and the next begins on an empty store,
+// when the store turns out to be damaged, old or retired.
+type process struct {
+	cfg     Config
+	folder  *folder
+	keys    *keyring
+	current atomic.Pointer[life]
+	ready   sync.Once
+}
+
+// Run runs a node until ctx ends, or until its disk fails. It takes charge of the process's use of cores and memory.
+func Run(ctx context.Context, cfg Config) error {
+	if err := cfg.complete(); err != nil {
+		return err
+	}
+	defer keepToBudget(cfg.Self)()
+	return run(ctx, cfg)
+}
+
+func run(ctx context.Context, cfg Config) error {
+	ports, err := listen(&cfg)
+	if err != nil {
+		return err
+	}
+	defer ports.close()
+	p := &process{cfg: cfg}
+	if p.folder, err = lockFolder(cfg.DataDir); err != nil {
+		return err
+	}
+	defer p.folder.unlock()
+
+	clients := &http.Server{
+		Handler:           p,
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       5 * time.Minute,
+		MaxHeaderBytes:    64 << 10,
+		ErrorLog:          slog.NewLogLogger(cfg.Log.Handler(), slog.LevelWarn),
+	}
+	go func() { _ = clients.Serve(ports.clients) }()
+	defer func() {
+		// The API has failed its requests by now, and needs only a moment to say so.
+		grace, cancel := context.WithTimeout(context.Background(), 200*time.Millisecond)
+		defer cancel()
+		_ = clients.Shutdown(grace)
+		_ = clients.Close()
+	}()
+	go p.acceptPeers(ports.peers)
+
+	if err = p.loadOrJoin(ctx); err == nil {
+		err = p.live(ctx)
+	}
+	if ctx.Err() != nil && (errors.Is(err, context.Canceled) || errors.Is(err, ctx.Err())) {
+		return nil
+	}
+	return err
+}
+
+func (p *process) loadOrJoin(ctx context.Context) (err error) {
+	if p.keys, err = loadKeyringOf(p.folder, p.cfg.Self); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	granted, err := join(ctx, p.cfg)
+	if err != nil {
+		return err
+	}
+	p.keys, err = newKeyring(p.folder, granted)
+	return err
+}
+
+func (p *process) live(ctx context.Context) error {
+	for {
+		err := p.liveOnce(ctx)
+		if !errors.Is(err, store.ErrDamaged) && !errors.Is(err, errCondemned) {
+			return err
+		}
+		aside, failure := store.SetAside(p.folder.store())
+		if failure != nil {
+			return errors.Join(err, failure)
+		}
+		p.cfg.Log.Warn("set the store aside; the node rejoins empty", "cause", err, "kept_in", aside)
+	}
+}
+
+func (p *process) liveOnce(ctx context.Context) (err error) {
+	l, err := p.newLife()
+	if err != nil {
+		return err
+	}
+	defer func() { err = l.end(err) }()
+	empty, err := l.isEmpty()
+	if err != nil {
+		return err
+	}
+	seeds, err := nameSeeds(ctx, p.cfg, p.keys, empty)
+	if err != nil {
+		return err
+	}
+	if err := p.markStored(); err != nil {
+		return err
+	}
+	if err := l.start(seeds); err != nil {
+		return err
+	}
+	select {
+	case <-l.ctx.Done():
+	case <-ctx.Done():
+	}
+	return context.Canceled // unless the life has a cause of its own
+}
+
+func (p *process) announce(self member.Profile) {
+	p.ready.Do(func() {
+		p.cfg.Log.Info("ready", "url", self.URL, "address", self.Address)
+		if p.cfg.OnReady != nil {
+			p.cfg.OnReady(self)
+		}
+	})
+}
+
+func (p *process) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if l := p.current.Load(); l != nil {
+		l.api.ServeHTTP(w, r)
+		return
+	}
+	w.Header().Set("Content-Type", "application/problem+json")
+	w.WriteHeader(http.StatusServiceUnavailable)
+	_, _ = io.WriteString(w, `{"status":503,"code":"no_quorum","detail":"the node is starting","applied":"no"}`+"\n")
+}
+
+func (p *process) acceptPeers(listener net.Listener) {
+	for {
+		conn, err := listener.Accept()
+		switch l := p.current.Load(); {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			p.cfg.Log.Warn("can't accept a peer", "cause", err)
+			time.Sleep(time.Second)
+		case l == nil:
+			_ = conn.Close()
+		default:
+			l.network.Accept(conn)
+		}
+	}
+}

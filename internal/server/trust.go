@@ -1,0 +1,122 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/pki"
+	"tagalong/internal/service"
+)
+
+// trustSetting carries the signed Trust to every node.
+const trustSetting = "trust"
+
+// learnTrust takes in the published Trust. It runs within the turn that changed the catalog,
+// so a change is in force on a node by the time that the node admits to knowing it.
+func (l *life) learnTrust() {
+	signed := l.node.Setting(trustSetting)
+	if l.published.Load() != nil && bytes.Equal(signed, l.publishedAs) {
+		return
+	}
+	// Anything unsigned counts as empty, and the regionals write over it.
+	published, _ := l.keys.Identity().Root.Open(signed)
+	l.publishedAs = signed
+	l.published.Store(&published)
+	if !l.keys.get().Trust.Covers(published) {
+		l.keys.trust(published)
+		l.network.DropRefused()
+	}
+	select {
+	case l.trustChanged <- struct{}{}:
+	default:
+	}
+}
+
+// followTrust does the slow work that a change of Trust calls for, and retries it until it is done.
+func (l *life) followTrust() {
+	saved := l.keys.get()
+	var retry <-chan time.Time
+	for {
+		select {
+		case <-l.trustChanged:
+		case <-retry:
+		case <-l.ctx.Done():
+			return
+		}
+		err := errors.Join(l.renewCertificate(), l.republishTrust())
+		if current := l.keys.get(); current != saved {
+			failure := l.keys.save()
+			if err = errors.Join(err, failure); failure == nil {
+				saved = current
+			}
+		}
+		if retry = nil; err != nil && l.ctx.Err() == nil {
+			l.cfg.Log.Warn("can't yet follow a change of credentials", "cause", err)
+			retry = time.After(2 * time.Second)
+		}
+	}
+}
+
+// republishTrust makes a regional restore a change that a race, or a stolen edge, has overwritten.
+func (l *life) republishTrust() error {
+	own := l.keys.get()
+	if own.Authority == nil || own.Trust.Serial == 0 || l.published.Load().Covers(own.Trust) {
+		return nil
+	}
+	signed, err := own.Authority.Sign(own.Trust)
+	if err != nil {
+		return err
+	}
+	return asError(l.publishTrust(l.ctx, signed))
+}
+
+func (l *life) publishTrust(ctx context.Context, signed pki.SignedTrust) *call.Error {
+	return order(ctx, l, func(n service.Node, done func(*call.Error)) { n.SetSetting(trustSetting, signed, done) })
+}
+
+// A renewal asks a regional to certify a new key for the holder of a certificate.
+type renewal struct {
+	Certificate []byte            `json:"certificate"`
+	Key         ed25519.PublicKey `json:"key"`
+	RenewBelow  uint64            `json:"renew_below"`
+}
+
+func (l *life) renewCertificate() error {
+	own := l.keys.get()
+	holder, err := own.Identity.Holder()
+	if err != nil || holder.Serial >= own.Trust.RenewBelow {
+		return err
+	}
+	public, key := pki.NewKey()
+	certificate, failure := l.askRegional(l.ctx, question{Renew: &renewal{own.Identity.Certificate, public, own.Trust.RenewBelow}})
+	if failure != nil {
+		return failure
+	}
+	renewed := pki.Identity{Root: own.Identity.Root, Certificate: certificate, Key: key}
+	if holder, err = renewed.Holder(); err != nil {
+		return err
+	}
+	l.keys.change(func(c *credentials) { c.Identity = renewed })
+	l.cfg.Log.Info("renewed the node's certificate", "serial", holder.Serial)
+	return nil
+}
+
+func (r renewal) grant(own *credentials, from string) ([]byte, *call.Error) {
+	if own.Trust.RenewBelow < r.RenewBelow {
+		return nil, call.Errorf(call.Stale, "this regional has not yet heard of the rotation")
+	}
+	holder, err := own.Identity.Root.Verify(r.Certificate)
+	if err != nil || holder.Name != from {
+		return nil, call.Errorf(call.Forbidden, "that is not the certificate of %q", from)
+	}
+	holder.Serial = own.Trust.Serial // the transport has admitted the asker, unless it is this regional itself
+	certificate, err := own.Authority.Issue(holder, r.Key)
+	if err != nil {
+		return nil, call.Errorf(call.BadRequest, "%v", err)
+	}
+	return certificate, nil
+}
