@@ -105,7 +105,11 @@ func (l *life) openStore(memory int64) error {
 // besideStore runs work on a goroutine of its own, which a failing store may keep.
 func (l *life) besideStore(work func() error) error {
 	done := make(chan error, 1)
-	go func() { done <- work() }()
+	select {
+	case <-l.failed:
+	default:
+		go func() { done <- work() }()
+	}
 	select {
 	case err := <-done:
 		return err

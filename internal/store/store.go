@@ -2,8 +2,10 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"io"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -22,6 +24,7 @@ type Store struct {
 	onSync func()
 	syncs  chan syncRequest
 	closed chan struct{}
+	open   sync.Map // of snapshots
 }
 
 type syncRequest struct {
@@ -77,7 +80,11 @@ func (s *Store) Set(key, value []byte) { s.check(s.batch.Set(key, value, nil)) }
 func (s *Store) Delete(key []byte) { s.check(s.batch.Delete(key, nil)) }
 
 // DeleteRange removes from <= key < to.
-func (s *Store) DeleteRange(from, to []byte) { s.check(s.batch.DeleteRange(from, to, nil)) }
+func (s *Store) DeleteRange(from, to []byte) {
+	if bytes.Compare(from, to) < 0 {
+		s.check(s.batch.DeleteRange(from, to, nil))
+	}
+}
 
 // Sync has done called once all writes up to the end of this turn are durable.
 func (s *Store) Sync(done func()) { s.onSync = done }
@@ -109,11 +116,14 @@ func (s *Store) awaitSyncs() {
 	}
 }
 
-// Close makes all writes durable. No turn may be running, or start later.
+// Close makes all writes durable, and closes open snapshots. Nothing may be using the store, or use it later.
 func (s *Store) Close() error {
 	s.release()
 	close(s.syncs)
 	<-s.closed
+	for open := range s.open.Range {
+		open.(*snapshot).Close()
+	}
 	return errors.Join(s.batch.Commit(pebble.Sync), s.batch.Close(), s.close())
 }
 
@@ -123,7 +133,9 @@ func (s *Store) Snapshot() env.Snapshot {
 	s.check(batch.Apply(s.batch, nil))
 	iter, err := batch.NewIter(nil)
 	s.check(err)
-	return &snapshot{s.engine, batch, iter}
+	frozen := &snapshot{s.engine, batch, iter, &s.open}
+	s.open.Store(frozen, nil)
+	return frozen
 }
 
 // snapshot is an iterator, which Pebble freezes, over a copy of the writes that Pebble hasn't been given yet.
@@ -131,6 +143,7 @@ type snapshot struct {
 	*engine
 	batch *pebble.Batch
 	iter  *pebble.Iterator
+	open  *sync.Map
 }
 
 func (s *snapshot) Get(key []byte) ([]byte, bool) {
@@ -148,4 +161,8 @@ func (s *snapshot) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	s.scan(s.iter, from, to, visit)
 }
 
-func (s *snapshot) Close() { s.check(errors.Join(s.iter.Close(), s.batch.Close())) }
+func (s *snapshot) Close() {
+	if _, open := s.open.LoadAndDelete(s); open {
+		s.check(errors.Join(s.iter.Close(), s.batch.Close()))
+	}
+}
