@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"tagalong/internal/member"
-	"tagalong/internal/node"
 )
 
 // ErrFounded means that a folder has already founded or joined a cluster.
@@ -59,7 +58,7 @@ func (l *life) found() error {
 		return fmt.Errorf("%s: %w", l.folder.dir, ErrFounded)
 	}
 	return l.besideStore(func() error {
-		node.Found(l.nodeConfig(nil), l.env())
+		nodeFound(l.nodeConfig(nil), l.env())
 		return nil
 	})
 }
