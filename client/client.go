@@ -35,6 +35,7 @@ type Client struct {
 	calls     []*operation
 	roundTrip time.Duration // smoothed
 	unsaved   int
+	refused   error // for Flush to report
 	closed    bool
 }
 

@@ -119,6 +119,11 @@ func (c *Client) steer() {
 	before := c.home
 	var best *route
 	for _, r := range c.routes {
+		// While a better entry connects, a working home is kept: a stop at the standby would draw groups there for nothing.
+		if best != nil && c.condition(best) == connecting && c.condition(before) == fit {
+			best = before
+			break
+		}
 		if best == nil || c.condition(r) < c.condition(best) {
 			best = r
 		}

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -109,6 +110,9 @@ func (c *Client) resend(g *group, l *link, i int, previous string) {
 		case reply.Saved == SavedLocal:
 			c.resend(g, l, i+1, reply.Session)
 		default: // saved, or refused for good: if the first site's disk survives, it counts all the same
+			if reply.Err != nil && c.refused == nil {
+				c.refused = &Error{Code: reply.Err.Code, MaybeApplied: true, Detail: fmt.Sprintf("write %s to %v, saved only locally, was refused when sent again: %s", w.request.ID, w.request.group(), reply.Err.Detail)}
+			}
 			u.writes = slices.Delete(u.writes, i, i+1)
 			c.unsaved--
 			c.resend(g, l, i, cmp.Or(reply.Session, previous))
@@ -155,6 +159,7 @@ func (c *Client) Unsaved() int {
 }
 
 // Flush waits until the writes that are unsaved now have been saved. Use it before Close.
+// It reports the first such write since the last Flush that was refused when sent again, and so may be lost.
 func (c *Client) Flush(ctx context.Context) error {
 	c.mu.Lock()
 	var awaited []chan struct{}
@@ -172,5 +177,9 @@ func (c *Client) Flush(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
-	return nil
+	c.mu.Lock()
+	defer c.unlock()
+	refused := c.refused
+	c.refused = nil
+	return refused
 }

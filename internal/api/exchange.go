@@ -17,18 +17,19 @@ const (
 	maxJSONBytes = 64 << 10
 	// A client that stalls this long, per MiB, loses its connection and the memory that it held.
 	transferTime = 30 * time.Second
-	// Up to this much of an oversized body is read and dropped, or a client that sends before it listens would see only a reset.
+	// Up to this much of a refused body is read and dropped, or a client that sends before it listens would see only a reset.
 	maxDiscardBytes = 64 << 20
 )
 
 // An exchange is one HTTP request and its answer.
 type exchange struct {
 	*http.Request
-	w      http.ResponseWriter
-	server *Server
-	names  []string // from the path, in order
-	caller call.Caller
-	held   int // bytes of the request budget
+	w        http.ResponseWriter
+	server   *Server
+	names    []string // from the path, in order
+	caller   call.Caller
+	held     int  // bytes of the request budget
+	consumed bool // the body
 }
 
 func (x *exchange) release() {
@@ -71,15 +72,13 @@ func (x *exchange) body(what string, limit int) ([]byte, *call.Error) {
 		} else {
 			data, err = io.ReadAll(io.LimitReader(x.Body, int64(limit)+1))
 		}
+		x.consumed = len(data) <= limit
 		if err != nil {
 			return nil, call.Errorf(call.BadRequest, "the %s did not arrive whole: %v", what, err)
 		}
-		if len(data) <= limit {
+		if x.consumed {
 			return data, nil
 		}
-	}
-	if x.Header.Get("Expect") == "" {
-		_, _ = io.CopyN(io.Discard, x.Body, maxDiscardBytes)
 	}
 	return nil, errTooLarge(what, limit)
 }
@@ -133,7 +132,14 @@ func (x *exchange) sendBytes(contentType string, data []byte) *call.Error {
 	return nil
 }
 
-func (x *exchange) refuse(err *call.Error) { writeProblem(x.w, schema.ProblemOf(err)) }
+func (x *exchange) refuse(err *call.Error) {
+	x.release()
+	if !x.consumed && x.ContentLength != 0 && x.Header.Get("Expect") == "" {
+		_ = http.NewResponseController(x.w).SetReadDeadline(transferDeadline(0))
+		_, _ = io.CopyN(io.Discard, x.Body, maxDiscardBytes)
+	}
+	writeProblem(x.w, schema.ProblemOf(err))
+}
 
 // mustJSON encodes a value whose type always can be.
 func mustJSON(value any) []byte {

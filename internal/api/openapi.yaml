@@ -1,1 +1,506 @@
 openapi: 3.0.3
+info:
+  title: Tagalong
+  version: "1"
+  description: >
+    Sandboxed functions that run beside their replicated state, near moving users. Any node serves all of this API.
+    Names are UTF-8, percent-encoded as one path segment each.
+security:
+  - bearer: []
+tags:
+  - {name: play, description: "For players and the admin."}
+  - {name: admin, description: "For the admin token only."}
+  - {name: open, description: "For anyone."}
+paths:
+  /v1/call/{function}/{group}/{method}:
+    post:
+      operationId: call
+      tags: [play]
+      summary: Run a method. The first call creates the group at its function's default level.
+      parameters:
+        - $ref: "#/components/parameters/function"
+        - $ref: "#/components/parameters/group"
+        - {name: method, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+        - {name: Idempotency-Key, in: header, schema: {type: string, maxLength: 256}, description: "The request ID: a repeat returns the first result. Players must use a UUIDv7."}
+        - {name: Tagalong-Session, in: header, schema: {type: string}, description: "The last token received for this group, or several joined by commas."}
+        - {name: Tagalong-Timeout-Ms, in: header, schema: {type: integer, minimum: 0}, description: "How long the entry may keep trying; 5000 by default, 60000 at most."}
+        - {name: Tagalong-After, in: header, schema: {$ref: "#/components/schemas/Decimal"}, description: "Holds a read until the version passes this one, or for 10 s."}
+      requestBody:
+        description: The argument.
+        content:
+          application/json: {schema: {}}
+          application/octet-stream: {schema: {$ref: "#/components/schemas/Bytes"}}
+      responses:
+        "200":
+          description: The result.
+          headers:
+            Tagalong-Session: {schema: {type: string}, description: "Send it back with the next call to this group."}
+            Tagalong-Node: {required: true, schema: {type: string}, description: "The node that ran the function."}
+            Tagalong-Consistency: {required: true, schema: {$ref: "#/components/schemas/Level"}}
+            Tagalong-Epoch: {schema: {$ref: "#/components/schemas/Decimal"}, description: "Rises whenever the owner changes."}
+            Tagalong-Version: {required: true, schema: {$ref: "#/components/schemas/Decimal"}, description: "Rises with every write."}
+            Tagalong-Saved: {schema: {type: string, enum: ["yes", local]}, description: "On writes. Keep a local one and send it again under the same ID."}
+            Tagalong-Function-Version: {required: true, schema: {$ref: "#/components/schemas/Decimal"}}
+            Tagalong-Created: {schema: {type: string, enum: ["yes"]}, description: "This call created the group."}
+            Tagalong-Path: {schema: {type: string}, description: "What slowed the call: any of cold_route, rerouted, retried, failover and caught_up, joined by commas."}
+            Tagalong-Time-Ms: {required: true, schema: {$ref: "#/components/schemas/Decimal"}, description: "The cluster's clock, in Unix milliseconds."}
+          content:
+            application/json: {schema: {}}
+            application/octet-stream: {schema: {$ref: "#/components/schemas/Bytes"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/socket:
+    get:
+      operationId: openSocket
+      tags: [play]
+      summary: Open a WebSocket with the subprotocol tagalong.v1. The token goes in its first record.
+      security: []
+      responses:
+        "101": {description: The socket is open.}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/entries:
+    get:
+      operationId: findEntries
+      tags: [play]
+      summary: List the nodes to attach to, best first. The first three are in different domains.
+      parameters:
+        - {name: lat, in: query, schema: {type: number, minimum: -90, maximum: 90}}
+        - {name: lon, in: query, schema: {type: number, minimum: -180, maximum: 180}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 64, default: 8}}
+      responses:
+        "200": {description: The entries., content: {application/json: {schema: {$ref: "#/components/schemas/Entries"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/groups/{function}:
+    get:
+      operationId: listGroups
+      tags: [admin]
+      summary: List a page of a function's groups, in no useful order.
+      parameters:
+        - $ref: "#/components/parameters/function"
+        - {name: cursor, in: query, allowEmptyValue: true, schema: {type: string}, description: "The last page's next."}
+      responses:
+        "200": {description: A page., content: {application/json: {schema: {$ref: "#/components/schemas/GroupPage"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/groups/{function}/{group}:
+    parameters:
+      - $ref: "#/components/parameters/function"
+      - $ref: "#/components/parameters/group"
+    put:
+      operationId: createGroup
+      tags: [admin]
+      summary: Create a group at a level. It is a conflict if the group exists at another.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/GroupLevel"}}}}
+      responses:
+        "200": {description: The group has that level., content: {application/json: {schema: {$ref: "#/components/schemas/GroupLevel"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: inspectGroup
+      tags: [admin]
+      summary: Say where a group is, and why.
+      responses:
+        "200": {description: The group., content: {application/json: {schema: {$ref: "#/components/schemas/GroupInfo"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteGroup
+      tags: [admin]
+      summary: End a group for good.
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/groups/{function}/{group}/move:
+    post:
+      operationId: moveGroup
+      tags: [admin]
+      summary: Make a node the owner, and answer when it is.
+      parameters:
+        - $ref: "#/components/parameters/function"
+        - $ref: "#/components/parameters/group"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Destination"}}}}
+      responses:
+        "200": {description: The node owns the group., content: {application/json: {schema: {$ref: "#/components/schemas/Destination"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/groups/{function}/{group}/archive:
+    parameters:
+      - $ref: "#/components/parameters/function"
+      - $ref: "#/components/parameters/group"
+    get:
+      operationId: exportGroup
+      tags: [admin]
+      summary: Give a group's state at one point.
+      responses:
+        "200": {description: The archive., content: {application/octet-stream: {schema: {$ref: "#/components/schemas/Bytes"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: importGroup
+      tags: [admin]
+      summary: Replace a group's state with an archive's, creating the group if need be.
+      requestBody: {required: true, content: {application/octet-stream: {schema: {$ref: "#/components/schemas/Bytes"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/functions:
+    get:
+      operationId: listFunctions
+      tags: [admin]
+      summary: List every version of every function.
+      responses:
+        "200": {description: By name and version., content: {application/json: {schema: {$ref: "#/components/schemas/Functions"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/functions/{function}:
+    put:
+      operationId: deploy
+      tags: [admin]
+      summary: Make a WebAssembly module the next version of a function.
+      parameters:
+        - $ref: "#/components/parameters/function"
+        - {name: export, in: query, allowEmptyValue: true, schema: {type: string}, description: "Which of the module's functions, if it has several."}
+      requestBody: {required: true, content: {application/octet-stream: {schema: {$ref: "#/components/schemas/Bytes"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Deployment"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/functions/{function}/rollback:
+    post:
+      operationId: rollBack
+      tags: [admin]
+      summary: Deploy an earlier version's code as the next version.
+      parameters:
+        - $ref: "#/components/parameters/function"
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Rollback"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Deployment"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/functions/{function}/logs:
+    get:
+      operationId: readLogs
+      tags: [admin]
+      summary: Give a function's recent log lines from every node.
+      parameters:
+        - $ref: "#/components/parameters/function"
+        - {name: group, in: query, allowEmptyValue: true, schema: {type: string}}
+        - {name: follow, in: query, schema: {type: boolean}, description: "Keep the answer open, and add lines as they come."}
+      responses:
+        "200": {description: "One JSON object a line, with time, node, function, group, method and text.", content: {application/jsonl: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/modules/{hash}:
+    get:
+      operationId: getModule
+      tags: [admin]
+      summary: Give the module with a SHA-256.
+      parameters:
+        - {name: hash, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {description: The module., content: {application/wasm: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/members:
+    get:
+      operationId: listMembers
+      tags: [admin]
+      summary: List the cluster's nodes.
+      responses:
+        "200": {description: The nodes., content: {application/json: {schema: {$ref: "#/components/schemas/Members"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/members/{node}/standing:
+    put:
+      operationId: setStanding
+      tags: [admin]
+      summary: Drain, remove or reinstate a node.
+      parameters:
+        - {name: node, in: path, required: true, schema: {type: string}}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/NewStanding"}}}}
+      responses:
+        "200": {description: It is recorded., content: {application/json: {schema: {$ref: "#/components/schemas/NewStanding"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/status:
+    get:
+      operationId: getStatus
+      tags: [admin]
+      summary: Ask every node, or one, how it is.
+      parameters:
+        - {name: node, in: query, allowEmptyValue: true, schema: {type: string}}
+        - {name: links, in: query, schema: {type: boolean}, description: "Add the bytes exchanged with each peer."}
+      responses:
+        "200": {description: Their answers., content: {application/json: {schema: {$ref: "#/components/schemas/ClusterStatus"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/overview:
+    get:
+      operationId: getOverview
+      tags: [admin]
+      summary: Give the cluster at a glance, at most a second old.
+      parameters:
+        - {name: since, in: query, schema: {type: integer, format: int64}, description: "Leave out the Unix seconds before this one."}
+      responses:
+        "200": {description: The overview., content: {application/json: {schema: {$ref: "#/components/schemas/Overview"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/players:
+    get:
+      operationId: getPlayerSettings
+      tags: [admin]
+      summary: Say how players log in, and how much each may do.
+      responses:
+        "200": {$ref: "#/components/responses/Players"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: setPlayerSettings
+      tags: [admin]
+      summary: Replace those settings, on every node.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Players"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Players"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tokens:
+    post:
+      operationId: mintToken
+      tags: [admin]
+      summary: Make a player's token for development.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/TokenOrder"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Token"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/credentials/{credential}/rotate:
+    post:
+      operationId: rotateCredential
+      tags: [admin]
+      summary: Replace a credential, such as admin, and give the new one.
+      parameters:
+        - {name: credential, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Token"}
+        default: {$ref: "#/components/responses/Problem"}
+  /healthz:
+    get:
+      operationId: getHealth
+      tags: [open]
+      summary: Say whether the node is ready for calls.
+      security: []
+      responses:
+        "200": {description: It is., content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      tags: [admin]
+      summary: Give the node's Prometheus metrics.
+      responses:
+        "200": {description: The metrics., content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /openapi.yaml:
+    get:
+      operationId: getOpenAPI
+      tags: [open]
+      summary: Give this file.
+      security: []
+      responses:
+        "200": {description: This file., content: {application/yaml: {}}}
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer, description: "The admin token, or a player's JWT."}
+  parameters:
+    function: {name: function, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    group: {name: group, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+  responses:
+    Problem: {description: A refusal or a failure., content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}}
+    Done: {description: It is done., content: {application/json: {schema: {type: object}}}}
+    Deployment: {description: The current version., content: {application/json: {schema: {$ref: "#/components/schemas/Deployment"}}}}
+    Players: {description: "The settings, with defaults filled in.", content: {application/json: {schema: {$ref: "#/components/schemas/Players"}}}}
+    Token: {description: The token., content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}}
+  schemas:
+    Name: {type: string, minLength: 1, maxLength: 512}
+    Bytes: {type: string, format: binary}
+    Decimal: {type: string, pattern: "^[0-9]+$", description: An unsigned 64-bit number.}
+    Count: {type: integer, format: int64, minimum: 0}
+    Time: {type: string, format: date-time}
+    Names: {type: array, items: {type: string}}
+    Level: {type: string, enum: [strict, bounded, causal]}
+    Standing: {type: string, enum: [active, draining, removed]}
+    Problem:
+      type: object
+      required: [title, status, code, detail, applied]
+      properties:
+        title: {type: string}
+        status: {type: integer}
+        code:
+          type: string
+          enum: [bad_request, unauthenticated, forbidden, not_found, conflict, request_expired, too_large, function_error, overloaded, no_quorum, stale, session_behind, timeout]
+        detail: {type: string}
+        applied: {type: string, enum: ["no", unknown], description: "Whether this request has changed state, or ever will."}
+    Entry:
+      type: object
+      required: [name, url, kind, metro, domain, lat, lon]
+      properties:
+        name: {type: string}
+        url: {type: string}
+        kind: {type: string, enum: [edge, regional]}
+        metro: {type: string}
+        domain: {type: string}
+        lat: {type: number}
+        lon: {type: number}
+    Entries:
+      type: object
+      required: [time, entries]
+      properties:
+        time: {type: integer, format: int64, description: "The cluster's clock, in Unix milliseconds."}
+        entries: {type: array, items: {$ref: "#/components/schemas/Entry"}}
+    GroupLevel: {type: object, required: [consistency], properties: {consistency: {$ref: "#/components/schemas/Level"}}}
+    Destination: {type: object, required: [to], properties: {to: {type: string}}}
+    GroupPage:
+      type: object
+      required: [groups, next]
+      properties:
+        groups: {$ref: "#/components/schemas/Names"}
+        next: {type: string, description: Empty on the last page.}
+    GroupInfo:
+      type: object
+      required: [consistency, owner, replicas, copies, moves, bytes, epoch, version, request_records, recent_moves]
+      properties:
+        consistency: {$ref: "#/components/schemas/Level"}
+        owner: {type: string}
+        replicas: {$ref: "#/components/schemas/Names"}
+        copies: {$ref: "#/components/schemas/Names"}
+        moves: {$ref: "#/components/schemas/Count"}
+        bytes: {$ref: "#/components/schemas/Count"}
+        epoch: {$ref: "#/components/schemas/Count"}
+        version: {$ref: "#/components/schemas/Count"}
+        request_records: {$ref: "#/components/schemas/Count"}
+        recent_moves: {$ref: "#/components/schemas/Moves"}
+    Moves:
+      type: array
+      items:
+        type: object
+        required: [group, at, from, to, reason]
+        properties:
+          group: {type: object, required: [function, group], properties: {function: {type: string}, group: {type: string}}}
+          at: {$ref: "#/components/schemas/Time"}
+          from: {type: string}
+          to: {type: string}
+          reason: {type: string}
+    Deployment:
+      type: object
+      required: [name, version, code, manifest]
+      properties:
+        name: {type: string}
+        version: {$ref: "#/components/schemas/Count"}
+        code: {type: object, required: [module, export], properties: {module: {type: string}, export: {type: string}}}
+        manifest:
+          type: object
+          required: [consistency, methods]
+          properties:
+            consistency: {$ref: "#/components/schemas/Level"}
+            bound_ns: {$ref: "#/components/schemas/Count"}
+            methods:
+              type: object
+              additionalProperties:
+                type: object
+                required: [write, access]
+                properties:
+                  write: {type: boolean}
+                  access: {type: integer, enum: [0, 1, 2], description: "No player, the group's own player, any player."}
+    Functions: {type: object, required: [functions], properties: {functions: {type: array, items: {$ref: "#/components/schemas/Deployment"}}}}
+    Rollback: {type: object, properties: {version: {type: integer, format: int64, description: "By default, the one before the current."}}}
+    Member:
+      allOf:
+        - $ref: "#/components/schemas/Entry"
+        - type: object
+          required: [cores, memory_mib, address, incarnation, standing]
+          properties:
+            cores: {type: integer}
+            memory_mib: {type: integer}
+            address: {type: string, description: For peers.}
+            incarnation: {type: integer, format: int64, description: Rises with each new disk.}
+            standing: {$ref: "#/components/schemas/Standing"}
+    Members: {type: object, required: [members], properties: {members: {type: array, items: {$ref: "#/components/schemas/Member"}}}}
+    NewStanding: {type: object, required: [standing], properties: {standing: {$ref: "#/components/schemas/Standing"}}}
+    Tally: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
+    ClusterStatus:
+      type: object
+      required: [time, nodes]
+      properties:
+        time: {$ref: "#/components/schemas/Time"}
+        nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
+    NodeStatus:
+      allOf:
+        - $ref: "#/components/schemas/Member"
+        - type: object
+          properties:
+            error: {type: string, description: Why the node gave no status.}
+            sent: {$ref: "#/components/schemas/Tally"}
+            received: {$ref: "#/components/schemas/Tally"}
+            process:
+              type: object
+              required: [version, cpu_seconds, rss_bytes, peak_rss_bytes, sockets]
+              properties:
+                version: {type: string}
+                cpu_seconds: {type: number}
+                rss_bytes: {$ref: "#/components/schemas/Count"}
+                peak_rss_bytes: {$ref: "#/components/schemas/Count"}
+                sockets: {$ref: "#/components/schemas/Count"}
+            status:
+              type: object
+              required: [ready, isolated, down, awaiting, seats, owned, resident, copies, under_strength, in_flight, recent_moves, counters]
+              properties:
+                ready: {type: boolean}
+                isolated: {type: boolean}
+                down: {$ref: "#/components/schemas/Names"}
+                awaiting: {$ref: "#/components/schemas/Names"}
+                seats: {$ref: "#/components/schemas/Count"}
+                owned: {$ref: "#/components/schemas/Count"}
+                resident: {$ref: "#/components/schemas/Count"}
+                copies: {$ref: "#/components/schemas/Count"}
+                under_strength: {$ref: "#/components/schemas/Count"}
+                in_flight: {$ref: "#/components/schemas/Count"}
+                recent_moves: {$ref: "#/components/schemas/Moves"}
+                counters: {$ref: "#/components/schemas/Tally"}
+    Overview:
+      type: object
+      required: [time, budget_ms, nodes, seconds, moves]
+      properties:
+        time: {$ref: "#/components/schemas/Time"}
+        budget_ms: {type: number, description: A call is on time if its entry answered it within this.}
+        moves: {$ref: "#/components/schemas/Moves"}
+        seconds:
+          type: array
+          items:
+            type: object
+            required: [at, calls, on_time]
+            properties:
+              at: {$ref: "#/components/schemas/Count"}
+              calls: {$ref: "#/components/schemas/Count"}
+              on_time: {$ref: "#/components/schemas/Count"}
+        nodes:
+          type: array
+          items:
+            allOf:
+              - $ref: "#/components/schemas/Entry"
+              - type: object
+                required: [standing, state, owned, seats, calls_per_s, cpu, rss_bytes]
+                properties:
+                  standing: {$ref: "#/components/schemas/Standing"}
+                  state: {type: string, enum: [up, starting, cut_off, silent]}
+                  owned: {$ref: "#/components/schemas/Count"}
+                  seats: {$ref: "#/components/schemas/Count"}
+                  calls_per_s: {type: number}
+                  cpu: {type: number, description: Cores in use.}
+                  rss_bytes: {$ref: "#/components/schemas/Count"}
+    Players:
+      type: object
+      additionalProperties: false
+      properties:
+        jwks_url: {type: string, description: Where the login service publishes its keys.}
+        jwks: {type: object, description: "The key set itself, instead."}
+        issuer: {type: string}
+        audience: {type: string}
+        origins: {$ref: "#/components/schemas/Names"}
+        calls_per_s: {type: number, default: 50}
+        call_burst: {type: integer, default: 200}
+        groups_per_hour: {type: number, default: 600}
+        group_burst: {type: integer, default: 50}
+    TokenOrder:
+      type: object
+      required: [player]
+      properties:
+        player: {$ref: "#/components/schemas/Name"}
+        ttl_s: {type: integer, format: int64, minimum: 1, maximum: 2592000, default: 3600}
+    Token:
+      type: object
+      required: [token]
+      properties:
+        token: {type: string}
+        expires: {$ref: "#/components/schemas/Time"}

@@ -30,7 +30,9 @@ func (s *Server) Answer(n service.Node, _ string, asked []byte) []byte {
 	_ = json.Unmarshal(asked, &q) // what this version can't read gets no answer
 	switch {
 	case q.Report != nil:
-		report := schema.NodeReport{Status: new(n.Status()), Process: s.process()}
+		status := n.Status()
+		status.Down, status.Awaiting, status.RecentMoves = orEmpty(status.Down), orEmpty(status.Awaiting), orEmpty(status.RecentMoves)
+		report := schema.NodeReport{Status: &status, Process: s.process()}
 		if q.Report.Links {
 			report.Sent, report.Received = s.cfg.Host.Traffic()
 		}

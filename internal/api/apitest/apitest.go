@@ -1,0 +1,247 @@
+// Package apitest runs the real API on loopback in front of a node whose answers a test scripts.
+package apitest
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tagalong/internal/api"
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/member"
+	"tagalong/internal/service"
+)
+
+// AdminToken is the cluster's first.
+const AdminToken = "admin-token"
+
+// A Cluster is a few scripted nodes. One lock serves as the turns of all.
+type Cluster struct {
+	Nodes []*Node
+	Skew  time.Duration // of the cluster's clock; change it within a Turn
+
+	turn      sync.Mutex
+	token     atomic.Value
+	version   uint64
+	members   []member.Member
+	functions []function.Deployment
+	settings  map[string][]byte
+	groups    map[call.Group]call.Level
+}
+
+// A Node is an api.Host and a service.Node.
+type Node struct {
+	*Cluster
+	Name, URL string
+	API       *api.Server
+	HTTP      *httptest.Server
+	Behind    atomic.Int64 // the backlog, in nanoseconds
+
+	// Use the rest within a Turn.
+	OnCall     func(call.Request, func(call.Reply)) // by default, echoes the argument
+	Mute       bool                                 // answers no Query
+	Calls      []call.Request
+	Approaches []call.Request
+}
+
+// Start runs nodes with the given names, in a row from south to north, each in its own domain.
+// Function "f" is deployed, with the methods "get" (a read), "put" and "mine" (for a group's own player).
+func Start(t testing.TB, names ...string) *Cluster {
+	c := &Cluster{settings: map[string][]byte{}, groups: map[call.Group]call.Level{}}
+	c.token.Store(AdminToken)
+	c.functions = []function.Deployment{{Name: "f", Version: 1, Manifest: function.Manifest{Level: call.Strict, Methods: map[string]function.Method{
+		"get": {}, "put": {Write: true}, "mine": {Write: true, Access: function.OwnPlayer},
+	}}}}
+	for i, name := range names {
+		n := &Node{Cluster: c, Name: name, HTTP: httptest.NewUnstartedServer(nil)}
+		n.URL = "http://" + n.HTTP.Listener.Addr().String()
+		self := member.Profile{Name: name, Kind: member.Edge, Domain: "hub-" + name, Lat: float64(i), MemoryMiB: 128, URL: n.URL}
+		n.API = api.New(api.Config{Self: self, Host: n, Log: slog.New(slog.DiscardHandler), Version: "test"})
+		n.HTTP.Config.Handler = n.API
+		n.HTTP.Start()
+		t.Cleanup(n.Stop)
+		c.Nodes, c.members = append(c.Nodes, n), append(c.members, member.Member{Profile: self, Standing: member.Active})
+	}
+	return c
+}
+
+// Turn runs f as a node would.
+func (c *Cluster) Turn(f func()) {
+	c.turn.Lock()
+	defer c.turn.Unlock()
+	f()
+}
+
+// Await takes turns until the condition holds.
+func (c *Cluster) Await(t testing.TB, what string, holds func() bool) {
+	t.Helper()
+	Await(t, what, func() (ok bool) {
+		c.Turn(func() { ok = holds() })
+		return ok
+	})
+}
+
+// Await polls until the condition holds.
+func Await(t testing.TB, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !holds(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+// Stop closes the node's port and connections.
+func (n *Node) Stop() {
+	n.API.Close()
+	n.HTTP.CloseClientConnections()
+	n.HTTP.Close()
+}
+
+// Script sets how the node answers calls.
+func (n *Node) Script(onCall func(call.Request, func(call.Reply))) {
+	n.Turn(func() { n.OnCall = onCall })
+}
+
+// Received gives the calls that have reached the node.
+func (n *Node) Received() (calls []call.Request) {
+	n.Turn(func() { calls = slices.Clone(n.Calls) })
+	return calls
+}
+
+// The methods of api.Host.
+
+func (n *Node) Do(f func(service.Node))   { n.Turn(func() { f(inner{n}) }) }
+func (n *Node) Backlog() time.Duration    { return time.Duration(n.Behind.Load()) }
+func (n *Node) IsAdmin(token string) bool { return token == n.token.Load() }
+
+func (n *Node) Deploy(_ context.Context, name string, module []byte, export string) (d function.Deployment, _ *call.Error) {
+	n.Do(func(node service.Node) {
+		node.Deploy(name, function.Code{Module: fmt.Sprintf("%x", module), Export: export}, n.functions[0].Manifest, func(made function.Deployment, _ *call.Error) { d = made })
+	})
+	return d, nil
+}
+
+func (n *Node) Module(_ context.Context, hash string) ([]byte, *call.Error) { return []byte(hash), nil }
+
+func (n *Node) Traffic() (sent, received map[string]uint64) {
+	return map[string]uint64{"peer": 1}, map[string]uint64{"peer": 2}
+}
+
+func (n *Node) Rotate(_ context.Context, _, token string) (string, *call.Error) {
+	n.token.Store(token + "+")
+	return token + "+", nil
+}
+
+// inner is the service.Node.
+type inner struct{ *Node }
+
+func (n inner) Call(req call.Request, done func(call.Reply)) {
+	if n.Calls = append(n.Calls, req); n.OnCall != nil {
+		n.OnCall(req, done)
+	} else {
+		done(call.Reply{Result: req.Argument, Node: n.Name, Level: call.Strict, Epoch: 1, Version: 1, Session: "s"})
+	}
+}
+
+func (n inner) Approach(group call.Group, session string, caller call.Caller) {
+	n.Approaches = append(n.Approaches, call.Request{Group: group, Session: session, Caller: caller})
+}
+
+func (n inner) Create(group call.Group, level call.Level, done func(*call.Error)) {
+	if has, ok := n.groups[group]; ok && has != level {
+		done(call.Errorf(call.Conflict, "it is %v", has))
+		return
+	}
+	n.groups[group] = level
+	done(nil)
+}
+
+func (n inner) find(group call.Group) *call.Error {
+	if _, ok := n.groups[group]; !ok {
+		return call.Errorf(call.NotFound, "no such group")
+	}
+	return nil
+}
+
+func (n inner) Inspect(group call.Group, done func(service.GroupInfo, *call.Error)) {
+	done(service.GroupInfo{Consistency: n.groups[group], Owner: n.Name}, n.find(group))
+}
+
+func (n inner) Move(group call.Group, _ string, done func(*call.Error)) { done(n.find(group)) }
+
+func (n inner) Delete(group call.Group, done func(*call.Error)) {
+	done(n.find(group))
+	delete(n.groups, group)
+}
+
+func (n inner) List(_, _ string, done func([]string, string, *call.Error)) {
+	var names []string
+	for group := range n.groups {
+		names = append(names, group.Name)
+	}
+	done(names, "", nil)
+}
+
+func (n inner) Export(group call.Group, done func([]byte, *call.Error)) {
+	done([]byte{byte(n.groups[group])}, n.find(group))
+}
+
+func (n inner) Import(group call.Group, archive []byte, done func(*call.Error)) {
+	n.Create(group, call.Level(archive[0]), done)
+}
+
+func (n inner) PutBlob(string, []byte, func(*call.Error)) { panic("the API keeps no blobs") }
+func (n inner) GetBlob(string, func([]byte, *call.Error)) { panic("the API keeps no blobs") }
+
+func (n inner) Deploy(name string, code function.Code, manifest function.Manifest, done func(function.Deployment, *call.Error)) {
+	d := function.Deployment{Name: name, Version: 1, Code: code, Manifest: manifest}
+	for _, other := range n.functions {
+		if other.Name == name {
+			d.Version++
+		}
+	}
+	n.functions = append(slices.Clip(n.functions), d)
+	n.version++
+	done(d, nil)
+}
+
+func (n inner) SetStanding(node string, standing member.Standing, done func(*call.Error)) {
+	n.members = slices.Clone(n.members)
+	n.members[slices.IndexFunc(n.members, func(m member.Member) bool { return m.Name == node })].Standing = standing
+	n.version++
+	done(nil)
+}
+
+func (n inner) SetSetting(name string, value []byte, done func(*call.Error)) {
+	n.settings[name] = value
+	n.version++
+	done(nil)
+}
+
+func (n inner) Query(node string, question []byte, done func([]byte, *call.Error)) {
+	peer := n.Nodes[slices.IndexFunc(n.Nodes, func(p *Node) bool { return p.Name == node })]
+	if peer.Mute {
+		done(nil, call.Errorf(call.Timeout, "%s is silent", node))
+	} else {
+		done(peer.API.Answer(inner{peer}, n.Name, question), nil)
+	}
+}
+
+func (n inner) CatalogVersion() uint64           { return n.version }
+func (n inner) Members() []member.Member         { return n.members }
+func (n inner) Functions() []function.Deployment { return n.functions }
+func (n inner) Setting(name string) []byte       { return n.settings[name] }
+func (n inner) Time() time.Time                  { return time.Now().Add(n.Skew) }
+
+func (n inner) Status() service.Status {
+	move := service.Move{Group: call.Group{Function: "f", Name: "g"}, At: time.Unix(1, 0), From: "elsewhere", To: n.Name, Reason: "latency"}
+	return service.Status{Name: n.Name, Ready: true, Owned: int64(len(n.groups)), RecentMoves: []service.Move{move}}
+}

@@ -1,0 +1,135 @@
+package api_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/getkin/kin-openapi/openapi3filter"
+	"github.com/getkin/kin-openapi/routers/legacy"
+
+	"tagalong/client"
+	"tagalong/internal/api/apitest"
+	"tagalong/internal/call"
+)
+
+// The Go client uses every endpoint, through a proxy that holds both sides to the OpenAPI file.
+func TestOpenAPIDescribesTheServer(t *testing.T) {
+	ctx, n := t.Context(), apitest.Start(t, "a", "b").Nodes[0]
+	spec, err := openapi3.NewLoader().LoadFromData([]byte(request(t, n, "GET /openapi.yaml", "", "Authorization", "").want(t, 200).body))
+	if err != nil {
+		t.Fatal(err)
+	}
+	router, err := legacy.NewRouter(spec) // which validates it
+	if err != nil {
+		t.Fatal(err)
+	}
+	used := make(chan string, 100)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		route, names, err := router.FindRoute(r)
+		if err != nil {
+			t.Errorf("%s %s: %v", r.Method, r.URL, err)
+			return
+		}
+		used <- route.Method + " " + route.Path
+		options := &openapi3filter.Options{AuthenticationFunc: openapi3filter.NoopAuthenticationFunc, IncludeResponseStatus: true, SkipSettingDefaults: true}
+		input := &openapi3filter.RequestValidationInput{Request: r, PathParams: names, Route: route, Options: options}
+		if err := openapi3filter.ValidateRequest(context.Background(), input); err != nil {
+			t.Errorf("%s %s: %v", r.Method, r.URL, err)
+		}
+		got := httptest.NewRecorder()
+		n.API.ServeHTTP(got, r)
+		body := got.Body.Bytes()
+		if err := openapi3filter.ValidateResponse(context.Background(), &openapi3filter.ResponseValidationInput{
+			RequestValidationInput: input, Status: got.Code, Header: got.Header(), Body: io.NopCloser(bytes.NewReader(body)), Options: options,
+		}); err != nil {
+			t.Errorf("%s %s: %v", r.Method, r.URL, err)
+		}
+		maps.Copy(w.Header(), got.Header())
+		w.WriteHeader(got.Code)
+		_, _ = w.Write(body)
+	}))
+	defer proxy.Close()
+
+	admin := client.NewAdmin(proxy.URL, client.Config{Token: apitest.AdminToken})
+	defer admin.Close()
+	check := func(ok bool, err error) {
+		t.Helper()
+		if err != nil || !ok {
+			t.Errorf("wrong answer, or %v", err)
+		}
+	}
+	check(true, admin.Ready(ctx))
+	reply, err := admin.Call(ctx, client.Request{Function: "f", Group: "g", Method: "put", Argument: []byte(`{}`), ID: "1"}, "token")
+	check(string(reply.Result) == `{}` && reply.Node == "a" && reply.Level == client.Strict, err)
+	check(true, admin.Create(ctx, "f", "g", client.Causal))
+	check(client.CodeOf(admin.Create(ctx, "f", "g", client.Strict)) == client.Conflict, nil)
+	check(true, admin.Move(ctx, "f", "g", "b"))
+	archive, err := admin.Export(ctx, "f", "g")
+	check(len(archive) > 0, err)
+	check(true, admin.Import(ctx, "f", "h", archive))
+	check(true, admin.Delete(ctx, "f", "g"))
+	info, err := admin.Inspect(ctx, "f", "h")
+	check(info.Consistency == client.Causal, err)
+	groups, _, err := admin.List(ctx, "f", "")
+	check(slices.Equal(groups, []string{"h"}), err)
+
+	_, err = admin.Rollback(ctx, "f", 0)
+	check(client.CodeOf(err) == client.Conflict, nil)
+	second, err := admin.Deploy(ctx, "f", []byte("wasm"), "")
+	check(second.Version == 2, err)
+	third, err := admin.Rollback(ctx, "f", 0)
+	check(third.Version == 3 && third.Code != second.Code, err)
+	functions, err := admin.Functions(ctx)
+	check(len(functions) == 3, err)
+	module, err := admin.Module(ctx, second.Code.Module)
+	check(len(module) > 0, err)
+	n.API.FunctionLog(call.Group{Function: "f", Name: "g"}, "put", "two\nlines")
+	var lines []client.LogLine
+	err = admin.Logs(ctx, "f", client.LogQuery{}, func(line client.LogLine) { lines = append(lines, line) })
+	check(len(lines) == 1 && lines[0].Text == "two\nlines", err)
+
+	check(true, admin.SetStanding(ctx, "b", "draining"))
+	members, err := admin.Members(ctx)
+	check(len(members) == 2 && members[1].Standing == "draining", err)
+	status, err := admin.Status(ctx, client.StatusQuery{Node: "b", Links: true})
+	check(len(status.Nodes) == 1, err)
+	overview, err := admin.Overview(ctx)
+	check(len(overview.Nodes) == 2, err)
+	check(true, admin.SetPlayers(ctx, client.Players{CallBurst: 7}))
+	players, err := admin.Players(ctx)
+	check(players.CallBurst == 7 && players.GroupBurst == 50, err)
+	token, err := admin.MintToken(ctx, "alice", time.Minute)
+	check(token.Token != "", err)
+	for _, path := range []string{"/v1/entries?lat=1&lon=2", "/metrics", "/openapi.yaml", "/v1/socket"} {
+		request(t, &apitest.Node{URL: proxy.URL, HTTP: proxy}, "GET "+path, "")
+	}
+	rotated, err := admin.Rotate(ctx, "admin")
+	check(rotated != "", err)
+
+	close(used)
+	var exercised, described []string
+	for endpoint := range used {
+		exercised = append(exercised, endpoint)
+	}
+	for path, item := range spec.Paths.Map() {
+		for method := range item.Operations() {
+			described = append(described, method+" "+path)
+		}
+	}
+	served := slices.DeleteFunc(n.API.Endpoints(), func(e string) bool { return strings.Contains(e, "/debug/") })
+	for _, list := range []*[]string{&exercised, &described, &served} {
+		*list = slices.Compact(slices.Sorted(slices.Values(*list)))
+	}
+	if !slices.Equal(served, described) || !slices.Equal(served, exercised) {
+		t.Errorf("served %q\ndescribed %q\nexercised %q", served, described, exercised)
+	}
+}
