@@ -168,6 +168,11 @@ func (a *Admin) SetStanding(ctx context.Context, node string, standing Standing)
 	return a.do(ctx, http.MethodPut, join(a.url+"/v1/members", node, "standing"), schema.Standing{Standing: standing})
 }
 
+// Revoke bans a stolen node's name for good, and removes the node.
+func (a *Admin) Revoke(ctx context.Context, node string) error {
+	return a.do(ctx, http.MethodPost, join(a.url+"/v1/members", node, "revoke"), nil)
+}
+
 // StatusQuery narrows Status to one node, or adds the bytes exchanged with each peer.
 type StatusQuery struct {
 	Node  string
@@ -201,7 +206,7 @@ func (a *Admin) MintToken(ctx context.Context, player string, ttl time.Duration)
 	return exchange[Token](ctx, a.web, http.MethodPost, a.url+"/v1/tokens", schema.TokenOrder{Player: player, TTLSeconds: seconds})
 }
 
-// Rotate replaces a credential, and gives the new one.
+// Rotate replaces "admin", "edge-join" or "regional-join" and gives the new token, or renews "certificates".
 func (a *Admin) Rotate(ctx context.Context, credential string) (string, error) {
 	token, err := exchange[Token](ctx, a.web, http.MethodPost, join(a.url+"/v1/credentials", credential, "rotate"), nil)
 	return token.Token, err

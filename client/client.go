@@ -36,6 +36,7 @@ type Client struct {
 	roundTrip time.Duration // smoothed
 	unsaved   int
 	refused   error // for Flush to report
+	travelled bool  // its cell has changed, and no entry there has been told
 	closed    bool
 }
 

@@ -163,13 +163,16 @@ func TestNoticesSteerTheClient(t *testing.T) {
 
 	r.b.API.Health("a", false)
 	r.awaitEntry(p, r.b)
-	r.Await(t, "b is told of the group", func() bool { return len(r.b.Approaches) > 0 && r.b.Approaches[0].Session == "s" })
 	r.b.API.Health("b", false) // so its word on a is void
 	r.awaitEntry(p, r.a)
 	r.a.API.Health("a", false)
 	r.awaitEntry(p, r.c)
+	r.Turn(func() { r.a.Approaches = nil })
 	r.a.API.Health("a", true)
 	r.awaitEntry(p, r.a)
+	r.Await(t, "a alone is told of the group", func() bool {
+		return len(r.a.Approaches) > 0 && r.a.Approaches[0].Session == "s" && len(r.b.Approaches)+len(r.c.Approaches) == 0
+	})
 }
 
 func TestCallsInFlightFollowANotice(t *testing.T) {

@@ -59,6 +59,7 @@ type Attempt struct {
 	Session        string // as sent
 	Entry          string
 	Sent, Received time.Time
+	Late           bool // the call had ended, so the Client took nothing from this reply
 	Resend         bool // of a write that was saved only locally
 	Reply          Reply
 	Err            *Error

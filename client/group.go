@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/session"
 )
 
 const (
@@ -68,7 +69,12 @@ func advance(held, carried, got string) string {
 	}
 	covered := strings.Split(carried, ",")
 	kept := slices.DeleteFunc(strings.Split(held, ","), func(t string) bool { return t == "" || t == got || slices.Contains(covered, t) })
-	return strings.Join(append(kept, got), ",")
+	set := strings.Join(append(kept, got), ",")
+	// Tokens of a later format can't be merged here, but an entry takes them joined.
+	if merged, err := session.Parse(set); err == nil {
+		return merged.String()
+	}
+	return set
 }
 
 // Session gives a group's token, to hand this player's causal past to another Client or to keep across a restart.
@@ -130,8 +136,10 @@ func (c *Client) approach(arriving bool) {
 	c.announce(wanted[:min(len(wanted), maxApproaches)], arriving)
 }
 
+// announce says nothing to a standby that stands in for an entry: thousands of groups would move there and back.
+// Only a player who arrives in a cell that is out has groups far enough away to be worth it.
 func (c *Client) announce(groups []call.Request, arriving bool) {
-	if c.home != nil && c.home.link != nil && len(groups) > 0 && !c.pool.plain {
+	if c.home != nil && c.home.link != nil && (c.home == c.routes[0] || c.travelled) && len(groups) > 0 && !c.pool.plain {
 		l := c.home.link
 		c.transmit(l, func() { l.approach(groups, arriving) })
 	}

@@ -255,7 +255,7 @@ func (op *operation) receive(a *attempt, got call.Reply, from *connection) {
 	c, now := op.client, time.Now()
 	reply := Reply{Reply: got, ID: a.request.ID, Entry: a.link.label(), Attempts: op.attempts}
 	if c.onAttempt != nil {
-		report := Attempt{Request: op.request, Session: a.request.Session, Entry: reply.Entry, Sent: a.sent, Received: now, Resend: op.resend != nil, Reply: reply, Err: got.Err}
+		report := Attempt{Request: op.request, Session: a.request.Session, Entry: reply.Entry, Sent: a.sent, Received: now, Late: op.finished, Resend: op.resend != nil, Reply: reply, Err: got.Err}
 		report.Request.ID = a.request.ID
 		c.later(func() { c.onAttempt(report) })
 	}

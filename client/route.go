@@ -74,6 +74,7 @@ func (c *Client) SetEntries(entries ...Entry) {
 		return
 	}
 	old := c.routes
+	c.travelled = c.travelled || len(old) > 0 && len(entries) > 0 && old[0].url != strings.TrimSuffix(entries[0].URL, "/")
 	c.routes = make([]*route, 0, len(entries)+1)
 	for _, e := range entries {
 		at := address{e.Name, strings.TrimSuffix(e.URL, "/")}
@@ -129,8 +130,10 @@ func (c *Client) steer() {
 		}
 	}
 	c.home = best
-	if best != nil && best != before && best.link != nil {
+	// An entry that is kept only while a better one connects is no place to announce.
+	if best != nil && !best.leaving && c.condition(c.routes[0]) != connecting && (best != before || c.travelled) {
 		c.approach(true)
+		c.travelled = false
 	}
 	c.routes = slices.DeleteFunc(c.routes, func(r *route) bool {
 		if r.leaving && r != c.home {

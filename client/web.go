@@ -122,7 +122,7 @@ const grace = 250 * time.Millisecond
 // call makes one attempt.
 func (w *web) call(ctx context.Context, base string, req *call.Request) (reply call.Reply) {
 	timeout := cmp.Or(req.Timeout, call.DefaultTimeout)
-	header := http.Header{schema.TimeoutMs: {strconv.FormatInt(timeout.Milliseconds(), 10)}}
+	header := http.Header{"Content-Type": {"application/octet-stream"}, schema.TimeoutMs: {strconv.FormatInt(timeout.Milliseconds(), 10)}}
 	if req.ID != "" {
 		header.Set(schema.RequestID, req.ID)
 	}

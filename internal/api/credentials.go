@@ -73,3 +73,7 @@ func (s *Server) rotate(x *exchange) *call.Error {
 	token, err := s.cfg.Host.Rotate(x.Context(), x.names[0], x.token())
 	return x.send(schema.Token{Token: token}, err)
 }
+
+func (s *Server) revoke(x *exchange) *call.Error {
+	return x.send(struct{}{}, s.cfg.Host.Revoke(x.Context(), x.names[0], x.token()))
+}

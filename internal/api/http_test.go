@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"os"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -289,4 +291,28 @@ func FuzzPath(f *testing.F) {
 			t.Errorf("%q gave %d", name, status)
 		}
 	})
+}
+
+func TestDocumentedMetricsExist(t *testing.T) {
+	n := apitest.Start(t, "a").Nodes[0]
+	request(t, n, "POST /v1/call/f/g/get", "").want(t, 200)
+	served := request(t, n, "GET /metrics", "").want(t, 200).body
+	alerts, err := os.ReadFile("../../docs/alerts.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range regexp.MustCompile(`tagalong_\w+`).FindAllString(string(alerts), -1) {
+		if !strings.Contains(served, "# TYPE "+name+" ") {
+			t.Errorf("an alert uses %s, which isn't served", name)
+		}
+	}
+	reference, err := os.ReadFile("../../docs/reference.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, match := range regexp.MustCompile(`# TYPE tagalong_(\w+)`).FindAllStringSubmatch(served, -1) {
+		if !strings.Contains(string(reference), "`"+match[1]) {
+			t.Errorf("the reference leaves out %s", match[1])
+		}
+	}
 }

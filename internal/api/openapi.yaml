@@ -209,6 +209,16 @@ paths:
       responses:
         "200": {description: It is recorded., content: {application/json: {schema: {$ref: "#/components/schemas/NewStanding"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/members/{node}/revoke:
+    post:
+      operationId: revokeNode
+      tags: [admin]
+      summary: Ban a stolen node's name for good, and remove the node.
+      parameters:
+        - {name: node, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/status:
     get:
       operationId: getStatus
@@ -259,9 +269,9 @@ paths:
     post:
       operationId: rotateCredential
       tags: [admin]
-      summary: Replace a credential, such as admin, and give the new one.
+      summary: Replace a token and give the new one, or renew every node's certificate.
       parameters:
-        - {name: credential, in: path, required: true, schema: {type: string}}
+        - {name: credential, in: path, required: true, schema: {type: string, enum: [admin, edge-join, regional-join, certificates]}}
       responses:
         "200": {$ref: "#/components/responses/Token"}
         default: {$ref: "#/components/responses/Problem"}

@@ -104,6 +104,7 @@ func TestOpenAPIDescribesTheServer(t *testing.T) {
 	check(len(status.Nodes) == 1, err)
 	overview, err := admin.Overview(ctx)
 	check(len(overview.Nodes) == 2, err)
+	check(true, admin.Revoke(ctx, "b"))
 	check(true, admin.SetPlayers(ctx, client.Players{CallBurst: 7}))
 	players, err := admin.Players(ctx)
 	check(players.CallBurst == 7 && players.GroupBurst == 50, err)

@@ -62,6 +62,7 @@ func (s *Server) endpoints() []route {
 
 		at("GET /v1/members", adminOnly, s.listMembers),
 		at("PUT /v1/members/{node}/standing", adminOnly, s.setStanding),
+		at("POST /v1/members/{node}/revoke", adminOnly, s.revoke),
 		at("GET /v1/status", adminOnly, s.status),
 		at("GET /v1/overview", adminOnly, s.showOverview),
 

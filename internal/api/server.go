@@ -32,6 +32,8 @@ type Host interface {
 	Traffic() (sent, received map[string]uint64)
 	// Rotate replaces a credential and gives the new one.
 	Rotate(ctx context.Context, what, adminToken string) (string, *call.Error)
+	// Revoke bans a node's name for good, and removes the node.
+	Revoke(ctx context.Context, node, adminToken string) *call.Error
 }
 
 // Config is what a Server needs.

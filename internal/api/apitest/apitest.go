@@ -140,6 +140,11 @@ func (n *Node) Rotate(_ context.Context, _, token string) (string, *call.Error) 
 	return token + "+", nil
 }
 
+func (n *Node) Revoke(_ context.Context, name, _ string) (err *call.Error) {
+	n.Do(func(node service.Node) { node.SetStanding(name, member.Removed, func(e *call.Error) { err = e }) })
+	return err
+}
+
 // inner is the service.Node.
 type inner struct{ *Node }
 

@@ -1,0 +1,59 @@
+# Example Prometheus alerts. Scrape every node's /metrics with the admin token, as the job "tagalong".
+groups:
+  - name: tagalong
+    rules:
+      - alert: CallsAreLate
+        expr: sum(rate(tagalong_calls_on_time_total[5m])) / sum(rate(tagalong_calls_total[5m])) < 0.99
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: Under 99% of calls are answered on time. The console shows where, and Tagalong-Path why.
+      - alert: CallsAreRefused
+        expr: sum by (code) (rate(tagalong_calls_total{code=~"no_quorum|stale|session_behind|timeout"}[5m])) / scalar(sum(rate(tagalong_calls_total[5m]))) > 0.005
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: Over 0.5% of calls end in {{ $labels.code }}. Run tagalong status.
+      - alert: ManyNodesAreOut
+        # A few edges are always out, and that is no emergency.
+        expr: (count(up{job="tagalong"}) - (count(tagalong_cut_off == 0) or vector(0))) / count(up{job="tagalong"}) > 0.1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Over a tenth of the nodes are down or cut off.
+      - alert: NodeIsGone
+        expr: up{job="tagalong"} == 0 or tagalong_ready == 0 or tagalong_cut_off == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is not serving. Bring it back, or remove it."
+      - alert: GroupsAreUnderStrength
+        expr: sum(tagalong_groups_under_strength) > 0
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} groups have lacked a replica for a long time. Another failure could stop them."
+      - alert: NodeAwaitsPeers
+        expr: tagalong_peers_awaited > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} can't vote until peers vouch for its disk. tagalong status names them."
+      - alert: NodeIsOverloaded
+        expr: avg_over_time(tagalong_backlog_seconds[5m]) > 0.02 or tagalong_request_bytes / tagalong_request_limit_bytes > 0.8
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is near the point where it refuses calls."
+      - alert: NodeIsShortOfMemory
+        expr: process_resident_memory_bytes{job="tagalong"} / tagalong_memory_limit_bytes > 0.95
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is at its memory budget."
+      - alert: GroupsPingPong
+        expr: sum(rate(tagalong_move_reversals_total[15m])) / sum(rate(tagalong_moves_total[15m])) > 0.2 and sum(rate(tagalong_moves_total[15m])) > 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: Over a fifth of moves are undone within a minute.
