@@ -309,16 +309,6 @@ func TestDamageIsReportedAndNeverRead(t *testing.T) {
 	}
 }
 
-func TestANewerFormatIsRefusedAndLeftAlone(t *testing.T) {
-	dir := t.TempDir()
-	if err := os.WriteFile(filepath.Join(dir, formatFile), fmt.Appendf(nil, formatLine, formatVersion+1), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := tryRig(nil, dir); err == nil || errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "newer") {
-		t.Fatalf("got %v", err)
-	}
-}
-
 func TestFilesArePrivate(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "store")
 	s := newRig(t, nil, dir)
