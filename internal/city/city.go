@@ -11,7 +11,7 @@ import (
 // City is a list of nodes and a model of the network between them.
 type City struct {
 	RoundTrips RoundTrips
-	// LinkMbit caps what one node sends to another, in Mbit/s. Zero means no cap.
+	// LinkMbit caps what each node sends, and what it receives, in Mbit/s. Zero means no cap.
 	LinkMbit float64
 	// Nodes have their budgets filled in, and no addresses.
 	Nodes []member.Profile

@@ -22,6 +22,7 @@ const (
 	clusterFile = "cluster.json"
 	cityFile    = "city.toml"
 	privateDir  = "_local"
+	logsDir     = "_logs"
 )
 
 // Cluster is the content of cluster.json. Its methods are safe for concurrent use.
@@ -35,17 +36,30 @@ type Cluster struct {
 
 // Node is one process of a Cluster.
 type Node struct {
-	Name    string      `json:"name"`
-	Kind    member.Kind `json:"kind"`
-	Metro   string      `json:"metro"`
-	Domain  string      `json:"domain"`
-	URL     string      `json:"url"`
-	PID     int         `json:"pid"` // zero if it has ended, or runs on another machine
-	DataDir string      `json:"data_dir"`
-	Log     string      `json:"log"`
+	Name   string      `json:"name"`
+	Kind   member.Kind `json:"kind"`
+	Metro  string      `json:"metro"`
+	Domain string      `json:"domain"`
+	URL    string      `json:"url"`
+	// These describe the latest process, and are empty for a node of another machine.
+	PID     int    `json:"pid,omitempty"`
+	State   State  `json:"state,omitempty"`
+	DataDir string `json:"data_dir,omitempty"`
+	Log     string `json:"log,omitempty"`
 	// Supervisor is the URL at which its parent takes faults.
 	Supervisor string `json:"supervisor"`
 }
+
+// State is what a node's process is doing.
+type State string
+
+// The states. A node that ended by itself has crashed.
+const (
+	Running State = "running"
+	Paused  State = "paused"
+	Killed  State = "killed"
+	Crashed State = "crashed"
+)
 
 // Open reads the folder of a running cluster. Pids are as of now; URLs hold until the cluster stops.
 func Open(dir string) (*Cluster, error) {
@@ -61,7 +75,7 @@ func Open(dir string) (*Cluster, error) {
 	if err := json.Unmarshal(text, c); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if c.City, err = city.Load(filepath.Join(dir, cityFile)); err != nil {
+	if c.City, err = city.Load(filepath.Join(dir, privateDir, cityFile)); err != nil {
 		return nil, err
 	}
 	return c, nil

@@ -51,7 +51,9 @@ type Cut struct {
 func (c *Cluster) Partition(ctx context.Context, sets ...[]string) error {
 	var cuts []Cut
 	for _, set := range sets {
-		cuts = append(cuts, Cut{From: set})
+		if len(set) > 0 {
+			cuts = append(cuts, Cut{From: set})
+		}
 	}
 	return c.SetCuts(ctx, cuts...)
 }
@@ -68,17 +70,27 @@ func (c *Cluster) SetCuts(ctx context.Context, cuts ...Cut) error {
 			}
 		}
 	}
+	return c.sendAll(ctx, "cut", order{Cuts: cuts})
+}
+
+// AdoptToken tells the supervisors that the admin token has been rotated, and they rewrite their folders.
+func (c *Cluster) AdoptToken(ctx context.Context, token string) error {
+	return c.sendAll(ctx, "token", order{Token: token})
+}
+
+func (c *Cluster) sendAll(ctx context.Context, action string, o order) error {
 	orders := map[string]order{}
 	for _, n := range c.Nodes {
-		orders[n.Supervisor] = order{Cuts: cuts}
+		orders[n.Supervisor] = o
 	}
-	return c.send(ctx, "cut", orders)
+	return c.send(ctx, action, orders)
 }
 
 // order is the body of a request to a supervisor.
 type order struct {
 	Nodes []string `json:"nodes,omitempty"`
 	Cuts  []Cut    `json:"cuts,omitempty"`
+	Token string   `json:"token,omitempty"`
 }
 
 func (c *Cluster) onNodes(ctx context.Context, action string, names []string) error {

@@ -1,0 +1,54 @@
+package local
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"tagalong/client"
+	"tagalong/samples"
+)
+
+// awaitCalls waits until a call would work at each of this machine's nodes, without making one.
+func (s *Supervisor) awaitCalls(ctx context.Context) error {
+	slow := time.AfterFunc(30*time.Second, func() {
+		s.opts.Log.Warn("the nodes are not ready yet; they need a majority of the regionals, and a new cluster on several machines needs --found", "logs", s.dir.path(logsDir))
+	})
+	defer slow.Stop()
+	// The first node to fail ends the wait of all.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	_ = s.onAll(func(n *node) error {
+		admin := client.NewAdmin(n.url(), client.Config{Token: s.token()})
+		defer admin.Close()
+		n.mu.Lock()
+		p := n.process
+		n.mu.Unlock()
+		if err := n.await(ctx, p, func(ctx context.Context) error { return takesCalls(ctx, admin) }); err != nil {
+			cancel(err)
+		}
+		return nil
+	})
+	return context.Cause(ctx)
+}
+
+func takesCalls(ctx context.Context, node *client.Admin) error {
+	if err := node.Ready(ctx); err != nil {
+		return err
+	}
+	functions, err := node.Functions(ctx)
+	if err != nil {
+		return err
+	}
+	for _, name := range samples.Names() {
+		if !slices.ContainsFunc(functions, func(d client.Deployment) bool { return d.Name == name }) {
+			return fmt.Errorf("the sample %s is not deployed", name)
+		}
+	}
+	// Knowing that a group is absent takes the directory, as a birth does.
+	if _, err := node.Inspect(ctx, "kv", "tagalong up"); client.CodeOf(err) != client.NotFound {
+		return err
+	}
+	return node.Ready(ctx) // with the samples loaded
+}
