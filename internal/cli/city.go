@@ -26,7 +26,7 @@ func cityCommand() *cobra.Command {
 	flags := cmd.Flags()
 	mixed := flags.Bool("mixed", false, "make some edges a quarter of the usual size and some double")
 	around := flags.Float64Slice("around", nil, "put all nodes in one metro, at `LAT,LON,RADIUS_KM`")
-	link := flags.Float64("link-mbit", 0, "cap each link between two nodes at this many `Mbit/s`")
+	link := flags.Float64("link-mbit", 0, "cap each node's link at this many `Mbit/s`")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		load := func() (*city.City, error) { return city.Load(args[0]) }
 		if flags.NFlag() > 0 {

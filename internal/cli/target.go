@@ -3,11 +3,16 @@ package cli
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"os"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"tagalong/internal/call"
 	"tagalong/internal/local"
+	"tagalong/internal/operate"
 )
 
 const (
@@ -18,6 +23,7 @@ const (
 // target is the cluster that a command talks to.
 type target struct {
 	dir, url, token string
+	avoid           string // a node of --dir not to ask
 }
 
 // targetFlags adds --dir, --url and --token to a command and those below it.
@@ -42,8 +48,59 @@ func (t *target) entries() (urls []string, token string, err error) {
 	if err != nil {
 		return nil, "", err
 	}
-	for _, n := range cluster.Nodes {
-		urls = append(urls, n.URL)
+	// Running nodes come first, and among them edges, as for a player.
+	rank := func(n local.Node) string { return fmt.Sprint(n.State != "" && n.State != local.Running, n.Kind) }
+	for _, n := range slices.SortedStableFunc(slices.Values(cluster.Nodes), func(a, b local.Node) int { return cmp.Compare(rank(a), rank(b)) }) {
+		if n.Name != t.avoid {
+			urls = append(urls, n.URL)
+		}
 	}
 	return urls, cmp.Or(t.token, cluster.Token), nil
+}
+
+// action is the body of a command that talks to a cluster.
+type action func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error
+
+// run connects before it runs the action.
+func (t *target) run(do action) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		urls, token, err := t.entries()
+		if err != nil {
+			return err
+		}
+		cluster := operate.Connect(urls, token)
+		cluster.Entry(cmd.Context())
+		return do(cmd, cluster, args)
+	}
+}
+
+// onGroup is run for a command whose first operand is FUNCTION/GROUP.
+func (t *target) onGroup(do func(cmd *cobra.Command, cluster *operate.Cluster, g call.Group, rest []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		function, name, _ := strings.Cut(args[0], "/")
+		if function == "" || name == "" {
+			return usageError(cmd, fmt.Errorf("%q is not FUNCTION/GROUP, as in inventory/alice", args[0]))
+		}
+		return t.run(func(cmd *cobra.Command, cluster *operate.Cluster, rest []string) error {
+			return do(cmd, cluster, call.Group{Function: function, Name: name}, rest)
+		})(cmd, args[1:])
+	}
+}
+
+// local gives the cluster in --dir, or nil if there is none or --url is given.
+func (t *target) local() *local.Cluster {
+	if t.url != "" {
+		return nil
+	}
+	cluster, _ := local.Open(t.dir)
+	return cluster
+}
+
+func (t *target) completeNodes(*cobra.Command, []string, string) (names []string, _ cobra.ShellCompDirective) {
+	if cluster := t.local(); cluster != nil {
+		for _, n := range cluster.Nodes {
+			names = append(names, n.Name)
+		}
+	}
+	return names, cobra.ShellCompDirectiveNoFileComp
 }

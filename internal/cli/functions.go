@@ -1,0 +1,112 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tagalong/client"
+	"tagalong/internal/operate"
+	"tagalong/internal/project"
+)
+
+func init() { register(initCommand, deployCommand, rollbackCommand, logsCommand) }
+
+func initCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "init DIR", GroupID: groupDevelop, Short: "Make a new function, ready to deploy", Args: operands(1, 1)}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := project.Init(args[0]); err != nil {
+			return err
+		}
+		printf(cmd, "Made a function in %s. Ship it with: tagalong deploy %s\n", args[0], args[0])
+		return nil
+	}
+	return cmd
+}
+
+func deployCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "deploy DIR|FILE.wasm",
+		GroupID: groupDevelop,
+		Short:   "Build a function, and ship it under its folder's name",
+		Long:    "Build a function, and make it the next version under its folder's name. Calls go on meanwhile. Unchanged code makes no new version.",
+		Args:    operands(1, 1),
+	}
+	asJSON := jsonFlag(cmd)
+	name := cmd.Flags().String("name", "", "the function's `name`, if not the folder's")
+	export := cmd.Flags().String("export", "", "which `function` of a module that holds several, if not the one of that name")
+	cmd.RunE = targetFlags(cmd).run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
+		built, err := project.Build(cmd.Context(), args[0])
+		if err != nil {
+			return err
+		}
+		deployed, err := cluster.Deploy(cmd.Context(), cmp.Or(*name, built.Name), built.Module, *export)
+		if err != nil {
+			return err
+		}
+		return printDeployment(cmd, deployed, *asJSON)
+	})
+	return cmd
+}
+
+func printDeployment(cmd *cobra.Command, d client.Deployment, asJSON bool) error {
+	if asJSON {
+		return printJSON(cmd, d)
+	}
+	printf(cmd, "%s is at version %d: %s, with %s\n", d.Name, d.Version, d.Manifest.Level, methodNames(d))
+	return nil
+}
+
+func rollbackCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "rollback FUNCTION [VERSION]",
+		GroupID: groupDevelop,
+		Short:   "Deploy an earlier version's code again",
+		Long:    "Deploy an earlier version's code as the next version: by default that of the version before the current one. State is kept.",
+		Args:    operands(1, 2),
+	}
+	asJSON := jsonFlag(cmd)
+	cmd.RunE = targetFlags(cmd).run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) (err error) {
+		var version uint64
+		if len(args) == 2 {
+			if version, err = strconv.ParseUint(args[1], 10, 64); err != nil || version == 0 {
+				return usageError(cmd, fmt.Errorf("%q is not a version: they count from 1", args[1]))
+			}
+		}
+		// Once only: a second rollback would undo the first.
+		deployed, err := cluster.Entry(cmd.Context()).Rollback(cmd.Context(), args[0], version)
+		if err != nil {
+			return err
+		}
+		return printDeployment(cmd, deployed, *asJSON)
+	})
+	return cmd
+}
+
+func logsCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "logs FUNCTION[/GROUP]", GroupID: groupDevelop, Short: "Print what a function logged, wherever it ran", Args: operands(1, 1)}
+	asJSON := jsonFlag(cmd)
+	follow := cmd.Flags().BoolP("follow", "f", false, "keep printing new lines")
+	cmd.RunE = targetFlags(cmd).run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
+		function, group, _ := strings.Cut(args[0], "/")
+		return cluster.Logs(cmd.Context(), function, client.LogQuery{Group: group, Follow: *follow}, func(line client.LogLine) {
+			if *asJSON {
+				_ = json.NewEncoder(cmd.OutOrStdout()).Encode(line) // as with printf
+			} else {
+				printLogLine(cmd, line)
+			}
+		})
+	})
+	return cmd
+}
+
+func printLogLine(cmd *cobra.Command, line client.LogLine) {
+	for text := range strings.SplitSeq(strings.TrimSuffix(line.Text, "\n"), "\n") {
+		printf(cmd, "%s %s %s %s: %s\n", line.Time.Local().Format("15:04:05.000"), printable(line.Node),
+			printable(line.String()), printable(line.Method), printable(strings.ReplaceAll(text, "\t", "    ")))
+	}
+}

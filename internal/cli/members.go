@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
+
+	"tagalong/internal/member"
+	"tagalong/internal/operate"
+)
+
+func init() { register(drainCommand, removeCommand) }
+
+func drainCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "drain NODE",
+		GroupID: groupOperate,
+		Short:   "Move every replica off a node, while calls go on",
+		Long:    "Move every replica off a node, and wait until none is left. The node takes no new ones until --undo, and is still an entry.",
+		Args:    operands(1, 1),
+	}
+	t := targetFlags(cmd)
+	undo := cmd.Flags().Bool("undo", false, "let a drained or removed node hold replicas again")
+	cmd.ValidArgsFunction = t.completeNodes
+	cmd.RunE = t.run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
+		if *undo {
+			return cluster.SetStanding(cmd.Context(), args[0], member.Active)
+		}
+		return drain(cmd, cluster, args[0])
+	})
+	return cmd
+}
+
+func drain(cmd *cobra.Command, cluster *operate.Cluster, node string) error {
+	sometimes := rate.Sometimes{Interval: 2 * time.Second}
+	err := cluster.Drain(cmd.Context(), node, func(seats int64) {
+		sometimes.Do(func() { cmd.PrintErrf("%s still holds %d replicas\n", node, seats) })
+	})
+	if err == nil {
+		printf(cmd, "%s holds no replica.\n", node)
+	}
+	return err
+}
+
+func removeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "remove NODE",
+		GroupID: groupOperate,
+		Short:   "Drain a node, and take it out of the cluster",
+		Long: `Drain a node, and take it out of the cluster. It can then be switched off.
+
+With --dead the node's disk is given up as lost, and its groups are repaired from their other replicas.`,
+		Args: operands(1, 1),
+	}
+	t := targetFlags(cmd)
+	dead := cmd.Flags().Bool("dead", false, "the node is gone for good, and can't be drained")
+	cmd.ValidArgsFunction = t.completeNodes
+	cmd.RunE = t.run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
+		if *dead {
+			return cluster.RemoveDead(cmd.Context(), args[0])
+		}
+		if err := drain(cmd, cluster, args[0]); err != nil {
+			return err
+		}
+		return cluster.SetStanding(cmd.Context(), args[0], member.Removed)
+	})
+	return cmd
+}

@@ -1,0 +1,109 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tagalong/client"
+	"tagalong/internal/local"
+	"tagalong/internal/member"
+	"tagalong/internal/operate"
+)
+
+func init() { register(statusCommand) }
+
+func statusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "status",
+		GroupID: groupOperate,
+		Short:   "Show the nodes, what is wrong, and what to do about it",
+		Example: "  tagalong status\n  tagalong status --wait 2m    # between the steps of a rolling restart",
+		Args:    operands(0, 0),
+	}
+	t, asJSON := targetFlags(cmd), jsonFlag(cmd)
+	wait := cmd.Flags().Duration("wait", 0, "wait this long for nothing to be wrong, and exit 1 if something still is")
+	cmd.RunE = t.run(func(cmd *cobra.Command, cluster *operate.Cluster, _ []string) error {
+		health, err := cluster.AwaitHealth(cmd.Context(), t.remedy(), *wait)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			err = printJSON(cmd, health)
+		} else {
+			err = printHealth(cmd, health)
+		}
+		if err == nil && *wait > 0 && !health.Healthy {
+			return errors.New("the cluster is not healthy")
+		}
+		return err
+	})
+	return cmd
+}
+
+// remedy knows why a local cluster's node is silent.
+func (t *target) remedy() operate.Remedy {
+	cluster := t.local()
+	if cluster == nil {
+		return nil
+	}
+	return func(name string) (what, command string) {
+		switch node, _ := cluster.Node(name); node.State {
+		case local.Paused:
+			return "paused", "tagalong fault resume"
+		case local.Killed:
+			return "killed", "tagalong fault start"
+		case local.Crashed:
+			return "crashed", "read the log in " + t.dir + "/_logs, then: tagalong fault start"
+		case local.Running:
+			return "running, but out of reach", "if a partition is in force: tagalong fault heal; otherwise read the log of"
+		}
+		return "", ""
+	}
+}
+
+func printHealth(cmd *cobra.Command, h operate.Health) error {
+	rows := [][]any{{"NODE", "KIND", "METRO", "DOMAIN", "STATE", "OWNS", "REPLICAS", "COPIES", "MEMORY", "URL"}}
+	var owned int64
+	for _, n := range h.Nodes {
+		row := []any{n.Name, n.Kind, n.Metro, n.Domain, nodeState(n), "-", "-", "-", "-", n.URL}
+		if s := n.Status; s != nil {
+			copy(row[5:], []any{s.Owned, s.Seats, s.Copies, fmt.Sprintf("%d/%d MiB", n.Process.RSSBytes>>20, n.MemoryMiB)})
+			owned += s.Owned
+		}
+		rows = append(rows, row)
+	}
+	if err := printTable(cmd, rows); err != nil {
+		return err
+	}
+	printf(cmd, "\n%d nodes own %d groups, the platform's own included; %d under strength.\n", len(h.Nodes), owned, h.UnderStrength)
+	if h.Healthy {
+		printf(cmd, "Nothing is wrong.\n")
+	}
+	for _, p := range h.Problems {
+		subject := ""
+		if len(p.Nodes) > 0 {
+			subject = strings.Join(p.Nodes, ", ") + ": "
+		}
+		printf(cmd, "\n! %s\n  %s\n", printable(subject+p.What), printable(p.Remedy))
+	}
+	return nil
+}
+
+func nodeState(n client.NodeStatus) string {
+	switch {
+	case n.Standing == member.Removed:
+		return "removed"
+	case n.Status == nil:
+		return "silent"
+	case n.Status.Isolated:
+		return "cut off"
+	case !n.Status.Ready:
+		return "starting"
+	case n.Standing == member.Draining:
+		return "draining"
+	}
+	return "up"
+}

@@ -1,0 +1,152 @@
+package operate
+
+import (
+	"archive/tar"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"strings"
+
+	"github.com/klauspost/compress/zstd"
+
+	"tagalong/client"
+	"tagalong/internal/call"
+)
+
+// A backup is a tar file under zstd, whose checksum covers it. In order, it holds the manifest,
+// modules/HASH, groups/FUNCTION/GROUP with both names percent-encoded, and a summary that shows it to be whole.
+const (
+	backupFormat  = 1
+	manifestEntry = "manifest.json"
+	summaryEntry  = "summary.json"
+	modulesPrefix = "modules/"
+	groupsPrefix  = "groups/"
+	maxEntryBytes = 1 << 30
+)
+
+type manifest struct {
+	Format    int                 `json:"tagalong_backup"`
+	Functions []client.Deployment `json:"functions"`
+	Players   client.Players      `json:"players"`
+}
+
+type archiveWriter struct {
+	zstd *zstd.Encoder
+	tar  *tar.Writer
+}
+
+func newArchiveWriter(w io.Writer) (*archiveWriter, error) {
+	compressed, err := zstd.NewWriter(w)
+	if err != nil {
+		return nil, err
+	}
+	return &archiveWriter{compressed, tar.NewWriter(compressed)}, nil
+}
+
+func (w *archiveWriter) put(name string, data []byte) error {
+	if err := w.tar.WriteHeader(&tar.Header{Name: name, Mode: 0o600, Size: int64(len(data))}); err != nil {
+		return err
+	}
+	_, err := w.tar.Write(data)
+	return err
+}
+
+func (w *archiveWriter) putJSON(name string, value any) error {
+	data, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return w.put(name, data)
+}
+
+func (w *archiveWriter) putGroup(g call.Group, state []byte) error {
+	return w.put(groupsPrefix+url.PathEscape(g.Function)+"/"+url.PathEscape(g.Name), state)
+}
+
+func (w *archiveWriter) close() error { return errors.Join(w.tar.Close(), w.zstd.Close()) }
+
+// contents is all of a backup but its groups.
+type contents struct {
+	manifest
+	modules map[string][]byte
+	summary Summary
+}
+
+// readArchive visits every group of a backup, and fails unless the backup is whole.
+func readArchive(r io.Reader, visit func(call.Group, []byte) error) (*contents, error) {
+	plain, err := zstd.NewReader(r)
+	if err != nil {
+		return nil, err
+	}
+	defer plain.Close()
+	damaged := func(err error) error { return fmt.Errorf("the backup is damaged, or is no backup: %w", err) }
+	c, groups := &contents{modules: map[string][]byte{}}, int64(0)
+	for entries := tar.NewReader(plain); ; {
+		name, data, err := nextEntry(entries)
+		if err == io.EOF {
+			break
+		}
+		if err == nil {
+			err = c.take(name, data)
+		}
+		if err != nil {
+			return nil, damaged(err)
+		}
+		if c.Format != backupFormat {
+			return nil, fmt.Errorf("the backup has format %d, and this tagalong reads format %d", c.Format, backupFormat)
+		}
+		if path, ok := strings.CutPrefix(name, groupsPrefix); ok {
+			g, err := parseGroup(path)
+			if err != nil {
+				return nil, damaged(err)
+			}
+			groups++
+			if err := visit(g, data); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if _, err := io.Copy(io.Discard, plain); err != nil { // the checksum comes last
+		return nil, damaged(err)
+	}
+	if c.summary.Ended.IsZero() || c.summary.Groups != groups {
+		return nil, damaged(errors.New("it is incomplete"))
+	}
+	return c, nil
+}
+
+func nextEntry(entries *tar.Reader) (name string, data []byte, err error) {
+	header, err := entries.Next()
+	if err != nil {
+		return "", nil, err
+	}
+	if header.Size > maxEntryBytes {
+		return "", nil, fmt.Errorf("%q is too large", header.Name)
+	}
+	data, err = io.ReadAll(entries)
+	return header.Name, data, err
+}
+
+func (c *contents) take(name string, data []byte) error {
+	switch hash, isModule := strings.CutPrefix(name, modulesPrefix); {
+	case name == manifestEntry:
+		return json.Unmarshal(data, &c.manifest)
+	case c.Format == 0:
+		return errors.New("it has no manifest")
+	case name == summaryEntry:
+		return json.Unmarshal(data, &c.summary)
+	case isModule:
+		c.modules[hash] = data
+	}
+	return nil
+}
+
+func parseGroup(path string) (g call.Group, err error) {
+	function, name, _ := strings.Cut(path, "/")
+	if g.Function, err = url.PathUnescape(function); err == nil {
+		g.Name, err = url.PathUnescape(name)
+	}
+	return g, err
+}

@@ -1,0 +1,197 @@
+package operate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tagalong/client"
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+)
+
+// groupsAtOnce bounds the exports or imports in flight.
+const groupsAtOnce = 64
+
+// Summary describes a backup. Each group is in it as it stood at some moment from Began to Ended.
+type Summary struct {
+	Began     time.Time `json:"began"`
+	Ended     time.Time `json:"ended"`
+	Functions int       `json:"functions"`
+	Groups    int64     `json:"groups"`
+	Bytes     int64     `json:"bytes"` // of groups, before compression
+}
+
+// Backup writes every function and group while calls go on. It fails rather than leave a group out.
+func (c *Cluster) Backup(ctx context.Context, w io.Writer) (Summary, error) {
+	summary := Summary{Began: time.Now()}
+	archive, err := newArchiveWriter(w)
+	if err != nil {
+		return summary, err
+	}
+	functions, err := c.backUpCatalog(ctx, archive)
+	if err != nil {
+		return summary, err
+	}
+
+	var mu sync.Mutex
+	exports, exporting := errgroup.WithContext(ctx)
+	exports.SetLimit(groupsAtOnce)
+	export := func(g call.Group) error {
+		state, err := Get(exporting, c, func(a *client.Admin) ([]byte, error) { return a.Export(exporting, g.Function, g.Name) })
+		if client.CodeOf(err) == client.NotFound { // deleted since it was listed
+			return nil
+		}
+		if err != nil {
+			return fmt.Errorf("export %q: %w", g, err)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		summary.Groups++
+		summary.Bytes += int64(len(state))
+		return archive.putGroup(g, state)
+	}
+	for _, f := range Latest(functions) {
+		summary.Functions++
+		err = c.Groups(exporting, f.Name, func(name string) error {
+			exports.Go(func() error { return export(call.Group{Function: f.Name, Name: name}) })
+			return exporting.Err()
+		})
+		if err != nil {
+			break
+		}
+	}
+	if err := cmp.Or(exports.Wait(), err); err != nil {
+		return summary, err
+	}
+
+	// A group migrated by a newer version would be restored under code that doesn't know its state.
+	after, err := c.Functions(ctx)
+	if err != nil {
+		return summary, err
+	}
+	if len(after) != len(functions) {
+		return summary, errors.New("a function was deployed during the backup: run it again")
+	}
+	summary.Ended = time.Now()
+	return summary, errors.Join(archive.putJSON(summaryEntry, summary), archive.close())
+}
+
+func (c *Cluster) backUpCatalog(ctx context.Context, archive *archiveWriter) (_ []client.Deployment, err error) {
+	m := manifest{Format: backupFormat}
+	if m.Functions, err = c.Functions(ctx); err != nil {
+		return nil, err
+	}
+	if m.Players, err = Get(ctx, c, func(a *client.Admin) (client.Players, error) { return a.Players(ctx) }); err != nil {
+		return nil, err
+	}
+	if err := archive.putJSON(manifestEntry, m); err != nil {
+		return nil, err
+	}
+	saved := map[string]bool{}
+	for _, d := range m.Functions {
+		if saved[d.Code.Module] {
+			continue
+		}
+		saved[d.Code.Module] = true
+		module, err := Get(ctx, c, func(a *client.Admin) ([]byte, error) { return a.Module(ctx, d.Code.Module) })
+		if err != nil {
+			return nil, fmt.Errorf("fetch version %d of %s: %w", d.Version, d.Name, err)
+		}
+		if err := archive.put(modulesPrefix+d.Code.Module, module); err != nil {
+			return nil, err
+		}
+	}
+	return m.Functions, nil
+}
+
+// Restore puts a backup into the cluster, whatever its nodes. It checks the whole file before it changes anything.
+// Unless overwrite is set, it refuses a cluster that has groups of the backup's functions.
+func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, overwrite bool) (Summary, error) {
+	backup, err := readArchive(file, func(call.Group, []byte) error { return nil })
+	if err != nil {
+		return Summary{}, err
+	}
+	if _, err := file.Seek(0, io.SeekStart); err != nil {
+		return Summary{}, err
+	}
+	if err := c.restoreCatalog(ctx, backup, overwrite); err != nil {
+		return Summary{}, err
+	}
+
+	imports, importing := errgroup.WithContext(ctx)
+	imports.SetLimit(groupsAtOnce)
+	_, err = readArchive(file, func(g call.Group, state []byte) error {
+		imports.Go(func() error {
+			if err := c.Do(importing, func(a *client.Admin) error { return a.Import(importing, g.Function, g.Name, state) }); err != nil {
+				return fmt.Errorf("import %q: %w", g, err)
+			}
+			return nil
+		})
+		return importing.Err()
+	})
+	if err := cmp.Or(imports.Wait(), err); err != nil {
+		return Summary{}, fmt.Errorf("%w; only some groups are restored, so run it again with --overwrite", err)
+	}
+	return backup.summary, nil
+}
+
+func (c *Cluster) restoreCatalog(ctx context.Context, backup *contents, overwrite bool) error {
+	present, err := c.Functions(ctx)
+	if err != nil {
+		return err
+	}
+	var deploys []client.Deployment
+	for _, f := range Latest(backup.Functions) {
+		have := versionsOf(present, f.Name)
+		if len(have) > 0 && !overwrite {
+			err := c.Groups(ctx, f.Name, func(name string) error {
+				return fmt.Errorf("the cluster already has groups, such as %q: restore into a fresh one, or give --overwrite", f.Name+"/"+name)
+			})
+			if err != nil {
+				return err
+			}
+		}
+		missing, err := missingVersions(have, versionsOf(backup.Functions, f.Name))
+		if err != nil {
+			return err
+		}
+		deploys = append(deploys, missing...)
+	}
+	for _, d := range deploys {
+		if _, err := c.Deploy(ctx, d.Name, backup.modules[d.Code.Module], d.Code.Export); err != nil {
+			return fmt.Errorf("deploy version %d of %s: %w", d.Version, d.Name, err)
+		}
+	}
+	return c.Do(ctx, func(a *client.Admin) error { return a.SetPlayers(ctx, backup.Players) })
+}
+
+// Deploy makes a module's export a function's current version. Deploying the current code changes nothing.
+func (c *Cluster) Deploy(ctx context.Context, name string, module []byte, export string) (client.Deployment, error) {
+	return Get(ctx, c, func(a *client.Admin) (client.Deployment, error) { return a.Deploy(ctx, name, module, export) })
+}
+
+func versionsOf(all []client.Deployment, name string) []client.Deployment {
+	return slices.DeleteFunc(slices.Clone(all), func(d client.Deployment) bool { return d.Name != name })
+}
+
+// missingVersions gives what to deploy so that a function runs the backup's code, under the same version
+// numbers if it can. A function that migrates its state goes by those numbers, so for it nothing less will do.
+func missingVersions(have, want []client.Deployment) ([]client.Deployment, error) {
+	sameCode := func(a, b client.Deployment) bool { return a.Code == b.Code }
+	if len(have) <= len(want) && slices.EqualFunc(have, want[:len(have)], sameCode) {
+		return want[len(have):], nil
+	}
+	latest := want[len(want)-1:]
+	if _, migrates := latest[0].Manifest.Methods[function.MigrateMethod]; migrates {
+		return nil, fmt.Errorf("%s migrates its state by version, and this cluster has other versions of it than the backup: restore into a cluster without it", latest[0].Name)
+	}
+	return latest, nil
+}

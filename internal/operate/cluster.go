@@ -1,0 +1,130 @@
+// Package operate does an operator's jobs that take more than one request: finding a node that answers, saying what
+// is wrong, draining, backing up and restoring. It uses only the public API.
+package operate
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"tagalong/client"
+)
+
+const (
+	maxAttempts = 4
+	probeWait   = time.Second
+	pollEvery   = 200 * time.Millisecond
+)
+
+// Cluster reaches a cluster through whichever of its entries works. It is safe for concurrent use.
+type Cluster struct {
+	entries []*client.Admin
+	current atomic.Int64 // the entry that worked last
+}
+
+// Connect prefers the URLs in their order. There must be at least one.
+func Connect(urls []string, token string) *Cluster {
+	c := &Cluster{}
+	for _, url := range urls {
+		c.entries = append(c.entries, client.NewAdmin(url, client.Config{Token: token}))
+	}
+	return c
+}
+
+// Entry gives a node that is ready or, if none is, the preferred one.
+func (c *Cluster) Entry(ctx context.Context) *client.Admin {
+	if len(c.entries) > 1 {
+		for range c.entries {
+			i := c.current.Load()
+			probe, cancel := context.WithTimeout(ctx, probeWait)
+			err := c.at(i).Ready(probe)
+			cancel()
+			if err == nil {
+				break
+			}
+			c.current.CompareAndSwap(i, i+1)
+		}
+	}
+	return c.at(c.current.Load())
+}
+
+func (c *Cluster) at(i int64) *client.Admin { return c.entries[i%int64(len(c.entries))] }
+
+// Do makes a request that is safe to repeat, and repeats it through other entries if a fault gets in its way.
+func (c *Cluster) Do(ctx context.Context, request func(*client.Admin) error) error {
+	for attempt := 1; ; attempt++ {
+		i := c.current.Load()
+		err := request(c.at(i))
+		if !transient(err) || attempt == maxAttempts || !pause(ctx) {
+			return err
+		}
+		if c.current.CompareAndSwap(i, i+1) {
+			c.Entry(ctx)
+		}
+	}
+}
+
+// Get is Do for a request with a result.
+func Get[T any](ctx context.Context, c *Cluster, request func(*client.Admin) (T, error)) (result T, err error) {
+	err = c.Do(ctx, func(a *client.Admin) error {
+		result, err = request(a)
+		return err
+	})
+	return result, err
+}
+
+func transient(err error) bool {
+	switch client.CodeOf(err) {
+	case client.Unavailable, client.Timeout, client.NoQuorum, client.Stale, client.SessionBehind, client.Overloaded:
+		return true
+	}
+	return false
+}
+
+// pause waits before the next try, and reports whether there may be one.
+func pause(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(pollEvery):
+		return true
+	}
+}
+
+// Functions lists every version of every function, by name and version.
+func (c *Cluster) Functions(ctx context.Context) ([]client.Deployment, error) {
+	return Get(ctx, c, func(a *client.Admin) ([]client.Deployment, error) { return a.Functions(ctx) })
+}
+
+// Latest keeps each function's current version.
+func Latest(all []client.Deployment) []client.Deployment {
+	latest := []client.Deployment{}
+	for i, d := range all {
+		if i+1 == len(all) || all[i+1].Name != d.Name {
+			latest = append(latest, d)
+		}
+	}
+	return latest
+}
+
+// Groups visits a function's groups, in no useful order, until visit fails.
+func (c *Cluster) Groups(ctx context.Context, function string, visit func(name string) error) error {
+	for cursor := ""; ; {
+		var next string
+		names, err := Get(ctx, c, func(a *client.Admin) (names []string, err error) {
+			names, next, err = a.List(ctx, function, cursor)
+			return names, err
+		})
+		if err != nil {
+			return err
+		}
+		for _, name := range names {
+			if err := visit(name); err != nil {
+				return err
+			}
+		}
+		if cursor = next; cursor == "" {
+			return nil
+		}
+	}
+}

@@ -1,0 +1,161 @@
+package operate
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"tagalong/client"
+	"tagalong/internal/member"
+)
+
+// Health is what the nodes say of themselves, and what it means.
+type Health struct {
+	Healthy bool `json:"healthy"`
+	// UnderStrength counts the groups that the nodes that answered must still repair.
+	UnderStrength int64     `json:"under_strength"`
+	Problems      []Problem `json:"problems"`
+	client.ClusterStatus
+}
+
+// Problem is something wrong, and what to do about it.
+type Problem struct {
+	Nodes  []string `json:"nodes"`
+	What   string   `json:"what"`
+	Remedy string   `json:"remedy"`
+}
+
+// Remedy says what to do about nodes that don't answer, if it knows better than the general advice.
+type Remedy func(node string) (what, command string)
+
+// Health asks every node how it is. An entry that is itself cut off hears too few, so others are asked then.
+func (c *Cluster) Health(ctx context.Context, remedy Remedy) (Health, error) {
+	var best client.ClusterStatus
+	for range min(len(c.entries), maxAttempts) {
+		status, err := Get(ctx, c, func(a *client.Admin) (client.ClusterStatus, error) { return a.Status(ctx, client.StatusQuery{}) })
+		if err != nil {
+			return Health{}, err
+		}
+		if answered(status) >= answered(best) {
+			best = status
+		}
+		if 2*answered(best) > len(best.Nodes) {
+			break
+		}
+		c.current.Add(1)
+	}
+	return Diagnose(best, remedy), nil
+}
+
+func answered(status client.ClusterStatus) (count int) {
+	for _, n := range status.Nodes {
+		if n.Status != nil {
+			count++
+		}
+	}
+	return count
+}
+
+// AwaitHealth waits for a healthy cluster. When patience runs out, it gives what it last saw.
+func (c *Cluster) AwaitHealth(ctx context.Context, remedy Remedy, patience time.Duration) (Health, error) {
+	// Nodes are asked at slightly different moments, and a repair begins just after its cause is learnt.
+	const calmLooks = 3
+	deadline, calm := time.Now().Add(patience), 0
+	for {
+		health, err := c.Health(ctx, remedy)
+		if calm++; !health.Healthy {
+			calm = 0
+		}
+		if calm == calmLooks || time.Now().After(deadline) || err != nil && !transient(err) || !pause(ctx) {
+			return health, err
+		}
+	}
+}
+
+// Diagnose finds what is wrong. Nodes with the same trouble share a Problem. Remedy may be nil.
+func Diagnose(status client.ClusterStatus, remedy Remedy) Health {
+	h := Health{ClusterStatus: status, Problems: []Problem{}}
+	standing, awaited := map[string]client.NodeStatus{}, map[string][]string{}
+	var members []client.Member
+	for _, n := range status.Nodes {
+		if n.Standing != member.Removed {
+			standing[n.Name] = n
+		}
+		members = append(members, n.Member)
+	}
+	for _, n := range status.Nodes {
+		if n.Standing == member.Removed {
+			continue
+		}
+		if n.Status == nil {
+			h.noteSilent(n.Name, remedy)
+			continue
+		}
+		h.noteTroubles(n, standing)
+		h.UnderStrength += n.Status.UnderStrength
+		for _, peer := range n.Status.Awaiting {
+			awaited[peer] = append(awaited[peer], n.Name)
+		}
+	}
+	for _, peer := range slices.Sorted(maps.Keys(awaited)) {
+		h.note(fmt.Sprintf("restarted, and awaiting %s to vouch for the disk; groups shared with it can't use this vote", peer),
+			fmt.Sprintf("bring %s back; if it is gone for good: tagalong remove --dead %s", peer, peer), awaited[peer]...)
+	}
+	if h.UnderStrength > 0 {
+		h.note(fmt.Sprintf("%d groups are under strength", h.UnderStrength),
+			"they are being repaired; take no other node down until this is over")
+	}
+	if regionals := len(activeRegionals(members)); regionals < minRegionals {
+		h.note(fmt.Sprintf("only %d regionals are active, and groups need three", regionals), "start another regional with `tagalong node`")
+	}
+	for i, p := range h.Problems {
+		h.Problems[i].Remedy = strings.ReplaceAll(p.Remedy, nodesMark, strings.Join(p.Nodes, " "))
+	}
+	h.Healthy = len(h.Problems) == 0
+	return h
+}
+
+// nodesMark stands for a Problem's nodes in its remedy, until all of them are known.
+const nodesMark = "\x00"
+
+func (h *Health) noteSilent(node string, remedy Remedy) {
+	if remedy != nil {
+		if what, command := remedy(node); what != "" {
+			h.note(what, command+" "+nodesMark, node)
+			return
+		}
+	}
+	h.note("no answer", "check the process and its network; if it is gone for good: tagalong remove --dead NODE", node)
+}
+
+func (h *Health) noteTroubles(n client.NodeStatus, standing map[string]client.NodeStatus) {
+	switch {
+	case n.Status.Isolated:
+		h.note("cut off from all peers", "check its network", n.Name)
+	case !n.Status.Ready:
+		h.note("not ready for calls", "wait; if it lasts, check that it reaches a majority of the regionals, and read its log", n.Name)
+	default:
+		// A peer that answers nobody has a Problem of its own.
+		lost := slices.DeleteFunc(slices.Clone(n.Status.Down), func(peer string) bool { return standing[peer].Status == nil })
+		if len(lost) > 0 {
+			h.note("can't reach "+strings.Join(lost, ", ")+", which others can", "check the network between them, both ways", n.Name)
+		}
+	}
+	if n.Standing == member.Draining && n.Status.Seats > 0 {
+		h.note("draining, and still holding replicas", "wait; if it lasts, add a node that can take them", n.Name)
+	}
+	if n.Process.RSSBytes > int64(n.MemoryMiB)<<20 {
+		h.note("over the memory budget", "raise --memory-mib, or add a node nearby", n.Name)
+	}
+}
+
+func (h *Health) note(what, remedy string, nodes ...string) {
+	i := slices.IndexFunc(h.Problems, func(p Problem) bool { return p.What == what })
+	if i < 0 {
+		i, h.Problems = len(h.Problems), append(h.Problems, Problem{Nodes: []string{}, What: what, Remedy: remedy})
+	}
+	h.Problems[i].Nodes = append(h.Problems[i].Nodes, nodes...)
+}
