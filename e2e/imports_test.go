@@ -1,0 +1,77 @@
+package e2e
+
+import (
+	"go/build"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"tagalong/internal/localtest"
+)
+
+// A layer's packages, and those below them, may import each other and the layers that it uses.
+type layer struct{ name, packages, uses string }
+
+// The last layer takes every package that is not listed, so a new one starts under the node's rules.
+var layers = []layer{
+	{"command", "cmd cli", "tools launcher process client build model contracts"},
+	{"tests", "e2e localtest", ""},
+	{"tools", "operate replay examples", "launcher client model contracts"},
+	{"launcher", "local", "process client model guest policy contracts"},
+	{"simulator", "sim", "model node policy sandbox guest contracts"},
+	{"process", "server store transport loop pki", "api node policy sandbox guest contracts"},
+	{"api", "api console", "client contracts"},
+	{"client", "client api/schema api/record", "contracts"},
+	{"model", "city trace history check", "contracts"},
+	{"build", "project samples/internal/recipe samples/internal/generate", "sandbox guest"},
+	{"sandbox", "sandbox wasm", "contracts"},
+	{"guest", "guest samples", ""},
+	{"policy", "placement", "contracts"},
+	{"contracts", "call env function member service version mutant", ""},
+	{"node", "", "policy contracts"},
+}
+
+// The node must get the world from its Env, or the simulator could not replay it.
+var worldly = []string{"os", "net", "syscall", "sync", "context", "crypto/rand", "runtime"}
+
+func layerOf(path string) layer {
+	path = strings.TrimPrefix(path, "internal/")
+	for ; path != "."; path = filepath.Dir(path) {
+		for _, l := range layers {
+			if slices.Contains(strings.Fields(l.packages), path) {
+				return l
+			}
+		}
+	}
+	return layers[len(layers)-1]
+}
+
+func TestImportsGoOneWay(t *testing.T) {
+	root := localtest.Root()
+	err := filepath.WalkDir(root, func(dir string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() || dir == root {
+			return err
+		}
+		if name := entry.Name(); name[0] == '.' || slices.Contains([]string{"experiments", "testdata", "node_modules"}, name) {
+			return filepath.SkipDir
+		}
+		pkg, _ := build.ImportDir(dir, 0) // a folder without Go files has no imports
+		path := strings.TrimPrefix(dir, root+"/")
+		from := layerOf(path)
+		for _, imported := range pkg.Imports {
+			if own, ok := strings.CutPrefix(imported, "tagalong/"); ok {
+				if to := layerOf(own); to != from && !slices.Contains(strings.Fields(from.uses), to.name) {
+					t.Errorf("%s, of the %s layer, imports %s, of the %s layer", path, from.name, own, to.name)
+				}
+			} else if (from.name == "node" || from.name == "policy") && (slices.Contains(worldly, imported) || slices.Contains(worldly, filepath.Dir(imported))) {
+				t.Errorf("%s must be deterministic, but imports %s", path, imported)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
