@@ -20,17 +20,18 @@ var layers = []layer{
 	{"tests", "e2e localtest", ""},
 	{"tools", "operate replay examples", "launcher client model contracts"},
 	{"launcher", "local", "process client model guest policy contracts"},
-	{"simulator", "sim", "model node policy sandbox guest contracts"},
+	{"simulator", "sim", "model node formats policy sandbox guest contracts"},
 	{"process", "server store transport loop pki", "api node policy sandbox guest contracts"},
 	{"api", "api console", "client contracts"},
-	{"client", "client api/schema api/record", "contracts"},
+	{"client", "client api/schema api/record", "formats contracts"},
 	{"model", "city trace history check", "contracts"},
 	{"build", "project samples/internal/recipe samples/internal/generate", "sandbox guest"},
 	{"sandbox", "sandbox wasm", "contracts"},
 	{"guest", "guest samples", ""},
+	{"formats", "session state wire keyspace", "contracts"},
 	{"policy", "placement", "contracts"},
 	{"contracts", "call env function member service version mutant", ""},
-	{"node", "", "policy contracts"},
+	{"node", "", "formats policy contracts"},
 }
 
 // The node must get the world from its Env, or the simulator could not replay it.
@@ -65,7 +66,7 @@ func TestImportsGoOneWay(t *testing.T) {
 				if to := layerOf(own); to != from && !slices.Contains(strings.Fields(from.uses), to.name) {
 					t.Errorf("%s, of the %s layer, imports %s, of the %s layer", path, from.name, own, to.name)
 				}
-			} else if (from.name == "node" || from.name == "policy") && (slices.Contains(worldly, imported) || slices.Contains(worldly, filepath.Dir(imported))) {
+			} else if slices.Contains([]string{"node", "formats", "policy"}, from.name) && (slices.Contains(worldly, imported) || slices.Contains(worldly, filepath.Dir(imported))) {
 				t.Errorf("%s must be deterministic, but imports %s", path, imported)
 			}
 		}

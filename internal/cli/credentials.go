@@ -16,7 +16,7 @@ import (
 )
 
 func init() {
-	register(tokenCommand, playersCommand, rotateCommand, resetTokenCommand)
+	register(tokenCommand, playersCommand, rotateCommand, revokeCommand, resetTokenCommand)
 }
 
 func tokenCommand() *cobra.Command {
@@ -102,6 +102,20 @@ func rotateCommand() *cobra.Command {
 			return supervised.AdoptToken(cmd.Context(), token)
 		}
 		return nil
+	})
+	return cmd
+}
+
+func revokeCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "revoke NODE", GroupID: groupOperate, Short: "Shut a stolen edge out for good, and repair its groups", Args: operands(1, 1)}
+	t := targetFlags(cmd)
+	cmd.ValidArgsFunction = t.completeNodes
+	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
+		t.avoid = args[0] // it must not see the admin token
+		return nil
+	}
+	cmd.RunE = t.run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
+		return cluster.Do(cmd.Context(), func(a *client.Admin) error { return a.Revoke(cmd.Context(), args[0]) })
 	})
 	return cmd
 }

@@ -13,7 +13,7 @@ import (
 	"tagalong/internal/operate"
 )
 
-func init() { register(statusCommand) }
+func init() { register(statusCommand, consoleCommand) }
 
 func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -40,6 +40,19 @@ func statusCommand() *cobra.Command {
 		}
 		return err
 	})
+	return cmd
+}
+
+func consoleCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "console", GroupID: groupOperate, Short: "Print the console's address, with the token in it", Args: operands(0, 0)}
+	t := targetFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		urls, token, err := t.entries()
+		if err == nil {
+			printf(cmd, "%s/console/#token=%s\n", strings.TrimSuffix(urls[0], "/"), token)
+		}
+		return err
+	}
 	return cmd
 }
 

@@ -119,9 +119,9 @@ func startCluster(cmd *cobra.Command, opts local.Options) (*local.Supervisor, er
 	}
 	printf(cmd, `Up in %.1f s: %d edges and %d regionals, placement %s. Ctrl-C stops them and keeps their data.
   URLs and admin token   %s/cluster.json
-  console                %s/console/
+  the console's address  tagalong console%s
   try                    tagalong call inventory/alice grant '{"item":"lantern","n":1}'%s
-`, time.Since(began).Seconds(), len(c.City.OfKind(member.Edge)), len(c.City.OfKind(member.Regional)), c.Placement, opts.Dir, c.Nodes[0].URL, dirFlag)
+`, time.Since(began).Seconds(), len(c.City.OfKind(member.Edge)), len(c.City.OfKind(member.Regional)), c.Placement, opts.Dir, dirFlag, dirFlag)
 	return supervisor, nil
 }
 
