@@ -1,0 +1,160 @@
+package trace
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/araddon/dateparse"
+
+	"tagalong/internal/member"
+)
+
+var (
+	number       = regexp.MustCompile(`^[-+]?(\d+[.,]?\d*|\.\d+)([eE][-+]?\d+)?$`)
+	thousands    = regexp.MustCompile(`^[1-9]\d{0,2}([.,])\d{3}$`)
+	compactDate  = regexp.MustCompile(`^(19|20)\d{12}$`)
+	timeOfDay    = regexp.MustCompile(`^\d+:\d\d`)
+	elapsed      = regexp.MustCompile(`^(\d+):([0-5]\d):([0-5]\d(?:[.,]\d+)?)$`)
+	yearLastDate = regexp.MustCompile(`^(\d\d?)[-/.](\d\d?)[-/.](\d{4}|\d\d)\b,?`)
+)
+
+// clock reads a file's times. They are read together, because one often shows how another is meant.
+type clock struct {
+	order        string // of day and month
+	unit         string // from the header
+	decimalComma bool   // the file's coordinates have one
+}
+
+// instant is a time and how it was written. The times of one file must be of one kind.
+type instant struct {
+	whole, part float64 // seconds, in two parts so that a date keeps its fraction
+	kind        string
+}
+
+const plainSeconds = "a number"
+
+// resolve sets each row's Seconds.
+func (c clock) resolve(rows []row) error {
+	if c.order != "" && c.order != "dmy" && c.order != "mdy" {
+		return fmt.Errorf("the order of a date is dmy or mdy, not %q", c.order)
+	}
+	seconds, err := c.readAll(rows, cmp.Or(c.order, "dmy"))
+	if dated := slices.IndexFunc(rows, func(r row) bool { return yearLastDate.MatchString(r.time) }); c.order == "" && dated >= 0 {
+		// Only the time between fixes matters, so the order is in doubt only if it changes that.
+		other, otherErr := c.readAll(rows, "mdy")
+		if err == nil && otherErr == nil && !slices.Equal(seconds, other) {
+			return fmt.Errorf("line %d: %q could have the day or the month first: give --trace-dates dmy or mdy", rows[dated].line, rows[dated].time)
+		}
+		if otherErr == nil {
+			seconds, err = other, nil
+		}
+	}
+	for i, s := range seconds {
+		rows[i].Seconds = s
+	}
+	return err
+}
+
+func (c clock) readAll(rows []row, order string) ([]float64, error) {
+	instants := make([]instant, len(rows))
+	for i, r := range rows {
+		var err error
+		if instants[i], err = c.read(r.time, order); err != nil {
+			return nil, fmt.Errorf("line %d: %w", r.line, err)
+		}
+		if kind := instants[i].kind; kind != instants[0].kind {
+			return nil, fmt.Errorf("line %d: the time %q is %s, but that of line %d is %s", r.line, r.time, kind, rows[0].line, instants[0].kind)
+		}
+	}
+	first := slices.MinFunc(instants, func(a, b instant) int { return cmp.Or(cmp.Compare(a.whole, b.whole), cmp.Compare(a.part, b.part)) })
+	perSecond := 1.0
+	if first.kind == plainSeconds {
+		var err error
+		if perSecond, err = c.perSecond(rows, instants, first.whole); err != nil {
+			return nil, err
+		}
+	}
+	seconds := make([]float64, len(rows))
+	for i, at := range instants {
+		seconds[i] = (at.whole - first.whole + at.part - first.part) / perSecond
+	}
+	return seconds, nil
+}
+
+// perSecond finds the unit of numeric times: the header's, or that in which a Unix time is of this era.
+func (c clock) perSecond(rows []row, instants []instant, first float64) (float64, error) {
+	if unit, err := time.ParseDuration("1" + strings.TrimSuffix(c.unit, "in")); err == nil {
+		return float64(time.Second) / float64(unit), nil
+	}
+	// A spreadsheet counts days since 1900. Taken for seconds, they make every player faster than a rocket.
+	const firstDay, lastDay, rocketKmPerSecond = 25_000, 75_000, 20
+	for i := 1; i < len(rows) && first > firstDay && first < lastDay; i++ {
+		a, b, took := rows[i-1], rows[i], math.Abs(instants[i].whole-instants[i-1].whole)
+		if a.player == b.player && took > 0 && took < 0.1 && member.Kilometres(a.Lat, a.Lon, b.Lat, b.Lon) > rocketKmPerSecond*took {
+			return 0, fmt.Errorf("line %d: the time %q looks like a spreadsheet's count of days, not seconds: format the column as a date and time", b.line, b.time)
+		}
+	}
+	perSecond := 1.0
+	for first/perSecond > 1e11 {
+		perSecond *= 1000
+	}
+	return perSecond, nil
+}
+
+func (c clock) read(text, order string) (instant, error) {
+	if number.MatchString(text) && !compactDate.MatchString(text) {
+		if mark := thousands.FindStringSubmatch(text); mark != nil && (mark[1] == ",") != c.decimalComma {
+			return instant{}, fmt.Errorf("the time %q could have a decimal mark or a thousands separator: write it as the coordinates are written", text)
+		}
+		value, err := strconv.ParseFloat(plainNumber.Replace(text), 64)
+		if err != nil {
+			return instant{}, fmt.Errorf("the time %q is out of range", text)
+		}
+		return instant{whole: value, kind: plainSeconds}, nil
+	}
+	if parts := elapsed.FindStringSubmatch(text); parts != nil {
+		length, err := time.ParseDuration(parts[1] + "h" + parts[2] + "m" + plainNumber.Replace(parts[3]) + "s")
+		return instant{whole: length.Seconds(), kind: "a time of day"}, err
+	}
+	at, zoned, err := readDate(text, order)
+	if err != nil {
+		return instant{}, fmt.Errorf("the time %q is neither seconds nor a date and time such as 2026-01-26T15:57:02Z", text)
+	}
+	kind := "a date without a time zone"
+	if zoned {
+		kind = "a date with a time zone"
+	}
+	return instant{float64(at.Unix()), float64(at.Nanosecond()) / 1e9, kind}, nil
+}
+
+var elsewhere = time.FixedZone("elsewhere", 3600)
+
+func readDate(text, order string) (at time.Time, zoned bool, err error) {
+	if at, err = time.Parse(time.RFC3339, text); err == nil {
+		return at, true, nil
+	}
+	if parts := yearLastDate.FindStringSubmatch(text); parts != nil {
+		day, month, year := parts[1], parts[2], parts[3]
+		if order == "mdy" {
+			day, month = month, day
+		}
+		text = fmt.Sprintf("%s%s-%02s-%02s%s", "20"[:4-len(year)], year, month, day, text[len(parts[0]):])
+	}
+	defer func() { // the library can panic on malformed text
+		if recover() != nil {
+			err = errors.New("malformed")
+		}
+	}()
+	if at, err = dateparse.ParseIn(text, time.UTC); err != nil {
+		return at, false, err
+	}
+	other, err := dateparse.ParseIn(text, elsewhere)
+	return at, at.Equal(other), err
+}
