@@ -1,0 +1,249 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tagalong/internal/local"
+	"tagalong/internal/replay"
+	"tagalong/internal/replay/game"
+	"tagalong/internal/replay/report"
+	"tagalong/internal/trace"
+)
+
+func init() { register(replayCommand) }
+
+func replayCommand() *cobra.Command {
+	var names []string
+	var long strings.Builder
+	long.WriteString("Play moving players against a running cluster, check every answer, and report how many were on time.\n" +
+		"It exits 1 if a promise was broken or too few calls were answered. Sizes and times suit the city unless flags say otherwise.\n\nScenarios:")
+	for name, about := range replay.Scenarios() {
+		names = append(names, name)
+		fmt.Fprintf(&long, "\n  %-9s %s", name, about)
+	}
+	cmd := &cobra.Command{
+		Use:     "replay SCENARIO",
+		GroupID: groupTest,
+		Short:   "Play moving players against a running cluster",
+		Long:    long.String(),
+		Example: `  tagalong replay commute --report commute.html
+  tagalong replay steady --trace walk.gpx
+  tagalong replay chaos --seed 7 --history chaos.jsonl.zst`,
+		Args:      operands(1, 1),
+		ValidArgs: names,
+	}
+	cmd.AddCommand(mergeCommand())
+	where, play := targetFlags(cmd), addPlayFlags(cmd)
+	flags, cfg := cmd.Flags(), &play.Config
+	flags.StringVar(&cfg.Size, "size", "", "play the game of this `size`: demo, town or lanternfield (default: the city's)")
+	flags.IntVar(&cfg.GroupBytes, "group-bytes", 0, "give every personal group this many `bytes` (default: 500 to 8,000)")
+	flags.Float64Var(&cfg.MovesPerMinute, "moves-per-minute", 0, "force this `many` moves a minute")
+	flags.DurationVar(&cfg.Radio, "radio", 0, "the radio's median round `trip` (default: the city's)")
+	flags.DurationVar(&cfg.RadioP99, "radio-p99", 0, "give the radio a log-normal tail with this `p99`")
+	flags.Float64Var(&cfg.OutageShare, "outage-share", 0.02, "the `share` of edges that are out; at least one is")
+	flags.DurationVar(&cfg.ShortestOutage, "outage-min", 0, "the `length` of the shortest outage (default 1s)")
+	flags.DurationVar(&cfg.LongestOutage, "outage-max", 0, "the `length` of the longest outage (default 30s)")
+	flags.BoolVar(&cfg.HTTP, "http", false, "players make plain HTTP calls, and hear of no outage")
+	flags.Float64Var(&cfg.MinAnswered, "min-answered", 0, "the `share` of each level's calls that must be answered (default: the scenario's)")
+	flags.Float64Var(&cfg.Sample, "sample", 1, "check the whole history of this `share` of groups and of the busiest, and the final totals of the rest")
+	flags.DurationVar(&cfg.ClockError, "clock-error", 0, "with --part: the `most` by which this machine's clock is wrong")
+	part := flags.String("part", "", "play share `I/N` of the players, from 1/N to N/N; the first injects the faults")
+	start := flags.String("start", "", "start the clock at this `time` (RFC 3339, or Unix seconds), which must leave room for seeding")
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		cfg.Scenario = args[0]
+		if cfg.Part, err = parsePart(*part); err != nil {
+			return usageError(cmd, err)
+		}
+		if cfg.Start, err = parseStart(*start); err != nil {
+			return usageError(cmd, err)
+		}
+		if cfg.Part.Of > 1 && (play.reportPath == "" || report.IsHTML(play.reportPath)) {
+			return usageError(cmd, errors.New("a part needs --report FILE.json, for `tagalong replay merge`"))
+		}
+		if err := play.prepare(cmd); err != nil {
+			return err
+		}
+		cluster, err := openForReplay(cmd, where)
+		if err != nil {
+			return err
+		}
+		return play.against(cmd, cluster)
+	}
+	return cmd
+}
+
+func openForReplay(cmd *cobra.Command, where *target) (*local.Cluster, error) {
+	if where.url != "" {
+		urls, token, err := where.entries()
+		if err != nil {
+			return nil, err
+		}
+		return replay.Discover(cmd.Context(), urls[0], token)
+	}
+	cluster, err := local.Open(where.dir)
+	if err == nil {
+		cluster.Token = cmp.Or(where.token, cluster.Token)
+	}
+	return cluster, err
+}
+
+func parsePart(text string) (game.Part, error) {
+	before, after, _ := strings.Cut(cmp.Or(text, "1/1"), "/")
+	i, errI := strconv.Atoi(before)
+	n, errN := strconv.Atoi(after)
+	if errI != nil || errN != nil || i < 1 || i > n {
+		return game.Part{}, fmt.Errorf("--part takes I/N, with I from 1 to N, not %q", text)
+	}
+	return game.Part{Index: i - 1, Of: n}, nil
+}
+
+func parseStart(text string) (time.Time, error) {
+	if text == "" {
+		return time.Time{}, nil
+	}
+	if seconds, err := strconv.ParseInt(text, 10, 64); err == nil {
+		return time.Unix(seconds, 0), nil
+	}
+	at, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return at, fmt.Errorf("--start takes Unix seconds or a time such as 2026-01-26T15:57:02Z, not %q", text)
+	}
+	return at, nil
+}
+
+func mergeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "merge FILE...",
+		Short:   "Add up the parts of a replay, and check their histories together",
+		Long:    "Add up the parts of a replay, and check their histories together.\nFiles whose names end in .json are the parts' reports, and the others are their histories.",
+		Example: "  tagalong replay merge part*.json part*.jsonl.zst --report whole.html",
+		Args:    operands(2, -1),
+	}
+	out := addReportFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
+		var reports, histories []string
+		for _, path := range paths {
+			if filepath.Ext(path) == ".json" {
+				reports = append(reports, path)
+			} else {
+				histories = append(histories, path)
+			}
+		}
+		if err := writable(out.reportPath, paths); err != nil {
+			return err
+		}
+		whole, err := replay.Merge(cmd.Context(), reports, histories)
+		if err != nil {
+			return err
+		}
+		return out.present(cmd, whole)
+	}
+	return cmd
+}
+
+// reportFlags say where a report goes.
+type reportFlags struct {
+	asJSON     *bool
+	reportPath string
+}
+
+func addReportFlags(cmd *cobra.Command) *reportFlags {
+	f := &reportFlags{asJSON: jsonFlag(cmd)}
+	cmd.Flags().StringVar(&f.reportPath, "report", "", "save the report in this `file`: a page with plots if it ends in .html, or else JSON")
+	return f
+}
+
+var errReplayFailed = errors.New("the run did not pass")
+
+func (f *reportFlags) present(cmd *cobra.Command, r *report.Report) (err error) {
+	if *f.asJSON {
+		err = printJSON(cmd, r)
+	} else {
+		_, err = fmt.Fprint(cmd.OutOrStdout(), r)
+	}
+	if f.reportPath != "" {
+		err = errors.Join(err, r.Save(f.reportPath))
+	}
+	if !r.Passed {
+		err = errors.Join(err, errReplayFailed)
+	}
+	return err
+}
+
+// writable finds out before a long run that its output can be saved, and will not replace one of its other files.
+func writable(path string, others []string) error {
+	if path == "" {
+		return nil
+	}
+	_, statErr := os.Stat(path)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o666)
+	if err != nil {
+		return err
+	}
+	if errors.Is(statErr, os.ErrNotExist) {
+		defer func() { _ = os.Remove(path) }()
+	}
+	info, err := file.Stat()
+	for _, other := range others {
+		if otherInfo, _ := os.Stat(other); err == nil && otherInfo != nil && os.SameFile(info, otherInfo) {
+			err = fmt.Errorf("writing %s would replace %s, which this run also uses", path, other)
+		}
+	}
+	return errors.Join(err, file.Close())
+}
+
+// playFlags are those that replay and demo share.
+type playFlags struct {
+	replay.Config
+	*reportFlags
+	traces  []string
+	reading trace.Options
+}
+
+func addPlayFlags(cmd *cobra.Command) *playFlags {
+	f := &playFlags{reportFlags: addReportFlags(cmd)}
+	flags := cmd.Flags()
+	flags.Uint64Var(&f.Seed, "seed", 1, "the `number` that fixes the players, their calls and the faults")
+	flags.IntVar(&f.Players, "players", 0, "the `number` of players; with --trace, several may follow one track")
+	flags.Float64Var(&f.Rate, "rate", 0, "`calls` a second, by all players")
+	flags.DurationVar(&f.Duration, "duration", 0, "the `time` for which the clock runs, such as 90s")
+	flags.Float64Var(&f.Speedup, "speedup", 0, "travel at this `multiple` of real speeds")
+	flags.StringVar(&f.History, "history", "", "keep what the clients saw in this `file`, compressed if it ends in .zst")
+	flags.StringArrayVar(&f.traces, "trace", nil, "take the players' movement from a CSV or GPX `file`; may be repeated")
+	flags.StringToStringVar(&f.reading.Columns, "trace-columns", nil, "name a trace's columns, as `ROLE=HEADER,...`; the roles are player, date, time, lat and lon")
+	flags.StringVar(&f.reading.DateOrder, "trace-dates", "", "the `order` in a trace's dates such as 01/02/2026: dmy or mdy")
+	return f
+}
+
+// prepare reads the traces and refuses whatever is wrong with the flags, before anything is started.
+func (f *playFlags) prepare(cmd *cobra.Command) (err error) {
+	if len(f.traces) > 0 {
+		if f.Trace, err = trace.Load(f.traces, f.reading); err != nil {
+			return err
+		}
+		for _, note := range f.Trace.Notes {
+			cmd.PrintErrln(note)
+		}
+	}
+	return cmp.Or(f.Validate(), writable(f.reportPath, append([]string{f.History}, f.traces...)), writable(f.History, f.traces))
+}
+
+func (f *playFlags) against(cmd *cobra.Command, cluster *local.Cluster) error {
+	display := newProgress(cmd.ErrOrStderr())
+	f.Progress = display.show
+	r, err := replay.Run(cmd.Context(), cluster, f.Config)
+	display.end()
+	if err != nil {
+		return err
+	}
+	return f.present(cmd, r)
+}

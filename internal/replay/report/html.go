@@ -1,0 +1,104 @@
+package report
+
+import (
+	_ "embed"
+	"fmt"
+	"html/template"
+	"io"
+	"math"
+	"strings"
+)
+
+//go:embed page.html
+var pageSource string
+
+var page = template.Must(template.New("page").Parse(pageSource))
+
+// The size of a plot's drawing area.
+const plotWidth, plotHeight = 900, 180
+
+type plot struct {
+	Title  string
+	Lines  []line
+	Across []tick
+	Up     []tick
+}
+
+type line struct{ Name, Points string }
+
+type tick struct {
+	At    float64
+	Label string
+}
+
+// band marks the time of a fault.
+type band struct {
+	X, Width float64
+	Label    string
+}
+
+// series is a value for each second.
+type series struct {
+	name  string
+	value func(Row) float64
+}
+
+// WriteHTML writes a page that needs no other file.
+func (r *Report) WriteHTML(w io.Writer) error {
+	missed := func(share float64) float64 { return 100 * (1 - share) }
+	var causes []series
+	for _, cause := range Causes {
+		if r.All.Misses[cause] > 0 {
+			causes = append(causes, series{string(cause), func(s Row) float64 { return float64(s.Misses[cause]) }})
+		}
+	}
+	var bands []band
+	for _, f := range r.Faults {
+		label := fmt.Sprintf("%s %s, %.1f to %.1f s", f.Kind, strings.Join(f.Nodes, " "), f.From, f.Until)
+		bands = append(bands, band{r.x(f.From), r.x(f.Until) - r.x(f.From), label})
+	}
+	return page.Execute(w, map[string]any{
+		"Title": r.title(), "Setting": r.setting(), "Headline": r.headline(), "Verdict": r.verdict(),
+		"Passed": r.Passed, "Check": r.Check, "Tables": r.tables(), "Facts": r.facts(), "Bands": bands,
+		"Plots": []plot{
+			r.plot("Calls missed, %", 0.01, 100,
+				series{"missed", func(s Row) float64 { return missed(s.OnTime) }},
+				series{"not answered", func(s Row) float64 { return missed(s.Answered) }},
+				series{"missed by an all-knowing placement", func(s Row) float64 { return missed(s.Ceiling) }}),
+			r.plot("Latency at the player, ms", 10, 10_000,
+				series{"p50", func(s Row) float64 { return float64(s.AtPlayer.P50) }},
+				series{"p99", func(s Row) float64 { return float64(s.AtPlayer.P99) }},
+				series{"p99.9", func(s Row) float64 { return float64(s.AtPlayer.P999) }},
+				series{"deadline", func(Row) float64 { return float64(MillisOf(Deadline)) }}),
+			r.plot("Misses a second, by cause", 1, max(10, r.Run.Rate), causes...),
+		},
+	})
+}
+
+func (r *Report) x(seconds float64) float64 {
+	return math.Round(plotWidth * min(seconds/r.Run.Seconds, 1))
+}
+
+// plot draws series second by second on a logarithmic scale. Values beyond it lie on its edges.
+func (r *Report) plot(title string, low, high float64, all ...series) plot {
+	y := func(v float64) float64 {
+		return math.Round(plotHeight * math.Log(high/min(max(v, low), high)) / math.Log(high/low))
+	}
+	p := plot{Title: title}
+	for v := low; v <= high*1.001; v *= 10 {
+		p.Up = append(p.Up, tick{y(v), fmt.Sprintf("%.6g", v)})
+	}
+	for t := 0.0; t <= r.Run.Seconds; t += math.Ceil(r.Run.Seconds / 10) {
+		p.Across = append(p.Across, tick{r.x(t), fmt.Sprintf("%g s", t)})
+	}
+	for _, s := range all {
+		var points strings.Builder
+		for i, second := range r.Seconds {
+			if second.Calls > 0 {
+				fmt.Fprintf(&points, "%g,%g ", r.x(float64(i)+0.5), y(s.value(second)))
+			}
+		}
+		p.Lines = append(p.Lines, line{s.name, points.String()})
+	}
+	return p
+}

@@ -1,0 +1,203 @@
+// Package report counts what the players of a replay saw, and presents it as text, JSON or HTML.
+package report
+
+import (
+	"fmt"
+	"time"
+)
+
+// Deadline is how soon after its scheduled time a call must be answered to be on time.
+const Deadline = 30 * time.Millisecond
+
+// Cause says why a call was not on time.
+type Cause string
+
+// The causes. A miss gets the first that fits.
+const (
+	OutOfReach   Cause = "physically out of reach"
+	GeneratorLag Cause = "generator lag"
+	OwnCellOut   Cause = "own cell out"
+	OwnerOut     Cause = "owner out"
+	ColdRoute    Cause = "cold route"
+	WrongPlace   Cause = "wrong place"
+	FarQuorum    Cause = "far quorum"
+	Queueing     Cause = "queueing"
+)
+
+// Causes lists every Cause.
+var Causes = []Cause{OutOfReach, GeneratorLag, OwnCellOut, OwnerOut, ColdRoute, WrongPlace, FarQuorum, Queueing}
+
+// The labels of the rows that are not a level's reads or writes.
+const (
+	All            = "all calls"
+	PersonalStrict = "personal strict"
+	FirstAtCell    = "first at a new cell"
+)
+
+// Outcome is how one scheduled call ended.
+type Outcome struct {
+	At        time.Duration // scheduled, from the start of the run
+	Latency   time.Duration // from then until the answer reached the player
+	Radio     time.Duration
+	Refusal   string // an error's code; empty if the call was answered
+	Reachable bool   // an all-knowing placement would have been on time
+	Cause     Cause  // empty if on time
+	Method    string // FUNCTION.METHOD
+	Rows      []string
+}
+
+// Counts sum up some calls.
+type Counts struct {
+	Calls     int64           `json:"calls"`
+	Reachable int64           `json:"reachable"`
+	Misses    map[Cause]int64 `json:"misses"`
+	AtPlayer  Histogram       `json:"at_player"` // of answered calls
+	NoRadio   Histogram       `json:"no_radio"`
+}
+
+func newCounts() *Counts { return &Counts{Misses: map[Cause]int64{}} }
+
+func (c *Counts) add(o *Outcome) {
+	c.Calls++
+	if o.Reachable {
+		c.Reachable++
+	}
+	if o.Cause != "" {
+		c.Misses[o.Cause]++
+	}
+	if o.Refusal == "" {
+		c.AtPlayer.Add(o.Latency)
+		c.NoRadio.Add(o.Latency - o.Radio)
+	}
+}
+
+// Merge adds other calls.
+func (c *Counts) Merge(other *Counts) {
+	c.Calls, c.Reachable = c.Calls+other.Calls, c.Reachable+other.Reachable
+	addCounts(c.Misses, other.Misses)
+	c.AtPlayer.Merge(&other.AtPlayer)
+	c.NoRadio.Merge(&other.NoRadio)
+}
+
+// OnTime counts the calls that were on time.
+func (c *Counts) OnTime() int64 {
+	onTime := c.Calls
+	for _, misses := range c.Misses {
+		onTime -= misses
+	}
+	return onTime
+}
+
+// Tally is all that one or more generators measured, in a form that adds up. It is not safe for concurrent use.
+type Tally struct {
+	Run      Run                   `json:"run"`
+	Rows     map[string]*Counts    `json:"rows"`
+	Methods  map[string]*Counts    `json:"methods"`
+	Seconds  []*Counts             `json:"seconds"`
+	Refusals map[string]int64      `json:"refusals"`
+	Timings  map[string]*Histogram `json:"timings"`
+	Events   map[string]int64      `json:"events"`
+	Totals   map[string]*Total     `json:"totals"`
+
+	GeneratorCPU time.Duration `json:"generator_cpu_ns"`
+	// Only the first generator injects faults and watches the nodes.
+	Faults  []Fault  `json:"faults"`
+	Cluster *Cluster `json:"cluster"`
+	// Problems are the reasons, apart from the checker's, why the run doesn't pass.
+	Problems []string `json:"problems"`
+}
+
+// NewTally starts a Tally.
+func NewTally(run Run) *Tally {
+	return &Tally{
+		Run: run, Rows: map[string]*Counts{All: newCounts()}, Methods: map[string]*Counts{}, Refusals: map[string]int64{},
+		Timings: map[string]*Histogram{}, Events: map[string]int64{}, Totals: map[string]*Total{},
+	}
+}
+
+// Add counts a call.
+func (t *Tally) Add(o *Outcome) {
+	t.Rows[All].add(o)
+	for _, row := range o.Rows {
+		entry(t.Rows, row, newCounts).add(o)
+	}
+	entry(t.Methods, o.Method, newCounts).add(o)
+	t.second(int(o.At / time.Second)).add(o)
+	if o.Refusal != "" {
+		t.Refusals[o.Refusal]++
+	}
+}
+
+// Timing gives a named histogram, which is reported apart from the calls.
+func (t *Tally) Timing(name string) *Histogram {
+	return entry(t.Timings, name, func() *Histogram { return &Histogram{} })
+}
+
+func (t *Tally) second(i int) *Counts {
+	for len(t.Seconds) <= i {
+		t.Seconds = append(t.Seconds, newCounts())
+	}
+	return t.Seconds[i]
+}
+
+// Merge adds up the tallies of all the generators of one run.
+func Merge(parts []*Tally) (*Tally, error) {
+	whole := parts[0].Run
+	whole.Part = 0
+	sum, seen := NewTally(whole), map[int]bool{}
+	for _, part := range parts {
+		run := part.Run
+		if seen[run.Part] {
+			return nil, fmt.Errorf("part %d is given twice", run.Part)
+		}
+		seen[run.Part], run.Part = true, 0
+		if run != whole {
+			return nil, fmt.Errorf("the reports are of different runs: %+v and %+v", whole, run)
+		}
+		sum.merge(part)
+	}
+	for i := 1; i <= whole.Parts; i++ {
+		if !seen[i] {
+			return nil, fmt.Errorf("the report of part %d/%d is missing", i, whole.Parts)
+		}
+	}
+	return sum, nil
+}
+
+func (t *Tally) merge(other *Tally) {
+	for name, counts := range other.Rows {
+		entry(t.Rows, name, newCounts).Merge(counts)
+	}
+	for name, counts := range other.Methods {
+		entry(t.Methods, name, newCounts).Merge(counts)
+	}
+	for i, counts := range other.Seconds {
+		t.second(i).Merge(counts)
+	}
+	for name, timing := range other.Timings {
+		t.Timing(name).Merge(timing)
+	}
+	for group, total := range other.Totals {
+		t.Total(group).merge(total)
+	}
+	addCounts(t.Refusals, other.Refusals)
+	addCounts(t.Events, other.Events)
+	t.GeneratorCPU += other.GeneratorCPU
+	t.Faults, t.Problems = append(t.Faults, other.Faults...), append(t.Problems, other.Problems...)
+	if other.Cluster != nil {
+		t.Cluster = other.Cluster
+	}
+}
+
+func addCounts[K comparable](into, from map[K]int64) {
+	for key, count := range from {
+		into[key] += count
+	}
+}
+
+func entry[V any](m map[string]*V, key string, create func() *V) *V {
+	if m[key] == nil {
+		m[key] = create()
+	}
+	return m[key]
+}

@@ -1,0 +1,169 @@
+package report
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+// table is a part of a report, for both the text and the page. Its first column holds labels.
+type table struct {
+	Title string
+	Head  []string
+	Rows  [][]string
+}
+
+func (t *table) add(cells ...any) {
+	row := make([]string, len(cells))
+	for i, cell := range cells {
+		row[i] = fmt.Sprint(cell)
+	}
+	t.Rows = append(t.Rows, row)
+}
+
+// percent rounds down, so that a share with any miss in it never reads as 100%.
+func percent(share float64) string { return fmt.Sprintf("%.3f%%", math.Floor(share*1e5+1e-6)/1e3) }
+
+func (r *Report) title() string {
+	run := r.Run
+	title := fmt.Sprintf("%s, seed %d: %d players and %d groups at %g calls/s for %g s", run.Scenario, run.Seed, run.Players, run.Groups, run.Rate, run.Seconds)
+	if run.Part > 0 {
+		title += fmt.Sprintf(" (part %d/%d)", run.Part, run.Parts)
+	}
+	return title
+}
+
+func (r *Report) setting() string {
+	run := r.Run
+	return fmt.Sprintf("%d edges, %d regionals, %s placement, %s client. Assumed: radio %v ms (p99 %v), edge to regional %v ms, travel at %gx.",
+		run.Edges, run.Regionals, run.Placement, run.Client, run.Radio, run.RadioP99, run.EdgeToRegional, run.Speedup)
+}
+
+func (r *Report) headline() string {
+	return fmt.Sprintf("%s of %d calls on time (within %v); %s answered. An all-knowing placement would reach %s.",
+		percent(r.All.OnTime), r.All.Calls, Deadline, percent(r.All.Answered), percent(r.All.Ceiling))
+}
+
+func (r *Report) tables() []table {
+	rows := slices.Concat([]Row{r.All}, r.Rows, []Row{r.Worst})
+	return slices.DeleteFunc([]table{latencyTable(rows), missTable(slices.Concat(rows, r.Methods)), r.timingTable()}, func(t table) bool { return len(t.Rows) == 0 })
+}
+
+func latencyTable(rows []Row) table {
+	t := table{Title: "Latency in ms", Head: []string{"calls", "on time", "ceiling", "answered", "p50", "p99", "p99.9", "no radio: mean", "p50", "p99", "p99.9"}}
+	for _, row := range rows {
+		at, bare := row.AtPlayer, row.NoRadio
+		t.add(row.Name, row.Calls, percent(row.OnTime), percent(row.Ceiling), percent(row.Answered), at.P50, at.P99, at.P999, bare.Mean, bare.P50, bare.P99, bare.P999)
+	}
+	return t
+}
+
+// missTable has a column for each cause in the first row, which covers all calls.
+func missTable(rows []Row) table {
+	t := table{Title: "Misses by cause"}
+	for _, cause := range Causes {
+		if rows[0].Misses[cause] > 0 {
+			t.Head = append(t.Head, string(cause))
+		}
+	}
+	for _, row := range rows {
+		cells := []any{row.Name}
+		for _, cause := range t.Head {
+			cells = append(cells, row.Misses[Cause(cause)])
+		}
+		if len(row.Misses) > 0 {
+			t.add(cells...)
+		}
+	}
+	return t
+}
+
+func (r *Report) timingTable() table {
+	t := table{Title: "Other times in ms", Head: []string{"count", "p50", "p99", "p99.9", "max"}}
+	for _, name := range slices.Sorted(maps.Keys(r.Timings)) {
+		s := r.Timings[name]
+		t.add(name, s.Count, s.P50, s.P99, s.P999, s.Max)
+	}
+	return t
+}
+
+// facts are pairs of a label and a sentence.
+func (r *Report) facts() (facts [][2]string) {
+	add := func(label, format string, args ...any) {
+		facts = append(facts, [2]string{label, fmt.Sprintf(format, args...)})
+	}
+	faults := map[string]int64{}
+	for _, fault := range r.Faults {
+		faults[fault.Kind]++
+	}
+	add("Refusals", "%s", list(r.Refusals))
+	add("Faults", "%s", list(faults))
+	add("Events", "%s", list(r.Events))
+	if c := r.Cluster; c != nil {
+		add("Moves", "%d (%.0f a minute), %d reversed; %.1f MB copied; longest stall %v ms", c.Moves, float64(c.Moves)*60/r.Run.Seconds, c.Reversals, float64(c.BytesCopied)/1e6, c.MoveStall)
+		add("Failovers", "%d takeovers, %d repairs; longest stall %v ms", c.Takeovers, c.Repairs, c.FailoverStall)
+		if c.FullStrength != nil {
+			add("Strength", "full %.1f s after the end", *c.FullStrength)
+		} else {
+			add("Strength", "some groups were still to be repaired at the end")
+		}
+		add("Links", "%.1f MB in all; the busiest, %s, carried %.2f Mbit/s", float64(c.BytesSent)/1e6, c.BusiestLink, c.LinkMbit)
+		add("Memory", "%.0f MiB at the peak of the largest edge, %s; %d evictions", c.PeakMiB, c.LargestEdge, c.Evictions)
+	}
+	if r.NodeCPUPerCall > 0 {
+		add("CPU", "%.0f µs a call in the nodes (%.1f cores), %.0f µs in the generator", r.NodeCPUPerCall, r.Cluster.CPUSeconds/r.Run.Seconds, r.GeneratorCPUPerCall)
+	}
+	return facts
+}
+
+func list(counts map[string]int64) string {
+	var items []string
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		items = append(items, fmt.Sprintf("%d %s", counts[name], name))
+	}
+	if len(items) == 0 {
+		return "none"
+	}
+	return strings.Join(items, ", ")
+}
+
+func (r *Report) verdict() string {
+	switch {
+	case !r.Passed:
+		return "FAILED: " + strings.Join(r.Problems, "\nFAILED: ")
+	case r.Run.Part > 0:
+		return "Not checked yet: give every part's report and history to `tagalong replay merge`."
+	}
+	return "PASSED: every promise held."
+}
+
+func (r *Report) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "%s\n%s\n", r.title(), r.setting())
+	for _, t := range r.tables() {
+		b.WriteString("\n")
+		rows := append([][]string{append([]string{t.Title}, t.Head...)}, t.Rows...)
+		width := 0
+		for _, row := range rows {
+			width = max(width, len(row[0]))
+		}
+		// Figures are set to the right, and labels are padded so that they stay on the left.
+		columns := tabwriter.NewWriter(&b, 0, 0, 0, ' ', tabwriter.AlignRight)
+		for _, row := range rows {
+			_, _ = fmt.Fprintf(columns, "%-*s\t  %s\t\n", width, row[0], strings.Join(row[1:], "\t  "))
+		}
+		_ = columns.Flush() // a Builder never fails
+	}
+	b.WriteString("\n")
+	for _, fact := range r.facts() {
+		fmt.Fprintf(&b, "%-10s %s\n", fact[0], fact[1])
+	}
+	if r.Check != nil {
+		fmt.Fprintf(&b, "\n%s\n", strings.TrimSpace(r.Check.String()))
+	}
+	fmt.Fprintf(&b, "\n%s\n%s\n", r.headline(), r.verdict())
+	return b.String()
+}
