@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // headerWithin is how many rows of titles and comments may come before the header.
@@ -177,7 +179,7 @@ var errNoPosition = errors.New("no position")
 
 func (l layout) row(record []string, line int) (r row, err error) {
 	lat, lon := l.cell(record, "lat"), l.cell(record, "lon")
-	r = row{line: line, player: l.cell(record, "player"), time: strings.TrimSpace(l.cell(record, "date") + " " + l.cell(record, "time"))}
+	r = row{line: line, player: norm.NFC.String(l.cell(record, "player")), time: strings.TrimSpace(l.cell(record, "date") + " " + l.cell(record, "time"))}
 	if time := l.cell(record, "time"); l.has("time") && !timeOfDay.MatchString(time) {
 		r.time = time // it says all by itself
 	}

@@ -137,6 +137,9 @@ func (t *Trace) assemble(rows []row) error {
 		track := &t.Tracks[len(t.Tracks)-1]
 		track.Fixes = append(track.Fixes, r.Fix)
 	}
+	if still := slices.DeleteFunc(slices.Clone(t.Tracks), func(track Track) bool { return len(track.Fixes) > 1 }); len(still) > 0 {
+		t.note("%d players, such as %q, have only one fix and stand still: check the spelling of their names", len(still), still[0].Player)
+	}
 	return nil
 }
 
