@@ -1,0 +1,119 @@
+import * as api from "./api.js";
+import { Chart } from "./chart.js";
+import { Detail, moveItem } from "./detail.js";
+import { button, byId, h, inputById, onSubmit, refill } from "./dom.js";
+import { CityMap } from "./map.js";
+import { count, faultOf, nameOf, percent } from "./words.js";
+
+/** @import { Move, Node, Overview } from "./api.js" */
+
+const pollEveryMs = 1000;
+/** Nodes report a second once it is over, and their reports are gathered once a second. */
+const reportLagSeconds = 2;
+const maxListedMoves = 40;
+
+const chart = new Chart();
+/** @type {Detail} */
+const detail = new Detail((marked) => map.mark(marked));
+const map = new CityMap((node) => detail.choose({ node }));
+
+/** @param {string} id @param {string} text */
+const say = (id, text, tone = "") => Object.assign(byId(id), { textContent: text, className: tone });
+
+/** @param {Overview} overview */
+function showFigures({ nodes, budget_ms }) {
+  const sum = (/** @type {(node: Node) => number} */ of) => nodes.reduce((total, node) => total + of(node), 0);
+  const { calls, on_time } = chart.totalOfLast(10);
+  const tone = on_time >= 0.99 * calls ? "good" : on_time >= 0.9 * calls ? "warn" : "bad";
+  say("on-time", calls > 0 ? percent(on_time, calls) : "no calls", calls > 0 ? tone : "");
+  say("calls", count(sum((node) => node.calls_per_s)));
+  say("move-rate", count(60 * sum((node) => node.moves_per_s)));
+  say("groups", count(sum((node) => node.owned)));
+  const up = sum((node) => Number(node.state === "up"));
+  say("nodes-up", `${count(up)} of ${count(nodes.length)}`, up < nodes.length ? "warn" : "");
+  say("budget", `calls that their entry answered within ${budget_ms} ms; one that reached no entry is not counted`);
+}
+
+/** @param {Node[]} nodes */
+function showFaults(nodes) {
+  const faults = nodes.flatMap((node) => {
+    const fault = faultOf(node);
+    const choose = () => detail.choose({ node: node.name });
+    return fault ? [h("span", fault.tone, button(`${node.name} ${fault.text}`, choose))] : [];
+  });
+  refill(byId("faults"), ...(faults.length > 0 ? faults : [h("p", "dim", "Every node is up.")]));
+}
+
+/** @param {Move[]} moves */
+function showMoves(moves) {
+  const items = moves.slice(0, maxListedMoves).map((move) => {
+    const title = button(nameOf(move.group), () => detail.choose({ group: move.group }));
+    return moveItem(move, title, `${move.from} → ${move.to}: `);
+  });
+  refill(byId("moves"), ...(items.length > 0 ? items : [h("li", "dim", "No group has moved yet.")]));
+}
+
+/** @param {Overview} overview */
+function show(overview) {
+  [byId("login").hidden, byId("console").hidden] = [true, false];
+  byId("console").classList.remove("stale");
+  say("link", "Live", "dim");
+  chart.add(overview.seconds, Math.floor(Date.parse(overview.time) / 1000) - reportLagSeconds);
+  map.show(overview, pollEveryMs);
+  detail.refresh(overview.nodes);
+  showFigures(overview);
+  showFaults(overview.nodes);
+  showMoves(overview.moves);
+}
+
+/** @param {string} why */
+function askForToken(why) {
+  [byId("login").hidden, byId("console").hidden] = [false, true];
+  say("login-error", why, "bad");
+  byId("token").focus();
+}
+
+/** Counts the changes of token. A loop that began under an earlier one ends. */
+let logins = 0;
+
+/** @param {string} token */
+async function logIn(token) {
+  const login = ++logins;
+  api.token.set(token);
+  if (!token) askForToken("");
+  while (token && login === logins) {
+    const due = new Promise((resolve) => setTimeout(resolve, pollEveryMs));
+    // The cluster gathers an overview only while someone looks.
+    const outcome = document.hidden ? undefined : await api.overview(chart.since).catch((/** @type {Error} */ e) => e);
+    if (login !== logins) return;
+    if (outcome instanceof api.Denied) {
+      api.token.set("");
+      askForToken(`That is not the admin token: ${outcome.message}`);
+      return;
+    }
+    if (outcome instanceof Error) {
+      const why = `This node is not answering (${outcome.message}). Any other node serves the console too.`;
+      byId("console").classList.add("stale");
+      if (byId("console").hidden) askForToken(why);
+      say("link", why, "bad");
+    } else if (outcome) {
+      show(outcome);
+    }
+    await due;
+  }
+}
+
+/** A link may carry the token in its fragment, which no server is sent. It is erased at once. */
+function start() {
+  const linked = location.hash.match(/^#token=(.+)/)?.[1];
+  history.replaceState(null, "", location.pathname);
+  void logIn(linked ?? api.token.get());
+}
+
+onSubmit("login", () => {
+  void logIn(inputById("token").value);
+  inputById("token").value = "";
+});
+byId("log-out").onclick = () => logIn("");
+addEventListener("hashchange", start);
+start();
