@@ -1,0 +1,214 @@
+import { Call, type CallOptions } from "./call.js";
+import { Clock } from "./clock.js";
+import type { Connection } from "./connection.js";
+import { TagalongError } from "./error.js";
+import { Finder, type Position } from "./finder.js";
+import type { Entry } from "./link.js";
+import type { Context } from "./operation.js";
+import { advance, Past } from "./past.js";
+import { type GroupName, outgoing } from "./records.js";
+import { checkNames, prepare, type Reply } from "./reply.js";
+import { Routes } from "./routes.js";
+import { type TokenSource, Tokens } from "./tokens.js";
+import { Watch, type WatchOptions } from "./watch.js";
+
+export interface ConnectOptions {
+  /** Any nodes of the cluster. They are asked which entries to use. */
+  readonly urls: readonly string[];
+  /** A token that never changes, or a source that is asked at first, before its last token expires, and when one is refused. */
+  readonly token: string | TokenSource;
+  /** Where the player is. Without it, the client starts at the first node to answer. */
+  readonly position?: Position;
+}
+
+/** One player's view of one group. It holds nothing, so it needs no closing. */
+export interface Group {
+  /** Runs a method. A Uint8Array is sent as it is, and any other argument as JSON. Rejects with a TagalongError. */
+  call<T = unknown>(method: string, argument?: unknown, options?: CallOptions): Promise<Reply<T>>;
+  /** Gives the result of a read method, and again whenever it changes, across changes of cell and outages. */
+  watch<T = unknown>(method: string, argument?: unknown, options?: WatchOptions): AsyncGenerator<Reply<T>, void>;
+  /** Has the group kept near this player although it may not be called for long. */
+  follow(): void;
+  /** Stops drawing the group along until it is next called or followed. */
+  forget(): void;
+  /** What this player has seen of the group, to hand to another client or to keep across a restart. */
+  session(): string;
+  /** Makes later calls see all that a session stands for. */
+  addSession(session: string): void;
+}
+
+const tendEveryMs = 1000;
+const remindEveryMs = 60_000;
+// An entry is told of the groups that are followed or were used this lately, up to this many.
+const recentUseMs = 5 * 60_000;
+const maxApproaches = 32;
+const maxUnsaved = 1024;
+
+/** One player's session with a cluster: a socket to its entry, another to a standby, and what it has seen of each group. */
+export class Client {
+  readonly #context: Context;
+  readonly #finder: Finder;
+  readonly #pasts = new Map<string, Past>();
+  readonly #flushes = new Set<() => void>();
+  #tending: ReturnType<typeof setInterval> | undefined;
+  #closed = false;
+  #arrivedAt: Connection | undefined;
+  #remindedAt = 0;
+
+  private constructor({ urls, token }: ConnectOptions) {
+    const shared = { clock: new Clock(), tokens: new Tokens(token) };
+    const routes = new Routes(shared, () => this.#entriesChanged());
+    this.#context = { ...shared, routes, operations: new Set() };
+    this.#finder = new Finder(shared, routes, urls);
+    shared.tokens.onRenewed = (renewed) => {
+      for (const link of routes.links) link.authenticate(renewed);
+    };
+  }
+
+  /** Finds the nearest entries and starts to connect to them. Calls may follow at once. */
+  static async connect(options: ConnectOptions): Promise<Client> {
+    const client = new Client(options);
+    await client.#finder.search(options.position);
+    client.#tending = setInterval(() => client.#tend(), tendEveryMs);
+    return client;
+  }
+
+  /** The entry that calls go to now, if any is connected. */
+  get entry(): string | undefined {
+    return this.#context.routes.home?.connection?.node;
+  }
+
+  /** The writes that are so far held only by a cut-off site and this client. */
+  get unsaved(): number {
+    return [...this.#pasts.values()].reduce((sum, past) => sum + past.unsaved.length, 0);
+  }
+
+  /** The cluster's clock, in Unix milliseconds. */
+  now(): number {
+    return this.#context.clock.now();
+  }
+
+  group(functionName: string, groupName: string): Group {
+    const name = { function: functionName, group: groupName };
+    checkNames(name);
+    const context = this.#context;
+    return {
+      call: (method, argument, options = {}) =>
+        new Promise((resolve, reject) => {
+          if (this.#closed) throw new TagalongError("cancelled", "the client was closed");
+          const past = this.#past(name);
+          if (past.unsaved.length > 0 && this.unsaved >= maxUnsaved) {
+            throw new TagalongError("overloaded", `${maxUnsaved} writes are still saved only at a cut-off site`);
+          }
+          new Call(context, past, method, prepare(method, argument, options.id), options, resolve, reject).start();
+        }),
+      watch: (method, argument, options = {}) => this.#watch(name, method, prepare(method, argument), options),
+      follow: () => {
+        const past = this.#past(name);
+        if (!past.followed) this.#approach([past], true);
+        past.followed = true;
+      },
+      forget: () => {
+        Object.assign(this.#past(name), { followed: false, usedAt: -Infinity });
+      },
+      session: () => this.#past(name).session,
+      addSession: (session) => {
+        const past = this.#past(name);
+        if (session) [past.session, past.causal] = [advance(past.session, "", session), true];
+      },
+    };
+  }
+
+  /** Attaches to the entries nearest a position. Call it with every fix: it asks the cluster only every 100 m. */
+  moveTo(position: Position): Promise<void> {
+    return this.#finder.search(position);
+  }
+
+  /** Names the entry, a standby in another domain and any spares. The last entry serves until the new one is connected. */
+  setEntries(entries: readonly Entry[]): void {
+    this.#finder.use(entries);
+  }
+
+  /** Waits until no write is unsaved. Use it before `close`. */
+  flush(signal?: AbortSignal): Promise<void> {
+    return new Promise((resolve, reject) => {
+      const check = () => {
+        const { unsaved } = this;
+        if (unsaved > 0 && !this.#closed && !signal?.aborted) return;
+        this.#flushes.delete(check);
+        signal?.removeEventListener("abort", check);
+        if (unsaved === 0) resolve();
+        else reject(new TagalongError("cancelled", `${unsaved} writes are saved only at a cut-off site`, "unknown"));
+      };
+      this.#flushes.add(check);
+      signal?.addEventListener("abort", check);
+      check();
+      this.#resendUnsaved();
+    });
+  }
+
+  /** Fails the calls in flight, ends the watches, and drops the writes that `flush` would have saved. */
+  close(): void {
+    this.#closed = true;
+    clearInterval(this.#tending);
+    for (const operation of this.#context.operations) operation.cancel("the client was closed");
+    this.#context.routes.close();
+    for (const check of this.#flushes) check();
+  }
+
+  async *#watch<T>(name: GroupName, method: string, argument: Uint8Array, options: WatchOptions) {
+    if (!this.#closed) yield* new Watch<T>(this.#context, this.#past(name), method, argument, options).replies();
+  }
+
+  #past(name: GroupName): Past {
+    const key = JSON.stringify([name.function, name.group]);
+    const past = this.#pasts.get(key) ?? new Past(name, this.#context.tokens);
+    this.#pasts.set(key, past);
+    return past;
+  }
+
+  #entriesChanged(): void {
+    const { routes, operations } = this.#context;
+    // A stand-in is told nothing: groups would move to it, and back when the outage ends.
+    const connection = routes.settled ? routes.home?.connection : undefined;
+    if (connection !== this.#arrivedAt) {
+      this.#arrivedAt = connection;
+      this.#remind(true);
+    }
+    for (const operation of [...operations]) operation.step();
+  }
+
+  #tend(): void {
+    const { routes, tokens, clock } = this.#context;
+    tokens.renewIfDue(clock.now());
+    for (const link of routes.links) link.connection?.keepAlive();
+    routes.steer();
+    this.#resendUnsaved();
+    if (performance.now() - this.#remindedAt >= remindEveryMs) this.#remind(false);
+    this.#finder.searchAgainIfLost();
+  }
+
+  #resendUnsaved(): void {
+    for (const past of this.#pasts.values()) {
+      const link = past.unsaved.length > 0 ? this.#context.routes.pick({ tiedTo: past.tiedTo }) : undefined;
+      if (link?.connection) void past.resend(link, link.connection);
+    }
+    for (const check of this.#flushes) check();
+  }
+
+  /** Tells the entry which groups to expect calls for, and drops what is no longer needed. A causal token is a promise, so it stays. */
+  #remind(arriving: boolean): void {
+    const now = performance.now();
+    this.#remindedAt = now;
+    const idle = (past: Past) => (past.followed || past.users > 0 ? 0 : now - past.usedAt);
+    for (const [key, past] of this.#pasts) {
+      if (!past.causal && idle(past) > 2 * recentUseMs) this.#pasts.delete(key);
+    }
+    const recent = [...this.#pasts.values()].filter((past) => idle(past) < recentUseMs);
+    this.#approach(recent.sort((a, b) => idle(a) - idle(b)).slice(0, maxApproaches), arriving);
+  }
+
+  #approach(pasts: readonly Past[], arriving: boolean): void {
+    for (const past of pasts) this.#arrivedAt?.send(outgoing.approach(arriving, past.name, past.session));
+  }
+}

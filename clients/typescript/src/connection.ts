@@ -1,0 +1,176 @@
+import WebSocket from "isomorphic-ws";
+import type { Clock } from "./clock.js";
+import { TagalongError } from "./error.js";
+import { type Answer, type Incoming, outgoing, parse, type Request, subprotocol } from "./records.js";
+import type { Tokens } from "./tokens.js";
+
+const answerWithinMs = 5000;
+const pingAfterMs = 15_000;
+// What one connection holds for an entry that doesn't answer.
+const maxPending = 1 << 14;
+const maxUnsentBytes = 16 << 20;
+
+/** What all of a client's connections share. */
+export interface Shared {
+  readonly clock: Clock;
+  readonly tokens: Tokens;
+}
+
+/** One WebSocket. It ends with the entry's process, so what the entry held when it opened, it holds still. */
+export class Connection {
+  /** The entry's name. Empty until it has accepted a token. */
+  node = "";
+  /** The nodes that the entry can't hear; itself, if it is cut off. */
+  readonly silent = new Set<string>();
+  heardAt = performance.now();
+  ended: TagalongError | undefined;
+
+  readonly #socket: WebSocket;
+  readonly #pending = new Map<number, (answer: Answer) => void>();
+  readonly #pongs = new Map<number, () => void>();
+  readonly #observed = new Set<string>();
+  #lastTag = 0;
+  #pingedAt = performance.now();
+  #overdue: ReturnType<typeof setTimeout> | undefined;
+
+  constructor(
+    readonly url: string,
+    token: string,
+    private readonly shared: Shared,
+    private readonly changed: () => void,
+  ) {
+    this.#socket = new WebSocket(`${url.replace(/^http/, "ws")}/v1/socket`, subprotocol);
+    this.#socket.binaryType = "arraybuffer";
+    this.#socket.onopen = () => this.authenticate(token);
+    this.#socket.onmessage = (event) => this.#receive(event.data as ArrayBuffer);
+    this.#socket.onerror = (event) => this.#lose(event.message ?? "the connection failed");
+    this.#socket.onclose = () => this.#lose("the connection was closed");
+    this.#expectAnswer();
+  }
+
+  authenticate(token: string): void {
+    this.send(outgoing.auth(token));
+  }
+
+  send(record: Uint8Array): void {
+    if (this.#socket.readyState === this.#socket.OPEN) this.#socket.send(record);
+  }
+
+  call(request: Request): Promise<Answer> {
+    return new Promise((resolve) => {
+      const tag = this.#ask(outgoing.call, request, (answer) => {
+        this.#pending.delete(tag);
+        resolve(answer);
+      });
+    });
+  }
+
+  /** Passes on every result, and at most one error. Gives a way to stop. */
+  watch(request: Request, hear: (answer: Answer) => void): () => void {
+    const tag = this.#ask(outgoing.watch, request, hear);
+    return () => {
+      if (this.#pending.delete(tag)) this.send(outgoing.cancel(tag));
+    };
+  }
+
+  observe(node: string): void {
+    if (!node || node === this.node || this.#observed.has(node)) return;
+    this.#observed.add(node);
+    this.send(outgoing.observe(node));
+  }
+
+  /** Ends once the clock has been set afresh, or the connection is lost. */
+  ping(): Promise<void> {
+    if (this.ended) return Promise.resolve();
+    this.send(outgoing.ping(++this.#lastTag));
+    this.#expectAnswer();
+    return new Promise((resolve) => this.#pongs.set(this.#lastTag, resolve));
+  }
+
+  keepAlive(): void {
+    if (performance.now() - this.#pingedAt < pingAfterMs) return;
+    this.#pingedAt = performance.now();
+    void this.ping();
+  }
+
+  end(cause: TagalongError): void {
+    if (this.ended) return;
+    this.ended = cause;
+    clearTimeout(this.#overdue);
+    // In Node a polite close would wait 30 s for an entry that is out, and keep the process alive.
+    if (this.#socket.terminate) this.#socket.terminate();
+    else this.#socket.close();
+    this.changed();
+    const lost = new TagalongError(cause.code, cause.detail, "unknown");
+    for (const hear of this.#pending.values()) hear(lost);
+    for (const resolve of this.#pongs.values()) resolve();
+    this.#pending.clear();
+  }
+
+  #ask(encode: typeof outgoing.call, request: Request, hear: (answer: Answer) => void): number {
+    const tag = ++this.#lastTag;
+    const full = this.#pending.size >= maxPending || this.#socket.bufferedAmount >= maxUnsentBytes;
+    const refusal = this.ended ?? (full && new TagalongError("overloaded", `too many calls wait for ${this.node}`));
+    if (refusal) {
+      queueMicrotask(() => hear(refusal));
+    } else {
+      this.#pending.set(tag, hear);
+      this.send(encode(tag, request));
+    }
+    return tag;
+  }
+
+  #expectAnswer(): void {
+    this.#overdue ??= setTimeout(() => this.#lose("it stopped answering"), answerWithinMs);
+  }
+
+  #lose(why: string): void {
+    this.end(new TagalongError("unavailable", `no connection to ${this.node || this.url}: ${why}`));
+  }
+
+  #receive(message: ArrayBuffer): void {
+    if (this.ended) return;
+    clearTimeout(this.#overdue);
+    [this.#overdue, this.heardAt] = [undefined, performance.now()];
+    let records: Incoming[];
+    try {
+      records = parse(new Uint8Array(message));
+    } catch (error) {
+      this.#lose(String(error));
+      return;
+    }
+    for (const record of records) this.#hear(record);
+  }
+
+  #hear(record: Incoming): void {
+    const { clock, tokens } = this.shared;
+    switch (record.type) {
+      case "welcome":
+        clock.set(record.time);
+        if (record.expires) tokens.expiresAt(record.expires, record.time);
+        this.node = record.node;
+        this.changed();
+        break;
+      case "pong":
+        clock.set(record.time);
+        this.#pongs.get(record.tag)?.();
+        this.#pongs.delete(record.tag);
+        break;
+      case "health":
+        if (record.up) this.silent.delete(record.node);
+        else this.silent.add(record.node);
+        this.changed();
+        break;
+      case "answer": {
+        const { tag, answer } = record;
+        const hear = this.#pending.get(tag);
+        if (answer instanceof TagalongError) {
+          this.#pending.delete(tag);
+          if (answer.code === "unauthenticated") tokens.refused();
+          if (!this.node) this.end(answer);
+        }
+        hear?.(answer);
+      }
+    }
+  }
+}

@@ -1,0 +1,53 @@
+/** The codes of the HTTP API, `unavailable` (no answer came from an entry) and `cancelled` (by a signal or by `close`). */
+export type ErrorCode =
+  | "bad_request"
+  | "unauthenticated"
+  | "forbidden"
+  | "not_found"
+  | "conflict"
+  | "request_expired"
+  | "too_large"
+  | "function_error"
+  | "overloaded"
+  | "no_quorum"
+  | "stale"
+  | "session_behind"
+  | "timeout"
+  | "unavailable"
+  | "cancelled";
+
+/** A refusal or a failure, with its cause. */
+export class TagalongError extends Error {
+  override readonly name = "TagalongError";
+
+  constructor(
+    readonly code: ErrorCode,
+    readonly detail: string,
+    /** `"no"` only if none of the call's attempts has changed state or ever will. */
+    readonly applied: "no" | "unknown" = "no",
+    /** The call's request ID, if it was ever sent. Pass it as `id` to repeat the call safely. */
+    readonly id?: string,
+  ) {
+    super(`${code}: ${detail}`);
+  }
+}
+
+const passing: ReadonlySet<ErrorCode> = new Set([
+  "overloaded",
+  "no_quorum",
+  "stale",
+  "session_behind",
+  "timeout",
+  "unavailable",
+]);
+
+/** Whether the same request may fare better later or elsewhere. */
+export function isPassing(error: TagalongError): boolean {
+  return passing.has(error.code);
+}
+
+/** The pause before another try: random, so that clients that failed together don't return together. */
+export function backoff(failures: number, firstMs: number, longestMs: number): number {
+  const ceiling = Math.min(firstMs * 2 ** failures, longestMs);
+  return (ceiling * (1 + Math.random())) / 2;
+}

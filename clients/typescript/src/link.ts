@@ -1,0 +1,100 @@
+import { Connection, type Shared } from "./connection.js";
+import { backoff, TagalongError } from "./error.js";
+
+/** A node to attach to. */
+export interface Entry {
+  readonly url: string;
+  /** Lets a standby report on the entry before it has ever answered. */
+  readonly name?: string;
+}
+
+const steadyAfterMs = 10_000;
+
+/** A client's line to one entry, across reconnections. */
+export class Link {
+  readonly url: string;
+  name: string;
+  /** Why the last connection ended, until the next is open. */
+  failure: TagalongError | undefined;
+  /** Until then it is avoided, because the standby answered a call on which it stayed silent. */
+  suspectUntil = 0;
+  /** Calls that wait for an answer here. They keep the link open after the player has left its cell. */
+  attempts = 0;
+  attached = false;
+
+  #connection: Connection | undefined;
+  #dialling = false;
+  #redial: ReturnType<typeof setTimeout> | undefined;
+  #failures = 0;
+
+  constructor(
+    entry: Entry,
+    private readonly shared: Shared,
+    private readonly changed: () => void,
+  ) {
+    this.url = entry.url;
+    this.name = entry.name ?? "";
+  }
+
+  /** Set only while the entry takes calls. */
+  get connection(): Connection | undefined {
+    return this.#connection?.node ? this.#connection : undefined;
+  }
+
+  get label(): string {
+    return this.name || this.url;
+  }
+
+  attach(): void {
+    if (this.attached) return;
+    this.attached = true;
+    void this.#dial();
+  }
+
+  detach(): void {
+    const connection = this.#connection;
+    [this.attached, this.#connection, this.failure] = [false, undefined, undefined];
+    clearTimeout(this.#redial);
+    connection?.end(new TagalongError("unavailable", `the client has left ${this.label}`));
+  }
+
+  authenticate(token: string): void {
+    this.#connection?.authenticate(token);
+  }
+
+  async #dial(): Promise<void> {
+    if (this.#dialling) return;
+    this.#dialling = true;
+    const began = performance.now();
+    try {
+      const token = await this.shared.tokens.get();
+      if (!this.attached) return;
+      const connection = new Connection(this.url, token, this.shared, () => {
+        if (connection === this.#connection) this.#notice(connection, began);
+      });
+      this.#connection = connection;
+    } catch (error) {
+      // A browser throws if, say, an https page asks for a plain socket.
+      const cause = error instanceof TagalongError ? error : new TagalongError("unavailable", `${this.url}: ${error}`);
+      if (this.attached) this.#fail(cause);
+    } finally {
+      this.#dialling = false;
+    }
+  }
+
+  #notice(connection: Connection, began: number): void {
+    if (connection.ended) {
+      if (connection.node && performance.now() - began > steadyAfterMs) this.#failures = 0;
+      this.#fail(connection.ended);
+    } else {
+      [this.name, this.failure] = [connection.node || this.name, undefined];
+      this.changed();
+    }
+  }
+
+  #fail(cause: TagalongError): void {
+    [this.#connection, this.failure] = [undefined, cause];
+    this.#redial = setTimeout(() => void this.#dial(), backoff(this.#failures++, 100, 2000));
+    this.changed();
+  }
+}

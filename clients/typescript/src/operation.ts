@@ -1,0 +1,90 @@
+import type { Connection, Shared } from "./connection.js";
+import { backoff, TagalongError } from "./error.js";
+import type { Link } from "./link.js";
+import type { Past } from "./past.js";
+import type { Routes } from "./routes.js";
+
+/** What an operation needs of its client. */
+export interface Context extends Shared {
+  readonly routes: Routes;
+  /** Those under way. */
+  readonly operations: Set<Operation>;
+}
+
+/**
+ * A call or a watch, across its attempts. Every event, be it an answer, a timer or news of an entry,
+ * only notes what happened and calls `step`, which decides from the state alone what to do next.
+ */
+export abstract class Operation {
+  protected finished = false;
+  protected failures = 0;
+  protected failedAt: Link | undefined;
+  protected lastError: TagalongError | undefined;
+  protected retryAt = 0;
+  #timer: ReturnType<typeof setTimeout> | undefined;
+  readonly #abort = () => this.cancel("its signal was aborted");
+
+  constructor(
+    protected readonly context: Context,
+    protected readonly past: Past,
+    private readonly signal: AbortSignal | undefined,
+  ) {}
+
+  start(): void {
+    this.past.users++;
+    this.context.operations.add(this);
+    this.signal?.addEventListener("abort", this.#abort);
+    if (this.signal?.aborted) this.#abort();
+    else this.step();
+  }
+
+  cancel(why: string): void {
+    if (!this.finished) this.fail(new TagalongError("cancelled", why));
+  }
+
+  abstract step(): void;
+
+  protected abstract fail(error: TagalongError): void;
+
+  protected finish(): void {
+    this.finished = true;
+    this.past.users--;
+    this.past.usedAt = performance.now();
+    clearTimeout(this.#timer);
+    this.context.operations.delete(this);
+    this.signal?.removeEventListener("abort", this.#abort);
+  }
+
+  protected stepAt(time: number): void {
+    clearTimeout(this.#timer);
+    // A longer delay overflows, and fires at once.
+    this.#timer = setTimeout(() => this.step(), Math.min(Math.ceil(time - performance.now()), 2 ** 30));
+  }
+
+  /** Plans another attempt after an error, or ends the operation with it. */
+  protected setback(link: Link, error: TagalongError): void {
+    [this.failedAt, this.lastError] = [link, error];
+    if (!this.context.tokens.curable(error)) {
+      this.fail(error);
+      return;
+    }
+    this.retryAt = performance.now() + backoff(this.failures++, error.code === "overloaded" ? 32 : 4, 1000);
+    this.step();
+  }
+
+  /** Ends the operation if every entry refuses the client for good, and reports whether it did. */
+  protected failIfShutOut(): boolean {
+    const { failure } = this.context.routes;
+    if (failure && !this.context.tokens.curable(failure)) this.fail(failure);
+    return this.finished;
+  }
+
+  /** An attempt must see the player's own writes, so it follows the unsaved ones to its entry. */
+  protected async bringUnsaved(link: Link, connection: Connection): Promise<TagalongError | undefined> {
+    while (!this.finished && !this.past.isHeldBy(connection)) {
+      const error = await this.past.resend(link, connection);
+      if (error) return new TagalongError(error.code, error.detail); // this operation was not sent
+    }
+    return;
+  }
+}

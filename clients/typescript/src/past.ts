@@ -1,0 +1,102 @@
+import type { Connection } from "./connection.js";
+import { TagalongError } from "./error.js";
+import type { Link } from "./link.js";
+import type { Answer, GroupName, Request } from "./records.js";
+import type { Tokens } from "./tokens.js";
+
+const resendWithinMs = 1000;
+
+/** A write that a cut-off site acknowledged alone, and that would be lost with that site's disk. */
+interface UnsavedWrite {
+  /** As first sent, with the session that it depends on. */
+  readonly request: Request;
+  readonly heldBy: WeakSet<Connection>;
+}
+
+/** Updates a set of tokens. A reply's token covers those that its call carried, but not those of calls that ran beside it. */
+export function advance(held: string, carried: string, got: string): string {
+  const covered = ["", got, ...carried.split(",")];
+  return [...held.split(",").filter((token) => !covered.includes(token)), got].join(",");
+}
+
+/** What a client has seen of one group, and the writes to it that aren't safe yet. */
+export class Past {
+  session = "";
+  causal = false;
+  followed = false;
+  /** Calls and watches under way. */
+  users = 0;
+  usedAt = -Infinity;
+  readonly unsaved: UnsavedWrite[] = [];
+  /** The entry that gave a causal group's last token. */
+  #site: Link | undefined;
+  #tied = false;
+  readonly #passes = new WeakMap<Connection, Promise<TagalongError | undefined>>();
+
+  constructor(
+    readonly name: GroupName,
+    private readonly tokens: Tokens,
+  ) {}
+
+  /** The entry to prefer, when others may be unable to meet the session. */
+  get tiedTo(): Link | undefined {
+    return this.#tied ? this.#site : undefined;
+  }
+
+  /** Takes in what an answer says about the group. */
+  absorb(request: Request, answer: Answer, link: Link, connection: Connection): void {
+    if (answer instanceof TagalongError) {
+      this.#tied ||= answer.code === "session_behind";
+      return;
+    }
+    if (answer.session) {
+      // A strict group's token is only a route.
+      this.session =
+        answer.consistency === "strict" ? answer.session : advance(this.session, request.session, answer.session);
+    }
+    if (answer.consistency === "causal") {
+      [this.causal, this.#site] = [true, link];
+      this.#tied = answer.saved === "local" || connection.silent.has(connection.node);
+    }
+    if (answer.saved === "local") {
+      const kept = this.unsaved.find((write) => write.request.id === request.id);
+      if (kept) kept.heldBy.add(connection);
+      else this.unsaved.push({ request: { ...request, timeoutMs: resendWithinMs }, heldBy: new WeakSet([connection]) });
+    }
+  }
+
+  /** Whether a call on this connection would see all the unsaved writes. */
+  isHeldBy(connection: Connection): boolean {
+    return this.unsaved.every((write) => write.heldBy.has(connection));
+  }
+
+  /** Sends the unsaved writes again, in order, unless that is under way. Gives the error that stopped it. */
+  resend(link: Link, connection: Connection): Promise<TagalongError | undefined> {
+    let pass = this.#passes.get(connection);
+    if (!pass) {
+      pass = this.#pass(link, connection).finally(() => this.#passes.delete(connection));
+      this.#passes.set(connection, pass);
+    }
+    return pass;
+  }
+
+  async #pass(link: Link, connection: Connection): Promise<TagalongError | undefined> {
+    let previous = ""; // each write carries the token of the one before, which keeps their order
+    for (const write of [...this.unsaved]) {
+      const session = previous ? advance(write.request.session, "", previous) : write.request.session;
+      const request = { ...write.request, session };
+      const answer = await connection.call(request);
+      if (answer instanceof TagalongError) {
+        if (this.tokens.curable(answer) || answer.code === "unauthenticated") return answer;
+      } else {
+        this.absorb(request, answer, link, connection);
+        previous = answer.session;
+        if (answer.saved === "local" && this.isHeldBy(connection)) return;
+        if (answer.saved === "local") continue;
+      }
+      // Saved, or refused for good: if the first site's disk survives, it counts all the same.
+      if (this.unsaved.includes(write)) this.unsaved.splice(this.unsaved.indexOf(write), 1);
+    }
+    return;
+  }
+}

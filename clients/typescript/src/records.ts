@@ -1,0 +1,177 @@
+// The records of docs/websocket.md: those that a client writes, and those that it reads.
+
+import { type ErrorCode, TagalongError } from "./error.js";
+
+export const subprotocol = "tagalong.v1";
+
+export type Consistency = "strict" | "bounded" | "causal";
+
+/** What slowed a call down. */
+export type Detour = "cold_route" | "rerouted" | "retried" | "failover" | "caught_up";
+
+export interface GroupName {
+  readonly function: string;
+  readonly group: string;
+}
+
+export interface Request extends GroupName {
+  readonly method: string;
+  readonly argument: Uint8Array;
+  readonly id: string;
+  readonly session: string;
+  readonly timeoutMs: number;
+}
+
+export interface Result {
+  /** The result as the function gave it. */
+  readonly bytes: Uint8Array;
+  readonly consistency: Consistency;
+  /** Absent for a read. A `local` write is kept, and sent again until it is saved. */
+  readonly saved: "yes" | "local" | undefined;
+  readonly path: readonly Detour[];
+  /** This call gave birth to the group. */
+  readonly created: boolean;
+  readonly epoch: bigint;
+  readonly version: bigint;
+  readonly functionVersion: number;
+  /** The node that ran the function. */
+  readonly node: string;
+  readonly session: string;
+}
+
+export type Answer = Result | TagalongError;
+
+export type Incoming =
+  | { type: "welcome"; node: string; time: number; expires: number }
+  | { type: "answer"; tag: number; answer: Answer }
+  | { type: "health"; node: string; up: boolean }
+  | { type: "pong"; tag: number; time: number };
+
+export const utf8 = new TextEncoder();
+// A name may begin with U+FEFF, which a decoder drops unless told not to.
+export const fromUtf8 = new TextDecoder("utf-8", { ignoreBOM: true });
+
+type Field = number | string | Uint8Array;
+
+function uint(n: number): Uint8Array {
+  const bytes = [];
+  for (; n >= 128; n = Math.floor(n / 128)) bytes.push((n % 128) | 128);
+  return Uint8Array.of(...bytes, n);
+}
+
+function chunksOf(field: Field): Uint8Array[] {
+  if (typeof field === "number") return [uint(field)];
+  const bytes = typeof field === "string" ? utf8.encode(field) : field;
+  return [uint(bytes.length), bytes];
+}
+
+const sizeOf = (chunks: Uint8Array[]) => chunks.reduce((sum, chunk) => sum + chunk.length, 0);
+
+export function record(type: number, ...fields: Field[]): Uint8Array {
+  const body = fields.flatMap(chunksOf);
+  const chunks = [Uint8Array.of(type), uint(sizeOf(body)), ...body];
+  const whole = new Uint8Array(sizeOf(chunks));
+  let at = 0;
+  for (const chunk of chunks) {
+    whole.set(chunk, at);
+    at += chunk.length;
+  }
+  return whole;
+}
+
+const request = (type: number) => (tag: number, r: Request) =>
+  record(type, tag, r.timeoutMs, r.function, r.group, r.method, r.id, r.session, r.argument);
+
+export const outgoing = {
+  auth: (token: string) => record(1, token),
+  call: request(2),
+  watch: request(3),
+  cancel: (tag: number) => record(4, tag),
+  approach: (arriving: boolean, name: GroupName, session: string) =>
+    record(5, Number(arriving), name.function, name.group, session),
+  observe: (node: string) => record(6, node),
+  ping: (tag: number) => record(7, tag),
+};
+
+class Reader {
+  #at = 0;
+
+  constructor(private readonly data: Uint8Array) {}
+
+  get done(): boolean {
+    return this.#at >= this.data.length;
+  }
+
+  byte(): number {
+    const byte = this.data[this.#at++];
+    if (byte === undefined) throw new RangeError("a record is cut short");
+    return byte;
+  }
+
+  bigint(): bigint {
+    for (let n = 0n, shift = 0n; shift < 64n; shift += 7n) {
+      const byte = this.byte();
+      n |= BigInt(byte & 127) << shift;
+      if (byte < 128) return n;
+    }
+    throw new RangeError("a record holds a number of more than 64 bits");
+  }
+
+  number(): number {
+    return Number(this.bigint());
+  }
+
+  bytes(): Uint8Array {
+    const length = this.number();
+    const start = this.#at;
+    this.#at += length;
+    if (this.#at > this.data.length) throw new RangeError("a record is cut short");
+    return this.data.subarray(start, this.#at);
+  }
+
+  text(): string {
+    return fromUtf8.decode(this.bytes());
+  }
+}
+
+const levels: readonly Consistency[] = ["strict", "bounded", "causal"];
+const savings = [undefined, "yes", "local"] as const;
+const detours: readonly Detour[] = ["cold_route", "rerouted", "retried", "failover", "caught_up"];
+
+function readResult(r: Reader): Result {
+  const consistency = levels[r.number() - 1] ?? "strict";
+  const saved = savings[r.number()];
+  const flags = r.number();
+  return {
+    consistency,
+    saved,
+    path: detours.filter((_, bit) => flags & (1 << bit)),
+    created: r.number() !== 0,
+    epoch: r.bigint(),
+    version: r.bigint(),
+    functionVersion: r.number(),
+    node: r.text(),
+    session: r.text(),
+    bytes: r.bytes(),
+  };
+}
+
+function readError(r: Reader): TagalongError {
+  const applied = r.number() === 0 ? "no" : "unknown";
+  return new TagalongError(r.text() as ErrorCode, r.text(), applied);
+}
+
+/** Gives a message's records, without those of unknown types. Throws a RangeError if one is malformed. */
+export function parse(message: Uint8Array): Incoming[] {
+  const records: Incoming[] = [];
+  for (const all = new Reader(message); !all.done; ) {
+    const type = all.byte();
+    const r = new Reader(all.bytes());
+    if (type === 129) records.push({ type: "welcome", node: r.text(), time: r.number(), expires: r.number() });
+    if (type === 130) records.push({ type: "answer", tag: r.number(), answer: readResult(r) });
+    if (type === 131) records.push({ type: "answer", tag: r.number(), answer: readError(r) });
+    if (type === 132) records.push({ type: "health", node: r.text(), up: r.number() !== 0 });
+    if (type === 133) records.push({ type: "pong", tag: r.number(), time: r.number() });
+  }
+  return records;
+}

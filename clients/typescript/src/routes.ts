@@ -1,0 +1,138 @@
+import type { Shared } from "./connection.js";
+import type { TagalongError } from "./error.js";
+import { type Entry, Link } from "./link.js";
+
+/** How fit an entry is for calls, best first. One that is cut off still serves causal groups. */
+export const Condition = { fit: 0, connecting: 6, cutOff: 8, silent: 12, unreached: 16 } as const;
+
+/** What a choice of entry should take into account beside their conditions. */
+export interface Leanings {
+  /** Alone holds what this client has seen of the group. */
+  readonly tiedTo?: Link | undefined;
+  readonly failedAt?: Link | undefined;
+  readonly except?: { has(link: Link): boolean };
+}
+
+const suspectForMs = 5000;
+const soonestHedgeMs = 50;
+const latestHedgeMs = 1000;
+
+/** Decides which entries a client holds connections to, and which of them gets each call. */
+export class Routes {
+  /** Where calls go. */
+  home: Link | undefined;
+  /** The entry, its standby and the spares, best first. */
+  #listed: Link[] = [];
+  /** The first few of those. */
+  #wanted: Link[] = [];
+  /** No longer listed, and kept until a successor is ready and their calls are answered. */
+  #leaving: Link[] = [];
+  #roundTripMs = 50;
+  #closed = false;
+
+  constructor(
+    private readonly shared: Shared,
+    private readonly changed: () => void,
+  ) {}
+
+  get links(): Link[] {
+    return [...this.#listed, ...this.#leaving];
+  }
+
+  /** Whether calls go to the entry of the player's own cell, not to a stand-in. */
+  get settled(): boolean {
+    return this.home?.connection !== undefined && this.home === this.#listed[0];
+  }
+
+  /** Why no entry can be reached, if each has been tried. */
+  get failure(): TagalongError | undefined {
+    return this.#listed.every((link) => link.failure) ? this.#listed[0]?.failure : undefined;
+  }
+
+  /** An entry that has said nothing for this long is unusually silent. */
+  get patienceMs(): number {
+    return Math.min(Math.max(3 * this.#roundTripMs, soonestHedgeMs), latestHedgeMs);
+  }
+
+  measure(roundTripMs: number): void {
+    this.#roundTripMs += (Math.min(roundTripMs, 2 * this.patienceMs) - this.#roundTripMs) / 4;
+  }
+
+  set(entries: readonly Entry[]): void {
+    if (this.#closed) return;
+    const known = this.links;
+    const byUrl = new Map(entries.map((entry) => [entry.url, entry]));
+    this.#listed = [...byUrl.values()].map(
+      (entry) => known.find((link) => link.url === entry.url) ?? new Link(entry, this.shared, () => this.steer()),
+    );
+    this.#leaving = known.filter((link) => link.attached && !byUrl.has(link.url));
+    this.steer();
+  }
+
+  close(): void {
+    this.#closed = true;
+    for (const link of this.links) link.detach();
+    [this.#listed, this.#leaving, this.home] = [[], [], undefined];
+  }
+
+  suspect(link: Link): void {
+    link.suspectUntil = performance.now() + suspectForMs;
+    this.steer();
+  }
+
+  condition(link: Link): number {
+    const { connection } = link;
+    if (link.failure || !link.attached) return Condition.unreached;
+    if (connection?.silent.has(link.name)) return Condition.cutOff;
+    // To a witness that is itself cut off, everyone is silent.
+    const reported = this.links.some(({ connection: by }) => by?.silent.has(link.name) && !by.silent.has(by.node));
+    if (reported) return Condition.silent;
+    return connection ? Condition.fit : Condition.connecting;
+  }
+
+  /** Chooses the entry for an attempt. It may have no connection yet. */
+  pick({ tiedTo, failedAt, except }: Leanings): Link | undefined {
+    const now = performance.now();
+    const usable = this.links.filter(
+      (link) => !except?.has(link) && (link === this.home || this.#wanted.includes(link)),
+    );
+    return least(usable, (link) => {
+      const condition = this.condition(link);
+      const base = link === tiedTo && condition <= Condition.cutOff ? -1 : condition + (link === this.home ? 0 : 1);
+      return base + (link === failedAt ? 2 : 0) + (now < link.suspectUntil ? 4 : 0);
+    });
+  }
+
+  /** Follows any change: settles which entries to hold and which is home, and tells those who wait on one. */
+  steer(): void {
+    const wanted = this.#attachEnough();
+    this.#wanted = wanted;
+    const candidates = this.home?.attached ? [...wanted, this.home] : wanted;
+    this.home = least(candidates, (link) => this.condition(link));
+    const attached = this.links.filter((link) => link.attached);
+    for (const link of attached) {
+      if (link !== this.home && link.attempts === 0 && !wanted.includes(link)) link.detach();
+      else for (const other of wanted) link.connection?.observe(other.name);
+    }
+    this.#leaving = this.#leaving.filter((link) => link.attached);
+    this.changed();
+  }
+
+  /** Holds each entry in order, until two of them are not known to be out. */
+  #attachEnough(): Link[] {
+    const wanted = [];
+    let usable = 0;
+    for (const link of this.#listed) {
+      link.attach();
+      wanted.push(link);
+      if (this.condition(link) <= Condition.connecting && performance.now() >= link.suspectUntil) usable++;
+      if (usable === 2) break;
+    }
+    return wanted;
+  }
+}
+
+function least<T>(items: readonly T[], cost: (item: T) => number): T | undefined {
+  const costs = items.map(cost);
+  return items[costs.indexOf(Math.min(...costs))];
+}
