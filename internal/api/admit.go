@@ -1,8 +1,8 @@
 package api
 
 import (
+	"cmp"
 	"strings"
-	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -11,41 +11,8 @@ import (
 	"tagalong/internal/call"
 )
 
-// What things cost in memory beside their payloads, roughly.
-const (
-	httpCallBytes   = 32 << 10 // a goroutine and the connection's buffers
-	socketCallBytes = 2 << 10
-	socketBytes     = 20 << 10
-)
-
 // maxBacklog is the queueing delay past which new calls are refused, so that those accepted still finish.
 const maxBacklog = 100 * time.Millisecond
-
-// A budget bounds bytes in use.
-type budget struct {
-	limit int64
-	used  atomic.Int64
-}
-
-// take reserves n bytes. One request may exceed an empty budget, or a small node could never take a large one.
-func (b *budget) take(n int) bool {
-	if used := b.used.Add(int64(n)); used > b.limit && used > int64(n) {
-		b.give(n)
-		return false
-	}
-	return true
-}
-
-// force counts bytes that exist already.
-func (b *budget) force(n int) { b.used.Add(int64(n)) }
-func (b *budget) give(n int)  { b.used.Add(-int64(n)) }
-
-func (s *Server) reserve(n int) *call.Error {
-	if !s.requests.take(n) {
-		return call.Errorf(call.Overloaded, "requests in flight fill the %d MiB that node %s has for them", s.requests.limit>>20, s.cfg.Self.Name)
-	}
-	return nil
-}
 
 func (s *Server) checkBacklog() *call.Error {
 	if backlog := s.cfg.Host.Backlog(); backlog > maxBacklog {
@@ -57,6 +24,7 @@ func (s *Server) checkBacklog() *call.Error {
 // An identity is whom a token stands for.
 type identity struct {
 	call.Caller
+	account
 	expires time.Time // zero for the admin
 }
 
@@ -66,7 +34,7 @@ func (s *Server) identify(token string) (identity, *call.Error) {
 		return identity{}, call.Errorf(call.Unauthenticated, "no bearer token was given")
 	}
 	if s.cfg.Host.IsAdmin(token) {
-		return identity{Caller: call.Caller{Kind: call.Admin}}, nil
+		return identity{Caller: call.Caller{Kind: call.Admin}, account: s.nodeAccount()}, nil
 	}
 	c, err := s.catalog(catalogLasts)
 	if err != nil {
@@ -75,25 +43,32 @@ func (s *Server) identify(token string) (identity, *call.Error) {
 	player, expires, err := c.login.Verify(token, s.now())
 	if err != nil { // perhaps under a key that the node has only just learned
 		if fresh, _ := s.catalog(0); fresh != nil && fresh.login != c.login {
-			player, expires, err = fresh.login.Verify(token, s.now())
+			c = fresh
+			player, expires, err = c.login.Verify(token, s.now())
 		} else if len(c.members) == 0 {
 			err = call.Errorf(call.NoQuorum, "node %s has not joined its cluster yet, so it can't check this token", s.cfg.Self.Name)
 		}
 	}
-	return identity{call.Caller{Kind: call.Player, ID: player}, expires}, err
+	if err != nil {
+		return identity{}, err
+	}
+	return identity{call.Caller{Kind: call.Player, ID: player}, account{&s.requests, c.limits.Of(player)}, expires}, nil
 }
+
+func (s *Server) nodeAccount() account { return account{node: &s.requests} }
 
 // A ticket is an admitted call's claim on the node, until finish.
 type ticket struct {
 	call.Request
+	account   account
 	bytes     int
 	arrived   time.Time
-	allowance *players.Allowance // nil for the admin
+	allowance *players.Allowance // set while the call may create a group at a player's cost
 }
 
 // admit makes every check that needs no turn. Whatever it says, finish must follow.
-func (s *Server) admit(t *ticket, overhead int) *call.Error {
-	t.arrived = time.Now()
+func (s *Server) admit(t *ticket, who identity, overhead int) *call.Error {
+	t.Caller, t.account, t.arrived = who.Caller, who.account, time.Now()
 	if err := checkRequest(&t.Request); err != nil {
 		return err
 	}
@@ -101,17 +76,14 @@ func (s *Server) admit(t *ticket, overhead int) *call.Error {
 		return err
 	}
 	if t.Caller.Kind == call.Player {
-		err := players.CheckRequestID(t.ID, s.now())
-		if err != nil {
+		if err := cmp.Or(players.CheckRequestID(t.ID, s.now()), who.player.Spend(t.arrived)); err != nil {
 			return err
 		}
-		if t.allowance, err = s.known.Load().limits.Spend(t.Caller.ID, t.arrived); err != nil {
-			return err
-		}
+		t.allowance = who.player
 		t.allowance.Begin(&t.Request, t.arrived)
 	}
 	bytes := overhead + len(t.Argument) + len(t.Session)
-	if err := s.reserve(bytes); err != nil {
+	if err := t.account.take(bytes); err != nil {
 		return err
 	}
 	t.bytes = bytes
@@ -121,7 +93,7 @@ func (s *Server) admit(t *ticket, overhead int) *call.Error {
 // finish releases a ticket and counts its outcome.
 func (s *Server) finish(t *ticket, reply *call.Reply) {
 	now := time.Now()
-	s.requests.give(t.bytes)
+	t.account.give(t.bytes)
 	if t.allowance != nil {
 		t.allowance.End(&t.Request, reply, now)
 	}

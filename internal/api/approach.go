@@ -16,20 +16,17 @@ const (
 )
 
 // approach gives the work that passes a hint to the node, or nil if the hint is dropped. Hints are the first thing to go under load.
-func (s *Server) approach(req call.Request, arriving bool) func(service.Node) {
+func (s *Server) approach(who identity, req call.Request, arriving bool) func(service.Node) {
 	if checkGroup(req.Group) != nil || len(req.Session) > schema.MaxSessionBytes || s.cfg.Host.Backlog() > maxBacklog/4 {
 		return nil
 	}
-	if req.Caller.Kind == call.Player {
-		c := s.known.Load()
-		if _, err := c.limits.Spend(req.Caller.ID, time.Now()); err != nil || !c.opens(req.Group, req.Caller) {
-			return nil
-		}
+	if who.Kind == call.Player && (who.player.Spend(time.Now()) != nil || !s.known.Load().opens(req.Group, who.Caller)) {
+		return nil
 	}
 	return func(n service.Node) {
 		// A hundred players remind this entry of one neighbourhood. Only one who has just arrived may bring news.
 		if fresh := s.approaches.add(req.Group, time.Now()); fresh || arriving {
-			n.Approach(req.Group, req.Session, req.Caller)
+			n.Approach(req.Group, req.Session, who.Caller)
 		}
 	}
 }

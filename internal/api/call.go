@@ -20,7 +20,7 @@ func (s *Server) call(x *exchange) *call.Error {
 		return err
 	}
 	x.release() // the ticket takes the argument over
-	reply := call.Reply{Err: s.admit(t, httpCallBytes)}
+	reply := call.Reply{Err: s.admit(t, x.who, httpCallBytes)}
 	if reply.Err == nil {
 		// The wait ignores a client that hangs up: its call holds memory in the node until it ends.
 		var err *call.Error
@@ -61,7 +61,6 @@ func (x *exchange) readCall(req *call.Request) (err *call.Error) {
 		Method:  x.names[2],
 		ID:      x.Header.Get(schema.RequestID),
 		Session: strings.Join(x.Header[schema.Session], ","),
-		Caller:  x.caller,
 	}
 	if text := x.Header.Get(schema.TimeoutMs); text != "" {
 		ms, err := strconv.ParseUint(text, 10, 64)

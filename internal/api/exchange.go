@@ -25,15 +25,14 @@ const (
 type exchange struct {
 	*http.Request
 	w        http.ResponseWriter
-	server   *Server
 	names    []string // from the path, in order
-	caller   call.Caller
+	who      identity
 	held     int  // bytes of the request budget
 	consumed bool // the body
 }
 
 func (x *exchange) release() {
-	x.server.requests.give(x.held)
+	x.who.give(x.held)
 	x.held = 0
 }
 
@@ -60,7 +59,7 @@ func (x *exchange) body(what string, limit int) ([]byte, *call.Error) {
 	}
 	_ = http.NewResponseController(x.w).SetReadDeadline(transferDeadline(size)) // net/http lifts it at the body's end
 	if x.ContentLength <= int64(limit) {
-		if err := x.server.reserve(size); err != nil {
+		if err := x.who.take(size); err != nil {
 			return nil, err
 		}
 		x.held += size
@@ -121,7 +120,7 @@ func (x *exchange) send(value any, err *call.Error) *call.Error {
 }
 
 func (x *exchange) sendBytes(contentType string, data []byte) *call.Error {
-	x.server.requests.force(len(data))
+	x.who.force(len(data))
 	x.held += len(data)
 	h := x.w.Header()
 	h["Content-Type"], h["Content-Length"] = []string{contentType}, []string{strconv.Itoa(len(data))}

@@ -57,10 +57,8 @@ func (s *Server) entries(x *exchange) *call.Error {
 	if err != nil {
 		return err
 	}
-	if x.caller.Kind == call.Player {
-		if _, err := c.limits.Spend(x.caller.ID, time.Now()); err != nil {
-			return err
-		}
+	if err := x.who.player.Spend(time.Now()); err != nil {
+		return err
 	}
 	return x.send(schema.Entries{Time: s.now().UnixMilli(), Entries: nearest(c.members, lat, lon, limit)}, nil)
 }

@@ -120,7 +120,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) dispatch(w http.ResponseWriter, r *http.Request) {
-	x := &exchange{Request: r, w: w, server: s}
+	x := &exchange{Request: r, w: w, who: identity{account: s.nodeAccount()}}
 	defer x.release()
 	w.Header()["X-Content-Type-Options"] = []string{"nosniff"}
 	method := r.Method
@@ -164,7 +164,7 @@ func (s *Server) enter(x *exchange, route *route, names []string) *call.Error {
 		if route.audience == adminOnly && who.Kind != call.Admin {
 			return call.Errorf(call.Forbidden, "this endpoint needs the admin token")
 		}
-		x.caller = who.Caller
+		x.who = who
 	}
 	for i, escaped := range names {
 		var err error

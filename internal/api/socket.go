@@ -42,8 +42,9 @@ type socket struct {
 	mu       sync.Mutex
 	drained  sync.Cond
 	token    string
-	who      *call.Caller // fixed by the first accepted token
+	who      *identity // fixed by the first accepted token
 	unsent   *bytes.Buffer
+	payer    account // for unsent
 	writing  bool
 	closed   bool
 	observed []string
@@ -109,6 +110,9 @@ func (k *socket) read() {
 	defer func() {
 		k.close()
 		k.server.sockets.remove(k)
+		if k.who != nil {
+			k.who.giveShare(playerSocketBytes)
+		}
 		k.server.idle.give(socketBytes)
 	}()
 	_ = k.conn.SetReadDeadline(time.Now().Add(authWithin))
@@ -144,10 +148,10 @@ func (k *socket) receive(message io.Reader) error {
 		if k.who == nil {
 			return record.ErrMalformed
 		}
-		k.server.requests.force(record.MaxMessageBytes)
+		k.who.force(record.MaxMessageBytes)
 		_ = k.conn.SetReadDeadline(transferDeadline(0))
 		_, err = buffer.ReadFrom(message)
-		k.server.requests.give(record.MaxMessageBytes)
+		k.who.give(record.MaxMessageBytes)
 	}
 	if err != nil && err != io.EOF {
 		return err
@@ -167,7 +171,10 @@ func (k *socket) sendLocked(r *record.Record) {
 		return
 	}
 	if k.unsent == nil {
-		k.unsent = buffers.Get().(*bytes.Buffer)
+		k.unsent, k.payer = buffers.Get().(*bytes.Buffer), k.server.nodeAccount()
+		if k.who != nil {
+			k.payer = k.who.account
+		}
 	}
 	if k.unsent.Len() > maxUnsentBytes {
 		k.closed = true
@@ -176,7 +183,7 @@ func (k *socket) sendLocked(r *record.Record) {
 	}
 	k.unsent.Grow(256 + len(r.Reply.Result))
 	n, _ := k.unsent.Write(r.Append(k.unsent.AvailableBuffer()))
-	k.server.requests.force(n)
+	k.payer.force(n)
 	if !k.writing {
 		k.writing = true
 		go k.write()
@@ -186,7 +193,7 @@ func (k *socket) sendLocked(r *record.Record) {
 func (k *socket) write() {
 	for {
 		k.mu.Lock()
-		message := k.unsent
+		message, payer := k.unsent, k.payer
 		k.unsent, k.writing = nil, message != nil
 		k.drained.Signal()
 		k.mu.Unlock()
@@ -195,7 +202,7 @@ func (k *socket) write() {
 		}
 		_ = k.conn.SetWriteDeadline(transferDeadline(message.Len()))
 		err := k.ws.Write(context.Background(), websocket.MessageBinary, message.Bytes())
-		k.server.requests.give(message.Len())
+		payer.give(message.Len())
 		recycle(message)
 		if err != nil {
 			k.close()

@@ -13,18 +13,17 @@ import (
 func (k *socket) handle(message []byte) (err error) {
 	s := k.server
 	var work []func(service.Node)
-	caller, refusal := k.caller()
+	who, refusal := k.caller()
 	var r record.Record
 	for len(message) > 0 {
 		if message, err = r.Parse(message); err != nil {
 			break
 		}
-		r.Request.Caller = caller
 		var next func(service.Node)
 		switch {
 		case r.Type == record.Auth:
 			k.authenticate(r.Token)
-			caller, refusal = k.caller()
+			who, refusal = k.caller()
 		case r.Type == record.Ping:
 			k.send(record.Record{Type: record.Pong, Tag: r.Tag, Time: s.now().UnixMilli()})
 		case r.Type == record.Cancel:
@@ -36,11 +35,11 @@ func (k *socket) handle(message []byte) (err error) {
 				k.refuse(r.Tag, refusal)
 			}
 		case r.Type == record.Call:
-			next = k.call(r.Tag, r.Request)
+			next = k.call(who, r.Tag, r.Request)
 		case r.Type == record.Watch:
-			next = k.watch(r.Tag, r.Request)
+			next = k.watch(who, r.Tag, r.Request)
 		case r.Type == record.Approach:
-			next = s.approach(r.Request, r.Arriving)
+			next = s.approach(who, r.Request, r.Arriving)
 		}
 		if next != nil {
 			work = append(work, next)
@@ -61,16 +60,16 @@ func (k *socket) refuse(tag uint64, err *call.Error) {
 }
 
 // caller checks the socket's token afresh, so that one that has expired or been rotated stops working on open sockets too.
-func (k *socket) caller() (call.Caller, *call.Error) {
+func (k *socket) caller() (identity, *call.Error) {
 	k.mu.Lock()
 	token, bound := k.token, k.who
 	k.mu.Unlock()
 	who, err := k.server.identify(token)
-	if err == nil && (bound == nil || *bound != who.Caller) {
+	if err == nil && bound == nil {
 		// The token couldn't be checked when it came, and can be now.
 		err = k.welcome(token, who)
 	}
-	return who.Caller, err
+	return who, err
 }
 
 func (k *socket) authenticate(token string) {
@@ -97,8 +96,11 @@ func (k *socket) welcome(token string, who identity) *call.Error {
 	defer k.mu.Unlock()
 	first := k.who == nil
 	if first {
-		k.who = &who.Caller
-	} else if *k.who != who.Caller {
+		if err := who.takeShare(playerSocketBytes); err != nil {
+			return err
+		}
+		k.who = &who
+	} else if k.who.Caller != who.Caller {
 		return call.Errorf(call.Forbidden, "a socket serves one caller: open another")
 	}
 	k.token = token
@@ -115,13 +117,13 @@ func (k *socket) welcome(token string, who identity) *call.Error {
 	return nil
 }
 
-func (k *socket) call(tag uint64, req call.Request) func(service.Node) {
+func (k *socket) call(who identity, tag uint64, req call.Request) func(service.Node) {
 	s, t := k.server, &ticket{Request: req}
 	done := func(reply call.Reply) {
 		s.finish(t, &reply)
 		k.send(record.Answer(tag, reply))
 	}
-	if err := s.admit(t, socketCallBytes); err != nil {
+	if err := s.admit(t, who, socketCallBytes); err != nil {
 		done(call.Reply{Err: err})
 		return nil
 	}

@@ -212,3 +212,27 @@ func TestWatchPushesOnlyChanges(t *testing.T) {
 		return requests == 0
 	})
 }
+
+func TestOnePlayerCannotCrowdOthersOut(t *testing.T) {
+	n := apitest.Start(t, "a").Nodes[0]
+	n.Script(func(req call.Request, done func(call.Reply)) {
+		if req.Caller.ID == "bob" {
+			done(call.Reply{})
+		}
+	})
+	alice, bob := mint(t, n, "alice"), mint(t, n, "bob")
+	k := login(t, n, alice)
+	for tag := range uint64(8) {
+		large := onGroup(record.Watch, tag+1, "alice", "get")
+		large.Request.Argument = make([]byte, call.MaxArgumentBytes)
+		k.send(large)
+	}
+	if r := k.next(record.Error); r.Tag != 8 || r.Reply.Err.Code != call.Overloaded {
+		t.Errorf("got %+v", r)
+	}
+	login(t, n, alice)
+	if r := dial(t, n, record.Record{Type: record.Auth, Token: alice}).next(record.Error); r.Reply.Err.Code != call.Overloaded {
+		t.Errorf("got %+v", r)
+	}
+	callAs(t, n, bob).want(t, 200)
+}

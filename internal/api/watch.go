@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"time"
 
@@ -12,8 +13,7 @@ import (
 const (
 	watchTimeout = call.WatchWindow + call.DefaultTimeout
 	// watchPace is the least time between two runs of one watch, so that a hot group's watchers cost it a bounded rate.
-	watchPace        = 50 * time.Millisecond
-	maxPlayerWatches = 64 // on one socket
+	watchPace = 50 * time.Millisecond
 )
 
 // A watch turns a chain of held-back reads into pushed results. One read, or one pause, is under way at a time.
@@ -21,29 +21,40 @@ type watch struct {
 	ticket
 	socket *socket
 	tag    uint64
+	share  int
 	last   *[sha256.Size]byte // of the result last pushed
 }
 
-func (k *socket) watch(tag uint64, req call.Request) func(service.Node) {
+func (k *socket) watch(who identity, tag uint64, req call.Request) func(service.Node) {
 	req.ID, req.Watch = "", true
 	w := &watch{ticket: ticket{Request: req}, socket: k, tag: tag}
-	err := k.server.admit(&w.ticket, socketCallBytes)
+	if err := cmp.Or(k.server.admit(&w.ticket, who, socketCallBytes), w.takeShare()); err != nil {
+		w.release(&call.Reply{})
+		k.refuse(tag, err)
+		return nil
+	}
 	k.mu.Lock()
-	if err == nil && req.Caller.Kind == call.Player && len(k.watches) >= maxPlayerWatches {
-		err = call.Errorf(call.Overloaded, "a player's socket may hold %d watches", maxPlayerWatches)
-	} else if err == nil && !k.closed {
+	defer k.mu.Unlock()
+	if !k.closed {
 		if k.watches == nil {
 			k.watches = map[uint64]*watch{}
 		}
 		k.watches[tag] = w
 	}
-	k.mu.Unlock()
-	if err != nil {
-		k.server.finish(&w.ticket, &call.Reply{})
-		k.refuse(tag, err)
-		return nil
-	}
 	return w.read
+}
+
+func (w *watch) takeShare() *call.Error {
+	err := w.account.takeShare(playerWatchBytes)
+	if err == nil {
+		w.share = playerWatchBytes
+	}
+	return err
+}
+
+func (w *watch) release(reply *call.Reply) {
+	w.account.giveShare(w.share)
+	w.socket.server.finish(&w.ticket, reply)
 }
 
 func (k *socket) cancelWatch(tag uint64) {
@@ -93,7 +104,7 @@ func (w *watch) again() {
 	wanted, behind := k.watches[w.tag] == w, k.unsent != nil && k.unsent.Len() > pauseBytes
 	k.mu.Unlock()
 	if !wanted {
-		k.server.finish(&w.ticket, &call.Reply{})
+		w.release(&call.Reply{})
 	} else if _, err := k.caller(); err != nil {
 		w.end(call.Reply{Err: err})
 	} else if behind || k.server.checkBacklog() != nil { // a slow client or a busy node skips versions
@@ -105,7 +116,7 @@ func (w *watch) again() {
 
 func (w *watch) end(reply call.Reply) {
 	k := w.socket
-	k.server.finish(&w.ticket, &reply)
+	w.release(&reply)
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.watches[w.tag] == w {

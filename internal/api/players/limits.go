@@ -24,6 +24,9 @@ type Limits struct {
 
 // Allowance is what one player may still do.
 type Allowance struct {
+	// Held is the entry's memory that the player is using, in bytes.
+	Held atomic.Int64
+
 	calls, births *rate.Limiter
 	mayCreate     atomic.Int64 // calls in flight that could each give birth to a group
 }
@@ -34,8 +37,8 @@ func NewLimits(settings schema.Players) *Limits {
 	return &Limits{WithDefaults(settings), allowances}
 }
 
-// Spend takes one call from a player's allowance.
-func (l *Limits) Spend(player string, now time.Time) (*Allowance, *call.Error) {
+// Of gives a player's allowance.
+func (l *Limits) Of(player string) *Allowance {
 	a, ok := l.allowances.Get(player)
 	if !ok {
 		a = &Allowance{
@@ -46,10 +49,15 @@ func (l *Limits) Spend(player string, now time.Time) (*Allowance, *call.Error) {
 			a = first
 		}
 	}
-	if !a.calls.AllowN(now, 1) {
-		return nil, call.Errorf(call.Overloaded, "a player may make %g calls a second", l.settings.CallsPerSecond)
+	return a
+}
+
+// Spend takes one call from the allowance. The admin's is nil, and has no end.
+func (a *Allowance) Spend(now time.Time) *call.Error {
+	if a != nil && !a.calls.AllowN(now, 1) {
+		return call.Errorf(call.Overloaded, "a player may make %g calls a second", float64(a.calls.Limit()))
 	}
-	return a, nil
+	return nil
 }
 
 // Begin decides whether the request may create its group. End must follow.
