@@ -480,13 +480,16 @@ components:
             allOf:
               - $ref: "#/components/schemas/Entry"
               - type: object
-                required: [standing, state, owned, seats, calls_per_s, cpu, rss_bytes]
+                required: [standing, state, owned, seats, calls_per_s, moves_per_s, cores, memory_mib, cpu, rss_bytes]
                 properties:
                   standing: {$ref: "#/components/schemas/Standing"}
                   state: {type: string, enum: [up, starting, cut_off, silent]}
                   owned: {$ref: "#/components/schemas/Count"}
                   seats: {$ref: "#/components/schemas/Count"}
                   calls_per_s: {type: number}
+                  moves_per_s: {type: number}
+                  cores: {type: integer}
+                  memory_mib: {type: integer}
                   cpu: {type: number, description: Cores in use.}
                   rss_bytes: {$ref: "#/components/schemas/Count"}
     Players:

@@ -34,6 +34,7 @@ type lastGlance struct {
 	glanceQuestion
 	at         time.Time
 	cpuSeconds float64
+	moved      uint64
 }
 
 // A glanceQuestion asks for the seconds and moves after those that the asker has.
@@ -46,6 +47,7 @@ type glance struct {
 	State          string          `json:"state"`
 	Owned          int64           `json:"owned"`
 	Seats          int64           `json:"seats"`
+	Moved          uint64          `json:"moved"`
 	CallsPerSecond float64         `json:"rate"`
 	Process        schema.Process  `json:"process"`
 	Seconds        []schema.Second `json:"seconds"`
@@ -54,7 +56,7 @@ type glance struct {
 
 func (s *Server) glance(n service.Node, q glanceQuestion) glance {
 	status, now := n.Status(), s.now().Unix()
-	g := glance{State: "up", Owned: status.Owned, Seats: status.Seats, Process: s.process(), Seconds: s.meter.between(q.Second, now)}
+	g := glance{State: "up", Owned: status.Owned, Seats: status.Seats, Moved: status.Counters.Moves + status.Counters.Takeovers, Process: s.process(), Seconds: s.meter.between(q.Second, now)}
 	if status.Isolated {
 		g.State = "cut_off"
 	} else if !status.Ready {
@@ -107,7 +109,7 @@ func (s *Server) refreshOverview(members []member.Member) {
 		if m.Standing == member.Removed {
 			continue
 		}
-		node := schema.NodeGlance{Entry: entryOf(m.Profile), Standing: m.Standing, State: "silent"}
+		node := schema.NodeGlance{Entry: entryOf(m.Profile), Standing: m.Standing, State: "silent", Cores: m.Cores, MemoryMiB: m.MemoryMiB}
 		if g := new(glance); answers[m.Name].decode(g) == nil {
 			o.absorb(&node, g, answers[m.Name].at)
 		}
@@ -122,8 +124,9 @@ func (o *overview) absorb(node *schema.NodeGlance, g *glance, at time.Time) {
 	node.State, node.Owned, node.Seats, node.CallsPerSecond, node.RSSBytes = g.State, g.Owned, g.Seats, g.CallsPerSecond, g.Process.RSSBytes
 	if !last.at.IsZero() && at.After(last.at) {
 		node.CPU = max(0, g.Process.CPUSeconds-last.cpuSeconds) / at.Sub(last.at).Seconds()
+		node.MovesPerSecond = float64(g.Moved-min(g.Moved, last.moved)) / at.Sub(last.at).Seconds()
 	}
-	last.at, last.cpuSeconds = at, g.Process.CPUSeconds
+	last.at, last.cpuSeconds, last.moved = at, g.Process.CPUSeconds, g.Moved
 	for _, second := range g.Seconds {
 		o.seconds.add(second)
 		last.Second = second.At

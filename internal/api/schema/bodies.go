@@ -110,6 +110,9 @@ type NodeGlance struct {
 	Owned          int64           `json:"owned"`
 	Seats          int64           `json:"seats"`
 	CallsPerSecond float64         `json:"calls_per_s"`
+	MovesPerSecond float64         `json:"moves_per_s"` // handoffs from it and takeovers by it
+	Cores          int             `json:"cores"`
+	MemoryMiB      int             `json:"memory_mib"`
 	CPU            float64         `json:"cpu"` // cores in use
 	RSSBytes       int64           `json:"rss_bytes"`
 }
