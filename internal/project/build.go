@@ -36,8 +36,10 @@ func Build(ctx context.Context, path string) (Built, error) {
 	case holds(path, ".go"):
 		// See reseed_wasip1.go in the SDK.
 		built.Module, err = compileGo(ctx, path, "tagalong_reseed", "-checklinkname=0")
+	case entryPoint(path) != "":
+		built.Module, err = compileScript(ctx, path)
 	default:
-		err = fmt.Errorf("%s is neither a .wasm file nor a folder with a function's source; `tagalong init DIR` makes one", path)
+		err = fmt.Errorf("%s is neither a .wasm file nor a folder with Go files, main.ts or main.js; `tagalong init DIR` makes one", path)
 	}
 	return built, err
 }

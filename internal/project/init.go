@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"tagalong/guest"
+	"tagalong/internal/quickjs"
 )
 
 // Each file has the suffix .tmpl, which hides it from Go's tools.
@@ -34,6 +35,13 @@ func Init(dir string) error {
 		}
 	}
 	files.add(templates, "templates/go", ".")
+	return files.write(dir)
+}
+
+// InitTypeScript is Init for a function in TypeScript.
+func InitTypeScript(dir string) error {
+	files := scaffold{path.Join(sdkDir, "tagalong.ts"): []byte(quickjs.SDK)}
+	files.add(templates, "templates/typescript", ".")
 	return files.write(dir)
 }
 

@@ -21,7 +21,7 @@ const (
 // scanPageBytes ends a page of a scan, whatever its limit.
 const scanPageBytes = 32 << 10
 
-// hostFunction is one import. In its signature i is an i32 and I an i64. It leaves its result in args[0].
+// hostFunction is one import, with its types as wasm.Signature spells them. It leaves its result in args[0].
 type hostFunction struct {
 	params, results string
 	call            func(in *instance, args []uint64)

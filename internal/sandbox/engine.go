@@ -9,6 +9,7 @@ import (
 	"github.com/tetratelabs/wazero/imports/wasi_snapshot_preview1"
 
 	"tagalong/internal/sandbox/meter"
+	"tagalong/internal/wasm"
 )
 
 // engine is one metered module as native code, linked to the host's functions.
@@ -58,7 +59,8 @@ func (e *engine) link(ctx context.Context) error {
 	}
 	platform := e.runtime.NewHostModuleBuilder(abiModule)
 	for name, f := range abi {
-		export(platform, name, valueTypes(f.params), valueTypes(f.results), f.call)
+		signature := wasm.Signature(f.params, f.results)
+		export(platform, name, signature.Params, signature.Results, f.call)
 	}
 	metering := e.runtime.NewHostModuleBuilder(meter.HostModule)
 	export(metering, meter.Checkpoint, nil, nil, (*instance).refuel)
@@ -76,11 +78,4 @@ func export(module wazero.HostModuleBuilder, name string, params, results []api.
 		in.charge(hostCallFuel)
 		call(in, args)
 	}), params, results).Export(name)
-}
-
-func valueTypes(signature string) (types []api.ValueType) {
-	for _, letter := range signature {
-		types = append(types, map[rune]api.ValueType{'i': api.ValueTypeI32, 'I': api.ValueTypeI64}[letter])
-	}
-	return types
 }

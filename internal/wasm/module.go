@@ -7,6 +7,7 @@ package wasm
 import (
 	"bytes"
 	"slices"
+	"strings"
 )
 
 // PageBytes is the unit in which memory grows.
@@ -45,6 +46,12 @@ type Module struct {
 
 // Type is a function's signature.
 type Type struct{ Params, Results []byte }
+
+// Signature makes a Type from letters: i for I32, I for I64, f for F32 and F for F64.
+func Signature(params, results string) Type {
+	letters := strings.NewReplacer("i", string(I32), "I", string(I64), "f", string(F32), "F", string(F64))
+	return Type{[]byte(letters.Replace(params)), []byte(letters.Replace(results))}
+}
 
 // Empty reports whether there are neither parameters nor results.
 func (t Type) Empty() bool { return len(t.Params)+len(t.Results) == 0 }
@@ -144,37 +151,58 @@ func (m *Module) AddGlobal(valueType byte) uint32 {
 func (m *Module) AddImports(imports ...Import) (first uint32) {
 	first = uint32(len(m.Imports))
 	m.Imports = append(m.Imports, imports...)
-	renumber := func(index *uint32) {
-		if *index >= first {
-			*index += uint32(len(imports))
+	m.renumber(func(index uint32) uint32 {
+		if index >= first {
+			index += uint32(len(imports))
 		}
-	}
+		return index
+	})
+	return first
+}
+
+// Supply replaces an import by a function that only traps, and gives its place in Functions. Functions are renumbered.
+func (m *Module) Supply(imported int) int {
+	replaced := m.Imports[imported]
+	m.Imports = slices.Delete(m.Imports, imported, imported+1)
+	supplied := m.AddFunction(Function{Name: replaced.Name, Type: replaced.Type, Body: Code{}.Op(Unreachable).Op(End)})
+	m.renumber(func(index uint32) uint32 {
+		if int(index) == imported {
+			return supplied
+		}
+		if int(index) > imported {
+			index--
+		}
+		return index
+	})
+	return len(m.Functions) - 1
+}
+
+// renumber rewrites every reference to a function.
+func (m *Module) renumber(to func(uint32) uint32) {
 	for i, f := range m.Functions {
 		body := make(Code, 0, len(f.Body)+8)
 		for in := range f.Body.Instructions() {
 			if in.Op == Call {
-				renumber(&in.Index)
-				body = body.Op(Call, in.Index)
+				body = body.Op(Call, to(in.Index))
 			} else {
 				body = append(body, in.Bytes...)
 			}
 		}
 		m.Functions[i].Body = body
 	}
-	for i := range m.Exports {
-		if m.Exports[i].Kind == FunctionExport {
-			renumber(&m.Exports[i].Index)
+	for i, export := range m.Exports {
+		if export.Kind == FunctionExport {
+			m.Exports[i].Index = to(export.Index)
 		}
 	}
 	for _, element := range m.Elements {
-		for i := range element.Functions {
-			renumber(&element.Functions[i])
+		for i, index := range element.Functions {
+			element.Functions[i] = to(index)
 		}
 	}
 	if m.Start != nil {
-		renumber(m.Start)
+		*m.Start = to(*m.Start)
 	}
-	return first
 }
 
 // LocalCount counts a function's parameters and local variables.

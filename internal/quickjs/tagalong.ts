@@ -1,0 +1,251 @@
+// The SDK for Tagalong functions in TypeScript and JavaScript.
+//
+// Every call starts from the memory that the script's top level left. Only what it stores through its Call lasts.
+// Handlers are synchronous. Arguments, results, stored values and messages are JSON.
+
+/** Which players may call a method. "own" is the player whose ID is the group's name, or its part before the first "/". */
+export type Access = "none" | "own" | "any";
+
+export interface Caller {
+  kind: "admin" | "player" | "group" | "timer";
+  /** A player's ID, a sender as FUNCTION/GROUP, or a timer's name. */
+  id: string;
+}
+
+export interface Method {
+  write: boolean;
+  players: Access;
+  handle(call: Call, argument: unknown): unknown;
+}
+
+export interface Definition {
+  consistency: "strict" | "bounded" | "causal";
+  /** How far the reads of a bounded group may lag. The default is 2000. */
+  boundMs?: number;
+  methods: Record<string, Method>;
+  /** Runs on a group before its first call under another version of the function. */
+  migrate?(call: Call, versions: { from: number; to: number }): void;
+}
+
+/** Thrown to refuse a call. The caller gets its message; for any other exception it also gets the stack. */
+export class Refusal extends Error {}
+
+/** Declares a method that changes nothing. The argument is whatever the caller sent: its type is not checked. */
+export function read<Argument>(players: Access, handle: (call: Call, argument: Argument) => unknown): Method {
+  return { write: false, players, handle };
+}
+
+/** Declares a method that may change state, send messages and set timers. */
+export function write<Argument>(players: Access, handle: (call: Call, argument: Argument) => unknown): Method {
+  return { write: true, players, handle };
+}
+
+/** Declares a function. */
+export function define(name: string, definition: Definition): void {
+  if (functions.has(name)) throw new Error(`function ${name} is defined twice`);
+  const methods = new Map(Object.entries(definition.methods));
+  if (definition.migrate) methods.set("$migrate", write("none", definition.migrate));
+  functions.set(name, { definition, methods });
+}
+
+/** One run of a method on one group. It reads its own writes, which take effect all together or not at all. */
+export class Call {
+  /** The name under which the function is deployed. */
+  get function(): string {
+    return input(Field.Function);
+  }
+
+  get group(): string {
+    return input(Field.Group);
+  }
+
+  get caller(): Caller {
+    return { kind: callerKinds[host(Op.CallerKind)]!, id: input(Field.CallerID) };
+  }
+
+  /** When the call began, in Unix milliseconds, as Date.now() also gives. */
+  get now(): number {
+    return host(Op.Now);
+  }
+
+  get<Value>(key: string): Value | undefined {
+    const length = host(Op.Get, text(key));
+    return length < 0 ? undefined : JSON.parse(host<string>(Op.TakeText, length));
+  }
+
+  /** Stores a key, for good or for lifetimeMs. */
+  put(key: string, value: unknown, lifetimeMs?: number): void {
+    if (value === undefined) throw new TypeError("undefined can't be stored: delete the key instead");
+    host(Op.Put, text(key), json(value), lifetimeMs === undefined ? 0 : Math.max(1, this.now + duration(lifetimeMs)));
+  }
+
+  delete(key: string): void {
+    host(Op.Delete, text(key));
+  }
+
+  /** Changes a counter, and gives its new value. In a causal group concurrent adds sum. */
+  add(key: string, n: number): number {
+    return exact(host(Op.Add, text(key), exact(n)));
+  }
+
+  /** Reads a counter. An absent one is zero. */
+  count(key: string): number {
+    const length = host(Op.Get, text(key));
+    if (length > 0) host(Op.TakeBuffer, length);
+    return counterAt(0, length);
+  }
+
+  /** Visits the values whose keys have a prefix, in the byte order of the keys' UTF-8. */
+  *scan<Value>(prefix: string, range: Range = {}): Generator<[key: string, value: Value]> {
+    for (const [key, value] of entries(prefix, range, textAt)) yield [key, JSON.parse(value)];
+  }
+
+  /** Visits the counters whose keys have a prefix. */
+  scanCounts(prefix: string, range: Range = {}): Generator<[key: string, count: number]> {
+    return entries(prefix, range, counterAt);
+  }
+
+  /** Has a write of another group called once this call has committed: exactly once, in the order sent, with no reply. */
+  send(fn: string, group: string, method: string, argument?: unknown): void {
+    host(Op.Send, text(fn), text(group), text(method), json(argument));
+  }
+
+  /** Sets a durable timer that calls one of this group's writes once. It replaces any timer of the same name. */
+  after(name: string, delayMs: number, method: string, argument?: unknown): void {
+    host(Op.SetTimer, text(name), text(method), json(argument), this.now + duration(delayMs), 0);
+  }
+
+  /** Sets a timer that repeats until it is cancelled. */
+  every(name: string, periodMs: number, method: string, argument?: unknown): void {
+    host(Op.SetTimer, text(name), text(method), json(argument), this.now + duration(periodMs), Math.max(1, periodMs));
+  }
+
+  cancelTimer(name: string): void {
+    host(Op.CancelTimer, text(name));
+  }
+}
+
+/** At most limit keys, none less than from. */
+export interface Range {
+  from?: string;
+  limit?: number;
+}
+
+declare global {
+  /** Writes to the function's log. */
+  var console: Record<"log" | "debug" | "info" | "warn" | "error", (...parts: unknown[]) => void>;
+}
+
+// The rest joins the above to the platform.
+
+// prettier-ignore
+const enum Op {
+  Input, CallerKind, Now, Get, Scan, Put, Delete, Add, Send, SetTimer, CancelTimer, Log, Result, Fail,
+  TakeBuffer, TakeText, BufferText, BufferI32, BufferI64, RandomI64,
+}
+
+// prettier-ignore
+const enum Field { Export, Method, Argument, Function, Group, CallerID }
+
+const platform = globalThis as unknown as {
+  __tagalong_host<Result = number>(op: Op, ...args: (string | number)[]): Result;
+  __tagalong_manifest(): void;
+  __tagalong_call(): void;
+  /** Where each line of the bundle came from, as lines of FILE:LINE. */
+  __tagalong_origins: string;
+};
+
+const host = platform.__tagalong_host;
+const functions = new Map<string, { definition: Definition; methods: Map<string, Method> }>();
+const callerKinds = ["admin", "player", "group", "timer"] as const;
+const call = new Call();
+
+const input = (field: Field) => host<string>(Op.TakeText, host(Op.Input, field));
+const json = (value: unknown) => JSON.stringify(value) ?? "";
+const textAt = (at: number, length: number) => host<string>(Op.BufferText, at, length);
+const counterAt = (at: number, length: number) => (length === 8 ? exact(host(Op.BufferI64, at)) : 0);
+const duration = (ms: number) => exact(Math.ceil(ms));
+
+function text(value: string): string {
+  if (typeof value !== "string") throw new TypeError(`a key or name must be a string, not ${typeof value}`);
+  return value;
+}
+
+function exact(n: number): number {
+  if (!Number.isSafeInteger(n)) throw new RangeError(`${n} is not an integer that JavaScript holds exactly`);
+  return n;
+}
+
+function* entries<Value>(prefix: string, range: Range, decode: (at: number, length: number) => Value): Generator<[string, Value]> {
+  let { from = "", limit = Infinity } = range;
+  for (let more = true; more && limit > 0; ) {
+    const length = host(Op.Scan, text(prefix), text(from), Math.min(limit, 256));
+    host(Op.TakeBuffer, length);
+    const page: [string, Value][] = []; // read whole, since the caller's loop may use the buffer
+    for (let at = 1; at < length; ) {
+      const keyLength = host(Op.BufferI32, at);
+      const valueLength = host(Op.BufferI32, at + 4);
+      from = textAt(at + 8, keyLength);
+      page.push([from, decode(at + 8 + keyLength, valueLength)]);
+      at += 8 + keyLength + valueLength;
+    }
+    more = page.length > 0 && (host(Op.BufferI32, 0) & 0xff) !== 0;
+    from += "\0";
+    limit -= page.length;
+    yield* page;
+  }
+}
+
+function parseArgument(): unknown {
+  try {
+    return JSON.parse(input(Field.Argument).replace(/^\uFEFF/, "") || "{}");
+  } catch (error) {
+    throw new Refusal(`bad argument: ${(error as Error).message}`);
+  }
+}
+
+function explain(error: unknown): string {
+  if (!(error instanceof Error)) return String(error);
+  if (error instanceof Refusal) return error.message;
+  const origins = platform.__tagalong_origins.split("\n");
+  return `${error}\n${error.stack ?? ""}`.replace(/bundle\.js:(\d+):\d+/g, (place, line) => origins[line - 1] || place);
+}
+
+platform.__tagalong_call = () => {
+  try {
+    const name = input(Field.Method);
+    const method = functions.get(input(Field.Export))?.methods.get(name);
+    if (!method) throw new Refusal(`there is no method ${name}`);
+    const result = method.handle(call, parseArgument());
+    if (result instanceof Promise) throw new Refusal("a handler can't be async: there is nothing to wait for");
+    host(Op.Result, json(result) || "{}");
+  } catch (error) {
+    host(Op.Fail, explain(error));
+  }
+};
+
+platform.__tagalong_manifest = () => {
+  const declare = ([name, { write, players }]: [string, Method]) => {
+    const access = ["none", "own", "any"].indexOf(players);
+    if (access < 0) throw new Error(`method ${name} must be declared by read or write, for "none", "own" or "any" players`);
+    return [name, { write, access }];
+  };
+  const manifests = [...functions].map(([name, { definition, methods }]) => [
+    name,
+    {
+      consistency: definition.consistency,
+      bound_ns: Math.round((definition.boundMs ?? 0) * 1e6),
+      methods: Object.fromEntries([...methods].map(declare)),
+    },
+  ]);
+  host(Op.Result, json(Object.fromEntries(manifests)));
+};
+
+// The engine's own generator was seeded before the snapshot, and would repeat itself in every call.
+Math.random = () => (host(Op.RandomI64) / 2 ** 64 + 1) % 1;
+
+function log(...parts: unknown[]): void {
+  host(Op.Log, parts.map((part) => (typeof part === "object" && !(part instanceof Error) ? json(part) : explain(part))).join(" "));
+}
+
+globalThis.console = { log, debug: log, info: log, warn: log, error: log };
