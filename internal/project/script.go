@@ -29,11 +29,11 @@ func entryPoint(dir string) string {
 }
 
 func compileScript(ctx context.Context, dir string) ([]byte, error) {
-	engine, err := readEngine(ctx, dir)
+	script, err := bundle(dir)
 	if err != nil {
 		return nil, err
 	}
-	script, err := bundle(dir)
+	engine, err := readEngine(ctx, dir)
 	if err != nil {
 		return nil, err
 	}

@@ -67,6 +67,7 @@ func (c cache) open(ctx context.Context, hash string, fetch func() ([]byte, erro
 		return fmt.Errorf("%q is not a module's hash", hash)
 	}
 	dir := filepath.Join(string(c), imageFormat+"-"+hash)
+	damaged, _ := os.Stat(dir) // if it is there, and the read fails
 	if read(dir) == nil {
 		_ = os.Chtimes(dir, time.Time{}, time.Now()) // for prune
 		return nil
@@ -78,29 +79,23 @@ func (c cache) open(ctx context.Context, hash string, fetch func() ([]byte, erro
 	if got := hashOf(binary); got != hash {
 		return fmt.Errorf("the bytes fetched for module %s have the hash %s", hash, got)
 	}
+	if err := c.build(ctx, binary, dir, damaged); err != nil {
+		return err
+	}
+	return read(dir)
+}
+
+// build makes an image, unless another process has done so while this one waited for the lock.
+func (c cache) build(ctx context.Context, binary []byte, dir string, damaged os.FileInfo) error {
 	unlock, err := c.lock(ctx)
 	if err != nil {
 		return err
 	}
-	// Another process may have built it meanwhile. Checking is quick, and reading is done after unlocking.
-	_, unusable := readMeta(dir)
-	if unusable == nil {
-		if unlock(); read(dir) == nil {
-			return nil
-		}
-		if unlock, err = c.lock(ctx); err != nil {
-			return err
-		}
-	}
 	defer unlock()
-	if err := c.build(ctx, binary, dir); err != nil {
-		return err
+	if present, err := os.Stat(dir); err == nil && !os.SameFile(present, damaged) {
+		return nil
 	}
-	c.prune()
-	return read(dir)
-}
-
-func (c cache) build(ctx context.Context, binary []byte, dir string) error {
+	defer c.prune()
 	draft := filepath.Join(string(c), "draft")
 	defer func() { _ = os.RemoveAll(draft) }()
 	if err := errors.Join(os.RemoveAll(draft), os.Mkdir(draft, 0o700)); err != nil {

@@ -9,7 +9,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"sync"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
@@ -40,8 +39,8 @@ type image struct {
 	limit    int   // of an instance's memory
 	bytes    int64 // an estimate of what it holds while idle
 
-	mu   sync.Mutex
-	idle []*instance
+	// Turns have an instance to themselves. It never grows, so a turn never waits for a new one.
+	inline, spare pool
 }
 
 // readMeta reads an image's description, and checks its files against it.
@@ -87,19 +86,22 @@ func openImage(ctx context.Context, dir string, limit int) (*image, error) {
 	}
 	const expansion = 6 // of a byte of code, decoded and compiled
 	im := &image{meta: m, engine: engine, snapshot: snapshot, limit: limit, bytes: int64(expansion*len(metered) + snapshot.Size())}
-	first, err := im.take()
+	im.inline, im.spare = make(pool, 1), make(pool, 1)
+	first, err := engine.instantiate(snapshot, limit)
 	if err != nil {
 		im.close()
 		return nil, err
 	}
-	im.give(first)
+	im.inline.give(first)
 	return im, nil
 }
 
 // close must follow the last call.
 func (im *image) close() {
-	for _, in := range im.idle {
-		in.close()
+	for _, idle := range []pool{im.inline, im.spare} {
+		if in := idle.take(); in != nil {
+			in.close()
+		}
 	}
 	im.engine.close()
 	im.snapshot.Close()
@@ -111,41 +113,45 @@ func (im *image) call(r run) report {
 	if !ok {
 		return failed(call.FunctionError, "the module has no function %q", r.inv.Code.Export)
 	}
-	in, err := im.take()
-	if err != nil {
-		return failed(call.Overloaded, "no room to run the function: %v", err)
+	idle := im.spare
+	if r.inline {
+		idle = im.inline
+	}
+	in := idle.take()
+	if in == nil {
+		var err error
+		if in, err = im.engine.instantiate(im.snapshot, im.limit); err != nil {
+			return failed(call.Overloaded, "no room to run the function: %v", err)
+		}
 	}
 	for i, global := range in.globals {
 		global.Set(im.Globals[i])
 	}
 	r.methods, r.ticks = manifest.Methods, im.Ticks
 	done := in.execute(in.entry, r)
-	im.give(in)
+	if in.grown || in.memory.Reset() != nil || !idle.give(in) {
+		in.close()
+	}
 	return done
 }
 
-func (im *image) take() (*instance, error) {
-	im.mu.Lock()
-	if last := len(im.idle) - 1; last >= 0 {
-		in := im.idle[last]
-		im.idle = im.idle[:last]
-		im.mu.Unlock()
-		return in, nil
+// pool holds instances that have been reset.
+type pool chan *instance
+
+func (p pool) take() *instance {
+	select {
+	case in := <-p:
+		return in
+	default:
+		return nil
 	}
-	im.mu.Unlock()
-	return im.engine.instantiate(im.snapshot, im.limit)
 }
 
-// give resets an instance and keeps it for the next call, or else closes it.
-func (im *image) give(in *instance) {
-	const maxIdle = 2 // one for turns, and one for workers
-	keep := !in.grown && in.memory.Reset() == nil
-	im.mu.Lock()
-	if keep = keep && len(im.idle) < maxIdle; keep {
-		im.idle = append(im.idle, in)
-	}
-	im.mu.Unlock()
-	if !keep {
-		in.close()
+func (p pool) give(in *instance) (kept bool) {
+	select {
+	case p <- in:
+		return true
+	default:
+		return false
 	}
 }

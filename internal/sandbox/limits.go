@@ -40,7 +40,7 @@ const (
 
 // A guest calls the host after each slice of fuel.
 const (
-	sliceFuel = 250_000
+	sliceFuel = 50_000
 	// A slice that seems longer than this was paused or descheduled, which is not the guest's fault.
-	maxSliceTime = 2 * time.Millisecond
+	maxSliceTime = 5 * time.Millisecond
 )

@@ -1,10 +1,6 @@
 package sandbox
 
-import (
-	"sync/atomic"
-
-	"tagalong/internal/function"
-)
+import "sync/atomic"
 
 // minModules stay loaded however small the budget, so that the functions in daily use don't push each other out.
 const minModules = 8
@@ -16,12 +12,8 @@ type module struct {
 	waiting []func(error)
 	lastUse uint64
 	running int
-	slow    map[method]bool // the methods whose last call was too large for a turn
+	slow    map[method]slowness
 }
-
-type method struct{ export, name string }
-
-func methodOf(inv *function.Invocation) method { return method{inv.Code.Export, inv.Method} }
 
 // Loaded reports whether the module can run at once.
 func (r *Runner) Loaded(hash string) bool {
@@ -50,7 +42,7 @@ func (r *Runner) Load(hash string, done func(error)) {
 		m.waiting = append(m.waiting, done)
 		return
 	}
-	m := &module{waiting: []func(error){done}, slow: map[method]bool{}}
+	m := &module{waiting: []func(error){done}, slow: map[method]slowness{}}
 	r.modules[hash] = m
 	r.background.Go(func() {
 		fetch := func() ([]byte, error) { return r.cfg.Fetch(r.ctx, hash) }

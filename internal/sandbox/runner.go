@@ -49,6 +49,7 @@ type Runner struct {
 	memoryLimit int // of one call
 	modules     map[string]*module
 	uses        uint64
+	epoch       time.Time
 	queue       queue
 
 	workers    chan struct{} // holds a token for each call that is computing
@@ -74,6 +75,7 @@ func New(cfg Config) (*Runner, error) {
 	r := &Runner{
 		cfg:         cfg,
 		memoryLimit: limit,
+		epoch:       time.Now(),
 		modules:     map[string]*module{},
 		queue:       queue{slots: max(2, min(int(cfg.MemoryBytes*3/4)/limit, 2*cfg.Workers))},
 		workers:     make(chan struct{}, cfg.Workers),
@@ -94,15 +96,18 @@ func (r *Runner) Close() {
 	clear(r.modules)
 }
 
-// Try runs a call within the turn, unless it is large or the last call of its method was.
+// Try runs a call within the turn, unless it proves large or its method has been slow lately.
 func (r *Runner) Try(inv *function.Invocation) (function.Outcome, bool) {
 	m := r.use(inv.Code.Module)
-	if m == nil || m.slow[methodOf(inv)] {
+	start := time.Since(r.epoch)
+	if m == nil || m.slow[methodOf(inv)].barred(start) {
 		return function.Outcome{}, false
 	}
 	done := m.image.call(run{inv: inv, inline: true})
+	if took := time.Since(r.epoch) - start; done.large || took > tryTime {
+		m.slow[methodOf(inv)] = m.slow[methodOf(inv)].overran(start, took, done.large)
+	}
 	if done.large {
-		m.slow[methodOf(inv)] = true
 		return function.Outcome{}, false
 	}
 	r.log(inv, done.output)
@@ -151,9 +156,7 @@ func (r *Runner) start(j *job) {
 		<-r.workers
 		r.post(func() {
 			m.running--
-			if delete(m.slow, methodOf(j.inv)); done.large {
-				m.slow[methodOf(j.inv)] = true
-			}
+			m.slow[methodOf(j.inv)] = slowness{done.large, m.slow[methodOf(j.inv)].paidAt}
 			r.finish(j, done)
 		})
 	})

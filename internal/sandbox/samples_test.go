@@ -84,9 +84,10 @@ const position = `,"lat":52.520008,"lon":13.404954}`
 func TestNearbyCostsWhatItReturns(t *testing.T) {
 	r := newRig(t, Config{})
 	r.fill("p/player-%06d", 20_000, position)
-	outcome, finished := r.Try(r.invocation(r.load(samples.Module()), "presence.nearby", `{"limit":20}`))
-	if !finished || strings.Count(string(outcome.Result), "lat") != 20 || r.state.visited != 20 {
-		t.Fatalf("finished %v after visiting %d keys: %s", finished, r.state.visited, outcome.Result)
+	hash := r.load(samples.Module())
+	outcome := r.modules[hash].image.call(run{inv: r.invocation(hash, "presence.nearby", `{"limit":20}`)})
+	if strings.Count(string(outcome.Result), "lat") != 20 || r.state.visited != 20 {
+		t.Fatalf("it visited %d keys for %s", r.state.visited, outcome.Result)
 	}
 }
 

@@ -11,6 +11,9 @@ func (m *Module) check() error {
 	if m.TableSize > maxTableSize {
 		return fmt.Errorf("its table has %d entries, and the limit is %d", m.TableSize, maxTableSize)
 	}
+	if len(m.Globals) > maxGlobals {
+		return fmt.Errorf("it has %d globals, and the limit is %d", len(m.Globals), maxGlobals)
+	}
 	functions := len(m.Imports) + len(m.Functions)
 	var r reader
 	for _, each := range m.Imports {
@@ -24,9 +27,11 @@ func (m *Module) check() error {
 	if m.Start != nil {
 		r.within(*m.Start, functions, "function")
 	}
+	filled := 0
 	for _, element := range m.Elements {
-		if int(element.Offset)+len(element.Functions) > int(m.TableSize) {
-			return errors.New("an element segment lies outside the table")
+		filled += len(element.Functions)
+		if max(filled, int(element.Offset)+len(element.Functions)) > int(m.TableSize) {
+			return errors.New("its element segments don't fit its table")
 		}
 		for _, index := range element.Functions {
 			r.within(index, functions, "function")

@@ -17,6 +17,7 @@ const PageBytes = 64 << 10
 const (
 	maxItems     = 200_000
 	maxTableSize = 200_000
+	maxGlobals   = 1_000
 	maxLocals    = 10_000
 	maxParams    = 128
 	maxResults   = 16

@@ -1,0 +1,69 @@
+package guesttest_test
+
+import (
+	"errors"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"tagalong/guest"
+	"tagalong/guest/guesttest"
+	"tagalong/guest/typed"
+)
+
+func do(action func(c *guest.Call)) guest.Handler {
+	return typed.Handler(func(c *guest.Call, _ typed.None) (int64, error) {
+		action(c)
+		return c.Count("n"), nil
+	})
+}
+
+func clock(name string) *guest.Function {
+	return guest.Define(name, guest.Strict).
+		Read("get", guest.AnyPlayer, do(func(*guest.Call) {})).
+		Read("cheat", guest.AnyPlayer, do(func(c *guest.Call) {
+			defer func() { _ = recover() }()
+			c.Add("n", 1)
+		})).
+		Write("tick", guest.NoPlayers, do(func(c *guest.Call) { c.Add("n", 1) })).
+		Write("start", guest.OwnPlayer, do(func(c *guest.Call) { c.Every("t", time.Second, "tick", nil) })).
+		Write("stop", guest.OwnPlayer, do(func(c *guest.Call) { c.CancelTimer("t") })).
+		Write("crash", guest.OwnPlayer, do(func(c *guest.Call) {
+			c.Add("n", 1)
+			c.Send(c.Function(), c.Group(), "tick", nil)
+			panic("spring broke")
+		}))
+}
+
+var (
+	first  = clock("clock")
+	second = clock("doubled").Migrate(func(c *guest.Call, from, to uint64) error {
+		if from != 1 || to != 2 {
+			return errors.New("from " + strconv.FormatUint(from, 10))
+		}
+		c.Add("n", c.Count("n"))
+		return nil
+	})
+)
+
+func TestTimersAndMigration(t *testing.T) {
+	w := guesttest.New(t, first)
+	w.Want("clock/a", "start", ``, "0")
+	w.Advance(3500 * time.Millisecond)
+	w.Want("clock/a", "stop", ``, "3")
+	w.Advance(time.Minute)
+	w.Deploy("clock", second)
+	w.Want("clock/a", "get", ``, "6")
+	w.Want("clock/a", "get", ``, "6")
+}
+
+func TestFailedCallsChangeNothing(t *testing.T) {
+	w := guesttest.New(t, first)
+	for method, want := range map[string]string{"crash": "spring broke", "cheat": "declared a read", "tick": "forbidden", "absent": "no method"} {
+		if _, err := w.CallAs("a", "clock/a", method, ``); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s gave %v", method, err)
+		}
+	}
+	w.Want("clock/a", "get", ``, "0")
+}

@@ -1,0 +1,107 @@
+package sandbox
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"tagalong/internal/function"
+	"tagalong/internal/wasm"
+	"tagalong/samples"
+)
+
+// numbered makes a module that answers with its number.
+func numbered(n int) []byte {
+	text := fmt.Sprint(n)
+	return handmade(wasm.Code{}.I32(1000).I32(int32(len(text))).Op(wasm.Call, resultImport), nil, func(m *wasm.Module) {
+		m.Data = append(m.Data, wasm.Data{Offset: 1000, Bytes: []byte(text)})
+	})
+}
+
+func TestNodesShareOneCache(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	var validations sync.WaitGroup
+	for range 8 {
+		validations.Go(func() {
+			if _, err := Validate(t.Context(), dir, numbered(1)); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	validations.Wait()
+	r, hash := newRig(t, Config{CacheDir: dir}), hashOf(numbered(1))
+	if err := r.tryLoad(hash); err != nil { // it has nothing to fetch
+		t.Fatal(err)
+	}
+	r.want(r.invocation(hash, "f.m", ""), "1")
+}
+
+func TestADamagedImageIsRebuilt(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	if _, err := Validate(t.Context(), dir, numbered(2)); err != nil {
+		t.Fatal(err)
+	}
+	var files []string
+	_ = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, _ error) error {
+		if entry.Type().IsRegular() && entry.Name() != "lock" {
+			files = append(files, path)
+		}
+		return nil
+	})
+	if len(files) < 4 {
+		t.Fatalf("the image holds only %q", files)
+	}
+	for _, file := range files {
+		if err := os.Truncate(file, 20); err != nil {
+			t.Fatal(err)
+		}
+		r := newRig(t, Config{CacheDir: dir})
+		r.want(r.invocation(r.load(numbered(2)), "f.m", ""), "2")
+		r.Close()
+	}
+}
+
+func TestLoadChecksWhatItFetches(t *testing.T) {
+	t.Parallel()
+	r, hash := newRig(t, Config{CacheDir: t.TempDir()}), hashOf(numbered(3))
+	r.uploads.Store(hash, numbered(4))
+	if err := r.tryLoad(hash); err == nil || !strings.Contains(err.Error(), "have the hash") || r.Loaded(hash) {
+		t.Fatalf("loading the wrong bytes gave %v", err)
+	}
+	r.want(r.invocation(r.load(numbered(3)), "f.m", ""), "3")
+}
+
+func TestOldModulesAreUnloadedAndComeBack(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Config{MemoryBytes: 1 << 20})
+	var calls []*function.Invocation
+	for n := range 3 * minModules {
+		calls = append(calls, r.invocation(r.load(numbered(n)), "f.m", ""))
+	}
+	for n, inv := range calls {
+		if r.want(inv, fmt.Sprint(n)); len(r.modules) > minModules {
+			t.Fatalf("%d modules are loaded", len(r.modules))
+		}
+	}
+}
+
+// BenchmarkLoad times what a node does at start, with the image in the cache.
+func BenchmarkLoad(b *testing.B) {
+	if _, err := Validate(b.Context(), sharedCache, samples.Module()); err != nil {
+		b.Fatal(err)
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		r := newRig(b, Config{})
+		if err := r.tryLoad(samples.Hash()); err != nil {
+			b.Fatal(err)
+		}
+		r.Close()
+	}
+}

@@ -1,0 +1,256 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/wasm"
+	"tagalong/samples"
+)
+
+// The functions of a handmade module.
+const (
+	resultImport = iota
+	inputImport
+	takeImport
+	randomImport
+	manifestFunction
+	callFunction
+	helperFunction
+)
+
+const handmadeManifest = `{"f":{"consistency":"strict","methods":{"m":{"write":true}}}}`
+
+// handmade makes a module whose one method, f.m, has this body. Its helper takes an i32, and it has one mutable i32.
+func handmade(body, helper wasm.Code, edits ...func(*wasm.Module)) []byte {
+	m := &wasm.Module{Types: []wasm.Type{{}}, Pages: 1, Data: []wasm.Data{{Bytes: []byte(handmadeManifest)}}}
+	for _, name := range []string{"result", "input", "take", "random"} {
+		m.Imports = append(m.Imports, wasm.Import{Module: abiModule, Name: name, Type: m.TypeIndex(wasm.Signature(abi[name].params, abi[name].results))})
+	}
+	m.Functions = []wasm.Function{
+		{Body: wasm.Code{}.I32(0).I32(int32(len(handmadeManifest))).Op(wasm.Call, resultImport).Op(wasm.End)},
+		{Name: "entry", Body: body.Op(wasm.End)},
+		{Name: "helper", Body: helper.Op(wasm.End), Type: m.TypeIndex(wasm.Signature("i", ""))},
+	}
+	m.Exports = []wasm.Export{{Name: manifestExport, Index: manifestFunction}, {Name: callExport, Index: callFunction}}
+	m.AddGlobal(wasm.I32)
+	for _, edit := range edits {
+		edit(m)
+	}
+	return m.Encode()
+}
+
+func forever(body wasm.Code) wasm.Code {
+	return append(wasm.Code{}.Begin(wasm.Loop, wasm.Void), body...).Op(wasm.Br, 0).Op(wasm.End)
+}
+
+func pages(n uint32) func(*wasm.Module) { return func(m *wasm.Module) { m.Pages = n } }
+
+func manifest(text string) func(*wasm.Module) {
+	return func(m *wasm.Module) {
+		m.Data[0].Bytes = []byte(text)
+		m.Functions[0].Body = wasm.Code{}.I32(0).I32(int32(len(text))).Op(wasm.Call, resultImport).Op(wasm.End)
+	}
+}
+
+type hostile struct {
+	module []byte
+	detail string
+}
+
+func hostileCalls() map[string]hostile {
+	var none wasm.Code
+	descend := none.Op(wasm.LocalGet, 0).I32(-1).Op(wasm.I32Add).Op(wasm.Call, helperFunction)
+	twice := append(none.Op(wasm.LocalGet, 0).Begin(wasm.If, wasm.Void), slices.Repeat(descend, 2)...).Op(wasm.End)
+	start := none.I32(100).Op(wasm.Call, helperFunction)
+	load := none.Op(wasm.LocalGet, 0).Op(wasm.I64Load, 0, 0)
+	wide := slices.Concat(slices.Repeat(load, 500), descend, slices.Repeat(none.Op(wasm.I64Add), 499)).Op(wasm.I32WrapI64).Op(wasm.GlobalSet, 0)
+	const outOfTime = "the function ran"
+	return map[string]hostile{
+		"endless loop":        {handmade(forever(nil), nil), outOfTime},
+		"call tree":           {handmade(start, twice), outOfTime},
+		"endless recursion":   {handmade(start, descend), "nest too deeply"},
+		"wide frames":         {handmade(none.I32(60000).Op(wasm.Call, helperFunction), wide), "nest too deeply"},
+		"growing memory":      {handmade(forever(none.I32(16).Op(wasm.MemoryGrow, 0).Op(wasm.Drop)), nil), "64 MiB of memory"},
+		"filling memory":      {handmade(forever(none.I32(0).I32(1).I32(32<<20).Op(wasm.MemoryFill, 0)), nil, pages(512)), outOfTime},
+		"working the host":    {handmade(forever(none.I32(0).I32(1<<16).Op(wasm.Call, randomImport)), nil), outOfTime},
+		"huge result":         {handmade(none.I32(0).I32(9<<20).Op(wasm.Call, resultImport), nil, pages(512)), "the result has"},
+		"pointer out of room": {handmade(none.I32(-1).I32(2).Op(wasm.Call, resultImport), nil), "outside its memory"},
+		"store out of room":   {handmade(start, none.I32(1<<16).I32(1).Op(wasm.I32Store, 0, 0)), "helper"},
+	}
+}
+
+func TestHostileCallsFail(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Config{})
+	for _, h := range hostileCalls() {
+		r.wantFailure(r.invocation(r.load(h.module), "f.m", ""), h.detail)
+	}
+}
+
+// BenchmarkHostile reports how long a hostile call holds the node's turn, and how long it lasts on a worker.
+func BenchmarkHostile(b *testing.B) {
+	r := newRig(b, Config{})
+	for name, h := range hostileCalls() {
+		hash := r.load(h.module)
+		b.Run(name, func(b *testing.B) {
+			var held time.Duration
+			for b.Loop() {
+				clear(r.modules[hash].slow)
+				inv, start := r.invocation(hash, "f.m", ""), time.Now()
+				r.Try(inv)
+				held += time.Since(start)
+				r.wantFailure(inv)
+			}
+			b.ReportMetric(float64(held.Microseconds())/float64(b.N), "µs-in-turn")
+		})
+	}
+}
+
+func TestNothingIsLeftForTheNextCall(t *testing.T) {
+	t.Parallel()
+	// It gives the global, the memory's size and the word at the address in its argument; then it changes all three.
+	const argument, out = 100, 104
+	address := wasm.Code{}.I32(argument).Op(wasm.I32Load, 0, 0)
+	body := wasm.Code{}.I32(2).Op(wasm.Call, inputImport).Op(wasm.Drop).I32(argument).Op(wasm.Call, takeImport).
+		I32(out).Op(wasm.GlobalGet, 0).Op(wasm.I32Store, 0, 0).I32(out).Op(wasm.MemorySize, 0).Op(wasm.I32Store, 0, 4).I32(out)
+	body = append(body, address...).Op(wasm.I32Load, 0, 0).Op(wasm.I32Store, 0, 8).I32(out).I32(12).Op(wasm.Call, resultImport)
+	body = append(body, address...).I32(-1).Op(wasm.I32Store, 0, 0).I32(7).Op(wasm.GlobalSet, 0)
+	for _, grow := range []int32{0, 1} {
+		r := newRig(t, Config{})
+		hash := r.load(handmade(body.I32(grow).Op(wasm.MemoryGrow, 0).Op(wasm.Drop), nil, pages(64)))
+		for i := range 3000 {
+			page := 1 + i/3%1023
+			r.want(r.invocation(hash, "f.m", string([]byte{0, byte(page << 4), byte(page >> 4), 0})), "\x00\x00\x00\x00\x40\x00\x00\x00\x00\x00\x00\x00")
+		}
+	}
+}
+
+func TestBacklogOfOneFunctionSparesAnother(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Config{Workers: 1})
+	spin, good := r.invocation(r.load(handmade(forever(nil), nil)), "f.m", ""), r.load(samples.Module())
+	codes := map[call.Code]int{}
+	for range maxWaitingPerFunction + 11 {
+		r.Run(spin, func(o function.Outcome) { codes[o.Err.Code]++ })
+	}
+	var outcome *function.Outcome
+	r.Run(r.invocation(good, "kv.add", `{"key":"k","n":1}`), func(o function.Outcome) { outcome = &o })
+	r.until(func() bool { return outcome != nil && codes[call.Overloaded] >= 10 && codes[call.FunctionError] > 0 })
+	if outcome.Err != nil || r.queue.waiting == 0 {
+		t.Fatalf("the other function gave %+v, and %d hostile calls still waited", outcome, r.queue.waiting)
+	}
+}
+
+func TestSlowMethodsStayOutOfTurnsUntilTheyRecover(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Config{})
+	dump := r.invocation(r.load(samples.Module()), "kv.dump", "")
+	r.fill("v/%06d", 20_000, "x")
+	if _, finished := r.Try(dump); finished {
+		t.Fatal("a large call ran within the turn")
+	}
+	r.state = state{}
+	if _, finished := r.Try(dump); finished {
+		t.Fatal("the method was tried again at once")
+	}
+	r.want(dump, `{"values":{},"counts":{}}`)
+	if _, finished := r.Try(dump); !finished {
+		t.Fatal("the method stayed out after a small call")
+	}
+}
+
+func TestOverrunsGetATwentiethOfTheTime(t *testing.T) {
+	var s slowness
+	if s.overran(0, time.Hour, false).barred(0) {
+		t.Error("one pause barred a method")
+	}
+	var held time.Duration
+	for now := time.Duration(0); now < time.Minute; now += 5 * time.Millisecond {
+		if !s.barred(now) {
+			s, held = s.overran(now, 5*time.Millisecond, false), held+5*time.Millisecond
+		}
+	}
+	if held < 3*time.Second || held > 3100*time.Millisecond {
+		t.Errorf("overruns held the node for %v of a minute", held)
+	}
+}
+
+func refusedModules() map[string]hostile {
+	var none wasm.Code
+	edited := func(edit func(*wasm.Module)) []byte { return handmade(nil, nil, edit) }
+	return map[string]hostile{
+		"not a module":       {[]byte("package main"), "not a WebAssembly module"},
+		"cut short":          {handmade(nil, nil)[:40], "cut short"},
+		"ill typed":          {handmade(none.Op(wasm.I32Add), nil), "i32.add"},
+		"growing its table":  {handmade(append(none.I32(1), 0xfc, 0x0f, 0), nil), "0xfc0f is not allowed"},
+		"setting its fuel":   {handmade(none.I64(1<<60).Op(wasm.GlobalSet, 1), nil), "there is no global 1"},
+		"skipping the meter": {handmade(none.Op(wasm.Call, manifestFunction).Op(wasm.Br, 1), nil), "there is no label 1"},
+		"huge table":         {edited(func(m *wasm.Module) { m.TableSize = 1 << 30 }), "its table has"},
+		"huge memory":        {edited(pages(2000)), "64 MiB"},
+		"huge frame":         {edited(func(m *wasm.Module) { m.Functions[1].Locals = []wasm.Locals{{Count: 1 << 31, Type: wasm.I64}} }), "locals"},
+		"unknown import":     {edited(func(m *wasm.Module) { m.Imports[0].Name = "launch" }), "launch"},
+		"later ABI":          {edited(func(m *wasm.Module) { m.Imports[0].Module = "tagalong_v2" }), "offers tagalong_v1"},
+		"no entry":           {edited(func(m *wasm.Module) { m.Exports = m.Exports[:1] }), "doesn't export tagalong_call"},
+		"endless start":      {handmade(forever(nil), nil, func(m *wasm.Module) { m.Start = new(uint32(callFunction)) }), "the function ran"},
+		"empty manifest":     {edited(manifest(`{}`)), "declares no function"},
+		"unknown level":      {edited(manifest(`{"f":{"consistency":"lax"}}`)), `"lax"`},
+		"reserved method":    {edited(manifest(`{"f":{"consistency":"strict","methods":{"$x":{}}}}`)), `"$x"`},
+		"open migration":     {edited(manifest(`{"f":{"consistency":"strict","methods":{"$migrate":{"write":true,"access":2}}}}`)), `"$migrate"`},
+	}
+}
+
+func wantRefusal(t *testing.T, name string, h hostile) {
+	_, err := Validate(t.Context(), sharedCache, h.module)
+	if refusal, ok := errors.AsType[*call.Error](err); !ok || refusal.Code != call.BadRequest || !strings.Contains(refusal.Detail, h.detail) {
+		t.Errorf("%s: got %v; want a refusal with %q", name, err, h.detail)
+	}
+}
+
+func TestBadModulesAreRefused(t *testing.T) {
+	t.Parallel()
+	for name, h := range refusedModules() {
+		wantRefusal(t, name, h)
+	}
+}
+
+func TestAModuleThatStallsTheCompilerIsRefused(t *testing.T) {
+	if slowdown > 1 {
+		t.Skip("the race detector multiplies the compiler's time and memory")
+	}
+	t.Parallel()
+	// Thousands of locals that are live across thousands of joins.
+	const locals, joins = 9000, 4000
+	body := slices.Repeat(wasm.Code{}.Op(wasm.LocalGet, 0).Begin(wasm.If, wasm.Void).Op(wasm.End), joins)
+	for local := range uint32(locals) {
+		body = body.Op(wasm.LocalGet, local).Op(wasm.GlobalSet, 0)
+	}
+	wantRefusal(t, "stall", hostile{handmade(nil, body, func(m *wasm.Module) {
+		m.Functions[2].Locals = []wasm.Locals{{Count: locals, Type: wasm.I32}}
+	}), "compiling it takes more than"})
+}
+
+// FuzzPrepare checks that no upload crashes the decoder or the meter, and that their output is well formed.
+func FuzzPrepare(f *testing.F) {
+	for _, modules := range []map[string]hostile{hostileCalls(), refusedModules()} {
+		for _, h := range modules {
+			f.Add(h.module)
+		}
+	}
+	f.Fuzz(func(t *testing.T, module []byte) {
+		metered, _, err := prepare(module)
+		if err != nil {
+			return
+		}
+		// The meter's three globals may pass a limit that the upload kept.
+		if _, err := wasm.Decode(metered); err != nil && !strings.Contains(fmt.Sprint(err), "the limit") {
+			t.Fatal(err)
+		}
+	})
+}
