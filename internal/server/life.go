@@ -11,6 +11,7 @@ import (
 
 	"tagalong/internal/api"
 	"tagalong/internal/call"
+	"tagalong/internal/console"
 	"tagalong/internal/env"
 	"tagalong/internal/loop"
 	"tagalong/internal/member"
@@ -62,7 +63,7 @@ func (p *process) newLife() (_ *life, err error) {
 		}
 	}()
 	shares := shareOut(p.cfg.Self)
-	l.api = api.New(api.Config{Self: p.cfg.Self, Host: l, Log: p.cfg.Log, Version: version.String()})
+	l.api = api.New(api.Config{Self: p.cfg.Self, Host: l, Log: p.cfg.Log, Version: version.String(), Console: console.Handler()})
 	if err := l.openStore(shares.store); err != nil {
 		return nil, err
 	}
