@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"tagalong/client"
 	"tagalong/internal/call"
 	"tagalong/internal/city"
-	"tagalong/internal/local"
 	"tagalong/internal/replay/outage"
 	"tagalong/internal/replay/report"
 )
@@ -16,9 +16,10 @@ func TestEachMissGetsItsCause(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	net := newNetwork(&local.Cluster{City: c, Nodes: make([]local.Node, len(c.Nodes))})
+	net := newNetwork(c)
 	cell := net.edges[0]
-	here, neighbour, regional := net.nodes[cell].Name, net.nodes[net.standby(cell)].Name, c.Nodes[0].Name
+	here, neighbour, regional := net.nodes[cell].Name, net.nodes[net.neighbour[cell]].Name, c.Nodes[0].Name
+	net.entries[cell] = []client.Entry{{Name: here}, {Name: neighbour}}
 	r := &run{net: net, plan: outage.Plan{
 		{Kind: outage.Pause, Nodes: []string{here}, From: 10 * time.Second, Until: 11 * time.Second},
 		{Kind: outage.Pause, Nodes: []string{neighbour}, From: 20 * time.Second, Until: 21 * time.Second},
@@ -39,7 +40,7 @@ func TestEachMissGetsItsCause(t *testing.T) {
 		res := &result{step: bump(nil, call.Group{Function: "kv"}), cell: cell, radio: 12 * ms, latency: 100 * ms}
 		res.reply.Entry, res.reply.Node = here, here
 		change(res)
-		if o := l.outcome(res, &account{level: call.Strict, owner: net.standby(cell)}); o.Cause != want {
+		if o := l.outcome(res, &account{level: call.Strict, owner: net.neighbour[cell]}); o.Cause != want {
 			t.Errorf("got %q, want %q", o.Cause, want)
 		}
 	}

@@ -86,7 +86,7 @@ func (r *run) readFinally() error {
 func (r *run) readGroup(group call.Group, a *account, kept bool, deadline time.Time) error {
 	entries := a.entries
 	if a.level == call.Causal {
-		entries = append(slices.Clone(entries), r.net.standby(entries[0]))
+		entries = append(slices.Clone(entries), r.net.neighbour[entries[0]])
 	}
 	for {
 		late := time.Now().After(deadline)

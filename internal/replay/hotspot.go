@@ -55,5 +55,5 @@ func (h *hotspot) play() {
 }
 
 func (h *hotspot) forcedMove(r *rand.Rand, _ time.Duration) (call.Group, int) {
-	return h.group(r.IntN(len(h.phones))), h.run.net.standby(h.cell)
+	return h.group(r.IntN(len(h.phones))), h.run.net.neighbour[h.cell]
 }

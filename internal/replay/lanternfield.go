@@ -331,6 +331,5 @@ func (l *lanternfield) continueTrades(before time.Duration) bool {
 // forcedMove sends an inventory to an edge next to its player, where it can still be on time.
 func (l *lanternfield) forcedMove(r *rand.Rand, _ time.Duration) (call.Group, int) {
 	p := l.players[r.IntN(len(l.players))]
-	nearby := l.run.net.nearby[p.cell.Load()]
-	return p.inventory, nearby[len(nearby)-1-r.IntN(max(len(nearby)-1, 1))]
+	return p.inventory, l.run.net.neighbour[p.cell.Load()]
 }

@@ -2,14 +2,16 @@ package replay
 
 import (
 	"cmp"
+	"context"
+	"fmt"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"tagalong/client"
-	"tagalong/internal/local"
+	"tagalong/internal/call"
+	"tagalong/internal/city"
 	"tagalong/internal/member"
 )
 
@@ -21,50 +23,64 @@ type network struct {
 	index      map[string]int
 	roundTrips [][]time.Duration
 	edges      []int
-	// For each node: itself and then its nearest neighbours in other domains, as a phone there would be told.
-	nearby  [][]int
-	entries [][]client.Entry
-	// For each node as an owner: the round trip to the nearest voter that it could have, and to the nearest regional.
+	// For each node: the nearest one in another domain, and the round trips to that and to the nearest regional.
+	neighbour             []int
 	nearQuorum, farQuorum []time.Duration
+	// For each node: itself, and then the entries that the cluster names for a phone there.
+	entries [][]client.Entry
 }
 
-func newNetwork(cluster *local.Cluster) *network {
-	nodes := cluster.City.Nodes
-	n := &network{nodes: nodes, index: map[string]int{}}
-	for i, node := range nodes {
+func newNetwork(c *city.City) *network {
+	n := &network{nodes: c.Nodes, index: map[string]int{}, entries: make([][]client.Entry, len(c.Nodes))}
+	for i, node := range c.Nodes {
 		n.index[node.Name] = i
 		if node.Kind == member.Edge {
 			n.edges = append(n.edges, i)
 		}
-		trips, kilometres, order := make([]time.Duration, len(nodes)), make([]float64, len(nodes)), make([]int, len(nodes))
-		near, far := time.Hour, time.Hour
-		for j, other := range nodes {
-			trips[j], kilometres[j], order[j] = cluster.City.RoundTrip(node, other), member.Kilometres(node.Lat, node.Lon, other.Lat, other.Lon), j
-			if other.Domain != node.Domain {
-				near = min(near, trips[j])
-				if other.Kind == member.Regional {
-					far = min(far, trips[j])
-				}
+		trips, neighbour, near, far := make([]time.Duration, len(c.Nodes)), i, time.Hour, time.Hour
+		for j, other := range c.Nodes {
+			if trips[j] = c.RoundTrip(node, other); other.Domain == node.Domain {
+				continue
+			}
+			if trips[j] < near {
+				neighbour, near = j, trips[j]
+			}
+			if other.Kind == member.Regional {
+				far = min(far, trips[j])
 			}
 		}
-		slices.SortFunc(order, func(a, b int) int {
-			return cmp.Or(cmp.Compare(trips[a], trips[b]), cmp.Compare(kilometres[a], kilometres[b]))
-		})
-		var nearby []int
-		var entries []client.Entry
-		for _, j := range slices.Insert(order, 0, i) {
-			if len(nearby) < entriesKnown && !slices.ContainsFunc(nearby, func(k int) bool { return nodes[k].Domain == nodes[j].Domain }) {
-				nearby, entries = append(nearby, j), append(entries, client.Entry{Name: nodes[j].Name, URL: cluster.Nodes[j].URL})
-			}
-		}
-		n.roundTrips, n.nearby, n.entries = append(n.roundTrips, trips), append(n.nearby, nearby), append(n.entries, entries)
+		n.roundTrips, n.neighbour = append(n.roundTrips, trips), append(n.neighbour, neighbour)
 		n.nearQuorum, n.farQuorum = append(n.nearQuorum, near), append(n.farQuorum, far)
 	}
 	return n
 }
 
+// learnEntries asks each node where a phone beside it should attach. That also refuses a cluster with a node out,
+// whose misses would be blamed on something else.
+func (r *run) learnEntries() error {
+	return r.eachNode(func(node int) error {
+		ctx, cancel := context.WithTimeout(r.ctx, call.DefaultTimeout)
+		defer cancel()
+		self := r.cluster.Nodes[node]
+		named, err := r.admins[node].Entries(ctx)
+		if err != nil {
+			return fmt.Errorf("a replay starts with every node running (see `tagalong status`), but %s gave: %w", self.Name, err)
+		}
+		entries := []client.Entry{{Name: self.Name, URL: self.URL}}
+		for _, entry := range named {
+			if other, known := r.net.index[entry.Name]; known && other != node && len(entries) < entriesKnown {
+				entries = append(entries, client.Entry{Name: entry.Name, URL: r.cluster.Nodes[other].URL})
+			}
+		}
+		r.net.entries[node] = entries
+		return nil
+	})
+}
+
 // standby is where a phone in a cell turns when the cell's own edge is out.
-func (n *network) standby(cell int) int { return n.nearby[cell][min(1, len(n.nearby[cell])-1)] }
+func (n *network) standby(cell int) int {
+	return n.index[n.entries[cell][min(1, len(n.entries[cell])-1)].Name]
+}
 
 // phone is one player's client, and the radio between it and its cell. It shares sockets with others, but no knowledge.
 type phone struct {

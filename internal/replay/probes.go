@@ -47,7 +47,7 @@ func (b *beat) keepTime(then func(player int, res *result)) {
 
 func (b *beat) forcedMove(r *rand.Rand, _ time.Duration) (call.Group, int) {
 	player := r.IntN(len(b.phones))
-	return b.group(player), b.run.net.standby(int(b.phones[player].cell.Load()))
+	return b.group(player), b.run.net.neighbour[b.phones[player].cell.Load()]
 }
 
 const (
@@ -66,7 +66,7 @@ type handoff struct {
 
 func newHandoff(r *run) workload {
 	cell := r.net.edges[0]
-	return &handoff{beat: newBeat(r, []int{cell}), owners: [2]int{cell, r.net.standby(cell)}}
+	return &handoff{beat: newBeat(r, []int{cell}), owners: [2]int{cell, r.net.neighbour[cell]}}
 }
 
 func (h *handoff) play() {

@@ -132,7 +132,7 @@ func newRun(ctx context.Context, cluster *local.Cluster, cfg Config) (*run, erro
 	if err != nil {
 		return nil, err
 	}
-	r := &run{Config: cfg, ctx: ctx, cluster: cluster, city: cluster.City, net: newNetwork(cluster), padding: newPadding(cfg.GroupBytes)}
+	r := &run{Config: cfg, ctx: ctx, cluster: cluster, city: cluster.City, net: newNetwork(cluster.City), padding: newPadding(cfg.GroupBytes)}
 	// Each run has groups of its own, so a cluster can be played again.
 	if r.id = strconv.FormatInt(time.Now().UnixMilli(), 36); !cfg.Start.IsZero() {
 		r.id = strconv.FormatInt(cfg.Start.UnixMilli(), 36)
@@ -142,7 +142,7 @@ func newRun(ctx context.Context, cluster *local.Cluster, cfg Config) (*run, erro
 	for _, node := range cluster.Nodes {
 		r.admins = append(r.admins, client.NewAdmin(node.URL, access))
 	}
-	if err := r.requireHealth(); err != nil {
+	if err := r.learnEntries(); err != nil {
 		return nil, err
 	}
 	var players *lanternfield
@@ -213,8 +213,9 @@ func (r *run) playTimed() error {
 	if !r.waitUntil(-lead / 2) {
 		return r.ctx.Err()
 	}
-	outer, cancel := r.ctx, func() {}
-	r.ctx, cancel = context.WithCancel(outer)
+	outer := r.ctx
+	playing, cancel := context.WithCancel(outer)
+	r.ctx = playing
 	defer func() { cancel(); r.ctx = outer }()
 	var tasks errgroup.Group
 	launch := func(task func() error) {

@@ -48,18 +48,6 @@ func (r *run) eachNode(visit func(node int) error) error {
 	return visits.Wait()
 }
 
-// requireHealth refuses a cluster with a node out, as the misses that it caused would be blamed on something else.
-func (r *run) requireHealth() error {
-	err := r.eachNode(func(node int) error {
-		_, err := r.status(r.ctx, node, false)
-		return err
-	})
-	if err != nil {
-		return fmt.Errorf("a replay starts with every node running (see `tagalong status`): %w", err)
-	}
-	return nil
-}
-
 // repaired says whether every node is ready and has no group to repair.
 func (r *run) repaired(ctx context.Context) bool {
 	return nil == r.eachNode(func(node int) error {
