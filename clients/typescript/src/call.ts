@@ -19,6 +19,7 @@ const defaultTimeoutMs = 5000;
 const longestAttemptMs = 60_000;
 /** Time past the deadline for an entry's own account of it to arrive, which may say that nothing was applied. */
 const graceMs = 250;
+const maxOpen = 3;
 const clockJumpMs = 10_000;
 
 /** One call: tried again, and at a second entry, under one request ID until it is answered or its time is up. */
@@ -59,28 +60,35 @@ export class Call<T> extends Operation {
     if (now >= this.retryAt && now < this.#deadline) {
       const next = routes.pick({ tiedTo: this.past.tiedTo, failedAt: this.failedAt, except: this.#open });
       if (next?.connection && this.#isWorthTrying(next, now)) void this.#attempt(next, next.connection);
+      // An entry and its standby may fail together, and neither report the other. Suspecting them brings in a spare.
+      else if (!next && this.#open.size > 1 && this.#allSilent(now)) routes.suspect(...this.#open.keys());
     }
     this.stepAt(Math.min(end, now < this.retryAt ? this.retryAt : now + routes.patienceMs));
   }
 
-  /** Another entry is tried if all that have the call are out, or the only one has been unusually silent. */
+  /** Another entry is tried if all that have the call are out, or unusually silent. */
   #isWorthTrying(next: Link, now: number): boolean {
     const { routes } = this.context;
-    const open = [...this.#open];
-    const best = Math.min(...open.map(([link]) => routes.condition(link)));
+    const best = Math.min(...[...this.#open.keys()].map((link) => routes.condition(link)));
     const out = best > Condition.cutOff || (best === Condition.cutOff && !this.past.causal);
     if (out) return routes.condition(next) < best;
-    return (
-      open.length === 1 &&
-      routes.condition(next) === Condition.fit &&
-      open.every(([link, askedAt]) => now - Math.max(askedAt, link.connection?.heardAt ?? 0) >= routes.patienceMs)
-    );
+    return routes.condition(next) === Condition.fit && this.#open.size < maxOpen && this.#allSilent(now);
+  }
+
+  /** Once several have the call, they have been pinged too, so any word at all shows that only the call is slow. */
+  #allSilent(now: number): boolean {
+    return [...this.#open].every(([link, askedAt]) => {
+      const heardAt = link.connection?.heardAt ?? 0;
+      if (this.#open.size > 1 && heardAt > askedAt) return false;
+      return now - Math.max(askedAt, heardAt) >= this.context.routes.patienceMs;
+    });
   }
 
   async #attempt(link: Link, connection: Connection): Promise<void> {
     const askedAt = performance.now();
     this.#open.set(link, askedAt);
     link.attempts++;
+    if (this.#open.size > 1) for (const asked of this.#open.keys()) asked.connection?.probe();
     const obstacle = this.past.isHeldBy(connection) ? undefined : await this.bringUnsaved(link, connection);
     const answer = this.finished ? undefined : (obstacle ?? (await this.#send(link, connection)));
     link.attempts--;

@@ -124,7 +124,7 @@ export class Client {
     return this.#finder.search(position);
   }
 
-  /** Names the entry, a standby in another domain and any spares. The last entry serves until the new one is connected. */
+  /** Names the entry, a standby and any spares. The last entry serves until the new one is connected. */
   setEntries(entries: readonly Entry[]): void {
     this.#finder.use(entries);
   }

@@ -87,10 +87,15 @@ export class Connection {
     return new Promise((resolve) => this.#pongs.set(this.#lastTag, resolve));
   }
 
+  /** Asks for a sign of life, unless one is awaited. */
+  probe(): void {
+    if (this.#pongs.size === 0) void this.ping();
+  }
+
   keepAlive(): void {
     if (performance.now() - this.#pingedAt < pingAfterMs) return;
     this.#pingedAt = performance.now();
-    void this.ping();
+    this.probe();
   }
 
   end(cause: TagalongError): void {

@@ -1,4 +1,4 @@
-import { JSONParse, JSONStringify } from "json-with-bigint";
+import { isInteger, parse, stringify } from "lossless-json";
 import { TagalongError } from "./error.js";
 import { fromUtf8, type Result, utf8 } from "./records.js";
 
@@ -17,6 +17,8 @@ export interface Reply<T = unknown> extends Result {
   readonly attempts: number;
 }
 
+const exactly = (digits: string) => (isInteger(digits) && !Number.isSafeInteger(+digits) ? BigInt(digits) : +digits);
+
 export function replyOf<T>(result: Result, id: string, entry: string, attempts: number): Reply<T> {
   let value: T | undefined;
   return {
@@ -26,7 +28,8 @@ export function replyOf<T>(result: Result, id: string, entry: string, attempts: 
     attempts,
     // Read on first use, so that a result need not be JSON.
     get value() {
-      if (value === undefined && result.bytes.length > 0) value = JSONParse(fromUtf8.decode(result.bytes));
+      if (value === undefined && result.bytes.length > 0)
+        value = parse(fromUtf8.decode(result.bytes), null, exactly) as T;
       return value as T;
     },
   };
@@ -48,7 +51,7 @@ export function prepare(method: string, argument: unknown, id = ""): Uint8Array 
     throw new TagalongError("too_large", `the request ID is larger than ${maxIdBytes} bytes`);
   }
   // Bytes are copied, because a retry must send what the first attempt did.
-  const bytes = argument instanceof Uint8Array ? new Uint8Array(argument) : utf8.encode(JSONStringify(argument ?? {}));
+  const bytes = argument instanceof Uint8Array ? new Uint8Array(argument) : utf8.encode(stringify(argument ?? {}));
   if (bytes.length > maxArgumentBytes) {
     throw new TagalongError("too_large", `the argument is larger than ${maxArgumentBytes} bytes`);
   }

@@ -75,9 +75,11 @@ export class Routes {
     [this.#listed, this.#leaving, this.home] = [[], [], undefined];
   }
 
-  suspect(link: Link): void {
-    link.suspectUntil = performance.now() + suspectForMs;
-    this.steer();
+  suspect(...links: Link[]): void {
+    const now = performance.now();
+    const fresh = links.some((link) => link.suspectUntil <= now);
+    for (const link of links) link.suspectUntil = now + suspectForMs;
+    if (fresh) this.steer();
   }
 
   condition(link: Link): number {

@@ -1,0 +1,15 @@
+import { defineConfig } from "vitest/config";
+
+// Tests wait on conditions, and allow for a busy machine.
+const patienceMs = 90_000;
+
+export default defineConfig({
+  test: {
+    include: ["{clients,examples,internal}/**/test/*.test.ts"],
+    globalSetup: "internal/webtest/build.ts",
+    fileParallelism: false, // each file runs a cluster
+    testTimeout: 2 * patienceMs,
+    hookTimeout: 2 * patienceMs,
+    expect: { poll: { timeout: patienceMs }, requireAssertions: true },
+  },
+});
