@@ -16,7 +16,7 @@ const heat = Array.from({ length: (heatStops.length - 1) * heatSteps }, (_, i) =
 
 /** @param {Node[]} nodes @param {Layout} layout @param {Camera} camera */
 export function drawCells(nodes, layout, camera) {
-  const { pen, width, height } = surface("cells");
+  const { pen } = surface("cells");
   const cellPixels = layout.spacing * camera.scale;
   const edges = nodes.filter((node) => node.kind === "edge");
   // The floors keep an idle cluster dark and small.
@@ -25,9 +25,7 @@ export function drawCells(nodes, layout, camera) {
   const shown = nodes.flatMap((node) => {
     const place = layout.places.get(node.name);
     if (!place) return [];
-    const at = camera.toScreen(place);
-    const inView = Math.abs(at.x - width / 2) < width / 2 + cellPixels * 4 && Math.abs(at.y - height / 2) < height;
-    return inView || cellPixels > height ? [{ node, at, cell: place.cell, fault: faultOf(node) }] : [];
+    return [{ node, at: camera.toScreen(place), cell: place.cell, fault: faultOf(node) }];
   });
   /** @param {Point[]} cell */
   const outline = (cell) => {
@@ -47,7 +45,7 @@ export function drawCells(nodes, layout, camera) {
 
   const largest = Math.min(13, cellPixels / 4.5);
   pen.textAlign = "center";
-  for (const { node, at, cell, fault } of shown.toSorted((a, b) => a.node.kind.localeCompare(b.node.kind))) {
+  for (const { node, at, cell, fault } of shown) {
     const regional = node.kind === "regional";
     const colour = fault ? colours[fault.tone] : regional ? colours.regional : colours.text;
     const radius = regional ? Math.max(4, largest * 0.75) : largest * (0.25 + 0.75 * Math.sqrt(node.owned / fullest));
@@ -73,7 +71,7 @@ export function drawCells(nodes, layout, camera) {
     if (regional) pen.stroke();
     if (cellPixels > 64) {
       pen.fillStyle = fault || regional ? colour : "#dbe5ffb0";
-      pen.fillText(node.name, at.x, regional ? at.y - radius - 5 : at.y + radius + 13);
+      pen.fillText(node.name, at.x, at.y + radius + 13);
     }
   }
 

@@ -21,7 +21,7 @@ export function layOut(nodes, aspect) {
     return { name, ...survey(own) };
   });
   const width = Math.max(...towns.map((town) => town.box.width)) * 1.06;
-  const height = Math.max(...towns.map((town) => town.box.height)) * 1.14;
+  const height = Math.max(...towns.map((town) => town.box.height)) * 1.08;
   const rowsOf = (/** @type {number} */ columns) => Math.ceil(towns.length / columns);
   const scales = towns.map((_, i) => Math.min(aspect / ((i + 1) * width), 1 / (rowsOf(i + 1) * height)));
   const columns = scales.indexOf(Math.max(...scales)) + 1;
@@ -40,36 +40,36 @@ export function layOut(nodes, aspect) {
   return { places, metros, whole, spacing: Math.min(...towns.map((town) => town.spacing)) };
 }
 
-/** Lays out one metro. @param {Node[]} nodes */
+/** Lays out one metro. Its regionals stand in a row below it: they serve no cell, and would hide the edges that do. @param {Node[]} nodes */
 function survey(nodes) {
   const { lat, lon } = /** @type {Node} */ (nodes[0]);
-  const east = (/** @type {Node} */ node) => ((node.lon - lon + 540) % 360) - 180;
-  /** @type {(Point & {node: Node})[]} */
-  const sites = [];
-  for (const node of nodes) {
-    const x = east(node) * kmPerDegree * Math.cos((lat * Math.PI) / 180);
-    sites.push(apart({ node, x, y: (lat - node.lat) * kmPerDegree }, sites));
+  /** @type {(Point & {name: string})[]} */
+  const edges = [];
+  for (const node of nodes.filter((node) => node.kind === "edge")) {
+    const x = (((node.lon - lon + 540) % 360) - 180) * kmPerDegree * Math.cos((lat * Math.PI) / 180);
+    edges.push(apart({ name: node.name, x, y: (lat - node.lat) * kmPerDegree }, edges));
   }
-  const edges = sites.filter((site) => site.node.kind === "edge");
   const gaps = edges.map((a) => Math.min(...edges.map((b) => (a === b ? Infinity : distance(a, b)))));
   const median = gaps.sort((a, b) => a - b)[gaps.length >> 1] ?? Infinity;
-  const spacing = Number.isFinite(median) ? median : 1;
-  const places = new Map(
-    sites.map((site) => {
-      const cell = site.node.kind === "edge" ? cellOf(site, edges, 0.8 * spacing) : [];
-      return [site.node.name, { x: site.x, y: site.y, cell }];
-    }),
-  );
-  const [xs, ys] = [sites.map((site) => site.x), sites.map((site) => site.y)];
-  const [left, right, top, bottom] = [Math.min(...xs), Math.max(...xs), Math.min(...ys), Math.max(...ys)];
-  const margin = 1.6 * spacing;
-  const box = {
-    x: (left + right) / 2,
-    y: (top + bottom) / 2,
-    width: right - left + margin,
-    height: bottom - top + margin,
-  };
+  const spacing = Number.isFinite(median) ? median : 5;
+  const places = new Map(edges.map((site) => [site.name, { ...site, cell: cellOf(site, edges, 0.8 * spacing) }]));
+
+  const ground = boxAround(edges.length > 0 ? edges : [{ x: 0, y: 0 }], 1.6 * spacing);
+  const regionals = nodes.filter((node) => node.kind === "regional");
+  const y = ground.y + ground.height * 0.57;
+  regionals.forEach(({ name }, i) => {
+    const x = ground.x + (ground.width * (i - (regionals.length - 1) / 2)) / (regionals.length + 3);
+    places.set(name, { name, x, y, cell: [] });
+  });
+  const box = { ...ground, y: ground.y + ground.height * 0.05, height: ground.height * 1.1 };
   return { places, box, spacing };
+}
+
+/** @param {Point[]} points @param {number} margin */
+function boxAround(points, margin) {
+  const [xs, ys] = [points.map((p) => p.x), points.map((p) => p.y)];
+  const [left, right, top, bottom] = [Math.min(...xs), Math.max(...xs), Math.min(...ys), Math.max(...ys)];
+  return { x: (left + right) / 2, y: (top + bottom) / 2, width: right - left + margin, height: bottom - top + margin };
 }
 
 /** Nodes that share a rack share a position, so later ones step aside along a spiral. @template {Point} P @param {P} site @param {Point[]} others */
