@@ -1,0 +1,219 @@
+// All that the game asks of Tagalong. The other files only draw it and steer.
+
+import { Client, type Group, type Position, type Reply, TagalongError } from "@tagalong/client";
+import type { Login, Mast } from "../login.js";
+import { blockMetres, cornerOf, distance, Ground, type Point, squareOf, squaresInSight } from "./ground.js";
+
+export const colours = { amber: "#ffc14d", jade: "#5eeaa8", rose: "#ff7a9c" };
+export type Colour = keyof typeof colours;
+const teams = ["moths", "fireflies"];
+
+export interface Lantern extends Point {
+  square: string;
+  spot: number;
+  colour: Colour;
+}
+
+export interface Neighbour extends Point {
+  player: string;
+}
+
+export interface Trade {
+  state: "offered" | "accepted" | "done" | "cancelled" | "refused";
+  from: string;
+  to: string;
+  give: string;
+  give_n: number;
+  want: string;
+  want_n: number;
+}
+
+interface Square {
+  lanterns: Lantern[];
+  neighbours: Neighbour[];
+  leave: () => void;
+}
+
+const reachMetres = 20;
+const reportEveryMs = 250;
+/** Presence expires, so even a player who stands still must say so. */
+const remindEveryMs = 60_000;
+
+export class Game {
+  readonly me: Point = { x: 1030 + 65 * Math.random(), y: 1000 };
+  readonly ground: Ground;
+  readonly scores = new Map(teams.map((team) => [team, 0]));
+  readonly trades = new Map<string, Trade>();
+  satchel: Record<string, number> = {};
+  /** Where the satchel last answered from, and how long that took. */
+  trip: { entry: string; node: string; ms: number } | undefined;
+  onNews: (text: string) => void = () => {};
+
+  readonly #squares = new Map<string, Square>();
+  readonly #reaching = new Set<string>();
+  readonly #knownTrades = new Set<string>();
+  #reported: (Point & { at: number }) | undefined;
+
+  static async join(player: string, team: string): Promise<Game> {
+    const logIn = async (): Promise<Login> => {
+      const response = await fetch(`/login?${new URLSearchParams({ player })}`, { method: "POST" });
+      if (!response.ok) throw new Error(await response.text());
+      return response.json();
+    };
+    const { masts } = await logIn();
+    const urls = masts.map((mast) => mast.url);
+    const client = await Client.connect({ urls, token: async () => (await logIn()).token });
+    return new Game(client, player, team, masts);
+  }
+
+  private constructor(
+    private readonly client: Client,
+    readonly player: string,
+    readonly team: string,
+    readonly masts: Mast[],
+  ) {
+    this.ground = new Ground(masts);
+  }
+
+  get lanterns(): Lantern[] {
+    return [...this.#squares.values()].flatMap((square) => square.lanterns);
+  }
+
+  get neighbours(): Neighbour[] {
+    const all = [...this.#squares.values()].flatMap((square) => square.neighbours);
+    return [...new Map(all.map((other) => [other.player, other])).values()].filter((n) => n.player !== this.player);
+  }
+
+  start(): void {
+    const satchel = this.client.group("inventory", this.player);
+    this.#watch<{ items: Record<string, number> }>(satchel, "list", ({ items }) => {
+      this.satchel = items;
+    });
+    for (const team of teams) {
+      this.#watch<{ total: number }>(this.client.group("score", team), "get", ({ total }) =>
+        this.scores.set(team, total),
+      );
+    }
+    this.#watch<{ trade: string }[]>(this.client.group("mailbox", this.player), "list", (offers) => {
+      for (const { trade } of offers) this.#followTrade(trade);
+    });
+    this.#every(reportEveryMs, () => this.client.moveTo(this.ground.positionOf(this.me)));
+    this.#every(reportEveryMs, () => this.#report());
+    // Only to show where the satchel is, and how near.
+    this.#every(1000, async () => {
+      const began = performance.now();
+      const { entry, node } = await satchel.call("list");
+      this.trip = { entry, node, ms: performance.now() - began };
+    });
+  }
+
+  /** Watches the squares that have come into sight, and lets the others go. */
+  lookAround(): void {
+    const inSight = squaresInSight(this.me);
+    for (const [name, square] of this.#squares) {
+      if (inSight.has(name)) continue;
+      square.leave();
+      this.#squares.delete(name);
+    }
+    for (const name of inSight) if (!this.#squares.has(name)) this.#squares.set(name, this.#enter(name));
+  }
+
+  pickUp(): void {
+    for (const { square, spot } of this.lanterns.filter((lantern) => distance(lantern, this.me) < reachMetres)) {
+      const key = `${square}/${spot}`;
+      if (this.#reaching.has(key)) continue;
+      this.#reaching.add(key);
+      this.client
+        .group("field", square)
+        .call<Lantern>("take", { spot, team: this.team })
+        .then(({ value }) => this.onNews(`One ${value.colour} lantern for the ${this.team}`), this.#complain)
+        .finally(() => setTimeout(() => this.#reaching.delete(key), 5000));
+    }
+  }
+
+  offer(to: string, give: string, want: string): void {
+    const trade = crypto.randomUUID();
+    const terms = { from: this.player, to, give, give_n: 1, want, want_n: 1 };
+    (async () => {
+      await this.client.group("trade", trade).call("offer", terms);
+      this.#followTrade(trade);
+      await this.client.group("mailbox", to).call("post", { trade });
+    })().catch(this.#complain);
+  }
+
+  answer(trade: string, method: "accept" | "cancel"): void {
+    this.client.group("trade", trade).call(method).catch(this.#complain);
+  }
+
+  /** If this doesn't get through, the player fades when its presence expires. */
+  leave(): void {
+    if (this.#reported) this.#presence(this.#reported).call("leave", { player: this.player }).catch(this.#complain);
+  }
+
+  #presence(at: Point): Group {
+    return this.client.group("presence", `lanternfield/${squareOf(at)}`);
+  }
+
+  #enter(name: string): Square {
+    const corner = cornerOf(name);
+    const [field, presence] = [this.client.group("field", name), this.#presence(corner)];
+    const square: Square = { lanterns: [], neighbours: [], leave: () => {} };
+    const stops = [
+      this.#watch<{ spot: number; east: number; south: number; colour: Colour }[]>(field, "lanterns", (lit) => {
+        square.lanterns = lit.map(({ spot, east, south, colour }) => {
+          return { square: name, spot, colour, x: corner.x + east * blockMetres, y: corner.y + south * blockMetres };
+        });
+      }),
+      this.#watch<{ players: (Position & { player: string })[] }>(presence, "nearby", ({ players }) => {
+        square.neighbours = players.map((other) => ({ player: other.player, ...this.ground.pointOf(other) }));
+      }),
+    ];
+    square.leave = () => {
+      for (const stop of stops) stop();
+    };
+    return square;
+  }
+
+  async #report(): Promise<void> {
+    const [last, now] = [this.#reported, { ...this.me, at: Date.now() }];
+    if (last && distance(last, now) === 0 && now.at - last.at < remindEveryMs) return;
+    await this.#presence(now).call("update", { player: this.player, ...this.ground.positionOf(now) });
+    if (last && squareOf(last) !== squareOf(now)) this.leave();
+    this.#reported = now;
+  }
+
+  #followTrade(name: string): void {
+    if (this.#knownTrades.has(name)) return;
+    this.#knownTrades.add(name);
+    const stop = this.#watch<Trade>(this.client.group("trade", name), "get", (trade) => {
+      if (trade.state === "offered" || trade.state === "accepted") {
+        this.trades.set(name, trade);
+        return;
+      }
+      stop();
+      if (this.trades.delete(name) || trade.from === this.player) {
+        this.onNews(`The trade ${trade.state === "refused" ? "failed: a lantern was missing" : `is ${trade.state}`}`);
+      }
+    });
+  }
+
+  /** Gives a way to stop, after which the group no longer follows this player. */
+  #watch<T>(group: Group, method: string, show: (value: T) => void): () => void {
+    const stopper = new AbortController();
+    const replies: AsyncIterable<Reply<T>> = group.watch(method, {}, { signal: stopper.signal });
+    (async () => {
+      for await (const { value } of replies) show(value);
+      group.forget();
+    })().catch(this.#complain);
+    return () => stopper.abort();
+  }
+
+  async #every(pauseMs: number, task: () => Promise<void>): Promise<never> {
+    for (;;) {
+      await task().catch(this.#complain);
+      await new Promise((resolve) => setTimeout(resolve, pauseMs));
+    }
+  }
+
+  readonly #complain = (error: Error) => this.onNews(error instanceof TagalongError ? error.detail : error.message);
+}

@@ -1,0 +1,77 @@
+import { fileURLToPath } from "node:url";
+import type { Page } from "playwright-core";
+import { beforeAll, expect, test } from "vitest";
+import { useBrowser, useSite } from "../../../internal/webtest/browser.js";
+import { useCluster } from "../../../internal/webtest/cluster.js";
+
+const root = fileURLToPath(new URL("..", import.meta.url));
+const cluster = useCluster();
+const open = useBrowser();
+const site = useSite(root);
+
+beforeAll(async () => {
+  process.env.TAGALONG_DIR = cluster.dir;
+  for (const name of ["field", "mailbox"]) await cluster.run("deploy", `${root}functions/${name}`);
+});
+
+async function join(player: string, team: string): Promise<Page> {
+  const page = await open(site());
+  await page.getByLabel("Name").fill(player);
+  await page.getByLabel("Team").selectOption(team);
+  await page.getByRole("button", { name: "Play" }).click();
+  return page;
+}
+
+/** Reads a panel's figures by their labels. */
+async function figures(page: Page, panel: string): Promise<Record<string, number>> {
+  const rows = await page.locator(`#${panel} li`).allInnerTexts();
+  return Object.fromEntries(rows.map((row) => row.split("\n")).map(([label, n]) => [label, Number(n)]));
+}
+
+const total = (counts: Record<string, number>) => Object.values(counts).reduce((a, b) => a + b, 0);
+
+async function gather(page: Page): Promise<void> {
+  const held = async () => total(await figures(page, "satchel"));
+  await page.getByText("You are on").waitFor();
+  const before = await held();
+  await expect.poll(() => page.keyboard.press("l").then(held)).toBeGreaterThan(before);
+}
+
+test("a bad name is refused with its cause", async () => {
+  const page = await join("a/b", "moths");
+  await expect.poll(() => page.locator("#news").innerText()).toContain('no "/"');
+});
+
+test("neighbours see each other and trade", async () => {
+  const name = "<i>Ann & 🏮";
+  const grant = (player: string, item: string) =>
+    cluster.admin("POST", `call/inventory/${encodeURIComponent(player)}/grant`, { item, n: 100 });
+  await Promise.all([grant(name, "jade"), grant("bob", "rose")]);
+  const [ann, bob] = await Promise.all([join(name, "moths"), join("bob", "moths")]);
+
+  await ann.getByLabel("Neighbours").selectOption("bob");
+  await ann.getByLabel("Give one").selectOption("jade");
+  await ann.getByLabel("Get one").selectOption("rose");
+  await ann.getByRole("button", { name: "Offer" }).click();
+  await bob.getByText(`${name} offers 1 jade for 1 rose`).getByRole("button", { name: "Accept" }).click();
+
+  await expect.poll(() => figures(ann, "satchel")).toEqual({ amber: 0, jade: 99, rose: 1 });
+  await expect.poll(() => figures(bob, "satchel")).toEqual({ amber: 0, jade: 1, rose: 99 });
+  await expect.poll(() => ann.locator("#trades li").count()).toBe(0);
+});
+
+test("a player gathers, rides to another cell, and gathers on when its mast dies", async () => {
+  const page = await join("cy", "fireflies");
+  const entry = async () => (await page.locator("#network").innerText()).match(/You are on (\S+)\./)?.[1];
+  await gather(page);
+  const first = await entry();
+
+  await page.locator("#metro").click({ position: { x: 40, y: 110 } });
+  await expect.poll(entry).not.toBe(first);
+  await gather(page);
+
+  await cluster.run("fault", "kill", (await entry()) ?? "");
+  await gather(page);
+  const unscored = async () => total(await figures(page, "satchel")) - ((await figures(page, "scores")).fireflies ?? 0);
+  await expect.poll(unscored).toBe(0);
+});

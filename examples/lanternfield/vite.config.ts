@@ -1,0 +1,4 @@
+import { defineConfig } from "vite";
+import { login } from "./login.js";
+
+export default defineConfig({ plugins: [login()] });
