@@ -72,7 +72,7 @@ func (g *generator) statements() {
 }
 
 func (g *generator) statement() {
-	switch g.choose(10) {
+	switch g.choose(11) {
 	case 0:
 		length := g.choose(256) * 4
 		g.change(work, length)
@@ -111,7 +111,12 @@ func (g *generator) statement() {
 		g.whileRepeating(func() {
 			g.code = g.code.I32(int32(g.choose(functions))).Op(wasm.CallIndirect, 0, 0).Op(wasm.GlobalSet, trace)
 		})
-	case 9:
+	case 9: // many short stretches, each left by a branch
+		stretch := append(wasm.Code{}.Begin(wasm.Block, wasm.Void), slices.Repeat(wasm.Code{}.Op(wasm.Nop), 100)...).Op(wasm.Br, 0).Op(wasm.End)
+		count := g.choose(128)
+		g.change(work, 100*count)
+		g.code = append(g.code, slices.Repeat(stretch, count)...)
+	case 10:
 		length := g.choose(256) * 8
 		g.change(work, length/4)
 		g.code = g.code.I32(0).Op(wasm.GlobalGet, trace).I32(int32(length)).Op(wasm.MemoryFill, 0).

@@ -1,0 +1,3 @@
+module guestreset
+
+go 1.26

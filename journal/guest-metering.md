@@ -1,0 +1,47 @@
+# Stopping a guest, and running it within the node's turn
+
+## The problem
+Go can't preempt compiled guest code, and wazero's own deadline check misses call trees without loops. The node has one thread, and handing a 6 µs call to another goroutine and back
+would take it out of its turn. So calls should run inline, yet a hostile one must not hold the node.
+
+## Metering
+The module is rewritten to count fuel and stack, and to call the host every 50,000 units. µs per whole call, median (range) of five interleaved runs of `-bench Try` on a busy shared machine:
+
+| Charging | `kv.add` | `nearby` of 20 | `nearby` of 200 |
+| --- | --- | --- | --- |
+| None (unsafe) | 6.6 (6.0-8.2) | 23 (20-24) | 81 (67-94) |
+| At every branch, label and return | 7.0 (7.0-7.9) | 31 (25-39) | 108 (88-136) |
+| **When some path has run 128 instructions uncharged** | **6.8 (6.2-7.6)** | **25 (24-39)** | **86 (81-89)** |
+
+The loser is one more condition in `rewriter.instruction`. The winner carries a debt along branches while it rewrites, so fuel is right only within a constant factor, which is enough for a limit.
+Charging a loop's whole body at its head is simpler still, but a Go function is one loop round a jump table, and so is QuickJS's interpreter: each jump would pay for the whole function. I didn't build that.
+
+My first comparison, one run each, had the unmetered guest slower than the metered one. That was the machine's noise; hence the interleaving.
+
+## Inline first
+`Try` gives a call 4 million fuel or 1 ms. Effects are buffered, so giving up costs nothing but the time, and the call starts again on a worker. From `-bench Hostile -benchtime 3x`:
+
+| Guest | Holds the turn, µs | Fails after, ms |
+| --- | --- | --- |
+| Endless loop | 279 | 74 |
+| A function that calls itself twice | 453 | 186 |
+| Endless recursion | 176 | 10 |
+| `memory.fill` of 32 MiB in a loop | 75 | 75 |
+| Asking the host for random bytes in a loop | 708 | 248 |
+
+After that the method skips turns until one of its calls proves small again. `nearby` of 1,000 players and a 64 KiB `put` finish inline; 2,000 players and 200 KiB don't.
+
+What I had wrong at first, found by reading rather than by a failure:
+- Fuel isn't time. A call under one slice of fuel was never timed, and could spend it on page faults or cache misses. Whole turns are now timed, and overruns get a twentieth of the node.
+- Workers and turns shared one pool of instances, so a large `dump` could take the warm instance, grow it and have it thrown away; the next turn paid for a new one.
+- An index one past the end is invalid in the upload, but after rewriting it names the fuel counter. The decoder checks indexes before the engine sees them.
+
+## What falls short
+The stack is an estimate from a function's locals and length, since wazero doesn't tell frame sizes. A function that keeps 500 loaded values live across its recursive call has frames many times the estimate.
+Eight such calls, one at a time, took a test process's peak resident memory from 55 MB to 237 MB, mostly old stacks awaiting collection; it was back at 20 MB of private memory after one. wazero's own ceiling bounds it.
+A weight safe for the worst case would leave JavaScript only a shallow recursion.
+
+## Do the tests tell?
+`FuzzInstrument` generates valid programs and runs them with and without the meter. Of three faults put into the meter by hand, it caught two at once, and missed the debt being dropped at branches.
+It now generates long runs of short blocks left by branches, and catches that too. In 90 s each, `FuzzInstrument` ran 53,000 programs, `FuzzPrepare` 683,000 uploads and `FuzzParse` 3.2 million arguments, with no failure.
+(With Go's default minimizing time they stall at 0 runs a second: pass `-fuzzminimizetime 1x`.)
