@@ -108,7 +108,9 @@ func (m *Mesh) names(of func(*peer) bool) (names []string) {
 }
 
 // Patience is how long a peer's answer may take before something is probably wrong.
-func (m *Mesh) Patience(id member.ID) time.Duration { return m.RoundTrip(id)*3/2 + probeGrace + m.slack }
+func (m *Mesh) Patience(id member.ID) time.Duration {
+	return m.RoundTrip(id)*3/2 + probeGrace + m.slack
+}
 
 // Probe starts to find out whether a peer is up.
 func (m *Mesh) Probe(id member.ID) {

@@ -61,6 +61,7 @@ type peer struct {
 	framesSent     uint64
 	seen           repeats
 	pressed        bool
+	firstLive      uint32 // incarnations below this are retired
 	liveness
 	standing
 }
@@ -134,6 +135,14 @@ func (m *Mesh) peer(id member.ID) *peer {
 func (m *Mesh) Learn(name, address string) {
 	m.peer(member.IDOf(name)).name = name
 	m.Network.Learn(name, address)
+}
+
+// Retire records that a node's disks before the given incarnation will never count again.
+func (m *Mesh) Retire(id member.ID, before uint32) { m.peer(id).firstLive = before }
+
+// Retired reports whether a node's disk has been replaced or removed.
+func (m *Mesh) Retired(id member.ID, incarnation uint32) bool {
+	return incarnation < m.peer(id).firstLive
 }
 
 // Name gives a peer's name, or "" if it isn't known.

@@ -16,7 +16,7 @@ import (
 
 const (
 	version  = 1
-	maxBytes = 4096
+	maxBytes = 32 << 10
 )
 
 // Route is where a group was last known to be. It is only ever a hint.

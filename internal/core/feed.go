@@ -1,0 +1,352 @@
+package core
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"tagalong/internal/member"
+	"tagalong/internal/mesh"
+	"tagalong/internal/state"
+)
+
+const (
+	// CopyLease is how long an owner feeds a copy that it doesn't hear from.
+	CopyLease = 6 * time.Second
+	// boundedQuiet spaces a bounded copy's updates. What it misses comes with its next proof.
+	boundedQuiet = 200 * time.Millisecond
+	maxResends   = 6 // for a seat that nothing waits on; the group's next call tries again
+)
+
+// link is the owner's line to another seat, a learner, or a copy.
+type link struct {
+	seat state.SeatID
+	run  uint64 // of its node, as of its last answer
+
+	base     state.Stamp // of the last update sent
+	sentSeq  uint64
+	heldBase state.Stamp // as last reported
+	match    uint64      // the highest Seq of this ballot that it holds
+
+	asked, answered, rewound uint64
+	askedAt                  time.Duration // of the oldest update that is unanswered
+	resends                  uint8
+	gone, skipped            bool // for good; while its node was down
+
+	transfer   *transfer
+	below      string        // a copy is sent only the keys below this
+	until      time.Duration // the end of a copy's lease
+	quietUntil time.Duration
+}
+
+var noLink = &link{}
+
+func (k *link) isCopy() bool { return k.seat.Serial == copySerial }
+
+func (l *leadership) link(seat state.SeatID) *link {
+	for _, k := range l.links {
+		if k.seat == seat {
+			return k
+		}
+	}
+	return noLink
+}
+
+func (r *Replica) addLink(seat state.SeatID, base state.Stamp) *link {
+	k := &link{seat: seat, base: base, heldBase: base, below: state.EndOfKeys}
+	r.lead.links = append(r.lead.links, k)
+	return k
+}
+
+// relink matches the links to the config and the change under way, nearest seat first.
+func (r *Replica) relink() {
+	t, l, config := r.table, r.lead, &r.Header.Config
+	l.links = slices.DeleteFunc(l.links, func(k *link) bool {
+		return !k.isCopy() && !config.Has(k.seat) && (l.change == nil || !slices.Contains(l.change.seats, k.seat))
+	})
+	for _, seat := range config.Voters() {
+		if seat != r.ID && l.link(seat) == noLink {
+			r.addLink(seat, r.Header.Base)
+		}
+	}
+	slices.SortStableFunc(l.links, func(a, b *link) int { return cmp.Compare(t.RoundTrip(a.seat.Node), t.RoundTrip(b.seat.Node)) })
+}
+
+func (l *leadership) heldEverywhere(now time.Duration) uint64 {
+	seq := uint64(math.MaxUint64)
+	for _, k := range l.links {
+		if k.isCopy() && k.until > now {
+			seq = min(seq, k.sentSeq)
+		} else if !k.isCopy() && !k.gone {
+			seq = min(seq, k.match)
+		}
+	}
+	return seq
+}
+
+// feed sends each seat what it lacks. The nearest quorum and one spare get it at once, the rest lazily.
+// A read asks only the nearest, unless all is set.
+func (r *Replica) feed(all bool) {
+	t, l, config := r.table, r.lead, &r.Header.Config
+	needed := len(config.Seats) / 2
+	all = all || config.Joint() || l.change != nil || !config.Has(r.ID)
+	// A read that saw an unsynced write rides on that write's update.
+	asking := l.wantAsk > l.confirmed && l.synced.Stamp == r.Header.Stamp
+	rank := 0
+	for _, k := range l.links {
+		if k.isCopy() || k.gone {
+			continue
+		}
+		if !t.Live(k.seat) {
+			k.skipped = k.skipped || k.sentSeq < l.synced.Stamp.Seq
+			continue
+		}
+		if k.transfer != nil {
+			r.sendPiece(k, l.synced)
+			continue
+		}
+		prompt := all || rank <= needed
+		asked := asking && k.asked < l.wantAsk && (all || rank < needed || prompt && needed > 1)
+		if asked || k.sentSeq < l.synced.Stamp.Seq {
+			r.send(k, l.synced, !prompt)
+		}
+		// A seat that is slow or catching up doesn't use up a place.
+		if k.transfer == nil && k.resends == 0 {
+			rank++
+		}
+	}
+}
+
+// send brings a link to a header, by steps if the tail has them.
+func (r *Replica) send(k *link, header *state.Header, lazy bool) {
+	steps, ok := r.stepsBetween(k.base, header.Base)
+	if !ok && r.lead.handed {
+		return
+	}
+	if !ok {
+		r.startTransfer(k)
+		r.sendPiece(k, header)
+		return
+	}
+	if k.below != state.EndOfKeys {
+		steps = slices.Clone(steps)
+		for i := range steps {
+			steps[i].Changes = changesBelow(steps[i].Changes, k.below)
+		}
+	}
+	k.base, k.sentSeq = header.Base, header.Stamp.Seq
+	r.table.Post(k.seat.Node, r.ask(k, &update{Lazy: lazy, Header: *header, Steps: steps}), lazy)
+}
+
+func changesBelow(changes []state.Change, limit string) (below []state.Change) {
+	for _, ch := range changes {
+		if ch.Key < limit {
+			below = append(below, ch)
+		}
+	}
+	return below
+}
+
+// ask addresses and numbers an update.
+func (r *Replica) ask(k *link, u *update) *update {
+	u.address, u.Ask = address{r.Group, k.seat, r.lead.ballot}, r.table.ask()
+	if k.answered >= k.asked {
+		k.askedAt = r.table.Now()
+		if u.Lazy {
+			k.askedAt += lazyAllowance
+		}
+	}
+	k.asked, k.skipped = u.Ask, false
+	r.atNextTick()
+	return u
+}
+
+// lazyAllowance covers a tick's wait each way.
+const lazyAllowance = 60 * time.Millisecond
+
+func (t *Table) onAck(from mesh.Sender, a *ack) {
+	r := t.resident[a.Group]
+	if r == nil || r.lead == nil || r.lead.ballot != a.Ballot {
+		return
+	}
+	l := r.lead
+	k := l.link(a.Seat)
+	if k == noLink || a.Seat.Node != from.ID || l.synced == nil {
+		return
+	}
+	if a.Verdict == outranked {
+		r.Hear(a.Promised)
+		if !l.parting {
+			r.stepDown()
+		}
+		return
+	}
+	if a.Verdict == unknown {
+		r.seatGone(k)
+		return
+	}
+	if a.Stamp.Ballot == l.ballot && a.Stamp.Seq > k.match {
+		k.match = a.Stamp.Seq
+		t.Witness(from)
+	}
+	if a.Ask > k.answered {
+		k.answered, k.askedAt, k.resends, k.run, k.heldBase = a.Ask, t.Now(), 0, from.Run, a.Base
+		if k.answered < k.asked {
+			k.askedAt += lazyAllowance
+		}
+	}
+	if !l.handed {
+		r.follow(k, a)
+	}
+	if !k.isCopy() {
+		r.count()
+		r.advanceChange()
+	}
+}
+
+// follow sends a link what its answer shows that it needs next.
+func (r *Replica) follow(k *link, a *ack) {
+	switch {
+	case k.transfer != nil:
+		if a.Ask < k.transfer.firstAsk || k.transfer.firstAsk == 0 {
+			return
+		}
+		if a.Verdict == tookPiece {
+			r.nextPiece(k)
+			break
+		}
+		k.transfer = nil
+		fallthrough
+	case a.Verdict == mismatch && a.Ask > k.rewound:
+		// Updates already in flight will fail in the same way.
+		k.base, k.sentSeq, k.rewound = a.Base, 0, k.asked
+		if a.Verdict == holds {
+			k.sentSeq = a.Stamp.Seq
+		}
+	default:
+		return
+	}
+	if k.isCopy() {
+		r.feedCopies()
+	}
+	r.atEndOfTurn()
+}
+
+func (r *Replica) seatGone(k *link) {
+	l := r.lead
+	if k.isCopy() {
+		l.links = slices.DeleteFunc(l.links, func(other *link) bool { return other == k })
+		return
+	}
+	if k.gone || l.handed {
+		return
+	}
+	k.gone, k.transfer = true, nil
+	if l.change != nil && slices.Contains(l.change.seats, k.seat) {
+		r.endChange(l)
+	}
+	r.atEndOfTurn()
+	r.table.Tenant.Reseated(r)
+	if r.Owns() && !r.Header.Config.Quorum(func(seat state.SeatID) bool { return !l.link(seat).gone }) {
+		r.stepDown()
+		r.table.Tenant.Doubt(r)
+	}
+}
+
+// Gone reports whether the owner knows that a seat will never answer again.
+func (r *Replica) Gone(seat state.SeatID) bool {
+	return r.lead.link(seat).gone || r.table.Retired(seat)
+}
+
+// resend repeats what has gone unanswered for too long, and reports whether anything is still awaited.
+func (r *Replica) resend() (awaited bool) {
+	t, l, now := r.table, r.lead, r.table.Now()
+	if l.synced == nil {
+		return true
+	}
+	needed := len(l.waiters) > 0 || l.change != nil || l.committed.Stamp.Seq < r.Header.Stamp.Seq && r.QuorumInReach()
+	late := false
+	for _, k := range l.links {
+		switch {
+		case k.isCopy() && k.transfer == nil, k.gone, k.answered >= k.asked && k.transfer == nil:
+		case !t.Live(k.seat) || k.resends >= maxResends && (!needed || k.isCopy()):
+			k.base, k.sentSeq, k.asked, k.transfer, k.skipped = k.heldBase, 0, k.answered, nil, true
+		case now-k.askedAt > k.transfer.allowance()+t.Patience(k.seat.Node)<<min(k.resends, 3):
+			t.Probe(k.seat.Node)
+			k.askedAt, k.resends, late, awaited = now, min(k.resends+1, maxResends), true, true
+			if k.transfer != nil {
+				k.transfer.sent = false
+			} else {
+				k.sentSeq = 0
+			}
+		default:
+			awaited = true
+		}
+	}
+	if (late || len(l.waiters) > 0 && now-l.waiters[0].since > lazyAllowance/2) && t.vouchedBy(&r.Header.Config) {
+		r.feed(true)
+		r.feedCopies()
+		r.count()
+	}
+	return awaited
+}
+
+// Refresh makes the owner bring every seat in reach up to date, even one that nothing waits for.
+func (r *Replica) Refresh() {
+	for _, k := range r.lead.links {
+		if !k.isCopy() && k.match < r.Header.Stamp.Seq && k.answered >= k.asked {
+			k.sentSeq = 0
+		}
+	}
+	r.atEndOfTurn()
+}
+
+// Skipped reports whether the owner has left out a node's seat while the node was down.
+func (r *Replica) Skipped(node member.ID) bool {
+	return r.Owns() && slices.ContainsFunc(r.lead.links, func(k *link) bool { return k.seat.Node == node && k.skipped && !k.isCopy() })
+}
+
+// Subscribe feeds a node's copy, which holds the given state, with committed states for the next CopyLease.
+func (r *Replica) Subscribe(node member.ID, stamp, base state.Stamp, valuesOnly bool) {
+	l, seat := r.lead, state.SeatID{Node: node, Serial: copySerial}
+	k := l.link(seat)
+	if k == noLink {
+		k = r.addLink(seat, base)
+		k.sentSeq = stamp.Seq
+		if valuesOnly {
+			k.below = state.EndOfValues
+		}
+	} else if k.transfer == nil && stamp.Seq < k.sentSeq && r.table.Now()-time.Duration(k.asked) > 4*r.table.Patience(node)+lazyAllowance {
+		k.base, k.sentSeq = base, stamp.Seq // the last update was lost
+	}
+	k.until, k.quietUntil, k.resends, k.heldBase = r.table.Now()+CopyLease, 0, 0, base
+	r.feedCopies()
+}
+
+// Copies lists the nodes whose copies the owner feeds.
+func (r *Replica) Copies() (nodes []member.ID) {
+	for _, k := range r.lead.links {
+		if k.isCopy() && k.until > r.table.Now() {
+			nodes = append(nodes, k.seat.Node)
+		}
+	}
+	return nodes
+}
+
+func (r *Replica) feedCopies() {
+	t, l, now := r.table, r.lead, r.table.Now()
+	l.links = slices.DeleteFunc(l.links, func(k *link) bool { return k.isCopy() && k.until <= now })
+	for _, k := range l.links {
+		switch {
+		case !k.isCopy() || !t.Up(k.seat.Node):
+		case k.transfer != nil:
+			r.sendPiece(k, l.committed)
+		case k.sentSeq < l.committed.Stamp.Seq && now >= k.quietUntil:
+			r.send(k, l.committed, true)
+			if k.below == state.EndOfValues {
+				k.quietUntil = now + boundedQuiet
+			}
+		}
+	}
+}
