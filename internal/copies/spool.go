@@ -1,0 +1,206 @@
+package copies
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"tagalong/internal/keyspace"
+	"tagalong/internal/route"
+	"tagalong/internal/state"
+	"tagalong/internal/turn"
+	"tagalong/internal/wire"
+)
+
+const (
+	maxSpoolBytes     = 16 << 20
+	maxNodeSpoolBytes = 64 << 20
+	batchBytes        = 256 << 10
+	maxPushes         = 16 // in flight
+	// forwardAfter is how long a buddy leaves the pushing to the site.
+	forwardAfter = time.Second
+	pushAgain    = 250 * time.Millisecond
+)
+
+// spool is a stream's uncommitted writes on one disk, with no gap: the site's own, or a buddy's.
+type spool struct {
+	streamID
+	keeper *Keeper
+	site   *replica // if this node is the stream's site and still shows these writes
+
+	writes  []spooled
+	bytes   int
+	written turn.Mark
+
+	// Positions: the last here, the last that may be shown to others, and the last sent to and committed by the owner.
+	last, synced, pushed, committed uint64
+
+	pushes       int
+	pushAt       time.Duration
+	final, clean bool // to be said to the owner
+	listed       bool
+}
+
+type spooled struct {
+	state.Write
+	at time.Duration
+}
+
+// storedWrite is a spooled write on disk.
+type storedWrite struct {
+	streamID
+	own bool
+	state.Write
+}
+
+func (w *storedWrite) Code(c *wire.Coder) {
+	w.streamID.Code(c)
+	wire.Flags(c, &w.own)
+	w.Write.Code(c)
+}
+
+func (sp *spool) key(position uint64) []byte {
+	return binary.BigEndian.AppendUint64(wire.Append(keyspace.Effect.Start(), &sp.streamID), position)
+}
+
+// openSpools resumes the pushing of what an earlier run held. A site goes on showing its own writes, but adds none to that stream.
+func (k *Keeper) openSpools() {
+	k.Disk.Scan(keyspace.Effect.Start(), keyspace.Effect.End(), func(_, value []byte) bool {
+		var w storedWrite
+		wire.MustDecode(slices.Clone(value), &w)
+		sp := k.spool(w.streamID)
+		sp.keep(w.Write)
+		sp.synced = sp.last
+		if r := k.copies[w.Group]; w.own && r != nil && r.site == nil {
+			r.site, sp.site = &site{spool: sp, ending: true}, r
+		}
+		return true
+	})
+}
+
+func (k *Keeper) spool(id streamID) *spool {
+	sp := k.spools[id]
+	if sp == nil {
+		sp = &spool{streamID: id, keeper: k}
+		k.spools[id] = sp
+	}
+	sp.list()
+	return sp
+}
+
+func (sp *spool) list() {
+	if !sp.listed {
+		sp.listed = true
+		sp.keeper.spooling = append(sp.keeper.spooling, sp)
+	}
+}
+
+func (sp *spool) keep(w state.Write) {
+	sp.writes, sp.last = append(sp.writes, spooled{w, sp.keeper.Now()}), w.Position
+	sp.bytes += w.Size()
+	sp.keeper.spoolBytes += w.Size()
+}
+
+func (sp *spool) append(w state.Write, own bool) {
+	sp.keep(w)
+	sp.list()
+	sp.keeper.Disk.Set(sp.key(w.Position), wire.Encode(&storedWrite{sp.streamID, own, w}))
+	sp.written = sp.keeper.Dirty()
+}
+
+func (sp *spool) dropThrough(position uint64) {
+	n := 0
+	for ; n < len(sp.writes) && sp.writes[n].Position <= position; n++ {
+		sp.keeper.Disk.Delete(sp.key(sp.writes[n].Position))
+		sp.bytes -= sp.writes[n].Size()
+		sp.keeper.spoolBytes -= sp.writes[n].Size()
+	}
+	sp.writes = slices.Delete(sp.writes, 0, n)
+}
+
+// batch gives some synced writes after a position.
+func (sp *spool) batch(after uint64) (writes []state.Write) {
+	if len(sp.writes) == 0 {
+		return nil
+	}
+	size, skip := 0, max(after+1, sp.writes[0].Position)-sp.writes[0].Position
+	for _, w := range sp.writes[min(skip, uint64(len(sp.writes))):] {
+		if w.Position > sp.synced || size > batchBytes {
+			break
+		}
+		writes, size = append(writes, w.Write), size+w.Size()
+	}
+	return writes
+}
+
+// noteCommitted lets a buddy drop writes. A site keeps them until its copy shows them, or they would vanish in between.
+func (sp *spool) noteCommitted(position uint64) {
+	advanced := position > sp.committed
+	sp.committed = max(sp.committed, position)
+	if sp.site == nil {
+		sp.dropThrough(sp.committed)
+	} else if advanced {
+		sp.site.releaseBuddies()
+		sp.site.acknowledge()
+	}
+}
+
+// push sends the owner what it hasn't been sent.
+func (sp *spool) push() {
+	k := sp.keeper
+	sp.list()
+	p := Push{Stream: sp.Stream, Writes: sp.batch(max(sp.pushed, sp.committed)), Through: sp.last}
+	if len(p.Writes) == 0 && (!sp.final || sp.pushes > 0) || sp.pushes >= maxPushes || k.Now() < sp.pushAt {
+		return
+	}
+	if len(p.Writes) > 0 {
+		sp.pushed = p.Writes[len(p.Writes)-1].Position
+	}
+	p.Final, p.Clean = sp.final, sp.clean
+	sent := sp.pushed
+	sp.pushes++
+	c := &route.Call{Group: sp.Group, Op: route.Push, Argument: wire.Encode(&p)}
+	k.router.Send(c, route.Options{Timeout: 2 * time.Second}, func(a *route.Answer) {
+		sp.pushes--
+		var result Pushed
+		failed := a.Err != nil || wire.Decode(a.Result, &result) != nil
+		if a.Deleted || result.Sealed {
+			sp.end()
+			return
+		}
+		if !failed {
+			sp.noteCommitted(result.Position)
+		}
+		if failed {
+			sp.pushed, sp.pushAt = sp.committed, k.Now()+pushAgain
+		} else if sp.committed < sent { // it overtook an earlier push
+			sp.pushed = sp.committed
+			return
+		}
+		// The owner asks again if it has missed the last word.
+		sp.final = sp.final && !(p.Final && (failed || sp.committed >= p.Through))
+		sp.push()
+	})
+}
+
+// end gives up a stream that takes no more writes.
+func (sp *spool) end() {
+	if r := sp.site; r != nil {
+		sp.site, r.site.spool = nil, nil
+		r.closeSite()
+	}
+	sp.final = false
+	sp.dropThrough(sp.last)
+}
+
+func (sp *spool) tick() (more bool) {
+	k := sp.keeper
+	if sp.site != nil || sp.final || len(sp.writes) > 0 && k.Now()-sp.writes[0].at > forwardAfter {
+		sp.push()
+	}
+	sp.listed = len(sp.writes) > 0 || sp.pushes > 0 || sp.final
+	if !sp.listed && sp.site == nil && k.spools[sp.streamID] == sp {
+		delete(k.spools, sp.streamID)
+	}
+	return sp.listed
+}

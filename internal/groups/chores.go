@@ -1,0 +1,235 @@
+package groups
+
+import (
+	"slices"
+
+	"tagalong/internal/call"
+	"tagalong/internal/core"
+	"tagalong/internal/directory"
+	"tagalong/internal/route"
+	"tagalong/internal/state"
+)
+
+const (
+	wakesPerTick  = 256
+	maxDeliveries = 32 // to different groups at once, from one
+)
+
+// wake sees to a seat whose work is due. Other seats than the owner's only make sure that there is an owner.
+func (s *Server) wake(r *core.Replica) {
+	g := s.group(r)
+	if r.Owns() {
+		s.tend(g)
+	} else {
+		s.audit(g, nil)
+	}
+}
+
+// Doubt implements core.Tenant.
+func (s *Server) Doubt(r *core.Replica) {
+	if g := s.group(r); s.Now() >= g.planAt && !s.Isolated() {
+		g.planAt = s.Now() + maxWait
+		s.audit(g, nil)
+	}
+}
+
+// audit asks the directory whether a seat is still wanted, and deletes it or has the owner see to it. Done may be nil.
+func (s *Server) audit(g *group, done func()) {
+	if done == nil {
+		done = func() {}
+	}
+	if g.auditing || g.Dropped() {
+		s.Later(done)
+		return
+	}
+	g.auditing = true
+	g.Pins++
+	s.router.Consult(directory.Get, &directory.Request{Group: g.Group}, 0, func(entry *directory.Entry, _ *call.Error) {
+		g.auditing = false
+		g.Pins--
+		if g.Dropped() || entry != nil && g.Obey(entry.Config) || !g.Unsettled() && g.Header.Wake == 0 {
+			done()
+			return
+		}
+		c := &route.Call{Group: g.Group, Op: route.Touch, Lazy: true}
+		if entry != nil && !entry.Config.Has(g.ID) {
+			c.Op, c.Count = route.Renumber, g.MintedUnder
+		}
+		s.router.Send(c, route.Options{}, func(*route.Answer) { done() })
+	})
+}
+
+// Dropped implements core.Tenant.
+func (s *Server) Dropped(r *core.Replica, config state.Config) {
+	forward := routeOf(r)
+	if forward.Seats = state.Nodes(config.Seats); !slices.Contains(forward.Seats, forward.Owner) {
+		forward.Owner = 0
+	}
+	s.router.Learn(r.Group, forward)
+}
+
+func (s *Server) touch(g *group, c *route.Call) {
+	g.Refresh()
+	g.Read(core.Linearizable, func(ok bool) {
+		if ok && g.Owns() {
+			if c.Op == route.Renumber && c.Count >= g.Header.Config.Number {
+				g.Renumber()
+			}
+			s.tend(g)
+			s.place(g)
+		}
+		s.settle(g, c, ok, s.answer(g))
+	})
+}
+
+// Reseated implements core.Tenant.
+func (s *Server) Reseated(r *core.Replica) {
+	g := s.group(r)
+	s.publish(g, nil)
+	if r.Header.Wake != 0 && r.ConfigCommitted() {
+		s.deliver(g)
+	}
+	if len(s.deadSeats(g)) > 0 {
+		s.place(g)
+	}
+}
+
+// tend does whatever a group's owner has to do unasked.
+func (s *Server) tend(g *group) {
+	if g.Unsettled() {
+		g.Settle()
+		s.publish(g, nil)
+	}
+	now := s.Time().UnixMilli()
+	if g.Header.Wake == 0 || g.Header.Wake > now || g.running || g.Header.Deleted || g.Congested() {
+		return
+	}
+	d := g.Draft()
+	timers := d.Expire(now)
+	if d.Header.Bytes != g.Header.Bytes {
+		d.Header.Version++
+	}
+	s.commit(g, &route.Call{Group: g.Group, Op: route.Touch}, d, nil)
+	for _, name := range timers {
+		s.Serve(&route.Call{Group: g.Group, Op: route.Fire, Caller: call.Caller{Kind: call.FromTimer, ID: name}})
+	}
+	if g.Owns() {
+		s.deliver(g)
+	}
+}
+
+// bindTimer fills in a timer's call, and reports whether the timer is still due.
+func (s *Server) bindTimer(g *group, c *route.Call) bool {
+	timer, ok := state.TimerNamed(g.Keys(), c.Caller.ID)
+	c.Method, c.Argument = timer.Method, timer.Argument
+	return ok && timer.At <= s.Time().UnixMilli() && !g.running
+}
+
+// publish tells the directory of a committed config, and then releases the seats that it leaves out. Done may be nil.
+func (s *Server) publish(g *group, done func(ok bool)) {
+	header := g.Header
+	if done == nil {
+		if g.publishing || !header.Deleted && (header.Settled() || header.Config.Joint()) {
+			return
+		}
+		done = func(bool) {}
+	}
+	entry := directory.EntryOf(&header)
+	g.publishing = true
+	g.Pins++
+	finish := func(ok bool) {
+		g.publishing = false
+		g.Pins--
+		done(ok)
+	}
+	g.Read(core.Committed, func(ok bool) {
+		if !ok {
+			finish(false)
+			return
+		}
+		s.router.Consult(directory.Publish, &directory.Request{Group: g.Group, Entry: entry}, 0, func(stored *directory.Entry, _ *call.Error) {
+			if finish(stored != nil); stored != nil {
+				s.published(g, &header, &entry)
+			}
+		})
+	})
+}
+
+func (s *Server) published(g *group, header *state.Header, entry *directory.Entry) {
+	if header.Deleted {
+		s.table.Release(g.Group, entry.Config, append(state.Nodes(header.Config.Voters()), header.Former...))
+		return
+	}
+	s.table.Release(g.Group, entry.Config, header.Former)
+	if !g.Owns() {
+		return
+	}
+	if now := g.Header; now.Config.Number == header.Config.Number && !now.Settled() {
+		now.Published, now.Former = now.Config.Number, nil
+		g.Write(now, nil, nil)
+	}
+	s.publish(g, nil)
+}
+
+// deliver sends each receiver the group's next letter for it, once that is committed.
+func (s *Server) deliver(g *group) {
+	for _, to := range state.Receivers(g.Keys(), maxDeliveries) {
+		if len(g.delivering) >= maxDeliveries || slices.Contains(g.delivering, to) {
+			continue
+		}
+		letter := &state.Letters(g.Keys(), to, 1)[0]
+		g.delivering = append(g.delivering, to)
+		g.Pins++
+		finish := func(delivered bool) {
+			g.Pins--
+			g.delivering = slices.DeleteFunc(g.delivering, func(other state.Group) bool { return other == to })
+			// Otherwise the group's next wake sends it again, and the receiver knows it by its number.
+			if delivered && g.Owns() && !g.running {
+				d := g.Draft()
+				d.Delivered(letter)
+				g.Write(d.Header, d.Changes(), nil)
+				s.deliver(g)
+			}
+		}
+		g.Read(core.Committed, func(ok bool) {
+			if ok {
+				s.post(g.Group, letter, finish)
+			} else {
+				finish(false)
+			}
+		})
+	}
+}
+
+// post calls a letter's receiver. A letter that no method can take is dropped, or it would block those behind it.
+func (s *Server) post(from state.Group, letter *state.Letter, done func(delivered bool)) {
+	drop := func(cause *call.Error) {
+		s.Log.Warn("dropping a message", "from", string(from), "to", string(letter.To), "cause", cause.Detail)
+		done(true)
+	}
+	to, caller := letter.To.Public(), call.Caller{Kind: call.FromGroup, ID: string(from)}
+	send := func() {
+		d := s.catalog.Current(to.Function)
+		c := &route.Call{
+			Group: letter.To, Op: route.Deliver, Method: letter.Method, Argument: letter.Argument,
+			Caller: caller, Count: letter.Number, FunctionVersion: d.Version,
+		}
+		s.router.Send(c, route.Options{Create: d.Manifest.Level}, func(a *route.Answer) {
+			if a.Err != nil && a.Err.Code == call.NotFound {
+				drop(a.Err)
+			} else {
+				done(a.Err == nil)
+			}
+		})
+	}
+	s.invoker.Resolve(to, letter.Method, caller, func(err *call.Error) {
+		switch {
+		case err == nil:
+			send()
+		case err.Code == call.NotFound || err.Code == call.BadRequest || err.Code == call.TooLarge:
+			drop(err)
+		default:
+			done(false)
+		}
+	})
+}

@@ -1,0 +1,93 @@
+package groups
+
+import (
+	"slices"
+	"time"
+
+	"tagalong/internal/core"
+	"tagalong/internal/member"
+	"tagalong/internal/route"
+	"tagalong/internal/state"
+)
+
+const (
+	repairsAtOnce  = 64
+	repairPause    = time.Second
+	maxRepairPause = 30 * time.Second
+)
+
+// repairer makes passes over the node's seats for as long as any is in a group with a seat to replace.
+type repairer struct {
+	due, passing bool
+	passAt       time.Duration
+	pause        time.Duration
+	found        int64 // by the last pass
+	mine         int64 // of those, the ones that this node must see to
+	stalled      bool  // the last pass found no fewer than the one before
+}
+
+// Repair starts a search for groups that are under strength.
+func (s *Server) Repair() {
+	s.due, s.found, s.stalled = true, 0, false
+	s.hurryRepair()
+}
+
+func (s *Server) hurryRepair() { s.passAt, s.pause = min(s.passAt, s.Now()+repairPause), repairPause }
+
+// UnderStrength counts the groups that this node has yet to repair. It is at least one while the node is looking.
+func (s *Server) UnderStrength() int64 {
+	if s.mine == 0 && s.found == 0 && (s.due || s.passing) || s.mine == 0 && s.stalled {
+		return 1
+	}
+	return s.mine
+}
+
+// weak reports whether a seat should be replaced.
+func (s *Server) weak(seat state.SeatID) bool {
+	m := s.catalog.Member(seat.Node)
+	return s.table.Retired(seat) || s.Lost(seat.Node) || m != nil && m.Standing != member.Active
+}
+
+// responsible reports whether this node owns a seat's group, or is next in line to an owner that is gone.
+func (s *Server) responsible(seat *core.Seat) bool {
+	owner, config := seat.Promised.Owner, &seat.Header.Config
+	alive := slices.ContainsFunc(config.Voters(), func(v state.SeatID) bool { return v.Node == owner && s.table.Live(v) })
+	return owner == s.Self || !alive && s.table.Heir(config, owner) == s.Self
+}
+
+func (s *Server) tickRepair() {
+	if !s.due || s.passing || s.Now() < s.passAt {
+		return
+	}
+	s.due, s.passing = false, true
+	var found, mine int64
+	s.sweeps = append(s.sweeps, &sweep{
+		atOnce: repairsAtOnce,
+		wanted: func() bool { return true },
+		pick: func(_ state.Group, seat *core.Seat) bool {
+			if !slices.ContainsFunc(seat.Header.Config.Voters(), s.weak) {
+				return false
+			}
+			if found++; s.responsible(seat) {
+				mine++
+				s.mine = max(s.mine, mine)
+				return true
+			}
+			// When nothing improves, this seat's idea of the owner may be what is wrong.
+			return s.stalled
+		},
+		start: func(g *group, done func()) {
+			if s.stalled {
+				s.audit(g, nil)
+			}
+			s.router.Send(&route.Call{Group: g.Group, Op: route.Touch}, route.Options{}, func(*route.Answer) { done() })
+		},
+		end: func() {
+			s.stalled = s.found > 0 && found >= s.found
+			if s.passing, s.found, s.mine = false, found, mine; s.stalled {
+				s.pause = min(2*s.pause, maxRepairPause)
+			}
+			s.due, s.passAt = s.due || found > 0, s.Now()+s.pause
+		},
+	})
+}

@@ -1,0 +1,141 @@
+package node
+
+import (
+	"encoding/json"
+	"strings"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/invoke"
+	"tagalong/internal/member"
+	"tagalong/internal/route"
+	"tagalong/internal/service"
+	"tagalong/internal/state"
+)
+
+// adminTimeout is for operations that may copy a whole group.
+const adminTimeout = 20 * time.Second
+
+// manage sends an operator's call to a group of a deployed function.
+func (n *Node) manage(group call.Group, c *route.Call, options route.Options, done func(*route.Answer)) {
+	n.invoker.Resolve(group, "", call.Caller{}, func(err *call.Error) {
+		if c.Group = state.GroupOf(group); err != nil {
+			done(&route.Answer{Err: err})
+		} else {
+			n.router.Send(c, options, done)
+		}
+	})
+}
+
+// Create implements service.Node.
+func (n *Node) Create(group call.Group, level call.Level, done func(*call.Error)) {
+	if level.String() == "" {
+		done(call.Errorf(call.BadRequest, "a group's consistency is strict, bounded or causal"))
+		return
+	}
+	n.manage(group, &route.Call{Op: route.Touch}, route.Options{Create: level}, func(a *route.Answer) {
+		switch {
+		case a.Deleted:
+			done(call.Errorf(call.Conflict, "group %q was deleted, and its name can't be used again", group))
+		case a.Err != nil:
+			done(&call.Error{Code: a.Err.Code, Detail: a.Err.Detail, MaybeApplied: a.Err.Code == call.NoQuorum || a.Err.Code == call.Timeout})
+		case a.Level != level:
+			done(call.Errorf(call.Conflict, "group %q exists, and is %s", group, a.Level))
+		default:
+			done(nil)
+		}
+	})
+}
+
+// Inspect implements service.Node.
+func (n *Node) Inspect(group call.Group, done func(service.GroupInfo, *call.Error)) {
+	n.manage(group, &route.Call{Op: route.Inspect}, route.Options{}, func(a *route.Answer) {
+		var info service.GroupInfo
+		if a.Err == nil && json.Unmarshal(a.Result, &info) != nil {
+			a.Err = call.Errorf(call.Timeout, "the owner's answer was unreadable")
+		}
+		done(info, a.Err)
+	})
+}
+
+// Move implements service.Node.
+func (n *Node) Move(group call.Group, to string, done func(*call.Error)) {
+	id := member.IDOf(to)
+	move := func(unread *call.Error) {
+		switch m := n.catalog.Member(id); {
+		case m == nil && unread != nil:
+			done(unread)
+		case m == nil || m.Name != to:
+			done(call.Errorf(call.NotFound, "there is no node %q", to))
+		case m.Standing != member.Active:
+			done(call.Errorf(call.Conflict, "node %q is %s", to, m.Standing))
+		default:
+			c, options := &route.Call{Op: route.Move, Count: uint64(id)}, route.Options{Timeout: adminTimeout / 2, Writes: true}
+			n.manage(group, c, options, func(a *route.Answer) { done(a.Err) })
+		}
+	}
+	if n.catalog.Member(id) == nil {
+		n.catalog.Refresh(move)
+	} else {
+		move(nil)
+	}
+}
+
+// Delete implements service.Node.
+func (n *Node) Delete(group call.Group, done func(*call.Error)) {
+	n.manage(group, &route.Call{Op: route.Delete}, route.Options{Writes: true}, func(a *route.Answer) {
+		if a.Deleted {
+			a.Err = nil
+		}
+		done(a.Err)
+	})
+}
+
+// Export implements service.Node.
+func (n *Node) Export(group call.Group, done func([]byte, *call.Error)) {
+	n.manage(group, &route.Call{Op: route.Export}, route.Options{Timeout: adminTimeout}, func(a *route.Answer) { done(a.Result, a.Err) })
+}
+
+// Import implements service.Node.
+func (n *Node) Import(group call.Group, data []byte, done func(*call.Error)) {
+	if len(data) > call.MaxGroupBytes*3/2 {
+		done(call.Errorf(call.TooLarge, "the archive has %d bytes, and a group may have %d", len(data), call.MaxGroupBytes))
+		return
+	}
+	archive, err := state.ParseArchive(data)
+	if err != nil {
+		done(call.Errorf(call.BadRequest, "%v", err))
+		return
+	}
+	c := &route.Call{Op: route.Import, Argument: data, ID: state.NewRequestID(n.Time().UnixMilli(), n.mesh.Rand)}
+	n.manage(group, c, route.Options{Timeout: adminTimeout, Create: archive.Level, Writes: true}, func(a *route.Answer) { done(a.Err) })
+}
+
+// Deploy implements service.Node.
+func (n *Node) Deploy(name string, code function.Code, manifest function.Manifest, done func(function.Deployment, *call.Error)) {
+	err := invoke.CheckName(call.Group{Function: name, Name: name})
+	if err == nil && (strings.HasPrefix(name, "$") || strings.Contains(name, "/")) {
+		err = call.Errorf(call.BadRequest, "a function's name can't begin with $ or hold a slash: %q", name)
+	}
+	if err != nil {
+		done(function.Deployment{}, err)
+		return
+	}
+	manifest.Level = max(manifest.Level, call.Strict)
+	n.catalog.Deploy(function.Deployment{Name: name, Code: code, Manifest: manifest}, done)
+}
+
+// SetStanding implements service.Node.
+func (n *Node) SetStanding(node string, standing member.Standing, done func(*call.Error)) {
+	if standing != member.Active && standing != member.Draining && standing != member.Removed {
+		done(call.Errorf(call.BadRequest, "a node's standing is active, draining or removed, not %q", standing))
+		return
+	}
+	n.catalog.SetStanding(node, standing, done)
+}
+
+// SetSetting implements service.Node.
+func (n *Node) SetSetting(name string, value []byte, done func(*call.Error)) {
+	n.catalog.SetSetting(name, value, done)
+}

@@ -1,0 +1,134 @@
+package node
+
+import (
+	"tagalong/internal/call"
+	"tagalong/internal/copies"
+	"tagalong/internal/invoke"
+	"tagalong/internal/route"
+	"tagalong/internal/session"
+	"tagalong/internal/state"
+)
+
+// Call implements service.Node.
+func (n *Node) Call(req call.Request, done func(call.Reply)) {
+	n.calls++
+	token, err := n.admit(&req)
+	if err != nil {
+		done(call.Reply{Err: err})
+		return
+	}
+	n.invoker.Resolve(req.Group, req.Method, req.Caller, func(err *call.Error) {
+		if err != nil {
+			done(call.Reply{Err: err})
+		} else {
+			n.dispatch(&req, token, done)
+		}
+	})
+}
+
+func (n *Node) admit(req *call.Request) (session.Token, *call.Error) {
+	if req.Timeout <= 0 {
+		req.Timeout = call.DefaultTimeout
+	}
+	req.Timeout = min(req.Timeout, call.MaxTimeout)
+	token, err := session.Parse(req.Session)
+	switch {
+	case err != nil:
+		return token, call.Errorf(call.BadRequest, "%v", err)
+	case req.Method == "":
+		return token, call.Errorf(call.NotFound, "the call names no method")
+	case len(req.Argument) > call.MaxArgumentBytes:
+		return token, call.Errorf(call.TooLarge, "the argument has %d bytes, and the limit is %d", len(req.Argument), call.MaxArgumentBytes)
+	case len(req.ID) > call.MaxRequestIDBytes:
+		return token, call.Errorf(call.TooLarge, "the request ID has %d bytes, and the limit is %d", len(req.ID), call.MaxRequestIDBytes)
+	case n.router.InFlight()+n.catalog.Waiting() >= n.config.inFlight():
+		return token, call.Errorf(call.Overloaded, "%s has as many calls in flight as it can hold", n.config.Self.Name)
+	}
+	return token, nil
+}
+
+func (n *Node) dispatch(req *call.Request, token session.Token, done func(call.Reply)) {
+	d := n.catalog.Current(req.Group.Function)
+	writes := d.Manifest.Methods[req.Method].Write
+	c := &route.Call{
+		Group: state.GroupOf(req.Group), Method: req.Method, Argument: req.Argument,
+		Caller: req.Caller, FunctionVersion: d.Version, Past: token.Past,
+	}
+	// Even a read gets an ID, since the owner may have a later version in which the method writes.
+	if req.ID != "" {
+		c.ID = state.ParseRequestID(req.ID)
+	} else {
+		c.ID = state.NewRequestID(n.Time().UnixMilli(), n.mesh.Rand)
+	}
+	if req.Watch {
+		if writes {
+			done(call.Reply{Err: call.Errorf(call.BadRequest, "%q is a write, and only a read can be watched", req.Method)})
+			return
+		}
+		c.Watch, c.Count = min(call.WatchWindow, req.Timeout*3/4), req.After
+	}
+	began := n.mesh.Now()
+	reply := func(a *route.Answer) { done(n.reply(a)) }
+	forward := func(code call.Code) {
+		options := route.Options{Timeout: max(req.Timeout-(n.mesh.Now()-began), 1), Route: token.Route, Writes: writes}
+		if !req.NoCreate {
+			options.Create = d.Manifest.Level
+		}
+		n.router.Send(c, options, func(a *route.Answer) {
+			if a.Err == nil && (!writes || a.Level == call.Causal) && !req.Watch {
+				n.copies.Consider(c.Group, a, false)
+			}
+			reply(explain(a, req, code))
+		})
+	}
+	n.copies.Serve(&copies.Request{Call: c, Writes: writes, Timeout: req.Timeout, Done: reply, Forward: forward})
+}
+
+// explain puts an owner's answer, or the lack of one, in the caller's terms. Code says why a copy couldn't answer.
+func explain(a *route.Answer, req *call.Request, code call.Code) *route.Answer {
+	if code != "" || a.Level == call.Causal {
+		a.Path |= call.CaughtUp
+	}
+	switch {
+	case a.Err == nil:
+	case code != "" && (a.Err.Code == call.NoQuorum || a.Err.Code == call.Timeout):
+		a.Err.Code, a.Err.Detail = code, "the copy at this node is behind, and "+a.Err.Detail
+	case req.NoCreate && a.Absent:
+		a.Err = call.Errorf(call.Overloaded, "%q doesn't exist, and this caller may create no more groups just now", req.Group)
+	}
+	return a
+}
+
+func (n *Node) reply(a *route.Answer) call.Reply {
+	reply := call.Reply{
+		Err: a.Err, Result: a.Result, Node: n.mesh.Name(a.Node), Level: a.Level, Epoch: a.Epoch, Version: a.Version,
+		Saved: a.Saved, FunctionVersion: a.FunctionVersion, Created: a.Created, Path: a.Path,
+	}
+	if a.Token.Route.Known() {
+		reply.Session = a.Token.String()
+	}
+	return reply
+}
+
+// Approach implements service.Node.
+func (n *Node) Approach(group call.Group, text string, caller call.Caller) {
+	token, err := session.Parse(text)
+	d := n.catalog.Current(group.Function)
+	if err != nil || d == nil || invoke.CheckName(group) != nil || n.router.InFlight() >= n.config.inFlight()/2 {
+		return
+	}
+	// Only those who may call a group have a say in where it is.
+	allowed := false
+	for _, method := range d.Manifest.Methods {
+		allowed = allowed || method.Access.Allows(caller, group.Name)
+	}
+	name := state.GroupOf(group)
+	if !allowed || n.copies.Approached(name) {
+		return
+	}
+	n.router.Send(&route.Call{Group: name, Op: route.Approach, Lazy: true}, route.Options{Route: token.Route}, func(a *route.Answer) {
+		if a.Err == nil {
+			n.copies.Consider(name, a, true)
+		}
+	})
+}

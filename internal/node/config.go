@@ -1,0 +1,35 @@
+package node
+
+import (
+	"tagalong/internal/member"
+	"tagalong/internal/placement"
+)
+
+// Config is what a node is told.
+type Config struct {
+	Self member.Profile
+	// Seeds are the names and addresses of some regionals. These addresses come before recorded ones.
+	Seeds  []member.Profile
+	Policy placement.Policy
+	// MemoryBytes bounds resident groups. Zero means a share of Self.MemoryMiB.
+	MemoryBytes int64
+}
+
+// Everything that a node keeps in memory has a share of its budget.
+
+func (c *Config) mebibytes() int { return max(c.Self.MemoryMiB, 64) }
+
+func (c *Config) residentBytes() int64 {
+	if c.MemoryBytes > 0 {
+		return c.MemoryBytes
+	}
+	return int64(c.mebibytes()) << 20 / 10
+}
+
+func (c *Config) routes() int   { return min(c.mebibytes()*100, 400_000) }
+func (c *Config) copies() int   { return min(c.mebibytes()*10, 50_000) }
+func (c *Config) inFlight() int { return max(c.mebibytes()*16, 4096) }
+
+// An edge is under pressure, and sheds groups, beyond this many seats or runs a second.
+func (c *Config) seats() int64 { return int64(c.mebibytes()) * 500 }
+func (c *Config) runs() uint64 { return uint64(max(c.Self.Cores, 1)) * 20_000 }

@@ -1,0 +1,81 @@
+package node
+
+import (
+	"encoding/base64"
+	"strconv"
+	"strings"
+
+	"tagalong/internal/call"
+	"tagalong/internal/directory"
+	"tagalong/internal/route"
+	"tagalong/internal/state"
+	"tagalong/internal/wire"
+)
+
+const shardsPerPage = 64
+
+// List implements service.Node. A cursor is a shard's number and the group to go on from in it.
+func (n *Node) List(function, cursor string, done func([]string, string, *call.Error)) {
+	first, from, ok := parseCursor(cursor)
+	if !ok {
+		done(nil, "", call.Errorf(call.BadRequest, "%q is not a cursor that a list gave", cursor))
+		return
+	}
+	n.invoker.Resolve(call.Group{Function: function, Name: function}, "", call.Caller{}, func(err *call.Error) {
+		if err != nil {
+			done(nil, "", err)
+			return
+		}
+		answers := make([]*route.Answer, min(shardsPerPage, directory.Shards-first))
+		awaited := len(answers)
+		for i := range answers {
+			request := directory.Request{Group: state.Group(function + "/")}
+			if i == 0 {
+				request.From = from
+			}
+			c := &route.Call{Group: directory.Shard(first + i), Method: directory.List, Argument: wire.Encode(&request)}
+			n.router.Send(c, route.Options{}, func(a *route.Answer) {
+				answers[i] = a
+				if awaited--; awaited == 0 {
+					done(joinPages(first, answers))
+				}
+			})
+		}
+	})
+}
+
+func joinPages(first int, answers []*route.Answer) (names []string, next string, err *call.Error) {
+	for i, a := range answers {
+		var page directory.Page
+		if a.Absent {
+			continue
+		}
+		if a.Err != nil || wire.Decode(a.Result, &page) != nil {
+			return nil, "", call.Errorf(call.NoQuorum, "shard %d of the directory is out of reach", first+i)
+		}
+		for _, group := range page.Groups {
+			names = append(names, group.Public().Name)
+		}
+		if page.Next != "" {
+			return names, formatCursor(first+i, page.Next), nil
+		}
+	}
+	if end := first + len(answers); end < directory.Shards {
+		next = formatCursor(end, "")
+	}
+	return names, next, nil
+}
+
+func formatCursor(shard int, from state.Group) string {
+	return strconv.Itoa(shard) + "." + base64.RawURLEncoding.EncodeToString([]byte(from))
+}
+
+func parseCursor(cursor string) (shard int, from state.Group, ok bool) {
+	if cursor == "" {
+		return 0, "", true
+	}
+	number, encoded, _ := strings.Cut(cursor, ".")
+	shard, badNumber := strconv.Atoi(number)
+	name, badName := base64.RawURLEncoding.DecodeString(encoded)
+	return shard, state.Group(name), badNumber == nil && badName == nil && shard >= 0 && shard < directory.Shards
+}

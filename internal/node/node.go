@@ -1,0 +1,213 @@
+// Package node assembles one Tagalong node from its parts. It is deterministic: all that it knows of the world comes through an env.Env.
+//
+// A call enters in call.go. A copy may answer it (package copies); otherwise package route takes it to the group's owner,
+// where package groups runs it and package core commits it.
+package node
+
+import (
+	"slices"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/catalog"
+	"tagalong/internal/copies"
+	"tagalong/internal/core"
+	"tagalong/internal/directory"
+	"tagalong/internal/env"
+	"tagalong/internal/groups"
+	"tagalong/internal/invoke"
+	"tagalong/internal/member"
+	"tagalong/internal/mesh"
+	"tagalong/internal/placement"
+	"tagalong/internal/route"
+	"tagalong/internal/service"
+	"tagalong/internal/state"
+	"tagalong/internal/turn"
+)
+
+// Node is one run of one node. It is used only within turns.
+type Node struct {
+	config  Config
+	mesh    *mesh.Mesh
+	planner *placement.Planner
+	router  *route.Router
+	catalog *catalog.Catalog
+	invoker *invoke.Invoker
+	table   *core.Table
+	groups  *groups.Server
+	copies  *copies.Keeper
+	queries queries
+
+	tickAt, secondAt time.Duration
+	membersChanged   bool
+	calls, runsThen  uint64
+	condemned        bool
+}
+
+var _ service.Node = (*Node)(nil)
+
+// New starts a node on its disk. One with an empty disk joins through its seeds.
+func New(config Config, e env.Env) (*Node, error) {
+	m := mesh.New(turn.New(e), config.Self.Name)
+	n := &Node{config: config, mesh: m, planner: placement.NewPlanner(config.Policy, m.Self, m), router: route.New(m, config.routes())}
+	m.Geography, m.OnVerdict, m.OnOldDisk = n.planner, n.onVerdict, n.condemn
+	var err error
+	if n.catalog, err = catalog.Open(n.router, config.Self, config.Seeds); err != nil {
+		return nil, err
+	}
+	n.catalog.OnMember = n.onMember
+	n.planner.SetMembers(n.catalog.Members())
+	n.invoker = &invoke.Invoker{Catalog: n.catalog, Natives: map[string]invoke.Native{
+		directory.Root.Public().Function: catalog.RunRoot, directory.ShardFunction: directory.Run, blobFunction: runBlob,
+	}}
+	n.table = core.NewTable(m, config.residentBytes())
+	n.groups = groups.New(n.table, n.router, n.invoker, n.planner)
+	n.copies = copies.New(n.router, n.table.Store, n.invoker, places{n}, config.copies())
+	n.table.Copies, n.router.Places = n.copies, places{n}
+	n.startQueries()
+	return n, nil
+}
+
+// Found writes a new cluster's root group on an empty disk. It is an explicit step, so that a node that has lost its disk can never found a second.
+func Found(config Config, e env.Env) {
+	e.Disk = unsynced{e.Disk}
+	n, err := New(config, e)
+	if err != nil {
+		panic("founding on a disk that isn't empty: " + err.Error())
+	}
+	n.catalog.Found()
+	seat := state.SeatID{Node: n.mesh.Self, Incarnation: n.mesh.Incarnation}
+	n.table.Birth(directory.Root, state.Header{Level: call.Strict, Config: state.Config{Number: 1, Seats: []state.SeatID{seat}}})
+	n.table.Flush()
+	n.table.Store.Save()
+	n.mesh.Sync()
+}
+
+// unsynced leaves the sync to Found's caller.
+type unsynced struct{ env.Disk }
+
+func (unsynced) Sync(func()) {}
+
+// Receive handles a frame from an authenticated peer, and keeps it.
+func (n *Node) Receive(from string, frame []byte) {
+	if !n.condemned {
+		n.mesh.Receive(from, frame)
+	}
+}
+
+// EndTurn finishes the turn's work, and says when the node next needs one.
+func (n *Node) EndTurn() (wakeAt time.Duration) {
+	now := n.mesh.Now()
+	if n.condemned {
+		return now + time.Hour
+	}
+	n.settle()
+	if now >= n.tickAt {
+		n.tickAt = now + turn.Tick
+		n.tick(now)
+	}
+	sweeping := n.groups.Sweep()
+	n.settle()
+	if n.table.OverBudget() {
+		n.table.Evict()
+	}
+	n.table.Store.Save()
+	n.mesh.Sync()
+	if sweeping {
+		return now
+	}
+	return n.tickAt
+}
+
+// settle runs the turn's deferred work until none is left. Frames leave last, so that they carry as much as they can.
+func (n *Node) settle() {
+	for {
+		for n.mesh.Drain() || n.table.Flush() {
+		}
+		if n.condemned {
+			return
+		}
+		if n.mesh.Flush(); !n.mesh.Drain() {
+			return
+		}
+	}
+}
+
+func (n *Node) tick(now time.Duration) {
+	if n.membersChanged {
+		n.membersChanged = false
+		n.planner.SetMembers(n.catalog.Members())
+	}
+	if now >= n.secondAt {
+		n.secondAt = now + time.Second
+		overworked := n.invoker.Runs-n.runsThen > n.config.runs() || n.table.Store.Seats > n.config.seats()
+		n.mesh.Pressed, n.runsThen = overworked && n.config.Self.Kind == member.Edge, n.invoker.Runs
+	}
+	n.table.Tick()
+	n.catalog.Tick()
+	n.router.Tick()
+	n.groups.Tick()
+	n.copies.Tick()
+	n.tickQueries(now)
+	n.mesh.Tick()
+}
+
+func (n *Node) onVerdict(peer member.ID, up bool) {
+	if up {
+		n.groups.OnUp(peer)
+		return
+	}
+	n.router.OnDown(peer)
+	n.groups.OnDown(peer)
+}
+
+func (n *Node) onMember(was, is *member.Member) {
+	n.membersChanged = true
+	changed := was == nil || was.Incarnation != is.Incarnation || was.Standing != is.Standing
+	if changed && (is.Incarnation > 1 || is.Standing != member.Active) && n.table.Store.Seats > 0 {
+		n.groups.Repair()
+	}
+}
+
+func (n *Node) condemn(reason string) {
+	if !n.condemned {
+		n.condemned = true
+		n.mesh.Host.Condemn(reason)
+	}
+}
+
+// places turns the planner's choices into seats.
+type places struct{ *Node }
+
+func (p places) seats(nodes []member.ID) (seats []state.SeatID) {
+	for _, node := range nodes {
+		seats = append(seats, state.SeatID{Node: node, Incarnation: p.catalog.Member(node).Incarnation, Serial: state.BirthSerial})
+	}
+	return seats
+}
+
+func (p places) FirstSeats(group state.Group) []state.SeatID {
+	if group.System() {
+		return p.seats(p.planner.SystemSeats(directory.Hash(group)))
+	}
+	return p.seats(p.planner.Birth())
+}
+
+func (p places) Guess(group state.Group) []member.ID {
+	if group != directory.Root {
+		return p.planner.SystemSeats(directory.Hash(group))
+	}
+	var nodes []member.ID
+	for _, seed := range p.config.Seeds {
+		nodes = append(nodes, member.IDOf(seed.Name))
+	}
+	for _, m := range p.catalog.Members() {
+		if m.Kind == member.Regional && !slices.Contains(nodes, m.ID) {
+			nodes = append(nodes, m.ID)
+		}
+	}
+	return nodes
+}
+
+func (p places) KeepsCopies() bool       { return p.planner.KeepsCopies() }
+func (p places) Buddies() []state.SeatID { return p.seats(p.planner.Buddies()) }

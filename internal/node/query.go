@@ -1,0 +1,79 @@
+package node
+
+import (
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/mesh"
+	"tagalong/internal/turn"
+	"tagalong/internal/wire"
+)
+
+const queryTimeout = 2 * time.Second
+
+// queries carries the hosts' own questions to each other, such as for status and logs.
+type queries struct {
+	open    map[uint64]*openQuery
+	inOrder []*openQuery
+}
+
+type openQuery struct {
+	node     string
+	number   uint64
+	deadline time.Duration
+	done     func([]byte, *call.Error)
+}
+
+type query struct {
+	Number uint64
+	Body   []byte
+}
+
+func (*query) Kind() wire.Kind { return wire.Query }
+func (q *query) Code(c *wire.Coder) {
+	wire.Fixed64(c, &q.Number)
+	wire.Bytes(c, &q.Body)
+}
+
+type queryAnswer struct{ query }
+
+func (*queryAnswer) Kind() wire.Kind { return wire.QueryAnswer }
+
+func (n *Node) startQueries() {
+	n.queries.open = map[uint64]*openQuery{}
+	mesh.Handle(n.mesh, func(from mesh.Sender, q *query) {
+		n.mesh.Send(from.ID, &queryAnswer{query{q.Number, n.mesh.Host.Answer(n.mesh.Name(from.ID), q.Body)}})
+	})
+	mesh.Handle(n.mesh, func(from mesh.Sender, a *queryAnswer) {
+		if q := n.queries.open[a.Number]; q != nil && member.IDOf(q.node) == from.ID {
+			delete(n.queries.open, a.Number)
+			q.done(a.Body, nil)
+		}
+	})
+}
+
+// Query implements service.Node.
+func (n *Node) Query(node string, question []byte, done func([]byte, *call.Error)) {
+	id := member.IDOf(node)
+	if n.mesh.Name(id) != node {
+		done(nil, call.Errorf(call.NotFound, "there is no node %q", node))
+		return
+	}
+	q := &openQuery{node, n.mesh.Rand.Uint64(), n.mesh.Now() + queryTimeout, done}
+	n.queries.open[q.number] = q
+	n.queries.inOrder = append(n.queries.inOrder, q)
+	n.mesh.Send(id, &query{q.number, question})
+}
+
+func (n *Node) tickQueries(now time.Duration) {
+	turn.Visit(&n.queries.inOrder, func(q *openQuery) bool {
+		// A node that is known to be down gets only a moment.
+		hopeless := !n.mesh.Up(member.IDOf(q.node)) && now > q.deadline-queryTimeout*7/8
+		if n.queries.open[q.number] == q && (now > q.deadline || hopeless) {
+			delete(n.queries.open, q.number)
+			q.done(nil, call.Errorf(call.Timeout, "%s did not answer", q.node))
+		}
+		return n.queries.open[q.number] == q
+	})
+}

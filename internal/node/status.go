@@ -1,0 +1,41 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"tagalong/internal/function"
+	"tagalong/internal/member"
+	"tagalong/internal/service"
+)
+
+// CatalogVersion implements service.Node.
+func (n *Node) CatalogVersion() uint64 { return n.mesh.CatalogVersion }
+
+// Members implements service.Node.
+func (n *Node) Members() []member.Member { return n.catalog.Members() }
+
+// Functions implements service.Node.
+func (n *Node) Functions() []function.Deployment { return n.catalog.Functions() }
+
+// Setting implements service.Node.
+func (n *Node) Setting(name string) []byte { return n.catalog.Setting(name) }
+
+// Time implements service.Node.
+func (n *Node) Time() time.Time { return n.mesh.Time() }
+
+// Status implements service.Node.
+func (n *Node) Status() service.Status {
+	counters := n.groups.Counters
+	counters.Calls, counters.Runs, counters.Births = n.calls, n.invoker.Runs, n.router.Births
+	counters.Moves, counters.Takeovers = n.table.Handoffs, n.table.Takeovers
+	counters.Evictions, counters.BytesCopied = n.table.Evictions, n.table.BytesCopied
+	counters.Syncs, counters.Verdicts = n.mesh.Syncs, n.mesh.Verdicts
+	return service.Status{
+		Name: n.config.Self.Name, Ready: n.catalog.Ready() && !n.condemned && !n.membersChanged, Isolated: n.mesh.Isolated(),
+		Down: n.mesh.Down(), Awaiting: n.mesh.Awaited(),
+		Seats: n.table.Store.Seats, Owned: n.table.Store.Owned, Resident: int64(n.table.Residents()), Copies: int64(n.copies.Count()),
+		UnderStrength: n.groups.UnderStrength(), InFlight: int64(n.router.InFlight()),
+		RecentMoves: slices.Clone(n.groups.RecentMoves), Counters: counters,
+	}
+}
