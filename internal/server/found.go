@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"tagalong/internal/member"
+	"tagalong/internal/node"
 )
 
 // ErrFounded means that a folder has already founded or joined a cluster.
@@ -58,7 +59,7 @@ func (l *life) found() error {
 		return fmt.Errorf("%s: %w", l.folder.dir, ErrFounded)
 	}
 	return l.besideStore(func() error {
-		nodeFound(l.nodeConfig(nil), l.env())
+		node.Found(l.nodeConfig(nil), l.env())
 		return nil
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"tagalong/internal/env"
 	"tagalong/internal/loop"
 	"tagalong/internal/member"
+	"tagalong/internal/node"
 	"tagalong/internal/pki"
 	"tagalong/internal/placement"
 	"tagalong/internal/sandbox"
@@ -42,7 +43,7 @@ type life struct {
 	trustChanged chan struct{}
 
 	// Turns own these.
-	node           nodeNode
+	node           *node.Node
 	condemned      bool
 	catalogVersion uint64
 	publishedAs    pki.SignedTrust
@@ -127,8 +128,8 @@ func (l *life) isEmpty() (bool, error) {
 	return err == nil && empty, err
 }
 
-func (l *life) nodeConfig(seeds []member.Profile) nodeConfig {
-	return nodeConfig{Self: l.cfg.Self, Seeds: seeds, Policy: placement.Policy(l.cfg.Placement)}
+func (l *life) nodeConfig(seeds []member.Profile) node.Config {
+	return node.Config{Self: l.cfg.Self, Seeds: seeds, Policy: placement.Policy(l.cfg.Placement)}
 }
 
 func (l *life) env() env.Env {
@@ -143,7 +144,7 @@ func (l *life) env() env.Env {
 // start makes the node, and opens it to peers and clients.
 func (l *life) start(seeds []member.Profile) error {
 	return l.besideStore(func() (err error) {
-		if l.node, err = nodeNew(l.nodeConfig(seeds), l.env()); err != nil {
+		if l.node, err = node.New(l.nodeConfig(seeds), l.env()); err != nil {
 			return err
 		}
 		l.loop.Start(l.endTurn)
