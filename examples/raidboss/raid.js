@@ -6,6 +6,8 @@ import { setTimeout } from "node:timers/promises";
 import { parseArgs } from "node:util";
 import { Client } from "@tagalong/client";
 
+/** @import { Group, Position, Reply } from "@tagalong/client" */
+
 const { values: flags } = parseArgs({
   options: {
     dir: { type: "string", default: ".tagalong" },
@@ -35,13 +37,17 @@ async function admin(path, body) {
   return response.json();
 }
 
-/** @template T @param {AsyncIterable<import("@tagalong/client").Reply<T>>} watch @param {(value: T) => unknown} wanted */
-async function until(watch, wanted) {
+/**
+ * Watches a method until its result is as wanted.
+ * @template T @param {Group} group @param {string} method @param {(value: T) => unknown} wanted
+ */
+async function until(group, method, wanted) {
+  const watch = /** @type {AsyncIterable<Reply<T>>} */ (group.watch(method));
   for await (const { value } of watch) if (wanted(value)) return value;
   throw new Error("the watch ended");
 }
 
-/** @param {string} player @param {import("@tagalong/client").Position} position */
+/** @param {string} player @param {Position} position */
 async function gather(player, position) {
   const token = async () => (await admin("tokens", { player })).token;
   const client = await Client.connect({ urls, token, position });
@@ -52,11 +58,11 @@ async function gather(player, position) {
 /** Swings at a steady pace until the boss is dead, with an eye on its health. @param {{player: string, client: Client}} raider */
 async function fight({ player, client }) {
   const boss = client.group("boss", name);
-  const fallen = until(boss.watch("look"), (/** @type {{slayer?: string}} */ { slayer }) => slayer);
+  const fallen = until(boss, "look", (/** @type {{slayer?: string}} */ { slayer }) => slayer);
   const blows = [];
   for (let due = performance.now() + Math.random() * swingEveryMs; blows.at(-1)?.health !== 0; due += swingEveryMs) {
     await setTimeout(due - performance.now());
-    /** @type {import("@tagalong/client").Reply<{damage: number, health: number}>} */
+    /** @type {Reply<{damage: number, health: number}>} */
     const { value } = await boss.call("hit", {}, patient);
     blows.push({ player, ...value, ms: performance.now() - due });
   }
@@ -64,7 +70,8 @@ async function fight({ player, client }) {
   const coin = `coin of ${name}`;
   const damage = blows.reduce((sum, blow) => sum + blow.damage, 0);
   const { items } = await until(
-    client.group("inventory", player).watch("list"),
+    client.group("inventory", player),
+    "list",
     (/** @type {{items: Record<string, number>}} */ { items }) => !damage || items[coin],
   );
   assert.equal(items[coin] ?? 0, damage, `${player} was not paid for its damage`);
