@@ -18,8 +18,13 @@ func init() { register(initCommand, deployCommand, rollbackCommand, logsCommand)
 
 func initCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "init DIR", GroupID: groupDevelop, Short: "Make a new function, ready to deploy", Args: operands(1, 1)}
+	typescript := cmd.Flags().Bool("typescript", false, "write it in TypeScript, not Go")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if err := project.Init(args[0]); err != nil {
+		scaffold := project.Init
+		if *typescript {
+			scaffold = project.InitTypeScript
+		}
+		if err := scaffold(args[0]); err != nil {
 			return err
 		}
 		printf(cmd, "Made a function in %s. Ship it with: tagalong deploy %s\n", args[0], args[0])
