@@ -6,7 +6,9 @@ package loop
 
 import (
 	"container/heap"
+	"fmt"
 	"math"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -183,6 +185,7 @@ func (l *Loop) runTurns(now time.Duration) {
 	}
 	l.mu.Unlock()
 
+	defer crashOnPanic()
 	for i, event := range events {
 		if i > 0 && i%maxTurnEvents == 0 {
 			l.endTurn()
@@ -199,6 +202,15 @@ func (l *Loop) runTurns(now time.Duration) {
 		l.queuedAt = 0
 	}
 	l.waitingSince.Store(int64(l.queuedAt))
+}
+
+// crashOnPanic ends the process. A poster such as net/http would recover, and leave a node that is up but takes no turns.
+func crashOnPanic() {
+	if cause := recover(); cause != nil {
+		report := fmt.Sprintf("%v\n\n%s", cause, debug.Stack())
+		go func() { panic(report) }()
+		select {}
+	}
 }
 
 type timedEvent struct {

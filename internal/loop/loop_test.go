@@ -1,7 +1,10 @@
 package loop
 
 import (
+	"os"
+	"os/exec"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -156,4 +159,19 @@ func BenchmarkWake(b *testing.B) {
 		})
 	})
 	b.Run("time.Sleep", func(b *testing.B) { report(b, func() { time.Sleep(sleep) }) })
+}
+
+func TestAPanicInATurnEndsTheProcessEvenIfThePosterRecovers(t *testing.T) {
+	if os.Getenv("LOOP_TEST_PANIC") != "" {
+		defer func() { _ = recover() }()
+		l := started(t, never)
+		l.Do(func() { panic("broken invariant") })
+		l.Wait()
+		return
+	}
+	child := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=60s")
+	child.Env = append(os.Environ(), "LOOP_TEST_PANIC=1")
+	if out, err := child.CombinedOutput(); err == nil || !strings.Contains(string(out), "panic: broken invariant") {
+		t.Fatalf("got %v: %s", err, out)
+	}
 }
