@@ -233,7 +233,8 @@ func (r *Replica) commit(l *leadership, seq uint64) {
 		return
 	}
 	reseated := l.committed.Stamp.Seq < l.configSeq && l.configSeq <= seq
-	l.committed, l.sealed = l.sealed[i], slices.Delete(l.sealed, 0, i)
+	l.sealed = slices.Delete(l.sealed, 0, i)
+	l.committed = l.sealed[0]
 	if l.backlog /= 2; seq == r.Header.Stamp.Seq {
 		l.backlog = 0
 	}
