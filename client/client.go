@@ -11,7 +11,7 @@ import (
 
 // Options describe one Client of a Pool.
 type Options struct {
-	// Entries are the entry, a standby in another domain, and perhaps more, best first.
+	// Entries are the entry, its standby, and perhaps more for when those are out, best first.
 	Entries []Entry
 	// Delay holds back every message to or from the named entry, to play a radio link in tests. It must not use the Client.
 	Delay func(entry string) time.Duration

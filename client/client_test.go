@@ -156,6 +156,18 @@ func TestSilentEntryIsHedged(t *testing.T) {
 	})
 }
 
+func TestThirdEntryServesWhenADomainIsOut(t *testing.T) {
+	for _, script := range []func(call.Request, func(call.Reply)){hang, refuse(call.NoQuorum, false)} {
+		bothWays(t, func(r *rig) {
+			r.a.Script(script)
+			r.b.Script(script)
+			if reply := r.call(r.player(r.a, r.b, r.c), put("")); reply.Entry != "c" {
+				r.Errorf("answered by %s", reply.Entry)
+			}
+		})
+	}
+}
+
 func TestNoticesSteerTheClient(t *testing.T) {
 	r := start(t, client.Config{})
 	p := r.player(r.a, r.b, r.c)

@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	firstBackoff   = 4 * time.Millisecond
-	longestBackoff = time.Second
+	maxOpenAttempts = 3
+	firstBackoff    = 4 * time.Millisecond
+	longestBackoff  = time.Second
 	// An entry is unusually silent after this many of a Client's usual round trips, within these bounds.
 	hedgeAfterTrips           = 3
 	soonestHedge, latestHedge = 50 * time.Millisecond, time.Second
@@ -191,12 +192,23 @@ func (op *operation) whyLate() *Error {
 	return call.Errorf(Timeout, "no answer came in time")
 }
 
-// hedge tries a second entry if the first has told this Client nothing for unusually long.
+// hedge tries another entry if those that have the call have told this Client nothing for unusually long.
 func (op *operation) hedge() {
 	c := op.client
-	if len(op.open) == 1 && !op.request.Once {
-		first := c.routeTo(op.open[0].link)
-		if next, its := c.pick(op); next != nil && its == fit && (first == nil || c.elapsed()-first.heard >= c.patience()) {
+	var mute []*route
+	for _, a := range op.open {
+		if r := c.routeTo(a.link); r != nil {
+			mute = append(mute, r)
+		}
+	}
+	if len(op.open) > 0 && len(op.open) < maxOpenAttempts && !op.request.Once &&
+		!slices.ContainsFunc(mute, func(r *route) bool { return c.elapsed()-r.heard < c.patience() }) {
+		if len(mute) > 1 { // their whole domain may be out, and then neither can say so
+			for _, r := range mute {
+				c.suspect(r)
+			}
+		}
+		if next, its := c.pick(op); next != nil && its <= connecting {
 			op.tryAt(next)
 			return
 		}
@@ -293,13 +305,13 @@ func (c *Client) judge(a *attempt, err *Error, overSocket bool, now time.Time) {
 	r := c.routeTo(a.link)
 	switch {
 	case r == nil:
-	case overSocket || c.pool.plain && (err == nil || err.Code != Unavailable && err.Code != Timeout):
+	case err != nil && (err.Code == NoQuorum || err.Code == Timeout || err.Code == Unavailable && c.pool.plain):
+		c.suspect(r) // it may be cut off together with its neighbours
+	case overSocket || c.pool.plain:
 		r.heard, r.suspectUntil = c.elapsed(), 0
 		if err == nil && !a.watching {
 			c.roundTrip += (min(now.Sub(a.sent), 2*c.patience()) - c.roundTrip) / 4
 		}
-	case c.pool.plain:
-		c.suspect(r)
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// suspectFor is how long an entry is avoided after the standby answered a call on which it stayed silent.
+// suspectFor is how long an entry is avoided after it stayed silent on a call, or could not serve it.
 const suspectFor = 5 * time.Second
 
 // A route is what one Client knows of one entry.
@@ -147,19 +147,21 @@ func (c *Client) steer() {
 	}
 }
 
-// attachEnough holds a link to each entry, in order, until two of them are not known to be out.
+// attachEnough holds a link to each entry, in order, until two are not known to be out; three, if either is suspect.
 func (c *Client) attachEnough() {
-	usable, attached := 0, false
+	usable, trusted, attached := 0, 0, false
 	for _, r := range c.routes {
-		if usable >= 2 && r != c.home {
+		if (trusted >= 2 || usable >= 3) && r != c.home {
 			c.detach(r)
 			continue
 		}
 		if r.link == nil {
 			r.link, attached = c.pool.attach(c, &r.address), true
 		}
-		if c.condition(r) <= connecting && c.elapsed() >= r.suspectUntil {
-			usable++
+		if c.condition(r) <= connecting {
+			if usable++; c.elapsed() >= r.suspectUntil {
+				trusted++
+			}
 		}
 	}
 	if attached {

@@ -63,8 +63,8 @@ func (s *Server) entries(x *exchange) *call.Error {
 	return x.send(schema.Entries{Time: s.now().UnixMilli(), Entries: nearest(c.members, lat, lon, limit)}, nil)
 }
 
-// nearest ranks the active nodes for a place. Each of the first three is in a domain of its own
-// if there are that many, so that a client's standby doesn't fail with its entry.
+// nearest ranks the active nodes for a place. The standby is in the entry's own domain, because a call has
+// no time for a longer detour. The third is in another, for when that whole domain fails.
 func nearest(members []member.Member, lat, lon float64, limit int) []schema.Entry {
 	// A regional counts as this much farther off than it is: it sits behind the edges' uplinks.
 	const regionalDetourKm = 50
@@ -86,10 +86,8 @@ func nearest(members []member.Member, lat, lon float64, limit int) []schema.Entr
 	entries := []schema.Entry{}
 	for len(entries) < limit && len(ranked) > 0 {
 		next := 0
-		if len(entries) < 3 {
-			next = max(0, slices.IndexFunc(ranked, func(c candidate) bool {
-				return !slices.ContainsFunc(entries, func(e schema.Entry) bool { return e.Domain == c.Domain })
-			}))
+		if place := len(entries); place == 1 || place == 2 {
+			next = max(0, slices.IndexFunc(ranked, func(c candidate) bool { return (c.Domain == entries[0].Domain) == (place == 1) }))
 		}
 		entries = append(entries, entryOf(ranked[next].Profile))
 		ranked = slices.Delete(ranked, next, next+1)

@@ -61,7 +61,7 @@ paths:
     get:
       operationId: findEntries
       tags: [play]
-      summary: List the nodes to attach to, best first. The first three are in different domains.
+      summary: List the nodes to attach to, best first. The second is in the first's domain if it can be, and the third in another.
       parameters:
         - {name: lat, in: query, schema: {type: number, minimum: -90, maximum: 90}}
         - {name: lon, in: query, schema: {type: number, minimum: -180, maximum: 180}}

@@ -1,0 +1,29 @@
+package api
+
+import (
+	"slices"
+	"testing"
+
+	"tagalong/internal/member"
+)
+
+func TestEntriesAreNearestThenOwnDomainThenAnother(t *testing.T) {
+	node := func(name, domain string, kind member.Kind, lat float64, standing member.Standing) member.Member {
+		return member.Member{Profile: member.Profile{Name: name, Domain: domain, Kind: kind, Lat: lat, URL: "http://" + name}, Standing: standing}
+	}
+	members := []member.Member{
+		node("regional", "r", member.Regional, 0, member.Active),
+		node("draining", "a", member.Edge, 0, member.Draining),
+		node("a1", "a", member.Edge, .01, member.Active),
+		node("b1", "b", member.Edge, .02, member.Active),
+		node("a2", "a", member.Edge, .03, member.Active),
+		node("a3", "a", member.Edge, .04, member.Active),
+	}
+	var got []string
+	for _, e := range nearest(members, 0, 0, 8) {
+		got = append(got, e.Name)
+	}
+	if want := []string{"a1", "a2", "b1", "a3", "regional"}; !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
