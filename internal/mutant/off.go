@@ -1,0 +1,6 @@
+//go:build !mutants
+
+package mutant
+
+// On reports whether the mutant is the active one.
+func On(Name) bool { return false }

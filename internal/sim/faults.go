@@ -1,0 +1,260 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/node"
+)
+
+// moment is an instant at which a node is easy to hurt.
+type moment uint8
+
+const (
+	midTurn    moment = iota // it has handled an event, and has yet to end its turn
+	syncBegun                // it has written and perhaps sent, and nothing is durable
+	framesLeft               // it has said something
+	replied                  // a client is about to learn that it ran a call
+	moments
+)
+
+// nemesis makes the faults of a plan.
+type nemesis struct {
+	*world
+	until   time.Duration
+	undo    []func() // of every fault, each of which works once
+	ambush  func(*machine)
+	waitFor moment
+	skip    int
+
+	copies    map[*machine][]*disk
+	damaged   *machine // its disk was lost, and the repair isn't known to be complete
+	drained   *machine
+	release   int
+	soundFrom time.Duration
+}
+
+// fault hits a machine, and gives what ends the fault, if anything does.
+type fault func(n *nemesis, m *machine) (undo func())
+
+var faults = map[string]fault{
+	"crash": func(_ *nemesis, m *machine) func() {
+		m.crash()
+		return m.start
+	},
+	"restart": func(n *nemesis, m *machine) func() {
+		m.crash()
+		n.after(n.upTo(5*time.Millisecond), m.start)
+		return nil
+	},
+	"power cut": func(n *nemesis, _ *machine) func() {
+		for _, m := range n.machines {
+			m.crashKeeping(0)
+		}
+		return func() {
+			for _, m := range n.machines {
+				n.after(between(n.rand, time.Millisecond, 300*time.Millisecond), m.start)
+			}
+		}
+	},
+	"pause":      func(_ *nemesis, m *machine) func() { return m.pause() },
+	"stall disk": func(_ *nemesis, m *machine) func() { return m.stallDisk() },
+	"stall, then crash": func(_ *nemesis, m *machine) func() {
+		free := m.stallDisk()
+		return func() {
+			m.crashKeeping(0)
+			free()
+			m.start()
+		}
+	},
+	"isolate": func(n *nemesis, m *machine) func() {
+		return n.cutOff(func(from, to *machine) bool { return from == m || to == m })
+	},
+	"mute":   func(n *nemesis, m *machine) func() { return n.cutOff(func(from, _ *machine) bool { return from == m }) },
+	"deafen": func(n *nemesis, m *machine) func() { return n.cutOff(func(_, to *machine) bool { return to == m }) },
+	"partition": func(n *nemesis, m *machine) func() {
+		inside, oneWay := n.rand.Uint64()|1<<m.index, n.chance(0.3)
+		n.tracef("world", "one side is %b, from the right; one way: %v", inside%(1<<len(n.machines)), oneWay)
+		return n.cutOff(func(from, to *machine) bool {
+			a, b := inside>>from.index&1, inside>>to.index&1
+			return a > b || a < b && !oneWay
+		})
+	},
+	"cut links": func(n *nemesis, m *machine) func() {
+		peers := n.rand.Uint64()
+		n.tracef("world", "its links to %b, from the right", peers%(1<<len(n.machines)))
+		return n.cutOff(func(from, to *machine) bool {
+			return from == m && peers>>to.index&1 > 0 || to == m && peers>>from.index&1 > 0
+		})
+	},
+	"step clock": func(n *nemesis, m *machine) func() {
+		m.skew = n.drawSkew()
+		return nil
+	},
+	"move":     (*nemesis).move,
+	"move too": (*nemesis).move,
+	"drain":    (*nemesis).drain,
+	"deploy":   (*nemesis).deploy,
+	"wipe":     func(n *nemesis, m *machine) func() { return n.loseDisk(m, newDisk()) },
+	"old disk": func(n *nemesis, m *machine) func() {
+		if len(n.copies[m]) == 0 {
+			return nil
+		}
+		return n.loseDisk(m, pick(n.rand, n.copies[m]...).afterCrash(0))
+	},
+}
+
+var faultNames = slices.Sorted(maps.Keys(faults))
+
+func (n *nemesis) begin(w *world) {
+	*n = nemesis{world: w, until: w.now + w.length, copies: map[*machine][]*disk{}}
+	w.net.weather = w.weather
+	if slices.Contains(w.faults, "old disk") {
+		n.copyDisks()
+	}
+	n.next()
+}
+
+func (n *nemesis) next() {
+	n.after(n.upTo(n.faultGap), func() {
+		if n.now >= n.until {
+			return
+		}
+		name := pick(n.rand, n.faults...)
+		if n.chance(n.aim) {
+			n.ambush, n.waitFor, n.skip = func(m *machine) { n.strike(name, m) }, moment(n.rand.IntN(int(moments))), n.rand.IntN(6)
+		} else {
+			n.strike(name, pick(n.rand, n.machines...))
+		}
+		n.next()
+	})
+}
+
+// notice tells the nemesis that a node has acted.
+func (n *nemesis) notice(m *machine, at moment) {
+	if n.ambush == nil || at != n.waitFor || m == nil {
+		return
+	}
+	if n.skip--; n.skip < 0 {
+		ambush := n.ambush
+		n.ambush = nil
+		ambush(m)
+	}
+}
+
+func (n *nemesis) strike(name string, m *machine) {
+	n.tracef("world", "FAULT %s at %s", name, m.Name)
+	n.stats["faults"]++
+	end := faults[name](n, m)
+	if end != nil {
+		undo := func() {
+			if once := end; once != nil {
+				end = nil
+				n.tracef("world", "END of %s at %s", name, m.Name)
+				once()
+			}
+		}
+		n.undo = append(n.undo, undo)
+		n.after(between(n.rand, n.faultLength/20, n.faultLength), undo)
+	}
+	// Bad luck comes in runs: the next node to act, perhaps in answer to this fault, may be hit too.
+	if n.chance(n.aim / 2) {
+		name := pick(n.rand, n.faults...)
+		n.ambush, n.waitFor, n.skip = func(m *machine) { n.strike(name, m) }, moment(n.rand.IntN(int(moments))), n.rand.IntN(8)
+	}
+}
+
+// heal ends every fault. Wall clocks are put right too, since timers go by them.
+func (n *nemesis) heal() {
+	n.tracef("world", "HEALS")
+	n.ambush, n.until, n.net.weather = nil, n.now, weather{}
+	for _, undo := range n.undo {
+		undo()
+	}
+	for _, m := range n.machines {
+		m.skew = 0
+		m.start()
+	}
+}
+
+func (n *nemesis) cutOff(blocks func(from, to *machine) bool) func() {
+	return n.sever(&cut{blocks: blocks, holds: n.chance(0.3)})
+}
+
+func (w *world) drawSkew() time.Duration {
+	return pick[time.Duration](w.rand, -1, 1) * between(w.rand, time.Millisecond, 48*time.Hour)
+}
+
+// anywhere runs an operator's command on a node that is up, if there is one.
+func (n *nemesis) anywhere(what string, command func(*node.Node, func(*call.Error))) {
+	if p := pick(n.rand, n.machines...).process; p != nil {
+		n.tracef("operator", "asks %s to %s", p.Name, what)
+		p.post(func() { command(p.node, func(err *call.Error) { n.tracef("operator", "%s: %v", what, err) }) })
+	}
+}
+
+func (n *nemesis) move(*machine) func() {
+	g, to := pick(n.rand, n.groups...), pick(n.rand, n.machines...)
+	n.anywhere(fmt.Sprint("move ", g.Group, " to ", to.Name), func(at *node.Node, done func(*call.Error)) { at.Move(g.Group, to.Name, done) })
+	return nil
+}
+
+// drain picks one node for a whole run, so that there is always room for its seats. Mending reinstates it.
+func (n *nemesis) drain(m *machine) func() {
+	if n.drained == nil && (m.Kind == member.Edge || len(n.city.OfKind(member.Regional)) > 3) {
+		n.drained = m
+	}
+	if n.drained == nil {
+		return nil
+	}
+	standing := pick(n.rand, member.Draining, member.Draining, member.Active)
+	n.anywhere(fmt.Sprint("make ", n.drained.Name, " ", standing), func(at *node.Node, done func(*call.Error)) { at.SetStanding(n.drained.Name, standing, done) })
+	return nil
+}
+
+func (n *nemesis) deploy(*machine) func() {
+	n.release++
+	n.anywhere("deploy", deployment(pick(n.rand, n.groups...).Function, n.release%3))
+	return nil
+}
+
+func (n *nemesis) copyDisks() {
+	for _, m := range n.machines {
+		n.copies[m] = append(n.copies[m], m.disk.afterCrash(n.rand.IntN(len(m.disk.turnEnds)+1)))
+	}
+	if n.now < n.until {
+		n.after(n.upTo(n.length/2), n.copyDisks)
+	}
+}
+
+// loseDisk damages one disk at a time, which is all that the system promises to survive.
+func (n *nemesis) loseDisk(m *machine, replacement *disk) func() {
+	if n.damaged != nil {
+		return nil
+	}
+	n.stats["disks lost"]++
+	n.damaged, n.soundFrom = m, 0
+	m.replaceDisk(replacement)
+	n.watchRepair()
+	return m.start
+}
+
+func (n *nemesis) watchRepair() {
+	const settled = 500 * time.Millisecond
+	switch {
+	case n.now >= n.until:
+		return
+	case n.weakness() != "":
+		n.soundFrom = 0
+	case n.soundFrom == 0:
+		n.soundFrom = n.now
+	case n.now-n.soundFrom >= settled:
+		n.damaged = nil
+		return
+	}
+	n.after(100*time.Millisecond, n.watchRepair)
+}

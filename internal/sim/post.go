@@ -1,0 +1,158 @@
+package sim
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+)
+
+// The function "post" sends messages, sets timers and lets keys expire, and keeps counts by which to audit all three.
+//
+//	sent/TO, got/FROM   messages, which carry their number
+//	due/TIMER           how many more times it should fire
+//	wrong/WHY           anything that should never happen
+//	lease/NAME          a key that expires
+//	release             the module that the state was last migrated to
+var postMethods = map[string]method{
+	"send": {true, current(func(c *invocation) {
+		n := c.add("sent/"+c.arg.Key, 1)
+		c.emit(function.Effect{Op: function.Send, To: call.Group{Function: "post", Name: c.arg.Key}, Method: "receive", Value: encode(argument{N: n})})
+	})},
+	"receive": {true, current(func(c *invocation) {
+		from := strings.TrimPrefix(c.Caller.ID, "post/")
+		if c.add("got/"+from, 1) != c.arg.N || c.Caller.Kind != call.FromGroup {
+			c.add("wrong/a message came twice, out of order or from nobody", 1)
+		}
+		c.world.post.woke(c.Group.Name, "got/"+from)
+	})},
+	"arm": {true, current(func(c *invocation) {
+		timer := function.Effect{Op: function.SetTimer, Key: c.arg.Key, Method: "fire", Value: c.Argument, At: c.Now.UnixMilli() + c.arg.Lat}
+		if c.arg.N > 1 {
+			timer.N = max(c.arg.Lat, 1000)
+		}
+		c.add("due/"+c.arg.Key, c.arg.N)
+		c.emit(timer)
+	})},
+	"fire": {true, current(func(c *invocation) {
+		left := c.add("due/"+c.arg.Key, -1)
+		if left < 0 || c.Caller != (call.Caller{Kind: call.FromTimer, ID: c.arg.Key}) {
+			c.add("wrong/a timer fired too often, or after it was cancelled", 1)
+		}
+		if left <= 0 && c.arg.N > 1 {
+			c.emit(function.Effect{Op: function.CancelTimer, Key: c.arg.Key})
+		}
+		c.world.post.woke(c.Group.Name, "due/"+c.arg.Key)
+	})},
+	"disarm": {true, current(func(c *invocation) {
+		c.setCount("due/"+c.arg.Key, 0)
+		c.emit(function.Effect{Op: function.CancelTimer, Key: c.arg.Key})
+		c.world.post.woke(c.Group.Name, "due/"+c.arg.Key)
+	})},
+	"lease": {true, current(func(c *invocation) {
+		c.emit(function.Effect{Op: function.Put, Key: "lease/" + c.arg.Key, Value: []byte("held"), At: c.Now.UnixMilli() + c.arg.Lat})
+	})},
+	function.MigrateMethod: {true, func(c *invocation) object {
+		c.put("release", c.Code.Module)
+		c.world.stats["migrations"]++
+		return object{}
+	}},
+	"audit": {false, func(c *invocation) object { return object{"counts": collect(c, "", function.Counter)} }},
+}
+
+// current makes a write that notices if it runs on state which was migrated to another module.
+func current(write func(*invocation)) func(*invocation) object {
+	return func(c *invocation) object {
+		if release := c.text("release"); release == nil {
+			c.put("release", c.Code.Module)
+		} else if *release != c.Code.Module {
+			c.add("wrong/a call ran on state of another version", 1)
+		}
+		write(c)
+		return object{}
+	}
+}
+
+// postOffice knows which messages and timers were promised, and which have been seen to run.
+type postOffice struct {
+	promised []string
+	ran      map[string]bool
+}
+
+func (p *postOffice) woke(group, key string) {
+	if p.ran == nil {
+		p.ran = map[string]bool{}
+	}
+	p.ran[group+" "+key] = true
+}
+
+// acknowledged notes what a write has promised.
+func (p *postOffice) acknowledged(g *group, method string, arg argument) {
+	switch method {
+	case "send":
+		p.promised = append(p.promised, arg.Key+" got/"+g.Name)
+	case "arm":
+		p.promised = append(p.promised, g.Name+" due/"+arg.Key)
+	}
+}
+
+// asleep names something promised that has never run. Until it says nothing, nobody may wake the groups.
+func (p *postOffice) asleep() string {
+	for _, promise := range p.promised {
+		if !p.ran[promise] {
+			return "nothing has run for post/" + promise
+		}
+	}
+	return ""
+}
+
+func (c *client) postCall() (string, argument) {
+	w, timer := c.world, "t"+strconv.Itoa(c.unique())
+	soon := between(w.rand, time.Millisecond, 2*time.Second).Milliseconds()
+	switch w.rand.IntN(8) {
+	case 0, 1:
+		return "arm", argument{Key: timer, N: pick[int64](w.rand, 1, 1, 1, 2), Lat: soon}
+	case 2:
+		return "disarm", argument{Key: "t" + strconv.Itoa(w.serial-1-w.rand.IntN(8))}
+	case 3:
+		return "lease", argument{Key: timer, Lat: soon}
+	}
+	return "send", argument{Key: pick(w.rand, w.groupsOf("post")...).Name}
+}
+
+func (w *world) groupsOf(function string) []*group {
+	return slices.DeleteFunc(slices.Clone(w.groups), func(g *group) bool { return g.Function != function })
+}
+
+// audit says what is still owed. What can't come right any more ends the run.
+func (w *world) audit() string {
+	books := map[string]map[string]int64{}
+	for _, g := range w.groupsOf("post") {
+		var result struct{ Counts map[string]int64 }
+		reply := w.callAt(pick(w.rand, w.machines...), call.Request{Group: g.Group, Method: "audit", Argument: []byte("{}")})
+		if reply.Err != nil || json.Unmarshal(reply.Result, &result) != nil {
+			return fmt.Sprintf("%s can't be audited: %v", g.Group, reply.Err)
+		}
+		books[g.Name] = result.Counts
+	}
+	for _, name := range slices.Sorted(maps.Keys(books)) {
+		for _, key := range slices.Sorted(maps.Keys(books[name])) {
+			kind, other, _ := strings.Cut(key, "/")
+			switch n := books[name][key]; {
+			case kind == "wrong":
+				w.failf("in post/%s, %s", name, other)
+			case kind == "lease", kind == "due" && n != 0:
+				return fmt.Sprintf("post/%s still has %s", name, key)
+			case kind == "sent" && books[other]["got/"+name] != n, kind == "got" && books[other]["sent/"+name] != n:
+				return fmt.Sprintf("post/%s has %s = %d, but post/%s has %v", name, key, n, other, books[other])
+			}
+		}
+	}
+	return ""
+}

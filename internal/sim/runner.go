@@ -1,0 +1,130 @@
+package sim
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/segmentio/encoding/json"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+)
+
+// runner is a function.Runner for the native functions of functions.go. A module's name is its release: all hold the same code.
+type runner struct {
+	*process
+	loaded map[string]bool
+}
+
+func (r *runner) Loaded(module string) bool { return r.loaded[module] }
+
+func (r *runner) Load(module string, done func(error)) {
+	r.mustBeInTurn()
+	r.after(between(r.rand, time.Millisecond, r.loadTime), func() {
+		r.post(func() {
+			if r.chance(r.net.drop) {
+				done(errors.New("the module could not be fetched"))
+				return
+			}
+			r.loaded[module] = true
+			done(nil)
+		})
+	})
+}
+
+func (r *runner) Try(inv *function.Invocation) (function.Outcome, bool) {
+	r.mustBeInTurn()
+	if r.chance(r.slowCalls) {
+		return function.Outcome{}, false
+	}
+	return r.run(inv), true
+}
+
+func (r *runner) Run(inv *function.Invocation, done func(function.Outcome)) {
+	r.mustBeInTurn()
+	r.stats["slow calls"]++
+	r.after(between(r.rand, 100*time.Microsecond, 50*time.Millisecond), func() {
+		if r.alive() {
+			outcome := r.run(inv)
+			r.post(func() { done(outcome) })
+		}
+	})
+}
+
+func (r *runner) run(inv *function.Invocation) function.Outcome {
+	if !r.loaded[inv.Code.Module] {
+		r.failf("%s ran module %q before loading it", r.Name, inv.Code.Module)
+	}
+	m, ok := functions[inv.Code.Export].methods[inv.Method]
+	if !ok || m.write != inv.Write {
+		r.failf("%s ran %s of %s with write=%v", r.Name, inv.Method, inv.Code.Export, inv.Write)
+	}
+	c := &invocation{Invocation: inv, world: r.world}
+	if err := json.Unmarshal(inv.Argument, &c.arg); err != nil {
+		r.failf("%s ran %s with argument %q: %v", r.Name, inv.Method, inv.Argument, err)
+	}
+	result := m.run(c)
+	r.tracef(r.Name, "runs %s %s %.80s: %.80s", inv.Group, inv.Method, inv.Argument, encode(result))
+	if result == nil {
+		return function.Outcome{Err: call.Errorf(call.FunctionError, "refused")}
+	}
+	return function.Outcome{Result: encode(result), Effects: c.effects}
+}
+
+func encode(value any) []byte {
+	text, err := json.Marshal(value)
+	if err != nil {
+		panic(err)
+	}
+	return text
+}
+
+// invocation is what a native method sees. It doesn't see its own effects.
+type invocation struct {
+	*function.Invocation
+	world   *world
+	arg     argument
+	effects []function.Effect
+}
+
+func (c *invocation) emit(e function.Effect) { c.effects = append(c.effects, e) }
+
+func (c *invocation) text(key string) *string {
+	if value, ok := c.State.Get(key); ok {
+		return new(string(value))
+	}
+	return nil
+}
+
+func (c *invocation) count(key string) int64 {
+	value, _ := c.State.Get(key)
+	return function.Counter(value)
+}
+
+func (c *invocation) put(key, value string) {
+	c.emit(function.Effect{Op: function.Put, Key: key, Value: []byte(value)})
+}
+
+func (c *invocation) setCount(key string, n int64) {
+	c.put(key, string(binary.LittleEndian.AppendUint64(nil, uint64(n))))
+}
+
+func (c *invocation) add(key string, n int64) int64 {
+	c.emit(function.Effect{Op: function.Add, Key: key, N: n})
+	return c.count(key) + n
+}
+
+// collect gives the keys under a prefix, without it.
+func collect[T any](c *invocation, prefix string, read func([]byte) T) map[string]T {
+	found, order := map[string]T{}, []string{}
+	c.State.Scan(prefix, "", func(key, value []byte) bool {
+		found[string(key[len(prefix):])], order = read(value), append(order, string(key))
+		return true
+	})
+	if !slices.IsSorted(order) || len(order) != len(found) {
+		c.world.failf("a scan of %s gave keys out of order, or twice: %q", c.Group, order)
+	}
+	return found
+}

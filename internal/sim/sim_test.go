@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"flag"
+	"io"
+	"maps"
+	"runtime"
+	"testing"
+)
+
+var seeds = flag.Uint64("seeds", 300, "how many seeds TestSeeds plays")
+
+func TestSeeds(t *testing.T) {
+	summary := Sweep(t.Context(), 1, *seeds, runtime.GOMAXPROCS(0), func(r Result) {
+		if r.Failure != "" {
+			t.Errorf("go run ./cmd/simulate -trace %d\n%s", r.Seed, r.Failure)
+		}
+	})
+	t.Logf("\n%s", summary)
+	// A cluster to which nothing happens, or which answers nothing, breaks no promise.
+	for _, name := range []string{"faults", "moves", "takeovers", "repairs", "evictions", "disks lost", "disks condemned",
+		"local writes", "slow calls", "migrations", "watches", "forged tokens"} {
+		if summary.Stats[name] == 0 {
+			t.Errorf("no seed had %s", name)
+		}
+	}
+	for _, level := range []string{"strict", "bounded", "causal"} {
+		if answered, all := summary.Stats[level+" answered"], summary.Stats[level+" requests"]; answered <= all*3/4 {
+			t.Errorf("only %d of %d %s requests were answered", answered, all, level)
+		}
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	for seed := uint64(1); seed <= max(*seeds/10, 1); seed++ {
+		first, again := Run(seed, nil), Run(seed, io.Discard)
+		if first.Digest != again.Digest || first.Simulated != again.Simulated || !maps.Equal(first.Stats, again.Stats) {
+			t.Errorf("seed %d played in two ways:\n%+v\n%+v", seed, first, again)
+		}
+	}
+}
+
+func TestCrashKeepsWholeTurnsAndAllThatWasSynced(t *testing.T) {
+	d := newDisk()
+	d.Set([]byte("a"), []byte("1"))
+	synced := d.endTurn()
+	d.Set([]byte("a"), []byte("2"))
+	d.Set([]byte("b"), []byte("2"))
+	d.endTurn()
+	d.syncTo(synced)
+	d.DeleteRange([]byte("a"), []byte("b"))
+	d.endTurn()
+	d.Set([]byte("c"), []byte("in a turn that never ends"))
+	for turns, want := range []string{"a1", "a2b2", "b2"} {
+		got := ""
+		d.afterCrash(turns).Scan(nil, []byte("z"), func(key, value []byte) bool {
+			got += string(key) + string(value)
+			return true
+		})
+		if got != want {
+			t.Errorf("keeping %d turns leaves %q, not %q", turns, got, want)
+		}
+	}
+}
