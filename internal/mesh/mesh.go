@@ -3,6 +3,7 @@
 package mesh
 
 import (
+	"context"
 	"time"
 
 	"tagalong/internal/env"
@@ -48,6 +49,7 @@ type Mesh struct {
 	queued    []*peer
 	handlers  [wire.Kinds]func(Sender, []byte) ([]byte, error)
 	frame     []byte
+	tracing   bool
 	witnessed turn.Mark
 	health
 	clock
@@ -100,6 +102,7 @@ func (h *header) Code(c *wire.Coder) {
 func New(t *turn.Turns, name string) *Mesh {
 	m := &Mesh{Turns: t, Self: member.IDOf(name), peers: map[member.ID]*peer{}, firstMark: t.Dirty()}
 	m.peer(m.Self).name = name
+	m.tracing = t.Log.Enabled(context.Background(), LevelTrace)
 	m.startHealth()
 	m.startWitness()
 	return m
@@ -115,6 +118,7 @@ func Handle[M any, P interface {
 		msg := P(new(M))
 		rest, err := wire.Next(buf, msg)
 		if err == nil && (!kind.Guarded() || m.admits(from)) {
+			m.trace("<-", from.ID, msg)
 			f(from, msg)
 		}
 		return rest, err
@@ -168,6 +172,7 @@ func (m *Mesh) Post(to member.ID, msg wire.Message, lazy bool) {
 		}
 		return
 	}
+	m.trace("->", to, msg)
 	p.outbox = appendMessage(p.outbox, msg)
 	m.enqueue(p, !lazy || to == m.Self)
 	if len(p.outbox) > frameBytes {
@@ -181,6 +186,7 @@ func (m *Mesh) SendBulk(to member.ID, msg wire.Message) {
 		m.Send(to, msg)
 		return
 	}
+	m.trace("=>", to, msg)
 	m.transmit(m.peer(to), env.Bulk, appendMessage(nil, msg))
 }
 

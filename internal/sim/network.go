@@ -43,10 +43,8 @@ func (p *process) Send(peer string, lane env.Lane, frame []byte) {
 	p.framesSent++
 	p.bytesSent += int64(len(frame))
 	if to == nil || !p.known[peer] || w.chance(w.net.drop) {
-		p.traceFrame("lost to", peer, frame)
 		return
 	}
-	p.traceFrame("to", peer, frame)
 	// A frame may wait at its sender for the receiver's next run, but a repeat reaches only the run that the first did.
 	var reached *process
 	copies := 1
@@ -61,7 +59,6 @@ func (p *process) Send(peer string, lane env.Lane, frame []byte) {
 					reached = r
 					r.post(func() {
 						r.known[p.Name] = true
-						r.traceFrame("from", p.Name, frame)
 						r.node.Receive(p.Name, frame)
 					})
 				}

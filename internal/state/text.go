@@ -1,0 +1,21 @@
+package state
+
+import "fmt"
+
+// These short forms are for logs and traces.
+
+func (b Ballot) String() string {
+	return fmt.Sprintf("%d.%02x.%d@%d", b.Round, b.Run>>56, b.Hop, b.Owner)
+}
+
+func (s Stamp) String() string { return fmt.Sprintf("%v#%d", s.Ballot, s.Seq) }
+
+func (s SeatID) String() string { return fmt.Sprintf("%d/%d/%x", s.Node, s.Incarnation, s.Serial) }
+
+func (c Config) String() string { return fmt.Sprintf("config%d%v%v", c.Number, c.Seats, c.Next) }
+
+func (h Header) String() string {
+	return fmt.Sprintf("{%v base=%v %v published=%d epoch=%d version=%d}", h.Stamp, h.Base, h.Config, h.Published, h.Epoch, h.Version)
+}
+
+func (ch Change) String() string { return fmt.Sprintf("%.8q", ch.Key) }
