@@ -36,12 +36,14 @@ What I had wrong at first, found by reading rather than by a failure:
 - Workers and turns shared one pool of instances, so a large `dump` could take the warm instance, grow it and have it thrown away; the next turn paid for a new one.
 - An index one past the end is invalid in the upload, but after rewriting it names the fuel counter. The decoder checks indexes before the engine sees them.
 
-## What falls short
-The stack is an estimate from a function's locals and length, since wazero doesn't tell frame sizes. A function that keeps 500 loaded values live across its recursive call has frames many times the estimate.
-Eight such calls, one at a time, took a test process's peak resident memory from 55 MB to 237 MB, mostly old stacks awaiting collection; it was back at 20 MB of private memory after one. wazero's own ceiling bounds it.
-A weight safe for the worst case would leave JavaScript only a shallow recursion.
+## The stack
+At first each function took an estimate of its frame from a counter, and gave it back on return; the limit was on the estimate. (The tables above were measured then.) But a function that keeps 500 loaded values live across
+its recursive call has frames many times any estimate from its size. Eight such calls, one at a time, took a test process's peak resident memory to 237 MB. An estimate safe for the worst case would have left JavaScript only a shallow recursion.
+
+Now the counter is never given back, and only decides when to call the host, which reads the real length of wazero's stack. The same eight calls peak at 49 MB, and the meter lost its code for returns.
+The price is reading a private field by reflection; if wazero renames it, every test that reaches a checkpoint fails.
 
 ## Do the tests tell?
-`FuzzInstrument` generates valid programs and runs them with and without the meter. Of three faults put into the meter by hand, it caught two at once, and missed the debt being dropped at branches.
+`FuzzInstrument` generates valid programs and runs them with and without the meter. Of three faults put into the meter by hand, it caught two at once (one in the code for returns, since removed), and missed the debt being dropped at branches.
 It now generates long runs of short blocks left by branches, and catches that too. In 90 s each, `FuzzInstrument` ran 53,000 programs, `FuzzPrepare` 683,000 uploads and `FuzzParse` 3.2 million arguments, with no failure.
 (With Go's default minimizing time they stall at 0 runs a second: pass `-fuzzminimizetime 1x`.)

@@ -45,9 +45,9 @@ func buildImage(binary []byte, dir string) error {
 	}
 	var manifests []byte
 	for _, name := range []string{startExport, initializeExport, manifestExport} {
-		if export := in.module.ExportedFunction(name); export != nil {
+		if in.enter(name) {
 			// Fixed inputs give every machine the same snapshot.
-			done := in.execute(export, run{inv: &function.Invocation{Method: name, Now: time.Unix(0, 0), State: noState{}}, ticks: in.ticks})
+			done := in.execute(run{inv: &function.Invocation{Method: name, Now: time.Unix(0, 0), State: noState{}}, ticks: in.ticks})
 			if done.Err != nil {
 				return fmt.Errorf("%s failed: %s", name, done.Err.Detail)
 			}

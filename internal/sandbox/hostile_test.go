@@ -113,6 +113,21 @@ func BenchmarkHostile(b *testing.B) {
 	}
 }
 
+func TestTheStackLimitHoldsWhateverTheFramesSize(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Config{})
+	for _, name := range []string{"endless recursion", "wide frames"} {
+		hash := r.load(hostileCalls()[name].module)
+		in := r.modules[hash].image.inline.take()
+		stack := in.entry.stack
+		done := in.execute(run{inv: r.invocation(hash, "f.m", "")})
+		if done.Err == nil || stack.Len() > 2*maxStackBytes || in.entry.stack.Len() > tryStackBytes {
+			t.Errorf("%s: %v after %d bytes of stack, of which %d are kept", name, done.Err, stack.Len(), in.entry.stack.Len())
+		}
+		in.close()
+	}
+}
+
 func TestNothingIsLeftForTheNextCall(t *testing.T) {
 	t.Parallel()
 	// It gives the global, the memory's size and the word at the address in its argument; then it changes all three.
@@ -186,23 +201,23 @@ func refusedModules() map[string]hostile {
 	var none wasm.Code
 	edited := func(edit func(*wasm.Module)) []byte { return handmade(nil, nil, edit) }
 	return map[string]hostile{
-		"not a module":       {[]byte("package main"), "not a WebAssembly module"},
-		"cut short":          {handmade(nil, nil)[:40], "cut short"},
-		"ill typed":          {handmade(none.Op(wasm.I32Add), nil), "i32.add"},
-		"growing its table":  {handmade(append(none.I32(1), 0xfc, 0x0f, 0), nil), "0xfc0f is not allowed"},
-		"setting its fuel":   {handmade(none.I64(1<<60).Op(wasm.GlobalSet, 1), nil), "there is no global 1"},
-		"skipping the meter": {handmade(none.Op(wasm.Call, manifestFunction).Op(wasm.Br, 1), nil), "there is no label 1"},
-		"huge table":         {edited(func(m *wasm.Module) { m.TableSize = 1 << 30 }), "its table has"},
-		"huge memory":        {edited(pages(2000)), "64 MiB"},
-		"huge frame":         {edited(func(m *wasm.Module) { m.Functions[1].Locals = []wasm.Locals{{Count: 1 << 31, Type: wasm.I64}} }), "locals"},
-		"unknown import":     {edited(func(m *wasm.Module) { m.Imports[0].Name = "launch" }), "launch"},
-		"later ABI":          {edited(func(m *wasm.Module) { m.Imports[0].Module = "tagalong_v2" }), "offers tagalong_v1"},
-		"no entry":           {edited(func(m *wasm.Module) { m.Exports = m.Exports[:1] }), "doesn't export tagalong_call"},
-		"endless start":      {handmade(forever(nil), nil, func(m *wasm.Module) { m.Start = new(uint32(callFunction)) }), "the function ran"},
-		"empty manifest":     {edited(manifest(`{}`)), "declares no function"},
-		"unknown level":      {edited(manifest(`{"f":{"consistency":"lax"}}`)), `"lax"`},
-		"reserved method":    {edited(manifest(`{"f":{"consistency":"strict","methods":{"$x":{}}}}`)), `"$x"`},
-		"open migration":     {edited(manifest(`{"f":{"consistency":"strict","methods":{"$migrate":{"write":true,"access":2}}}}`)), `"$migrate"`},
+		"not a module":      {[]byte("package main"), "not a WebAssembly module"},
+		"cut short":         {handmade(nil, nil)[:40], "cut short"},
+		"ill typed":         {handmade(none.Op(wasm.I32Add), nil), "i32.add"},
+		"growing its table": {handmade(append(none.I32(1), 0xfc, 0x0f, 0), nil), "0xfc0f is not allowed"},
+		"setting its fuel":  {handmade(none.I64(1<<60).Op(wasm.GlobalSet, 1), nil), "there is no global 1"},
+		"branching nowhere": {handmade(none.Op(wasm.Call, manifestFunction).Op(wasm.Br, 1), nil), "there is no label 1"},
+		"huge table":        {edited(func(m *wasm.Module) { m.TableSize = 1 << 30 }), "its table has"},
+		"huge memory":       {edited(pages(2000)), "64 MiB"},
+		"huge frame":        {edited(func(m *wasm.Module) { m.Functions[1].Locals = []wasm.Locals{{Count: 1 << 31, Type: wasm.I64}} }), "locals"},
+		"unknown import":    {edited(func(m *wasm.Module) { m.Imports[0].Name = "launch" }), "launch"},
+		"later ABI":         {edited(func(m *wasm.Module) { m.Imports[0].Module = "tagalong_v2" }), "offers tagalong_v1"},
+		"no entry":          {edited(func(m *wasm.Module) { m.Exports = m.Exports[:1] }), "doesn't export tagalong_call"},
+		"endless start":     {handmade(forever(nil), nil, func(m *wasm.Module) { m.Start = new(uint32(callFunction)) }), "the function ran"},
+		"empty manifest":    {edited(manifest(`{}`)), "declares no function"},
+		"unknown level":     {edited(manifest(`{"f":{"consistency":"lax"}}`)), `"lax"`},
+		"reserved method":   {edited(manifest(`{"f":{"consistency":"strict","methods":{"$x":{}}}}`)), `"$x"`},
+		"open migration":    {edited(manifest(`{"f":{"consistency":"strict","methods":{"$migrate":{"write":true,"access":2}}}}`)), `"$migrate"`},
 	}
 }
 

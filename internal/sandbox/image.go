@@ -17,7 +17,7 @@ import (
 
 // An image is a folder that holds a module ready to run: metered, compiled and initialized.
 const (
-	imageFormat  = "v1" // changes with the meter, and with the files below
+	imageFormat  = "v2" // changes with the meter, and with the files below
 	meteredFile  = "metered.wasm"
 	snapshotFile = "memory"
 	metaFile     = "meta.json"
@@ -128,7 +128,7 @@ func (im *image) call(r run) report {
 		global.Set(im.Globals[i])
 	}
 	r.methods, r.ticks = manifest.Methods, im.Ticks
-	done := in.execute(in.entry, r)
+	done := in.execute(r)
 	if in.grown || in.memory.Reset() != nil || !idle.give(in) {
 		in.close()
 	}

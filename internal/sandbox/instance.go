@@ -3,6 +3,7 @@ package sandbox
 import (
 	"context"
 	"errors"
+	"reflect"
 
 	"github.com/tetratelabs/wazero"
 	"github.com/tetratelabs/wazero/api"
@@ -21,14 +22,29 @@ type instance struct {
 
 	ctx         context.Context // leads host functions back here
 	module      api.Module
-	entry       api.Function
+	entry       entry
 	fuel, stack api.MutableGlobal
 	globals     []api.MutableGlobal
 
 	memory      *memory.Memory
 	size, limit int
-	grown       bool // in memory or native stack, neither of which can shrink
-	deep        bool
+	grown       bool // its memory can't shrink again
+}
+
+// entry is an export, with the native stack on which it runs.
+type entry struct {
+	api.Function
+	// The engine's own limit is too high, and only it knows how large frames are, so this reads its private field.
+	stack reflect.Value
+}
+
+// enter chooses the export that execute runs, with a fresh stack. It reports whether there is one.
+func (in *instance) enter(name string) bool {
+	export := in.module.ExportedFunction(name)
+	if export != nil {
+		in.entry = entry{export, reflect.ValueOf(export).Elem().FieldByName("stack")}
+	}
+	return export != nil
 }
 
 type instanceKey struct{}
@@ -48,7 +64,7 @@ func (e *engine) instantiate(snapshot *memory.Snapshot, limit int) (*instance, e
 		return nil, err
 	}
 	in.module.Memory().Grow(uint32(max(0, snapshot.Size()-in.size) / wasm.PageBytes))
-	in.entry = in.module.ExportedFunction(callExport)
+	in.enter(callExport)
 	in.fuel, in.stack = in.global(meter.Fuel), in.global(meter.Stack)
 	for global := in.global(meter.GlobalName(0)); global != nil; global = in.global(meter.GlobalName(len(in.globals))) {
 		in.globals = append(in.globals, global)
@@ -84,16 +100,14 @@ func (in *instance) Free() {}
 
 // refuel is the checkpoint that metered code calls.
 func (in *instance) refuel([]uint64) {
-	if left := int64(in.stack.Get()); left < 0 {
-		if in.deep {
+	if size := in.entry.stack.Len(); size > tryStackBytes {
+		if in.outgrowTurn(); size > maxStackBytes {
 			in.fail("the function's calls nest too deeply: its stack may use %d MiB", maxStackBytes>>20)
 		}
-		in.outgrowTurn()
-		in.deep, in.grown = true, true
-		in.stack.Set(uint64(left + maxStackBytes - tryStackBytes))
 	}
 	in.checkpoint(sliceFuel - int64(in.fuel.Get()))
 	in.fuel.Set(sliceFuel)
+	in.stack.Set(sliceStackBytes)
 }
 
 // report is the end of one attempt at a call.
@@ -103,14 +117,14 @@ type report struct {
 	large  bool   // it needed more than a turn allows; an inline attempt then has no outcome
 }
 
-// execute runs an export under the limits. It leaves the guest's memory as the guest did.
-func (in *instance) execute(export api.Function, r run) report {
+// execute runs the entry under the limits. It leaves the guest's memory as the guest did.
+func (in *instance) execute(r run) report {
 	r.state, r.pending = overlay{r.inv.State, in.state.written}, in.pending[:0]
-	in.run, in.deep = r, false
+	in.run = r
 	in.fuel.Set(sliceFuel)
-	in.stack.Set(tryStackBytes)
+	in.stack.Set(sliceStackBytes)
 	var err error
-	in.memory.Use(func() { err = export.CallWithStack(in.ctx, nil) })
+	in.memory.Use(func() { err = in.entry.CallWithStack(in.ctx, nil) })
 
 	done := report{output: string(in.output), large: in.large}
 	switch {
@@ -122,7 +136,9 @@ func (in *instance) execute(export api.Function, r run) report {
 	default:
 		done.Result, done.Effects = in.result, in.effects
 	}
-	in.forget()
+	if in.forget(); in.entry.stack.Len() > tryStackBytes {
+		in.enter(callExport)
+	}
 	return done
 }
 

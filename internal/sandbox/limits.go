@@ -12,7 +12,7 @@ const (
 
 	maxFuel        = 2_000_000_000
 	maxRunTime     = 2 * time.Second // for code that is slow for its fuel
-	maxStackBytes  = 4 << 20
+	maxStackBytes  = 4 << 20         // of native stack, which the engine doubles as needed
 	maxMemoryBytes = 64 << 20
 	maxKeyBytes    = call.MaxArgumentBytes
 	maxEffectBytes = 2 * call.MaxGroupBytes // enough to rewrite a whole group
@@ -28,7 +28,7 @@ const (
 const (
 	tryFuel       = 4_000_000
 	tryTime       = time.Millisecond
-	tryStackBytes = 256 << 10
+	tryStackBytes = 512 << 10
 )
 
 // Prices in fuel of the host's work, besides one unit for each byte copied.
@@ -38,9 +38,10 @@ const (
 	entryFuel    = 300   // for each key that a scan passes
 )
 
-// A guest calls the host after each slice of fuel.
+// A guest calls the host after each slice of fuel, or of frames.
 const (
-	sliceFuel = 50_000
+	sliceFuel       = 50_000
+	sliceStackBytes = 64 << 10
 	// A slice that seems longer than this was paused or descheduled, which is not the guest's fault.
 	maxSliceTime = 5 * time.Millisecond
 )

@@ -96,6 +96,7 @@ func testProbe(r *rig, hash, crashSite string) {
 		r.Errorf("the log is %+v", r.lines)
 	}
 
+	r.want(probe("nest", "500"), "500")
 	r.want(probe("churn", ``), "{}")
 	r.wantFailure(probe("readSteps", `[{"Op":"delete","Key":"k"}]`), "declared a read")
 	r.wantFailure(probe("steps", `[{`), "bad argument")

@@ -1,4 +1,4 @@
-// Package meter rewrites a module so that it counts its own work and stack, and calls the host when either runs out.
+// Package meter rewrites a module so that it counts its own work and calls, and calls the host after so much of either.
 //
 // Go can't preempt compiled guest code, so these calls are the only way to stop a guest, and the only
 // points at which the garbage collector can stop the world.
@@ -16,7 +16,7 @@ const (
 	HostModule = "tagalong_meter"
 	Checkpoint = "checkpoint" // called when Fuel or Stack is negative
 	Fuel       = "$fuel"      // an i64 global: about one unit is spent per instruction
-	Stack      = "$stack"     // an i64 global: estimated bytes of native stack left
+	Stack      = "$stack"     // an i64 global: each call spends a guess at its frame's bytes, and gives none back
 )
 
 // GlobalName is the name under which the guest's nth mutable global is exported.
@@ -61,7 +61,6 @@ type rewriter struct {
 	fuel, stack, length uint32 // globals
 
 	out    wasm.Code
-	frame  int64 // the function's share of the stack; zero if it calls nothing
 	debt   int64 // the most instructions that a path to here has run since it was last charged
 	blocks []block
 }
@@ -78,15 +77,12 @@ func (r *rewriter) function(f wasm.Function) wasm.Code {
 		calls = calls || in.Op == wasm.Call || in.Op == wasm.CallIndirect
 	}
 	locals := int64(r.module.LocalCount(f))
-	r.out, r.frame, r.debt, r.blocks = make(wasm.Code, 0, len(f.Body)*5/4), 0, locals, []block{{}}
+	r.out, r.debt, r.blocks = make(wasm.Code, 0, len(f.Body)*5/4), locals, []block{{}}
 	if calls {
-		r.frame = 64 + 8*locals + size/4
-		r.add(r.stack, -r.frame)
+		r.add(r.stack, -(64 + 8*locals + size/4))
 		r.add(r.fuel, -checkCost)
 		r.out = r.out.Op(wasm.GlobalGet, r.fuel).Op(wasm.GlobalGet, r.stack).Op(wasm.I64Or)
 		r.checkpointIfNegative()
-		// Branches to the function's own label now land on this block's end, ahead of the release.
-		r.out = r.out.Begin(wasm.Block, int64(r.module.TypeIndex(wasm.Type{Results: r.module.Types[f.Type].Results})))
 	} else if size+locals > maxDebt {
 		r.check()
 	}
@@ -94,10 +90,6 @@ func (r *rewriter) function(f wasm.Function) wasm.Code {
 	for in := range f.Body.Instructions() {
 		r.instruction(in, previous)
 		previous = in
-	}
-	if calls {
-		r.add(r.stack, r.frame)
-		r.out = r.out.Op(wasm.End)
 	}
 	return r.out
 }
@@ -124,8 +116,6 @@ func (r *rewriter) instruction(in, previous wasm.Instruction) {
 		last := len(r.blocks) - 1
 		r.debt = max(r.debt-1, r.blocks[last].exitDebt)
 		r.blocks = slices.Delete(r.blocks, last, last+1)
-	case wasm.Return:
-		r.add(r.stack, r.frame)
 	case wasm.Call, wasm.CallIndirect:
 		r.debt += callCost
 	case wasm.MemoryGrow:
@@ -172,7 +162,5 @@ func (r *rewriter) checkpointIfNegative() {
 }
 
 func (r *rewriter) add(global uint32, amount int64) {
-	if amount != 0 {
-		r.out = r.out.Op(wasm.GlobalGet, global).I64(amount).Op(wasm.I64Add).Op(wasm.GlobalSet, global)
-	}
+	r.out = r.out.Op(wasm.GlobalGet, global).I64(amount).Op(wasm.I64Add).Op(wasm.GlobalSet, global)
 }

@@ -140,7 +140,7 @@ func generate(choices []byte) []byte {
 }
 
 // FuzzInstrument runs a program with and without the meter. The meter must not change
-// its result, must give back all the stack that it took, and must charge a fair part of the work.
+// its result, and must charge a fair part of the work.
 func FuzzInstrument(f *testing.F) {
 	random := rand.NewChaCha8([32]byte{1})
 	for range 500 {
@@ -164,13 +164,8 @@ func FuzzInstrument(f *testing.F) {
 		m := must(wasm.Decode(program))
 		Instrument(m)
 		plain, metered := must(runtime.Instantiate(ctx, program)), must(runtime.Instantiate(ctx, m.Encode()))
-		const stack = 1 << 30
-		counter(metered, Stack).Set(stack)
 		if want, got := must(plain.ExportedFunction("main").Call(ctx)), must(metered.ExportedFunction("main").Call(ctx)); uint32(got[0]) != uint32(want[0]) {
 			t.Fatalf("metered, the program gives %d for %d", got, want)
-		}
-		if left := counter(metered, Stack).Get(); left != stack {
-			t.Fatalf("%d bytes of stack were not given back", stack-int64(left))
 		}
 		spent -= int64(counter(metered, Fuel).Get())
 		if done := int64(uint32(plain.ExportedGlobal("work").Get())); done > 12*spent+2*maxDebt {

@@ -27,6 +27,7 @@ func init() {
 	f := guest.Define("probe", guest.Bounded).Bound(500*time.Millisecond).
 		Write("steps", guest.AnyPlayer, typed.Handler(steps)).
 		Read("readSteps", guest.OwnPlayer, typed.Handler(steps)).
+		Read("nest", guest.NoPlayers, typed.Handler(func(_ *guest.Call, depth int) (int, error) { return nest(depth), nil })).
 		Migrate(func(c *guest.Call, from, to uint64) error { return fmt.Errorf("from %d to %d", from, to) })
 	for name, method := range map[string]func(c *guest.Call) any{
 		"who": func(c *guest.Call) any {
@@ -81,6 +82,13 @@ func init() {
 	} {
 		f.Write(name, guest.NoPlayers, func(c *guest.Call) ([]byte, error) { return typed.JSON(method(c)), nil })
 	}
+}
+
+func nest(depth int) int {
+	if depth == 0 {
+		return 0
+	}
+	return nest(depth-1) + 1
 }
 
 func recurse(n int) int { return recurse(n+1) + 1 }

@@ -24,6 +24,7 @@ function crash(call: Call) {
 }
 
 const recurse = (): number => recurse() + 1;
+const nest = (depth: number): number => (depth > 0 ? nest(depth - 1) + 1 : 0);
 const kinds = ["admin", "player", "group", "timer"];
 
 define("probe", {
@@ -57,6 +58,7 @@ define("probe", {
     spin: write("none", () => {
       for (;;);
     }),
+    nest: write("none", (_, depth: number) => nest(depth)),
     recurse: write("none", recurse),
     hoard: write("none", () => {
       for (const hoard = []; ; ) hoard.push(new Uint8Array(1 << 20));
