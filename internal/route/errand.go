@@ -26,6 +26,7 @@ type errand struct {
 	attempts, failures              int
 	unanswered                      int // attempts that may yet run
 	tainted, looking, created       bool
+	hurried                         bool // the next attempt goes to the same seat, which has had time to find the owner down
 	lastError                       *call.Error
 }
 
@@ -55,8 +56,8 @@ func (e *errand) attempt() {
 		wait += 3 * turn.Tick
 	}
 	e.probeAt, e.retryAt = now+wait, now+max(4*wait, 200*time.Millisecond)<<min(e.failures, 2)
-	if ownerDown && e.attempts <= 2 {
-		e.retryAt, e.failures = now+wait+turn.Tick, -1
+	if e.hurried = ownerDown && e.attempts <= 2; e.hurried {
+		e.retryAt = now + wait + turn.Tick
 	}
 	if e.target == r.Self {
 		c.Arrived = now
@@ -80,13 +81,13 @@ func (e *errand) choose() member.ID {
 			}
 		}
 		if len(nodes) > 0 {
-			return nodes[max(e.failures, 0)%len(nodes)]
+			return nodes[e.failures%len(nodes)]
 		}
 	}
 	return 0
 }
 
-func (e *errand) backoff() time.Duration { return turn.Tick / 2 << min(max(e.failures, 0), 5) }
+func (e *errand) backoff() time.Duration { return turn.Tick / 2 << min(e.failures, 5) }
 
 func (e *errand) onAnswer(a *Answer) {
 	r := e.router
@@ -126,7 +127,10 @@ func (e *errand) tick(now time.Duration) {
 	case now >= e.began+e.options.Timeout:
 		e.finish(&Answer{Err: e.timedOut()})
 	case now >= e.retryAt:
-		if e.failures++; e.failures >= 2 {
+		if !e.hurried {
+			e.failures++
+		}
+		if e.failures >= 2 {
 			e.lookUp()
 		}
 		e.attempt()
