@@ -54,13 +54,13 @@ func (l *layout) crowding(n *node, spreadMetros bool) float64 {
 const (
 	deadline     = 18.0 // what the radio leaves of a player's 30 ms
 	overhead     = 1.8  // of a call: syncs, and the jitter that a gauge leaves out
+	jitter       = 0.4  // what a gauge leaves out of a round trip
 	tail         = 0.8  // a call this much further inside the deadline is e times less likely to be late
 	missCost     = 1000 // one call in a thousand late is as bad as all being 1 ms slower
 	outageRate   = 0.02 // the share of time that an edge is out
 	seatCost     = 0.6  // the messages and syncs of one more voter
 	regionalCost = 0.6  // of a seat on a regional, which thirty edges share
 	smallCost    = 1.0  // of an owner with no capacity to speak of
-	standbyHop   = 2.0  // from a cell whose edge is out to the entry that stands in for it
 )
 
 func callCost(ms float64) float64 {
@@ -93,18 +93,21 @@ func (p *Planner) delay(l *layout, d *demand) float64 {
 	return ms
 }
 
-// cost is the expected cost of a call, over all seats being up and each edge among them being out.
+// cost is the expected cost of a call, over all being well, each edge among the seats being out, and the caller's own cell being out.
 func (p *Planner) cost(l *layout, d *demand) float64 {
 	owner := l.owner()
 	total := seatCost*float64(l.size) + smallCost*owner.smallness
 	serve := func(chance float64, leader, out int) {
 		commit := p.commit(l, leader, out)
 		for _, c := range d.callers() {
-			ms := commit + p.roundTrip(c.entry, l.seats[leader])
+			ms := p.roundTrip(c.entry, l.seats[leader])
 			if out != nobody && c.entry == l.seats[out] {
-				ms += min(standbyHop, p.model.base[sameDomain])
+				ms = p.detour(c.entry, l.seats[leader])
 			}
-			total += chance * c.share * callCost(ms)
+			total += chance * c.share * callCost(commit+ms)
+			if out == nobody && c.entry.edge && !l.has(c.entry) {
+				total += outageRate * c.share * (callCost(commit+p.detour(c.entry, owner)) - callCost(commit+ms))
+			}
 		}
 	}
 	calm := 1.0
@@ -122,4 +125,13 @@ func (p *Planner) cost(l *layout, d *demand) float64 {
 	}
 	serve(calm, 0, nobody)
 	return total
+}
+
+// detour is the round trip from a cell whose edge is out, through its clients' standby, to a node.
+func (p *Planner) detour(cell, to *node) float64 {
+	standby := to
+	if near := p.atlas().nearbyOf(cell); len(near) > 0 {
+		standby = near[0]
+	}
+	return p.roundTrip(cell, standby) + p.roundTrip(standby, to) + jitter
 }

@@ -152,7 +152,11 @@ func (s *search) order(l *layout) {
 	for i := 1; i < l.size; i++ {
 		costs[i] = s.commit(l, i, 0)
 		for _, c := range s.demand.callers() {
-			costs[i] += c.share * s.roundTrip(c.entry, l.seats[i])
+			ms := s.roundTrip(c.entry, l.seats[i])
+			if c.entry == l.owner() {
+				ms = s.detour(c.entry, l.seats[i])
+			}
+			costs[i] += c.share * ms
 		}
 	}
 	for i := 2; i < l.size; i++ {
@@ -242,7 +246,7 @@ func (s *search) anywhere() (layout, bool) {
 // ideal is the best that can be done for calls from one entry while all nodes are well. Most groups have one caller,
 // so remembering it saves nearly every search.
 type ideal struct {
-	owner *node
+	layout
 	cost  float64
 	fits  int // of the model that it rests on
 }
@@ -254,13 +258,13 @@ func (allWell) Lost(member.ID) bool { return false }
 func (allWell) Full(member.ID) bool { return false }
 
 func (p *Planner) idealFor(entry *node) ideal {
-	if entry.ideal.owner == nil || entry.ideal.fits != p.fits {
+	if entry.ideal.size == 0 || entry.ideal.fits != p.fits {
 		well := *p
 		well.health = allWell{}
 		s := search{Planner: &well, demand: demandAt(entry), regionalsOnly: p.policy == Regional}
 		var best choice
 		s.offerNear(&best)
-		entry.ideal = ideal{best.owner(), best.cost - copyCost*float64(best.size), p.fits}
+		entry.ideal = ideal{best.layout, best.cost - copyCost*float64(best.size), p.fits}
 	}
 	return entry.ideal
 }
@@ -268,8 +272,14 @@ func (p *Planner) idealFor(entry *node) ideal {
 // offerAll offers every layout worth a look.
 func (s *search) offerAll(best *choice) {
 	if s.demand.size == 1 {
-		if owner := s.idealFor(s.demand.list[0].entry).owner; owner != nil && s.mayOwn(owner) {
-			s.offerMenu(best, owner)
+		l := s.idealFor(s.demand.list[0].entry).layout
+		if owner := l.owner(); owner != nil && s.mayOwn(owner) {
+			if slices.ContainsFunc(l.nodes(), func(n *node) bool { return !s.mayOwn(n) }) {
+				s.offerMenu(best, owner)
+			} else {
+				s.offer(best, s.keepRegional(l))
+				s.offerHandoff(best, owner)
+			}
 			for _, voter := range s.held.nodes() {
 				if voter != owner && s.mayOwn(voter) && !s.health.Full(s.selfID) {
 					s.offerHandoff(best, voter)
@@ -294,9 +304,41 @@ func (s *search) offerNear(best *choice) {
 	owners := slices.Concat([]*node{centre}, s.held.nodes(), near[:min(len(near), ownersNearCentre)], []*node{regional})
 	for i, n := range owners {
 		if n != nil && s.mayOwn(n) && !slices.Contains(owners[:i], n) {
-			s.offerMenu(best, n)
+			var own choice
+			s.offerMenu(&own, n)
+			if own.size > 0 {
+				s.polish(&own)
+				s.offer(best, own.layout)
+			}
 		}
 	}
+}
+
+// polish swaps one partner at a time while that lowers the cost.
+func (s *search) polish(c *choice) {
+	for before := never; c.cost < before; {
+		before = c.cost
+		for _, partner := range s.atlas().partnersOf(c.owner()) {
+			for i, l := 1, c.layout; i < l.size && !l.has(partner) && s.mayOwn(partner); i++ {
+				if swapped := l; l.seats[i].edge {
+					swapped.seats[i] = partner
+					s.offer(c, swapped)
+				}
+			}
+		}
+	}
+}
+
+// keepRegional saves a copy where the group already has a regional as good as that of l.
+func (s *search) keepRegional(l layout) layout {
+	for _, held := range s.held.nodes() {
+		for i, n := range l.nodes() {
+			if !held.edge && !n.edge && i > 0 && held.metro == n.metro && !l.has(held) && !s.held.has(n) {
+				l.seats[i] = held
+			}
+		}
+	}
+	return l
 }
 
 // centre is the entry nearest to all callers.
