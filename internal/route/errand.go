@@ -55,7 +55,7 @@ func (e *errand) attempt() {
 	if c.Lazy {
 		wait += 3 * turn.Tick
 	}
-	e.probeAt, e.retryAt = now+wait, now+max(4*wait, 200*time.Millisecond)<<min(e.failures, 2)
+	e.probeAt, e.retryAt = now+wait, now+max(4*wait, 200*time.Millisecond)<<min(max(e.failures, 0), 2)
 	if e.hurried = ownerDown && e.attempts <= 2; e.hurried {
 		e.retryAt = now + wait + turn.Tick
 	}
