@@ -57,7 +57,7 @@ export class Call<T> extends Operation {
       this.fail(this.lastError ?? routes.failure ?? new TagalongError("timeout", "no answer came in time"));
       return;
     }
-    if (now >= this.retryAt && now < this.#deadline) {
+    if (now >= this.retryAt && now < this.#deadline && this.past.admit(this)) {
       const next = routes.pick({ tiedTo: this.past.tiedTo, failedAt: this.failedAt, except: this.#open });
       if (next?.connection && this.#isWorthTrying(next, now)) void this.#attempt(next, next.connection);
       // An entry and its standby may fail together, and neither report the other. Suspecting them brings in a spare.
@@ -137,6 +137,11 @@ export class Call<T> extends Operation {
     if (!misdated || this.finished || this.#doubtful > 0) return false;
     this.#id = "";
     return true;
+  }
+
+  protected override finish(): void {
+    super.finish();
+    this.past.dismiss(this);
   }
 
   protected fail({ code, detail }: TagalongError): void {

@@ -5,12 +5,18 @@ import type { Answer, GroupName, Request } from "./records.js";
 import type { Tokens } from "./tokens.js";
 
 const resendWithinMs = 1000;
+// Each call that runs beside another adds a token to the session, which an entry takes only up to 32 KiB.
+const maxSideBySide = 64;
 
 /** A write that a cut-off site acknowledged alone, and that would be lost with that site's disk. */
 interface UnsavedWrite {
   /** As first sent, with the session that it depends on. */
   readonly request: Request;
   readonly heldBy: WeakSet<Connection>;
+}
+
+interface Caller {
+  step(): void;
 }
 
 /** Updates a set of tokens. A reply's token covers those that its call carried, but not those of calls that ran beside it. */
@@ -31,6 +37,9 @@ export class Past {
   /** The entry that gave a causal group's last token. */
   #site: Link | undefined;
   #tied = false;
+  #strict = false;
+  readonly #running = new Set<Caller>();
+  readonly #queued = new Set<Caller>();
   readonly #passes = new WeakMap<Connection, Promise<TagalongError | undefined>>();
 
   constructor(
@@ -43,16 +52,33 @@ export class Past {
     return this.#tied ? this.#site : undefined;
   }
 
+  /** Reports whether a call may be sent. If not, it is stepped when its turn comes. */
+  admit(call: Caller): boolean {
+    if (this.#strict || this.#running.size < maxSideBySide) this.#running.add(call);
+    if (this.#running.has(call)) this.#queued.delete(call);
+    else this.#queued.add(call);
+    return this.#running.has(call);
+  }
+
+  dismiss(call: Caller): void {
+    this.#queued.delete(call);
+    if (!this.#running.delete(call)) return;
+    for (const next of this.#queued) {
+      if (!this.admit(next)) break;
+      queueMicrotask(() => next.step());
+    }
+  }
+
   /** Takes in what an answer says about the group. */
   absorb(request: Request, answer: Answer, link: Link, connection: Connection): void {
     if (answer instanceof TagalongError) {
       this.#tied ||= answer.code === "session_behind";
       return;
     }
+    this.#strict = answer.consistency === "strict";
     if (answer.session) {
       // A strict group's token is only a route.
-      this.session =
-        answer.consistency === "strict" ? answer.session : advance(this.session, request.session, answer.session);
+      this.session = this.#strict ? answer.session : advance(this.session, request.session, answer.session);
     }
     if (answer.consistency === "causal") {
       [this.causal, this.#site] = [true, link];
