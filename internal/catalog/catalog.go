@@ -17,6 +17,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/mesh"
 	"tagalong/internal/route"
+	"tagalong/internal/turn"
 	"tagalong/internal/wire"
 )
 
@@ -72,7 +73,8 @@ type Catalog struct {
 
 	pullAt, pollAt time.Duration
 	refreshing     bool
-	refreshes      []func(*call.Error) // that need a read which has yet to be sent
+	refreshes      uint64 // reads of the root begun
+	awaiting       []refresh
 	membership
 	loader
 }
@@ -174,38 +176,58 @@ func (k *Catalog) addFunction(value []byte) {
 	k.loadedAll = false
 }
 
+// refresh awaits the end of a numbered read of the root.
+type refresh struct {
+	read     uint64
+	deadline time.Duration
+	done     func(*call.Error)
+}
+
 // Refresh brings the copy up to a read of the root that begins after now. Done may be nil.
-func (k *Catalog) Refresh(done func(*call.Error)) {
+func (k *Catalog) Refresh(done func(*call.Error)) { k.RefreshWithin(call.DefaultTimeout, done) }
+
+// RefreshWithin is Refresh for a caller that can wait only so long.
+func (k *Catalog) RefreshWithin(timeout time.Duration, done func(*call.Error)) {
 	if done != nil {
-		k.refreshes = append(k.refreshes, done)
+		k.awaiting = append(k.awaiting, refresh{k.refreshes + 1, k.Now() + timeout, done})
 	}
 	if k.refreshing {
 		return
 	}
-	waiting := k.refreshes
-	k.refreshing, k.refreshes = true, nil
+	k.refreshing = true
+	k.refreshes++
 	c := &route.Call{Group: directory.Root, Method: sinceMethod, Argument: toJSON(k.CatalogVersion)}
 	k.router.Send(c, route.Options{Timeout: 2 * time.Second}, func(a *route.Answer) {
 		if m := new(changes); a.Err == nil && wire.Decode(a.Result, m) == nil {
 			k.apply(m)
 		}
-		k.refreshing = false
-		for _, done := range waiting {
-			done(a.Err)
-		}
-		if len(k.refreshes) > 0 {
+		k.endRefreshes(a.Err, func(r refresh) bool { return r.read <= k.refreshes })
+		if k.refreshing = false; len(k.awaiting) > 0 {
 			k.Refresh(nil)
 		}
 	})
 }
 
-// Waiting counts the callers of Refresh whose read has yet to be sent.
-func (k *Catalog) Waiting() int { return len(k.refreshes) }
+func (k *Catalog) endRefreshes(err *call.Error, over func(refresh) bool) {
+	turn.Visit(&k.awaiting, func(r refresh) bool {
+		if !over(r) {
+			return true
+		}
+		r.done(err)
+		return false
+	})
+}
+
+// Waiting counts the callers of Refresh that wait.
+func (k *Catalog) Waiting() int { return len(k.awaiting) }
 
 // Tick keeps the node a member, and its copy and functions up to date.
 func (k *Catalog) Tick() {
 	k.tickMembership()
 	k.tickLoader()
+	if now := k.Now(); len(k.awaiting) > 0 {
+		k.endRefreshes(call.Errorf(call.Timeout, "the root group did not answer in time"), func(r refresh) bool { return now >= r.deadline })
+	}
 	if now := k.Now(); k.self.Kind == member.Regional && now >= k.pollAt {
 		k.pollAt = now + pollEvery
 		k.Refresh(nil)

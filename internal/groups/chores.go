@@ -222,7 +222,7 @@ func (s *Server) post(from state.Group, letter *state.Letter, done func(delivere
 			}
 		})
 	}
-	s.invoker.Resolve(to, letter.Method, caller, func(err *call.Error) {
+	s.invoker.Resolve(to, letter.Method, caller, call.DefaultTimeout, func(err *call.Error) {
 		switch {
 		case err == nil:
 			send()

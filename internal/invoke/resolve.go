@@ -1,6 +1,7 @@
 package invoke
 
 import (
+	"time"
 	"unicode/utf8"
 
 	"tagalong/internal/call"
@@ -21,7 +22,7 @@ func CheckName(group call.Group) *call.Error {
 
 // Resolve tells done whether a caller may use a method, or just the function if method is empty. It may do so at once.
 // It refuses only after a read of the root, since this node's catalog may be behind.
-func (iv *Invoker) Resolve(group call.Group, method string, caller call.Caller, done func(*call.Error)) {
+func (iv *Invoker) Resolve(group call.Group, method string, caller call.Caller, timeout time.Duration, done func(*call.Error)) {
 	check := func() *call.Error {
 		d := iv.Catalog.Current(group.Function)
 		if d != nil && method == "" {
@@ -34,7 +35,7 @@ func (iv *Invoker) Resolve(group call.Group, method string, caller call.Caller, 
 		done(err)
 		return
 	}
-	iv.Catalog.Refresh(func(unread *call.Error) {
+	iv.Catalog.RefreshWithin(timeout, func(unread *call.Error) {
 		err := check()
 		if err != nil && unread != nil {
 			err = call.Errorf(call.NoQuorum, "%s, as far as this node knows; the root is out of reach", err.Detail)

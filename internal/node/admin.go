@@ -19,7 +19,7 @@ const adminTimeout = 20 * time.Second
 
 // manage sends an operator's call to a group of a deployed function.
 func (n *Node) manage(group call.Group, c *route.Call, options route.Options, done func(*route.Answer)) {
-	n.invoker.Resolve(group, "", call.Caller{}, func(err *call.Error) {
+	n.invoker.Resolve(group, "", call.Caller{}, call.DefaultTimeout, func(err *call.Error) {
 		if c.Group = state.GroupOf(group); err != nil {
 			done(&route.Answer{Err: err})
 		} else {

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"tagalong/internal/call"
 	"tagalong/internal/copies"
 	"tagalong/internal/invoke"
@@ -17,11 +19,12 @@ func (n *Node) Call(req call.Request, done func(call.Reply)) {
 		done(call.Reply{Err: err})
 		return
 	}
-	n.invoker.Resolve(req.Group, req.Method, req.Caller, func(err *call.Error) {
+	began := n.mesh.Now()
+	n.invoker.Resolve(req.Group, req.Method, req.Caller, req.Timeout, func(err *call.Error) {
 		if err != nil {
 			done(call.Reply{Err: err})
 		} else {
-			n.dispatch(&req, token, done)
+			n.dispatch(&req, token, began, done)
 		}
 	})
 }
@@ -47,7 +50,7 @@ func (n *Node) admit(req *call.Request) (session.Token, *call.Error) {
 	return token, nil
 }
 
-func (n *Node) dispatch(req *call.Request, token session.Token, done func(call.Reply)) {
+func (n *Node) dispatch(req *call.Request, token session.Token, began time.Duration, done func(call.Reply)) {
 	d := n.catalog.Current(req.Group.Function)
 	writes := d.Manifest.Methods[req.Method].Write
 	c := &route.Call{
@@ -67,10 +70,10 @@ func (n *Node) dispatch(req *call.Request, token session.Token, done func(call.R
 		}
 		c.Watch, c.Count = min(call.WatchWindow, req.Timeout*3/4), req.After
 	}
-	began := n.mesh.Now()
+	left := func() time.Duration { return max(req.Timeout-(n.mesh.Now()-began), 1) }
 	reply := func(a *route.Answer) { done(n.reply(a)) }
 	forward := func(code call.Code) {
-		options := route.Options{Timeout: max(req.Timeout-(n.mesh.Now()-began), 1), Route: token.Route, Writes: writes}
+		options := route.Options{Timeout: left(), Route: token.Route, Writes: writes}
 		if !req.NoCreate {
 			options.Create = d.Manifest.Level
 		}
@@ -81,7 +84,7 @@ func (n *Node) dispatch(req *call.Request, token session.Token, done func(call.R
 			reply(explain(a, req, code))
 		})
 	}
-	n.copies.Serve(&copies.Request{Call: c, Writes: writes, Timeout: req.Timeout, Done: reply, Forward: forward})
+	n.copies.Serve(&copies.Request{Call: c, Writes: writes, Timeout: left(), Done: reply, Forward: forward})
 }
 
 // explain puts an owner's answer, or the lack of one, in the caller's terms. Code says why a copy couldn't answer.

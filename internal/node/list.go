@@ -21,7 +21,7 @@ func (n *Node) List(function, cursor string, done func([]string, string, *call.E
 		done(nil, "", call.Errorf(call.BadRequest, "%q is not a cursor that a list gave", cursor))
 		return
 	}
-	n.invoker.Resolve(call.Group{Function: function, Name: function}, "", call.Caller{}, func(err *call.Error) {
+	n.invoker.Resolve(call.Group{Function: function, Name: function}, "", call.Caller{}, call.DefaultTimeout, func(err *call.Error) {
 		if err != nil {
 			done(nil, "", err)
 			return
