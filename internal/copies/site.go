@@ -177,11 +177,12 @@ func (r *replica) enqueue(q *Request) {
 	case r.keeper.Now()-q.arrived > min(q.Timeout/2, 2*time.Second):
 		q.Forward("")
 	default:
+		// The call is queued first, since a renewal may close a site that has none.
+		s.queued = append(s.queued, q)
+		r.markBusy()
 		if !r.fresh(siteTrust) {
 			r.renew(false)
 		}
-		s.queued = append(s.queued, q)
-		r.markBusy()
 	}
 }
 
