@@ -47,6 +47,7 @@ type Mesh struct {
 	peers     map[member.ID]*peer
 	known     []*peer // in a fixed order, for replayable runs
 	queued    []*peer
+	awaited   []*peer // asked to vouch
 	handlers  [wire.Kinds]func(Sender, []byte) ([]byte, error)
 	frame     []byte
 	tracing   bool
@@ -288,6 +289,7 @@ func (m *Mesh) dispatch(from Sender, messages []byte) {
 // Tick does the mesh's timed work, and makes lazy messages due.
 func (m *Mesh) Tick() {
 	m.tickHealth()
+	m.tickWitness()
 	for _, p := range m.queued {
 		p.urgent = true
 	}

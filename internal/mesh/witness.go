@@ -37,10 +37,10 @@ func (t *testimony) Code(c *wire.Coder) {
 type standing struct {
 	testimony testimony // ours, about the peer
 
-	vouched, asked bool // the peer, for us
-	askedAt        time.Duration
-	pass           uint64
-	held           []byte
+	vouched, asked    bool // the peer, for us
+	askedAt, neededAt time.Duration
+	pass              uint64
+	held              []byte
 }
 
 type introduce struct{}
@@ -78,16 +78,37 @@ func (m *Mesh) VouchedBy(id member.ID) bool {
 		return true
 	}
 	p := m.peer(id)
-	if !p.vouched && (!p.asked || m.Now()-p.askedAt > introduceEvery) {
-		p.asked, p.askedAt = true, m.Now()
-		m.Send(id, &introduce{})
+	if p.vouched {
+		return true
 	}
-	return p.vouched
+	if p.neededAt = m.Now(); !p.asked {
+		p.asked = true
+		m.awaited = append(m.awaited, p)
+		m.introduceTo(p)
+	}
+	return false
+}
+
+func (m *Mesh) introduceTo(p *peer) {
+	p.askedAt = m.Now()
+	m.Send(p.id, &introduce{})
+}
+
+// tickWitness asks again, for as long as a peer's word has been needed lately.
+func (m *Mesh) tickWitness() {
+	now := m.Now()
+	turn.Visit(&m.awaited, func(p *peer) bool {
+		if p.asked = !p.vouched && now-p.neededAt < time.Minute; p.asked && now-p.askedAt > introduceEvery && m.Up(p.id) {
+			m.Probe(p.id)
+			m.introduceTo(p)
+		}
+		return p.asked
+	})
 }
 
 // Awaited lists the peers whose word was needed lately, and hasn't come.
 func (m *Mesh) Awaited() []string {
-	return m.names(func(p *peer) bool { return p.asked && !p.vouched && m.Now()-p.askedAt < time.Minute })
+	return m.names(func(p *peer) bool { return p.asked && !p.vouched })
 }
 
 // current gives the testimony about the sender's incarnation, or nil if that has been replaced.
