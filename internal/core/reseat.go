@@ -36,11 +36,9 @@ func (r *Replica) Reseat(nodes []member.ID, reason string, done func(ok bool)) {
 	t, config := r.table, &r.Header.Config
 	c := &change{nodes: nodes, seats: make([]state.SeatID, len(nodes)), under: config.Number, reason: reason, done: done}
 	for i, node := range nodes {
-		for _, seat := range config.Voters() {
-			// The next owner is asked even if it has a seat, so that it loads the function first.
-			if seat.Node == node && !r.Gone(seat) && (i > 0 || node == t.Self) {
-				c.seats[i] = seat
-			}
+		// The next owner is asked even if it has a seat, so that it loads the function first.
+		if i > 0 || node == t.Self {
+			c.seats[i] = r.seatOn(node)
 		}
 	}
 	c.since, c.progressAt = t.ask(), t.Now()
@@ -56,12 +54,24 @@ func (r *Replica) enlist() {
 	c.enlistedAt = r.table.Now()
 	for i, node := range c.nodes {
 		if c.seats[i].Node == 0 {
-			r.table.Send(node, &enlist{address{Group: r.Group, Ballot: r.lead.ballot}, c.under, i == 0})
+			r.table.Send(node, &enlist{address{r.Group, r.seatOn(node), r.lead.ballot}, c.under, i == 0})
 		}
 	}
 }
 
+// seatOn gives a node's voting seat, or the zero SeatID.
+func (r *Replica) seatOn(node member.ID) state.SeatID {
+	for _, seat := range r.Header.Config.Voters() {
+		if seat.Node == node && !r.Gone(seat) {
+			return seat
+		}
+	}
+	return state.SeatID{}
+}
+
 func (t *Table) onEnlist(from mesh.Sender, e *enlist) {
+	// A birth seat must come into being before another takes its place, or its group would lose a voter.
+	t.seat(e.Group, e.Seat)
 	r := t.Get(e.Group)
 	willing, ready := t.Tenant.Welcome(e.Group)
 	if r == nil && !willing {
