@@ -7,6 +7,7 @@ package core
 
 import (
 	"container/list"
+	"math"
 	"time"
 
 	"tagalong/internal/keyspace"
@@ -58,19 +59,19 @@ type Table struct {
 	Copies Copies
 	Counters
 
-	resident      map[state.Group]*Replica
-	recency       list.List // of *Replica, least recently used first
-	bytes, budget int64
-	pending       []*Replica // with work for the end of this turn
-	active        []*Replica // with work for the next tick
-	lastAsk       uint64
-	nextWake      int64
-	changes       int // of seats, under way
+	resident           map[state.Group]*Replica
+	recency            list.List // of *Replica, least recently used first
+	bytes, budget      int64
+	pending            []*Replica // with work for the end of this turn
+	active             []*Replica // with work for the next tick
+	lastAsk            uint64
+	nextWake, lastWake int64
+	changes            int // of seats, under way
 }
 
 // NewTable opens a node's seats. The caller sets Tenant and Copies before the turn ends.
 func NewTable(m *mesh.Mesh, memoryBytes int64) *Table {
-	t := &Table{Mesh: m, Store: state.OpenStore(m.Disk), resident: map[state.Group]*Replica{}, budget: memoryBytes}
+	t := &Table{Mesh: m, Store: state.OpenStore(m.Disk), resident: map[state.Group]*Replica{}, budget: memoryBytes, lastWake: math.MaxInt64}
 	mesh.Handle(m, t.onUpdate)
 	mesh.Handle(m, t.onAck)
 	mesh.Handle(m, t.onPrepare)

@@ -18,7 +18,7 @@ func (s *Seat) Unsettled() bool {
 
 // wanted is when the seat should next be woken, or zero.
 func (r *Replica) wanted(now int64) int64 {
-	at := r.Header.Wake
+	at := r.Header.Due(now)
 	if at != 0 && !r.Owns() {
 		at += ownerGrace
 	}
@@ -34,12 +34,39 @@ func (r *Replica) indexWake() {
 		return
 	}
 	now := r.table.Time().UnixMilli()
+	r.table.lastWake = max(r.table.lastWake, now)
 	at := r.wanted(now)
+	soon := r.Header.Busy || r.Unsettled() || at <= now
 	if at <= now && !r.Owns() {
 		at = now + ownerGrace
 	}
-	if r.WakeAt == 0 || at < r.WakeAt {
+	if r.WakeAt != 0 {
+		at, soon = min(at, r.WakeAt), soon || r.WakeAt&soonBit != 0
+	}
+	if at = max(at&^soonBit, 2); soon {
+		at |= soonBit
+	}
+	if at != r.WakeAt {
 		r.setWake(at)
+	}
+}
+
+// soonBit marks an entry that means "in a moment" and not a time of day.
+const soonBit = 1
+
+// rewindWakes brings back the entries that a clock which was ahead has put off.
+func (t *Table) rewindWakes(now int64) {
+	var late []state.Group
+	t.Disk.Scan(keyspace.Wake.Numbered(uint64(now+2*ownerGrace), ""), keyspace.Wake.End(), func(key, _ []byte) bool {
+		if at, group := keyspace.Split(key); at&soonBit != 0 {
+			late = append(late, state.Group(group))
+		}
+		return true
+	})
+	for _, group := range late {
+		r := t.Get(group)
+		r.setWake(now | soonBit)
+		r.save()
 	}
 }
 
@@ -57,7 +84,12 @@ func (r *Replica) setWake(at int64) {
 // Wake visits up to limit seats whose work is due. Each is woken again later for as long as it has work.
 func (t *Table) Wake(limit int, visit func(*Replica)) {
 	now := t.Time().UnixMilli()
-	if now < t.nextWake {
+	// The clock may also have gone back since the last run, so lastWake starts at the end of time.
+	if now < t.lastWake-ownerGrace {
+		t.rewindWakes(now)
+		t.lastWake = now
+	}
+	if t.lastWake = max(t.lastWake, now); now < t.nextWake {
 		return
 	}
 	var due []state.Group

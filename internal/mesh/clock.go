@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -10,12 +11,13 @@ import (
 // clock corrects a wrong wall clock by the median of its peers'. Timers and the forgetting of request IDs use it; safety doesn't.
 type clock struct {
 	readings []reading // the latest from each of a few peers
-	offset   time.Duration
+	// The median of those and this node's own is its own, if that lies between these, and otherwise the nearer of them.
+	earliest, latest int64
 }
 
 type reading struct {
 	peer member.ID
-	zero time.Time // the peer's wall time when this node's monotonic clock read zero
+	zero int64 // the peer's Unix nanoseconds when this node's monotonic clock read zero
 }
 
 const (
@@ -24,20 +26,25 @@ const (
 )
 
 func (m *Mesh) compareClocks(id member.ID, theirs time.Time) {
-	now := m.Now()
 	m.readings = slices.DeleteFunc(m.readings, func(r reading) bool { return r.peer == id })
-	m.readings = append(m.readings[max(0, len(m.readings)+1-clockPeers):], reading{id, theirs.Add(-now)})
-	zero, offsets := m.Clock.Wall().Add(-now), make([]time.Duration, 1, clockPeers+1)
+	m.readings = append(m.readings[max(0, len(m.readings)+1-clockPeers):], reading{id, theirs.UnixNano() - int64(m.Now())})
+	zeros := append(make([]int64, 0, clockPeers+2), math.MinInt64, math.MaxInt64)
 	for _, r := range m.readings {
-		offsets = append(offsets, r.zero.Sub(zero))
+		zeros = append(zeros, r.zero)
 	}
-	slices.Sort(offsets)
-	// Of two middle values, the one nearer to this node's own clock.
-	low, high := offsets[(len(offsets)-1)/2], offsets[len(offsets)/2]
-	if m.offset = max(low, min(high, 0)); m.offset.Abs() < clockTolerance {
-		m.offset = 0
-	}
+	slices.Sort(zeros)
+	m.earliest, m.latest = zeros[len(zeros)/2-1], zeros[(len(zeros)+1)/2]
 }
 
-// Time is the wall clock, corrected.
-func (m *Mesh) Time() time.Time { return m.Clock.Wall().Add(m.offset) }
+// Time is the wall clock, corrected. The median is taken afresh, so that a step of this node's clock never shows.
+func (m *Mesh) Time() time.Time {
+	wall := m.Clock.Wall()
+	if len(m.readings) == 0 {
+		return wall
+	}
+	zero := wall.UnixNano() - int64(m.Now())
+	if offset := time.Duration(min(max(zero, m.earliest), m.latest) - zero); offset.Abs() >= clockTolerance {
+		return wall.Add(offset)
+	}
+	return wall
+}

@@ -33,7 +33,7 @@ var postMethods = map[string]method{
 		c.world.post.woke(c.Group.Name, "got/"+from)
 	})},
 	"arm": {true, current(func(c *invocation) {
-		timer := function.Effect{Op: function.SetTimer, Key: c.arg.Key, Method: "fire", Value: c.Argument, At: c.Now.UnixMilli() + c.arg.Lat}
+		timer := function.Effect{Op: function.SetTimer, Key: c.arg.Key, Method: "fire", Value: c.Argument, At: c.world.wallMillis() + c.arg.Lat}
 		if c.arg.N > 1 {
 			timer.N = max(c.arg.Lat, 1000)
 		}
@@ -56,7 +56,7 @@ var postMethods = map[string]method{
 		c.world.post.woke(c.Group.Name, "due/"+c.arg.Key)
 	})},
 	"lease": {true, current(func(c *invocation) {
-		c.emit(function.Effect{Op: function.Put, Key: "lease/" + c.arg.Key, Value: []byte("held"), At: c.Now.UnixMilli() + c.arg.Lat})
+		c.emit(function.Effect{Op: function.Put, Key: "lease/" + c.arg.Key, Value: []byte("held"), At: c.world.wallMillis() + c.arg.Lat})
 	})},
 	function.MigrateMethod: {true, func(c *invocation) object {
 		c.put("release", c.Code.Module)
@@ -65,6 +65,9 @@ var postMethods = map[string]method{
 	}},
 	"audit": {false, func(c *invocation) object { return object{"counts": collect(c, "", function.Counter)} }},
 }
+
+// wallMillis is the true time. A deadline taken from a node's wrong clock could rightly lie beyond the end of the run.
+func (w *world) wallMillis() int64 { return epoch.Add(w.now).UnixMilli() }
 
 // current makes a write that notices if it runs on state which was migrated to another module.
 func current(write func(*invocation)) func(*invocation) object {

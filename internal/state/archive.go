@@ -100,7 +100,7 @@ func (d *Draft) Import(a *Archive, now int64) {
 			d.setTimer(t)
 		case outboxKeys:
 			d.store(ch.Key, ch.Value)
-			d.Header.WakeBy(now)
+			d.Header.recheck(now)
 		default:
 			if n, _ := binary.Uvarint(ch.Value); n > counter(d, ch.Key) {
 				d.set(ch.Key, ch.Value)

@@ -56,7 +56,7 @@ func (d *Draft) schedule(at int64, key string) {
 func (d *Draft) Expire(now int64) (timers []string) {
 	const batch = 256
 	var entries []string
-	d.Header.Wake = 0
+	d.Header.Wake, d.Header.Busy = 0, false
 	d.Scan(dueKeys, after(dueKeys), func(entry, _ []byte) bool {
 		at := int64(binary.BigEndian.Uint64(entry[len(dueKeys):]))
 		if at > now || len(entries) == batch {
@@ -72,7 +72,7 @@ func (d *Draft) Expire(now int64) (timers []string) {
 		at, ok := d.dueAt(key, name, isTimer)
 		if ok && at <= now && isTimer {
 			timers = append(timers, name)
-			d.Header.WakeBy(now + recheckMillis) // the entry stays until the timer has fired
+			d.Header.recheck(now) // the entry stays until the timer has fired
 			continue
 		}
 		d.delete(entry)
@@ -83,7 +83,7 @@ func (d *Draft) Expire(now int64) (timers []string) {
 		}
 	}
 	if len(Receivers(d, 1)) > 0 {
-		d.Header.WakeBy(now + recheckMillis)
+		d.Header.recheck(now)
 	}
 	return timers
 }

@@ -27,6 +27,7 @@ type Header struct {
 	FunctionVersion       uint64
 	Bytes                 int64
 	Wake                  int64 // when a timer, an expiry or a message is next due; zero if never
+	Busy                  bool  // letters or timers are under way, so Wake is no more than a moment off
 
 	Requests Requests
 }
@@ -40,7 +41,7 @@ func (h *Header) Code(c *wire.Coder) {
 	wire.Each(c, &h.Former, wire.Fixed32)
 	wire.Fixed64(c, &h.Born)
 	wire.Uint(c, &h.Level)
-	wire.Flags(c, &h.Deleted)
+	wire.Flags(c, &h.Deleted, &h.Busy)
 	wire.Uint(c, &h.Epoch)
 	wire.Uint(c, &h.Version)
 	wire.Uint(c, &h.Moves)
@@ -63,6 +64,22 @@ func (h *Header) WakeBy(at int64) {
 	if at = max(at, 1); h.Wake == 0 || at < h.Wake {
 		h.Wake = at
 	}
+}
+
+// recheckMillis is how soon a group wakes again while it has work under way, in case its owner stops.
+const recheckMillis = 1000
+
+func (h *Header) recheck(now int64) {
+	h.Busy = true
+	h.WakeBy(now + recheckMillis)
+}
+
+// Due is Wake, unless a clock that was ahead has put off work that is under way.
+func (h *Header) Due(now int64) int64 {
+	if h.Busy && h.Wake > now+3*recheckMillis {
+		return now - 10*recheckMillis
+	}
+	return h.Wake
 }
 
 // Change sets or deletes one key. Changes are blind, so applying one twice does no harm.

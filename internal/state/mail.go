@@ -6,9 +6,6 @@ import (
 	"tagalong/internal/wire"
 )
 
-// recheckMillis is how soon a group wakes again while it has work under way, in case its owner stops.
-const recheckMillis = 1000
-
 // Letter is a message from one group to another. Letters are numbered from one for each pair.
 type Letter struct {
 	To       Group
@@ -37,7 +34,7 @@ func (d *Draft) send(to Group, method string, argument []byte, now int64) {
 	letter := Letter{to, counter(d, sentKeys+string(to)) + 1, method, argument}
 	d.set(sentKeys+string(to), binary.AppendUvarint(nil, letter.Number))
 	d.store(outboxOf(to)+bigEndian(letter.Number), wire.Encode(&letter))
-	d.Header.WakeBy(now + recheckMillis)
+	d.Header.recheck(now)
 }
 
 // Receivers lists groups for which letters wait.
