@@ -6,6 +6,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/core"
+	"tagalong/internal/directory"
 	"tagalong/internal/function"
 	"tagalong/internal/invoke"
 	"tagalong/internal/route"
@@ -16,6 +17,11 @@ import (
 // invoke runs a client's call, a letter, a timer or a migration on the owner's newest state.
 func (s *Server) invoke(g *group, c *route.Call) {
 	if c.Op == route.Fire && !s.bindTimer(g, c) || g.Header.Level == call.Causal && !s.meetsPast(g, c) {
+		return
+	}
+	// All that is born hangs from the root, so nothing is while the root rests on one disk.
+	if c.Group == directory.Root && c.Method == directory.Birth && s.rootIsShort() {
+		s.wait(g, c, call.NoQuorum, "three regionals to hold it")
 		return
 	}
 	job, refusal := s.invoker.Prepare(c, &g.Header)

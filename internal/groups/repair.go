@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tagalong/internal/core"
+	"tagalong/internal/directory"
 	"tagalong/internal/member"
 	"tagalong/internal/route"
 	"tagalong/internal/state"
@@ -36,7 +37,7 @@ func (s *Server) hurryRepair() { s.passAt, s.pause = min(s.passAt, s.Now()+repai
 
 // UnderStrength counts the groups that this node has yet to repair. It is at least one while the node is looking.
 func (s *Server) UnderStrength() int64 {
-	if s.mine == 0 && s.found == 0 && (s.due || s.passing) || s.mine == 0 && s.stalled {
+	if s.mine == 0 && s.found == 0 && (s.due || s.passing) || s.mine == 0 && (s.stalled || s.rootIsShort()) {
 		return 1
 	}
 	return s.mine
@@ -46,6 +47,13 @@ func (s *Server) UnderStrength() int64 {
 func (s *Server) weak(seat state.SeatID) bool {
 	m := s.catalog.Member(seat.Node)
 	return s.table.Retired(seat) || s.Lost(seat.Node) || m != nil && m.Standing != member.Active
+}
+
+// rootIsShort reports whether this node has a seat of a root that one lost disk could end,
+// as it could until three regionals have joined and a config with all three has committed.
+func (s *Server) rootIsShort() bool {
+	r := s.table.Resident(directory.Root)
+	return r != nil && r.Header.Exists() && (len(r.Header.Config.Seats) < 3 || r.Header.Published < 2)
 }
 
 // responsible reports whether this node owns a seat's group, or is next in line to an owner that is gone.

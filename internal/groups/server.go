@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/catalog"
 	"tagalong/internal/core"
+	"tagalong/internal/directory"
 	"tagalong/internal/invoke"
 	"tagalong/internal/member"
 	"tagalong/internal/mesh"
@@ -284,6 +285,11 @@ func (s *Server) Tick() {
 	})
 	s.table.Wake(wakesPerTick, s.wake)
 	s.tickSweeper()
+	if s.rootIsShort() {
+		if root := s.group(s.table.Get(directory.Root)); now >= root.planAt {
+			s.place(root)
+		}
+	}
 }
 
 // answer describes the group as it is now.
