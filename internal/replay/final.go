@@ -22,10 +22,12 @@ const (
 	convergence = 30 * time.Second
 	// repairTime is how long groups may be under strength after a wiped node's return.
 	repairTime = 40 * time.Second
-	pollEvery  = 250 * time.Millisecond
+	// idleGroupsRead is about how many groups get a final read even if no timed call touches them.
+	idleGroupsRead = 10_000
+	pollEvery      = 250 * time.Millisecond
 )
 
-// readFinally reads each group that a timed call touched, so that no lost write can hide.
+// readFinally reads each group that a timed call touched, and a sample of the others, so that no lost write can hide.
 func (r *run) readFinally() error {
 	r.Progress("letting the replicas settle")
 	flushing, cancel := context.WithTimeout(r.ctx, convergence)
@@ -45,6 +47,10 @@ func (r *run) readFinally() error {
 	}
 	if cluster := r.ledger.tally.Cluster; cluster != nil {
 		cluster.FullStrength = r.awaitStrength()
+		// No fault is in force now, so a node that doesn't answer has crashed or hung.
+		if err := r.eachNode(func(node int) error { _, err := r.status(r.ctx, node, false); return err }); err != nil {
+			r.ledger.problem("a node is out that no fault put out: %v", err)
+		}
 	}
 	r.waitUntil(ended.Sub(r.start) + wait)
 
@@ -55,7 +61,7 @@ func (r *run) readFinally() error {
 	progress := r.newMeter("final reads")
 	for group, a := range r.ledger.accounts {
 		kept := r.recorder.keeps(group.Name)
-		if !a.touched || !kept && a.level == call.Causal || r.ctx.Err() != nil {
+		if !a.reread || !kept && a.level == call.Causal || r.ctx.Err() != nil {
 			continue
 		}
 		readers.Go(func() error {

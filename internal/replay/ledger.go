@@ -38,7 +38,7 @@ type account struct {
 	level   call.Level
 	owner   int   // as last seen, or -1
 	entries []int // where it was last called or, if it is causal, everywhere that it was written
-	touched bool  // by a timed call
+	reread  bool  // it gets a final read
 	shared  bool  // other parts may write it too
 }
 
@@ -78,10 +78,13 @@ func (l *ledger) account(s *step) *account {
 
 // seeded notes a step of the setup. The counters that seeding makes start at zero, so there is nothing to add up.
 func (l *ledger) seeded(s *step) {
-	if s.consistency() == call.Causal && !isRead(s.method) {
+	reread := fraction("idle "+s.group.Name) < idleGroupsRead/float64(l.tally.Run.Groups) && l.run.recorder.keeps(s.group.Name)
+	if !isRead(s.method) && (reread || s.consistency() == call.Causal) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.account(s).wroteAt(int(s.phone.cell.Load()))
+		a := l.account(s)
+		a.wroteAt(int(s.phone.cell.Load()))
+		a.reread = reread
 	}
 }
 
@@ -174,7 +177,7 @@ func (l *ledger) outcome(res *result, a *account) *report.Outcome {
 }
 
 func (l *ledger) remember(res *result, a *account) {
-	a.touched = res.group.Function != "trade" // which may have no offer to read; the market audits them
+	a.reread = res.group.Function != "trade" // which may have no offer to read; the market audits them
 	if a.level != call.Causal {
 		a.entries = append(a.entries[:0], res.cell)
 	} else if !isRead(res.method) || len(a.entries) == 0 {

@@ -116,7 +116,9 @@ func (p *phone) delay(entry string) time.Duration {
 	if hop > 0 {
 		hop += rand.N(r.city.Jitter() + 1)
 	}
-	return (cmp.Or(time.Duration(p.radio.Load()), r.Radio) + hop) / 2
+	way := (cmp.Or(time.Duration(p.radio.Load()), r.Radio) + hop) / 2
+	r.alarm.expect(way)
+	return way
 }
 
 func (p *phone) attach(cell int) {

@@ -56,6 +56,7 @@ type run struct {
 	phones   []*phone
 
 	start    time.Time
+	alarm    *alarm
 	timed    atomic.Bool
 	radios   *rand.Rand
 	inFlight sync.WaitGroup
@@ -196,11 +197,11 @@ func (r *run) perform() error {
 const lead = 2 * time.Second
 
 func (r *run) playTimed() error {
-	stop, err := sharpenTimers()
-	if err != nil {
+	var err error
+	if r.alarm, err = newAlarm(); err != nil {
 		return err
 	}
-	defer stop()
+	defer r.alarm.close()
 	// The start is put on the monotonic clock, so that a step of the wall clock can't shift the schedule.
 	if r.start = time.Now().Add(lead); !r.Start.IsZero() {
 		wait := time.Until(r.Start)
@@ -281,6 +282,9 @@ func (r *run) waitUntil(at time.Duration) bool {
 		left := at - time.Since(r.start)
 		if left <= 0 {
 			return true
+		}
+		if left <= longestNap {
+			r.alarm.expect(left)
 		}
 		time.Sleep(min(left, longestNap))
 	}
