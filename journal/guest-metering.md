@@ -36,6 +36,9 @@ What I had wrong at first, found by reading rather than by a failure:
 - Workers and turns shared one pool of instances, so a large `dump` could take the warm instance, grow it and have it thrown away; the next turn paid for a new one.
 - An index one past the end is invalid in the upload, but after rewriting it names the fuel counter. The decoder checks indexes before the engine sees them.
 
+On a real local cluster, on a busy machine, 24 clients looped on spinning, recursing, hoarding and flooding methods, all owned by one edge. All 57 of their calls ended in `function_error`.
+Meanwhile 300 `kv` `add`s on the same edge all succeeded, with p50 7.8 ms and p99 10.8 ms, against 7.7 and 9.8 just before. That was one run, from a throw-away script.
+
 ## The stack
 At first each function took an estimate of its frame from a counter, and gave it back on return; the limit was on the estimate. (The tables above were measured then.) But a function that keeps 500 loaded values live across
 its recursive call has frames many times any estimate from its size. Eight such calls, one at a time, took a test process's peak resident memory to 237 MB. An estimate safe for the worst case would have left JavaScript only a shallow recursion.
