@@ -22,6 +22,7 @@ type repairer struct {
 	due, passing bool
 	passAt       time.Duration
 	pause        time.Duration
+	rootGrown    bool
 	found        int64 // by the last pass
 	mine         int64 // of those, the ones that this node must see to
 	stalled      bool  // the last pass found no fewer than the one before
@@ -49,11 +50,14 @@ func (s *Server) weak(seat state.SeatID) bool {
 	return s.table.Retired(seat) || s.Lost(seat.Node) || m != nil && m.Standing != member.Active
 }
 
-// rootIsShort reports whether this node has a seat of a root that one lost disk could end,
+// rootIsShort reports whether this node founded a root that one lost disk could end,
 // as it could until three regionals have joined and a config with all three has committed.
 func (s *Server) rootIsShort() bool {
-	r := s.table.Resident(directory.Root)
-	return r != nil && r.Header.Exists() && (len(r.Header.Config.Seats) < 3 || r.Header.Published < 2)
+	if !s.rootGrown {
+		r := s.table.Get(directory.Root)
+		s.rootGrown = r == nil || len(r.Header.Config.Seats) >= 3 && r.Header.Settled()
+	}
+	return !s.rootGrown
 }
 
 // responsible reports whether this node owns a seat's group, or is next in line to an owner that is gone.
