@@ -35,11 +35,12 @@ type site struct {
 	listed  bool // in the keeper's busy list
 }
 
-// unsaved is a write whose answer waits for a second disk.
+// unsaved is an answer that waits for the stream to be on this disk up to a position and, if its call wrote, on a second.
 type unsaved struct {
 	position uint64
 	request  *Request
 	answer   *route.Answer
+	wrote    bool
 }
 
 func (s *site) occupied() bool {
@@ -107,7 +108,7 @@ func (r *replica) closeSite() {
 		sp.push()
 	}
 	for _, u := range s.unsaved {
-		u.request.Done(&route.Answer{Err: &call.Error{Code: call.NoQuorum, Detail: "the site was closed", MaybeApplied: true}})
+		u.request.Done(&route.Answer{Err: &call.Error{Code: call.NoQuorum, Detail: "the site was closed", MaybeApplied: u.wrote}})
 	}
 	for _, q := range s.queued {
 		q.Forward("")
@@ -191,14 +192,14 @@ func (r *replica) admit(q *Request, a *route.Answer) bool {
 	k, sp := r.keeper, r.site.spool
 	record, err := r.view().Admit(q.Call.ID, state.Digest(q.Call.Method, q.Call.Argument), q.Call.Player())
 	if record != nil {
-		r.save(q, invoke.Repeat(a, record), sp.last)
+		r.save(unsaved{sp.last, q, invoke.Repeat(a, record), true})
 		return false
 	}
 	if err == nil && (sp.bytes > maxSpoolBytes || k.spoolBytes > maxNodeSpoolBytes) {
 		err = call.Errorf(call.Overloaded, "this node holds as many uncommitted writes as it may")
 	}
 	if a.Err = err; err != nil {
-		k.Await(sp.written, func() { q.Done(a) })
+		r.show(q, a)
 	}
 	return err == nil
 }
@@ -218,25 +219,33 @@ func (r *replica) finish(q *Request, job *invoke.Job, a *route.Answer, age int64
 			r.site.view, a.Version = after, w.Record.Version
 			a.Token.Past.Seq, a.Token.Past.Pending = r.Header.Stamp.Seq, []state.Position{{Stream: sp.Stream, At: w.Position}}
 			sp.append(w, true)
-			r.save(q, a, w.Position)
+			r.save(unsaved{w.Position, q, a, true})
 			return
 		}
 		a.Result = nil
 	}
-	// What the call saw must survive a crash.
-	k.Await(sp.written, func() { q.Done(a) })
+	r.show(q, a)
+}
+
+// show answers a call that changed nothing, once what it saw would survive a crash.
+func (r *replica) show(q *Request, a *route.Answer) {
+	if sp := r.site.spool; sp.written <= r.keeper.Synced() {
+		q.Done(a)
+	} else {
+		r.save(unsaved{sp.last, q, a, false})
+	}
 }
 
 // save answers a write once it is on a second disk, or plainly can't be.
-func (r *replica) save(q *Request, a *route.Answer, position uint64) {
+func (r *replica) save(u unsaved) {
 	s := r.site
-	s.unsaved = append(s.unsaved, unsaved{position, q, a})
+	s.unsaved = append(s.unsaved, u)
 	r.markBusy()
 	r.keeper.Await(s.spool.written, func() {
 		if r.site != s {
 			return
 		}
-		s.spool.synced = max(s.spool.synced, position)
+		s.spool.synced = max(s.spool.synced, u.position)
 		r.keeper.Later(func() { r.spread(s) }) // once for all that this sync covers
 	})
 }
@@ -264,12 +273,13 @@ func (r *replica) acknowledge() {
 		waited := now - u.request.arrived
 		alone := k.Isolated() || waited > min(aloneAfter, u.request.Timeout/2) || !inReach && waited > 8*turn.Tick
 		switch {
+		case !u.wrote && u.position <= s.spool.synced:
 		case u.position <= safe:
 			u.answer.Saved = call.SavedYes
 		case u.position <= s.spool.synced && alone:
 			u.answer.Saved = call.SavedLocal
 		case waited > u.request.Timeout:
-			u.answer = &route.Answer{Err: &call.Error{Code: call.Timeout, Detail: "this node's disk is not answering", MaybeApplied: true}}
+			u.answer = &route.Answer{Err: &call.Error{Code: call.Timeout, Detail: "this node's disk is not answering", MaybeApplied: u.wrote}}
 		default:
 			return true
 		}
