@@ -120,7 +120,11 @@ func (c *client) postCall() (string, argument) {
 	soon := between(w.rand, time.Millisecond, 2*time.Second).Milliseconds()
 	switch w.rand.IntN(8) {
 	case 0, 1:
-		return "arm", argument{Key: timer, N: pick[int64](w.rand, 1, 1, 1, 2), Lat: soon}
+		// A timer that fires while most clocks are days ahead rightly repeats only after that.
+		if w.wrongClocks || slices.Contains(w.faults, "step clock") || w.chance(0.7) {
+			return "arm", argument{Key: timer, N: 1, Lat: soon}
+		}
+		return "arm", argument{Key: timer, N: 2, Lat: soon}
 	case 2:
 		return "disarm", argument{Key: "t" + strconv.Itoa(w.serial-1-w.rand.IntN(8))}
 	case 3:
