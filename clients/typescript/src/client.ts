@@ -129,7 +129,7 @@ export class Client {
     this.#finder.use(entries);
   }
 
-  /** Waits until no write is unsaved. Use it before `close`. */
+  /** Waits until no write is unsaved. Use it before `close`. Rejects if one was refused for good when sent again. */
   flush(signal?: AbortSignal): Promise<void> {
     return new Promise((resolve, reject) => {
       const check = () => {
@@ -137,7 +137,11 @@ export class Client {
         if (unsaved > 0 && !this.#closed && !signal?.aborted) return;
         this.#flushes.delete(check);
         signal?.removeEventListener("abort", check);
-        if (unsaved === 0) resolve();
+        const refused = [...this.#pasts.values()].find((past) => past.refusal);
+        if (refused) {
+          reject(refused.refusal);
+          refused.refusal = undefined;
+        } else if (unsaved === 0) resolve();
         else reject(new TagalongError("cancelled", `${unsaved} writes are saved only at a cut-off site`, "unknown"));
       };
       this.#flushes.add(check);

@@ -34,6 +34,8 @@ export class Past {
   users = 0;
   usedAt = -Infinity;
   readonly unsaved: UnsavedWrite[] = [];
+  /** Why a write was given up, until `flush` has reported it. */
+  refusal: TagalongError | undefined;
   /** The entry that gave a causal group's last token. */
   #site: Link | undefined;
   #tied = false;
@@ -114,6 +116,8 @@ export class Past {
       const answer = await connection.call(request);
       if (answer instanceof TagalongError) {
         if (this.tokens.curable(answer) || answer.code === "unauthenticated") return answer;
+        const detail = `a write saved only locally was refused when sent again: ${answer.detail}`;
+        this.refusal ??= new TagalongError(answer.code, detail, "unknown", request.id);
       } else {
         this.absorb(request, answer, link, connection);
         previous = answer.session;
