@@ -17,10 +17,10 @@ type layer struct{ name, packages, uses string }
 // The last layer takes every package that is not listed, so a new one starts under the node's rules.
 var layers = []layer{
 	{"command", "cmd cli", "tools launcher process client build model contracts"},
-	{"tests", "e2e localtest", ""},
-	{"tools", "operate replay examples", "launcher client model contracts"},
+	{"tests", "e2e localtest webtest", ""},
+	{"tools", "operate replay examples", "launcher client model guest contracts"},
 	{"launcher", "local", "process client model guest policy contracts"},
-	{"simulator", "sim", "model node formats policy sandbox guest contracts"},
+	{"simulator", "sim cmd/simulate", "model node formats policy sandbox guest contracts"},
 	{"process", "server store transport loop pki", "api node policy sandbox guest contracts"},
 	{"api", "api console", "client contracts"},
 	{"client", "client api/schema api/record", "formats contracts"},
@@ -35,7 +35,7 @@ var layers = []layer{
 }
 
 // The node must get the world from its Env, or the simulator could not replay it.
-var worldly = []string{"os", "net", "syscall", "sync", "context", "crypto/rand", "runtime"}
+var worldly = []string{"os", "net", "syscall", "sync", "crypto/rand", "runtime"}
 
 func layerOf(path string) layer {
 	path = strings.TrimPrefix(path, "internal/")

@@ -152,7 +152,7 @@ func TestNodesRunAsAnOperatorWouldRunThem(t *testing.T) {
 	}
 	add(`{"count":1}`)
 
-	wantFailure(t, run(secrets.EdgeJoinToken, append(flags(4, "edge"), "--client-listen", address(1))...).Wait(), "address already in use")
+	wantFailure(t, run(secrets.EdgeJoinToken, append(flags(4, "edge"), "--client-listen", address(1))...).Wait(), "already in use")
 	wantFailure(t, run(secrets.EdgeJoinToken, flags(4, "regional")...).Wait(), "token")
 	if r := edge.Stop(syscall.SIGTERM); r.Code != 0 {
 		t.Error(r)

@@ -142,7 +142,7 @@ func (n *node) health(ctx context.Context) (status int, err error) {
 func tail(path string) string {
 	text, _ := os.ReadFile(path)
 	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
-	return strings.Join(lines[max(0, len(lines)-20):], "\n")
+	return strings.Join(lines[max(0, len(lines)-40):], "\n")
 }
 
 func (n *node) kill(context.Context) error {
