@@ -119,6 +119,14 @@ func (a *atlas) nearbyOf(n *node) []*node {
 	return n.nearby
 }
 
+// standbyOf gives the edge that the clients of a cell turn to when its own is out, if the metro has another.
+func (a *atlas) standbyOf(cell *node) *node {
+	if near := a.nearbyOf(cell); len(near) > 0 {
+		return near[0]
+	}
+	return nil
+}
+
 // partnersOf lists the few edges in other domains that n shares groups with. Few partners mean full batches.
 func (a *atlas) partnersOf(n *node) []*node {
 	if n.partners == nil {

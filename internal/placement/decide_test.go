@@ -258,3 +258,52 @@ func BenchmarkDecide(b *testing.B) {
 		})
 	}
 }
+
+func TestSidestepsAnOutageOnlyIfCallsAreLate(t *testing.T) {
+	for down, want := range map[int]int{1: 0, 2: 1} {
+		w := newWorld(t, city.Far, 1200, placement.Follow)
+		entry := member.IDOf("n-e200")
+		g := w.born(entry, call.Strict)
+		owner, silent := g.owner(), g.Seats[1:1+down]
+		for _, id := range silent {
+			w.down[id] = true
+		}
+		for range 5 {
+			g.call(entry, time.Second)
+		}
+		if g.moves != want || g.owner() != owner || slices.Contains(g.Seats, silent[0]) == (want == 1) {
+			t.Errorf("%d partners down: %d moves, to %v", down, g.moves, g.Seats)
+		}
+	}
+}
+
+func TestManyWatchersAreNotMistakenForATraveller(t *testing.T) {
+	w := newWorld(t, city.Far, 1200, placement.Follow)
+	edges := w.edgesFrom(member.IDOf("n-e200"))
+	g := w.born(edges[0], call.Strict)
+	for range 600 {
+		g.approach(edges[w.random.IntN(len(edges))], time.Second)
+	}
+	if g.moves > 6 {
+		t.Errorf("%d moves in ten minutes", g.moves)
+	}
+}
+
+func TestAGroupFollowsItsCallerNextDoorOnceThatPays(t *testing.T) {
+	w := newWorld(t, city.Near, 96, placement.Follow)
+	g := w.born(home, call.Strict)
+	entry := w.edgesFrom(home)[4]
+	before := g.delay(entry)
+	for range 30 {
+		g.call(entry, time.Second)
+	}
+	if g.moves != 0 {
+		t.Error("moved for what may be a flicker")
+	}
+	for range 30 {
+		g.call(entry, time.Second)
+	}
+	if g.moves != 1 || g.delay(entry) >= before {
+		t.Errorf("%d moves, from %v to %v away", g.moves, before, g.delay(entry))
+	}
+}

@@ -38,14 +38,20 @@ func (d *demand) add(entry *node, share float64) {
 
 // reading is what the samples of a tally say.
 type reading struct {
-	samples     int
-	streak      int  // how many of the newest samples share one entry
-	streakCalls int  // how many of those are calls
-	lone        bool // the group is used from one place at a time, which is the newest entry
+	samples, calls      int
+	streak, streakCalls int  // the same, of the newest samples that share one entry
+	lone                bool // the group is used from one place at a time, which is the newest entry
 }
 
-// A crowd's samples jump from entry to entry. A lone client's change entry when it says that it has moved,
-// or, if it never says, between runs of calls.
+const (
+	loneStreak     = 12 // samples in a row from one entry outweigh anything before them
+	loneSharedRun  = 4  // calls in a row, at the levels that crowds use
+	loneJumps      = 2  // a client that loses its entry jumps to the standby and back
+	restlessAsMany = 3  // a group this restless has several clients, whatever its samples look like
+)
+
+// read tells a crowd from a lone client, without knowing who calls. A crowd's calls jump from entry to entry.
+// A lone client's change entry when it says that it has moved or, if it never says, between runs of calls.
 func (t *Tally) read(level call.Level) reading {
 	var r reading
 	jumps := 0
@@ -61,41 +67,40 @@ func (t *Tally) read(level call.Level) reading {
 			jumps++
 		}
 	}
+	r.calls = bits.OnesCount32(t.calls & (1<<r.samples - 1))
 	r.streakCalls = bits.OnesCount32(t.calls & (1<<r.streak - 1))
-	announced := r.streakCalls < r.streak
 	switch {
-	case r.streak >= 12:
+	case r.streak >= loneStreak:
 		r.lone = true
-	case level != call.Strict:
-		r.lone = r.streakCalls >= 4 && jumps <= 1
-	case announced:
-		r.lone = jumps <= 2
+	case level != call.Strict || t.restless >= restlessAsMany:
+		r.lone = r.streakCalls >= loneSharedRun && jumps <= 1
+	case r.calls < r.samples:
+		r.lone = jumps <= max(loneJumps, r.streak)
 	default:
 		r.lone = r.streak >= 2 && jumps <= r.streak
 	}
 	return r
 }
 
-// demandOf predicts a group's calls. With nothing to go by, they are expected here.
-func (p *Planner) demandOf(t *Tally, r reading) demand {
-	a := p.atlas()
+// expect predicts the group's calls. With nothing to go by, they are expected here.
+func (s *search) expect(t *Tally, r reading) {
+	a := s.atlas()
 	entries := t.entries[:r.samples]
 	if r.lone {
 		entries = entries[:1]
 	}
-	var d demand
+	s.demand.size = 0
 	known := 0.0
 	for _, id := range entries {
 		if n := a.byID[id]; n != nil {
-			d.add(n, 1)
+			s.demand.add(n, 1)
 			known++
 		}
 	}
+	for i := range s.demand.callers() {
+		s.demand.list[i].share /= known
+	}
 	if known == 0 {
-		return demandAt(a.self)
+		s.demand.add(a.self, 1)
 	}
-	for i := range d.callers() {
-		d.list[i].share /= known
-	}
-	return d
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -24,6 +25,9 @@ func (l *layout) has(n *node) bool { return slices.Contains(l.nodes(), n) }
 func (l *layout) hasRegional() bool {
 	return slices.ContainsFunc(l.nodes(), func(n *node) bool { return !n.edge })
 }
+
+// complete reports whether l has three or five seats, a regional among them.
+func (l *layout) complete() bool { return (l.size == 3 || l.size == 5) && l.hasRegional() }
 
 func (l *layout) add(n *node) {
 	l.seats[l.size] = n
@@ -129,9 +133,6 @@ func (p *Planner) cost(l *layout, d *demand) float64 {
 
 // detour is the round trip from a cell whose edge is out, through its clients' standby, to a node.
 func (p *Planner) detour(cell, to *node) float64 {
-	standby := to
-	if near := p.atlas().nearbyOf(cell); len(near) > 0 {
-		standby = near[0]
-	}
+	standby := cmp.Or(p.atlas().standbyOf(cell), to)
 	return p.roundTrip(cell, standby) + p.roundTrip(standby, to) + jitter
 }

@@ -63,6 +63,7 @@ type Plan struct {
 const (
 	ReasonRepair = "repair" // a seat is missing, or on a node that must give it up
 	ReasonShed   = "shed"   // the owner is under pressure
+	ReasonOutage = "outage" // calls are late for as long as some seats are down
 	ReasonLate   = "late"   // calls are about to miss their deadline
 	ReasonCloser = "closer" // calls are on time, but have settled somewhere else
 	ReasonReseat = "reseat" // the owner stays, with better partners
@@ -144,10 +145,10 @@ func (p *Planner) Seat(owner member.ID, g Group) []member.ID {
 	if n == nil || !n.active || g.System && n.edge {
 		return nil
 	}
-	s := p.searchFor(g)
-	s.demand = demandAt(n)
+	s := search{Planner: p, demand: demandAt(n)}
+	s.begin(g)
 	for _, s.desperate = range []bool{false, true} {
-		if l, ok := s.around(n); ok {
+		if l := s.around(n); l.size > 0 {
 			return l.ids()
 		}
 	}

@@ -39,7 +39,7 @@ func (p *Planner) Observe(peer member.ID, roundTrip time.Duration) {
 	g.samples[g.count%gaugeWindow] = milliseconds(roundTrip)
 	g.count++
 	g.least = slices.Min(g.samples[:min(g.count, gaugeWindow)])
-	if g.count <= trustedAfter || math.Abs(g.least-g.fitted) > 0.3+g.fitted/20 {
+	if g.count <= trustedAfter || math.Abs(g.least-g.fitted) > 0.5+g.fitted/10 {
 		p.refit()
 	}
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	"tagalong/internal/member"
@@ -16,7 +17,10 @@ const (
 	downCost       = 1e4
 )
 
-const ownersNearCentre = 12
+const (
+	ownersNearCentre = 12
+	polishedDrafts   = 3
+)
 
 // search looks for a good layout for one group.
 type search struct {
@@ -28,19 +32,19 @@ type search struct {
 	desperate     bool // nodes that are down or full will do
 }
 
-func (p *Planner) searchFor(g Group) search {
-	s := search{Planner: p, regionalsOnly: g.System || p.policy == Regional, spreadMetros: g.System}
-	a := p.atlas()
+// begin fits the search to a group.
+func (s *search) begin(g Group) {
+	s.regionalsOnly, s.spreadMetros = g.System || s.policy == Regional, g.System
+	a := s.atlas()
 	if a.self != nil && a.self.active {
 		s.held.add(a.self)
 	}
 	for _, id := range g.Seats {
 		n := a.byID[id]
-		if n != nil && n.active && s.held.size < maxSeats && !s.held.has(n) && !slices.Contains(g.Dead, id) && !p.health.Lost(id) {
+		if n != nil && n.active && s.held.size < maxSeats && !s.held.has(n) && !slices.Contains(g.Dead, id) && !s.health.Lost(id) {
 			s.held.add(n)
 		}
 	}
-	return s
 }
 
 func (s *search) up(n *node) bool { return n.id == s.selfID || s.health.Up(n.id) }
@@ -102,7 +106,7 @@ func (s *search) sound(l *layout) bool {
 		}
 		spread.add(n)
 	}
-	return l.hasRegional() && up > l.size/2
+	return l.complete() && up > l.size/2
 }
 
 // hasThirdDomain reports whether owner could have two partners, a regional among them, with no domain used twice.
@@ -181,9 +185,25 @@ func (s *search) copies(l *layout) int {
 // offerHandoff offers the seats that the group has, if owner is among them.
 func (s *search) offerHandoff(best *choice, owner *node) {
 	same := s.held
-	if i := slices.Index(same.nodes(), owner); i >= 0 && same.size >= 3 && same.size%2 == 1 {
+	if i := slices.Index(same.nodes(), owner); i >= 0 && same.complete() {
 		same.seats[0], same.seats[i] = same.seats[i], same.seats[0]
 		s.offer(best, same)
+	}
+}
+
+// offerRefill offers the seats that the group has, with new ones to make up its number of voters.
+func (s *search) offerRefill(best *choice, voters int) {
+	a := s.atlas()
+	pool := a.regionals
+	if !s.regionalsOnly {
+		pool = slices.Concat(pool, a.partnersOf(a.self))
+	}
+	size := 3
+	if max(voters, s.held.size) > 3 {
+		size = 5
+	}
+	if l := s.held; (l.hasRegional() || l.size < size && s.extend(&l, a.regionals)) && s.fill(&l, size, pool) {
+		s.offer(best, l)
 	}
 }
 
@@ -230,25 +250,25 @@ func (s *search) fill(l *layout, size int, pool []*node) bool {
 }
 
 // around gives the best layout with the given owner.
-func (s *search) around(owner *node) (layout, bool) {
+func (s *search) around(owner *node) choice {
 	var best choice
 	s.offerMenu(&best, owner)
-	return best.layout, best.size > 0
+	return best
 }
 
 // anywhere gives the best layout with any owner.
-func (s *search) anywhere() (layout, bool) {
+func (s *search) anywhere() choice {
 	var best choice
 	s.offerAll(&best)
-	return best.layout, best.size > 0
+	return best
 }
 
 // ideal is the best that can be done for calls from one entry while all nodes are well. Most groups have one caller,
 // so remembering it saves nearly every search.
 type ideal struct {
 	layout
-	cost  float64
-	fits  int // of the model that it rests on
+	cost float64
+	fits int // of the model that it rests on
 }
 
 type allWell struct{}
@@ -302,15 +322,21 @@ func (s *search) offerNear(best *choice) {
 		return unless(!s.mayOwn(n), s.roundTrip(centre, n)+regionalSpread*regionalOrder(centre, n))
 	})
 	owners := slices.Concat([]*node{centre}, s.held.nodes(), near[:min(len(near), ownersNearCentre)], []*node{regional})
+	var drafts []choice
 	for i, n := range owners {
 		if n != nil && s.mayOwn(n) && !slices.Contains(owners[:i], n) {
-			var own choice
-			s.offerMenu(&own, n)
-			if own.size > 0 {
-				s.polish(&own)
-				s.offer(best, own.layout)
+			if draft := s.around(n); draft.size > 0 {
+				drafts = append(drafts, draft)
 			}
 		}
+	}
+	slices.SortStableFunc(drafts, func(a, b choice) int { return cmp.Compare(a.cost, b.cost) })
+	for _, draft := range drafts[:min(len(drafts), polishedDrafts)] {
+		// A crowd's few samples are too rough to tell such fine differences.
+		if s.demand.size == 1 {
+			s.polish(&draft)
+		}
+		s.offer(best, draft.layout)
 	}
 }
 

@@ -11,9 +11,17 @@ import (
 const (
 	tallySamples = 18
 	sampleGap    = 50 * time.Millisecond // a hot group is sampled, so that its tally spans more than one burst
+	tallyVersion = 1
+)
+
+// How long a group stays after a move.
+const (
+	loneStay     = time.Second
+	crowdStay    = 45 * time.Second
 	pinnedStay   = time.Minute
 	longestStay  = 10 * time.Minute
-	tallyVersion = 1
+	hastyWithin  = 5 * time.Second // of the end of the last stay
+	mostRestless = 10
 )
 
 // Tally is what an owner remembers of where one group is used from. The zero value is empty.
@@ -27,9 +35,9 @@ type Tally struct {
 	reviewed time.Duration // when a crowd's place was last searched for
 	held     time.Duration // until when the group stays
 
-	unseen    uint8 // samples since the last review
-	reversals uint8
-	pinned    bool // held by a forced move
+	unseen   uint8 // samples since the last review
+	restless uint8 // how often the stay has doubled
+	pinned   bool  // held by a forced move
 }
 
 // Note records a call that entered at entry and needed the owner.
@@ -53,9 +61,24 @@ func (t *Tally) record(entry member.ID, now time.Duration, call uint32) {
 // Pin makes placement leave the group where it is for a minute, except to repair it.
 func (t *Tally) Pin(now time.Duration) { *t = Tally{held: now + pinnedStay, pinned: true} }
 
+// recordMove starts the group's minimum stay. The stay doubles when the group goes back where it came from,
+// when it leaves as soon as it may, and whenever a crowd, which is going nowhere, moves it again.
+func (t *Tally) recordMove(from, to member.ID, lone bool, now time.Duration) {
+	if since := now - t.held; t.left != 0 && (since < hastyWithin || since < longestStay && (to == t.left || !lone)) {
+		t.restless = min(t.restless+1, mostRestless)
+	} else {
+		t.restless /= 2
+	}
+	stay := crowdStay
+	if lone {
+		stay = loneStay
+	}
+	t.left, t.held, t.pinned = from, now+min(stay<<t.restless, longestStay), false
+}
+
 // tallyRecord is a Tally in transit. Its times are milliseconds from the moment of sending, since clocks differ.
 type tallyRecord struct {
-	Version, Reversals     uint8
+	Version, Restless      uint8
 	Pinned                 bool
 	Calls                  uint32
 	Left                   member.ID
@@ -67,7 +90,7 @@ type tallyRecord struct {
 func (t *Tally) Append(b []byte, now time.Duration) []byte {
 	span := func(d time.Duration) uint32 { return uint32(min(max(0, d.Milliseconds()), math.MaxUint32)) }
 	b, _ = binary.Append(b, binary.LittleEndian, tallyRecord{ // a record of fixed size always encodes
-		Version: tallyVersion, Reversals: t.reversals, Pinned: t.pinned, Calls: t.calls, Left: t.left, Entries: t.entries,
+		Version: tallyVersion, Restless: t.restless, Pinned: t.pinned, Calls: t.calls, Left: t.left, Entries: t.entries,
 		Sampled: span(now - t.sampled), Arrived: span(now - t.arrived), Held: span(t.held - now),
 	})
 	return b
@@ -81,7 +104,7 @@ func ReadTally(b []byte, now time.Duration) Tally {
 	}
 	span := func(ms uint32) time.Duration { return time.Duration(ms) * time.Millisecond }
 	return Tally{
-		entries: r.Entries, calls: r.Calls, left: r.Left, reversals: min(r.Reversals, maxReversals), pinned: r.Pinned,
+		entries: r.Entries, calls: r.Calls, left: r.Left, restless: min(r.Restless, mostRestless), pinned: r.Pinned,
 		sampled: now - span(r.Sampled), arrived: now - span(r.Arrived), held: now + min(span(r.Held), longestStay),
 	}
 }
