@@ -209,10 +209,13 @@ func (r *Replica) count() {
 		config = &l.sealed[len(l.sealed)-1].Config // the seat may already hold its successor's state
 	}
 	l.confirmed = max(l.confirmed, config.Agreed(func(seat state.SeatID) uint64 {
-		if seat == r.ID {
-			return math.MaxUint64 - 1
+		switch {
+		case seat != r.ID:
+			return l.link(seat).answered
+		case len(config.Seats) == 1:
+			return t.ask() // and no later ask, or reads would stop prompting its learners
 		}
-		return l.link(seat).answered
+		return math.MaxUint64 - 1
 	}))
 	held := config.Agreed(func(seat state.SeatID) uint64 {
 		if seat == r.ID {
