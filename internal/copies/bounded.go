@@ -6,6 +6,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/member"
+	"tagalong/internal/mutant"
 	"tagalong/internal/state"
 )
 
@@ -43,7 +44,7 @@ func (r *replica) serveBounded(q *Request) {
 	}
 	r.wantedUntil = max(r.wantedUntil, k.Now()+keep)
 	job, _ := k.invoker.Prepare(q.Call, &r.Header)
-	if job == nil || job.Outdated || job.Write || !r.fresh(job.Bound) {
+	if job == nil || job.Outdated || job.Write || !r.fresh(job.Bound) && (!r.proved.valid || !mutant.On("proof never runs out")) {
 		r.renew(false)
 		q.Forward(call.Stale)
 		return

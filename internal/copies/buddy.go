@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tagalong/internal/mesh"
+	"tagalong/internal/mutant"
 	"tagalong/internal/state"
 )
 
@@ -73,13 +74,13 @@ func (k *Keeper) onHold(from mesh.Sender, h *hold) {
 	sp.noteCommitted(h.Committed)
 	sp.last = max(sp.last, sp.committed)
 	for _, w := range h.Writes {
-		if w.Position == sp.last+1 && k.spoolBytes < maxNodeSpoolBytes {
+		if (w.Position == sp.last+1 || mutant.On("buddy holds past a gap") && w.Position > sp.last) && k.spoolBytes < maxNodeSpoolBytes {
 			sp.append(w, false)
 		}
 	}
 	sp.synced = sp.last // the site has synced them, which is what makes a position final
 	if reply := (&held{h.streamID, sp.last}); len(h.Writes) > 0 {
-		k.Await(sp.written, func() { k.Send(from.ID, reply) })
+		k.Await(mutant.Zero("buddy answers before its sync", sp.written), func() { k.Send(from.ID, reply) })
 	}
 }
 

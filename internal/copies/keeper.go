@@ -12,6 +12,7 @@ import (
 	"tagalong/internal/invoke"
 	"tagalong/internal/keyspace"
 	"tagalong/internal/mesh"
+	"tagalong/internal/mutant"
 	"tagalong/internal/route"
 	"tagalong/internal/session"
 	"tagalong/internal/state"
@@ -185,7 +186,7 @@ func (r *replica) prove(p proof) {
 	if !p.valid {
 		return
 	}
-	if r.coming = p; r.Header.Exists() && r.Header.Stamp.Seq >= p.seq {
+	if r.coming = p; r.Header.Exists() && r.Header.Stamp.Seq >= mutant.Zero("proof without its state", p.seq) {
 		r.proved, r.coming = p, proof{}
 	}
 }
@@ -221,6 +222,8 @@ func (r *replica) renew(lazy bool) {
 		case r.dropped:
 		case a.Deleted:
 			r.drop()
+		case a.Err == nil && mutant.On("proof dates from its answer"):
+			r.prove(proof{true, a.Token.Past.Seq, k.Now()})
 		case a.Err == nil:
 			r.prove(proof{true, a.Token.Past.Seq, asked - s.Freshness})
 		}

@@ -7,6 +7,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/invoke"
+	"tagalong/internal/mutant"
 	"tagalong/internal/route"
 	"tagalong/internal/state"
 	"tagalong/internal/turn"
@@ -137,7 +138,7 @@ func (r *replica) serveCausal(q *Request) {
 		return
 	}
 	shown := state.Position{Stream: s.spool.Stream, At: s.spool.last}
-	if ok, _ := q.Call.Past.Within(&r.Header, r.Slot.In(k.Disk), shown); !ok {
+	if ok, _ := q.Call.Past.Within(&r.Header, r.Slot.In(k.Disk), shown); !ok && !mutant.On("site ignores the token") {
 		q.Forward(call.SessionBehind)
 		return
 	}
@@ -148,7 +149,7 @@ func (r *replica) serveCausal(q *Request) {
 		return
 	}
 	a := r.answer(&view.Header, job)
-	if len(s.spool.writes) > 0 {
+	if len(s.spool.writes) > 0 && !mutant.On("token omits pending writes") {
 		a.Token.Past.Pending = []state.Position{shown}
 	}
 	if job.Write && !r.admit(q, a) {
@@ -229,7 +230,7 @@ func (r *replica) finish(q *Request, job *invoke.Job, a *route.Answer, age int64
 
 // show answers a call that changed nothing, once what it saw would survive a crash.
 func (r *replica) show(q *Request, a *route.Answer) {
-	if sp := r.site.spool; sp.written <= r.keeper.Synced() {
+	if sp := r.site.spool; mutant.Zero("site shows an unsynced write", sp.written) <= r.keeper.Synced() {
 		q.Done(a)
 	} else {
 		r.save(unsaved{sp.last, q, a, false})
@@ -241,7 +242,7 @@ func (r *replica) save(u unsaved) {
 	s := r.site
 	s.unsaved = append(s.unsaved, u)
 	r.markBusy()
-	r.keeper.Await(s.spool.written, func() {
+	r.keeper.Await(mutant.Zero("site answers before its sync", s.spool.written), func() {
 		if r.site != s {
 			return
 		}
@@ -274,7 +275,7 @@ func (r *replica) acknowledge() {
 		alone := k.Isolated() || waited > min(aloneAfter, u.request.Timeout/2) || !inReach && waited > 8*turn.Tick
 		switch {
 		case !u.wrote && u.position <= s.spool.synced:
-		case u.position <= safe:
+		case u.position <= safe, mutant.On("one disk counts as saved") && u.position <= s.spool.synced:
 			u.answer.Saved = call.SavedYes
 		case u.position <= s.spool.synced && alone:
 			u.answer.Saved = call.SavedLocal

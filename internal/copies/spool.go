@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tagalong/internal/keyspace"
+	"tagalong/internal/mutant"
 	"tagalong/internal/route"
 	"tagalong/internal/state"
 	"tagalong/internal/turn"
@@ -69,6 +70,9 @@ func (k *Keeper) openSpools() {
 		var w storedWrite
 		wire.MustDecode(slices.Clone(value), &w)
 		sp := k.spool(w.streamID)
+		if mutant.On("restart forgets pending writes") {
+			return true
+		}
 		sp.keep(w.Write)
 		sp.synced = sp.last
 		if r := k.copies[w.Group]; w.own && r != nil && r.site == nil {
@@ -137,6 +141,10 @@ func (sp *spool) batch(after uint64) (writes []state.Write) {
 func (sp *spool) noteCommitted(position uint64) {
 	advanced := position > sp.committed
 	sp.committed = max(sp.committed, position)
+	if sp.site != nil && mutant.On("site drops a write before its copy shows it") {
+		sp.site.site.view = nil
+		sp.dropThrough(sp.committed)
+	}
 	if sp.site == nil {
 		sp.dropThrough(sp.committed)
 	} else if advanced {

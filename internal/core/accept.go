@@ -2,6 +2,7 @@ package core
 
 import (
 	"tagalong/internal/mesh"
+	"tagalong/internal/mutant"
 )
 
 func (r *Replica) report(to address, v verdict) report {
@@ -22,8 +23,8 @@ func (t *Table) onUpdate(from mesh.Sender, u *update) {
 		return
 	}
 	v := outranked
-	if !u.Ballot.Less(r.Promised) {
-		r.promise(u.Ballot)
+	if !u.Ballot.Less(r.Promised) || mutant.On("accept below the promise") || u.Piece != nil && mutant.On("snapshot below the promise") {
+		r.promise(mutant.Zero("accept raises no promise", u.Ballot))
 		v = r.accept(u)
 	}
 	if r.unsaved {
@@ -31,7 +32,11 @@ func (t *Table) onUpdate(from mesh.Sender, u *update) {
 	}
 	// The report waits for the disk even if this update changed nothing: an earlier one may not be synced yet.
 	reply := &ack{r.report(u.address, v), u.Ask}
-	t.Await(r.dirty, func() { t.Post(from.ID, reply, u.Lazy) })
+	written := mutant.Zero("ack before sync", r.dirty)
+	if mutant.On("report an unsynced stamp") && !r.unsaved {
+		written = 0
+	}
+	t.Await(written, func() { t.Post(from.ID, reply, u.Lazy) })
 }
 
 func (r *Replica) accept(u *update) verdict {

@@ -8,6 +8,7 @@ import (
 
 	"tagalong/internal/member"
 	"tagalong/internal/mesh"
+	"tagalong/internal/mutant"
 	"tagalong/internal/state"
 )
 
@@ -186,9 +187,12 @@ func (t *Table) onAck(from mesh.Sender, a *ack) {
 		r.seatGone(k)
 		return
 	}
-	if a.Stamp.Ballot == l.ballot && a.Stamp.Seq > k.match {
+	if (a.Stamp.Ballot == l.ballot || mutant.On("count another ballot's stamp")) && a.Stamp.Seq > k.match {
 		k.match = a.Stamp.Seq
 		t.Witness(from)
+	}
+	if mutant.On("late answer confirms a later read") {
+		a.Ask = k.asked
 	}
 	if a.Ask > k.answered {
 		k.answered, k.askedAt, k.resends, k.run, k.heldBase = a.Ask, t.Now(), 0, from.Run, a.Base

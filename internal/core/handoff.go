@@ -2,6 +2,7 @@ package core
 
 import (
 	"tagalong/internal/mesh"
+	"tagalong/internal/mutant"
 	"tagalong/internal/state"
 )
 
@@ -15,7 +16,7 @@ func (r *Replica) handOff(k *link, reason string) {
 	message := &handoff{address{r.Group, k.seat, next}, k.run, r.Header.Stamp, reason, t.Tenant.Parting(r, k.seat.Node)}
 	written := r.dirty
 	l.parting, l.handed, l.handedAt = true, true, t.Now()
-	r.promise(next)
+	r.promise(mutant.Zero("sender resumes after a handoff", next))
 	t.Handoffs++
 	r.atNextTick()
 	r.Pins++
@@ -27,6 +28,7 @@ func (r *Replica) handOff(k *link, reason string) {
 				r.feed(true)
 				t.Send(k.seat.Node, message)
 				r.endChange(l)
+				l.handed = !mutant.On("sender resumes after a handoff")
 				r.roleChanged()
 			}
 		})
@@ -36,8 +38,10 @@ func (r *Replica) handOff(k *link, reason string) {
 func (t *Table) onHandoff(from mesh.Sender, h *handoff) {
 	r := t.Get(h.Group)
 	// An earlier run may have used this ballot and forgotten.
-	if r == nil || r.ID != h.Seat || h.Run != t.Run || r.Header.Stamp != h.Stamp || !r.Promised.Less(h.Ballot) ||
-		!t.vouchedBy(&r.Header.Config) {
+	if r == nil || r.ID != h.Seat || !t.vouchedBy(&r.Header.Config) ||
+		h.Run != t.Run && !mutant.On("handoff to any run") ||
+		r.Header.Stamp != h.Stamp && !mutant.On("handoff to any stamp") ||
+		!r.Promised.Less(h.Ballot) && !mutant.On("handoff below the promise") {
 		return
 	}
 	t.Witness(from)

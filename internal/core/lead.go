@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tagalong/internal/mutant"
 	"tagalong/internal/state"
 	"tagalong/internal/turn"
 )
@@ -62,9 +63,12 @@ func (r *Replica) takeLead(ballot state.Ballot, header state.Header, changes []s
 	r.abandon(r.table.Store)
 	r.lead = &leadership{ballot: ballot, committed: nothingCommitted}
 	r.relink()
-	header.Epoch++
+	header.Epoch += mutant.Zero[uint64]("new owner keeps the epoch", 1)
 	r.Write(header, changes, nil)
-	r.lead.configSeq = r.Header.Stamp.Seq
+	r.lead.configSeq = mutant.Zero("change before the restamp commits", r.Header.Stamp.Seq)
+	if mutant.On("reply before the restamp commits") {
+		r.lead.committed = new(r.Header)
+	}
 	r.roleChanged()
 }
 
@@ -73,6 +77,9 @@ func (r *Replica) resume() {
 	header := r.Header
 	r.lead = &leadership{ballot: r.Promised, committed: nothingCommitted, configSeq: header.Stamp.Seq, synced: &header}
 	r.lead.sealed = append(r.lead.sealed, &header)
+	if mutant.On("reloaded state counts as committed") {
+		r.lead.committed = &header
+	}
 	r.relink()
 }
 
@@ -148,7 +155,10 @@ const (
 // Read tells done, later, that the present state has committed and that no other owner had written as of the given freshness.
 func (r *Replica) Read(freshness Freshness, done func(ok bool)) {
 	t, l := r.table, r.lead
-	ask := t.lastAsk + 1
+	ask := mutant.Zero("read without confirmation", t.lastAsk+1)
+	if mutant.On("read shares a confirmation in flight") && l.wantAsk > l.confirmed {
+		ask = l.wantAsk
+	}
 	if freshness != Linearizable {
 		ask = uint64(max(t.Now()-time.Duration(freshness), 0))
 		if freshness != Committed {
@@ -163,6 +173,9 @@ func (r *Replica) Read(freshness Freshness, done func(ok bool)) {
 		l.wantAsk = max(l.wantAsk, ask)
 	}
 	r.wait(ask, done)
+	if mutant.On("read of uncommitted state") && freshness != Committed || mutant.On("repeat of an uncommitted write") && freshness == Committed {
+		l.waiters[len(l.waiters)-1].seq = 0
+	}
 	r.atEndOfTurn()
 }
 
@@ -187,7 +200,7 @@ func (r *Replica) seal() {
 	}
 	header := r.Header
 	l.sealed = append(l.sealed, &header)
-	r.table.Await(r.dirty, func() {
+	r.table.Await(mutant.Zero("owner counts its unsynced copy", r.dirty), func() {
 		if l.synced = &header; r.lead == l {
 			r.atEndOfTurn()
 		}
@@ -223,9 +236,14 @@ func (r *Replica) count() {
 		}
 		return l.link(seat).match
 	})
+	if mutant.On("learner counts as a voter") && l.change != nil {
+		for _, seat := range l.change.seats {
+			held = max(held, l.link(seat).match)
+		}
+	}
 	if held > l.counted {
 		l.counted = held
-		t.Await(t.Witnessed(), func() { r.commit(l, held) })
+		t.Await(mutant.Zero("commit before testimony is stored", t.Witnessed()), func() { r.commit(l, held) })
 	}
 	r.release(l)
 }

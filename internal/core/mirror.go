@@ -1,6 +1,7 @@
 package core
 
 import (
+	"tagalong/internal/mutant"
 	"tagalong/internal/state"
 	"tagalong/internal/wire"
 )
@@ -27,7 +28,7 @@ func (m *Mirror) Code(c *wire.Coder) {
 
 // take applies an update. It gives the steps that it applied, and whether the mirror now holds a later state.
 func (m *Mirror) take(store *state.Store, u *update) (v verdict, applied []step, advanced bool) {
-	if !m.Header.Stamp.Less(u.Header.Stamp) {
+	if !m.Header.Stamp.Less(u.Header.Stamp) && (u.Piece == nil || !mutant.On("snapshot over a higher stamp")) {
 		return holds, nil, false
 	}
 	if u.Piece != nil {

@@ -6,6 +6,7 @@ import (
 
 	"tagalong/internal/member"
 	"tagalong/internal/mesh"
+	"tagalong/internal/mutant"
 	"tagalong/internal/state"
 )
 
@@ -82,7 +83,7 @@ func (t *Table) onEnlist(from mesh.Sender, e *enlist) {
 		r = t.create(e.Group, 1+t.Rand.Uint32N(1<<28), e.Under)
 	}
 	// A seat that was removed and has yet to be deleted can serve again. It must then outlive the news of that removal.
-	if r.MintedUnder < e.Under {
+	if r.MintedUnder < e.Under && !mutant.On("removed seat is named again as it was") {
 		r.MintedUnder = e.Under
 		r.save()
 	}
@@ -126,7 +127,7 @@ func (r *Replica) caughtUp(seat state.SeatID) bool {
 
 // advanceChange takes the next step of a change of seats, if the last one has committed.
 func (r *Replica) advanceChange() {
-	if !r.Owns() || !r.ConfigCommitted() {
+	if !r.Owns() || !r.ConfigCommitted() && (!r.Header.Config.Joint() || !mutant.On("leave an uncommitted joint config")) {
 		return
 	}
 	l, c, config := r.lead, r.lead.change, r.Header.Config
@@ -187,6 +188,9 @@ func sameSeats(a, b []state.SeatID) bool {
 }
 
 func (r *Replica) setConfig(seats, next []state.SeatID) {
+	if mutant.On("no joint config") && next != nil {
+		seats, next = next, nil
+	}
 	header := r.Header
 	header.Config = state.Config{Number: header.Config.Number + 1, Seats: seats, Next: next}
 	for _, seat := range r.Header.Config.Voters() {
@@ -266,7 +270,7 @@ func (t *Table) onRelease(_ mesh.Sender, m *release) {
 
 // Obey deletes the seat if the directory's config shows that it is needless, and reports whether it did.
 func (r *Replica) Obey(directory state.Config) bool {
-	if directory.Has(r.ID) || directory.Number <= r.MintedUnder {
+	if directory.Has(r.ID) || directory.Number <= mutant.Zero("seat obeys an older directory entry", r.MintedUnder) {
 		return false
 	}
 	r.drop(directory)

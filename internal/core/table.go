@@ -13,6 +13,7 @@ import (
 	"tagalong/internal/keyspace"
 	"tagalong/internal/member"
 	"tagalong/internal/mesh"
+	"tagalong/internal/mutant"
 	"tagalong/internal/state"
 	"tagalong/internal/turn"
 	"tagalong/internal/wire"
@@ -105,7 +106,7 @@ func (t *Table) Get(group state.Group) *Replica {
 	wire.MustDecode(value, &r.Seat)
 	r.countedOwned = r.Promised.Owner == t.Self
 	t.admit(r)
-	if r.OwnedRun == t.Run {
+	if r.OwnedRun == t.Run || mutant.On("ballot survives a restart") && r.OwnedRun != 0 {
 		r.resume()
 	}
 	return r
@@ -135,10 +136,15 @@ func (t *Table) seat(group state.Group, id state.SeatID) *Replica {
 		}
 		return r
 	}
+	if mutant.On("wiped seat votes") && id.Node == t.Self && id.Incarnation < t.Incarnation {
+		r := t.create(group, id.Serial, 1)
+		r.ID = id
+		return r
+	}
 	if id != (state.SeatID{Node: t.Self, Incarnation: t.Incarnation, Serial: state.BirthSerial}) {
 		return nil
 	}
-	if _, deleted := t.Disk.Get(keyspace.Tombstone.Key(string(group))); deleted {
+	if _, deleted := t.Disk.Get(keyspace.Tombstone.Key(string(group))); deleted && !mutant.On("late birth recreates a seat") {
 		return nil
 	}
 	return t.create(group, state.BirthSerial, 1)
@@ -174,7 +180,7 @@ func (t *Table) ask() uint64 {
 
 // vouchedBy reports whether all who could have seen this disk vote among these seats have vouched for it.
 func (t *Table) vouchedBy(configs ...*state.Config) bool {
-	if t.Fresh {
+	if t.Fresh || mutant.On("vote without the other voters' word") {
 		return true
 	}
 	all := true

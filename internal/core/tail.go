@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tagalong/internal/mutant"
 	"tagalong/internal/state"
 	"tagalong/internal/wire"
 )
@@ -31,7 +32,7 @@ func (s *step) Code(c *wire.Coder) {
 
 func stepFrom(steps []step, base state.Stamp) int {
 	for i := len(steps) - 1; i >= 0; i-- {
-		if steps[i].From == base {
+		if steps[i].From == base || mutant.On("delta ignores the ballot") && steps[i].From.Seq == base.Seq {
 			return i
 		}
 	}

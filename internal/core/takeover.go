@@ -6,6 +6,7 @@ import (
 
 	"tagalong/internal/member"
 	"tagalong/internal/mesh"
+	"tagalong/internal/mutant"
 	"tagalong/internal/state"
 )
 
@@ -61,12 +62,12 @@ func (t *Table) onPrepare(from mesh.Sender, p *prepare) {
 		t.Send(from.ID, &promise{report{address: p.address, Verdict: unknown}})
 		return
 	}
-	if !t.vouchedBy(&r.Header.Config, &p.Config) {
+	if !t.vouchedBy(&r.Header.Config, &p.Config) || mutant.On("ignore a candidate outside the config") && !slices.Contains(state.Nodes(r.Header.Config.Voters()), from.ID) {
 		return
 	}
 	v := holds
 	switch {
-	case p.Stamp.Less(r.Header.Stamp):
+	case p.Stamp.Less(mutant.Zero("candidate may be behind", r.Header.Stamp)):
 		v = mismatch
 	case p.Ballot.Less(r.Promised):
 		v = outranked
@@ -74,7 +75,7 @@ func (t *Table) onPrepare(from mesh.Sender, p *prepare) {
 		r.promise(p.Ballot)
 	}
 	reply := &promise{r.report(p.address, v)}
-	t.Await(r.dirty, func() { t.Send(from.ID, reply) })
+	t.Await(mutant.Zero("promise before sync", r.dirty), func() { t.Send(from.ID, reply) })
 }
 
 func (t *Table) onPromise(from mesh.Sender, p *promise) {
@@ -93,7 +94,10 @@ func (r *Replica) tally() {
 	t, c, config := r.table, r.campaign, &r.Header.Config
 	promised := func(seat state.SeatID) bool {
 		a, answered := c.answer(seat)
-		return seat == r.ID || answered && a.Verdict == holds && !r.Header.Stamp.Less(a.Stamp)
+		return seat == r.ID || answered && a.Verdict == holds && !r.Header.Stamp.Less(mutant.Zero("candidate may be behind", a.Stamp))
+	}
+	if mutant.On("takeover ignores the next seats") {
+		config = &state.Config{Seats: config.Seats}
 	}
 	if config.Quorum(promised) {
 		r.win()

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"tagalong/internal/keyspace"
+	"tagalong/internal/mutant"
 	"tagalong/internal/state"
 )
 
@@ -30,7 +31,7 @@ func (r *Replica) wanted(now int64) int64 {
 
 // indexWake only ever brings an entry forward: waking too early costs less than rewriting the index with every write.
 func (r *Replica) indexWake() {
-	if r.Header.Wake == 0 && !r.Unsettled() {
+	if r.Header.Wake == 0 && (!r.Unsettled() || mutant.On("unsettled seat sleeps")) || mutant.On("only the owner wakes") && !r.Owns() {
 		return
 	}
 	now := r.table.Time().UnixMilli()

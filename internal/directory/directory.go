@@ -12,6 +12,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/member"
+	"tagalong/internal/mutant"
 	"tagalong/internal/state"
 	"tagalong/internal/wire"
 )
@@ -128,7 +129,8 @@ func Run(inv *function.Invocation) function.Outcome {
 	if exists {
 		wire.MustDecode(stored, &entry)
 	}
-	if inv.Method == Birth && !exists || inv.Method == Publish && entry.Config.Number < req.Entry.Config.Number {
+	if inv.Method == Birth && (!exists || mutant.On("birth replaces an entry")) ||
+		inv.Method == Publish && mutant.Zero("directory takes an older config", entry.Config.Number) < req.Entry.Config.Number {
 		value := wire.Encode(&req.Entry)
 		return function.Outcome{Result: value, Effects: []function.Effect{{Op: function.Put, Key: key, Value: value}}}
 	}

@@ -6,6 +6,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/core"
 	"tagalong/internal/directory"
+	"tagalong/internal/mutant"
 	"tagalong/internal/route"
 	"tagalong/internal/state"
 )
@@ -142,7 +143,7 @@ func (s *Server) publish(g *group, done func(ok bool)) {
 		g.Pins--
 		done(ok)
 	}
-	g.Read(core.Committed, func(ok bool) {
+	s.whenCommitted(g, mutant.On("publish an uncommitted config"), func(ok bool) {
 		if !ok {
 			finish(false)
 			return
@@ -153,6 +154,15 @@ func (s *Server) publish(g *group, done func(ok bool)) {
 			}
 		})
 	})
+}
+
+// whenCommitted tells done once the group's present state has committed, or may not. Only a mutant is hasty.
+func (s *Server) whenCommitted(g *group, hasty bool, done func(ok bool)) {
+	if hasty {
+		s.Later(func() { done(true) })
+	} else {
+		g.Read(core.Committed, done)
+	}
 }
 
 func (s *Server) published(g *group, header *state.Header, entry *directory.Entry) {
@@ -191,7 +201,7 @@ func (s *Server) deliver(g *group) {
 				s.deliver(g)
 			}
 		}
-		g.Read(core.Committed, func(ok bool) {
+		s.whenCommitted(g, mutant.On("send an uncommitted letter"), func(ok bool) {
 			if ok {
 				s.post(g.Group, letter, finish)
 			} else {

@@ -9,6 +9,7 @@ import (
 	"tagalong/internal/directory"
 	"tagalong/internal/function"
 	"tagalong/internal/invoke"
+	"tagalong/internal/mutant"
 	"tagalong/internal/route"
 	"tagalong/internal/state"
 	"tagalong/internal/turn"
@@ -16,7 +17,7 @@ import (
 
 // invoke runs a client's call, a letter, a timer or a migration on the owner's newest state.
 func (s *Server) invoke(g *group, c *route.Call) {
-	if c.Op == route.Fire && !s.bindTimer(g, c) || g.Header.Level == call.Causal && !s.meetsPast(g, c) {
+	if c.Op == route.Fire && !s.bindTimer(g, c) || g.Header.Level == call.Causal && !mutant.On("owner ignores the token") && !s.meetsPast(g, c) {
 		return
 	}
 	// All that is born hangs from the root, so nothing is while the root rests on one disk.
@@ -32,7 +33,7 @@ func (s *Server) invoke(g *group, c *route.Call) {
 		s.router.Answer(c, refusal)
 		return
 	}
-	if job.Outdated && c.Op != route.Migrate {
+	if job.Outdated && !mutant.On("no migration") && c.Op != route.Migrate {
 		s.migrate(g, c)
 		return
 	}
@@ -67,9 +68,9 @@ func (s *Server) migrate(g *group, c *route.Call) {
 func (s *Server) answerRepeat(g *group, c *route.Call, job *invoke.Job) bool {
 	var a *route.Answer
 	switch {
-	case c.Op == route.Deliver && c.Count <= state.LastReceived(g.Keys(), state.Group(c.Caller.ID)):
+	case c.Op == route.Deliver && c.Count <= mutant.Zero("letter is taken twice", state.LastReceived(g.Keys(), state.Group(c.Caller.ID))):
 		a = s.answer(g)
-	case c.ID == "":
+	case c.ID == "", mutant.On("request IDs are ignored"):
 		return false
 	default:
 		record, err := g.Draft().Admit(c.ID, state.Digest(job.Method, job.Argument), c.Player())
@@ -96,6 +97,8 @@ func (s *Server) runSlowly(g *group, c *route.Call, job *invoke.Job) {
 		g.Pins--
 		g.running = g.running && !writes
 		switch {
+		case mutant.On("slow write outlives its ballot") && writes && g.Owns():
+			s.conclude(g, c, job, outcome)
 		case !g.Owns() || g.Header.Stamp.Ballot != began.Stamp.Ballot || writes && (g.Header.Base != began.Base || g.Header.Deleted):
 			s.Serve(c)
 		case writes:
@@ -112,7 +115,7 @@ func (s *Server) runSlowly(g *group, c *route.Call, job *invoke.Job) {
 func (s *Server) concludeRead(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome, a *route.Answer) {
 	a.Result, a.Err, a.FunctionVersion = outcome.Result, outcome.Err, job.Version
 	freshness := core.Linearizable
-	if g.Header.Level == call.Causal {
+	if g.Header.Level == call.Causal || mutant.On("bounded owner reads unconfirmed") && g.Header.Level == call.Bounded && !job.Write {
 		freshness = core.Committed
 	} else if g.Header.Level == call.Bounded && !job.Write {
 		freshness = core.Freshness(job.Bound - job.Bound/20)
@@ -176,7 +179,9 @@ func (s *Server) draftFor(g *group, c *route.Call, now int64) *state.Draft {
 		d.Receive(state.Group(c.Caller.ID), c.Count)
 	case route.Fire:
 		timer, _ := state.TimerNamed(d, c.Caller.ID)
-		d.Fire(timer, now)
+		if !mutant.On("timer outlives its firing") {
+			d.Fire(timer, now)
+		}
 	}
 	return d
 }

@@ -12,6 +12,7 @@ import (
 	"tagalong/internal/invoke"
 	"tagalong/internal/member"
 	"tagalong/internal/mesh"
+	"tagalong/internal/mutant"
 	"tagalong/internal/placement"
 	"tagalong/internal/route"
 	"tagalong/internal/service"
@@ -323,7 +324,7 @@ func (s *Server) settle(g *group, c *route.Call, ok bool, a *route.Answer) {
 func (s *Server) commit(g *group, c *route.Call, d *state.Draft, finish func(*route.Answer)) {
 	var a *route.Answer
 	g.Write(d.Header, d.Changes(), func(ok bool) {
-		c.Tainted = c.Tainted || !ok
+		c.Tainted = c.Tainted || !ok && !mutant.On("uncommitted write says not applied")
 		if s.settle(g, c, ok, a); ok && g.Owns() {
 			s.committed(g)
 		}

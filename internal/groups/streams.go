@@ -7,6 +7,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/copies"
 	"tagalong/internal/core"
+	"tagalong/internal/mutant"
 	"tagalong/internal/route"
 	"tagalong/internal/state"
 	"tagalong/internal/turn"
@@ -28,6 +29,9 @@ func (s *Server) subscribe(g *group, c *route.Call) {
 		s.noteStream(g, sub.Stream)
 	}
 	a := s.answer(g)
+	if mutant.On("proof without confirmation") {
+		sub.Freshness = time.Duration(core.Committed)
+	}
 	g.Read(core.Freshness(max(sub.Freshness, 1)), func(ok bool) {
 		if ok && g.Owns() {
 			g.Subscribe(c.Entry, sub.Stamp, sub.Base, g.Header.Level == call.Bounded)
@@ -79,7 +83,7 @@ func (s *Server) push(g *group, c *route.Call) {
 	}
 	sends := false
 	for i := range p.Writes {
-		if w := &p.Writes[i]; w.Position == stream.Position+1 {
+		if w := &p.Writes[i]; w.Position == stream.Position+1 || mutant.On("owner commits past a gap") && w.Position > stream.Position {
 			d.Merge(w, now)
 			stream.Position, sends = w.Position, sends || slices.ContainsFunc(w.Effects, isSend)
 		}
@@ -116,7 +120,7 @@ func (s *Server) flush(g *group, stream *state.Stream, urgent bool) {
 			s.Post(holder.Node, copies.NewFlush(g.Group, stream, i, drained(0)), !urgent)
 		}
 	}
-	if !open && !g.running {
+	if (!open || mutant.On("seal before the buddies are drained") && drained(0)) && !g.running {
 		d := g.Draft()
 		d.Seal(stream.ID)
 		g.Write(d.Header, d.Changes(), nil)

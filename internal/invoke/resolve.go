@@ -5,6 +5,7 @@ import (
 	"unicode/utf8"
 
 	"tagalong/internal/call"
+	"tagalong/internal/mutant"
 )
 
 // CheckName refuses a name that no user's group can have.
@@ -37,7 +38,7 @@ func (iv *Invoker) Resolve(group call.Group, method string, caller call.Caller, 
 	}
 	iv.Catalog.RefreshWithin(timeout, func(unread *call.Error) {
 		err := check()
-		if err != nil && unread != nil {
+		if err != nil && unread != nil && !mutant.On("not found without reading the root") {
 			err = call.Errorf(call.NoQuorum, "%s, as far as this node knows; the root is out of reach", err.Detail)
 		}
 		done(err)

@@ -8,6 +8,7 @@ import (
 
 	"tagalong/internal/env"
 	"tagalong/internal/member"
+	"tagalong/internal/mutant"
 	"tagalong/internal/turn"
 	"tagalong/internal/wire"
 )
@@ -238,6 +239,9 @@ func (m *Mesh) transmit(p *peer, lane env.Lane, messages []byte) {
 		return
 	}
 	h := header{wire.Version, m.Incarnation, m.Run, 0, m.Synced(), p.pass, m.CatalogVersion, m.Pressed}
+	if mutant.On("announce an unsynced mark") {
+		h.mark = m.Unsynced()
+	}
 	if lane == env.Prompt {
 		p.framesSent++
 		h.number, p.spokenTo = p.framesSent, true

@@ -6,6 +6,7 @@ import (
 
 	"tagalong/internal/keyspace"
 	"tagalong/internal/member"
+	"tagalong/internal/mutant"
 	"tagalong/internal/turn"
 	"tagalong/internal/wire"
 )
@@ -128,7 +129,7 @@ func (m *Mesh) admits(from Sender) bool {
 		return true
 	}
 	t := m.current(from)
-	if t == nil || t.pass > 0 && (t.pass != from.header.pass || t.passRun != from.Run) {
+	if t == nil || mutant.Zero("vote of an earlier run counts late", t.pass) > 0 && (t.pass != from.header.pass || t.passRun != from.Run) {
 		m.testify(from)
 		return false
 	}
@@ -151,7 +152,7 @@ func (m *Mesh) onVouch(from Sender, v *vouch) {
 	}
 	reached, known := m.Reached(v.run)
 	replaced := v.incarnation > m.Incarnation && (m.Incarnation > 0 || !m.Fresh)
-	if replaced || v.incarnation == m.Incarnation && v.mark > 0 && (!known || reached < v.mark) {
+	if replaced || v.incarnation == m.Incarnation && mutant.Zero("old disk goes unnoticed", v.mark) > 0 && (!known || reached < v.mark) {
 		m.OnOldDisk(fmt.Sprintf("%s has seen a later state of this node's disk", m.Name(from.ID)))
 		return
 	}

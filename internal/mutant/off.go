@@ -3,4 +3,4 @@
 package mutant
 
 // On reports whether the mutant is the active one.
-func On(Name) bool { return false }
+func On(string) bool { return false }

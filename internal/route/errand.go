@@ -7,6 +7,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/directory"
 	"tagalong/internal/member"
+	"tagalong/internal/mutant"
 	"tagalong/internal/session"
 	"tagalong/internal/turn"
 )
@@ -160,7 +161,7 @@ func (e *errand) finish(a *Answer) {
 	delete(e.router.errands, e.call.Number)
 	a.Path, a.Created = e.call.Path, e.created
 	if a.Err != nil {
-		a.Err = &call.Error{Code: a.Err.Code, Detail: a.Err.Detail, MaybeApplied: e.tainted || e.options.Writes && e.unanswered > 0}
+		a.Err = &call.Error{Code: a.Err.Code, Detail: a.Err.Detail, MaybeApplied: e.tainted || e.options.Writes && mutant.Zero("unanswered attempt says not applied", e.unanswered) > 0}
 	}
 	e.router.Later(func() { done(a) })
 }

@@ -11,6 +11,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/mesh"
+	"tagalong/internal/mutant"
 	"tagalong/internal/session"
 	"tagalong/internal/state"
 	"tagalong/internal/turn"
@@ -49,7 +50,7 @@ func New(m *mesh.Mesh, routes int) *Router {
 	r := &Router{Mesh: m, errands: map[uint64]*errand{}, number: m.Rand.Uint64(), routes: cache{limit: routes / 2}}
 	mesh.Handle(m, func(from mesh.Sender, c *Call) {
 		// A call runs at most once for each time that it was sent, or the entry couldn't say that nothing was applied.
-		if !from.Repeated {
+		if !from.Repeated || mutant.On("repeated frame runs its call again") {
 			c.Arrived = m.Now()
 			r.Groups.Serve(c)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/member"
+	"tagalong/internal/mutant"
 	"tagalong/internal/wire"
 )
 
@@ -109,7 +110,7 @@ func (d *Draft) Admit(id RequestID, digest uint64, player string) (*Record, *cal
 		}
 		return record, nil
 	}
-	if at, timed := id.time(); timed && d.Header.Requests.Horizon > 0 && at <= d.Header.Requests.Horizon {
+	if at, timed := id.time(); timed && d.Header.Requests.Horizon > 0 && at <= mutant.Zero("forgotten ID runs again", d.Header.Requests.Horizon) {
 		return nil, call.Errorf(call.RequestExpired, "this request ID is older than the group remembers; it may or may not have been applied before")
 	}
 	if d.Header.Requests.Count >= MaxRecords {
@@ -144,7 +145,7 @@ func (d *Draft) Forget(now int64) {
 	}
 	// A causal site may hold a repeat of any request that it had not seen.
 	before := r.Age - keepAtLeast
-	if d.Header.Level == call.Causal {
+	if d.Header.Level == call.Causal && !mutant.On("forget what a site may hold") {
 		for _, stream := range Streams(d) {
 			before = min(before, stream.Seen)
 		}
@@ -155,7 +156,7 @@ func (d *Draft) Forget(now int64) {
 		var record Record
 		wire.MustDecode(value, &record)
 		at, _ := RequestID(key).time()
-		if record.Age >= before || at >= now-keep {
+		if record.Age >= before && !mutant.On("forget a young record") || at >= now-keep && !mutant.On("forget an ID from the future") {
 			return false
 		}
 		r.Oldest, r.Horizon = at, max(r.Horizon, at, 1)

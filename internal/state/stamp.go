@@ -8,6 +8,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/member"
+	"tagalong/internal/mutant"
 	"tagalong/internal/wire"
 )
 
@@ -36,6 +37,9 @@ type Ballot struct {
 
 // Compare orders ballots. A whole chain of handoffs lies below any later takeover.
 func (b Ballot) Compare(o Ballot) int {
+	if mutant.On("hop outranks run") {
+		return cmp.Or(cmp.Compare(b.Round, o.Round), cmp.Compare(b.Hop, o.Hop), cmp.Compare(b.Run, o.Run))
+	}
 	return cmp.Or(cmp.Compare(b.Round, o.Round), cmp.Compare(b.Run, o.Run), cmp.Compare(b.Hop, o.Hop))
 }
 
@@ -58,6 +62,9 @@ type Stamp struct {
 
 // Less orders stamps, ballot first.
 func (s Stamp) Less(o Stamp) bool {
+	if mutant.On("seq outranks ballot") && s.Seq != o.Seq {
+		return s.Seq < o.Seq
+	}
 	return cmp.Or(s.Ballot.Compare(o.Ballot), cmp.Compare(s.Seq, o.Seq)) < 0
 }
 

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"tagalong/internal/function"
+	"tagalong/internal/mutant"
 	"tagalong/internal/wire"
 )
 
@@ -69,7 +70,7 @@ func (w *Write) Size() int {
 
 // Merge applies a site's write, unless its request has been applied already.
 func (d *Draft) Merge(w *Write, now int64) {
-	if _, repeat := d.Recorded(w.ID); !repeat {
+	if _, repeat := d.Recorded(w.ID); !repeat || mutant.On("merge counts a repeat twice") {
 		d.Apply(w.Effects, now)
 		d.Record(w.ID, w.Record)
 		d.Header.Version++
