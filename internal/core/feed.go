@@ -100,7 +100,9 @@ func (r *Replica) feed(all bool) {
 			continue
 		}
 		if !t.Live(k.seat) {
-			k.skipped = k.skipped || k.sentSeq < l.synced.Stamp.Seq
+			if k.sentSeq < l.synced.Stamp.Seq {
+				r.skip(k)
+			}
 			continue
 		}
 		if k.transfer != nil {
@@ -275,7 +277,8 @@ func (r *Replica) resend() (awaited bool) {
 		switch {
 		case k.isCopy() && k.transfer == nil, k.gone, k.answered >= k.asked && k.transfer == nil:
 		case !t.Live(k.seat) || k.resends >= maxResends && (!needed || k.isCopy()):
-			k.base, k.sentSeq, k.asked, k.transfer, k.skipped = k.heldBase, 0, k.answered, nil, true
+			k.base, k.sentSeq, k.asked, k.transfer = k.heldBase, 0, k.answered, nil
+			r.skip(k)
 		case now-k.askedAt > k.transfer.allowance()+t.Patience(k.seat.Node)<<min(k.resends, 3):
 			t.Probe(k.seat.Node)
 			k.askedAt, k.resends, late, awaited = now, min(k.resends+1, maxResends), true, true
@@ -306,9 +309,12 @@ func (r *Replica) Refresh() {
 	r.atEndOfTurn()
 }
 
-// Skipped reports whether the owner has left out a node's seat while the node was down.
-func (r *Replica) Skipped(node member.ID) bool {
-	return r.Owns() && slices.ContainsFunc(r.lead.links, func(k *link) bool { return k.seat.Node == node && k.skipped && !k.isCopy() })
+// skip notes a seat to bring up to date when its node is back. Any that isn't noted catches up at the group's next call.
+func (r *Replica) skip(k *link) {
+	const most = 100_000
+	if groups := r.table.skipped[k.seat.Node]; !k.skipped && !k.isCopy() && len(groups) < most && !r.table.Up(k.seat.Node) {
+		k.skipped, r.table.skipped[k.seat.Node] = true, append(groups, r.Group)
+	}
 }
 
 // Subscribe feeds a node's copy, which holds the given state, with committed states for the next CopyLease.

@@ -65,6 +65,7 @@ type Table struct {
 	bytes, budget      int64
 	pending            []*Replica // with work for the end of this turn
 	active             []*Replica // with work for the next tick
+	skipped            map[member.ID][]state.Group
 	lastAsk            uint64
 	nextWake, lastWake int64
 	changes            int // of seats, under way
@@ -72,7 +73,7 @@ type Table struct {
 
 // NewTable opens a node's seats. The caller sets Tenant and Copies before the turn ends.
 func NewTable(m *mesh.Mesh, memoryBytes int64) *Table {
-	t := &Table{Mesh: m, Store: state.OpenStore(m.Disk), resident: map[state.Group]*Replica{}, budget: memoryBytes, lastWake: math.MaxInt64}
+	t := &Table{Mesh: m, Store: state.OpenStore(m.Disk), resident: map[state.Group]*Replica{}, skipped: map[member.ID][]state.Group{}, budget: memoryBytes, lastWake: math.MaxInt64}
 	mesh.Handle(m, t.onUpdate)
 	mesh.Handle(m, t.onAck)
 	mesh.Handle(m, t.onPrepare)
@@ -244,11 +245,18 @@ func (t *Table) forget(r *Replica) {
 	t.bytes -= replicaBytes
 }
 
-// EachResident visits the replicas in memory, most recently used first. Visit must not use the table.
-func (t *Table) EachResident(visit func(*Replica)) {
-	for place := t.recency.Back(); place != nil; place = place.Prev() {
+// Recent visits the n replicas that were used last, latest first. Visit must not use the table.
+func (t *Table) Recent(n int, visit func(*Replica)) {
+	for place := t.recency.Back(); place != nil && n > 0; place, n = place.Prev(), n-1 {
 		visit(place.Value.(*Replica))
 	}
+}
+
+// Skipped lists, once, the groups whose owner here has left out a node's seat while the node was down.
+func (t *Table) Skipped(node member.ID) []state.Group {
+	groups := t.skipped[node]
+	delete(t.skipped, node)
+	return groups
 }
 
 // Scan visits up to limit stored seats from a group on, and gives the group to go on from, or "" at the end.

@@ -12,7 +12,9 @@ import (
 )
 
 const (
-	wakesPerTick  = 256
+	wakesPerTick = 256
+	// maxConsults bounds the node's audits and publications in flight. What doesn't fit is done at its seat's next wake.
+	maxConsults   = 128
 	maxDeliveries = 32 // to different groups at once, from one
 )
 
@@ -36,27 +38,33 @@ func (s *Server) Doubt(r *core.Replica) {
 
 // audit asks the directory whether a seat is still wanted, and deletes it or has the owner see to it. Done may be nil.
 func (s *Server) audit(g *group, done func()) {
-	if done == nil {
+	sweeping := done != nil
+	if !sweeping {
 		done = func() {}
 	}
-	if g.auditing || g.Dropped() {
+	if g.auditing || g.Dropped() || s.consults >= s.throttled(maxConsults)/2 && !sweeping {
 		s.Later(done)
 		return
 	}
 	g.auditing = true
 	g.Pins++
+	s.consults++
+	finish := func() {
+		s.consults--
+		done()
+	}
 	s.router.Consult(directory.Get, &directory.Request{Group: g.Group}, 0, func(entry *directory.Entry, _ *call.Error) {
 		g.auditing = false
 		g.Pins--
 		if g.Dropped() || entry != nil && g.Obey(entry.Config) || !g.Unsettled() && g.Header.Wake == 0 {
-			done()
+			finish()
 			return
 		}
 		c := &route.Call{Group: g.Group, Op: route.Touch, Lazy: true}
 		if entry != nil && !entry.Config.Has(g.ID) {
 			c.Op, c.Count = route.Renumber, g.MintedUnder
 		}
-		s.router.Send(c, route.Options{}, func(*route.Answer) { done() })
+		s.router.Send(c, route.Options{}, func(*route.Answer) { finish() })
 	})
 }
 
@@ -130,16 +138,18 @@ func (s *Server) bindTimer(g *group, c *route.Call) bool {
 func (s *Server) publish(g *group, done func(ok bool)) {
 	header := g.Header
 	if done == nil {
-		if g.publishing || !header.Deleted && (header.Settled() || header.Config.Joint()) {
+		if g.publishing || s.consults >= s.throttled(maxConsults) || !header.Deleted && (header.Settled() || header.Config.Joint()) {
 			return
 		}
 		done = func(bool) {}
 	}
 	entry := directory.EntryOf(&header)
 	g.publishing = true
+	s.consults++
 	g.Pins++
 	finish := func(ok bool) {
 		g.publishing = false
+		s.consults--
 		g.Pins--
 		done(ok)
 	}

@@ -62,7 +62,7 @@ func (s *Server) situation(g *group) placement.Group {
 
 // place moves or repairs the group if the planner sees cause.
 func (s *Server) place(g *group) {
-	if !g.Owns() || g.Reseating() || g.Header.Deleted || !g.Header.Config.Has(g.ID) || s.table.Changes() >= maxChanges || !g.QuorumInReach() {
+	if !g.Owns() || g.Reseating() || g.Header.Deleted || !g.Header.Config.Has(g.ID) || s.table.Changes() >= s.throttled(maxChanges) || !g.QuorumInReach() {
 		return
 	}
 	g.planAt = s.Now() + planEvery

@@ -42,6 +42,7 @@ type Server struct {
 
 	attended     []*group // with calls waiting
 	waitingBytes int
+	consults     int
 	sweeper
 }
 

@@ -18,6 +18,7 @@ const (
 	seatsPerSlice   = 1024
 	startsPerSlice  = 32
 	takeoversAtOnce = 192
+	busiestSeats    = 4096 // are looked at before the scan
 	catchUpsPerTick = 128
 	auditsAtOnce    = 16
 )
@@ -29,6 +30,7 @@ type sweep struct {
 	pick   func(state.Group, *core.Seat) bool
 	start  func(g *group, done func())
 	atOnce int
+	scanAt time.Duration
 	end    func() // may be nil
 
 	queue   []state.Group
@@ -65,7 +67,7 @@ func (s *Server) Sweep() (more bool) {
 		if !w.wanted() {
 			w.queue, w.scanned = nil, true
 		}
-		if !w.scanned && len(w.queue) < w.atOnce {
+		if !w.scanned && len(w.queue) < w.atOnce && s.Now() >= w.scanAt {
 			w.cursor = s.table.Scan(w.cursor, seatsPerSlice, w.owner, func(name state.Group, seat *core.Seat) {
 				if w.pick(name, seat) {
 					w.queue = append(w.queue, name)
@@ -73,7 +75,9 @@ func (s *Server) Sweep() (more bool) {
 			})
 			w.scanned = w.cursor == ""
 		}
-		room := func() bool { return w.running < w.atOnce && (w.owner != 0 || s.table.Changes() < maxChanges/2) }
+		room := func() bool {
+			return w.running < s.throttled(w.atOnce) && (w.owner != 0 || s.table.Changes() < maxChanges/2)
+		}
 		for n := 0; n < startsPerSlice && len(w.queue) > 0 && room(); n++ {
 			if r := s.table.Get(w.queue[0]); r != nil {
 				w.running++
@@ -87,22 +91,28 @@ func (s *Server) Sweep() (more bool) {
 			}
 			return false
 		}
-		more = more || len(w.queue) > 0 && room() || !w.scanned && len(w.queue) < w.atOnce
+		more = more || len(w.queue) > 0 && room() || !w.scanned && len(w.queue) < w.atOnce && s.Now() >= w.scanAt
 		return true
 	})
 	return more
 }
 
+// throttled scales background work down as nodes grow late, so that it never turns a busy moment into an outage.
+func (s *Server) throttled(n int) int {
+	const tolerated = 20 * time.Millisecond
+	return max(n*int(tolerated)/int(max(s.Slack(), tolerated)), 4)
+}
+
 // OnDown takes over a failed node's groups before anyone calls them, the busiest first: a call can't afford a takeover.
 func (s *Server) OnDown(node member.ID) {
-	if !s.SharesWith(node) {
+	if !s.SharesWith(node) || slices.ContainsFunc(s.sweeps, func(w *sweep) bool { return w.owner == node && !w.scanned }) {
 		return
 	}
 	inherits := func(seat *core.Seat) bool {
 		return seat.Promised.Owner == node && s.table.Heir(&seat.Header.Config, node) == s.Self
 	}
 	w := &sweep{
-		owner: node, atOnce: takeoversAtOnce,
+		owner: node, atOnce: takeoversAtOnce, scanAt: s.Now() + 2*s.Slack(),
 		wanted: func() bool { return !s.Up(node) && !s.Isolated() },
 		pick:   func(_ state.Group, seat *core.Seat) bool { return inherits(seat) },
 		start: func(g *group, done func()) {
@@ -113,7 +123,7 @@ func (s *Server) OnDown(node member.ID) {
 			}
 		},
 	}
-	s.table.EachResident(func(r *core.Replica) {
+	s.table.Recent(busiestSeats, func(r *core.Replica) {
 		if inherits(&r.Seat) {
 			w.queue = append(w.queue, r.Group)
 		}
@@ -123,11 +133,7 @@ func (s *Server) OnDown(node member.ID) {
 
 // OnUp brings a node that is back up to date, which also tells it which groups it no longer owns.
 func (s *Server) OnUp(node member.ID) {
-	s.table.EachResident(func(r *core.Replica) {
-		if r.Skipped(node) {
-			s.catchUps = append(s.catchUps, r.Group)
-		}
-	})
+	s.catchUps = append(s.catchUps, s.table.Skipped(node)...)
 	if i := slices.Index(s.lost, node); i >= 0 {
 		s.lost = slices.Delete(s.lost, i, i+1)
 		s.Send(node, &audit{})
@@ -147,7 +153,7 @@ func (s *Server) auditAll() {
 }
 
 func (s *Server) tickSweeper() {
-	n := min(len(s.catchUps), catchUpsPerTick)
+	n := min(len(s.catchUps), s.throttled(catchUpsPerTick))
 	for _, name := range s.catchUps[:n] {
 		if r := s.table.Resident(name); r != nil && r.Owns() {
 			r.Refresh()

@@ -17,6 +17,8 @@ const (
 	recheckEvery = 500 * time.Millisecond
 	settling     = 1500 * time.Millisecond // a node that is back takes this long to learn what it missed
 	lostAfter    = 35 * time.Second
+	falseAlarm   = 600 * time.Millisecond // a peer that is back this soon was only slow
+	maxCaution   = 2 * time.Second
 	diskStall    = time.Second // a node whose sync takes longer plays dead, so that its groups go elsewhere
 )
 
@@ -24,6 +26,7 @@ type health struct {
 	lastTick, lastHeard time.Duration
 	ticks               uint64
 	slack               time.Duration // how late healthy nodes have been lately, this one included
+	caution             time.Duration // grows with each false alarm: takeovers add load, so they must not feed on it
 	troubled            []*peer       // probed, down or settling
 	isolated            bool
 	backAt              time.Duration // when this node last returned from isolation or a pause
@@ -32,6 +35,7 @@ type health struct {
 
 type liveness struct {
 	heard, probedAt, pingedAt, changedAt time.Duration
+	caution                              time.Duration // as of changedAt; grows with each verdict, so that a peer can't flap
 	probed, down, settling               bool
 	troubled, spokenTo, watched          bool
 }
@@ -109,7 +113,15 @@ func (m *Mesh) names(of func(*peer) bool) (names []string) {
 
 // Patience is how long a peer's answer may take before something is probably wrong.
 func (m *Mesh) Patience(id member.ID) time.Duration {
-	return m.RoundTrip(id)*3/2 + probeGrace + m.slack
+	return m.RoundTrip(id)*3/2 + probeGrace + m.Slack()
+}
+
+// Slack is how much lateness must be put down to busy machines just now.
+func (m *Mesh) Slack() time.Duration { return m.slack + m.caution }
+
+func (p *peer) cautionAt(now time.Duration) time.Duration {
+	const halfLife = 10 * time.Second
+	return p.caution >> min((now-p.changedAt)/halfLife, 62)
 }
 
 // Probe starts to find out whether a peer is up.
@@ -153,6 +165,9 @@ func (m *Mesh) onPong(from Sender, reply *pong) {
 	}
 	p.probed = false
 	if p.down {
+		if now-p.changedAt < falseAlarm {
+			m.caution = min(m.caution*5/4+turn.Tick/2, maxCaution)
+		}
 		p.down, p.settling, p.changedAt = false, true, now
 		m.Log.Info("peer is back", "peer", p.name)
 		m.OnVerdict(p.id, true)
@@ -178,7 +193,7 @@ func (m *Mesh) tickHealth() {
 	} else {
 		m.slack = max(m.slack-m.slack/64, late)
 	}
-	m.lastTick = now
+	m.lastTick, m.caution = now, m.caution-m.caution/256
 	m.ticks++
 	if !m.isolated && now-m.backAt >= settling {
 		m.announce(true)
@@ -203,7 +218,7 @@ func (m *Mesh) announce(up bool) {
 func (m *Mesh) beat(now time.Duration) {
 	for _, id := range m.Geography.Watchers(m.Self) {
 		p := m.peer(id)
-		if now-m.lastHeard > silence {
+		if now-m.lastHeard > silence+m.caution {
 			m.Probe(id)
 		}
 		if !p.spokenTo && !m.isolated && m.Stalled() < diskStall {
@@ -219,7 +234,7 @@ func (m *Mesh) watch(now time.Duration) {
 		if !p.watched {
 			p.watched, p.heard = true, now
 		}
-		if p.probed || p.down || now-p.heard <= silence+m.slack {
+		if p.probed || p.down || now-p.heard <= silence+m.Slack() {
 			continue
 		}
 		p.heard = now
@@ -258,9 +273,12 @@ func (m *Mesh) judge(p *peer, now time.Duration) {
 		if now-p.pingedAt > recheckEvery {
 			m.ping(p)
 		}
-	case p.probed && now-p.probedAt <= m.Patience(p.id):
-		m.ping(p)
+	case p.probed && now-p.probedAt <= m.Patience(p.id)+p.cautionAt(now):
+		if now-p.pingedAt > (now-p.probedAt)/4 {
+			m.ping(p)
+		}
 	case p.probed && m.lastHeard > p.probedAt:
+		p.caution = min(2*p.cautionAt(now)+turn.Tick/2, maxCaution)
 		p.probed, p.settling, p.down, p.changedAt = false, false, true, now
 		m.Verdicts++
 		m.Log.Info("peer is out of reach", "peer", p.name)

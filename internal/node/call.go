@@ -14,6 +14,7 @@ import (
 // Call implements service.Node.
 func (n *Node) Call(req call.Request, done func(call.Reply)) {
 	n.calls++
+	n.mesh.Arrive()
 	token, err := n.admit(&req)
 	if err != nil {
 		done(call.Reply{Err: err})

@@ -91,12 +91,15 @@ func (unsynced) Sync(func()) {}
 // Receive handles a frame from an authenticated peer, and keeps it.
 func (n *Node) Receive(from string, frame []byte) {
 	if !n.condemned {
+		n.mesh.Arrive()
 		n.mesh.Receive(from, frame)
 	}
 }
 
 // EndTurn finishes the turn's work, and says when the node next needs one.
 func (n *Node) EndTurn() (wakeAt time.Duration) {
+	n.mesh.Arrive()
+	defer n.mesh.Arrive()
 	now := n.mesh.Now()
 	if n.condemned {
 		return now + time.Hour

@@ -12,6 +12,9 @@ import (
 	"tagalong/internal/turn"
 )
 
+// maxDoubts bounds the lookups for calls that are merely slow, or an overload would spread to the directory.
+const maxDoubts = 32
+
 // errand is a call at its entry, from the first attempt to the final answer.
 type errand struct {
 	router  *Router
@@ -131,7 +134,7 @@ func (e *errand) tick(now time.Duration) {
 		if !e.hurried {
 			e.failures++
 		}
-		if e.failures >= 2 {
+		if e.failures >= 2 && r.lookups < maxDoubts {
 			e.lookUp()
 		}
 		e.attempt()
@@ -195,12 +198,14 @@ func (e *errand) lookUp() {
 		}
 	}
 	e.looking, e.lookAt = true, now+spacing
+	r.lookups++
 	r.Consult(method, &request, e.began+e.options.Timeout-now, func(entry *directory.Entry, err *call.Error) {
+		r.lookups--
 		if entry != nil && entry.Born == request.Entry.Born {
 			e.created = true
 			r.Births++
 		}
-		if e.looking, e.lookAt = false, r.Now()+spacing; e.done != nil {
+		if e.looking, e.lookAt = false, r.Now()+spacing+e.backoff(); e.done != nil {
 			e.onEntry(entry, err)
 		}
 	})

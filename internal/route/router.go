@@ -41,6 +41,7 @@ type Router struct {
 
 	errands map[uint64]*errand
 	inOrder []*errand
+	lookups int
 	number  uint64
 	routes  cache
 }

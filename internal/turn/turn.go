@@ -22,6 +22,8 @@ type Turns struct {
 	Fresh bool   // the disk had never been used
 	Syncs uint64
 
+	now              time.Duration
+	timed            bool
 	later            []func()
 	issued, synced   Mark
 	issuedAt         time.Duration
@@ -40,8 +42,16 @@ func New(e env.Env) *Turns {
 	return t
 }
 
-// Now is the monotonic time.
-func (t *Turns) Now() time.Duration { return t.Clock.Now() }
+// Now is the monotonic time, read no earlier than the last Arrive.
+func (t *Turns) Now() time.Duration {
+	if !t.timed {
+		t.now, t.timed = t.Clock.Now(), true
+	}
+	return t.now
+}
+
+// Arrive makes the next Now read the clock. Whatever judges a call's freshness needs a time from after the call came.
+func (t *Turns) Arrive() { t.timed = false }
 
 // Later runs f in this turn, once the present work has returned.
 func (t *Turns) Later(f func()) { t.later = append(t.later, f) }
