@@ -24,6 +24,7 @@ func (s *Server) Health(node string, up bool) {
 				k.sendLocked(&record.Record{Type: record.Health, Node: node, Up: !silent})
 			}
 			k.mu.Unlock()
+			k.flush()
 		}
 	}()
 }

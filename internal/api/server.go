@@ -1,7 +1,7 @@
 // Package api serves a node to clients and operators, over HTTP and a multiplexed WebSocket.
 //
 // Both adapters decode a call, pass it through admit, and hand it to the node within a turn.
-// The node's callbacks run within turns too, so they only ever queue an answer for another goroutine to write.
+// The node's callbacks run within turns too, so they only ever queue an answer.
 package api
 
 import (
@@ -60,6 +60,7 @@ type Server struct {
 	idle     budget       // for open sockets
 
 	sockets    socketSet
+	outbox     outbox
 	silent     sync.Map // names of the nodes that are held to be down
 	approaches recentGroups
 	meter      *meter

@@ -1,14 +1,11 @@
 package api
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"errors"
 	"io"
 	"maps"
-	"net"
-	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -18,14 +15,12 @@ import (
 
 	"tagalong/internal/api/record"
 	"tagalong/internal/call"
+	"tagalong/internal/eager"
 )
 
 const (
 	authWithin     = 10 * time.Second
 	silenceAllowed = 2 * time.Minute
-	// A client's further calls aren't read while this much waits to be written to it, and it is dropped past the second bound.
-	pauseBytes     = 1 << 20
-	maxUnsentBytes = 4 * call.MaxResultBytes
 	// Before a token is accepted, a message has room for it and a first burst of calls.
 	strangerMessageBytes = 64 << 10
 )
@@ -33,32 +28,23 @@ const (
 // A socket is one client's WebSocket.
 //
 // It has one goroutine, which reads; each message costs one turn, however many calls it holds.
-// A second goroutine exists only while there is something to write, and takes all that has gathered meanwhile.
+// Answers gather until the turn ends, and are written by the goroutine that ran it.
 type socket struct {
 	server *Server
 	ws     *websocket.Conn
-	conn   net.Conn
+	conn   *eager.Conn
 
 	mu       sync.Mutex
-	drained  sync.Cond
 	token    string
 	who      *identity // fixed by the first accepted token
 	unsent   *bytes.Buffer
-	payer    account // for unsent
+	unread   int  // in unsent, and in the connection
+	charged  int  // of those, to the player
+	listed   bool // in the outbox
 	writing  bool
 	closed   bool
 	observed []string
 	watches  map[uint64]*watch
-}
-
-// buffers are shared, so that an idle socket holds none.
-var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-
-func recycle(b *bytes.Buffer) {
-	if b.Cap() <= 64<<10 {
-		b.Reset()
-		buffers.Put(b)
-	}
 }
 
 func (s *Server) openSocket(x *exchange) *call.Error {
@@ -84,26 +70,14 @@ func (s *Server) openSocket(x *exchange) *call.Error {
 	}
 	ws.SetReadLimit(record.MaxMessageBytes)
 	k := &socket{server: s, ws: ws, conn: taker.conn}
-	k.drained.L = &k.mu
+	k.conn.Open(eager.Options{Direct: true, Unsent: func(bytes int64) {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.charge(int(bytes))
+	}})
 	s.sockets.add(k)
 	go k.read() // returning frees the request and the stack that parsed it
 	return nil
-}
-
-// A hijacker keeps the connection, whose deadlines cost less than a context for each message,
-// and swaps net/http's buffers for ones the size of a call.
-type hijacker struct {
-	http.ResponseWriter
-	conn net.Conn
-}
-
-func (h *hijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
-	conn, buffered, err := http.NewResponseController(h.ResponseWriter).Hijack()
-	h.conn = conn
-	if err != nil || buffered.Reader.Buffered() > 0 {
-		return conn, buffered, err
-	}
-	return conn, bufio.NewReadWriter(bufio.NewReaderSize(conn, 1024), bufio.NewWriterSize(conn, 2048)), nil
 }
 
 func (k *socket) read() {
@@ -127,13 +101,7 @@ func (k *socket) read() {
 		} else if err != nil {
 			return
 		}
-		k.mu.Lock()
-		for !k.closed && k.unsent != nil && k.unsent.Len() > pauseBytes {
-			k.drained.Wait()
-		}
-		trusted := k.who != nil
-		k.mu.Unlock()
-		if trusted {
+		if k.who != nil {
 			_ = k.conn.SetReadDeadline(time.Now().Add(silenceAllowed))
 		}
 	}
@@ -159,63 +127,10 @@ func (k *socket) receive(message io.Reader) error {
 	return k.handle(buffer.Bytes())
 }
 
-// send queues a record. It never blocks, so it may be used within a turn.
-func (k *socket) send(r record.Record) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.sendLocked(&r)
-}
-
-func (k *socket) sendLocked(r *record.Record) {
-	if k.closed {
-		return
-	}
-	if k.unsent == nil {
-		k.unsent, k.payer = buffers.Get().(*bytes.Buffer), k.server.nodeAccount()
-		if k.who != nil {
-			k.payer = k.who.account
-		}
-	}
-	if k.unsent.Len() > maxUnsentBytes {
-		k.closed = true
-		go k.close()
-		return
-	}
-	k.unsent.Grow(256 + len(r.Reply.Result))
-	n, _ := k.unsent.Write(r.Append(k.unsent.AvailableBuffer()))
-	k.payer.force(n)
-	if !k.writing {
-		k.writing = true
-		go k.write()
-	}
-}
-
-func (k *socket) write() {
-	for {
-		k.mu.Lock()
-		message, payer := k.unsent, k.payer
-		k.unsent, k.writing = nil, message != nil
-		k.drained.Signal()
-		k.mu.Unlock()
-		if message == nil {
-			return
-		}
-		_ = k.conn.SetWriteDeadline(transferDeadline(message.Len()))
-		err := k.ws.Write(context.Background(), websocket.MessageBinary, message.Bytes())
-		payer.give(message.Len())
-		recycle(message)
-		if err != nil {
-			k.close()
-		}
-	}
-}
-
 func (k *socket) close() {
 	k.mu.Lock()
 	k.closed, k.watches = true, nil
-	k.drained.Signal()
 	k.mu.Unlock()
-	_ = k.conn.SetDeadline(time.Now()) // or TLS would wait to say goodbye to a client that isn't reading
 	_ = k.ws.CloseNow()
 }
 

@@ -45,6 +45,7 @@ func (k *socket) handle(message []byte) (err error) {
 			work = append(work, next)
 		}
 	}
+	k.flush()
 	if len(work) > 0 {
 		s.inTurn(func(n service.Node) {
 			for _, f := range work {

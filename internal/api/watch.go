@@ -101,12 +101,13 @@ func (w *watch) push(reply call.Reply) {
 func (w *watch) again() {
 	k := w.socket
 	k.mu.Lock()
-	wanted, behind := k.watches[w.tag] == w, k.unsent != nil && k.unsent.Len() > pauseBytes
+	wanted, behind := k.watches[w.tag] == w, k.conn.Waiting() > 0
 	k.mu.Unlock()
 	if !wanted {
 		w.release(&call.Reply{})
 	} else if _, err := k.caller(); err != nil {
 		w.end(call.Reply{Err: err})
+		k.flush()
 	} else if behind || k.server.checkBacklog() != nil { // a slow client or a busy node skips versions
 		time.AfterFunc(watchPace, w.again)
 	} else {

@@ -169,6 +169,7 @@ func (l *life) endTurn() (wakeAt time.Duration) {
 	}
 	l.store.EndTurn()
 	l.network.EndTurn()
+	l.api.EndTurn()
 	return wakeAt
 }
 

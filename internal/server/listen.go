@@ -8,6 +8,8 @@ import (
 	"net"
 	"strconv"
 	"syscall"
+
+	"tagalong/internal/api"
 )
 
 // ports are a node's two listening sockets.
@@ -26,6 +28,7 @@ func listen(cfg *Config) (p ports, err error) {
 	if p.clients, err = listenFor("clients", cfg.ClientListen); err != nil {
 		return p, err
 	}
+	p.clients = api.Listener(p.clients)
 	scheme := "http://"
 	if cfg.ClientCertFile != "" {
 		certificate, err := tls.LoadX509KeyPair(cfg.ClientCertFile, cfg.ClientKeyFile)

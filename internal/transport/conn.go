@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"tagalong/internal/eager"
 	"tagalong/internal/env"
 	"tagalong/internal/loop"
 	"tagalong/internal/pki"
@@ -18,7 +19,7 @@ const frameOverheadBytes = 128
 // conn is one authenticated connection.
 type conn struct {
 	tls      *tls.Conn
-	socket   *socket
+	socket   *eager.Conn
 	holder   pki.Holder
 	lane     env.Lane
 	dialed   bool
@@ -32,12 +33,12 @@ type conn struct {
 
 // serve reads a connection until it ends. All the frames that the socket holds share one turn.
 func (n *Network) serve(c *conn, adopted func()) {
-	defer context.AfterFunc(n.ctx, c.socket.close)()
+	defer context.AfterFunc(n.ctx, c.socket.Abort)()
 	c.openedAt = loop.Now()
-	c.socket.open(&n.unsent[c.lane], c.lane == env.Prompt, n.cfg.Loop.Flush)
+	c.socket.Open(eager.Options{Unsent: func(bytes int64) { n.unsent[c.lane].Add(bytes) }, Direct: c.lane == env.Prompt, BeforeWait: n.cfg.Loop.Flush})
 	n.cfg.Loop.Do(func() { n.adopt(c); adopted() })
 	err := n.readFrames(c)
-	c.socket.close()
+	c.socket.Abort()
 	refused := isRefusal(err) // TLS tells a dialer only now that its certificate was refused
 	if refused && n.complaints.allow() {
 		n.cfg.Log.Warn("a peer ended its connection", "peer", c.holder.Name, "cause", err)

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"tagalong/internal/eager"
 	"tagalong/internal/env"
 	"tagalong/internal/loop"
 	"tagalong/internal/member"
@@ -60,7 +61,7 @@ func (n *Network) shake(tcp net.Conn, dialed *link) (*conn, error) {
 	ctx, cancel := context.WithTimeout(n.ctx, handshakeTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { _ = tcp.Close() })()
-	socket, err := newSocket(tcp.(*net.TCPConn))
+	socket, err := eager.New(tcp.(*net.TCPConn), unacknowledgedFor)
 	if err != nil {
 		return nil, err
 	}

@@ -142,7 +142,7 @@ func (n *Network) Send(name string, lane env.Lane, frame []byte) {
 func (n *Network) hasRoom(l *link) bool {
 	waiting := int64(len(l.out))
 	if l.conn != nil {
-		waiting += l.conn.socket.waiting.Load()
+		waiting += l.conn.socket.Waiting()
 	}
 	return waiting < keptBufferBytes || waiting < n.cfg.QueueBytes/2 && n.unsent[l.lane].Load() < n.cfg.QueueBytes
 }
@@ -215,7 +215,7 @@ func (n *Network) drop(c *conn) {
 	if c.link.conn == c {
 		c.link.conn = nil
 	}
-	go c.socket.close()
+	go c.socket.Abort()
 }
 
 // DropRefused closes the connections of peers that the Credentials no longer admit.

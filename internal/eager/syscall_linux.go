@@ -1,6 +1,7 @@
-package transport
+package eager
 
 import (
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -27,6 +28,6 @@ func result(n uintptr, errno unix.Errno) (int, error) {
 
 // giveUpWhenUnacknowledged ends a connection across a dead path, which TCP would retry ever more rarely:
 // a new dial finds a healed path sooner.
-func giveUpWhenUnacknowledged(fd uintptr) {
-	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedFor.Milliseconds()))
+func giveUpWhenUnacknowledged(fd uintptr, patience time.Duration) {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(patience.Milliseconds()))
 }

@@ -1,6 +1,10 @@
-package transport
+package eager
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 func readNow(fd uintptr, buffer []byte) (int, error) {
 	n, err := unix.Read(int(fd), buffer)
@@ -13,6 +17,6 @@ func writeNow(fd uintptr, data []byte) (int, error) {
 }
 
 // giveUpWhenUnacknowledged ends a connection across a dead path, which TCP would retry ever more rarely.
-func giveUpWhenUnacknowledged(fd uintptr) {
-	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(unacknowledgedFor.Seconds()))
+func giveUpWhenUnacknowledged(fd uintptr, patience time.Duration) {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(patience.Seconds()))
 }

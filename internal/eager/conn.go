@@ -1,0 +1,165 @@
+// Package eager is a TCP connection that wakes no other thread to read or write. It lies under TLS, for peers and clients alike.
+//
+// At an edge's low call rates, wake-ups cost more than the work. So a node writes from its own turn,
+// which must never block: what the kernel won't take waits for a goroutine.
+package eager
+
+import (
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// Conn blocks like any net.Conn until Open. One goroutine at a time may read it.
+type Conn struct {
+	*net.TCPConn
+	raw syscall.RawConn
+
+	// Only the connection's reader uses these.
+	beforeWait func()
+	filled     bool // the last read filled its buffer, so more is probably there
+	reading    transfer
+	read       func(fd uintptr) bool
+
+	waiting atomic.Int64
+
+	mu       sync.Mutex
+	unsent   func(bytes int64) // nil until open
+	direct   bool
+	writing  transfer
+	write    func(fd uintptr) bool
+	backlog  net.Buffers
+	draining bool
+}
+
+// transfer holds the arguments and results of one system call, so that making it allocates nothing.
+type transfer struct {
+	buffer []byte
+	wait   bool
+	n      int
+	err    error
+}
+
+// New wraps a connection, which ends once data has gone unacknowledged for the given time.
+func New(c *net.TCPConn, patience time.Duration) (*Conn, error) {
+	raw, err := c.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	s := &Conn{TCPConn: c, raw: raw}
+	s.read = func(fd uintptr) bool {
+		s.reading.n, s.reading.err = readNow(fd, s.reading.buffer)
+		return s.reading.err != syscall.EAGAIN || !s.reading.wait
+	}
+	s.write = func(fd uintptr) bool {
+		s.writing.n, s.writing.err = writeNow(fd, s.writing.buffer)
+		return true
+	}
+	return s, raw.Control(func(fd uintptr) { giveUpWhenUnacknowledged(fd, patience) })
+}
+
+// Options say how an open Conn behaves.
+type Options struct {
+	// Unsent hears each change in the bytes that wait. It must bound them, and must not write.
+	Unsent func(bytes int64)
+	// Direct has the writer itself try the kernel first.
+	Direct bool
+	// BeforeWait, if set, is called whenever Read has run dry.
+	BeforeWait func()
+}
+
+// Open makes Write return at once from now on. No Read may be under way.
+func (s *Conn) Open(o Options) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unsent, s.direct, s.beforeWait = o.Unsent, o.Direct, o.BeforeWait
+}
+
+// Waiting counts the bytes that were written and that the kernel hasn't taken.
+func (s *Conn) Waiting() int64 { return s.waiting.Load() }
+
+// Abort is Close for those who have no use for its error.
+func (s *Conn) Abort() { _ = s.Close() }
+
+func (s *Conn) Read(buffer []byte) (int, error) {
+	if len(buffer) == 0 {
+		return 0, nil
+	}
+	if s.beforeWait != nil {
+		if s.filled {
+			if n, err := s.readOnce(buffer, false); err != syscall.EAGAIN {
+				return n, err
+			}
+		}
+		s.beforeWait()
+	}
+	return s.readOnce(buffer, true)
+}
+
+func (s *Conn) readOnce(buffer []byte, wait bool) (int, error) {
+	s.reading = transfer{buffer: buffer, wait: wait}
+	err := s.raw.Read(s.read)
+	n, failure := s.reading.n, s.reading.err
+	s.reading.buffer, s.filled = nil, n == len(buffer)
+	switch {
+	case err != nil:
+		return 0, err
+	case failure == nil && n == 0:
+		return 0, io.EOF
+	case failure != nil && failure != syscall.EAGAIN:
+		return 0, &net.OpError{Op: "read", Net: "tcp", Source: s.LocalAddr(), Addr: s.RemoteAddr(), Err: os.NewSyscallError("read", failure)}
+	}
+	return n, failure
+}
+
+func (s *Conn) Write(data []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	taken := 0
+	if s.unsent == nil || s.direct && !s.draining {
+		s.writing = transfer{buffer: data}
+		err := s.raw.Write(s.write)
+		if taken, s.writing.buffer = s.writing.n, nil; err != nil {
+			return 0, err
+		}
+	}
+	switch rest := data[taken:]; { // after an error, the next write meets it again
+	case len(rest) == 0:
+	case s.unsent == nil:
+		n, err := s.TCPConn.Write(rest)
+		return taken + n, err
+	default:
+		s.backlog = append(s.backlog, append([]byte(nil), rest...))
+		s.count(int64(len(rest)))
+		if !s.draining {
+			s.draining = true
+			go s.drain()
+		}
+	}
+	return len(data), nil
+}
+
+func (s *Conn) count(bytes int64) {
+	s.waiting.Add(bytes)
+	s.unsent(bytes)
+}
+
+func (s *Conn) drain() {
+	for {
+		s.mu.Lock()
+		backlog, bytes := s.backlog, s.waiting.Load()
+		s.backlog, s.draining = nil, bytes > 0
+		s.mu.Unlock()
+		if bytes == 0 {
+			return
+		}
+		if _, err := backlog.WriteTo(s.TCPConn); err != nil {
+			s.Abort()
+		}
+		s.count(-bytes)
+	}
+}
