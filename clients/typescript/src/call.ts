@@ -75,20 +75,15 @@ export class Call<T> extends Operation {
     return routes.condition(next) === Condition.fit && this.#open.size < maxOpen && this.#allSilent(now);
   }
 
-  /** Once several have the call, they have been pinged too, so any word at all shows that only the call is slow. */
   #allSilent(now: number): boolean {
-    return [...this.#open].every(([link, askedAt]) => {
-      const heardAt = link.connection?.heardAt ?? 0;
-      if (this.#open.size > 1 && heardAt > askedAt) return false;
-      return now - Math.max(askedAt, heardAt) >= this.context.routes.patienceMs;
-    });
+    const heardAt = [...this.#open].map(([link, askedAt]) => Math.max(askedAt, link.connection?.heardAt ?? 0));
+    return now - Math.max(...heardAt) >= this.context.routes.patienceMs;
   }
 
   async #attempt(link: Link, connection: Connection): Promise<void> {
     const askedAt = performance.now();
     this.#open.set(link, askedAt);
     link.attempts++;
-    if (this.#open.size > 1) for (const asked of this.#open.keys()) asked.connection?.probe();
     const obstacle = this.past.isHeldBy(connection) ? undefined : await this.bringUnsaved(link, connection);
     const answer = this.finished ? undefined : (obstacle ?? (await this.#send(link, connection)));
     link.attempts--;
@@ -101,7 +96,7 @@ export class Call<T> extends Operation {
     this.finish();
     this.resolve(replyOf(answer, this.#id, link.label, this.#attempts));
     const { routes } = this.context;
-    routes.measure(performance.now() - askedAt);
+    routes.trust(link, performance.now() - askedAt);
     for (const [loser, at] of this.#open) {
       if (at < askedAt && (loser.connection?.heardAt ?? 0) < at) routes.suspect(loser);
     }

@@ -87,15 +87,10 @@ export class Connection {
     return new Promise((resolve) => this.#pongs.set(this.#lastTag, resolve));
   }
 
-  /** Asks for a sign of life, unless one is awaited. */
-  probe(): void {
-    if (this.#pongs.size === 0) void this.ping();
-  }
-
   keepAlive(): void {
     if (performance.now() - this.#pingedAt < pingAfterMs) return;
     this.#pingedAt = performance.now();
-    this.probe();
+    void this.ping();
   }
 
   end(cause: TagalongError): void {

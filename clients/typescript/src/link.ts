@@ -16,7 +16,7 @@ export class Link {
   name: string;
   /** Why the last connection ended, until the next is open. */
   failure: TagalongError | undefined;
-  /** Until then it is avoided, because the standby answered a call on which it stayed silent. */
+  /** Until then it is avoided, because it stayed silent on a call or could not serve it. */
   suspectUntil = 0;
   /** Calls that wait for an answer here. They keep the link open after the player has left its cell. */
   attempts = 0;

@@ -69,6 +69,8 @@ export abstract class Operation {
       return;
     }
     this.retryAt = performance.now() + backoff(this.failures++, error.code === "overloaded" ? 32 : 4, 1000);
+    // The entry may be cut off together with its neighbours, who would then see nothing wrong.
+    if (error.code === "no_quorum" || error.code === "timeout") this.context.routes.suspect(link);
     this.step();
   }
 

@@ -54,7 +54,9 @@ export class Routes {
     return Math.min(Math.max(3 * this.#roundTripMs, soonestHedgeMs), latestHedgeMs);
   }
 
-  measure(roundTripMs: number): void {
+  /** Learns from a call that was answered. */
+  trust(link: Link, roundTripMs: number): void {
+    link.suspectUntil = 0;
     this.#roundTripMs += (Math.min(roundTripMs, 2 * this.patienceMs) - this.#roundTripMs) / 4;
   }
 
@@ -120,15 +122,16 @@ export class Routes {
     this.changed();
   }
 
-  /** Holds each entry in order, until two of them are not known to be out. */
+  /** Holds each entry in order, until two are not known to be out; three, if either is suspect. */
   #attachEnough(): Link[] {
     const wanted = [];
-    let usable = 0;
+    let [usable, trusted] = [0, 0];
     for (const link of this.#listed) {
       link.attach();
       wanted.push(link);
-      if (this.condition(link) <= Condition.connecting && performance.now() >= link.suspectUntil) usable++;
-      if (usable === 2) break;
+      if (this.condition(link) > Condition.connecting) continue;
+      if (performance.now() >= link.suspectUntil) trusted++;
+      if (++usable === 3 || trusted === 2) break;
     }
     return wanted;
   }

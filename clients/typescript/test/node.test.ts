@@ -146,8 +146,7 @@ describe("players", () => {
   test("a traveller changes entry, and its group comes along", async () => {
     const client = await connect({ token: await cluster.tokenFor("ed"), position: cluster.node(here) });
     const bag = client.group("inventory", "ed");
-    expect((await bag.call("list", {}, patient)).entry).toBeTruthy();
-    await expect.poll(() => client.entry).toBe(here);
+    await expect.poll(async () => (await bag.call("list", {}, patient)).entry).toBe(here);
     await client.moveTo(cluster.node(there));
     await expect.poll(() => client.entry).toBe(there);
     const domainOfRun = async () => cluster.node((await bag.call("list", {}, patient)).node).domain;
@@ -192,12 +191,20 @@ describe("faults", () => {
     expect(await count(group)).toBe(1);
   });
 
-  test("a spare takes over from an entry and a standby that fail together", async () => {
+  const together = {
+    pause: [
+      [here, "n-e02"],
+      ["resume", here, "n-e02"],
+    ],
+    partition: [[`${here},n-e02`], ["heal"]],
+  };
+  test.for(["pause", "partition"] as const)("a spare takes over in a %s of both entry and standby", async (fault) => {
+    const [victims = [], undo = []] = together[fault];
     const { group } = await kvAt("strict", await attachedTo(here, "n-e02", there));
     await add(group);
-    await cluster.run("fault", "pause", here, "n-e02");
+    await cluster.run("fault", fault, ...victims);
     const reply = await add(group);
-    await cluster.run("fault", "resume", here, "n-e02");
+    await cluster.run("fault", ...undo);
     expect(reply).toMatchObject({ entry: there, value: { count: 2 } });
   });
 

@@ -40,7 +40,7 @@ const reasons = new Map([
   ["shed", { text: "its owner was under pressure", colour: colours.warn }],
   ["repair", { text: "a replica had to be replaced", colour: colours.warn }],
   ["asked for", { text: "an operator asked for it", colour: colours.regional }],
-  ["takeover", { text: "its owner went silent", colour: colours.bad }],
+  ["the owner was out of reach", { text: "its owner was out of reach", colour: colours.bad }],
 ]);
 
 export const reasonOf = (/** @type {string} */ word) => reasons.get(word) ?? { text: word, colour: colours.regional };
