@@ -80,6 +80,7 @@ func (m *machine) crash() {
 func (m *machine) crashKeeping(turns int) {
 	if m.process != nil {
 		m.tracef(m.Name, "CRASHES, keeping %d of %d unsynced turns", turns, len(m.disk.turnEnds))
+		m.stats["crashes"]++
 		if !m.process.inTurn {
 			m.tallyProcess()
 		}

@@ -38,6 +38,7 @@ type plan struct {
 	faultLength time.Duration // the longest that one lasts
 	aim         float64       // the chance that a fault waits for a node to act, and hits that node
 	wrongClocks bool
+	outages     []string // faults that follow the rest, one at a time, and last until every group has been served
 }
 
 type groupKind struct {
@@ -89,6 +90,9 @@ func drawPlan(rng *rand.Rand) plan {
 	}
 	p.faultGap, p.faultLength = between(rng, 30*ms, time.Second), between(rng, 30*ms, 4*time.Second)
 	p.aim, p.wrongClocks = rng.Float64(), rng.IntN(3) == 0
+	for range pick(rng, 0, 0, 1, 2) {
+		p.outages = append(p.outages, pick(rng, "crash", "pause", "stall disk", "isolate", "mute", "deafen", "cut links", "cut links"))
+	}
 	return p
 }
 

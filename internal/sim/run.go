@@ -34,6 +34,7 @@ type Result struct {
 
 // What a healed cluster is allowed.
 const (
+	failOverWithin = 6 * time.Second // with one node still failing
 	progressWithin = 20 * time.Second
 	convergeWithin = 30 * time.Second
 	repairWithin   = 40 * time.Second
@@ -55,6 +56,9 @@ func Run(seed uint64, trace io.Writer) Result {
 		}
 		w.pass(w.length)
 		w.nemesis.heal()
+		for _, name := range w.outages {
+			w.serveThrough(name, pick(rng, w.machines...))
+		}
 		w.conclude()
 	})
 	return Result{Seed: seed, Failure: failure, Simulated: w.now, Stats: w.stats, Digest: w.digest}
@@ -152,6 +156,25 @@ func (w *world) weakness() string {
 	return ""
 }
 
+// serveThrough demands that, while one node goes on failing, the others serve every group.
+func (w *world) serveThrough(fault string, failing *machine) {
+	// A node that has restarted, or a group that has lost a disk, needs to hear from the failing node first.
+	if w.stats["crashes"] > 0 {
+		w.await(repairWithin, w.weakness)
+	}
+	w.tracef("world", "OUTAGE: %s at %s", fault, failing.Name)
+	end := faults[fault](&w.nemesis, failing)
+	others := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m == failing })
+	for _, g := range w.groups {
+		for _, write := range []bool{true, false} {
+			c := w.stranger()
+			c.must(c.invent(g, write), pick(w.rand, others...), failOverWithin)
+		}
+	}
+	w.tracef("world", "END of the outage")
+	end()
+}
+
 // conclude holds a healed cluster to all its promises.
 func (w *world) conclude() {
 	w.await(progressWithin, w.post.asleep)
@@ -201,11 +224,11 @@ func (w *world) judge() check.Report {
 	return check.Records(context.Background(), w.records, check.Options{MinAnswered: -1})
 }
 
-// must makes a call until it gets an answer that is good enough.
-func (c *client) must(r *request, entry *machine, good func(call.Reply) bool) (op *history.Op) {
-	c.await(progressWithin, func() string {
+// must makes a call until it gets an answer which needs no retry.
+func (c *client) must(r *request, entry *machine, limit time.Duration) (op *history.Op) {
+	c.await(limit, func() string {
 		reply := outcome(c.world, func(then func(call.Reply)) { op = c.attempt(r, entry, 2*time.Second, then) })
-		if !good(reply) {
+		if reply.Saved == call.SavedLocal || reply.Err != nil && reply.Err.Code != call.FunctionError {
 			return fmt.Sprintf("%s of %s at %s gets error %v, saved=%d", r.method, r.Group, op.Entry, reply.Err, reply.Saved)
 		}
 		return ""
@@ -213,21 +236,14 @@ func (c *client) must(r *request, entry *machine, good func(call.Reply) bool) (o
 	return op
 }
 
-func succeeded(reply call.Reply) bool { return reply.Err == nil }
-
-func (c *client) mustSave(r *request) {
-	entry := pick(c.rand, c.machines...)
-	c.must(r, entry, func(reply call.Reply) bool {
-		return reply.Saved == call.SavedYes || reply.Err != nil && reply.Err.Code == call.FunctionError
-	})
-}
+func (c *client) mustSave(r *request) { c.must(r, pick(c.rand, c.machines...), progressWithin) }
 
 // serveEveryClient demands that no token has become one that is refused for ever.
 func (w *world) serveEveryClient() {
 	for _, c := range w.clients {
 		for _, g := range w.groups {
 			if entry := pick(w.rand, w.machines...); g.level == call.Causal {
-				c.must(c.invent(g, false), entry, succeeded)
+				c.must(c.invent(g, false), entry, progressWithin)
 			}
 		}
 	}
@@ -268,7 +284,7 @@ func (w *world) finalReads() (ops []*history.Op) {
 		}
 		for _, entry := range entries {
 			r := &request{group: g, method: functions[g.Function].whole, arg: argument{Limit: 1000}}
-			op := w.stranger().must(r, entry, succeeded)
+			op := w.stranger().must(r, entry, progressWithin)
 			op.Final, ops = true, append(ops, op)
 		}
 	}

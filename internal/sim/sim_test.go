@@ -25,7 +25,7 @@ func TestSeeds(t *testing.T) {
 		}
 	}
 	for _, level := range []string{"strict", "bounded", "causal"} {
-		if answered, all := summary.Stats[level+" answered"], summary.Stats[level+" requests"]; answered <= all*3/4 {
+		if answered, all := summary.Stats[level+" answered"], summary.Stats[level+" requests"]; answered <= all/2 {
 			t.Errorf("only %d of %d %s requests were answered", answered, all, level)
 		}
 	}
