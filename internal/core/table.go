@@ -181,12 +181,13 @@ func (t *Table) ask() uint64 {
 
 // vouchedBy reports whether all who could have seen this disk vote among these seats have vouched for it.
 func (t *Table) vouchedBy(configs ...*state.Config) bool {
-	if t.Fresh || mutant.On("vote without the other voters' word") {
+	if mutant.On("vote without the other voters' word") {
 		return true
 	}
 	all := true
 	for _, config := range configs {
 		for _, seat := range config.Voters() {
+			t.Meet(seat.Node)
 			all = (t.Retired(seat) || t.VouchedBy(seat.Node)) && all
 		}
 	}

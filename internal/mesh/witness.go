@@ -37,6 +37,7 @@ func (t *testimony) Code(c *wire.Coder) {
 
 type standing struct {
 	testimony testimony // ours, about the peer
+	met       bool      // the testimony is on disk, even if it is empty
 
 	vouched, asked    bool // the peer, for us
 	askedAt, neededAt time.Duration
@@ -56,18 +57,32 @@ func (*vouch) Kind() wire.Kind { return wire.Vouch }
 func (m *Mesh) startWitness() {
 	m.Disk.Scan(keyspace.Witness.Start(), keyspace.Witness.End(), func(key, value []byte) bool {
 		id, _ := keyspace.Split(key)
-		wire.MustDecode(value, &m.peer(member.ID(id)).testimony)
+		p := m.peer(member.ID(id))
+		p.met = true
+		wire.MustDecode(value, &p.testimony)
 		return true
 	})
 	Handle(m, func(from Sender, _ *introduce) { m.testify(from) })
 	Handle(m, m.onVouch)
+	// Ask now all whose word may be needed: by the time that it is, they may be out of reach.
 	m.Await(m.firstMark, func() {
+		for _, id := range m.Geography.Neighbours() {
+			m.VouchedBy(id)
+		}
 		for _, p := range m.known {
-			if m.SharesWith(p.id) {
+			if p.met {
 				m.VouchedBy(p.id)
 			}
 		}
 	})
+}
+
+// Meet remembers, for later runs, that a peer votes in a group with this node.
+func (m *Mesh) Meet(id member.ID) {
+	if p := m.peer(id); !p.met && id != m.Self {
+		p.met = true
+		m.store(id, &p.testimony)
+	}
 }
 
 // SharesWith reports whether this node has ever relied on the peer's disk.
