@@ -142,8 +142,9 @@ func (r *Replica) lose() {
 			r.Hear(a.Promised)
 		}
 	}
+	leaderless := func(b state.Ballot) bool { return b.Owner == t.Self || !t.Up(b.Owner) }
 	// The owner that a seat ahead knows of may be fine, unless this campaign has taken promises from it.
-	if ahead != nil && (disturbed || ahead.Promised.Owner == t.Self || !t.Up(ahead.Promised.Owner) || ahead.Promised == r.Promised) {
+	if ahead != nil && (disturbed || leaderless(ahead.Promised) || leaderless(r.Leader()) || ahead.Promised == r.Promised) {
 		r.passTo(ahead.Seat, c.ballot)
 	}
 	r.endCampaign()
