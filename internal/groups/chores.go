@@ -99,6 +99,7 @@ func (s *Server) Reseated(r *core.Replica) {
 		s.deliver(g)
 	}
 	if len(s.deadSeats(g)) > 0 {
+		s.due = true // the group may have been born after the last search, and this try may fail
 		s.place(g)
 	}
 }
