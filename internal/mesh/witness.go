@@ -162,11 +162,12 @@ func (m *Mesh) testify(from Sender) {
 }
 
 func (m *Mesh) onVouch(from Sender, v *vouch) {
-	if v.passRun != m.Run {
+	// A disk that has yet to learn its incarnation can't tell whether the testimony is about it, and asks again.
+	if v.passRun != m.Run || m.Incarnation == 0 && !m.Fresh {
 		return
 	}
 	reached, known := m.Reached(v.run)
-	replaced := v.incarnation > m.Incarnation && (m.Incarnation > 0 || !m.Fresh)
+	replaced := v.incarnation > m.Incarnation && m.Incarnation > 0
 	if replaced || v.incarnation == m.Incarnation && mutant.Zero("old disk goes unnoticed", v.mark) > 0 && (!known || reached < v.mark) {
 		m.OnOldDisk(fmt.Sprintf("%s has seen a later state of this node's disk", m.Name(from.ID)))
 		return
