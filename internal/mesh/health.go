@@ -164,6 +164,7 @@ func (m *Mesh) onPong(from Sender, reply *pong) {
 		m.compareClocks(p.id, time.UnixMilli(reply.wall).Add(took/2))
 	}
 	p.probed = false
+	m.VouchedBy(p.id) // a neighbour may be a fellow voter one day
 	if p.down {
 		if now-p.changedAt < falseAlarm {
 			m.caution = min(m.caution*5/4+turn.Tick/2, maxCaution)

@@ -66,9 +66,6 @@ func (m *Mesh) startWitness() {
 	Handle(m, m.onVouch)
 	// Ask now all whose word may be needed: by the time that it is, they may be out of reach.
 	m.Await(m.firstMark, func() {
-		for _, id := range m.Geography.Neighbours() {
-			m.VouchedBy(id)
-		}
 		for _, p := range m.known {
 			if p.met {
 				m.VouchedBy(p.id)
