@@ -49,6 +49,7 @@ type Replica struct {
 	lead     *leadership
 	campaign *campaign
 	heard    state.Ballot // the highest ballot that others have named: a hint
+	deferred deference
 	tail     []step
 	tailSize int
 

@@ -23,6 +23,12 @@ type campaign struct {
 	began, lastSent time.Duration
 }
 
+// deference keeps a seat that is behind from outbidding, again and again, the one that it has asked to take over.
+type deference struct {
+	to    state.SeatID
+	until time.Duration
+}
+
 func (c *campaign) answer(seat state.SeatID) (*report, bool) {
 	i := slices.IndexFunc(c.answers, func(a report) bool { return a.Seat == seat })
 	if i < 0 {
@@ -34,7 +40,8 @@ func (c *campaign) answer(seat state.SeatID) (*report, bool) {
 // Campaign starts a takeover, and reports whether one is under way. It does nothing if it could not succeed.
 func (r *Replica) Campaign() bool {
 	t := r.table
-	if r.Changing() || r.Owns() || !r.Header.Exists() || !r.QuorumInReach() || !t.vouchedBy(&r.Header.Config) {
+	if r.Changing() || r.Owns() || !r.Header.Exists() || !r.QuorumInReach() || !t.vouchedBy(&r.Header.Config) ||
+		t.Now() < r.deferred.until && t.Live(r.deferred.to) {
 		return r.Changing()
 	}
 	ballot := state.Ballot{Round: max(r.Leader().Round, 1) + 1, Run: t.Run, Owner: t.Self}
@@ -156,6 +163,7 @@ func (r *Replica) lose() {
 // passTo asks another seat to take over above a ballot, and sends calls there meanwhile.
 func (r *Replica) passTo(seat state.SeatID, above state.Ballot) {
 	r.Hear(above)
+	r.deferred = deference{seat, r.table.Now() + 6*r.table.Patience(seat.Node)}
 	hint := r.Leader()
 	hint.Hop, hint.Owner = hint.Hop+1, seat.Node
 	r.Hear(hint)
