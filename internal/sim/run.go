@@ -160,6 +160,10 @@ func (w *world) weakness() string {
 func (w *world) serveThrough(fault string, failing *machine) {
 	// A node that has restarted, or a group that has lost a disk, needs to hear from the failing node first.
 	if w.stats["crashes"] > 0 {
+		w.pass(time.Second)
+		for _, g := range w.groups {
+			w.await(repairWithin, func() string { return w.misplacement(g) })
+		}
 		w.await(repairWithin, w.weakness)
 	}
 	w.tracef("world", "OUTAGE: %s at %s", fault, failing.Name)
@@ -252,7 +256,9 @@ func (w *world) serveEveryClient() {
 // misplacement says what is wrong with where a group is.
 func (w *world) misplacement(g *group) string {
 	info, err := w.inspect(pick(w.rand, w.machines...), g)
-	if err != nil {
+	if err != nil && err.Code == call.NotFound && len(g.tokens) == 0 {
+		return "" // no call has reached it yet
+	} else if err != nil {
 		return fmt.Sprintf("inspecting %s fails: %v", g.Group, err)
 	}
 	domains, regional := map[string]bool{}, false
