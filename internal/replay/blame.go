@@ -101,6 +101,12 @@ func (b *blame) bestHome(key teamPeriod) int {
 	return home
 }
 
+// misplaced says whether a call's travel was too long by itself, or its detour was both decisive and the larger part of its delay.
+func (b *blame) misplaced(res *result, travel time.Duration) bool {
+	detour := travel - b.ideal(res)
+	return travel > report.Deadline || res.latency-detour <= report.Deadline && detour >= res.latency-travel
+}
+
 // cause explains a miss that was in reach. The owner is the one that last answered for the group, or -1.
 func (b *blame) cause(res *result, owner int) report.Cause {
 	path := res.reply.Path
@@ -121,7 +127,7 @@ func (b *blame) cause(res *result, owner int) report.Cause {
 			return report.OwnerOut
 		}
 		return report.Queueing
-	case b.travel(res, entry, runner, b.net.nearQuorum) > report.Deadline:
+	case b.misplaced(res, b.travel(res, entry, runner, b.net.nearQuorum)):
 		return report.WrongPlace
 	case path&(call.ColdRoute|call.Rerouted|call.CaughtUp) != 0:
 		return report.ColdRoute
