@@ -15,8 +15,9 @@ import (
 
 const (
 	connectWithin = 5 * time.Second
-	pingEvery     = 15 * time.Second
-	deadAfter     = 3 * pingEvery
+	// A quiet connection is tested this often. A busy one is pinged a third as often, for the clock.
+	pingEvery = 25 * time.Second
+	deadAfter = 2 * pingEvery
 )
 
 // A connection is one WebSocket. It ends with the entry's process, so what the entry held when it opened, it holds still.

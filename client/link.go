@@ -213,7 +213,7 @@ func (l *link) tend(now time.Time) bool {
 	if connection := l.news.connection; connection != nil {
 		if now.Sub(l.heard) > deadAfter {
 			connection.drop()
-		} else if now.Sub(l.pinged) > pingEvery {
+		} else if since := now.Sub(l.pinged); since > 3*pingEvery || min(since, now.Sub(l.heard)) > pingEvery {
 			l.pinged = now
 			l.queue(&record.Record{Type: record.Ping})
 		}
