@@ -18,7 +18,7 @@ type layer struct{ name, packages, uses string }
 var layers = []layer{
 	{"command", "cmd cli", "tools launcher process client build model contracts"},
 	{"tests", "e2e localtest webtest", ""},
-	{"tools", "operate replay examples", "launcher client model guest contracts"},
+	{"tools", "operate replay bench examples", "launcher client model guest contracts"},
 	{"launcher", "local", "process client model guest policy contracts"},
 	{"simulator", "sim cmd/simulate", "model node formats policy sandbox guest contracts"},
 	{"process", "server store transport loop pki", "api node policy sandbox guest sockets contracts"},
