@@ -13,25 +13,40 @@ import (
 
 const archiveMagic = "tagalong group 1\n"
 
-// Archive is a group's values, timers and mail, without what ties it to a cluster.
+// MaxArchiveBytes has room for the largest group, and for some megabytes of request records besides.
+const MaxArchiveBytes = call.MaxGroupBytes * 3 / 2
+
+// Archive is a group's values, timers, mail and request records, without what ties it to a cluster.
 type Archive struct {
-	Level call.Level
-	Keys  []Change
+	Level   call.Level
+	Keys    []Change
+	Horizon int64 // as in Requests; it also covers the time-ordered IDs whose records didn't fit
 }
 
 // Code implements wire.Value.
 func (a *Archive) Code(c *wire.Coder) {
 	wire.Uint(c, &a.Level)
 	wire.Slice(c, &a.Keys)
+	wire.Int(c, &a.Horizon)
 }
 
 // Export encodes a state as an archive.
 func Export(header *Header, keys Keys) []byte {
-	a := Archive{Level: header.Level}
+	a := Archive{Level: header.Level, Horizon: header.Requests.Horizon}
 	keys.Scan("", endOfExport, func(key, value []byte) bool {
 		if !bytes.HasPrefix(key, []byte(dueKeys)) {
 			a.Keys = append(a.Keys, Change{Key: string(key), Value: bytes.Clone(value)})
 		}
+		return true
+	})
+	const framing = 16 // at most, for each key
+	room := MaxArchiveBytes - len(archiveMagic) - len(wire.Encode(&a)) - 2*framing
+	keys.Scan(namedKeys, EndOfKeys, func(key, value []byte) bool {
+		if room -= framing + len(key) + len(value); room < 0 {
+			a.Horizon = max(a.Horizon, header.Requests.Newest)
+			return false
+		}
+		a.Keys = append(a.Keys, Change{Key: string(key), Value: bytes.Clone(value)})
 		return true
 	})
 	data := wire.Append([]byte(archiveMagic), &a)
@@ -62,6 +77,9 @@ func exportable(key string, value []byte) bool {
 	case valueKeys, inboxKeys, sentKeys:
 		_, n := binary.Uvarint(value)
 		return n > 0
+	case namedKeys, timedKeys:
+		_, timed := RequestID(key).time()
+		return wire.Decode(value, new(Record)) == nil && timed == strings.HasPrefix(key, timedKeys)
 	case timerKeys:
 		var t Timer
 		return wire.Decode(value, &t) == nil && key == timerKeys+t.Name
@@ -72,8 +90,9 @@ func exportable(key string, value []byte) bool {
 	return false
 }
 
-// Import replaces the draft's values, timers and mail with an archive's.
+// Import replaces the draft's values, timers and mail with an archive's, and adds its request records.
 func (d *Draft) Import(a *Archive, now int64) {
+	d.Header.Requests.Horizon = max(d.Header.Requests.Horizon, a.Horizon)
 	var old []string
 	d.Scan("", endOfExport, func(key, _ []byte) bool {
 		// Letter counts never go back, or other groups would take new letters for repeats.
@@ -98,6 +117,8 @@ func (d *Draft) Import(a *Archive, now int64) {
 			var t Timer
 			wire.MustDecode(ch.Value, &t)
 			d.setTimer(t)
+		case namedKeys, timedKeys:
+			d.adopt(RequestID(ch.Key), ch.Value)
 		case outboxKeys:
 			d.store(ch.Key, ch.Value)
 			d.Header.recheck(now)
@@ -106,5 +127,15 @@ func (d *Draft) Import(a *Archive, now int64) {
 				d.set(ch.Key, ch.Value)
 			}
 		}
+	}
+}
+
+// adopt takes a request's record from an archive. The run that it describes was another group's, so the import stands in for it.
+func (d *Draft) adopt(id RequestID, value []byte) {
+	if _, known := d.Recorded(id); !known {
+		var record Record
+		wire.MustDecode(value, &record)
+		record.Node, record.Epoch, record.Version = d.Header.Stamp.Ballot.Owner, d.Header.Epoch, d.Header.Version+1
+		d.Record(id, record)
 	}
 }
