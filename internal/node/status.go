@@ -33,9 +33,14 @@ func (n *Node) Status() service.Status {
 	counters.Syncs, counters.Verdicts = n.mesh.Syncs, n.mesh.Verdicts
 	return service.Status{
 		Name: n.config.Self.Name, Ready: n.catalog.Ready() && !n.condemned && !n.membersChanged, Isolated: n.mesh.Isolated(),
-		Down: n.mesh.Down(), Awaiting: n.mesh.Awaited(),
+		Down: slices.DeleteFunc(n.mesh.Down(), n.removed), Awaiting: slices.DeleteFunc(n.mesh.Awaited(), n.removed),
 		Seats: n.table.Store.Seats, Owned: n.table.Store.Owned, Resident: int64(n.table.Residents()), Copies: int64(n.copies.Count()),
 		UnderStrength: n.groups.UnderStrength(), InFlight: int64(n.router.InFlight()),
 		RecentMoves: slices.Clone(n.groups.RecentMoves), Counters: counters,
 	}
+}
+
+func (n *Node) removed(name string) bool {
+	m := n.catalog.Member(member.IDOf(name))
+	return m != nil && m.Standing == member.Removed
 }
