@@ -33,7 +33,7 @@ func addCityFlags(cmd *cobra.Command) *cityFlags {
 
 func addMachineFlags(cmd *cobra.Command) *cityFlags {
 	f, flags := addCityFlags(cmd), cmd.Flags()
-	flags.StringSliceVar(&f.machines, "machines", nil, fmt.Sprintf("spread the city over these `HOST[:PORT],...`; each uses PORT (%d) and two more ports per node", local.DefaultPort))
+	flags.StringSliceVar(&f.machines, "machines", nil, fmt.Sprintf("spread the city over these `HOST[:PORT][=KIND],...`; each uses PORT (%d) and two more ports per node", local.DefaultPort))
 	flags.StringVar(&f.secrets, "secrets", "", "with --machines: the `file` that 'tagalong secrets' made")
 	cmd.MarkFlagsRequiredTogether("machines", "secrets")
 	return f

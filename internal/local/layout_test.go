@@ -17,10 +17,14 @@ func TestLayoutKeepsDomainsAndMetrosTogether(t *testing.T) {
 	}
 	var machines []Machine
 	for i := range 60 {
-		machines = append(machines, Machine{strings.Repeat("h", i+1), DefaultPort})
+		machines = append(machines, Machine{Host: strings.Repeat("h", i+1), Port: DefaultPort})
 	}
 	addresses, domains, metros, regionals, nodes := map[string]bool{}, map[string]int{}, map[int]string{}, map[int]int{}, map[int]int{}
-	for _, s := range layOut(c, machines) {
+	slots, err := layOut(c, machines)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, s := range slots {
 		if home, seen := domains[s.Domain]; seen && home != s.machine {
 			t.Errorf("domain %s is on two machines", s.Domain)
 		}
@@ -41,10 +45,25 @@ func TestLayoutKeepsDomainsAndMetrosTogether(t *testing.T) {
 	}
 }
 
+func TestAMachineMayRunOneKindOnly(t *testing.T) {
+	c, err := city.Load("far-demo")
+	if err != nil {
+		t.Fatal(err)
+	}
+	machines := []Machine{{Only: member.Edge}, {Only: member.Regional}, {Only: member.Edge}}
+	slots, err := layOut(c, machines)
+	if err != nil || slices.ContainsFunc(slots, func(s slot) bool { return machines[s.machine].Only != s.Kind }) {
+		t.Errorf("got %v, %v", slots, err)
+	}
+	if _, err := layOut(c, machines[:1]); err == nil {
+		t.Error("the regionals were given no machine")
+	}
+}
+
 func TestParseMachine(t *testing.T) {
 	for text, want := range map[string]Machine{
-		"a.example": {"a.example", DefaultPort}, "a:9000": {"a", 9000}, "::1": {"::1", DefaultPort}, "[::1]:9000": {"::1", 9000},
-		"": {}, "a:": {}, ":9000": {}, "a:70000": {}, "http://a:1": {},
+		"a.example": {"a.example", DefaultPort, ""}, "a:9000=edge": {"a", 9000, member.Edge}, "::1": {"::1", DefaultPort, ""}, "[::1]:9000": {"::1", 9000, ""},
+		"": {}, "a:": {}, "a=cloud": {}, ":9000": {}, "a:70000": {}, "http://a:1": {},
 	} {
 		if got, err := ParseMachine(text); got != want || (err == nil) != (want != Machine{}) {
 			t.Errorf("%q: got %v, %v", text, got, err)

@@ -33,7 +33,7 @@ func ClaimPorts(key string, count int) (_ Machine, release func(), _ error) {
 	err := errors.New("the city is too large for one machine")
 	for try := range choices {
 		first := (int(crc32.ChecksumIEEE([]byte(key))%chunks) + try) % choices
-		m := Machine{loopback, lowestPort + first*chunkPorts}
+		m := Machine{Host: loopback, Port: lowestPort + first*chunkPorts}
 		var held claim
 		if held, err = claimChunks(m, need); err == nil {
 			if err = checkFree(m, count); err == nil {

@@ -136,7 +136,9 @@ func (s *Supervisor) claim(ctx context.Context) (err error) {
 	}
 	s.listen = share.Machines[share.Index]
 	s.listen.Host = cmp.Or(share.Listen, s.listen.Host)
-	s.slots = layOut(c, share.Machines)
+	if s.slots, err = layOut(c, share.Machines); err != nil {
+		return err
+	}
 	for i, slot := range s.slots {
 		if slot.machine == share.Index {
 			s.nodes[slot.Name] = &node{supervisor: s, index: i}
@@ -165,6 +167,10 @@ func describe(c *city.City, slots []slot, machines []Machine, token, placement s
 
 // Attach writes a folder through which this machine can use a cluster that runs on others.
 func Attach(dir string, c *city.City, machines []Machine, token string) error {
+	slots, err := layOut(c, machines)
+	if err != nil {
+		return err
+	}
 	f := folder(dir)
 	if f.has(privateDir, "lock") {
 		return fmt.Errorf("%s holds nodes of its own: give another --dir", dir)
@@ -175,7 +181,7 @@ func Attach(dir string, c *city.City, machines []Machine, token string) error {
 	if err := f.saveCity(c); err != nil {
 		return err
 	}
-	return writeJSON(f.path(clusterFile), describe(c, layOut(c, machines), machines, token, ""))
+	return writeJSON(f.path(clusterFile), describe(c, slots, machines, token, ""))
 }
 
 // prepare makes the switchboard, founds a new cluster, and listens for faults.
