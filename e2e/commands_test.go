@@ -121,9 +121,11 @@ func playerTokens(t *testing.T, c *localtest.Cluster) {
 func groupChores(t *testing.T, c *localtest.Cluster) {
 	file := filepath.Join(t.TempDir(), "red.group")
 	c.Must("create", "score/red", "strict")
-	c.MustCall("e1", "score/red", "add", `{"n":5}`)
+	order := []string{"Idempotency-Key", "order 1"}
+	c.MustCall("e1", "score/red", "add", `{"n":5}`, order...)
 	c.Must("export", "score/red", file)
 	c.Must("import", "score/blue", file)
+	wantJSON(t, c.MustCall("e2", "score/blue", "add", `{"n":5}`, order...), `{"total":5}`)
 	wantJSON(t, c.MustCall("e2", "score/blue", "add", `{"n":1}`), `{"total":6}`)
 	c.Must("delete", "score/red")
 	wantRefusal(t, c.Insist("e1", "score/red", "get", `{}`), 404, "not_found")

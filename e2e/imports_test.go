@@ -27,7 +27,7 @@ var layers = []layer{
 	{"client", "client api/schema api/record", "formats contracts"},
 	{"model", "city trace history check", "contracts"},
 	{"build", "project samples/internal/recipe samples/internal/generate", "sandbox guest"},
-	{"sandbox", "sandbox wasm", "contracts"},
+	{"sandbox", "sandbox wasm quickjs", "contracts"},
 	{"guest", "guest samples", ""},
 	{"formats", "session state wire keyspace", "contracts"},
 	{"policy", "placement", "contracts"},

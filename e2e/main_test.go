@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -120,6 +121,15 @@ func awaitCopy(t *testing.T, c *localtest.Cluster, group, node string) {
 		}
 		return nil
 	})
+}
+
+// keepOnRegionals puts a group where no loss of edges, nor of edges and one regional, can take its majority.
+func keepOnRegionals(t *testing.T, c *localtest.Cluster, group string) {
+	t.Helper()
+	c.Move(group, "r2")
+	if replicas := c.Inspect("r2", group).Replicas; !slices.Equal(slices.Sorted(slices.Values(replicas)), []string{"r1", "r2", "r3"}) {
+		t.Fatalf("%s was moved to r2, and is on %v", group, replicas)
+	}
 }
 
 // awaitHealth waits until every node is ready and every group at full strength.

@@ -193,6 +193,7 @@ func TestACityOnSeveralMachines(t *testing.T) {
 	awaitHealth(c)
 
 	// The founder's machine is replaced by an empty one, which must join and not found.
+	keepOnRegionals(t, c, group)
 	processes[0].Stop(syscall.SIGKILL)
 	wantJSON(t, c.MustCall("e2", group, "add", addOne), `{"count":2}`)
 	p, dir := start(0)

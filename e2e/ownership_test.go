@@ -263,6 +263,7 @@ func retryingHerd(t *testing.T, c *localtest.Cluster) {
 	const clients, groups = 300, 30
 	bystander := startLoad(t, c, "kv/bystander", "e4")
 	bystander.awaitProgress()
+	keepOnRegionals(t, c, "kv/bystander")
 	c.Fault("partition", "e1,e2,r1")
 	var herd sync.WaitGroup
 	for i := range clients {

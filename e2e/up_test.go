@@ -155,6 +155,7 @@ func partitionAndHeal(t *testing.T, c *localtest.Cluster) {
 	wantUnavailable(t, c.Call("e1", group, "count", countIt, within(300)...))
 	wantJSON(t, c.MustCall("e2", group, "add", addOne), `{"count":2}`)
 
+	keepOnRegionals(t, c, group)
 	c.Fault("partition", "e2,e3", "e4")
 	wantJSON(t, c.MustCall("e1", group, "count", countIt), `{"count":2}`)
 	c.Fault("kill", "e4")
