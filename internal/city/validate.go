@@ -12,7 +12,7 @@ import (
 // Limits of a city.
 const (
 	MinRegionals = 3
-	MinMemoryMiB = 64
+	MinMemoryMiB = 128
 	maxDelayMs   = 10_000
 )
 
