@@ -186,7 +186,7 @@ func (sp *spool) push() {
 			return
 		}
 		// The owner asks again if it has missed the last word.
-		sp.final = sp.final && !(p.Final && (failed || sp.committed >= p.Through))
+		sp.final = sp.final && (!p.Final || !failed && sp.committed < p.Through)
 		sp.push()
 	})
 }

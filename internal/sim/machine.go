@@ -127,7 +127,7 @@ func (m *machine) stallDisk() (free func()) {
 	}
 }
 
-func (p *process) alive() bool { return p.machine.process == p }
+func (p *process) alive() bool { return p.process == p }
 
 // post hands the node an event in its next turn.
 func (p *process) post(event func()) {
