@@ -14,6 +14,17 @@ async function inspect(page: Page, query: string) {
   await page.getByRole("button", { name: "Inspect" }).click();
 }
 
+async function timeFrames() {
+  const gaps = [];
+  while (gaps.length < 300) {
+    const before = performance.now();
+    await new Promise(requestAnimationFrame);
+    gaps.push(Math.round(performance.now() - before));
+  }
+  gaps.sort((a, b) => a - b);
+  return { median: gaps[150], p99: gaps[296] };
+}
+
 test("it shows nothing without the admin token, and keeps the token out of the address", async () => {
   const page = await open(`${cluster.url}/console/`);
   for (const [token, cause] of [
@@ -96,11 +107,23 @@ test("it draws 1,240 nodes on a canvas, and each can be pointed at", async () =>
     };
   });
   const page = await open("about:blank");
-  const json = { time: new Date(), budget_ms: 18, nodes, seconds: [], moves: [] };
-  await page.route("**/v1/overview*", (route) => route.fulfill({ json }));
+  await page.route("**/v1/overview*", (route) => {
+    const time = new Date();
+    const moves = Array.from({ length: 200 }, (_, i) => {
+      return {
+        group: { function: "f", group: `g${i}` },
+        at: time,
+        from: `node${6 * i}`,
+        to: `node${6 * i + 39}`,
+        reason: "late",
+      };
+    });
+    return route.fulfill({ json: { time, budget_ms: 18, nodes, seconds: [], moves } });
+  });
   await page.goto(`${cluster.url}/console/#token=${cluster.token}`);
   await textOf(page, "#nodes-up").toBe("1,240 of 1,240");
-  expect(await page.locator("*").count()).toBeLessThan(200);
+  expect(await page.locator("*").count()).toBeLessThan(400);
+  console.info("ms between frames:", await page.evaluate(timeFrames));
   await page.getByRole("button", { name: "m1" }).click();
   await page.locator("#traffic").click();
   await textOf(page, "#facts").toContain("edge in m1");
