@@ -1,0 +1,3 @@
+module tagalong/experiments/placement-model
+
+go 1.26.0

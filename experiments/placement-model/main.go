@@ -1,0 +1,99 @@
+// Command placement-model plays replay's own players and outages against real Planners, with arithmetic in place of nodes.
+// A five-minute town takes seconds. README.md says what it assumes.
+package main
+
+import (
+	"flag"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"time"
+
+	"tagalong/internal/city"
+	"tagalong/internal/placement"
+	"tagalong/internal/replay/game"
+	"tagalong/internal/replay/outage"
+)
+
+var (
+	cityName = flag.String("city", "far-town", "a built-in city")
+	scenario = flag.String("scenario", "commute", "commute, flaky or dither")
+	policies = flag.String("policies", "follow", "a list of follow, static, regional, greedy and oracle")
+	seed     = flag.Uint64("seed", 1, "the first seed")
+	seeds    = flag.Int("seeds", 4, "how many seeds to pool")
+	players  = flag.Int("players", 20_000, "a sample of the city's players; counts are scaled up to all of them")
+	mixed    = flag.Bool("mixed", false, "edges of mixed sizes")
+	toRegion = flag.Float64("edge-to-regional", 0, "replaces the city's round trip, in ms")
+	perSec   = flag.Float64("rate", 0.15, "calls a second by a mean player")
+	outShare = flag.Float64("out", 0.02, "the share of edges out in commute")
+	detect   = flag.Duration("detect", 100*time.Millisecond, "how long an outage goes unnoticed")
+	noise    = flag.Float64("noise", 0.3, "the mean of an exponential delay added to each call, in ms")
+	standby  = flag.String("standby", "nearest", "a client's second entry: nearest (by round trip), or other (nearest in another domain)")
+	takeover = flag.String("takeover", "eager", "eager (every group of a silent owner), or lazy (only those called, inside the call)")
+	giveBack = flag.Bool("give-back", false, "hand a group back to its owner two seconds after an outage")
+	approach = flag.String("approach", "all", "the groups that a client announces itself to: all, inventory (and shared groups), or none")
+	sweep    = flag.Bool("sweep", false, "a second into an outage, owners call Decide on groups that were called in the last minute")
+	feeder   = flag.Bool("feeder", false, "a team's write is acknowledged by its entry and a buddy")
+	stale    = flag.Bool("stale-routes", false, "a client learns of a move only from its next reply")
+	verbose  = flag.Bool("v", false, "list the causes of misses and moves")
+)
+
+func main() {
+	flag.Parse()
+	spec, ok := city.Named(*cityName)
+	if !ok {
+		log.Fatalf("unknown city %q", *cityName)
+	}
+	spec.Mixed = *mixed
+	if *toRegion > 0 {
+		spec.RoundTrips.EdgeToRegional = *toRegion
+	}
+	c, err := spec.Generate()
+	if err != nil {
+		log.Fatal(err)
+	}
+	cfg, everyone := game.Config{Players: *players, Duration: 5 * time.Minute, Commuters: 0.2, Speedup: 6}, 100_000
+	if spec.Edges >= 1200 {
+		cfg.Duration, cfg.Commuters, cfg.Speedup, everyone = 10*time.Minute, 0.05, 3, 4_000_000
+	}
+	if *scenario == "flaky" {
+		cfg.Commuters = 0
+	}
+	cfg.Rate = *perSec * float64(cfg.Players)
+	for name := range strings.SplitSeq(*policies, ",") {
+		scores := make([]score, *seeds)
+		var runs sync.WaitGroup
+		for i := range scores {
+			cfg := cfg
+			cfg.Seed = *seed + uint64(i)
+			runs.Go(func() { scores[i] = run(c, cfg, name) })
+		}
+		runs.Wait()
+		for _, s := range scores[1:] {
+			scores[0].merge(s)
+		}
+		fmt.Printf("%-8s %s\n", name, scores[0].summary(float64(everyone)/float64(cfg.Players)))
+	}
+}
+
+func run(c *city.City, cfg game.Config, name string) score {
+	var faults outage.Plan
+	if *scenario == "dither" {
+		cfg.Movement = game.Dithering
+	} else if *outShare > 0 {
+		faults = outage.Flaky(rand.New(rand.NewPCG(cfg.Seed, 7)), c.Nodes, *outShare, time.Second, 30*time.Second, cfg.Duration)
+	}
+	world, err := game.NewWorld(cfg, c)
+	if err != nil {
+		log.Fatal(err)
+	}
+	policy, err := placement.ParsePolicy(strings.Replace(name, "oracle", "static", 1))
+	if err != nil {
+		log.Fatal(err)
+	}
+	m := newModel(newNetwork(c, faults, policy, cfg.Seed), world, name == "oracle")
+	m.play()
+	return m.score
+}
