@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -33,33 +32,28 @@ type Options struct {
 
 // engine is Pebble, and the handling of its failures.
 type engine struct {
-	db    *pebble.DB
-	files *files
-	fail  func(error)
-	log   *slog.Logger
+	db     *pebble.DB
+	files  *files
+	fail   func(error)
+	logger *slog.Logger
 }
 
-func openEngine(opts Options) (*engine, error) {
-	e := &engine{files: newFiles(opts.FS), fail: opts.Fail, log: opts.Log}
-	exists, err := checkFormat(e.files, opts.Dir)
-	if err != nil {
-		return nil, err
+// openEngine also gives the format that it found, or zero for a new store.
+func openEngine(opts Options, memory int64) (e *engine, version int, err error) {
+	e = &engine{files: newFiles(opts.FS), fail: opts.Fail, logger: opts.Log}
+	if version, err = readFormat(e.files, opts.Dir); err != nil {
+		return nil, 0, err
 	}
-	options := e.pebbleOptions(opts.MemoryBytes)
-	options.ErrorIfNotExists = exists
-	if e.db, err = pebble.Open(opts.Dir, options); err != nil {
-		// Opening to read writes nothing, so a full disk can't be why that fails too.
-		if options.ReadOnly = true; exists && isDamage(err) && isDamage(tryOpen(opts.Dir, options)) {
-			return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
-		}
-		return nil, fmt.Errorf("open the store in %s: %w", opts.Dir, err)
+	options := e.pebbleOptions(memory)
+	options.ErrorIfNotExists = version > 0
+	if e.db, err = pebble.Open(opts.Dir, options); err == nil {
+		return e, version, nil
 	}
-	if !exists {
-		if err := writeFormat(e.files, opts.Dir); err != nil {
-			return nil, errors.Join(err, e.db.Close())
-		}
+	// Opening to read writes nothing, so a full disk can't be why that fails too.
+	if options.ReadOnly = true; version > 0 && isDamage(err) && isDamage(tryOpen(opts.Dir, options)) {
+		return nil, 0, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
-	return e, nil
+	return nil, 0, fmt.Errorf("open the store in %s: %w", opts.Dir, err)
 }
 
 func tryOpen(dir string, options *pebble.Options) error {
@@ -83,7 +77,7 @@ func (e *engine) pebbleOptions(memory int64) *pebble.Options {
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		CacheSize:          memory, // Pebble counts its memtables against the cache
 		MemTableSize:       uint64(min(max(memory/8, 1<<20), 16<<20)),
-		// Stopping writes would stop the node's turns, so compaction may fall far behind first.
+		// Stopping writes would in the end stop the node's turns, so compaction may fall far behind first.
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       100,
 		MaxOpenFiles:                500,
@@ -97,22 +91,46 @@ func (e *engine) pebbleOptions(memory int64) *pebble.Options {
 	return options
 }
 
-func (e *engine) scan(iter *pebble.Iterator, from, to []byte, visit func(key, value []byte) bool) {
-	if bytes.Compare(from, to) >= 0 {
-		return
+// commit puts a layer in Pebble, and with it the mark from which the log holds what came later.
+func (e *engine) commit(l *layer, from mark) error {
+	batch := e.db.NewBatchWithSize(l.bytes + 64)
+	// A batch without an index fails only in Commit.
+	for _, gap := range l.gaps {
+		_ = batch.DeleteRange([]byte(gap.from), []byte(gap.to), nil)
 	}
-	iter.SetBounds(from, to)
-	for ok := iter.First(); ok; ok = iter.Next() {
-		value, err := iter.ValueAndErr()
-		e.check(err)
-		if !visit(iter.Key(), value) {
-			return
+	_ = batch.Set(markKey, from.encode(), nil)
+	for key, value := range l.keys.Scan {
+		if value == nil {
+			_ = batch.Delete(asBytes(key), nil)
+		} else {
+			_ = batch.Set(asBytes(key), value, nil)
 		}
 	}
-	e.check(iter.Error())
+	if err := batch.Commit(pebble.Sync); err != nil {
+		return err
+	}
+	return batch.Close()
 }
 
-func (e *engine) close() error { return e.db.Close() }
+// recover commits what the log holds beyond Pebble, and starts the log afresh so that nothing follows a torn record.
+func (e *engine) recover(l *log, logged bool) error {
+	replayed := &layer{}
+	if logged {
+		stored, closer, err := e.db.Get(markKey)
+		if errors.Is(err, pebble.ErrNotFound) {
+			return fmt.Errorf("%w: its place in the log is lost", ErrDamaged)
+		}
+		e.check(err)
+		from, err := decodeMark(stored)
+		if err := errors.Join(err, closer.Close()); err != nil {
+			return err
+		}
+		if err := l.replay(from, replayed); err != nil {
+			return err
+		}
+	}
+	return e.commit(replayed, l.mark)
+}
 
 func (e *engine) check(err error) {
 	if err != nil {
@@ -135,7 +153,7 @@ func (e *engine) stop(err error) {
 func (e *engine) Infof(string, ...any) {}
 
 func (e *engine) Errorf(format string, args ...any) {
-	e.log.Error("store: " + strings.TrimSpace(fmt.Sprintf(format, args...)))
+	e.logger.Error("store: " + strings.TrimSpace(fmt.Sprintf(format, args...)))
 }
 
 func (e *engine) Fatalf(format string, args ...any) { e.stop(fmt.Errorf(format, args...)) }

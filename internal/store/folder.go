@@ -15,36 +15,36 @@ import (
 )
 
 const (
-	formatVersion = 1
-	formatFile    = "FORMAT"
-	formatLine    = "tagalong store %d\n"
-	keptAside     = 3
+	formatVersion     = 2
+	firstLoggedFormat = 2 // format 1 was Pebble alone
+	formatFile        = "FORMAT"
+	formatLine        = "tagalong store %d\n"
+	keptAside         = 3
 )
 
-// checkFormat reports whether dir holds a store. The format file is written last when a store is made.
-func checkFormat(files vfs.FS, dir string) (exists bool, err error) {
+// readFormat gives the format of the store in dir, or zero if there is none. The format file is written last when a store is made.
+func readFormat(files vfs.FS, dir string) (version int, err error) {
 	file, err := files.Open(files.PathJoin(dir, formatFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		if names, _ := files.List(dir); len(names) > 0 {
-			return false, fmt.Errorf("%w: %s has no %s file", ErrDamaged, dir, formatFile)
+			return 0, fmt.Errorf("%w: %s has no %s file", ErrDamaged, dir, formatFile)
 		}
-		return false, nil
+		return 0, nil
 	}
 	if err != nil {
-		return false, err
+		return 0, err
 	}
 	text, err := io.ReadAll(io.LimitReader(file, 100))
 	if err := errors.Join(err, file.Close()); err != nil {
-		return false, err
+		return 0, err
 	}
-	var version int
-	if _, err := fmt.Sscanf(string(text), formatLine, &version); err != nil {
-		return false, fmt.Errorf("%w: the %s file in %s holds %q", ErrDamaged, formatFile, dir, text)
+	if _, err := fmt.Sscanf(string(text), formatLine, &version); err != nil || version < 1 {
+		return 0, fmt.Errorf("%w: the %s file in %s holds %q", ErrDamaged, formatFile, dir, text)
 	}
 	if version > formatVersion {
-		return false, fmt.Errorf("the store in %s has format %d, and this program reads up to %d: run a newer tagalong", dir, version, formatVersion)
+		return 0, fmt.Errorf("the store in %s has format %d, and this program reads up to %d: run a newer tagalong", dir, version, formatVersion)
 	}
-	return true, nil
+	return version, nil
 }
 
 func writeFormat(files vfs.FS, dir string) error {

@@ -1,168 +1,194 @@
-// Package store is a node's env.Disk, on Pebble.
+// Package store is a node's env.Disk: a log of its own and a write-back layer, in front of Pebble.
+//
+// A write goes into the newest layer, in memory, and into the next record of the log. A sync writes that record, which
+// is one write to the disk and no work for Pebble. When a layer or a log file is full, both are retired: the layer is
+// committed to Pebble in the background, with each key once however often it was rewritten, and with the place in the
+// log from which a restart is to replay.
 package store
 
 import (
-	"bytes"
 	"errors"
-	"io"
 	"sync"
-
-	"github.com/cockroachdb/pebble/v2"
+	"time"
 
 	"tagalong/internal/env"
 )
 
-// maxBatchBytes is how much unsynced writing may gather before it goes to Pebble anyway.
-const maxBatchBytes = 256 << 10
+const (
+	// maxUnloggedBytes is how much may gather with no Sync before it is logged anyway.
+	maxUnloggedBytes = 256 << 10
+	// overrun is how many times its share a layer may take, while the disk is behind, before turns wait for the disk.
+	overrun = 3
+	// minLogLife is how long a log file should last. One that fills sooner is made larger.
+	minLogLife = 5 * time.Second
+)
 
-// Store is an env.Disk. The writes of whole turns gather in a batch, which Pebble commits atomically at the next Sync.
+// Store is an env.Disk. Keys start with a byte other than zero.
 type Store struct {
-	*engine
-	post   func(func())
-	batch  *pebble.Batch
-	value  io.Closer // of the last Get
-	onSync func()
-	syncs  chan syncRequest
-	closed chan struct{}
-	open   sync.Map // of snapshots
-}
+	view
+	post       func(func())
+	layerBytes int
+	snapshots  sync.Map
 
-type syncRequest struct {
-	batch *pebble.Batch
-	done  func()
+	log      *log
+	unlogged changes
+	wanted   func() // the Sync that no write covers yet
+	writing  bool
+	covered  func() // the Sync that the write in flight covers
+
+	layerBorn time.Time
+	retired   chan struct{} // closed when the older layer is in Pebble; nil if there is none
 }
 
 // Open opens the store in opts.Dir, or makes an empty one. See ErrDamaged.
 func Open(opts Options) (*Store, error) {
-	e, err := openEngine(opts)
+	s := &Store{post: opts.Post, layerBytes: int(min(max(opts.MemoryBytes/16, 256<<10), 16<<20)), layerBorn: time.Now()}
+	e, version, err := openEngine(opts, opts.MemoryBytes-4*int64(s.layerBytes))
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{engine: e, post: opts.Post, batch: e.db.NewIndexedBatch(), syncs: make(chan syncRequest, 1), closed: make(chan struct{})}
-	go s.awaitSyncs()
+	if s.log, err = openLog(e.files, opts.Dir, version >= firstLoggedFormat, func() { s.post(s.reap) }); err != nil {
+		return nil, errors.Join(err, e.db.Close())
+	}
+	if err = e.recover(s.log, version >= firstLoggedFormat); err == nil && version < formatVersion {
+		err = writeFormat(e.files, opts.Dir)
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.log.close(), e.db.Close())
+	}
+	s.view = e.newView(&layer{})
 	return s, nil
 }
 
-// Get reads one key.
-func (s *Store) Get(key []byte) ([]byte, bool) {
-	last := s.value
-	value, closer, err := s.batch.Get(key)
-	s.value = closer
-	if last != nil {
-		s.check(last.Close())
-	}
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, false
-	}
-	s.check(err)
-	return value, true
-}
-
-func (s *Store) release() {
-	if s.value != nil {
-		s.check(s.value.Close())
-		s.value = nil
-	}
-}
-
-// Scan visits from <= key < to in order.
-func (s *Store) Scan(from, to []byte, visit func(key, value []byte) bool) {
-	iter, err := s.batch.NewIter(nil)
-	s.check(err)
-	s.scan(iter, from, to, visit)
-	s.check(iter.Close())
-}
-
 // Set writes one key.
-func (s *Store) Set(key, value []byte) { s.check(s.batch.Set(key, value, nil)) }
+func (s *Store) Set(key, value []byte) { s.change(opSet, key, value) }
 
 // Delete removes one key.
-func (s *Store) Delete(key []byte) { s.check(s.batch.Delete(key, nil)) }
+func (s *Store) Delete(key []byte) { s.change(opDelete, key, nil) }
 
 // DeleteRange removes from <= key < to.
 func (s *Store) DeleteRange(from, to []byte) {
-	if bytes.Compare(from, to) < 0 {
-		s.check(s.batch.DeleteRange(from, to, nil))
+	if from = afterMark(from); string(from) < string(to) {
+		s.change(opDeleteRange, from, to)
 	}
+}
+
+func (s *Store) change(op op, key, value []byte) {
+	if isReserved(key) {
+		panic("store: a key must start with a byte other than zero")
+	}
+	s.unlogged = s.unlogged.add(op, key, value)
+	s.layers[0].apply(op, key, value)
 }
 
 // Sync has done called once all writes up to the end of this turn are durable.
-func (s *Store) Sync(done func()) { s.onSync = done }
+func (s *Store) Sync(done func()) { s.wanted = done }
 
-// EndTurn starts the sync that the turn asked for.
+// EndTurn starts the writing that is due. It waits only if the disk has fallen far behind.
 func (s *Store) EndTurn() {
-	s.release()
-	switch {
-	case s.onSync != nil:
-		s.check(s.batch.LogData(nil, nil)) // Pebble doesn't sync for an empty batch
-		s.check(s.db.ApplyNoSyncWait(s.batch, pebble.Sync))
-		s.syncs <- syncRequest{s.batch, s.onSync}
-		s.onSync = nil
-	case s.batch.Len() > maxBatchBytes:
-		s.check(s.batch.Commit(pebble.NoSync))
-		s.check(s.batch.Close())
-	default:
+	newest := s.layers[0]
+	swamped := max(newest.bytes, len(s.unlogged)) > overrun*s.layerBytes || s.log.offset > 2*maxLogBytes
+	if swamped {
+		if done := s.endWrite(true); done != nil {
+			go s.post(done)
+		}
+	}
+	s.endRetirement(swamped)
+	s.refresh()
+	full := s.retired == nil && (newest.bytes > s.layerBytes || s.log.isFull(len(s.unlogged)))
+	if s.writing || s.wanted == nil && !full && len(s.unlogged) < maxUnloggedBytes {
 		return
 	}
-	s.batch = s.db.NewIndexedBatch()
+	s.startWrite()
+	if full {
+		s.retire()
+	}
 }
 
-func (s *Store) awaitSyncs() {
-	defer close(s.closed)
-	for request := range s.syncs {
-		s.check(request.batch.SyncWait())
-		s.check(request.batch.Close())
-		s.post(request.done)
+func (s *Store) startWrite() {
+	s.log.append(s.unlogged)
+	s.writing, s.covered, s.wanted = true, s.wanted, nil
+	if s.unlogged = s.unlogged[:0]; cap(s.unlogged) > keptBufferBytes {
+		s.unlogged = nil
+	}
+}
+
+// endWrite gives the callback that is due, if the write in flight has ended and has one.
+func (s *Store) endWrite(wait bool) (done func()) {
+	if !s.writing {
+		return nil
+	}
+	ended, err := s.log.writer.ended(wait)
+	if s.check(err); !ended {
+		return nil
+	}
+	done, s.writing, s.covered = s.covered, false, nil
+	return done
+}
+
+func (s *Store) reap() {
+	if done := s.endWrite(false); done != nil {
+		done()
+	}
+}
+
+// retire starts a new layer and log file. All that the old layer holds must be in the log.
+func (s *Store) retire() {
+	old, tooSmall := s.layers[0], s.log.isFull(0) && time.Since(s.layerBorn) < minLogLife
+	file := s.log.switchFiles()
+	mark, retired := s.log.mark, make(chan struct{})
+	s.layers, s.layerBorn, s.retired = []*layer{{}, old}, time.Now(), retired
+	go func() {
+		s.check(s.commit(old, mark))
+		if tooSmall {
+			s.check(file.grow())
+		}
+		close(retired)
+	}()
+}
+
+func (s *Store) endRetirement(wait bool) {
+	if s.retired == nil {
+		return
+	}
+	if wait {
+		<-s.retired
+	}
+	select {
+	case <-s.retired:
+		s.closeIter()
+		s.iter, s.layers, s.retired = s.newIter(), []*layer{s.layers[0]}, nil
+	default:
 	}
 }
 
 // Close makes all writes durable, and closes open snapshots. Nothing may be using the store, or use it later.
 func (s *Store) Close() error {
-	s.release()
-	close(s.syncs)
-	<-s.closed
-	for open := range s.open.Range {
+	s.endWrite(true)
+	s.startWrite()
+	s.endWrite(true)
+	s.endRetirement(true)
+	for open := range s.snapshots.Range {
 		open.(*snapshot).Close()
 	}
-	return errors.Join(s.batch.Commit(pebble.Sync), s.batch.Close(), s.close())
+	s.closeIter()
+	return errors.Join(s.log.close(), s.db.Close())
 }
 
 // Snapshot freezes the store as it is, in mid-turn.
 func (s *Store) Snapshot() env.Snapshot {
-	batch := s.db.NewIndexedBatch()
-	s.check(batch.Apply(s.batch, nil))
-	iter, err := batch.NewIter(nil)
-	s.check(err)
-	frozen := &snapshot{s.engine, batch, iter, &s.open}
-	s.open.Store(frozen, nil)
+	frozen := &snapshot{s.newView(append([]*layer{s.layers[0].copy()}, s.layers[1:]...)...), &s.snapshots}
+	s.snapshots.Store(frozen, nil)
 	return frozen
 }
 
-// snapshot is an iterator, which Pebble freezes, over a copy of the writes that Pebble hasn't been given yet.
 type snapshot struct {
-	*engine
-	batch *pebble.Batch
-	iter  *pebble.Iterator
-	open  *sync.Map
-}
-
-func (s *snapshot) Get(key []byte) ([]byte, bool) {
-	s.iter.SetBounds(nil, nil)
-	if !s.iter.SeekPrefixGE(key) {
-		s.check(s.iter.Error())
-		return nil, false
-	}
-	value, err := s.iter.ValueAndErr()
-	s.check(err)
-	return value, true
-}
-
-func (s *snapshot) Scan(from, to []byte, visit func(key, value []byte) bool) {
-	s.scan(s.iter, from, to, visit)
+	view
+	open *sync.Map
 }
 
 func (s *snapshot) Close() {
 	if _, open := s.open.LoadAndDelete(s); open {
-		s.check(errors.Join(s.iter.Close(), s.batch.Close()))
+		s.closeIter()
 	}
 }

@@ -21,6 +21,8 @@ import (
 	"tagalong/internal/env"
 )
 
+var rigMemory int64 = 4 << 20
+
 // rig drives a store as a node's host does.
 type rig struct {
 	*Store
@@ -29,10 +31,10 @@ type rig struct {
 }
 
 func tryRig(files vfs.FS, dir string) (*rig, error) {
-	r := &rig{posted: make(chan func(), 1), failed: make(chan error, 1)}
+	r := &rig{posted: make(chan func(), 1<<16), failed: make(chan error, 1)}
 	err := r.try(func() (err error) {
 		r.Store, err = Open(Options{
-			Dir: dir, FS: files, MemoryBytes: 8 << 20, Log: slog.New(slog.DiscardHandler),
+			Dir: dir, FS: files, MemoryBytes: rigMemory, Log: slog.New(slog.DiscardHandler),
 			Post: func(f func()) { r.posted <- f }, Fail: func(err error) { r.failed <- err },
 		})
 		return err
@@ -62,9 +64,11 @@ func (r *rig) try(work func() error) error {
 }
 
 func (r *rig) sync() {
-	r.Sync(func() {})
-	r.EndTurn()
-	(<-r.posted)()
+	synced := false
+	r.Sync(func() { synced = true })
+	for r.EndTurn(); !synced; r.EndTurn() {
+		(<-r.posted)()
+	}
 }
 
 func (r *rig) mustClose(t testing.TB) {
@@ -173,7 +177,7 @@ func TestAPowerCutKeepsWholeTurnsAndEverySyncedOne(t *testing.T) {
 					syncing = len(turns) - 1
 					s.Sync(func() { turns, syncing = turns[syncing:], -1 })
 				}
-				if s.EndTurn(); syncing >= 0 && r.IntN(3) == 0 {
+				if s.EndTurn(); s.writing && r.IntN(3) == 0 {
 					(<-s.posted)()
 				}
 			}
@@ -275,6 +279,8 @@ func TestDamageIsReportedAndNeverRead(t *testing.T) {
 		{"short tables", "*.sst", garble},
 		{"missing manifest", "MANIFEST-*", os.Remove},
 		{"missing marker", "marker.manifest*", os.Remove},
+		{"missing log", "LOG-1", os.Remove},
+		{"short log", "LOG-0", garble},
 		{"garbled format", formatFile, garble},
 		{"missing format", formatFile, os.Remove},
 		{"garbled everything", "*", garble},

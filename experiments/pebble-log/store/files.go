@@ -1,0 +1,75 @@
+package store
+
+import (
+	"io"
+	"os"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+// files is the file system as a store uses it: what it makes is private, and after a failure it changes no name,
+// because a new store may by then have taken the folder's place.
+type files struct {
+	vfs.FS
+	real bool
+
+	mu     sync.RWMutex
+	frozen bool
+}
+
+func newFiles(base vfs.FS) *files {
+	if base == nil {
+		return &files{FS: vfs.Default, real: true}
+	}
+	return &files{FS: base}
+}
+
+// freeze reports whether it was the first to do so.
+func (f *files) freeze() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	first := !f.frozen
+	f.frozen = true
+	return first
+}
+
+// enter never returns once the files are frozen.
+func (f *files) enter() (leave func()) {
+	f.mu.RLock()
+	if f.frozen {
+		f.mu.RUnlock()
+		select {}
+	}
+	return f.mu.RUnlock
+}
+
+func (f *files) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	defer f.enter()()
+	file, err := f.FS.Create(name, category)
+	if err == nil && f.real {
+		_ = unix.Fchmod(int(file.Fd()), 0o600) // the folder is private in any case
+	}
+	return file, err
+}
+
+func (f *files) MkdirAll(dir string, _ os.FileMode) error { return f.FS.MkdirAll(dir, 0o700) }
+
+func (f *files) Remove(name string) error {
+	defer f.enter()()
+	return f.FS.Remove(name)
+}
+
+func (f *files) Rename(from, to string) error {
+	defer f.enter()()
+	return f.FS.Rename(from, to)
+}
+
+func (f *files) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	defer f.enter()()
+	return f.FS.ReuseForWrite(from, to, category)
+}
+
+// Lock does nothing: the node locks its whole folder, and a failed store could never let go.
+func (f *files) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }

@@ -1,0 +1,118 @@
+package store
+
+import (
+	"io"
+	"os"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// asyncIO writes through Linux's native AIO, and hears of the end through an eventfd in Go's poller. That is one
+// wake-up, where a thread that blocks in a write costs several, and keeps the runtime's monitor thread polling.
+type asyncIO struct {
+	context uintptr
+	fds     []int // opened so that a write is durable when it ends
+	eventFD int
+	events  *os.File
+
+	data     []byte // in flight
+	request  iocb
+	requests [1]*iocb
+	result   ioEvent
+}
+
+// iocb and ioEvent are those of linux/aio_abi.h.
+type iocb struct {
+	_, _          uint64
+	opcode        uint16
+	_             int16
+	fd            uint32
+	buffer, bytes uint64
+	offset        int64
+	_             uint64
+	flags, resFD  uint32
+}
+
+type ioEvent struct {
+	_, _      uint64
+	result, _ int64
+}
+
+const (
+	iocbCmdPwrite = 1
+	iocbFlagResFD = 1
+)
+
+// newAsyncIO gives nil if the kernel has no AIO to spare, or the file system no direct I/O.
+func newAsyncIO(files [2]*logFile, wake func()) *asyncIO {
+	a := &asyncIO{}
+	if a.open(files, wake) != nil {
+		a.close()
+		return nil
+	}
+	return a
+}
+
+func (a *asyncIO) open(files [2]*logFile, wake func()) (err error) {
+	for _, file := range files {
+		fd, err := unix.Open(file.path, unix.O_WRONLY|unix.O_DIRECT|unix.O_DSYNC|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return err
+		}
+		a.fds = append(a.fds, fd)
+	}
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&a.context)), 0); errno != 0 {
+		return errno
+	}
+	if a.eventFD, err = unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC); err != nil {
+		return err
+	}
+	a.events, a.requests[0] = os.NewFile(uintptr(a.eventFD), "log writes"), &a.request
+	raw, err := a.events.SyscallConn()
+	if err != nil {
+		return err
+	}
+	// The poller is edge-triggered and each signal is an edge, so the counter need never be read.
+	go func() { _ = raw.Read(func(uintptr) bool { wake(); return false }) }()
+	return nil
+}
+
+// submit reports whether the kernel took the write. If it didn't, an ordinary write does the work or meets the error.
+func (a *asyncIO) submit(file int, data []byte, offset int64) bool {
+	a.data, a.request = data, iocb{
+		opcode: iocbCmdPwrite, fd: uint32(a.fds[file]), flags: iocbFlagResFD, resFD: uint32(a.eventFD),
+		buffer: uint64(uintptr(unsafe.Pointer(&data[0]))), bytes: uint64(len(data)), offset: offset,
+	}
+	_, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, a.context, 1, uintptr(unsafe.Pointer(&a.requests)))
+	return errno == 0
+}
+
+func (a *asyncIO) reap(wait bool) (ended bool, err error) {
+	n, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, a.context, 0, 1, uintptr(unsafe.Pointer(&a.result)), 0, 0)
+	for wait && n == 0 || errno == unix.EINTR {
+		n, _, errno = unix.Syscall6(unix.SYS_IO_GETEVENTS, a.context, 1, 1, uintptr(unsafe.Pointer(&a.result)), 0, 0)
+	}
+	switch {
+	case errno != 0:
+		err = errno
+	case n == 0:
+		return false, nil
+	case a.result.result < 0:
+		err = unix.Errno(-a.result.result)
+	case a.result.result != int64(len(a.data)):
+		err = io.ErrShortWrite
+	}
+	return true, os.NewSyscallError("write the log", err)
+}
+
+// close doesn't wait: ending a context takes tens of milliseconds, and the eventfd's goroutine may be this one.
+func (a *asyncIO) close() {
+	for _, fd := range a.fds {
+		_ = unix.Close(fd)
+	}
+	go func() {
+		_ = a.events.Close()
+		_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, a.context, 0, 0)
+	}()
+}

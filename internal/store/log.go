@@ -1,0 +1,194 @@
+package store
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"unsafe"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// A record starts on a block, so a torn write can't harm an earlier one.
+	blockBytes        = 4096
+	recordHeaderBytes = 12
+	minLogBytes       = 1 << 20
+	maxLogBytes       = 32 << 20 // bounds the time that a restart takes
+	keptBufferBytes   = 512 << 10
+)
+
+// log is two files, filled in turn. They are written in place, so a sync has no metadata to wait for.
+//
+// A record is a hash, a length and changes. Its hash covers the hash of the record before it, back to a random one,
+// so the log ends at the first record that is torn or left from an earlier pass, and nothing can follow a hole.
+type log struct {
+	files  [2]*logFile
+	writer *writer
+	mark         // of the next record
+	offset int64 // of the next record
+	buffer []byte
+}
+
+// mark says which file a run of records starts, and the hash before them.
+type mark struct {
+	file int
+	hash uint64
+}
+
+func (m mark) encode() []byte { return binary.LittleEndian.AppendUint64([]byte{byte(m.file)}, m.hash) }
+
+func decodeMark(b []byte) (mark, error) {
+	if len(b) != 9 || b[0] > 1 {
+		return mark{}, fmt.Errorf("%w: its place in the log is %x", ErrDamaged, b)
+	}
+	return mark{int(b[0]), binary.LittleEndian.Uint64(b[1:])}, nil
+}
+
+type logFile struct {
+	vfs.File
+	path string
+	size int64
+}
+
+// openLog opens the log's files, or makes them. It calls wake, on another goroutine, when a write may have ended.
+func openLog(files *files, dir string, exists bool, wake func()) (l *log, err error) {
+	l = &log{mark: mark{hash: rand.Uint64()}}
+	for i := range l.files {
+		if l.files[i], err = openLogFile(files, files.PathJoin(dir, fmt.Sprint("LOG-", i)), exists); err != nil {
+			return nil, errors.Join(err, l.close())
+		}
+	}
+	if !exists {
+		if err := syncDir(files, dir); err != nil {
+			return nil, errors.Join(err, l.close())
+		}
+	}
+	l.writer = newWriter(l.files, files.real, wake)
+	return l, nil
+}
+
+func openLogFile(files *files, path string, exists bool) (f *logFile, err error) {
+	f = &logFile{path: path}
+	if !exists {
+		if f.File, err = files.Create(path, vfs.WriteCategoryUnspecified); err != nil {
+			return nil, err
+		}
+		return f, f.grow()
+	}
+	info, err := files.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() < minLogBytes {
+		return nil, fmt.Errorf("%w: %s is missing or cut short", ErrDamaged, path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	f.size = info.Size() / blockBytes * blockBytes
+	if f.File, err = files.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+// grow doubles an idle file. It writes zeros, since the first write to space that is only reserved changes metadata.
+func (f *logFile) grow() error {
+	zeros := make([]byte, 256<<10)
+	for size := min(max(2*f.size, minLogBytes), maxLogBytes); f.size < size; f.size += int64(len(zeros)) {
+		if _, err := f.WriteAt(zeros, f.size); err != nil {
+			return err
+		}
+	}
+	return f.SyncData()
+}
+
+func recordBytes(changes int) int {
+	return (recordHeaderBytes + changes + blockBytes - 1) / blockBytes * blockBytes
+}
+
+// isFull reports whether a record of so many bytes of changes would be the last that is sure to fit in the file.
+func (l *log) isFull(changes int) bool {
+	return l.offset+int64(recordBytes(changes))+maxUnloggedBytes/2 > l.files[l.file].size
+}
+
+// append starts the write of a record. The last must have ended.
+func (l *log) append(c changes) {
+	size := recordBytes(len(c))
+	if cap(l.buffer) < size || cap(l.buffer) > keptBufferBytes {
+		l.buffer = alignedBytes(size + size/4)
+	}
+	record := l.buffer[:size]
+	binary.LittleEndian.PutUint32(record[8:], uint32(len(c)))
+	clear(record[recordHeaderBytes+copy(record[recordHeaderBytes:], c):])
+	l.hash = seal(record[:recordHeaderBytes+len(c)], l.hash)
+	l.writer.start(l.file, record, l.offset, l.offset+int64(size) <= l.files[l.file].size)
+	l.offset += int64(size)
+}
+
+// seal gives a record the hash that it has if it follows the one with the previous hash.
+func seal(record []byte, previous uint64) uint64 {
+	binary.LittleEndian.PutUint64(record, previous)
+	hash := xxhash.Sum64(record)
+	binary.LittleEndian.PutUint64(record, hash)
+	return hash
+}
+
+func alignedBytes(size int) []byte {
+	b := make([]byte, size+blockBytes)
+	return b[-uintptr(unsafe.Pointer(&b[0]))%blockBytes:]
+}
+
+// switchFiles goes on in the other file, and gives the one that it leaves.
+func (l *log) switchFiles() *logFile {
+	left := l.files[l.file]
+	l.file, l.offset = 1-l.file, 0
+	return left
+}
+
+// replay applies the records that follow a mark, which go on in the other file if Pebble had yet to take their layer.
+func (l *log) replay(from mark, into *layer) error {
+	hash := from.hash
+	for _, file := range []*logFile{l.files[from.file], l.files[1-from.file]} {
+		reader := bufio.NewReaderSize(io.NewSectionReader(file, 0, file.size), 256<<10)
+		var record []byte
+		for left := file.size; left > 0; left -= int64(len(record)) {
+			header, err := reader.Peek(recordHeaderBytes)
+			if err != nil {
+				return err
+			}
+			claimed, length := binary.LittleEndian.Uint64(header), int(binary.LittleEndian.Uint32(header[8:]))
+			if int64(recordBytes(length)) > left {
+				break
+			}
+			record = slices.Grow(record[:0], recordBytes(length))[:recordBytes(length)]
+			if _, err := io.ReadFull(reader, record); err != nil {
+				return err
+			}
+			if seal(record[:recordHeaderBytes+length], hash) != claimed {
+				break
+			}
+			if err := changes(record[recordHeaderBytes:][:length]).applyTo(into); err != nil {
+				return err
+			}
+			hash = claimed
+		}
+	}
+	return nil
+}
+
+func (l *log) close() (err error) {
+	if l.writer != nil {
+		l.writer.close()
+	}
+	for _, file := range l.files {
+		if file != nil {
+			err = errors.Join(err, file.Close())
+		}
+	}
+	return err
+}

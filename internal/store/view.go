@@ -1,0 +1,135 @@
+package store
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/tidwall/btree"
+)
+
+// view reads layers over Pebble. Pebble changes only by taking in a layer that the view already has,
+// so one iterator serves for many reads, and none pays for making one.
+type view struct {
+	*engine
+	layers []*layer // newest first; two at most
+	iter   *pebble.Iterator
+	reads  int
+}
+
+// readsPerIter is how soon an iterator is replaced, so as to gain from compactions and let go of their inputs.
+const readsPerIter = 4096
+
+func (e *engine) newView(layers ...*layer) view {
+	return view{engine: e, layers: layers, iter: e.newIter()}
+}
+
+func (e *engine) newIter() *pebble.Iterator {
+	iter, err := e.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	e.check(err)
+	return iter
+}
+
+func (v *view) closeIter() { v.check(v.iter.Close()) }
+
+// refresh is not for a snapshot.
+func (v *view) refresh() {
+	if v.reads > readsPerIter {
+		v.closeIter()
+		v.iter, v.reads = v.newIter(), 0
+	}
+}
+
+// Pebble holds the log's mark under markKey, below all of the node's keys.
+var markKey, lowestKey = []byte{0}, []byte{1}
+
+func isReserved(key []byte) bool { return len(key) == 0 || key[0] == 0 }
+
+// afterMark keeps a range clear of the mark.
+func afterMark(from []byte) []byte {
+	if isReserved(from) {
+		return lowestKey
+	}
+	return from
+}
+
+// Get reads one key.
+func (v *view) Get(key []byte) ([]byte, bool) {
+	for i, l := range v.layers {
+		if value, ok := l.keys.Get(asString(key)); ok {
+			return value, value != nil
+		}
+		if _, gone := gapAt(v.layers[i:i+1], asString(key)); gone {
+			return nil, false
+		}
+	}
+	v.reads++
+	v.iter.SetBounds(nil, nil)
+	if isReserved(key) || !v.iter.SeekPrefixGE(key) {
+		v.check(v.iter.Error())
+		return nil, false
+	}
+	return v.storedValue(), true
+}
+
+func (v *view) storedValue() []byte {
+	value, err := v.iter.ValueAndErr()
+	v.check(err)
+	return value
+}
+
+// Scan visits from <= key < to in order, until visit returns false.
+func (v *view) Scan(from, to []byte, visit func(key, value []byte) bool) {
+	if from = afterMark(from); string(from) >= string(to) {
+		return
+	}
+	var cursors [2]btree.MapIter[string, []byte]
+	var more [2]bool
+	for i, l := range v.layers {
+		cursors[i] = l.keys.Iter()
+		more[i] = cursors[i].Seek(asString(from))
+	}
+	v.reads++
+	v.iter.SetBounds(from, to)
+	for stored := v.skipGaps(v.iter.First()); ; {
+		// The lowest key comes next, from the newest source that has it.
+		key, source := asString(to), -1
+		for i := range v.layers {
+			if more[i] && cursors[i].Key() < key {
+				key, source = cursors[i].Key(), i
+			}
+		}
+		if stored && asString(v.iter.Key()) < key {
+			if !visit(v.iter.Key(), v.storedValue()) {
+				return
+			}
+			stored = v.skipGaps(v.iter.Next())
+			continue
+		}
+		if source < 0 {
+			return
+		}
+		_, gone := gapAt(v.layers[:source], key)
+		if value := cursors[source].Value(); value != nil && !gone && !visit(asBytes(key), value) {
+			return
+		}
+		for i := range v.layers {
+			if more[i] && cursors[i].Key() == key {
+				more[i] = cursors[i].Next()
+			}
+		}
+		if stored && asString(v.iter.Key()) == key {
+			stored = v.skipGaps(v.iter.Next())
+		}
+	}
+}
+
+// skipGaps moves Pebble's iterator past what the layers have deleted by range, and reports whether it is at a key.
+func (v *view) skipGaps(valid bool) bool {
+	for valid {
+		to, gone := gapAt(v.layers, asString(v.iter.Key()))
+		if !gone {
+			return true
+		}
+		valid = v.iter.SeekGE(asBytes(to))
+	}
+	v.check(v.iter.Error())
+	return false
+}

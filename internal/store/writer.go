@@ -1,0 +1,50 @@
+package store
+
+// writer makes one write at a time durable, without holding up its caller.
+type writer struct {
+	files  [2]*logFile
+	wake   func()
+	async  *asyncIO // nil where the system lacks it
+	queued bool     // the write in flight is async's
+	result chan error
+}
+
+func newWriter(files [2]*logFile, real bool, wake func()) *writer {
+	w := &writer{files: files, wake: wake, result: make(chan error, 1)}
+	if real {
+		w.async = newAsyncIO(files, wake)
+	}
+	return w
+}
+
+// start keeps data until the write has ended. A write that lengthens its file can't be asynchronous.
+func (w *writer) start(file int, data []byte, offset int64, inPlace bool) {
+	if w.queued = inPlace && w.async != nil && w.async.submit(file, data, offset); w.queued {
+		return
+	}
+	go func() {
+		_, err := w.files[file].WriteAt(data, offset)
+		if err == nil {
+			err = w.files[file].SyncData()
+		}
+		w.result <- err
+		w.wake()
+	}()
+}
+
+// ended reports the outcome of the write in flight, once.
+func (w *writer) ended(wait bool) (bool, error) {
+	if w.queued {
+		return w.async.reap(wait)
+	}
+	if !wait && len(w.result) == 0 {
+		return false, nil
+	}
+	return true, <-w.result
+}
+
+func (w *writer) close() {
+	if w.async != nil {
+		w.async.close()
+	}
+}
