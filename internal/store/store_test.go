@@ -21,8 +21,6 @@ import (
 	"tagalong/internal/env"
 )
 
-var rigMemory int64 = 4 << 20
-
 // rig drives a store as a node's host does.
 type rig struct {
 	*Store
@@ -34,7 +32,7 @@ func tryRig(files vfs.FS, dir string) (*rig, error) {
 	r := &rig{posted: make(chan func(), 1<<16), failed: make(chan error, 1)}
 	err := r.try(func() (err error) {
 		r.Store, err = Open(Options{
-			Dir: dir, FS: files, MemoryBytes: rigMemory, Log: slog.New(slog.DiscardHandler),
+			Dir: dir, FS: files, MemoryBytes: 4 << 20, Log: slog.New(slog.DiscardHandler),
 			Post: func(f func()) { r.posted <- f }, Fail: func(err error) { r.failed <- err },
 		})
 		return err
@@ -212,7 +210,7 @@ func fill(s *rig) model {
 	return m
 }
 
-// noReuse makes a new file in place of a reused one, into which errorfs injects nothing.
+// noReuse makes a new file in place of a reused one, into which errorfs would inject nothing.
 type noReuse struct{ vfs.FS }
 
 func (f noReuse) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {

@@ -1,0 +1,133 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// stallable is a file system whose matching operations wait while gate is locked.
+func stallable(files vfs.FS, gate *sync.RWMutex, pattern string) vfs.FS {
+	return noReuse{errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if match, _ := filepath.Match(pattern, filepath.Base(op.Path)); match && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			gate.RLock()
+			defer gate.RUnlock()
+		}
+		return nil
+	}))}
+}
+
+func TestARestartReplaysBothFilesIfPebbleLackedALayer(t *testing.T) {
+	var gate sync.RWMutex
+	r, files, m := rand.New(rand.NewPCG(3, 3)), vfs.NewCrashableMem(), model{}
+	s := newRig(t, stallable(files, &gate, "*.log"), "store")
+	gate.Lock()
+	for s.retired == nil || s.log.offset < 10*blockBytes {
+		m.write(r, s.Store)
+		s.sync()
+		m.probe(t, r, s)
+	}
+	after := newRig(t, files.CrashClone(vfs.CrashCloneCfg{}), "store")
+	if !maps.Equal(read(after), m) {
+		t.Error("synced writes were lost")
+	}
+	gate.Unlock()
+	s.mustClose(t)
+	after.mustClose(t)
+}
+
+func TestAStalledDiskAcknowledgesNothingAndBoundsMemory(t *testing.T) {
+	var gate sync.RWMutex
+	s := newRig(t, stallable(vfs.NewMem(), &gate, "LOG-*"), "store")
+	gate.Lock()
+	stalled, synced, most := true, false, 0
+	s.Sync(func() { synced = true })
+	value := make([]byte, 10_000)
+	for i := range 1000 {
+		s.Set(fmt.Append(nil, "d", i), value)
+		most = max(most, s.layers[0].bytes, len(s.unlogged))
+		if stalled && most > overrun*s.layerBytes {
+			if len(s.posted) > 0 {
+				t.Fatal("a stalled write ended")
+			}
+			stalled = false
+			go gate.Unlock() // the next EndTurn must wait for this
+		}
+		s.EndTurn()
+	}
+	if limit := overrun*s.layerBytes + 2*len(value); stalled || most > limit {
+		t.Errorf("%d bytes gathered, and the limit is %d", most, limit)
+	}
+	for !synced {
+		(<-s.posted)()
+	}
+	s.mustClose(t)
+}
+
+func TestWritesLargerThanTheLogSurvive(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "store")
+	s, m := newRig(t, nil, dir), model{}
+	for i := range 6 {
+		key, value := fmt.Sprint("d", i), bytes.Repeat([]byte{byte(i)}, i*minLogBytes)
+		s.Set([]byte(key), value)
+		m[key] = string(value)
+		if s.sync(); i%2 == 1 {
+			s.mustClose(t)
+			s = newRig(t, nil, dir)
+		}
+		if !maps.Equal(read(s), m) {
+			t.Fatalf("wrong contents after write %d", i)
+		}
+	}
+	s.mustClose(t)
+}
+
+// Rot in the log looks like a power cut that came earlier. Peers then find the disk to be an old one.
+func TestRotInTheLogLeavesAnEarlierStateWithNoHole(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "store")
+	s := newRig(t, nil, dir)
+	for i := range 9 {
+		s.Set(fmt.Append(nil, "d", i), []byte("value"))
+		s.sync()
+	}
+	s.mustClose(t)
+	file, err := os.OpenFile(filepath.Join(dir, "LOG-0"), os.O_WRONLY, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err = file.WriteAt([]byte("rot"), 3*blockBytes+recordHeaderBytes); errors.Join(err, file.Close()) != nil {
+		t.Fatal(err)
+	}
+	for _, want := range [][]string{{"d0", "d1", "d2"}, {"d0", "d1", "d2", "e"}} {
+		s = newRig(t, nil, dir)
+		if got := slices.Sorted(maps.Keys(read(s))); !slices.Equal(got, want) {
+			t.Errorf("got %v, want %v", got, want)
+		}
+		s.Set([]byte("e"), nil)
+		s.mustClose(t)
+	}
+}
+
+func FuzzChanges(f *testing.F) {
+	f.Add([]byte(changes{}.add(opSet, []byte("a"), []byte("1")).add(opDeleteRange, []byte("a"), []byte("b")).add(opDelete, []byte("c"), nil)))
+	f.Add([]byte{byte(opSet), 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 1})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var l layer
+		if err := changes(data).applyTo(&l); err != nil && !errors.Is(err, ErrDamaged) {
+			t.Error(err)
+		}
+		if key, _, ok := l.keys.Min(); ok && isReserved([]byte(key)) {
+			t.Errorf("a record set the key %q", key)
+		}
+	})
+}
