@@ -26,7 +26,7 @@ const (
 )
 
 // MinMemoryMiB is the smallest budget that a node can keep to.
-const MinMemoryMiB = 64
+const MinMemoryMiB = 128
 
 // Config is all that a node process is told.
 type Config struct {
