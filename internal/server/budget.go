@@ -28,33 +28,56 @@ const (
 	minHeapGrowth = 16 << 20
 	// programBytes is what is resident before anything is allocated, where the system doesn't say.
 	programBytes = 24 << 20
+	// A node that has allocated under quietBytes in each of quietLooks seconds gives its garbage back to the system.
+	quietBytes = 256 << 10
+	quietLooks = 3
 )
 
-// keepToBudget sets the process's cores, and keeps Go's memory limit at the part of the node's budget that is left
-// by what Go doesn't count: the program, compiled functions and their memories, and with cgo Pebble's cache.
+// keepToBudget sets the process's cores, and steers the garbage collector once a second.
 func keepToBudget(self member.Profile) (stop func()) {
 	runtime.GOMAXPROCS(min(self.Cores, runtime.GOMAXPROCS(0)))
-	total := int64(self.MemoryMiB) << 20
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
-	shares := shareOut(self)
-	adjust := func() {
-		metrics.Read(samples)
-		live, inGo := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64()-samples[2].Value.Uint64())
-		outside := programBytes + shares.store
-		if resident, known := residentBytes(); known {
-			outside = max(resident-inGo, programBytes)
-		}
-		// An eighth is kept back for what grows between two looks. A limit at the live heap would only burn CPU.
-		debug.SetMemoryLimit(max(total-total/8-outside, live+live/4+8<<20))
-		debug.SetGCPercent(int(max(100, 100*minHeapGrowth/max(live, 4<<20))))
-	}
+	g := &governor{total: int64(self.MemoryMiB) << 20, store: shareOut(self).store}
 	ctx, stop := context.WithCancel(context.Background())
 	go func() {
-		for adjust(); sleep(ctx, time.Second); {
-			adjust()
+		for g.steer(); sleep(ctx, time.Second); {
+			g.steer()
 		}
 	}()
 	return stop
+}
+
+type governor struct {
+	total, store int64
+	allocated    int64 // since the start, at the last look
+	quietFor     int   // looks since the node was last busy
+}
+
+func (g *governor) steer() {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"},
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	metrics.Read(samples)
+	value := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
+	live, allocated, inGo := value(0), value(1)-g.allocated, value(2)-value(3)
+	g.allocated += allocated
+
+	// Go doesn't count the program, compiled functions and their memories, or with cgo Pebble's cache.
+	outside := programBytes + g.store
+	if resident, known := residentBytes(); known {
+		outside = max(resident-inGo, programBytes)
+	}
+	// An eighth is kept back for what grows between two looks. A limit at the live heap would only burn CPU.
+	debug.SetMemoryLimit(max(g.total-g.total/8-outside, live+live/4+8<<20))
+	// Where the budget allows, a busy node collects about once a second.
+	growth := max(minHeapGrowth, live, min(allocated, g.total/8))
+	debug.SetGCPercent(int(100 * growth / max(live, 4<<20)))
+
+	if g.quietFor++; allocated > quietBytes {
+		g.quietFor = 0
+	} else if g.quietFor == quietLooks {
+		debug.FreeOSMemory()
+	}
 }
 
 func residentBytes() (bytes int64, known bool) {
