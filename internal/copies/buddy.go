@@ -78,7 +78,6 @@ func (k *Keeper) onHold(from mesh.Sender, h *hold) {
 			sp.append(w, false)
 		}
 	}
-	sp.synced = sp.last // the site has synced them, which is what makes a position final
 	if reply := (&held{h.streamID, sp.last}); len(h.Writes) > 0 {
 		k.Await(mutant.Zero("buddy answers before its sync", sp.written), func() { k.Send(from.ID, reply) })
 	}

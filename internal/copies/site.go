@@ -27,9 +27,12 @@ type site struct {
 	holders []state.SeatID // this node, then its buddies
 	spool   *spool         // nil until the copy shows the stream open
 	buddies []buddy
-	ending  bool         // takes no more writes
-	view    *state.Draft // the copy plus the spool; nil when out of date
-	running bool         // a slow write, which others wait for
+	ending  bool // takes no more writes
+	// Writes see all earlier ones. Reads see only those that some client has been told of: a reader
+	// who saw a write that never left this node would have to wait for the node wherever it went next.
+	told         uint64
+	latest, read view
+	running      bool // a slow write, which others wait for
 
 	queued  []*Request
 	unsaved []unsaved
@@ -79,7 +82,7 @@ func (r *replica) stream() *state.Stream {
 // advanceSite drops the writes that the copy now holds, in the turn that installed them.
 func (r *replica) advanceSite() {
 	k, s := r.keeper, r.site
-	s.view = nil
+	s.latest, s.read = view{}, view{}
 	keys := r.Slot.In(k.Disk)
 	if s.spool == nil {
 		for _, stream := range state.Streams(keys) {
@@ -116,15 +119,24 @@ func (r *replica) closeSite() {
 	}
 }
 
-func (r *replica) view() *state.Draft {
-	s := r.site
-	if s.view == nil {
-		s.view = state.NewDraft(r.Header, r.Slot.In(r.keeper.Disk))
-		for i := range s.spool.writes {
-			s.view.Merge(&s.spool.writes[i].Write, 0)
-		}
+// view is the copy plus the spool's writes up to a position.
+type view struct {
+	*state.Draft // nil when out of date
+	through      uint64
+}
+
+func (r *replica) extend(v *view, through uint64) *state.Draft {
+	if v.Draft == nil {
+		*v = view{Draft: state.NewDraft(r.Header, r.Slot.In(r.keeper.Disk))}
 	}
-	return s.view
+	for _, w := range r.site.spool.after(v.through) {
+		if w.Position > through {
+			break
+		}
+		v.Merge(&w.Write, 0)
+	}
+	v.through = through
+	return v.Draft
 }
 
 func (r *replica) serveCausal(q *Request) {
@@ -137,19 +149,22 @@ func (r *replica) serveCausal(q *Request) {
 		r.enqueue(q)
 		return
 	}
-	shown := state.Position{Stream: s.spool.Stream, At: s.spool.last}
+	v, shown := &s.read, state.Position{Stream: s.spool.Stream, At: s.told}
+	if q.Writes || mutant.On("site shows an unsynced write") {
+		v, shown.At = &s.latest, s.spool.last
+	}
 	if ok, _ := q.Call.Past.Within(&r.Header, r.Slot.In(k.Disk), shown); !ok && !mutant.On("site ignores the token") {
 		q.Forward(call.SessionBehind)
 		return
 	}
-	view := r.view()
+	view := r.extend(v, shown.At)
 	job, _ := k.invoker.Prepare(q.Call, &view.Header)
-	if job == nil || job.Outdated || job.Write && (s.ending || s.running) {
+	if job == nil || job.Outdated || job.Write && (s.ending || s.running || !q.Writes) {
 		q.Forward("")
 		return
 	}
 	a := r.answer(&view.Header, job)
-	if len(s.spool.writes) > 0 && !mutant.On("token omits pending writes") {
+	if len(s.spool.writes) > 0 && s.spool.writes[0].Position <= shown.At && !mutant.On("token omits pending writes") {
 		a.Token.Past.Pending = []state.Position{shown}
 	}
 	if job.Write && !r.admit(q, a) {
@@ -191,7 +206,7 @@ func (r *replica) enqueue(q *Request) {
 // admit answers a write that may not run, and reports whether it may.
 func (r *replica) admit(q *Request, a *route.Answer) bool {
 	k, sp := r.keeper, r.site.spool
-	record, err := r.view().Admit(q.Call.ID, state.Digest(q.Call.Method, q.Call.Argument), q.Call.Player())
+	record, err := r.extend(&r.site.latest, sp.last).Admit(q.Call.ID, state.Digest(q.Call.Method, q.Call.Argument), q.Call.Player())
 	if record != nil {
 		r.save(unsaved{sp.last, q, invoke.Repeat(a, record), true})
 		return false
@@ -213,11 +228,11 @@ func (r *replica) finish(q *Request, job *invoke.Job, a *route.Answer, age int64
 			Age: age, Digest: state.Digest(q.Call.Method, q.Call.Argument), Player: q.Call.Player(),
 			Node: k.Self, Epoch: a.Epoch, Version: a.Version + 1, FunctionVersion: job.Version, Result: outcome.Result,
 		}}
-		before := r.view()
+		before := r.extend(&r.site.latest, sp.last)
 		after := before.Fork(r.Slot.In(k.Disk))
 		after.Merge(&w, 0)
 		if a.Err = invoke.CheckSize(r.group, &before.Header, &after.Header); a.Err == nil {
-			r.site.view, a.Version = after, w.Record.Version
+			r.site.latest, a.Version = view{after, w.Position}, w.Record.Version
 			a.Token.Past.Seq, a.Token.Past.Pending = r.Header.Stamp.Seq, []state.Position{{Stream: sp.Stream, At: w.Position}}
 			sp.append(w, true)
 			r.save(unsaved{w.Position, q, a, true})
@@ -230,7 +245,7 @@ func (r *replica) finish(q *Request, job *invoke.Job, a *route.Answer, age int64
 
 // show answers a call that changed nothing, once what it saw would survive a crash.
 func (r *replica) show(q *Request, a *route.Answer) {
-	if sp := r.site.spool; mutant.Zero("site shows an unsynced write", sp.written) <= r.keeper.Synced() {
+	if sp := r.site.spool; !q.Writes || len(sp.writes) == 0 {
 		q.Done(a)
 	} else {
 		r.save(unsaved{sp.last, q, a, false})
@@ -247,8 +262,10 @@ func (r *replica) save(u unsaved) {
 			return
 		}
 		s.spool.synced = max(s.spool.synced, u.position)
-		r.keeper.Later(func() { r.spread(s) }) // once for all that this sync covers
+		r.acknowledge()
 	})
+	// A write may leave before it is synced here, since no later run adds to this stream.
+	r.keeper.Later(func() { r.spread(s) })
 }
 
 func (r *replica) spread(s *site) {
@@ -260,19 +277,19 @@ func (r *replica) spread(s *site) {
 	if r.Header.Stamp.Ballot.Owner != r.keeper.Self {
 		r.sendToBuddies(1)
 	}
-	r.acknowledge()
 }
 
 func (r *replica) acknowledge() {
 	k, s := r.keeper, r.site
 	safe, inReach := s.spool.committed, false
 	for i, b := range s.buddies {
-		safe, inReach = max(safe, b.held), inReach || k.Up(s.holders[i+1].Node)
+		safe, inReach = max(safe, min(b.held, s.spool.synced)), inReach || k.Up(s.holders[i+1].Node)
 	}
 	now := k.Now()
 	turn.Visit(&s.unsaved, func(u unsaved) bool {
 		waited := now - u.request.arrived
-		alone := k.Isolated() || waited > min(aloneAfter, u.request.Timeout/2) || !inReach && waited > 8*turn.Tick
+		// At first a write is left to the client, which may have a better way round.
+		alone := k.IsolatedFor() > aloneAfter || waited > min(aloneAfter, u.request.Timeout/2) || !inReach && waited > 12*turn.Tick
 		switch {
 		case !u.wrote && u.position <= s.spool.synced:
 		case u.position <= safe, mutant.On("one disk counts as saved") && u.position <= s.spool.synced:
@@ -283,6 +300,9 @@ func (r *replica) acknowledge() {
 			u.answer = &route.Answer{Err: &call.Error{Code: call.Timeout, Detail: "this node's disk is not answering", MaybeApplied: u.wrote}}
 		default:
 			return true
+		}
+		if u.position <= max(safe, s.spool.synced) {
+			s.told = max(s.told, u.position)
 		}
 		k.Later(func() { u.request.Done(u.answer) })
 		return false

@@ -33,7 +33,7 @@ type spool struct {
 	bytes   int
 	written turn.Mark
 
-	// Positions: the last here, the last that may be shown to others, and the last sent to and committed by the owner.
+	// Positions: the last here, the last synced here, and the last sent to and committed by the owner.
 	last, synced, pushed, committed uint64
 
 	pushes       int
@@ -75,8 +75,11 @@ func (k *Keeper) openSpools() {
 		}
 		sp.keep(w.Write)
 		sp.synced = sp.last
+		if sp.site != nil {
+			sp.site.site.told = sp.last
+		}
 		if r := k.copies[w.Group]; w.own && r != nil && r.site == nil {
-			r.site, sp.site = &site{spool: sp, ending: true}, r
+			r.site, sp.site = &site{spool: sp, ending: true, told: sp.last}, r
 		}
 		return true
 	})
@@ -122,14 +125,19 @@ func (sp *spool) dropThrough(position uint64) {
 	sp.writes = slices.Delete(sp.writes, 0, n)
 }
 
-// batch gives some synced writes after a position.
-func (sp *spool) batch(after uint64) (writes []state.Write) {
-	if len(sp.writes) == 0 {
-		return nil
+// after gives the writes after a position.
+func (sp *spool) after(position uint64) []spooled {
+	if len(sp.writes) == 0 || position < sp.writes[0].Position {
+		return sp.writes
 	}
-	size, skip := 0, max(after+1, sp.writes[0].Position)-sp.writes[0].Position
-	for _, w := range sp.writes[min(skip, uint64(len(sp.writes))):] {
-		if w.Position > sp.synced || size > batchBytes {
+	return sp.writes[min(position+1-sp.writes[0].Position, uint64(len(sp.writes))):]
+}
+
+// batch gives a message's worth of them.
+func (sp *spool) batch(position uint64) (writes []state.Write) {
+	size := 0
+	for _, w := range sp.after(position) {
+		if size > batchBytes {
 			break
 		}
 		writes, size = append(writes, w.Write), size+w.Size()
@@ -142,7 +150,7 @@ func (sp *spool) noteCommitted(position uint64) {
 	advanced := position > sp.committed
 	sp.committed = max(sp.committed, position)
 	if sp.site != nil && mutant.On("site drops a write before its copy shows it") {
-		sp.site.site.view = nil
+		sp.site.site.latest, sp.site.site.read = view{}, view{}
 		sp.dropThrough(sp.committed)
 	}
 	if sp.site == nil {
@@ -175,6 +183,9 @@ func (sp *spool) push() {
 		if a.Deleted || result.Sealed {
 			sp.end()
 			return
+		}
+		if r := sp.site; r != nil && a.Epoch > r.Header.Epoch {
+			r.renew(false) // a new owner doesn't know of the copy
 		}
 		if !failed {
 			sp.noteCommitted(result.Position)
