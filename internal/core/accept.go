@@ -36,7 +36,10 @@ func (t *Table) onUpdate(from mesh.Sender, u *update) {
 	if mutant.On("report an unsynced stamp") && !r.unsaved {
 		written = 0
 	}
-	t.Await(written, func() { t.Post(from.ID, reply, u.Lazy) })
+	if !u.Lazy {
+		t.Hurry(written)
+	}
+	t.AwaitAtLeisure(written, func() { t.Post(from.ID, reply, u.Lazy) })
 }
 
 func (r *Replica) accept(u *update) verdict {

@@ -10,6 +10,7 @@ import (
 	"tagalong/internal/mesh"
 	"tagalong/internal/mutant"
 	"tagalong/internal/state"
+	"tagalong/internal/turn"
 )
 
 const (
@@ -17,6 +18,7 @@ const (
 	CopyLease = 6 * time.Second
 	// boundedQuiet spaces a bounded copy's updates. What it misses comes with its next proof.
 	boundedQuiet = 200 * time.Millisecond
+	spares       = 1 // seats beyond a quorum that are sent a write at once
 	maxResends   = 6 // for a seat that nothing waits on; the group's next call tries again
 )
 
@@ -33,6 +35,7 @@ type link struct {
 	asked, answered, rewound uint64
 	askedAt                  time.Duration // of the oldest update that is unanswered
 	resends                  uint8
+	lazy                     bool // its last update
 	gone, skipped            bool // for good; while its node was down
 
 	transfer   *transfer
@@ -91,7 +94,8 @@ func (l *leadership) heldEverywhere(now time.Duration) uint64 {
 func (r *Replica) feed(all bool) {
 	t, l, config := r.table, r.lead, &r.Header.Config
 	needed := len(config.Seats) / 2
-	all = all || config.Joint() || l.change != nil || !config.Has(r.ID)
+	urgent := l.urgent()
+	all = all || !urgent || config.Joint() || l.change != nil || !config.Has(r.ID)
 	// A read that saw an unsynced write rides on that write's update.
 	asking := l.wantAsk > l.confirmed && l.synced.Stamp == r.Header.Stamp
 	rank := 0
@@ -109,9 +113,10 @@ func (r *Replica) feed(all bool) {
 			r.sendPiece(k, l.synced)
 			continue
 		}
-		prompt := all || rank <= needed
+		prompt := urgent && (all || rank < needed+spares)
 		asked := asking && k.asked < l.wantAsk && (all || rank < needed || prompt && needed > 1)
-		if asked || k.sentSeq < l.synced.Stamp.Seq {
+		dawdling := prompt && k.lazy && k.answered < k.asked && l.synced.Stamp == r.Header.Stamp
+		if asked || dawdling || k.sentSeq < l.synced.Stamp.Seq {
 			r.send(k, l.synced, !prompt)
 		}
 		// A seat that is slow or catching up doesn't use up a place.
@@ -160,13 +165,16 @@ func (r *Replica) ask(k *link, u *update) *update {
 			k.askedAt += lazyAllowance
 		}
 	}
-	k.asked, k.skipped = u.Ask, false
+	if !u.Lazy {
+		k.askedAt = min(k.askedAt, r.table.Now())
+	}
+	k.asked, k.lazy, k.skipped = u.Ask, u.Lazy, false
 	r.atNextTick()
 	return u
 }
 
-// lazyAllowance covers a tick's wait each way.
-const lazyAllowance = 60 * time.Millisecond
+// lazyAllowance covers the waits of a lazy update, its sync and its answer.
+const lazyAllowance = 3*turn.Leisure + turn.Tick
 
 func (t *Table) onAck(from mesh.Sender, a *ack) {
 	r := t.resident[a.Group]
@@ -198,7 +206,7 @@ func (t *Table) onAck(from mesh.Sender, a *ack) {
 	}
 	if a.Ask > k.answered {
 		k.answered, k.askedAt, k.resends, k.run, k.heldBase = a.Ask, t.Now(), 0, from.Run, a.Base
-		if k.answered < k.asked {
+		if k.answered < k.asked && k.lazy {
 			k.askedAt += lazyAllowance
 		}
 	}
@@ -291,7 +299,8 @@ func (r *Replica) resend() (awaited bool) {
 			awaited = true
 		}
 	}
-	if (late || len(l.waiters) > 0 && now-l.waiters[0].since > lazyAllowance/2) && t.vouchedBy(&r.Header.Config) {
+	since, calls := l.awaited()
+	if (late || calls && now-since > turn.Tick/2 && now-since > t.Slack()) && t.vouchedBy(&r.Header.Config) {
 		r.feed(true)
 		r.feedCopies()
 		r.count()

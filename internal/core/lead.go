@@ -48,6 +48,7 @@ type leadership struct {
 type waiter struct {
 	seq, ask uint64
 	since    time.Duration
+	lazy     bool
 	done     func(ok bool)
 }
 
@@ -139,7 +140,7 @@ func (r *Replica) Write(header state.Header, changes []state.Change, done func(o
 	r.save()
 	r.atNextTick()
 	if done != nil {
-		r.wait(0, done)
+		r.wait(0, false, done)
 	}
 }
 
@@ -153,7 +154,29 @@ const (
 )
 
 // Read tells done, later, that the present state has committed and that no other owner had written as of the given freshness.
-func (r *Replica) Read(freshness Freshness, done func(ok bool)) {
+func (r *Replica) Read(freshness Freshness, done func(ok bool)) { r.read(freshness, false, done) }
+
+// ReadAtLeisure is Read for work that no caller waits for. Its messages and syncs ride on those of calls.
+func (r *Replica) ReadAtLeisure(freshness Freshness, done func(ok bool)) {
+	r.read(freshness, true, done)
+}
+
+// awaited reports whether a caller waits for the owner's next commit or confirmation, and since when.
+func (l *leadership) awaited() (since time.Duration, ok bool) {
+	for i := range l.waiters {
+		if !l.waiters[i].lazy {
+			return l.waiters[i].since, true
+		}
+	}
+	return 0, false
+}
+
+func (l *leadership) urgent() bool {
+	_, awaited := l.awaited()
+	return awaited || l.handed || l.change != nil && l.change.urgent
+}
+
+func (r *Replica) read(freshness Freshness, lazy bool, done func(ok bool)) {
 	t, l := r.table, r.lead
 	ask := mutant.Zero("read without confirmation", t.lastAsk+1)
 	if mutant.On("read shares a confirmation in flight") && l.wantAsk > l.confirmed {
@@ -172,15 +195,15 @@ func (r *Replica) Read(freshness Freshness, done func(ok bool)) {
 	if ask > l.confirmed {
 		l.wantAsk = max(l.wantAsk, ask)
 	}
-	r.wait(ask, done)
+	r.wait(ask, lazy, done)
 	if mutant.On("read of uncommitted state") && freshness != Committed || mutant.On("repeat of an uncommitted write") && freshness == Committed {
 		l.waiters[len(l.waiters)-1].seq = 0
 	}
 	r.atEndOfTurn()
 }
 
-func (r *Replica) wait(ask uint64, done func(bool)) {
-	r.lead.waiters = append(r.lead.waiters, waiter{r.Header.Stamp.Seq, ask, r.table.Now(), done})
+func (r *Replica) wait(ask uint64, lazy bool, done func(bool)) {
+	r.lead.waiters = append(r.lead.waiters, waiter{r.Header.Stamp.Seq, ask, r.table.Now(), lazy, done})
 	r.atNextTick()
 }
 
@@ -200,7 +223,7 @@ func (r *Replica) seal() {
 	}
 	header := r.Header
 	l.sealed = append(l.sealed, &header)
-	r.table.Await(mutant.Zero("owner counts its unsynced copy", r.dirty), func() {
+	r.table.AwaitAtLeisure(mutant.Zero("owner counts its unsynced copy", r.dirty), func() {
 		if l.synced = &header; r.lead == l {
 			r.atEndOfTurn()
 		}
@@ -208,7 +231,9 @@ func (r *Replica) seal() {
 }
 
 func (r *Replica) flushLead() {
-	r.seal()
+	if r.seal(); r.lead.urgent() {
+		r.table.Hurry(r.dirty)
+	}
 	if l := r.lead; l.synced != nil && r.table.vouchedBy(&r.Header.Config) {
 		r.feed(false)
 		r.count()
@@ -243,7 +268,10 @@ func (r *Replica) count() {
 	}
 	if held > l.counted {
 		l.counted = held
-		t.Await(mutant.Zero("commit before testimony is stored", t.Witnessed()), func() { r.commit(l, held) })
+		t.AwaitAtLeisure(mutant.Zero("commit before testimony is stored", t.Witnessed()), func() { r.commit(l, held) })
+	}
+	if l.counted > l.committed.Stamp.Seq && l.urgent() {
+		t.Hurry(t.Witnessed())
 	}
 	r.release(l)
 }
@@ -299,7 +327,7 @@ func (r *Replica) tickLead() (more bool) {
 	for overdue < len(l.waiters) && now-l.waiters[overdue].since > quorumPatience {
 		overdue++
 	}
-	if len(l.waiters) > 0 && now-l.waiters[0].since > 4*turn.Tick && !r.QuorumInReach() {
+	if len(l.waiters) > 0 && now-l.waiters[0].since > turn.Leisure && !r.QuorumInReach() {
 		overdue = len(l.waiters)
 		r.Yield()
 	}

@@ -135,15 +135,15 @@ func (h *handoff) Code(c *wire.Coder) {
 // enlist asks a node for a seat, to be named in the config after number Under.
 type enlist struct {
 	address
-	Under uint64
-	ToOwn bool
+	Under       uint64
+	ToOwn, Lazy bool
 }
 
 func (*enlist) Kind() wire.Kind { return wire.Enlist }
 func (e *enlist) Code(c *wire.Coder) {
 	e.address.Code(c)
 	wire.Uint(c, &e.Under)
-	wire.Flags(c, &e.ToOwn)
+	wire.Flags(c, &e.ToOwn, &e.Lazy)
 }
 
 type enlisted struct {

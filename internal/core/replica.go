@@ -95,7 +95,7 @@ func (r *Replica) QuorumInReach() bool { return r.Header.Config.Quorum(r.table.L
 
 // save stores the seat at the end of the turn, together with the keys that the turn has changed.
 func (r *Replica) save() {
-	r.unsaved, r.dirty = true, r.table.Dirty()
+	r.unsaved, r.dirty = true, r.table.DirtyAtLeisure()
 	r.atEndOfTurn()
 }
 

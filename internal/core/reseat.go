@@ -20,6 +20,7 @@ type change struct {
 	seats  []state.SeatID // zero until the node has answered
 	under  uint64         // the config number that they were enlisted under
 	reason string
+	urgent bool
 	since  uint64 // an ask: only answers to later ones count
 
 	enlistedAt, progressAt time.Duration
@@ -33,9 +34,9 @@ func (t *Table) Changes() int { return t.changes }
 func (r *Replica) Reseating() bool { return r.lead.change != nil || r.Header.Config.Joint() }
 
 // Reseat moves the group to the given nodes, owner first. Done is told later whether it got as far as the handoff, if there is one.
-func (r *Replica) Reseat(nodes []member.ID, reason string, done func(ok bool)) {
+func (r *Replica) Reseat(nodes []member.ID, reason string, urgent bool, done func(ok bool)) {
 	t, config := r.table, &r.Header.Config
-	c := &change{nodes: nodes, seats: make([]state.SeatID, len(nodes)), under: config.Number, reason: reason, done: done}
+	c := &change{nodes: nodes, seats: make([]state.SeatID, len(nodes)), under: config.Number, reason: reason, urgent: urgent, done: done}
 	for i, node := range nodes {
 		// The next owner is asked even if it has a seat, so that it loads the function first.
 		if i > 0 || node == t.Self {
@@ -47,7 +48,7 @@ func (r *Replica) Reseat(nodes []member.ID, reason string, done func(ok bool)) {
 	t.changes++
 	r.atNextTick()
 	r.enlist()
-	r.Read(Linearizable, func(bool) { r.advanceChange() })
+	r.ReadAtLeisure(Linearizable, func(bool) { r.advanceChange() })
 }
 
 func (r *Replica) enlist() {
@@ -55,7 +56,7 @@ func (r *Replica) enlist() {
 	c.enlistedAt = r.table.Now()
 	for i, node := range c.nodes {
 		if c.seats[i].Node == 0 {
-			r.table.Send(node, &enlist{address{r.Group, r.seatOn(node), r.lead.ballot}, c.under, i == 0})
+			r.table.Post(node, &enlist{address{r.Group, r.seatOn(node), r.lead.ballot}, c.under, i == 0, !c.urgent}, !c.urgent)
 		}
 	}
 }
@@ -90,7 +91,10 @@ func (t *Table) onEnlist(from mesh.Sender, e *enlist) {
 	if ready || !e.ToOwn {
 		e.Seat = r.ID
 		reply := &enlisted{r.report(e.address, holds), e.Under}
-		t.Await(r.dirty, func() { t.Send(from.ID, reply) })
+		if !e.Lazy {
+			t.Hurry(r.dirty)
+		}
+		t.AwaitAtLeisure(r.dirty, func() { t.Post(from.ID, reply, e.Lazy) })
 	}
 }
 
@@ -113,11 +117,11 @@ func (t *Table) onEnlisted(from mesh.Sender, e *enlisted) {
 	if l.link(e.Seat) == noLink {
 		r.addLink(e.Seat, e.Base)
 	}
-	r.Read(Linearizable, func(bool) { r.advanceChange() })
+	r.ReadAtLeisure(Linearizable, func(bool) { r.advanceChange() })
 }
 
 // Settle carries on a change of seats that an earlier owner began.
-func (r *Replica) Settle() { r.Read(Committed, func(bool) { r.advanceChange() }) }
+func (r *Replica) Settle() { r.ReadAtLeisure(Committed, func(bool) { r.advanceChange() }) }
 
 // caughtUp reports whether a seat is following the owner's writes.
 func (r *Replica) caughtUp(seat state.SeatID) bool {
@@ -156,7 +160,7 @@ func (r *Replica) leave(seats []state.SeatID) {
 	live := slices.DeleteFunc(slices.Clone(seats), func(seat state.SeatID) bool { return r.Gone(seat) || !r.table.Up(seat.Node) })
 	if len(live) > 0 {
 		others := slices.DeleteFunc(state.Nodes(seats), func(node member.ID) bool { return node == live[0].Node })
-		r.Reseat(append([]member.ID{live[0].Node}, others...), "its owner gave up its seat", func(bool) {})
+		r.Reseat(append([]member.ID{live[0].Node}, others...), "its owner gave up its seat", true, func(bool) {})
 		for i, node := range r.lead.change.nodes[1:] {
 			r.lead.change.seats[i+1] = seats[slices.Index(state.Nodes(seats), node)]
 		}
@@ -247,11 +251,13 @@ func (r *Replica) tickChange() {
 		return
 	}
 	if t.Now()-c.enlistedAt > 2*t.Patience(c.nodes[0])+lazyAllowance {
-		for _, node := range c.nodes {
-			t.Probe(node)
+		for i, node := range c.nodes {
+			if c.seats[i].Node == 0 {
+				t.Probe(node)
+			}
 		}
 		r.enlist()
-		r.Read(Linearizable, func(bool) { r.advanceChange() })
+		r.ReadAtLeisure(Linearizable, func(bool) { r.advanceChange() })
 	}
 }
 

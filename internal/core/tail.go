@@ -12,7 +12,7 @@ import (
 // The tail is a replica's latest steps, in memory only. One who lacks a step that has left it gets a snapshot.
 const (
 	tailBytes = 4 << 20
-	tailAge   = time.Second
+	tailAge   = 4 * time.Second // outlasts a site's renewal, so that a new owner can feed it
 )
 
 // step is the changes between two bases.

@@ -70,7 +70,9 @@ func (s *Server) place(g *group) {
 	if !ok {
 		return
 	}
-	g.Reseat(plan.Seats, plan.Reason, func(ok bool) {
+	// A move ahead of a traveller can share the calls' frames and syncs.
+	urgent := plan.Reason == placement.ReasonRepair || plan.Reason == placement.ReasonShed
+	g.Reseat(plan.Seats, plan.Reason, urgent, func(ok bool) {
 		if ok && plan.Reason == placement.ReasonRepair {
 			s.Counters.Repairs++
 		} else if !ok {
@@ -101,7 +103,7 @@ func (s *Server) move(g *group, c *route.Call) {
 		}
 		g.tally.Pin(s.Now())
 		s.hold(c, min(c.Patience, call.DefaultTimeout))
-		g.Reseat(seats, forcedReason, func(ok bool) {
+		g.Reseat(seats, forcedReason, true, func(ok bool) {
 			if c.Tainted = true; ok {
 				c.Patience, c.Arrived = c.Patience-(s.Now()-c.Arrived), s.Now()
 				s.Serve(c)

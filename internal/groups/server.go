@@ -246,10 +246,7 @@ func (s *Server) resume(calls *[]*route.Call) {
 // RoleChanged implements core.Tenant.
 func (s *Server) RoleChanged(r *core.Replica) {
 	g := s.group(r)
-	if done := g.afterTakeover; done != nil && r.Owns() {
-		g.afterTakeover = nil
-		r.Read(core.Committed, func(bool) { done() })
-	} else if done != nil {
+	if done := g.afterTakeover; done != nil {
 		g.afterTakeover = nil
 		done()
 	}

@@ -9,9 +9,9 @@ import (
 )
 
 // Verdicts only steer traffic and start takeovers, so they may be wrong, and can be fast.
-// Two watchers hear from a node every tick. When one doesn't, it warns the node's neighbours, and each asks for itself.
+// Two watchers hear from a node, in turn, one every tick. When one doesn't, it warns the node's neighbours, and each asks for itself.
 const (
-	silence      = 2*turn.Tick + turn.Tick/2
+	silence      = 2*turn.Tick + 3*turn.Tick/5
 	probeGrace   = 20 * time.Millisecond  // beyond the round trip
 	lateLimit    = 700 * time.Millisecond // a later answer tells of an outage, not of a slow machine
 	recheckEvery = 500 * time.Millisecond
@@ -24,6 +24,8 @@ const (
 
 type health struct {
 	lastTick, lastHeard time.Duration
+	isolatedAt          time.Duration
+	verdictAt           time.Duration
 	ticks               uint64
 	slack               time.Duration // how late healthy nodes have been lately, this one included
 	caution             time.Duration // grows with each false alarm: takeovers add load, so they must not feed on it
@@ -34,10 +36,10 @@ type health struct {
 }
 
 type liveness struct {
-	heard, probedAt, pingedAt, changedAt time.Duration
-	caution                              time.Duration // as of changedAt; grows with each verdict, so that a peer can't flap
-	probed, down, settling               bool
-	troubled, spokenTo, watched          bool
+	heard, spokenAt, probedAt, pingedAt, changedAt, judgeAt time.Duration
+	caution                                                 time.Duration // as of changedAt; grows with each verdict, so that a peer can't flap
+	probed, down, settling                                  bool
+	troubled, watched                                       bool
 }
 
 type ping struct{ sent time.Duration }
@@ -71,7 +73,7 @@ func (m *Mesh) startHealth() {
 	})
 	Handle(m, m.onPong)
 	Handle(m, func(from Sender, s *suspect) {
-		m.Probe(s.node)
+		m.check(s.node)
 		m.enqueue(m.peer(from.ID), true) // shows the watcher that it isn't the one cut off
 	})
 }
@@ -98,6 +100,14 @@ func (m *Mesh) Full(id member.ID) bool { return id == m.Self && m.Pressed || m.p
 
 // Isolated reports whether this node hears from no other.
 func (m *Mesh) Isolated() bool { return m.isolated }
+
+// IsolatedFor is how long it has been so.
+func (m *Mesh) IsolatedFor() time.Duration {
+	if !m.isolated {
+		return 0
+	}
+	return m.Now() - m.isolatedAt
+}
 
 // Down lists the peers that are out of reach.
 func (m *Mesh) Down() []string { return m.names(func(p *peer) bool { return p.down }) }
@@ -131,11 +141,34 @@ func (m *Mesh) Probe(id member.ID) {
 		return
 	}
 	p.probed, p.probedAt = true, m.Now()
+	p.judgeAt = p.probedAt + m.Patience(id) + p.cautionAt(p.probedAt)
 	m.ping(p)
 	if !p.troubled {
 		p.troubled = true
 		m.troubled = append(m.troubled, p)
 	}
+}
+
+// check is Probe for a node whose watcher has already been patient with it.
+func (m *Mesh) check(id member.ID) {
+	m.Probe(id)
+	if p, now := m.peer(id), m.Now(); p.probed {
+		p.judgeAt = min(p.judgeAt, now+m.RoundTrip(id)*3/2+(probeGrace+m.Slack())/2+p.cautionAt(now))
+		if m.verdictAt == 0 || p.judgeAt < m.verdictAt {
+			m.verdictAt = p.judgeAt
+		}
+	}
+}
+
+// Judge gives the verdicts that are due and shouldn't wait for a tick. It returns when it is next needed, or zero.
+func (m *Mesh) Judge() time.Duration {
+	if now := m.Now(); m.verdictAt != 0 && now >= m.verdictAt {
+		// A node that is this late has been paused, which its next tick will see to.
+		if m.verdictAt = 0; now-m.lastTick < 2*turn.Tick {
+			m.judgeAll(now)
+		}
+	}
+	return m.verdictAt
 }
 
 func (m *Mesh) ping(p *peer) {
@@ -179,7 +212,7 @@ func (m *Mesh) onPong(from Sender, reply *pong) {
 func (m *Mesh) cameBack(now time.Duration) {
 	m.backAt, m.lastHeard = now, now
 	for _, p := range m.known {
-		p.heard, p.probedAt = now, now
+		p.heard, p.probedAt, p.judgeAt = now, now, now+m.Patience(m.Self)+lateLimit/4
 	}
 	for _, id := range m.Geography.Audience(m.Self) {
 		m.enqueue(m.peer(id), true)
@@ -192,7 +225,10 @@ func (m *Mesh) tickHealth() {
 		m.announce(false)
 		m.cameBack(now)
 	} else {
-		m.slack = max(m.slack-m.slack/64, late)
+		m.slack = max(m.slack-m.slack/32, late)
+		for _, p := range m.troubled {
+			p.judgeAt += max(late-turn.Tick/5, 0) // its answer may be waiting to be read
+		}
 	}
 	m.lastTick, m.caution = now, m.caution-m.caution/256
 	m.ticks++
@@ -202,6 +238,10 @@ func (m *Mesh) tickHealth() {
 	m.beat(now)
 	m.watch(now)
 	m.measure()
+	m.judgeAll(now)
+}
+
+func (m *Mesh) judgeAll(now time.Duration) {
 	turn.Visit(&m.troubled, func(p *peer) bool {
 		m.judge(p, now)
 		p.troubled = p.probed || p.down || p.settling
@@ -217,15 +257,14 @@ func (m *Mesh) announce(up bool) {
 }
 
 func (m *Mesh) beat(now time.Duration) {
-	for _, id := range m.Geography.Watchers(m.Self) {
+	for i, id := range m.Geography.Watchers(m.Self) {
 		p := m.peer(id)
 		if now-m.lastHeard > silence+m.caution {
 			m.Probe(id)
 		}
-		if !p.spokenTo && !m.isolated && m.Stalled() < diskStall {
+		if (m.ticks+uint64(i))%2 == 0 && now-p.spokenAt > turn.Tick/2 && !m.isolated && m.Stalled() < diskStall {
 			m.flush(p)
 		}
-		p.spokenTo = false
 	}
 }
 
@@ -239,7 +278,7 @@ func (m *Mesh) watch(now time.Duration) {
 			continue
 		}
 		p.heard = now
-		m.Probe(id)
+		m.check(id)
 		for _, neighbour := range m.Geography.Audience(id) {
 			if neighbour != m.Self {
 				m.Send(neighbour, &suspect{id})
@@ -274,7 +313,7 @@ func (m *Mesh) judge(p *peer, now time.Duration) {
 		if now-p.pingedAt > recheckEvery {
 			m.ping(p)
 		}
-	case p.probed && now-p.probedAt <= m.Patience(p.id)+p.cautionAt(now):
+	case p.probed && now < p.judgeAt:
 		if now-p.pingedAt > (now-p.probedAt)/4 {
 			m.ping(p)
 		}
@@ -287,7 +326,7 @@ func (m *Mesh) judge(p *peer, now time.Duration) {
 		m.OnVerdict(p.id, false)
 	case p.probed: // nobody at all has spoken since
 		if now-m.lastHeard > silence+m.Patience(p.id) && !m.isolated {
-			m.isolated = true
+			m.isolated, m.isolatedAt = true, now
 			m.Log.Warn("no peer is in reach")
 			m.announce(false)
 		}

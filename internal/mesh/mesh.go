@@ -165,7 +165,7 @@ func (m *Mesh) RoundTrip(to member.ID) time.Duration { return m.Geography.RoundT
 // Send sends a message at the end of this turn. A node may send to itself.
 func (m *Mesh) Send(to member.ID, msg wire.Message) { m.Post(to, msg, false) }
 
-// Post is Send, but a lazy message may wait for the next tick, to share a frame and a wake-up with others.
+// Post is Send, but a lazy message may wait for turn.Leisure, to share a frame and a wake-up with others.
 func (m *Mesh) Post(to member.ID, msg wire.Message, lazy bool) {
 	p := m.peer(to)
 	if msg.Kind().Guarded() && !m.VouchedBy(to) {
@@ -244,7 +244,7 @@ func (m *Mesh) transmit(p *peer, lane env.Lane, messages []byte) {
 	}
 	if lane == env.Prompt {
 		p.framesSent++
-		h.number, p.spokenTo = p.framesSent, true
+		h.number, p.spokenAt = p.framesSent, m.Now()
 	}
 	m.frame = append(wire.Append(m.frame[:0], &h), messages...)
 	m.Network.Send(p.name, lane, m.frame)
@@ -294,7 +294,10 @@ func (m *Mesh) dispatch(from Sender, messages []byte) {
 func (m *Mesh) Tick() {
 	m.tickHealth()
 	m.tickWitness()
-	for _, p := range m.queued {
-		p.urgent = true
+	if m.ticks%uint64(turn.Leisure/turn.Tick) == 0 {
+		m.EndLeisure()
+		for _, p := range m.queued {
+			p.urgent = p.urgent || len(p.outbox) > 0
+		}
 	}
 }

@@ -109,6 +109,7 @@ func (n *Node) EndTurn() (wakeAt time.Duration) {
 		n.tickAt = now + turn.Tick
 		n.tick(now)
 	}
+	verdictAt := n.mesh.Judge()
 	sweeping := n.groups.Sweep()
 	n.settle()
 	if n.table.OverBudget() {
@@ -118,6 +119,9 @@ func (n *Node) EndTurn() (wakeAt time.Duration) {
 	n.mesh.Sync()
 	if sweeping {
 		return now
+	}
+	if verdictAt != 0 {
+		return min(verdictAt, n.tickAt)
 	}
 	return n.tickAt
 }

@@ -57,7 +57,7 @@ func (e *errand) attempt() {
 	// But a seat that has yet to learn of the owner's failure passes calls into the void.
 	wait := r.Patience(e.target)
 	if c.Lazy {
-		wait += 3 * turn.Tick
+		wait += 3 * turn.Leisure
 	}
 	e.probeAt, e.retryAt = now+wait, now+max(4*wait, 200*time.Millisecond)<<min(max(e.failures, 0), 2)
 	if e.hurried = ownerDown && e.attempts <= 2; e.hurried {

@@ -12,6 +12,9 @@ import (
 // Tick is the period of all timed work. A node has no other timer, so that an idle one wakes rarely and a busy one never for a deadline.
 const Tick = 25 * time.Millisecond
 
+// Leisure is how long a message or a sync that no caller waits for may be put off, to share a wake-up with one that somebody does.
+const Leisure = 4 * Tick
+
 // A Mark counts a disk's syncs, across runs. It names the writes that its sync covers.
 type Mark uint64
 
@@ -28,6 +31,7 @@ type Turns struct {
 	issued, synced   Mark
 	issuedAt         time.Duration
 	wanted, inFlight bool
+	owed             bool     // a sync is wanted, at leisure
 	next, current    []func() // awaiting the sync to come, and the one in flight
 }
 
@@ -73,6 +77,18 @@ func (t *Turns) Dirty() Mark {
 	return t.Unsynced()
 }
 
+// DirtyAtLeisure is Dirty for writes that can wait.
+func (t *Turns) DirtyAtLeisure() Mark {
+	t.owed = true
+	return t.Unsynced()
+}
+
+// Hurry asks for a sync now, if the mark still needs one.
+func (t *Turns) Hurry(mark Mark) { t.wanted = t.wanted || mark > t.issued }
+
+// EndLeisure asks for the sync that has been put off.
+func (t *Turns) EndLeisure() { t.wanted = t.wanted || t.owed }
+
 // Unsynced is Dirty for writes that need no sync until something awaits them.
 func (t *Turns) Unsynced() Mark { return t.issued + 1 }
 
@@ -81,13 +97,19 @@ func (t *Turns) Synced() Mark { return t.synced }
 
 // Await runs f once the mark is durable, which may be at once.
 func (t *Turns) Await(mark Mark, f func()) {
+	t.Hurry(mark)
+	t.AwaitAtLeisure(mark, f)
+}
+
+// AwaitAtLeisure is Await for work that can wait.
+func (t *Turns) AwaitAtLeisure(mark Mark, f func()) {
 	switch {
 	case mark <= t.synced:
 		f()
 	case mark <= t.issued:
 		t.current = append(t.current, f)
 	default:
-		t.next, t.wanted = append(t.next, f), true
+		t.next, t.owed = append(t.next, f), true
 	}
 }
 
@@ -115,7 +137,7 @@ func (t *Turns) Sync() {
 	}
 	t.issued++
 	t.Syncs++
-	t.wanted, t.inFlight, t.issuedAt = false, true, t.Now()
+	t.wanted, t.owed, t.inFlight, t.issuedAt = false, false, true, t.Now()
 	t.current, t.next = t.next, t.current
 	t.Disk.Set(keyspace.Run.Numbered(t.Run, ""), binary.BigEndian.AppendUint64(nil, uint64(t.issued)))
 	t.Disk.Sync(t.durable)
