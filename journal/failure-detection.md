@@ -1,0 +1,35 @@
+# Verdicts, eager takeovers, and the storm that they started
+
+## Why take over groups that nobody is calling
+
+With 2% of edges out, 2% of calls find their owner out. Most groups get one call or none during an outage, so nearly each of
+those would pay for a takeover: two rounds more than the 18 ms allow. A town edge owns about 5,000 groups, and takeovers that
+share frames and syncs are cheap, so the heir takes all of them at once, the resident ones first.
+
+To find them it scans its seats and compares the first four bytes. An index by peer would cost each move several writes on every
+seat. When the node returns it is told what it lost, or the first call to each of its former groups would run there, be
+refused, and cross to the heir. For 1.5 s it is routed round.
+
+## The storm
+
+The first town run never finished seeding. It slowed from 5,200 births a second to none at 309,000 groups, and two minutes after
+the load had stopped the machines were still 85% busy, with up to 14,000 calls in flight on nodes that had no clients.
+
+A profile of the stuck nodes showed a loop with three parts:
+
+| part | share of a stuck node's CPU | fix |
+| --- | --- | --- |
+| Each verdict, and each return, walked all resident groups. With 100,000 of them that took long enough to cause the next verdict | 24 to 25% | Look at the 4,096 most recent; keep a list by peer of the seats that were skipped |
+| Every seat with an unpublished config asked the directory every 3 s, and every slow call asked it too | the calls in flight | At most 128 and 32 at once |
+| The clock was read with a system call for each group on each tick | 16% | Read it once for each arrival |
+
+Under those lay a wrong guess: that measured lateness would be enough to keep verdicts honest. It decayed in a second and
+ignored answers later than 700 ms, so a machine that stalled in bursts was judged afresh each time. A verdict that is reversed
+within 600 ms now adds to the node's patience for some ten seconds, each verdict adds to the patience with that peer, and all
+background work shrinks as patience grows. The same run then seeded all 500,000 groups.
+
+## Speed of the verdict
+
+At first a watcher waited 62 ms plus the slack, each neighbour waited its own patience plus the slack again, and the verdict
+came at the next tick. `tagalong replay failover` measured 312 ms at the median on a busy machine, of which the takeover was 12.
+Neighbours now wait half as long when a watcher has waited first, and the node wakes for the verdict itself.

@@ -1,0 +1,34 @@
+# Exposing an old copy of a disk costs the owner a second sync
+
+## The problem
+
+Starting from an old copy of a node's folder must be as safe as starting from an empty one. The node can't tell, so its peers
+must: each answer carries a count of syncs, and peers store it. Working through the cases before writing the code showed that
+storing it "eventually" leaves three holes.
+
+1. **The witness forgets.** B acknowledges, A replies and loses power before storing B's count, B comes back from a copy. A
+   vouches for it, and B and C take over without the write.
+2. **The owner is the one restored.** If A sends while it syncs, its message carries the count from *before* the write. A copy
+   taken just then is indistinguishable from an honest crash, yet A was counted in the quorum.
+3. **A vote still in flight.** A vouches for B's new run, and then counts an acknowledgement from B's old one.
+
+## Options
+
+| option | cost | verdict |
+| --- | --- | --- |
+| Store counts lazily | none | Leaves all three |
+| A restarted seat is suspect until its group is written | After a rolling restart every idle group needs all its voters | No: one more failure stops millions of groups |
+| A former owner's seats are suspect | The same for a third of them | No |
+| Followers list the groups accepted from an owner's unsynced turns, and hand the list back when it restarts | No extra sync; a floor stamp on seats, a list on disk, a new way to be stuck | Plausible, and not built |
+| The owner syncs, sends, and syncs its testimony before it replies | Three syncs in series where there was one; five where there were four, with five seats | **Chosen** |
+
+The third hole is closed by a pass: each run that is vouched for gets a number, which its frames must carry.
+
+We chose the option with no new state. Syncs are shared by all that a turn wrote, so it costs little at saturation. At an edge's
+real load it costs two more sync times on each write, and a wake-up. On disks with slow syncs the fourth option would be worth
+building.
+
+## What it doesn't cover
+
+The testimony about a write is on the disks that took part in it. Two disks failing at once, one wiped and one rolled back, can
+take the only witness with them. The promise is one disk at a time.
