@@ -193,6 +193,26 @@ func TestPredictsRoundTripsThatItCannotMeasure(t *testing.T) {
 	}
 }
 
+func TestQueuesDoNotLengthenAPathButANewRouteDoes(t *testing.T) {
+	w := newWorld(t, city.Far, 96, placement.Follow)
+	p, peer := w.planner(home), w.edgesFrom(home)[5]
+	quiet := p.RoundTrip(home, peer)
+	for range 300 {
+		p.Observe(peer, quiet+time.Duration((2+30*w.random.ExpFloat64())*float64(time.Millisecond)))
+		if got := p.RoundTrip(home, peer); got != quiet {
+			t.Fatalf("under load, %v became %v", quiet, got)
+		}
+	}
+	for _, path := range []time.Duration{40 * time.Millisecond, 2 * time.Millisecond} {
+		for range 8 {
+			p.Observe(peer, path+time.Duration(w.random.Int64N(int64(time.Millisecond))))
+		}
+		if got := p.RoundTrip(home, peer); got < path || got > path+time.Millisecond {
+			t.Errorf("a path of %v is taken for %v", path, got)
+		}
+	}
+}
+
 func TestATallyIsSmall(t *testing.T) {
 	if size := unsafe.Sizeof(placement.Tally{}); size > 120 {
 		t.Errorf("%d bytes", size)

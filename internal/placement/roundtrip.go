@@ -14,15 +14,39 @@ func milliseconds(d time.Duration) float64 { return float64(d) / float64(time.Mi
 
 const (
 	gaugeWindow  = 8
-	trustedAfter = 3 // samples; the first ones pay for a handshake
+	gaugeAgree   = 6   // samples of a window that must agree before the estimate rises
+	gaugeMemory  = 512 // samples after which a floor that none came near is given up
+	trustedAfter = 3   // samples; the first ones pay for a handshake
 )
 
-// gauge estimates the round trip to one peer as the least of its recent samples, since queues only ever add.
+// gauge estimates the length of the path to one peer, without its queues: moving a group cures only the first,
+// and adds to the second. Queues only ever add delay, and never the same twice. So the estimate falls to any
+// lower sample, and rises only when recent samples agree on a higher one.
 type gauge struct {
 	samples [gaugeWindow]float64
 	count   int
 	least   float64
+	metAt   int     // count, when a sample last came near least
 	fitted  float64 // least, when the model was last fitted
+}
+
+func alike(ms, floor float64) bool { return ms <= floor+1+floor/20 }
+
+func (g *gauge) add(ms float64) {
+	g.samples[g.count%gaugeWindow] = ms
+	if g.count++; g.count == 1 || alike(ms, g.least) {
+		if g.metAt = g.count; g.count == 1 || ms < g.least {
+			g.least = ms
+		}
+	}
+	if g.count-g.metAt < gaugeWindow {
+		return
+	}
+	recent := g.samples
+	slices.Sort(recent[:])
+	if alike(recent[gaugeAgree-1], recent[0]) || g.count-g.metAt >= gaugeMemory {
+		g.least, g.metAt = recent[0], g.count
+	}
 }
 
 // Observe records a measured round trip to a peer.
@@ -36,9 +60,7 @@ func (p *Planner) Observe(peer member.ID, roundTrip time.Duration) {
 		p.gauges[peer] = n.gauge
 	}
 	g := n.gauge
-	g.samples[g.count%gaugeWindow] = milliseconds(roundTrip)
-	g.count++
-	g.least = slices.Min(g.samples[:min(g.count, gaugeWindow)])
+	g.add(milliseconds(roundTrip))
 	if g.count <= trustedAfter || math.Abs(g.least-g.fitted) > 0.5+g.fitted/10 {
 		p.refit()
 	}
