@@ -139,6 +139,9 @@ func (r *Replica) advanceChange() {
 	case config.Joint() && slices.Contains(config.Next, r.ID):
 		r.setConfig(config.Next, nil)
 		r.advanceHandoff()
+	case c == nil && config.Joint() && slices.Contains(config.Seats, r.ID):
+		// It has taken over from the owner that began this change, and to finish it could hand the group straight back.
+		r.setConfig(config.Seats, nil)
 	case c == nil && config.Joint():
 		r.leave(config.Next)
 	case c == nil && !config.Has(r.ID):
