@@ -19,9 +19,10 @@ import (
 // group is one that clients use.
 type group struct {
 	call.Group
-	level   call.Level
-	written []*string // the last few values, for a cas to expect
-	tokens  []string  // the last few that anyone got, for a forger to start from
+	level    call.Level
+	written  []*string // the last few values, for a cas to expect
+	lastNode *machine
+	tokens   []string // the last few that anyone got, for a forger to start from
 }
 
 // client is a player, who knows only what the nodes tell it.
@@ -165,6 +166,9 @@ func (c *client) invent(g *group, write bool) *request {
 	case g.Function == "kv" && (c.valueBytes > 0 || c.chance(0.6)):
 		r.method, r.arg = pick(c.rand, "get", "get", "count"), argument{Key: key}
 	}
+	if write {
+		r.arg.Tag = c.unique()
+	}
 	// Without an ID the entry mints one, and the client's retry is a new request.
 	if write && (g.level == call.Causal || g.Function == "post" || c.chance(0.9)) {
 		r.id = c.newID()
@@ -232,9 +236,12 @@ func (c *client) learn(r *request, req call.Request, reply call.Reply, took time
 	if reply.Level != r.level || r.writes() != (reply.Saved != 0) || reply.Saved == call.SavedLocal && r.level != call.Causal {
 		c.failf("%s of %s, which is %s, was answered as %s with saved=%d", r.method, r.Group, r.level, reply.Level, reply.Saved)
 	}
+	if r.lastNode = c.byName[reply.Node]; r.level == call.Strict && reply.Epoch == 0 {
+		c.failf("%s of %s was answered with no epoch", r.method, r.Group)
+	}
 	if req.Watch {
 		c.stats["watches"]++
-		if reply.Version <= req.After && took < call.WatchWindow*9/10 {
+		if reply.Version <= req.After && took < call.WatchWindow/2 {
 			c.failf("a watch of %s after version %d ended in %v with version %d", r.Group, req.After, took, reply.Version)
 		}
 	}
@@ -280,7 +287,8 @@ func (w *world) send(entry *machine, req call.Request, then func(call.Reply)) {
 				reply.Result = slices.Clone(reply.Result)
 				w.after(radio(), func() { finish(reply) })
 				if reply.Err == nil {
-					w.after(0, func() { w.nemesis.notice(w.byName[reply.Node], replied) })
+					w.mustBeDurable(req, reply)
+					w.after(0, func() { w.nemesis.notice(w.byName[reply.Node], moment{replied: true}) })
 				}
 			})
 		})

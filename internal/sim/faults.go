@@ -9,27 +9,36 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node"
+	"tagalong/internal/wire"
 )
 
-// moment is an instant at which a node is easy to hurt.
-type moment uint8
+// moment is what a node has just done, which may make it easy to hurt.
+type moment struct {
+	midTurn     kinds // it has handled these, and has yet to end its turn
+	heard, said kinds // in the turn that has just ended, whose writes aren't durable yet
+	replied     bool  // a client is about to learn that it ran a call
+}
 
-const (
-	midTurn    moment = iota // it has handled an event, and has yet to end its turn
-	syncBegun                // it has written and perhaps sent, and nothing is durable
-	framesLeft               // it has said something
-	replied                  // a client is about to learn that it ran a call
-	moments
-)
+// tender are the messages at which faults are aimed.
+var tender = []wire.Kind{
+	wire.Update, wire.Ack, wire.Prepare, wire.Promise, wire.Handoff, wire.Enlist, wire.Enlisted, wire.Release,
+	wire.Call, wire.Answer, wire.Hold, wire.Held, wire.Flush, wire.Vouch,
+}
+
+// ambush is a fault that waits for a moment.
+type ambush struct {
+	fault string
+	moment
+	skip int
+}
 
 // nemesis makes the faults of a plan.
 type nemesis struct {
 	*world
-	until   time.Duration
-	undo    []func() // of every fault, each of which works once
-	ambush  func(*machine)
-	waitFor moment
-	skip    int
+	kit      map[string]fault // is faults, which may not refer to itself
+	until    time.Duration
+	undo     []func() // of every fault, each of which works once
+	ambushes []ambush
 
 	copies    map[*machine][]*disk
 	damaged   *machine // its disk was lost, and the repair isn't known to be complete
@@ -95,11 +104,24 @@ var faults = map[string]fault{
 		m.skew = n.drawSkew()
 		return nil
 	},
-	"move":     (*nemesis).move,
-	"move too": (*nemesis).move,
-	"drain":    (*nemesis).drain,
-	"deploy":   (*nemesis).deploy,
-	"wipe":     func(n *nemesis, m *machine) func() { return n.loseDisk(m, newDisk()) },
+	"move": (*nemesis).move,
+	// The node that ran a group's last call is likely to be its owner.
+	"depose": func(n *nemesis, m *machine) func() {
+		if g := pick(n.rand, n.groups...); g.lastNode != nil {
+			m = g.lastNode
+		}
+		return n.cutOff(func(from, to *machine) bool { return from == m || to == m })
+	},
+	"hold messages": func(n *nemesis, m *machine) func() {
+		only, outward := kindsOf(pick(n.rand, tender...)), n.chance(0.5)
+		n.tracef("world", "those of kinds %b; outward: %v", only, outward)
+		return n.sever(&cut{only: only, holds: true, blocks: func(from, to *machine) bool { return outward && from == m || !outward && to == m }})
+	},
+	"usurp":  (*nemesis).usurp,
+	"reseat": (*nemesis).reseat,
+	"drain":  (*nemesis).drain,
+	"deploy": (*nemesis).deploy,
+	"wipe":   func(n *nemesis, m *machine) func() { return n.loseDisk(m, newDisk()) },
 	"old disk": func(n *nemesis, m *machine) func() {
 		if len(n.copies[m]) == 0 {
 			return nil
@@ -111,7 +133,7 @@ var faults = map[string]fault{
 var faultNames = slices.Sorted(maps.Keys(faults))
 
 func (n *nemesis) begin(w *world) {
-	*n = nemesis{world: w, until: w.now + w.length, copies: map[*machine][]*disk{}}
+	*n = nemesis{world: w, kit: faults, until: w.now + w.length, copies: map[*machine][]*disk{}}
 	w.net.weather = w.weather
 	if slices.Contains(w.faults, "old disk") {
 		n.copyDisks()
@@ -124,32 +146,44 @@ func (n *nemesis) next() {
 		if n.now >= n.until {
 			return
 		}
-		name := pick(n.rand, n.faults...)
 		if n.chance(n.aim) {
-			n.ambush, n.waitFor, n.skip = func(m *machine) { n.strike(name, m) }, moment(n.rand.IntN(int(moments))), n.rand.IntN(6)
+			n.lieInWait()
 		} else {
-			n.strike(name, pick(n.rand, n.machines...))
+			n.strike(pick(n.rand, n.faults...), pick(n.rand, n.machines...))
 		}
 		n.next()
 	})
 }
 
-// notice tells the nemesis that a node has acted.
-func (n *nemesis) notice(m *machine, at moment) {
-	if n.ambush == nil || at != n.waitFor || m == nil {
-		return
+func (n *nemesis) lieInWait() {
+	kind := kindsOf(pick(n.rand, tender...))
+	if n.weather.victims != 0 && n.chance(0.5) {
+		kind = n.weather.victims
 	}
-	if n.skip--; n.skip < 0 {
-		ambush := n.ambush
-		n.ambush = nil
-		ambush(m)
+	at := pick(n.rand, moment{midTurn: kind}, moment{heard: kind}, moment{heard: kind}, moment{said: kind}, moment{said: kind}, moment{replied: true})
+	n.ambushes = recent(n.ambushes, ambush{pick(n.rand, n.faults...), at, pick(n.rand, 0, 0, 1, n.rand.IntN(8))})
+}
+
+// notice tells the nemesis that a node has acted.
+func (n *nemesis) notice(m *machine, did moment) {
+	for i := range n.ambushes {
+		a := &n.ambushes[i]
+		if a.midTurn&did.midTurn|a.heard&did.heard|a.said&did.said == 0 && (!a.replied || !did.replied) {
+			continue
+		}
+		if a.skip--; a.skip < 0 {
+			name := a.fault
+			n.ambushes = slices.Delete(n.ambushes, i, i+1)
+			n.strike(name, m)
+			return
+		}
 	}
 }
 
 func (n *nemesis) strike(name string, m *machine) {
 	n.tracef("world", "FAULT %s at %s", name, m.Name)
 	n.stats["faults"]++
-	end := faults[name](n, m)
+	end := n.kit[name](n, m)
 	if end != nil {
 		undo := func() {
 			if once := end; once != nil {
@@ -163,15 +197,14 @@ func (n *nemesis) strike(name string, m *machine) {
 	}
 	// Bad luck comes in runs: the next node to act, perhaps in answer to this fault, may be hit too.
 	if n.chance(n.aim / 2) {
-		name := pick(n.rand, n.faults...)
-		n.ambush, n.waitFor, n.skip = func(m *machine) { n.strike(name, m) }, moment(n.rand.IntN(int(moments))), n.rand.IntN(8)
+		n.lieInWait()
 	}
 }
 
 // heal ends every fault. Wall clocks are put right too, since timers go by them.
 func (n *nemesis) heal() {
 	n.tracef("world", "HEALS")
-	n.ambush, n.until, n.net.weather = nil, n.now, weather{}
+	n.ambushes, n.until, n.net.weather = nil, n.now, weather{}
 	for _, undo := range n.undo {
 		undo()
 	}
@@ -201,6 +234,47 @@ func (n *nemesis) move(*machine) func() {
 	g, to := pick(n.rand, n.groups...), pick(n.rand, n.machines...)
 	n.anywhere(fmt.Sprint("move ", g.Group, " to ", to.Name), func(at *node.Node, done func(*call.Error)) { at.Move(g.Group, to.Name, done) })
 	return nil
+}
+
+func (n *nemesis) usurp(m *machine) func() {
+	for _, g := range n.groups {
+		m.campaign(g)
+	}
+	return nil
+}
+
+func (m *machine) campaign(g *group) {
+	if p := m.process; p != nil {
+		p.post(func() { p.node.Campaign(g.Group) })
+	}
+}
+
+// reseat draws three or five seats that a planner could have chosen.
+func (n *nemesis) reseat(*machine) func() {
+	var seats []*machine
+	for _, i := range n.rand.Perm(len(n.machines)) {
+		if m := n.machines[i]; !slices.ContainsFunc(seats, func(other *machine) bool { return other.Domain == m.Domain }) {
+			seats = append(seats, m)
+		}
+	}
+	if size := pick(n.rand, 3, 3, 5); size <= len(seats) && slices.ContainsFunc(seats[:size], func(m *machine) bool { return m.Kind == member.Regional }) {
+		n.seat(pick(n.rand, n.groups...), seats[:size]...)
+	}
+	return nil
+}
+
+// seat asks whoever owns a group to move it to some machines, owner first.
+func (w *world) seat(g *group, seats ...*machine) {
+	var names []string
+	for _, m := range seats {
+		names = append(names, m.Name)
+	}
+	w.tracef("operator", "seats %s on %v", g.Group, names)
+	for _, m := range w.machines {
+		if p := m.process; p != nil {
+			p.post(func() { p.node.Reseat(g.Group, names) })
+		}
+	}
 }
 
 // drain picks one node for a whole run, so that there is always room for its seats. Mending reinstates it.

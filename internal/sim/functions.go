@@ -16,6 +16,7 @@ type argument struct {
 	Player string  `json:"player,omitempty"`
 	N      int64   `json:"n,omitempty"`
 	Lat    int64   `json:"lat,omitempty"`
+	Tag    int     `json:"tag,omitempty"` // see durable.go
 	Limit  int     `json:"limit,omitempty"`
 	Value  *string `json:"value,omitempty"`
 	Old    *string `json:"old,omitempty"`
@@ -49,14 +50,14 @@ func asText(value []byte) string { return string(value) }
 // functions behave as the samples do, which is what package check knows. Post is the simulator's own.
 var functions = map[string]native{
 	"inventory": {call.Strict, "list", map[string]method{
-		"grant": {true, func(c *invocation) object { return object{"count": c.add(c.arg.Item, c.arg.N)} }},
+		"grant": {true, func(c *invocation) object { return object{"count": c.add("c/"+c.arg.Item, c.arg.N)} }},
 		"spend": {true, func(c *invocation) object {
-			if c.count(c.arg.Item) < c.arg.N {
+			if c.count("c/"+c.arg.Item) < c.arg.N {
 				return nil
 			}
-			return object{"count": c.add(c.arg.Item, -c.arg.N)}
+			return object{"count": c.add("c/"+c.arg.Item, -c.arg.N)}
 		}},
-		"list": {false, func(c *invocation) object { return object{"items": collect(c, "", function.Counter)} }},
+		"list": {false, func(c *invocation) object { return object{"items": collect(c, "c/", function.Counter)} }},
 	}},
 	"score": {call.Bounded, "get", map[string]method{
 		"add": {true, func(c *invocation) object { return object{"total": c.add("total", c.arg.N)} }},
@@ -64,15 +65,15 @@ var functions = map[string]native{
 	}},
 	"presence": {call.Causal, "nearby", map[string]method{
 		"update": {true, func(c *invocation) object {
-			c.put(c.arg.Player, string(c.Argument))
+			c.put("p/"+c.arg.Player, string(c.Argument))
 			return object{}
 		}},
 		"leave": {true, func(c *invocation) object {
-			c.emit(function.Effect{Op: function.Delete, Key: c.arg.Player})
+			c.emit(function.Effect{Op: function.Delete, Key: "p/" + c.arg.Player})
 			return object{}
 		}},
 		"nearby": {false, func(c *invocation) object {
-			all, players := collect(c, "", asText), []json.RawMessage{}
+			all, players := collect(c, "p/", asText), []json.RawMessage{}
 			for _, name := range slices.Sorted(maps.Keys(all))[:min(len(all), c.arg.Limit)] {
 				players = append(players, json.RawMessage(all[name]))
 			}

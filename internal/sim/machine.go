@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"log/slog"
 	"math/rand/v2"
 	"time"
 
@@ -31,9 +32,12 @@ type machine struct {
 type process struct {
 	*machine
 	*disk
-	node     *node.Node
-	bootedAt time.Duration // on its own clock, at the world's time zero
-	known    map[string]bool
+	node        *node.Node
+	bootedAt    time.Duration // on its own clock, at the world's time zero
+	known       map[string]bool
+	queued      map[string]kinds // for each peer's next prompt frame
+	heard, said kinds            // in this turn
+	unsynced    []noted
 
 	inbox     []func()
 	inTurn    bool
@@ -53,11 +57,11 @@ func (m *machine) boot(found bool) {
 		return
 	}
 	m.tracef(m.Name, "STARTS")
-	p := &process{machine: m, disk: m.disk, bootedAt: m.upTo(time.Hour), known: map[string]bool{}}
+	p := &process{machine: m, disk: m.disk, bootedAt: m.upTo(time.Hour), known: map[string]bool{}, queued: map[string]kinds{}}
 	m.process = p
 	config := node.Config{Self: m.Profile, Seeds: m.seeds, Policy: m.policy, MemoryBytes: m.memoryBytes}
 	e := env.Env{Clock: p, Network: p, Disk: p, Runner: &runner{process: p, loaded: map[string]bool{}}, Host: p,
-		Rand: rand.New(rand.NewPCG(m.rand.Uint64(), m.rand.Uint64())), Log: p.logger()}
+		Rand: rand.New(rand.NewPCG(m.rand.Uint64(), m.rand.Uint64())), Log: slog.New(spy{p})}
 	p.inTurn = true
 	if found {
 		node.Found(config, e)
@@ -81,6 +85,9 @@ func (m *machine) crashKeeping(turns int) {
 	if m.process != nil {
 		m.tracef(m.Name, "CRASHES, keeping %d of %d unsynced turns", turns, len(m.disk.turnEnds))
 		m.stats["crashes"]++
+		if turns > 0 {
+			m.process.noteDurable(m.disk.durable + m.disk.turnEnds[turns-1])
+		}
 		if !m.process.inTurn {
 			m.tallyProcess()
 		}
@@ -157,13 +164,12 @@ func (p *process) turn() {
 	p.inbox = nil
 	for i, event := range events {
 		event()
-		p.nemesis.notice(p.machine, midTurn)
+		p.nemesis.notice(p.machine, moment{midTurn: p.heard})
 		if !p.alive() || p.pauses > 0 {
 			p.inbox = append(events[i+1:], p.inbox...)
 			return
 		}
 	}
-	sent := p.bytesSent
 	wakeAt := p.node.EndTurn()
 	if !p.alive() {
 		return
@@ -173,14 +179,11 @@ func (p *process) turn() {
 	if done := p.syncDone; done != nil {
 		p.syncDone = nil
 		p.after(between(p.rand, p.syncTime/4, p.syncTime), func() { p.finishSync(mark, done) })
-		p.nemesis.notice(p.machine, syncBegun)
-	} else if p.bytesSent-sent > busyBytes {
-		p.nemesis.notice(p.machine, framesLeft)
 	}
+	acted := moment{heard: p.heard, said: p.said}
+	p.heard, p.said = 0, 0
+	p.nemesis.notice(p.machine, acted)
 }
-
-// busyBytes is more than a turn sends when it only pings.
-const busyBytes = 48
 
 func (p *process) wakeUpAt(at time.Duration) {
 	if p.wakeAt > p.Now() && p.wakeAt <= at {
@@ -203,6 +206,7 @@ func (p *process) finishSync(mark int, done func()) {
 		p.stalledSync = func() { p.finishSync(mark, done) }
 	default:
 		p.syncTo(mark)
+		p.noteDurable(mark)
 		p.post(func() {
 			p.syncing = false
 			p.tracef(p.Name, "synced")

@@ -6,17 +6,40 @@ import (
 	"time"
 
 	"tagalong/internal/env"
+	"tagalong/internal/wire"
 )
+
+// kinds is a set of kinds of message.
+type kinds uint64
+
+func kindsOf(list ...wire.Kind) (set kinds) {
+	for _, kind := range list {
+		set |= 1 << kind
+	}
+	return set
+}
+
+// noteMessage follows a node's messages into its frames, which the network can't read.
+func (p *process) noteMessage(way, peer string, message wire.Message) {
+	switch kind := kindsOf(message.Kind()); way {
+	case "<-":
+		p.heard |= kind
+	case "->":
+		p.queued[peer] |= kind
+	}
+}
 
 // weather is how badly the network treats frames: the first three are chances.
 type weather struct {
 	drop, repeat, delay float64
 	longestDelay        time.Duration
+	victims             kinds // suffer ten times as often
 }
 
 // cut is a rule that makes frames vanish, or holds them until it is lifted.
 type cut struct {
 	blocks func(from, to *machine) bool
+	only   kinds // if not empty, it stops only frames that hold one of these
 	holds  bool
 	held   []func()
 }
@@ -42,19 +65,30 @@ func (p *process) Send(peer string, lane env.Lane, frame []byte) {
 	w.absorb(frame)
 	p.framesSent++
 	p.bytesSent += int64(len(frame))
-	if to == nil || !p.known[peer] || w.chance(w.net.drop) {
+	content, luck := kindsOf(wire.Update), 1.0
+	if lane == env.Prompt {
+		content, p.queued[peer] = p.queued[peer], 0
+	}
+	if p.said |= content; content&w.net.victims != 0 {
+		luck = 10
+	}
+	if to == nil || !p.known[peer] || w.chance(min(luck*w.net.drop, 0.5)) {
 		return
 	}
 	// A frame may wait at its sender for the receiver's next run, but a repeat reaches only the run that the first did.
 	var reached *process
 	copies := 1
-	if w.chance(w.net.repeat) {
+	if w.chance(luck * w.net.repeat) {
 		copies++
 	}
 	for range copies {
 		frame := bytes.Clone(frame)
-		w.after(w.transit(p.machine, to, lane, len(frame)), func() {
-			w.passCuts(p.machine, to, func() {
+		transit := w.transit(p.machine, to, lane, len(frame))
+		if w.chance(min(luck*w.net.delay, 0.6)) {
+			transit += between(w.rand, time.Millisecond, w.net.longestDelay)
+		}
+		w.after(transit, func() {
+			w.passCuts(p.machine, to, content, func() {
 				if r := to.process; r != nil && (reached == nil || reached == r) {
 					reached = r
 					r.post(func() {
@@ -73,17 +107,14 @@ func (w *world) transit(from, to *machine, lane env.Lane, size int) time.Duratio
 	if lane == env.Bulk {
 		d += w.upTo(d)
 	}
-	if w.chance(w.net.delay) {
-		d += between(w.rand, time.Millisecond, w.net.longestDelay)
-	}
 	return d
 }
 
-func (w *world) passCuts(from, to *machine, arrive func()) {
+func (w *world) passCuts(from, to *machine, content kinds, arrive func()) {
 	for _, c := range w.net.cuts {
-		if c.blocks(from, to) {
+		if (c.only == 0 || c.only&content != 0) && c.blocks(from, to) {
 			if c.holds {
-				c.held = append(c.held, func() { w.passCuts(from, to, arrive) })
+				c.held = append(c.held, func() { w.passCuts(from, to, content, arrive) })
 			}
 			return
 		}

@@ -20,7 +20,8 @@ type plan struct {
 	turnLag     time.Duration // the longest that an event waits for its turn, while others join it
 	syncTime    time.Duration
 	loadTime    time.Duration
-	slowCalls   float64 // the chance that Try gives up
+	slowCalls   float64       // the chance that Try gives up
+	slowTime    time.Duration // the longest that such a call then runs
 	maxSteps    uint64
 
 	kinds      []groupKind
@@ -67,7 +68,7 @@ func drawPlan(rng *rand.Rand) plan {
 	p.turnLag = pick(rng, 0, 50*time.Microsecond, ms)
 	p.syncTime = between(rng, 200*time.Microsecond, 40*ms)
 	p.loadTime = between(rng, 2*ms, 300*ms)
-	p.slowCalls = sometimes(1) * sometimes(1)
+	p.slowCalls, p.slowTime = sometimes(1)*sometimes(1), between(rng, ms, 200*ms)
 
 	for range pick(rng, 1, 1, 2, 3, 5) {
 		kind := pick(rng, groupKinds...)
@@ -84,9 +85,16 @@ func drawPlan(rng *rand.Rand) plan {
 	p.watch, p.forge = sometimes(0.1)*float64(rng.IntN(2)), sometimes(0.2)*float64(rng.IntN(2))
 
 	p.length = between(rng, 1500*ms, 8*time.Second)
-	p.weather = weather{sometimes(0.2) * rng.Float64(), sometimes(0.2), sometimes(0.2) * rng.Float64(), between(rng, 10*ms, 3*time.Second)}
+	p.weather = weather{sometimes(0.2) * rng.Float64(), sometimes(0.2), sometimes(0.2) * rng.Float64(), between(rng, 10*ms, 3*time.Second), kindsOf(pick(rng, tender...))}
+	p.weather.victims *= kinds(rng.IntN(2))
 	for range 1 + rng.IntN(7) {
 		p.faults = append(p.faults, pick(rng, faultNames...))
+	}
+	// Little happens in a group that stays with one owner.
+	for _, name := range []string{"move", "depose", "usurp", "reseat"} {
+		if rng.IntN(3) == 0 {
+			p.faults = append(p.faults, name, name)
+		}
 	}
 	p.faultGap, p.faultLength = between(rng, 30*ms, time.Second), between(rng, 30*ms, 4*time.Second)
 	p.aim, p.wrongClocks = rng.Float64(), rng.IntN(3) == 0

@@ -268,7 +268,7 @@ func (w *world) misplacement(g *group) string {
 	if len(domains) < max(3, len(info.Replicas)) || !regional || !slices.Contains(info.Replicas, info.Owner) || info.Consistency != g.level {
 		return fmt.Sprintf("%s is placed badly: %+v", g.Group, info)
 	}
-	return ""
+	return w.litter(g, info.Replicas)
 }
 
 func (w *world) inspect(at *machine, g *group) (info service.GroupInfo, err *call.Error) {

@@ -45,7 +45,7 @@ func (r *runner) Try(inv *function.Invocation) (function.Outcome, bool) {
 func (r *runner) Run(inv *function.Invocation, done func(function.Outcome)) {
 	r.mustBeInTurn()
 	r.stats["slow calls"]++
-	r.after(between(r.rand, 100*time.Microsecond, 50*time.Millisecond), func() {
+	r.after(between(r.rand, r.slowTime/8, r.slowTime), func() {
 		if r.alive() {
 			outcome := r.run(inv)
 			r.post(func() { done(outcome) })
@@ -66,6 +66,9 @@ func (r *runner) run(inv *function.Invocation) function.Outcome {
 		r.failf("%s ran %s with argument %q: %v", r.Name, inv.Method, inv.Argument, err)
 	}
 	result := m.run(c)
+	if result != nil {
+		c.tag(result)
+	}
 	r.tracef(r.Name, "runs %s %s %.80s: %.80s", inv.Group, inv.Method, inv.Argument, encode(result))
 	if result == nil {
 		return function.Outcome{Err: call.Errorf(call.FunctionError, "refused")}

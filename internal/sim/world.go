@@ -36,6 +36,7 @@ type world struct {
 	records  []history.Record
 	groups   []*group
 	clients  []*client
+	holders  map[int]uint64 // for each write's tag, a bit for each machine that has had it on disk
 	post     postOffice
 	nemesis  nemesis
 	stats    Stats
@@ -49,7 +50,7 @@ type world struct {
 type failure string
 
 func newWorld(p plan, rng *rand.Rand, trace io.Writer) *world {
-	w := &world{plan: p, rand: rng, trace: trace, byName: map[string]*machine{}, stats: Stats{}}
+	w := &world{plan: p, rand: rng, trace: trace, byName: map[string]*machine{}, stats: Stats{}, holders: map[int]uint64{}}
 	for i, profile := range p.city.Nodes {
 		profile.Address = profile.Name
 		m := &machine{world: w, Profile: profile, index: i, disk: newDisk(), rate: 1}

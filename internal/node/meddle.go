@@ -1,0 +1,29 @@
+package node
+
+import (
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/state"
+)
+
+// Safety may rest neither on a verdict nor on a plan, so the simulator makes up both. Nothing else calls these.
+
+// Campaign has this node's seat bid for a group, as if it had found the owner to be down.
+func (n *Node) Campaign(group call.Group) {
+	if r := n.table.Get(state.GroupOf(group)); r != nil {
+		r.Campaign()
+	}
+}
+
+// Reseat moves a group that this node owns to the named nodes, owner first, as if the planner had chosen them.
+func (n *Node) Reseat(group call.Group, names []string) {
+	r := n.table.Get(state.GroupOf(group))
+	if r == nil || !r.Owns() || r.Reseating() || !r.Header.Config.Has(r.ID) {
+		return
+	}
+	var nodes []member.ID
+	for _, name := range names {
+		nodes = append(nodes, member.IDOf(name))
+	}
+	r.Reseat(nodes, "a whim", func(bool) {})
+}

@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"bytes"
+	"math/bits"
+	"strconv"
+
+	"tagalong/internal/call"
+)
+
+// A missing sync shows in a history only if a crash comes within a millisecond of it. So the world also looks at the disks:
+// each write has a tag, which its result and the results of later reads carry, and a node stores that result wherever it stores the write.
+// No answer may leave before its tag has been durable on as many disks as it claims.
+
+const (
+	tagField = `"shows":`
+	tagKey   = "~tag"
+)
+
+// tag marks a result with the write that made it, or the last one that it saw.
+func (c *invocation) tag(result object) {
+	switch {
+	case !c.Write:
+		result["shows"] = c.count(tagKey)
+	case c.Caller.Kind == call.Admin && c.arg.Tag != 0:
+		if result["shows"] = c.arg.Tag; len(c.effects) > 0 {
+			c.setCount(tagKey, int64(c.arg.Tag))
+		}
+	}
+}
+
+func tagIn(data []byte) int {
+	_, rest, _ := bytes.Cut(data, []byte(tagField))
+	tag, _ := strconv.Atoi(string(rest[:max(bytes.IndexAny(rest, ",}"), 0)]))
+	return tag
+}
+
+// noted is a tag that has been written to a disk, and is durable once its mark is.
+type noted struct{ tag, mark int }
+
+// Set is part of env.Disk.
+func (p *process) Set(key, value []byte) {
+	p.mustBeInTurn()
+	p.disk.Set(key, value)
+	if tag := tagIn(value); tag != 0 {
+		p.unsynced = append(p.unsynced, noted{tag, p.durable + len(p.undo)})
+	}
+}
+
+func (p *process) noteDurable(mark int) {
+	for ; len(p.unsynced) > 0 && p.unsynced[0].mark <= mark; p.unsynced = p.unsynced[1:] {
+		p.holders[p.unsynced[0].tag] |= 1 << (p.index % 64)
+	}
+}
+
+func (w *world) mustBeDurable(req call.Request, reply call.Reply) {
+	needed := 2
+	if reply.Level == call.Causal && reply.Saved != call.SavedYes {
+		needed = 1
+	}
+	if tag := tagIn(reply.Result); tag != 0 && bits.OnesCount64(w.holders[tag]) < needed {
+		w.failf("%s of %s was answered by %s while write %d was durable on %d disks, not %d",
+			req.Method, req.Group, reply.Node, tag, bits.OnesCount64(w.holders[tag]), needed)
+	}
+}

@@ -1,0 +1,310 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/wire"
+)
+
+func TestStories(t *testing.T) {
+	for _, s := range stories {
+		t.Run(s.name, func(t *testing.T) {
+			t.Parallel()
+			for seed := uint64(1); seed <= takes; seed++ {
+				if failure := s.take(seed); failure != "" {
+					t.Fatalf("take %d: %s", seed, failure)
+				}
+			}
+		})
+	}
+}
+
+var (
+	strict  = groupKind{"kv", call.Strict}
+	bounded = groupKind{"kv", call.Bounded}
+	causal  = groupKind{"kv", call.Causal}
+	posting = groupKind{"post", call.Strict}
+)
+
+// loseOwner cuts the owner off, and reads from whoever is left.
+func loseOwner(s *stage) {
+	s.isolate(s.owner)
+	s.pass(500 * ms)
+	s.do(s.b, s.dump())
+}
+
+var stories = []story{
+	{"power fails everywhere just after replies from slow disks", strict, func(s *stage) {
+		s.syncTime = 40 * ms
+		for range 4 {
+			s.begin(s.owner, s.put())
+			s.pass(s.upTo(30 * ms))
+			s.begin(s.owner, s.dump())
+			s.do(s.c, s.put())
+			for _, m := range s.machines {
+				m.crashKeeping(0)
+			}
+			s.heal()
+			s.await(progressWithin, s.weakness)
+		}
+	}, []string{"ack before sync", "owner counts its unsynced copy"}},
+
+	{"the owner is heard but can't hear, then the reverse, then reaches only edges", strict, func(s *stage) {
+		for _, cut := range []func(){
+			func() { s.drop(anyone, s.owner) },
+			func() { s.drop(s.owner, anyone) },
+			func() {
+				s.settleOn(s.owner, s.byName["r2"], s.b)
+				for _, name := range []string{"r1", "r2", "r3"} {
+					s.drop(s.owner, s.byName[name])
+					s.drop(s.byName[name], s.owner)
+				}
+			},
+		} {
+			cut()
+			s.stranger().must(s.put(), s.c, failOverWithin)
+			s.heal()
+			s.pass(2 * time.Second)
+			s.settleOn(s.owner, s.a, s.b)
+		}
+	}, nil},
+
+	{"answers to an old read reach a deposed owner", strict, func(s *stage) {
+		deliver := s.hold(anyone, s.owner, wire.Ack)
+		s.begin(s.owner, s.dump())
+		s.pass(20 * ms)
+		s.drop(anyone, s.owner, wire.Update, wire.Prepare)
+		s.drop(s.owner, anyone, wire.Update)
+		s.a.campaign(s.g)
+		s.do(s.a, s.put())
+		s.begin(s.owner, s.dump())
+		s.pass(5 * ms)
+		deliver()
+		s.pass(100 * ms)
+	}, []string{"late answer confirms a later read", "read shares a confirmation in flight", "read without confirmation"}},
+
+	{"a seat promises, crashes and hears from the old owner", strict, func(s *stage) {
+		s.drop(s.a, s.owner, wire.Prepare, wire.Update)
+		s.drop(s.owner, s.a, wire.Update)
+		speak := s.drop(s.a, s.b, wire.Update)
+		free := s.once(s.b.stallDisk())
+		s.a.campaign(s.g)
+		s.pass(20 * ms)
+		s.restart(s.b)
+		free()
+		s.do(s.owner, s.put())
+		speak()
+		loseOwner(s)
+	}, []string{"promise before sync"}},
+
+	{"a deposed owner returns with more writes than its heir", strict, func(s *stage) {
+		back := s.isolate(s.owner)
+		for range 1 + s.rand.IntN(4) {
+			s.begin(s.owner, s.put())
+			s.pass(5 * ms)
+		}
+		s.pass(3 * time.Second)
+		s.do(s.a, s.put())
+		s.drop(s.a, s.b, wire.Update)
+		s.begin(s.a, s.put())
+		back()
+		s.pass(time.Second)
+		s.do(s.a, s.put())
+		s.isolate(s.a)
+		s.pass(500 * ms)
+		s.do(s.owner, s.dump())
+	}, []string{"count another ballot's stamp", "delta ignores the ballot"}},
+
+	{"a snapshot arrives after the writes that followed it", strict, func(s *stage) {
+		catchUp := s.drop(s.owner, s.a, wire.Update)
+		s.do(s.owner, s.put())
+		s.drop(s.owner, s.b, wire.Update, wire.Prepare)
+		s.restart(s.owner)
+		s.pass(100 * ms)
+		catchUp()
+		deliver := s.delay(s.owner, s.a, wire.Update, func() { s.begin(s.owner, s.dump()) })
+		s.do(s.owner, s.put())
+		deliver()
+		s.pass(2 * ms)
+		loseOwner(s)
+	}, []string{"snapshot over a higher stamp"}},
+
+	{"a handoff arrives after its target has promised to another", strict, func(s *stage) {
+		s.drop(anyone, s.a, wire.Call, wire.Nudge)
+		deliver := s.delay(s.owner, s.a, wire.Handoff, func() { s.seat(s.g, s.a, s.owner, s.b) })
+		s.drop(s.b, s.owner, wire.Prepare, wire.Update)
+		speak := s.drop(s.b, s.a, wire.Update)
+		s.drop(s.a, s.b, wire.Update, wire.Prepare)
+		s.pass(50 * ms)
+		s.b.campaign(s.g)
+		s.pass(50 * ms)
+		deliver()
+		s.pass(5 * ms)
+		s.do(s.a, s.put())
+		speak()
+		s.do(s.b, s.dump())
+	}, []string{"handoff below the promise"}},
+
+	{"a handoff races a takeover of the same round", strict, func(s *stage) {
+		s.settleOn(s.owner, s.a, s.b, s.c, s.d)
+		speak := s.drop(s.b, anyone, wire.Prepare)
+		s.b.campaign(s.g)
+		s.a.campaign(s.g)
+		s.pass(60 * ms)
+		s.drop(anyone, s.c, wire.Call)
+		deliver := s.delay(s.a, s.c, wire.Handoff, func() { s.seat(s.g, s.c, s.a, s.b, s.owner, s.d) })
+		s.pass(30 * ms)
+		for _, m := range []*machine{s.a, s.c} {
+			s.drop(s.b, m, wire.Prepare, wire.Update)
+		}
+		speak()
+		s.pass(150 * ms)
+		s.do(s.b, s.put())
+		deliver()
+		s.pass(5 * ms)
+		s.do(s.c, s.dump())
+	}, []string{"hop outranks run"}},
+
+	{"a group leaves and returns while a slow write runs", strict, func(s *stage) {
+		s.slowCalls, s.slowTime = 1, 3*time.Second
+		s.begin(s.owner, s.add(0))
+		s.pass(5 * ms)
+		s.slowCalls = 0
+		s.a.campaign(s.g)
+		s.do(s.a, s.add(0))
+		s.owner.campaign(s.g)
+		s.pass(3 * time.Second)
+	}, []string{"slow write outlives its ballot"}},
+
+	{"one of two holders of a write loses its disk, and the other is down", strict, func(s *stage) {
+		copied := s.a.disk.afterCrash(0)
+		s.drop(s.owner, s.b, wire.Update)
+		s.do(s.owner, s.put())
+		s.owner.crash()
+		s.a.replaceDisk(pick(s.rand, copied, newDisk()))
+		s.a.start()
+		s.pass(time.Second)
+		s.do(s.b, s.dump())
+		s.drop(s.owner, anyone, wire.Update, wire.Prepare)
+		s.drop(anyone, s.owner, wire.Prepare)
+		s.owner.start()
+		s.pass(time.Second)
+		s.do(s.b, s.dump())
+	}, []string{"vote without the other voters' word", "old disk goes unnoticed", "wiped seat votes"}},
+
+	{"the owner crashes as it stores its testimony, and the voter's disk goes back", strict, func(s *stage) {
+		copied := s.a.disk.afterCrash(0)
+		s.drop(s.owner, s.b, wire.Update)
+		deliver := s.delay(s.a, s.owner, wire.Ack, func() { s.begin(s.owner, s.put()) })
+		free := s.once(s.owner.stallDisk())
+		deliver()
+		s.pass(10 * ms)
+		s.drop(s.owner, anyone, wire.Update, wire.Prepare)
+		s.restart(s.owner)
+		free()
+		s.a.replaceDisk(copied)
+		s.a.start()
+		s.pass(200 * ms)
+		loseOwner(s)
+	}, []string{"commit before testimony is stored"}},
+
+	{"a vote arrives after its disk has gone back and been vouched for", strict, func(s *stage) {
+		copied := s.a.disk.afterCrash(0)
+		s.drop(s.owner, s.b, wire.Update)
+		deliver := s.delay(s.a, s.owner, wire.Ack, func() { s.begin(s.owner, s.put()) })
+		s.drop(s.owner, s.a, wire.Update)
+		s.a.replaceDisk(copied)
+		s.a.start()
+		s.pass(30 * ms)
+		deliver()
+		s.pass(10 * ms)
+		loseOwner(s)
+	}, []string{"vote of an earlier run counts late"}},
+
+	{"IDs from the past and the future meet the horizon", strict, func(s *stage) {
+		first, slow := s.add(0), s.add(-time.Hour)
+		s.do(s.owner, first)
+		if s.chance(0.5) {
+			s.do(s.owner, s.add(time.Hour))
+		}
+		s.sleep(9*time.Minute + 45*time.Second)
+		if s.chance(0.5) {
+			s.do(s.owner, slow)
+			defer s.do(s.owner, slow)
+		}
+		s.sleep(20 * time.Second)
+		for _, r := range []*request{s.add(0), s.add(0), first} {
+			s.do(s.owner, r)
+		}
+	}, []string{"forget a young record", "forget an ID from the future", "forgotten ID runs again"}},
+
+	{"an owner and a copy are cut off together", bounded, func(s *stage) {
+		s.useCopy(s.c)
+		s.isolate(s.owner, s.c)
+		s.pass(300 * ms)
+		s.do(s.b, s.put())
+		s.pass(2100 * ms)
+		s.begin(s.c, s.dump())
+		s.do(s.owner, s.dump())
+	}, []string{"bounded owner reads unconfirmed", "proof without confirmation", "proof never runs out"}},
+
+	{"a proof is slow to arrive", bounded, func(s *stage) {
+		s.useCopy(s.c)
+		deliver := s.delay(s.owner, s.c, wire.Answer, func() {})
+		s.drop(s.c, anyone, wire.Call)
+		s.drop(anyone, s.c, wire.Update)
+		s.do(s.owner, s.put())
+		s.pass(600 * ms)
+		deliver()
+		s.pass(1500 * ms)
+		s.do(s.c, s.dump())
+	}, []string{"proof dates from its answer"}},
+
+	{"a buddy misses a write, and gets the next", causal, func(s *stage) {
+		s.useCopy(s.c)
+		s.drop(s.c, anyone, wire.Call)
+		s.delay(s.c, anyone, wire.Hold, func() { s.begin(s.c, s.put()) })
+		s.do(s.c, s.put())
+	}, []string{"buddy holds past a gap"}},
+
+	{"a site is wiped while only its buddy has a write", causal, func(s *stage) {
+		s.useCopy(s.c)
+		s.drop(anyone, s.owner, wire.Call)
+		player := s.newClient(s.c)
+		s.as(player, s.c, s.put())
+		s.c.replaceDisk(newDisk())
+		s.c.start()
+		s.pass(500 * ms)
+		s.as(player, s.owner, s.dump())
+	}, []string{"seal before the buddies are drained"}},
+
+	{"a site is cut off for longer than IDs are kept", causal, func(s *stage) {
+		s.useCopy(s.c)
+		s.isolate(s.c)
+		s.pass(300 * ms)
+		r := s.add(0)
+		s.do(s.c, r)
+		s.do(s.owner, r)
+		for range 2 {
+			s.sleep(11 * time.Minute)
+			s.do(s.owner, s.add(0))
+		}
+	}, []string{"forget what a site may hold", "one disk counts as saved"}},
+
+	{"a timer comes due across an eviction, a move, a deploy or the owner's death", posting, func(s *stage) {
+		s.do(s.owner, &request{group: s.g, id: s.newID(), method: "arm", arg: argument{Key: "alarm", N: 1, Lat: 1000}})
+		s.pass(s.upTo(time.Second))
+		pick(s.rand,
+			func() {
+				s.memoryBytes = 1
+				s.restart(s.owner)
+			},
+			func() { s.seat(s.g, s.c, s.d, s.byName["r1"]) },
+			func() { s.demand("deploy", deployment("post", 1)) },
+			func() { s.owner.crash() },
+		)()
+		s.await(progressWithin, s.post.asleep)
+	}, []string{"only the owner wakes"}},
+}
