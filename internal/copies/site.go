@@ -318,7 +318,7 @@ func (r *replica) markBusy() {
 
 func (r *replica) tickSite() (more bool) {
 	s := r.site
-	if s == nil {
+	if s == nil || s.spool == nil { // the site that was busy has been closed
 		return false
 	}
 	turn.Visit(&s.queued, func(q *Request) bool {
