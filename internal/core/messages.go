@@ -168,3 +168,15 @@ func (r *release) Code(c *wire.Coder) {
 	wire.String(c, &r.Group)
 	r.Config.Code(c)
 }
+
+// released says that a release of the numbered config has been acted on, durably.
+type released struct {
+	Group  state.Group
+	Number uint64
+}
+
+func (*released) Kind() wire.Kind { return wire.Released }
+func (r *released) Code(c *wire.Coder) {
+	wire.String(c, &r.Group)
+	wire.Uint(c, &r.Number)
+}

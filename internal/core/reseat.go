@@ -263,25 +263,3 @@ func (r *Replica) tickChange() {
 		r.ReadAtLeisure(Linearizable, func(bool) { r.advanceChange() })
 	}
 }
-
-// Release tells the nodes that have lost their seats that the directory now holds the config.
-func (t *Table) Release(group state.Group, config state.Config, nodes []member.ID) {
-	for _, node := range nodes {
-		t.Post(node, &release{group, config}, true)
-	}
-}
-
-func (t *Table) onRelease(_ mesh.Sender, m *release) {
-	if r := t.Get(m.Group); r != nil {
-		r.Obey(m.Config)
-	}
-}
-
-// Obey deletes the seat if the directory's config shows that it is needless, and reports whether it did.
-func (r *Replica) Obey(directory state.Config) bool {
-	if directory.Has(r.ID) || directory.Number <= mutant.Zero("seat obeys an older directory entry", r.MintedUnder) {
-		return false
-	}
-	r.drop(directory)
-	return true
-}

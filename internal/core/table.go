@@ -66,6 +66,7 @@ type Table struct {
 	pending            []*Replica // with work for the end of this turn
 	active             []*Replica // with work for the next tick
 	skipped            map[member.ID][]state.Group
+	releaseAt          time.Duration
 	lastAsk            uint64
 	nextWake, lastWake int64
 	changes            int // of seats, under way
@@ -83,6 +84,7 @@ func NewTable(m *mesh.Mesh, memoryBytes int64) *Table {
 	mesh.Handle(m, t.onEnlist)
 	mesh.Handle(m, t.onEnlisted)
 	mesh.Handle(m, t.onRelease)
+	mesh.Handle(m, t.onReleased)
 	return t
 }
 
@@ -213,6 +215,7 @@ func (t *Table) Tick() {
 		r.active = r.tick()
 		return r.active
 	})
+	t.tickReleases()
 	t.Evict()
 }
 

@@ -14,7 +14,7 @@ const ownerGrace = 3000 // how long other seats leave the work to the owner
 
 // Unsettled reports whether the seat may be needless, or its config unknown to the directory.
 func (s *Seat) Unsettled() bool {
-	return !s.Header.Settled() || !s.Header.Config.Has(s.ID) || s.Header.Deleted
+	return !s.Header.Settled() || !s.Header.Config.Has(s.ID) || s.Header.Config.Number < s.MintedUnder || s.Header.Deleted
 }
 
 // wanted is when the seat should next be woken, or zero.

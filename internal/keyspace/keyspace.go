@@ -18,6 +18,7 @@ const (
 	Identity  Space = 'i'
 	Catalog   Space = 'k' // name
 	Census    Space = 'n'
+	Release   Space = 'q' // peer, group
 	Run       Space = 'r' // run
 	Tombstone Space = 't' // group
 	Witness   Space = 'v' // peer

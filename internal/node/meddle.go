@@ -25,5 +25,5 @@ func (n *Node) Reseat(group call.Group, names []string) {
 	for _, name := range names {
 		nodes = append(nodes, member.IDOf(name))
 	}
-	r.Reseat(nodes, "a whim", func(bool) {})
+	r.Reseat(nodes, "a whim", false, func(bool) {})
 }

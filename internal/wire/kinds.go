@@ -55,6 +55,7 @@ const (
 	Enlist
 	Enlisted
 	Release
+	Released
 
 	Kinds
 )
