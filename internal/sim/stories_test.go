@@ -38,6 +38,7 @@ func loseOwner(s *stage) {
 var stories = []story{
 	{"power fails everywhere just after replies from slow disks", strict, func(s *stage) {
 		s.syncTime = 40 * ms
+		s.after(300*ms, s.owner.stallDisk())
 		for range 4 {
 			s.begin(s.owner, s.put())
 			s.pass(s.upTo(30 * ms))
@@ -78,6 +79,7 @@ var stories = []story{
 		s.drop(anyone, s.owner, wire.Update, wire.Prepare)
 		s.drop(s.owner, anyone, wire.Update)
 		s.a.campaign(s.g)
+		s.pass(20 * ms)
 		s.do(s.a, s.put())
 		s.begin(s.owner, s.dump())
 		s.pass(5 * ms)
@@ -132,6 +134,10 @@ var stories = []story{
 	}, []string{"snapshot over a higher stamp"}},
 
 	{"a handoff arrives after its target has promised to another", strict, func(s *stage) {
+		// A handoff to the first in succession travels alone, with no write to change the order.
+		s.a.campaign(s.g)
+		s.pass(200 * ms)
+		s.owner, s.a = s.a, s.owner
 		s.drop(anyone, s.a, wire.Call, wire.Nudge)
 		deliver := s.delay(s.owner, s.a, wire.Handoff, func() { s.seat(s.g, s.a, s.owner, s.b) })
 		s.drop(s.b, s.owner, wire.Prepare, wire.Update)
@@ -183,15 +189,17 @@ var stories = []story{
 		s.drop(s.owner, s.b, wire.Update)
 		s.do(s.owner, s.put())
 		s.owner.crash()
+		s.drop(anyone, s.b, wire.Changes)
 		s.a.replaceDisk(pick(s.rand, copied, newDisk()))
 		s.a.start()
-		s.pass(time.Second)
+		s.pass(200 * ms)
+		s.b.campaign(s.g)
 		s.do(s.b, s.dump())
 		s.drop(s.owner, anyone, wire.Update, wire.Prepare)
 		s.drop(anyone, s.owner, wire.Prepare)
 		s.owner.start()
 		s.pass(time.Second)
-		s.do(s.b, s.dump())
+		loseOwner(s)
 	}, []string{"vote without the other voters' word", "old disk goes unnoticed", "wiped seat votes"}},
 
 	{"the owner crashes as it stores its testimony, and the voter's disk goes back", strict, func(s *stage) {
