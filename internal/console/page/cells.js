@@ -43,7 +43,7 @@ export function drawCells(nodes, layout, camera) {
     pen.stroke();
   }
 
-  const largest = Math.min(13, cellPixels / 4.5);
+  const largest = Math.min(13, cellPixels / 5);
   pen.textAlign = "center";
   for (const { node, at, cell, fault } of shown) {
     const regional = node.kind === "regional";
@@ -69,7 +69,7 @@ export function drawCells(nodes, layout, camera) {
     }
     pen.fill();
     if (regional) pen.stroke();
-    if (cellPixels > 64) {
+    if (cellPixels > 44) {
       pen.fillStyle = fault || regional ? colour : "#dbe5ffb0";
       pen.fillText(node.name, at.x, at.y + radius + 13);
     }

@@ -1,9 +1,9 @@
-import { byId, surface } from "./dom.js";
+import { byId, inputById, surface } from "./dom.js";
 import { clock, colours, percent, short } from "./words.js";
 
 /** @import { Second } from "./api.js" */
 
-const spanSeconds = { least: 60, most: 600 };
+const keptSeconds = 600;
 const floors = [0.99, 0.98, 0.96, 0.9, 0.8, 0.5, 0];
 const margin = { left: 40, right: 56, top: 6, bottom: 18 };
 
@@ -15,6 +15,7 @@ export class Chart {
 
   constructor() {
     new ResizeObserver(() => this.#draw()).observe(byId("chart"));
+    byId("span").onchange = () => this.#draw();
   }
 
   /** From when the next report is wanted. A node that was out adds its seconds late, so reports overlap. */
@@ -26,7 +27,7 @@ export class Chart {
   add(seconds, now) {
     this.#now = now;
     for (const second of seconds) if (second.at <= now) this.#seconds.set(second.at, second);
-    for (const at of this.#seconds.keys()) if (at < now - spanSeconds.most) this.#seconds.delete(at);
+    for (const at of this.#seconds.keys()) if (at < now - keptSeconds) this.#seconds.delete(at);
     this.#draw();
   }
 
@@ -41,8 +42,8 @@ export class Chart {
 
   #draw() {
     const { pen, width, height } = surface("chart");
-    const busy = [...this.#seconds.values()].filter((second) => second.calls > 0);
-    const start = Math.min(this.#now - spanSeconds.least, ...busy.map((second) => second.at));
+    const start = this.#now - Number(inputById("span").value);
+    const busy = [...this.#seconds.values()].filter((second) => second.at >= start && second.calls > 0);
     const worst = Math.min(1, ...busy.map((second) => second.on_time / second.calls));
     const floor = floors.find((share) => share <= worst) ?? 0;
     const mostCalls = 1.25 * Math.max(8, ...busy.map((second) => second.calls));

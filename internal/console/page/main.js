@@ -12,6 +12,8 @@ const pollEveryMs = 1000;
 const reportLagSeconds = 2;
 const maxListedMoves = 40;
 
+/** @type {number[]} Moves come in bursts, so their rate is averaged over the last minute's reports. */
+let moveRates = [];
 const chart = new Chart();
 /** @type {Detail} */
 const detail = new Detail((marked) => map.mark(marked));
@@ -27,7 +29,8 @@ function showFigures({ nodes, budget_ms }) {
   const tone = on_time >= 0.99 * calls ? "good" : on_time >= 0.9 * calls ? "warn" : "bad";
   say("on-time", calls > 0 ? percent(on_time, calls) : "no calls", calls > 0 ? tone : "");
   say("calls", count(sum((node) => node.calls_per_s)));
-  say("move-rate", count(60 * sum((node) => node.moves_per_s)));
+  moveRates = [...moveRates.slice(-59), sum((node) => node.moves_per_s)];
+  say("move-rate", count((60 * moveRates.reduce((a, b) => a + b)) / moveRates.length));
   say("groups", count(sum((node) => node.owned)));
   const up = sum((node) => Number(node.state === "up"));
   say("nodes-up", `${count(up)} of ${count(nodes.length)}`, up < nodes.length ? "warn" : "");

@@ -39,6 +39,7 @@ const reasons = new Map([
   ["reseat", { text: "it found better partners", colour: colours.regional }],
   ["shed", { text: "its owner was under pressure", colour: colours.warn }],
   ["repair", { text: "a replica had to be replaced", colour: colours.warn }],
+  ["outage", { text: "a replica was out", colour: colours.warn }],
   ["asked for", { text: "an operator asked for it", colour: colours.regional }],
   ["the owner was out of reach", { text: "its owner was out of reach", colour: colours.bad }],
 ]);
