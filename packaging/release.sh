@@ -15,7 +15,8 @@ trap 'rm -rf "$stage"' EXIT
 for platform in "${platforms[@]}"; do
 	name=tagalong-$version-${platform/\//-}
 	mkdir "$stage/$name"
-	CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -trimpath -ldflags=-s -o "$stage/$name/tagalong" ./cmd/tagalong
+	CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -trimpath -ldflags="-s -X tagalong/internal/version.release=$version" \
+		-o "$stage/$name/tagalong" ./cmd/tagalong
 	cp -R README.md CHANGELOG.md docs packaging/tagalong.service packaging/node.env "$stage/$name"
 	tar -C "$stage" -czf "$out/$name.tar.gz" "$name"
 	echo "$out/$name.tar.gz"
