@@ -88,12 +88,17 @@ func TestUpLeavesNoProcessAndResumes(t *testing.T) {
 				return nil
 			})
 		}
+		localtest.Eventually(t, func() error {
+			if r := c.Run("status"); r.Code != 1 || !strings.Contains(r.Stderr, "no cluster is running") {
+				return fmt.Errorf("status after %v: %v", sig, r)
+			}
+			return nil
+		})
 		if sig != syscall.SIGTERM {
 			c = localtest.Resume(t, c.Dir)
 		}
 	}
 	wantFailure(t, c.Run("up", "--city", "near-demo"), "which this city lacks")
-	wantFailure(t, c.Run("status"), "tagalong up")
 }
 
 func TestUpRefusesBadInputAndChangesNothing(t *testing.T) {

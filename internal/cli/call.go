@@ -32,6 +32,7 @@ ARGUMENT is {} if left out, and standard input if "-". A call that meets a fault
 		Args: operands(2, 3),
 	}
 	t, asJSON, flags := targetFlags(cmd), jsonFlag(cmd), cmd.Flags()
+	t.asPlayer = true
 	entry := flags.String("entry", "", "send the call to this `node` of the local cluster")
 	id := flags.String("id", "", "the request `ID`; a repeat returns the first result (default: a new one)")
 	session := flags.String("session", "", "the session `token` of an earlier reply")

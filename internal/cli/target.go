@@ -12,6 +12,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/local"
+	"tagalong/internal/member"
 	"tagalong/internal/operate"
 )
 
@@ -24,6 +25,7 @@ const (
 type target struct {
 	dir, url, token string
 	avoid           string // a node of --dir not to ask
+	asPlayer        bool   // prefer edges
 }
 
 // targetFlags adds --dir, --url and --token to a command and those below it.
@@ -48,8 +50,10 @@ func (t *target) entries() (urls []string, token string, err error) {
 	if err != nil {
 		return nil, "", err
 	}
-	// Running nodes come first, and among them edges, as for a player.
-	rank := func(n local.Node) string { return fmt.Sprint(n.State != "" && n.State != local.Running, n.Kind) }
+	// Running nodes come first, and among them regionals, which are the safer place for the admin token.
+	rank := func(n local.Node) string {
+		return fmt.Sprint(n.State != "" && n.State != local.Running, (n.Kind == member.Edge) != t.asPlayer)
+	}
 	for _, n := range slices.SortedStableFunc(slices.Values(cluster.Nodes), func(a, b local.Node) int { return cmp.Compare(rank(a), rank(b)) }) {
 		if n.Name != t.avoid {
 			urls = append(urls, n.URL)

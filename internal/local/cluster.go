@@ -65,8 +65,8 @@ const (
 func Open(dir string) (*Cluster, error) {
 	path := filepath.Join(dir, clusterFile)
 	text, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("no cluster is running in %s (it has no %s): start one with `tagalong up`, or give another --dir", dir, clusterFile)
+	if errors.Is(err, fs.ErrNotExist) || folder(dir).abandoned() {
+		return nil, fmt.Errorf("no cluster is running in %s: start one with `tagalong up`, or give another --dir", dir)
 	}
 	if err != nil {
 		return nil, err

@@ -21,7 +21,9 @@ import (
 // DefaultCity is what a new folder gets when no city is given.
 const DefaultCity = "near-demo"
 
-// folder is the absolute path of a cluster's folder.
+const lockFile = "lock"
+
+// folder is the path of a cluster's folder.
 type folder string
 
 func (f folder) path(parts ...string) string {
@@ -40,7 +42,7 @@ func (f folder) lock(ctx context.Context) (*os.File, error) {
 			return nil, err
 		}
 	}
-	file, err := os.OpenFile(f.path(privateDir, "lock"), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(f.path(privateDir, lockFile), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -55,6 +57,16 @@ func (f folder) lock(ctx context.Context) (*os.File, error) {
 		return nil, fmt.Errorf("lock %s: %w", file.Name(), err)
 	}
 	return file, nil
+}
+
+// abandoned reports whether the folder's nodes are gone. Its cluster.json then names ports that may be a stranger's.
+func (f folder) abandoned() bool {
+	file, err := os.Open(f.path(privateDir, lockFile))
+	if err != nil {
+		return false
+	}
+	defer func() { _ = file.Close() }()
+	return syscall.Flock(int(file.Fd()), syscall.LOCK_SH|syscall.LOCK_NB) == nil && syscall.Flock(int(file.Fd()), syscall.LOCK_UN) == nil
 }
 
 // chooseCity gives the city to run, and refuses one that doesn't fit what the folder holds.

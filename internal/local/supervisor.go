@@ -172,7 +172,7 @@ func Attach(dir string, c *city.City, machines []Machine, token string) error {
 		return err
 	}
 	f := folder(dir)
-	if f.has(privateDir, "lock") {
+	if f.has(privateDir, lockFile) {
 		return fmt.Errorf("%s holds nodes of its own: give another --dir", dir)
 	}
 	if err := os.MkdirAll(f.path(privateDir), 0o700); err != nil {
