@@ -45,7 +45,7 @@ func main() {
 		return
 	}
 	dir := must(os.MkdirTemp("", "log-writes"))
-	defer os.RemoveAll(dir)
+	defer func() { _ = os.RemoveAll(dir) }()
 	var mu sync.Mutex
 	var wg sync.WaitGroup
 	var took, held []int
@@ -91,7 +91,7 @@ func kernelThreads() (sum time.Duration) {
 // onReadable calls f at each edge, as a node's alarm does.
 func onReadable(fd int, f func()) {
 	raw := must(os.NewFile(uintptr(fd), "").SyscallConn())
-	go raw.Read(func(uintptr) bool { f(); return false })
+	go func() { _ = raw.Read(func(uintptr) bool { f(); return false }) }()
 }
 
 func child() {
@@ -106,7 +106,7 @@ func child() {
 	var out []byte
 	arm := func() {
 		spec := unix.ItimerSpec{Value: unix.NsecToTimespec(1 + int64(rand.ExpFloat64()*1e9 / *rate))}
-		unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(timer), 0, uintptr(unsafe.Pointer(&spec)), 0, 0, 0)
+		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(timer), 0, uintptr(unsafe.Pointer(&spec)), 0, 0, 0)
 	}
 	done := func() {
 		mu.Lock()
@@ -161,5 +161,5 @@ func child() {
 	})
 	time.Sleep(time.Duration(*seconds * 1e9))
 	mu.Lock()
-	os.Stdout.Write(out)
+	_, _ = os.Stdout.Write(out)
 }
