@@ -196,8 +196,10 @@ func (t *Table) vouchedBy(configs ...*state.Config) bool {
 	return all
 }
 
-// Retired reports whether the seat's disk has been replaced or removed.
-func (t *Table) Retired(seat state.SeatID) bool { return t.Mesh.Retired(seat.Node, seat.Incarnation) }
+// Retired reports whether the seat's disk has been replaced or removed. A copy is tied to no disk.
+func (t *Table) Retired(seat state.SeatID) bool {
+	return seat.Serial != copySerial && t.Mesh.Retired(seat.Node, seat.Incarnation)
+}
 
 // Flush stores and sends what this turn has changed, and reports whether there was anything.
 func (t *Table) Flush() bool {

@@ -41,6 +41,10 @@ func (tr *transfer) allowance() time.Duration {
 
 func (r *Replica) startTransfer(k *link) {
 	r.seal()
+	if r.large() {
+		r.table.Log.Info("copying a large group", "group", string(r.Group), "to", r.table.Name(k.seat.Node), "copy", k.isCopy(),
+			"bytes", r.Header.Bytes, "records", r.Header.Requests.Count)
+	}
 	k.transfer = &transfer{}
 	r.cutPiece(k, &piece{Transfer: r.table.ask()})
 }
