@@ -103,7 +103,7 @@ func (g *group) answersAgree(r *request, rivals []*request) *Finding {
 				return violation(ValidRequest, "a request got conflict, though no other call had its ID", op)
 			}
 		case call.RequestExpired:
-			if age := op.End - r.attempts[0].Start; age < idsLast-idsLast/50 {
+			if age := op.End - r.attempts[0].Start; age < idsLast-idsLast/50 && r.verb != unmodelled {
 				return violation(ValidRequest, fmt.Sprintf("a request ID expired after only %v", time.Duration(age)), op)
 			}
 		}
