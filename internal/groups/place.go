@@ -116,6 +116,10 @@ func (s *Server) move(g *group, c *route.Call) {
 
 // Welcome implements core.Tenant.
 func (s *Server) Welcome(name state.Group) (willing, ready bool) {
+	// A removed node has no place on the planner's map, so it could never give a group away again.
+	if self := s.catalog.Member(s.Self); self != nil && self.Standing == member.Removed {
+		return false, false
+	}
 	if ready = name.System(); !ready {
 		if d := s.catalog.Current(name.Public().Function); d != nil {
 			ready, _ = s.catalog.Loaded(d.Code.Module)
