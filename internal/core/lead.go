@@ -223,7 +223,8 @@ func (r *Replica) seal() {
 	}
 	header := r.Header
 	l.sealed = append(l.sealed, &header)
-	r.table.AwaitAtLeisure(mutant.Zero("owner counts its unsynced copy", r.dirty), func() {
+	written := mutant.Zero("lead before the own promise is synced", r.dirty)
+	r.table.AwaitAtLeisure(mutant.Zero("owner counts its unsynced copy", written), func() {
 		if l.synced = &header; r.lead == l {
 			r.atEndOfTurn()
 		}
@@ -268,7 +269,8 @@ func (r *Replica) count() {
 	}
 	if held > l.counted {
 		l.counted = held
-		t.AwaitAtLeisure(mutant.Zero("commit before testimony is stored", t.Witnessed()), func() { r.commit(l, held) })
+		witnessed := mutant.Zero("commit before testimony is stored", t.Witnessed())
+		t.AwaitAtLeisure(mutant.Zero("owner counts its unsynced copy", witnessed), func() { r.commit(l, held) })
 	}
 	if l.counted > l.committed.Stamp.Seq && l.urgent() {
 		t.Hurry(t.Witnessed())

@@ -127,7 +127,7 @@ func (c *client) patience() time.Duration { return between(c.rand, 30*time.Milli
 // insist retries a request at one entry after another, until it is answered or the client gives up.
 func (c *client) insist(r *request, then func()) {
 	c.attempt(r, c.entry, c.patience(), func(reply call.Reply) {
-		if reply.Err == nil || reply.Err.Code == call.FunctionError || r.forged != "" || c.chance(c.giveUp) || c.now >= c.nemesis.until {
+		if isFinal(reply) || r.forged != "" || c.chance(c.giveUp) || c.now >= c.nemesis.until {
 			then()
 			return
 		}
@@ -136,6 +136,11 @@ func (c *client) insist(r *request, then func()) {
 		}
 		c.after(between(c.rand, time.Millisecond, 50*time.Millisecond), func() { c.insist(r, then) })
 	})
+}
+
+// isFinal reports whether a retry would be pointless.
+func isFinal(reply call.Reply) bool {
+	return reply.Err == nil || reply.Err.Code == call.FunctionError || reply.Err.Code == call.RequestExpired
 }
 
 // invent makes up a call.
@@ -199,7 +204,8 @@ func (c *client) forgery(g *group) string {
 // attempt sends a request once, records what came of it, and passes that on.
 func (c *client) attempt(r *request, entry *machine, timeout time.Duration, then func(call.Reply)) *history.Op {
 	req := call.Request{Group: r.Group, Method: r.method, Argument: encode(r.arg), ID: r.id, Session: c.tokens[r.group], Timeout: timeout}
-	op := &history.Op{Group: r.String(), Client: c.id, ID: r.id, Method: r.method, Argument: req.Argument, Start: history.Time(c.now), Entry: entry.Name}
+	// A call begins just after whatever ended in the same instant.
+	op := &history.Op{Group: r.String(), Client: c.id, ID: r.id, Method: r.method, Argument: req.Argument, Start: history.Time(c.now) + 1, Entry: entry.Name}
 	if r.watch {
 		req.Watch, req.After, req.Timeout = true, c.versions[r.group], call.WatchWindow+timeout
 	}
@@ -295,7 +301,7 @@ func (w *world) send(entry *machine, req call.Request, then func(call.Reply)) {
 		p.whenGone = append(p.whenGone, func() { w.after(radio()+time.Millisecond, func() { finish(silence) }) })
 		limit := cmp.Or(req.Timeout, call.DefaultTimeout)
 		w.after(limit+limit/50+grace, func() {
-			if !answered && p.alive() && p.pauses == 0 && p.resumedAt < sentAt {
+			if !answered && p.alive() && p.pauses == 0 && max(p.resumedAt, w.wokeAt) < sentAt {
 				w.failf("%s left %s of %s unanswered past its timeout of %v", entry.Name, req.Method, req.Group, limit)
 			}
 			finish(silence)

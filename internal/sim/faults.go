@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/history"
 	"tagalong/internal/member"
 	"tagalong/internal/node"
 	"tagalong/internal/wire"
@@ -117,6 +118,17 @@ var faults = map[string]fault{
 		n.tracef("world", "those of kinds %b; outward: %v", only, outward)
 		return n.sever(&cut{only: only, holds: true, blocks: func(from, to *machine) bool { return outward && from == m || !outward && to == m }})
 	},
+	// Request records, copies, proofs and idle groups all run out, at no cost in events.
+	"long night": func(n *nemesis, _ *machine) func() {
+		if n.now < time.Minute && n.chance(0.3) {
+			night := between(n.rand, 5*time.Second, 15*time.Minute)
+			n.now += night
+			n.until += night
+			n.wokeAt, n.skipped = n.now, n.skipped+night
+		}
+		return nil
+	},
+	"remove": (*nemesis).remove,
 	"usurp":  (*nemesis).usurp,
 	"reseat": (*nemesis).reseat,
 	"drain":  (*nemesis).drain,
@@ -290,6 +302,18 @@ func (n *nemesis) drain(m *machine) func() {
 	return nil
 }
 
+// remove retires an edge's disk while the edge may be running. It comes back with an empty one, and is reinstated at the end.
+func (n *nemesis) remove(m *machine) func() {
+	if n.damaged != nil || n.drained != nil || m.Kind != member.Edge {
+		return nil
+	}
+	n.damaged, n.drained, m.oldDisk = m, m, true
+	n.stats["disks lost"]++
+	n.records = append(n.records, history.Record{DiskLoss: &history.DiskLoss{Node: m.Name, Start: history.Time(n.now), End: history.Time(time.Hour)}})
+	n.anywhere("remove "+m.Name, func(at *node.Node, done func(*call.Error)) { at.SetStanding(m.Name, member.Removed, done) })
+	return nil
+}
+
 func (n *nemesis) deploy(*machine) func() {
 	n.release++
 	n.anywhere("deploy", deployment(pick(n.rand, n.groups...).Function, n.release%3))
@@ -310,7 +334,6 @@ func (n *nemesis) loseDisk(m *machine, replacement *disk) func() {
 	if n.damaged != nil {
 		return nil
 	}
-	n.stats["disks lost"]++
 	n.damaged, n.soundFrom = m, 0
 	m.replaceDisk(replacement)
 	n.watchRepair()

@@ -26,6 +26,7 @@ type machine struct {
 	oldDisk     bool   // the disk is an old copy, which the node may condemn
 
 	framesSent, bytesSent int64
+	sentTo                map[*machine]bool // if not nil
 }
 
 // process is one run of a node. It is the node's Clock, Network, Disk and Host.
@@ -101,6 +102,7 @@ func (m *machine) crashKeeping(turns int) {
 // replaceDisk crashes the machine and gives it another disk: an empty one, or an old copy.
 func (m *machine) replaceDisk(d *disk) {
 	m.crash()
+	m.stats["disks lost"]++
 	m.disk, m.oldDisk = d, d.keys.Len() > 0
 	m.tracef(m.Name, "LOSES ITS DISK, and gets one with %d keys", d.keys.Len())
 	m.records = append(m.records, history.Record{DiskLoss: &history.DiskLoss{Node: m.Name, Start: history.Time(m.now), End: history.Time(m.now)}})

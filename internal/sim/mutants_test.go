@@ -17,7 +17,7 @@ import (
 	"tagalong/internal/mutant"
 )
 
-var hunt = flag.Uint64("hunt", 3000, "how many seeds may be spent on a mutant that no story catches")
+var hunt = flag.Uint64("sim.hunt", 20000, "how many seeds may be spent on a mutant that no story catches")
 
 // mutants finds every name that the source gives to package mutant.
 func mutants(t *testing.T) (names []string) {

@@ -64,6 +64,9 @@ func (p *process) Send(peer string, lane env.Lane, frame []byte) {
 	}
 	w.absorb(frame)
 	p.framesSent++
+	if p.sentTo != nil {
+		p.sentTo[to] = true
+	}
 	p.bytesSent += int64(len(frame))
 	content, luck := kindsOf(wire.Update), 1.0
 	if lane == env.Prompt {

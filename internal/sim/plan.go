@@ -32,14 +32,15 @@ type plan struct {
 	// Chances for each call.
 	reads, roam, giveUp, twice, overlap, watch, forge float64
 
-	length      time.Duration // of the time of faults
-	weather     weather
-	faults      []string
-	faultGap    time.Duration // the longest between two faults
-	faultLength time.Duration // the longest that one lasts
-	aim         float64       // the chance that a fault waits for a node to act, and hits that node
-	wrongClocks bool
-	outages     []string // faults that follow the rest, one at a time, and last until every group has been served
+	length        time.Duration // of the time of faults
+	weather       weather
+	faults        []string
+	faultGap      time.Duration // the longest between two faults
+	faultLength   time.Duration // the longest that one lasts
+	aim           float64       // the chance that a fault waits for a node to act, and hits that node
+	wrongClocks   bool
+	outageLingers time.Duration // after that
+	outages       []string      // faults that follow the rest, one at a time, and last until every group has been served
 }
 
 type groupKind struct {
@@ -100,6 +101,9 @@ func drawPlan(rng *rand.Rand) plan {
 	p.aim, p.wrongClocks = rng.Float64(), rng.IntN(3) == 0
 	for range pick(rng, 0, 0, 1, 2) {
 		p.outages = append(p.outages, pick(rng, "crash", "pause", "stall disk", "isolate", "mute", "deafen", "cut links", "cut links"))
+	}
+	if rng.IntN(25) == 0 {
+		p.outageLingers = 40 * time.Second // long enough for its seats to be replaced
 	}
 	return p
 }

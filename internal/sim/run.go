@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -54,14 +55,14 @@ func Run(seed uint64, trace io.Writer) Result {
 		for range w.players {
 			w.newClient(pick(rng, w.machines...)).play()
 		}
-		w.pass(w.length)
+		w.within(time.Hour, func() bool { return w.now >= w.nemesis.until })
 		w.nemesis.heal()
 		for _, name := range w.outages {
 			w.serveThrough(name, pick(rng, w.machines...))
 		}
 		w.conclude()
 	})
-	return Result{Seed: seed, Failure: failure, Simulated: w.now, Stats: w.stats, Digest: w.digest}
+	return Result{Seed: seed, Failure: failure, Simulated: w.now - w.skipped, Stats: w.stats, Digest: w.digest}
 }
 
 // try gives the failure that ends a story, be it a node's panic.
@@ -159,8 +160,10 @@ func (w *world) weakness() string {
 // serveThrough demands that, while one node goes on failing, the others serve every group.
 func (w *world) serveThrough(fault string, failing *machine) {
 	// A node that has restarted, or a group that has lost a disk, needs to hear from the failing node first.
-	if w.stats["crashes"] > 0 {
-		w.pass(time.Second)
+	if w.stats["crashes"] > 0 || w.stats["disks lost"] > 0 {
+		if w.pass(time.Second); w.nemesis.drained != nil {
+			w.pass(call.DefaultTimeout) // its removal may be on the way
+		}
 		for _, g := range w.groups {
 			w.await(repairWithin, func() string { return w.misplacement(g) })
 		}
@@ -175,6 +178,7 @@ func (w *world) serveThrough(fault string, failing *machine) {
 			c.must(c.invent(g, write), pick(w.rand, others...), failOverWithin)
 		}
 	}
+	w.pass(w.outageLingers)
 	w.tracef("world", "END of the outage")
 	end()
 }
@@ -232,7 +236,7 @@ func (w *world) judge() check.Report {
 func (c *client) must(r *request, entry *machine, limit time.Duration) (op *history.Op) {
 	c.await(limit, func() string {
 		reply := outcome(c.world, func(then func(call.Reply)) { op = c.attempt(r, entry, 2*time.Second, then) })
-		if reply.Saved == call.SavedLocal || reply.Err != nil && reply.Err.Code != call.FunctionError {
+		if reply.Saved == call.SavedLocal || !isFinal(reply) {
 			return fmt.Sprintf("%s of %s at %s gets error %v, saved=%d", r.method, r.Group, op.Entry, reply.Err, reply.Saved)
 		}
 		return ""
@@ -268,7 +272,7 @@ func (w *world) misplacement(g *group) string {
 	if len(domains) < max(3, len(info.Replicas)) || !regional || !slices.Contains(info.Replicas, info.Owner) || info.Consistency != g.level {
 		return fmt.Sprintf("%s is placed badly: %+v", g.Group, info)
 	}
-	return w.litter(g, info.Replicas)
+	return cmp.Or(w.needlessSeat(g, info.Replicas), w.staleDirectory(g, info.Replicas))
 }
 
 func (w *world) inspect(at *machine, g *group) (info service.GroupInfo, err *call.Error) {

@@ -8,7 +8,10 @@ import (
 	"testing"
 )
 
-var seeds = flag.Uint64("seeds", 300, "how many seeds TestSeeds plays")
+var (
+	seeds = flag.Uint64("sim.seeds", 300, "how many seeds TestSeeds plays")
+	large = flag.Bool("sim.large", false, "also simulate 1,240 nodes")
+)
 
 func TestSeeds(t *testing.T) {
 	summary := Sweep(t.Context(), 1, *seeds, runtime.GOMAXPROCS(0), func(r Result) {

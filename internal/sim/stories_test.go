@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/node"
 	"tagalong/internal/wire"
 )
 
@@ -85,7 +86,7 @@ var stories = []story{
 		s.pass(5 * ms)
 		deliver()
 		s.pass(100 * ms)
-	}, []string{"late answer confirms a later read", "read shares a confirmation in flight", "read without confirmation"}},
+	}, []string{"late answer confirms a later read", "read shares a confirmation in flight"}},
 
 	{"a seat promises, crashes and hears from the old owner", strict, func(s *stage) {
 		s.drop(s.a, s.owner, wire.Prepare, wire.Update)
@@ -100,6 +101,33 @@ var stories = []story{
 		speak()
 		loseOwner(s)
 	}, []string{"promise before sync"}},
+
+	{"a winner crashes before its own promise is durable", strict, func(s *stage) {
+		s.drop(s.a, s.owner, wire.Prepare, wire.Update)
+		s.drop(s.owner, s.b, wire.Update)
+		free := s.once(s.a.stallDisk())
+		s.a.campaign(s.g)
+		s.pass(30 * ms)
+		s.restart(s.a)
+		free()
+		s.do(s.owner, s.put())
+		loseOwner(s)
+	}, []string{"lead before the own promise is synced"}},
+
+	{"a new seat takes over in a joint config that the old seats never saw", strict, func(s *stage) {
+		for _, m := range []*machine{s.a, s.b} {
+			s.drop(anyone, m, wire.Update)
+		}
+		s.seat(s.g, s.c, s.d, s.byName["r2"])
+		s.pass(150 * ms)
+		s.c.campaign(s.g)
+		s.pass(100 * ms)
+		s.do(s.c, s.put())
+		s.heal()
+		s.isolate(s.a, s.b)
+		s.a.campaign(s.g)
+		s.do(s.a, s.dump())
+	}, []string{"change before the restamp commits"}},
 
 	{"a deposed owner returns with more writes than its heir", strict, func(s *stage) {
 		back := s.isolate(s.owner)
@@ -247,6 +275,23 @@ var stories = []story{
 			s.do(s.owner, r)
 		}
 	}, []string{"forget a young record", "forget an ID from the future", "forgotten ID runs again"}},
+
+	{"a group is deleted while a seat is down, and stays so", strict, func(s *stage) {
+		pick(s.rand, s.owner, s.a, s.b).crash()
+		s.demand("delete", func(at *node.Node, done func(*call.Error)) { at.Delete(s.g.Group, done) })
+		s.groups = nil
+		for _, m := range s.machines {
+			s.restart(m)
+		}
+		s.await(progressWithin, s.weakness)
+		for _, m := range s.machines {
+			reply := s.callAt(m, call.Request{Group: s.g.Group, Method: "dump", Argument: []byte("{}")})
+			if reply.Err == nil || reply.Err.Code != call.NotFound {
+				s.failf("at %s, a deleted group gives %s, %v", m.Name, reply.Result, reply.Err)
+			}
+		}
+		s.await(repairWithin, func() string { return s.needlessSeat(s.g, nil) })
+	}, nil},
 
 	{"an owner and a copy are cut off together", bounded, func(s *stage) {
 		s.useCopy(s.c)

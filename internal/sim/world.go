@@ -27,6 +27,8 @@ type world struct {
 	plan
 	rand     *rand.Rand
 	now      time.Duration
+	wokeAt   time.Duration // when the whole world last skipped ahead
+	skipped  time.Duration // in all
 	agenda   agenda
 	steps    uint64
 	machines []*machine
@@ -103,11 +105,11 @@ func (w *world) within(limit time.Duration, holds func() bool) bool {
 	deadline := w.now + limit
 	for !holds() {
 		if len(w.agenda.events) == 0 || w.agenda.events[0].at > deadline {
-			w.now = deadline
+			w.now = max(w.now, deadline)
 			return false
 		}
 		next := heap.Pop(&w.agenda).(*event)
-		w.now = next.at
+		w.now = max(w.now, next.at)
 		if w.steps++; w.steps > w.maxSteps {
 			w.failf("the nodes are in a frenzy: %d events in %v", w.steps, w.now)
 		}
