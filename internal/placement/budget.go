@@ -13,7 +13,11 @@ const (
 // so a group larger than a burst can still move, and the next one waits.
 type budget struct{ moves, bytes time.Duration }
 
-func (b *budget) open(now time.Duration) bool { return max(b.moves, b.bytes) <= now+burst }
+// Spent reports whether the node's budget is used up for the moment. Decide then plans only repairs,
+// and forgets nothing, so it is worth asking again later.
+func (p *Planner) Spent(now time.Duration) bool {
+	return max(p.budget.moves, p.budget.bytes) > now+burst
+}
 
 func (b *budget) spend(bytes int64, now time.Duration) {
 	b.moves = max(b.moves, now) + time.Second/movesPerSecond

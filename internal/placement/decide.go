@@ -24,7 +24,7 @@ func (p *Planner) Decide(g Group, now time.Duration) (Plan, bool) {
 	case s.held.size != len(g.Seats) || !s.held.complete():
 		s.expect(t, t.read(g.Level))
 		to, reason = s.repair(len(g.Seats)), ReasonRepair
-	case g.System || p.policy == Static || now < t.held && t.pinned || !p.budget.open(now):
+	case g.System || p.policy == Static || now < t.held && t.pinned || p.Spent(now):
 	case p.health.Full(self.id):
 		if now >= t.held {
 			s.expect(t, t.read(g.Level))

@@ -58,6 +58,9 @@ func (t *Tally) record(entry member.ID, now time.Duration, call uint32) {
 	t.unseen = min(t.unseen+1, tallySamples)
 }
 
+// Called reports whether either of the last two samples is a call.
+func (t *Tally) Called() bool { return t.calls&3 != 0 }
+
 // Pin makes placement leave the group where it is for a minute, except to repair it.
 func (t *Tally) Pin(now time.Duration) { *t = Tally{held: now + pinnedStay, pinned: true} }
 
