@@ -46,10 +46,7 @@ func (f folder) lock(ctx context.Context) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The nodes of a supervisor that was just killed take a moment to go.
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
-	defer cancel()
-	if err := poll(ctx, func() error { return syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) }); err != nil {
+	if err := awaitRelease(ctx, func() error { return syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) }); err != nil {
 		_ = file.Close()
 		if errors.Is(err, syscall.EWOULDBLOCK) {
 			return nil, fmt.Errorf("a cluster is already running in %s: stop it, or give another --dir", f)
@@ -169,6 +166,13 @@ func writeJSON(path string, value any) error {
 		return err
 	}
 	return renameio.WriteFile(path, append(text, '\n'), 0o600, renameio.WithStaticPermissions(0o600), renameio.WithTempDir(filepath.Dir(path)))
+}
+
+// awaitRelease tries for a lock or a port for a moment, since the nodes of a supervisor that was just killed take one to go.
+func awaitRelease(ctx context.Context, take func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	return poll(ctx, take)
 }
 
 // poll repeats try until it succeeds, and gives its last error if ctx ends first.

@@ -144,7 +144,7 @@ func (s *Supervisor) claim(ctx context.Context) (err error) {
 			s.nodes[slot.Name] = &node{supervisor: s, index: i}
 		}
 	}
-	if err := checkFree(s.listen, portsFor(len(s.nodes))); err != nil {
+	if err := awaitRelease(ctx, func() error { return checkFree(s.listen, portsFor(len(s.nodes))) }); err != nil {
 		return err
 	}
 	if s.secrets, err = s.dir.secrets(given); err != nil {
