@@ -53,7 +53,7 @@ func main() {
 		return
 	}
 	parent := must(os.MkdirTemp("", "pebble-log"))
-	defer os.RemoveAll(parent)
+	defer func() { _ = os.RemoveAll(parent) }()
 	var mu sync.Mutex
 	var wg sync.WaitGroup
 	var took []int
@@ -166,5 +166,5 @@ func child() {
 	for _, d := range took {
 		out = append(strconv.AppendInt(out, d.Microseconds(), 10), '\n')
 	}
-	os.Stdout.Write(out)
+	_, _ = os.Stdout.Write(out)
 }
