@@ -350,6 +350,19 @@ func TestCausalGroupStaysWithItsCutOffSite(t *testing.T) {
 	}
 }
 
+func TestCutOffSiteIsKeptAfterLeavingItsCell(t *testing.T) {
+	r := start(t, client.Config{})
+	saves(r.a, call.SavedLocal)
+	p := r.player(r.a)
+	r.call(p, put("1"))
+	r.b.Script(refuse(call.SessionBehind, false))
+	p.SetEntries(entries(r.b)...)
+	r.awaitEntry(p, r.b)
+	if reply := r.call(p, put("2")); reply.Entry != "a" {
+		t.Errorf("answered by %s", reply.Entry)
+	}
+}
+
 func TestWrongClockAndExpiredTokenAreCured(t *testing.T) {
 	for _, plain := range []bool{false, true} {
 		var admin *client.Admin

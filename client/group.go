@@ -154,5 +154,6 @@ func (c *Client) remind() {
 		op.group.used = now
 	}
 	maps.DeleteFunc(c.groups, func(_ call.Group, g *group) bool { return !g.followed && !g.causal && now-g.used > 2*recentUse })
+	c.steer() // lets go of a site that no group needs any more
 	c.approach(false)
 }

@@ -15,7 +15,7 @@ type route struct {
 	address
 	link    *link // nil unless attached
 	news    *news // nil until the first arrives
-	leaving bool  // no longer listed, and kept until its successor is ready
+	leaving bool  // no longer listed, and kept only while needed
 	// On the Pool's monotonic clock:
 	heard, suspectUntil time.Duration
 }
@@ -88,7 +88,7 @@ func (c *Client) SetEntries(entries ...Entry) {
 		}
 	}
 	for _, r := range old {
-		if r.leaving = true; r == c.home {
+		if r.leaving = true; c.needs(r) {
 			c.routes = append(c.routes, r)
 		} else {
 			c.detach(r)
@@ -105,6 +105,16 @@ func (c *Client) Entry() string {
 		return ""
 	}
 	return cmp.Or(c.home.node(), c.home.url)
+}
+
+// needs reports whether an entry must be held even if it is no longer near: it is home, or it alone has what the Client has seen of a group.
+func (c *Client) needs(r *route) bool {
+	for _, g := range c.groups {
+		if g.tied && g.site == r.link && r.link != nil && (g.unsaved != nil || c.elapsed()-g.used < recentUse) {
+			return true
+		}
+	}
+	return r == c.home
 }
 
 func (c *Client) detach(r *route) {
@@ -136,7 +146,7 @@ func (c *Client) steer() {
 		c.travelled = false
 	}
 	c.routes = slices.DeleteFunc(c.routes, func(r *route) bool {
-		if r.leaving && r != c.home {
+		if r.leaving && !c.needs(r) {
 			c.detach(r)
 			return true
 		}
@@ -151,7 +161,7 @@ func (c *Client) steer() {
 func (c *Client) attachEnough() {
 	usable, trusted, attached := 0, 0, false
 	for _, r := range c.routes {
-		if (trusted >= 2 || usable >= 3) && r != c.home {
+		if (trusted >= 2 || usable >= 3) && !c.needs(r) {
 			c.detach(r)
 			continue
 		}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -22,25 +23,41 @@ func (s *Server) call(x *exchange) *call.Error {
 	x.release() // the ticket takes the argument over
 	reply := call.Reply{Err: s.admit(t, x.who, httpCallBytes)}
 	if reply.Err == nil {
-		// The wait ignores a client that hangs up: its call holds memory in the node until it ends.
-		var err *call.Error
-		if reply, err = ask(context.Background(), s, func(n service.Node, done func(call.Reply, *call.Error)) {
-			s.start(n, &t.Request, func(r call.Reply) { done(r, nil) })
-		}); err != nil {
-			reply.Err = err
+		if k := s.keep(x); k != nil {
+			s.inTurn(func(n service.Node) {
+				s.start(n, &t.Request, func(reply call.Reply) {
+					s.finish(t, &reply)
+					k.answer(reply)
+				})
+			})
+			return nil
 		}
+		reply = s.await(t)
 	}
 	s.finish(t, &reply)
+	s.writeReply(x, &reply)
+	return nil
+}
 
-	schema.WriteReply(x.w.Header(), &reply)
+// await ignores a client that hangs up: its call holds memory in the node until it ends.
+func (s *Server) await(t *ticket) call.Reply {
+	reply, err := ask(context.Background(), s, func(n service.Node, done func(call.Reply, *call.Error)) {
+		s.start(n, &t.Request, func(r call.Reply) { done(r, nil) })
+	})
+	reply.Err = cmp.Or(err, reply.Err)
+	return reply
+}
+
+func (s *Server) writeReply(x *exchange, reply *call.Reply) {
+	schema.WriteReply(x.w.Header(), reply)
 	x.w.Header()[schema.TimeMs] = []string{strconv.FormatInt(s.now().UnixMilli(), 10)}
 	switch {
 	case reply.Err != nil:
-		return reply.Err
+		writeProblem(x.w, schema.ProblemOf(reply.Err))
 	case json.Valid(reply.Result):
-		return x.sendBytes("application/json", reply.Result)
+		_ = x.sendBytes("application/json", reply.Result)
 	default:
-		return x.sendBytes("application/octet-stream", reply.Result)
+		_ = x.sendBytes("application/octet-stream", reply.Result)
 	}
 }
 

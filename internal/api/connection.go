@@ -3,9 +3,10 @@ package api
 import (
 	"bufio"
 	"crypto/tls"
-	"errors"
 	"net"
 	"net/http"
+	"slices"
+	"time"
 
 	"tagalong/internal/eager"
 )
@@ -28,26 +29,83 @@ func (l listener) Accept() (net.Conn, error) {
 	}
 }
 
-// A hijacker finds the connection under a WebSocket, and swaps net/http's buffers for ones the size of a call.
-type hijacker struct {
-	http.ResponseWriter
-	conn *eager.Conn
+// A takenConn is a connection that net/http has given up, with what had been read from it and not used.
+type takenConn struct {
+	net.Conn // TLS, or tcp itself
+	tcp      *eager.Conn
+	unread   []byte
 }
 
-func (h *hijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
-	conn, buffered, err := http.NewResponseController(h.ResponseWriter).Hijack()
+func takeConn(w http.ResponseWriter) (*takenConn, error) {
+	conn, buffered, err := http.NewResponseController(w).Hijack()
 	if err != nil {
+		return nil, err
+	}
+	taken, again := conn.(*takenConn)
+	if !again {
+		taken = &takenConn{Conn: conn}
+		if secure, ok := conn.(*tls.Conn); ok {
+			conn = secure.NetConn()
+		}
+		taken.tcp = conn.(*eager.Conn) // a Server is always behind a Listener
+	}
+	taken.putBack(buffered.Reader)
+	return taken, nil
+}
+
+func (c *takenConn) putBack(in *bufio.Reader) {
+	buffered, _ := in.Peek(in.Buffered())
+	c.unread = slices.Concat(buffered, c.unread)
+}
+
+func (c *takenConn) Read(buffer []byte) (int, error) {
+	if len(c.unread) == 0 {
+		return c.Conn.Read(buffer)
+	}
+	n := copy(buffer, c.unread)
+	c.unread = c.unread[n:]
+	return n, nil
+}
+
+// CloseWrite lets net/http end a connection without a reset.
+func (c *takenConn) CloseWrite() error { return c.Conn.(interface{ CloseWrite() error }).CloseWrite() }
+
+// giveBack has net/http serve the connection as if it were new. Nothing may be waiting to be written.
+func (c *takenConn) giveBack(in *bufio.Reader, to *http.Server) {
+	c.putBack(in)
+	c.tcp.Open(eager.Options{})
+	_ = c.SetReadDeadline(time.Time{})
+	once := &oneConn{c, c.LocalAddr()}
+	if _ = to.Serve(once); once.conn != nil { // the server has closed
+		_ = c.Close()
+	}
+}
+
+// oneConn is a listener that has a single connection.
+type oneConn struct {
+	conn    net.Conn
+	address net.Addr
+}
+
+func (l *oneConn) Accept() (conn net.Conn, _ error) {
+	if conn, l.conn = l.conn, nil; conn == nil {
+		return nil, net.ErrClosed
+	}
+	return conn, nil
+}
+
+func (l *oneConn) Addr() net.Addr { return l.address }
+func (l *oneConn) Close() error   { return nil }
+
+// A hijacker gives a WebSocket its connection, with buffers the size of a call.
+type hijacker struct {
+	http.ResponseWriter
+	conn *takenConn
+}
+
+func (h *hijacker) Hijack() (_ net.Conn, _ *bufio.ReadWriter, err error) {
+	if h.conn, err = takeConn(h.ResponseWriter); err != nil {
 		return nil, nil, err
 	}
-	under := conn
-	if secure, ok := conn.(*tls.Conn); ok {
-		under = secure.NetConn()
-	}
-	if h.conn, _ = under.(*eager.Conn); h.conn == nil {
-		return nil, nil, errors.Join(errors.New("the server does not listen through api.Listener"), conn.Close())
-	}
-	if buffered.Reader.Buffered() == 0 {
-		buffered = bufio.NewReadWriter(bufio.NewReaderSize(conn, 1024), bufio.NewWriterSize(conn, 2048))
-	}
-	return conn, buffered, nil
+	return h.conn, bufio.NewReadWriter(bufio.NewReaderSize(h.conn, 1024), bufio.NewWriterSize(h.conn, 2048)), nil
 }

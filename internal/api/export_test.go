@@ -1,6 +1,11 @@
 package api
 
-import "strings"
+import (
+	"bufio"
+	"bytes"
+	"net/http"
+	"strings"
+)
 
 // Endpoints lists the routes as "METHOD /path".
 func (s *Server) Endpoints() (all []string) {
@@ -13,4 +18,10 @@ func (s *Server) Endpoints() (all []string) {
 // BytesHeld is the memory that requests and sockets have claimed.
 func (s *Server) BytesHeld() (requests, sockets int64) {
 	return s.requests.used.Load(), s.idle.used.Load()
+}
+
+// NextPlainCall is how a kept connection reads a stream: the call at its start, and the length of that call's head.
+func NextPlainCall(stream []byte) (*http.Request, int) {
+	head, _ := peekHead(bufio.NewReader(bytes.NewReader(stream)))
+	return parseCall(head), len(head)
 }

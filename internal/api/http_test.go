@@ -221,10 +221,12 @@ func TestOverloadIsRefusedEarlyAndPasses(t *testing.T) {
 }
 
 func TestCloseLeavesCallsInDoubt(t *testing.T) {
-	n := apitest.Start(t, "a").Nodes[0]
-	n.Script(func(call.Request, func(call.Reply)) { go n.API.Close() })
-	if a := request(t, n, "POST /v1/call/f/g/put", "").want(t, 504); a.problem.Applied != "unknown" {
-		t.Errorf("got %+v", a.problem)
+	for _, connection := range []string{"keep-alive", "close"} {
+		n := apitest.Start(t, "a").Nodes[0]
+		n.Script(func(call.Request, func(call.Reply)) { go n.API.Close() })
+		if a := request(t, n, "POST /v1/call/f/g/put", "", "Connection", connection).want(t, 504); a.problem.Applied != "unknown" {
+			t.Errorf("got %+v", a.problem)
+		}
 	}
 }
 

@@ -69,7 +69,7 @@ func (s *Server) openSocket(x *exchange) *call.Error {
 		return nil
 	}
 	ws.SetReadLimit(record.MaxMessageBytes)
-	k := &socket{server: s, ws: ws, conn: taker.conn}
+	k := &socket{server: s, ws: ws, conn: taker.conn.tcp}
 	k.conn.Open(eager.Options{Direct: true, Unsent: func(bytes int64) {
 		k.mu.Lock()
 		defer k.mu.Unlock()

@@ -3,7 +3,6 @@ package api
 import (
 	"bytes"
 	"context"
-	"sync"
 
 	"github.com/coder/websocket"
 
@@ -11,52 +10,8 @@ import (
 	"tagalong/internal/call"
 )
 
-const (
-	// A turn writes this much itself. More means that the node is busy, and then a goroutine costs less than the turn's time.
-	socketsPerTurn = 4
-	bytesPerTurn   = 64 << 10
-	// A player who leaves this much unread is dropped. The admin may fill the node's budget.
-	maxUnreadBytes = 4 * call.MaxResultBytes
-)
-
-// buffers are shared, so that an idle socket holds none.
-var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-
-func recycle(b *bytes.Buffer) {
-	if b.Cap() <= 64<<10 {
-		b.Reset()
-		buffers.Put(b)
-	}
-}
-
-// An outbox lists the sockets that may have records to write.
-type outbox struct {
-	mu      sync.Mutex
-	sockets []*socket
-	bytes   int
-}
-
-// EndTurn writes what the turn has answered: one message for each socket. The host calls it at the end of every turn.
-func (s *Server) EndTurn() {
-	o := &s.outbox
-	o.mu.Lock()
-	sockets, size := o.sockets, o.bytes
-	o.sockets, o.bytes = nil, 0
-	o.mu.Unlock()
-	flush := func() {
-		for _, k := range sockets {
-			k.mu.Lock()
-			k.listed = false
-			k.mu.Unlock()
-			k.flush()
-		}
-	}
-	if len(sockets) > socketsPerTurn || size > bytesPerTurn || len(sockets) > 0 && s.cfg.Host.Backlog() > 0 {
-		go flush()
-	} else {
-		flush()
-	}
-}
+// A player who leaves this much unread is dropped. The admin may fill the node's budget.
+const maxUnreadBytes = 4 * call.MaxResultBytes
 
 // send queues a record for the end of the turn. Outside a turn, flush must follow.
 func (k *socket) send(r record.Record) {
@@ -75,12 +30,19 @@ func (k *socket) sendLocked(r *record.Record) {
 	k.unsent.Grow(256 + len(r.Reply.Result))
 	n, _ := k.unsent.Write(r.Append(k.unsent.AvailableBuffer()))
 	k.charge(n)
-	o := &k.server.outbox
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if o.bytes += n; !k.listed {
-		k.listed, o.sockets = true, append(o.sockets, k)
+	if !k.listed {
+		k.listed = true
+		k.server.outbox.add(k, n)
+	} else {
+		k.server.outbox.bytes.Add(int64(n))
 	}
+}
+
+func (k *socket) turnEnded() {
+	k.mu.Lock()
+	k.listed = false
+	k.mu.Unlock()
+	k.flush()
 }
 
 // flush never blocks: the connection keeps what the kernel won't take.

@@ -72,7 +72,7 @@ type Options struct {
 	BeforeWait func()
 }
 
-// Open makes Write return at once from now on. No Read may be under way.
+// Open makes Write return at once from now on. With zero Options, once nothing waits, it blocks again. No Read may be under way.
 func (s *Conn) Open(o Options) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -144,8 +144,8 @@ func (s *Conn) Write(data []byte) (int, error) {
 }
 
 func (s *Conn) count(bytes int64) {
+	s.unsent(bytes) // first, so that whoever finds nothing waiting may change it
 	s.waiting.Add(bytes)
-	s.unsent(bytes)
 }
 
 func (s *Conn) drain() {
