@@ -25,21 +25,25 @@ const (
 type health struct {
 	lastTick, lastHeard time.Duration
 	isolatedAt          time.Duration
-	verdictAt           time.Duration
-	ticks               uint64
-	slack               time.Duration // how late healthy nodes have been lately, this one included
-	caution             time.Duration // grows with each false alarm: takeovers add load, so they must not feed on it
-	troubled            []*peer       // probed, down or settling
-	isolated            bool
-	backAt              time.Duration // when this node last returned from isolation or a pause
-	announced           bool          // the host believes that this node is up
+	lastLate            struct {
+		peer member.ID
+		by   time.Duration
+	}
+	verdictAt time.Duration
+	ticks     uint64
+	slack     time.Duration // how late healthy nodes have been lately, this one included
+	caution   time.Duration // grows with each false alarm: takeovers add load, so they must not feed on it
+	troubled  []*peer       // probed, down or settling
+	isolated  bool
+	backAt    time.Duration // when this node last returned from isolation or a pause
+	announced bool          // the host believes that this node is up
 }
 
 type liveness struct {
 	heard, spokenAt, probedAt, pingedAt, changedAt, judgeAt time.Duration
 	caution                                                 time.Duration // as of changedAt; grows with each verdict, so that a peer can't flap
 	probed, down, settling                                  bool
-	troubled, watched                                       bool
+	troubled, watched, warned                               bool
 }
 
 type ping struct{ sent time.Duration }
@@ -153,7 +157,7 @@ func (m *Mesh) Probe(id member.ID) {
 func (m *Mesh) check(id member.ID) {
 	m.Probe(id)
 	if p, now := m.peer(id), m.Now(); p.probed {
-		p.judgeAt = min(p.judgeAt, now+m.RoundTrip(id)*3/2+(probeGrace+m.Slack())/2+p.cautionAt(now))
+		p.judgeAt = min(p.judgeAt, now+m.RoundTrip(id)*3/2+(probeGrace+m.Slack())/2+p.cautionAt(now)/2)
 		if m.verdictAt == 0 || p.judgeAt < m.verdictAt {
 			m.verdictAt = p.judgeAt
 		}
@@ -178,7 +182,7 @@ func (m *Mesh) ping(p *peer) {
 
 func (m *Mesh) heardFrom(p *peer) {
 	now := m.Now()
-	p.heard, m.lastHeard = now, now
+	p.heard, p.warned, m.lastHeard = now, false, now
 	if m.isolated {
 		m.isolated = false
 		m.cameBack(now)
@@ -191,8 +195,8 @@ func (m *Mesh) heardFrom(p *peer) {
 
 func (m *Mesh) onPong(from Sender, reply *pong) {
 	p, now := m.peer(from.ID), m.Now()
-	if took := now - reply.sent; took >= 0 && took < lateLimit && reply.sent >= m.backAt {
-		m.slack = max(m.slack, took-m.RoundTrip(p.id))
+	if took := now - reply.sent; took >= 0 && took < lateLimit && reply.sent >= max(m.backAt, p.changedAt) && !p.down {
+		m.noteLateness(p.id, took-m.RoundTrip(p.id))
 		m.Geography.Observe(p.id, took)
 		m.compareClocks(p.id, time.UnixMilli(reply.wall).Add(took/2))
 	}
@@ -208,11 +212,19 @@ func (m *Mesh) onPong(from Sender, reply *pong) {
 	}
 }
 
+// noteLateness raises the slack only for what two peers in a row show: one alone may be failing.
+func (m *Mesh) noteLateness(id member.ID, late time.Duration) {
+	if id != m.lastLate.peer {
+		m.slack = max(m.slack, min(late, m.lastLate.by))
+	}
+	m.lastLate.peer, m.lastLate.by = id, late
+}
+
 // cameBack discounts the silence that this node itself caused, and tells its neighbours.
 func (m *Mesh) cameBack(now time.Duration) {
 	m.backAt, m.lastHeard = now, now
 	for _, p := range m.known {
-		p.heard, p.probedAt, p.judgeAt = now, now, now+m.Patience(m.Self)+lateLimit/4
+		p.heard, p.warned, p.probedAt, p.judgeAt = now, false, now, now+m.Patience(m.Self)+lateLimit/4
 	}
 	for _, id := range m.Geography.Audience(m.Self) {
 		m.enqueue(m.peer(id), true)
@@ -274,10 +286,10 @@ func (m *Mesh) watch(now time.Duration) {
 		if !p.watched {
 			p.watched, p.heard = true, now
 		}
-		if p.probed || p.down || now-p.heard <= silence+m.Slack() {
+		if p.warned || now-p.heard <= silence+m.Slack()+p.cautionAt(now) {
 			continue
 		}
-		p.heard = now
+		p.warned = true
 		m.check(id)
 		for _, neighbour := range m.Geography.Audience(id) {
 			if neighbour != m.Self {
