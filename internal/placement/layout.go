@@ -59,7 +59,7 @@ const (
 	deadline     = 18.0 // what the radio leaves of a player's 30 ms
 	overhead     = 1.8  // of a call: syncs, and the jitter that a gauge leaves out
 	jitter       = 0.4  // what a gauge leaves out of a round trip
-	tail         = 0.8  // a call this much further inside the deadline is e times less likely to be late
+	tail         = 2.0  // a call this much further inside the deadline is e times less likely to be late
 	missCost     = 1000 // one call in a thousand late is as bad as all being 1 ms slower
 	outageRate   = 0.02 // the share of time that an edge is out
 	seatCost     = 0.6  // the messages and syncs of one more voter
