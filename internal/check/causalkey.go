@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 
@@ -213,8 +214,8 @@ func (h *causalKey) checkFinal(ctx context.Context) *Finding {
 		}
 	}
 	explained := false
-	offers := (&search{unknown: &optional}).offers(world{}, v.until)
-	sums(ctx, offers, v.seen.n-sum, v.seen.n-sum, true, func(int64) bool { explained = true; return false })
+	s := search{ctx: ctx, unknown: &optional, prefer: largestFirst, effort: math.MaxInt, loose: true}
+	s.sums(s.offers(world{}, v.until), v.seen.n-sum, v.seen.n-sum, func(int64) bool { explained = true; return false })
 	switch {
 	case explained:
 		return nil

@@ -96,6 +96,7 @@ type group struct {
 	sample  sample
 	ops     []*history.Op
 	initial map[key]cell
+	loose   bool // see loosely
 }
 
 func (g *group) judge(ctx context.Context, report *Report) {
@@ -114,6 +115,8 @@ func (g *group) judge(ctx context.Context, report *Report) {
 	if found != nil {
 		found.Group = strings.Clone(g.Name)
 		report.add(*found)
+	} else if g.loose {
+		report.Loose++
 	}
 }
 

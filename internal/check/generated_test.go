@@ -22,6 +22,7 @@ type load struct {
 	ops      int
 	overlap  int     // how many calls are in flight, about
 	unknown  float64 // the share of writes without an answer; half of them take effect
+	storms   bool    // now and then nearly all writes go unanswered, and nearly all of those take effect
 	versions bool
 }
 
@@ -34,7 +35,8 @@ func (l load) play(rng *rand.Rand, emit func(history.Op)) {
 		op := history.Op{Group: l.group, Client: 1 + rng.Uint64N(uint64(20*l.overlap)), ID: strconv.Itoa(i), Node: "a", Epoch: 1,
 			Start: at - history.Time(rng.IntN(50*l.overlap)), End: at + history.Time(rng.IntN(50*l.overlap))}
 		k, n, value := strconv.Itoa(rng.IntN(2)), 1+rng.Int64N(5), strconv.Itoa(rng.IntN(4+l.ops/10))
-		lost := rng.Float64() < l.unknown
+		storm := l.storms && i/1000%4 == 1 && rng.IntN(20) > 0
+		lost := storm || rng.Float64() < l.unknown
 		effect := func() {}
 		set := func(method, argument, result string) {
 			op.Method, op.Argument, op.Result = method, []byte(argument), []byte(result)
@@ -73,11 +75,11 @@ func (l load) play(rng *rand.Rand, emit func(history.Op)) {
 			set("get", fmt.Sprintf(`{"key":%q}`, k), `{"value":`+old+`}`)
 			write = false
 		}
-		if write && (!lost || rng.IntN(2) == 0) {
+		if write && (!lost || rng.IntN(2) == 0 || l.storms && rng.IntN(100) > 0) {
 			effect()
 			version++
 		}
-		if write && lost {
+		if write && lost || storm {
 			op.Code, op.Result = history.NoAnswer, nil
 		} else if l.versions && op.Code == "" {
 			op.Version = version
@@ -94,11 +96,14 @@ func (l load) records(seed uint64) []history.Record {
 
 func TestHotGroupsPassUntilOneAnswerIsWrong(t *testing.T) {
 	for _, l := range []load{
-		{"inventory/hot", call.Strict, 200_000, 200, 0.01, true},
-		{"kv/hot", call.Strict, 100_000, 200, 0.01, true},
-		{"score/hot", call.Bounded, 200_000, 200, 0.01, false},
-		{"score/hot", call.Causal, 100_000, 200, 0.01, false},
-		{"kv/hot", call.Causal, 20_000, 20, 0.01, false},
+		{"inventory/hot", call.Strict, 200_000, 200, 0.01, false, true},
+		{"kv/hot", call.Strict, 100_000, 200, 0.01, false, true},
+		{"score/hot", call.Bounded, 200_000, 200, 0.01, false, false},
+		{"score/hot", call.Causal, 100_000, 200, 0.01, false, false},
+		{"kv/hot", call.Causal, 20_000, 20, 0.01, false, false},
+		{"kv/overloaded", call.Strict, 10_000, 200, 0.05, true, true},
+		{"score/overloaded", call.Bounded, 50_000, 200, 0.05, true, true},
+		{"inventory/overloaded", call.Strict, 50_000, 200, 0.05, true, true},
 	} {
 		t.Run(l.group+"/"+l.level.String(), func(t *testing.T) {
 			t.Parallel()
@@ -107,9 +112,9 @@ func TestHotGroupsPassUntilOneAnswerIsWrong(t *testing.T) {
 				t.Fatalf("got:\n%s", report)
 			}
 			late := records[len(records)*9/10:]
-			read := slices.IndexFunc(late, func(r history.Record) bool { return r.Op.Method == "get" || r.Op.Method == "list" })
+			read := slices.IndexFunc(late, func(r history.Record) bool { return r.Op.Code == "" && (r.Op.Method == "get" || r.Op.Method == "list") })
 			late[read].Op.Result = []byte(`{"items":{"0":-1},"total":-1,"value":"none"}`)
-			if l.group == "inventory/hot" {
+			if l.group[:2] == "in" {
 				late[read].Op.Result = []byte(`{"items":{"0":100000000}}`)
 			}
 			if report := Records(t.Context(), records, Options{}); report.Violations != 1 {
@@ -196,7 +201,7 @@ func write(tb testing.TB, ops int) []string {
 	rng := rand.New(rand.NewPCG(1, 2))
 	for i, left := 0, ops; left > 0; i++ {
 		kind := []load{{group: "inventory/", level: call.Strict}, {group: "score/", level: call.Bounded}, {group: "kv/", level: call.Causal}}[i%3]
-		l := load{kind.group + strconv.Itoa(i), kind.level, min(20, left), 2, 0.002, true}
+		l := load{kind.group + strconv.Itoa(i), kind.level, min(20, left), 2, 0.002, false, true}
 		if i < 5 {
 			l.ops, l.overlap = ops/30, 20
 		}

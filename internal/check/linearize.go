@@ -133,28 +133,46 @@ func (h *keyHistory) fitsSomewhere(s step) bool {
 	return false
 }
 
-// linearize looks for an order of the key's steps, and gives the first step that none reaches.
+// verdict is how far a key was found to be linearizable.
+type verdict uint8
+
+const (
+	unsettled verdict = iota
+	broken
+	ordered
+	// loosely means that every answer can be explained and the sums agree, but no one assignment of the unknown writes was found.
+	loosely
+)
+
+// linearize looks for an order of the key's steps.
 //
 // Unknown writes are no operations to Porcupine, which would try every subset of them. The model holds them back until
-// an answer doesn't fit, and then carries on with the ways to explain it: a few at first, and more if those fail.
-func (h *keyHistory) linearize(ctx context.Context) (culprit *step, decided bool) {
+// an answer doesn't fit, and then carries on with some of the ways to explain it. To share out a counter's unknown adds among
+// its jumps is NP-hard, so that search has a fixed effort; if it neither succeeds nor exhausts the choices, the loose search decides.
+func (h *keyHistory) linearize(ctx context.Context) verdict {
+	const effort = 1 << 22
 	operations := h.operations()
-	const fewest = 4
-	for limit := fewest; ctx.Err() == nil; limit *= 8 {
-		s := search{ctx: ctx, unknown: &h.unknown, limit: limit}
-		if h.try(&s, operations) {
-			return nil, true
-		}
-		if s.cutShort && limit == fewest {
-			// What fails even if each unknown write may be used again and again has surely failed.
-			s = search{ctx: ctx, unknown: &h.unknown, limit: 1 << 12, reuse: true}
-			s.cutShort = h.try(&s, operations) || s.cutShort
-		}
-		if !s.cutShort && ctx.Err() == nil {
-			return h.firstUnreached(), true
+	for _, limit := range []int{4, 64} {
+		for _, prefer := range []func(a, b offer) int{newestFirst, largestFirst, commonestFirst} {
+			s := search{ctx: ctx, unknown: &h.unknown, limit: limit, prefer: prefer, effort: effort}
+			switch {
+			case h.try(&s, operations):
+				return ordered
+			case ctx.Err() != nil:
+				return unsettled
+			case !s.cutShort:
+				return broken
+			}
 		}
 	}
-	return nil, false
+	s := search{ctx: ctx, unknown: &h.unknown, limit: math.MaxInt, prefer: largestFirst, effort: math.MaxInt, loose: true}
+	switch {
+	case h.try(&s, operations):
+		return loosely
+	case ctx.Err() != nil:
+		return unsettled
+	}
+	return broken
 }
 
 // belief is the model's state: how many ranked steps are done, and what may be true after them.
@@ -175,6 +193,8 @@ func (h *keyHistory) try(s *search, operations []porcupine.Operation) bool {
 				b.next += len(r.steps)
 			}
 			for i := range r.steps {
+				// Carrying many worlds along is effort too.
+				s.effort -= len(b.worlds) / 8
 				if b.worlds = s.advance(b.worlds, h.key, &r.steps[i]); len(b.worlds) == 0 {
 					return false, nil
 				}

@@ -75,11 +75,13 @@ func (g *group) ordered(ctx context.Context, requests []*request) *Finding {
 		}
 	}
 	for _, k := range slices.SortedFunc(maps.Keys(keys), compareKeys) {
-		culprit, decided := keys[k].linearize(ctx)
-		if !decided {
+		switch keys[k].linearize(ctx) {
+		case unsettled:
 			return undecided(ctx)
-		}
-		if culprit != nil {
+		case loosely:
+			g.loose = true
+		case broken:
+			culprit := keys[k].firstUnreached()
 			detail := fmt.Sprintf("no order of the calls on %q gives this answer", k.name)
 			if culprit.verb == get {
 				detail = "no order of the calls lets this read see " + k.show(culprit.seen)

@@ -76,7 +76,9 @@ type Report struct {
 	Pass       bool  `json:"pass"`
 	Operations int64 `json:"operations"`
 	// Unmodelled counts the operations whose results could not be judged, because they called no sample method.
-	Unmodelled int64     `json:"unmodelled"`
+	Unmodelled int64 `json:"unmodelled"`
+	// Loose counts the groups that passed with too many unknown writes to say which of them made which change.
+	Loose      int64     `json:"loose"`
 	Strict     Tally     `json:"strict"`
 	Bounded    Tally     `json:"bounded"`
 	Causal     Tally     `json:"causal"`
@@ -139,6 +141,7 @@ func (r *Report) keep(findings ...Finding) {
 func (r *Report) merge(other Report) {
 	r.Operations += other.Operations
 	r.Unmodelled += other.Unmodelled
+	r.Loose += other.Loose
 	r.Violations += other.Violations
 	r.Undecided += other.Undecided
 	r.keep(other.Findings...)
@@ -181,6 +184,9 @@ func (r Report) String() string {
 	}
 	if r.Unmodelled > 0 {
 		fmt.Fprintf(&out, "%d operations called no sample method, so their results were not judged\n", r.Unmodelled)
+	}
+	if r.Loose > 0 {
+		fmt.Fprintf(&out, "%d groups had too many unknown writes to order each one, so those were checked by their sums\n", r.Loose)
 	}
 	for _, found := range r.Findings {
 		fmt.Fprintf(&out, "%s\n", found)

@@ -39,6 +39,7 @@ type world struct {
 	value     cell
 	used      string       // how many of each kind of unknown write took effect: four bytes each, or empty for none
 	notBefore history.Time // the latest start among those
+	moved     totals       // in a loose search, by how much unknown writes have changed a counter
 }
 
 // offer is the writes of one kind that a world may still use.
@@ -51,11 +52,30 @@ type offer struct {
 
 // search explains answers by unknown writes.
 type search struct {
-	ctx      context.Context
-	unknown  *unknownWrites
-	limit    int  // of worlds
-	reuse    bool // writes are not used up
+	ctx     context.Context
+	unknown *unknownWrites
+	limit   int                  // of worlds
+	prefer  func(a, b offer) int // orders the offers
+	effort  int                  // what is left of it
+	// A loose search explains each answer from all the writes that had begun, and holds only their sum to what was on offer.
+	loose    bool
 	cutShort bool // some world was left out
+}
+
+// Which writes to use up first is a guess, so there are several.
+func newestFirst(a, b offer) int {
+	return cmp.Compare(b.starts[len(b.starts)-1], a.starts[len(a.starts)-1])
+}
+func largestFirst(a, b offer) int   { return cmp.Compare(max(b.n, -b.n), max(a.n, -a.n)) }
+func commonestFirst(a, b offer) int { return cmp.Compare(len(b.starts), len(a.starts)) }
+
+// spend reports whether the search may go on.
+func (s *search) spend() bool {
+	if s.effort--; s.effort < 0 || s.effort%1024 == 0 && s.ctx.Err() != nil {
+		s.effort, s.cutShort = 0, true
+		return false
+	}
+	return true
 }
 
 // advance gives the worlds that may follow a step.
@@ -76,7 +96,7 @@ func (s *search) advance(worlds []world, k key, st *step) []world {
 		}
 		return true
 	}
-	if len(worlds) > 1 || s.reuse {
+	if len(worlds) > 1 || s.loose {
 		seen = map[world]bool{}
 	}
 	for _, w := range worlds {
@@ -88,22 +108,29 @@ func (s *search) advance(worlds []world, k key, st *step) []world {
 			keep(w)
 			continue
 		}
+		if s.effort -= len(s.unknown.kinds); !s.spend() {
+			break
+		}
 		offers := s.offers(w, st.ret)
 		if k.counter {
 			least, most := st.needs()
-			sums(s.ctx, offers, least-w.value.n, most-w.value.n, s.reuse, func(sum int64) bool {
+			s.sums(offers, least-w.value.n, most-w.value.n, func(sum int64) bool {
 				n := w.value.n + sum
 				spent := slices.ContainsFunc(offers, func(o offer) bool { return o.verb == spend && o.taken > 0 })
-				return spent && n < 0 || keep(s.after(w, offers, cell{n: n}))
+				next, possible := s.after(w, offers, cell{n: n})
+				return spent && n < 0 || !possible || keep(next)
 			})
 		} else {
-			chains(s.ctx, offers, []cell{w.value}, st, func(value cell) bool { return keep(s.after(w, offers, value)) })
+			s.chains(offers, w.value, st, func(value cell) bool {
+				next, _ := s.after(w, offers, value)
+				return keep(next)
+			})
 		}
 	}
 	return next
 }
 
-// offers lists what had begun by a deadline, the most recent first: those are the likeliest to have just taken effect.
+// offers lists what had begun by a deadline.
 func (s *search) offers(w world, deadline history.Time) []offer {
 	var offers []offer
 	for i, kind := range s.unknown.kinds {
@@ -115,15 +142,20 @@ func (s *search) offers(w world, deadline history.Time) []offer {
 			offers = append(offers, offer{action: kind.action, kind: i, starts: starts[:begun]})
 		}
 	}
-	slices.SortStableFunc(offers, func(a, b offer) int { return cmp.Compare(b.starts[len(b.starts)-1], a.starts[len(a.starts)-1]) })
+	slices.SortStableFunc(offers, s.prefer)
 	return offers
 }
 
 // after gives w with a new value, which the taken offers made.
-func (s *search) after(w world, offers []offer, value cell) world {
-	w.value = value
-	if s.reuse {
-		return w
+func (s *search) after(w world, offers []offer, value cell) (_ world, possible bool) {
+	change := value.n - w.value.n
+	if w.value = value; s.loose {
+		var offered totals
+		for _, o := range offers {
+			offered = offered.plus(o.n * int64(len(o.starts)))
+		}
+		w.moved = w.moved.plus(change)
+		return w, w.moved.up <= offered.up && w.moved.down >= offered.down
 	}
 	used := make([]byte, 4*len(s.unknown.kinds))
 	copy(used, w.used)
@@ -134,34 +166,45 @@ func (s *search) after(w world, offers []offer, value cell) world {
 		}
 	}
 	w.used = string(used)
-	return w
+	return w, true
 }
 
-// chains yields the values that fit a step and that a series of offers leads to, from the last value of path.
-func chains(ctx context.Context, offers []offer, path []cell, st *step, yield func(cell) bool) (more bool) {
+// chains yields the values that fit a step and that a series of offers leads to: perhaps a put, and then swaps.
+func (s *search) chains(offers []offer, value cell, st *step, yield func(cell) bool) {
+	const few = 12 // offers, of whose series all are tried. Among more, each value is reached in only one way
+	var puts []*offer
+	swaps := map[cell][]*offer{}
 	for i := range offers {
-		o := &offers[i]
-		// A put would make the writes before it pointless.
-		follows := o.verb == put && len(path) == 1 || o.verb == cas && o.old == path[len(path)-1]
-		if !follows || slices.Contains(path, o.new) {
-			continue
-		}
-		o.taken++
-		if _, fits := st.apply(o.new); fits {
-			more = yield(o.new)
+		if o := &offers[i]; o.verb == put {
+			puts = append(puts, o)
 		} else {
-			more = chains(ctx, offers, append(path, o.new), st, yield)
-		}
-		if o.taken--; !more || ctx.Err() != nil {
-			return false
+			swaps[o.old] = append(swaps[o.old], o)
 		}
 	}
-	return true
+	thorough := len(offers) <= few
+	s.cutShort = s.cutShort || !thorough && len(swaps) > 0 && !s.loose
+	reached := map[cell]bool{value: true}
+	var through func(next []*offer) (more bool)
+	through = func(next []*offer) bool {
+		for _, o := range next {
+			if reached[o.new] {
+				continue
+			}
+			_, fits := st.apply(o.new)
+			o.taken, reached[o.new] = 1, !fits
+			more := s.spend() && (fits && yield(o.new) || !fits && through(swaps[o.new]))
+			if o.taken, reached[o.new] = 0, !fits && !thorough; !more {
+				return false
+			}
+		}
+		return true
+	}
+	through(slices.Concat(swaps[value], puts))
 }
 
 // sums yields the ways to take offers whose sum is from least to most, without going on from a sum that already is.
-// If only the sums matter, it leaves out most further ways to the same one.
-func sums(ctx context.Context, offers []offer, least, most int64, onlySums bool, yield func(sum int64) bool) {
+// A loose search leaves out most further ways to the same one.
+func (s *search) sums(offers []offer, least, most int64, yield func(sum int64) bool) {
 	// From offer i on, the sum can fall by down[i] and rise by up[i].
 	down, up := make([]int64, len(offers)+1), make([]int64, len(offers)+1)
 	for i, o := range slices.Backward(offers) {
@@ -173,7 +216,7 @@ func sums(ctx context.Context, offers []offer, least, most int64, onlySums bool,
 	from = func(i int, sum int64) {
 		if least <= sum && sum <= most {
 			found++
-			more = yield(sum) && ctx.Err() == nil && (!onlySums || least < most)
+			more = yield(sum) && (!s.loose || least < most)
 			return
 		}
 		here := [2]int64{int64(i), sum}
@@ -190,12 +233,13 @@ func sums(ctx context.Context, offers []offer, least, most int64, onlySums bool,
 			if o.taken = try; try <= enough {
 				o.taken = enough - try
 			}
-			from(i+1, sum+o.n*int64(o.taken))
+			if more = s.spend(); more {
+				from(i+1, sum+o.n*int64(o.taken))
+			}
 		}
 		o.taken = 0
-		if found == before || onlySums {
+		if found == before || s.loose {
 			deadEnds[here] = true
-			more = more && ctx.Err() == nil
 		}
 	}
 	from(0, 0)
