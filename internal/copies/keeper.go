@@ -120,6 +120,9 @@ type Request struct {
 	arrived time.Duration
 }
 
+// Has reports whether there is a copy of the group.
+func (k *Keeper) Has(group state.Group) bool { return k.copies[group] != nil }
+
 // Serve answers a call from a copy if there is one that may, and otherwise forwards it.
 func (k *Keeper) Serve(q *Request) {
 	r := k.copies[q.Call.Group]

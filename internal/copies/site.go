@@ -206,7 +206,8 @@ func (r *replica) enqueue(q *Request) {
 // admit answers a write that may not run, and reports whether it may.
 func (r *replica) admit(q *Request, a *route.Answer) bool {
 	k, sp := r.keeper, r.site.spool
-	record, err := r.extend(&r.site.latest, sp.last).Admit(q.Call.ID, state.Digest(q.Call.Method, q.Call.Argument), q.Call.Player())
+	latest := r.extend(&r.site.latest, sp.last)
+	record, err := latest.Header.Requests.Admit(latest, q.Call.ID, state.Digest(q.Call.Method, q.Call.Argument), q.Call.Player())
 	if record != nil {
 		r.save(unsaved{sp.last, q, invoke.Repeat(a, record), true})
 		return false

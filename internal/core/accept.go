@@ -1,6 +1,7 @@
 package core
 
 import (
+	"tagalong/internal/member"
 	"tagalong/internal/mesh"
 	"tagalong/internal/mutant"
 )
@@ -31,7 +32,8 @@ func (t *Table) onUpdate(from mesh.Sender, u *update) {
 		t.Witness(from)
 	}
 	// The report waits for the disk even if this update changed nothing: an earlier one may not be synced yet.
-	reply := &ack{r.report(u.address, v), u.Ask}
+	reply := t.newAck()
+	reply.ack, reply.to, reply.lazy = ack{r.report(u.address, v), u.Ask}, from.ID, u.Lazy
 	written := mutant.Zero("ack before sync", r.dirty)
 	if mutant.On("report an unsynced stamp") && !r.unsaved {
 		written = 0
@@ -39,7 +41,31 @@ func (t *Table) onUpdate(from mesh.Sender, u *update) {
 	if !u.Lazy {
 		t.Hurry(written)
 	}
-	t.AwaitAtLeisure(written, func() { t.Post(from.ID, reply, u.Lazy) })
+	t.AwaitAtLeisure(written, reply.post)
+}
+
+// dueAck is an ack that waits for the disk. Posting it frees it for another.
+type dueAck struct {
+	ack
+	to   member.ID
+	lazy bool
+	post func()
+}
+
+func (t *Table) newAck() *dueAck {
+	const mostSpare = 1024
+	if last := len(t.spareAcks) - 1; last >= 0 {
+		a := t.spareAcks[last]
+		t.spareAcks = t.spareAcks[:last]
+		return a
+	}
+	a := new(dueAck)
+	a.post = func() {
+		if t.Post(a.to, &a.ack, a.lazy); len(t.spareAcks) < mostSpare {
+			t.spareAcks = append(t.spareAcks, a)
+		}
+	}
+	return a
 }
 
 func (r *Replica) accept(u *update) verdict {

@@ -144,7 +144,10 @@ func (r *Replica) send(k *link, header *state.Header, lazy bool) {
 		}
 	}
 	k.base, k.sentSeq = header.Base, header.Stamp.Seq
-	r.table.Post(k.seat.Node, r.ask(k, &update{Lazy: lazy, Header: *header, Steps: steps}), lazy)
+	u := &r.table.outgoing
+	*u = update{Lazy: lazy, Header: *header, Steps: steps}
+	r.table.Post(k.seat.Node, r.ask(k, u), lazy)
+	u.Steps = nil
 }
 
 func changesBelow(changes []state.Change, limit string) (below []state.Change) {

@@ -124,7 +124,9 @@ func (r *Replica) flush() {
 	r.unsaved = false
 	r.indexWake()
 	r.countOwned(r.Promised.Owner == r.table.Self)
-	r.table.Disk.Set(keyspace.Seat.Key(string(r.Group)), wire.Append(make([]byte, 0, 256), &r.Seat))
+	t := r.table
+	t.key, t.record = keyspace.Seat.AppendKey(t.key[:0], string(r.Group)), t.coder.Append(t.record[:0], &r.Seat)
+	t.Disk.Set(t.key, t.record)
 }
 
 func (r *Replica) countOwned(owned bool) {

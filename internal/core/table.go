@@ -21,7 +21,8 @@ import (
 
 const (
 	idleResidence = 3 * time.Minute
-	replicaBytes  = 1500 // with its leadership and its tenant
+	recencyGrain  = 100 * time.Millisecond // a replica that was used this lately keeps its place in the order of use
+	replicaBytes  = 1500                   // with its leadership and its tenant
 )
 
 // Tenant runs calls on the groups that the table owns.
@@ -70,13 +71,20 @@ type Table struct {
 	lastAsk            uint64
 	nextWake, lastWake int64
 	changes            int // of seats, under way
+	tickedAt           time.Duration
+
+	// Every write would otherwise allocate these.
+	coder       wire.Coder
+	outgoing    update
+	key, record []byte
+	spareAcks   []*dueAck
 }
 
 // NewTable opens a node's seats. The caller sets Tenant and Copies before the turn ends.
 func NewTable(m *mesh.Mesh, memoryBytes int64) *Table {
-	t := &Table{Mesh: m, Store: state.OpenStore(m.Disk), resident: map[state.Group]*Replica{}, skipped: map[member.ID][]state.Group{}, budget: memoryBytes, lastWake: math.MaxInt64}
-	mesh.Handle(m, t.onUpdate)
-	mesh.Handle(m, t.onAck)
+	t := &Table{Mesh: m, Store: state.OpenStore(m.Disk), resident: map[state.Group]*Replica{}, skipped: map[member.ID][]state.Group{}, budget: memoryBytes, tickedAt: m.Now(), lastWake: math.MaxInt64}
+	mesh.HandleInPlace(m, t.onUpdate)
+	mesh.HandleInPlace(m, t.onAck)
 	mesh.Handle(m, t.onPrepare)
 	mesh.Handle(m, t.onPromise)
 	mesh.Handle(m, t.onNudge)
@@ -97,8 +105,10 @@ func (t *Table) Residents() int { return len(t.resident) }
 // Get gives the group's replica, or nil if the node has no seat of it. It stays valid until the turn ends, or while it is pinned.
 func (t *Table) Get(group state.Group) *Replica {
 	if r := t.resident[group]; r != nil {
-		r.used = t.Now()
-		t.recency.MoveToBack(r.place)
+		if t.tickedAt-r.used >= recencyGrain {
+			r.used = t.tickedAt
+			t.recency.MoveToBack(r.place)
+		}
 		return r
 	}
 	value, ok := t.Disk.Get(keyspace.Seat.Key(string(group)))
@@ -116,7 +126,7 @@ func (t *Table) Get(group state.Group) *Replica {
 }
 
 func (t *Table) admit(r *Replica) {
-	r.used, r.place = t.Now(), t.recency.PushBack(r)
+	r.used, r.place = t.tickedAt, t.recency.PushBack(r)
 	t.resident[r.Group] = r
 	t.bytes += replicaBytes
 }
@@ -213,6 +223,7 @@ func (t *Table) Flush() bool {
 
 // Tick resends what is unanswered and evicts what is idle.
 func (t *Table) Tick() {
+	t.tickedAt = t.Now()
 	turn.Visit(&t.active, func(r *Replica) bool {
 		r.active = r.tick()
 		return r.active

@@ -73,7 +73,7 @@ func (s *Server) answerRepeat(g *group, c *route.Call, job *invoke.Job) bool {
 	case c.ID == "", mutant.On("request IDs are ignored"):
 		return false
 	default:
-		record, err := g.Draft().Admit(c.ID, state.Digest(job.Method, job.Argument), c.Player())
+		record, err := g.Header.Requests.Admit(g.Keys(), c.ID, state.Digest(job.Method, job.Argument), c.Player())
 		if record == nil && err == nil {
 			return false
 		}

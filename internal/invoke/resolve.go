@@ -21,6 +21,12 @@ func CheckName(group call.Group) *call.Error {
 	return nil
 }
 
+// Allows reports whether Resolve would agree at once.
+func (iv *Invoker) Allows(group call.Group, method string, caller call.Caller) bool {
+	_, err := Check(iv.Catalog.Current(group.Function), group, method, caller)
+	return err == nil && CheckName(group) == nil
+}
+
 // Resolve tells done whether a caller may use a method, or just the function if method is empty. It may do so at once.
 // It refuses only after a read of the root, since this node's catalog may be behind.
 func (iv *Invoker) Resolve(group call.Group, method string, caller call.Caller, timeout time.Duration, done func(*call.Error)) {

@@ -27,14 +27,21 @@ const (
 )
 
 // Key gives the space's key for a name.
-func (s Space) Key(name string) []byte {
-	return append(append(make([]byte, 0, 1+len(name)), byte(s)), name...)
+func (s Space) Key(name string) []byte { return s.AppendKey(make([]byte, 0, 1+len(name)), name) }
+
+// AppendKey is Key after buf.
+func (s Space) AppendKey(buf []byte, name string) []byte {
+	return append(append(buf, byte(s)), name...)
 }
 
 // Numbered gives a key that sorts by n, then by name.
 func (s Space) Numbered(n uint64, name string) []byte {
-	key := append(make([]byte, 0, 9+len(name)), byte(s))
-	return append(binary.BigEndian.AppendUint64(key, n), name...)
+	return s.AppendNumbered(make([]byte, 0, 9+len(name)), n, name)
+}
+
+// AppendNumbered is Numbered after buf.
+func (s Space) AppendNumbered(buf []byte, n uint64, name string) []byte {
+	return append(binary.BigEndian.AppendUint64(append(buf, byte(s)), n), name...)
 }
 
 // Split takes a Numbered key apart.

@@ -51,6 +51,7 @@ type Mesh struct {
 	awaited   []*peer // asked to vouch
 	handlers  [wire.Kinds]func(Sender, []byte) ([]byte, error)
 	frame     []byte
+	coder     wire.Coder
 	tracing   bool
 	witnessed turn.Mark
 	health
@@ -110,19 +111,29 @@ func New(t *turn.Turns, name string) *Mesh {
 	return m
 }
 
-// Handle routes one kind of message to f.
-func Handle[M any, P interface {
+// message is a *M that is a Message.
+type message[M any] interface {
 	*M
 	wire.Message
-}](m *Mesh, f func(Sender, P)) {
-	kind := P(new(M)).Kind()
+}
+
+// Handle routes one kind of message to f.
+func Handle[M any, P message[M]](m *Mesh, f func(Sender, P)) {
+	HandleInPlace(m, func(from Sender, msg P) { f(from, new(*msg)) })
+}
+
+// HandleInPlace is Handle for an f that doesn't keep the message, though it may keep the slices in it.
+func HandleInPlace[M any, P message[M]](m *Mesh, f func(Sender, P)) {
+	msg := P(new(M))
+	kind := msg.Kind()
 	m.handlers[kind] = func(from Sender, buf []byte) ([]byte, error) {
-		msg := P(new(M))
-		rest, err := wire.Next(buf, msg)
+		rest, err := m.coder.Next(buf, msg)
 		if err == nil && (!kind.Guarded() || m.admits(from)) {
 			m.trace("<-", from.ID, msg)
 			f(from, msg)
 		}
+		var blank M
+		*msg = blank
 		return rest, err
 	}
 }
@@ -170,12 +181,12 @@ func (m *Mesh) Post(to member.ID, msg wire.Message, lazy bool) {
 	p := m.peer(to)
 	if msg.Kind().Guarded() && !m.VouchedBy(to) {
 		if len(p.held) < heldBytes {
-			p.held = appendMessage(p.held, msg)
+			p.held = m.appendMessage(p.held, msg)
 		}
 		return
 	}
 	m.trace("->", to, msg)
-	p.outbox = appendMessage(p.outbox, msg)
+	p.outbox = m.appendMessage(p.outbox, msg)
 	m.enqueue(p, !lazy || to == m.Self)
 	if len(p.outbox) > frameBytes {
 		m.flush(p)
@@ -189,11 +200,11 @@ func (m *Mesh) SendBulk(to member.ID, msg wire.Message) {
 		return
 	}
 	m.trace("=>", to, msg)
-	m.transmit(m.peer(to), env.Bulk, appendMessage(nil, msg))
+	m.transmit(m.peer(to), env.Bulk, m.appendMessage(nil, msg))
 }
 
-func appendMessage(buf []byte, msg wire.Message) []byte {
-	return wire.Append(append(buf, byte(msg.Kind())), msg)
+func (m *Mesh) appendMessage(buf []byte, msg wire.Message) []byte {
+	return m.coder.Append(append(buf, byte(msg.Kind())), msg)
 }
 
 func (m *Mesh) enqueue(p *peer, urgent bool) {
@@ -246,7 +257,7 @@ func (m *Mesh) transmit(p *peer, lane env.Lane, messages []byte) {
 		p.framesSent++
 		h.number, p.spokenAt = p.framesSent, m.Now()
 	}
-	m.frame = append(wire.Append(m.frame[:0], &h), messages...)
+	m.frame = append(m.coder.Append(m.frame[:0], &h), messages...)
 	m.Network.Send(p.name, lane, m.frame)
 	if cap(m.frame) > 2*frameBytes {
 		m.frame = nil
@@ -256,7 +267,7 @@ func (m *Mesh) transmit(p *peer, lane env.Lane, messages []byte) {
 // Receive handles a frame from an authenticated peer.
 func (m *Mesh) Receive(from string, frame []byte) {
 	h := new(header)
-	messages, err := wire.Next(frame, h)
+	messages, err := m.coder.Next(frame, h)
 	if err != nil || h.version != wire.Version {
 		m.Log.Warn("ignoring a frame of an unknown format", "peer", from)
 		return

@@ -21,11 +21,16 @@ func (n *Node) Call(req call.Request, done func(call.Reply)) {
 		return
 	}
 	began := n.mesh.Now()
+	if n.invoker.Allows(req.Group, req.Method, req.Caller) {
+		n.dispatch(&req, token, began, done)
+		return
+	}
+	held := req // so that only this rare path puts a request on the heap
 	n.invoker.Resolve(req.Group, req.Method, req.Caller, req.Timeout, func(err *call.Error) {
 		if err != nil {
 			done(call.Reply{Err: err})
 		} else {
-			n.dispatch(&req, token, began, done)
+			n.dispatch(&held, token, began, done)
 		}
 	})
 }
@@ -54,7 +59,7 @@ func (n *Node) admit(req *call.Request) (session.Token, *call.Error) {
 func (n *Node) dispatch(req *call.Request, token session.Token, began time.Duration, done func(call.Reply)) {
 	d := n.catalog.Current(req.Group.Function)
 	writes := d.Manifest.Methods[req.Method].Write
-	c := &route.Call{
+	c := route.Call{
 		Group: state.GroupOf(req.Group), Method: req.Method, Argument: req.Argument,
 		Caller: req.Caller, FunctionVersion: d.Version, Past: token.Past,
 	}
@@ -66,42 +71,59 @@ func (n *Node) dispatch(req *call.Request, token session.Token, began time.Durat
 	}
 	if req.Watch {
 		if writes {
-			done(call.Reply{Err: call.Errorf(call.BadRequest, "%q is a write, and only a read can be watched", req.Method)})
+			done(call.Reply{Err: call.Errorf(call.BadRequest, "%q is a write, and only a read can be watched", c.Method)})
 			return
 		}
 		c.Watch, c.Count = min(call.WatchWindow, req.Timeout*3/4), req.After
 	}
-	left := func() time.Duration { return max(req.Timeout-(n.mesh.Now()-began), 1) }
-	reply := func(a *route.Answer) { done(n.reply(a)) }
-	forward := func(code call.Code) {
-		options := route.Options{Timeout: left(), Route: token.Route, Writes: writes}
-		if !req.NoCreate {
-			options.Create = d.Manifest.Level
-		}
-		n.router.Send(c, options, func(a *route.Answer) {
-			if a.Err == nil && (!writes || a.Level == call.Causal) && !req.Watch {
-				n.copies.Consider(c.Group, a, false)
-			}
-			reply(explain(a, req, code))
-		})
+	p := &passage{
+		node: n, group: c.Group, done: done, deadline: began + req.Timeout, watch: req.Watch,
+		options: route.Options{Timeout: max(began+req.Timeout-n.mesh.Now(), 1), Route: token.Route, Writes: writes},
 	}
-	n.copies.Serve(&copies.Request{Call: c, Writes: writes, Timeout: left(), Done: reply, Forward: forward})
+	if !req.NoCreate {
+		p.options.Create = d.Manifest.Level
+	}
+	if !n.copies.Has(c.Group) {
+		n.router.Send(&c, p.options, p.answered)
+		return
+	}
+	held := c
+	n.copies.Serve(&copies.Request{Call: &held, Writes: writes, Timeout: p.options.Timeout, Done: p.finish, Forward: func(code call.Code) {
+		p.behind, p.options.Timeout = code, max(p.deadline-n.mesh.Now(), 1)
+		n.router.Send(&held, p.options, p.answered)
+	}})
 }
 
-// explain puts an owner's answer, or the lack of one, in the caller's terms. Code says why a copy couldn't answer.
-func explain(a *route.Answer, req *call.Request, code call.Code) *route.Answer {
-	if code != "" || a.Level == call.Causal {
+// passage is what an entry needs to finish a call.
+type passage struct {
+	node     *Node
+	group    state.Group
+	done     func(call.Reply)
+	deadline time.Duration
+	options  route.Options
+	watch    bool
+	behind   call.Code // why a copy couldn't answer
+}
+
+// answered puts an owner's answer, or the lack of one, in the caller's terms.
+func (p *passage) answered(a *route.Answer) {
+	if a.Err == nil && (!p.options.Writes || a.Level == call.Causal) && !p.watch {
+		p.node.copies.Consider(p.group, a, false)
+	}
+	if p.behind != "" || a.Level == call.Causal {
 		a.Path |= call.CaughtUp
 	}
 	switch {
 	case a.Err == nil:
-	case code != "" && (a.Err.Code == call.NoQuorum || a.Err.Code == call.Timeout):
-		a.Err.Code, a.Err.Detail = code, "the copy at this node is behind, and "+a.Err.Detail
-	case req.NoCreate && a.Absent:
-		a.Err = call.Errorf(call.Overloaded, "%q doesn't exist, and this caller may create no more groups just now", req.Group)
+	case p.behind != "" && (a.Err.Code == call.NoQuorum || a.Err.Code == call.Timeout):
+		a.Err.Code, a.Err.Detail = p.behind, "the copy at this node is behind, and "+a.Err.Detail
+	case p.options.Create == 0 && a.Absent:
+		a.Err = call.Errorf(call.Overloaded, "%q doesn't exist, and this caller may create no more groups just now", p.group)
 	}
-	return a
+	p.finish(a)
 }
+
+func (p *passage) finish(a *route.Answer) { p.done(p.node.reply(a)) }
 
 func (n *Node) reply(a *route.Answer) call.Reply {
 	reply := call.Reply{

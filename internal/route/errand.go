@@ -46,7 +46,8 @@ func (e *errand) attempt() {
 		e.call.Path |= call.Retried
 	}
 	e.unanswered++
-	c := e.call
+	c := &r.outgoing
+	*c = e.call
 	c.Patience, c.Watch = e.began+e.options.Timeout-now, max(0, c.Watch-(now-e.began))
 	ownerDown := e.route.Owner != 0 && !r.Up(e.route.Owner)
 	// The owner may be unable to reach this node, or not know its address yet.
@@ -64,11 +65,13 @@ func (e *errand) attempt() {
 		e.retryAt = now + wait + turn.Tick
 	}
 	if e.target == r.Self {
-		c.Arrived = now
-		r.Later(func() { r.Groups.Serve(&c) })
+		own := *c
+		own.Arrived = now
+		r.Later(func() { r.Groups.Serve(&own) })
 	} else {
-		r.Post(e.target, &c, c.Lazy)
+		r.Post(e.target, c, c.Lazy)
 	}
+	c.Argument = nil
 }
 
 // choose picks the owner or the next in succession, and after each failure another seat.

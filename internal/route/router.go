@@ -39,11 +39,12 @@ type Router struct {
 	Places Places
 	Births uint64
 
-	errands map[uint64]*errand
-	inOrder []*errand
-	lookups int
-	number  uint64
-	routes  cache
+	errands  map[uint64]*errand
+	inOrder  []*errand
+	lookups  int
+	number   uint64
+	routes   cache
+	outgoing Call // scratch
 }
 
 // New makes a router that remembers about the given number of routes. The caller sets Groups and Places before the turn ends.

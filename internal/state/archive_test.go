@@ -29,11 +29,11 @@ func TestNoRequestRunsAgainAfterAnImport(t *testing.T) {
 	target := NewDraft(Header{Level: call.Strict}, noKeys{})
 	target.Import(archive, 2000)
 	for i, id := range ids {
-		if record, err := target.Admit(id, 7, ""); record == nil && (i < 10 || err == nil || err.Code != call.RequestExpired) {
+		if record, err := target.Header.Requests.Admit(target, id, 7, ""); record == nil && (i < 10 || err == nil || err.Code != call.RequestExpired) {
 			t.Errorf("request %d has no record, and gets %v", i, err)
 		}
 	}
-	if record, err := target.Admit(NewRequestID(2000, random), 7, ""); record != nil || err != nil {
+	if record, err := target.Header.Requests.Admit(target, NewRequestID(2000, random), 7, ""); record != nil || err != nil {
 		t.Errorf("a new request gets %v, %v", record, err)
 	}
 }

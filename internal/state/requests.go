@@ -95,25 +95,29 @@ func Digest(method string, argument []byte) uint64 {
 
 // Recorded finds a request's record.
 func (d *Draft) Recorded(id RequestID) (*Record, bool) {
-	if at, timed := id.time(); timed && at > d.Header.Requests.Newest {
+	return d.Header.Requests.find(d, id)
+}
+
+func (r *Requests) find(keys Keys, id RequestID) (*Record, bool) {
+	if at, timed := id.time(); timed && at > r.Newest {
 		return nil, false
 	}
 	record := new(Record)
-	return record, load(d, string(id), record)
+	return record, load(keys, string(id), record)
 }
 
 // Admit decides on a write: it gives the record of a repeat, or an error, or neither if the write may run.
-func (d *Draft) Admit(id RequestID, digest uint64, player string) (*Record, *call.Error) {
-	if record, ok := d.Recorded(id); ok {
+func (r *Requests) Admit(keys Keys, id RequestID, digest uint64, player string) (*Record, *call.Error) {
+	if record, ok := r.find(keys, id); ok {
 		if record.Digest != digest || record.Player != player {
 			return nil, call.Errorf(call.Conflict, "this request ID was used with another method, argument or caller")
 		}
 		return record, nil
 	}
-	if at, timed := id.time(); timed && d.Header.Requests.Horizon > 0 && at <= mutant.Zero("forgotten ID runs again", d.Header.Requests.Horizon) {
+	if at, timed := id.time(); timed && r.Horizon > 0 && at <= mutant.Zero("forgotten ID runs again", r.Horizon) {
 		return nil, call.Errorf(call.RequestExpired, "this request ID is older than the group remembers; it may or may not have been applied before")
 	}
-	if d.Header.Requests.Count >= MaxRecords {
+	if r.Count >= MaxRecords {
 		return nil, call.Errorf(call.Overloaded, "the group holds %d request records, and none may be forgotten yet", MaxRecords)
 	}
 	return nil, nil

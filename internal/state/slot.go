@@ -56,6 +56,7 @@ type Store struct {
 	Census
 	disk  env.Disk
 	saved Census
+	key   []byte // scratch
 }
 
 // OpenStore discards the snapshots that the last run had only begun to receive.
@@ -104,10 +105,11 @@ func (s *Store) SetPartial(slot Slot, partial bool) {
 // Apply makes changes in a slot.
 func (s *Store) Apply(slot Slot, changes []Change) {
 	for i := range changes {
-		if ch := &changes[i]; ch.Deleted {
-			s.disk.Delete(slot.key(ch.Key))
+		ch := &changes[i]
+		if s.key = keyspace.Data.AppendNumbered(s.key[:0], uint64(slot), ch.Key); ch.Deleted {
+			s.disk.Delete(s.key)
 		} else {
-			s.disk.Set(slot.key(ch.Key), ch.Value)
+			s.disk.Set(s.key, ch.Value)
 		}
 	}
 }

@@ -20,28 +20,32 @@ type Coder struct {
 }
 
 // Append encodes v after buf.
-func Append(buf []byte, v Value) []byte {
-	c := Coder{buf: buf}
-	v.Code(&c)
-	return c.buf
+func Append(buf []byte, v Value) []byte { return new(Coder).Append(buf, v) }
+
+// Append is the function Append for those who keep a Coder, and so allocate none.
+func (c *Coder) Append(buf []byte, v Value) []byte {
+	*c = Coder{buf: buf}
+	v.Code(c)
+	buf, c.buf = c.buf, nil
+	return buf
 }
 
 // Encode encodes v in a new slice.
 func Encode(v Value) []byte { return Append(make([]byte, 0, 64), v) }
 
 // Next decodes v from the start of buf, and returns what follows it.
-func Next(buf []byte, v Value) (rest []byte, err error) {
-	c := Coder{buf: buf, reading: true}
-	v.Code(&c)
-	if c.failed {
+func (c *Coder) Next(buf []byte, v Value) (rest []byte, err error) {
+	*c = Coder{buf: buf, reading: true}
+	if v.Code(c); c.failed {
 		return nil, ErrMalformed
 	}
-	return c.buf, nil
+	rest, c.buf = c.buf, nil
+	return rest, nil
 }
 
 // Decode decodes v from the whole of buf.
 func Decode(buf []byte, v Value) error {
-	rest, err := Next(buf, v)
+	rest, err := new(Coder).Next(buf, v)
 	if len(rest) > 0 {
 		return ErrMalformed
 	}
@@ -67,7 +71,12 @@ func (c *Coder) take(n uint64) []byte {
 
 func (c *Coder) uvarint(v uint64) uint64 {
 	if !c.reading {
-		c.buf = binary.AppendUvarint(c.buf, v)
+		// Appending in place stores only the length, where assigning a whole slice would need a write barrier.
+		rest := v
+		for ; rest >= 0x80; rest >>= 7 {
+			c.buf = append(c.buf, byte(rest)|0x80)
+		}
+		c.buf = append(c.buf, byte(rest))
 		return v
 	}
 	v, n := binary.Uvarint(c.buf)
