@@ -17,11 +17,13 @@ import (
 // Conn blocks like any net.Conn until Open. One goroutine at a time may read it.
 type Conn struct {
 	*net.TCPConn
-	raw syscall.RawConn
+	raw  syscall.RawConn
+	sink io.WriteCloser // the TCPConn, until Detach
 
 	// Only the connection's reader uses these.
 	beforeWait func()
-	filled     bool // the last read filled its buffer, so more is probably there
+	await      func() bool // see ReadWith
+	filled     bool        // the last read filled its buffer, so more is probably there
 	reading    transfer
 	read       func(fd uintptr) bool
 
@@ -50,7 +52,7 @@ func New(c *net.TCPConn, patience time.Duration) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Conn{TCPConn: c, raw: raw}
+	s := &Conn{TCPConn: c, raw: raw, sink: c}
 	s.read = func(fd uintptr) bool {
 		s.reading.n, s.reading.err = readNow(fd, s.reading.buffer)
 		return s.reading.err != syscall.EAGAIN || !s.reading.wait
@@ -82,12 +84,23 @@ func (s *Conn) Open(o Options) {
 // Waiting counts the bytes that were written and that the kernel hasn't taken.
 func (s *Conn) Waiting() int64 { return s.waiting.Load() }
 
+// Close ends the connection, and any Read or write that waits.
+func (s *Conn) Close() error { return s.sink.Close() }
+
 // Abort is Close for those who have no use for its error.
 func (s *Conn) Abort() { _ = s.Close() }
 
 func (s *Conn) Read(buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil
+	}
+	for s.await != nil {
+		if !s.filled && !s.await() {
+			return 0, net.ErrClosed
+		}
+		if n, err := s.readOnce(buffer, false); err != syscall.EAGAIN {
+			return n, err
+		}
 	}
 	if s.beforeWait != nil {
 		if s.filled {
@@ -157,7 +170,7 @@ func (s *Conn) drain() {
 		if bytes == 0 {
 			return
 		}
-		if _, err := backlog.WriteTo(s.TCPConn); err != nil {
+		if _, err := backlog.WriteTo(s.sink); err != nil {
 			s.Abort()
 		}
 		s.count(-bytes)

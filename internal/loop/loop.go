@@ -20,6 +20,8 @@ const Never = time.Duration(math.MaxInt64)
 const (
 	// borrowFor is how long a poster is kept running other posters' turns before a new goroutine takes over.
 	borrowFor = 200 * time.Microsecond
+	// pollEvery is how often a loop that is awake asks its Poller.
+	pollEvery = 100 * time.Microsecond
 	// maxTurnEvents ends a turn early under load, so that what its first events sent and wrote gets under way.
 	maxTurnEvents = 256
 )
@@ -40,9 +42,32 @@ type Loop struct {
 	armedAt  time.Duration
 	running  bool // the goroutine that set it owns spare, and may call endTurn
 	stopped  bool
+	unpolled bool // the poller has more since it was last polled
 
-	spare   []func()
-	endTurn func() (wakeAt time.Duration)
+	poller   Poller
+	polledAt time.Duration
+	spare    []func()
+	endTurn  func() (wakeAt time.Duration)
+}
+
+// A Poller is a source of events that needn't wake the loop for each, because it is asked whenever the loop is awake.
+// Its methods are called one at a time, and never during a turn.
+type Poller interface {
+	// Poll queues the events that it has.
+	Poll()
+	// Sleep says that the loop may not poll again until wakeAt. If that turns out too late, the Poller calls Repoll.
+	// Sleep must not use the loop.
+	Sleep(wakeAt time.Duration)
+}
+
+// SetPoller must come before Start.
+func (l *Loop) SetPoller(p Poller) { l.poller = p }
+
+// Repoll makes the loop poll soon.
+func (l *Loop) Repoll() {
+	l.mu.Lock()
+	l.unpolled = true
+	l.runUnlessBusy()
 }
 
 // New makes a loop that holds events until Start.
@@ -152,7 +177,11 @@ func (l *Loop) runUnlessBusy() {
 // drain runs turns until nothing is due. It is called with mu held and running set, and releases mu.
 func (l *Loop) drain() {
 	began := Now()
-	for now := began; !l.stopped && (len(l.queue) > 0 || l.nextDue() <= now); now = Now() {
+	for now := began; !l.stopped; now = Now() {
+		l.poll(now)
+		if l.stopped || len(l.queue) == 0 && l.nextDue() > now {
+			break
+		}
 		if now-began > borrowFor {
 			go func() { l.mu.Lock(); l.drain() }()
 			l.mu.Unlock()
@@ -160,13 +189,31 @@ func (l *Loop) drain() {
 		}
 		l.runTurns(now)
 	}
-	if due := l.nextDue(); due != l.armedAt && !l.stopped {
-		l.armedAt = due
-		l.alarm.set(due)
+	if !l.stopped {
+		l.sleep(l.nextDue())
 	}
 	l.running = false
 	l.idle.Broadcast()
 	l.mu.Unlock()
+}
+
+func (l *Loop) poll(now time.Duration) {
+	for l.poller != nil && (l.unpolled || now-l.polledAt > pollEvery) {
+		l.unpolled, l.polledAt = false, now
+		l.mu.Unlock()
+		l.poller.Poll()
+		l.mu.Lock()
+	}
+}
+
+func (l *Loop) sleep(until time.Duration) {
+	if until != l.armedAt {
+		l.armedAt = until
+		l.alarm.set(until)
+	}
+	if l.poller != nil {
+		l.poller.Sleep(until)
+	}
 }
 
 func (l *Loop) nextDue() time.Duration {

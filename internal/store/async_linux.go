@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"tagalong/internal/loop"
 )
 
 // asyncIO writes through Linux's native AIO, and hears of the end through an eventfd in Go's poller. That is one
@@ -14,7 +16,7 @@ type asyncIO struct {
 	context uintptr
 	fds     []int // opened so that a write is durable when it ends
 	eventFD int
-	events  *os.File
+	events  io.Closer
 
 	data     []byte // in flight
 	request  iocb
@@ -68,13 +70,7 @@ func (a *asyncIO) open(files [2]*logFile, wake func()) (err error) {
 	if a.eventFD, err = unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC); err != nil {
 		return err
 	}
-	a.events, a.requests[0] = os.NewFile(uintptr(a.eventFD), "log writes"), &a.request
-	raw, err := a.events.SyscallConn()
-	if err != nil {
-		return err
-	}
-	// The poller is edge-triggered and each signal is an edge, so the counter need never be read.
-	go func() { _ = raw.Read(func(uintptr) bool { wake(); return false }) }()
+	a.events, a.requests[0] = loop.OnSignal(a.eventFD, wake), &a.request
 	return nil
 }
 
@@ -112,7 +108,9 @@ func (a *asyncIO) close() {
 		_ = unix.Close(fd)
 	}
 	go func() {
-		_ = a.events.Close()
+		if a.events != nil {
+			_ = a.events.Close()
+		}
 		_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, a.context, 0, 0)
 	}()
 }

@@ -1,7 +1,7 @@
 package transport
 
 import (
-	"math/rand/v2"
+	"hash/maphash"
 	"net"
 	"sync"
 	"time"
@@ -34,15 +34,29 @@ func (c *Conditions) roundTrip(peer string) time.Duration {
 // path times the frames of one connection. They cross the real socket at once and wait at the receiver, counting from
 // when they were sent: so the machine's own latency is inside the delay, and frames from many peers share a wake-up.
 type path struct {
-	lane           env.Lane
-	oneWay, jitter time.Duration
-	sameClock      bool
-	downlink       *pipe
-	last           time.Duration
+	lane      env.Lane
+	oneWay    time.Duration
+	beat      beat
+	sameClock bool
+	downlink  *pipe
+	last      time.Duration
 }
 
-// grain is what arrivals are rounded to, so that close ones share a turn.
-const grain = 100 * time.Microsecond
+// beat makes jitter by holding each frame until the node's next beat. The beat's phase is secret and keeps changing,
+// so each frame waits a uniform share of the period, as if it had drawn that; but close frames arrive in one turn.
+type beat struct {
+	period time.Duration
+	seed   maphash.Seed
+}
+
+func (b beat) next(at time.Duration) time.Duration {
+	const beatsPerPhase = 4
+	if b.period <= 0 {
+		return at
+	}
+	phase := time.Duration(maphash.Comparable(b.seed, at/(beatsPerPhase*b.period)) % uint64(b.period))
+	return at + b.period - 1 - (at+phase)%b.period
+}
 
 func (n *Network) pathFrom(c *conn) *path {
 	conditions := &n.cfg.Conditions
@@ -53,7 +67,7 @@ func (n *Network) pathFrom(c *conn) *path {
 	return &path{
 		lane:      c.lane,
 		oneWay:    conditions.roundTrip(c.holder.Name) / 2,
-		jitter:    conditions.Jitter / 2,
+		beat:      n.beat,
 		sameClock: remote.IsLoopback() || remote.Equal(local),
 		downlink:  n.downlink,
 	}
@@ -70,8 +84,7 @@ func (p *path) arrival(h header) (at time.Duration, arrives bool) {
 		return 0, false
 	}
 	// The two links carry a frame at the same time, so the slower decides.
-	at += max(h.queued, queued) + p.oneWay + rand.N(p.jitter+1)
-	p.last = max(p.last, at.Round(grain))
+	p.last = max(p.last, p.beat.next(at+max(h.queued, queued)+p.oneWay))
 	return p.last, true
 }
 

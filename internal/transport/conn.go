@@ -24,19 +24,31 @@ type conn struct {
 	lane     env.Lane
 	dialed   bool
 	openedAt time.Duration
+	path     *path // nil unless Conditions slow the network
+	polled   bool  // by the delay line
 
 	// Turns own these.
 	link    *link
 	used    bool
 	dropped bool
+	lineID  int32
 }
 
-// serve reads a connection until it ends. All the frames that the socket holds share one turn.
+// serve reads a connection until it ends, or has the delay line do so. All the frames that the socket holds share one turn.
 func (n *Network) serve(c *conn, adopted func()) {
-	defer context.AfterFunc(n.ctx, c.socket.Abort)()
-	c.openedAt = loop.Now()
+	c.openedAt, c.path = loop.Now(), n.pathFrom(c)
 	c.socket.Open(eager.Options{Unsent: func(bytes int64) { n.unsent[c.lane].Add(bytes) }, Direct: c.lane == env.Prompt, BeforeWait: n.cfg.Loop.Flush})
+	c.polled = n.line.takes(c)
 	n.cfg.Loop.Do(func() { n.adopt(c); adopted() })
+	if c.polled {
+		n.line.add(c, func() { n.read(c) })
+	} else {
+		n.read(c)
+	}
+}
+
+func (n *Network) read(c *conn) {
+	defer context.AfterFunc(n.ctx, c.socket.Abort)()
 	err := n.readFrames(c)
 	c.socket.Abort()
 	refused := isRefusal(err) // TLS tells a dialer only now that its certificate was refused
@@ -57,7 +69,6 @@ func (n *Network) serve(c *conn, adopted func()) {
 func (n *Network) readFrames(c *conn) error {
 	reader := bufio.NewReaderSize(c.tls, 2048)
 	inbox := n.inbox[c.lane]
-	path := n.pathFrom(c)
 	for {
 		h, err := readHeader(reader)
 		if err != nil {
@@ -70,6 +81,9 @@ func (n *Network) readFrames(c *conn) error {
 		}
 		// Room is taken only for a whole frame, or a peer that stopped in mid-frame would hold it against all others.
 		if !inbox.TryAcquire(weight) {
+			if c.polled {
+				continue // waiting would stop the turns that make room
+			}
 			n.cfg.Loop.Flush()
 			if err := inbox.Acquire(n.ctx, weight); err != nil {
 				return err
@@ -83,9 +97,9 @@ func (n *Network) readFrames(c *conn) error {
 				n.cfg.Receive(from.name, frame)
 			}
 		}
-		if path == nil {
+		if c.path == nil {
 			n.cfg.Loop.Queue(deliver)
-		} else if at, arrives := path.arrival(h); arrives {
+		} else if at, arrives := c.path.arrival(h); arrives {
 			n.cfg.Loop.QueueAt(at, deliver)
 		} else {
 			inbox.Release(weight)

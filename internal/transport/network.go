@@ -6,6 +6,7 @@ package transport
 
 import (
 	"context"
+	"hash/maphash"
 	"log/slog"
 	"net"
 	"sync"
@@ -58,6 +59,8 @@ type Network struct {
 	switchboard *Switchboard
 	uplink      *pipe
 	downlink    *pipe
+	line        *delayLine // may be nil
+	beat        beat
 	inbox       [lanes]*semaphore.Weighted // bytes received and not yet delivered
 	unsent      [lanes]atomic.Int64        // bytes that wait for a dial or a full socket
 	handshakes  chan struct{}
@@ -92,6 +95,7 @@ func New(cfg Config) (*Network, error) {
 		cfg:        cfg,
 		uplink:     newPipe(cfg.Conditions.LinkMbit),
 		downlink:   newPipe(cfg.Conditions.LinkMbit),
+		beat:       beat{period: cfg.Conditions.Jitter / 2, seed: maphash.MakeSeed()},
 		handshakes: make(chan struct{}, maxHandshakes),
 		peers:      map[string]*peer{},
 		conns:      map[*conn]struct{}{},
@@ -106,6 +110,12 @@ func New(cfg Config) (*Network, error) {
 		n.inbox[lane] = semaphore.NewWeighted(cfg.QueueBytes)
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
+	if cfg.Conditions.RoundTrip != nil {
+		var err error
+		if n.line, err = newDelayLine(n.ctx, cfg.Loop); err != nil {
+			return nil, err
+		}
+	}
 	n.closeIdle()
 	return n, nil
 }
@@ -216,6 +226,7 @@ func (n *Network) drop(c *conn) {
 		c.link.conn = nil
 	}
 	go c.socket.Abort()
+	n.line.remove(c)
 }
 
 // DropRefused closes the connections of peers that the Credentials no longer admit.

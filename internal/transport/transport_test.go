@@ -6,12 +6,14 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -133,6 +135,12 @@ func pair(t testing.TB, edits ...func(*Config)) (a, b *station) {
 	return a, b
 }
 
+// nearAndFar runs a test without and with injected delay, since connections are read differently under it.
+func nearAndFar(t *testing.T, test func(t *testing.T, distance func(*Config))) {
+	t.Run("near", func(t *testing.T) { test(t, func(*Config) {}) })
+	t.Run("far", func(t *testing.T) { test(t, delayed(map[string]time.Duration{"b": 2 * time.Millisecond})) })
+}
+
 func TestAPeerIsAnsweredOnItsOwnConnection(t *testing.T) {
 	a, b := pair(t)
 	b.say("a", "")
@@ -184,47 +192,53 @@ func TestCrossedDialsBothDeliver(t *testing.T) {
 }
 
 func TestAStoppedPeerHoldsUpNoTurnAndNoOtherPeer(t *testing.T) {
-	a, b := pair(t)
-	c := newStation(t, "c")
-	a.meet(c)
-	stuck, resume := make(chan struct{}), make(chan struct{})
-	go b.cfg.Loop.Do(func() { close(stuck); <-resume })
-	<-stuck
-	frame := make([]byte, 256<<10)
-	for range 400 {
-		a.inTurn(func() { a.Send("b", env.Prompt, frame) })
-		if held := a.unsent[env.Prompt].Load(); held > a.cfg.QueueBytes {
-			t.Fatalf("%d bytes are held for one peer", held)
+	nearAndFar(t, func(t *testing.T, distance func(*Config)) {
+		a, b := pair(t, distance)
+		c := newStation(t, "c")
+		a.meet(c)
+		stuck, resume := make(chan struct{}), make(chan struct{})
+		go b.cfg.Loop.Do(func() { close(stuck); <-resume })
+		<-stuck
+		frame := make([]byte, 256<<10)
+		for range 400 {
+			a.inTurn(func() { a.Send("b", env.Prompt, frame) })
+			if held := a.unsent[env.Prompt].Load(); held > a.cfg.QueueBytes {
+				t.Fatalf("%d bytes are held for one peer", held)
+			}
 		}
-	}
-	a.say("c", "still here")
-	c.expect("a", "still here")
-	close(resume)
-	for a.say("b", "back"); b.next().frame != "back"; {
-		a.say("b", "back")
-	}
+		a.say("c", "still here")
+		c.expect("a", "still here")
+		close(resume)
+		for a.say("b", "back"); b.next().frame != "back"; {
+			a.say("b", "back")
+		}
+	})
 }
 
 func TestARestartedPeerIsReachedAgain(t *testing.T) {
-	a, b := pair(t)
-	b.stop()
-	a.until("the connection is gone", func() bool { return len(a.conns) == 0 })
-	a.say("b", "lost")
-	a.until("the dial has failed", func() bool { return a.unsent[env.Prompt].Load() == 0 })
-	b = newStation(t, "b")
-	a.meet(b)
-	a.say("b", "found")
-	b.expect("a", "found")
+	nearAndFar(t, func(t *testing.T, distance func(*Config)) {
+		a, b := pair(t, distance)
+		b.stop()
+		a.until("the connection is gone", func() bool { return len(a.conns) == 0 })
+		a.say("b", "lost")
+		a.until("the dial has failed", func() bool { return a.unsent[env.Prompt].Load() == 0 })
+		b = newStation(t, "b")
+		a.meet(b)
+		a.say("b", "found")
+		b.expect("a", "found")
+	})
 }
 
 func TestIdleConnectionsCloseAndReopen(t *testing.T) {
-	a, b := pair(t)
-	a.inTurn(a.closeIdle)
-	a.until("a used connection stays", func() bool { return len(a.conns) == 1 })
-	a.inTurn(a.closeIdle)
-	b.until("an unused one goes", func() bool { return len(b.conns) == 0 })
-	a.say("b", "again")
-	b.expect("a", "again")
+	nearAndFar(t, func(t *testing.T, distance func(*Config)) {
+		a, b := pair(t, distance)
+		a.inTurn(a.closeIdle)
+		a.until("a used connection stays", func() bool { return len(a.conns) == 1 })
+		a.inTurn(a.closeIdle)
+		b.until("an unused one goes", func() bool { return len(b.conns) == 0 })
+		a.say("b", "again")
+		b.expect("a", "again")
+	})
 }
 
 func TestAPeerWithoutTheClustersCertificateGetsNothing(t *testing.T) {
@@ -270,15 +284,17 @@ func TestNothingIsSentToTheWrongNodeAtAnAddress(t *testing.T) {
 }
 
 func TestARevokedPeerIsCutOffAndKeptOut(t *testing.T) {
-	a, b := pair(t)
-	b.refused.Store(new("a"))
-	b.inTurn(b.DropRefused)
-	a.until("the connection is gone", func() bool { return len(a.conns) == 0 })
-	a.say("b", "let me in")
-	a.until("the new one is refused", func() bool { return a.unsent[env.Prompt].Load() == 0 && len(a.conns) == 0 })
-	if len(b.arrivals) > 0 {
-		t.Errorf("b got %v", b.next())
-	}
+	nearAndFar(t, func(t *testing.T, distance func(*Config)) {
+		a, b := pair(t, distance)
+		b.refused.Store(new("a"))
+		b.inTurn(b.DropRefused)
+		a.until("the connection is gone", func() bool { return len(a.conns) == 0 })
+		a.say("b", "let me in")
+		a.until("the new one is refused", func() bool { return a.unsent[env.Prompt].Load() == 0 && len(a.conns) == 0 })
+		if len(b.arrivals) > 0 {
+			t.Errorf("b got %v", b.next())
+		}
+	})
 }
 
 func TestCutsAreSilentAndMayBeOneWay(t *testing.T) {
@@ -319,9 +335,52 @@ func TestDelayHoldsEveryFrameAndKeepsTheirOrder(t *testing.T) {
 		a.say("b", fmt.Sprint(i))
 	}
 	for i, at := range sentAt {
-		if took := b.expect("a", fmt.Sprint(i)).at - at; took < roundTrip/2-grain {
+		if took := b.expect("a", fmt.Sprint(i)).at - at; took < roundTrip/2-time.Millisecond/10 {
 			t.Fatalf("frame %d took %v", i, took)
 		}
+	}
+}
+
+func echoing(c *Config) {
+	s := c.Credentials.(*station)
+	c.Receive = func(from string, frame []byte) { s.Send(from, env.Prompt, frame) }
+}
+
+func delayed(roundTrips map[string]time.Duration) func(*Config) {
+	return func(c *Config) {
+		c.Conditions.RoundTrip = func(peer string) time.Duration { return max(roundTrips[peer], roundTrips[c.Name]) }
+	}
+}
+
+// A loop with no timer of its own must be woken by every distance, whichever others it has frames from.
+func TestNoDelayedFrameIsLeftInItsSocket(t *testing.T) {
+	roundTrips := map[string]time.Duration{"p0": time.Millisecond, "p1": 4 * time.Millisecond, "p2": 7 * time.Millisecond, "p3": 30 * time.Millisecond}
+	hub := newStation(t, "hub", delayed(roundTrips), echoing)
+	for name, roundTrip := range roundTrips {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			peer := newStation(t, name, delayed(roundTrips))
+			peer.meet(hub)
+			for i := range int(500 * time.Millisecond / roundTrip) {
+				frame := strings.Repeat("x", i*i%70_000)
+				peer.say("hub", frame)
+				peer.expect("hub", frame)
+			}
+		})
+	}
+}
+
+func TestJitterIsUniform(t *testing.T) {
+	const samples, bins = 100_000, 5
+	b, r := beat{500 * time.Microsecond, maphash.MakeSeed()}, rand.New(rand.NewPCG(1, 1))
+	var counts [bins]int
+	for range samples {
+		// Frames that keep step with the period, as replies to frames that came on a beat might.
+		at := time.Duration(r.IntN(1<<30)) * b.period
+		counts[(b.next(at)-at)*bins/b.period]++
+	}
+	if slices.Min(counts[:]) < samples/bins*95/100 {
+		t.Errorf("the fifths of the period got %v", counts)
 	}
 }
 
@@ -361,10 +420,7 @@ func BenchmarkRoundTrip(b *testing.B) {
 					c.Conditions.RoundTrip = func(string) time.Duration { return roundTrip }
 				}
 			}
-			var echo *station
-			echo = newStation(b, "echo", delay, func(c *Config) {
-				c.Receive = func(from string, frame []byte) { echo.Send(from, env.Prompt, frame) }
-			})
+			echo := newStation(b, "echo", delay, echoing)
 			a := newStation(b, "a", delay)
 			a.meet(echo)
 			a.say("echo", "")
