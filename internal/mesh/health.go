@@ -183,6 +183,7 @@ func (m *Mesh) ping(p *peer) {
 func (m *Mesh) heardFrom(p *peer) {
 	now := m.Now()
 	p.heard, p.warned, m.lastHeard = now, false, now
+	m.VouchedBy(p.id) // it may be a fellow voter one day, or be one that an old disk has forgotten
 	if m.isolated {
 		m.isolated = false
 		m.cameBack(now)
@@ -201,7 +202,6 @@ func (m *Mesh) onPong(from Sender, reply *pong) {
 		m.compareClocks(p.id, time.UnixMilli(reply.wall).Add(took/2))
 	}
 	p.probed = false
-	m.VouchedBy(p.id) // a neighbour may be a fellow voter one day
 	if p.down {
 		if now-p.changedAt < falseAlarm {
 			m.caution = min(m.caution*5/4+turn.Tick/2, maxCaution)
