@@ -41,11 +41,10 @@ type nemesis struct {
 	undo     []func() // of every fault, each of which works once
 	ambushes []ambush
 
-	copies    map[*machine][]*disk
-	damaged   *machine // its disk was lost, and the repair isn't known to be complete
-	drained   *machine
-	release   int
-	soundFrom time.Duration
+	copies  map[*machine][]*disk
+	damaged *machine // its disk was lost, and the repair isn't known to be complete
+	drained *machine
+	release int
 }
 
 // fault hits a machine, and gives what ends the fault, if anything does.
@@ -334,24 +333,21 @@ func (n *nemesis) loseDisk(m *machine, replacement *disk) func() {
 	if n.damaged != nil {
 		return nil
 	}
-	n.damaged, n.soundFrom = m, 0
+	n.damaged = m
 	m.replaceDisk(replacement)
-	n.watchRepair()
+	n.watchRepair(0)
 	return m.start
 }
 
-func (n *nemesis) watchRepair() {
-	const settled = 500 * time.Millisecond
+// watchRepair allows the next loss once the cluster has looked whole at so many glances in a row.
+func (n *nemesis) watchRepair(glances int) {
 	switch {
 	case n.now >= n.until:
-		return
-	case n.weakness() != "":
-		n.soundFrom = 0
-	case n.soundFrom == 0:
-		n.soundFrom = n.now
-	case n.now-n.soundFrom >= settled:
+	case glances == 6:
 		n.damaged = nil
-		return
+	case n.weakness() != "":
+		n.after(100*time.Millisecond, func() { n.watchRepair(0) })
+	default:
+		n.after(100*time.Millisecond, func() { n.watchRepair(glances + 1) })
 	}
-	n.after(100*time.Millisecond, n.watchRepair)
 }

@@ -18,6 +18,7 @@ import (
 	"tagalong/internal/history"
 	"tagalong/internal/member"
 	"tagalong/internal/node"
+	"tagalong/internal/placement"
 	"tagalong/internal/service"
 )
 
@@ -171,7 +172,7 @@ func (w *world) serveThrough(fault string, failing *machine) {
 	}
 	w.tracef("world", "OUTAGE: %s at %s", fault, failing.Name)
 	end := faults[fault](&w.nemesis, failing)
-	others := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m == failing })
+	others := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m == failing || m == w.nemesis.drained })
 	for _, g := range w.groups {
 		for _, write := range []bool{true, false} {
 			c := w.stranger()
@@ -208,6 +209,12 @@ func (w *world) conclude() {
 		w.await(repairWithin, func() string { return w.misplacement(g) })
 	}
 
+	for _, g := range w.groups {
+		if entry := pick(w.rand, w.machines...); g.level == call.Causal && w.policy != placement.Regional && entry != w.nemesis.drained {
+			w.mustServeLocally(g, entry)
+		}
+	}
+
 	// Most runs have converged long before they must, so the wait is spent only on those that seem not to have.
 	lastWrite := w.now
 	for _, wait := range []time.Duration{100 * time.Millisecond, 3 * time.Second, convergeWithin} {
@@ -224,6 +231,30 @@ func (w *world) conclude() {
 		if rule := report.Findings[0].Rule; wait == convergeWithin || rule == check.CausalOrder || rule == check.Linearizable {
 			w.failf("%s", report.Findings[0])
 		}
+	}
+}
+
+// mustServeLocally demands that an entry which keeps being called comes to answer by itself, and that little is copied for it.
+func (w *world) mustServeLocally(g *group, entry *machine) {
+	copied := func() (bytes uint64) {
+		for _, m := range w.machines {
+			bytes += ask(m.process, (*node.Node).Status).Counters.BytesCopied
+		}
+		return bytes
+	}
+	before := copied()
+	w.await(failOverWithin, func() string {
+		c := w.stranger()
+		if op := c.must(c.invent(g, false), entry, progressWithin); op.Node != entry.Name {
+			return fmt.Sprintf("reads of %s at %s still run at %s", g.Group, entry.Name, op.Node)
+		}
+		return ""
+	})
+	// Other copies and seats may still be catching up.
+	const recordBytes = 200
+	size := uint64(len(w.groups)*w.keys*w.valueBytes + w.serial*recordBytes + 64<<10)
+	if spent := copied() - before; spent > 2*size*uint64(len(w.machines)) {
+		w.failf("%d bytes were copied while %s got a copy of %s", spent, entry.Name, g.Group)
 	}
 }
 

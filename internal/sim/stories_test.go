@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -34,6 +35,16 @@ func loseOwner(s *stage) {
 	s.isolate(s.owner)
 	s.pass(500 * ms)
 	s.do(s.b, s.dump())
+}
+
+func copyLargeGroup(s *stage) {
+	s.keys, s.valueBytes = 16, 64<<10
+	for range s.keys {
+		r := s.put()
+		r.arg.Value = new(strings.Repeat("x", s.valueBytes))
+		s.do(s.owner, r)
+	}
+	s.mustServeLocally(s.g, s.c)
 }
 
 var stories = []story{
@@ -293,6 +304,20 @@ var stories = []story{
 		s.await(repairWithin, func() string { return s.needlessSeat(s.g, nil) })
 	}, nil},
 
+	{"a watch outlives a move or the owner's death, and tells of the next write at once", strict, func(s *stage) {
+		watcher, watch, told := s.newClient(s.c), s.dump(), false
+		s.as(watcher, s.c, s.dump())
+		watch.watch = true
+		watcher.attempt(watch, s.c, time.Second, func(reply call.Reply) { told = reply.Err == nil })
+		s.pass(100 * ms)
+		pick(s.rand, func() {}, s.owner.crash, func() { s.seat(s.g, s.d, s.a, s.b) })()
+		s.pass(s.upTo(time.Second))
+		s.stranger().must(s.put(), s.d, failOverWithin)
+		if !s.within(time.Second, func() bool { return told }) {
+			s.failf("the watcher has heard nothing a second after the write")
+		}
+	}, nil},
+
 	{"an owner and a copy are cut off together", bounded, func(s *stage) {
 		s.useCopy(s.c)
 		s.isolate(s.owner, s.c)
@@ -302,6 +327,9 @@ var stories = []story{
 		s.begin(s.c, s.dump())
 		s.do(s.owner, s.dump())
 	}, []string{"bounded owner reads unconfirmed", "proof without confirmation", "proof never runs out"}},
+
+	{"a large bounded group gets a copy", bounded, copyLargeGroup, nil},
+	{"a large causal group gets a site", causal, copyLargeGroup, nil},
 
 	{"a proof is slow to arrive", bounded, func(s *stage) {
 		s.useCopy(s.c)
