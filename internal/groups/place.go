@@ -17,6 +17,8 @@ const (
 	maxChanges      = 256 // of seats, under way on one node
 	reversalWithin  = time.Minute
 	recentMovesKept = 32
+	maxPutOff       = 1 << 16 // groups in each queue
+	reviewsPerTick  = 256
 	forcedReason    = "asked for"
 )
 
@@ -62,12 +64,19 @@ func (s *Server) situation(g *group) placement.Group {
 
 // place moves or repairs the group if the planner sees cause.
 func (s *Server) place(g *group) {
-	if !g.Owns() || g.Reseating() || g.Header.Deleted || !g.Header.Config.Has(g.ID) || s.table.Changes() >= s.throttled(maxChanges) || !g.QuorumInReach() {
+	if !g.Owns() || g.Reseating() || g.Header.Deleted || !g.Header.Config.Has(g.ID) || !g.QuorumInReach() {
+		return
+	}
+	if s.crowded() {
+		s.putOff(g)
 		return
 	}
 	g.planAt = s.Now() + planEvery
 	plan, ok := s.planner.Decide(s.situation(g), s.Now())
 	if !ok {
+		if s.planner.Spent(s.Now()) {
+			s.putOff(g)
+		}
 		return
 	}
 	// A move ahead of a traveller can share the calls' frames and syncs.
@@ -79,6 +88,36 @@ func (s *Server) place(g *group) {
 			g.planAt = s.Now() + time.Second
 		}
 	})
+}
+
+func (s *Server) crowded() bool { return s.table.Changes() >= s.throttled(maxChanges) }
+
+// putOff queues a group whose place can't be seen to now. A tramful of players, or a cell that is back, asks for
+// many moves at once, and nothing else would bring those groups up again before a call that is then late.
+func (s *Server) putOff(g *group) {
+	queue := 1
+	if g.tally.Called() {
+		queue = 0
+	}
+	if !g.putOff[queue] && len(s.unplaced[queue]) < maxPutOff {
+		g.putOff[queue] = true
+		s.unplaced[queue] = append(s.unplaced[queue], g.Group)
+	}
+}
+
+// tickPlacement works through the groups that were put off, first those that are being called.
+func (s *Server) tickPlacement() {
+	left := reviewsPerTick
+	for queue := range s.unplaced {
+		for ; left > 0 && len(s.unplaced[queue]) > 0 && !s.crowded() && !s.planner.Spent(s.Now()); left-- {
+			r := s.table.Resident(s.unplaced[queue][0])
+			if s.unplaced[queue] = s.unplaced[queue][1:]; r != nil {
+				g := s.group(r)
+				g.putOff[queue] = false
+				s.place(g)
+			}
+		}
+	}
 }
 
 // move serves an operator's request. The call follows the group, and the target answers it.

@@ -43,6 +43,7 @@ type Server struct {
 	attended     []*group // with calls waiting
 	waitingBytes int
 	consults     int
+	unplaced     [2][]state.Group // see putOff
 	sweeper
 }
 
@@ -54,6 +55,7 @@ type group struct {
 	running           bool // a slow write, which other writes wait for
 
 	tally          placement.Tally
+	putOff         [2]bool
 	lastEntry      member.ID
 	cameFrom       member.ID
 	cameAt, planAt time.Duration
@@ -160,6 +162,9 @@ func (s *Server) redirect(g *group, c *route.Call) {
 	g.Hear(c.Ballot)
 	leader := g.Leader()
 	owner := leader.Owner
+	if owner == 0 && c.Birth != nil {
+		owner = g.Header.Config.Seats[0].Node // who may only be slow; the group was placed for it to lead
+	}
 	c.Ballot = leader
 	if owner != 0 && owner != s.Self && owner != c.Gone && s.Up(owner) && !s.ownerRetired(g, owner) {
 		if c.Via != 0 || c.Elect {
@@ -284,6 +289,7 @@ func (s *Server) Tick() {
 	})
 	s.table.Wake(wakesPerTick, s.wake)
 	s.tickSweeper()
+	s.tickPlacement()
 	if s.rootIsShort() {
 		if root := s.group(s.table.Get(directory.Root)); now >= root.planAt {
 			s.place(root)
