@@ -10,7 +10,7 @@ import (
 
 const (
 	nearbyEdges       = 48 // how many of a node's nearest edges are remembered
-	partnerEdges      = 12 // how many of those may share its groups
+	partnerEdges      = 15 // how many of those may share its groups
 	partnersPerDomain = 3
 )
 
@@ -106,15 +106,7 @@ func smallness(p member.Profile) float64 {
 // nearbyOf lists the other edges of n's metro that are closest to it, those of its own domain first.
 func (a *atlas) nearbyOf(n *node) []*node {
 	if n.nearby == nil {
-		n.nearby = cheapestFew(a.metros[n.metro].edges, nearbyEdges, func(e *node) float64 {
-			switch {
-			case e == n:
-				return never
-			case e.domain == n.domain:
-				return -1 / (1 + distance(n, e))
-			}
-			return distance(n, e)
-		})
+		n.nearby = cheapestFew(a.metros[n.metro].edges, nearbyEdges, func(e *node) float64 { return remoteness(n, e) })
 	}
 	return n.nearby
 }
@@ -127,13 +119,13 @@ func (a *atlas) standbyOf(cell *node) *node {
 	return nil
 }
 
-// partnersOf lists the few edges in other domains that n shares groups with. Few partners mean full batches.
+// partnersOf lists the few edges that n shares groups with. Few partners mean full batches.
 func (a *atlas) partnersOf(n *node) []*node {
 	if n.partners == nil {
 		n.partners = []*node{}
-		taken := map[int]int{n.domain: partnersPerDomain}
+		taken := map[int]int{}
 		edges := a.metros[n.metro].edges
-		for _, e := range cheapestFew(edges, len(edges), func(e *node) float64 { return distance(n, e) }) {
+		for _, e := range cheapestFew(edges, len(edges), func(e *node) float64 { return remoteness(n, e) }) {
 			if e.active && taken[e.domain] < partnersPerDomain && len(n.partners) < partnerEdges {
 				taken[e.domain]++
 				n.partners = append(n.partners, e)
@@ -141,6 +133,17 @@ func (a *atlas) partnersOf(n *node) []*node {
 		}
 	}
 	return n.partners
+}
+
+// remoteness orders other edges by distance, those of the same domain first.
+func remoteness(from, to *node) float64 {
+	switch {
+	case to == from:
+		return never
+	case to.domain == from.domain:
+		return -1 / (1 + distance(from, to))
+	}
+	return distance(from, to)
 }
 
 // distance is in kilometres. Up to a metre is added, so that nodes in one place do not all favour the same peer.

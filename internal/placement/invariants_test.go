@@ -16,16 +16,15 @@ import (
 
 func (w *world) checkSeats(t *testing.T, seats, before []member.ID) {
 	t.Helper()
-	domains := map[string]bool{}
-	for _, id := range seats {
+	domains := map[string]int{}
+	for i, id := range seats {
 		m := w.member(id)
-		if m.Standing != member.Active || domains[m.Domain] {
+		if domains[m.Domain]++; m.Standing != member.Active || domains[m.Domain] > len(seats)/2 || slices.Index(seats, id) != i {
 			t.Fatalf("%s, %s, in %s, has a seat among %v", m.Name, m.Standing, m.Domain, seats)
 		}
 		if before != nil && (w.lost[id] || w.down[id] && !slices.Contains(before, id)) {
 			t.Fatalf("%s is down and was given a seat", m.Name)
 		}
-		domains[m.Domain] = true
 	}
 	regionals := w.count(seats, member.Regional)
 	if len(seats) != 3 && len(seats) != 5 || regionals == 0 || w.policy == placement.Regional && regionals != len(seats) {
@@ -164,6 +163,11 @@ func TestNodesAgreeOnWatchersAndSystemSeats(t *testing.T) {
 		for _, id := range slices.Concat(w.planner(m.ID).Birth(), w.planner(m.ID).Buddies()) {
 			if id != m.ID && !slices.Contains(one.Audience(m.ID), id) {
 				t.Errorf("%s works with %s and would not be warned", w.member(id).Name, m.Name)
+			}
+		}
+		for _, id := range w.planner(m.ID).Buddies() {
+			if w.member(id).Domain == m.Domain {
+				t.Errorf("%s has a buddy in its own domain", m.Name)
 			}
 		}
 		seats, metros := one.SystemSeats(uint64(i)), map[string]bool{}

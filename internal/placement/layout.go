@@ -40,14 +40,27 @@ const (
 	sharedDomainCost = 1e9
 )
 
-// crowding is the cost of seating n where it would fail together with a seat of l.
-func (l *layout) crowding(n *node, spreadMetros bool) float64 {
-	cost := 0.0
+// inDomainOf counts the seats that would fail together with n.
+func (l *layout) inDomainOf(n *node) int {
+	count := 0
 	for _, seat := range l.nodes() {
 		if seat.domain == n.domain {
-			cost += sharedDomainCost
+			count++
 		}
-		if spreadMetros && seat.metro == n.metro {
+	}
+	return count
+}
+
+// crowding is the cost of seating n in a domain that already has as many seats as it should.
+func (l *layout) crowding(n *node, perDomain int) float64 {
+	return sharedDomainCost * float64(max(0, l.inDomainOf(n)+1-perDomain))
+}
+
+// metroCrowding is the cost of seating n, in a system group, in a metro that already has a seat.
+func (l *layout) metroCrowding(n *node) float64 {
+	cost := 0.0
+	for _, seat := range l.nodes() {
+		if seat.metro == n.metro {
 			cost += sharedMetroCost
 		}
 	}
@@ -64,6 +77,7 @@ const (
 	outageRate   = 0.02 // the share of time that an edge is out
 	seatCost     = 0.6  // the messages and syncs of one more voter
 	regionalCost = 0.6  // of a seat on a regional, which thirty edges share
+	twinCost     = 0.1  // of a seat that shares its domain, so that a wider spread wins a tie
 	smallCost    = 1.0  // of an owner with no capacity to speak of
 )
 
@@ -116,6 +130,7 @@ func (p *Planner) cost(l *layout, d *demand) float64 {
 	}
 	calm := 1.0
 	for out, n := range l.nodes() {
+		total += twinCost * float64(l.inDomainOf(n)-1)
 		if !n.edge {
 			total += regionalCost
 			continue

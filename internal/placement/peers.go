@@ -69,11 +69,11 @@ func (p *Planner) Watchers(of member.ID) []member.ID {
 			if w.metro != n.metro {
 				km += otherMetroKm
 			}
-			return unless(l.has(w), km+l.crowding(w, false))
+			return unless(l.has(w), km+l.crowding(w, 1))
 		}
 		for range 2 {
 			w := cheapest(peers, cost)
-			if w == nil || l.crowding(w, false) > 0 {
+			if w == nil || l.crowding(w, 1) > 0 {
 				w = cheapest(a.nodes, cost)
 			}
 			if w != nil {

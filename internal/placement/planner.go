@@ -164,7 +164,7 @@ func (p *Planner) SystemSeats(key uint64) []member.ID {
 			if !n.active || l.has(n) {
 				return never
 			}
-			return l.crowding(n, true) + draw(key, n.id)
+			return l.crowding(n, 1) + l.metroCrowding(n) + draw(key, n.id)
 		})
 		if next == nil {
 			return nil
@@ -186,7 +186,6 @@ func (p *Planner) Buddies() []member.ID {
 		pool = slices.Concat(a.partnersOf(a.self), pool)
 	}
 	l := layoutOf(a.self)
-	s.extend(&l, pool)
-	s.extend(&l, pool)
+	s.fill(&l, 3, pool, 1)
 	return l.ids()[1:]
 }

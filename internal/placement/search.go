@@ -54,13 +54,16 @@ func (s *search) mayOwn(n *node) bool {
 }
 
 // extend adds the best seat of the pool to l, if it has one.
-func (s *search) extend(l *layout, pool []*node) bool {
+func (s *search) extend(l *layout, pool []*node, perDomain int) bool {
 	owner := l.owner()
 	next := cheapest(pool, func(n *node) float64 {
 		if !n.active || l.has(n) {
 			return never
 		}
-		cost := s.roundTrip(owner, n) + l.crowding(n, s.spreadMetros)
+		cost := s.roundTrip(owner, n) + l.crowding(n, perDomain)
+		if s.spreadMetros {
+			cost += l.metroCrowding(n)
+		}
 		if n.edge {
 			// The partners must be near each other too, for when one of them takes over.
 			for _, seat := range l.nodes()[1:] {
@@ -94,17 +97,16 @@ func (s *search) extend(l *layout, pool []*node) bool {
 }
 
 // sound reports whether l may be planned: a regional among its seats, a majority of them up,
-// and no two in one domain unless the cluster leaves no choice.
+// and no majority in one domain unless the cluster leaves no choice.
 func (s *search) sound(l *layout) bool {
-	up, spread := 0, layout{}
+	up := 0
 	for _, n := range l.nodes() {
 		if s.up(n) {
 			up++
 		}
-		if spread.crowding(n, false) > 0 && (l.size > 3 || s.hasThirdDomain(l.owner())) {
+		if l.inDomainOf(n) > l.size/2 && (l.size > 3 || s.hasThirdDomain(l.owner())) {
 			return false
 		}
-		spread.add(n)
 	}
 	return l.complete() && up > l.size/2
 }
@@ -118,7 +120,7 @@ func (s *search) hasThirdDomain(owner *node) bool {
 	}
 	l := layoutOf(owner)
 	for _, n := range pool {
-		if n.active && l.size < 3 && l.crowding(n, false) == 0 {
+		if n.active && l.size < 3 && l.inDomainOf(n) == 0 {
 			l.add(n)
 		}
 	}
@@ -202,7 +204,7 @@ func (s *search) offerRefill(best *choice, voters int) {
 	if max(voters, s.held.size) > 3 {
 		size = 5
 	}
-	if l := s.held; (l.hasRegional() || l.size < size && s.extend(&l, a.regionals)) && s.fill(&l, size, pool) {
+	if l := s.held; (l.hasRegional() || l.size < size && s.extend(&l, a.regionals, size/2)) && s.fill(&l, size, pool, size/2) {
 		s.offer(best, l)
 	}
 }
@@ -214,10 +216,10 @@ func (s *search) offerMenu(best *choice, owner *node) {
 		s.offerHandoff(best, owner)
 	}
 	anchored := layoutOf(owner)
-	if owner.edge && !s.extend(&anchored, a.regionals) {
+	if owner.edge && !s.extend(&anchored, a.regionals, 1) {
 		return
 	}
-	if l := anchored; s.fill(&l, 3, a.regionals) {
+	if l := anchored; s.fill(&l, 3, a.regionals, 1) {
 		s.offer(best, l)
 	}
 	if s.regionalsOnly || !owner.edge && best.size > 0 {
@@ -229,20 +231,19 @@ func (s *search) offerMenu(best *choice, owner *node) {
 			edges = append(edges, n)
 		}
 	}
-	l := anchored
 	if !owner.edge {
-		s.extend(&l, a.regionals)
+		s.extend(&anchored, a.regionals, 1)
 	}
-	for _, size := range [...]int{3, 5} {
-		if s.fill(&l, size, edges) {
+	for _, kind := range [...]struct{ size, perDomain int }{{3, 1}, {5, 1}, {5, 2}} {
+		if l := anchored; s.fill(&l, kind.size, edges, kind.perDomain) {
 			s.offer(best, l)
 		}
 	}
 }
 
-func (s *search) fill(l *layout, size int, pool []*node) bool {
+func (s *search) fill(l *layout, size int, pool []*node, perDomain int) bool {
 	for l.size < size {
-		if !s.extend(l, pool) {
+		if !s.extend(l, pool, perDomain) {
 			return false
 		}
 	}

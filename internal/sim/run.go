@@ -296,11 +296,13 @@ func (w *world) misplacement(g *group) string {
 	} else if err != nil {
 		return fmt.Sprintf("inspecting %s fails: %v", g.Group, err)
 	}
-	domains, regional := map[string]bool{}, false
+	domains, crowded, regional := map[string]int{}, false, false
 	for _, name := range info.Replicas {
-		domains[w.byName[name].Domain], regional = true, regional || w.byName[name].Kind == member.Regional
+		m := w.byName[name]
+		domains[m.Domain]++
+		crowded, regional = crowded || domains[m.Domain] > len(info.Replicas)/2, regional || m.Kind == member.Regional
 	}
-	if len(domains) < max(3, len(info.Replicas)) || !regional || !slices.Contains(info.Replicas, info.Owner) || info.Consistency != g.level {
+	if len(domains) < 3 || crowded || len(slices.Compact(slices.Sorted(slices.Values(info.Replicas)))) < len(info.Replicas) || !regional || !slices.Contains(info.Replicas, info.Owner) || info.Consistency != g.level {
 		return fmt.Sprintf("%s is placed badly: %+v", g.Group, info)
 	}
 	return cmp.Or(w.needlessSeat(g, info.Replicas), w.staleDirectory(g, info.Replicas))
