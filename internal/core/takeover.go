@@ -23,10 +23,14 @@ type campaign struct {
 	began, lastSent time.Duration
 }
 
-// deference keeps a seat that is behind from outbidding, again and again, the one that it has asked to take over.
+// deference keeps a seat that has given way to another candidate from outbidding it at once, and so for ever.
 type deference struct {
-	to    state.SeatID
+	to    member.ID
 	until time.Duration
+}
+
+func (r *Replica) deferTo(node member.ID) {
+	r.deferred = deference{node, r.table.Now() + 6*r.table.Patience(node)}
 }
 
 func (c *campaign) answer(seat state.SeatID) (*report, bool) {
@@ -41,7 +45,7 @@ func (c *campaign) answer(seat state.SeatID) (*report, bool) {
 func (r *Replica) Campaign() bool {
 	t := r.table
 	if r.Changing() || r.Owns() || !r.Header.Exists() || !r.QuorumInReach() || !t.vouchedBy(&r.Header.Config) ||
-		t.Now() < r.deferred.until && t.Live(r.deferred.to) {
+		t.Now() < r.deferred.until && t.Up(r.deferred.to) {
 		return r.Changing()
 	}
 	ballot := state.Ballot{Round: max(r.Leader().Round, 1) + 1, Run: t.Run, Owner: t.Self}
@@ -79,6 +83,9 @@ func (t *Table) onPrepare(from mesh.Sender, p *prepare) {
 	case p.Ballot.Less(r.Promised):
 		v = outranked
 	default:
+		if r.campaign != nil && r.campaign.ballot.Less(p.Ballot) {
+			r.deferTo(from.ID)
+		}
 		r.promise(p.Ballot)
 	}
 	reply := &promise{r.report(p.address, v)}
@@ -163,7 +170,7 @@ func (r *Replica) lose() {
 // passTo asks another seat to take over above a ballot, and sends calls there meanwhile.
 func (r *Replica) passTo(seat state.SeatID, above state.Ballot) {
 	r.Hear(above)
-	r.deferred = deference{seat, r.table.Now() + 6*r.table.Patience(seat.Node)}
+	r.deferTo(seat.Node)
 	hint := r.Leader()
 	hint.Hop, hint.Owner = hint.Hop+1, seat.Node
 	r.Hear(hint)
