@@ -212,6 +212,10 @@ func (r *replica) admit(q *Request, a *route.Answer) bool {
 		r.save(unsaved{sp.last, q, invoke.Repeat(a, record), true})
 		return false
 	}
+	if err != nil && err.Code == call.RequestExpired && q.Call.ID.Minted() {
+		q.Forward("")
+		return false
+	}
 	if err == nil && (sp.bytes > maxSpoolBytes || k.spoolBytes > maxNodeSpoolBytes) {
 		err = call.Errorf(call.Overloaded, "this node holds as many uncommitted writes as it may")
 	}

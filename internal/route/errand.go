@@ -107,6 +107,13 @@ func (e *errand) onAnswer(a *Answer) {
 	switch a.Outcome {
 	case Final:
 		r.Learn(e.call.Group, a.Token.Route)
+		// An ID of a moment ago is too old only if this node's clock is wrong. It has never run, so another may take its place.
+		if a.Err != nil && a.Err.Code == call.RequestExpired && e.call.ID.Minted() {
+			if e.target, e.retryAt = 0, r.Now()+e.backoff(); !e.tainted && e.unanswered == 0 {
+				e.call.ID = e.call.ID.Timeless()
+			}
+			return
+		}
 		e.finish(a)
 	case Again:
 		e.lastError, e.target, e.retryAt = a.Err, 0, r.Now()+e.backoff()

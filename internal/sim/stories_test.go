@@ -287,6 +287,19 @@ var stories = []story{
 		}
 	}, []string{"forget a young record", "forget an ID from the future", "forgotten ID runs again"}},
 
+	{"a call with no ID enters where the clocks are hours slow", strict, func(s *stage) {
+		s.do(s.owner, s.add(0))
+		s.sleep(11 * time.Minute)
+		s.do(s.owner, s.add(0))
+		for _, m := range s.machines {
+			m.skew = -3 * time.Hour
+		}
+		s.pass(5 * time.Second)
+		r := s.add(0)
+		r.id = ""
+		s.stranger().must(r, s.c, failOverWithin)
+	}, nil},
+
 	{"a group is deleted while a seat is down, and stays so", strict, func(s *stage) {
 		pick(s.rand, s.owner, s.a, s.b).crash()
 		s.demand("delete", func(at *node.Node, done func(*call.Error)) { at.Delete(s.g.Group, done) })

@@ -34,10 +34,19 @@ func ParseRequestID(text string) RequestID {
 	return RequestID(namedKeys + text)
 }
 
-// NewRequestID mints a time-ordered ID.
+// NewRequestID mints a time-ordered ID. Where a UUIDv7 has its version, it has zero.
 func NewRequestID(now int64, random *rand.Rand) RequestID {
-	return RequestID(timedKeys + bigEndian(uint64(now)<<16|random.Uint64()>>48) + bigEndian(random.Uint64()))
+	return RequestID(timedKeys + bigEndian(uint64(now)<<16|random.Uint64()>>52) + bigEndian(random.Uint64()))
 }
+
+// Minted reports whether a node made the ID up for a call that had none.
+func (id RequestID) Minted() bool {
+	_, timed := id.time()
+	return timed && id[7]>>4 == 0
+}
+
+// Timeless gives an ID that never expires, in place of one that a slow clock has minted.
+func (id RequestID) Timeless() RequestID { return namedKeys + id }
 
 func (id RequestID) time() (millis int64, timed bool) {
 	if len(id) != 17 || id[0] != timedKeys[0] {
