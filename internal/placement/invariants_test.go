@@ -146,6 +146,12 @@ func TestBirthGoesOnUnderPressureAndWithARegionalDown(t *testing.T) {
 	}
 }
 
+func TestARemovedNodeCanStillBeAnEntry(t *testing.T) {
+	w := newWorld(t, city.Far, 12, placement.Follow)
+	w.member(home).Standing = member.Removed
+	w.checkSeats(t, w.planner(home).Birth(), nil)
+}
+
 func TestNodesAgreeOnWatchersAndSystemSeats(t *testing.T) {
 	w := newWorld(t, city.Far, 96, placement.Follow)
 	one := w.planner(home)

@@ -84,7 +84,7 @@ type Planner struct {
 	budget  budget
 }
 
-// NewPlanner returns the planner of node self. It can seat nothing until SetMembers names that node.
+// NewPlanner returns the planner of node self.
 func NewPlanner(policy Policy, self member.ID, health Health) *Planner {
 	if policy == "" {
 		policy = Follow
@@ -120,7 +120,8 @@ func (p *Planner) KeepsCopies() bool {
 func (p *Planner) Birth() []member.ID {
 	self := p.atlas().self
 	if self == nil {
-		return nil
+		// A node that is removed, or has yet to join, still passes calls on. The group will follow its callers.
+		return p.SystemSeats(uint64(p.selfID))
 	}
 	s := search{Planner: p, demand: demandAt(self), regionalsOnly: p.policy == Regional}
 	for _, s.desperate = range []bool{false, true} {
