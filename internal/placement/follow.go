@@ -17,9 +17,10 @@ const (
 
 // What a move that is not urgent must show.
 const (
-	leastGain   = 2.5 // ms; less is within what measurements can get wrong
-	clearGain   = 8.0 // ms; more than the hop to a neighbouring cell, so not a flicker between two
-	moveCost    = 50  // what the calls since a caller arrived must have lost
+	aim         = 13.0 // ms; within this, a group moves only to lower the mean
+	leastGain   = 2.5  // ms; less is within what measurements can get wrong
+	clearGain   = 8.0  // ms; more than the hop to a neighbouring cell, so not a flicker between two
+	moveCost    = 50   // what the calls since a caller arrived must have lost
 	settleTime  = 40 * time.Second
 	settleCalls = 3
 
@@ -74,12 +75,16 @@ func (s *search) followOne(r reading, stayed time.Duration) (layout, string) {
 		return layout{}, ""
 	}
 	gain, saving := delay-s.delay(&to.layout, &s.demand), cost-to.cost
+	lost := saving
+	if delay < aim {
+		lost = gain // the slight risk of being late would have every group move at every cell
+	}
 	switch {
 	case saving < leastGain:
 	case late && gain >= leastGain:
 		return to.layout, ReasonLate
 	case r.streakCalls < settleCalls:
-	case gain >= clearGain, settled && saving*float64(r.streakCalls) >= moveCost:
+	case gain >= clearGain, settled && lost*float64(r.streakCalls) >= moveCost:
 		return to.layout, ReasonCloser
 	}
 	return layout{}, ""
@@ -87,11 +92,12 @@ func (s *search) followOne(r reading, stayed time.Duration) (layout, string) {
 
 // followCrowd moves a group with many callers if their gain is too large to be an accident of so few samples.
 func (s *search) followCrowd(r reading) layout {
-	if s.delay(&s.held, &s.demand) < overhead+leastGain {
+	delay := s.delay(&s.held, &s.demand)
+	if delay < overhead+leastGain {
 		return layout{}
 	}
 	to := s.anywhere()
-	if to.size == 0 || s.costNow()-to.cost < leastGain {
+	if to.size == 0 || s.costNow()-to.cost < leastGain || delay < aim && delay-s.delay(&to.layout, &s.demand) < leastGain {
 		return layout{}
 	}
 	before, after := s.commit(&s.held, 0, nobody), s.commit(&to.layout, 0, nobody)
