@@ -162,6 +162,8 @@ func (r *Replica) advanceChange() {
 func (r *Replica) leave(seats []state.SeatID) {
 	live := slices.DeleteFunc(slices.Clone(seats), func(seat state.SeatID) bool { return r.Gone(seat) || !r.table.Up(seat.Node) })
 	if len(live) > 0 {
+		// The first in line may reach no quorum, and be why this node took over.
+		live = live[r.table.Rand.IntN(len(live)):]
 		others := slices.DeleteFunc(state.Nodes(seats), func(node member.ID) bool { return node == live[0].Node })
 		r.Reseat(append([]member.ID{live[0].Node}, others...), "its owner gave up its seat", true, func(bool) {})
 		for i, node := range r.lead.change.nodes[1:] {

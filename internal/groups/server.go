@@ -204,7 +204,11 @@ func (s *Server) noQuorum(g *group) *route.Answer {
 	if awaited := s.Awaited(); g.QuorumInReach() && len(awaited) > 0 {
 		return route.NotNow(call.NoQuorum, "%s has restarted, and can't vote for %q until it hears from %v", s.Name(s.Self), g.Group, awaited)
 	}
-	return route.NotNow(call.NoQuorum, "a majority of the replicas of %q is out of reach of %s", g.Group, s.Name(s.Self))
+	a := route.NotNow(call.NoQuorum, "a majority of the replicas of %q is out of reach of %s", g.Group, s.Name(s.Self))
+	if !g.QuorumInReach() {
+		a.Node = s.Self
+	}
+	return a
 }
 
 func callBytes(c *route.Call) int { return 512 + len(c.Argument) }

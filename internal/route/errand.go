@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -37,7 +38,12 @@ type errand struct {
 // attempt sends the call to the most promising node, or asks where the group is.
 func (e *errand) attempt() {
 	r, now := e.router, e.router.Now()
-	if e.target = e.choose(); e.target == 0 {
+	// A route whose nodes are all down is likelier to be old than the group is to be out.
+	if e.target = e.choose(); e.target != 0 && !r.Up(e.target) && !r.Isolated() && r.lookups < maxDoubts {
+		e.lookUp()
+		e.target = e.choose()
+	}
+	if e.target == 0 {
 		e.retryAt = now + e.backoff()
 		e.lookUp()
 		return
@@ -116,6 +122,7 @@ func (e *errand) onAnswer(a *Answer) {
 		}
 		e.finish(a)
 	case Again:
+		e.call.Gone = cmp.Or(a.Node, e.call.Gone)
 		e.lastError, e.target, e.retryAt = a.Err, 0, r.Now()+e.backoff()
 	case Miss:
 		e.call.Path |= call.Rerouted

@@ -51,7 +51,7 @@ type Call struct {
 	Patience time.Duration    // how long the entry will wait
 	Birth    *directory.Entry // of a group whose seats may not have heard of it
 	Via      member.ID        // the answer goes back through this node
-	Gone     member.ID        // this node has said that it has no seat
+	Gone     member.ID        // this node has said that it has no seat, or no quorum
 
 	Hops    uint8
 	Ballot  state.Ballot // the highest known to the seats that passed it on
@@ -106,7 +106,7 @@ type Outcome uint8
 // The outcomes.
 const (
 	Final   Outcome = iota
-	Again           // Err says why it can't be done just now
+	Again           // Err says why it can't be done just now. If Node is set, another seat may do better
 	Miss            // Node has no seat of the group
 	Pending         // another answer will follow within Wait
 )

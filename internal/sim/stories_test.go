@@ -212,6 +212,20 @@ var stories = []story{
 		s.do(s.c, s.dump())
 	}, []string{"hop outranks run"}},
 
+	{"a handoff reaches a seat that has lost sight of its fellows", strict, func(s *stage) {
+		r2 := s.byName["r2"]
+		deliver := s.delay(s.owner, s.c, wire.Handoff, func() { s.seat(s.g, s.c, s.d, r2) })
+		for _, m := range []*machine{s.d, r2} {
+			s.drop(s.c, m)
+			s.drop(m, s.c)
+		}
+		s.pass(s.upTo(2 * time.Second))
+		if s.chance(0.5) {
+			deliver()
+		}
+		s.stranger().must(s.put(), pick(s.rand, s.a, s.b, s.d), failOverWithin)
+	}, nil},
+
 	{"a group leaves and returns while a slow write runs", strict, func(s *stage) {
 		s.slowCalls, s.slowTime = 1, 3*time.Second
 		s.begin(s.owner, s.add(0))
