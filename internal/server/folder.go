@@ -20,6 +20,10 @@ func lockFolder(dir string) (*folder, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, fmt.Errorf("make the data folder: %w", err)
 	}
+	// A folder that is new must outlast a power cut, like all that goes in it. One that can't be read isn't new.
+	if err := syncDir(filepath.Dir(filepath.Clean(dir))); err != nil && !errors.Is(err, os.ErrPermission) {
+		return nil, fmt.Errorf("make the data folder: %w", err)
+	}
 	lock, err := os.OpenFile(filepath.Join(dir, "lock"), os.O_CREATE|os.O_RDWR, 0o600)
 	if err != nil {
 		return nil, fmt.Errorf("lock the data folder: %w", err)
@@ -45,13 +49,14 @@ func (f *folder) store() string       { return filepath.Join(f.dir, "store") }
 // writePrivate replaces a file atomically and durably.
 func writePrivate(path string, content []byte) error {
 	parent := filepath.Dir(path)
-	if err := os.MkdirAll(parent, 0o700); err != nil {
-		return err
-	}
 	if err := renameio.WriteFile(path, content, 0o600, renameio.WithTempDir(parent)); err != nil {
 		return err
 	}
-	dir, err := os.Open(parent)
+	return syncDir(parent)
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
 	if err != nil {
 		return err
 	}

@@ -44,6 +44,11 @@ func openEngine(opts Options, memory int64) (e *engine, version int, err error) 
 	if version, err = readFormat(e.files, opts.Dir); err != nil {
 		return nil, 0, err
 	}
+	if version == 0 {
+		if err := beginStore(e.files, opts.Dir); err != nil {
+			return nil, 0, fmt.Errorf("make a store in %s: %w", opts.Dir, err)
+		}
+	}
 	options := e.pebbleOptions(memory)
 	options.ErrorIfNotExists = version > 0
 	if e.db, err = pebble.Open(opts.Dir, options); err == nil {
@@ -80,6 +85,7 @@ func (e *engine) pebbleOptions(memory int64) *pebble.Options {
 		// Stopping writes would in the end stop the node's turns, so compaction may fall far behind first.
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       100,
+		L0CompactionThreshold:       8, // every layer touches every slot, so each compaction rewrites the whole next level
 		MaxOpenFiles:                500,
 		EventListener: &pebble.EventListener{
 			BackgroundError: e.stop,

@@ -18,15 +18,16 @@ const (
 	formatVersion     = 2
 	firstLoggedFormat = 2 // format 1 was Pebble alone
 	formatFile        = "FORMAT"
+	unfinishedFile    = "UNFINISHED" // the first file of a new store, which in the end becomes its format file
 	formatLine        = "tagalong store %d\n"
 	keptAside         = 3
 )
 
-// readFormat gives the format of the store in dir, or zero if there is none. The format file is written last when a store is made.
+// readFormat gives the format of the store in dir, or zero if there is none.
 func readFormat(files vfs.FS, dir string) (version int, err error) {
 	file, err := files.Open(files.PathJoin(dir, formatFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		if names, _ := files.List(dir); len(names) > 0 {
+		if names, _ := files.List(dir); len(names) > 0 && !slices.Contains(names, unfinishedFile) {
 			return 0, fmt.Errorf("%w: %s has no %s file", ErrDamaged, dir, formatFile)
 		}
 		return 0, nil
@@ -47,9 +48,31 @@ func readFormat(files vfs.FS, dir string) (version int, err error) {
 	return version, nil
 }
 
+// beginStore leaves dir with nothing but the sign of an unfinished store, so that running out of room,
+// or of power, while making one isn't later taken for damage.
+func beginStore(files vfs.FS, dir string) error {
+	if err := files.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	names, err := files.List(dir)
+	for _, name := range names {
+		if name != unfinishedFile {
+			err = errors.Join(err, files.RemoveAll(files.PathJoin(dir, name)))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	file, err := files.Create(files.PathJoin(dir, unfinishedFile), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), syncDir(files, dir), syncDir(files, files.PathDir(dir)))
+}
+
 func writeFormat(files vfs.FS, dir string) error {
-	path := files.PathJoin(dir, formatFile)
-	file, err := files.Create(path+".new", vfs.WriteCategoryUnspecified)
+	draft := files.PathJoin(dir, unfinishedFile)
+	file, err := files.Create(draft, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -57,7 +80,7 @@ func writeFormat(files vfs.FS, dir string) error {
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := files.Rename(path+".new", path); err != nil {
+	if err := files.Rename(draft, files.PathJoin(dir, formatFile)); err != nil {
 		return err
 	}
 	return syncDir(files, dir)

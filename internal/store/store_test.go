@@ -162,7 +162,7 @@ func TestAPowerCutKeepsWholeTurnsAndEverySyncedOne(t *testing.T) {
 	lostSome := false
 	for seed := range uint64(4) {
 		r, files, m := rand.New(rand.NewPCG(seed, 1)), vfs.NewCrashableMem(), model{}
-		s := newRig(t, files, "node/store")
+		s := newRig(t, files, "store")
 		for range 12 {
 			turns := []model{maps.Clone(m)} // the last one known to be synced, and all since
 			syncing := -1
@@ -181,7 +181,7 @@ func TestAPowerCutKeepsWholeTurnsAndEverySyncedOne(t *testing.T) {
 			}
 			files = files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: r.IntN(3) * 50, RNG: r})
 			s.mustClose(t)
-			s = newRig(t, files, "node/store")
+			s = newRig(t, files, "store")
 			m = read(s)
 			kept := slices.IndexFunc(turns, func(turn model) bool { return maps.Equal(turn, m) })
 			if kept < 0 {
@@ -253,6 +253,24 @@ func TestAFullDiskStopsTheStoreAndIsNotDamage(t *testing.T) {
 		t.Error("data was lost")
 	}
 	s.mustClose(t)
+}
+
+func TestRunningOutOfRoomWhileMakingAStoreIsNotDamage(t *testing.T) {
+	for room := int32(0); ; room++ {
+		files := vfs.NewMem()
+		var writes atomic.Int32
+		s, err := tryRig(errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) && writes.Add(1) > room {
+				return syscall.ENOSPC
+			}
+			return nil
+		})), "store")
+		if err == nil {
+			_ = s.try(s.Close)
+			return
+		}
+		newRig(t, files, "store").mustClose(t)
+	}
 }
 
 func TestDamageIsReportedAndNeverRead(t *testing.T) {
