@@ -101,6 +101,7 @@ func TestOnARealCluster(t *testing.T) {
 	c.story(t, "players keep to their own", playersKeepToTheirOwn)
 	c.story(t, "notices alone steer an idle player", noticesSteerAnIdlePlayer)
 	c.story(t, "writes count once and are watched through outages", writesAndWatchesSurviveOutages)
+	c.story(t, "concurrent calls leave one small token", concurrentCallsLeaveOneToken)
 	c.story(t, "a local write survives its site's disk", localWriteSurvivesItsDisk)
 }
 
@@ -236,4 +237,29 @@ func localWriteSurvivesItsDisk(c *city) {
 	}
 	other := c.backend("r2")
 	c.until("others see the writes", func() bool { return number(c.must(other, to("kv/kept", "count", `{"key":"k"}`)), "count") == total })
+}
+
+func concurrentCallsLeaveOneToken(c *city) {
+	const count = 2000
+	c.Create("r1", "kv/busy", "causal")
+	p := c.backend("e3")
+	var calls sync.WaitGroup
+	for range count {
+		calls.Add(1)
+		p.Go(to("kv/busy", "add", `{"key":"k","n":1}`), func(_ client.Reply, err error) {
+			if err != nil {
+				c.Error(err)
+			}
+			calls.Done()
+		})
+	}
+	calls.Wait()
+	if token := p.Session("kv", "busy"); strings.Contains(token, ",") {
+		c.Errorf("the session is %.100q", token)
+	}
+	elsewhere := c.backend("e1")
+	elsewhere.AddSession("kv", "busy", p.Session("kv", "busy"))
+	if got := number(c.must(elsewhere, to("kv/busy", "count", `{"key":"k"}`)), "count"); got != count {
+		c.Errorf("another site shows %d of %d writes", got, count)
+	}
 }
