@@ -13,9 +13,9 @@ import (
 // at the head of each chunk that they use. The kernel lets go of that claim however its holder ends.
 const (
 	loopback   = "127.0.0.1"
-	lowestPort = 10240
+	lowestPort = 8192
 	chunkPorts = 32
-	chunks     = (32768 - lowestPort) / chunkPorts
+	chunks     = (16384 - lowestPort) / chunkPorts // below the ports that any usual system gives to outgoing connections
 )
 
 type claim []io.Closer
