@@ -71,6 +71,7 @@ type Catalog struct {
 	names     []string // of functions, sorted
 	settings  map[string][]byte
 
+	written        turn.Mark
 	pullAt, pollAt time.Duration
 	refreshing     bool
 	refreshes      uint64 // reads of the root begun
@@ -127,7 +128,7 @@ func (k *Catalog) apply(m *changes) {
 	for i := range news {
 		k.Disk.Set(keyspace.Catalog.Key(news[i].Name), wire.Encode(&news[i]))
 	}
-	k.Dirty()
+	k.written = k.Dirty()
 	k.add(news)
 	k.pullAt = 0
 	k.checkMembership()
@@ -233,6 +234,9 @@ func (k *Catalog) Tick() {
 		k.Refresh(nil)
 	}
 }
+
+// Durable reports whether the copy, as it is now, would survive a crash.
+func (k *Catalog) Durable() bool { return k.written <= k.Synced() }
 
 // Member gives a member, or nil.
 func (k *Catalog) Member(id member.ID) *member.Member { return k.members[id] }

@@ -25,7 +25,7 @@ func (r *replica) sendToBuddies(n int) {
 		n--
 		if writes := s.spool.batch(max(b.sent, s.spool.committed)); len(writes) > 0 {
 			b.sent, b.sentAt = writes[len(writes)-1].Position, k.Now()
-			k.Send(seat.Node, &hold{s.spool.streamID, seat, s.spool.committed, writes})
+			k.Send(seat.Node, &hold{s.spool.streamID, s.holders[0], seat, s.spool.committed, writes})
 		}
 	}
 }
@@ -57,17 +57,20 @@ func (r *replica) releaseBuddies() {
 	s := r.site
 	for i, b := range s.buddies {
 		if len(s.spool.writes) > 0 && b.sent >= s.spool.writes[0].Position {
-			r.keeper.Post(s.holders[i+1].Node, &hold{s.spool.streamID, s.holders[i+1], s.spool.committed, nil}, true)
+			r.keeper.Post(s.holders[i+1].Node, &hold{s.spool.streamID, s.holders[0], s.holders[i+1], s.spool.committed, nil}, true)
 		}
 	}
 }
+
+func (k *Keeper) retired(holder state.SeatID) bool { return k.Retired(holder.Node, holder.Incarnation) }
 
 func (k *Keeper) isSelf(holder state.SeatID) bool {
 	return holder.Node == k.Self && holder.Incarnation == k.Incarnation
 }
 
 func (k *Keeper) onHold(from mesh.Sender, h *hold) {
-	if !k.isSelf(h.Buddy) || len(h.Writes) == 0 && k.spools[h.streamID] == nil {
+	// A site that has been removed may still be running, and its stream sealed on this buddy's word.
+	if k.retired(h.Site) || !k.isSelf(h.Buddy) || len(h.Writes) == 0 && k.spools[h.streamID] == nil {
 		return
 	}
 	sp := k.spool(h.streamID)
@@ -101,7 +104,8 @@ func (k *Keeper) onFlush(_ mesh.Sender, f *Flush) {
 	if !k.isSelf(f.Holder) {
 		return
 	}
-	ended := f.Ended
+	// The owner's word that the site is retired won't do: this node must itself refuse the site from now on, across restarts.
+	ended := f.Ended || k.retired(f.Site) && k.invoker.Catalog.Durable()
 	if f.ToSite {
 		r := k.copies[f.Group]
 		ended = r == nil || r.site == nil || r.site.nonce != f.Nonce

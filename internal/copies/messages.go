@@ -25,8 +25,8 @@ func (s *Subscription) Code(c *wire.Coder) {
 
 // Push brings a stream's writes to the owner, from its site or a buddy. The answer is a Pushed.
 type Push struct {
-	Stream uint64
-	Writes []state.Write
+	Stream, Nonce uint64
+	Writes        []state.Write
 	// With Final, the sender holds nothing past Through and never will. With Clean, nor does anyone else.
 	Through      uint64
 	Final, Clean bool
@@ -35,6 +35,7 @@ type Push struct {
 // Code implements wire.Value.
 func (p *Push) Code(c *wire.Coder) {
 	wire.Uint(c, &p.Stream)
+	wire.Fixed64(c, &p.Nonce)
 	wire.Slice(c, &p.Writes)
 	wire.Uint(c, &p.Through)
 	wire.Flags(c, &p.Final, &p.Clean)
@@ -52,28 +53,29 @@ func (p *Pushed) Code(c *wire.Coder) {
 	wire.Flags(c, &p.Sealed)
 }
 
+// streamID needs the nonce: an owner whose writes never commit may give a stream an ID that the next gives to another.
 type streamID struct {
-	Group  state.Group
-	Stream uint64
+	Group         state.Group
+	Stream, Nonce uint64
 }
 
 func (id *streamID) Code(c *wire.Coder) {
 	wire.String(c, &id.Group)
 	wire.Uint(c, &id.Stream)
+	wire.Fixed64(c, &id.Nonce)
 }
 
 // Flush asks a holder of a stream to push now.
 type Flush struct {
 	streamID
-	Nonce  uint64
-	Holder state.SeatID
-	ToSite bool
-	Ended  bool // the site will write no more
+	Site, Holder state.SeatID
+	ToSite       bool
+	Ended        bool // the site has said that it will write no more
 }
 
 // NewFlush addresses a stream's i-th holder.
-func NewFlush(group state.Group, s *state.Stream, i int, ended bool) *Flush {
-	return &Flush{streamID{group, s.ID}, s.Nonce, s.Holders[i], i == 0, ended}
+func NewFlush(group state.Group, s *state.Stream, i int) *Flush {
+	return &Flush{streamID{group, s.ID, s.Nonce}, s.Holders[0], s.Holders[i], i == 0, s.Drained&1 != 0}
 }
 
 // Kind implements wire.Message.
@@ -82,7 +84,7 @@ func (*Flush) Kind() wire.Kind { return wire.Flush }
 // Code implements wire.Value.
 func (f *Flush) Code(c *wire.Coder) {
 	f.streamID.Code(c)
-	wire.Fixed64(c, &f.Nonce)
+	f.Site.Code(c)
 	f.Holder.Code(c)
 	wire.Flags(c, &f.ToSite, &f.Ended)
 }
@@ -90,14 +92,15 @@ func (f *Flush) Code(c *wire.Coder) {
 // hold gives a buddy some writes to keep, and lets it drop those that have committed.
 type hold struct {
 	streamID
-	Buddy     state.SeatID
-	Committed uint64
-	Writes    []state.Write
+	Site, Buddy state.SeatID
+	Committed   uint64
+	Writes      []state.Write
 }
 
 func (*hold) Kind() wire.Kind { return wire.Hold }
 func (h *hold) Code(c *wire.Coder) {
 	h.streamID.Code(c)
+	h.Site.Code(c)
 	h.Buddy.Code(c)
 	wire.Uint(c, &h.Committed)
 	wire.Slice(c, &h.Writes)

@@ -54,7 +54,7 @@ func (s *site) occupied() bool {
 // stream describes the site to its owner, making one if need be.
 func (r *replica) stream() *state.Stream {
 	k := r.keeper
-	if s := r.site; s != nil && (s.ending || slices.ContainsFunc(s.holders, func(h state.SeatID) bool { return k.Retired(h.Node, h.Incarnation) })) {
+	if s := r.site; s != nil && (s.ending || slices.ContainsFunc(s.holders, k.retired)) {
 		if s.ending = true; s.occupied() {
 			return nil
 		}
@@ -69,7 +69,7 @@ func (r *replica) stream() *state.Stream {
 	if s.spool == nil {
 		return &state.Stream{Nonce: s.nonce, Holders: s.holders}
 	}
-	stream := &state.Stream{ID: s.spool.Stream, Seen: r.Header.Requests.Age}
+	stream := &state.Stream{ID: s.spool.Stream, Nonce: s.spool.Nonce, Seen: r.Header.Requests.Age}
 	if len(s.spool.writes) > 0 {
 		stream.Seen = s.spool.writes[0].Record.Age
 	}
@@ -87,7 +87,7 @@ func (r *replica) advanceSite() {
 	if s.spool == nil {
 		for _, stream := range state.Streams(keys) {
 			if stream.Nonce == s.nonce {
-				s.spool = k.spool(streamID{r.group, stream.ID})
+				s.spool = k.spool(streamID{r.group, stream.ID, stream.Nonce})
 				s.spool.site = r
 			}
 		}

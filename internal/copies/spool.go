@@ -165,7 +165,7 @@ func (sp *spool) noteCommitted(position uint64) {
 func (sp *spool) push() {
 	k := sp.keeper
 	sp.list()
-	p := Push{Stream: sp.Stream, Writes: sp.batch(max(sp.pushed, sp.committed)), Through: sp.last}
+	p := Push{Stream: sp.Stream, Nonce: sp.Nonce, Writes: sp.batch(max(sp.pushed, sp.committed)), Through: sp.last}
 	if len(p.Writes) == 0 && (!sp.final || sp.pushes > 0) || sp.pushes >= maxPushes || k.Now() < sp.pushAt {
 		return
 	}

@@ -74,7 +74,7 @@ func (s *Server) push(g *group, c *route.Call) {
 	}
 	d, now := g.Draft(), s.Time().UnixMilli()
 	stream, open := state.StreamByID(d, p.Stream)
-	if !open {
+	if !open || stream.Nonce != p.Nonce {
 		// An owner that has been deposed may not know of a stream at all.
 		a := s.answer(g)
 		a.Result = wire.Encode(&copies.Pushed{Sealed: true})
@@ -117,7 +117,7 @@ func (s *Server) flush(g *group, stream *state.Stream, urgent bool) {
 			continue
 		}
 		if open = true; i == 0 || urgent || drained(0) {
-			s.Post(holder.Node, copies.NewFlush(g.Group, stream, i, drained(0)), !urgent)
+			s.Post(holder.Node, copies.NewFlush(g.Group, stream, i), !urgent)
 		}
 	}
 	if (!open || mutant.On("seal before the buddies are drained") && drained(0)) && !g.running {
