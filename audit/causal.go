@@ -1,0 +1,140 @@
+package main
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+)
+
+// A causality is what a causal group's history says about what came before what.
+type causality struct {
+	*history
+	past    []set               // of each write: what its client had written or seen when it first sent it
+	excused set                 // writes that a lost disk may have held alone
+	byKey   map[string][]*write // puts and deletes
+	byValue map[string]*write   // puts
+}
+
+// checkCausal follows each client through the history. A read must reflect its client's past, and the past of all that it shows.
+func (h *history) checkCausal(found findings) {
+	k := causality{history: h, past: make([]set, len(h.writes)), byKey: map[string][]*write{}, byValue: map[string]*write{}}
+	type event struct {
+		at moment
+		do func()
+	}
+	var events []event
+	seen := map[int]*set{}
+	pastOf := func(client int) *set {
+		if seen[client] == nil || client == 0 {
+			seen[client] = &set{}
+		}
+		return seen[client]
+	}
+	for _, w := range h.writes {
+		k.learn(w)
+		client := slices.MaxFunc(w.tries, func(a, b *call) int { return cmp.Compare(a.Client, b.Client) }).Client
+		events = append(events, event{w.Start, func() { k.past[w.index] = slices.Clone(*pastOf(client)) }})
+		for _, c := range w.tries {
+			if c.ok() {
+				events = append(events, event{c.End, func() { k.see(pastOf(c.Client), w) }})
+			}
+		}
+	}
+	var finals []*call
+	for _, read := range h.reads {
+		events = append(events, event{read.End, func() { k.checkRead(read, pastOf(read.Client), found) }})
+		if read.Final {
+			finals = append(finals, read)
+		}
+	}
+	slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.at, b.at) })
+	for _, e := range events {
+		e.do()
+	}
+	k.checkFinals(finals, found)
+}
+
+func (k *causality) learn(w *write) {
+	if w.Method != "add" {
+		k.byKey[w.Argument.Key] = append(k.byKey[w.Argument.Key], w)
+	}
+	if isPut(w) {
+		k.byValue[strconv.Itoa(w.Write)] = w
+	}
+	for _, f := range k.faults {
+		held := func(c *call) bool {
+			return c.Start < f.From && c.Applied != "no" && (c.Node == f.Nodes[0] || !c.ok() && c.Entry == f.Nodes[0])
+		}
+		if (f.Kind == "wipe" || f.Kind == "restore") && w.saved > f.From && slices.ContainsFunc(w.tries, held) {
+			k.excused.add(w.index)
+		}
+	}
+}
+
+func isPut(w *write) bool { return w.Method == "put" || w.Method == "update" }
+
+func (k *causality) see(past *set, w *write) {
+	if !k.excused.has(w.index) {
+		past.add(w.index)
+	}
+	past.addAll(k.past[w.index])
+}
+
+func (k *causality) checkRead(read *call, past *set, found findings) {
+	shown := k.marks(read, found)
+	for _, w := range k.writes {
+		if shown.has(w.index) && !past.has(w.index) {
+			k.see(past, w)
+		}
+	}
+	for key, value := range read.Result.Values {
+		if w := k.byValue[value]; w == nil || w.Argument.Key != key || w.possible > read.End {
+			found.add(notApplied, "%v shows %s = %s", read, key, value)
+		} else {
+			k.see(past, w)
+		}
+	}
+	k.require(read, shown, *past, causalOrder, found)
+}
+
+// require reports each of the due writes that a read does not reflect.
+func (k *causality) require(read *call, shown, due set, p promise, found findings) {
+	for _, w := range k.writes {
+		if w.Method == "add" && due.has(w.index) && !shown.has(w.index) {
+			found.add(p, "%v lacks %v", read, w.tries)
+		}
+	}
+	for key, writes := range k.byKey {
+		var replaced set
+		var latest *write
+		for _, w := range writes {
+			if due.has(w.index) {
+				replaced.addAll(k.past[w.index])
+				latest = w
+			}
+		}
+		value, present := read.Result.Values[key]
+		explains := func(w *write) bool {
+			return !replaced.has(w.index) && w.possible < read.End && (present && w == k.byValue[value] || !present && !isPut(w))
+		}
+		if latest != nil && !slices.ContainsFunc(writes, explains) {
+			found.add(p, "%v shows %s = %q, which was replaced; the latest due is %v", read, key, value, latest.tries)
+		}
+	}
+}
+
+func (k *causality) checkFinals(finals []*call, found findings) {
+	if len(finals) == 0 {
+		return
+	}
+	if !alike(finals) {
+		found.add(converges, "the nodes differ on %s", finals[0].Group)
+	}
+	var due set
+	for _, w := range k.writes {
+		if w.saved != never || w.ack != nil && !k.excused.has(w.index) {
+			due.add(w.index)
+		}
+	}
+	k.require(finals[0], k.marks(finals[0], findings{}), due, converges, found)
+}

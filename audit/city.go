@@ -1,0 +1,39 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+)
+
+// A city has the same nodes in each of its metros. Its edges come two to a domain.
+type city struct {
+	metros, regionals, edges int
+	edgeToRegional, perKm    float64 // with neither, there are no delays at all
+}
+
+var cities = map[string]city{
+	"minimal": {metros: 1, regionals: 3, edges: 2, edgeToRegional: 10, perKm: 0.25},
+	"far":     {metros: 3, regionals: 1, edges: 6, edgeToRegional: 20, perKm: 0.5},
+	"instant": {metros: 1, regionals: 3, edges: 6},
+}
+
+func (c city) toml() string {
+	var b strings.Builder
+	if c.edgeToRegional > 0 {
+		fmt.Fprintf(&b, "[round_trip_ms]\nradio = 12\nsame_domain = 1.5\nedge_to_edge = 3\nper_km = %v\nedge_to_regional = %v\n"+
+			"regional_to_regional = 2\nbetween_metros = 16\njitter = 1\n", c.perKm, c.edgeToRegional)
+	}
+	for m, metro := range []string{"north", "south", "west"}[:c.metros] {
+		row := func(name, kind, domain string, place int) {
+			fmt.Fprintf(&b, "\n[[node]]\nname = \"%c-%s\"\nkind = %q\nmetro = %q\ndomain = \"%c-%s\"\nlat = %d\nlon = %.2f\n",
+				metro[0], name, kind, metro, metro[0], domain, 52-2*m, 13.4+0.02*float64(place))
+		}
+		for i := range c.regionals {
+			row(fmt.Sprint("r", i+1), "regional", fmt.Sprint("dc", i+1), -5*i)
+		}
+		for i := range c.edges {
+			row(fmt.Sprint("e", i+1), "edge", fmt.Sprint("hub", i/2+1), i)
+		}
+	}
+	return b.String()
+}

@@ -1,0 +1,367 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// takeoverLimit is how long a side with a majority may take to answer again.
+const takeoverLimit = 8 * time.Second
+
+// An episode brings about a fault, tries the promises that it puts at stake, and heals it.
+var episodes = map[string]func(*run) error{
+	"kill":    func(r *run) error { return r.loseDomain("kill") },
+	"pause":   func(r *run) error { return r.loseDomain("pause") },
+	"isolate": func(r *run) error { return r.loseDomain("partition") },
+	"split":   (*run).split,
+	"cutoff":  (*run).cutOff,
+	"storm":   (*run).storm,
+	"wipe":    (*run).wipe,
+	"restore": (*run).restore,
+	"killall": func(r *run) error { return r.during("kill", r.everyone, r.linger(time.Second)) },
+	"crash":   func(r *run) error { return r.upAgain(syscall.SIGKILL) },
+	"stop":    func(r *run) error { return r.upAgain(syscall.SIGTERM) },
+}
+
+// strike deals episodes from a shuffled deck, so each kind comes once before any comes twice.
+func (r *run) strike(length time.Duration) error {
+	deck := slices.Sorted(maps.Keys(episodes))
+	if *only != "" {
+		deck = strings.Split(*only, ",")
+	}
+	time.Sleep(3 * time.Second)
+	for {
+		r.random.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
+		for _, name := range deck {
+			if r.now() > length {
+				return r.noneCrashed()
+			}
+			if episodes[name] == nil {
+				return fmt.Errorf("no such fault: %s", name)
+			}
+			if err := errors.Join(episodes[name](r), r.noneCrashed()); err != nil {
+				return fmt.Errorf("%s at %.1f s: %w", name, r.now().Seconds(), err)
+			}
+			time.Sleep(time.Duration(1000+r.random.IntN(4000)) * time.Millisecond)
+		}
+	}
+}
+
+func (r *run) noneCrashed() error {
+	now, err := r.cluster.readRoster()
+	if err != nil {
+		return err
+	}
+	for _, n := range now.Nodes {
+		if syscall.Kill(n.PID, 0) != nil {
+			return fmt.Errorf("%s has ended by itself", n.Name)
+		}
+	}
+	return nil
+}
+
+func (r *run) linger(upTo time.Duration) func() error {
+	return func() error {
+		time.Sleep(time.Duration(r.random.Int64N(int64(upTo))))
+		return nil
+	}
+}
+
+// during keeps a fault in force for as long as meanwhile takes.
+func (r *run) during(kind string, nodes []string, meanwhile func() error) error {
+	do, undo := append([]string{"fault", kind}, nodes...), append([]string{"fault", "start"}, nodes...)
+	switch kind {
+	case "pause":
+		undo[1] = "resume"
+	case "partition":
+		do, undo = []string{"fault", kind, strings.Join(nodes, ",")}, []string{"fault", "heal"}
+	}
+	f := fault{Kind: kind, Nodes: nodes, From: r.now()}
+	if _, err := r.cluster.command(do...); err != nil {
+		return err
+	}
+	f.Sure = r.now()
+	failure := meanwhile()
+	f.Until = r.now()
+	_, err := r.cluster.command(undo...)
+	f.To = r.now()
+	r.record.Faults = append(r.record.Faults, f)
+	return errors.Join(failure, err)
+}
+
+// settle waits until every node is ready, so that the next fault is the only one.
+func (r *run) settle() error {
+	for _, name := range r.everyone {
+		if !within(30*time.Second, func() bool { return r.cluster.ready(name) }) {
+			return fmt.Errorf("%s is not ready after 30 s", name)
+		}
+	}
+	return nil
+}
+
+func (r *run) except(nodes []string) []string {
+	return r.cluster.names(func(n node) bool { return !slices.Contains(nodes, n.Name) })
+}
+
+// victim is a voter of a busy group, and the owner half of the time.
+func (r *run) victim() string {
+	l, ok := r.cluster.inspect(pick(r.random, r.everyone), pick(r.random, kinds).named("hot").name)
+	switch {
+	case !ok:
+		return pick(r.random, r.everyone)
+	case r.random.IntN(2) == 0:
+		return l.Owner
+	}
+	return pick(r.random, l.Replicas)
+}
+
+func (r *run) some() []string {
+	nodes := slices.Clone(r.everyone)
+	r.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes[:1+r.random.IntN(len(nodes)/2)]
+}
+
+// loseDomain takes out one domain. No group has two voters there, so all must go on at every other node, and new ones be born.
+func (r *run) loseDomain(kind string) error {
+	if err := r.settle(); err != nil {
+		return err
+	}
+	domain := r.cluster.running.Load().node(r.victim()).Domain
+	nodes := r.cluster.names(func(n node) bool { return n.Domain == domain })
+	return r.during(kind, nodes, func() error {
+		groups := []group{kinds[0].named("born", r.now().Milliseconds())}
+		for _, kind := range kinds {
+			groups = append(groups, kind.named("hot"), pick(r.random, r.idle))
+		}
+		r.mustWork(majorityWorks, groups, r.except(nodes), fmt.Sprint("during a ", kind, " of ", nodes))
+		return r.linger(5 * time.Second)()
+	})
+}
+
+// mustWork has a new client write to each group, and read it, at one of the entries.
+func (r *run) mustWork(p promise, groups []group, entries []string, when string) {
+	each(groups, func(g group) {
+		c := r.newClient("")
+		c.entry = pick(c.random, entries)
+		done := c.use(g)
+		r.try(p, done.ok(), "%s: %v", when, done)
+	})
+}
+
+// use writes to a group and reads it. It returns the call that failed, or else the read.
+func (c *client) use(g group) *call {
+	w := c.write(g)
+	if w.Method == "spend" {
+		w.Method = "grant"
+	}
+	if done := c.insist(w, takeoverLimit); !done.ok() {
+		return done
+	}
+	return c.insist(c.read(g), takeoverLimit)
+}
+
+// split cuts the cluster in two. Each idle strict group must work on the side that has most of its voters, and only there.
+func (r *run) split() error {
+	if err := r.settle(); err != nil {
+		return err
+	}
+	type attempt struct {
+		group
+		voters       []string
+		major, minor *client
+		won, lost    *call
+	}
+	cut := r.some()
+	var attempts []*attempt
+	for _, g := range r.idle {
+		l, ok := r.cluster.inspect(pick(r.random, r.everyone), g.name)
+		if !ok || g.level != "strict" {
+			continue
+		}
+		major, minor := r.except(cut), cut
+		if 2*len(slices.DeleteFunc(slices.Clone(l.Replicas), func(n string) bool { return !slices.Contains(cut, n) })) > len(l.Replicas) {
+			major, minor = minor, major
+		}
+		a := &attempt{group: g, voters: l.Replicas, major: r.newClient(pick(r.random, major)), minor: r.newClient(pick(r.random, minor))}
+		a.major.do(a.major.read(g), time.Second) // the directory may end up on the other side
+		attempts = append(attempts, a)
+	}
+	err := r.during("partition", cut, func() error {
+		each(attempts, func(a *attempt) {
+			a.lost, a.won = a.minor.do(a.minor.write(a.group), time.Second), a.major.use(a.group)
+		})
+		return r.linger(6 * time.Second)()
+	})
+	each(attempts, func(a *attempt) {
+		// The other side can work only if the voters changed just before the cut.
+		l, _ := r.cluster.inspect(a.major.entry, a.name)
+		changed := !slices.Equal(slices.Sorted(slices.Values(l.Replicas)), slices.Sorted(slices.Values(a.voters)))
+		r.try(majorityWorks, a.won.ok() || changed && a.lost.ok(), "with voters %v and %v cut off: %v", a.voters, cut, a.won)
+		r.try(oneOwner, !a.lost.ok() || changed, "with voters %v and %v cut off: %v", a.voters, cut, a.lost)
+	})
+	return err
+}
+
+// cutOff isolates a site right after its first call to some causal groups. It must take their writes, and keep them through a crash.
+func (r *run) cutOff() error {
+	if err := r.settle(); err != nil {
+		return err
+	}
+	site := pick(r.random, r.everyone)
+	type visit struct {
+		group
+		*client
+		known, writes bool // whether the group exists before the first call; whether that call is a write
+	}
+	var visits []visit
+	for i := range 4 {
+		v := visit{kinds[5+i/2].named("cut", r.now().Milliseconds(), "-", i), r.newClient(site), i < 2, i%2 == 0}
+		if other := r.newClient(pick(r.random, r.except([]string{site}))); v.known && !other.insist(other.create(v.group), takeoverLimit).ok() {
+			return errors.New("a healthy cluster made no group")
+		}
+		visits = append(visits, v)
+	}
+	each(visits, func(v visit) {
+		first := v.read(v.group)
+		if v.writes {
+			first = v.write(v.group)
+		}
+		r.try(answers, v.insist(first, takeoverLimit).ok(), "the first call to %s at %s", v.group.name, site)
+		r.exists(v.group)
+	})
+	return r.during("partition", []string{site}, func() error {
+		each(visits, func(v visit) {
+			for range 2 {
+				done := v.do(v.write(v.group), 5*time.Second)
+				r.try(localWrites, done.Saved == "local", "right after the site's first call: %v", done)
+			}
+		})
+		if err := r.during("kill", []string{site}, r.linger(time.Second)); err != nil {
+			return err
+		}
+		each(visits, func(v visit) {
+			done := v.use(v.group)
+			r.try(localWrites, done.ok(), "after the cut-off site's restart: %v", done)
+		})
+		return nil
+	})
+}
+
+// storm lays short faults over each other, with no regard for majorities.
+func (r *run) storm() error {
+	for range 3 {
+		killed := r.some()
+		paused := pick(r.random, r.except(killed))
+		err := r.during("partition", r.some(), func() error {
+			_ = r.linger(time.Second)()
+			return r.during("pause", []string{paused}, func() error { return r.during("kill", killed, r.linger(2*time.Second)) })
+		})
+		if err != nil {
+			return err
+		}
+		_ = r.linger(time.Second)()
+	}
+	return nil
+}
+
+func (r *run) wipe() error {
+	name := r.victim()
+	return r.loseDisk("wipe", name, func() error {
+		_, err := r.cluster.command("fault", "wipe", name)
+		return err
+	})
+}
+
+// restore starts a node from a copy of its folder that was taken, while it was paused, some seconds before it was killed.
+func (r *run) restore() error {
+	name := r.victim()
+	folder, old := r.cluster.running.Load().node(name).DataDir, filepath.Join(r.cluster.dir, "old-copy")
+	if err := r.during("pause", []string{name}, exec.Command("cp", "-a", folder, old).Run); err != nil {
+		return err
+	}
+	_ = r.linger(5 * time.Second)()
+	return r.loseDisk("restore", name, func() error { return errors.Join(os.RemoveAll(folder), os.Rename(old, folder)) })
+}
+
+// loseDisk brings the node back with a changed disk, and then requires full strength within 40 s.
+func (r *run) loseDisk(kind, name string, change func() error) error {
+	if err := r.settle(); err != nil {
+		return err
+	}
+	lose := func() error {
+		return r.during("kill", []string{name}, func() error {
+			r.record.Faults = append(r.record.Faults, fault{kind, []string{name}, r.now(), r.now(), r.now(), r.now()})
+			return change()
+		})
+	}
+	var err error
+	switch other := []string{pick(r.random, r.except([]string{name}))}; r.random.IntN(3) {
+	case 0: // with writes that only it holds
+		err = r.during("partition", []string{name}, func() error { return errors.Join(r.linger(3*time.Second)(), lose()) })
+	case 1: // with a peer that has missed writes, and is then among the few to ask
+		err = r.during("partition", other, func() error { return errors.Join(r.linger(3*time.Second)(), lose(), r.linger(3*time.Second)()) })
+	default:
+		err = lose()
+	}
+	if err := errors.Join(err, r.settle()); err != nil {
+		return err
+	}
+	ready := r.now()
+	_, err = r.cluster.command("status", "--wait", "40s")
+	r.try(fullStrength, err == nil, "%.1f s after the %s of %s: %v", (r.now() - ready).Seconds(), kind, name, err)
+	return r.proveStrength(name)
+}
+
+// proveStrength takes the cluster at its word: idle groups that list the node must outlive the largest minority of their other voters.
+func (r *run) proveStrength(name string) error {
+	var killed []string
+	layouts := map[group]layout{}
+	for _, g := range r.idle {
+		l, ok := r.cluster.inspect(name, g.name)
+		r.try(fullStrength, ok && len(l.Replicas) >= 3 && slices.Contains(l.Replicas, l.Owner), "%s is laid out as %+v", g.name, l)
+		layouts[g] = l
+		if others := slices.DeleteFunc(slices.Clone(l.Replicas), func(n string) bool { return n == name }); len(others) > 0 &&
+			(killed == nil || len(others) < len(l.Replicas) && r.random.IntN(3) == 0) {
+			killed = others[:max(1, len(others)/2)]
+		}
+	}
+	var groups []group
+	for g, l := range layouts {
+		if left := slices.DeleteFunc(l.Replicas, func(n string) bool { return slices.Contains(killed, n) }); 2*len(left) > len(l.Replicas) {
+			groups = append(groups, g)
+		}
+	}
+	return r.during("kill", killed, func() error {
+		r.mustWork(fullStrength, groups, r.except(killed), fmt.Sprint("after the repair of ", name, ", without ", killed))
+		return nil
+	})
+}
+
+// upAgain ends `up` with the signal, and runs it again on the same folder.
+func (r *run) upAgain(signal syscall.Signal) error {
+	before, err := r.cluster.readRoster()
+	if err != nil {
+		return err
+	}
+	f := fault{Kind: "up", Nodes: r.everyone, From: r.now()}
+	clean := r.cluster.stop(signal)
+	r.try(answers, clean || signal == syscall.SIGKILL, "`up` exits with 0 on %v", signal)
+	for _, n := range before.Nodes {
+		r.try(answers, within(10*time.Second, func() bool { return syscall.Kill(n.PID, 0) != nil }), "%s ends with `up`", n.Name)
+	}
+	err = r.cluster.up()
+	f.To = r.now()
+	r.record.Faults = append(r.record.Faults, f)
+	if err == nil {
+		r.mustWork(answers, r.idle[:len(kinds)], r.everyone, "after a second `up`")
+	}
+	return err
+}
