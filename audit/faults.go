@@ -315,8 +315,8 @@ func (r *run) loseDisk(kind, name string, change func() error) error {
 		return err
 	}
 	ready := r.now()
-	_, err = r.cluster.command("status", "--wait", "40s")
-	r.try(fullStrength, err == nil, "%.1f s after the %s of %s: %v", (r.now() - ready).Seconds(), kind, name, err)
+	status, err := r.cluster.command("status", "--wait", "40s")
+	r.try(fullStrength, err == nil, "%.1f s after the %s of %s: %v\n%s", (r.now() - ready).Seconds(), kind, name, err, status)
 	return r.proveStrength(name)
 }
 
