@@ -61,6 +61,7 @@ func (n *node) record(state State) error {
 
 // start runs the node unless it is running, and waits until it answers HTTP.
 func (n *node) start(ctx context.Context) error {
+	n.awaitDying(ctx)
 	p, err := n.spawn()
 	if p == nil || err != nil {
 		return err
@@ -69,6 +70,24 @@ func (n *node) start(ctx context.Context) error {
 		_, err := n.health(ctx)
 		return err
 	})
+}
+
+// awaitDying lets a process end that someone else has just killed. Until then it looks alive, but answers nothing.
+func (n *node) awaitDying(ctx context.Context) {
+	n.mu.Lock()
+	p, running := n.process, n.alive() && n.state == Running
+	n.mu.Unlock()
+	if !running {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, stopTimeout)
+	defer cancel()
+	if _, err := n.health(ctx); err != nil {
+		select {
+		case <-p.ended:
+		case <-ctx.Done():
+		}
+	}
 }
 
 func (n *node) spawn() (*process, error) {
