@@ -140,7 +140,7 @@ func replyHeaders(t *testing.T, c *localtest.Cluster) {
 
 func requestIDs(t *testing.T, c *localtest.Cluster) {
 	for _, level := range levels {
-		for i, id := range [][]string{localtest.NewID(), {"Idempotency-Key", "order 66"}} {
+		for i, id := range [][]string{localtest.NewID(), {"Idempotency-Key", "order 66"}, {"Idempotency-Key", strings.Repeat("long ", 999) + "1"}} {
 			group := fmt.Sprint("kv/ids-", level, i)
 			c.Create("e1", group, level)
 			first := c.MustCall("e1", group, "add", addOne, id...)
@@ -148,6 +148,9 @@ func requestIDs(t *testing.T, c *localtest.Cluster) {
 			wantJSON(t, c.MustCall("e1", group, "add", addOne, id...), `{"count":1}`)
 			wantRefusal(t, c.Insist("e1", group, "add", `{"key":"k","n":2}`, id...), 409, "conflict")
 			wantRefusal(t, c.Insist("e1", group, "delete", countIt, id...), 409, "conflict")
+			if level != "bounded" { // whose copies hold no request IDs
+				wantRefusal(t, c.Insist("e1", group, "count", countIt, id...), 409, "conflict")
+			}
 			c.Move(group, "r2")
 			repeat := c.MustCall("e3", group, "add", addOne, id...)
 			for _, header := range []string{"Tagalong-Node", "Tagalong-Epoch"} {
@@ -158,6 +161,7 @@ func requestIDs(t *testing.T, c *localtest.Cluster) {
 			awaitCount(t, c, group, 2, "e1", "r2")
 		}
 	}
+	wantJSON(t, c.MustCall("e1", "kv/ids-strict2", "add", addOne, "Idempotency-Key", strings.Repeat("long ", 999)+"2"), `{"count":3}`)
 	id := localtest.NewID()
 	wantRefusal(t, c.Insist("e1", "inventory/refused", "spend", `{"item":"x","n":1}`, id...), 422, "function_error")
 	c.MustCall("e1", "inventory/refused", "grant", `{"item":"x","n":3}`)

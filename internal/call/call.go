@@ -9,7 +9,7 @@ import (
 // Limits that users can reach. docs/reference.md lists them.
 const (
 	MaxNameBytes      = 512 // of a function, group or method
-	MaxRequestIDBytes = 256
+	MaxRequestIDBytes = 8 << 10
 	MaxArgumentBytes  = 1 << 20
 	MaxResultBytes    = 8 << 20
 	MaxGroupBytes     = 8 << 20 // keys, values, timers and unsent messages; not request records
@@ -93,6 +93,8 @@ type Request struct {
 	// Watch holds a read back until Reply.Version would exceed After, or for WatchWindow at most.
 	Watch bool
 	After uint64
+	// NoStandby says that the caller won't hear if this entry is cut off, and has no second one ready.
+	NoStandby bool
 }
 
 // WatchWindow is the longest that a watching read is held back. Its Timeout must be longer.

@@ -167,7 +167,7 @@ func (r *replica) serveCausal(q *Request) {
 	if len(s.spool.writes) > 0 && s.spool.writes[0].Position <= shown.At && !mutant.On("token omits pending writes") {
 		a.Token.Past.Pending = []state.Position{shown}
 	}
-	if job.Write && !r.admit(q, a) {
+	if (job.Write || view.Header.Requests.Taken(view, q.Call.ID)) && !r.admit(q, a) {
 		return
 	}
 	age := r.Header.Requests.Age

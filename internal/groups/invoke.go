@@ -37,7 +37,7 @@ func (s *Server) invoke(g *group, c *route.Call) {
 		s.migrate(g, c)
 		return
 	}
-	if !job.Write && c.Op == route.Invoke {
+	if !job.Write && c.Op == route.Invoke && !g.Header.Requests.Taken(g.Keys(), c.ID) {
 		if c.Watch > 0 && g.Header.Version <= c.Count && s.Now()-c.Arrived < c.Watch {
 			s.watch(g, c)
 			return

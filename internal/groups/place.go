@@ -133,7 +133,7 @@ func (s *Server) move(g *group, c *route.Call) {
 	case !g.QuorumInReach():
 		s.router.Answer(c, s.noQuorum(g))
 	case !s.Up(to) || s.catalog.Member(to) == nil:
-		s.router.Answer(c, route.NotNow(call.NoQuorum, "the target is out of reach of the owner, %s", s.Name(s.Self)))
+		s.router.Answer(c, route.NotNow(call.NoQuorum, "%s is out of reach of the owner, %s", s.Name(to), s.Name(s.Self)))
 	default:
 		seats := s.planner.Seat(to, s.situation(g))
 		if seats == nil {

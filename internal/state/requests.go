@@ -1,6 +1,7 @@
 package state
 
 import (
+	"crypto/sha256"
 	"math/rand/v2"
 
 	"github.com/cespare/xxhash/v2"
@@ -21,6 +22,9 @@ const (
 	forgetBatch = 256
 )
 
+// longID is the length past which the rest of an ID is stored as a digest.
+const longID = 256
+
 // RequestID is the key of a request's record.
 type RequestID string
 
@@ -30,6 +34,10 @@ func ParseRequestID(text string) RequestID {
 		if id, err := uuid.Parse(text); err == nil && id.Version() == 7 && id.Variant() == uuid.RFC4122 {
 			return RequestID(timedKeys + string(id[:]))
 		}
+	}
+	if len(text) > longID {
+		digest := sha256.Sum256([]byte(text))
+		text = text[:longID] + string(digest[:])
 	}
 	return RequestID(namedKeys + text)
 }
@@ -113,6 +121,15 @@ func (r *Requests) find(keys Keys, id RequestID) (*Record, bool) {
 	}
 	record := new(Record)
 	return record, load(keys, string(id), record)
+}
+
+// Taken reports whether a write has used a caller's ID, which a read may then not use.
+func (r *Requests) Taken(keys Keys, id RequestID) bool {
+	if id == "" || id.Minted() {
+		return false
+	}
+	_, taken := r.find(keys, id)
+	return taken
 }
 
 // Admit decides on a write: it gives the record of a repeat, or an error, or neither if the write may run.

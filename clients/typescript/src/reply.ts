@@ -3,7 +3,7 @@ import { TagalongError } from "./error.js";
 import { fromUtf8, type Result, utf8 } from "./records.js";
 
 const maxNameBytes = 512;
-const maxIdBytes = 256;
+const maxIdBytes = 8 << 10;
 const maxArgumentBytes = 1 << 20;
 
 /** The outcome of a call, or one state of a watch. */
