@@ -12,17 +12,9 @@ import (
 	"tagalong/internal/localtest"
 )
 
-// askMove asks for a move that a fault may well prevent, and leaves the cluster trying if it takes long.
+// askMove asks for a move that a fault may well prevent.
 func askMove(c *localtest.Cluster, entry, group, to string) {
-	answered := make(chan struct{})
-	go func() {
-		c.Do(entry, "POST", "/v1/groups/"+group+"/move", `{"to":"`+to+`"}`)
-		close(answered)
-	}()
-	select {
-	case <-answered:
-	case <-time.After(500 * time.Millisecond):
-	}
+	c.Do(entry, "POST", "/v1/groups/"+group+"/move", `{"to":"`+to+`"}`, within(500)...)
 }
 
 func TestOwners(t *testing.T) {

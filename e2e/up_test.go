@@ -138,6 +138,18 @@ func killAndStart(t *testing.T, c *localtest.Cluster) {
 		t.Errorf("%+v was started again as %+v", before, after)
 	}
 	wantJSON(t, c.MustCall("e1", "kv/killed", "add", addOne), `{"count":3}`)
+
+	// The supervisor learns of a kill by pid only once the process is gone, which takes a while.
+	for range 3 {
+		dying := c.Node("e1").PID
+		if err := syscall.Kill(dying, syscall.SIGKILL); err != nil {
+			t.Fatal(err)
+		}
+		if c.Must("fault", "start", "e1"); c.Node("e1").PID == dying {
+			t.Fatal("a dying node was taken for a running one")
+		}
+	}
+	c.AwaitReady("e1")
 }
 
 func pauseAndResume(t *testing.T, c *localtest.Cluster) {
@@ -158,6 +170,9 @@ func partitionAndHeal(t *testing.T, c *localtest.Cluster) {
 	c.Fault("partition", "e1")
 	wantUnavailable(t, c.Call("e1", group, "put", `{"key":"x","value":"x"}`, within(300)...))
 	wantUnavailable(t, c.Call("e1", group, "count", countIt, within(300)...))
+	if r := c.Do("e1", "POST", "/v1/groups/"+group+"/move", `{"to":"e3"}`, within(300)...); r.Status != 504 {
+		t.Errorf("a move was tried past its timeout: %v", r)
+	}
 	wantJSON(t, c.MustCall("e2", group, "add", addOne), `{"count":2}`)
 
 	keepOnRegionals(t, c, group)

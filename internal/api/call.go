@@ -74,17 +74,14 @@ func (s *Server) start(n service.Node, req *call.Request, done func(call.Reply))
 
 func (x *exchange) readCall(req *call.Request) (err *call.Error) {
 	*req = call.Request{
-		Group:   call.Group{Function: x.names[0], Name: x.names[1]},
-		Method:  x.names[2],
-		ID:      x.Header.Get(schema.RequestID),
-		Session: strings.Join(x.Header[schema.Session], ","),
+		Group:     call.Group{Function: x.names[0], Name: x.names[1]},
+		Method:    x.names[2],
+		ID:        x.Header.Get(schema.RequestID),
+		Session:   strings.Join(x.Header[schema.Session], ","),
+		NoStandby: true,
 	}
-	if text := x.Header.Get(schema.TimeoutMs); text != "" {
-		ms, err := strconv.ParseUint(text, 10, 64)
-		if err != nil && !errors.Is(err, strconv.ErrRange) {
-			return call.Errorf(call.BadRequest, "%s must be a whole number of milliseconds, not %.40q", schema.TimeoutMs, text)
-		}
-		req.Timeout = time.Duration(max(1, min(ms, uint64(call.MaxTimeout.Milliseconds())))) * time.Millisecond
+	if req.Timeout, err = x.timeout(); err != nil {
+		return err
 	}
 	if text := x.Header.Get(schema.After); text != "" {
 		after, err := strconv.ParseUint(text, 10, 64)
@@ -95,4 +92,17 @@ func (x *exchange) readCall(req *call.Request) (err *call.Error) {
 	}
 	req.Argument, err = x.body("argument", call.MaxArgumentBytes)
 	return err
+}
+
+// timeout is zero if the request names none.
+func (x *exchange) timeout() (time.Duration, *call.Error) {
+	text := x.Header.Get(schema.TimeoutMs)
+	if text == "" {
+		return 0, nil
+	}
+	ms, err := strconv.ParseUint(text, 10, 64)
+	if err != nil && !errors.Is(err, strconv.ErrRange) {
+		return 0, call.Errorf(call.BadRequest, "%s must be a whole number of milliseconds, not %.40q", schema.TimeoutMs, text)
+	}
+	return time.Duration(max(1, min(ms, uint64(call.MaxTimeout.Milliseconds())))) * time.Millisecond, nil
 }

@@ -1,6 +1,9 @@
 package api
 
 import (
+	"context"
+	"net/http"
+
 	"tagalong/internal/api/schema"
 	"tagalong/internal/call"
 	"tagalong/internal/service"
@@ -9,14 +12,26 @@ import (
 // maxArchiveBytes has room for the largest group and its request records.
 const maxArchiveBytes = 256 << 20
 
-// onGroup checks the names of an endpoint under /v1/groups/{function}/{group}.
+// onGroup checks the names of an endpoint under /v1/groups/{function}/{group}, and holds it to its timeout.
 func onGroup(serve func(*exchange, call.Group) *call.Error) func(*exchange) *call.Error {
 	return func(x *exchange) *call.Error {
 		group := call.Group{Function: x.names[0], Name: x.names[1]}
 		if err := checkGroup(group); err != nil {
 			return err
 		}
-		return serve(x, group)
+		timeout, err := x.timeout()
+		if err != nil {
+			return err
+		}
+		if timeout > 0 {
+			ctx, cancel := context.WithTimeout(x.Context(), timeout)
+			defer cancel()
+			x.Request = x.WithContext(ctx)
+		}
+		if err = serve(x, group); err != nil && x.Method == http.MethodGet {
+			return &call.Error{Code: err.Code, Detail: err.Detail} // it can't have applied
+		}
+		return err
 	}
 }
 
