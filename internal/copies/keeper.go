@@ -42,6 +42,7 @@ type Keeper struct {
 	copies     map[state.Group]*replica
 	inOrder    []*replica
 	busy       []*replica // sites with calls or writes waiting
+	opening    []*replica // sites with answers waiting
 	spools     map[streamID]*spool
 	spooling   []*spool
 	spoolBytes int
@@ -64,7 +65,8 @@ type replica struct {
 	coming      proof // awaiting its state
 	unreachable bool  // the last renewal failed
 
-	site *site
+	site    *site
+	opening []awaited // answers that wait for the site to open
 }
 
 // proof says that state Seq held every write acknowledged before a time on this node's clock. It is never stored.
@@ -183,6 +185,7 @@ func (k *Keeper) Advanced(group state.Group) {
 	} else if r.site != nil {
 		r.advanceSite()
 	}
+	r.releaseAwaited()
 }
 
 func (r *replica) prove(p proof) {
@@ -263,6 +266,7 @@ func (r *replica) drop() {
 func (k *Keeper) Tick() {
 	turn.Visit(&k.spooling, (*spool).tick)
 	turn.Visit(&k.busy, (*replica).tickSite)
+	turn.Visit(&k.opening, (*replica).releaseAwaited)
 	now := k.Now()
 	if now < k.renewAt {
 		return

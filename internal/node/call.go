@@ -77,7 +77,7 @@ func (n *Node) dispatch(req *call.Request, token session.Token, began time.Durat
 		c.Watch, c.Count = min(call.WatchWindow, req.Timeout*3/4), req.After
 	}
 	p := &passage{
-		node: n, group: c.Group, done: done, deadline: began + req.Timeout, watch: req.Watch,
+		node: n, group: c.Group, done: done, deadline: began + req.Timeout, watch: req.Watch, noStandby: req.NoStandby,
 		options: route.Options{Timeout: max(began+req.Timeout-n.mesh.Now(), 1), Route: token.Route, Writes: writes},
 	}
 	if !req.NoCreate {
@@ -96,13 +96,14 @@ func (n *Node) dispatch(req *call.Request, token session.Token, began time.Durat
 
 // passage is what an entry needs to finish a call.
 type passage struct {
-	node     *Node
-	group    state.Group
-	done     func(call.Reply)
-	deadline time.Duration
-	options  route.Options
-	watch    bool
-	behind   call.Code // why a copy couldn't answer
+	node      *Node
+	group     state.Group
+	done      func(call.Reply)
+	deadline  time.Duration
+	options   route.Options
+	watch     bool
+	noStandby bool
+	behind    call.Code // why a copy couldn't answer
 }
 
 // answered puts an owner's answer, or the lack of one, in the caller's terms.
@@ -119,6 +120,11 @@ func (p *passage) answered(a *route.Answer) {
 		a.Err.Code, a.Err.Detail = p.behind, "the copy at this node is behind, and "+a.Err.Detail
 	case p.options.Create == 0 && a.Absent:
 		a.Err = call.Errorf(call.Overloaded, "%q doesn't exist, and this caller may create no more groups just now", p.group)
+	}
+	if p.noStandby && a.Err == nil && a.Level == call.Causal {
+		reply := p.node.reply(a)
+		p.node.copies.AwaitSite(p.group, p.deadline, func() { p.done(reply) })
+		return
 	}
 	p.finish(a)
 }

@@ -39,11 +39,12 @@ type client struct {
 // request is what a client asks for, perhaps many times.
 type request struct {
 	*group
-	id     string
-	method string
-	arg    argument
-	watch  bool
-	forged string // the token to send in place of the client's own
+	id        string
+	method    string
+	arg       argument
+	watch     bool
+	forged    string // the token to send in place of the client's own
+	noStandby bool
 }
 
 func (r *request) writes() bool { return functions[r.Function].methods[r.method].write }
@@ -203,7 +204,7 @@ func (c *client) forgery(g *group) string {
 
 // attempt sends a request once, records what came of it, and passes that on.
 func (c *client) attempt(r *request, entry *machine, timeout time.Duration, then func(call.Reply)) *history.Op {
-	req := call.Request{Group: r.Group, Method: r.method, Argument: encode(r.arg), ID: r.id, Session: c.tokens[r.group], Timeout: timeout}
+	req := call.Request{Group: r.Group, Method: r.method, Argument: encode(r.arg), ID: r.id, Session: c.tokens[r.group], Timeout: timeout, NoStandby: r.noStandby}
 	// A call begins just after whatever ended in the same instant.
 	op := &history.Op{Group: r.String(), Client: c.id, ID: r.id, Method: r.method, Argument: req.Argument, Start: history.Time(c.now) + 1, Entry: entry.Name}
 	if r.watch {

@@ -370,6 +370,16 @@ var stories = []story{
 		s.do(s.c, s.dump())
 	}, []string{"proof dates from its answer"}},
 
+	{"a site is cut off as it answers its first call", causal, func(s *stage) {
+		player, first := s.newClient(s.c), s.dump()
+		first.noStandby = true
+		s.as(player, s.c, first)
+		s.isolate(s.c)
+		if reply := outcome(s.world, func(then func(call.Reply)) { player.attempt(s.put(), s.c, time.Second, then) }); reply.Saved != call.SavedLocal {
+			s.failf("the site refuses a write: %v", reply.Err)
+		}
+	}, nil},
+
 	{"a buddy misses a write, and gets the next", causal, func(s *stage) {
 		s.useCopy(s.c)
 		s.drop(s.c, anyone, wire.Call)
