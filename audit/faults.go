@@ -248,7 +248,7 @@ func (r *run) cutOff() error {
 			return err
 		}
 		each(visits, func(v visit) {
-			done := v.use(v.group)
+			done := v.insist(v.read(v.group), takeoverLimit)
 			r.try(localWrites, done.ok(), "after the cut-off site's restart: %v", done)
 		})
 		return nil

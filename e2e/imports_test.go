@@ -17,7 +17,7 @@ type layer struct{ name, packages, uses string }
 // The last layer takes every package that is not listed, so a new one starts under the node's rules.
 var layers = []layer{
 	{"command", "cmd cli", "tools launcher process client build model contracts"},
-	{"tests", "e2e localtest webtest", ""},
+	{"tests", "audit e2e localtest webtest", ""},
 	{"tools", "operate replay bench examples", "launcher client model guest contracts"},
 	{"launcher", "local", "process client model guest policy contracts"},
 	{"simulator", "sim cmd/simulate", "model node formats policy sandbox guest contracts"},
