@@ -1,2 +1,0 @@
-# Only replica sets with 4 edge seats.
-s/return l.complete\(\) && up > l.size\/2/return l.complete() \&\& up > l.size\/2 \&\& (s.spreadMetros || len(slices.DeleteFunc(slices.Clone(l.nodes()), func(n *node) bool { return !n.edge })) == 4)/

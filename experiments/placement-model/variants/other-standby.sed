@@ -1,2 +1,0 @@
-# Plans for clients whose standby is in another domain. Run with -standby other.
-s/a.nearbyOf\(cell\)/a.partnersOf(cell)/

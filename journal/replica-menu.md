@@ -1,0 +1,66 @@
+# Which replica set, and how to price lateness
+
+A strict call has 18 ms for a hop to the owner and one quorum round, while 2% of edges are out. In the far city a regional
+is 20 ms away, so any commit that needs it is late.
+
+"Model" figures are from `experiments/placement-model/results.txt` (`commute`, town size). "Real" figures are single runs
+of `replay commute --size town --duration 40s --players 8000 --rate 1000`, seed 1, on one far metro of 35 node processes
+on an 8-core VM. Seed 1 was tuned on.
+
+## The sets, in the model
+
+| set | far: personal strict on time | far: mean, ms | near: personal strict on time | near: mean, ms |
+| --- | --- | --- | --- | --- |
+| three regionals | 0% | 23.22 | 99.965% | 13.22 |
+| edge, regional, regional | 0% | 12.69 | 99.926% | 7.40 |
+| edge, edge, regional | 97.946% | 5.91 | 99.425% | 5.46 |
+| free choice, no domain used twice | 99.688% | 6.35 | | |
+| **free choice, two of five may share a domain** | **99.807%** | **5.66** | **99.958%** | **4.84** |
+| all-knowing | 99.977% | 5.60 | | |
+
+The guess was that edge, edge, regional would win in the near city. It is the worst there: when the owner's cell is out, the
+call pays the hop to the standby, the hop to the successor and a commit through the regional. So the planner has no rule per
+city. It prices each set over the outages of each seat and of the caller's cell, and given the choice takes five seats in both.
+
+## Two seats in one domain
+
+The design said never. But the nearest edge of another domain is about 6 ms away and one of the same domain 2 ms, and
+that one is also where clients turn when their cell is out. With a twin the commit waits for the nearest other domain
+rather than the second nearest, and the successor is the standby itself.
+
+| | model, all calls | model with 1 ms of noise | real, all calls | real, personal strict | real, strict write p50 without radio |
+| --- | --- | --- | --- | --- | --- |
+| no domain twice | 99.773% | 99.368% | 99.101% | 98.647% | 9.7 ms |
+| twins | 99.822% | 99.662% | 99.891% | 99.952% | 7.8 ms |
+
+The real runs were on one VM, five minutes apart, and other speed work landed between them. A longer run of the final
+planner on a fresh seed (12, 90 s, the other VM) gave 99.471% and 99.332%, so the 99.891% is a good run, not the level.
+
+The price: such a group no longer survives any two domains. The rule is now that no domain holds a majority and no node two
+seats, so it survives any one domain and any two nodes, which is more than any set of three does.
+
+## The standby
+
+The clients first kept their standby in another domain. That was the largest cause of misses: personal strict calls are on time
+98.319% with it and 99.807% with the standby in the entry's own domain. (Before twins, a planner that was told of the other
+standby reached 99.401%, against 99.697%.) The third entry
+now covers the loss of a domain.
+
+## How sharp the deadline is
+
+The planner adds 1,000 ms times exp((delay - 18) / tail) to a call's cost. With tail = 0.8 ms the model was happiest, and most
+groups were born a hop from their player, on an edge with better partners. The real cluster disagreed, since its calls spread more:
+
+| real, no twins | on time | strict read p50 without radio | moves |
+| --- | --- | --- | --- |
+| tail 0.8 ms | 98.342% | 10.7 ms | 1,202 |
+| **tail 2 ms** | **99.101%** | **8.9 ms** | **344** |
+| tail 2 ms, moving at once beyond 14 ms rather than 16 | 99.082% | 8.8 ms | 1,722 |
+
+## Two edges out at once
+
+With four edges, two are out for about 0.1 to 0.2% of the time, and the commit then needs the regional. That alone spends the misses allowed,
+and no choice of five seats avoids it. So a group whose calls are late because seats are down replaces them at its next call:
+99.745% becomes 99.807% in the model, and the worst 10 s go from 97.55% to 98.99%. The real runs have one edge out at a time, so they cannot show
+this; without it one gave 99.391% on the other VM, which is within the spread between runs. Reviewing recently called groups
+as soon as a seat goes down would give 99.868%; the node does not do that yet.
