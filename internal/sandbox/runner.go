@@ -103,8 +103,17 @@ func (r *Runner) Try(inv *function.Invocation) (function.Outcome, bool) {
 	if m == nil || m.slow[methodOf(inv)].barred(start) {
 		return function.Outcome{}, false
 	}
+	clock := func() time.Duration { return time.Since(r.epoch) }
+	if m.slow[methodOf(inv)].paidAt > start {
+		// A suspect is timed by the work that it does. That takes system calls, but on a busy machine
+		// the wall clock would send quick methods to the workers, which makes the machine busier still.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		clock = threadTime
+	}
+	began := clock()
 	done := m.image.call(run{inv: inv, inline: true})
-	if took := time.Since(r.epoch) - start; done.large || took > tryTime {
+	if took := clock() - began; done.large || took > tryTime {
 		m.slow[methodOf(inv)] = m.slow[methodOf(inv)].overran(start, took, done.large)
 	}
 	if done.large {
