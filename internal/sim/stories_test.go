@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/history"
+	"tagalong/internal/member"
 	"tagalong/internal/node"
 	"tagalong/internal/wire"
 )
@@ -397,6 +399,21 @@ var stories = []story{
 		s.pass(500 * ms)
 		s.as(player, s.owner, s.dump())
 	}, []string{"seal before the buddies are drained"}},
+
+	{"a site is removed, hasn't heard, and takes a write", causal, func(s *stage) {
+		s.useCopy(s.c)
+		s.c.oldDisk = true
+		s.drop(anyone, s.c, wire.Changes, wire.Update, wire.Answer)
+		s.drop(s.c, anyone, wire.Call)
+		player := s.newClient(s.c)
+		s.as(player, s.c, s.put())
+		s.records = append(s.records, history.Record{DiskLoss: &history.DiskLoss{Node: s.c.Name, Start: history.Time(s.now), End: history.Time(time.Hour)}})
+		s.nemesis.drained = s.c
+		r1 := s.byName["r1"].process
+		r1.post(func() { r1.node.SetStanding(s.c.Name, member.Removed, func(*call.Error) {}) })
+		s.pass(12 * time.Second)
+		s.as(player, s.c, s.put())
+	}, []string{"buddy holds for a retired site"}},
 
 	{"a site is cut off for longer than IDs are kept", causal, func(s *stage) {
 		s.useCopy(s.c)
