@@ -108,7 +108,11 @@ func (r *Replica) stepDown() {
 // fail ends the first n waits.
 func (r *Replica) fail(l *leadership, n int) {
 	for _, w := range l.waiters[:n] {
-		r.table.Later(func() { w.done(false) })
+		r.Pins++ // or an eviction could make the owner look deposed, and its call start again for ever
+		r.table.Later(func() {
+			r.Pins--
+			w.done(false)
+		})
 	}
 	l.waiters = slices.Delete(l.waiters, 0, n)
 }
