@@ -21,10 +21,11 @@ const (
 func (c *invocation) tag(result object) {
 	switch {
 	case !c.Write:
-		result["shows"] = c.count(tagKey)
+		last, _ := c.State.Get(tagKey)
+		result["shows"] = tagIn(last)
 	case c.Caller.Kind == call.Admin && c.arg.Tag != 0:
 		if result["shows"] = c.arg.Tag; len(c.effects) > 0 {
-			c.setCount(tagKey, int64(c.arg.Tag))
+			c.put(tagKey, tagField+strconv.Itoa(c.arg.Tag)+"}")
 		}
 	}
 }

@@ -236,9 +236,11 @@ func (w *world) conclude() {
 
 // mustServeLocally demands that an entry which keeps being called comes to answer by itself, and that little is copied for it.
 func (w *world) mustServeLocally(g *group, entry *machine) {
-	copied := func() (bytes uint64) {
+	copied := func() (bytes int64) {
 		for _, m := range w.machines {
-			bytes += ask(m.process, (*node.Node).Status).Counters.BytesCopied
+			if m.process != nil {
+				bytes += int64(ask(m.process, (*node.Node).Status).Counters.BytesCopied)
+			}
 		}
 		return bytes
 	}
@@ -252,8 +254,8 @@ func (w *world) mustServeLocally(g *group, entry *machine) {
 	})
 	// Other copies and seats may still be catching up.
 	const recordBytes = 200
-	size := uint64(len(w.groups)*w.keys*w.valueBytes + w.serial*recordBytes + 64<<10)
-	if spent := copied() - before; spent > 2*size*uint64(len(w.machines)) {
+	size := int64(len(w.groups)*w.keys*w.valueBytes + w.serial*recordBytes + 64<<10)
+	if spent := copied() - before; spent > 2*size*int64(len(w.machines)) {
 		w.failf("%d bytes were copied while %s got a copy of %s", spent, entry.Name, g.Group)
 	}
 }
