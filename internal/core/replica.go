@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"container/list"
 	"encoding/binary"
 	"time"
@@ -74,18 +75,19 @@ func (r *Replica) Dropped() bool { return r.dropped }
 
 // Leader is the highest ballot known here. Its Owner is the best guess at the group's owner.
 func (r *Replica) Leader() state.Ballot {
-	if r.Promised.Less(r.heard) {
-		return r.heard
+	return higher(r.Promised, r.heard)
+}
+
+// higher breaks ties too, since a hint can equal a real ballot, and two seats that disagreed would pass calls to and fro.
+func higher(a, b state.Ballot) state.Ballot {
+	if cmp.Or(a.Compare(b), cmp.Compare(a.Owner, b.Owner)) < 0 {
+		return b
 	}
-	return r.Promised
+	return a
 }
 
 // Hear notes a ballot that another seat has named.
-func (r *Replica) Hear(b state.Ballot) {
-	if r.heard.Less(b) {
-		r.heard = b
-	}
-}
+func (r *Replica) Hear(b state.Ballot) { r.heard = higher(r.heard, b) }
 
 // Live reports whether a seat is believed able to answer.
 func (t *Table) Live(seat state.SeatID) bool { return t.Up(seat.Node) && !t.Retired(seat) }

@@ -177,6 +177,16 @@ func (r *Replica) passTo(seat state.SeatID, above state.Ballot) {
 	r.table.Send(seat.Node, &nudge{address{r.Group, seat, hint}})
 }
 
+// GiveWay has a seat that can't win, because the directory holds a later config than its own, ask a seat of that config to stand.
+func (r *Replica) GiveWay(directory state.Config) {
+	if r.Owns() || directory.Number <= r.Header.Config.Number {
+		return
+	}
+	if others := slices.DeleteFunc(slices.Clone(directory.Seats), func(seat state.SeatID) bool { return seat == r.ID || !r.table.Live(seat) }); len(others) > 0 {
+		r.passTo(others[r.table.Rand.IntN(len(others))], r.Leader())
+	}
+}
+
 // Yield offers the group to a seat that may reach a quorum where its owner can't.
 func (r *Replica) Yield() {
 	for _, seat := range r.Header.Config.Voters() {

@@ -31,7 +31,7 @@ func (s *Server) wake(r *core.Replica) {
 // Doubt implements core.Tenant.
 func (s *Server) Doubt(r *core.Replica) {
 	if g := s.group(r); s.Now() >= g.planAt && !s.Isolated() {
-		g.planAt = s.Now() + maxWait
+		g.planAt, g.doubted = s.Now()+maxWait, true
 		s.audit(g, nil)
 	}
 }
@@ -56,7 +56,10 @@ func (s *Server) audit(g *group, done func()) {
 	s.router.Consult(directory.Get, &directory.Request{Group: g.Group}, 0, func(entry *directory.Entry, _ *call.Error) {
 		g.auditing = false
 		g.Pins--
-		if g.Dropped() || entry != nil && g.Obey(entry.Config) || !g.Unsettled() && g.Header.Wake == 0 {
+		if g.doubted && entry != nil && entry.Config.Has(g.ID) && !g.Dropped() {
+			g.GiveWay(entry.Config)
+		}
+		if g.doubted = false; g.Dropped() || entry != nil && g.Obey(entry.Config) || !g.Unsettled() && g.Header.Wake == 0 {
 			finish()
 			return
 		}

@@ -66,6 +66,7 @@ type group struct {
 
 	afterTakeover        func()
 	publishing, auditing bool
+	doubted              bool // the audit follows a takeover that failed
 	delivering           []state.Group
 	flushAt, tidyAt      time.Duration
 }
