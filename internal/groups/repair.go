@@ -36,9 +36,10 @@ func (s *Server) Repair() {
 
 func (s *Server) hurryRepair() { s.passAt, s.pause = min(s.passAt, s.Now()+repairPause), repairPause }
 
-// UnderStrength counts the groups that this node has yet to repair. It is at least one while the node is looking.
+// UnderStrength counts the groups that this node has yet to repair. It is at least one while the node is looking,
+// or knows of a weak group that another should repair: that one may not think so.
 func (s *Server) UnderStrength() int64 {
-	if s.mine == 0 && s.found == 0 && (s.due || s.passing) || s.mine == 0 && (s.stalled || s.rootIsShort()) {
+	if s.mine == 0 && (s.due || s.passing || s.rootIsShort()) {
 		return 1
 	}
 	return s.mine
