@@ -223,6 +223,13 @@ func (n *nemesis) heal() {
 		m.skew = 0
 		m.start()
 	}
+	// A disk that may yet be found old or retired is a fault that hasn't ended.
+	if n.damaged != nil {
+		n.pass(time.Second)
+		if n.damaged == n.drained {
+			n.pass(call.DefaultTimeout)
+		}
+	}
 }
 
 func (n *nemesis) cutOff(blocks func(from, to *machine) bool) func() {

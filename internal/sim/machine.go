@@ -104,6 +104,10 @@ func (m *machine) replaceDisk(d *disk) {
 	m.crash()
 	m.stats["disks lost"]++
 	m.disk, m.oldDisk = d, d.keys.Len() > 0
+	// A copy may hold writes that were never synced.
+	for _, value := range d.keys.Values() {
+		m.holders[tagIn(value)] |= 1 << (m.index % 64)
+	}
 	m.tracef(m.Name, "LOSES ITS DISK, and gets one with %d keys", d.keys.Len())
 	m.records = append(m.records, history.Record{DiskLoss: &history.DiskLoss{Node: m.Name, Start: history.Time(m.now), End: history.Time(m.now)}})
 }

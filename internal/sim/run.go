@@ -162,9 +162,7 @@ func (w *world) weakness() string {
 func (w *world) serveThrough(fault string, failing *machine) {
 	// A node that has restarted, or a group that has lost a disk, needs to hear from the failing node first.
 	if w.stats["crashes"] > 0 || w.stats["disks lost"] > 0 {
-		if w.pass(time.Second); w.nemesis.drained != nil {
-			w.pass(call.DefaultTimeout) // its removal may be on the way
-		}
+		w.pass(time.Second)
 		for _, g := range w.groups {
 			w.await(repairWithin, func() string { return w.misplacement(g) })
 		}

@@ -415,6 +415,38 @@ var stories = []story{
 		s.as(player, s.c, s.put())
 	}, []string{"buddy holds for a retired site"}},
 
+	{"two owners give one stream number to two sites of one node", causal, func(s *stage) {
+		s.drop(s.owner, anyone, wire.Update, wire.Nudge)
+		deliver := s.hold(s.owner, s.c, wire.Flush)
+		speak := s.hold(s.c, anyone, wire.Call)
+		s.begin(s.c, s.dump())
+		for range s.rand.IntN(3) {
+			s.do(s.owner, s.put())
+		}
+		speak()
+		s.useCopy(s.c)
+		s.pass(11 * time.Second)
+		s.owner.crash()
+		s.c.crash()
+		s.pass(300 * ms)
+		s.c.start()
+		s.useCopy(s.c)
+		s.drop(anyone, s.c, wire.Update, wire.Answer)
+		deliver()
+		s.pass(300 * ms)
+		s.do(s.c, s.put())
+	}, nil},
+
+	{"two forced moves cross", strict, func(s *stage) {
+		moved := 0
+		for _, m := range []*machine{s.a, s.c} {
+			m.process.post(func() { m.process.node.Move(s.g.Group, m.Name, func(*call.Error) { moved++ }) })
+		}
+		if !s.within(2*time.Second, func() bool { return moved == 2 }) {
+			s.failf("only %d of the moves have ended", moved)
+		}
+	}, nil},
+
 	{"a site is cut off for longer than IDs are kept", causal, func(s *stage) {
 		s.useCopy(s.c)
 		s.isolate(s.c)
