@@ -74,7 +74,7 @@ func (s *Server) push(g *group, c *route.Call) {
 	}
 	d, now := g.Draft(), s.Time().UnixMilli()
 	stream, open := state.StreamByID(d, p.Stream)
-	if !open || stream.Nonce != p.Nonce {
+	if !open || stream.Nonce != p.Nonce && !mutant.On("stream is known by its number alone") {
 		// An owner that has been deposed may not know of a stream at all.
 		a := s.answer(g)
 		a.Result = wire.Encode(&copies.Pushed{Sealed: true})

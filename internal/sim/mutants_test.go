@@ -53,10 +53,12 @@ func TestEveryMutantIsCaught(t *testing.T) {
 	}
 }
 
-// catchByStory relies on TestStories to show that every take passes without the mutant.
 func catchByStory(t *testing.T, s story) {
-	for seed := uint64(1); seed <= takes; seed++ {
+	for seed := uint64(1); seed <= 100; seed++ {
 		if failure := s.take(seed); failure != "" {
+			if mutant.Set(""); s.take(seed) != "" {
+				t.Fatalf("take %d fails without the mutant too", seed)
+			}
 			t.Logf("story, take %d: %.150s", seed, strings.SplitN(failure, "\n", 2)[0])
 			return
 		}

@@ -27,8 +27,8 @@ type story struct {
 	catches []string // mutants
 }
 
-// takes is how often a story is played, since jitter and the order of ballots differ by seed.
-const takes = 12
+// Jitter and the order of ballots differ by seed.
+var takes = flag.Uint64("sim.takes", 12, "how often each story is played")
 
 // stage is a calm cluster with one group, which is on owner, a and b in that order of succession.
 type stage struct {

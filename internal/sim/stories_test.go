@@ -16,7 +16,7 @@ func TestStories(t *testing.T) {
 	for _, s := range stories {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
-			for seed := uint64(1); seed <= takes; seed++ {
+			for seed := uint64(1); seed <= *takes; seed++ {
 				if failure := s.take(seed); failure != "" {
 					t.Fatalf("take %d: %s", seed, failure)
 				}
@@ -418,13 +418,12 @@ var stories = []story{
 	{"two owners give one stream number to two sites of one node", causal, func(s *stage) {
 		s.drop(s.owner, anyone, wire.Update, wire.Nudge)
 		deliver := s.hold(s.owner, s.c, wire.Flush)
+		s.do(s.c, s.dump())
+		// A write that never commits takes the number that the next owner's restamp will.
 		speak := s.hold(s.c, anyone, wire.Call)
-		s.begin(s.c, s.dump())
-		for range s.rand.IntN(3) {
-			s.do(s.owner, s.put())
-		}
+		s.begin(s.owner, s.put())
+		s.pass(20 * ms)
 		speak()
-		s.useCopy(s.c)
 		s.pass(11 * time.Second)
 		s.owner.crash()
 		s.c.crash()
@@ -435,7 +434,7 @@ var stories = []story{
 		deliver()
 		s.pass(300 * ms)
 		s.do(s.c, s.put())
-	}, nil},
+	}, []string{"stream is known by its number alone"}},
 
 	{"two forced moves cross", strict, func(s *stage) {
 		moved := 0
