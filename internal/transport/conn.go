@@ -24,8 +24,9 @@ type conn struct {
 	lane     env.Lane
 	dialed   bool
 	openedAt time.Duration
-	path     *path // nil unless Conditions slow the network
-	polled   bool  // by the delay line
+	path     *path       // nil unless Conditions slow the network
+	polled   bool        // by the delay line
+	unwatch  func() bool // stops waiting for the network to close
 
 	// Turns own these.
 	link    *link
@@ -34,11 +35,18 @@ type conn struct {
 	lineID  int32
 }
 
+func (c *conn) close() {
+	c.unwatch()
+	c.socket.Abort()
+}
+
 // serve reads a connection until it ends, or has the delay line do so. All the frames that the socket holds share one turn.
 func (n *Network) serve(c *conn, adopted func()) {
 	c.openedAt, c.path = loop.Now(), n.pathFrom(c)
 	c.socket.Open(eager.Options{Unsent: func(bytes int64) { n.unsent[c.lane].Add(bytes) }, Direct: c.lane == env.Prompt, BeforeWait: n.cfg.Loop.Flush})
 	c.polled = n.line.takes(c)
+	// This can't be left to a turn, as there may be none. A peer would go on sending to a socket that nobody reads.
+	c.unwatch = context.AfterFunc(n.ctx, c.socket.Abort)
 	n.cfg.Loop.Do(func() { n.adopt(c); adopted() })
 	if c.polled {
 		n.line.add(c, func() { n.read(c) })
@@ -48,9 +56,8 @@ func (n *Network) serve(c *conn, adopted func()) {
 }
 
 func (n *Network) read(c *conn) {
-	defer context.AfterFunc(n.ctx, c.socket.Abort)()
 	err := n.readFrames(c)
-	c.socket.Abort()
+	c.close()
 	refused := isRefusal(err) // TLS tells a dialer only now that its certificate was refused
 	if refused && n.complaints.allow() {
 		n.cfg.Log.Warn("a peer ended its connection", "peer", c.holder.Name, "cause", err)

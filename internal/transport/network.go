@@ -225,7 +225,7 @@ func (n *Network) drop(c *conn) {
 	if c.link.conn == c {
 		c.link.conn = nil
 	}
-	go c.socket.Abort()
+	go c.close()
 	n.line.remove(c)
 }
 

@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -139,6 +140,18 @@ func pair(t testing.TB, edits ...func(*Config)) (a, b *station) {
 func nearAndFar(t *testing.T, test func(t *testing.T, distance func(*Config))) {
 	t.Run("near", func(t *testing.T) { test(t, func(*Config) {}) })
 	t.Run("far", func(t *testing.T) { test(t, delayed(map[string]time.Duration{"b": 2 * time.Millisecond})) })
+}
+
+// A node that sets its store aside stops its turns, and goes on in the same process with a new network.
+func TestAConnectionThatArrivesAfterTheLastTurnIsClosed(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // a finalizer would close it in the end
+	a, b := newStation(t, "a"), newStation(t, "b", delayed(map[string]time.Duration{"a": 2 * time.Millisecond}))
+	b.cfg.Loop.Stop()
+	a.meet(b)
+	a.say("b", "hello")
+	a.until("it is connected", func() bool { return len(a.conns) == 1 && len(b.handshakes) == 0 })
+	b.Close()
+	a.until("the connection ends", func() bool { return len(a.conns) == 0 })
 }
 
 func TestAPeerIsAnsweredOnItsOwnConnection(t *testing.T) {
