@@ -14,7 +14,7 @@ import (
 
 // The first seat is up, but the entry's calls to it are lost, so the entry tries the other seats.
 func TestANewbornWaitsForItsFirstSeat(t *testing.T) {
-	for seed := uint64(1); seed <= takes; seed++ {
+	for seed := uint64(1); seed <= *takes; seed++ {
 		p := calm(smallCity(city.Near, 1, 3, 4, 1))
 		p.policy = placement.Regional
 		w := newWorld(p, rand.New(rand.NewPCG(seed, 1)), nil)
