@@ -18,6 +18,15 @@ type causalWrite struct {
 	past     past         // ends in the write itself; zero until it begins
 	doubtAt  history.Time // from when it may have vanished, or taken another place in the order
 	required bool         // in the final state
+	shared   bool         // several clients sent it
+	cosent   []past       // what those after the first knew when they did
+}
+
+// narrow leaves in a shared write's past only what all its senders so far knew, since any one's run may be the one that counts.
+func (w *causalWrite) narrow() {
+	for _, p := range w.cosent {
+		w.past = w.past.meet(p)
+	}
 }
 
 // session is what a client's token stands for.
@@ -34,6 +43,7 @@ type attempt struct {
 	// alone means that no other answer to this client overlapped it, so that all its later tokens descend from this one's.
 	alone   bool
 	session *session
+	cosends bool // another client had sent the same write
 }
 
 // causalCheck replays a causal group's attempts in time, and follows what each client knows:
@@ -49,7 +59,13 @@ func (g *group) causal(ctx context.Context, requests []*request) *Finding {
 	attempts := c.attempts(requests)
 	byEnd := slices.Clone(attempts)
 	slices.SortStableFunc(byEnd, func(a, b *attempt) int { return cmp.Compare(a.end(), b.end()) })
+	cosent := slices.DeleteFunc(slices.Clone(attempts), func(a *attempt) bool { return !a.cosends })
 	for i, a := range byEnd {
+		for ; len(cosent) > 0 && cosent[0].op.Start-2*c.clockError < a.end(); cosent = cosent[1:] {
+			w := cosent[0].write
+			w.cosent = append(w.cosent, cosent[0].session.past)
+			w.narrow()
+		}
 		for ; len(attempts) > 0 && attempts[0].op.Start < a.end(); attempts = attempts[1:] {
 			c.begin(attempts[0])
 		}
@@ -84,8 +100,14 @@ func (c *causalCheck) attempts(requests []*request) (attempts []*attempt) {
 				c.keys[r.key].expect(write)
 			}
 		}
+		first := slices.IndexFunc(r.attempts, mayHaveRun)
 		for _, op := range r.attempts {
-			attempts = append(attempts, &attempt{request: r, op: op, write: write})
+			a := &attempt{request: r, op: op, write: write}
+			// A repeat with no client is a library's, which carries the write's first token.
+			if write != nil && mayHaveRun(op) && op.Client != 0 && op.Client != r.attempts[first].Client {
+				a.cosends, write.shared = true, true
+			}
+			attempts = append(attempts, a)
 		}
 	}
 	slices.SortStableFunc(attempts, func(a, b *attempt) int { return cmp.Compare(a.op.Start, b.op.Start) })
@@ -150,12 +172,13 @@ func (c *causalCheck) begin(a *attempt) {
 	if w == nil || w.past.own.position > 0 || !mayHaveRun(a.op) {
 		return
 	}
-	if a.alone && a.op.Code == "" {
+	if a.alone && a.op.Code == "" && !w.shared {
 		w.past = a.session.past
 		w.past.own.position++
 	} else {
 		c.forks++
 		w.past = a.session.past.fork(-c.forks)
+		w.narrow()
 	}
 	c.keys[w.key].place(w)
 }
@@ -211,9 +234,12 @@ func (c *causalCheck) finish(a *attempt) (found *Finding) {
 		}
 	}
 	for _, v := range views {
-		if v.key.counter {
+		switch {
+		case v.key.counter && a.write != nil && len(a.write.cosent) > 0: // the result may be that of another sender's run
+			found = v.checkCount(a.write.past, &session{}, false)
+		case v.key.counter:
 			found = v.checkCount(learned, s, a.alone)
-		} else if len(views) > 1 {
+		case len(views) > 1:
 			_, found = v.checkValue(v.known(learned, v.until))
 		}
 		if found != nil {

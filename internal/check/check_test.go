@@ -179,6 +179,47 @@ var scripts = []struct {
 		1 0 1 put {"key":"k","value":"a"} {}
 		«2|1» 2 3 put {"key":"k","value":"b"} {}
 		0 4 5 get {"key":"k"} {"value":"a"} final`},
+	{"write sent by a second client, or twice by one", "kv/g", call.Causal, Durable, `
+		1 0 1 put {"key":"k","value":"a"} {}
+		2 2 3 get {"key":"k"} {"value":"a"}
+		2 4 9 put {"key":"k","value":"b"} {} id=x
+		«3|2» 5 6 put {"key":"k","value":"b"} {} id=x
+		0 10 11 get {"key":"k"} {"value":"a"} final`},
+	{"write sent again by a library", "kv/g", call.Causal, Durable, `
+		1 0 1 put {"key":"k","value":"a"} {}
+		1 2 3 put {"key":"k","value":"b"} {} id=x local
+		«2|0» 5 6 put {"key":"k","value":"b"} {} id=x
+		0 10 11 get {"key":"k"} {"value":"a"} final`},
+	{"shared write follows what all its senders saw", "kv/g", call.Causal, Durable, `
+		1 0 1 put {"key":"k","value":"a"} {}
+		«4|3» 2 3 get {"key":"k"} {"value":"a"}
+		1 4 9 put {"key":"k","value":"b"} {} id=x
+		3 5 6 put {"key":"k","value":"b"} {} id=x
+		0 10 11 get {"key":"k"} {"value":"a"} final`},
+	{"second sender was refused", "kv/g", call.Causal, Durable, `
+		1 0 1 put {"key":"k","value":"a"} {}
+		1 4 9 put {"key":"k","value":"b"} {} id=x
+		2 5 6 put {"key":"k","value":"b"} timeout«?|» id=x
+		0 10 11 get {"key":"k"} {"value":"a"} final`},
+	{"second sender comes too late to excuse", "kv/g", call.Causal, AtMostOnce, `
+		1 0 1 put {"key":"question","value":"q"} {}
+		1 2 3 put {"key":"answer","value":"a"} {} id=x
+		3 5 6 dump {} {"values":{"answer":"a"},"counts":{}}
+		2 «4|7» 8 put {"key":"answer","value":"a"} {} id=x`},
+	{"sender of a shared write keeps its own past", "kv/g", call.Causal, CausalOrder, `
+		1 0 1 put {"key":"question","value":"q"} {}
+		1 2 5 put {"key":"answer","value":"a"} {} id=x
+		2 3 4 put {"key":"answer","value":"a"} {} id=x
+		«2|1» 6 7 get {"key":"question"} {"value":null}`},
+	{"write after a shared write follows it", "kv/g", call.Causal, AtMostOnce, `
+		1 0 3 put {"key":"k","value":"a"} {} id=x
+		2 1 2 put {"key":"k","value":"a"} {} id=x
+		«3|2» 4 5 put {"key":"k","value":"b"} {}
+		0 6 7 get {"key":"k"} {"value":"a"} final`},
+	{"result of another sender's run", "kv/g", call.Causal, CausalOrder, `
+		1 0 1 add {"key":"k","n":5} {"count":5}
+		1 2 5 add {"key":"k","n":1} {"count":1} id=x
+		2 «3 4|6 7» add {"key":"k","n":1} {"count":1} id=x`},
 	{"local write lost without its disk", "kv/g", call.Causal, Durable, `
 		1 0 1 add {"key":"k","n":1} {"count":1} node=a local
 		wipe «a|b» 2

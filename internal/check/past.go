@@ -6,7 +6,7 @@ import (
 )
 
 // mark names a causal write: writes that follow each other in one session form a chain.
-// A write that overlapped others of its session, or was retried, is a fork: a chain of its own, numbered from -1 down.
+// A write that overlapped others of its session, was retried or had several senders, is a fork: a chain of its own, numbered from -1 down.
 type mark struct{ chain, position int32 }
 
 // past is a vector clock: the writes that something depends on. It is never changed, so copies share others.
@@ -41,6 +41,17 @@ func (p past) with(write past) past {
 // fork gives the past of a write that follows p, and begins a chain.
 func (p past) fork(chain int32) past {
 	return past{own: mark{chain, 1}, others: join(p.others, []mark{p.own})}
+}
+
+// meet keeps of a fork's past the fork itself, and what another past holds too.
+func (p past) meet(other past) past {
+	var both []mark
+	for _, m := range p.others {
+		if m.position = min(m.position, other.reach(m.chain)); m.position > 0 {
+			both = append(both, m)
+		}
+	}
+	return past{own: p.own, others: both}
 }
 
 // forksKept bounds the forks that a past remembers, or a hot group would cost the square of its length.

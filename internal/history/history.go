@@ -63,7 +63,7 @@ const NoAnswer call.Code = "no_answer"
 type Op struct {
 	Group string `json:"group"` // FUNCTION/GROUP
 	// Client names the session: each Op sent the last token that its client had received for the group.
-	// It is unique across merged histories. Zero sent no token.
+	// It is unique across merged histories. Zero sent no token or, on a repeat, the token of the attempt that it repeats.
 	Client   uint64          `json:"client,omitempty"`
 	ID       string          `json:"id,omitempty"`
 	Method   string          `json:"method"`
