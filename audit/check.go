@@ -87,7 +87,7 @@ func check(r *record) findings {
 
 func checkReply(c *call, faults []fault, found findings) {
 	stopped := slices.ContainsFunc(faults, func(f fault) bool {
-		return f.Kind != "partition" && slices.Contains(f.Nodes, c.Entry) && f.From < c.End && c.Start < f.To
+		return f.Kind != "partition" && f.Kind != "oneway" && slices.Contains(f.Nodes, c.Entry) && f.From < c.End && c.Start < f.To
 	})
 	switch {
 	case c.Malformed != "":

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -141,10 +142,12 @@ func (e *examiner) deploy() {
 
 func (e *examiner) replay() {
 	trace := e.file("walk.csv", "\ufefflon,player,lat,time\r\n13.40,ann,52.52,2026-01-01T08:00:00Z\r\n13.41,ann,52.53,2026-01-01T09:00:05+01:00\r\n")
-	e.runs("replay", "commute", "--trace", trace, "--report", "report.json", "--history", "history.jsonl", "--duration", "3s", "--rate", "50")
+	e.runs("replay", "commute", "--trace", trace, "--report", "report.json", "--history", "history.jsonl", "--duration", "5s")
 	report, _ := os.ReadFile(filepath.Join(e.dir, "report.json"))
 	e.expect(json.Valid(report), "the report is %s", report)
 	e.reports("check", "history.jsonl")
+	history, _ := os.ReadFile(filepath.Join(e.dir, "history.jsonl"))
+	e.fails("", "check", e.file("forged.jsonl", regexp.MustCompile(`("(count|total)\\?":)`).ReplaceAllString(string(history), "${1}9")))
 	e.fails("lon", "replay", "commute", "--trace", e.file("flat.csv", "player,time,lat\nann,0,52\n"))
 	e.fails("nonsense", "replay", "nonsense")
 	e.fails("", "check", e.file("junk.jsonl", "junk\n"))
@@ -187,5 +190,46 @@ func (e *examiner) cityFiles() {
 			e.expect(c.stop(os.Interrupt), "%s: `up` did not exit with 0 on SIGINT", policy)
 			c.flags = nil // it resumes from the folder alone
 		}
+	}
+}
+
+// memory gives a small edge more state than it has memory, and then asks for all of it at once.
+func (e *examiner) memory() {
+	const budgetMiB, groups, keys = 128, 48, 48
+	c, _ := newCluster("default", filepath.Join(e.dir, "small"))
+	c.flags = []string{"--city", filepath.Join("..", e.file("city.toml", cities["minimal"].toml()+fmt.Sprintln("memory_mib =", budgetMiB)))}
+	defer c.stop(os.Interrupt)
+	if err := c.up(); err != nil {
+		e.expect(false, "%v", err)
+		return
+	}
+	small, value := c.nodes[len(c.nodes)-1], strings.Repeat("v", 64000)
+	var paths []string
+	for i := range groups {
+		paths = append(paths, fmt.Sprint("kv/", i))
+	}
+	insist := func(verb, path, body string) (got reply) {
+		within(time.Minute, func() bool {
+			got = c.send(15*time.Second, small.Name, verb, path, body)
+			return got.status != 429 && got.status < 500
+		})
+		return e.succeeds(got)
+	}
+	each(paths, func(group string) {
+		insist("PUT", "/v1/groups/"+group, `{"consistency":"`+levels[slices.Index(paths, group)%3]+`"}`)
+		for i := range keys {
+			insist("POST", "/v1/call/"+group+"/put", fmt.Sprintf(`{"key":"%d","value":"%s"}`, i, value))
+		}
+	})
+	time.Sleep(bound)
+	each(paths, func(group string) {
+		size := len(insist("POST", "/v1/call/"+group+"/dump", `{}`).body)
+		e.expect(size > keys*len(value), "%s has %d bytes left", group, size)
+	})
+	if status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", small.PID)); err == nil {
+		var peakKiB int
+		_, after, _ := strings.Cut(string(status), "VmHWM:")
+		_, err := fmt.Sscan(after, &peakKiB)
+		e.expect(err == nil && peakKiB <= budgetMiB<<10, "a node with %d MiB peaked at %d", budgetMiB, peakKiB>>10)
 	}
 }

@@ -18,9 +18,13 @@ const takeoverLimit = 8 * time.Second
 
 // An episode brings about a fault, tries the promises that it puts at stake, and heals it.
 var episodes = map[string]func(*run) error{
-	"kill":    func(r *run) error { return r.loseDomain("kill") },
-	"pause":   func(r *run) error { return r.loseDomain("pause") },
-	"isolate": func(r *run) error { return r.loseDomain("partition") },
+	"kill":    func(r *run) error { return r.loseDomain("kill", 0) },
+	"pause":   func(r *run) error { return r.loseDomain("pause", 0) },
+	"isolate": func(r *run) error { return r.loseDomain("partition", 0) },
+	"outage": func(r *run) error {
+		return r.loseDomain(pick(r.random, []string{"kill", "pause", "partition"}), 37*time.Second)
+	},
+	"oneway":  (*run).oneWay,
 	"split":   (*run).split,
 	"cutoff":  (*run).cutOff,
 	"storm":   (*run).storm,
@@ -37,7 +41,12 @@ func (r *run) strike(length time.Duration) error {
 	if *only != "" {
 		deck = strings.Split(*only, ",")
 	}
-	time.Sleep(3 * time.Second)
+	time.Sleep(2 * time.Second)
+	for _, name := range r.everyone {
+		if err := r.copyFolder(name); err != nil {
+			return err
+		}
+	}
 	for {
 		r.random.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
 		for _, name := range deck {
@@ -83,6 +92,8 @@ func (r *run) during(kind string, nodes []string, meanwhile func() error) error 
 		undo[1] = "resume"
 	case "partition":
 		do, undo = []string{"fault", kind, strings.Join(nodes, ",")}, []string{"fault", "heal"}
+	case "oneway":
+		do, undo = []string{"fault", "partition", "--one-way", strings.Join(nodes, ",")}, []string{"fault", "heal"}
 	}
 	f := fault{Kind: kind, Nodes: nodes, From: r.now()}
 	if _, err := r.cluster.command(do...); err != nil {
@@ -130,7 +141,7 @@ func (r *run) some() []string {
 }
 
 // loseDomain takes out one domain. No group has two voters there, so all must go on at every other node, and new ones be born.
-func (r *run) loseDomain(kind string) error {
+func (r *run) loseDomain(kind string, atLeast time.Duration) error {
 	if err := r.settle(); err != nil {
 		return err
 	}
@@ -142,6 +153,7 @@ func (r *run) loseDomain(kind string) error {
 			groups = append(groups, kind.named("hot"), pick(r.random, r.idle))
 		}
 		r.mustWork(majorityWorks, groups, r.except(nodes), fmt.Sprint("during a ", kind, " of ", nodes))
+		time.Sleep(atLeast)
 		return r.linger(5 * time.Second)()
 	})
 }
@@ -255,6 +267,8 @@ func (r *run) cutOff() error {
 	})
 }
 
+func (r *run) oneWay() error { return r.during("oneway", r.some(), r.linger(5*time.Second)) }
+
 // storm lays short faults over each other, with no regard for majorities.
 func (r *run) storm() error {
 	for range 3 {
@@ -272,44 +286,63 @@ func (r *run) storm() error {
 	return nil
 }
 
+// wipe empties a node. Sometimes that is the first regional, and a second `up` starts it.
 func (r *run) wipe() error {
-	name := r.victim()
-	return r.loseDisk("wipe", name, func() error {
+	name, viaUp := r.victim(), r.random.IntN(3) == 0
+	if viaUp {
+		name = r.everyone[0]
+	}
+	return r.loseDisk("wipe", name, viaUp, func() error {
 		_, err := r.cluster.command("fault", "wipe", name)
 		return err
 	})
 }
 
-// restore starts a node from a copy of its folder that was taken, while it was paused, some seconds before it was killed.
+// restore starts a node from a copy of its folder: one from the start of the run, or one taken seconds before it is killed.
 func (r *run) restore() error {
 	name := r.victim()
-	folder, old := r.cluster.running.Load().node(name).DataDir, filepath.Join(r.cluster.dir, "old-copy")
-	if err := r.during("pause", []string{name}, exec.Command("cp", "-a", folder, old).Run); err != nil {
-		return err
+	if r.random.IntN(3) > 0 {
+		if err := r.copyFolder(name); err != nil {
+			return err
+		}
+		_ = r.linger(5 * time.Second)()
 	}
-	_ = r.linger(5 * time.Second)()
-	return r.loseDisk("restore", name, func() error { return errors.Join(os.RemoveAll(folder), os.Rename(old, folder)) })
+	folder := r.cluster.running.Load().node(name).DataDir
+	return r.loseDisk("restore", name, r.random.IntN(4) == 0, func() error {
+		return errors.Join(os.RemoveAll(folder), exec.Command("cp", "-a", r.copyOf(name), folder).Run())
+	})
+}
+
+func (r *run) copyOf(name string) string { return filepath.Join(r.cluster.dir, "old-"+name) }
+
+func (r *run) copyFolder(name string) error {
+	return r.during("pause", []string{name}, func() error {
+		return errors.Join(os.RemoveAll(r.copyOf(name)), exec.Command("cp", "-a", r.cluster.running.Load().node(name).DataDir, r.copyOf(name)).Run())
+	})
 }
 
 // loseDisk brings the node back with a changed disk, and then requires full strength within 40 s.
-func (r *run) loseDisk(kind, name string, change func() error) error {
+func (r *run) loseDisk(kind, name string, viaUp bool, change func() error) error {
 	if err := r.settle(); err != nil {
 		return err
 	}
 	lose := func() error {
 		return r.during("kill", []string{name}, func() error {
 			r.record.Faults = append(r.record.Faults, fault{kind, []string{name}, r.now(), r.now(), r.now(), r.now()})
-			return change()
+			if err := change(); err != nil || !viaUp {
+				return err
+			}
+			return r.upAgain(syscall.SIGKILL)
 		})
 	}
 	var err error
-	switch other := []string{pick(r.random, r.except([]string{name}))}; r.random.IntN(3) {
-	case 0: // with writes that only it holds
-		err = r.during("partition", []string{name}, func() error { return errors.Join(r.linger(3*time.Second)(), lose()) })
-	case 1: // with a peer that has missed writes, and is then among the few to ask
-		err = r.during("partition", other, func() error { return errors.Join(r.linger(3*time.Second)(), lose(), r.linger(3*time.Second)()) })
-	default:
+	switch other := []string{pick(r.random, r.except([]string{name}))}; {
+	case viaUp || r.random.IntN(3) == 0:
 		err = lose()
+	case r.random.IntN(2) == 0: // with writes that only it holds
+		err = r.during("partition", []string{name}, func() error { return errors.Join(r.linger(3*time.Second)(), lose()) })
+	default: // with a peer that has missed writes, and is then among the few to ask
+		err = r.during("partition", other, func() error { return errors.Join(r.linger(3*time.Second)(), lose(), r.linger(3*time.Second)()) })
 	}
 	if err := errors.Join(err, r.settle()); err != nil {
 		return err

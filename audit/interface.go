@@ -29,7 +29,7 @@ func checkInterface(c *cluster) findings {
 	e := &examiner{cluster: c, found: findings{}}
 	for _, part := range []func(){
 		e.samples, e.groups, e.names, e.tokens, e.badInput, e.requestIDs, e.moves, e.limits,
-		e.help, e.rosterFile, e.groupCommands, e.faultCommands, e.noQuorum, e.deploy, e.replay, e.cityFiles,
+		e.help, e.rosterFile, e.groupCommands, e.faultCommands, e.noQuorum, e.deploy, e.replay, e.cityFiles, e.memory,
 	} {
 		part()
 	}
