@@ -18,6 +18,8 @@ import (
 const (
 	windowPerEdge = 32
 	widestWindow  = 4096
+	// Without a bound for each cell, the whole window gathers at the slowest. All generators share it.
+	windowPerCell = 384
 )
 
 func (r *run) window() int { return min(windowPerEdge*len(r.net.edges), widestWindow) }
@@ -27,16 +29,24 @@ func (r *run) seed(stage iter.Seq[*step]) error {
 	ctx, fail := context.WithCancelCause(r.ctx)
 	defer fail(nil)
 	window := make(chan struct{}, r.window())
+	cells := map[int32]chan struct{}{}
 	var calls sync.WaitGroup
 	progress := r.newMeter("seeding")
 	for s := range stage {
-		select {
-		case window <- struct{}{}:
-		case <-ctx.Done():
-			return context.Cause(ctx)
+		at := s.phone.cell.Load()
+		if cells[at] == nil {
+			cells[at] = make(chan struct{}, max(windowPerCell/max(r.Part.Of, 1), windowPerEdge))
+		}
+		cell := cells[at]
+		for _, limit := range []chan struct{}{cell, window} {
+			select {
+			case limit <- struct{}{}:
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
 		}
 		calls.Go(func() {
-			defer func() { <-window; progress.tick() }()
+			defer func() { <-window; <-cell; progress.tick() }()
 			if err := r.seedOne(ctx, s); err != nil {
 				fail(fmt.Errorf("seed %s with %s: %w", s.group, s.method, err))
 			}
