@@ -137,6 +137,17 @@ func Run(inv *function.Invocation) function.Outcome {
 	return function.Outcome{Result: append([]byte(nil), stored...)}
 }
 
+// Newborns visits the groups of a shard, or of the root, that still have the seats that they were born with.
+func Newborns(keys function.State, visit func(state.Group, *Entry)) {
+	keys.Scan(entryKeys, "", func(key, value []byte) bool {
+		var entry Entry
+		if wire.MustDecode(value, &entry); entry.Newborn() {
+			visit(state.Group(key[len(entryKeys):]), &entry)
+		}
+		return true
+	})
+}
+
 func list(keys function.State, prefix, from string) *Page {
 	page, visited := new(Page), 0
 	keys.Scan(prefix, from, func(key, value []byte) bool {

@@ -7,6 +7,7 @@ import (
 	"tagalong/internal/core"
 	"tagalong/internal/directory"
 	"tagalong/internal/member"
+	"tagalong/internal/mutant"
 	"tagalong/internal/route"
 	"tagalong/internal/state"
 )
@@ -23,6 +24,7 @@ type repairer struct {
 	passAt       time.Duration
 	pause        time.Duration
 	rootGrown    bool
+	unborn       bool  // the directory has yet to be searched for groups that no seat knows of
 	found        int64 // by the last pass
 	mine         int64 // of those, the ones that this node must see to
 	stalled      bool  // the last pass found no fewer than the one before
@@ -30,7 +32,7 @@ type repairer struct {
 
 // Repair starts a search for groups that are under strength.
 func (s *Server) Repair() {
-	s.due, s.found, s.stalled = true, 0, false
+	s.due, s.unborn, s.found, s.stalled = true, true, 0, false
 	s.hurryRepair()
 }
 
@@ -101,6 +103,46 @@ func (s *Server) tickRepair() {
 				s.pause = min(2*s.pause, maxRepairPause)
 			}
 			s.due, s.passAt = s.due || found > 0, s.Now()+s.pause
+			if found == 0 && s.unborn && !mutant.On("repair overlooks unborn groups") {
+				s.repairUnborn()
+			}
 		},
+	})
+}
+
+// repairUnborn wakes the groups whose first seats include a lost one. If the call that bore a group never reached it,
+// it is on no disk but the directory's, and would otherwise lose one seat after another unseen.
+func (s *Server) repairUnborn() {
+	s.unborn, s.passing = false, true
+	s.sweeps = append(s.sweeps, &sweep{
+		atOnce: 1,
+		wanted: func() bool { return true },
+		pick: func(name state.Group, seat *core.Seat) bool {
+			return (name == directory.Root || name.Public().Function == directory.ShardFunction) &&
+				(s.responsible(seat) || s.table.Heir(&seat.Header.Config, 0) == s.Self)
+		},
+		start: func(g *group, done func()) {
+			var weak []state.Group
+			directory.Newborns(state.Values{Keys: g.Keys()}, func(name state.Group, entry *directory.Entry) {
+				if slices.ContainsFunc(entry.Config.Seats, s.table.Retired) {
+					weak = append(weak, name)
+				}
+			})
+			s.touchEach(weak, done)
+		},
+		end: func() { s.passing = false },
+	})
+}
+
+func (s *Server) touchEach(groups []state.Group, done func()) {
+	if len(groups) == 0 {
+		s.Later(done)
+		return
+	}
+	s.router.Send(&route.Call{Group: groups[0], Op: route.Touch}, route.Options{}, func(a *route.Answer) {
+		if a.Err != nil && !a.Deleted {
+			s.due, s.unborn = true, true
+		}
+		s.touchEach(groups[1:], done)
 	})
 }

@@ -316,6 +316,22 @@ var stories = []story{
 		s.stranger().must(r, s.c, failOverWithin)
 	}, nil},
 
+	{"a birth is cut short, and then the disks are replaced one by one", strict, func(s *stage) {
+		s.g = s.addGroup("kv", call.Strict)
+		s.begin(s.c, s.put())
+		s.pass(s.upTo(40 * ms))
+		s.c.crash()
+		s.pass(time.Second)
+		s.c.start()
+		for _, m := range s.machines {
+			s.await(repairWithin, s.weakness)
+			s.pass(time.Second)
+			s.await(repairWithin, s.weakness)
+			m.replaceDisk(newDisk())
+			m.start()
+		}
+	}, []string{"repair overlooks unborn groups"}},
+
 	{"a group is deleted while a seat is down, and stays so", strict, func(s *stage) {
 		pick(s.rand, s.owner, s.a, s.b).crash()
 		s.demand("delete", func(at *node.Node, done func(*call.Error)) { at.Delete(s.g.Group, done) })
