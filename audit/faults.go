@@ -246,7 +246,7 @@ func (r *run) cutOff() error {
 		if v.writes {
 			first = v.write(v.group)
 		}
-		r.try(answers, v.insist(first, takeoverLimit).ok(), "the first call to %s at %s", v.group.name, site)
+		r.try(answers, v.insist(first, takeoverLimit).ok(), "the first call to %s at %s", v.name, site)
 		r.exists(v.group)
 	})
 	return r.during("partition", []string{site}, func() error {
