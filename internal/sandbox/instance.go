@@ -114,8 +114,7 @@ func (in *instance) refuel([]uint64) {
 type report struct {
 	function.Outcome
 	output string // what the guest logged
-	large  bool   // it needed more than a turn allows
-	gaveUp bool   // an inline attempt has no outcome
+	large  bool   // it needed more than a turn allows; an inline attempt then has no outcome
 }
 
 // execute runs the entry under the limits. It leaves the guest's memory as the guest did.
@@ -127,7 +126,7 @@ func (in *instance) execute(r run) report {
 	var err error
 	in.memory.Use(func() { err = in.entry.CallWithStack(in.ctx, nil) })
 
-	done := report{output: string(in.output), large: in.large, gaveUp: errors.Is(in.stopped, errNotInline)}
+	done := report{output: string(in.output), large: in.large}
 	switch {
 	case errors.Is(in.stopped, errNotInline):
 	case in.refusal != nil:

@@ -78,11 +78,8 @@ func (r *run) checkpoint(guestFuel int64) {
 		r.fail("the function ran out of fuel: a call may run about %d million instructions", maxFuel/1_000_000)
 	case r.elapsed > slowdown*maxRunTime:
 		r.fail("the function ran for more than %v", maxRunTime)
-	case r.spent > tryFuel:
+	case r.spent > tryFuel, r.inline && r.elapsed > tryTime: // a worker's wall time mustn't keep a method out of turns
 		r.outgrowTurn()
-	case r.inline && r.elapsed > tryTime:
-		// The machine may only be busy, so this says nothing of the method's next call.
-		r.stop(errNotInline)
 	}
 	if r.yield != nil && !r.yield() {
 		r.stop(call.Errorf(call.Overloaded, "the node is stopping"))

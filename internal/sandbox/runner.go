@@ -116,7 +116,7 @@ func (r *Runner) Try(inv *function.Invocation) (function.Outcome, bool) {
 	if took := clock() - began; done.large || took > tryTime {
 		m.slow[methodOf(inv)] = m.slow[methodOf(inv)].overran(start, took, done.large)
 	}
-	if done.gaveUp {
+	if done.large {
 		return function.Outcome{}, false
 	}
 	r.log(inv, done.output)
