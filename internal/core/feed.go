@@ -240,6 +240,9 @@ func (r *Replica) follow(k *link, a *ack) {
 		k.base, k.sentSeq, k.rewound = a.Base, 0, k.asked
 		if a.Verdict == holds {
 			k.sentSeq = a.Stamp.Seq
+			if r.lead.change != nil { // a learner has caught up only once it answers a later ask, and an idle group makes none
+				r.ReadAtLeisure(Linearizable, func(bool) { r.advanceChange() })
+			}
 		}
 	default:
 		return

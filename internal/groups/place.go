@@ -125,6 +125,7 @@ func (s *Server) move(g *group, c *route.Call) {
 	to := member.ID(c.Count)
 	switch {
 	case g.Reseating() || !g.Header.Config.Has(g.ID):
+		g.Read(core.Committed, func(bool) {}) // somebody waits now, so the change must not go on at leisure
 		s.hold(c, maxWait)
 		s.wait(g, c, call.Timeout, "its seats to change")
 	case to == s.Self:
