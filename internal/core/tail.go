@@ -11,8 +11,9 @@ import (
 
 // The tail is a replica's latest steps, in memory only. One who lacks a step that has left it gets a snapshot.
 const (
-	tailBytes = 4 << 20
-	tailAge   = 4 * time.Second // outlasts a site's renewal, so that a new owner can feed it
+	tailBytes    = 4 << 20
+	maxTailBytes = 16 << 20        // for a group whose snapshot would take far longer; it must fit a frame
+	tailAge      = 4 * time.Second // outlasts a site's renewal, so that a new owner can feed it
 )
 
 // step is the changes between two bases.
@@ -55,7 +56,9 @@ func (r *Replica) stepsBetween(from, to state.Stamp) ([]step, bool) {
 }
 
 // large reports whether a snapshot would take several round trips.
-func (r *Replica) large() bool { return r.Header.Bytes+100*r.Header.Requests.Count > pieceBytes }
+func (r *Replica) large() bool { return r.snapshotBytes() > pieceBytes }
+
+func (r *Replica) snapshotBytes() int64 { return r.Header.Bytes + 100*r.Header.Requests.Count }
 
 func (r *Replica) extendTail(s step) {
 	s.at, s.size = r.table.Now(), 128+state.Size(s.Changes)
@@ -85,9 +88,10 @@ func (r *Replica) ageTail() (more bool) {
 		}
 	}
 	n, size, now := 0, r.tailSize, r.table.Now()
+	limit := int(max(tailBytes, min(r.snapshotBytes()/4, r.table.budget/8, maxTailBytes)))
 	for ; n < len(r.tail) && r.tail[n].To.Seq <= committed; n++ {
 		s := &r.tail[n]
-		if size <= tailBytes && !r.table.OverBudget() && (s.To.Seq > everywhere || now-s.at < keep) {
+		if size <= limit && !r.table.OverBudget() && (s.To.Seq > everywhere || now-s.at < keep) {
 			more = s.To.Seq <= everywhere
 			break
 		}

@@ -20,6 +20,9 @@ const (
 	manyRecords = 50_000 // a group with more keeps them for the least time
 	MaxRecords  = 4_000_000
 	forgetBatch = 256
+	// A hot group forgets steadily, and a backlog at a bounded rate: seconds' worth at once would stall its owner and overrun its tail.
+	forgetAgain = 50
+	forgetPace  = 2
 )
 
 // longID is the length past which the rest of an ID is stored as a digest.
@@ -197,6 +200,8 @@ func (d *Draft) Forget(now int64) {
 		d.delete(string(id))
 	}
 	if r.Count -= int64(len(forgotten)); len(forgotten) == forgetBatch {
-		r.ForgetAt = r.Age
+		r.ForgetAt = r.Age + forgetPace
+	} else if r.Count > manyRecords {
+		r.ForgetAt = r.Age + forgetAgain
 	}
 }
