@@ -67,14 +67,16 @@ func advance(held, carried, got string) string {
 	if held == carried {
 		return got
 	}
+	h, badHeld := session.Parse(held)
+	c, badCarried := session.Parse(carried)
+	g, badGot := session.Parse(got)
+	if cmp.Or(badHeld, badCarried, badGot) == nil {
+		return new(session.Advance(h, c, g)).String()
+	}
+	// Tokens of a later format can't be merged here, but an entry takes them joined.
 	covered := strings.Split(carried, ",")
 	kept := slices.DeleteFunc(strings.Split(held, ","), func(t string) bool { return t == "" || t == got || slices.Contains(covered, t) })
-	set := strings.Join(append(kept, got), ",")
-	// Tokens of a later format can't be merged here, but an entry takes them joined.
-	if merged, err := session.Parse(set); err == nil {
-		return merged.String()
-	}
-	return set
+	return strings.Join(append(kept, got), ",")
 }
 
 // Session gives a group's token, to hand this player's causal past to another Client or to keep across a restart.

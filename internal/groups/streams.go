@@ -135,8 +135,8 @@ func (s *Server) meetsPast(g *group, c *route.Call) bool {
 	}
 	if now := s.Now(); now >= g.flushAt || !c.Held {
 		g.flushAt = now + 4*turn.Tick
-		for i := range lagging {
-			s.flush(g, &lagging[i], true)
+		if lagging != nil {
+			s.flush(g, lagging, true)
 		}
 		// If the client has seen a later state, this node is no longer the owner.
 		g.Read(core.Linearizable, func(bool) {})

@@ -90,8 +90,8 @@ func (r *Router) Send(c *Call, options Options, done func(*Answer)) {
 	now := r.Now()
 	e := &errand{router: r, call: *c, options: options, done: done, began: now, route: r.Route(c.Group)}
 	e.call.Entry, e.call.Number = r.Self, r.number
-	if options.Route.Known() && (!e.route.Known() || options.Route.Epoch > e.route.Epoch) {
-		e.route = options.Route
+	if hint := options.Route; hint.Known() && (!e.route.Known() || hint.Epoch > e.route.Epoch) && r.namesMembers(hint) {
+		e.route = hint
 	}
 	if !e.route.Known() && c.Group.System() {
 		e.route.Seats = r.Places.Guess(c.Group)
@@ -99,6 +99,12 @@ func (r *Router) Send(c *Call, options Options, done func(*Answer)) {
 	r.errands[r.number] = e
 	r.inOrder = append(r.inOrder, e)
 	e.attempt()
+}
+
+// namesMembers keeps out a client's route to nodes that don't exist, which the mesh would remember and probe for good.
+func (r *Router) namesMembers(route session.Route) bool {
+	stranger := func(node member.ID) bool { return r.Name(node) == "" }
+	return !slices.ContainsFunc(route.Seats, stranger) && (route.Owner == 0 || !stranger(route.Owner))
 }
 
 // InFlight counts the calls that await an answer.

@@ -6,6 +6,7 @@ package session
 import (
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -17,6 +18,9 @@ import (
 const (
 	version  = 1
 	maxBytes = 32 << 10
+	// A node does work for each seat and each position, so a token that a client made up can name only so many.
+	maxSeats   = 16
+	maxPending = 256
 )
 
 // Route is where a group was last known to be. It is only ever a hint.
@@ -52,7 +56,10 @@ func (t *Token) String() string {
 	return base64.RawURLEncoding.EncodeToString(wire.Append(append(make([]byte, 0, 64), version), t))
 }
 
-var errMalformed = errors.New("the session token is not one that Tagalong gave out")
+var (
+	errMalformed = errors.New("the session token is not one that Tagalong gave out")
+	errTooWide   = fmt.Errorf("the session tokens name pending writes at more than %d sites", maxPending)
+)
 
 // Parse reads a token, or several joined by commas.
 func Parse(text string) (merged Token, err error) {
@@ -68,7 +75,12 @@ func Parse(text string) (merged Token, err error) {
 		if err != nil || len(data) == 0 || data[0] != version || wire.Decode(data[1:], &t) != nil {
 			return Token{}, errMalformed
 		}
-		merged.merge(t)
+		if len(t.Route.Seats) > maxSeats || len(t.Past.Pending) > maxPending {
+			return Token{}, errMalformed
+		}
+		if merged.merge(t); len(merged.Past.Pending) > maxPending {
+			return Token{}, errTooWide
+		}
 	}
 	return merged, nil
 }
@@ -91,11 +103,13 @@ func (t *Token) merge(later Token) {
 	}
 }
 
-// Merge gives a token that covers two, for replies to calls that overlapped. A reply's token already covers the one that its call carried.
-func Merge(a, b string) string {
-	t, err := Parse(a + "," + b)
-	if err != nil || a == "" {
-		return b
-	}
-	return t.String()
+// Advance gives the token that a client should hold after a reply. The reply's token covers the one that its call carried,
+// but not what the client has got since from calls that ran beside it.
+func Advance(held, carried, got Token) Token {
+	held.Past.Pending = slices.DeleteFunc(slices.Clone(held.Past.Pending), func(p state.Position) bool {
+		covers := func(q state.Position) bool { return q.Stream == p.Stream && q.At >= p.At }
+		return carried.Past.Born == held.Past.Born && slices.ContainsFunc(carried.Past.Pending, covers)
+	})
+	held.merge(got)
+	return held
 }

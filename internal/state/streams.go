@@ -100,19 +100,24 @@ func (p *Past) Code(c *wire.Coder) {
 	wire.Slice(c, &p.Pending)
 }
 
-// Within reports whether a state, with a site's own writes up to shown, holds all of the past. If not, it names the streams that lag.
-func (p *Past) Within(header *Header, keys Keys, shown Position) (ok bool, lagging []Stream) {
+// Within reports whether a state, with a site's own writes up to shown, holds all of the past. If a stream lags, it gives that one,
+// and puts its position first: a call that waits asks again and again, and must cost one read each time whatever its token.
+func (p *Past) Within(header *Header, keys Keys, shown Position) (ok bool, lagging *Stream) {
 	if p.Born != header.Born {
 		return true, nil
 	}
-	for _, seen := range p.Pending {
+	if p.Seq > header.Stamp.Seq {
+		return false, nil
+	}
+	for i, seen := range p.Pending {
 		if seen.Stream == shown.Stream && seen.At <= shown.At {
 			continue
 		}
 		// A stream that is gone from a state of this Seq was sealed, and has nothing more to give.
 		if stream, open := StreamByID(keys, seen.Stream); open && stream.Position < seen.At {
-			lagging = append(lagging, stream)
+			p.Pending[0], p.Pending[i] = seen, p.Pending[0]
+			return false, &stream
 		}
 	}
-	return p.Seq <= header.Stamp.Seq && len(lagging) == 0, lagging
+	return true, nil
 }
