@@ -23,6 +23,9 @@ func (t *Timer) Code(c *wire.Coder) {
 	wire.Int(c, &t.Every)
 }
 
+// endOfTime is thousands of years off. A function may name any time, and sums of those up to this one can't overflow.
+const endOfTime = 1 << 48
+
 // TimerNamed finds a timer.
 func TimerNamed(keys Keys, name string) (t Timer, ok bool) {
 	ok = load(keys, timerKeys+name, &t)
@@ -30,6 +33,7 @@ func TimerNamed(keys Keys, name string) (t Timer, ok bool) {
 }
 
 func (d *Draft) setTimer(t Timer) {
+	t.At, t.Every = min(max(t.At, 0), endOfTime), min(t.Every, endOfTime)
 	old, existed := TimerNamed(d, t.Name)
 	d.store(timerKeys+t.Name, wire.Encode(&t))
 	if !existed || t.At < old.At {

@@ -61,7 +61,7 @@ func (h *Header) Settled() bool { return h.Exists() && h.Published == h.Config.N
 
 // WakeBy brings Wake forward to at, if it is later.
 func (h *Header) WakeBy(at int64) {
-	if at = max(at, 1); h.Wake == 0 || at < h.Wake {
+	if at = min(max(at, 1), endOfTime); h.Wake == 0 || at < h.Wake {
 		h.Wake = at
 	}
 }

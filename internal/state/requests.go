@@ -23,6 +23,7 @@ const (
 	// A hot group forgets steadily, and a backlog at a bounded rate: seconds' worth at once would stall its owner and overrun its tail.
 	forgetAgain = 50
 	forgetPace  = 2
+	maxPassed   = 8192 // young records that a batch looks past; more than a player may write in keepAtLeast
 )
 
 // longID is the length past which the rest of an ID is stored as a digest.
@@ -184,15 +185,22 @@ func (d *Draft) Forget(now int64) {
 		}
 	}
 	var forgotten []RequestID
+	passed := 0
 	r.ForgetAt = r.Age + keep/8
 	d.Scan(timedKeys+bigEndian(uint64(r.Oldest) << 16)[:6], EndOfKeys, func(key, value []byte) bool {
-		var record Record
-		wire.MustDecode(value, &record)
 		at, _ := RequestID(key).time()
-		if record.Age >= before && !mutant.On("forget a young record") || at >= now-keep && !mutant.On("forget an ID from the future") {
+		if at >= now-keep && !mutant.On("forget an ID from the future") {
 			return false
 		}
-		r.Oldest, r.Horizon = at, max(r.Horizon, at, 1)
+		// A young record with an old ID stays, but mustn't shield those behind it: a client chooses its IDs.
+		var record Record
+		if wire.MustDecode(value, &record); record.Age >= before && !mutant.On("forget a young record") {
+			passed++
+			return passed < maxPassed
+		}
+		if r.Horizon = max(r.Horizon, at, 1); passed == 0 {
+			r.Oldest = at
+		}
 		forgotten = append(forgotten, RequestID(key))
 		return len(forgotten) < forgetBatch
 	})
