@@ -1,8 +1,10 @@
 package store
 
 import (
+	"errors"
 	"io"
 	"os"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -46,7 +48,11 @@ const (
 	iocbFlagResFD = 1
 )
 
-// newAsyncIO gives nil if the kernel has no AIO to spare, or the file system no direct I/O.
+// asyncFileSystems don't wait for the disk within io_submit. Others may, and a wait there stops the node's turns.
+// An overlay passes the write to its upper layer, which is nearly always one of the first two.
+var asyncFileSystems = []int64{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.OVERLAYFS_SUPER_MAGIC, unix.TMPFS_MAGIC}
+
+// newAsyncIO gives nil if the kernel has no AIO to spare, or the file system no asynchronous direct I/O.
 func newAsyncIO(files [2]*logFile, wake func()) *asyncIO {
 	a := &asyncIO{}
 	if a.open(files, wake) != nil {
@@ -57,6 +63,10 @@ func newAsyncIO(files [2]*logFile, wake func()) *asyncIO {
 }
 
 func (a *asyncIO) open(files [2]*logFile, wake func()) (err error) {
+	var system unix.Statfs_t
+	if err := unix.Statfs(files[0].path, &system); err != nil || !slices.Contains(asyncFileSystems, system.Type) {
+		return errors.ErrUnsupported
+	}
 	for _, file := range files {
 		fd, err := unix.Open(file.path, unix.O_WRONLY|unix.O_DIRECT|unix.O_DSYNC|unix.O_CLOEXEC, 0)
 		if err != nil {

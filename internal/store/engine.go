@@ -41,6 +41,7 @@ type engine struct {
 // openEngine also gives the format that it found, or zero for a new store.
 func openEngine(opts Options, memory int64) (e *engine, version int, err error) {
 	e = &engine{files: newFiles(opts.FS), fail: opts.Fail, logger: opts.Log}
+	e.files.check = e.check
 	if version, err = readFormat(e.files, opts.Dir); err != nil {
 		return nil, 0, err
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"io"
 	"os"
+	"path/filepath"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,7 +14,8 @@ import (
 // because a new store may by then have taken the folder's place.
 type files struct {
 	vfs.FS
-	real bool
+	real  bool
+	check func(error) // stops the store, unless the error is nil
 
 	mu     sync.RWMutex
 	frozen bool
@@ -46,13 +48,39 @@ func (f *files) enter() (leave func()) {
 }
 
 func (f *files) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	defer f.enter()()
+	leave := f.enter()
 	file, err := f.FS.Create(name, category)
+	leave()
 	if err == nil && f.real {
 		_ = unix.Fchmod(int(file.Fd()), 0o600) // the folder is private in any case
 	}
-	return file, err
+	return f.guard(name, file, err)
 }
+
+// guard keeps from Pebble the failures of its own logs. It meets those with a panic that can't be recovered,
+// and a disk that fills is no reason for a node to end without saying why.
+func (f *files) guard(name string, file vfs.File, err error) (vfs.File, error) {
+	if filepath.Ext(name) != ".log" {
+		return file, err
+	}
+	f.check(err)
+	return guardedFile{file, f.check}, nil
+}
+
+type guardedFile struct {
+	vfs.File
+	check func(error)
+}
+
+func (g guardedFile) Write(data []byte) (int, error) {
+	n, err := g.File.Write(data)
+	g.check(err)
+	return n, nil
+}
+
+func (g guardedFile) Sync() error     { g.check(g.File.Sync()); return nil }
+func (g guardedFile) SyncData() error { g.check(g.File.SyncData()); return nil }
+func (g guardedFile) Close() error    { g.check(g.File.Close()); return nil }
 
 func (f *files) MkdirAll(dir string, _ os.FileMode) error { return f.FS.MkdirAll(dir, 0o700) }
 
@@ -67,8 +95,10 @@ func (f *files) Rename(from, to string) error {
 }
 
 func (f *files) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	defer f.enter()()
-	return f.FS.ReuseForWrite(from, to, category)
+	leave := f.enter()
+	file, err := f.FS.ReuseForWrite(from, to, category)
+	leave()
+	return f.guard(to, file, err)
 }
 
 // Lock does nothing: the node locks its whole folder, and a failed store could never let go.

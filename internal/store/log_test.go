@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -130,4 +133,34 @@ func FuzzChanges(f *testing.F) {
 			t.Errorf("a record set the key %q", key)
 		}
 	})
+}
+
+func TestADiskThatFillsAsPebbleChangesLogsStopsTheStore(t *testing.T) {
+	var full atomic.Bool
+	files := vfs.NewCrashableMem()
+	s := newRig(t, noReuse{errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if full.Load() && op.Kind == errorfs.OpCreate && filepath.Ext(op.Path) == ".log" {
+			return &fs.PathError{Op: "create", Path: op.Path, Err: syscall.ENOSPC}
+		}
+		return nil
+	}))}, "store")
+	full.Store(true)
+	if err := s.try(func() error { fill(s); return nil }); !errors.Is(err, syscall.ENOSPC) || errors.Is(err, ErrDamaged) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestADirectWriteThatIsRefusedIsMadePlainly(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "store")
+	s := newRig(t, nil, dir)
+	defer s.mustClose(t)
+	// No device takes a direct write of this length or at this place.
+	const text, offset = "odd", 1
+	s.log.writer.start(1, []byte(text), offset, true)
+	if _, err := s.log.writer.ended(true); err != nil {
+		t.Fatal(err)
+	}
+	if data, err := os.ReadFile(filepath.Join(dir, "LOG-1")); err != nil || string(data[offset:][:len(text)]) != text {
+		t.Fatalf("the write is not in the file: %v", err)
+	}
 }

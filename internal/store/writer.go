@@ -1,5 +1,10 @@
 package store
 
+import (
+	"errors"
+	"syscall"
+)
+
 // writer makes one write at a time durable, without holding up its caller.
 type writer struct {
 	files  [2]*logFile
@@ -7,6 +12,11 @@ type writer struct {
 	async  *asyncIO // nil where the system lacks it
 	queued bool     // the write in flight is async's
 	result chan error
+
+	// The write in flight.
+	file   int
+	data   []byte
+	offset int64
 }
 
 func newWriter(files [2]*logFile, real bool, wake func()) *writer {
@@ -19,23 +29,32 @@ func newWriter(files [2]*logFile, real bool, wake func()) *writer {
 
 // start keeps data until the write has ended. A write that lengthens its file can't be asynchronous.
 func (w *writer) start(file int, data []byte, offset int64, inPlace bool) {
-	if w.queued = inPlace && w.async != nil && w.async.submit(file, data, offset); w.queued {
-		return
+	w.file, w.data, w.offset = file, data, offset
+	if w.queued = inPlace && w.async != nil && w.async.submit(file, data, offset); !w.queued {
+		go w.writePlainly()
 	}
-	go func() {
-		_, err := w.files[file].WriteAt(data, offset)
-		if err == nil {
-			err = w.files[file].SyncData()
-		}
-		w.result <- err
-		w.wake()
-	}()
+}
+
+func (w *writer) writePlainly() {
+	_, err := w.files[w.file].WriteAt(w.data, w.offset)
+	if err == nil {
+		err = w.files[w.file].SyncData()
+	}
+	w.result <- err
+	w.wake()
 }
 
 // ended reports the outcome of the write in flight, once.
 func (w *writer) ended(wait bool) (bool, error) {
 	if w.queued {
-		return w.async.reap(wait)
+		ended, err := w.async.reap(wait)
+		if !errors.Is(err, syscall.EINVAL) {
+			return ended, err
+		}
+		// A file system that opens for direct I/O may still refuse it, as for a device with larger blocks. It says so only now.
+		w.close()
+		w.async = nil
+		w.start(w.file, w.data, w.offset, false)
 	}
 	if !wait && len(w.result) == 0 {
 		return false, nil
