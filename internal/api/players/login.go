@@ -9,8 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/netip"
-	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -19,7 +18,6 @@ import (
 	"github.com/MicahParks/keyfunc/v3"
 	"github.com/golang-jwt/jwt/v5"
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/time/rate"
 
 	"tagalong/internal/api/schema"
 	"tagalong/internal/call"
@@ -60,24 +58,6 @@ func NewLogin(settings schema.Players, devKey []byte, log *slog.Logger) *Login {
 
 // Close stops refreshing the keys.
 func (l *Login) Close() { l.stop() }
-
-func loadKeys(ctx context.Context, settings schema.Players, log *slog.Logger) (keyfunc.Keyfunc, error) {
-	switch {
-	case len(settings.JWKS) > 0:
-		return keyfunc.NewJWKSetJSON(settings.JWKS)
-	case settings.JWKSURL == "":
-		return nil, errors.New("no login service is set up (PUT /v1/players)")
-	}
-	return keyfunc.NewDefaultOverrideCtx(ctx, []string{settings.JWKSURL}, keyfunc.Override{
-		HTTPTimeout:       5 * time.Second,
-		RefreshInterval:   recheckIn,
-		RefreshUnknownKID: rate.NewLimiter(rate.Every(5*time.Second), 1),
-		RateLimitWaitMax:  5 * time.Second, // bounds the fetch too
-		RefreshErrorHandlerFunc: func(url string) func(context.Context, error) {
-			return func(_ context.Context, err error) { log.Warn("can't fetch the login keys", "url", url, "error", err) }
-		},
-	})
-}
 
 var errNoKeys = errors.New("this node has not been able to fetch the login service's keys")
 
@@ -165,30 +145,18 @@ func Check(ctx context.Context, s schema.Players) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var keys keyfunc.Keyfunc
-	var err error
-	if s.JWKSURL == "" {
-		keys, err = keyfunc.NewJWKSetJSON(s.JWKS)
-	} else {
-		keys, err = keyfunc.NewDefaultOverrideCtx(ctx, []string{s.JWKSURL}, keyfunc.Override{HTTPTimeout: 5 * time.Second, NoErrorReturnFirstHTTPReq: new(false)})
-	}
+	keys, err := loadKeys(ctx, s, nil)
 	if err != nil {
 		return fmt.Errorf("can't read the key set: %w", err)
 	}
-	if all, _ := keys.Storage().KeyReadAll(ctx); len(all) == 0 {
+	all, _ := keys.Storage().KeyReadAll(ctx)
+	switch {
+	case len(all) == 0:
 		return errors.New("the key set is empty")
+	case len(s.JWKS) > 0 && slices.ContainsFunc(all, isSecret):
+		return errors.New(`"jwks" holds a private or shared key, and every node would store it: give the public keys only`)
 	}
 	return nil
-}
-
-// private reports whether nobody on the way can change what a URL serves.
-func private(address string) bool {
-	u, err := url.Parse(address)
-	if err != nil {
-		return false
-	}
-	ip, _ := netip.ParseAddr(u.Hostname())
-	return u.Scheme == "https" || u.Scheme == "http" && (ip.IsLoopback() || u.Hostname() == "localhost")
 }
 
 // WithDefaults fills in the limits that are left out.
