@@ -100,7 +100,7 @@ func TestNamesAndLargeArguments(t *testing.T) {
 func TestOverTLS(t *testing.T) {
 	a := apitest.Start(t, "a").Nodes[0]
 	secure := httptest.NewUnstartedServer(a.API)
-	secure.Listener = api.Listener(secure.Listener)
+	secure.Listener = api.Listener(secure.Listener, 128)
 	secure.StartTLS()
 	defer secure.Close()
 	trust := secure.Client().Transport.(*http.Transport).TLSClientConfig

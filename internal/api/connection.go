@@ -3,26 +3,48 @@ package api
 import (
 	"bufio"
 	"crypto/tls"
+	"math"
 	"net"
 	"net/http"
 	"slices"
+	"sync"
+	"syscall"
 	"time"
 
 	"tagalong/internal/eager"
 )
 
-// Listener prepares TCP connections for a Server. TLS goes on top of it.
-func Listener(tcp net.Listener) net.Listener { return listener{tcp} }
+// Listener prepares TCP connections for the Server of a node with so much memory. TLS goes on top of it.
+//
+// net/http takes any number of connections, and each costs memory and a file descriptor before its token has been seen.
+// A store that can't open a file stops its node, so a connection past the limit is closed at once.
+func Listener(tcp net.Listener, memoryMiB int) net.Listener {
+	limit := int64(memoryMiB) << 20 / connectionShare
+	if files := new(syscall.Rlimit); syscall.Getrlimit(syscall.RLIMIT_NOFILE, files) == nil {
+		limit = min(limit, int64(min(files.Cur, math.MaxInt32))*3/4-storeFiles) // the last quarter is for peers
+	}
+	return &listener{Listener: tcp, open: budget{limit: max(limit, minConnections)}}
+}
 
-type listener struct{ net.Listener }
+const (
+	connectionShare = 64 << 10 // of the node's memory, for each connection; a little less than for each WebSocket
+	storeFiles      = 512
+	minConnections  = 128
+)
 
-func (l listener) Accept() (net.Conn, error) {
+type listener struct {
+	net.Listener
+	open budget
+}
+
+func (l *listener) Accept() (net.Conn, error) {
 	for {
 		accepted, err := l.Listener.Accept()
 		if err != nil {
 			return nil, err
 		}
-		if conn, err := eager.New(accepted.(*net.TCPConn), transferTime); err == nil {
+		if conn, err := eager.New(accepted.(*net.TCPConn), transferTime); err == nil && l.open.take(1) {
+			conn.OnClose = sync.OnceFunc(func() { l.open.give(1) })
 			return conn, nil
 		}
 		_ = accepted.Close()

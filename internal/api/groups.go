@@ -9,9 +9,6 @@ import (
 	"tagalong/internal/service"
 )
 
-// maxArchiveBytes has room for the largest group and its request records.
-const maxArchiveBytes = 256 << 20
-
 // onGroup checks the names of an endpoint under /v1/groups/{function}/{group}, and holds it to its timeout.
 func onGroup(serve func(*exchange, call.Group) *call.Error) func(*exchange) *call.Error {
 	return func(x *exchange) *call.Error {
@@ -76,7 +73,7 @@ func (s *Server) exportGroup(x *exchange, group call.Group) *call.Error {
 }
 
 func (s *Server) importGroup(x *exchange, group call.Group) *call.Error {
-	archive, err := x.body("archive", maxArchiveBytes)
+	archive, err := x.body("archive", call.MaxArchiveBytes)
 	if err != nil {
 		return err
 	}

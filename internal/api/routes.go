@@ -110,6 +110,9 @@ func (r *route) match(segments []string) (names []string, ok bool) {
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.ContentLength != 0 { // net/http waits for a body that the endpoint ignores, with no deadline of its own
+		_ = http.NewResponseController(w).SetReadDeadline(transferDeadline(0))
+	}
 	if r.Header.Get("Origin") == "" {
 		s.dispatch(w, r)
 	} else if c, err := s.catalog(catalogLasts); err != nil {

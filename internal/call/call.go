@@ -12,7 +12,8 @@ const (
 	MaxRequestIDBytes = 8 << 10
 	MaxArgumentBytes  = 1 << 20
 	MaxResultBytes    = 8 << 20
-	MaxGroupBytes     = 8 << 20 // keys, values, timers and unsent messages; not request records
+	MaxGroupBytes     = 8 << 20               // keys, values, timers and unsent messages; not request records
+	MaxArchiveBytes   = MaxGroupBytes * 3 / 2 // the largest group, and some megabytes of request records
 	DefaultTimeout    = 5 * time.Second
 	MaxTimeout        = time.Minute
 	DefaultBound      = 2 * time.Second

@@ -17,6 +17,9 @@ import (
 // Conn blocks like any net.Conn until Open. One goroutine at a time may read it.
 type Conn struct {
 	*net.TCPConn
+	// OnClose, if set before the Conn is used, is called by each Close.
+	OnClose func()
+
 	raw  syscall.RawConn
 	sink io.WriteCloser // the TCPConn, until Detach
 
@@ -85,7 +88,12 @@ func (s *Conn) Open(o Options) {
 func (s *Conn) Waiting() int64 { return s.waiting.Load() }
 
 // Close ends the connection, and any Read or write that waits.
-func (s *Conn) Close() error { return s.sink.Close() }
+func (s *Conn) Close() error {
+	if s.OnClose != nil {
+		defer s.OnClose()
+	}
+	return s.sink.Close()
+}
 
 // Abort is Close for those who have no use for its error.
 func (s *Conn) Abort() { _ = s.Close() }

@@ -99,8 +99,8 @@ func (n *Node) Export(group call.Group, done func([]byte, *call.Error)) {
 
 // Import implements service.Node.
 func (n *Node) Import(group call.Group, data []byte, done func(*call.Error)) {
-	if len(data) > state.MaxArchiveBytes {
-		done(call.Errorf(call.TooLarge, "the archive has %d bytes, and may have %d", len(data), state.MaxArchiveBytes))
+	if len(data) > call.MaxArchiveBytes {
+		done(call.Errorf(call.TooLarge, "the archive has %d bytes, and may have %d", len(data), call.MaxArchiveBytes))
 		return
 	}
 	archive, err := state.ParseArchive(data)

@@ -28,7 +28,7 @@ func listen(cfg *Config) (p ports, err error) {
 	if p.clients, err = listenFor("clients", cfg.ClientListen); err != nil {
 		return p, err
 	}
-	p.clients = api.Listener(p.clients)
+	p.clients = api.Listener(p.clients, cfg.Self.MemoryMiB)
 	scheme := "http://"
 	if cfg.ClientCertFile != "" {
 		certificate, err := tls.LoadX509KeyPair(cfg.ClientCertFile, cfg.ClientKeyFile)

@@ -13,9 +13,6 @@ import (
 
 const archiveMagic = "tagalong group 1\n"
 
-// MaxArchiveBytes has room for the largest group, and for some megabytes of request records besides.
-const MaxArchiveBytes = call.MaxGroupBytes * 3 / 2
-
 // Archive is a group's values, timers, mail and request records, without what ties it to a cluster.
 type Archive struct {
 	Level   call.Level
@@ -40,7 +37,7 @@ func Export(header *Header, keys Keys) []byte {
 		return true
 	})
 	const framing = 16 // at most, for each key
-	room := MaxArchiveBytes - len(archiveMagic) - len(wire.Encode(&a)) - 2*framing
+	room := call.MaxArchiveBytes - len(archiveMagic) - len(wire.Encode(&a)) - 2*framing
 	keys.Scan(namedKeys, EndOfKeys, func(key, value []byte) bool {
 		if room -= framing + len(key) + len(value); room < 0 {
 			a.Horizon = max(a.Horizon, header.Requests.Newest)

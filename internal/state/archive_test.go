@@ -23,7 +23,7 @@ func TestNoRequestRunsAgainAfterAnImport(t *testing.T) {
 	}
 	data := Export(&source.Header, source)
 	archive, err := ParseArchive(data)
-	if err != nil || len(data) > MaxArchiveBytes {
+	if err != nil || len(data) > call.MaxArchiveBytes {
 		t.Fatalf("an archive of %d bytes: %v", len(data), err)
 	}
 	target := NewDraft(Header{Level: call.Strict}, stored{})

@@ -64,7 +64,7 @@ func Start(t testing.TB, names ...string) *Cluster {
 		n.URL = "http://" + n.HTTP.Listener.Addr().String()
 		self := member.Profile{Name: name, Kind: member.Edge, Domain: "hub-" + name, Lat: float64(i), MemoryMiB: 128, URL: n.URL}
 		n.API = api.New(api.Config{Self: self, Host: n, Log: slog.New(slog.DiscardHandler), Version: "test"})
-		n.HTTP.Config.Handler, n.HTTP.Listener = n.API, api.Listener(n.HTTP.Listener)
+		n.HTTP.Config.Handler, n.HTTP.Listener = n.API, api.Listener(n.HTTP.Listener, self.MemoryMiB)
 		c.Nodes, c.members = append(c.Nodes, n), append(c.members, member.Member{Profile: self, Standing: member.Active})
 	}
 	for _, n := range c.Nodes {
