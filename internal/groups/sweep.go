@@ -17,9 +17,9 @@ import (
 const (
 	seatsPerSlice   = 1024
 	startsPerSlice  = 32
-	takeoversAtOnce = 192
+	takeoversAtOnce = 32   // more would delay calls, here and on every other seat's node
 	busiestSeats    = 4096 // are looked at before the scan
-	catchUpsPerTick = 128
+	catchUpsPerTick = 64
 	auditsAtOnce    = 16
 )
 
