@@ -8,9 +8,10 @@ import (
 	"tagalong/internal/member"
 )
 
-// clock corrects a wrong wall clock by the median of its peers'. Timers and the forgetting of request IDs use it; safety doesn't.
+// clock corrects a wrong wall clock by the median of the regionals'. Timers, expiry and the forgetting of request IDs use it; safety doesn't.
+// Edges have no vote: neighbours tend to be wrong together.
 type clock struct {
-	readings []reading // the latest from each of a few peers
+	readings []reading // the latest from each of a few regionals
 	// The median of those and this node's own is its own, if that lies between these, and otherwise the nearer of them.
 	earliest, latest int64
 }
@@ -34,6 +35,9 @@ func (m *Mesh) compareClocks(id member.ID, theirs time.Time) {
 	}
 	slices.Sort(zeros)
 	m.earliest, m.latest = zeros[len(zeros)/2-1], zeros[(len(zeros)+1)/2]
+	if !m.Regional && len(m.readings) >= 3 {
+		m.earliest, m.latest = zeros[(len(zeros)-1)/2], zeros[len(zeros)/2]
+	}
 }
 
 // Time is the wall clock, corrected. The median is taken afresh, so that a step of this node's clock never shows.

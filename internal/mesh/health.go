@@ -53,7 +53,7 @@ func (p *ping) Code(c *wire.Coder) { wire.Int(c, &p.sent) }
 
 type pong struct {
 	sent time.Duration
-	wall int64
+	wall int64 // zero from an edge
 }
 
 func (*pong) Kind() wire.Kind { return wire.Pong }
@@ -72,7 +72,11 @@ func (m *Mesh) startHealth() {
 	m.backAt = m.Now() - settling
 	Handle(m, func(from Sender, p *ping) {
 		if m.Stalled() < diskStall {
-			m.Send(from.ID, &pong{p.sent, m.Clock.Wall().UnixMilli()})
+			reply := &pong{sent: p.sent}
+			if m.Regional {
+				reply.wall = m.Clock.Wall().UnixMilli()
+			}
+			m.Send(from.ID, reply)
 		}
 	})
 	Handle(m, m.onPong)
@@ -199,7 +203,9 @@ func (m *Mesh) onPong(from Sender, reply *pong) {
 	if took := now - reply.sent; took >= 0 && took < lateLimit && reply.sent >= max(m.backAt, p.changedAt) && !p.down {
 		m.noteLateness(p.id, took-m.RoundTrip(p.id))
 		m.Geography.Observe(p.id, took)
-		m.compareClocks(p.id, time.UnixMilli(reply.wall).Add(took/2))
+		if reply.wall != 0 {
+			m.compareClocks(p.id, time.UnixMilli(reply.wall).Add(took/2))
+		}
 	}
 	p.probed = false
 	if p.down {

@@ -33,6 +33,7 @@ type Mesh struct {
 	*turn.Turns
 	Self        member.ID
 	Incarnation uint32 // zero until the node has joined
+	Regional    bool
 	Geography   Geography
 
 	// Every frame tells its receiver these.
