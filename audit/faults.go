@@ -25,6 +25,7 @@ var episodes = map[string]func(*run) error{
 		return r.loseDomain(pick(r.random, []string{"kill", "pause", "partition"}), 37*time.Second)
 	},
 	"oneway":  (*run).oneWay,
+	"rolling": (*run).roll,
 	"split":   (*run).split,
 	"cutoff":  (*run).cutOff,
 	"storm":   (*run).storm,
@@ -156,6 +157,24 @@ func (r *run) loseDomain(kind string, atLeast time.Duration) error {
 		time.Sleep(atLeast)
 		return r.linger(5 * time.Second)()
 	})
+}
+
+// roll restarts the voters of an idle group and then the regionals, each as soon as the one before is ready.
+func (r *run) roll() error {
+	l, _ := r.cluster.inspect(pick(r.random, r.everyone), pick(r.random, r.idle).name)
+	for _, name := range append(l.Replicas, r.cluster.names(func(n node) bool { return n.Kind == "regional" })...) {
+		if err := r.settle(); err != nil {
+			return err
+		}
+		err := r.during("kill", []string{name}, func() error {
+			r.mustWork(majorityWorks, r.idle, r.except([]string{name}), "in a rolling restart, without "+name)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // mustWork has a new client write to each group, and read it, at one of the entries.
