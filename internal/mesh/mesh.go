@@ -45,16 +45,17 @@ type Mesh struct {
 	OnOldDisk func(reason string)
 	Verdicts  uint64
 
-	firstMark turn.Mark
-	peers     map[member.ID]*peer
-	known     []*peer // in a fixed order, for replayable runs
-	queued    []*peer
-	awaited   []*peer // asked to vouch
-	handlers  [wire.Kinds]func(Sender, []byte) ([]byte, error)
-	frame     []byte
-	coder     wire.Coder
-	tracing   bool
-	witnessed turn.Mark
+	firstMark    turn.Mark
+	peers        map[member.ID]*peer
+	known        []*peer // in a fixed order, for replayable runs
+	queued       []*peer
+	awaited      []*peer // asked to vouch
+	introducedAt time.Duration
+	handlers     [wire.Kinds]func(Sender, []byte) ([]byte, error)
+	frame        []byte
+	coder        wire.Coder
+	tracing      bool
+	witnessed    turn.Mark
 	health
 	clock
 }

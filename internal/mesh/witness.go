@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"tagalong/internal/keyspace"
@@ -16,6 +17,9 @@ import (
 // to a peer before it says anything guarded to it, and gives up its disk if the peer saw more than the disk holds.
 
 const introduceEvery = 100 * time.Millisecond
+
+// introduceWithin is how long after its start a node holds back its readiness for a peer's word. That peer may be down.
+const introduceWithin = 2 * time.Second
 
 // testimony is what a node has stored about a peer's disk.
 type testimony struct {
@@ -64,6 +68,7 @@ func (m *Mesh) startWitness() {
 	})
 	Handle(m, func(from Sender, _ *introduce) { m.testify(from) })
 	Handle(m, m.onVouch)
+	m.introducedAt = m.Now() + introduceWithin
 	// Ask now all whose word may be needed: by the time that it is, they may be out of reach.
 	m.Await(m.firstMark, func() {
 		for _, p := range m.known {
@@ -72,6 +77,19 @@ func (m *Mesh) startWitness() {
 			}
 		}
 	})
+}
+
+// Introduced reports whether the peers of earlier runs have vouched for this one, or have had their time.
+// Until then, stopping the next node of a rolling restart would leave the groups that the two share without either vote.
+func (m *Mesh) Introduced() bool {
+	if m.Fresh || m.Now() >= m.introducedAt {
+		return true
+	}
+	if slices.ContainsFunc(m.known, func(p *peer) bool { return p.met && !p.vouched && p.id != m.Self }) {
+		return false
+	}
+	m.introducedAt = 0 // a peer that is met later takes nothing back
+	return true
 }
 
 // Meet remembers, for later runs, that a peer votes in a group with this node.

@@ -32,7 +32,7 @@ func (n *Node) Status() service.Status {
 	counters.Evictions, counters.BytesCopied = n.table.Evictions, n.table.BytesCopied
 	counters.Syncs, counters.Verdicts = n.mesh.Syncs, n.mesh.Verdicts
 	return service.Status{
-		Name: n.config.Self.Name, Ready: n.catalog.Ready() && n.mesh.Started() && !n.condemned && !n.membersChanged, Isolated: n.mesh.Isolated(),
+		Name: n.config.Self.Name, Ready: n.catalog.Ready() && n.mesh.Started() && n.mesh.Introduced() && !n.condemned && !n.membersChanged, Isolated: n.mesh.Isolated(),
 		Down: slices.DeleteFunc(n.mesh.Down(), n.removed), Awaiting: slices.DeleteFunc(n.mesh.Awaited(), n.removed),
 		Seats: n.table.Store.Seats, Owned: n.table.Store.Owned, Resident: int64(n.table.Residents()), Copies: int64(n.copies.Count()),
 		UnderStrength: n.groups.UnderStrength(), InFlight: int64(n.router.InFlight()),

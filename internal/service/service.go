@@ -86,7 +86,7 @@ type Move struct {
 // Status is one node's state of health.
 type Status struct {
 	Name          string   `json:"name"`
-	Ready         bool     `json:"ready"` // joined, with the catalog known and its functions loaded
+	Ready         bool     `json:"ready"` // joined, vouched for by the peers that answer, and with its functions loaded
 	Isolated      bool     `json:"isolated"`
 	Down          []string `json:"down"`     // peers that it can't reach
 	Awaiting      []string `json:"awaiting"` // peers whose word on its disk it still needs

@@ -398,6 +398,14 @@ var stories = []story{
 		}
 	}, nil},
 
+	{"a voter stops as soon as another is ready after a restart", strict, func(s *stage) {
+		s.after(300*ms, s.hold(s.owner, s.a))
+		s.restart(s.a)
+		s.within(3*time.Second, func() bool { return ask(s.a.process, (*node.Node).Status).Ready })
+		s.isolate(s.owner)
+		s.stranger().must(s.put(), s.a, failOverWithin)
+	}, nil},
+
 	{"a buddy misses a write, and gets the next", causal, func(s *stage) {
 		s.useCopy(s.c)
 		s.drop(s.c, anyone, wire.Call)
