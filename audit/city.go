@@ -9,12 +9,15 @@ import (
 type city struct {
 	metros, regionals, edges int
 	edgeToRegional, perKm    float64 // with neither, there are no delays at all
+	lastMiB                  int     // the last edge's memory, if not the default
 }
 
 var cities = map[string]city{
-	"minimal": {metros: 1, regionals: 3, edges: 2, edgeToRegional: 10, perKm: 0.25},
-	"far":     {metros: 3, regionals: 1, edges: 6, edgeToRegional: 20, perKm: 0.5},
-	"instant": {metros: 1, regionals: 3, edges: 6},
+	"minimal":   {metros: 1, regionals: 3, edges: 2, edgeToRegional: 10, perKm: 0.25},
+	"far":       {metros: 3, regionals: 1, edges: 6, edgeToRegional: 20, perKm: 0.5},
+	"memory128": {metros: 1, regionals: 3, edges: 2, edgeToRegional: 10, perKm: 0.25, lastMiB: 128},
+	"memory256": {metros: 1, regionals: 3, edges: 2, edgeToRegional: 10, perKm: 0.25, lastMiB: 256},
+	"instant":   {metros: 1, regionals: 3, edges: 6},
 }
 
 func (c city) toml() string {
@@ -34,6 +37,9 @@ func (c city) toml() string {
 		for i := range c.edges {
 			row(fmt.Sprint("e", i+1), "edge", fmt.Sprint("hub", i/2+1), i)
 		}
+	}
+	if c.lastMiB > 0 {
+		fmt.Fprintln(&b, "memory_mib =", c.lastMiB)
 	}
 	return b.String()
 }

@@ -29,7 +29,7 @@ func checkInterface(c *cluster) findings {
 	e := &examiner{cluster: c, found: findings{}}
 	for _, part := range []func(){
 		e.samples, e.groups, e.names, e.tokens, e.badInput, e.requestIDs, e.moves, e.limits,
-		e.help, e.rosterFile, e.groupCommands, e.faultCommands, e.noQuorum, e.deploy, e.replay, e.cityFiles, e.memory,
+		e.help, e.rosterFile, e.groupCommands, e.faultCommands, e.noQuorum, e.deploy, e.replay, e.cityFiles,
 	} {
 		part()
 	}
@@ -50,7 +50,7 @@ func rule() string {
 	var last string
 	for depth := 2; ; depth++ {
 		pc, file, line, ok := runtime.Caller(depth)
-		if !ok || !strings.Contains(runtime.FuncForPC(pc).Name(), "examiner") {
+		if !ok || !strings.Contains(runtime.FuncForPC(pc).Name(), "examiner") && last != "" {
 			return last
 		}
 		last = fmt.Sprint(file[strings.LastIndex(file, "/")+1:], ":", line)

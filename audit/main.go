@@ -21,7 +21,7 @@ import (
 var (
 	seconds = flag.Int("seconds", 200, "how long faults go on")
 	seed    = flag.Uint64("seed", 1, "chooses the faults and the calls")
-	parts   = flag.String("parts", "interface,default,minimal,far,instant", "what to run, side by side: the interface, and cities")
+	parts   = flag.String("parts", "interface,memory128,memory256,default,minimal,far,instant", "what to run, side by side: the interface, and cities")
 	only    = flag.String("faults", "", "the kinds of fault to draw from, joined by commas (default: all)")
 	binary  = flag.String("binary", "", "the tagalong binary (default: build ./cmd/tagalong)")
 )
@@ -69,6 +69,8 @@ func auditPart(name, dir string) error {
 	var found findings
 	if name == "interface" {
 		found = checkInterface(c)
+	} else if budget := cities[name].lastMiB; budget > 0 {
+		found = checkMemory(c, budget)
 	} else {
 		r := newRun(name, c)
 		err = r.play(time.Duration(*seconds) * time.Second)
