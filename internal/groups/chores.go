@@ -114,7 +114,7 @@ func (s *Server) tend(g *group) {
 		s.publish(g, nil)
 	}
 	now := s.Time().UnixMilli()
-	if g.Header.Wake == 0 || g.Header.Due(now) > now || g.running || g.Header.Deleted || g.Congested() {
+	if g.Header.Wake == 0 || g.Header.Due(now) > now || g.running || g.Header.Deleted || g.Congested() || !s.TimeKnown() {
 		return
 	}
 	d := g.Draft()

@@ -292,7 +292,9 @@ func (s *Server) Tick() {
 		}
 		return g.attended
 	})
-	s.table.Wake(wakesPerTick, s.wake)
+	if s.TimeKnown() {
+		s.table.Wake(wakesPerTick, s.wake)
+	}
 	s.tickSweeper()
 	s.tickPlacement()
 	if s.rootIsShort() {

@@ -19,6 +19,7 @@ const (
 	Catalog   Space = 'k' // name
 	Census    Space = 'n'
 	Release   Space = 'q' // peer, group
+	Clock     Space = 'o'
 	Run       Space = 'r' // run
 	Tombstone Space = 't' // group
 	Witness   Space = 'v' // peer

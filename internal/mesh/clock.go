@@ -1,11 +1,14 @@
 package mesh
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 	"time"
 
+	"tagalong/internal/keyspace"
 	"tagalong/internal/member"
+	"tagalong/internal/turn"
 )
 
 // clock corrects a wrong wall clock by the median of the regionals'. Timers, expiry and the forgetting of request IDs use it; safety doesn't.
@@ -14,6 +17,8 @@ type clock struct {
 	readings []reading // the latest from each of a few regionals
 	// The median of those and this node's own is its own, if that lies between these, and otherwise the nearer of them.
 	earliest, latest int64
+	// stored is the last correction, kept on disk for a restart to go by until enough regionals have answered.
+	stored time.Duration
 }
 
 type reading struct {
@@ -23,6 +28,7 @@ type reading struct {
 
 const (
 	clockPeers     = 8
+	clockPatience  = 2 * time.Second
 	clockTolerance = time.Second
 )
 
@@ -35,20 +41,45 @@ func (m *Mesh) compareClocks(id member.ID, theirs time.Time) {
 	}
 	slices.Sort(zeros)
 	m.earliest, m.latest = zeros[len(zeros)/2-1], zeros[(len(zeros)+1)/2]
-	if !m.Regional && len(m.readings) >= 3 {
+	if !m.Regional && m.outvotes() {
 		m.earliest, m.latest = zeros[(len(zeros)-1)/2], zeros[len(zeros)/2]
+	}
+}
+
+// outvotes reports whether the readings are enough to overrule one wrong clock.
+func (m *Mesh) outvotes() bool { return len(m.readings) >= 3 || m.Regional && len(m.readings) == 2 }
+
+// TimeKnown is false just after a start, while Time may still be wrong. Nothing should fall due meanwhile.
+func (m *Mesh) TimeKnown() bool { return m.outvotes() || m.ticks > uint64(clockPatience/turn.Tick) }
+
+func (m *Mesh) openClock() {
+	if value, ok := m.Disk.Get(keyspace.Clock.Start()); ok {
+		n, _ := binary.Varint(value)
+		m.stored = time.Duration(n)
+	}
+}
+
+func (m *Mesh) tickClock() {
+	if offset := m.offset(m.Clock.Wall()); (offset-m.stored).Abs() >= clockTolerance/2 && m.outvotes() {
+		m.stored = offset
+		m.Disk.Set(keyspace.Clock.Start(), binary.AppendVarint(nil, int64(offset)))
+		m.DirtyAtLeisure()
 	}
 }
 
 // Time is the wall clock, corrected. The median is taken afresh, so that a step of this node's clock never shows.
 func (m *Mesh) Time() time.Time {
 	wall := m.Clock.Wall()
-	if len(m.readings) == 0 {
-		return wall
+	return wall.Add(m.offset(wall))
+}
+
+func (m *Mesh) offset(wall time.Time) time.Duration {
+	if len(m.readings) == 0 || m.stored != 0 && !m.outvotes() {
+		return m.stored
 	}
 	zero := wall.UnixNano() - int64(m.Now())
 	if offset := time.Duration(min(max(zero, m.earliest), m.latest) - zero); offset.Abs() >= clockTolerance {
-		return wall.Add(offset)
+		return offset
 	}
-	return wall
+	return 0
 }

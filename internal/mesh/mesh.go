@@ -109,6 +109,7 @@ func New(t *turn.Turns, name string) *Mesh {
 	m.peer(m.Self).name = name
 	m.tracing = t.Log.Enabled(context.Background(), LevelTrace)
 	m.startHealth()
+	m.openClock()
 	m.startWitness()
 	return m
 }
@@ -306,6 +307,7 @@ func (m *Mesh) dispatch(from Sender, messages []byte) {
 // Tick does the mesh's timed work, and makes lazy messages due.
 func (m *Mesh) Tick() {
 	m.tickHealth()
+	m.tickClock()
 	m.tickWitness()
 	if m.ticks%uint64(turn.Leisure/turn.Tick) == 0 {
 		m.EndLeisure()

@@ -151,6 +151,9 @@ func (n *Node) tick(now time.Duration) {
 		overworked := n.invoker.Runs-n.runsThen > n.config.runs() || n.table.Store.Seats > n.config.seats()
 		n.mesh.Pressed, n.runsThen = overworked && n.config.Self.Kind == member.Edge, n.invoker.Runs
 	}
+	if !n.mesh.TimeKnown() {
+		n.askTheTime()
+	}
 	n.table.Tick()
 	n.catalog.Tick()
 	n.router.Tick()
@@ -158,6 +161,14 @@ func (n *Node) tick(now time.Duration) {
 	n.copies.Tick()
 	n.tickQueries(now)
 	n.mesh.Tick()
+}
+
+func (n *Node) askTheTime() {
+	for _, id := range n.planner.Neighbours() {
+		if n.catalog.Member(id).Kind == member.Regional {
+			n.mesh.Probe(id)
+		}
+	}
 }
 
 func (n *Node) onVerdict(peer member.ID, up bool) {
