@@ -1,0 +1,72 @@
+# The simulator, and what it found
+
+## The problem
+The node is deterministic, so any schedule can be replayed. The question was whether the schedules are hard enough, and whether a
+pass means anything. Mutants answer it: each removes one safety rule, and something must fail.
+
+## Three ways to judge a run
+| judge | mutants alive | cost |
+| --- | --- | --- |
+| Random faults, and the checker on the clients' history | 27 of 78, after 1,000 seeds each | 48 ms of CPU a seed |
+| Plus faults aimed at kinds of message, forced takeovers and seats, a look at the disks on every reply, and stories | 4 of 78, after 2,000 seeds or 12 takes | 65 ms |
+| Plus four more or mended stories | none | the same |
+
+The first version played 12,000 seeds with one failure, and I took the node to be nearly right. It was the simulator that was weak:
+"acknowledge before the sync" lasted 830 seeds, because a missing sync shows in a history only if a crash falls within a millisecond of
+it and a second fault then exposes the loss. Looking at the disks when a reply leaves needs neither, and catches that mutant at its first write.
+The price is that the look knows a little of the disk's layout, and it raised three false alarms in a million seeds before it was right.
+
+Healing everything and then demanding progress also hid a whole kind of bug. Half of all seeds now keep one node failing and demand
+service from the rest; 36 of the next 3,000 seeds failed.
+
+One mutant was dropped. "A handoff goes to any run of its target" changes nothing here: an owner syncs before it sends, so a run that
+forgot the ballot had never used it. I argued that and did not prove it, and the rule stays in the code.
+
+A mutant counts as caught when any demand fails, and the same seed passes without it. For about a third the first failure is a stuck group
+or a needless seat rather than a wrong answer.
+
+## Bugs in the node
+Seeds belong to the commit of their day, so none is given. Two broke a promise; both are in causal groups.
+
+| kind | bug |
+| --- | --- |
+| **lost write** | A removed site that was still running got a buddy's word after that buddy had let the owner seal its stream. Five seeds in the first million |
+| **wrong order** | A deposed owner's stream number was given out again, and its late message ended the new stream. One seed in the first million |
+| wrong refusal | An entry with a slow clock minted a request ID below the horizon |
+| crash | A negative shift on the second attempt at a group whose owner is down (131 of the first 300 seeds) |
+| crash | A renewal closed a site under the call that was being queued |
+| crash | A new site was ticked in place of a busy one that had closed |
+| group lost | The root rested on one disk for up to 2 s while shards were born and status showed full strength |
+| group lost | An enlisting overtook the first update, so a birth seat never came to be; one wipe then ended the group |
+| group lost | A birth that no call followed was on no disk, so repair never saw it |
+| false health | A group born after the repair pass, or whose owner kept changing, was counted by nobody (two bugs) |
+| false health | An old disk was ready before it had asked anyone, and never asked the partners that it had forgotten |
+| false alarm | A lost introduction left a peer awaited for a minute; a new disk that restarted before joining condemned itself (two bugs) |
+| stuck | Followers asked each other to vouch only when next needed, so an old restart plus one outage stopped the group |
+| stuck | Candidates outbid each other for ever: one behind against one ahead, and two equals (two bugs) |
+| stuck | Calls kept going to a seat that could never win: one that was behind, one with no quorum, one among deleted seats (three bugs) |
+| stuck | Two hints with one ballot and different owners sent calls round in a circle |
+| stuck | A takeover in a joint config handed the group straight back to the owner that had no quorum |
+| stuck | A root with one seat never fed its learners |
+| stuck | A removed node took a seat, and could never give it away |
+| stuck | A wall clock that stepped ahead and back put off letters and timers for as long as the step |
+| stuck | An owner evicted between a failed wait and its callback ran the call again for ever |
+| slow | A call outlived its timeout while the catalog was read; so did a causal read on a stalled disk (two bugs) |
+| slow | A route whose nodes were all down was looked up only after two timeouts; two forced moves chased each other (two bugs) |
+| leak | A release was sent once, so a node that was out kept its seat for good; a removed seat enlisted in vain was never audited (two bugs) |
+
+None was in the safety rules of the ordered core. Nearly all were in what surrounds it: who stands, who is asked, and what is retried.
+
+Real processes found one that the simulator could not: a large snapshot to a copy began again every tick. It broke no promise,
+since the owner answered instead. Runs now demand that a site comes to answer by itself, and that story fails without the fix.
+
+## Sweeps
+| commit | seeds | simulated hours | failures |
+| --- | --- | --- | --- |
+| c4ccf75 | 1,000,008 | 2,884 | 165: six broke a promise, 33 were wrong refusals, six were faults of the simulator's own, and the rest were stuck or slow |
+SWEEPS
+Simulated hours leave out the stretches that a run skips at once.
+
+## What is left
+- If the disk that owes a release is lost, the needless seat stays. The demand for tidy disks is off in runs that lose one.
+- The simulator runs no sandbox, adapter or real store, models no CPU time, and so says nothing about overload.
