@@ -89,7 +89,8 @@ func exportable(key string, value []byte) bool {
 
 // Import replaces the draft's values, timers and mail with an archive's, and adds its request records.
 func (d *Draft) Import(a *Archive, now int64) {
-	d.Header.Requests.Horizon = max(d.Header.Requests.Horizon, a.Horizon)
+	r := &d.Header.Requests
+	r.Horizon, r.MintedHorizon = max(r.Horizon, a.Horizon), max(r.MintedHorizon, a.Horizon)
 	var old []string
 	d.Scan("", endOfExport, func(key, _ []byte) bool {
 		// Letter counts never go back, or other groups would take new letters for repeats.

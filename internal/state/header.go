@@ -41,7 +41,10 @@ func (h *Header) Code(c *wire.Coder) {
 	wire.Each(c, &h.Former, wire.Fixed32)
 	wire.Fixed64(c, &h.Born)
 	wire.Uint(c, &h.Level)
-	wire.Flags(c, &h.Deleted, &h.Busy)
+	minted := h.Requests.MintedHorizon != 0
+	if wire.Flags(c, &h.Deleted, &h.Busy, &minted); minted {
+		wire.Int(c, &h.Requests.MintedHorizon)
+	}
 	wire.Uint(c, &h.Epoch)
 	wire.Uint(c, &h.Version)
 	wire.Uint(c, &h.Moves)

@@ -77,6 +77,7 @@ type Requests struct {
 	Age            int64
 	Oldest, Newest int64 // bounds on the times of recorded IDs
 	Horizon        int64 // an unknown ID of this time or earlier may have been forgotten
+	MintedHorizon  int64 // the same for minted IDs, so that a node's wrong clock can't expire its clients' IDs. Header codes it
 	ForgetAt       int64 // the Age before which nothing can be forgotten
 }
 
@@ -85,6 +86,13 @@ func (r *Requests) Code(c *wire.Coder) {
 	for _, field := range []*int64{&r.Count, &r.Age, &r.Oldest, &r.Newest, &r.Horizon, &r.ForgetAt} {
 		wire.Int(c, field)
 	}
+}
+
+func (r *Requests) horizonOf(id RequestID) *int64 {
+	if id.Minted() {
+		return &r.MintedHorizon
+	}
+	return &r.Horizon
 }
 
 // Record is what a write answered, kept so that a repeat gets the same.
@@ -144,7 +152,8 @@ func (r *Requests) Admit(keys Keys, id RequestID, digest uint64, player string) 
 		}
 		return record, nil
 	}
-	if at, timed := id.time(); timed && r.Horizon > 0 && at <= mutant.Zero("forgotten ID runs again", r.Horizon) {
+	horizon := mutant.Zero("forgotten ID runs again", *r.horizonOf(id))
+	if at, timed := id.time(); timed && horizon > 0 && at <= horizon {
 		return nil, call.Errorf(call.RequestExpired, "this request ID is older than the group remembers; it may or may not have been applied before")
 	}
 	if r.Count >= MaxRecords {
@@ -198,7 +207,8 @@ func (d *Draft) Forget(now int64) {
 			passed++
 			return passed < maxPassed
 		}
-		if r.Horizon = max(r.Horizon, at, 1); passed == 0 {
+		horizon := r.horizonOf(RequestID(key))
+		if *horizon = max(*horizon, at, 1); passed == 0 {
 			r.Oldest = at
 		}
 		forgotten = append(forgotten, RequestID(key))
