@@ -191,6 +191,10 @@ func (t *Table) onAck(from mesh.Sender, a *ack) {
 	}
 	if a.Verdict == outranked {
 		r.Hear(a.Promised)
+		// An owner that it can't reach has reached this seat. Taking the group straight back would leave neither the time to commit.
+		if !t.Up(a.Promised.Owner) {
+			r.deferTo(from.ID)
+		}
 		if !l.parting {
 			r.stepDown()
 		}

@@ -149,7 +149,8 @@ func (r *Replica) lose() {
 	for i := range c.answers {
 		a := &c.answers[i]
 		disturbed, doubt = disturbed || a.Verdict == holds, doubt || a.Verdict == unknown || a.Verdict == mismatch
-		if a.Verdict == mismatch && (ahead == nil || ahead.Stamp.Less(a.Stamp)) {
+		// The seat that is furthest ahead may reach no quorum, so any that is ahead has a chance.
+		if a.Verdict == mismatch && (ahead == nil || t.Rand.IntN(2) == 0) {
 			ahead = a
 		}
 		if a.Verdict != holds {
@@ -160,6 +161,8 @@ func (r *Replica) lose() {
 	// The owner that a seat ahead knows of may be fine, unless this campaign has taken promises from it.
 	if ahead != nil && (disturbed || leaderless(ahead.Promised) || leaderless(r.Leader()) || ahead.Promised == r.Promised) {
 		r.passTo(ahead.Seat, c.ballot)
+	} else if ahead != nil {
+		r.deferTo(ahead.Seat.Node)
 	}
 	r.endCampaign()
 	if doubt {
