@@ -114,7 +114,10 @@ func (s *Server) tend(g *group) {
 		s.publish(g, nil)
 	}
 	now := s.Time().UnixMilli()
-	if g.Header.Wake == 0 || g.Header.Due(now) > now || g.running || g.Header.Deleted || g.Congested() || !s.TimeKnown() {
+	if g.Header.Wake == 0 || g.Header.Due(now) > now || g.Header.Deleted || g.Congested() || !s.TimeKnown() {
+		return
+	}
+	if g.overdue = g.running; g.overdue {
 		return
 	}
 	d := g.Draft()
@@ -126,6 +129,7 @@ func (s *Server) tend(g *group) {
 	for _, name := range timers {
 		s.Serve(&route.Call{Group: g.Group, Op: route.Fire, Caller: call.Caller{Kind: call.FromTimer, ID: name}})
 	}
+	g.overdue = g.running && len(timers) > 1
 	if g.Owns() {
 		s.deliver(g)
 	}

@@ -106,6 +106,10 @@ func (s *Server) runSlowly(g *group, c *route.Call, job *invoke.Job) {
 		default:
 			s.concludeRead(g, c, job, outcome, a)
 		}
+		if g.overdue && !g.running && g.Owns() {
+			g.overdue = false
+			s.tend(g)
+		}
 		if !g.running {
 			s.resume(&g.waiting)
 		}

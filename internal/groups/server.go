@@ -52,6 +52,7 @@ type group struct {
 	*core.Replica
 	waiting, watching []*route.Call
 	attended          bool
+	overdue           bool // timers wait for the slow write, and go before the calls that do
 	running           bool // a slow write, which other writes wait for
 
 	tally          placement.Tally
@@ -126,6 +127,7 @@ func (s *Server) Serve(c *route.Call) {
 }
 
 func (s *Server) serveOwned(g *group, c *route.Call) {
+	c.Gone = 0 // it is old news by now, and would make this node take back a group that it hands there
 	switch c.Op {
 	case route.Invoke, route.Deliver, route.Fire, route.Migrate:
 		s.invoke(g, c)

@@ -1,7 +1,6 @@
 package route
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -122,7 +121,7 @@ func (e *errand) onAnswer(a *Answer) {
 		}
 		e.finish(a)
 	case Again:
-		e.call.Gone = cmp.Or(a.Node, e.call.Gone)
+		e.call.Gone = a.Node
 		e.lastError, e.target, e.retryAt = a.Err, 0, r.Now()+e.backoff()
 	case Miss:
 		e.call.Path |= call.Rerouted

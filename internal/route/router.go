@@ -149,6 +149,10 @@ func (r *Router) Forward(c *Call, to member.ID) {
 		return
 	}
 	c.Patience -= r.Now() - c.Arrived
+	// The owner may not reach the first node on the way either, but it does reach the last.
+	if c.Via != 0 && c.Entry != r.Self && r.Name(c.Entry) != "" && r.Up(c.Entry) {
+		c.Via = r.Self
+	}
 	r.Post(to, c, c.Lazy)
 }
 

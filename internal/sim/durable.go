@@ -59,7 +59,7 @@ func (w *world) mustBeDurable(req call.Request, reply call.Reply) {
 	if reply.Level == call.Causal && reply.Saved != call.SavedYes {
 		needed = 1
 	}
-	if tag := tagIn(reply.Result); tag != 0 && bits.OnesCount64(w.holders[tag]) < needed {
+	if tag := tagIn(reply.Result); tag > w.untraceable && bits.OnesCount64(w.holders[tag]) < needed {
 		w.failf("%s of %s was answered by %s while write %d was durable on %d disks, not %d",
 			req.Method, req.Group, reply.Node, tag, bits.OnesCount64(w.holders[tag]), needed)
 	}

@@ -123,6 +123,9 @@ var faults = map[string]fault{
 			night := between(n.rand, 5*time.Second, 15*time.Minute)
 			n.now += night
 			n.until += night
+			if night > 9*time.Minute {
+				n.untraceable = n.serial
+			}
 			n.wokeAt, n.skipped = n.now, n.skipped+night
 		}
 		return nil

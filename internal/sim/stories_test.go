@@ -332,6 +332,46 @@ var stories = []story{
 		}
 	}, []string{"repair overlooks unborn groups"}},
 
+	{"an ID is minted and forgotten while the clocks are hours fast", strict, func(s *stage) {
+		for _, m := range s.machines {
+			m.skew = 3 * time.Hour
+		}
+		s.pass(5 * time.Second)
+		for range 2 {
+			r := s.add(0)
+			r.id = ""
+			s.do(s.owner, r)
+			s.sleep(11 * time.Minute)
+		}
+		s.do(s.owner, s.add(0))
+	}, nil},
+
+	{"a timer comes due among slow writes that never let up", posting, func(s *stage) {
+		s.do(s.owner, &request{group: s.g, id: s.newID(), method: "arm", arg: argument{Key: "alarm", N: 1, Lat: 500}})
+		s.slowCalls, s.slowTime = 1, 400*ms
+		for range 50 {
+			s.begin(s.owner, &request{group: s.g, id: s.newID(), method: "lease", arg: argument{Key: "k", Lat: 1}})
+			s.pass(50 * ms)
+		}
+		if s.slowCalls = 0; s.post.asleep() != "" {
+			s.failf("the timer is two seconds late")
+		}
+	}, nil},
+
+	{"a forced move names a node that has just said that it has no seat", strict, func(s *stage) {
+		s.settleOn(s.c, s.a, s.b)
+		s.do(s.d, s.dump())
+		hear := s.drop(anyone, s.d, wire.Hint)
+		s.settleOn(s.owner, s.a, s.b)
+		hear()
+		s.restart(s.c)
+		s.pass(2 * time.Second)
+		began := s.now
+		if err := s.command(s.d, func(at *node.Node, done func(*call.Error)) { at.Move(s.g.Group, s.c.Name, done) }); err != nil || s.now-began > time.Second {
+			s.failf("the move took %v: %v", s.now-began, err)
+		}
+	}, nil},
+
 	{"a group is deleted while a seat is down, and stays so", strict, func(s *stage) {
 		pick(s.rand, s.owner, s.a, s.b).crash()
 		s.demand("delete", func(at *node.Node, done func(*call.Error)) { at.Delete(s.g.Group, done) })

@@ -25,24 +25,25 @@ var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 // world is a cluster and all around it.
 type world struct {
 	plan
-	rand     *rand.Rand
-	now      time.Duration
-	wokeAt   time.Duration // when the whole world last skipped ahead
-	skipped  time.Duration // in all
-	agenda   agenda
-	steps    uint64
-	machines []*machine
-	byName   map[string]*machine
-	seeds    []member.Profile
-	net      network
-	records  []history.Record
-	groups   []*group
-	clients  []*client
-	holders  map[int]uint64 // for each write's tag, a bit for each machine that has had it on disk
-	post     postOffice
-	nemesis  nemesis
-	stats    Stats
-	serial   int // the last unique number
+	rand        *rand.Rand
+	now         time.Duration
+	wokeAt      time.Duration // when the whole world last skipped ahead
+	skipped     time.Duration // in all
+	agenda      agenda
+	steps       uint64
+	machines    []*machine
+	byName      map[string]*machine
+	seeds       []member.Profile
+	net         network
+	records     []history.Record
+	groups      []*group
+	clients     []*client
+	untraceable int            // the records of writes up to this tag may have been forgotten before a snapshot first took their effects to a second disk
+	holders     map[int]uint64 // for each write's tag, a bit for each machine that has had it on disk
+	post        postOffice
+	nemesis     nemesis
+	stats       Stats
+	serial      int // the last unique number
 
 	trace  io.Writer
 	digest uint32 // of every frame and its time
