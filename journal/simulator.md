@@ -14,7 +14,8 @@ pass means anything. Mutants answer it: each removes one safety rule, and someth
 The first version played 12,000 seeds with one failure, and I took the node to be nearly right. It was the simulator that was weak:
 "acknowledge before the sync" lasted 830 seeds, because a missing sync shows in a history only if a crash falls within a millisecond of
 it and a second fault then exposes the loss. Looking at the disks when a reply leaves needs neither, and catches that mutant at its first write.
-The price is that the look knows a little of the disk's layout, and it raised three false alarms in a million seeds before it was right.
+The price is that the look knows a little of the disk's layout, and it raised three false alarms in each of the first two million seeds. It now skips writes from before a
+jump of ten minutes, whose records may be forgotten before a snapshot carries them.
 
 Healing everything and then demanding progress also hid a whole kind of bug. Half of all seeds now keep one node failing and demand
 service from the rest; 36 of the next 3,000 seeds failed.
@@ -26,13 +27,13 @@ A mutant counts as caught when any demand fails, and the same seed passes withou
 or a needless seat rather than a wrong answer.
 
 ## Bugs in the node
-Seeds belong to the commit of their day, so none is given. Two broke a promise; both are in causal groups.
+Seeds belong to the commit of their day, so none is given. There are 38. Two broke a promise; both are in causal groups.
 
 | kind | bug |
 | --- | --- |
 | **lost write** | A removed site that was still running got a buddy's word after that buddy had let the owner seal its stream. Five seeds in the first million |
 | **wrong order** | A deposed owner's stream number was given out again, and its late message ended the new stream. One seed in the first million |
-| wrong refusal | An entry with a slow clock minted a request ID below the horizon |
+| wrong refusal | An entry with a slow clock minted a request ID below the horizon; one with a fast clock pushed the horizon past every client's IDs (two bugs) |
 | crash | A negative shift on the second attempt at a group whose owner is down (131 of the first 300 seeds) |
 | crash | A renewal closed a site under the call that was being queued |
 | crash | A new site was ticked in place of a busy one that had closed |
@@ -43,8 +44,11 @@ Seeds belong to the commit of their day, so none is given. Two broke a promise; 
 | false health | An old disk was ready before it had asked anyone, and never asked the partners that it had forgotten |
 | false alarm | A lost introduction left a peer awaited for a minute; a new disk that restarted before joining condemned itself (two bugs) |
 | stuck | Followers asked each other to vouch only when next needed, so an old restart plus one outage stopped the group |
-| stuck | Candidates outbid each other for ever: one behind against one ahead, and two equals (two bugs) |
+| stuck | Candidates outbid each other for ever: one behind against one ahead, two equals, and two owners through a third seat (three bugs) |
 | stuck | Calls kept going to a seat that could never win: one that was behind, one with no quorum, one among deleted seats (three bugs) |
+| stuck | A candidate kept nudging a seat with no quorum; another bid again for every late answer, until it flooded the network (two bugs) |
+| stuck | An answer went back by the first node on the way, which the owner could not reach |
+| stuck | Timers never got a turn in a group kept busy by slow writes |
 | stuck | Two hints with one ballot and different owners sent calls round in a circle |
 | stuck | A takeover in a joint config handed the group straight back to the owner that had no quorum |
 | stuck | A root with one seat never fed its learners |
@@ -52,8 +56,10 @@ Seeds belong to the commit of their day, so none is given. Two broke a promise; 
 | stuck | A wall clock that stepped ahead and back put off letters and timers for as long as the step |
 | stuck | An owner evicted between a failed wait and its callback ran the call again for ever |
 | slow | A call outlived its timeout while the catalog was read; so did a causal read on a stalled disk (two bugs) |
-| slow | A route whose nodes were all down was looked up only after two timeouts; two forced moves chased each other (two bugs) |
-| leak | A release was sent once, so a node that was out kept its seat for good; a removed seat enlisted in vain was never audited (two bugs) |
+| slow | A route whose nodes were all down was looked up only after two timeouts; an old miss made an owner take back the group that it had just been told to hand over (two bugs) |
+| leak | A release was sent once, so a node that was out kept its seat for good; a removed seat enlisted in vain was never audited; a birth seat came into being after its release (three bugs) |
+
+I first took the old miss for two forced moves chasing each other, and fixed that. Its story passed without the fix, so the fix was taken out again.
 
 None was in the safety rules of the ordered core. Nearly all were in what surrounds it: who stands, who is asked, and what is retried.
 
@@ -63,8 +69,9 @@ since the owner answered instead. Runs now demand that a site comes to answer by
 ## Sweeps
 | commit | seeds | simulated hours | failures |
 | --- | --- | --- | --- |
-| c4ccf75 | 1,000,008 | 2,884 | 165: six broke a promise, 33 were wrong refusals, six were faults of the simulator's own, and the rest were stuck or slow |
-SWEEPS
+| c4ccf75 | 1,000,008 | 2,884 | 165: six broke a promise, 37 were wrong refusals, six were faults of the simulator's own, and the rest were stuck or slow |
+| 8190dab | 1,000,000 or so | not kept | 50: none broke a promise, five were wrong refusals, three were the simulator's own, and the rest were stuck, slow or untidy |
+
 Simulated hours leave out the stretches that a run skips at once.
 
 ## What is left
