@@ -317,7 +317,7 @@ func TestLocalWritesGoFirstAtTheNextSite(t *testing.T) {
 		p.SetEntries(entries(r.b)...)
 		ids = append(ids, r.call(p, put("3")).ID)
 		got := slices.CompactFunc(r.b.Received(), func(x, y call.Request) bool { return x.ID == y.ID })
-		if !slices.EqualFunc(got, ids, func(c call.Request, id string) bool { return c.ID == id }) || got[1].Session != "a1,b1" {
+		if !slices.EqualFunc(got, ids, func(c call.Request, id string) bool { return c.ID == id }) || got[1].Session != "a1,b1,~a2" {
 			r.Errorf("b got %+v, want the IDs %q", got, ids)
 		}
 		if err := p.Flush(r.Context()); err != nil || p.Unsaved() != 0 {

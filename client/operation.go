@@ -295,7 +295,7 @@ func (op *operation) receive(a *attempt, got call.Reply, from *connection) {
 		}
 	}
 	if got.Saved == SavedLocal {
-		c.keep(op, a, from)
+		c.keep(op, a, got.Session, from)
 	}
 	op.finish(reply, nil)
 }

@@ -5,13 +5,16 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/session"
 )
 
 const (
 	maxUnsaved   = 1024 // in one Client
+	maxReceipts  = 8    // for one write
 	resendEvery  = time.Second
 	resendWithin = time.Second
 )
@@ -19,8 +22,9 @@ const (
 // An unsavedWrite was acknowledged by a cut-off site alone, and would be lost with that site's disk.
 type unsavedWrite struct {
 	request    Request
-	session    string // as first sent: what the write depends on
-	link       *link  // where it is held
+	session    string   // as first sent: what the write depends on
+	receipts   []string // the tokens of its local answers, one for each connection
+	link       *link    // where it is held
 	connection *connection
 }
 
@@ -37,7 +41,7 @@ type unsavedWrites struct {
 }
 
 // keep remembers a write that was saved only locally.
-func (c *Client) keep(op *operation, a *attempt, from *connection) {
+func (c *Client) keep(op *operation, a *attempt, token string, from *connection) {
 	g := op.group
 	if g.unsaved == nil {
 		g.unsaved = &unsavedWrites{saved: make(chan struct{})}
@@ -51,7 +55,11 @@ func (c *Client) keep(op *operation, a *attempt, from *connection) {
 		i, u.writes = len(u.writes), append(u.writes, &unsavedWrite{request: request, session: a.request.Session})
 		c.unsaved++
 	}
-	u.writes[i].link, u.writes[i].connection = a.link, from
+	w := u.writes[i]
+	if (w.link != a.link || w.connection != from) && len(w.receipts) < maxReceipts {
+		w.receipts = append(w.receipts, session.ReceiptMark+token)
+	}
+	w.link, w.connection = a.link, from
 }
 
 func (u *unsavedWrites) allAt(r *route) bool {
@@ -88,7 +96,8 @@ func (c *Client) resendUnasked(g *group) {
 	}
 }
 
-// resend goes on with a pass from the i-th write. Each carries the token of the one before, which keeps their order.
+// resend goes on with a pass from the i-th write. Each carries the token of the one before, which keeps their order,
+// and its receipts, so that the new answer stands in for the old ones in the session.
 func (c *Client) resend(g *group, l *link, i int, previous string) {
 	u, r := g.unsaved, c.routeTo(l)
 	if i == len(u.writes) || i > 0 && r != nil && u.allAt(r) {
@@ -115,15 +124,18 @@ func (c *Client) resend(g *group, l *link, i int, previous string) {
 			}
 			u.writes = slices.Delete(u.writes, i, i+1)
 			c.unsaved--
+			if i < len(u.writes) && reply.Session != "" { // for a later pass, which will begin without this write
+				u.writes[i].session = advance(u.writes[i].session, "", reply.Session)
+			}
 			c.resend(g, l, i, cmp.Or(reply.Session, previous))
 		}
 	}
 	if c.enlist(op) {
-		session := w.session
+		past := w.session
 		if previous != "" {
-			session = advance(session, "", previous)
+			past = advance(past, "", previous)
 		}
-		op.send(r, session)
+		op.send(r, strings.Join(append([]string{past}, w.receipts...), ","))
 	}
 }
 

@@ -300,7 +300,7 @@ func (r *replica) acknowledge() {
 		case u.position <= safe, mutant.On("one disk counts as saved") && u.position <= s.spool.synced:
 			u.answer.Saved = call.SavedYes
 		case u.position <= s.spool.synced && alone:
-			u.answer.Saved = call.SavedLocal
+			u.answer.Saved, u.answer.Token.Wrote = call.SavedLocal, s.spool.find(u.request.Call.ID)
 		case waited > u.request.Timeout:
 			u.answer = &route.Answer{Err: &call.Error{Code: call.Timeout, Detail: "this node's disk is not answering", MaybeApplied: u.wrote}}
 		default:

@@ -133,6 +133,16 @@ func (sp *spool) after(position uint64) []spooled {
 	return sp.writes[min(position+1-sp.writes[0].Position, uint64(len(sp.writes))):]
 }
 
+// find gives the position of a request's write, or zero.
+func (sp *spool) find(id state.RequestID) state.Position {
+	for i := len(sp.writes) - 1; i >= 0; i-- {
+		if w := &sp.writes[i]; w.ID == id {
+			return state.Position{Stream: sp.Stream, At: w.Position}
+		}
+	}
+	return state.Position{}
+}
+
 // batch gives a message's worth of them.
 func (sp *spool) batch(position uint64) (writes []state.Write) {
 	size := 0

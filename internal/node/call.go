@@ -15,14 +15,18 @@ import (
 func (n *Node) Call(req call.Request, done func(call.Reply)) {
 	n.calls++
 	n.mesh.Arrive()
-	token, err := n.admit(&req)
+	token, resend, err := session.ParseCall(req.Session)
 	if err != nil {
+		done(call.Reply{Err: call.Errorf(call.BadRequest, "%v", err)})
+		return
+	}
+	if err := n.admit(&req); err != nil {
 		done(call.Reply{Err: err})
 		return
 	}
 	began := n.mesh.Now()
 	if n.invoker.Allows(req.Group, req.Method, req.Caller) {
-		n.dispatch(&req, token, began, done)
+		n.dispatch(&req, token, resend, began, done)
 		return
 	}
 	held := req // so that only this rare path puts a request on the heap
@@ -30,33 +34,30 @@ func (n *Node) Call(req call.Request, done func(call.Reply)) {
 		if err != nil {
 			done(call.Reply{Err: err})
 		} else {
-			n.dispatch(&held, token, began, done)
+			n.dispatch(&held, token, resend, began, done)
 		}
 	})
 }
 
-func (n *Node) admit(req *call.Request) (session.Token, *call.Error) {
+func (n *Node) admit(req *call.Request) *call.Error {
 	if req.Timeout <= 0 {
 		req.Timeout = call.DefaultTimeout
 	}
 	req.Timeout = min(req.Timeout, call.MaxTimeout)
-	token, err := session.Parse(req.Session)
 	switch {
-	case err != nil:
-		return token, call.Errorf(call.BadRequest, "%v", err)
 	case req.Method == "":
-		return token, call.Errorf(call.NotFound, "the call names no method")
+		return call.Errorf(call.NotFound, "the call names no method")
 	case len(req.Argument) > call.MaxArgumentBytes:
-		return token, call.Errorf(call.TooLarge, "the argument has %d bytes, and the limit is %d", len(req.Argument), call.MaxArgumentBytes)
+		return call.Errorf(call.TooLarge, "the argument has %d bytes, and the limit is %d", len(req.Argument), call.MaxArgumentBytes)
 	case len(req.ID) > call.MaxRequestIDBytes:
-		return token, call.Errorf(call.TooLarge, "the request ID has %d bytes, and the limit is %d", len(req.ID), call.MaxRequestIDBytes)
+		return call.Errorf(call.TooLarge, "the request ID has %d bytes, and the limit is %d", len(req.ID), call.MaxRequestIDBytes)
 	case n.router.InFlight()+n.catalog.Waiting() >= n.config.inFlight():
-		return token, call.Errorf(call.Overloaded, "%s has as many calls in flight as it can hold", n.config.Self.Name)
+		return call.Errorf(call.Overloaded, "%s has as many calls in flight as it can hold", n.config.Self.Name)
 	}
-	return token, nil
+	return nil
 }
 
-func (n *Node) dispatch(req *call.Request, token session.Token, began time.Duration, done func(call.Reply)) {
+func (n *Node) dispatch(req *call.Request, token session.Token, resend *session.Resend, began time.Duration, done func(call.Reply)) {
 	d := n.catalog.Current(req.Group.Function)
 	writes := d.Manifest.Methods[req.Method].Write
 	c := route.Call{
@@ -77,7 +78,7 @@ func (n *Node) dispatch(req *call.Request, token session.Token, began time.Durat
 		c.Watch, c.Count = min(call.WatchWindow, req.Timeout*3/4), req.After
 	}
 	p := &passage{
-		node: n, group: c.Group, done: done, deadline: began + req.Timeout, watch: req.Watch, noStandby: req.NoStandby,
+		node: n, group: c.Group, done: done, deadline: began + req.Timeout, watch: req.Watch, noStandby: req.NoStandby, resend: resend,
 		options: route.Options{Timeout: max(began+req.Timeout-n.mesh.Now(), 1), Route: token.Route, Writes: writes},
 	}
 	if !req.NoCreate {
@@ -103,6 +104,7 @@ type passage struct {
 	options   route.Options
 	watch     bool
 	noStandby bool
+	resend    *session.Resend
 	behind    call.Code // why a copy couldn't answer
 }
 
@@ -122,14 +124,21 @@ func (p *passage) answered(a *route.Answer) {
 		a.Err = call.Errorf(call.Overloaded, "%q doesn't exist, and this caller may create no more groups just now", p.group)
 	}
 	if p.noStandby && a.Err == nil && a.Level == call.Causal {
-		reply := p.node.reply(a)
+		reply := p.reply(a)
 		p.node.copies.AwaitSite(p.group, p.deadline, func() { p.done(reply) })
 		return
 	}
 	p.finish(a)
 }
 
-func (p *passage) finish(a *route.Answer) { p.done(p.node.reply(a)) }
+func (p *passage) finish(a *route.Answer) { p.done(p.reply(a)) }
+
+func (p *passage) reply(a *route.Answer) call.Reply {
+	if a.Err == nil && p.options.Writes {
+		p.resend.Complete(&a.Token)
+	}
+	return p.node.reply(a)
+}
 
 func (n *Node) reply(a *route.Answer) call.Reply {
 	reply := call.Reply{

@@ -14,6 +14,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/history"
+	"tagalong/internal/session"
 )
 
 // group is one that clients use.
@@ -31,6 +32,7 @@ type client struct {
 	id       uint64
 	entry    *machine
 	tokens   map[*group]string
+	resent   map[*group]string // the token of the last resend
 	versions map[*group]uint64
 	unsaved  []*request // answered "local"
 	last     *request   // write
@@ -45,6 +47,10 @@ type request struct {
 	watch     bool
 	forged    string // the token to send in place of the client's own
 	noStandby bool
+
+	session  string   // that its first local answer's call carried
+	receipts []string // its local answers' tokens
+	resend   bool     // it goes as a client library would send it again
 }
 
 func (r *request) writes() bool { return functions[r.Function].methods[r.method].write }
@@ -58,7 +64,7 @@ func (w *world) newClient(entry *machine) *client {
 
 // stranger is a client without a session.
 func (w *world) stranger() *client {
-	return &client{world: w, tokens: map[*group]string{}, versions: map[*group]uint64{}}
+	return &client{world: w, tokens: map[*group]string{}, resent: map[*group]string{}, versions: map[*group]uint64{}}
 }
 
 func (w *world) unique() int {
@@ -94,6 +100,10 @@ func (c *client) play() {
 	switch {
 	case len(c.unsaved) > 0 && c.chance(0.3):
 		r, c.unsaved = c.unsaved[0], c.unsaved[1:]
+		if r.arg.Tag%4 > 0 {
+			again := *r
+			r, again.resend = &again, true
+		}
 	case c.last != nil && c.chance(c.twice/2):
 		r = c.last
 	case c.chance(c.forge) && len(r.tokens) > 0:
@@ -101,7 +111,7 @@ func (c *client) play() {
 	case !r.writes() && c.chance(c.watch):
 		r.watch = true
 	}
-	if r.writes() {
+	if r.writes() && !r.resend {
 		c.last = r
 		if r.id != "" && c.chance(c.twice/2) {
 			c.after(between(c.rand, time.Microsecond, time.Second), func() { c.attempt(r, pick(c.rand, c.machines...), c.patience(), func(call.Reply) {}) })
@@ -214,6 +224,10 @@ func (c *client) attempt(r *request, entry *machine, timeout time.Duration, then
 		req.Session, op.Client = r.forged, 0
 		c.stats["forged tokens"]++
 	}
+	if r.resend {
+		req.Session, op.Client = strings.Join(append([]string{r.session, c.resent[r.group]}, r.receipts...), ","), 0
+		c.stats["writes resent with receipts"]++
+	}
 	who := fmt.Sprint("client", c.id)
 	c.tracef(who, "asks %s: %s %s %.80s id=%s", entry.Name, op.Group, op.Method, op.Argument, op.ID)
 	// Until its answer comes, and for good if none does, the attempt stands in the record as unanswered.
@@ -252,12 +266,22 @@ func (c *client) learn(r *request, req call.Request, reply call.Reply, took time
 			c.failf("a watch of %s after version %d ended in %v with version %d", r.Group, req.After, took, reply.Version)
 		}
 	}
-	if reply.Session != "" {
+	if r.resend {
+		both, err := session.Parse(c.tokens[r.group] + "," + reply.Session)
+		if err != nil {
+			c.failf("the tokens of %s can't be joined: %v", r.Group, err)
+		}
+		c.tokens[r.group], c.resent[r.group] = both.String(), reply.Session
+	} else if reply.Session != "" {
 		c.tokens[r.group], r.tokens = reply.Session, recent(r.tokens, reply.Session)
 	}
 	c.versions[r.group] = max(c.versions[r.group], reply.Version)
 	if reply.Saved == call.SavedLocal {
 		c.stats["local writes"]++
+		if len(r.receipts) == 0 {
+			r.session = req.Session
+		}
+		r.receipts = recent(r.receipts, session.ReceiptMark+reply.Session)
 		c.unsaved = append(c.unsaved, r)
 	}
 	if r.Function == "post" {

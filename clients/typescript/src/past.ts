@@ -7,11 +7,14 @@ import type { Tokens } from "./tokens.js";
 const resendWithinMs = 1000;
 // Each call that runs beside another adds a token to the session, which an entry takes only up to 32 KiB.
 const maxSideBySide = 64;
+const maxReceipts = 8;
 
 /** A write that a cut-off site acknowledged alone, and that would be lost with that site's disk. */
 interface UnsavedWrite {
   /** As first sent, with the session that it depends on. */
-  readonly request: Request;
+  request: Request;
+  /** The tokens of its `local` answers. Sent with it, they let the new answer stand in for those in the session. */
+  readonly receipts: string[];
   readonly heldBy: WeakSet<Connection>;
 }
 
@@ -87,9 +90,13 @@ export class Past {
       this.#tied = answer.saved === "local" || connection.silent.has(connection.node);
     }
     if (answer.saved === "local") {
-      const kept = this.unsaved.find((write) => write.request.id === request.id);
-      if (kept) kept.heldBy.add(connection);
-      else this.unsaved.push({ request: { ...request, timeoutMs: resendWithinMs }, heldBy: new WeakSet([connection]) });
+      let kept = this.unsaved.find((write) => write.request.id === request.id);
+      if (!kept) {
+        kept = { request: { ...request, timeoutMs: resendWithinMs }, receipts: [], heldBy: new WeakSet() };
+        this.unsaved.push(kept);
+      }
+      if (!kept.heldBy.has(connection) && kept.receipts.length < maxReceipts) kept.receipts.push(`~${answer.session}`);
+      kept.heldBy.add(connection);
     }
   }
 
@@ -112,7 +119,7 @@ export class Past {
     let previous = ""; // each write carries the token of the one before, which keeps their order
     for (const write of [...this.unsaved]) {
       const session = previous ? advance(write.request.session, "", previous) : write.request.session;
-      const request = { ...write.request, session };
+      const request = { ...write.request, session: [session, ...write.receipts].join(",") };
       const answer = await connection.call(request);
       if (answer instanceof TagalongError) {
         if (this.tokens.curable(answer) || answer.code === "unauthenticated") return answer;
@@ -125,7 +132,14 @@ export class Past {
         if (answer.saved === "local") continue;
       }
       // Saved, or refused for good: if the first site's disk survives, it counts all the same.
-      if (this.unsaved.includes(write)) this.unsaved.splice(this.unsaved.indexOf(write), 1);
+      const place = this.unsaved.indexOf(write);
+      if (place < 0) continue;
+      this.unsaved.splice(place, 1);
+      const next = this.unsaved[place];
+      // A later pass will begin without this write.
+      if (next && !(answer instanceof TagalongError)) {
+        next.request = { ...next.request, session: advance(next.request.session, "", answer.session) };
+      }
     }
     return;
   }

@@ -231,13 +231,11 @@ describe("faults", () => {
     if (fate === "loses") await cluster.run("fault", "wipe", here);
     client.setEntries([cluster.node(there)]);
     const whole = { values: { word: "last" }, counts: { k: 3 } };
-    // The new site may have to wait for the old one, but must never answer with less than this client wrote.
-    const dump = group.call("dump", {}, patient);
-    await expect.poll(() => client.unsaved).toBeLessThan(6);
+    // Sending the writes again is enough: the new site doesn't wait for the old one.
+    expect((await group.call("dump", {}, patient)).value).toEqual(whole);
+    await client.flush();
     await cluster.run("fault", "heal");
     await cluster.run("fault", "start", here);
-    expect((await dump).value).toEqual(whole);
-    await client.flush();
 
     await cluster.settle();
     const back = (await attachedTo(here)).group("kv", name);
