@@ -109,6 +109,11 @@ func (a *Admin) Import(ctx context.Context, function, group string, archive []by
 	return a.do(ctx, http.MethodPut, a.groupURL(function, group)+"/archive", archive)
 }
 
+// HoldMessages keeps a group's messages from leaving or arriving for a time, in place of any earlier hold. Its calls go on.
+func (a *Admin) HoldMessages(ctx context.Context, function, group string, d time.Duration) error {
+	return a.do(ctx, http.MethodPut, a.groupURL(function, group)+"/hold", schema.Hold{ForMs: d.Milliseconds()})
+}
+
 // Deploy makes a module's export the next version of a function. Export may be empty if the module has one function.
 func (a *Admin) Deploy(ctx context.Context, name string, module []byte, export string) (Deployment, error) {
 	return exchange[Deployment](ctx, a.web, http.MethodPut, a.functionURL(name)+"?export="+url.QueryEscape(export), module)

@@ -13,7 +13,7 @@ None but the first was built, so there are no figures to compare.
 | a consistent cut, with markers on the messages between groups | every group must take part, idle ones too, and an idle group is meant to cost nothing |
 
 I chose the first. The platform promises order only within a group, so a backup that is exact within each group loses little. What it
-does lose is exactly-once delivery of a message sent while the backup runs. The operations page says so.
+first lost was exactly-once delivery of a message sent while the backup runs; see below.
 
 ## What the test found
 The restore test repeats, in the new cluster, requests that the old one had applied. They ran twice: a group's archive left out

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"tagalong/internal/api/schema"
 	"tagalong/internal/call"
@@ -78,6 +79,18 @@ func (s *Server) importGroup(x *exchange, group call.Group) *call.Error {
 		return err
 	}
 	return x.send(struct{}{}, s.order(x.Context(), func(n service.Node, done func(*call.Error)) { n.Import(group, archive, done) }))
+}
+
+func (s *Server) holdMessages(x *exchange, group call.Group) *call.Error {
+	body := schema.Hold{ForMs: -1}
+	if err := x.decode(&body); err != nil {
+		return err
+	}
+	if body.ForMs < 0 || body.ForMs > call.MaxHold.Milliseconds() {
+		return call.Errorf(call.BadRequest, `the body must give "for_ms": from 0 to %d`, call.MaxHold.Milliseconds())
+	}
+	d := time.Duration(body.ForMs) * time.Millisecond
+	return x.send(body, s.order(x.Context(), func(n service.Node, done func(*call.Error)) { n.HoldMessages(group, d, done) }))
 }
 
 func (s *Server) listGroups(x *exchange) *call.Error {

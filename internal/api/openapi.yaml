@@ -137,6 +137,18 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/groups/{function}/{group}/hold:
+    put:
+      operationId: holdMessages
+      tags: [admin]
+      summary: Keep a group's messages from leaving or arriving for a time, in place of any earlier hold.
+      parameters:
+        - $ref: "#/components/parameters/function"
+        - $ref: "#/components/parameters/group"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Hold"}}}}
+      responses:
+        "200": {description: The hold is in force., content: {application/json: {schema: {$ref: "#/components/schemas/Hold"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/functions:
     get:
       operationId: listFunctions
@@ -351,6 +363,7 @@ components:
         entries: {type: array, items: {$ref: "#/components/schemas/Entry"}}
     GroupLevel: {type: object, required: [consistency], properties: {consistency: {$ref: "#/components/schemas/Level"}}}
     Destination: {type: object, required: [to], properties: {to: {type: string}}}
+    Hold: {type: object, required: [for_ms], properties: {for_ms: {type: integer, minimum: 0, maximum: 86400000}}}
     GroupPage:
       type: object
       required: [groups, next]

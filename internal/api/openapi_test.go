@@ -76,6 +76,7 @@ func TestOpenAPIDescribesTheServer(t *testing.T) {
 	archive, err := admin.Export(ctx, "f", "g")
 	check(len(archive) > 0, err)
 	check(true, admin.Import(ctx, "f", "h", archive))
+	check(true, admin.HoldMessages(ctx, "f", "h", time.Second))
 	check(true, admin.Delete(ctx, "f", "g"))
 	info, err := admin.Inspect(ctx, "f", "h")
 	check(info.Consistency == client.Causal, err)

@@ -53,6 +53,7 @@ func (s *Server) endpoints() []route {
 		at("POST /v1/groups/{function}/{group}/move", adminOnly, onGroup(s.moveGroup)),
 		at("GET /v1/groups/{function}/{group}/archive", adminOnly, onGroup(s.exportGroup)),
 		at("PUT /v1/groups/{function}/{group}/archive", adminOnly, onGroup(s.importGroup)),
+		at("PUT /v1/groups/{function}/{group}/hold", adminOnly, onGroup(s.holdMessages)),
 
 		at("GET /v1/functions", adminOnly, s.listFunctions),
 		at("PUT /v1/functions/{function}", adminOnly, s.deploy),

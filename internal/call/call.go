@@ -16,6 +16,7 @@ const (
 	MaxArchiveBytes   = MaxGroupBytes * 3 / 2 // the largest group, and some megabytes of request records
 	DefaultTimeout    = 5 * time.Second
 	MaxTimeout        = time.Minute
+	MaxHold           = 24 * time.Hour // of a group's messages
 	DefaultBound      = 2 * time.Second
 )
 

@@ -18,7 +18,8 @@ func backupCommand() *cobra.Command {
 		Short:   "Save every function and group, while calls go on",
 		Long: `Save every function and group to one file, while calls go on.
 
-Each group is saved as it stood at one moment of the backup. That moment differs from group to group.`,
+Each group is saved as it stood at one moment of the backup. That moment differs from group to group,
+but the groups agree on every message between them, so nothing in trade is doubled or lost.`,
 		Args: operands(1, 1),
 	}
 	asJSON := jsonFlag(cmd)

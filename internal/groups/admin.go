@@ -66,6 +66,22 @@ func (s *Server) export(g *group, c *route.Call) {
 	s.replyAfterRead(g, c, core.Linearizable, a)
 }
 
+func (s *Server) holdLetters(g *group, c *route.Call) {
+	if !s.mayWrite(g, c) || s.answerRepeat(g, c, &invoke.Job{}) {
+		return
+	}
+	d := g.Draft()
+	if c.Count == 0 {
+		d.HoldLetters(0)
+	} else {
+		d.HoldLetters(s.Time().UnixMilli() + int64(c.Count))
+	}
+	// Recorded, or a late copy of this call could undo the release that followed it.
+	d.Record(c.ID, state.Record{Digest: state.Digest("", nil)})
+	s.commit(g, c, d, nil)
+	s.deliver(g)
+}
+
 func (s *Server) importArchive(g *group, c *route.Call) {
 	archive, err := state.ParseArchive(c.Argument)
 	switch {

@@ -201,7 +201,11 @@ func (s *Server) published(g *group, header *state.Header, entry *directory.Entr
 
 // deliver sends each receiver the group's next letter for it, once that is committed.
 func (s *Server) deliver(g *group) {
-	for _, to := range state.Receivers(g.Keys(), maxDeliveries) {
+	receivers := state.Receivers(g.Keys(), maxDeliveries)
+	if len(receivers) == 0 || state.LettersHeld(g.Keys(), s.Time().UnixMilli()) {
+		return
+	}
+	for _, to := range receivers {
 		if len(g.delivering) >= maxDeliveries || slices.Contains(g.delivering, to) {
 			continue
 		}

@@ -25,6 +25,10 @@ func (s *Server) invoke(g *group, c *route.Call) {
 		s.wait(g, c, call.NoQuorum, "three regionals to hold it")
 		return
 	}
+	if c.Op == route.Deliver && state.LettersHeld(g.Keys(), s.Time().UnixMilli()) {
+		s.router.Answer(c, route.Refusal(call.Overloaded, "the messages of %q are held", g.Group)) // the sender's next wake sends it again
+		return
+	}
 	job, refusal := s.invoker.Prepare(c, &g.Header)
 	if refusal != nil {
 		if c.Op == route.Fire && refusal.Outcome == route.Final && s.mayWrite(g, c) {

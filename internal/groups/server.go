@@ -147,6 +147,8 @@ func (s *Server) serveOwned(g *group, c *route.Call) {
 		s.delete(g, c)
 	case route.Export:
 		s.export(g, c)
+	case route.Hold:
+		s.holdLetters(g, c)
 	case route.Import:
 		s.importArchive(g, c)
 	}

@@ -112,6 +112,12 @@ func (n *Node) Import(group call.Group, data []byte, done func(*call.Error)) {
 	n.manage(group, c, route.Options{Timeout: adminTimeout, Create: archive.Level, Writes: true}, func(a *route.Answer) { done(a.Err) })
 }
 
+// HoldMessages implements service.Node.
+func (n *Node) HoldMessages(group call.Group, d time.Duration, done func(*call.Error)) {
+	c := &route.Call{Op: route.Hold, Count: uint64(d.Milliseconds()), ID: state.NewRequestID(n.Time().UnixMilli(), n.mesh.Rand)}
+	n.manage(group, c, route.Options{Writes: true}, func(a *route.Answer) { done(a.Err) })
+}
+
 // Deploy implements service.Node.
 func (n *Node) Deploy(name string, code function.Code, manifest function.Manifest, done func(function.Deployment, *call.Error)) {
 	err := invoke.CheckName(call.Group{Function: name, Name: name})

@@ -17,6 +17,7 @@ import (
 
 // A backup is a tar file under zstd, whose checksum covers it. In order, it holds the manifest,
 // modules/HASH, groups/FUNCTION/GROUP with both names percent-encoded, and a summary that shows it to be whole.
+// Of several entries for one group the last counts. An empty one says that the group was deleted.
 const (
 	backupFormat  = 1
 	manifestEntry = "manifest.json"
@@ -67,22 +68,23 @@ func (w *archiveWriter) putGroup(g call.Group, state []byte) error {
 
 func (w *archiveWriter) close() error { return errors.Join(w.tar.Close(), w.zstd.Close()) }
 
-// contents is all of a backup but its groups.
+// contents is all of a backup but its groups' archives.
 type contents struct {
 	manifest
 	modules map[string][]byte
+	groups  map[call.Group]int // the number of the entry that counts, from 1
 	summary Summary
 }
 
-// readArchive visits every group of a backup, and fails unless the backup is whole.
-func readArchive(r io.Reader, visit func(call.Group, []byte) error) (*contents, error) {
+// readArchive visits every group entry of a backup, and fails unless the backup is whole.
+func readArchive(r io.Reader, visit func(entry int, g call.Group, state []byte) error) (*contents, error) {
 	plain, err := zstd.NewReader(r)
 	if err != nil {
 		return nil, err
 	}
 	defer plain.Close()
 	damaged := func(err error) error { return fmt.Errorf("the backup is damaged, or is no backup: %w", err) }
-	c, groups := &contents{modules: map[string][]byte{}}, int64(0)
+	c, entry := &contents{modules: map[string][]byte{}, groups: map[call.Group]int{}}, 0
 	for entries := tar.NewReader(plain); ; {
 		name, data, err := nextEntry(entries)
 		if err == io.EOF {
@@ -102,8 +104,11 @@ func readArchive(r io.Reader, visit func(call.Group, []byte) error) (*contents, 
 			if err != nil {
 				return nil, damaged(err)
 			}
-			groups++
-			if err := visit(g, data); err != nil {
+			entry++
+			if c.groups[g] = entry; len(data) == 0 {
+				delete(c.groups, g)
+			}
+			if err := visit(entry, g, data); err != nil {
 				return nil, err
 			}
 		}
@@ -111,7 +116,7 @@ func readArchive(r io.Reader, visit func(call.Group, []byte) error) (*contents, 
 	if _, err := io.Copy(io.Discard, plain); err != nil { // the checksum comes last
 		return nil, damaged(err)
 	}
-	if c.summary.Ended.IsZero() || c.summary.Groups != groups {
+	if c.summary.Ended.IsZero() || c.summary.Groups != int64(len(c.groups)) {
 		return nil, damaged(errors.New("it is incomplete"))
 	}
 	return c, nil

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,7 +19,8 @@ import (
 // groupsAtOnce bounds the exports or imports in flight.
 const groupsAtOnce = 64
 
-// Summary describes a backup. Each group is in it as it stood at some moment from Began to Ended.
+// Summary describes a backup. Each group is in it as it stood at some moment from Began to Ended,
+// and all agree on the messages between them.
 type Summary struct {
 	Began     time.Time `json:"began"`
 	Ended     time.Time `json:"ended"`
@@ -41,34 +41,24 @@ func (c *Cluster) Backup(ctx context.Context, w io.Writer) (Summary, error) {
 		return summary, err
 	}
 
-	var mu sync.Mutex
-	exports, exporting := errgroup.WithContext(ctx)
-	exports.SetLimit(groupsAtOnce)
-	export := func(g call.Group) error {
-		state, err := Get(exporting, c, func(a *client.Admin) ([]byte, error) { return a.Export(exporting, g.Function, g.Name) })
-		if client.CodeOf(err) == client.NotFound { // deleted since it was listed
-			return nil
+	summary.Functions = len(Latest(functions))
+	groups := &cut{export: c.export, archive: archive, saved: map[call.Group]*saved{}, summary: &summary}
+	err = groups.round(ctx, 0, func(ctx context.Context, save func(call.Group)) error {
+		for _, f := range Latest(functions) {
+			err := c.Groups(ctx, f.Name, func(name string) error {
+				save(call.Group{Function: f.Name, Name: name})
+				return ctx.Err()
+			})
+			if err != nil {
+				return err
+			}
 		}
-		if err != nil {
-			return fmt.Errorf("export %q: %w", g, err)
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		summary.Groups++
-		summary.Bytes += int64(len(state))
-		return archive.putGroup(g, state)
+		return nil
+	})
+	if err != nil {
+		return summary, err
 	}
-	for _, f := range Latest(functions) {
-		summary.Functions++
-		err = c.Groups(exporting, f.Name, func(name string) error {
-			exports.Go(func() error { return export(call.Group{Function: f.Name, Name: name}) })
-			return exporting.Err()
-		})
-		if err != nil {
-			break
-		}
-	}
-	if err := cmp.Or(exports.Wait(), err); err != nil {
+	if err := groups.settle(ctx); err != nil {
 		return summary, err
 	}
 
@@ -82,6 +72,22 @@ func (c *Cluster) Backup(ctx context.Context, w io.Writer) (Summary, error) {
 	}
 	summary.Ended = time.Now()
 	return summary, errors.Join(archive.putJSON(summaryEntry, summary), archive.close())
+}
+
+// export gives a group's archive, or nil if there is no such group.
+func (c *Cluster) export(ctx context.Context, g call.Group, hold time.Duration) ([]byte, error) {
+	state, err := Get(ctx, c, func(a *client.Admin) ([]byte, error) {
+		if hold > 0 {
+			if err := a.HoldMessages(ctx, g.Function, g.Name, hold); err != nil {
+				return nil, err
+			}
+		}
+		return a.Export(ctx, g.Function, g.Name)
+	})
+	if client.CodeOf(err) == client.NotFound {
+		return nil, nil
+	}
+	return state, err
 }
 
 func (c *Cluster) backUpCatalog(ctx context.Context, archive *archiveWriter) (_ []client.Deployment, err error) {
@@ -115,7 +121,7 @@ func (c *Cluster) backUpCatalog(ctx context.Context, archive *archiveWriter) (_ 
 // Restore puts a backup into the cluster, whatever its nodes. It checks the whole file before it changes anything.
 // Unless overwrite is set, it refuses a cluster that has groups of the backup's functions.
 func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, overwrite bool) (Summary, error) {
-	backup, err := readArchive(file, func(call.Group, []byte) error { return nil })
+	backup, err := readArchive(file, func(int, call.Group, []byte) error { return nil })
 	if err != nil {
 		return Summary{}, err
 	}
@@ -126,21 +132,61 @@ func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, overwrite boo
 		return Summary{}, err
 	}
 
+	if err := c.restoreGroups(ctx, file, backup); err != nil {
+		return Summary{}, fmt.Errorf("%w; the restore is unfinished, so run it again with --overwrite", err)
+	}
+	return backup.summary, nil
+}
+
+// restoreGroups lets no message go until every group is in, since an import would undo what a message had done.
+func (c *Cluster) restoreGroups(ctx context.Context, file io.Reader, backup *contents) error {
+	var held []call.Group
 	imports, importing := errgroup.WithContext(ctx)
 	imports.SetLimit(groupsAtOnce)
-	_, err = readArchive(file, func(g call.Group, state []byte) error {
-		imports.Go(func() error {
-			if err := c.Do(importing, func(a *client.Admin) error { return a.Import(importing, g.Function, g.Name, state) }); err != nil {
-				return fmt.Errorf("import %q: %w", g, err)
-			}
+	_, err := readArchive(file, func(entry int, g call.Group, state []byte) error {
+		if backup.groups[g] != entry {
 			return nil
+		}
+		info, err := client.DescribeArchive(state)
+		if err != nil {
+			return fmt.Errorf("read %q: %w", g, err)
+		}
+		if info.Busy {
+			held = append(held, g)
+		}
+		imports.Go(func() error {
+			return c.doTo(importing, "import", g, func(a *client.Admin) error {
+				if info.Busy {
+					if err := a.Create(importing, g.Function, g.Name, info.Level); err != nil {
+						return err
+					}
+					if err := a.HoldMessages(importing, g.Function, g.Name, call.MaxHold); err != nil {
+						return err
+					}
+				}
+				return a.Import(importing, g.Function, g.Name, state)
+			})
 		})
 		return importing.Err()
 	})
 	if err := cmp.Or(imports.Wait(), err); err != nil {
-		return Summary{}, fmt.Errorf("%w; only some groups are restored, so run it again with --overwrite", err)
+		return err
 	}
-	return backup.summary, nil
+	releases, releasing := errgroup.WithContext(ctx)
+	releases.SetLimit(groupsAtOnce)
+	for _, g := range held {
+		releases.Go(func() error {
+			return c.doTo(releasing, "release the messages of", g, func(a *client.Admin) error { return a.HoldMessages(releasing, g.Function, g.Name, 0) })
+		})
+	}
+	return releases.Wait()
+}
+
+func (c *Cluster) doTo(ctx context.Context, verb string, g call.Group, request func(*client.Admin) error) error {
+	if err := c.Do(ctx, request); err != nil {
+		return fmt.Errorf("%s %q: %w", verb, g, err)
+	}
+	return nil
 }
 
 func (c *Cluster) restoreCatalog(ctx context.Context, backup *contents, overwrite bool) error {

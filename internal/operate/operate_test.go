@@ -45,7 +45,7 @@ func TestDiagnose(t *testing.T) {
 	}
 }
 
-var sampleGroups = map[call.Group]string{{Function: "kv", Name: "a/../灯 %2F"}: "one", {Function: "f/g", Name: strings.Repeat("n", 512)}: ""}
+var sampleGroups = map[call.Group]string{{Function: "kv", Name: "a/../灯 %2F"}: "one", {Function: "f/g", Name: strings.Repeat("n", 512)}: "two"}
 
 func sampleArchive(t testing.TB, format int) []byte {
 	var file bytes.Buffer
@@ -69,7 +69,7 @@ func sampleArchive(t testing.TB, format int) []byte {
 func TestABackupIsReadWholeOrRefused(t *testing.T) {
 	read := func(file []byte) error {
 		groups := map[call.Group]string{}
-		c, err := readArchive(bytes.NewReader(file), func(g call.Group, state []byte) error {
+		c, err := readArchive(bytes.NewReader(file), func(_ int, g call.Group, state []byte) error {
 			groups[g] = string(state)
 			return nil
 		})
@@ -98,10 +98,15 @@ func TestABackupIsReadWholeOrRefused(t *testing.T) {
 func FuzzReadArchive(f *testing.F) {
 	f.Add(sampleArchive(f, backupFormat))
 	f.Fuzz(func(t *testing.T, file []byte) {
-		var groups int64
-		c, err := readArchive(bytes.NewReader(file), func(call.Group, []byte) error { groups++; return nil })
-		if err == nil && c.summary.Groups != groups {
-			t.Errorf("read %d of %d groups", groups, c.summary.Groups)
+		groups := map[call.Group]bool{}
+		c, err := readArchive(bytes.NewReader(file), func(_ int, g call.Group, state []byte) error {
+			if groups[g] = true; len(state) == 0 {
+				delete(groups, g)
+			}
+			return nil
+		})
+		if err == nil && c.summary.Groups != int64(len(groups)) {
+			t.Errorf("read %d of %d groups", len(groups), c.summary.Groups)
 		}
 	})
 }

@@ -30,6 +30,7 @@ const (
 	Delete
 	Export
 	Import // an archive
+	Hold   // letters, for Count milliseconds
 )
 
 // Call is one attempt to reach a group's owner.

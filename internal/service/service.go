@@ -28,6 +28,8 @@ type Node interface {
 	Export(group call.Group, done func(archive []byte, err *call.Error))
 	// Import replaces a group's state with an archive's, creating the group at the archive's level if need be.
 	Import(group call.Group, archive []byte, done func(*call.Error))
+	// HoldMessages keeps a group's messages from leaving or arriving for a time, in place of any earlier hold. Its calls go on.
+	HoldMessages(group call.Group, d time.Duration, done func(*call.Error))
 
 	// PutBlob and GetBlob keep bytes, MaxBlobBytes at most, in a strict group of their own on regionals.
 	PutBlob(name string, data []byte, done func(*call.Error))

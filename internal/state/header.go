@@ -118,6 +118,7 @@ const (
 	timerKeys   = "p" // name
 	endOfExport = "q"
 	moveKeys    = "q" // number
+	holdKey     = "r" // the time until which no letter leaves or arrives
 	streamKeys  = "s" // ID
 	namedKeys   = "t" // a request ID that is any string
 	timedKeys   = "u" // a request ID that is a UUIDv7

@@ -68,3 +68,15 @@ func LastReceived(keys Keys, from Group) uint64 { return counter(keys, inboxKeys
 func (d *Draft) Receive(from Group, number uint64) {
 	d.set(inboxKeys+string(from), binary.AppendUvarint(nil, number))
 }
+
+// HoldLetters lets no letter leave or arrive until a time. Zero ends the hold.
+func (d *Draft) HoldLetters(until int64) {
+	if until == 0 {
+		d.delete(holdKey)
+	} else {
+		d.set(holdKey, binary.AppendUvarint(nil, uint64(until)))
+	}
+}
+
+// LettersHeld reports whether a hold is in force.
+func LettersHeld(keys Keys, now int64) bool { return int64(counter(keys, holdKey)) > max(now, 0) }

@@ -208,6 +208,10 @@ func (n inner) Import(group call.Group, archive []byte, done func(*call.Error)) 
 	n.Create(group, call.Level(archive[0]), done)
 }
 
+func (n inner) HoldMessages(group call.Group, _ time.Duration, done func(*call.Error)) {
+	done(n.find(group))
+}
+
 func (n inner) PutBlob(string, []byte, func(*call.Error)) { panic("the API keeps no blobs") }
 func (n inner) GetBlob(string, func([]byte, *call.Error)) { panic("the API keeps no blobs") }
 

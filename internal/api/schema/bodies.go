@@ -37,6 +37,11 @@ type Destination struct {
 	To string `json:"to"`
 }
 
+// Hold keeps a group's messages from leaving or arriving. Zero lets them go.
+type Hold struct {
+	ForMs int64 `json:"for_ms"`
+}
+
 // GroupPage is part of a function's groups. Next is empty on the last page.
 type GroupPage struct {
 	Groups []string `json:"groups"`

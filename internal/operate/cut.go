@@ -1,0 +1,154 @@
+package operate
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tagalong/client"
+	"tagalong/internal/call"
+)
+
+const (
+	maxRounds                 = 200
+	shortestHold, longestHold = time.Second, 30 * time.Second
+)
+
+// A cut saves groups so that they agree on their messages: none is received but not sent, or delivered but not received.
+//
+// Groups number the messages of each pair, so their archives show which of two was saved too early. That one is saved again.
+type cut struct {
+	export  func(context.Context, call.Group, time.Duration) ([]byte, error) // after a hold, if not zero; nil if there is no such group
+	archive *archiveWriter
+
+	clock   atomic.Int64 // orders the beginnings and ends of exports
+	mu      sync.Mutex
+	saved   map[call.Group]*saved
+	unseen  []call.Group // with mail that is yet to be compared with their peers'
+	summary *Summary
+}
+
+// saved describes a group's last entry. Its mail stood so at a time no later than since, and at one no earlier than until.
+type saved struct {
+	client.Mail
+	bytes        int
+	since, until int64
+}
+
+// round saves the groups that list gives.
+func (c *cut) round(ctx context.Context, hold time.Duration, list func(context.Context, func(call.Group)) error) error {
+	exports, ctx := errgroup.WithContext(ctx)
+	exports.SetLimit(groupsAtOnce)
+	err := list(ctx, func(g call.Group) {
+		exports.Go(func() error {
+			if err := c.save(ctx, g, hold); err != nil {
+				return fmt.Errorf("export %q: %w", g, err)
+			}
+			return nil
+		})
+	})
+	return cmp.Or(exports.Wait(), err)
+}
+
+func (c *cut) save(ctx context.Context, g call.Group, hold time.Duration) error {
+	now := &saved{until: c.clock.Add(1)}
+	state, err := c.export(ctx, g, hold)
+	if err != nil {
+		return err
+	}
+	if now.since, now.bytes = c.clock.Add(1), len(state); state != nil {
+		info, err := client.DescribeArchive(state)
+		if err != nil {
+			return err
+		}
+		now.Mail = info.Mail
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	old := c.of(g)
+	if state == nil && old.bytes > 0 { // deleted, so it has delivered all that it sent
+		now.Mail = maps.Clone(old.Mail)
+		for peer := range now.Mail {
+			now.Mail[peer] = client.Counts{Sent: math.MaxUint64, Delivered: math.MaxUint64}
+		}
+	}
+	if old.since > 0 && maps.Equal(old.Mail, now.Mail) {
+		now.since = old.since
+	}
+	if c.saved[g] = now; len(now.Mail) > 0 {
+		c.unseen = append(c.unseen, g)
+	}
+	if now.bytes+old.bytes == 0 {
+		return nil
+	}
+	c.summary.Groups += int64(min(now.bytes, 1) - min(old.bytes, 1))
+	c.summary.Bytes += int64(now.bytes - old.bytes)
+	return c.archive.putGroup(g, state)
+}
+
+func (c *cut) of(g call.Group) *saved {
+	if s := c.saved[g]; s != nil {
+		return s
+	}
+	return &saved{}
+}
+
+// early names the groups that were saved too early for a peer. Counts that differ although the group was saved
+// after its peer have another cause, such as a message that no method could take.
+func (c *cut) early() []call.Group {
+	found := map[call.Group]bool{}
+	compare := func(from, to call.Group) {
+		sender, receiver := c.of(from), c.of(to)
+		out, received := sender.Mail[to], receiver.Mail[from].Received
+		if received > out.Sent && sender.until < receiver.since {
+			found[from] = true
+		}
+		if received < out.Delivered && receiver.until < sender.since {
+			found[to] = true
+		}
+	}
+	for _, g := range c.unseen {
+		for peer := range c.saved[g].Mail {
+			compare(g, peer)
+			compare(peer, g)
+		}
+	}
+	c.unseen = nil
+	return slices.Collect(maps.Keys(found))
+}
+
+// settle saves groups again until all agree. If messages pass as fast as it catches up, it has those groups hold theirs.
+func (c *cut) settle(ctx context.Context) error {
+	var hold time.Duration
+	began, before := time.Now(), math.MaxInt
+	for round := 0; ; round++ {
+		early := c.early()
+		switch {
+		case len(early) == 0:
+			return nil
+		case round == maxRounds:
+			return fmt.Errorf("%d groups, such as %q, exchange messages faster than they can be saved: run it again", len(early), early[0])
+		case hold > 0 || len(early) > before/4*3:
+			hold = min(max(2*time.Since(began), shortestHold), longestHold)
+		default:
+			began, before = time.Now(), len(early)
+		}
+		err := c.round(ctx, hold, func(_ context.Context, save func(call.Group)) error {
+			for _, g := range early {
+				save(g)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+}
