@@ -27,7 +27,7 @@ func (k *Keeper) worthKeeping(group state.Group, owner member.ID, approach bool)
 		return 0
 	}
 	last, seen := k.lastReads[group]
-	if len(k.lastReads) >= k.limit {
+	if len(k.lastReads) >= k.limits.Copies {
 		clear(k.lastReads)
 	}
 	if k.lastReads[group] = k.Now(); seen && k.Now()-last < frequentRead {

@@ -77,7 +77,7 @@ func (k *Keeper) onHold(from mesh.Sender, h *hold) {
 	sp.noteCommitted(h.Committed)
 	sp.last = max(sp.last, sp.committed)
 	for _, w := range h.Writes {
-		if (w.Position == sp.last+1 || mutant.On("buddy holds past a gap") && w.Position > sp.last) && k.spoolBytes < maxNodeSpoolBytes {
+		if (w.Position == sp.last+1 || mutant.On("buddy holds past a gap") && w.Position > sp.last) && k.spoolBytes < k.limits.SpoolBytes {
 			sp.append(w, false)
 		}
 	}

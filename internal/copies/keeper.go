@@ -30,6 +30,9 @@ type Places interface {
 	Buddies() []state.SeatID
 }
 
+// Limits bound a node's copies, and the bytes of the uncommitted writes that it holds as a site and as a buddy.
+type Limits struct{ Copies, SpoolBytes int }
+
 // Keeper holds one node's copies.
 type Keeper struct {
 	*mesh.Mesh
@@ -37,7 +40,7 @@ type Keeper struct {
 	router  *route.Router
 	invoker *invoke.Invoker
 	places  Places
-	limit   int
+	limits  Limits
 
 	copies     map[state.Group]*replica
 	inOrder    []*replica
@@ -76,10 +79,10 @@ type proof struct {
 	at    time.Duration
 }
 
-// New opens a node's copies, of which it keeps limit at most.
-func New(router *route.Router, store *state.Store, invoker *invoke.Invoker, places Places, limit int) *Keeper {
+// New opens a node's copies.
+func New(router *route.Router, store *state.Store, invoker *invoke.Invoker, places Places, limits Limits) *Keeper {
 	k := &Keeper{
-		Mesh: router.Mesh, store: store, router: router, invoker: invoker, places: places, limit: limit,
+		Mesh: router.Mesh, store: store, router: router, invoker: invoker, places: places, limits: limits,
 		copies: map[state.Group]*replica{}, spools: map[streamID]*spool{}, lastReads: map[state.Group]time.Duration{},
 	}
 	k.Disk.Scan(keyspace.Copy.Start(), keyspace.Copy.End(), func(key, value []byte) bool {
@@ -153,7 +156,7 @@ func (k *Keeper) Approached(group state.Group) bool {
 // Consider makes a copy, if one would pay, of a group whose owner has just answered a read, an approach or a causal call.
 func (k *Keeper) Consider(group state.Group, a *route.Answer, approach bool) {
 	if a.Level != call.Bounded && a.Level != call.Causal || a.Deleted || k.copies[group] != nil ||
-		k.Incarnation == 0 || len(k.copies) >= k.limit || !k.places.KeepsCopies() {
+		k.Incarnation == 0 || len(k.copies) >= k.limits.Copies || !k.places.KeepsCopies() {
 		return
 	}
 	keep := keepUnused

@@ -216,7 +216,7 @@ func (r *replica) admit(q *Request, a *route.Answer) bool {
 		q.Forward("")
 		return false
 	}
-	if err == nil && (sp.bytes > maxSpoolBytes || k.spoolBytes > maxNodeSpoolBytes) {
+	if err == nil && (sp.bytes > maxSpoolBytes || k.spoolBytes > k.limits.SpoolBytes) {
 		err = call.Errorf(call.Overloaded, "this node holds as many uncommitted writes as it may")
 	}
 	if a.Err = err; err != nil {

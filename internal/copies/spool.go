@@ -14,10 +14,9 @@ import (
 )
 
 const (
-	maxSpoolBytes     = 16 << 20
-	maxNodeSpoolBytes = 64 << 20
-	batchBytes        = 256 << 10
-	maxPushes         = 16 // in flight
+	maxSpoolBytes = 16 << 20
+	batchBytes    = 256 << 10
+	maxPushes     = 16 // in flight
 	// forwardAfter is how long a buddy leaves the pushing to the site.
 	forwardAfter = time.Second
 	pushAgain    = 250 * time.Millisecond

@@ -13,6 +13,8 @@ import (
 const (
 	// maxUncommitted bounds the bytes that an owner may have written ahead of its quorum.
 	maxUncommitted = 4 << 20
+	// minUnsynced is the least that a node's owners together may have written ahead of its disk.
+	minUnsynced = 2 << 20
 	// quorumPatience is how long replies wait for a quorum. The writes behind them may still commit.
 	quorumPatience = 2 * time.Second
 )
@@ -124,8 +126,11 @@ func (r *Replica) Draft() *state.Draft {
 	return d
 }
 
-// Congested reports whether the owner should refuse writes until its quorum has caught up.
-func (r *Replica) Congested() bool { return r.lead.backlog > maxUncommitted }
+// Congested reports whether the owner should hold writes back until its quorum, or its disk, has caught up.
+// A write is in memory several times over on its way to the disk, so the node's writes together get only a part of the budget.
+func (r *Replica) Congested() bool {
+	return r.lead.backlog > maxUncommitted || r.table.unsynced > max(r.table.budget/8, minUnsynced)
+}
 
 // Write makes the owner's next state. Done, which may be nil, is told later that it has committed, or that it may or may not.
 func (r *Replica) Write(header state.Header, changes []state.Change, done func(ok bool)) {
@@ -138,7 +143,9 @@ func (r *Replica) Write(header state.Header, changes []state.Change, done func(o
 		header.Base = header.Stamp
 		r.table.Store.Apply(r.Slot, changes)
 		l.open = append(l.open, changes...)
-		l.backlog += state.Size(changes)
+		size := state.Size(changes)
+		l.backlog += size
+		r.table.unsynced += int64(size)
 	}
 	r.Header = header
 	r.save()
@@ -218,6 +225,7 @@ func (r *Replica) seal() {
 		return
 	}
 	l.unsealed = false
+	size := int64(state.Size(l.open))
 	if len(l.open) > 0 {
 		r.extendTail(step{From: l.openFrom, To: r.Header.Base, Changes: l.open})
 		for _, k := range l.links {
@@ -229,6 +237,7 @@ func (r *Replica) seal() {
 	l.sealed = append(l.sealed, &header)
 	written := mutant.Zero("lead before the own promise is synced", r.dirty)
 	r.table.AwaitAtLeisure(mutant.Zero("owner counts its unsynced copy", written), func() {
+		r.table.unsynced -= size
 		if l.synced = &header; r.lead == l {
 			r.atEndOfTurn()
 		}

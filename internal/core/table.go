@@ -63,6 +63,8 @@ type Table struct {
 
 	resident           map[state.Group]*Replica
 	recency            list.List // of *Replica, least recently used first
+	unsynced           int64     // bytes that owners have written, and the disk has yet to sync
+	inTails            int64     // of bytes
 	bytes, budget      int64
 	pending            []*Replica // with work for the end of this turn
 	active             []*Replica // with work for the next tick
@@ -255,7 +257,6 @@ func (t *Table) OverBudget() bool { return t.bytes > t.budget }
 func (t *Table) forget(r *Replica) {
 	r.trimTail(len(r.tail))
 	r.abandon(t.Store)
-	r.lead = nil
 	r.lead = nil
 	delete(t.resident, r.Group)
 	t.recency.Remove(r.place)

@@ -65,6 +65,7 @@ func (r *Replica) extendTail(s step) {
 	r.tail = append(r.tail, s)
 	r.tailSize += s.size
 	r.table.bytes += int64(s.size)
+	r.table.inTails += int64(s.size)
 	r.atNextTick()
 }
 
@@ -72,6 +73,7 @@ func (r *Replica) trimTail(n int) {
 	for i := range n {
 		r.tailSize -= r.tail[i].size
 		r.table.bytes -= int64(r.tail[i].size)
+		r.table.inTails -= int64(r.tail[i].size)
 	}
 	if r.tail = slices.Delete(r.tail, 0, n); len(r.tail) == 0 {
 		r.tail = nil
@@ -91,7 +93,7 @@ func (r *Replica) ageTail() (more bool) {
 	limit := int(max(tailBytes, min(r.snapshotBytes()/4, r.table.budget/8, maxTailBytes)))
 	for ; n < len(r.tail) && r.tail[n].To.Seq <= committed; n++ {
 		s := &r.tail[n]
-		if size <= limit && !r.table.OverBudget() && (s.To.Seq > everywhere || now-s.at < keep) {
+		if size <= limit && r.table.roomForTails() && (s.To.Seq > everywhere || now-s.at < keep) {
 			more = s.To.Seq <= everywhere
 			break
 		}
@@ -100,3 +102,6 @@ func (r *Replica) ageTail() (more bool) {
 	r.trimTail(n)
 	return more
 }
+
+// roomForTails leaves half the budget to the groups themselves, which a flood of large writes would otherwise evict.
+func (t *Table) roomForTails() bool { return !t.OverBudget() && t.inTails <= t.budget/2 }

@@ -206,7 +206,7 @@ func (g *group) noteMigration(c *route.Call, job *invoke.Job, err *call.Error, n
 
 // watch keeps a read until the group changes.
 func (s *Server) watch(g *group, c *route.Call) {
-	if s.waitingBytes > maxWaitingBytes {
+	if s.waitingBytes > s.maxWaitingBytes {
 		s.router.Answer(c, route.Refusal(call.Overloaded, "too many calls are waiting at %s", s.Name(s.Self)))
 		return
 	}

@@ -24,7 +24,6 @@ import (
 // Bounds on calls that wait at a seat.
 const (
 	maxWaitingInGroup = 16_384
-	maxWaitingBytes   = 32 << 20
 	maxWait           = 3 * time.Second
 )
 
@@ -40,10 +39,10 @@ type Server struct {
 	invoker *invoke.Invoker
 	planner *placement.Planner
 
-	attended     []*group // with calls waiting
-	waitingBytes int
-	consults     int
-	unplaced     [2][]state.Group // see putOff
+	attended                      []*group // with calls waiting
+	waitingBytes, maxWaitingBytes int
+	consults                      int
+	unplaced                      [2][]state.Group // see putOff
 	sweeper
 }
 
@@ -73,8 +72,8 @@ type group struct {
 }
 
 // New makes the server, and makes it the table's tenant and the router's groups.
-func New(table *core.Table, router *route.Router, invoker *invoke.Invoker, planner *placement.Planner) *Server {
-	s := &Server{Mesh: table.Mesh, table: table, router: router, catalog: invoker.Catalog, invoker: invoker, planner: planner}
+func New(table *core.Table, router *route.Router, invoker *invoke.Invoker, planner *placement.Planner, maxWaitingBytes int) *Server {
+	s := &Server{Mesh: table.Mesh, table: table, router: router, catalog: invoker.Catalog, invoker: invoker, planner: planner, maxWaitingBytes: maxWaitingBytes}
 	table.Tenant, router.Groups = s, s
 	s.startSweeper()
 	return s
@@ -223,7 +222,7 @@ func (s *Server) wait(g *group, c *route.Call, code call.Code, cause string) {
 	switch {
 	case c.Entry != 0 && s.Now()-c.Arrived > min(c.Patience, maxWait):
 		s.router.Answer(c, route.NotNow(code, "%q is waiting for %s", c.Group, cause))
-	case len(g.waiting) >= maxWaitingInGroup || s.waitingBytes > maxWaitingBytes:
+	case len(g.waiting) >= maxWaitingInGroup || s.waitingBytes > s.maxWaitingBytes:
 		s.router.Answer(c, route.Refusal(call.Overloaded, "too many calls to %q are waiting for %s", c.Group, cause))
 	default:
 		g.waiting = append(g.waiting, c)
@@ -369,6 +368,7 @@ func (s *Server) mayWrite(g *group, c *route.Call) bool {
 		g.Yield()
 		s.router.Answer(c, s.noQuorum(g))
 	case g.Congested():
+		s.hold(c, maxWait) // or its entry would add to the load by repeating it
 		s.wait(g, c, call.Overloaded, "its replicas to catch up")
 	default:
 		return true

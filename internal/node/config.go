@@ -30,6 +30,9 @@ func (c *Config) routes() int   { return min(c.mebibytes()*100, 400_000) }
 func (c *Config) copies() int   { return min(c.mebibytes()*10, 50_000) }
 func (c *Config) inFlight() int { return max(c.mebibytes()*16, 4096) }
 
+func (c *Config) waitingBytes() int { return max(c.mebibytes()/64, 4) << 20 }
+func (c *Config) spoolBytes() int   { return max(c.mebibytes()/32, 8) << 20 }
+
 // An edge is under pressure, and sheds groups, beyond this many seats or runs a second.
 func (c *Config) seats() int64 { return int64(c.mebibytes()) * 500 }
 func (c *Config) runs() uint64 { return uint64(max(c.Self.Cores, 1)) * 20_000 }

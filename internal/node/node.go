@@ -62,8 +62,8 @@ func New(config Config, e env.Env) (*Node, error) {
 		directory.Root.Public().Function: catalog.RunRoot, directory.ShardFunction: directory.Run, blobFunction: runBlob,
 	}}
 	n.table = core.NewTable(m, config.residentBytes())
-	n.groups = groups.New(n.table, n.router, n.invoker, n.planner)
-	n.copies = copies.New(n.router, n.table.Store, n.invoker, places{n}, config.copies())
+	n.groups = groups.New(n.table, n.router, n.invoker, n.planner, config.waitingBytes())
+	n.copies = copies.New(n.router, n.table.Store, n.invoker, places{n}, copies.Limits{Copies: config.copies(), SpoolBytes: config.spoolBytes()})
 	n.table.Copies, n.router.Places = n.copies, places{n}
 	n.startQueries()
 	return n, nil

@@ -68,7 +68,7 @@ func (g *governor) steer() {
 		outside = max(resident-inGo, programBytes)
 	}
 	// An eighth is kept back for what grows between two looks. A limit at the live heap would only burn CPU.
-	debug.SetMemoryLimit(max(g.total-g.total/8-outside, live+live/4+8<<20))
+	debug.SetMemoryLimit(max(g.total-g.total/8-outside, live+live/8+8<<20))
 	// Where the budget allows, a busy node collects about once in four seconds: marking costs the same however much is garbage.
 	growth := max(minHeapGrowth, live, min(4*allocated, g.total/8))
 	debug.SetGCPercent(int(100 * growth / max(live, 4<<20)))

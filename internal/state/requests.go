@@ -219,7 +219,7 @@ func (d *Draft) Forget(now int64) {
 	}
 	if r.Count -= int64(len(forgotten)); len(forgotten) == forgetBatch {
 		r.ForgetAt = r.Age + forgetPace
-	} else if r.Count > manyRecords {
+	} else if r.Count > manyRecords && passed < forgetBatch {
 		r.ForgetAt = r.Age + forgetAgain
 	}
 }
