@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/mesh"
 	"tagalong/internal/mutant"
 	"tagalong/internal/state"
+	"tagalong/internal/turn"
 )
 
 const campaignPatience = time.Second
@@ -163,6 +164,10 @@ func (r *Replica) lose() {
 		r.passTo(ahead.Seat, c.ballot)
 	} else if ahead != nil {
 		r.deferTo(ahead.Seat.Node)
+	}
+	// One that needed no other node to lose must not begin again at once, or the turn would never end.
+	if now := t.Now(); now == c.began && now >= r.deferred.until {
+		r.deferred = deference{t.Self, now + turn.Tick}
 	}
 	r.endCampaign()
 	if doubt {
