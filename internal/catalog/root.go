@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -103,8 +104,11 @@ func (r root) put(name string, value []byte) function.Outcome {
 	}}
 }
 
+// decodeEntry gives the zero entry, which is older than every version, for one that is damaged.
 func decodeEntry(stored []byte) (e entry) {
-	wire.MustDecode(append([]byte(nil), stored...), &e)
+	if wire.Decode(bytes.Clone(stored), &e) != nil {
+		return entry{}
+	}
 	return e
 }
 

@@ -126,8 +126,8 @@ func Run(inv *function.Invocation) function.Outcome {
 	}
 	var entry Entry
 	stored, exists := inv.State.Get(key)
-	if exists {
-		wire.MustDecode(stored, &entry)
+	if exists && wire.Decode(stored, &entry) != nil {
+		return function.Outcome{Err: call.Errorf(call.FunctionError, "the directory's entry for %q is damaged", req.Group)}
 	}
 	if inv.Method == Birth && (!exists || mutant.On("birth replaces an entry")) ||
 		inv.Method == Publish && mutant.Zero("directory takes an older config", entry.Config.Number) < req.Entry.Config.Number {
@@ -141,7 +141,7 @@ func Run(inv *function.Invocation) function.Outcome {
 func Newborns(keys function.State, visit func(state.Group, *Entry)) {
 	keys.Scan(entryKeys, "", func(key, value []byte) bool {
 		var entry Entry
-		if wire.MustDecode(value, &entry); entry.Newborn() {
+		if wire.Decode(value, &entry) == nil && entry.Newborn() {
 			visit(state.Group(key[len(entryKeys):]), &entry)
 		}
 		return true
@@ -157,7 +157,7 @@ func list(keys function.State, prefix, from string) *Page {
 			return false
 		}
 		var entry Entry
-		if wire.MustDecode(value, &entry); !entry.Deleted() {
+		if wire.Decode(value, &entry) == nil && !entry.Deleted() {
 			page.Groups = append(page.Groups, group)
 		}
 		return true

@@ -74,7 +74,7 @@ func (m *Call) Code(c *wire.Coder) {
 	wire.Uint(c, &m.Op)
 	wire.String(c, &m.Method)
 	wire.Bytes(c, &m.Argument)
-	wire.String(c, &m.ID)
+	m.ID.Code(c)
 	wire.Uint(c, &m.Caller.Kind)
 	wire.String(c, &m.Caller.ID)
 	wire.Uint(c, &m.FunctionVersion)

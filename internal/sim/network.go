@@ -47,6 +47,7 @@ type cut struct {
 type network struct {
 	weather
 	cuts []*cut
+	tap  func(from, to *machine, frame []byte) // if set, sees each frame that leaves
 }
 
 // Learn is part of env.Network.
@@ -77,6 +78,9 @@ func (p *process) Send(peer string, lane env.Lane, frame []byte) {
 	}
 	if to == nil || !p.known[peer] || w.chance(min(luck*w.net.drop, 0.5)) {
 		return
+	}
+	if w.net.tap != nil {
+		w.net.tap(p.machine, to, frame)
 	}
 	// A frame may wait at its sender for the receiver's next run, but a repeat reaches only the run that the first did.
 	var reached *process

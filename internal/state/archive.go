@@ -62,29 +62,18 @@ func ParseArchive(data []byte) (*Archive, error) {
 		return nil, damaged
 	}
 	for _, ch := range a.Keys {
-		if !exportable(ch.Key, ch.Value) {
+		if !exportable(ch) {
 			return nil, damaged
 		}
 	}
 	return a, nil
 }
 
-func exportable(key string, value []byte) bool {
-	switch key[:min(1, len(key))] {
-	case valueKeys, inboxKeys, sentKeys:
-		_, n := binary.Uvarint(value)
-		return n > 0
-	case namedKeys, timedKeys:
-		_, timed := RequestID(key).time()
-		return wire.Decode(value, new(Record)) == nil && timed == strings.HasPrefix(key, timedKeys)
-	case timerKeys:
-		var t Timer
-		return wire.Decode(value, &t) == nil && key == timerKeys+t.Name
-	case outboxKeys:
-		var l Letter
-		return wire.Decode(value, &l) == nil && l.To != "" && !l.To.System() && key == outboxOf(l.To)+bigEndian(l.Number)
-	}
-	return false
+func exportable(ch Change) bool {
+	carried := ch.Key != "" && strings.Contains(valueKeys+inboxKeys+sentKeys+outboxKeys+timerKeys+namedKeys+timedKeys, ch.Key[:1])
+	var letter Letter
+	toSystem := strings.HasPrefix(ch.Key, outboxKeys) && wire.Decode(ch.Value, &letter) == nil && letter.To.System()
+	return carried && !ch.Deleted && !toSystem
 }
 
 // Counts are the numbers of a group's last letters to and from one other. Delivered is the last that has left the outbox.

@@ -97,6 +97,7 @@ func (ch *Change) Code(c *wire.Coder) {
 	wire.String(c, &ch.Key)
 	wire.Bytes(c, &ch.Value)
 	wire.Flags(c, &ch.Deleted)
+	c.Require(func() bool { return ch.Deleted || wellFormed(ch.Key, ch.Value) })
 }
 
 // Size is about how much memory some changes take.

@@ -3,6 +3,7 @@ package state
 import (
 	"crypto/sha256"
 	"math/rand/v2"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/google/uuid"
@@ -59,6 +60,17 @@ func (id RequestID) Minted() bool {
 
 // Timeless gives an ID that never expires, in place of one that a slow clock has minted.
 func (id RequestID) Timeless() RequestID { return namedKeys + id }
+
+// Code implements wire.Value. A call that no client made has no ID.
+func (id *RequestID) Code(c *wire.Coder) {
+	wire.String(c, id)
+	c.Require(func() bool { return *id == "" || id.valid() })
+}
+
+func (id RequestID) valid() bool {
+	_, timed := id.time()
+	return timed || strings.HasPrefix(string(id), namedKeys)
+}
 
 func (id RequestID) time() (millis int64, timed bool) {
 	if len(id) != 17 || id[0] != timedKeys[0] {

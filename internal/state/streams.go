@@ -54,7 +54,7 @@ type Write struct {
 // Code implements wire.Value.
 func (w *Write) Code(c *wire.Coder) {
 	wire.Uint(c, &w.Position)
-	wire.String(c, &w.ID)
+	w.ID.Code(c)
 	w.Record.Code(c)
 	wire.Each(c, &w.Effects, CodeEffect)
 }

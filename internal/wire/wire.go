@@ -59,6 +59,13 @@ func MustDecode(buf []byte, v Value) {
 	}
 }
 
+// Require makes what is being read malformed, unless it passes a check. It does nothing to what is being written.
+func (c *Coder) Require(check func() bool) {
+	if c.reading && !c.failed && !check() {
+		c.buf, c.failed = nil, true
+	}
+}
+
 func (c *Coder) take(n uint64) []byte {
 	if n > uint64(len(c.buf)) {
 		c.buf, c.failed = nil, true
