@@ -145,7 +145,8 @@ func (r *replica) serveCausal(q *Request) {
 		q.Forward("")
 		return
 	}
-	if s.running && q.Writes || !r.fresh(siteTrust) && !r.unreachable && !k.Isolated() {
+	awaitsOwner := !r.fresh(siteTrust) && !r.unreachable && !k.Isolated()
+	if awaitsOwner || s.running && q.Writes {
 		r.enqueue(q)
 		return
 	}

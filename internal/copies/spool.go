@@ -175,7 +175,8 @@ func (sp *spool) push() {
 	k := sp.keeper
 	sp.list()
 	p := Push{Stream: sp.Stream, Nonce: sp.Nonce, Writes: sp.batch(max(sp.pushed, sp.committed)), Through: sp.last}
-	if len(p.Writes) == 0 && (!sp.final || sp.pushes > 0) || sp.pushes >= maxPushes || k.Now() < sp.pushAt {
+	news := len(p.Writes) > 0 || sp.final && sp.pushes == 0
+	if !news || sp.pushes >= maxPushes || k.Now() < sp.pushAt {
 		return
 	}
 	if len(p.Writes) > 0 {
@@ -206,7 +207,9 @@ func (sp *spool) push() {
 			return
 		}
 		// The owner asks again if it has missed the last word.
-		sp.final = sp.final && (!p.Final || !failed && sp.committed < p.Through)
+		if p.Final && (failed || sp.committed >= p.Through) {
+			sp.final = false
+		}
 		sp.push()
 	})
 }

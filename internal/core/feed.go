@@ -1,12 +1,8 @@
 package core
 
 import (
-	"cmp"
-	"math"
 	"slices"
-	"time"
 
-	"tagalong/internal/member"
 	"tagalong/internal/mesh"
 	"tagalong/internal/mutant"
 	"tagalong/internal/state"
@@ -14,80 +10,9 @@ import (
 )
 
 const (
-	// CopyLease is how long an owner feeds a copy that it doesn't hear from.
-	CopyLease = 6 * time.Second
-	// boundedQuiet spaces a bounded copy's updates. What it misses comes with its next proof.
-	boundedQuiet = 200 * time.Millisecond
-	spares       = 1 // seats beyond a quorum that are sent a write at once
-	maxResends   = 6 // for a seat that nothing waits on; the group's next call tries again
+	spares     = 1 // seats beyond a quorum that are sent a write at once
+	maxResends = 6 // for a seat that nothing waits on; the group's next call tries again
 )
-
-// link is the owner's line to another seat, a learner, or a copy.
-type link struct {
-	seat state.SeatID
-	run  uint64 // of its node, as of its last answer
-
-	base     state.Stamp // of the last update sent
-	sentSeq  uint64
-	heldBase state.Stamp // as last reported
-	match    uint64      // the highest Seq of this ballot that it holds
-
-	asked, answered, rewound uint64
-	askedAt                  time.Duration // of the oldest update that is unanswered
-	resends                  uint8
-	lazy                     bool // its last update
-	gone, skipped            bool // for good; while its node was down
-
-	transfer   *transfer
-	below      string        // a copy is sent only the keys below this
-	until      time.Duration // the end of a copy's lease
-	quietUntil time.Duration
-}
-
-var noLink = &link{}
-
-func (k *link) isCopy() bool { return k.seat.Serial == copySerial }
-
-func (l *leadership) link(seat state.SeatID) *link {
-	for _, k := range l.links {
-		if k.seat == seat {
-			return k
-		}
-	}
-	return noLink
-}
-
-func (r *Replica) addLink(seat state.SeatID, base state.Stamp) *link {
-	k := &link{seat: seat, base: base, heldBase: base, below: state.EndOfKeys}
-	r.lead.links = append(r.lead.links, k)
-	return k
-}
-
-// relink matches the links to the config and the change under way, nearest seat first.
-func (r *Replica) relink() {
-	t, l, config := r.table, r.lead, &r.Header.Config
-	l.links = slices.DeleteFunc(l.links, func(k *link) bool {
-		return !k.isCopy() && !config.Has(k.seat) && (l.change == nil || !slices.Contains(l.change.seats, k.seat))
-	})
-	for _, seat := range config.Voters() {
-		if seat != r.ID && l.link(seat) == noLink {
-			r.addLink(seat, r.Header.Base)
-		}
-	}
-	slices.SortStableFunc(l.links, func(a, b *link) int { return cmp.Compare(t.RoundTrip(a.seat.Node), t.RoundTrip(b.seat.Node)) })
-}
-
-func (l *leadership) heldEverywhere(now time.Duration) uint64 {
-	seq := uint64(math.MaxUint64)
-	for _, k := range l.links {
-		if k.isCopy() && k.until > now {
-			seq = min(seq, k.sentSeq)
-		} else if !k.isCopy() && !k.gone {
-			seq = min(seq, k.match)
-		}
-	}
-	return seq
-}
 
 // feed sends each seat what it lacks. The nearest quorum and one spare get it at once, the rest lazily.
 // A read asks only the nearest, unless all is set.
@@ -114,7 +39,8 @@ func (r *Replica) feed(all bool) {
 			continue
 		}
 		prompt := urgent && (all || rank < needed+spares)
-		asked := asking && k.asked < l.wantAsk && (all || rank < needed || prompt && needed > 1)
+		confirms := all || rank < needed || prompt && needed > 1 // it is among those that a read asks
+		asked := asking && confirms && k.asked < l.wantAsk
 		dawdling := prompt && k.lazy && k.answered < k.asked && l.synced.Stamp == r.Header.Stamp
 		if asked || dawdling || k.sentSeq < l.synced.Stamp.Seq {
 			r.send(k, l.synced, !prompt)
@@ -237,17 +163,16 @@ func (r *Replica) follow(k *link, a *ack) {
 			r.nextPiece(k)
 			break
 		}
+		sent := k.transfer.header.Stamp.Seq
 		k.transfer = nil
-		fallthrough
-	case a.Verdict == mismatch && a.Ask > k.rewound:
-		// Updates already in flight will fail in the same way.
-		k.base, k.sentSeq, k.rewound = a.Base, 0, k.asked
-		if a.Verdict == holds {
-			k.sentSeq = a.Stamp.Seq
-			if r.lead.change != nil { // a learner has caught up only once it answers a later ask, and an idle group makes none
-				r.ReadAtLeisure(Linearizable, func(bool) { r.advanceChange() })
+		if k.rewind(a.Base); a.Verdict == holds {
+			k.sentSeq = max(a.Stamp.Seq, sent)
+			if r.lead.change != nil {
+				r.askForChange()
 			}
 		}
+	case a.Verdict == mismatch && a.Ask > k.rewound:
+		k.rewind(a.Base)
 	default:
 		return
 	}
@@ -310,7 +235,8 @@ func (r *Replica) resend() (awaited bool) {
 		}
 	}
 	since, calls := l.awaited()
-	if (late || calls && now-since > turn.Tick/2 && now-since > t.Slack()) && t.vouchedBy(&r.Header.Config) {
+	keptWaiting := calls && now-since > max(turn.Tick/2, t.Slack())
+	if (late || keptWaiting) && t.vouchedBy(&r.Header.Config) {
 		r.feed(true)
 		r.feedCopies()
 		r.count()
@@ -333,49 +259,5 @@ func (r *Replica) skip(k *link) {
 	const most = 100_000
 	if groups := r.table.skipped[k.seat.Node]; !k.skipped && !k.isCopy() && len(groups) < most && !r.table.Up(k.seat.Node) {
 		k.skipped, r.table.skipped[k.seat.Node] = true, append(groups, r.Group)
-	}
-}
-
-// Subscribe feeds a node's copy, which holds the given state, with committed states for the next CopyLease.
-func (r *Replica) Subscribe(node member.ID, stamp, base state.Stamp, valuesOnly bool) {
-	l, seat := r.lead, state.SeatID{Node: node, Serial: copySerial}
-	k := l.link(seat)
-	if k == noLink {
-		k = r.addLink(seat, base)
-		k.sentSeq = stamp.Seq
-		if valuesOnly {
-			k.below = state.EndOfValues
-		}
-	} else if k.transfer == nil && stamp.Seq < k.sentSeq && r.table.Now()-time.Duration(k.asked) > 4*r.table.Patience(node)+lazyAllowance {
-		k.base, k.sentSeq = base, stamp.Seq // the last update was lost
-	}
-	k.until, k.quietUntil, k.resends, k.heldBase = r.table.Now()+CopyLease, 0, 0, base
-	r.feedCopies()
-}
-
-// Copies lists the nodes whose copies the owner feeds.
-func (r *Replica) Copies() (nodes []member.ID) {
-	for _, k := range r.lead.links {
-		if k.isCopy() && k.until > r.table.Now() {
-			nodes = append(nodes, k.seat.Node)
-		}
-	}
-	return nodes
-}
-
-func (r *Replica) feedCopies() {
-	t, l, now := r.table, r.lead, r.table.Now()
-	l.links = slices.DeleteFunc(l.links, func(k *link) bool { return k.isCopy() && k.until <= now })
-	for _, k := range l.links {
-		switch {
-		case !k.isCopy() || !t.Up(k.seat.Node):
-		case k.transfer != nil:
-			r.sendPiece(k, l.committed)
-		case k.sentSeq < l.committed.Stamp.Seq && now >= k.quietUntil:
-			r.send(k, l.committed, true)
-			if k.below == state.EndOfValues {
-				k.quietUntil = now + boundedQuiet
-			}
-		}
 	}
 }

@@ -48,7 +48,7 @@ func (r *Replica) Reseat(nodes []member.ID, reason string, urgent bool, done fun
 	t.changes++
 	r.atNextTick()
 	r.enlist()
-	r.ReadAtLeisure(Linearizable, func(bool) { r.advanceChange() })
+	r.askForChange()
 }
 
 func (r *Replica) enlist() {
@@ -117,8 +117,12 @@ func (t *Table) onEnlisted(from mesh.Sender, e *enlisted) {
 	if l.link(e.Seat) == noLink {
 		r.addLink(e.Seat, e.Base)
 	}
-	r.ReadAtLeisure(Linearizable, func(bool) { r.advanceChange() })
+	r.askForChange()
 }
+
+// askForChange asks every seat, and then takes the change's next step. A learner has caught up only once it answers
+// a later ask, and an idle group makes none.
+func (r *Replica) askForChange() { r.ReadAtLeisure(Linearizable, func(bool) { r.advanceChange() }) }
 
 // Settle carries on a change of seats that an earlier owner began.
 func (r *Replica) Settle() { r.ReadAtLeisure(Committed, func(bool) { r.advanceChange() }) }
@@ -126,12 +130,14 @@ func (r *Replica) Settle() { r.ReadAtLeisure(Committed, func(bool) { r.advanceCh
 // caughtUp reports whether a seat is following the owner's writes.
 func (r *Replica) caughtUp(seat state.SeatID) bool {
 	k := r.lead.link(seat)
-	return seat == r.ID || k.transfer == nil && k.match > 0 && k.answered > max(r.lead.change.since, k.rewound) && r.table.Live(seat)
+	following := k.transfer == nil && k.match > 0 && k.answered > max(r.lead.change.since, k.rewound)
+	return seat == r.ID || following && r.table.Live(seat)
 }
 
 // advanceChange takes the next step of a change of seats, if the last one has committed.
 func (r *Replica) advanceChange() {
-	if !r.Owns() || !r.ConfigCommitted() && (!r.Header.Config.Joint() || !mutant.On("leave an uncommitted joint config")) {
+	hasty := mutant.On("leave an uncommitted joint config") && r.Header.Config.Joint()
+	if !r.Owns() || !r.ConfigCommitted() && !hasty {
 		return
 	}
 	l, c, config := r.lead, r.lead.change, r.Header.Config
@@ -262,6 +268,6 @@ func (r *Replica) tickChange() {
 			}
 		}
 		r.enlist()
-		r.ReadAtLeisure(Linearizable, func(bool) { r.advanceChange() })
+		r.askForChange()
 	}
 }

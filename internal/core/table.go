@@ -2,7 +2,7 @@
 //
 // There is no log, and nothing runs for an idle group. One seat, the owner, writes (lead.go) and feeds the others (feed.go),
 // which take what it sends (accept.go). Ownership changes by takeover (takeover.go) or by handoff (handoff.go),
-// and seats change through a joint config (reseat.go).
+// and seats change through a joint config (reseat.go). Non-voting copies are fed what has committed (copies.go).
 package core
 
 import (

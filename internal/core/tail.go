@@ -56,9 +56,7 @@ func (r *Replica) stepsBetween(from, to state.Stamp) ([]step, bool) {
 }
 
 // large reports whether a snapshot would take several round trips.
-func (r *Replica) large() bool { return r.snapshotBytes() > pieceBytes }
-
-func (r *Replica) snapshotBytes() int64 { return r.Header.Bytes + 100*r.Header.Requests.Count }
+func (r *Replica) large() bool { return r.Header.SnapshotBytes() > pieceBytes }
 
 func (r *Replica) extendTail(s step) {
 	s.at, s.size = r.table.Now(), 128+state.Size(s.Changes)
@@ -90,7 +88,7 @@ func (r *Replica) ageTail() (more bool) {
 		}
 	}
 	n, size, now := 0, r.tailSize, r.table.Now()
-	limit := int(max(tailBytes, min(r.snapshotBytes()/4, r.table.budget/8, maxTailBytes)))
+	limit := int(max(tailBytes, min(r.Header.SnapshotBytes()/4, r.table.budget/8, maxTailBytes)))
 	for ; n < len(r.tail) && r.tail[n].To.Seq <= committed; n++ {
 		s := &r.tail[n]
 		if size <= limit && r.table.roomForTails() && (s.To.Seq > everywhere || now-s.at < keep) {

@@ -6,7 +6,6 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/core"
 	"tagalong/internal/directory"
-	"tagalong/internal/mutant"
 	"tagalong/internal/route"
 	"tagalong/internal/state"
 )
@@ -14,8 +13,7 @@ import (
 const (
 	wakesPerTick = 256
 	// maxConsults bounds the node's audits and publications in flight. What doesn't fit is done at its seat's next wake.
-	maxConsults   = 128
-	maxDeliveries = 32 // to different groups at once, from one
+	maxConsults = 128
 )
 
 // wake sees to a seat whose work is due. Other seats than the owner's only make sure that there is an owner.
@@ -140,128 +138,4 @@ func (s *Server) bindTimer(g *group, c *route.Call) bool {
 	timer, ok := state.TimerNamed(g.Keys(), c.Caller.ID)
 	c.Method, c.Argument = timer.Method, timer.Argument
 	return ok && timer.At <= s.Time().UnixMilli() && !g.running
-}
-
-// publish tells the directory of a committed config, and then releases the seats that it leaves out. Done may be nil.
-func (s *Server) publish(g *group, done func(ok bool)) {
-	header := g.Header
-	if done == nil {
-		if g.publishing || s.consults >= s.throttled(maxConsults) || !header.Deleted && (header.Settled() || header.Config.Joint()) {
-			return
-		}
-		done = func(bool) {}
-	}
-	entry := directory.EntryOf(&header)
-	g.publishing = true
-	s.consults++
-	g.Pins++
-	finish := func(ok bool) {
-		g.publishing = false
-		s.consults--
-		g.Pins--
-		done(ok)
-	}
-	s.whenCommitted(g, mutant.On("publish an uncommitted config"), func(ok bool) {
-		if !ok {
-			finish(false)
-			return
-		}
-		s.router.Consult(directory.Publish, &directory.Request{Group: g.Group, Entry: entry}, 0, func(stored *directory.Entry, _ *call.Error) {
-			if finish(stored != nil); stored != nil {
-				s.published(g, &header, &entry)
-			}
-		})
-	})
-}
-
-// whenCommitted tells done once the group's present state has committed, or may not. Only a mutant is hasty.
-func (s *Server) whenCommitted(g *group, hasty bool, done func(ok bool)) {
-	if hasty {
-		s.Later(func() { done(true) })
-	} else {
-		g.Read(core.Committed, done)
-	}
-}
-
-func (s *Server) published(g *group, header *state.Header, entry *directory.Entry) {
-	if header.Deleted {
-		s.table.Release(g.Group, entry.Config, append(state.Nodes(header.Config.Voters()), header.Former...))
-		return
-	}
-	s.table.Release(g.Group, entry.Config, header.Former)
-	if !g.Owns() {
-		return
-	}
-	if now := g.Header; now.Config.Number == header.Config.Number && !now.Settled() {
-		now.Published, now.Former = now.Config.Number, nil
-		g.Write(now, nil, nil)
-	}
-	s.publish(g, nil)
-}
-
-// deliver sends each receiver the group's next letter for it, once that is committed.
-func (s *Server) deliver(g *group) {
-	receivers := state.Receivers(g.Keys(), maxDeliveries)
-	if len(receivers) == 0 || state.LettersHeld(g.Keys(), s.Time().UnixMilli()) {
-		return
-	}
-	for _, to := range receivers {
-		if len(g.delivering) >= maxDeliveries || slices.Contains(g.delivering, to) {
-			continue
-		}
-		letter := &state.Letters(g.Keys(), to, 1)[0]
-		g.delivering = append(g.delivering, to)
-		g.Pins++
-		finish := func(delivered bool) {
-			g.Pins--
-			g.delivering = slices.DeleteFunc(g.delivering, func(other state.Group) bool { return other == to })
-			// Otherwise the group's next wake sends it again, and the receiver knows it by its number.
-			if delivered && g.Owns() && !g.running {
-				d := g.Draft()
-				d.Delivered(letter)
-				g.Write(d.Header, d.Changes(), nil)
-				s.deliver(g)
-			}
-		}
-		s.whenCommitted(g, mutant.On("send an uncommitted letter"), func(ok bool) {
-			if ok {
-				s.post(g.Group, letter, finish)
-			} else {
-				finish(false)
-			}
-		})
-	}
-}
-
-// post calls a letter's receiver. A letter that no method can take is dropped, or it would block those behind it.
-func (s *Server) post(from state.Group, letter *state.Letter, done func(delivered bool)) {
-	drop := func(cause *call.Error) {
-		s.Log.Warn("dropping a message", "from", string(from), "to", string(letter.To), "cause", cause.Detail)
-		done(true)
-	}
-	to, caller := letter.To.Public(), call.Caller{Kind: call.FromGroup, ID: string(from)}
-	send := func() {
-		d := s.catalog.Current(to.Function)
-		c := &route.Call{
-			Group: letter.To, Op: route.Deliver, Method: letter.Method, Argument: letter.Argument,
-			Caller: caller, Count: letter.Number, FunctionVersion: d.Version,
-		}
-		s.router.Send(c, route.Options{Create: d.Manifest.Level}, func(a *route.Answer) {
-			if a.Err != nil && a.Err.Code == call.NotFound {
-				drop(a.Err)
-			} else {
-				done(a.Err == nil)
-			}
-		})
-	}
-	s.invoker.Resolve(to, letter.Method, caller, call.DefaultTimeout, func(err *call.Error) {
-		switch {
-		case err == nil:
-			send()
-		case err.Code == call.NotFound || err.Code == call.BadRequest || err.Code == call.TooLarge:
-			drop(err)
-		default:
-			done(false)
-		}
-	})
 }

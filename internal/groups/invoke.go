@@ -17,7 +17,10 @@ import (
 
 // invoke runs a client's call, a letter, a timer or a migration on the owner's newest state.
 func (s *Server) invoke(g *group, c *route.Call) {
-	if c.Op == route.Fire && !s.bindTimer(g, c) || g.Header.Level == call.Causal && !mutant.On("owner ignores the token") && !s.meetsPast(g, c) {
+	if c.Op == route.Fire && !s.bindTimer(g, c) {
+		return
+	}
+	if g.Header.Level == call.Causal && !mutant.On("owner ignores the token") && !s.meetsPast(g, c) {
 		return
 	}
 	// All that is born hangs from the root, so nothing is while the root rests on one disk.
@@ -100,10 +103,12 @@ func (s *Server) runSlowly(g *group, c *route.Call, job *invoke.Job) {
 	s.invoker.Run(job, g.Draft(), g.Slot, func(outcome function.Outcome) {
 		g.Pins--
 		g.running = g.running && !writes
+		deposed := !g.Owns() || g.Header.Stamp.Ballot != began.Stamp.Ballot
+		overtaken := g.Header.Base != began.Base || g.Header.Deleted
 		switch {
 		case mutant.On("slow write outlives its ballot") && writes && g.Owns():
 			s.conclude(g, c, job, outcome)
-		case !g.Owns() || g.Header.Stamp.Ballot != began.Stamp.Ballot || writes && (g.Header.Base != began.Base || g.Header.Deleted):
+		case deposed, writes && overtaken:
 			s.Serve(c)
 		case writes:
 			s.conclude(g, c, job, outcome)

@@ -58,7 +58,7 @@ func (s *Server) situation(g *group) placement.Group {
 	h := &g.Header
 	return placement.Group{
 		Level: h.Level, System: g.Group.System(), Seats: state.Nodes(h.Config.Seats), Dead: s.deadSeats(g),
-		Bytes: h.Bytes + 100*h.Requests.Count, Tally: &g.tally,
+		Bytes: h.SnapshotBytes(), Tally: &g.tally,
 	}
 }
 

@@ -12,19 +12,12 @@ import (
 	"tagalong/internal/invoke"
 	"tagalong/internal/member"
 	"tagalong/internal/mesh"
-	"tagalong/internal/mutant"
 	"tagalong/internal/placement"
 	"tagalong/internal/route"
 	"tagalong/internal/service"
 	"tagalong/internal/session"
 	"tagalong/internal/state"
 	"tagalong/internal/turn"
-)
-
-// Bounds on calls that wait at a seat.
-const (
-	maxWaitingInGroup = 16_384
-	maxWait           = 3 * time.Second
 )
 
 // Server serves one node's seats.
@@ -204,84 +197,6 @@ func (s *Server) ownerRetired(g *group, owner member.ID) bool {
 	return retired
 }
 
-func (s *Server) noQuorum(g *group) *route.Answer {
-	if awaited := s.Awaited(); g.QuorumInReach() && len(awaited) > 0 {
-		return route.NotNow(call.NoQuorum, "%s has restarted, and can't vote for %q until it hears from %v", s.Name(s.Self), g.Group, awaited)
-	}
-	a := route.NotNow(call.NoQuorum, "a majority of the replicas of %q is out of reach of %s", g.Group, s.Name(s.Self))
-	if !g.QuorumInReach() {
-		a.Node = s.Self
-	}
-	return a
-}
-
-func callBytes(c *route.Call) int { return 512 + len(c.Argument) }
-
-// wait keeps a call until the group's situation changes, and at most for a while.
-func (s *Server) wait(g *group, c *route.Call, code call.Code, cause string) {
-	switch {
-	case c.Entry != 0 && s.Now()-c.Arrived > min(c.Patience, maxWait):
-		s.router.Answer(c, route.NotNow(code, "%q is waiting for %s", c.Group, cause))
-	case len(g.waiting) >= maxWaitingInGroup || s.waitingBytes > s.maxWaitingBytes:
-		s.router.Answer(c, route.Refusal(call.Overloaded, "too many calls to %q are waiting for %s", c.Group, cause))
-	default:
-		g.waiting = append(g.waiting, c)
-		s.attend(g, c)
-	}
-}
-
-// hold tells the entry not to repeat a call that will take a while.
-func (s *Server) hold(c *route.Call, wait time.Duration) {
-	if !c.Held {
-		c.Held = true
-		s.router.Answer(c, &route.Answer{Outcome: route.Pending, Node: s.Self, Wait: wait})
-	}
-}
-
-func (s *Server) attend(g *group, c *route.Call) {
-	s.waitingBytes += callBytes(c)
-	if !g.attended {
-		g.attended = true
-		g.Pins++
-		s.attended = append(s.attended, g)
-	}
-}
-
-// resume serves some waiting calls again.
-func (s *Server) resume(calls *[]*route.Call) {
-	turn.Visit(calls, func(c *route.Call) bool {
-		s.waitingBytes -= callBytes(c)
-		s.Serve(c)
-		return false
-	})
-}
-
-// RoleChanged implements core.Tenant.
-func (s *Server) RoleChanged(r *core.Replica) {
-	g := s.group(r)
-	if done := g.afterTakeover; done != nil {
-		g.afterTakeover = nil
-		done()
-	}
-	if len(g.waiting) > 0 {
-		stall := &s.Counters.MoveStall
-		if g.waiting[0].Path&call.Failover != 0 {
-			stall = &s.Counters.FailoverStall
-		}
-		if g.waiting[0].Op == route.Invoke {
-			*stall = max(*stall, s.Now()-g.waiting[0].Arrived)
-		}
-	}
-	// After a failed takeover, calls that have nowhere else to go wait for the next tick rather than start another at once.
-	if next := r.Leader().Owner; r.Owns() || r.Dropped() || next != s.Self && r.Leader() != r.Header.Stamp.Ballot && s.Up(next) {
-		s.resume(&g.waiting)
-	}
-	s.resume(&g.watching)
-	if r.Owns() {
-		s.router.Learn(r.Group, routeOf(r))
-	}
-}
-
 // Tick serves waiting calls again, and starts the work that is due.
 func (s *Server) Tick() {
 	now := s.Now()
@@ -305,73 +220,4 @@ func (s *Server) Tick() {
 			s.place(root)
 		}
 	}
-}
-
-// answer describes the group as it is now.
-func (s *Server) answer(g *group) *route.Answer {
-	h := &g.Header
-	return &route.Answer{
-		Node: s.Self, Level: h.Level, Epoch: h.Epoch, Version: h.Version,
-		Token: session.Token{Route: routeOf(g.Replica), Past: state.Past{Born: h.Born, Seq: h.Stamp.Seq}},
-	}
-}
-
-// replyAfterRead sends an answer once the state that it rests on is committed and fresh enough.
-func (s *Server) replyAfterRead(g *group, c *route.Call, freshness core.Freshness, a *route.Answer) {
-	g.Read(freshness, func(ok bool) { s.settle(g, c, ok, a) })
-}
-
-// settle sends an answer if its wait went well. Otherwise the call starts again, wherever the owner now is.
-func (s *Server) settle(g *group, c *route.Call, ok bool, a *route.Answer) {
-	switch {
-	case ok:
-		s.router.Answer(c, a)
-	case g.Owns():
-		s.router.Answer(c, s.noQuorum(g))
-	default:
-		c.Held = false
-		s.Serve(c)
-	}
-}
-
-// commit writes a draft for a call, and answers once it has committed. Finish, if not nil, completes the answer.
-func (s *Server) commit(g *group, c *route.Call, d *state.Draft, finish func(*route.Answer)) {
-	var a *route.Answer
-	g.Write(d.Header, d.Changes(), func(ok bool) {
-		c.Tainted = c.Tainted || !ok && !mutant.On("uncommitted write says not applied")
-		if s.settle(g, c, ok, a); ok && g.Owns() {
-			s.committed(g)
-		}
-	})
-	if a = s.answer(g); finish != nil {
-		finish(a)
-	}
-}
-
-// committed follows a write.
-func (s *Server) committed(g *group) {
-	if len(g.watching) > 0 {
-		s.resume(&g.watching)
-	}
-	if len(g.waiting) > 0 && !g.running {
-		s.resume(&g.waiting)
-	}
-}
-
-// mayWrite answers or keeps a call if the owner can't write now, and reports whether it can.
-func (s *Server) mayWrite(g *group, c *route.Call) bool {
-	switch {
-	case g.running:
-		s.hold(c, maxWait)
-		s.wait(g, c, call.Timeout, "a slow call")
-	case !g.QuorumInReach():
-		g.Yield()
-		s.router.Answer(c, s.noQuorum(g))
-	case g.Congested():
-		s.hold(c, maxWait) // or its entry would add to the load by repeating it
-		s.wait(g, c, call.Overloaded, "its replicas to catch up")
-	default:
-		return true
-	}
-	return false
 }

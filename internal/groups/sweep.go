@@ -39,6 +39,10 @@ type sweep struct {
 	running int
 }
 
+func (w *sweep) mayScan(now time.Duration) bool {
+	return !w.scanned && len(w.queue) < w.atOnce && now >= w.scanAt
+}
+
 type sweeper struct {
 	sweeps    []*sweep
 	catchUps  []state.Group
@@ -67,7 +71,7 @@ func (s *Server) Sweep() (more bool) {
 		if !w.wanted() {
 			w.queue, w.scanned = nil, true
 		}
-		if !w.scanned && len(w.queue) < w.atOnce && s.Now() >= w.scanAt {
+		if w.mayScan(s.Now()) {
 			w.cursor = s.table.Scan(w.cursor, seatsPerSlice, w.owner, func(name state.Group, seat *core.Seat) {
 				if w.pick(name, seat) {
 					w.queue = append(w.queue, name)
@@ -91,7 +95,7 @@ func (s *Server) Sweep() (more bool) {
 			}
 			return false
 		}
-		more = more || len(w.queue) > 0 && room() || !w.scanned && len(w.queue) < w.atOnce && s.Now() >= w.scanAt
+		more = more || len(w.queue) > 0 && room() || w.mayScan(s.Now())
 		return true
 	})
 	return more

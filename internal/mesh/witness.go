@@ -183,7 +183,8 @@ func (m *Mesh) onVouch(from Sender, v *vouch) {
 	}
 	reached, known := m.Reached(v.run)
 	replaced := v.incarnation > m.Incarnation && m.Incarnation > 0
-	if replaced || v.incarnation == m.Incarnation && mutant.Zero("old disk goes unnoticed", v.mark) > 0 && (!known || reached < v.mark) {
+	behind := mutant.Zero("old disk goes unnoticed", v.mark) > 0 && (!known || reached < v.mark)
+	if replaced || v.incarnation == m.Incarnation && behind {
 		m.OnOldDisk(fmt.Sprintf("%s has seen a later state of this node's disk", m.Name(from.ID)))
 		return
 	}

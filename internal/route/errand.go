@@ -126,7 +126,8 @@ func (e *errand) onAnswer(a *Answer) {
 	case Miss:
 		e.call.Path |= call.Rerouted
 		e.call.Gone = a.Node
-		hinted := a.Token.Route.Known() && (a.Token.Route.Epoch > e.route.Epoch || e.route.Owner == 0 && a.Token.Route.Owner != 0)
+		later, namesOwner := a.Token.Route.Epoch > e.route.Epoch, e.route.Owner == 0 && a.Token.Route.Owner != 0
+		hinted := a.Token.Route.Known() && (later || namesOwner)
 		if hinted {
 			e.route, e.failures = a.Token.Route, 0
 		} else {

@@ -62,6 +62,12 @@ func (h *Header) Exists() bool { return h.Config.Number > 0 }
 // Settled reports whether no change of seats has work left.
 func (h *Header) Settled() bool { return h.Exists() && h.Published == h.Config.Number }
 
+// SnapshotBytes is about how much a copy of the whole state takes.
+func (h *Header) SnapshotBytes() int64 {
+	const recordBytes = 100
+	return h.Bytes + recordBytes*h.Requests.Count
+}
+
 // WakeBy brings Wake forward to at, if it is later.
 func (h *Header) WakeBy(at int64) {
 	if at = min(max(at, 1), endOfTime); h.Wake == 0 || at < h.Wake {

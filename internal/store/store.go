@@ -96,7 +96,8 @@ func (s *Store) EndTurn() {
 	s.endRetirement(swamped)
 	s.refresh()
 	full := s.retired == nil && (newest.bytes > s.layerBytes || s.log.isFull(len(s.unlogged)))
-	if s.writing || s.wanted == nil && !full && len(s.unlogged) < maxUnloggedBytes {
+	due := s.wanted != nil || full || len(s.unlogged) >= maxUnloggedBytes
+	if s.writing || !due {
 		return
 	}
 	s.startWrite()
