@@ -20,7 +20,7 @@ func (s *Server) approach(who identity, req call.Request, arriving bool) func(se
 	if checkGroup(req.Group) != nil || len(req.Session) > schema.MaxSessionBytes || s.cfg.Host.Backlog() > maxBacklog/4 {
 		return nil
 	}
-	if who.Kind == call.Player && (who.player.Spend(time.Now()) != nil || !s.known.Load().opens(req.Group, who.Caller)) {
+	if who.Kind == call.Player && (who.player.Spend(time.Now()) != nil || !s.known.Load().manifests[req.Group.Function].Opens(who.Caller, req.Group.Name)) {
 		return nil
 	}
 	return func(n service.Node) {

@@ -41,7 +41,7 @@ func (s *Server) call(x *exchange) *call.Error {
 
 // await ignores a client that hangs up: its call holds memory in the node until it ends.
 func (s *Server) await(t *ticket) call.Reply {
-	reply, err := ask(context.Background(), s, func(n service.Node, done func(call.Reply, *call.Error)) {
+	reply, err := Ask(context.Background(), s, func(n service.Node, done func(call.Reply, *call.Error)) {
 		s.start(n, &t.Request, func(r call.Reply) { done(r, nil) })
 	})
 	reply.Err = cmp.Or(err, reply.Err)
@@ -53,7 +53,7 @@ func (s *Server) writeReply(x *exchange, reply *call.Reply) {
 	x.w.Header()[schema.TimeMs] = []string{strconv.FormatInt(s.now().UnixMilli(), 10)}
 	switch {
 	case reply.Err != nil:
-		writeProblem(x.w, schema.ProblemOf(reply.Err))
+		Refuse(x.w, reply.Err)
 	case json.Valid(reply.Result):
 		_ = x.sendBytes("application/json", reply.Result)
 	default:

@@ -94,19 +94,9 @@ func (s *Server) catalog(maxAge time.Duration) (*catalog, *call.Error) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), call.DefaultTimeout)
 	defer cancel()
-	c, err := look(ctx, s, func(service.Node) *catalog { return s.known.Load() })
+	c, err := Look(ctx, s, func(service.Node) *catalog { return s.known.Load() })
 	if err != nil {
 		err.MaybeApplied = false
 	}
 	return c, err
-}
-
-// opens reports whether the caller may use any method of the group.
-func (c *catalog) opens(group call.Group, caller call.Caller) bool {
-	for _, method := range c.manifests[group.Function].Methods {
-		if method.Access.Allows(caller, group.Name) {
-			return true
-		}
-	}
-	return false
 }

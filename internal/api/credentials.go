@@ -37,7 +37,7 @@ func (s *Server) setPlayerSettings(x *exchange) *call.Error {
 
 // set changes a cluster-wide setting.
 func (s *Server) set(x *exchange, name string, value []byte) *call.Error {
-	return s.order(x.Context(), func(n service.Node, done func(*call.Error)) { n.SetSetting(name, value, done) })
+	return s.Order(x.Context(), func(n service.Node, done func(*call.Error)) { n.SetSetting(name, value, done) })
 }
 
 func (s *Server) mintToken(x *exchange) *call.Error {
@@ -48,7 +48,7 @@ func (s *Server) mintToken(x *exchange) *call.Error {
 	if body.TTLSeconds < 0 || body.TTLSeconds > maxTokenSeconds {
 		return call.Errorf(call.BadRequest, `"ttl_s" must be between 1 and %d`, maxTokenSeconds)
 	}
-	current, failure := look(x.Context(), s, func(n service.Node) []byte { return n.Setting(devKeySetting) })
+	current, failure := Look(x.Context(), s, func(n service.Node) []byte { return n.Setting(devKeySetting) })
 	if failure != nil {
 		return failure
 	}

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"tagalong/internal/api/schema"
 	"tagalong/internal/call"
 )
 
@@ -137,7 +136,7 @@ func (x *exchange) refuse(err *call.Error) {
 		_ = http.NewResponseController(x.w).SetReadDeadline(transferDeadline(0))
 		_, _ = io.CopyN(io.Discard, x.Body, maxDiscardBytes)
 	}
-	writeProblem(x.w, schema.ProblemOf(err))
+	Refuse(x.w, err)
 }
 
 // mustJSON encodes a value whose type always can be.

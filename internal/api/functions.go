@@ -13,7 +13,7 @@ import (
 const maxModuleBytes = 32 << 20
 
 func (s *Server) listFunctions(x *exchange) *call.Error {
-	all, err := look(x.Context(), s, service.Node.Functions)
+	all, err := Look(x.Context(), s, service.Node.Functions)
 	return x.send(schema.Functions{Functions: orEmpty(all)}, err)
 }
 
@@ -38,7 +38,7 @@ func (s *Server) rollBack(x *exchange) *call.Error {
 		return err
 	}
 	name := x.names[0]
-	return x.send(ask(x.Context(), s, func(n service.Node, done func(function.Deployment, *call.Error)) {
+	return x.send(Ask(x.Context(), s, func(n service.Node, done func(function.Deployment, *call.Error)) {
 		if earlier, err := findVersion(n.Functions(), name, body.Version); err != nil {
 			done(earlier, err)
 		} else {

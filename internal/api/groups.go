@@ -41,11 +41,11 @@ func (s *Server) createGroup(x *exchange, group call.Group) *call.Error {
 	if body.Consistency == 0 {
 		return call.Errorf(call.BadRequest, `the body must give "consistency": strict, bounded or causal`)
 	}
-	return x.send(body, s.order(x.Context(), func(n service.Node, done func(*call.Error)) { n.Create(group, body.Consistency, done) }))
+	return x.send(body, s.Order(x.Context(), func(n service.Node, done func(*call.Error)) { n.Create(group, body.Consistency, done) }))
 }
 
 func (s *Server) inspectGroup(x *exchange, group call.Group) *call.Error {
-	info, err := ask(x.Context(), s, func(n service.Node, done func(service.GroupInfo, *call.Error)) { n.Inspect(group, done) })
+	info, err := Ask(x.Context(), s, func(n service.Node, done func(service.GroupInfo, *call.Error)) { n.Inspect(group, done) })
 	info.Replicas, info.Copies, info.RecentMoves = orEmpty(info.Replicas), orEmpty(info.Copies), orEmpty(info.RecentMoves)
 	return x.send(info, err)
 }
@@ -58,15 +58,15 @@ func (s *Server) moveGroup(x *exchange, group call.Group) *call.Error {
 	if body.To == "" {
 		return call.Errorf(call.BadRequest, `the body must give "to": a node's name`)
 	}
-	return x.send(body, s.order(x.Context(), func(n service.Node, done func(*call.Error)) { n.Move(group, body.To, done) }))
+	return x.send(body, s.Order(x.Context(), func(n service.Node, done func(*call.Error)) { n.Move(group, body.To, done) }))
 }
 
 func (s *Server) deleteGroup(x *exchange, group call.Group) *call.Error {
-	return x.send(struct{}{}, s.order(x.Context(), func(n service.Node, done func(*call.Error)) { n.Delete(group, done) }))
+	return x.send(struct{}{}, s.Order(x.Context(), func(n service.Node, done func(*call.Error)) { n.Delete(group, done) }))
 }
 
 func (s *Server) exportGroup(x *exchange, group call.Group) *call.Error {
-	archive, err := ask(x.Context(), s, func(n service.Node, done func([]byte, *call.Error)) { n.Export(group, done) })
+	archive, err := Ask(x.Context(), s, func(n service.Node, done func([]byte, *call.Error)) { n.Export(group, done) })
 	if err != nil {
 		return err
 	}
@@ -78,7 +78,7 @@ func (s *Server) importGroup(x *exchange, group call.Group) *call.Error {
 	if err != nil {
 		return err
 	}
-	return x.send(struct{}{}, s.order(x.Context(), func(n service.Node, done func(*call.Error)) { n.Import(group, archive, done) }))
+	return x.send(struct{}{}, s.Order(x.Context(), func(n service.Node, done func(*call.Error)) { n.Import(group, archive, done) }))
 }
 
 func (s *Server) holdMessages(x *exchange, group call.Group) *call.Error {
@@ -90,7 +90,7 @@ func (s *Server) holdMessages(x *exchange, group call.Group) *call.Error {
 		return call.Errorf(call.BadRequest, `the body must give "for_ms": from 0 to %d`, call.MaxHold.Milliseconds())
 	}
 	d := time.Duration(body.ForMs) * time.Millisecond
-	return x.send(body, s.order(x.Context(), func(n service.Node, done func(*call.Error)) { n.HoldMessages(group, d, done) }))
+	return x.send(body, s.Order(x.Context(), func(n service.Node, done func(*call.Error)) { n.HoldMessages(group, d, done) }))
 }
 
 func (s *Server) listGroups(x *exchange) *call.Error {
@@ -98,7 +98,7 @@ func (s *Server) listGroups(x *exchange) *call.Error {
 		return err
 	}
 	cursor := x.URL.Query().Get("cursor")
-	return x.send(ask(x.Context(), s, func(n service.Node, done func(schema.GroupPage, *call.Error)) {
+	return x.send(Ask(x.Context(), s, func(n service.Node, done func(schema.GroupPage, *call.Error)) {
 		n.List(x.names[0], cursor, func(names []string, next string, err *call.Error) {
 			done(schema.GroupPage{Groups: orEmpty(names), Next: next}, err)
 		})

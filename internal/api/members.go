@@ -21,7 +21,7 @@ const (
 func (s *Server) healthz(x *exchange) *call.Error {
 	ctx, cancel := context.WithTimeout(x.Context(), 2*time.Second)
 	defer cancel()
-	ready, err := look(ctx, s, func(n service.Node) bool { return n.Status().Ready })
+	ready, err := Look(ctx, s, func(n service.Node) bool { return n.Status().Ready })
 	if err != nil || !ready {
 		return call.Errorf(call.NoQuorum, "the node is not ready: it is joining its cluster, loading functions or stalled")
 	}
@@ -29,7 +29,7 @@ func (s *Server) healthz(x *exchange) *call.Error {
 }
 
 func (s *Server) listMembers(x *exchange) *call.Error {
-	members, err := look(x.Context(), s, service.Node.Members)
+	members, err := Look(x.Context(), s, service.Node.Members)
 	return x.send(schema.Members{Members: orEmpty(members)}, err)
 }
 
@@ -41,7 +41,7 @@ func (s *Server) setStanding(x *exchange) *call.Error {
 	if !slices.Contains([]member.Standing{member.Active, member.Draining, member.Removed}, body.Standing) {
 		return call.Errorf(call.BadRequest, `the body must give "standing": active, draining or removed`)
 	}
-	return x.send(body, s.order(x.Context(), func(n service.Node, done func(*call.Error)) { n.SetStanding(x.names[0], body.Standing, done) }))
+	return x.send(body, s.Order(x.Context(), func(n service.Node, done func(*call.Error)) { n.SetStanding(x.names[0], body.Standing, done) }))
 }
 
 // entries tells a client where to attach.

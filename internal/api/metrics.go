@@ -103,7 +103,7 @@ func (h *history) between(after, before int64) (seconds []schema.Second) {
 }
 
 func (s *Server) metrics(x *exchange) *call.Error {
-	status, err := look(x.Context(), s, service.Node.Status)
+	status, err := Look(x.Context(), s, service.Node.Status)
 	if err != nil {
 		return err
 	}

@@ -105,7 +105,7 @@ func (s *Server) gather(ctx context.Context, nodes []string, questionFor func(no
 
 // roster lists the cluster's nodes. One that has not joined yet knows only itself.
 func (s *Server) roster(ctx context.Context) ([]member.Member, *call.Error) {
-	members, err := look(ctx, s, service.Node.Members)
+	members, err := Look(ctx, s, service.Node.Members)
 	if len(members) == 0 {
 		members = []member.Member{{Profile: s.cfg.Self, ID: member.IDOf(s.cfg.Self.Name), Standing: member.Active}}
 	}

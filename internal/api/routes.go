@@ -117,7 +117,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.Header.Get("Origin") == "" {
 		s.dispatch(w, r)
 	} else if c, err := s.catalog(catalogLasts); err != nil {
-		writeProblem(w, schema.ProblemOf(err))
+		Refuse(w, err)
 	} else {
 		c.cors.ServeHTTP(w, r, s.dispatch)
 	}
@@ -179,6 +179,9 @@ func (s *Server) enter(x *exchange, route *route, names []string) *call.Error {
 	x.names = names
 	return route.serve(x)
 }
+
+// Refuse answers a request with an error.
+func Refuse(w http.ResponseWriter, err *call.Error) { writeProblem(w, schema.ProblemOf(err)) }
 
 func writeProblem(w http.ResponseWriter, p schema.Problem) {
 	switch p.Code {

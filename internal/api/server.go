@@ -106,8 +106,8 @@ func errStopping() *call.Error {
 	return &call.Error{Code: call.Timeout, Detail: "the node is stopping", MaybeApplied: true}
 }
 
-// ask starts an operation within a turn, and waits for its outcome.
-func ask[T any](ctx context.Context, s *Server, start func(n service.Node, done func(T, *call.Error))) (value T, _ *call.Error) {
+// Ask starts an operation within a turn, and waits for its outcome. It must not be called within one.
+func Ask[T any](ctx context.Context, s *Server, start func(n service.Node, done func(T, *call.Error))) (value T, _ *call.Error) {
 	type outcome struct {
 		value T
 		err   *call.Error
@@ -126,15 +126,15 @@ func ask[T any](ctx context.Context, s *Server, start func(n service.Node, done 
 	}
 }
 
-// order is ask for an operation that gives nothing back.
-func (s *Server) order(ctx context.Context, start func(n service.Node, done func(*call.Error))) *call.Error {
-	_, err := ask(ctx, s, func(n service.Node, done func(struct{}, *call.Error)) {
+// Order is Ask for an operation that gives nothing back.
+func (s *Server) Order(ctx context.Context, start func(n service.Node, done func(*call.Error))) *call.Error {
+	_, err := Ask(ctx, s, func(n service.Node, done func(struct{}, *call.Error)) {
 		start(n, func(err *call.Error) { done(struct{}{}, err) })
 	})
 	return err
 }
 
-// look is ask for what the node knows at once.
-func look[T any](ctx context.Context, s *Server, read func(service.Node) T) (T, *call.Error) {
-	return ask(ctx, s, func(n service.Node, done func(T, *call.Error)) { done(read(n), nil) })
+// Look is Ask for what the node knows at once.
+func Look[T any](ctx context.Context, s *Server, read func(service.Node) T) (T, *call.Error) {
+	return Ask(ctx, s, func(n service.Node, done func(T, *call.Error)) { done(read(n), nil) })
 }

@@ -131,3 +131,13 @@ type Runner interface {
 	// The invocation's State is safe on another goroutine.
 	Run(inv *Invocation, done func(Outcome))
 }
+
+// Opens reports whether the caller may use any method of the named group.
+func (m Manifest) Opens(caller call.Caller, group string) bool {
+	for _, method := range m.Methods {
+		if method.Access.Allows(caller, group) {
+			return true
+		}
+	}
+	return false
+}

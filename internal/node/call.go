@@ -159,12 +159,8 @@ func (n *Node) Approach(group call.Group, text string, caller call.Caller) {
 		return
 	}
 	// Only those who may call a group have a say in where it is.
-	allowed := false
-	for _, method := range d.Manifest.Methods {
-		allowed = allowed || method.Access.Allows(caller, group.Name)
-	}
 	name := state.GroupOf(group)
-	if !allowed || n.copies.Approached(name) {
+	if !d.Manifest.Opens(caller, group.Name) || n.copies.Approached(name) {
 		return
 	}
 	n.router.Send(&route.Call{Group: name, Op: route.Approach, Lazy: true}, route.Options{Route: token.Route}, func(a *route.Answer) {

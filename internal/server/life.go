@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"tagalong/internal/api"
-	"tagalong/internal/call"
 	"tagalong/internal/console"
 	"tagalong/internal/env"
 	"tagalong/internal/loop"
@@ -175,7 +174,7 @@ func (l *life) endTurn() (wakeAt time.Duration) {
 
 func (l *life) becomeReady() {
 	for {
-		ready, _ := await(l.ctx, l, func(n service.Node, done func(bool, *call.Error)) { done(n.Status().Ready, nil) })
+		ready, _ := api.Look(l.ctx, l.api, func(n service.Node) bool { return n.Status().Ready })
 		if ready && (!l.cfg.DeploySamples || l.deploySamples()) {
 			l.announce(l.cfg.Self)
 			return

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"tagalong/internal/api"
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/sandbox"
@@ -51,7 +52,7 @@ func asRefusal(err error) *call.Error {
 }
 
 func (l *life) publish(ctx context.Context, name string, code function.Code, manifest function.Manifest) (function.Deployment, *call.Error) {
-	return await(ctx, l, func(n service.Node, done func(function.Deployment, *call.Error)) {
+	return api.Ask(ctx, l.api, func(n service.Node, done func(function.Deployment, *call.Error)) {
 		n.Deploy(name, code, manifest, done)
 	})
 }
@@ -67,7 +68,7 @@ func (l *life) putModule(ctx context.Context, hash string, module []byte) *call.
 	_ = packer.Close()
 	for part := 0; packed.Len() > 0; part++ {
 		blob := packed.Next(service.MaxBlobBytes)
-		if failure := order(ctx, l, func(n service.Node, done func(*call.Error)) { n.PutBlob(blobName(hash, part), blob, done) }); failure != nil {
+		if failure := l.api.Order(ctx, func(n service.Node, done func(*call.Error)) { n.PutBlob(blobName(hash, part), blob, done) }); failure != nil {
 			return call.Errorf(failure.Code, "can't store the module: %s", failure.Detail) // a stray blob deploys nothing
 		}
 	}
@@ -106,7 +107,7 @@ type blobReader struct {
 func (r *blobReader) Read(into []byte) (int, error) {
 	if r.blob.Len() == 0 {
 		name := blobName(r.hash, r.next)
-		blob, failure := await(r.ctx, r.life, func(n service.Node, done func([]byte, *call.Error)) { n.GetBlob(name, done) })
+		blob, failure := api.Ask(r.ctx, r.life.api, func(n service.Node, done func([]byte, *call.Error)) { n.GetBlob(name, done) })
 		if failure != nil {
 			return 0, failure
 		}
@@ -117,7 +118,7 @@ func (r *blobReader) Read(into []byte) (int, error) {
 }
 
 func (l *life) functions(ctx context.Context) ([]function.Deployment, *call.Error) {
-	return await(ctx, l, func(n service.Node, done func([]function.Deployment, *call.Error)) { done(n.Functions(), nil) })
+	return api.Look(ctx, l.api, service.Node.Functions)
 }
 
 // deploySamples deploys the samples that the cluster lacks, and tries until it has or the life ends.

@@ -8,35 +8,11 @@ import (
 	"slices"
 	"strconv"
 
+	"tagalong/internal/api"
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/service"
 )
-
-// await starts an operation within a turn, and waits for its outcome. It must not be called within one.
-func await[T any](ctx context.Context, l *life, start func(n service.Node, done func(T, *call.Error))) (value T, _ *call.Error) {
-	type outcome struct {
-		value T
-		err   *call.Error
-	}
-	finished := make(chan outcome, 1)
-	l.Do(func(n service.Node) { start(n, func(value T, err *call.Error) { finished <- outcome{value, err} }) })
-	select {
-	case o := <-finished:
-		return o.value, o.err
-	case <-ctx.Done():
-	case <-l.ctx.Done():
-	}
-	return value, &call.Error{Code: call.Timeout, Detail: "the node did not finish in time", MaybeApplied: true}
-}
-
-// order is await for an operation that gives nothing back.
-func order(ctx context.Context, l *life, start func(n service.Node, done func(*call.Error))) *call.Error {
-	_, err := await(ctx, l, func(n service.Node, done func(struct{}, *call.Error)) {
-		start(n, func(err *call.Error) { done(struct{}{}, err) })
-	})
-	return err
-}
 
 func asError(failure *call.Error) error {
 	if failure == nil {
@@ -46,7 +22,7 @@ func asError(failure *call.Error) error {
 }
 
 func (l *life) members(ctx context.Context) ([]member.Member, *call.Error) {
-	return await(ctx, l, func(n service.Node, done func([]member.Member, *call.Error)) { done(n.Members(), nil) })
+	return api.Look(ctx, l.api, service.Node.Members)
 }
 
 // questionPrefix tells the questions of one server to another from the API's, which are JSON.
@@ -89,7 +65,7 @@ func (l *life) Answer(from string, asked []byte) []byte {
 
 func (l *life) ask(ctx context.Context, node string, q question) ([]byte, *call.Error) {
 	text, _ := json.Marshal(q)
-	text, failure := await(ctx, l, func(n service.Node, done func([]byte, *call.Error)) {
+	text, failure := api.Ask(ctx, l.api, func(n service.Node, done func([]byte, *call.Error)) {
 		n.Query(node, slices.Concat(questionPrefix, text), done)
 	})
 	if failure != nil {
@@ -107,7 +83,7 @@ func (l *life) askRegional(ctx context.Context, q question) ([]byte, *call.Error
 	if l.keys.get().Authority != nil {
 		return l.ask(ctx, l.cfg.Self.Name, q)
 	}
-	regionals, failure := await(ctx, l, func(n service.Node, done func([]string, *call.Error)) {
+	regionals, failure := api.Ask(ctx, l.api, func(n service.Node, done func([]string, *call.Error)) {
 		var names []string
 		down := n.Status().Down
 		for _, m := range n.Members() {

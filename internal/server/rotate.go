@@ -154,5 +154,5 @@ func (l *life) Revoke(ctx context.Context, node, adminToken string) *call.Error 
 	if _, failure := l.changeTrust(ctx, trustChange{AdminToken: adminToken, Revoke: node}); failure != nil {
 		return failure
 	}
-	return order(ctx, l, func(n service.Node, done func(*call.Error)) { n.SetStanding(node, member.Removed, done) })
+	return l.api.Order(ctx, func(n service.Node, done func(*call.Error)) { n.SetStanding(node, member.Removed, done) })
 }

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"errors"
-	"io"
 	"io/fs"
 	"log/slog"
 	"net"
@@ -12,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tagalong/internal/api"
+	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/store"
 )
@@ -140,9 +141,7 @@ func (p *process) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		l.api.ServeHTTP(w, r)
 		return
 	}
-	w.Header().Set("Content-Type", "application/problem+json")
-	w.WriteHeader(http.StatusServiceUnavailable)
-	_, _ = io.WriteString(w, `{"status":503,"code":"no_quorum","detail":"the node is starting","applied":"no"}`+"\n")
+	api.Refuse(w, call.Errorf(call.NoQuorum, "the node is starting"))
 }
 
 func (p *process) acceptPeers(listener net.Listener) {

@@ -75,7 +75,7 @@ func (l *life) republishTrust() error {
 }
 
 func (l *life) publishTrust(ctx context.Context, signed pki.SignedTrust) *call.Error {
-	return order(ctx, l, func(n service.Node, done func(*call.Error)) { n.SetSetting(trustSetting, signed, done) })
+	return l.api.Order(ctx, func(n service.Node, done func(*call.Error)) { n.SetSetting(trustSetting, signed, done) })
 }
 
 // A renewal asks a regional to certify a new key for the holder of a certificate.
