@@ -23,7 +23,7 @@ service from the rest; 36 of the next 3,000 seeds failed.
 One mutant was dropped. "A handoff goes to any run of its target" changes nothing here: an owner syncs before it sends, so a run that
 forgot the ballot had never used it. I argued that and did not prove it, and the rule stays in the code.
 
-A mutant counts as caught when any demand fails, and the same seed passes without it. For about a third the first failure is a stuck group
+A mutant counts as caught when any demand fails, and the same seed passes without it. For 18 of today's 81 the first failure is a stuck group
 or a needless seat rather than a wrong answer.
 
 ## Bugs in the node

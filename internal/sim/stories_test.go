@@ -101,6 +101,20 @@ var stories = []story{
 		s.pass(100 * ms)
 	}, []string{"late answer confirms a later read", "read shares a confirmation in flight"}},
 
+	{"an answer to an owner's last run reaches its next", strict, func(s *stage) {
+		deliver := s.delay(s.a, s.owner, wire.Ack, func() { s.begin(s.owner, s.dump()) })
+		s.drop(anyone, s.owner, wire.Update, wire.Prepare)
+		s.drop(s.owner, anyone, wire.Update, wire.Prepare)
+		s.restart(s.owner)
+		s.a.campaign(s.g)
+		s.pass(50 * ms)
+		s.do(s.a, s.put())
+		s.begin(s.owner, s.dump())
+		s.pass(5 * ms)
+		deliver()
+		s.pass(100 * ms)
+	}, []string{"ballot survives a restart"}},
+
 	{"a seat promises, crashes and hears from the old owner", strict, func(s *stage) {
 		s.drop(s.a, s.owner, wire.Prepare, wire.Update)
 		s.drop(s.owner, s.a, wire.Update)
