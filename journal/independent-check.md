@@ -1,0 +1,83 @@
+# An outside check found no wrong answer, and nine other faults
+
+## The problem
+
+The simulator, `replay` and `check` were written beside the node, and share its idea of what a call is. `audit/` was written from
+the public interface and the docs, before its author had read the node's code. It uses the binary, `cluster.json` and plain HTTP.
+
+## How a write is traced
+
+A counter's total can't say which writes it holds, and a key for each write makes a `dump` huge. So each write adds 1 to a base-4
+digit of its own, 31 to a key. One `dump` then says how often every write has applied: never, once, or too often. That makes the
+checks at all three levels comparisons of sets, with no search. They do trust `Tagalong-Version` to suggest an order, so a register
+and an inventory go to Porcupine as well, with no header believed.
+
+Forty-two clients call seven kinds of group: one that stays hot, a new one every 7 s, and 28 that are left idle. They change entry,
+retry, give up, send to two entries at once, set timeouts of 1 to 20 ms, repeat IDs up to 75 s old, and reuse them with other
+arguments. Groups are moved throughout. The cities are the default, three regionals with two edges, three far metros, and one with
+no delays.
+
+| promise | how it is checked |
+| --- | --- |
+| Strict groups are linearizable, and keep what they acknowledge | Versions follow real time, and each read shows exactly the writes up to its version; Porcupine; a last read at every node |
+| One owner; a minority refuses | One node for each epoch. No group answers on both sides of a partition. A write at the minority side must fail |
+| Epochs and versions never fall | Every pair of answers, across `up` too |
+| Bounded reads | Each shows every write acknowledged 2 s before it began |
+| Own writes and causal order | Each read shows its client's past, and the past of all that it shows. No replaced value returns |
+| Convergence; `yes` survives a disk; `local` survives a crash | Within 30 s of the last healing all nodes agree, with every write. Only one that a lost disk may have held alone is excused |
+| At most once; `applied: "no"` | No digit exceeds 1, and none is set before an attempt that may have applied |
+| IDs last 60 s; 409; a 422 runs again | Repeats at any entry get the first result, node and epoch |
+| No 400, 401, 403 or 404 for a valid request; the form of replies; timeouts | Every reply |
+| A majority keeps working | Within 8 s of losing a domain, of a split, and of each step of a rolling restart |
+| A cut-off site takes writes | It is cut off as soon as its first call returns, then killed and started while still cut off |
+| Full strength in 40 s; old copies are safe | `status` must be healthy by then. At once a minority of other voters is killed, and idle groups must work |
+| Calls are answered | Half of each level's calls overall, and 98% of those 2 s clear of a fault |
+| Commands, flags, `cluster.json`, samples, names, tokens, limits, city files, traces | `interface.go` and `commands.go`, with bad input for each |
+| `memory_mib` | 147 MB of state through one edge in 64 KB writes, then 48 dumps at once |
+
+It doesn't run `demo` or an operator's `node`, and doesn't use the WebSocket, timers, messages or backups. It can't cut power:
+a killed process loses nothing that it had written.
+
+## Does it catch anything?
+
+Its test breaks a sound record in 23 ways. On real processes it caught six of six binaries with a safety rule removed, each tried once
+for 25 s in the minimal city: request IDs are ignored, proof never runs out, site ignores the token, read without confirmation,
+restart forgets pending writes, and unanswered attempt says not applied.
+
+## Findings
+
+| | finding | outcome |
+| --- | --- | --- |
+| 1 | A node cut off just after its first call to an existing causal group refused writes: its site opened only after the answer | Fixed for plain HTTP, where the first answer now waits for the site |
+| 2 | A site that restarts while cut off takes no new writes | **A stated limit.** A stream belongs to one run, which is what makes an old disk safe. The trial demanded a write there at first; it now demands that the site shows its earlier ones, which is what is promised |
+| 3 | `PUT`, `GET` and `move` ignored `Tagalong-Timeout-Ms`, and a move took 10 s | Fixed |
+| 4 | A read under a write's ID got 200, not 409 | Fixed at owners and sites. **A bounded copy holds no IDs** and still answers; the reference says so, and the check allows it |
+| 5 | An ID over 256 bytes got 413, though any string is allowed | The limit is 8 KiB, and a long one is stored as a digest |
+| 6 | `fault start` just after a kill by pid exited 0 and started nothing | Fixed |
+| 7 | After a start from an old copy, some peers held the node to be down for 20 s, and once for over 40 | Fixed. A connection that arrived as the node set its store aside was never read or closed |
+| 8 | `/healthz` said ready before the peers had vouched, so a rolling restart that went by it stopped every shared group | Fixed: it waits for them, for 2 s at most |
+| 9 | An edge of 128 MiB peaked at 156 to 195 MiB. At 192 it peaked at 184, and at 256 at 237 and 241 | **Open.** The part `memory128` fails, and the docs state the limit |
+
+I took 7 for slow repair, since it showed as `status` not becoming healthy. Polling `status` showed that nothing was under strength.
+
+**The price of 1.** A first causal write at a new node, with a session, went from 10.8 to 20.8 ms at the median, and the second from
+10.4 to 7.1 ms (120 groups, default city, a busy machine, builds ten minutes apart). WebSocket clients don't wait: they hear that an entry is cut off, and have a standby.
+
+**What failed for 9**, as peaks in MiB at a budget of 128, one run each. None reaches the budget, so none was kept.
+
+| change | peak |
+| --- | --- |
+| None | 156 to 195 |
+| A collector's limit closer to the live heap | 151 |
+| That, and 40 MiB kept back | 151, and slower at 192 |
+| Arguments charged 16 or 32 times their size | 140, 141 |
+| The closer limit, and 16 times | 140 |
+
+The idle program takes 57 MiB, and large frames are read whole before they are counted.
+
+## Tests that had been changed after they failed
+
+Three end-to-end tests had been changed to put their group on the regionals first. I ran the old versions with the seats logged.
+The partition test and the retrying herd hung exactly when three of five seats were inside the fault; the herd passed in the four
+runs where two were. The test of several machines hung with seats on `r1` and all four edges, which fits the loss of a machine that
+holds three of them. So those changes hide nothing. A fourth, which stopped waiting for a move's answer, hid finding 3, and is undone.
