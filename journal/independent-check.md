@@ -56,18 +56,18 @@ restart forgets pending writes, and unanswered attempt says not applied.
 | 6 | `fault start` just after a kill by pid exited 0 and started nothing | Fixed |
 | 7 | After a start from an old copy, some peers held the node to be down for 20 s, and once for over 40 | Fixed. A connection that arrived as the node set its store aside was never read or closed |
 | 8 | `/healthz` said ready before the peers had vouched, so a rolling restart that went by it stopped every shared group | Fixed: it waits for them, for 2 s at most |
-| 9 | An edge of 128 MiB peaked at 156 to 195 MiB. At 192 it peaked at 184, and at 256 at 237 and 241 | **Open.** The part `memory128` fails, and the docs state the limit |
+| 9 | An edge of 128 MiB peaked at 138 to 195 MiB. At 192 it peaked at 184, and at 256 at 202 to 250 | **Open at 128:** the part `memory128` fails, and the docs state the limit. At 256 a fifth is now kept back, not an eighth: 210, 222 and 223, against 202, 234 and 246 beside them |
 
 I took 7 for slow repair, since it showed as `status` not becoming healthy. Polling `status` showed that nothing was under strength.
 
 **The price of 1.** A first causal write at a new node, with a session, went from 10.8 to 20.8 ms at the median, and the second from
 10.4 to 7.1 ms (120 groups, default city, a busy machine, builds ten minutes apart). WebSocket clients don't wait: they hear that an entry is cut off, and have a standby.
 
-**What failed for 9**, as peaks in MiB at a budget of 128, one run each. None reaches the budget, so none was kept.
+**What failed for 9**, as peaks in MiB at a budget of 128, one run for each change. None reaches the budget, so none was kept.
 
 | change | peak |
 | --- | --- |
-| None | 156 to 195 |
+| None, over several runs | 147 to 195 |
 | A collector's limit closer to the live heap | 151 |
 | That, and 40 MiB kept back | 151, and slower at 192 |
 | Arguments charged 16 or 32 times their size | 140, 141 |
@@ -79,5 +79,5 @@ The idle program takes 57 MiB, and large frames are read whole before they are c
 
 Three end-to-end tests had been changed to put their group on the regionals first. I ran the old versions with the seats logged.
 The partition test and the retrying herd hung exactly when three of five seats were inside the fault; the herd passed in the four
-runs where two were. The test of several machines hung with seats on `r1` and all four edges, which fits the loss of a machine that
-holds three of them. So those changes hide nothing. A fourth, which stopped waiting for a move's answer, hid finding 3, and is undone.
+runs where two were. The test of several machines hung with seats on `r1` and all four edges, three of which are on the machine that
+it destroys. So those changes hide nothing. A fourth, which stopped waiting for a move's answer, hid finding 3, and is undone.

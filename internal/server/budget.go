@@ -26,6 +26,8 @@ func shareOut(self member.Profile) shares {
 const (
 	// minHeapGrowth keeps a small heap from being collected many times a second.
 	minHeapGrowth = 16 << 20
+	// burstBytes is how far large calls can take a node past the collector's limit between two looks.
+	burstBytes = 52 << 20
 	// programBytes is what is resident before anything is allocated, where the system doesn't say.
 	programBytes = 24 << 20
 	// A node that has allocated under quietBytes in each of quietLooks seconds gives its garbage back to the system.
@@ -67,8 +69,8 @@ func (g *governor) steer() {
 	if resident, known := residentBytes(); known {
 		outside = max(resident-inGo, programBytes)
 	}
-	// An eighth is kept back for what grows between two looks. A limit at the live heap would only burn CPU.
-	debug.SetMemoryLimit(max(g.total-g.total/8-outside, live+live/8+8<<20))
+	// Some is kept back for what grows between two looks. A limit at the live heap would only burn CPU.
+	debug.SetMemoryLimit(max(g.total-max(g.total/8, min(g.total/5, burstBytes))-outside, live+live/8+8<<20))
 	// Where the budget allows, a busy node collects about once in four seconds: marking costs the same however much is garbage.
 	growth := max(minHeapGrowth, live, min(4*allocated, g.total/8))
 	debug.SetGCPercent(int(100 * growth / max(live, 4<<20)))
