@@ -5,12 +5,16 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/history"
@@ -167,6 +171,23 @@ func (b *bazaar) audit(t *testing.T, c *localtest.Cluster) {
 	})
 }
 
+// slowForInventories delays their imports, as a large backup would, so that trades are in place long before them.
+func slowForInventories(t *testing.T, node string) string {
+	target, err := url.Parse(node)
+	if err != nil {
+		t.Fatal(err)
+	}
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, "/v1/groups/inventory/p") && strings.HasSuffix(r.URL.Path, "/archive") {
+			time.Sleep(3 * time.Second)
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
 func TestRestoredClusterCarriesOnItsHistoryAndItsTrades(t *testing.T) {
 	t.Parallel()
 	c := localtest.Up(t, "")
@@ -188,7 +209,9 @@ func TestRestoredClusterCarriesOnItsHistoryAndItsTrades(t *testing.T) {
 	c.Stop(syscall.SIGTERM)
 
 	fresh := localtest.Up(t, "near-2")
-	fresh.Must("restore", file)
+	if r := localtest.Run(t, "restore", file, "--url", slowForInventories(t, fresh.Node("n-r1").URL), "--token", fresh.Token); r.Code != 0 {
+		t.Fatal(r)
+	}
 	b.audit(t, fresh)
 	before := h.ops
 	for _, op := range before[len(before)-100:] {
