@@ -17,6 +17,7 @@ const (
 	maxChanges      = 256 // of seats, under way on one node
 	reversalWithin  = time.Minute
 	recentMovesKept = 32
+	sampleEvery     = 50 * time.Millisecond
 	maxPutOff       = 1 << 16 // groups in each queue
 	reviewsPerTick  = 256
 	forcedReason    = "asked for"
@@ -187,7 +188,22 @@ func (s *Server) Parting(r *core.Replica, to member.ID) []byte {
 func (s *Server) Arrived(r *core.Replica, move state.Move, note []byte) {
 	g := s.group(r)
 	g.tally, g.cameFrom, g.cameAt = placement.ReadTally(note, s.Now()), move.From, s.Now()
-	if !r.Group.System() {
+	s.noteMove(g, move)
+}
+
+// sampleTakeover notes a takeover that has just happened, unless one was noted lately: an outage brings thousands.
+func (s *Server) sampleTakeover(g *group) {
+	if s.Now() < s.sampleAt || g.Group.System() {
+		return
+	}
+	if move, taken := g.Header.Takeover(); taken && s.Time().Sub(time.UnixMilli(move.At)).Abs() < sampleEvery {
+		s.sampleAt = s.Now() + sampleEvery
+		s.noteMove(g, move)
+	}
+}
+
+func (s *Server) noteMove(g *group, move state.Move) {
+	if !g.Group.System() {
 		kept := s.RecentMoves[max(0, len(s.RecentMoves)+1-recentMovesKept):]
 		s.RecentMoves = append(kept, s.describe(g, move))
 	}

@@ -34,6 +34,7 @@ type Server struct {
 
 	attended                      []*group // with calls waiting
 	waitingBytes, maxWaitingBytes int
+	sampleAt                      time.Duration // of the next takeover to note
 	consults                      int
 	unplaced                      [2][]state.Group // see putOff
 	sweeper

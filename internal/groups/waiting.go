@@ -81,5 +81,6 @@ func (s *Server) RoleChanged(r *core.Replica) {
 	s.resume(&g.watching)
 	if r.Owns() {
 		s.router.Learn(r.Group, routeOf(r))
+		s.sampleTakeover(g)
 	}
 }

@@ -98,7 +98,7 @@ type Status struct {
 	Copies        int64    `json:"copies"`
 	UnderStrength int64    `json:"under_strength"` // groups that it must still repair
 	InFlight      int64    `json:"in_flight"`
-	RecentMoves   []Move   `json:"recent_moves"` // the last few to this node
+	RecentMoves   []Move   `json:"recent_moves"` // the last few to this node; of takeovers, a sample
 	Counters      Counters `json:"counters"`
 }
 

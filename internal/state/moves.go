@@ -22,14 +22,14 @@ func (m *Move) Code(c *wire.Coder) {
 	wire.String(c, &m.Reason)
 }
 
-// takeover gives the last change of owner if it is not in the log. Takeovers come in thousands, so they change no key.
-func (h *Header) takeover() (Move, bool) {
+// Takeover gives the last change of owner if it is not in the log. Takeovers come in thousands, so they change no key.
+func (h *Header) Takeover() (Move, bool) {
 	return Move{h.TakenAt, h.TakenFrom, h.Stamp.Ballot.Owner, "the owner was out of reach"}, h.TakenFrom != 0
 }
 
 // LogMove counts and logs a handoff.
 func (d *Draft) LogMove(m Move) {
-	if taken, ok := d.Header.takeover(); ok {
+	if taken, ok := d.Header.Takeover(); ok {
 		d.logMove(taken)
 	}
 	d.Header.Moves++
@@ -42,7 +42,7 @@ func (d *Draft) logMove(m Move) { d.set(moveKeys+bigEndian(d.Header.Moves%movesK
 // Moves gives the latest changes of owner, in no order.
 func Moves(header *Header, keys Keys) []Move {
 	moves := loadAll[Move](keys, moveKeys, movesKept)
-	if taken, ok := header.takeover(); ok {
+	if taken, ok := header.Takeover(); ok {
 		moves = append(moves, taken)
 	}
 	return moves
