@@ -27,7 +27,7 @@ A mutant counts as caught when any demand fails, and the same seed passes withou
 or a needless seat rather than a wrong answer.
 
 ## Bugs in the node
-Seeds belong to the commit of their day, so none is given. There are 38. Two broke a promise; both are in causal groups.
+Seeds belong to the commit of their day, so none is given. There are 39. Two broke a promise; both are in causal groups.
 
 | kind | bug |
 | --- | --- |
@@ -57,9 +57,11 @@ Seeds belong to the commit of their day, so none is given. There are 38. Two bro
 | stuck | An owner evicted between a failed wait and its callback ran the call again for ever |
 | slow | A call outlived its timeout while the catalog was read; so did a causal read on a stalled disk (two bugs) |
 | slow | A route whose nodes were all down was looked up only after two timeouts; an old miss made an owner take back the group that it had just been told to hand over (two bugs) |
+| slow | Forced moves that crossed chased each other until all timed out |
 | leak | A release was sent once, so a node that was out kept its seat for good; a removed seat enlisted in vain was never audited; a birth seat came into being after its release (three bugs) |
 
-I first took the old miss for two forced moves chasing each other, and fixed that. Its story passed without the fix, so the fix was taken out again.
+I first took the old miss for two forced moves chasing each other, and fixed that. A story with two moves passed without the fix, so I took
+it out again. That was wrong too: with five moves they do chase each other, and the fix is back.
 
 None was in the safety rules of the ordered core. Nearly all were in what surrounds it: who stands, who is asked, and what is retried.
 

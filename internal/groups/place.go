@@ -132,6 +132,10 @@ func (s *Server) move(g *group, c *route.Call) {
 	case to == s.Self:
 		g.tally.Pin(s.Now())
 		s.replyAfterRead(g, c, core.Linearizable, s.answer(g))
+	case c.Tainted && g.cameFrom != 0 && s.Now()-g.cameAt < 4*s.Patience(g.cameFrom):
+		// Another move has overtaken this one. It is answered first, or the two would chase each other.
+		s.hold(c, maxWait)
+		s.wait(g, c, call.Timeout, "another move")
 	case !g.QuorumInReach():
 		s.router.Answer(c, s.noQuorum(g))
 	case !s.Up(to) || s.catalog.Member(to) == nil:

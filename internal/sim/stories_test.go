@@ -514,12 +514,15 @@ var stories = []story{
 		s.do(s.c, s.put())
 	}, []string{"stream is known by its number alone"}},
 
-	{"two forced moves cross", strict, func(s *stage) {
+	{"forced moves cross", strict, func(s *stage) {
 		moved := 0
-		for _, m := range []*machine{s.a, s.c} {
-			m.process.post(func() { m.process.node.Move(s.g.Group, m.Name, func(*call.Error) { moved++ }) })
+		const moves = 5
+		for range moves {
+			at, to := pick(s.rand, s.machines...).process, pick(s.rand, s.owner, s.a, s.b, s.c)
+			at.post(func() { at.node.Move(s.g.Group, to.Name, func(*call.Error) { moved++ }) })
+			s.pass(s.upTo(5 * ms))
 		}
-		if !s.within(2*time.Second, func() bool { return moved == 2 }) {
+		if !s.within(3*time.Second, func() bool { return moved == moves }) {
 			s.failf("only %d of the moves have ended", moved)
 		}
 	}, nil},
