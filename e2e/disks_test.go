@@ -134,8 +134,7 @@ func TestALostDiskNeverVotes(t *testing.T) {
 func TestASmallEdgeEvictsAndLosesNothing(t *testing.T) {
 	t.Parallel()
 	const groups, budgetMiB = 800, 192
-	city := strings.Replace(localtest.SmallCity(), "name = \"e1\"\n", fmt.Sprintf("name = \"e1\"\nmemory_mib = %d\n", budgetMiB), 1)
-	c := localtest.Up(t, city, "--placement", "static")
+	c := localtest.Up(t, cityWithSmallEdge(budgetMiB), "--placement", "static")
 	ballast := strings.Repeat("x", 256<<10)
 	id := localtest.NewID()
 	for _, call := range []struct {

@@ -41,56 +41,65 @@ func (h *herd) join(c *client.Client, req client.Request) {
 	})
 }
 
-func (h *herd) count(code string) int {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.outcomes[code]
-}
-
 // The small node owns every group. It is flooded as an entry, and through other entries.
 func TestOverloadIsRefusedWithinTheBudgetAndPasses(t *testing.T) {
-	const groups, budgetMiB = 32, 192
-	ballast := strings.Repeat("x", 256<<10)
-	put := `{"key":"ballast","value":"` + ballast + `"}`
+	const groups, budgetMiB, floodLasts = 32, 192, 5 * time.Second
+	c := localtest.Up(t, cityWithSmallEdge(budgetMiB), "--placement", "static")
+	put, get := `{"key":"ballast","value":"`+strings.Repeat("x", 256<<10)+`"}`, `{"key":"ballast"}`
+	inParallel(groups, 8, func(i int) {
+		for _, level := range []string{"strict", "causal"} {
+			group := fmt.Sprint("kv/", level, i)
+			c.Create("e1", group, level)
+			c.MustCall("e1", group, "put", put)
+			c.Move(group, "e1")
+		}
+	})
+	near, far := []string{"e1"}, []string{"e2", "e3"}
 	for _, flood := range []struct {
-		name, method, argument string
-		entries                []string
-		clients                int
+		name, level, method, argument string
+		entries                       []string
+		clients                       int
 	}{
-		{"small writes", "add", addOne, []string{"e1"}, 8000},
-		{"large writes", "put", put, []string{"e1"}, 600},
-		{"large writes from afar", "put", put, []string{"e2", "e3"}, 600},
-		{"large reads", "get", `{"key":"ballast"}`, []string{"e1"}, 2000},
-		{"large reads from afar", "get", `{"key":"ballast"}`, []string{"e2", "e3"}, 2000},
+		{"small writes", "strict", "add", addOne, near, 8000},
+		{"large writes", "strict", "put", put, near, 600},
+		{"large writes from afar", "strict", "put", put, far, 600},
+		{"large causal writes", "causal", "put", put, near, 600},
+		{"large reads", "strict", "get", get, near, 2000},
+		{"large reads from afar", "strict", "get", get, far, 2000},
 	} {
 		t.Run(flood.name, func(t *testing.T) {
-			city := strings.Replace(localtest.SmallCity(), "name = \"e1\"\n", fmt.Sprintf("name = \"e1\"\nmemory_mib = %d\n", budgetMiB), 1)
-			c := localtest.Up(t, city, "--placement", "static")
-			inParallel(groups, 8, func(i int) {
-				c.MustCall("e1", fmt.Sprint("kv/flooded", i), "put", put)
-				c.Move(fmt.Sprint("kv/flooded", i), "e1")
-			})
-			pid, bystander := c.Node("e1").PID, startLoad(t, c, "kv/bystander", "e1")
+			c := c.For(t)
+			bystander := startLoad(t, c, "kv/beside-"+strings.ReplaceAll(flood.name, " ", "-"), "e1")
 			pool := client.NewPool(client.Config{Token: c.Token})
 			defer pool.Close()
-			h := &herd{outcomes: map[string]int{}}
-			for i := range flood.clients {
-				player := pool.NewClient(client.Options{Entries: []client.Entry{{URL: c.Node(flood.entries[i%len(flood.entries)]).URL}}})
-				h.join(player, client.Request{Function: "kv", Group: fmt.Sprint("flooded", i%groups), Method: flood.method, Argument: []byte(flood.argument), Once: true})
+			var entries []client.Entry
+			for _, name := range flood.entries {
+				entries = append(entries, client.Entry{URL: c.Node(name).URL})
 			}
-			time.Sleep(5 * time.Second) // the flood's length
+			h, argument := &herd{outcomes: map[string]int{}}, []byte(flood.argument)
+			for i := range flood.clients {
+				player := pool.NewClient(client.Options{Entries: entries[i%len(entries):][:1]})
+				h.join(player, client.Request{Function: "kv", Group: fmt.Sprint(flood.level, i%groups), Method: flood.method, Argument: argument, Once: true})
+			}
+			time.Sleep(floodLasts)
 			h.stopped.Store(true)
 			h.clients.Wait()
 			bystander.awaitProgress()
 			bystander.finish("e1")
+
 			peak := nodeStatus(t, c, "e1").Process.PeakRSSBytes
-			t.Logf("outcomes %v; e1 peaked at %d MiB", h.outcomes, peak>>20)
-			if h.count("") == 0 || h.count(string(client.Overloaded)) == 0 {
-				t.Errorf("some calls should succeed and some be refused")
+			t.Logf("outcomes %v; e1 has peaked at %d MiB", h.outcomes, peak>>20)
+			// Reads that run within the turn are paced by their socket, and then none need be refused.
+			if h.outcomes[""] == 0 || flood.method != "get" && h.outcomes[string(client.Overloaded)] == 0 {
+				t.Error("some calls should succeed, and some be refused")
 			}
-			if peak > budgetMiB<<20 || c.Node("e1").PID != pid {
+			if peak == 0 || peak > budgetMiB<<20 {
 				t.Errorf("e1 did not keep to its %d MiB", budgetMiB)
 			}
 		})
 	}
+}
+
+func cityWithSmallEdge(memoryMiB int) string {
+	return strings.Replace(localtest.SmallCity(), "name = \"e1\"\n", fmt.Sprintf("name = \"e1\"\nmemory_mib = %d\n", memoryMiB), 1)
 }

@@ -116,7 +116,7 @@ func (c *cores) idle() {
 func (c *cores) hop() bool {
 	for _, n := range c.nodes {
 		for busy := true; busy; {
-			for n.Drain() || n.Table.Flush() {
+			for n.Drain() || n.Flush() {
 			}
 			n.Mesh.Flush()
 			n.EndLeisure()

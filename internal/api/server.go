@@ -73,7 +73,7 @@ func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, started: time.Now()}
 	s.alive, s.stop = context.WithCancel(context.Background())
 	memory := int64(cfg.Self.MemoryMiB) << 20
-	s.requests.limit = max(memory/8, 16<<20)
+	s.requests.limit = max(cfg.Self.SpareBytes()/8, 16<<20)
 	s.idle.limit = max(memory/4, 16<<20)
 	s.meter = newMeter()
 	s.routes = s.endpoints()

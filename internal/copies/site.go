@@ -146,7 +146,7 @@ func (r *replica) serveCausal(q *Request) {
 		return
 	}
 	awaitsOwner := !r.fresh(siteTrust) && !r.unreachable && !k.Isolated()
-	if awaitsOwner || s.running && q.Writes {
+	if awaitsOwner || q.Writes && (s.running || k.Swamped()) {
 		r.enqueue(q)
 		return
 	}

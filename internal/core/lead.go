@@ -11,10 +11,8 @@ import (
 )
 
 const (
-	// maxUncommitted bounds the bytes that an owner may have written ahead of its quorum.
-	maxUncommitted = 4 << 20
-	// minUnsynced is the least that a node's owners together may have written ahead of its disk.
-	minUnsynced = 2 << 20
+	// maxUncommitted bounds the bytes that an owner may have written ahead of its quorum. When many do, each is held to the least.
+	maxUncommitted, minUncommitted = 4 << 20, 64 << 10
 	// quorumPatience is how long replies wait for a quorum. The writes behind them may still commit.
 	quorumPatience = 2 * time.Second
 )
@@ -127,9 +125,12 @@ func (r *Replica) Draft() *state.Draft {
 }
 
 // Congested reports whether the owner should hold writes back until its quorum, or its disk, has caught up.
-// A write is in memory several times over on its way to the disk, so the node's writes together get only a part of the budget.
 func (r *Replica) Congested() bool {
-	return r.lead.backlog > maxUncommitted || r.table.unsynced > max(r.table.budget/8, minUnsynced)
+	t, allowed := r.table, maxUncommitted
+	if t.inTails > t.budget/2+t.budget/4 { // only what is uncommitted keeps tails above half
+		allowed = minUncommitted
+	}
+	return r.lead.backlog > allowed || t.Swamped()
 }
 
 // Write makes the owner's next state. Done, which may be nil, is told later that it has committed, or that it may or may not.
@@ -143,9 +144,7 @@ func (r *Replica) Write(header state.Header, changes []state.Change, done func(o
 		header.Base = header.Stamp
 		r.table.Store.Apply(r.Slot, changes)
 		l.open = append(l.open, changes...)
-		size := state.Size(changes)
-		l.backlog += size
-		r.table.unsynced += int64(size)
+		l.backlog += state.Size(changes)
 	}
 	r.Header = header
 	r.save()
@@ -225,7 +224,6 @@ func (r *Replica) seal() {
 		return
 	}
 	l.unsealed = false
-	size := int64(state.Size(l.open))
 	if len(l.open) > 0 {
 		r.extendTail(step{From: l.openFrom, To: r.Header.Base, Changes: l.open})
 		for _, k := range l.links {
@@ -237,7 +235,6 @@ func (r *Replica) seal() {
 	l.sealed = append(l.sealed, &header)
 	written := mutant.Zero("lead before the own promise is synced", r.dirty)
 	r.table.AwaitAtLeisure(mutant.Zero("owner counts its unsynced copy", written), func() {
-		r.table.unsynced -= size
 		if l.synced = &header; r.lead == l {
 			r.atEndOfTurn()
 		}

@@ -63,7 +63,6 @@ type Table struct {
 
 	resident           map[state.Group]*Replica
 	recency            list.List // of *Replica, least recently used first
-	unsynced           int64     // bytes that owners have written, and the disk has yet to sync
 	inTails            int64     // of bytes
 	bytes, budget      int64
 	pending            []*Replica // with work for the end of this turn

@@ -34,6 +34,8 @@ func spawn(executable string, launch Launch, logPath string, lock *os.File) (*pr
 
 	cmd := exec.Command(executable, "node", "--"+SupervisedFlag, "--name", launch.Self.Name)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = stdin, log, log, []*os.File{lock}
+	// In a build with cgo, Pebble's cache is on the C heap, and glibc would keep several times its size.
+	cmd.Env = append(os.Environ(), "MALLOC_ARENA_MAX=1", "MALLOC_MMAP_THRESHOLD_=131072")
 	cmd.SysProcAttr = childAttributes()
 	p := &process{stopped: make(chan struct{}, 1), ended: make(chan struct{})}
 	started := make(chan error)

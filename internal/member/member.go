@@ -65,3 +65,9 @@ func Kilometres(lat1, lon1, lat2, lon2 float64) float64 {
 	b := math.Sin((lon2 - lon1) * radians / 2)
 	return 2 * earthRadiusKm * math.Asin(math.Sqrt(min(1, a*a+math.Cos(lat1*radians)*math.Cos(lat2*radians)*b*b)))
 }
+
+// SpareBytes is the memory that a node's parts take their shares of: its budget, less what it needs at rest.
+func (p Profile) SpareBytes() int64 {
+	const restingMiB = 64
+	return int64(max(p.MemoryMiB-restingMiB, restingMiB)) << 20
+}

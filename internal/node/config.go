@@ -23,15 +23,16 @@ func (c *Config) residentBytes() int64 {
 	if c.MemoryBytes > 0 {
 		return c.MemoryBytes
 	}
-	return int64(c.mebibytes()) << 20 / 10
+	return c.Self.SpareBytes() / 10
 }
 
 func (c *Config) routes() int   { return min(c.mebibytes()*100, 400_000) }
 func (c *Config) copies() int   { return min(c.mebibytes()*10, 50_000) }
 func (c *Config) inFlight() int { return max(c.mebibytes()*16, 4096) }
 
-func (c *Config) waitingBytes() int { return max(c.mebibytes()/64, 4) << 20 }
-func (c *Config) spoolBytes() int   { return max(c.mebibytes()/32, 8) << 20 }
+func (c *Config) unsyncedBytes() int64 { return max(c.Self.SpareBytes()/128, 1<<20) }
+func (c *Config) waitingBytes() int    { return int(max(c.Self.SpareBytes()/64, 4<<20)) }
+func (c *Config) spoolBytes() int      { return int(max(c.Self.SpareBytes()/32, 4<<20)) }
 
 // An edge is under pressure, and sheds groups, beyond this many seats or runs a second.
 func (c *Config) seats() int64 { return int64(c.mebibytes()) * 500 }

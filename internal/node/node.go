@@ -50,6 +50,7 @@ var _ service.Node = (*Node)(nil)
 func New(config Config, e env.Env) (*Node, error) {
 	m := mesh.New(turn.New(e), config.Self.Name)
 	n := &Node{config: config, mesh: m, planner: placement.NewPlanner(config.Policy, m.Self, m), router: route.New(m, config.routes())}
+	m.MaxUnsynced = config.unsyncedBytes()
 	m.Geography, m.OnVerdict, m.OnOldDisk = n.planner, n.onVerdict, n.condemn
 	m.Regional = config.Self.Kind == member.Regional
 	var err error

@@ -19,8 +19,8 @@ type shares struct {
 }
 
 func shareOut(self member.Profile) shares {
-	total := int64(self.MemoryMiB) << 20
-	return shares{store: total / 8, sandbox: total / 8, queue: min(max(total/64, 2<<20), 64<<20)}
+	spare := self.SpareBytes()
+	return shares{store: spare / 8, sandbox: spare / 8, queue: min(max(spare/64, 2<<20), 64<<20)}
 }
 
 const (

@@ -24,11 +24,14 @@ type Turns struct {
 	Run   uint64 // random, and never zero
 	Fresh bool   // the disk had never been used
 	Syncs uint64
+	// MaxUnsynced is how many bytes may wait for a sync before the node is Swamped. Zero is no limit.
+	MaxUnsynced int64
 
 	now              time.Duration
 	timed            bool
 	later            []func()
 	issued, synced   Mark
+	bytes            struct{ written, issued, synced int64 } // of values, in this run
 	issuedAt         time.Duration
 	wanted, inFlight bool
 	owed             bool     // a sync is wanted, at leisure
@@ -42,8 +45,26 @@ func New(e env.Env) *Turns {
 		t.issued, t.Fresh = max(t.issued, Mark(binary.BigEndian.Uint64(value))), false
 		return true
 	})
-	t.synced = t.issued
+	t.synced, t.Disk = t.issued, countedDisk{e.Disk, &t.bytes.written}
 	return t
+}
+
+type countedDisk struct {
+	env.Disk
+	bytes *int64
+}
+
+func (d countedDisk) Set(key, value []byte) {
+	*d.bytes += int64(len(value))
+	d.Disk.Set(key, value)
+}
+
+// Swamped reports whether new writes should wait for the disk, and if so asks for a sync.
+// A write is in memory several times over on its way there.
+func (t *Turns) Swamped() bool {
+	swamped := t.MaxUnsynced > 0 && t.bytes.written-t.bytes.synced > t.MaxUnsynced
+	t.wanted = t.wanted || swamped
+	return swamped
 }
 
 // Now is the monotonic time, read no earlier than the last Arrive.
@@ -137,6 +158,7 @@ func (t *Turns) Sync() {
 	}
 	t.issued++
 	t.Syncs++
+	t.bytes.issued = t.bytes.written
 	t.wanted, t.owed, t.inFlight, t.issuedAt = false, false, true, t.Now()
 	t.current, t.next = t.next, t.current
 	t.Disk.Set(keyspace.Run.Numbered(t.Run, ""), binary.BigEndian.AppendUint64(nil, uint64(t.issued)))
@@ -144,7 +166,7 @@ func (t *Turns) Sync() {
 }
 
 func (t *Turns) durable() {
-	t.synced, t.inFlight = t.issued, false
+	t.synced, t.bytes.synced, t.inFlight = t.issued, t.bytes.issued, false
 	t.later = append(t.later, t.current...)
 	clear(t.current)
 	t.current = t.current[:0]
