@@ -64,7 +64,7 @@ func TestBackdatedIDsDoNotKeepOthersFromBeingForgotten(t *testing.T) {
 	r, group := rand.New(rand.NewPCG(3, 3)), newReplica()
 	const every = 5000
 	for age := int64(0); age < 10*keepUsually; age += every {
-		for _, at := range []int64{year2030 + age, group.header.Requests.Horizon + 1} {
+		for _, at := range []int64{year2030 + age, *group.header.Requests.horizonOf(NewRequestID(0, r)) + 1} {
 			if _, err := group.write(NewRequestID(at, r), age, year2030+age); err != nil && at == year2030+age {
 				t.Fatal(err)
 			}
