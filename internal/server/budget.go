@@ -20,7 +20,7 @@ type shares struct {
 
 func shareOut(self member.Profile) shares {
 	spare := self.SpareBytes()
-	return shares{store: spare / 8, sandbox: spare / 8, queue: min(max(spare/64, 2<<20), 64<<20)}
+	return shares{store: spare / 8, sandbox: int64(self.MemoryMiB) << 20 / 8, queue: min(max(spare/64, 2<<20), 64<<20)}
 }
 
 const (
