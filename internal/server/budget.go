@@ -33,6 +33,8 @@ const (
 	// A node that has allocated under quietBytes in each of quietLooks seconds gives its garbage back to the system.
 	quietBytes = 256 << 10
 	quietLooks = 3
+	// That marks the whole heap, a fifth of a second for 100,000 resident groups, so it must give back this much and an eighth of the heap.
+	leastSpare = 1 << 20
 )
 
 // keepToBudget sets the process's cores, and steers the garbage collector once a second.
@@ -58,6 +60,7 @@ func (g *governor) steer() {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"},
 		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
 	}
 	metrics.Read(samples)
 	value := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
@@ -77,7 +80,8 @@ func (g *governor) steer() {
 
 	if g.quietFor++; allocated > quietBytes {
 		g.quietFor = 0
-	} else if g.quietFor == quietLooks {
+	} else if spare := value(4) + value(5) - live; g.quietFor >= quietLooks && spare > max(leastSpare, live/8) {
+		g.quietFor = 0
 		debug.FreeOSMemory()
 	}
 }
