@@ -4,7 +4,7 @@
 A backup must be taken under load, and restore into a cluster of another shape.
 
 ## Options
-None but the first was built, so there are no figures to compare.
+Only the first was built.
 
 | option | against it |
 | --- | --- |
@@ -23,3 +23,25 @@ saved first.
 
 A function's migration hook goes by version numbers. A restore therefore deploys every version in order, and refuses if the numbers
 of a migrating function can't be kept.
+
+## Messages between groups
+Letters are numbered for each pair, and an archive has the counts. A pair agrees if delivered ≤ received ≤ sent, and if not, the counts
+say which of the two was saved too early. The test keeps seven traders going among twelve players during a backup, restores into another
+city, calls off the open trades and counts the items.
+
+| option | result |
+| --- | --- |
+| one export of each group | 57 oil and 89 wicks too many |
+| export the earlier group again, and hold the outgoing letters of busy ones | never settled: 200 rounds, in both runs that I read |
+| the same, but a held group takes no letters either | settles, and every item is there |
+| keep delivered letters for a while | not built: it costs every letter storage, and doesn't help a receiver that is ahead |
+
+I had expected outgoing holds to be enough. But new trades are born all the time and are never held, so each export of an inventory
+showed a letter from yet another one, whose export showed a letter to another inventory.
+
+Counts can differ for good, as when a letter is dropped because no method takes it. So a difference counts only while the group that
+seems early was in fact saved before its peer.
+
+Reading the restore turned up a second fault. An imported trade delivered its letters within a second, and the later import of the
+inventory overwrote what they had done. A small restore ends before that, so the test passed without a fix until it slowed the
+inventories' imports; then 853 oil and 373 wicks were missing. Restore now holds each group that has letters or timers until all are in.
