@@ -9,7 +9,7 @@ their source. Nothing found could lose a write or give a wrong answer. What was 
 | library | the code assumed | in fact | fix | test |
 | --- | --- | --- | --- | --- |
 | Pebble | `Commit` returns a disk's errors | It panics if it can't end or begin one of its own logs, and the panic ends in `fatal error: sync: unlock of unlocked mutex` | The store's file system sees those failures first, and stops the node with the cause | `TestADiskThatFillsAsPebbleChangesLogsStopsTheStore` |
-| Pebble | Its cache costs its size | With cgo it is on the C heap. Memory outside Go's count grew from 68 to about 110 MiB, for a cache of 18 MiB | `up` and the systemd unit give glibc one arena and a fixed mmap threshold; it then stayed near 60 MiB. A node started by hand from a cgo build still lacks them | `TestOverloadIsRefusedWithinTheBudgetAndPasses` |
+| Pebble | Its cache costs its size | With cgo it is on the C heap. Memory outside Go's count grew from 68 to about 100 MiB, for a cache of 18 MiB | `up` and the systemd unit give glibc one arena and a fixed mmap threshold; it then stayed near 60 MiB. A node started by hand from a cgo build still lacks them | `TestOverloadIsRefusedWithinTheBudgetAndPasses` |
 | Linux AIO | `io_submit` refuses a write that can't be direct | `EINVAL` comes with the completion, and stopped the node | The write is made plainly, and so are all later ones | `TestADirectWriteThatIsRefusedIsMadePlainly` |
 | Linux AIO | `io_submit` never waits | A file system may do the whole write within it, and so within a turn | AIO only on ext4, XFS, overlayfs and tmpfs | none: only ext4 and tmpfs were at hand, and the store's tests pass on both |
 | net/http | Connections are bounded | It takes any number. A store that is out of file descriptors stops its node | A limit from memory and `RLIMIT_NOFILE` | `TestConnectionsPastTheLimitAreClosedUntilThereIsRoom` |
@@ -40,7 +40,7 @@ Read and left alone:
 | Request IDs dated just past the horizon | One young record stopped all forgetting: 1,244 records where 240 would do | The scan looks past young records |
 | A timer with the largest period, or the earliest time | The sum wrapped, and it fired without end | Times are clamped |
 | An archive of 256 MiB | Read whole, before the limit of 12 MiB | One limit |
-| Garbled copies of real frames, 1,200 seeds | 20 panics in the node, from records that were stored unread and decoded later | Keys and request IDs are checked on arrival |
+| Garbled copies of real frames, 1,200 seeds | 17 panics in the node, from records that were stored unread and decoded later | Keys and request IDs are checked on arrival |
 | The same | Two turns that never ended: a takeover that lost at once and began again, and a snapshot to the node's own copy | A pause of one tick; a snapshot counts as sent |
 
 ## Overload
@@ -53,7 +53,7 @@ except where it gives two figures.
 | --- | --- | --- |
 | as found | each on a fresh cluster | 213, 209 |
 | waiting calls, tails and unsynced writes bounded by the node's size | the large writes, each on a fresh cluster | 183 |
-| the same | six in a row on one cluster, one of them causal | 311, 269 |
+| the same | six in a row on one cluster, one of them causal; the first four | 311; 269 |
 | glibc tamed; causal sites wait for the disk | the first four | 256 |
 | less uncommitted for each group when many are behind; less for requests | the first four | 192 |
 | shares taken from the memory past the first 64 MiB | six | 195 |
