@@ -1,6 +1,8 @@
 package core
 
 import (
+	"github.com/tidwall/btree"
+
 	"bytes"
 	"time"
 
@@ -20,14 +22,16 @@ type transfer struct {
 	piece    *piece
 	header   state.Header // when the piece was cut
 	cursor   string
-	missed   []state.Change
-	firstAsk uint64 // of the present piece
+	missed   btree.Map[string, state.Change] // the last change of each key, so no more than the group holds
+	firstAsk uint64                          // of the present piece
 	sent     bool
 }
 
 func (tr *transfer) miss(changes []state.Change) {
 	if tr != nil && !tr.piece.Last {
-		tr.missed = append(tr.missed, changesBelow(changes, tr.cursor)...)
+		for _, ch := range changesBelow(changes, tr.cursor) {
+			tr.missed.Set(ch.Key, ch)
+		}
 	}
 }
 
@@ -57,7 +61,7 @@ func (r *Replica) nextPiece(k *link) {
 
 func (r *Replica) cutPiece(k *link, p *piece) {
 	tr, size := k.transfer, 0
-	p.Changes, p.Last = tr.missed, true
+	p.Changes, p.Last = tr.missed.Values(), true
 	r.Keys().Scan(tr.cursor, k.below, func(key, value []byte) bool {
 		if size >= pieceBytes {
 			tr.cursor, p.Last = string(key), false
