@@ -28,15 +28,13 @@ CPU is that of all three replicas.
 
 ## What I make of it
 
-The core stays. A whole call now costs some 50 µs at saturation and half of calls are writes, so raft would add about a third.
+The core stays. A whole call costs some 80 µs at saturation and half of calls are writes, so raft would add about a fifth.
 Its heartbeats would take five cores for 50,000 groups at ten a second, so it would need groups put to sleep, and a way to wake them
 safely: a second protocol after all.
 
 The core is thirteen times dearer than its sketch, and it sends more bytes than raft in every row, since each update carries the header.
 
-Two things flatter the core's hops. The harness has raft's new leader take a write only after it has sent its empty first entry,
-as its `Ready` loop would, and a host that proposed sooner might save one. And a sync takes no time here. On a real disk a core write
-waits for three in a row (owner, seat, the owner's testimony), where raft's can overlap into one. That is the price of catching an old
-copy of a disk, which raft doesn't attempt, and it shows in the median write latency beside etcd's.
+A sync takes no time here, which flatters the core. On a real disk its write waits for three in a row (owner, seat, the owner's
+testimony), where raft's can overlap into one. That is the price of catching an old copy of a disk, which raft doesn't attempt.
 
 Not measured: moving to a new node, which for raft is a learner, a snapshot and a joint change that the host must drive.

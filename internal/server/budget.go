@@ -74,8 +74,8 @@ func (g *governor) steer() {
 	}
 	// Some is kept back for what grows between two looks. A limit at the live heap would only burn CPU.
 	debug.SetMemoryLimit(max(g.total-max(g.total/8, min(g.total/5, burstBytes))-outside, live+live/8+8<<20))
-	// Where the budget allows, a busy node collects about once in four seconds: marking costs the same however much is garbage.
-	growth := max(minHeapGrowth, live, min(4*allocated, g.total/8))
+	// Where the budget allows, a busy node collects about once a second.
+	growth := max(minHeapGrowth, live, min(allocated, g.total/8))
 	debug.SetGCPercent(int(100 * growth / max(live, 4<<20)))
 
 	if g.quietFor++; allocated > quietBytes {
