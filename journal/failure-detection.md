@@ -33,3 +33,18 @@ background work shrinks as patience grows. The same run then seeded all 500,000 
 At first a watcher waited 62 ms plus the slack, each neighbour waited its own patience plus the slack again, and the verdict
 came at the next tick. `tagalong replay failover` measured 312 ms at the median on a busy machine, of which the takeover was 12.
 Neighbours now wait half as long when a watcher has waited first, and the node wakes for the verdict itself.
+
+Two faults remained, found by logging each slow call's attempts. A watcher that happened to be probing already never warned the
+neighbours, so some outages took them up to ten seconds to notice. And a node coming out of a pause answered its old pings, which
+raised everyone's slack to 250 ms just in time for the next outage. With those fixed, `failover` gives 105 ms at the median and
+129 at worst.
+
+## How fast to take over
+
+| takeovers at once | on time, machine A | machine B |
+| --- | --- | --- |
+| 192 | 98.04% | 98.95% |
+| 32 | 98.80% | 99.31% |
+
+One far metro at 3,750 calls/s for a minute, each binary on each machine. We had sized the window to finish soon. But the burst
+lands on all five seats' nodes, and the busy groups come first anyway.

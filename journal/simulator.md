@@ -72,7 +72,8 @@ since the owner answered instead. Runs now demand that a site comes to answer by
 | commit | seeds | simulated hours | failures |
 | --- | --- | --- | --- |
 | c4ccf75 | 1,000,008 | 2,884 | 165: six broke a promise, 37 were wrong refusals, six were faults of the simulator's own, and the rest were stuck or slow |
-| 8190dab | 1,000,000 or so | not kept | 50: none broke a promise, five were wrong refusals, three were the simulator's own, and the rest were stuck, slow or untidy |
+| 8190dab | 928,616, and 71,432 more begun and stopped | 2,668 | 50: none broke a promise, five were wrong refusals, three were the simulator's own, and the rest were stuck, slow or untidy |
+| e3b8246 | 306,773 | 871 | three, all stuck |
 | a9244fa | 37,773 | 106 | none; at the last million's rate about two were due, so this says little |
 
 Simulated hours leave out the stretches that a run skips at once.
