@@ -262,7 +262,8 @@ func (c *client) learn(r *request, req call.Request, reply call.Reply, took time
 	}
 	if req.Watch {
 		c.stats["watches"]++
-		if reply.Version <= req.After && took < call.WatchWindow/2 {
+		// A watch leaves a quarter of its timeout for the answer, and a clock may be 1% fast.
+		if window := min(call.WatchWindow, req.Timeout*3/4); reply.Version <= req.After && took < window*99/100 {
 			c.failf("a watch of %s after version %d ended in %v with version %d", r.Group, req.After, took, reply.Version)
 		}
 	}

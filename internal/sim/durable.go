@@ -6,6 +6,9 @@ import (
 	"strconv"
 
 	"tagalong/internal/call"
+	"tagalong/internal/core"
+	"tagalong/internal/keyspace"
+	"tagalong/internal/wire"
 )
 
 // A missing sync shows in a history only if a crash comes within a millisecond of it. So the world also looks at the disks:
@@ -59,8 +62,31 @@ func (w *world) mustBeDurable(req call.Request, reply call.Reply) {
 	if reply.Level == call.Causal && reply.Saved != call.SavedYes {
 		needed = 1
 	}
-	if tag := tagIn(reply.Result); tag > w.untraceable && bits.OnesCount64(w.holders[tag]) < needed {
-		w.failf("%s of %s was answered by %s while write %d was durable on %d disks, not %d",
-			req.Method, req.Group, reply.Node, tag, bits.OnesCount64(w.holders[tag]), needed)
+	tag := tagIn(reply.Result)
+	holders := w.holders[tag]
+	if tag == 0 || bits.OnesCount64(holders) >= needed {
+		return
 	}
+	// A snapshot can bring a disk a write's effects without its tag, if a later write has replaced that and its record is forgotten.
+	if tag <= w.untraceable && reply.Level != call.Causal {
+		holders |= w.holdersOfVersion(req.Group, reply)
+	}
+	if bits.OnesCount64(holders) < needed {
+		w.failf("%s of %s was answered by %s while write %d was durable on %d disks, not %d",
+			req.Method, req.Group, reply.Node, tag, bits.OnesCount64(holders), needed)
+	}
+}
+
+// holdersOfVersion has a bit for each machine whose seat would, after a power cut, be at the reply's version or a later one.
+func (w *world) holdersOfVersion(g call.Group, reply call.Reply) (holders uint64) {
+	for _, m := range w.machines {
+		if record, seated := m.disk.afterCrash(0).Get(keyspace.Seat.Key(g.String())); seated {
+			var seat core.Seat
+			wire.MustDecode(record, &seat)
+			if seat.Header.Epoch >= reply.Epoch && seat.Header.Version >= reply.Version {
+				holders |= 1 << (m.index % 64)
+			}
+		}
+	}
+	return holders
 }

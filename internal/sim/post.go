@@ -45,7 +45,9 @@ var postMethods = map[string]method{
 		if left < 0 || c.Caller != (call.Caller{Kind: call.FromTimer, ID: c.arg.Key}) {
 			c.add("wrong/a timer fired too often, or after it was cancelled", 1)
 		}
-		if left <= 0 && c.arg.N > 1 {
+		// A timer that fires while the cluster's time is days ahead repeats only after those days, so this is its last time.
+		if ahead := c.Now.UnixMilli() > c.world.wallMillis()+1000; (left <= 0 || ahead) && c.arg.N > 1 {
+			c.setCount("due/"+c.arg.Key, 0)
 			c.emit(function.Effect{Op: function.CancelTimer, Key: c.arg.Key})
 		}
 		c.world.post.woke(c.Group.Name, "due/"+c.arg.Key)
@@ -120,8 +122,7 @@ func (c *client) postCall() (string, argument) {
 	soon := between(w.rand, time.Millisecond, 2*time.Second).Milliseconds()
 	switch w.rand.IntN(8) {
 	case 0, 1:
-		// A timer that fires while most clocks are days ahead rightly repeats only after that.
-		if w.wrongClocks || slices.Contains(w.faults, "step clock") || w.chance(0.7) {
+		if w.chance(0.7) {
 			return "arm", argument{Key: timer, N: 1, Lat: soon}
 		}
 		return "arm", argument{Key: timer, N: 2, Lat: soon}

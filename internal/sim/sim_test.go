@@ -27,8 +27,9 @@ func TestSeeds(t *testing.T) {
 			t.Errorf("no seed had %s", name)
 		}
 	}
-	for _, level := range []string{"strict", "bounded", "causal"} {
-		if answered, all := summary.Stats[level+" answered"], summary.Stats[level+" requests"]; answered <= all/2 {
+	// A strict group has to refuse whenever a fault hides its majority, which is about a quarter of the time.
+	for level, percent := range map[string]int64{"strict": 67, "bounded": 75, "causal": 75} {
+		if answered, all := summary.Stats[level+" answered"], summary.Stats[level+" requests"]; 100*answered <= percent*all {
 			t.Errorf("only %d of %d %s requests were answered", answered, all, level)
 		}
 	}
