@@ -30,6 +30,8 @@ func (h *herd) join(c *client.Client, req client.Request) {
 			code := ""
 			if failure, ok := errors.AsType[*client.Error](err); ok {
 				code = string(failure.Code)
+			} else if err != nil {
+				code = "no answer"
 			}
 			h.mu.Lock()
 			h.outcomes[code]++
