@@ -56,7 +56,7 @@ restart forgets pending writes, and unanswered attempt says not applied.
 | 6 | `fault start` just after a kill by pid exited 0 and started nothing | Fixed |
 | 7 | After a start from an old copy, some peers held the node to be down for 20 s, and once for over 40 | Fixed. A connection that arrived as the node set its store aside was never read or closed |
 | 8 | `/healthz` said ready before the peers had vouched, so a rolling restart that went by it stopped every shared group | Fixed: it waits for them, for 2 s at most |
-| 9 | An edge of 128 MiB peaked at 138 to 195 MiB. At 192 it peaked at 184, and at 256 at 202 to 250 | **Open at 128:** the part `memory128` fails, and the docs state the limit. At 256 a fifth is now kept back, not an eighth: 210, 222 and 223, against 202, 234 and 246 beside them |
+| 9 | An edge of 128 MiB peaked at 138 to 195 MiB. At 192 it peaked at 184, and at 256 at 202 to 250 | Fixed later, by bounds that follow the budget: 116 to 123 MiB in seven runs at 128. At 256 a fifth is now kept back, not an eighth: 210, 222 and 223, against 202, 234 and 246 beside them |
 
 I took 7 for slow repair, since it showed as `status` not becoming healthy. Polling `status` showed that nothing was under strength.
 

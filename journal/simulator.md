@@ -14,8 +14,10 @@ pass means anything. Mutants answer it: each removes one safety rule, and someth
 The first version played 12,000 seeds with one failure, and I took the node to be nearly right. It was the simulator that was weak:
 "acknowledge before the sync" lasted 830 seeds, because a missing sync shows in a history only if a crash falls within a millisecond of
 it and a second fault then exposes the loss. Looking at the disks when a reply leaves needs neither, and catches that mutant at its first write.
-The price is that the look knows a little of the disk's layout, and it raised three false alarms in each of the first two million seeds. It now skips writes from before a
-jump of ten minutes, whose records may be forgotten before a snapshot carries them.
+The price is that the look knows a little of the disk's layout, and it raised three false alarms in each of the first two million seeds. For a while it skipped writes from before a
+jump of ten minutes, whose records may be forgotten before a snapshot carries them. Replaying the three seeds (3286602, 3360460 and 3997159
+at 8190dab) showed that each time a second disk had synced a snapshot of the next version, under the same ballot: 46 for 45, 2 for 1, and 12 for 11.
+So nothing was lost, but the skip was wider than the cause. Such a write now needs its tag or its version on two disks, and the three seeds pass.
 
 Healing everything and then demanding progress also hid a whole kind of bug. Half of all seeds now keep one node failing and demand
 service from the rest; 36 of the next 3,000 seeds failed.
@@ -79,7 +81,9 @@ since the owner answered instead. Runs now demand that a site comes to answer by
 Simulated hours leave out the stretches that a run skips at once.
 
 ## What is left
-- Repeating timers are drawn only in runs whose wall clocks are right.
-- Under the faults 63% of strict requests were answered in an early sweep, so `TestSeeds` demands half, not the three quarters that I first wrote.
-- If the disk that owes a release is lost, the needless seat stays. The demand for tidy disks is off in runs that lose one.
+- A repeating timer that fires while the cluster's time is over a second ahead isn't held to its next period.
+- `TestSeeds` demands three quarters of bounded and causal requests, but two thirds of strict ones: 75.0% of those were answered in 1,500 seeds, and 76.7% in 12,000.
+- The demand for tidy disks is off in runs that lose one. With it on, one seed in 12,000 failed: an old copy brought back a seat that had been released.
+- No mutant removes the check of a handoff's run. An owner sends only what it has synced, so a run that forgets a ballot has told nobody of it.
+  A story that repeats a handoff after such a crash passed 100 takes without the check.
 - The simulator runs no sandbox, adapter or real store, models no CPU time, and so says nothing about overload.
