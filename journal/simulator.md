@@ -29,7 +29,7 @@ A mutant counts as caught when any demand fails, and the same seed passes withou
 or a needless seat rather than a wrong answer.
 
 ## Bugs in the node
-Seeds belong to the commit of their day, so none is given. There are 39. Two broke a promise; both are in causal groups.
+Seeds belong to the commit of their day, so none is given. There are 41. Two broke a promise; both are in causal groups.
 
 | kind | bug |
 | --- | --- |
@@ -57,6 +57,8 @@ Seeds belong to the commit of their day, so none is given. There are 39. Two bro
 | stuck | A removed node took a seat, and could never give it away |
 | stuck | A wall clock that stepped ahead and back put off letters and timers for as long as the step |
 | stuck | An owner evicted between a failed wait and its callback ran the call again for ever |
+| stuck | A seat that a deposed owner had enlisted could neither win nor be deleted, and its bids deposed each true owner through a seat that lagged. Giving way was not enough: it must stop bidding |
+| slow | Timers that ran slowly and were due together fired one a second. Two seeds in 306,773 |
 | slow | A call outlived its timeout while the catalog was read; so did a causal read on a stalled disk (two bugs) |
 | slow | A route whose nodes were all down was looked up only after two timeouts; an old miss made an owner take back the group that it had just been told to hand over (two bugs) |
 | slow | Forced moves that crossed chased each other until all timed out |

@@ -46,13 +46,14 @@ type Replica struct {
 	Tenant any // the tenant's own
 	Pins   int // while above zero, the replica stays resident
 
-	table    *Table
-	lead     *leadership
-	campaign *campaign
-	heard    state.Ballot // the highest ballot that others have named: a hint
-	deferred deference
-	tail     []step
-	tailSize int
+	table     *Table
+	lead      *leadership
+	campaign  *campaign
+	heard     state.Ballot // the highest ballot that others have named: a hint
+	deferred  deference
+	leftOutOf uint64 // a config in the directory that lacks this seat; it doesn't stand with an older one
+	tail      []step
+	tailSize  int
 
 	dirty                                  turn.Mark // covers its last write
 	used                                   time.Duration

@@ -46,7 +46,7 @@ func (c *campaign) answer(seat state.SeatID) (*report, bool) {
 func (r *Replica) Campaign() bool {
 	t := r.table
 	if r.Changing() || r.Owns() || !r.Header.Exists() || !r.QuorumInReach() || !t.vouchedBy(&r.Header.Config) ||
-		t.Now() < r.deferred.until && t.Up(r.deferred.to) {
+		r.Header.Config.Number < r.leftOutOf || t.Now() < r.deferred.until && t.Up(r.deferred.to) {
 		return r.Changing()
 	}
 	ballot := state.Ballot{Round: max(r.Leader().Round, 1) + 1, Run: t.Run, Owner: t.Self}
@@ -189,6 +189,10 @@ func (r *Replica) passTo(seat state.SeatID, above state.Ballot) {
 func (r *Replica) GiveWay(directory state.Config) {
 	if r.Owns() || directory.Number <= r.Header.Config.Number {
 		return
+	}
+	// No owner brings such a seat up to date, so it would bid for ever, and each bid can depose one through a seat that lags.
+	if !directory.Has(r.ID) {
+		r.leftOutOf = directory.Number
 	}
 	if others := slices.DeleteFunc(slices.Clone(directory.Seats), func(seat state.SeatID) bool { return seat == r.ID || !r.table.Live(seat) }); len(others) > 0 {
 		r.passTo(others[r.table.Rand.IntN(len(others))], r.Leader())

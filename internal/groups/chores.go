@@ -54,10 +54,11 @@ func (s *Server) audit(g *group, done func()) {
 	s.router.Consult(directory.Get, &directory.Request{Group: g.Group}, 0, func(entry *directory.Entry, _ *call.Error) {
 		g.auditing = false
 		g.Pins--
-		if g.doubted && entry != nil && entry.Config.Has(g.ID) && !g.Dropped() {
+		// A seat that can't yet be deleted gives way even if the directory lacks it, or its bids would leave the group with no owner.
+		if entry != nil && !g.Dropped() && !g.Obey(entry.Config) && g.doubted {
 			g.GiveWay(entry.Config)
 		}
-		if g.doubted = false; g.Dropped() || entry != nil && g.Obey(entry.Config) || !g.Unsettled() && g.Header.Wake == 0 {
+		if g.doubted = false; g.Dropped() || !g.Unsettled() && g.Header.Wake == 0 {
 			finish()
 			return
 		}
@@ -111,14 +112,20 @@ func (s *Server) tend(g *group) {
 		g.Settle()
 		s.publish(g, nil)
 	}
-	now := s.Time().UnixMilli()
-	if g.Header.Wake == 0 || g.Header.Due(now) > now || g.Header.Deleted || g.Congested() || !s.TimeKnown() {
+	if now := s.Time().UnixMilli(); g.Header.Due(now) <= now {
+		s.runDue(g)
+	}
+}
+
+// runDue expires keys, fires timers and sends letters.
+func (s *Server) runDue(g *group) {
+	if g.Header.Wake == 0 || g.Header.Deleted || g.Congested() || !s.TimeKnown() {
 		return
 	}
 	if g.overdue = g.running; g.overdue {
 		return
 	}
-	d := g.Draft()
+	now, d := s.Time().UnixMilli(), g.Draft()
 	timers := d.Expire(now)
 	if d.Header.Bytes != g.Header.Bytes {
 		d.Header.Version++

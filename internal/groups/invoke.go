@@ -115,9 +115,17 @@ func (s *Server) runSlowly(g *group, c *route.Call, job *invoke.Job) {
 		default:
 			s.concludeRead(g, c, job, outcome, a)
 		}
+		// Timers and calls take turns, so that neither starves the other.
+		if c.Op == route.Fire && !g.running {
+			s.resume(&g.waiting)
+		}
 		if g.overdue && !g.running && g.Owns() {
-			g.overdue = false
-			s.tend(g)
+			// A timer that found no room is still due, and waits for the next wake.
+			if g.overdue = false; outcome.Err != nil && outcome.Err.Code == call.Overloaded {
+				s.tend(g)
+			} else {
+				s.runDue(g)
+			}
 		}
 		if !g.running {
 			s.resume(&g.waiting)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -369,6 +370,17 @@ var stories = []story{
 		}
 		if s.slowCalls = 0; s.post.asleep() != "" {
 			s.failf("the timer is two seconds late")
+		}
+	}, nil},
+
+	{"many slow timers come due together", posting, func(s *stage) {
+		for i := range 10 {
+			s.do(s.owner, &request{group: s.g, id: s.newID(), method: "arm", arg: argument{Key: strconv.Itoa(i), N: 1, Lat: 1000}})
+		}
+		s.slowCalls, s.slowTime = 1, 20*ms
+		s.pass(3 * time.Second)
+		if s.slowCalls = 0; s.post.asleep() != "" {
+			s.failf("a timer is two seconds late")
 		}
 	}, nil},
 
