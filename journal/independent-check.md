@@ -81,3 +81,11 @@ Three end-to-end tests had been changed to put their group on the regionals firs
 The partition test and the retrying herd hung exactly when three of five seats were inside the fault; the herd passed in the four
 runs where two were. The test of several machines hung with seats on `r1` and all four edges, three of which are on the machine that
 it destroys. So those changes hide nothing. A fourth, which stopped waiting for a move's answer, hid finding 3, and is undone.
+
+## Finding 7 had a second cause
+
+A later run met it in two cities at once: after a start from an old copy, the node and one peer held each other to be down for over 40 s.
+Both times that peer had the lower name, which wins when dials cross. A write that finds a connection reset closes its socket, and a
+closed socket is silent in the delay line's epoll, so its reader never ended and the link kept the dead connection. A failed write now
+drops it. Only clusters with injected delays read that way. `TestAConnectionWhoseEndAWriteFindsIsGivenUp` fails without the change;
+that this is what struck in those two runs is inferred from their logs.

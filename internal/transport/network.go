@@ -164,7 +164,10 @@ func (n *Network) EndTurn() {
 		case len(l.out) == 0:
 		case l.conn != nil:
 			l.conn.used = true
-			_, _ = l.conn.tls.Write(l.out) // the connection's reader notices a failure
+			// A failed write closes the socket, and a reader that the delay line polls never hears of that.
+			if _, err := l.conn.tls.Write(l.out); err != nil {
+				n.drop(l.conn)
+			}
 			n.empty(l)
 		case l.peer.address == "":
 			n.empty(l)

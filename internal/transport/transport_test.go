@@ -154,6 +154,25 @@ func TestAConnectionThatArrivesAfterTheLastTurnIsClosed(t *testing.T) {
 	a.until("the connection ends", func() bool { return len(a.conns) == 0 })
 }
 
+func TestAConnectionWhoseEndAWriteFindsIsGivenUp(t *testing.T) {
+	nearAndFar(t, func(t *testing.T, distance func(*Config)) {
+		a, b := pair(t, distance)
+		way := func() *conn { return a.peer("b").links[env.Prompt].conn }
+		a.inTurn(func() { // no socket is polled meanwhile
+			b.stop()
+			for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+				if _, err := way().tls.Write([]byte("x")); err != nil {
+					return
+				}
+			}
+		})
+		a.until("it gives the connection up", func() bool {
+			a.Send("b", env.Prompt, nil)
+			return way() == nil
+		})
+	})
+}
+
 func TestAPeerIsAnsweredOnItsOwnConnection(t *testing.T) {
 	a, b := pair(t)
 	b.say("a", "")
