@@ -34,9 +34,9 @@ budget for that, so **we don't know the on-time share at this size on adequate m
 | At 413 nodes, 318,000 calls a second entered for 200,000 sent | Clients hedge when their entry is slow, and all entries were slow | A budget for hedges in each client |
 | 400 to 550 copies on an ordinary edge, each renewed every second: as many renewals as calls | Round trips inflated by the tunnels made most teams' owners "far" | Renew only copies that are read; one proof for all of a peer's groups |
 | 4,100 moves a second, where the brief expects 330 | Lateness that no move could cure. The offline model gives 1,500 even without it, with travel at three times real speed | Stop moving for latency while the node's slack is high |
-| Two minutes after a regional was wiped, 148,000 of its groups were still under strength | Repair yields to lateness, by design | Nothing, if the rest is fixed |
+| Three minutes after a regional was wiped, 148,000 groups were still under strength | Repair yields to lateness, by design | Nothing, if the rest is fixed |
 
-## 5. The generator that drives the faults gave up (not fixed)
+## 5. The generator that drives the faults gave up (request now repeated; not run again)
 
 One lost request to a supervisor ended part 1 of 24 at 150 s. It wrote no report, and its calls in flight were never recorded.
 The check of the 1% sample then found five groups showing writes that the history lacks. In the four neighbourhoods, each such

@@ -123,6 +123,8 @@ func (c *Cluster) post(ctx context.Context, url string, o order) error {
 		return err
 	}
 	req.Header.Set("Authorization", "Bearer "+c.Token)
+	// An order can be repeated, and this lets net/http do so when it finds that a kept connection was closed.
+	req.Header["Idempotency-Key"] = nil
 	resp, err := http.DefaultClient.Do(req)
 	if err != nil {
 		return fmt.Errorf("the cluster's `tagalong up` does not answer: %w", err)
