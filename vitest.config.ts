@@ -6,7 +6,7 @@ const patienceMs = 90_000;
 export default defineConfig({
   test: {
     include: ["{clients,examples,internal}/**/test/*.test.ts"],
-    globalSetup: "internal/webtest/build.ts",
+    globalSetup: "internal/tools/webtest/build.ts",
     fileParallelism: false, // each file runs a cluster
     testTimeout: 2 * patienceMs,
     hookTimeout: 2 * patienceMs,

@@ -1,6 +1,6 @@
 package client
 
-import "tagalong/internal/state"
+import "tagalong/internal/node/state"
 
 // What an archive says of its group's messages.
 type (

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"tagalong/client"
-	"tagalong/internal/localtest"
+	"tagalong/internal/tools/localtest"
 )
 
 func TestMain(m *testing.M) { localtest.Main(m) }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
-	"tagalong/internal/session"
+	"tagalong/internal/node/session"
 )
 
 const (

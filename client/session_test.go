@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"tagalong/internal/member"
-	"tagalong/internal/session"
-	"tagalong/internal/state"
+	"tagalong/internal/node/session"
+	"tagalong/internal/node/state"
 )
 
 // A thousand calls are in flight at all times, and the player reaches a new site every two thousand.

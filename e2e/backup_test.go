@@ -17,8 +17,8 @@ import (
 	"time"
 
 	"tagalong/internal/call"
-	"tagalong/internal/history"
-	"tagalong/internal/localtest"
+	"tagalong/internal/tools/history"
+	"tagalong/internal/tools/localtest"
 )
 
 // chronicle records calls to any cluster as one history.

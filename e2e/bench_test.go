@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"tagalong/internal/localtest"
+	"tagalong/internal/tools/localtest"
 )
 
 func TestBenchChecksItsAnswersThroughEveryInterface(t *testing.T) {

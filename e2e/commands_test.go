@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"tagalong/client"
-	"tagalong/internal/localtest"
+	"tagalong/internal/tools/localtest"
 )
 
 type statusReport struct {

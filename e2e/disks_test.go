@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"tagalong/internal/localtest"
+	"tagalong/internal/tools/localtest"
 )
 
 func TestCrashes(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"testing"
 
-	"tagalong/internal/localtest"
+	"tagalong/internal/tools/localtest"
 )
 
 func scaffold(t *testing.T, name string) string {

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"tagalong/internal/localtest"
+	"tagalong/internal/tools/localtest"
 )
 
 func TestHTTP(t *testing.T) {

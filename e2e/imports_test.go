@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"tagalong/internal/localtest"
+	"tagalong/internal/tools/localtest"
 )
 
 // A layer's packages, and those below them, may import each other and the layers that it uses.
@@ -17,21 +17,21 @@ type layer struct{ name, packages, uses string }
 // The last layer takes every package that is not listed, so a new one starts under the node's rules.
 var layers = []layer{
 	{"command", "cmd cli", "tools launcher process client build model contracts"},
-	{"tests", "audit e2e localtest webtest", ""},
-	{"tools", "operate replay bench examples", "launcher client model guest contracts"},
-	{"launcher", "local", "process client model guest policy contracts"},
-	{"simulator", "sim cmd/simulate", "model node formats policy sandbox guest contracts"},
-	{"process", "server store transport loop pki", "api node policy sandbox guest sockets contracts"},
-	{"api", "api console", "client sockets contracts"},
+	{"tests", "audit e2e tools/localtest tools/webtest", ""},
+	{"tools", "tools/operate tools/replay tools/bench examples", "launcher client model guest contracts"},
+	{"launcher", "tools/local", "process client model guest policy contracts"},
+	{"simulator", "tools/sim cmd/simulate", "model node formats policy sandbox guest contracts"},
+	{"process", "server server/store server/transport server/loop server/pki", "api node policy sandbox guest sockets contracts"},
+	{"api", "api api/console", "client sockets contracts"},
 	{"sockets", "eager", ""},
 	{"client", "client api/schema api/record", "formats contracts"},
-	{"model", "city trace history check", "contracts"},
-	{"build", "project samples/internal/recipe samples/internal/generate", "sandbox guest"},
-	{"sandbox", "sandbox wasm quickjs", "contracts"},
+	{"model", "tools/city tools/trace tools/history tools/check", "contracts"},
+	{"build", "tools/project samples/internal/recipe samples/internal/generate", "sandbox guest"},
+	{"sandbox", "sandbox sandbox/wasm sandbox/quickjs", "contracts"},
 	{"guest", "guest samples", ""},
-	{"formats", "session state wire keyspace", "contracts"},
-	{"policy", "placement", "contracts"},
-	{"contracts", "call env function member service version mutant", ""},
+	{"formats", "node/session node/state node/wire node/keyspace", "contracts"},
+	{"policy", "node/placement", "contracts"},
+	{"contracts", "call env function member service version node/mutant", ""},
 	{"node", "", "formats policy contracts"},
 }
 

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"tagalong/internal/localtest"
+	"tagalong/internal/tools/localtest"
 )
 
 // load keeps adding 1 to a strict group's counter, and reading it, through several entries at once.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"tagalong/internal/localtest"
+	"tagalong/internal/tools/localtest"
 )
 
 func TestMain(m *testing.M) { localtest.Main(m) }

@@ -10,8 +10,8 @@ import (
 	"syscall"
 	"testing"
 
-	"tagalong/internal/local"
-	"tagalong/internal/localtest"
+	"tagalong/internal/tools/local"
+	"tagalong/internal/tools/localtest"
 )
 
 func TestDrainRemoveAndRollingRestart(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"tagalong/client"
-	"tagalong/internal/localtest"
+	"tagalong/internal/tools/localtest"
 )
 
 // herd is clients that each repeat a call the moment that it ends, however it ends.

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"tagalong/internal/localtest"
+	"tagalong/internal/tools/localtest"
 )
 
 // askMove asks for a move that a fault may well prevent.

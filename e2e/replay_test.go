@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"tagalong/internal/localtest"
+	"tagalong/internal/tools/localtest"
 )
 
 // played is the part of a replay's report that these tests read.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"tagalong/internal/localtest"
+	"tagalong/internal/tools/localtest"
 )
 
 // The tutorial runs in one shell. In a console block, a line after "$ " is a command, and any other line must be

@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"testing"
 
-	"tagalong/internal/localtest"
+	"tagalong/internal/tools/localtest"
 )
 
 // processState is the first letter of what ps says, or zero if the process has ended.

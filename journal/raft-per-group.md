@@ -8,7 +8,7 @@ still pay?
 
 ## Method
 
-`experiments/raft-per-group` runs 50,000 groups of three replicas in one process, on go.etcd.io/raft 3.7 and on `internal/core` with
+`experiments/raft-per-group` runs 50,000 groups of three replicas in one process, on go.etcd.io/raft 3.7 and on `internal/node/core` with
 its real mesh. Neither has a disk or a socket; both encode every message. Messages are delivered in hops, so a delay is a count.
 Writes are 100 bytes, Zipf 1.1, 256 at a time. Raft has no pre-vote and is told when to campaign, which is its quickest failover.
 A move here only changes the leader among the three. Median (range) of three runs of `go run .` on two cores of a busy EPYC VM;

@@ -18,7 +18,7 @@ A replay that checks the wrong thing passes for ever. The history must say no mo
 
 ## Can it tell?
 `replay chaos --duration 40s`, seed 1, on `far-demo`, against binaries with one safety rule removed
-(`go build -tags mutants -ldflags "-X 'tagalong/internal/mutant.active=NAME'"`). These five were all that I tried, once each.
+(`go build -tags mutants -ldflags "-X 'tagalong/internal/node/mutant.active=NAME'"`). These five were all that I tried, once each.
 
 | rule removed | the run failed with |
 | --- | --- |

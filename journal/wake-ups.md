@@ -13,9 +13,9 @@ turn that panicked on a handler's goroutine would have left a node that was up a
 ## The timer
 
 Go's timers round an idle process's sleep up to whole milliseconds, which is more than the 0.75 ms between two edges of
-one domain. `go test -bench Wake ./internal/loop`, asking for 750 µs: `time.Sleep` was 341 µs late at p50 and a timerfd
+one domain. `go test -bench Wake ./internal/server/loop`, asking for 750 µs: `time.Sleep` was 341 µs late at p50 and a timerfd
 in Go's poller 44 µs. An injected round trip of 1.5 ms comes out 75 µs long at p50, and one of 20 ms 127 µs
-(`go test -bench RoundTrip ./internal/transport`).
+(`go test -bench RoundTrip ./internal/server/transport`).
 
 ## Injected delay
 

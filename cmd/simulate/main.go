@@ -16,7 +16,7 @@ import (
 	"strings"
 	"time"
 
-	"tagalong/internal/sim"
+	"tagalong/internal/tools/sim"
 )
 
 func main() {

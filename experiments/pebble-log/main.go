@@ -23,8 +23,8 @@ import (
 
 	pebblelog "tagalong/experiments/pebble-log/store"
 	"tagalong/internal/env"
-	"tagalong/internal/loop"
-	"tagalong/internal/store"
+	"tagalong/internal/server/loop"
+	"tagalong/internal/server/store"
 )
 
 var (

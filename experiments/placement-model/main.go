@@ -11,10 +11,10 @@ import (
 	"sync"
 	"time"
 
-	"tagalong/internal/city"
-	"tagalong/internal/placement"
-	"tagalong/internal/replay/game"
-	"tagalong/internal/replay/outage"
+	"tagalong/internal/node/placement"
+	"tagalong/internal/tools/city"
+	"tagalong/internal/tools/replay/game"
+	"tagalong/internal/tools/replay/outage"
 )
 
 var (

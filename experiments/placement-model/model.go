@@ -6,8 +6,8 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/member"
-	"tagalong/internal/placement"
-	"tagalong/internal/replay/game"
+	"tagalong/internal/node/placement"
+	"tagalong/internal/tools/replay/game"
 )
 
 const (

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"tagalong/internal/city"
 	"tagalong/internal/member"
-	"tagalong/internal/placement"
-	"tagalong/internal/replay/outage"
+	"tagalong/internal/node/placement"
+	"tagalong/internal/tools/city"
+	"tagalong/internal/tools/replay/outage"
 )
 
 // network is the nodes, by their index in the city. All of them learn of an outage at one moment.

@@ -7,12 +7,12 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"tagalong/internal/core"
 	"tagalong/internal/env"
 	"tagalong/internal/member"
-	"tagalong/internal/mesh"
-	"tagalong/internal/state"
-	"tagalong/internal/turn"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
 )
 
 type cores struct {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tagalong/internal/operate"
+	"tagalong/internal/tools/operate"
 )
 
 func init() { register(backupCommand, restoreCommand) }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tagalong/internal/bench"
+	"tagalong/internal/tools/bench"
 )
 
 func init() { register(benchCommand) }

@@ -13,8 +13,8 @@ import (
 
 	"tagalong/client"
 	"tagalong/internal/call"
-	"tagalong/internal/local"
-	"tagalong/internal/operate"
+	"tagalong/internal/tools/local"
+	"tagalong/internal/tools/operate"
 )
 
 func init() { register(callCommand) }

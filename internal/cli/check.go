@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tagalong/internal/check"
+	"tagalong/internal/tools/check"
 )
 
 func init() { register(checkCommand) }

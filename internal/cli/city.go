@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tagalong/internal/city"
+	"tagalong/internal/tools/city"
 )
 
 func init() { register(cityCommand) }

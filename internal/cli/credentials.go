@@ -11,8 +11,8 @@ import (
 	"golang.org/x/text/transform"
 
 	"tagalong/client"
-	"tagalong/internal/operate"
 	"tagalong/internal/server"
+	"tagalong/internal/tools/operate"
 )
 
 func init() {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tagalong/internal/city"
-	"tagalong/internal/local"
-	"tagalong/internal/trace"
+	"tagalong/internal/tools/city"
+	"tagalong/internal/tools/local"
+	"tagalong/internal/tools/trace"
 )
 
 func init() { register(demoCommand) }

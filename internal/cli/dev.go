@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"tagalong/client"
-	"tagalong/internal/operate"
-	"tagalong/internal/project"
+	"tagalong/internal/tools/operate"
+	"tagalong/internal/tools/project"
 )
 
 func init() { register(devCommand) }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tagalong/internal/local"
+	"tagalong/internal/tools/local"
 )
 
 func init() { register(faultCommand) }

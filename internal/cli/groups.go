@@ -12,7 +12,7 @@ import (
 
 	"tagalong/client"
 	"tagalong/internal/call"
-	"tagalong/internal/operate"
+	"tagalong/internal/tools/operate"
 )
 
 func init() {

@@ -7,7 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"tagalong/internal/member"
-	"tagalong/internal/operate"
+	"tagalong/internal/tools/operate"
 )
 
 func init() { register(drainCommand, removeCommand) }

@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tagalong/internal/city"
-	"tagalong/internal/local"
 	"tagalong/internal/member"
 	"tagalong/internal/server"
+	"tagalong/internal/tools/city"
+	"tagalong/internal/tools/local"
 )
 
 func init() { register(nodeCommand, foundCommand, secretsCommand) }

@@ -12,11 +12,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tagalong/internal/local"
-	"tagalong/internal/replay"
-	"tagalong/internal/replay/game"
-	"tagalong/internal/replay/report"
-	"tagalong/internal/trace"
+	"tagalong/internal/tools/local"
+	"tagalong/internal/tools/replay"
+	"tagalong/internal/tools/replay/game"
+	"tagalong/internal/tools/replay/report"
+	"tagalong/internal/tools/trace"
 )
 
 func init() { register(replayCommand) }

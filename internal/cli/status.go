@@ -8,9 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"tagalong/client"
-	"tagalong/internal/local"
 	"tagalong/internal/member"
-	"tagalong/internal/operate"
+	"tagalong/internal/tools/local"
+	"tagalong/internal/tools/operate"
 )
 
 func init() { register(statusCommand, consoleCommand) }

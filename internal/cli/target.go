@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"tagalong/internal/call"
-	"tagalong/internal/local"
 	"tagalong/internal/member"
-	"tagalong/internal/operate"
+	"tagalong/internal/tools/local"
+	"tagalong/internal/tools/operate"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tagalong/internal/city"
-	"tagalong/internal/local"
 	"tagalong/internal/member"
+	"tagalong/internal/tools/city"
+	"tagalong/internal/tools/local"
 )
 
 func init() { register(upCommand, attachCommand) }

@@ -7,11 +7,11 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
-	"tagalong/internal/invoke"
 	"tagalong/internal/member"
-	"tagalong/internal/route"
+	"tagalong/internal/node/invoke"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
 	"tagalong/internal/service"
-	"tagalong/internal/state"
 )
 
 // adminTimeout is for operations that may copy a whole group.

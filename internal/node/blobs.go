@@ -5,9 +5,9 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
-	"tagalong/internal/route"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
 	"tagalong/internal/service"
-	"tagalong/internal/state"
 )
 
 // A blob is a system group with one value. Modules are stored in them.

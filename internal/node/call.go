@@ -4,11 +4,11 @@ import (
 	"time"
 
 	"tagalong/internal/call"
-	"tagalong/internal/copies"
-	"tagalong/internal/invoke"
-	"tagalong/internal/route"
-	"tagalong/internal/session"
-	"tagalong/internal/state"
+	"tagalong/internal/node/copies"
+	"tagalong/internal/node/invoke"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/session"
+	"tagalong/internal/node/state"
 )
 
 // Call implements service.Node.

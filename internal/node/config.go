@@ -2,7 +2,7 @@ package node
 
 import (
 	"tagalong/internal/member"
-	"tagalong/internal/placement"
+	"tagalong/internal/node/placement"
 )
 
 // Config is what a node is told.

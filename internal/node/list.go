@@ -6,10 +6,10 @@ import (
 	"strings"
 
 	"tagalong/internal/call"
-	"tagalong/internal/directory"
-	"tagalong/internal/route"
-	"tagalong/internal/state"
-	"tagalong/internal/wire"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/wire"
 )
 
 const shardsPerPage = 64

@@ -3,7 +3,7 @@ package node
 import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
-	"tagalong/internal/state"
+	"tagalong/internal/node/state"
 )
 
 // Safety may rest neither on a verdict nor on a plan, so the simulator makes up both. Nothing else calls these.

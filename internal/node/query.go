@@ -5,9 +5,9 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/member"
-	"tagalong/internal/mesh"
-	"tagalong/internal/turn"
-	"tagalong/internal/wire"
+	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/turn"
+	"tagalong/internal/node/wire"
 )
 
 const queryTimeout = 2 * time.Second

@@ -18,7 +18,7 @@ import (
 	"tagalong/internal/function"
 	"tagalong/internal/sandbox/memory"
 	"tagalong/internal/sandbox/meter"
-	"tagalong/internal/wasm"
+	"tagalong/internal/sandbox/wasm"
 )
 
 const startExport = "$start"

@@ -9,7 +9,7 @@ import (
 	"github.com/tetratelabs/wazero/imports/wasi_snapshot_preview1"
 
 	"tagalong/internal/sandbox/meter"
-	"tagalong/internal/wasm"
+	"tagalong/internal/sandbox/wasm"
 )
 
 // engine is one metered module as native code, linked to the host's functions.

@@ -10,7 +10,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
-	"tagalong/internal/wasm"
+	"tagalong/internal/sandbox/wasm"
 	"tagalong/samples"
 )
 

@@ -13,7 +13,7 @@ import (
 	"tagalong/internal/function"
 	"tagalong/internal/sandbox/memory"
 	"tagalong/internal/sandbox/meter"
-	"tagalong/internal/wasm"
+	"tagalong/internal/sandbox/wasm"
 )
 
 // instance is a module with memory of its own, which runs one call at a time.

@@ -14,7 +14,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
-	"tagalong/internal/project"
+	"tagalong/internal/tools/project"
 )
 
 func build(t testing.TB, dir string) []byte {

@@ -13,8 +13,8 @@ import (
 	"path/filepath"
 
 	"tagalong/internal/member"
-	"tagalong/internal/placement"
-	"tagalong/internal/transport"
+	"tagalong/internal/node/placement"
+	"tagalong/internal/server/transport"
 )
 
 // Defaults for the zero values of a Config.

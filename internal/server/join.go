@@ -17,8 +17,8 @@ import (
 	"time"
 
 	"tagalong/internal/member"
-	"tagalong/internal/pki"
-	"tagalong/internal/transport"
+	"tagalong/internal/server/pki"
+	"tagalong/internal/server/transport"
 )
 
 const (

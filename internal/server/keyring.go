@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 
 	"tagalong/internal/member"
-	"tagalong/internal/pki"
+	"tagalong/internal/server/pki"
 )
 
 const credentialsVersion = 1

@@ -10,17 +10,17 @@ import (
 	"time"
 
 	"tagalong/internal/api"
-	"tagalong/internal/console"
+	"tagalong/internal/api/console"
 	"tagalong/internal/env"
-	"tagalong/internal/loop"
 	"tagalong/internal/member"
 	"tagalong/internal/node"
-	"tagalong/internal/pki"
-	"tagalong/internal/placement"
+	"tagalong/internal/node/placement"
 	"tagalong/internal/sandbox"
+	"tagalong/internal/server/loop"
+	"tagalong/internal/server/pki"
+	"tagalong/internal/server/store"
+	"tagalong/internal/server/transport"
 	"tagalong/internal/service"
-	"tagalong/internal/store"
-	"tagalong/internal/transport"
 	"tagalong/internal/version"
 )
 

@@ -12,7 +12,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/member"
-	"tagalong/internal/pki"
+	"tagalong/internal/server/pki"
 	"tagalong/internal/service"
 )
 

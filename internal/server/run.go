@@ -14,7 +14,7 @@ import (
 	"tagalong/internal/api"
 	"tagalong/internal/call"
 	"tagalong/internal/member"
-	"tagalong/internal/store"
+	"tagalong/internal/server/store"
 )
 
 // process is what outlasts a node's lives. A life ends, and the next begins on an empty store,

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"tagalong/internal/member"
-	"tagalong/internal/pki"
+	"tagalong/internal/server/pki"
 )
 
 // Secrets are what a cluster starts with. Its operator keeps them: no node stores a token, and only regionals the authority.

@@ -19,7 +19,7 @@ import (
 	"tagalong/client"
 	"tagalong/internal/call"
 	"tagalong/internal/member"
-	"tagalong/internal/pki"
+	"tagalong/internal/server/pki"
 	"tagalong/samples"
 )
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
-	"tagalong/internal/pki"
+	"tagalong/internal/server/pki"
 	"tagalong/internal/service"
 )
 

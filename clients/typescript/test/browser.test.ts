@@ -1,7 +1,7 @@
 import { fileURLToPath } from "node:url";
 import { expect, test } from "vitest";
-import { useBrowser, useSite } from "../../../internal/webtest/browser.js";
-import { useCluster } from "../../../internal/webtest/cluster.js";
+import { useBrowser, useSite } from "../../../internal/tools/webtest/browser.js";
+import { useCluster } from "../../../internal/tools/webtest/cluster.js";
 
 declare const tagalong: typeof import("@tagalong/client");
 

@@ -2,7 +2,7 @@ import { execFile } from "node:child_process";
 import { promisify } from "node:util";
 import { Client, type ConnectOptions, type Group, TagalongError } from "@tagalong/client";
 import { afterEach, describe, expect, onTestFinished, test, vi } from "vitest";
-import { useCluster } from "../../../internal/webtest/cluster.js";
+import { useCluster } from "../../../internal/tools/webtest/cluster.js";
 
 const cluster = useCluster();
 const patient = { timeoutMs: 60_000 };

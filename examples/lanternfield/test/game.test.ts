@@ -1,8 +1,8 @@
 import { fileURLToPath } from "node:url";
 import type { Page } from "playwright-core";
 import { beforeAll, expect, test } from "vitest";
-import { useBrowser, useSite } from "../../../internal/webtest/browser.js";
-import { useCluster } from "../../../internal/webtest/cluster.js";
+import { useBrowser, useSite } from "../../../internal/tools/webtest/browser.js";
+import { useCluster } from "../../../internal/tools/webtest/cluster.js";
 
 const root = fileURLToPath(new URL("..", import.meta.url));
 const cluster = useCluster();

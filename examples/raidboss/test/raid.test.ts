@@ -3,7 +3,7 @@ import { once } from "node:events";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import { expect, test } from "vitest";
-import { useCluster } from "../../../internal/webtest/cluster.js";
+import { useCluster } from "../../../internal/tools/webtest/cluster.js";
 
 const root = fileURLToPath(new URL("..", import.meta.url));
 const cluster = useCluster();

@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"slices"
 
-	"tagalong/internal/wasm"
+	"tagalong/internal/sandbox/wasm"
 )
 
 // What a metered module imports and exports.

@@ -9,7 +9,7 @@ import (
 	"github.com/tetratelabs/wazero"
 	"github.com/tetratelabs/wazero/api"
 
-	"tagalong/internal/wasm"
+	"tagalong/internal/sandbox/wasm"
 )
 
 // The globals of a generated program.

@@ -11,7 +11,7 @@ import (
 	"os/exec"
 	"strings"
 
-	"tagalong/internal/project"
+	"tagalong/internal/tools/project"
 )
 
 const source = "./functions"

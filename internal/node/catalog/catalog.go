@@ -1,0 +1,272 @@
+// Package catalog is what every node knows of the cluster: its members, its functions and its settings.
+//
+// The root group holds the truth (root.go). Each node keeps a copy on its disk, and every frame names the sender's version,
+// so a node that is behind asks whoever it last heard from. News spreads with the heartbeats, at no cost to the root.
+package catalog
+
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/member"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/turn"
+	"tagalong/internal/node/wire"
+)
+
+const (
+	pullEvery = 200 * time.Millisecond
+	pollEvery = 2 * time.Second // regionals ask the root, in case whoever made a change failed before telling anyone
+)
+
+type entry struct {
+	Name    string
+	Version uint64
+	Value   []byte
+}
+
+func (e *entry) Code(c *wire.Coder) {
+	wire.String(c, &e.Name)
+	wire.Uint(c, &e.Version)
+	wire.Bytes(c, &e.Value)
+}
+
+type pull struct{ Since uint64 }
+
+func (*pull) Kind() wire.Kind      { return wire.Pull }
+func (p *pull) Code(c *wire.Coder) { wire.Uint(c, &p.Since) }
+
+type changes struct {
+	Since   uint64
+	Entries []entry
+}
+
+func (*changes) Kind() wire.Kind { return wire.Changes }
+func (m *changes) Code(c *wire.Coder) {
+	wire.Uint(c, &m.Since)
+	wire.Slice(c, &m.Entries)
+}
+
+// Catalog is one node's copy.
+type Catalog struct {
+	*mesh.Mesh
+	// OnMember is told of each change to a member, with what was known before.
+	OnMember func(was, is *member.Member)
+
+	router *route.Router
+	self   member.Profile
+	seeds  []member.Profile
+
+	entries   []entry // by version
+	members   map[member.ID]*member.Member
+	sorted    []member.Member // nil when out of date
+	functions map[string][]function.Deployment
+	names     []string // of functions, sorted
+	settings  map[string][]byte
+
+	written        turn.Mark
+	pullAt, pollAt time.Duration
+	refreshing     bool
+	refreshes      uint64 // reads of the root begun
+	awaiting       []refresh
+	membership
+	loader
+}
+
+// Open reads a node's copy from its disk.
+func Open(router *route.Router, self member.Profile, seeds []member.Profile) (*Catalog, error) {
+	k := &Catalog{
+		Mesh: router.Mesh, router: router, self: self, seeds: seeds, OnMember: func(_, _ *member.Member) {},
+		members: map[member.ID]*member.Member{}, functions: map[string][]function.Deployment{}, settings: map[string][]byte{},
+	}
+	if err := k.openIdentity(); err != nil {
+		return nil, err
+	}
+	for _, seed := range seeds {
+		k.Learn(seed.Name, seed.Address)
+	}
+	var stored []entry
+	k.Disk.Scan(keyspace.Catalog.Start(), keyspace.Catalog.End(), func(_, value []byte) bool {
+		stored = append(stored, decodeEntry(value))
+		return true
+	})
+	k.add(stored)
+	k.OnCatalog = k.pullFrom
+	mesh.Handle(k.Mesh, k.onPull)
+	mesh.Handle(k.Mesh, func(_ mesh.Sender, m *changes) { k.apply(m) })
+	k.openLoader()
+	return k, nil
+}
+
+func (k *Catalog) pullFrom(peer member.ID, _ uint64) {
+	if now := k.Now(); now >= k.pullAt && k.Started() {
+		k.pullAt = now + pullEvery
+		k.Send(peer, &pull{k.CatalogVersion})
+	}
+}
+
+func (k *Catalog) onPull(from mesh.Sender, p *pull) {
+	first, _ := slices.BinarySearchFunc(k.entries, p.Since+1, func(e entry, v uint64) int { return cmp.Compare(e.Version, v) })
+	k.Send(from.ID, &changes{p.Since, k.entries[first:]})
+}
+
+func (k *Catalog) apply(m *changes) {
+	if m.Since > k.CatalogVersion {
+		return
+	}
+	news := slices.DeleteFunc(m.Entries, func(e entry) bool { return e.Version <= k.CatalogVersion })
+	if len(news) == 0 {
+		return
+	}
+	for i := range news {
+		k.Disk.Set(keyspace.Catalog.Key(news[i].Name), wire.Encode(&news[i]))
+	}
+	k.written = k.Dirty()
+	k.add(news)
+	k.pullAt = 0
+	k.checkMembership()
+}
+
+func (k *Catalog) add(news []entry) {
+	slices.SortFunc(news, func(a, b entry) int { return cmp.Compare(a.Version, b.Version) })
+	replaced := make(map[string]bool, len(news))
+	for _, e := range news {
+		replaced[e.Name], k.CatalogVersion = true, e.Version
+		switch e.Name[:min(1, len(e.Name))] {
+		case memberNames:
+			k.addMember(e.Value)
+		case functionNames:
+			k.addFunction(e.Value)
+		case settingNames:
+			k.settings[e.Name[1:]] = e.Value
+		}
+	}
+	k.entries = append(slices.DeleteFunc(k.entries, func(e entry) bool { return replaced[e.Name] }), news...)
+}
+
+func (k *Catalog) addMember(value []byte) {
+	m := new(member.Member)
+	if json.Unmarshal(value, m) != nil {
+		return
+	}
+	was := k.members[m.ID]
+	k.members[m.ID], k.sorted = m, nil
+	k.Retire(m.ID, m.Incarnation)
+	if m.ID != k.Self && !slices.ContainsFunc(k.seeds, func(seed member.Profile) bool { return seed.Name == m.Name && was == nil }) {
+		k.Learn(m.Name, m.Address)
+	}
+	k.OnMember(was, m)
+}
+
+func (k *Catalog) addFunction(value []byte) {
+	var d function.Deployment
+	if json.Unmarshal(value, &d) != nil {
+		return
+	}
+	if i, known := slices.BinarySearch(k.names, d.Name); !known {
+		k.names = slices.Insert(k.names, i, d.Name)
+	}
+	k.functions[d.Name] = append(k.functions[d.Name], d)
+	k.loadedAll = false
+}
+
+// refresh awaits the end of a numbered read of the root.
+type refresh struct {
+	read     uint64
+	deadline time.Duration
+	done     func(*call.Error)
+}
+
+// Refresh brings the copy up to a read of the root that begins after now. Done may be nil.
+func (k *Catalog) Refresh(done func(*call.Error)) { k.RefreshWithin(call.DefaultTimeout, done) }
+
+// RefreshWithin is Refresh for a caller that can wait only so long.
+func (k *Catalog) RefreshWithin(timeout time.Duration, done func(*call.Error)) {
+	if done != nil {
+		k.awaiting = append(k.awaiting, refresh{k.refreshes + 1, k.Now() + timeout, done})
+	}
+	if k.refreshing {
+		return
+	}
+	k.refreshing = true
+	k.refreshes++
+	c := &route.Call{Group: directory.Root, Method: sinceMethod, Argument: toJSON(k.CatalogVersion)}
+	k.router.Send(c, route.Options{Timeout: 2 * time.Second}, func(a *route.Answer) {
+		if m := new(changes); a.Err == nil && wire.Decode(a.Result, m) == nil {
+			k.apply(m)
+		}
+		k.endRefreshes(a.Err, func(r refresh) bool { return r.read <= k.refreshes })
+		if k.refreshing = false; len(k.awaiting) > 0 {
+			k.Refresh(nil)
+		}
+	})
+}
+
+func (k *Catalog) endRefreshes(err *call.Error, over func(refresh) bool) {
+	turn.Visit(&k.awaiting, func(r refresh) bool {
+		if !over(r) {
+			return true
+		}
+		r.done(err)
+		return false
+	})
+}
+
+// Waiting counts the callers of Refresh that wait.
+func (k *Catalog) Waiting() int { return len(k.awaiting) }
+
+// Tick keeps the node a member, and its copy and functions up to date.
+func (k *Catalog) Tick() {
+	k.tickMembership()
+	k.tickLoader()
+	if now := k.Now(); len(k.awaiting) > 0 {
+		k.endRefreshes(call.Errorf(call.Timeout, "the root group did not answer in time"), func(r refresh) bool { return now >= r.deadline })
+	}
+	if now := k.Now(); k.self.Kind == member.Regional && now >= k.pollAt {
+		k.pollAt = now + pollEvery
+		k.Refresh(nil)
+	}
+}
+
+// Durable reports whether the copy, as it is now, would survive a crash.
+func (k *Catalog) Durable() bool { return k.written <= k.Synced() }
+
+// Member gives a member, or nil.
+func (k *Catalog) Member(id member.ID) *member.Member { return k.members[id] }
+
+// Members lists the members by name.
+func (k *Catalog) Members() []member.Member {
+	if k.sorted == nil {
+		for _, m := range k.members {
+			k.sorted = append(k.sorted, *m)
+		}
+		slices.SortFunc(k.sorted, func(a, b member.Member) int { return cmp.Compare(a.Name, b.Name) })
+	}
+	return k.sorted
+}
+
+// Current gives a function's latest version, or nil.
+func (k *Catalog) Current(name string) *function.Deployment {
+	if versions := k.functions[name]; len(versions) > 0 {
+		return &versions[len(versions)-1]
+	}
+	return nil
+}
+
+// Functions lists every version of every function.
+func (k *Catalog) Functions() (all []function.Deployment) {
+	for _, name := range k.names {
+		all = append(all, k.functions[name]...)
+	}
+	return all
+}
+
+// Setting gives a setting's value.
+func (k *Catalog) Setting(name string) []byte { return k.settings[name] }

@@ -1,0 +1,53 @@
+package catalog
+
+import (
+	"encoding/json"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/member"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+)
+
+// edit changes the root, and answers once the nodes in reach know of it.
+func (k *Catalog) edit(method string, argument any, done func(result []byte, err *call.Error)) {
+	c := &route.Call{Group: directory.Root, Method: method, Argument: toJSON(argument), ID: state.NewRequestID(k.Time().UnixMilli(), k.Rand)}
+	k.router.Send(c, route.Options{Writes: true}, func(a *route.Answer) {
+		if a.Err != nil {
+			done(nil, a.Err)
+			return
+		}
+		k.Refresh(func(err *call.Error) {
+			if err != nil {
+				done(nil, &call.Error{Code: err.Code, Detail: err.Detail, MaybeApplied: true})
+				return
+			}
+			k.spread("", func() { done(a.Result, nil) })
+		})
+	})
+}
+
+// Deploy has the nodes load the code first and only then makes it current, so that no call waits for a compiler.
+func (k *Catalog) Deploy(next function.Deployment, done func(function.Deployment, *call.Error)) {
+	k.spread(next.Code.Module, func() {
+		k.edit(deployMethod, next, func(result []byte, err *call.Error) {
+			var deployed function.Deployment
+			if err == nil && json.Unmarshal(result, &deployed) != nil {
+				err = &call.Error{Code: call.Timeout, Detail: "the root's answer was unreadable", MaybeApplied: true}
+			}
+			done(deployed, err)
+		})
+	})
+}
+
+// SetStanding drains, removes or reinstates a node.
+func (k *Catalog) SetStanding(node string, standing member.Standing, done func(*call.Error)) {
+	k.edit(standingMethod, standingRequest{node, standing}, func(_ []byte, err *call.Error) { done(err) })
+}
+
+// SetSetting stores a setting.
+func (k *Catalog) SetSetting(name string, value []byte, done func(*call.Error)) {
+	k.edit(settingMethod, settingRequest{name, value}, func(_ []byte, err *call.Error) { done(err) })
+}

@@ -1,0 +1,93 @@
+package catalog
+
+import (
+	"fmt"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/wire"
+)
+
+// identity ties a disk to a node. The root gives each new disk the node's next incarnation, which retires the last one's seats.
+type identity struct {
+	format      uint64
+	name        string
+	diskID      uint64
+	incarnation uint32
+}
+
+func (id *identity) Code(c *wire.Coder) {
+	wire.Uint(c, &id.format)
+	wire.String(c, &id.name)
+	wire.Fixed64(c, &id.diskID)
+	wire.Uint(c, &id.incarnation)
+}
+
+type membership struct {
+	identity identity
+	joining  bool
+	joinAt   time.Duration
+}
+
+func (k *Catalog) openIdentity() error {
+	stored, ok := k.Disk.Get(keyspace.Identity.Start())
+	if !ok {
+		k.identity = identity{keyspace.Format, k.self.Name, k.Rand.Uint64() | 1, 0}
+		k.setIncarnation(0)
+		return nil
+	}
+	if err := wire.Decode(stored, &k.identity); err != nil || k.identity.format != keyspace.Format {
+		return fmt.Errorf("the data has format %d, and this release reads format %d", k.identity.format, keyspace.Format)
+	}
+	if k.identity.name != k.self.Name {
+		return fmt.Errorf("the data belongs to node %q, not %q", k.identity.name, k.self.Name)
+	}
+	k.Incarnation = k.identity.incarnation
+	return nil
+}
+
+// Found makes this disk the cluster's first member, ahead of the root that will record it.
+func (k *Catalog) Found() { k.setIncarnation(1) }
+
+func (k *Catalog) setIncarnation(incarnation uint32) {
+	k.identity.incarnation, k.Incarnation = incarnation, incarnation
+	k.Disk.Set(keyspace.Identity.Start(), wire.Encode(&k.identity))
+	k.Dirty()
+}
+
+func (k *Catalog) checkMembership() {
+	switch m := k.members[k.Self]; {
+	case m == nil || m.Name != k.self.Name:
+	case k.Incarnation == 0 && m.DiskID == k.identity.diskID:
+		k.setIncarnation(m.Incarnation)
+	case k.Incarnation > 0 && m.Incarnation > k.Incarnation:
+		k.OnOldDisk("the cluster has retired this node's disk")
+	}
+}
+
+// Joined reports whether the root has recorded this node as it is now.
+func (k *Catalog) Joined() bool {
+	m := k.members[k.Self]
+	return m != nil && m.DiskID == k.identity.diskID && m.Profile == k.self
+}
+
+func (k *Catalog) tickMembership() {
+	if k.joining || k.Joined() || k.Now() < k.joinAt || !k.Started() {
+		return
+	}
+	request := joinRequest{Profile: k.self, DiskID: k.identity.diskID}
+	if m := k.members[k.Self]; m != nil && k.Incarnation == 0 {
+		request.Replaces = m.Incarnation
+	}
+	k.joining = true
+	k.router.Send(&route.Call{Group: directory.Root, Method: joinMethod, Argument: toJSON(request)}, route.Options{}, func(a *route.Answer) {
+		if a.Err != nil {
+			k.Log.Warn("can't join the cluster yet", "cause", a.Err.Detail)
+			k.joinAt = k.Now() + time.Second/2
+		}
+		k.Refresh(func(*call.Error) { k.joining = false })
+	})
+}

@@ -1,0 +1,144 @@
+package catalog
+
+import (
+	"time"
+
+	"tagalong/internal/member"
+	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/turn"
+	"tagalong/internal/node/wire"
+)
+
+const (
+	reloadAfter    = time.Second // a failure
+	preloadEvery   = 250 * time.Millisecond
+	preloadTimeout = 20 * time.Second
+)
+
+type loader struct {
+	loads      map[string]*load
+	loadedAll  bool // every function's current version has been loaded or tried
+	broadcasts []*broadcast
+}
+
+type load struct {
+	running bool
+	failed  error
+	retryAt time.Duration
+}
+
+// preload asks a node to answer once it has a module and a version of the catalog.
+type preload struct {
+	Number, Version uint64
+	Module          string
+}
+
+func (*preload) Kind() wire.Kind { return wire.Preload }
+func (p *preload) Code(c *wire.Coder) {
+	wire.Fixed64(c, &p.Number)
+	wire.Uint(c, &p.Version)
+	wire.String(c, &p.Module)
+}
+
+type preloaded struct{ Number uint64 }
+
+func (*preloaded) Kind() wire.Kind      { return wire.Preloaded }
+func (p *preloaded) Code(c *wire.Coder) { wire.Fixed64(c, &p.Number) }
+
+type broadcast struct {
+	preload
+	awaited          map[member.ID]bool
+	sendAt, deadline time.Duration
+	done             func()
+}
+
+func (k *Catalog) openLoader() {
+	k.loads = map[string]*load{}
+	mesh.Handle(k.Mesh, func(from mesh.Sender, p *preload) {
+		if (p.Module == "" || k.settled(p.Module)) && k.CatalogVersion >= p.Version {
+			k.Send(from.ID, &preloaded{p.Number})
+		}
+	})
+	mesh.Handle(k.Mesh, func(from mesh.Sender, p *preloaded) {
+		for _, b := range k.broadcasts {
+			if b.Number == p.Number {
+				delete(b.awaited, from.ID)
+			}
+		}
+	})
+}
+
+// Loaded reports whether a module can run, and starts to load it if not. The error is that of the last try.
+func (k *Catalog) Loaded(module string) (bool, error) {
+	if k.Runner.Loaded(module) {
+		return true, nil
+	}
+	l := k.loads[module]
+	if l == nil {
+		l = new(load)
+		k.loads[module] = l
+	}
+	if !l.running && k.Now() >= l.retryAt {
+		l.running = true
+		k.Runner.Load(module, func(err error) {
+			if l.running, l.failed = false, err; err != nil {
+				l.retryAt = k.Now() + reloadAfter
+				k.Log.Warn("can't load a function", "module", module, "cause", err)
+			}
+		})
+	}
+	return false, l.failed
+}
+
+// settled reports whether there is no point in waiting for a module.
+func (k *Catalog) settled(module string) bool {
+	loaded, err := k.Loaded(module)
+	return loaded || err != nil
+}
+
+// Ready reports whether the node is a member and has loaded its functions.
+func (k *Catalog) Ready() bool { return k.Incarnation > 0 && k.members[k.Self] != nil && k.loadedAll }
+
+// spread calls done once every member in reach has this node's version of the catalog, and the module if one is named.
+func (k *Catalog) spread(module string, done func()) {
+	b := &broadcast{preload{k.Rand.Uint64(), k.CatalogVersion, module}, map[member.ID]bool{}, 0, k.Now() + preloadTimeout, done}
+	for _, m := range k.Members() {
+		if m.Standing != member.Removed {
+			b.awaited[m.ID] = true
+		}
+	}
+	k.broadcasts = append(k.broadcasts, b)
+}
+
+func (k *Catalog) tickLoader() {
+	if !k.loadedAll {
+		k.loadedAll = true
+		for _, name := range k.names {
+			// A module that the runner has since put aside for lack of memory mustn't keep the node from being ready.
+			module := k.Current(name).Code.Module
+			if l := k.loads[module]; l == nil || l.running {
+				k.loadedAll = k.settled(module) && k.loadedAll
+			}
+		}
+	}
+	turn.Visit(&k.broadcasts, func(b *broadcast) bool {
+		now := k.Now()
+		if len(b.awaited) == 0 || now > b.deadline {
+			k.Later(b.done)
+			return false
+		}
+		if now < b.sendAt {
+			return true
+		}
+		b.sendAt = now + preloadEvery
+		for _, m := range k.Members() {
+			if !k.Up(m.ID) {
+				delete(b.awaited, m.ID)
+			} else if b.awaited[m.ID] {
+				k.Probe(m.ID)
+				k.Send(m.ID, &b.preload)
+			}
+		}
+		return true
+	})
+}

@@ -1,0 +1,177 @@
+package catalog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/member"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/wire"
+)
+
+// The root's methods, besides the directory's. All arguments are JSON.
+const (
+	sinceMethod    = "since"
+	joinMethod     = "join"
+	deployMethod   = "deploy"
+	standingMethod = "standing"
+	settingMethod  = "setting"
+)
+
+// The root's keys: a counter, and an entry for each name.
+const (
+	headKey   = "h"
+	entryKeys = "c"
+)
+
+// An entry's name begins with its kind.
+const (
+	memberNames   = "m"
+	functionNames = "f"
+	settingNames  = "s"
+)
+
+type joinRequest struct {
+	Profile  member.Profile
+	DiskID   uint64
+	Replaces uint32 // so that a delayed request can't retire a later disk
+}
+
+type standingRequest struct {
+	Node     string
+	Standing member.Standing
+}
+
+type settingRequest struct {
+	Name  string
+	Value []byte
+}
+
+// RunRoot runs a method of the root group.
+func RunRoot(inv *function.Invocation) function.Outcome {
+	r := root{inv.State}
+	switch inv.Method {
+	case sinceMethod:
+		return with(inv, r.since)
+	case joinMethod:
+		return with(inv, r.join)
+	case deployMethod:
+		return with(inv, r.deploy)
+	case standingMethod:
+		return with(inv, r.setStanding)
+	case settingMethod:
+		return with(inv, func(s settingRequest) function.Outcome { return r.put(settingNames+s.Name, s.Value) })
+	}
+	return directory.Run(inv)
+}
+
+func with[T any](inv *function.Invocation, method func(T) function.Outcome) function.Outcome {
+	var argument T
+	if err := json.Unmarshal(inv.Argument, &argument); err != nil {
+		return refuse(call.BadRequest, "root request: %v", err)
+	}
+	return method(argument)
+}
+
+func refuse(code call.Code, format string, args ...any) function.Outcome {
+	return function.Outcome{Err: call.Errorf(code, format, args...)}
+}
+
+func toJSON(v any) []byte {
+	data, err := json.Marshal(v)
+	if err != nil {
+		panic(err) // only the package's own types come here
+	}
+	return data
+}
+
+type root struct{ function.State }
+
+func (r root) head() uint64 {
+	value, _ := r.Get(headKey)
+	return uint64(function.Counter(value))
+}
+
+func (r root) put(name string, value []byte) function.Outcome {
+	e := entry{name, r.head() + 1, value}
+	return function.Outcome{Result: value, Effects: []function.Effect{
+		{Op: function.Put, Key: entryKeys + name, Value: wire.Encode(&e)},
+		{Op: function.Put, Key: headKey, Value: binary.LittleEndian.AppendUint64(nil, e.Version)},
+	}}
+}
+
+// decodeEntry gives the zero entry, which is older than every version, for one that is damaged.
+func decodeEntry(stored []byte) (e entry) {
+	if wire.Decode(bytes.Clone(stored), &e) != nil {
+		return entry{}
+	}
+	return e
+}
+
+func (r root) since(version uint64) function.Outcome {
+	reply := changes{Since: version}
+	if r.head() > version {
+		r.Scan(entryKeys, "", func(_, stored []byte) bool {
+			if e := decodeEntry(stored); e.Version > version {
+				reply.Entries = append(reply.Entries, e)
+			}
+			return true
+		})
+	}
+	return function.Outcome{Result: wire.Encode(&reply)}
+}
+
+func memberName(node string) string { return fmt.Sprintf("%s%08x", memberNames, member.IDOf(node)) }
+
+func (r root) member(node string) (m member.Member, known bool) {
+	stored, known := r.Get(entryKeys + memberName(node))
+	return m, known && json.Unmarshal(decodeEntry(stored).Value, &m) == nil
+}
+
+func (r root) join(req joinRequest) function.Outcome {
+	m, known := r.member(req.Profile.Name)
+	switch {
+	case !known:
+		m = member.Member{ID: member.IDOf(req.Profile.Name), Standing: member.Active}
+	case m.Name != req.Profile.Name:
+		return refuse(call.Conflict, "the name %q has the same ID as %q: choose another", req.Profile.Name, m.Name)
+	case m.DiskID == req.DiskID && m.Profile == req.Profile, m.DiskID != req.DiskID && m.Incarnation != req.Replaces:
+		return function.Outcome{}
+	}
+	if m.DiskID != req.DiskID {
+		m.Incarnation++
+	}
+	m.Profile, m.DiskID = req.Profile, req.DiskID
+	return r.put(memberName(m.Name), toJSON(m))
+}
+
+func (r root) setStanding(req standingRequest) function.Outcome {
+	m, known := r.member(req.Node)
+	if !known || m.Name != req.Node {
+		return refuse(call.NotFound, "there is no node %q", req.Node)
+	}
+	if req.Standing == member.Removed && m.Standing != member.Removed {
+		m.Incarnation, m.DiskID = m.Incarnation+1, 0
+	}
+	m.Standing = req.Standing
+	return r.put(memberName(m.Name), toJSON(m))
+}
+
+func (r root) deploy(next function.Deployment) function.Outcome {
+	var stored []byte
+	prefix := functionNames + next.Name + "/"
+	r.Scan(entryKeys+prefix, "", func(_, value []byte) bool {
+		stored = append(stored[:0], value...)
+		return true
+	})
+	var current function.Deployment
+	if stored != nil && json.Unmarshal(decodeEntry(stored).Value, &current) == nil && current.Code == next.Code {
+		return function.Outcome{Result: toJSON(current)}
+	}
+	next.Version = current.Version + 1
+	return r.put(fmt.Sprintf("%s%020d", prefix, next.Version), toJSON(next))
+}

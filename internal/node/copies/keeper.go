@@ -1,0 +1,289 @@
+// Package copies answers calls where they enter, from non-voting copies of committed state.
+//
+// A bounded copy serves reads while it has a recent proof that it is up to date (bounded.go). A causal copy is a site: it runs
+// calls on the committed state plus its own pending writes (site.go), which it spools to a buddy and to the owner (spool.go, buddy.go).
+package copies
+
+import (
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/invoke"
+	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/session"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
+	"tagalong/internal/node/wire"
+)
+
+// keepUnused is how long a copy that is worth having outlasts its last caller. It is at least service.ApproachLasts.
+const keepUnused = 2 * time.Minute
+
+// Places says where copies may go.
+type Places interface {
+	KeepsCopies() bool
+	// Buddies names nodes in other domains to hold a site's pending writes.
+	Buddies() []state.SeatID
+}
+
+// Limits bound a node's copies, and the bytes of the uncommitted writes that it holds as a site and as a buddy.
+type Limits struct{ Copies, SpoolBytes int }
+
+// Keeper holds one node's copies.
+type Keeper struct {
+	*mesh.Mesh
+	store   *state.Store
+	router  *route.Router
+	invoker *invoke.Invoker
+	places  Places
+	limits  Limits
+
+	copies     map[state.Group]*replica
+	inOrder    []*replica
+	busy       []*replica // sites with calls or writes waiting
+	opening    []*replica // sites with answers waiting
+	spools     map[streamID]*spool
+	spooling   []*spool
+	spoolBytes int
+	lastReads  map[state.Group]time.Duration // of bounded groups with no copy
+	renewAt    time.Duration
+}
+
+// replica is one copy.
+type replica struct {
+	core.Mirror
+	keeper      *Keeper
+	group       state.Group
+	level       call.Level
+	wantedUntil time.Duration
+	dropped     bool
+
+	renewing    bool
+	period      int64 // of the wall clock, in which it last renewed
+	proved      proof // the latest that the copy meets
+	coming      proof // awaiting its state
+	unreachable bool  // the last renewal failed
+
+	site    *site
+	opening []awaited // answers that wait for the site to open
+}
+
+// proof says that state Seq held every write acknowledged before a time on this node's clock. It is never stored.
+type proof struct {
+	valid bool
+	seq   uint64
+	at    time.Duration
+}
+
+// New opens a node's copies.
+func New(router *route.Router, store *state.Store, invoker *invoke.Invoker, places Places, limits Limits) *Keeper {
+	k := &Keeper{
+		Mesh: router.Mesh, store: store, router: router, invoker: invoker, places: places, limits: limits,
+		copies: map[state.Group]*replica{}, spools: map[streamID]*spool{}, lastReads: map[state.Group]time.Duration{},
+	}
+	k.Disk.Scan(keyspace.Copy.Start(), keyspace.Copy.End(), func(key, value []byte) bool {
+		r := k.add(state.Group(key[1:]))
+		wire.MustDecode(value, r)
+		r.wantedUntil = k.Now() + keepUnused/4
+		return true
+	})
+	k.openSpools()
+	mesh.Handle(k.Mesh, k.onHold)
+	mesh.Handle(k.Mesh, k.onHeld)
+	mesh.Handle(k.Mesh, k.onFlush)
+	return k
+}
+
+func (r *replica) Code(c *wire.Coder) {
+	wire.Uint(c, &r.level)
+	r.Mirror.Code(c)
+}
+
+func (k *Keeper) add(group state.Group) *replica {
+	r := &replica{keeper: k, group: group}
+	k.copies[group] = r
+	k.inOrder = append(k.inOrder, r)
+	return r
+}
+
+// Count is the number of copies.
+func (k *Keeper) Count() int { return len(k.copies) }
+
+// Request is a call at its entry, and the two ways to finish it.
+type Request struct {
+	Call    *route.Call
+	Writes  bool
+	Timeout time.Duration
+	Done    func(*route.Answer)
+	// Forward sends it to the owner. If that fails, the client is told the given code, unless it is empty.
+	Forward func(call.Code)
+
+	arrived time.Duration
+}
+
+// Has reports whether there is a copy of the group.
+func (k *Keeper) Has(group state.Group) bool { return k.copies[group] != nil }
+
+// Serve answers a call from a copy if there is one that may, and otherwise forwards it.
+func (k *Keeper) Serve(q *Request) {
+	r := k.copies[q.Call.Group]
+	switch {
+	case r == nil || q.Call.Watch > 0:
+		q.Forward("")
+	case r.level == call.Causal:
+		q.arrived, r.wantedUntil = k.Now(), k.Now()+keepUnused
+		r.serveCausal(q)
+	case q.Writes:
+		q.Forward("")
+	default:
+		r.serveBounded(q)
+	}
+}
+
+// Approached keeps a copy for a caller that is attached here, and reports whether there is one.
+func (k *Keeper) Approached(group state.Group) bool {
+	r := k.copies[group]
+	if r != nil && (r.level == call.Causal || k.far(k.router.Route(group).Owner)) {
+		r.wantedUntil = k.Now() + keepUnused
+	}
+	return r != nil
+}
+
+// Consider makes a copy, if one would pay, of a group whose owner has just answered a read, an approach or a causal call.
+func (k *Keeper) Consider(group state.Group, a *route.Answer, approach bool) {
+	if a.Level != call.Bounded && a.Level != call.Causal || a.Deleted || k.copies[group] != nil ||
+		k.Incarnation == 0 || len(k.copies) >= k.limits.Copies || !k.places.KeepsCopies() {
+		return
+	}
+	keep := keepUnused
+	if a.Level == call.Bounded {
+		keep = k.worthKeeping(group, a.Token.Route.Owner, approach)
+	}
+	if keep > 0 {
+		r := k.add(group)
+		r.level, r.Slot, r.wantedUntil = a.Level, k.store.NewSlot(), k.Now()+keep
+		r.renew(false)
+	}
+}
+
+// Mirror implements core.Copies.
+func (k *Keeper) Mirror(group state.Group) *core.Mirror {
+	if r := k.copies[group]; r != nil {
+		return &r.Mirror
+	}
+	return nil
+}
+
+// Advanced implements core.Copies.
+func (k *Keeper) Advanced(group state.Group) {
+	r := k.copies[group]
+	k.Disk.Set(keyspace.Copy.Key(string(group)), wire.Append(make([]byte, 0, 256), r))
+	r.prove(r.coming)
+	if r.Header.Deleted {
+		r.drop()
+	} else if r.site != nil {
+		r.advanceSite()
+	}
+	r.releaseAwaited()
+}
+
+func (r *replica) prove(p proof) {
+	if !p.valid {
+		return
+	}
+	if r.coming = p; r.Header.Exists() && r.Header.Stamp.Seq >= mutant.Zero("proof without its state", p.seq) {
+		r.proved, r.coming = p, proof{}
+	}
+}
+
+// lifetime is how long a proof is good for.
+func (r *replica) lifetime() time.Duration {
+	if r.level == call.Causal {
+		return siteTrust
+	}
+	return invoke.Bound(r.keeper.invoker.Catalog.Current(r.group.Public().Function))
+}
+
+// renewEvery leaves time for a takeover before a proof runs out.
+func (r *replica) renewEvery() time.Duration { return min(r.lifetime()/2, core.CopyLease/3) }
+
+// renew asks the owner for a proof, and to go on feeding the copy.
+func (r *replica) renew(lazy bool) {
+	k := r.keeper
+	if r.renewing || r.dropped {
+		return
+	}
+	// The owner may use a confirmation that it got for another copy a moment ago.
+	s := Subscription{Stamp: r.Header.Stamp, Base: r.Header.Base, Freshness: min(r.lifetime()/5, time.Second)}
+	if r.level == call.Causal {
+		s.Stream = r.stream()
+	}
+	asked := k.Now()
+	r.renewing, r.period = true, k.Time().UnixNano()/int64(r.renewEvery())
+	c := &route.Call{Group: r.group, Op: route.Subscribe, Argument: wire.Encode(&s), Lazy: lazy}
+	k.router.Send(c, route.Options{Timeout: time.Second}, func(a *route.Answer) {
+		r.renewing, r.unreachable = false, a.Err != nil
+		switch {
+		case r.dropped:
+		case a.Deleted:
+			r.drop()
+		case a.Err == nil && mutant.On("proof dates from its answer"):
+			r.prove(proof{true, a.Token.Past.Seq, k.Now()})
+		case a.Err == nil:
+			r.prove(proof{true, a.Token.Past.Seq, asked - s.Freshness})
+		}
+	})
+}
+
+// fresh reports whether the copy has a proof, by a clock that is read after the call arrived and may be a little slow.
+func (r *replica) fresh(bound time.Duration) bool {
+	return r.proved.valid && r.keeper.Now()-r.proved.at < bound-bound/20
+}
+
+func (r *replica) answer(header *state.Header, job *invoke.Job) *route.Answer {
+	return &route.Answer{
+		Node: r.keeper.Self, Level: r.level, Epoch: header.Epoch, Version: header.Version, FunctionVersion: job.Version,
+		Token: session.Token{
+			Route: session.Route{Epoch: header.Epoch, Owner: header.Stamp.Ballot.Owner, Seats: state.Nodes(header.Config.Voters())},
+			Past:  state.Past{Born: header.Born, Seq: header.Stamp.Seq},
+		},
+	}
+}
+
+func (r *replica) drop() {
+	k := r.keeper
+	r.dropped = true
+	if r.site != nil {
+		r.closeSite()
+	}
+	r.Discard(k.store)
+	k.Disk.Delete(keyspace.Copy.Key(string(r.group)))
+	delete(k.copies, r.group)
+}
+
+// Tick renews and drops copies, and moves pending writes along.
+func (k *Keeper) Tick() {
+	turn.Visit(&k.spooling, (*spool).tick)
+	turn.Visit(&k.busy, (*replica).tickSite)
+	turn.Visit(&k.opening, (*replica).releaseAwaited)
+	now := k.Now()
+	if now < k.renewAt {
+		return
+	}
+	k.renewAt = now + 3*turn.Tick
+	wall, keeps := k.Time().UnixNano(), k.places.KeepsCopies()
+	turn.Visit(&k.inOrder, func(r *replica) bool {
+		if !r.dropped && (now > r.wantedUntil || !keeps) && !r.site.occupied() {
+			r.drop()
+		}
+		// All nodes renew at about the same moment, so that their asks share frames and confirmations.
+		if !r.dropped && (r.unreachable || r.period != wall/int64(r.renewEvery())) {
+			r.renew(true)
+		}
+		return !r.dropped
+	})
+}

@@ -1,0 +1,119 @@
+package copies
+
+import (
+	"time"
+
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/wire"
+)
+
+// Subscription asks an owner to feed a copy. The answer names a committed state that was the latest no longer than Freshness before the asking.
+type Subscription struct {
+	Stamp, Base state.Stamp
+	Freshness   time.Duration
+	// A site names its stream, by Nonce and Holders until it has an ID, and says what it has Seen.
+	Stream *state.Stream
+}
+
+// Code implements wire.Value.
+func (s *Subscription) Code(c *wire.Coder) {
+	s.Stamp.Code(c)
+	s.Base.Code(c)
+	wire.Int(c, &s.Freshness)
+	wire.Optional(c, &s.Stream)
+}
+
+// Push brings a stream's writes to the owner, from its site or a buddy. The answer is a Pushed.
+type Push struct {
+	Stream, Nonce uint64
+	Writes        []state.Write
+	// With Final, the sender holds nothing past Through and never will. With Clean, nor does anyone else.
+	Through      uint64
+	Final, Clean bool
+}
+
+// Code implements wire.Value.
+func (p *Push) Code(c *wire.Coder) {
+	wire.Uint(c, &p.Stream)
+	wire.Fixed64(c, &p.Nonce)
+	wire.Slice(c, &p.Writes)
+	wire.Uint(c, &p.Through)
+	wire.Flags(c, &p.Final, &p.Clean)
+}
+
+// Pushed says how far a stream has committed.
+type Pushed struct {
+	Position uint64
+	Sealed   bool
+}
+
+// Code implements wire.Value.
+func (p *Pushed) Code(c *wire.Coder) {
+	wire.Uint(c, &p.Position)
+	wire.Flags(c, &p.Sealed)
+}
+
+// streamID needs the nonce: an owner whose writes never commit may give a stream an ID that the next gives to another.
+type streamID struct {
+	Group         state.Group
+	Stream, Nonce uint64
+}
+
+func (id *streamID) Code(c *wire.Coder) {
+	wire.String(c, &id.Group)
+	wire.Uint(c, &id.Stream)
+	wire.Fixed64(c, &id.Nonce)
+}
+
+// Flush asks a holder of a stream to push now.
+type Flush struct {
+	streamID
+	Site, Holder state.SeatID
+	ToSite       bool
+	Ended        bool // the site has said that it will write no more
+}
+
+// NewFlush addresses a stream's i-th holder.
+func NewFlush(group state.Group, s *state.Stream, i int) *Flush {
+	return &Flush{streamID{group, s.ID, s.Nonce}, s.Holders[0], s.Holders[i], i == 0, s.Drained&1 != 0}
+}
+
+// Kind implements wire.Message.
+func (*Flush) Kind() wire.Kind { return wire.Flush }
+
+// Code implements wire.Value.
+func (f *Flush) Code(c *wire.Coder) {
+	f.streamID.Code(c)
+	f.Site.Code(c)
+	f.Holder.Code(c)
+	wire.Flags(c, &f.ToSite, &f.Ended)
+}
+
+// hold gives a buddy some writes to keep, and lets it drop those that have committed.
+type hold struct {
+	streamID
+	Site, Buddy state.SeatID
+	Committed   uint64
+	Writes      []state.Write
+}
+
+func (*hold) Kind() wire.Kind { return wire.Hold }
+func (h *hold) Code(c *wire.Coder) {
+	h.streamID.Code(c)
+	h.Site.Code(c)
+	h.Buddy.Code(c)
+	wire.Uint(c, &h.Committed)
+	wire.Slice(c, &h.Writes)
+}
+
+// held says that every write up to Through is on the buddy's disk, or committed.
+type held struct {
+	streamID
+	Through uint64
+}
+
+func (*held) Kind() wire.Kind { return wire.Held }
+func (h *held) Code(c *wire.Coder) {
+	h.streamID.Code(c)
+	wire.Uint(c, &h.Through)
+}

@@ -1,0 +1,237 @@
+package copies
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
+	"tagalong/internal/node/wire"
+)
+
+const (
+	maxSpoolBytes = 16 << 20
+	batchBytes    = 256 << 10
+	maxPushes     = 16 // in flight
+	// forwardAfter is how long a buddy leaves the pushing to the site.
+	forwardAfter = time.Second
+	pushAgain    = 250 * time.Millisecond
+)
+
+// spool is a stream's uncommitted writes on one disk, with no gap: the site's own, or a buddy's.
+type spool struct {
+	streamID
+	keeper *Keeper
+	site   *replica // if this node is the stream's site and still shows these writes
+
+	writes  []spooled
+	bytes   int
+	written turn.Mark
+
+	// Positions: the last here, the last synced here, and the last sent to and committed by the owner.
+	last, synced, pushed, committed uint64
+
+	pushes       int
+	pushAt       time.Duration
+	final, clean bool // to be said to the owner
+	listed       bool
+}
+
+type spooled struct {
+	state.Write
+	at time.Duration
+}
+
+// storedWrite is a spooled write on disk.
+type storedWrite struct {
+	streamID
+	own bool
+	state.Write
+}
+
+func (w *storedWrite) Code(c *wire.Coder) {
+	w.streamID.Code(c)
+	wire.Flags(c, &w.own)
+	w.Write.Code(c)
+}
+
+func (sp *spool) key(position uint64) []byte {
+	return binary.BigEndian.AppendUint64(wire.Append(keyspace.Effect.Start(), &sp.streamID), position)
+}
+
+// openSpools resumes the pushing of what an earlier run held. A site goes on showing its own writes, but adds none to that stream.
+func (k *Keeper) openSpools() {
+	k.Disk.Scan(keyspace.Effect.Start(), keyspace.Effect.End(), func(_, value []byte) bool {
+		var w storedWrite
+		wire.MustDecode(slices.Clone(value), &w)
+		sp := k.spool(w.streamID)
+		if mutant.On("restart forgets pending writes") {
+			return true
+		}
+		sp.keep(w.Write)
+		sp.synced = sp.last
+		if sp.site != nil {
+			sp.site.site.told = sp.last
+		}
+		if r := k.copies[w.Group]; w.own && r != nil && r.site == nil {
+			r.site, sp.site = &site{spool: sp, ending: true, told: sp.last}, r
+		}
+		return true
+	})
+}
+
+func (k *Keeper) spool(id streamID) *spool {
+	sp := k.spools[id]
+	if sp == nil {
+		sp = &spool{streamID: id, keeper: k}
+		k.spools[id] = sp
+	}
+	sp.list()
+	return sp
+}
+
+func (sp *spool) list() {
+	if !sp.listed {
+		sp.listed = true
+		sp.keeper.spooling = append(sp.keeper.spooling, sp)
+	}
+}
+
+func (sp *spool) keep(w state.Write) {
+	sp.writes, sp.last = append(sp.writes, spooled{w, sp.keeper.Now()}), w.Position
+	sp.bytes += w.Size()
+	sp.keeper.spoolBytes += w.Size()
+}
+
+func (sp *spool) append(w state.Write, own bool) {
+	sp.keep(w)
+	sp.list()
+	sp.keeper.Disk.Set(sp.key(w.Position), wire.Encode(&storedWrite{sp.streamID, own, w}))
+	sp.written = sp.keeper.Dirty()
+}
+
+func (sp *spool) dropThrough(position uint64) {
+	n := 0
+	for ; n < len(sp.writes) && sp.writes[n].Position <= position; n++ {
+		sp.keeper.Disk.Delete(sp.key(sp.writes[n].Position))
+		sp.bytes -= sp.writes[n].Size()
+		sp.keeper.spoolBytes -= sp.writes[n].Size()
+	}
+	sp.writes = slices.Delete(sp.writes, 0, n)
+}
+
+// after gives the writes after a position.
+func (sp *spool) after(position uint64) []spooled {
+	if len(sp.writes) == 0 || position < sp.writes[0].Position {
+		return sp.writes
+	}
+	return sp.writes[min(position+1-sp.writes[0].Position, uint64(len(sp.writes))):]
+}
+
+// find gives the position of a request's write, or zero.
+func (sp *spool) find(id state.RequestID) state.Position {
+	for i := len(sp.writes) - 1; i >= 0; i-- {
+		if w := &sp.writes[i]; w.ID == id {
+			return state.Position{Stream: sp.Stream, At: w.Position}
+		}
+	}
+	return state.Position{}
+}
+
+// batch gives a message's worth of them.
+func (sp *spool) batch(position uint64) (writes []state.Write) {
+	size := 0
+	for _, w := range sp.after(position) {
+		if size > batchBytes {
+			break
+		}
+		writes, size = append(writes, w.Write), size+w.Size()
+	}
+	return writes
+}
+
+// noteCommitted lets a buddy drop writes. A site keeps them until its copy shows them, or they would vanish in between.
+func (sp *spool) noteCommitted(position uint64) {
+	advanced := position > sp.committed
+	sp.committed = max(sp.committed, position)
+	if sp.site != nil && mutant.On("site drops a write before its copy shows it") {
+		sp.site.site.latest, sp.site.site.read = view{}, view{}
+		sp.dropThrough(sp.committed)
+	}
+	if sp.site == nil {
+		sp.dropThrough(sp.committed)
+	} else if advanced {
+		sp.site.releaseBuddies()
+		sp.site.acknowledge()
+	}
+}
+
+// push sends the owner what it hasn't been sent.
+func (sp *spool) push() {
+	k := sp.keeper
+	sp.list()
+	p := Push{Stream: sp.Stream, Nonce: sp.Nonce, Writes: sp.batch(max(sp.pushed, sp.committed)), Through: sp.last}
+	news := len(p.Writes) > 0 || sp.final && sp.pushes == 0
+	if !news || sp.pushes >= maxPushes || k.Now() < sp.pushAt {
+		return
+	}
+	if len(p.Writes) > 0 {
+		sp.pushed = p.Writes[len(p.Writes)-1].Position
+	}
+	p.Final, p.Clean = sp.final, sp.clean
+	sent := sp.pushed
+	sp.pushes++
+	c := &route.Call{Group: sp.Group, Op: route.Push, Argument: wire.Encode(&p)}
+	k.router.Send(c, route.Options{Timeout: 2 * time.Second}, func(a *route.Answer) {
+		sp.pushes--
+		var result Pushed
+		failed := a.Err != nil || wire.Decode(a.Result, &result) != nil
+		if a.Deleted || result.Sealed {
+			sp.end()
+			return
+		}
+		if r := sp.site; r != nil && a.Epoch > r.Header.Epoch {
+			r.renew(false) // a new owner doesn't know of the copy
+		}
+		if !failed {
+			sp.noteCommitted(result.Position)
+		}
+		if failed {
+			sp.pushed, sp.pushAt = sp.committed, k.Now()+pushAgain
+		} else if sp.committed < sent { // it overtook an earlier push
+			sp.pushed = sp.committed
+			return
+		}
+		// The owner asks again if it has missed the last word.
+		if p.Final && (failed || sp.committed >= p.Through) {
+			sp.final = false
+		}
+		sp.push()
+	})
+}
+
+// end gives up a stream that takes no more writes.
+func (sp *spool) end() {
+	if r := sp.site; r != nil {
+		sp.site, r.site.spool = nil, nil
+		r.closeSite()
+	}
+	sp.final = false
+	sp.dropThrough(sp.last)
+}
+
+func (sp *spool) tick() (more bool) {
+	k := sp.keeper
+	if sp.site != nil || sp.final || len(sp.writes) > 0 && k.Now()-sp.writes[0].at > forwardAfter {
+		sp.push()
+	}
+	sp.listed = len(sp.writes) > 0 || sp.pushes > 0 || sp.final
+	if !sp.listed && sp.site == nil && k.spools[sp.streamID] == sp {
+		delete(k.spools, sp.streamID)
+	}
+	return sp.listed
+}

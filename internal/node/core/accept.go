@@ -1,0 +1,105 @@
+package core
+
+import (
+	"tagalong/internal/member"
+	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/mutant"
+)
+
+func (r *Replica) report(to address, v verdict) report {
+	return report{to, v, r.Promised, r.Header.Stamp, r.Header.Base}
+}
+
+func (t *Table) onUpdate(from mesh.Sender, u *update) {
+	if u.Seat.Serial == copySerial {
+		t.updateCopy(from, u)
+		return
+	}
+	r := t.seat(u.Group, u.Seat)
+	if r == nil {
+		t.Send(from.ID, &ack{report{address: u.address, Verdict: unknown}, u.Ask})
+		return
+	}
+	if !t.vouchedBy(&r.Header.Config, &u.Header.Config) {
+		return
+	}
+	v := outranked
+	if !u.Ballot.Less(r.Promised) || mutant.On("accept below the promise") || u.Piece != nil && mutant.On("snapshot below the promise") {
+		r.promise(mutant.Zero("accept raises no promise", u.Ballot))
+		v = r.accept(u)
+	}
+	if r.unsaved {
+		t.Witness(from)
+	}
+	// The report waits for the disk even if this update changed nothing: an earlier one may not be synced yet.
+	reply := t.newAck()
+	reply.ack, reply.to, reply.lazy = ack{r.report(u.address, v), u.Ask}, from.ID, u.Lazy
+	written := mutant.Zero("ack before sync", r.dirty)
+	if mutant.On("report an unsynced stamp") && !r.unsaved {
+		written = 0
+	}
+	if !u.Lazy {
+		t.Hurry(written)
+	}
+	t.AwaitAtLeisure(written, reply.post)
+}
+
+// dueAck is an ack that waits for the disk. Posting it frees it for another.
+type dueAck struct {
+	ack
+	to   member.ID
+	lazy bool
+	post func()
+}
+
+func (t *Table) newAck() *dueAck {
+	const mostSpare = 1024
+	if last := len(t.spareAcks) - 1; last >= 0 {
+		a := t.spareAcks[last]
+		t.spareAcks = t.spareAcks[:last]
+		return a
+	}
+	a := new(dueAck)
+	a.post = func() {
+		if t.Post(a.to, &a.ack, a.lazy); len(t.spareAcks) < mostSpare {
+			t.spareAcks = append(t.spareAcks, a)
+		}
+	}
+	return a
+}
+
+func (r *Replica) accept(u *update) verdict {
+	v, applied, advanced := r.take(r.table.Store, u)
+	if !advanced {
+		return v
+	}
+	r.save()
+	if r.lead != nil && u.Piece != nil {
+		r.stepDown()
+	}
+	// A follower of a large group keeps the latest steps: should it take over, they spare the other seats a snapshot.
+	if u.Piece != nil || !r.large() {
+		r.trimTail(len(r.tail))
+		return v
+	}
+	for _, s := range applied {
+		r.extendTail(s)
+	}
+	return v
+}
+
+func (t *Table) updateCopy(from mesh.Sender, u *update) {
+	reply := &ack{report{address: u.address, Verdict: unknown}, u.Ask}
+	if m := t.Copies.Mirror(u.Group); m != nil {
+		var advanced bool
+		reply.Verdict, _, advanced = m.take(t.Store, u)
+		reply.Stamp, reply.Base = m.Header.Stamp, m.Header.Base
+		if advanced {
+			t.Copies.Advanced(u.Group)
+		}
+	}
+	// Nothing counts on a copy, so it speaks up only when the owner has something to do.
+	if reply.Verdict != holds || u.Piece != nil {
+		t.Send(from.ID, reply)
+	}
+}

@@ -1,0 +1,263 @@
+package core
+
+import (
+	"slices"
+
+	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
+)
+
+const (
+	spares     = 1 // seats beyond a quorum that are sent a write at once
+	maxResends = 6 // for a seat that nothing waits on; the group's next call tries again
+)
+
+// feed sends each seat what it lacks. The nearest quorum and one spare get it at once, the rest lazily.
+// A read asks only the nearest, unless all is set.
+func (r *Replica) feed(all bool) {
+	t, l, config := r.table, r.lead, &r.Header.Config
+	needed := len(config.Seats) / 2
+	urgent := l.urgent()
+	all = all || !urgent || config.Joint() || l.change != nil || !config.Has(r.ID)
+	// A read that saw an unsynced write rides on that write's update.
+	asking := l.wantAsk > l.confirmed && l.synced.Stamp == r.Header.Stamp
+	rank := 0
+	for _, k := range l.links {
+		if k.isCopy() || k.gone {
+			continue
+		}
+		if !t.Live(k.seat) {
+			if k.sentSeq < l.synced.Stamp.Seq {
+				r.skip(k)
+			}
+			continue
+		}
+		if k.transfer != nil {
+			r.sendPiece(k, l.synced)
+			continue
+		}
+		prompt := urgent && (all || rank < needed+spares)
+		confirms := all || rank < needed || prompt && needed > 1 // it is among those that a read asks
+		asked := asking && confirms && k.asked < l.wantAsk
+		dawdling := prompt && k.lazy && k.answered < k.asked && l.synced.Stamp == r.Header.Stamp
+		if asked || dawdling || k.sentSeq < l.synced.Stamp.Seq {
+			r.send(k, l.synced, !prompt)
+		}
+		// A seat that is slow or catching up doesn't use up a place.
+		if k.transfer == nil && k.resends == 0 {
+			rank++
+		}
+	}
+}
+
+// send brings a link to a header, by steps if the tail has them.
+func (r *Replica) send(k *link, header *state.Header, lazy bool) {
+	steps, ok := r.stepsBetween(k.base, header.Base)
+	if !ok && r.lead.handed {
+		return
+	}
+	if !ok {
+		r.startTransfer(k)
+		r.sendPiece(k, header)
+		return
+	}
+	if k.below != state.EndOfKeys {
+		steps = slices.Clone(steps)
+		for i := range steps {
+			steps[i].Changes = changesBelow(steps[i].Changes, k.below)
+		}
+	}
+	k.base, k.sentSeq = header.Base, header.Stamp.Seq
+	u := &r.table.outgoing
+	*u = update{Lazy: lazy, Header: *header, Steps: steps}
+	r.table.Post(k.seat.Node, r.ask(k, u), lazy)
+	u.Steps = nil
+}
+
+func changesBelow(changes []state.Change, limit string) (below []state.Change) {
+	for _, ch := range changes {
+		if ch.Key < limit {
+			below = append(below, ch)
+		}
+	}
+	return below
+}
+
+// ask addresses and numbers an update.
+func (r *Replica) ask(k *link, u *update) *update {
+	u.address, u.Ask = address{r.Group, k.seat, r.lead.ballot}, r.table.ask()
+	if k.answered >= k.asked {
+		k.askedAt = r.table.Now()
+		if u.Lazy {
+			k.askedAt += lazyAllowance
+		}
+	}
+	if !u.Lazy {
+		k.askedAt = min(k.askedAt, r.table.Now())
+	}
+	k.asked, k.lazy, k.skipped = u.Ask, u.Lazy, false
+	r.atNextTick()
+	return u
+}
+
+// lazyAllowance covers the waits of a lazy update, its sync and its answer.
+const lazyAllowance = 3*turn.Leisure + turn.Tick
+
+func (t *Table) onAck(from mesh.Sender, a *ack) {
+	r := t.resident[a.Group]
+	if r == nil || r.lead == nil || r.lead.ballot != a.Ballot {
+		return
+	}
+	l := r.lead
+	k := l.link(a.Seat)
+	if k == noLink || a.Seat.Node != from.ID || l.synced == nil {
+		return
+	}
+	if a.Verdict == outranked {
+		r.Hear(a.Promised)
+		// An owner that it can't reach has reached this seat. Taking the group straight back would leave neither the time to commit.
+		if !t.Up(a.Promised.Owner) {
+			r.deferTo(from.ID)
+		}
+		if !l.parting {
+			r.stepDown()
+		}
+		return
+	}
+	if a.Verdict == unknown {
+		r.seatGone(k)
+		return
+	}
+	if (a.Stamp.Ballot == l.ballot || mutant.On("count another ballot's stamp")) && a.Stamp.Seq > k.match {
+		k.match = a.Stamp.Seq
+		t.Witness(from)
+	}
+	if mutant.On("late answer confirms a later read") {
+		a.Ask = k.asked
+	}
+	if a.Ask > k.answered {
+		k.answered, k.askedAt, k.resends, k.run, k.heldBase = a.Ask, t.Now(), 0, from.Run, a.Base
+		if k.answered < k.asked && k.lazy {
+			k.askedAt += lazyAllowance
+		}
+	}
+	if !l.handed {
+		r.follow(k, a)
+	}
+	if !k.isCopy() {
+		r.count()
+		r.advanceChange()
+	}
+}
+
+// follow sends a link what its answer shows that it needs next.
+func (r *Replica) follow(k *link, a *ack) {
+	switch {
+	case k.transfer != nil:
+		if a.Ask < k.transfer.firstAsk || k.transfer.firstAsk == 0 {
+			return
+		}
+		if a.Verdict == tookPiece {
+			r.nextPiece(k)
+			break
+		}
+		sent := k.transfer.header.Stamp.Seq
+		k.transfer = nil
+		if k.rewind(a.Base); a.Verdict == holds {
+			k.sentSeq = max(a.Stamp.Seq, sent)
+			if r.lead.change != nil {
+				r.askForChange()
+			}
+		}
+	case a.Verdict == mismatch && a.Ask > k.rewound:
+		k.rewind(a.Base)
+	default:
+		return
+	}
+	if k.isCopy() {
+		r.feedCopies()
+	}
+	r.atEndOfTurn()
+}
+
+func (r *Replica) seatGone(k *link) {
+	l := r.lead
+	if k.isCopy() {
+		l.links = slices.DeleteFunc(l.links, func(other *link) bool { return other == k })
+		return
+	}
+	if k.gone || l.handed {
+		return
+	}
+	k.gone, k.transfer = true, nil
+	if l.change != nil && slices.Contains(l.change.seats, k.seat) {
+		r.endChange(l)
+	}
+	r.atEndOfTurn()
+	r.table.Tenant.Reseated(r)
+	if r.Owns() && !r.Header.Config.Quorum(func(seat state.SeatID) bool { return !l.link(seat).gone }) {
+		r.stepDown()
+		r.table.Tenant.Doubt(r)
+	}
+}
+
+// Gone reports whether the owner knows that a seat will never answer again.
+func (r *Replica) Gone(seat state.SeatID) bool {
+	return r.lead.link(seat).gone || r.table.Retired(seat)
+}
+
+// resend repeats what has gone unanswered for too long, and reports whether anything is still awaited.
+func (r *Replica) resend() (awaited bool) {
+	t, l, now := r.table, r.lead, r.table.Now()
+	if l.synced == nil {
+		return true
+	}
+	needed := len(l.waiters) > 0 || l.change != nil || l.committed.Stamp.Seq < r.Header.Stamp.Seq && r.QuorumInReach()
+	late := false
+	for _, k := range l.links {
+		switch {
+		case k.isCopy() && k.transfer == nil, k.gone, k.answered >= k.asked && k.transfer == nil:
+		case !t.Live(k.seat) || k.resends >= maxResends && (!needed || k.isCopy()):
+			k.base, k.sentSeq, k.asked, k.transfer = k.heldBase, 0, k.answered, nil
+			r.skip(k)
+		case now-k.askedAt > k.transfer.allowance()+t.Patience(k.seat.Node)<<min(k.resends, 3):
+			t.Probe(k.seat.Node)
+			k.askedAt, k.resends, late, awaited = now, min(k.resends+1, maxResends), true, true
+			if k.transfer != nil {
+				k.transfer.sent = false
+			} else {
+				k.sentSeq = 0
+			}
+		default:
+			awaited = true
+		}
+	}
+	since, calls := l.awaited()
+	keptWaiting := calls && now-since > max(turn.Tick/2, t.Slack())
+	if (late || keptWaiting) && t.vouchedBy(&r.Header.Config) {
+		r.feed(true)
+		r.feedCopies()
+		r.count()
+	}
+	return awaited
+}
+
+// Refresh makes the owner bring every seat in reach up to date, even one that nothing waits for.
+func (r *Replica) Refresh() {
+	for _, k := range r.lead.links {
+		if !k.isCopy() && k.match < r.Header.Stamp.Seq && k.answered >= k.asked {
+			k.sentSeq = 0
+		}
+	}
+	r.atEndOfTurn()
+}
+
+// skip notes a seat to bring up to date when its node is back. Any that isn't noted catches up at the group's next call.
+func (r *Replica) skip(k *link) {
+	const most = 100_000
+	if groups := r.table.skipped[k.seat.Node]; !k.skipped && !k.isCopy() && len(groups) < most && !r.table.Up(k.seat.Node) {
+		k.skipped, r.table.skipped[k.seat.Node] = true, append(groups, r.Group)
+	}
+}

@@ -1,0 +1,54 @@
+package core
+
+import (
+	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
+)
+
+// handOff passes the owner's ballot, one hop on, to a seat that is up to date. The owner stops at once and never resumes;
+// if the message is lost, the calls that follow it make the target take over.
+func (r *Replica) handOff(k *link, reason string) {
+	t, l := r.table, r.lead
+	r.seal()
+	next := l.ballot
+	next.Hop, next.Owner = next.Hop+1, k.seat.Node
+	message := &handoff{address{r.Group, k.seat, next}, k.run, r.Header.Stamp, reason, t.Tenant.Parting(r, k.seat.Node)}
+	written := r.dirty
+	l.parting, l.handed, l.handedAt = true, true, t.Now()
+	r.promise(mutant.Zero("sender resumes after a handoff", next))
+	t.Handoffs++
+	r.atNextTick()
+	r.Pins++
+	t.Await(written, func() {
+		t.Later(func() { // after the last write's own callback
+			r.Pins--
+			if r.lead == l {
+				l.parting = false
+				r.feed(true)
+				t.Send(k.seat.Node, message)
+				r.endChange(l)
+				l.handed = !mutant.On("sender resumes after a handoff")
+				r.roleChanged()
+			}
+		})
+	})
+}
+
+func (t *Table) onHandoff(from mesh.Sender, h *handoff) {
+	r := t.Get(h.Group)
+	// An earlier run may have used this ballot and forgotten.
+	if r == nil || r.ID != h.Seat || !t.vouchedBy(&r.Header.Config) ||
+		h.Run != t.Run ||
+		r.Header.Stamp != h.Stamp && !mutant.On("handoff to any stamp") ||
+		!r.Promised.Less(h.Ballot) && !mutant.On("handoff below the promise") {
+		return
+	}
+	t.Witness(from)
+	r.campaign = nil
+	d := state.NewDraft(r.Header, r.Keys())
+	move := state.Move{At: t.Time().UnixMilli(), From: from.ID, To: t.Self, Reason: h.Reason}
+	d.LogMove(move)
+	r.takeLead(h.Ballot, d.Header, d.Changes())
+	t.Tenant.Arrived(r, move, h.Note)
+}

@@ -1,0 +1,350 @@
+package core
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
+)
+
+const (
+	// maxUncommitted bounds the bytes that an owner may have written ahead of its quorum. When many do, each is held to the least.
+	maxUncommitted, minUncommitted = 4 << 20, 64 << 10
+	// quorumPatience is how long replies wait for a quorum. The writes behind them may still commit.
+	quorumPatience = 2 * time.Second
+)
+
+// leadership is the owner's view of one ballot.
+//
+// A write goes to the owner's disk, then to the other seats, and commits once a quorum holds it and the owner has
+// stored its testimony about their disks. The owner syncs first so that they can testify about its disk in turn.
+type leadership struct {
+	ballot state.Ballot
+	links  []*link
+
+	open     []state.Change // written in this turn
+	openFrom state.Stamp
+	unsealed bool
+
+	sealed    []*state.Header // at the ends of turns; from the oldest that isn't committed
+	synced    *state.Header   // the latest of them on this disk, or nil
+	committed *state.Header   // never nil, but of Seq zero until a quorum has been heard
+	counted   uint64          // held by a quorum, awaiting testimony
+	configSeq uint64          // the write that set the config or began the ballot
+	backlog   int             // bytes written since all was last committed
+
+	wantAsk   uint64 // a read awaits the answers to this ask or a later one
+	confirmed uint64 // a quorum has answered this ask, having promised nothing higher
+	waiters   []waiter
+
+	change          *change
+	parting, handed bool // a handoff: about to be sent, and begun
+	handedAt        time.Duration
+}
+
+type waiter struct {
+	seq, ask uint64
+	since    time.Duration
+	lazy     bool
+	done     func(ok bool)
+}
+
+var nothingCommitted = &state.Header{}
+
+// takeLead makes this seat the owner. Its first write, the restamp, makes all that it holds its own ballot's.
+func (r *Replica) takeLead(ballot state.Ballot, header state.Header, changes []state.Change) {
+	if r.lead != nil {
+		r.stepDown()
+	}
+	r.Promised, r.OwnedRun = ballot, r.table.Run
+	r.AgeZero = r.table.Now() - time.Duration(header.Requests.Age)*time.Millisecond
+	r.abandon(r.table.Store)
+	r.lead = &leadership{ballot: ballot, committed: nothingCommitted}
+	r.relink()
+	header.Epoch += mutant.Zero[uint64]("new owner keeps the epoch", 1)
+	r.Write(header, changes, nil)
+	r.lead.configSeq = mutant.Zero("change before the restamp commits", r.Header.Stamp.Seq)
+	if mutant.On("reply before the restamp commits") {
+		r.lead.committed = new(r.Header)
+	}
+	r.roleChanged()
+}
+
+// resume is takeLead after an eviction. Whether the last write committed has been forgotten, and must be learnt again.
+func (r *Replica) resume() {
+	header := r.Header
+	r.lead = &leadership{ballot: r.Promised, committed: nothingCommitted, configSeq: header.Stamp.Seq, synced: &header}
+	r.lead.sealed = append(r.lead.sealed, &header)
+	if mutant.On("reloaded state counts as committed") {
+		r.lead.committed = &header
+	}
+	r.relink()
+}
+
+func (r *Replica) roleChanged() {
+	r.Pins++
+	r.table.Later(func() {
+		r.Pins--
+		r.table.Tenant.RoleChanged(r)
+	})
+}
+
+func (r *Replica) stepDown() {
+	l := r.lead
+	r.seal()
+	r.lead = nil
+	if r.OwnedRun != 0 {
+		r.OwnedRun = 0
+		r.save()
+	}
+	r.endChange(l)
+	r.fail(l, len(l.waiters))
+	r.roleChanged()
+}
+
+// fail ends the first n waits.
+func (r *Replica) fail(l *leadership, n int) {
+	for _, w := range l.waiters[:n] {
+		r.Pins++ // or an eviction could make the owner look deposed, and its call start again for ever
+		r.table.Later(func() {
+			r.Pins--
+			w.done(false)
+		})
+	}
+	l.waiters = slices.Delete(l.waiters, 0, n)
+}
+
+// Draft begins a write on the owner's newest state.
+func (r *Replica) Draft() *state.Draft {
+	d := state.NewDraft(r.Header, r.Keys())
+	d.Header.Requests.Age = (r.table.Now() - r.AgeZero).Milliseconds()
+	return d
+}
+
+// Congested reports whether the owner should hold writes back until its quorum, or its disk, has caught up.
+func (r *Replica) Congested() bool {
+	t, allowed := r.table, maxUncommitted
+	if t.inTails > t.budget/2+t.budget/4 { // only what is uncommitted keeps tails above half
+		allowed = minUncommitted
+	}
+	return r.lead.backlog > allowed || t.Swamped()
+}
+
+// Write makes the owner's next state. Done, which may be nil, is told later that it has committed, or that it may or may not.
+func (r *Replica) Write(header state.Header, changes []state.Change, done func(ok bool)) {
+	l := r.lead
+	if !l.unsealed {
+		l.unsealed, l.openFrom = true, r.Header.Base
+	}
+	header.Stamp, header.Base = state.Stamp{Ballot: l.ballot, Seq: r.Header.Stamp.Seq + 1}, r.Header.Base
+	if len(changes) > 0 {
+		header.Base = header.Stamp
+		r.table.Store.Apply(r.Slot, changes)
+		l.open = append(l.open, changes...)
+		l.backlog += state.Size(changes)
+	}
+	r.Header = header
+	r.save()
+	r.atNextTick()
+	if done != nil {
+		r.wait(0, false, done)
+	}
+}
+
+// Freshness says how lately a quorum must have confirmed the owner for a read.
+type Freshness time.Duration
+
+// Linearizable needs a confirmation asked for after the read arrived; Committed needs none.
+const (
+	Linearizable Freshness = 0
+	Committed    Freshness = math.MaxInt64
+)
+
+// Read tells done, later, that the present state has committed and that no other owner had written as of the given freshness.
+func (r *Replica) Read(freshness Freshness, done func(ok bool)) { r.read(freshness, false, done) }
+
+// ReadAtLeisure is Read for work that no caller waits for. Its messages and syncs ride on those of calls.
+func (r *Replica) ReadAtLeisure(freshness Freshness, done func(ok bool)) {
+	r.read(freshness, true, done)
+}
+
+// awaited reports whether a caller waits for the owner's next commit or confirmation, and since when.
+func (l *leadership) awaited() (since time.Duration, ok bool) {
+	for i := range l.waiters {
+		if !l.waiters[i].lazy {
+			return l.waiters[i].since, true
+		}
+	}
+	return 0, false
+}
+
+func (l *leadership) urgent() bool {
+	_, awaited := l.awaited()
+	return awaited || l.handed || l.change != nil && l.change.urgent
+}
+
+func (r *Replica) read(freshness Freshness, lazy bool, done func(ok bool)) {
+	t, l := r.table, r.lead
+	ask := mutant.Zero("read without confirmation", t.lastAsk+1)
+	if mutant.On("read shares a confirmation in flight") && l.wantAsk > l.confirmed {
+		ask = l.wantAsk
+	}
+	if freshness != Linearizable {
+		ask = uint64(max(t.Now()-time.Duration(freshness), 0))
+		if freshness != Committed {
+			ask = max(ask, 1)
+		}
+	}
+	if ask <= l.confirmed && l.committed.Stamp.Seq == r.Header.Stamp.Seq {
+		t.Later(func() { done(true) })
+		return
+	}
+	if ask > l.confirmed {
+		l.wantAsk = max(l.wantAsk, ask)
+	}
+	r.wait(ask, lazy, done)
+	if mutant.On("read of uncommitted state") && freshness != Committed || mutant.On("repeat of an uncommitted write") && freshness == Committed {
+		l.waiters[len(l.waiters)-1].seq = 0
+	}
+	r.atEndOfTurn()
+}
+
+func (r *Replica) wait(ask uint64, lazy bool, done func(bool)) {
+	r.lead.waiters = append(r.lead.waiters, waiter{r.Header.Stamp.Seq, ask, r.table.Now(), lazy, done})
+	r.atNextTick()
+}
+
+// seal closes the turn's writes into one step, to be sent once it is synced.
+func (r *Replica) seal() {
+	l := r.lead
+	if !l.unsealed {
+		return
+	}
+	l.unsealed = false
+	if len(l.open) > 0 {
+		r.extendTail(step{From: l.openFrom, To: r.Header.Base, Changes: l.open})
+		for _, k := range l.links {
+			k.transfer.miss(l.open)
+		}
+		l.open = nil
+	}
+	header := r.Header
+	l.sealed = append(l.sealed, &header)
+	written := mutant.Zero("lead before the own promise is synced", r.dirty)
+	r.table.AwaitAtLeisure(mutant.Zero("owner counts its unsynced copy", written), func() {
+		if l.synced = &header; r.lead == l {
+			r.atEndOfTurn()
+		}
+	})
+}
+
+func (r *Replica) flushLead() {
+	if r.seal(); r.lead.urgent() {
+		r.table.Hurry(r.dirty)
+	}
+	if l := r.lead; l.synced != nil && r.table.vouchedBy(&r.Header.Config) {
+		r.feed(false)
+		r.count()
+	}
+}
+
+// count works out what the links' answers add up to.
+func (r *Replica) count() {
+	t, l, config := r.table, r.lead, &r.Header.Config
+	if l.handed {
+		config = &l.sealed[len(l.sealed)-1].Config // the seat may already hold its successor's state
+	}
+	l.confirmed = max(l.confirmed, config.Agreed(func(seat state.SeatID) uint64 {
+		switch {
+		case seat != r.ID:
+			return l.link(seat).answered
+		case len(config.Seats) == 1:
+			return t.ask() // and no later ask, or reads would stop prompting its learners
+		}
+		return math.MaxUint64 - 1
+	}))
+	held := config.Agreed(func(seat state.SeatID) uint64 {
+		if seat == r.ID {
+			return l.synced.Stamp.Seq
+		}
+		return l.link(seat).match
+	})
+	if mutant.On("learner counts as a voter") && l.change != nil {
+		for _, seat := range l.change.seats {
+			held = max(held, l.link(seat).match)
+		}
+	}
+	if held > l.counted {
+		l.counted = held
+		witnessed := mutant.Zero("commit before testimony is stored", t.Witnessed())
+		t.AwaitAtLeisure(mutant.Zero("owner counts its unsynced copy", witnessed), func() { r.commit(l, held) })
+	}
+	if l.counted > l.committed.Stamp.Seq && l.urgent() {
+		t.Hurry(t.Witnessed())
+	}
+	r.release(l)
+}
+
+func (r *Replica) commit(l *leadership, seq uint64) {
+	i := slices.IndexFunc(l.sealed, func(h *state.Header) bool { return h.Stamp.Seq == seq })
+	if r.lead != l || i < 0 {
+		return
+	}
+	reseated := l.committed.Stamp.Seq < l.configSeq && l.configSeq <= seq
+	l.sealed = slices.Delete(l.sealed, 0, i)
+	l.committed = l.sealed[0]
+	if l.backlog /= 2; seq == r.Header.Stamp.Seq {
+		l.backlog = 0
+	}
+	r.release(l)
+	r.Pins++
+	r.table.Later(func() {
+		if r.Pins--; r.lead != l || l.handed {
+			return
+		}
+		r.feedCopies()
+		r.advanceChange()
+		if reseated && r.Owns() {
+			r.table.Tenant.Reseated(r)
+		}
+	})
+}
+
+func (r *Replica) release(l *leadership) {
+	turn.Visit(&l.waiters, func(w waiter) bool {
+		if w.seq > l.committed.Stamp.Seq || w.ask > l.confirmed {
+			return true
+		}
+		r.table.Later(func() { w.done(true) })
+		return false
+	})
+}
+
+// ConfigCommitted reports whether the owner's config, and its restamp, are known to be committed.
+func (r *Replica) ConfigCommitted() bool { return r.lead.committed.Stamp.Seq >= r.lead.configSeq }
+
+func (r *Replica) tickLead() (more bool) {
+	l, now := r.lead, r.table.Now()
+	if l.handed {
+		// The last replies are given a moment to commit under the old ballot; after that the new owner answers them.
+		if !l.parting && (len(l.waiters) == 0 || now-l.handedAt > 4*turn.Tick) {
+			r.stepDown()
+		}
+		return true
+	}
+	overdue := 0
+	for overdue < len(l.waiters) && now-l.waiters[overdue].since > quorumPatience {
+		overdue++
+	}
+	if len(l.waiters) > 0 && now-l.waiters[0].since > turn.Leisure && !r.QuorumInReach() {
+		overdue = len(l.waiters)
+		r.Yield()
+	}
+	r.fail(l, overdue)
+	more = r.resend()
+	r.tickChange()
+	return more || len(l.waiters) > 0 || l.change != nil || l.handed
+}

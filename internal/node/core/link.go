@@ -1,0 +1,80 @@
+package core
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"tagalong/internal/node/state"
+)
+
+// link is the owner's line to another seat, a learner, or a copy.
+type link struct {
+	seat state.SeatID
+	run  uint64 // of its node, as of its last answer
+
+	base     state.Stamp // of the last update sent
+	sentSeq  uint64
+	heldBase state.Stamp // as last reported
+	match    uint64      // the highest Seq of this ballot that it holds
+
+	asked, answered, rewound uint64
+	askedAt                  time.Duration // of the oldest update that is unanswered
+	resends                  uint8
+	lazy                     bool // its last update
+	gone, skipped            bool // for good; while its node was down
+
+	transfer   *transfer
+	below      string        // a copy is sent only the keys below this
+	until      time.Duration // the end of a copy's lease
+	quietUntil time.Duration
+}
+
+var noLink = &link{}
+
+func (l *leadership) link(seat state.SeatID) *link {
+	for _, k := range l.links {
+		if k.seat == seat {
+			return k
+		}
+	}
+	return noLink
+}
+
+func (k *link) isCopy() bool { return k.seat.Serial == copySerial }
+
+func (r *Replica) addLink(seat state.SeatID, base state.Stamp) *link {
+	k := &link{seat: seat, base: base, heldBase: base, below: state.EndOfKeys}
+	r.lead.links = append(r.lead.links, k)
+	return k
+}
+
+// relink matches the links to the config and the change under way, nearest seat first.
+func (r *Replica) relink() {
+	t, l, config := r.table, r.lead, &r.Header.Config
+	l.links = slices.DeleteFunc(l.links, func(k *link) bool {
+		return !k.isCopy() && !config.Has(k.seat) && (l.change == nil || !slices.Contains(l.change.seats, k.seat))
+	})
+	for _, seat := range config.Voters() {
+		if seat != r.ID && l.link(seat) == noLink {
+			r.addLink(seat, r.Header.Base)
+		}
+	}
+	slices.SortStableFunc(l.links, func(a, b *link) int { return cmp.Compare(t.RoundTrip(a.seat.Node), t.RoundTrip(b.seat.Node)) })
+}
+
+func (l *leadership) heldEverywhere(now time.Duration) uint64 {
+	seq := uint64(math.MaxUint64)
+	for _, k := range l.links {
+		if k.isCopy() && k.until > now {
+			seq = min(seq, k.sentSeq)
+		} else if !k.isCopy() && !k.gone {
+			seq = min(seq, k.match)
+		}
+	}
+	return seq
+}
+
+// rewind has the next update start from what the replica holds. Those in flight will fail as the last did, and are ignored.
+func (k *link) rewind(base state.Stamp) { k.base, k.sentSeq, k.rewound = base, 0, k.asked }

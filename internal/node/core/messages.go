@@ -1,0 +1,182 @@
+package core
+
+import (
+	"math"
+
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/wire"
+)
+
+// copySerial addresses a node's non-voting copy in place of a seat.
+const copySerial = math.MaxUint32
+
+// address begins every message. Seat is the one that isn't leading, whichever way the message goes.
+type address struct {
+	Group  state.Group
+	Seat   state.SeatID
+	Ballot state.Ballot
+}
+
+func (a *address) Code(c *wire.Coder) {
+	wire.String(c, &a.Group)
+	a.Seat.Code(c)
+	a.Ballot.Code(c)
+}
+
+// update brings a replica to Header, by steps or by the pieces of a snapshot. With neither, it only asks who the owner is.
+type update struct {
+	address
+	Ask    uint64
+	Lazy   bool
+	Header state.Header
+	Steps  []step
+	Piece  *piece
+}
+
+func (*update) Kind() wire.Kind { return wire.Update }
+func (u *update) Code(c *wire.Coder) {
+	u.address.Code(c)
+	wire.Uint(c, &u.Ask)
+	wire.Flags(c, &u.Lazy)
+	u.Header.Code(c)
+	wire.Slice(c, &u.Steps)
+	wire.Optional(c, &u.Piece)
+}
+
+type piece struct {
+	Transfer, Number uint64
+	Last             bool
+	Changes          []state.Change
+}
+
+func (p *piece) Code(c *wire.Coder) {
+	wire.Uint(c, &p.Transfer)
+	wire.Uint(c, &p.Number)
+	wire.Flags(c, &p.Last)
+	wire.Slice(c, &p.Changes)
+}
+
+type verdict uint8
+
+const (
+	holds     verdict = iota // the replica is at the update's stamp or later; of a prepare: promised
+	tookPiece                // and awaits the next
+	mismatch                 // the update doesn't start from what the replica holds; of a prepare: the seat is ahead
+	outranked                // the seat has promised a higher ballot
+	unknown                  // the node has no such seat, which is never a vote
+)
+
+// report is a replica's state at the moment it answered.
+type report struct {
+	address
+	Verdict     verdict
+	Promised    state.Ballot
+	Stamp, Base state.Stamp
+}
+
+func (r *report) Code(c *wire.Coder) {
+	r.address.Code(c)
+	wire.Uint(c, &r.Verdict)
+	r.Promised.Code(c)
+	r.Stamp.Code(c)
+	r.Base.Code(c)
+}
+
+type ack struct {
+	report
+	Ask uint64
+}
+
+func (*ack) Kind() wire.Kind { return wire.Ack }
+func (a *ack) Code(c *wire.Coder) {
+	a.report.Code(c)
+	wire.Uint(c, &a.Ask)
+}
+
+type prepare struct {
+	address
+	Stamp  state.Stamp
+	Config state.Config
+}
+
+func (*prepare) Kind() wire.Kind { return wire.Prepare }
+func (p *prepare) Code(c *wire.Coder) {
+	p.address.Code(c)
+	p.Stamp.Code(c)
+	p.Config.Code(c)
+}
+
+type promise struct{ report }
+
+func (*promise) Kind() wire.Kind { return wire.Promise }
+
+// nudge asks a seat to take the group over, above Ballot.
+type nudge struct{ address }
+
+func (*nudge) Kind() wire.Kind { return wire.Nudge }
+
+type handoff struct {
+	address
+	Run    uint64
+	Stamp  state.Stamp
+	Reason string
+	Note   []byte
+}
+
+func (*handoff) Kind() wire.Kind { return wire.Handoff }
+func (h *handoff) Code(c *wire.Coder) {
+	h.address.Code(c)
+	wire.Fixed64(c, &h.Run)
+	h.Stamp.Code(c)
+	wire.String(c, &h.Reason)
+	wire.Bytes(c, &h.Note)
+}
+
+// enlist asks a node for a seat, to be named in the config after number Under.
+type enlist struct {
+	address
+	Under       uint64
+	ToOwn, Lazy bool
+}
+
+func (*enlist) Kind() wire.Kind { return wire.Enlist }
+func (e *enlist) Code(c *wire.Coder) {
+	e.address.Code(c)
+	wire.Uint(c, &e.Under)
+	wire.Flags(c, &e.ToOwn, &e.Lazy)
+}
+
+type enlisted struct {
+	report
+	Under uint64
+}
+
+func (*enlisted) Kind() wire.Kind { return wire.Enlisted }
+func (e *enlisted) Code(c *wire.Coder) {
+	e.report.Code(c)
+	wire.Uint(c, &e.Under)
+}
+
+// release says that the directory holds Config.
+type release struct {
+	Group  state.Group
+	Config state.Config
+}
+
+func (*release) Kind() wire.Kind { return wire.Release }
+func (r *release) Code(c *wire.Coder) {
+	wire.String(c, &r.Group)
+	r.Config.Code(c)
+}
+
+// released says that a release of the numbered config has been acted on, durably.
+type released struct {
+	Group  state.Group
+	Number uint64
+}
+
+func (*released) Kind() wire.Kind { return wire.Released }
+func (r *released) Code(c *wire.Coder) {
+	wire.String(c, &r.Group)
+	wire.Uint(c, &r.Number)
+}

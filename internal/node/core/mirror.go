@@ -1,0 +1,98 @@
+package core
+
+import (
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/wire"
+)
+
+// Mirror is one stamped state of a group, which an owner's updates move forward. Seats and copies both hold one.
+type Mirror struct {
+	Slot   state.Slot
+	Header state.Header
+	intake *intake
+}
+
+// intake is a snapshot on its way in.
+type intake struct {
+	ballot           state.Ballot
+	transfer, pieces uint64
+	slot             state.Slot
+}
+
+// Code implements wire.Value.
+func (m *Mirror) Code(c *wire.Coder) {
+	wire.Uint(c, &m.Slot)
+	m.Header.Code(c)
+}
+
+// take applies an update. It gives the steps that it applied, and whether the mirror now holds a later state.
+func (m *Mirror) take(store *state.Store, u *update) (v verdict, applied []step, advanced bool) {
+	if !m.Header.Stamp.Less(u.Header.Stamp) && (u.Piece == nil || !mutant.On("snapshot over a higher stamp")) {
+		return holds, nil, false
+	}
+	if u.Piece != nil {
+		v = m.takePiece(store, u)
+		return v, nil, v == holds
+	}
+	if m.Header.Base != u.Header.Base {
+		first := stepFrom(u.Steps, m.Header.Base)
+		if first < 0 {
+			return mismatch, nil, false
+		}
+		applied = u.Steps[first:]
+	}
+	for i := range applied {
+		store.Apply(m.Slot, applied[i].Changes)
+	}
+	m.Header = u.Header
+	m.abandon(store)
+	return holds, applied, true
+}
+
+func (m *Mirror) takePiece(store *state.Store, u *update) verdict {
+	p, in := u.Piece, m.intake
+	if in == nil || in.ballot != u.Ballot || in.transfer != p.Transfer {
+		if p.Number > 0 {
+			return mismatch
+		}
+		m.abandon(store)
+		in = &intake{ballot: u.Ballot, transfer: p.Transfer, slot: store.NewSlot()}
+		if !p.Last {
+			m.intake = in
+			store.SetPartial(in.slot, true)
+		}
+	}
+	if p.Number < in.pieces {
+		return tookPiece
+	}
+	if p.Number > in.pieces {
+		return mismatch
+	}
+	store.Apply(in.slot, p.Changes)
+	if in.pieces++; !p.Last {
+		return tookPiece
+	}
+	if m.intake != nil {
+		store.SetPartial(in.slot, false)
+	}
+	if m.Header.Exists() {
+		store.Drop(m.Slot)
+	}
+	m.Slot, m.Header, m.intake = in.slot, u.Header, nil
+	return holds
+}
+
+func (m *Mirror) abandon(store *state.Store) {
+	if m.intake != nil {
+		store.Drop(m.intake.slot)
+		store.SetPartial(m.intake.slot, false)
+		m.intake = nil
+	}
+}
+
+// Discard deletes the mirror's keys.
+func (m *Mirror) Discard(store *state.Store) {
+	m.abandon(store)
+	store.Drop(m.Slot)
+}

@@ -1,0 +1,98 @@
+package core
+
+import (
+	"time"
+
+	"tagalong/internal/member"
+	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/wire"
+)
+
+// A node is often out when it loses a seat, and then can't tell the seat from that of an idle group.
+// So whoever owes it the news keeps that on disk until it has been heard.
+const (
+	releaseEvery   = time.Second
+	releasesAtOnce = 512 // for each node
+)
+
+func releaseKey(node member.ID, group state.Group) []byte {
+	return keyspace.Release.Numbered(uint64(node), string(group))
+}
+
+// Release tells the nodes that have lost their seats that the directory now holds the config.
+func (t *Table) Release(group state.Group, config state.Config, nodes []member.ID) {
+	message := &release{group, config}
+	for _, node := range nodes {
+		if owed := t.owed(node, group); owed == nil || owed.Config.Number < config.Number {
+			t.Disk.Set(releaseKey(node, group), wire.Encode(message))
+		}
+		t.Post(node, message, true)
+	}
+}
+
+func (t *Table) owed(node member.ID, group state.Group) *release {
+	value, ok := t.Disk.Get(releaseKey(node, group))
+	if !ok {
+		return nil
+	}
+	owed := new(release)
+	wire.MustDecode(value, owed)
+	return owed
+}
+
+func (t *Table) tickReleases() {
+	now := t.Now()
+	if now < t.releaseAt {
+		return
+	}
+	t.releaseAt = now + releaseEvery
+	for from := uint64(0); ; {
+		var node uint64
+		var owed []*release
+		t.Disk.Scan(keyspace.Release.Numbered(from, ""), keyspace.Release.End(), func(key, value []byte) bool {
+			to, _ := keyspace.Split(key)
+			if node != 0 && to != node {
+				return false
+			}
+			node, owed = to, append(owed, new(release))
+			wire.MustDecode(value, owed[len(owed)-1])
+			return len(owed) < releasesAtOnce && t.Up(member.ID(node))
+		})
+		if node == 0 {
+			return
+		}
+		if from = node + 1; t.Up(member.ID(node)) {
+			t.Probe(member.ID(node))
+			for _, message := range owed {
+				t.Post(member.ID(node), message, true)
+			}
+		}
+	}
+}
+
+func (t *Table) onRelease(from mesh.Sender, m *release) {
+	if r := t.Get(m.Group); r != nil {
+		r.Obey(m.Config)
+	} else if !m.Config.Has(state.SeatID{Node: t.Self, Incarnation: t.Incarnation, Serial: state.BirthSerial}) {
+		t.Disk.Set(keyspace.Tombstone.Key(string(m.Group)), nil) // a birth seat that was never used must not come into being now
+	}
+	t.Await(t.Unsynced(), func() { t.Post(from.ID, &released{m.Group, m.Config.Number}, true) })
+}
+
+func (t *Table) onReleased(from mesh.Sender, m *released) {
+	if owed := t.owed(from.ID, m.Group); owed != nil && owed.Config.Number <= m.Number {
+		t.Disk.Delete(releaseKey(from.ID, m.Group))
+	}
+}
+
+// Obey deletes the seat if the directory's config shows that it is needless, and reports whether it did.
+func (r *Replica) Obey(directory state.Config) bool {
+	if directory.Has(r.ID) || directory.Number <= mutant.Zero("seat obeys an older directory entry", r.MintedUnder) {
+		return false
+	}
+	r.drop(directory)
+	return true
+}

@@ -1,0 +1,198 @@
+package core
+
+import (
+	"cmp"
+	"container/list"
+	"encoding/binary"
+	"time"
+
+	"tagalong/internal/member"
+	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
+	"tagalong/internal/node/wire"
+)
+
+// Seat is what a voter stores besides its keys.
+type Seat struct {
+	Promised state.Ballot
+	ID       state.SeatID
+	// MintedUnder is the config number at which the seat was last asked to join. Only a later config can show that it is no longer needed.
+	MintedUnder uint64
+	OwnedRun    uint64        // the run that leads Promised, if this node does: ownership outlasts eviction but not a restart
+	AgeZero     time.Duration // on that run's clock, when the group's Age was zero
+	WakeAt      int64         // its place in the wake index, or zero
+	Mirror
+}
+
+// Code implements wire.Value.
+func (s *Seat) Code(c *wire.Coder) {
+	s.Promised.Code(c)
+	s.ID.Code(c)
+	wire.Uint(c, &s.MintedUnder)
+	wire.Uint(c, &s.OwnedRun)
+	wire.Int(c, &s.AgeZero)
+	wire.Int(c, &s.WakeAt)
+	s.Mirror.Code(c)
+}
+
+// promisedOwner reads the first field of a stored seat.
+func promisedOwner(stored []byte) member.ID { return member.ID(binary.BigEndian.Uint32(stored)) }
+
+// Replica is a resident seat. Only this package changes its Seat.
+type Replica struct {
+	Seat
+	Group  state.Group
+	Tenant any // the tenant's own
+	Pins   int // while above zero, the replica stays resident
+
+	table     *Table
+	lead      *leadership
+	campaign  *campaign
+	heard     state.Ballot // the highest ballot that others have named: a hint
+	deferred  deference
+	leftOutOf uint64 // a config in the directory that lacks this seat; it doesn't stand with an older one
+	tail      []step
+	tailSize  int
+
+	dirty                                  turn.Mark // covers its last write
+	used                                   time.Duration
+	place                                  *list.Element
+	unsaved, pending, active, countedOwned bool
+	dropped                                bool
+}
+
+// Keys reads the replica's newest state, which may not be committed.
+func (r *Replica) Keys() state.Keys { return r.Slot.In(r.table.Disk) }
+
+// Owns reports whether this node may run the group's calls.
+func (r *Replica) Owns() bool { return r.lead != nil && !r.lead.handed }
+
+// Changing reports whether a takeover or handoff is under way here. Tenant.RoleChanged follows.
+func (r *Replica) Changing() bool { return r.campaign != nil || r.lead != nil && r.lead.parting }
+
+// Dropped reports whether the seat has been deleted.
+func (r *Replica) Dropped() bool { return r.dropped }
+
+// Leader is the highest ballot known here. Its Owner is the best guess at the group's owner.
+func (r *Replica) Leader() state.Ballot {
+	return higher(r.Promised, r.heard)
+}
+
+// higher breaks ties too, since a hint can equal a real ballot, and two seats that disagreed would pass calls to and fro.
+func higher(a, b state.Ballot) state.Ballot {
+	if cmp.Or(a.Compare(b), cmp.Compare(a.Owner, b.Owner)) < 0 {
+		return b
+	}
+	return a
+}
+
+// Hear notes a ballot that another seat has named.
+func (r *Replica) Hear(b state.Ballot) { r.heard = higher(r.heard, b) }
+
+// Live reports whether a seat is believed able to answer.
+func (t *Table) Live(seat state.SeatID) bool { return t.Up(seat.Node) && !t.Retired(seat) }
+
+// QuorumInReach reports whether enough seats are believed able to answer.
+func (r *Replica) QuorumInReach() bool { return r.Header.Config.Quorum(r.table.Live) }
+
+// save stores the seat at the end of the turn, together with the keys that the turn has changed.
+func (r *Replica) save() {
+	r.unsaved, r.dirty = true, r.table.DirtyAtLeisure()
+	r.atEndOfTurn()
+}
+
+func (r *Replica) atEndOfTurn() {
+	if !r.pending {
+		r.pending = true
+		r.table.pending = append(r.table.pending, r)
+	}
+}
+
+func (r *Replica) atNextTick() {
+	if !r.active {
+		r.active = true
+		r.table.active = append(r.table.active, r)
+	}
+}
+
+func (r *Replica) flush() {
+	if r.lead != nil {
+		r.flushLead()
+	}
+	r.pending = false
+	if !r.unsaved || r.dropped {
+		return
+	}
+	r.unsaved = false
+	r.indexWake()
+	r.countOwned(r.Promised.Owner == r.table.Self)
+	t := r.table
+	t.key, t.record = keyspace.Seat.AppendKey(t.key[:0], string(r.Group)), t.coder.Append(t.record[:0], &r.Seat)
+	t.Disk.Set(t.key, t.record)
+}
+
+func (r *Replica) countOwned(owned bool) {
+	if owned && !r.countedOwned {
+		r.table.Store.Owned++
+	} else if !owned && r.countedOwned {
+		r.table.Store.Owned--
+	}
+	r.countedOwned = owned
+}
+
+func (r *Replica) tick() (more bool) {
+	if r.dropped {
+		return false
+	}
+	if r.campaign != nil {
+		r.tickCampaign()
+	}
+	if r.lead != nil {
+		more = r.tickLead()
+	}
+	return r.ageTail() || more || r.campaign != nil
+}
+
+// busy is false only if the replica can be loaded again as it is, all of it synced.
+func (r *Replica) busy() bool {
+	return r.Pins > 0 || r.pending || r.active || r.dirty > r.table.Synced() ||
+		r.intake != nil && r.table.Now()-r.used < transferPatience
+}
+
+// promise raises the seat's promise, which ends any lower leadership of its own.
+func (r *Replica) promise(b state.Ballot) {
+	if !r.Promised.Less(b) {
+		return
+	}
+	r.Promised, r.OwnedRun = b, 0
+	r.save()
+	if r.Owns() {
+		r.stepDown()
+	}
+	if r.campaign != nil && r.campaign.ballot.Less(b) {
+		r.endCampaign()
+	}
+}
+
+// drop deletes the seat and its keys.
+func (r *Replica) drop(config state.Config) {
+	t := r.table
+	if r.lead != nil {
+		r.stepDown()
+	}
+	if r.campaign != nil {
+		r.endCampaign()
+	}
+	r.dropped = true
+	r.setWake(0)
+	r.countOwned(false)
+	r.Discard(t.Store)
+	t.Store.Seats--
+	t.Disk.Delete(keyspace.Seat.Key(string(r.Group)))
+	if r.ID.Serial == state.BirthSerial {
+		t.Disk.Set(keyspace.Tombstone.Key(string(r.Group)), nil)
+	}
+	t.forget(r)
+	t.Tenant.Dropped(r, config)
+}

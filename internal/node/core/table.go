@@ -1,0 +1,295 @@
+// Package core keeps each group's state in one order across its seats: Paxos on the whole state, with changes on the wire.
+//
+// There is no log, and nothing runs for an idle group. One seat, the owner, writes (lead.go) and feeds the others (feed.go),
+// which take what it sends (accept.go). Ownership changes by takeover (takeover.go) or by handoff (handoff.go),
+// and seats change through a joint config (reseat.go). Non-voting copies are fed what has committed (copies.go).
+package core
+
+import (
+	"container/list"
+	"math"
+	"time"
+
+	"tagalong/internal/member"
+	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
+	"tagalong/internal/node/wire"
+)
+
+const (
+	idleResidence = 3 * time.Minute
+	recencyGrain  = 100 * time.Millisecond // a replica that was used this lately keeps its place in the order of use
+	replicaBytes  = 1500                   // with its leadership and its tenant
+)
+
+// Tenant runs calls on the groups that the table owns.
+type Tenant interface {
+	// RoleChanged says that a replica became the owner, ceased to be, or gave up a takeover.
+	RoleChanged(r *Replica)
+	// Reseated says that the owner's config has changed, or that one of its seats is gone.
+	Reseated(r *Replica)
+	// Parting gives what the next owner should know, and Arrived is given it.
+	Parting(r *Replica, to member.ID) []byte
+	Arrived(r *Replica, move state.Move, note []byte)
+	// Welcome says whether the node will take a seat of the group, and whether it is ready to run its calls.
+	Welcome(group state.Group) (willing, ready bool)
+	// Doubt says that the replica may have lost its seat.
+	Doubt(r *Replica)
+	// Dropped says that the node has deleted its seat.
+	Dropped(r *Replica, config state.Config)
+}
+
+// Copies holds a node's non-voting copies.
+type Copies interface {
+	// Mirror gives the group's copy, or nil.
+	Mirror(group state.Group) *Mirror
+	// Advanced says that the copy holds a later state.
+	Advanced(group state.Group)
+}
+
+// Counters count from the start of the run.
+type Counters struct{ Handoffs, Takeovers, Evictions, BytesCopied uint64 }
+
+// Table is a node's seats. Those in use are resident; the rest cost only disk.
+type Table struct {
+	*mesh.Mesh
+	Store  *state.Store
+	Tenant Tenant
+	Copies Copies
+	Counters
+
+	resident           map[state.Group]*Replica
+	recency            list.List // of *Replica, least recently used first
+	inTails            int64     // of bytes
+	bytes, budget      int64
+	pending            []*Replica // with work for the end of this turn
+	active             []*Replica // with work for the next tick
+	skipped            map[member.ID][]state.Group
+	releaseAt          time.Duration
+	lastAsk            uint64
+	nextWake, lastWake int64
+	changes            int // of seats, under way
+	tickedAt           time.Duration
+
+	// Every write would otherwise allocate these.
+	coder       wire.Coder
+	outgoing    update
+	key, record []byte
+	spareAcks   []*dueAck
+}
+
+// NewTable opens a node's seats. The caller sets Tenant and Copies before the turn ends.
+func NewTable(m *mesh.Mesh, memoryBytes int64) *Table {
+	t := &Table{Mesh: m, Store: state.OpenStore(m.Disk), resident: map[state.Group]*Replica{}, skipped: map[member.ID][]state.Group{}, budget: memoryBytes, tickedAt: m.Now(), lastWake: math.MaxInt64}
+	mesh.HandleInPlace(m, t.onUpdate)
+	mesh.HandleInPlace(m, t.onAck)
+	mesh.Handle(m, t.onPrepare)
+	mesh.Handle(m, t.onPromise)
+	mesh.Handle(m, t.onNudge)
+	mesh.Handle(m, t.onHandoff)
+	mesh.Handle(m, t.onEnlist)
+	mesh.Handle(m, t.onEnlisted)
+	mesh.Handle(m, t.onRelease)
+	mesh.Handle(m, t.onReleased)
+	return t
+}
+
+// Resident gives the group's replica if it is in memory.
+func (t *Table) Resident(group state.Group) *Replica { return t.resident[group] }
+
+// Residents counts the replicas in memory.
+func (t *Table) Residents() int { return len(t.resident) }
+
+// Get gives the group's replica, or nil if the node has no seat of it. It stays valid until the turn ends, or while it is pinned.
+func (t *Table) Get(group state.Group) *Replica {
+	if r := t.resident[group]; r != nil {
+		if t.tickedAt-r.used >= recencyGrain {
+			r.used = t.tickedAt
+			t.recency.MoveToBack(r.place)
+		}
+		return r
+	}
+	value, ok := t.Disk.Get(keyspace.Seat.Key(string(group)))
+	if !ok {
+		return nil
+	}
+	r := &Replica{table: t, Group: group}
+	wire.MustDecode(value, &r.Seat)
+	r.countedOwned = r.Promised.Owner == t.Self
+	t.admit(r)
+	if r.OwnedRun == t.Run || mutant.On("ballot survives a restart") && r.OwnedRun != 0 {
+		r.resume()
+	}
+	return r
+}
+
+func (t *Table) admit(r *Replica) {
+	r.used, r.place = t.tickedAt, t.recency.PushBack(r)
+	t.resident[r.Group] = r
+	t.bytes += replicaBytes
+}
+
+func (t *Table) create(group state.Group, serial uint32, mintedUnder uint64) *Replica {
+	r := &Replica{table: t, Group: group}
+	r.ID = state.SeatID{Node: t.Self, Incarnation: t.Incarnation, Serial: serial}
+	r.MintedUnder, r.Slot = mintedUnder, t.Store.NewSlot()
+	t.Store.Seats++
+	t.admit(r)
+	r.save()
+	return r
+}
+
+// seat finds the replica that a message is addressed to. A birth seat comes into being here, once.
+func (t *Table) seat(group state.Group, id state.SeatID) *Replica {
+	if r := t.Get(group); r != nil {
+		if r.ID != id {
+			return nil
+		}
+		return r
+	}
+	if mutant.On("wiped seat votes") && id.Node == t.Self && id.Incarnation < t.Incarnation {
+		r := t.create(group, id.Serial, 1)
+		r.ID = id
+		return r
+	}
+	if id != (state.SeatID{Node: t.Self, Incarnation: t.Incarnation, Serial: state.BirthSerial}) {
+		return nil
+	}
+	if _, deleted := t.Disk.Get(keyspace.Tombstone.Key(string(group))); deleted && !mutant.On("late birth recreates a seat") {
+		return nil
+	}
+	return t.create(group, state.BirthSerial, 1)
+}
+
+// Birth gives this node's seat of a group that the directory has recorded with a first header, or nil if it has none.
+func (t *Table) Birth(group state.Group, first state.Header) *Replica {
+	if r := t.Get(group); r != nil && r.Header.Exists() {
+		return r
+	}
+	id := state.SeatID{Node: t.Self, Incarnation: t.Incarnation, Serial: state.BirthSerial}
+	if !first.Config.Has(id) {
+		return nil
+	}
+	r := t.seat(group, id)
+	if r == nil {
+		return nil
+	}
+	r.Header = first
+	r.save()
+	// No ballot is lower than the first seat's, so it has nothing to ask the others.
+	if first.Config.Seats[0] == id && r.Promised == (state.Ballot{}) {
+		r.takeLead(state.Ballot{Round: 1, Run: t.Run, Owner: t.Self}, first, nil)
+	}
+	return r
+}
+
+// ask numbers a question to other seats. Numbers are times, so that an answer also tells how fresh it is.
+func (t *Table) ask() uint64 {
+	t.lastAsk = max(t.lastAsk+1, uint64(t.Now()))
+	return t.lastAsk
+}
+
+// vouchedBy reports whether all who could have seen this disk vote among these seats have vouched for it.
+func (t *Table) vouchedBy(configs ...*state.Config) bool {
+	if mutant.On("vote without the other voters' word") {
+		return true
+	}
+	all := true
+	for _, config := range configs {
+		for _, seat := range config.Voters() {
+			t.Meet(seat.Node)
+			all = (t.Retired(seat) || t.VouchedBy(seat.Node)) && all
+		}
+	}
+	return all
+}
+
+// Retired reports whether the seat's disk has been replaced or removed. A copy is tied to no disk.
+func (t *Table) Retired(seat state.SeatID) bool {
+	return seat.Serial != copySerial && t.Mesh.Retired(seat.Node, seat.Incarnation)
+}
+
+// Flush stores and sends what this turn has changed, and reports whether there was anything.
+func (t *Table) Flush() bool {
+	worked := len(t.pending) > 0
+	turn.Visit(&t.pending, func(r *Replica) bool {
+		r.flush()
+		return false
+	})
+	return worked
+}
+
+// Tick resends what is unanswered and evicts what is idle.
+func (t *Table) Tick() {
+	t.tickedAt = t.Now()
+	turn.Visit(&t.active, func(r *Replica) bool {
+		r.active = r.tick()
+		return r.active
+	})
+	t.tickReleases()
+	t.Evict()
+}
+
+// Evict drops replicas from memory while they are too many or long unused. An evicted owner is still the owner.
+func (t *Table) Evict() {
+	for tries := t.recency.Len(); tries > 0; tries-- {
+		r := t.recency.Front().Value.(*Replica)
+		if t.bytes <= t.budget && t.Now()-r.used < idleResidence {
+			return
+		}
+		if r.busy() {
+			t.recency.MoveToBack(r.place)
+			tries -= 64 // don't go round and round when all are busy
+			continue
+		}
+		t.forget(r)
+		t.Evictions++
+	}
+}
+
+// OverBudget reports whether resident groups take more memory than they may.
+func (t *Table) OverBudget() bool { return t.bytes > t.budget }
+
+func (t *Table) forget(r *Replica) {
+	r.trimTail(len(r.tail))
+	r.abandon(t.Store)
+	r.lead = nil
+	delete(t.resident, r.Group)
+	t.recency.Remove(r.place)
+	t.bytes -= replicaBytes
+}
+
+// Recent visits the n replicas that were used last, latest first. Visit must not use the table.
+func (t *Table) Recent(n int, visit func(*Replica)) {
+	for place := t.recency.Back(); place != nil && n > 0; place, n = place.Prev(), n-1 {
+		visit(place.Value.(*Replica))
+	}
+}
+
+// Skipped lists, once, the groups whose owner here has left out a node's seat while the node was down.
+func (t *Table) Skipped(node member.ID) []state.Group {
+	groups := t.skipped[node]
+	delete(t.skipped, node)
+	return groups
+}
+
+// Scan visits up to limit stored seats from a group on, and gives the group to go on from, or "" at the end.
+// With an owner, it decodes only the seats that have promised to that node. Visit must not use the table.
+func (t *Table) Scan(from state.Group, limit int, owner member.ID, visit func(state.Group, *Seat)) (next state.Group) {
+	t.Disk.Scan(keyspace.Seat.Key(string(from)), keyspace.Seat.End(), func(key, value []byte) bool {
+		if limit--; limit < 0 {
+			next = state.Group(key[1:])
+			return false
+		}
+		if owner == 0 || promisedOwner(value) == owner {
+			var seat Seat
+			wire.MustDecode(value, &seat)
+			visit(state.Group(key[1:]), &seat)
+		}
+		return true
+	})
+	return next
+}

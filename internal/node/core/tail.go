@@ -1,0 +1,105 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/wire"
+)
+
+// The tail is a replica's latest steps, in memory only. One who lacks a step that has left it gets a snapshot.
+const (
+	tailBytes    = 4 << 20
+	maxTailBytes = 16 << 20        // for a group whose snapshot would take far longer; it must fit a frame
+	tailAge      = 4 * time.Second // outlasts a site's renewal, so that a new owner can feed it
+)
+
+// step is the changes between two bases.
+type step struct {
+	From, To state.Stamp
+	Changes  []state.Change
+
+	at   time.Duration
+	size int
+}
+
+func (s *step) Code(c *wire.Coder) {
+	s.From.Code(c)
+	s.To.Code(c)
+	wire.Slice(c, &s.Changes)
+}
+
+func stepFrom(steps []step, base state.Stamp) int {
+	for i := len(steps) - 1; i >= 0; i-- {
+		if steps[i].From == base || mutant.On("delta ignores the ballot") && steps[i].From.Seq == base.Seq {
+			return i
+		}
+	}
+	return -1
+}
+
+// stepsBetween gives the steps from one base to another, if the tail has them.
+func (r *Replica) stepsBetween(from, to state.Stamp) ([]step, bool) {
+	if from == to {
+		return nil, true
+	}
+	if first := stepFrom(r.tail, from); first >= 0 {
+		for last := first; last < len(r.tail); last++ {
+			if r.tail[last].To == to {
+				return r.tail[first : last+1], true
+			}
+		}
+	}
+	return nil, false
+}
+
+// large reports whether a snapshot would take several round trips.
+func (r *Replica) large() bool { return r.Header.SnapshotBytes() > pieceBytes }
+
+func (r *Replica) extendTail(s step) {
+	s.at, s.size = r.table.Now(), 128+state.Size(s.Changes)
+	r.tail = append(r.tail, s)
+	r.tailSize += s.size
+	r.table.bytes += int64(s.size)
+	r.table.inTails += int64(s.size)
+	r.atNextTick()
+}
+
+func (r *Replica) trimTail(n int) {
+	for i := range n {
+		r.tailSize -= r.tail[i].size
+		r.table.bytes -= int64(r.tail[i].size)
+		r.table.inTails -= int64(r.tail[i].size)
+	}
+	if r.tail = slices.Delete(r.tail, 0, n); len(r.tail) == 0 {
+		r.tail = nil
+	}
+}
+
+// ageTail drops the steps that nobody needs, and reports whether more will be, in time.
+func (r *Replica) ageTail() (more bool) {
+	committed, everywhere, keep := r.Header.Stamp.Seq, r.Header.Stamp.Seq, tailAge
+	if l := r.lead; l != nil {
+		committed, everywhere = l.committed.Stamp.Seq, l.heldEverywhere(r.table.Now())
+		if !r.large() {
+			keep = 0
+		}
+	}
+	n, size, now := 0, r.tailSize, r.table.Now()
+	limit := int(max(tailBytes, min(r.Header.SnapshotBytes()/4, r.table.budget/8, maxTailBytes)))
+	for ; n < len(r.tail) && r.tail[n].To.Seq <= committed; n++ {
+		s := &r.tail[n]
+		if size <= limit && r.table.roomForTails() && (s.To.Seq > everywhere || now-s.at < keep) {
+			more = s.To.Seq <= everywhere
+			break
+		}
+		size -= s.size
+	}
+	r.trimTail(n)
+	return more
+}
+
+// roomForTails leaves half the budget to the groups themselves, which a flood of large writes would otherwise evict.
+func (t *Table) roomForTails() bool { return !t.OverBudget() && t.inTails <= t.budget/2 }

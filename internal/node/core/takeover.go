@@ -1,0 +1,256 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"tagalong/internal/member"
+	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
+)
+
+const campaignPatience = time.Second
+
+// campaign is a seat's bid to own its group.
+//
+// A seat promises only to a candidate that holds at least its own stamp, so a winner never has a state to fetch,
+// and one that is behind passes the work to a seat that is ahead. The candidate itself promises last,
+// so that a bid from a seat that is cut off leaves no trace.
+type campaign struct {
+	ballot          state.Ballot
+	answers         []report
+	began, lastSent time.Duration
+}
+
+// deference keeps a seat that has given way to another candidate from outbidding it at once, and so for ever.
+type deference struct {
+	to    member.ID
+	until time.Duration
+}
+
+func (r *Replica) deferTo(node member.ID) {
+	r.deferred = deference{node, r.table.Now() + 6*r.table.Patience(node)}
+}
+
+func (c *campaign) answer(seat state.SeatID) (*report, bool) {
+	i := slices.IndexFunc(c.answers, func(a report) bool { return a.Seat == seat })
+	if i < 0 {
+		return nil, false
+	}
+	return &c.answers[i], true
+}
+
+// Campaign starts a takeover, and reports whether one is under way. It does nothing if it could not succeed.
+func (r *Replica) Campaign() bool {
+	t := r.table
+	if r.Changing() || r.Owns() || !r.Header.Exists() || !r.QuorumInReach() || !t.vouchedBy(&r.Header.Config) ||
+		r.Header.Config.Number < r.leftOutOf || t.Now() < r.deferred.until && t.Up(r.deferred.to) {
+		return r.Changing()
+	}
+	ballot := state.Ballot{Round: max(r.Leader().Round, 1) + 1, Run: t.Run, Owner: t.Self}
+	r.campaign = &campaign{ballot: ballot, began: t.Now()}
+	r.atNextTick()
+	r.canvass()
+	r.tally()
+	return true
+}
+
+func (r *Replica) canvass() {
+	c := r.campaign
+	c.lastSent = r.table.Now()
+	for _, seat := range r.Header.Config.Voters() {
+		if _, answered := c.answer(seat); seat != r.ID && !answered && r.table.Live(seat) {
+			r.table.Send(seat.Node, &prepare{address{r.Group, seat, c.ballot}, r.Header.Stamp, r.Header.Config})
+		}
+	}
+}
+
+func (t *Table) onPrepare(from mesh.Sender, p *prepare) {
+	// A seat answers even a candidate that isn't in its config, which may be the older of the two.
+	r := t.seat(p.Group, p.Seat)
+	if r == nil {
+		t.Send(from.ID, &promise{report{address: p.address, Verdict: unknown}})
+		return
+	}
+	if !t.vouchedBy(&r.Header.Config, &p.Config) || mutant.On("ignore a candidate outside the config") && !slices.Contains(state.Nodes(r.Header.Config.Voters()), from.ID) {
+		return
+	}
+	v := holds
+	switch {
+	case p.Stamp.Less(mutant.Zero("candidate may be behind", r.Header.Stamp)):
+		v = mismatch
+	case p.Ballot.Less(r.Promised):
+		v = outranked
+	default:
+		if r.campaign != nil && r.campaign.ballot.Less(p.Ballot) {
+			r.deferTo(from.ID)
+		}
+		r.promise(p.Ballot)
+	}
+	reply := &promise{r.report(p.address, v)}
+	t.Await(mutant.Zero("promise before sync", r.dirty), func() { t.Send(from.ID, reply) })
+}
+
+func (t *Table) onPromise(from mesh.Sender, p *promise) {
+	r := t.resident[p.Group]
+	if r == nil || r.campaign == nil || r.campaign.ballot != p.Ballot || p.Seat.Node != from.ID {
+		return
+	}
+	if _, answered := r.campaign.answer(p.Seat); !answered {
+		t.Witness(from)
+		r.campaign.answers = append(r.campaign.answers, p.report)
+		r.tally()
+	}
+}
+
+func (r *Replica) tally() {
+	t, c, config := r.table, r.campaign, &r.Header.Config
+	promised := func(seat state.SeatID) bool {
+		a, answered := c.answer(seat)
+		return seat == r.ID || answered && a.Verdict == holds && !r.Header.Stamp.Less(mutant.Zero("candidate may be behind", a.Stamp))
+	}
+	if mutant.On("takeover ignores the next seats") {
+		config = &state.Config{Seats: config.Seats}
+	}
+	if config.Quorum(promised) {
+		r.win()
+		return
+	}
+	if !config.Quorum(func(seat state.SeatID) bool {
+		_, answered := c.answer(seat)
+		return promised(seat) || !answered && t.Live(seat)
+	}) {
+		r.lose()
+	}
+}
+
+func (r *Replica) win() {
+	t, c, header := r.table, r.campaign, r.Header
+	r.campaign = nil
+	if last := header.Stamp.Ballot.Owner; last != t.Self && last != 0 {
+		header.Moves++
+		header.TakenFrom, header.TakenAt = last, t.Time().UnixMilli()
+	}
+	t.Takeovers++
+	r.takeLead(c.ballot, header, nil)
+	for _, a := range c.answers {
+		if k := r.lead.link(a.Seat); k != noLink && a.Verdict != unknown {
+			k.base, k.heldBase = a.Base, a.Base
+		}
+	}
+}
+
+// lose ends a campaign, and leaves the replica pointing at whoever has the better chance.
+func (r *Replica) lose() {
+	t, c := r.table, r.campaign
+	var ahead *report
+	disturbed, doubt := false, false
+	for i := range c.answers {
+		a := &c.answers[i]
+		disturbed, doubt = disturbed || a.Verdict == holds, doubt || a.Verdict == unknown || a.Verdict == mismatch
+		// The seat that is furthest ahead may reach no quorum, so any that is ahead has a chance.
+		if a.Verdict == mismatch && (ahead == nil || t.Rand.IntN(2) == 0) {
+			ahead = a
+		}
+		if a.Verdict != holds {
+			r.Hear(a.Promised)
+		}
+	}
+	leaderless := func(b state.Ballot) bool { return b.Owner == t.Self || !t.Up(b.Owner) }
+	// The owner that a seat ahead knows of may be fine, unless this campaign has taken promises from it.
+	if ahead != nil && (disturbed || leaderless(ahead.Promised) || leaderless(r.Leader()) || ahead.Promised == r.Promised) {
+		r.passTo(ahead.Seat, c.ballot)
+	} else if ahead != nil {
+		r.deferTo(ahead.Seat.Node)
+	}
+	// One that needed no other node to lose must not begin again at once, or the turn would never end.
+	if now := t.Now(); now == c.began && now >= r.deferred.until {
+		r.deferred = deference{t.Self, now + turn.Tick}
+	}
+	r.endCampaign()
+	if doubt {
+		t.Tenant.Doubt(r)
+	}
+}
+
+// passTo asks another seat to take over above a ballot, and sends calls there meanwhile.
+func (r *Replica) passTo(seat state.SeatID, above state.Ballot) {
+	r.Hear(above)
+	r.deferTo(seat.Node)
+	hint := r.Leader()
+	hint.Hop, hint.Owner = hint.Hop+1, seat.Node
+	r.Hear(hint)
+	r.table.Send(seat.Node, &nudge{address{r.Group, seat, hint}})
+}
+
+// GiveWay has a seat that can't win, because the directory holds a later config than its own, ask a seat of that config to stand.
+func (r *Replica) GiveWay(directory state.Config) {
+	if r.Owns() || directory.Number <= r.Header.Config.Number {
+		return
+	}
+	// No owner brings such a seat up to date, so it would bid for ever, and each bid can depose one through a seat that lags.
+	if !directory.Has(r.ID) {
+		r.leftOutOf = directory.Number
+	}
+	if others := slices.DeleteFunc(slices.Clone(directory.Seats), func(seat state.SeatID) bool { return seat == r.ID || !r.table.Live(seat) }); len(others) > 0 {
+		r.passTo(others[r.table.Rand.IntN(len(others))], r.Leader())
+	}
+}
+
+// Yield offers the group to a seat that may reach a quorum where its owner can't.
+func (r *Replica) Yield() {
+	for _, seat := range r.Header.Config.Voters() {
+		if seat != r.ID && r.table.Live(seat) {
+			r.table.Send(seat.Node, &nudge{address{r.Group, seat, r.Promised}})
+			return
+		}
+	}
+}
+
+func (t *Table) onNudge(_ mesh.Sender, n *nudge) {
+	if r := t.Get(n.Group); r != nil && r.ID == n.Seat && !n.Ballot.Less(r.Promised) {
+		r.Hear(n.Ballot)
+		if r.Owns() {
+			r.Refresh()
+		}
+		r.Campaign()
+	}
+}
+
+func (r *Replica) endCampaign() {
+	r.campaign = nil
+	r.roleChanged()
+}
+
+func (r *Replica) tickCampaign() {
+	t, c := r.table, r.campaign
+	var farthest time.Duration
+	for _, seat := range r.Header.Config.Voters() {
+		if _, answered := c.answer(seat); !answered && t.Live(seat) {
+			farthest = max(farthest, t.Patience(seat.Node))
+		}
+	}
+	if t.Now()-c.began > campaignPatience+farthest {
+		r.lose()
+		return
+	}
+	if t.Now()-c.lastSent > farthest {
+		for _, seat := range r.Header.Config.Voters() {
+			t.Probe(seat.Node)
+		}
+		r.canvass()
+	}
+	r.tally()
+}
+
+// Heir is the node that should take over: that of the first live seat, leaving out one that is known to have failed.
+func (t *Table) Heir(config *state.Config, failed member.ID) member.ID {
+	for _, seat := range config.Voters() {
+		if seat.Node != failed && t.Live(seat) {
+			return seat.Node
+		}
+	}
+	return 0
+}

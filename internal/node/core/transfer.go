@@ -1,0 +1,95 @@
+package core
+
+import (
+	"github.com/tidwall/btree"
+
+	"bytes"
+	"time"
+
+	"tagalong/internal/node/state"
+)
+
+const (
+	pieceBytes       = 128 << 10
+	transferPatience = 30 * time.Second
+)
+
+// transfer streams a snapshot while writes go on, one piece in flight at a time.
+//
+// It needs no frozen view. Each piece carries the next keys as they are now, and the changes made since
+// to keys that were already sent; so the pieces add up to the state at the moment the last one was cut.
+type transfer struct {
+	piece    *piece
+	header   state.Header // when the piece was cut
+	cursor   string
+	missed   btree.Map[string, state.Change] // the last change of each key, so no more than the group holds
+	firstAsk uint64                          // of the present piece
+	sent     bool
+}
+
+func (tr *transfer) miss(changes []state.Change) {
+	if tr != nil && !tr.piece.Last {
+		for _, ch := range changesBelow(changes, tr.cursor) {
+			tr.missed.Set(ch.Key, ch)
+		}
+	}
+}
+
+// allowance is the extra time that a piece may take, since it yields to other traffic.
+func (tr *transfer) allowance() time.Duration {
+	if tr == nil {
+		return 0
+	}
+	return 100*time.Millisecond + time.Duration(state.Size(tr.piece.Changes))*time.Microsecond
+}
+
+func (r *Replica) startTransfer(k *link) {
+	r.seal()
+	if r.large() {
+		r.table.Log.Info("copying a large group", "group", string(r.Group), "to", r.table.Name(k.seat.Node), "copy", k.isCopy(),
+			"bytes", r.Header.Bytes, "records", r.Header.Requests.Count)
+	}
+	k.transfer = &transfer{}
+	r.cutPiece(k, &piece{Transfer: r.table.ask()})
+}
+
+func (r *Replica) nextPiece(k *link) {
+	r.seal()
+	last := k.transfer.piece
+	r.cutPiece(k, &piece{Transfer: last.Transfer, Number: last.Number + 1})
+}
+
+func (r *Replica) cutPiece(k *link, p *piece) {
+	tr, size := k.transfer, 0
+	p.Changes, p.Last = tr.missed.Values(), true
+	r.Keys().Scan(tr.cursor, k.below, func(key, value []byte) bool {
+		if size >= pieceBytes {
+			tr.cursor, p.Last = string(key), false
+			return false
+		}
+		p.Changes = append(p.Changes, state.Change{Key: string(key), Value: bytes.Clone(value)})
+		size += 16 + len(key) + len(value)
+		return true
+	})
+	*tr = transfer{piece: p, header: r.Header, cursor: tr.cursor}
+	r.table.BytesCopied += uint64(size)
+	r.atNextTick()
+}
+
+// sendPiece sends the present piece if it is due. The last one installs a state, so it waits until that state may be shown: until it is no later than ready.
+func (r *Replica) sendPiece(k *link, ready *state.Header) {
+	tr := k.transfer
+	if tr.sent || tr.piece.Last && ready.Stamp.Seq < tr.header.Stamp.Seq {
+		return
+	}
+	u := r.ask(k, &update{Header: tr.header, Piece: tr.piece})
+	if tr.sent, k.askedAt = true, r.table.Now(); tr.firstAsk == 0 {
+		tr.firstAsk = u.Ask
+	}
+	// A small snapshot is no heavier than a write, and a call may be waiting for it.
+	if tr.piece.Number == 0 && tr.piece.Last && r.Header.Bytes < pieceBytes/8 && len(r.lead.waiters) > 0 {
+		r.table.Send(k.seat.Node, u)
+	} else {
+		r.table.SendBulk(k.seat.Node, u)
+	}
+}

@@ -1,0 +1,121 @@
+package core
+
+import (
+	"math"
+
+	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
+)
+
+// An idle group has no timer. One with work to come is listed by time on the disk of each of its seats,
+// so the work gets done whichever of them survive. Times are in milliseconds.
+const ownerGrace = 3000 // how long other seats leave the work to the owner
+
+// Unsettled reports whether the seat may be needless, or its config unknown to the directory.
+func (s *Seat) Unsettled() bool {
+	return !s.Header.Settled() || !s.Header.Config.Has(s.ID) || s.Header.Config.Number < s.MintedUnder || s.Header.Deleted
+}
+
+// wanted is when the seat should next be woken, or zero.
+func (r *Replica) wanted(now int64) int64 {
+	at := r.Header.Due(now)
+	if at != 0 && !r.Owns() {
+		at += ownerGrace
+	}
+	if r.Unsettled() && (at == 0 || at > now+ownerGrace) {
+		at = now + ownerGrace
+	}
+	return at
+}
+
+// indexWake only ever brings an entry forward: waking too early costs less than rewriting the index with every write.
+func (r *Replica) indexWake() {
+	if r.Header.Wake == 0 && (!r.Unsettled() || mutant.On("unsettled seat sleeps")) || mutant.On("only the owner wakes") && !r.Owns() {
+		return
+	}
+	now := r.table.Time().UnixMilli()
+	r.table.lastWake = max(r.table.lastWake, now)
+	at := r.wanted(now)
+	soon := r.Header.Busy || r.Unsettled() || at <= now
+	if at <= now && !r.Owns() {
+		at = now + ownerGrace
+	}
+	if r.WakeAt != 0 {
+		at, soon = min(at, r.WakeAt), soon || r.WakeAt&soonBit != 0
+	}
+	if at = max(at&^soonBit, 2); soon {
+		at |= soonBit
+	}
+	if at != r.WakeAt {
+		r.setWake(at)
+	}
+}
+
+// soonBit marks an entry that means "in a moment" and not a time of day.
+const soonBit = 1
+
+// rewindWakes brings back the entries that a clock which was ahead has put off.
+func (t *Table) rewindWakes(now int64) {
+	var late []state.Group
+	t.Disk.Scan(keyspace.Wake.Numbered(uint64(now+2*ownerGrace), ""), keyspace.Wake.End(), func(key, _ []byte) bool {
+		if at, group := keyspace.Split(key); at&soonBit != 0 {
+			late = append(late, state.Group(group))
+		}
+		return true
+	})
+	for _, group := range late {
+		r := t.Get(group)
+		r.setWake(now | soonBit)
+		r.save()
+	}
+}
+
+func (r *Replica) setWake(at int64) {
+	t := r.table
+	if r.WakeAt != 0 {
+		t.Disk.Delete(keyspace.Wake.Numbered(uint64(r.WakeAt), string(r.Group)))
+	}
+	if r.WakeAt = at; at != 0 {
+		t.Disk.Set(keyspace.Wake.Numbered(uint64(at), string(r.Group)), nil)
+		t.nextWake = min(t.nextWake, at)
+	}
+}
+
+// Wake visits up to limit seats whose work is due. Each is woken again later for as long as it has work.
+func (t *Table) Wake(limit int, visit func(*Replica)) {
+	now := t.Time().UnixMilli()
+	// The clock may also have gone back since the last run, so lastWake starts at the end of time.
+	if now < t.lastWake-ownerGrace {
+		t.rewindWakes(now)
+		t.lastWake = now
+	}
+	if t.lastWake = max(t.lastWake, now); now < t.nextWake {
+		return
+	}
+	var due []state.Group
+	from := keyspace.Wake.Numbered(uint64(t.nextWake), "")
+	t.nextWake = math.MaxInt64
+	t.Disk.Scan(from, keyspace.Wake.End(), func(key, _ []byte) bool {
+		at, group := keyspace.Split(key)
+		if int64(at) > now || len(due) == limit {
+			t.nextWake = int64(at)
+			return false
+		}
+		due = append(due, state.Group(group))
+		return true
+	})
+	for _, group := range due {
+		r := t.Get(group)
+		if r == nil {
+			continue
+		}
+		if at := r.wanted(now); r.Unsettled() || at != 0 && at <= now {
+			visit(r)
+		}
+		if !r.dropped {
+			r.setWake(0)
+			r.save()
+		}
+	}
+}

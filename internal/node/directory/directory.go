@@ -1,0 +1,166 @@
+// Package directory is the platform's own function that records which groups exist, and on which seats.
+//
+// Its shards are ordinary strict groups. The root group is their directory, and its own.
+package directory
+
+import (
+	"math"
+	"strconv"
+
+	"github.com/cespare/xxhash/v2"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/member"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/wire"
+)
+
+// Shards is fixed for a cluster's life. Each is born when first needed.
+const Shards = 1024
+
+// Root is founded once, and found through the seeds.
+const Root state.Group = "$root/"
+
+// ShardFunction names the shards' function.
+const ShardFunction = "$directory"
+
+// Shard names a shard.
+func Shard(n int) state.Group { return state.Group(ShardFunction + "/" + strconv.Itoa(n)) }
+
+// Hash spreads groups over shards, and system groups over regionals.
+func Hash(g state.Group) uint64 { return xxhash.Sum64String(string(g)) }
+
+// Parent gives the group that records g.
+func Parent(g state.Group) state.Group {
+	if g == Root || g.Public().Function == ShardFunction {
+		return Root
+	}
+	return Shard(int(Hash(g) % Shards))
+}
+
+// Entry is the directory's record of a group.
+type Entry struct {
+	Born   uint64
+	Level  call.Level
+	Config state.Config
+}
+
+// Code implements wire.Value.
+func (e *Entry) Code(c *wire.Coder) {
+	wire.Fixed64(c, &e.Born)
+	wire.Uint(c, &e.Level)
+	e.Config.Code(c)
+}
+
+// EntryOf gives the entry for a committed header. A deleted group's has the last config there can be, with no seats.
+func EntryOf(h *state.Header) Entry {
+	if h.Deleted {
+		return Entry{h.Born, h.Level, state.Config{Number: math.MaxUint64}}
+	}
+	return Entry{h.Born, h.Level, h.Config}
+}
+
+// Deleted reports whether the group has ended.
+func (e *Entry) Deleted() bool { return len(e.Config.Seats) == 0 }
+
+// Nodes lists the nodes of its seats.
+func (e *Entry) Nodes() []member.ID { return state.Nodes(e.Config.Seats) }
+
+// Newborn reports whether the group still has the seats that it was born with.
+func (e *Entry) Newborn() bool { return e.Config.Number == 1 }
+
+// FirstHeader is the state of a newborn group before any write.
+func (e *Entry) FirstHeader() state.Header {
+	return state.Header{Born: e.Born, Level: e.Level, Config: e.Config, Published: 1}
+}
+
+// The methods. Get, Birth and Publish give the group's entry as it then stands, or nothing. List gives a Page.
+const (
+	Get     = "get"
+	Birth   = "birth"   // stores the entry if there is none
+	Publish = "publish" // stores it if its config is later
+	List    = "list"    // Group is the function's name and a slash; From is where to start
+)
+
+// Request is the argument of every method.
+type Request struct {
+	Group, From state.Group
+	Entry       Entry
+}
+
+// Code implements wire.Value.
+func (r *Request) Code(c *wire.Coder) {
+	wire.String(c, &r.Group)
+	wire.String(c, &r.From)
+	r.Entry.Code(c)
+}
+
+// Page is some of a shard's groups. Next is empty after the last.
+type Page struct {
+	Groups []state.Group
+	Next   state.Group
+}
+
+// Code implements wire.Value.
+func (p *Page) Code(c *wire.Coder) {
+	wire.Each(c, &p.Groups, wire.String)
+	wire.String(c, &p.Next)
+}
+
+const (
+	entryKeys = "g"
+	pageSize  = 1000
+)
+
+// Run runs a method. All of them can be repeated.
+func Run(inv *function.Invocation) function.Outcome {
+	var req Request
+	if err := wire.Decode(inv.Argument, &req); err != nil {
+		return function.Outcome{Err: call.Errorf(call.BadRequest, "directory request: %v", err)}
+	}
+	key := entryKeys + string(req.Group)
+	if inv.Method == List {
+		return function.Outcome{Result: wire.Encode(list(inv.State, key, entryKeys+string(req.From)))}
+	}
+	var entry Entry
+	stored, exists := inv.State.Get(key)
+	if exists && wire.Decode(stored, &entry) != nil {
+		return function.Outcome{Err: call.Errorf(call.FunctionError, "the directory's entry for %q is damaged", req.Group)}
+	}
+	if inv.Method == Birth && (!exists || mutant.On("birth replaces an entry")) ||
+		inv.Method == Publish && mutant.Zero("directory takes an older config", entry.Config.Number) < req.Entry.Config.Number {
+		value := wire.Encode(&req.Entry)
+		return function.Outcome{Result: value, Effects: []function.Effect{{Op: function.Put, Key: key, Value: value}}}
+	}
+	return function.Outcome{Result: append([]byte(nil), stored...)}
+}
+
+// Newborns visits the groups of a shard, or of the root, that still have the seats that they were born with.
+func Newborns(keys function.State, visit func(state.Group, *Entry)) {
+	keys.Scan(entryKeys, "", func(key, value []byte) bool {
+		var entry Entry
+		if wire.Decode(value, &entry) == nil && entry.Newborn() {
+			visit(state.Group(key[len(entryKeys):]), &entry)
+		}
+		return true
+	})
+}
+
+func list(keys function.State, prefix, from string) *Page {
+	page, visited := new(Page), 0
+	keys.Scan(prefix, from, func(key, value []byte) bool {
+		group := state.Group(key[len(entryKeys):])
+		if visited++; visited > pageSize {
+			page.Next = group
+			return false
+		}
+		var entry Entry
+		if wire.Decode(value, &entry) == nil && !entry.Deleted() {
+			page.Groups = append(page.Groups, group)
+		}
+		return true
+	})
+	return page
+}

@@ -1,0 +1,106 @@
+package groups
+
+import (
+	"encoding/json"
+	"slices"
+
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/invoke"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+	"tagalong/internal/service"
+)
+
+func (s *Server) inspect(g *group, c *route.Call) {
+	h := &g.Header
+	info := service.GroupInfo{
+		Consistency: h.Level, Owner: s.Name(s.Self), Moves: h.Moves, Bytes: h.Bytes,
+		Epoch: h.Epoch, Version: h.Version, Records: h.Requests.Count, RecentMoves: []service.Move{},
+	}
+	voters := h.Config.Voters()
+	if slices.Contains(h.Config.Next, g.ID) {
+		voters = h.Config.Next
+	} else if slices.Contains(h.Config.Seats, g.ID) {
+		voters = h.Config.Seats
+	}
+	// A seat whose disk is gone is no replica.
+	info.Replicas, info.Copies = s.names(state.Nodes(slices.DeleteFunc(slices.Clone(voters), g.Gone))), s.names(g.Copies())
+	for _, m := range state.Moves(h, g.Keys()) {
+		info.RecentMoves = append(info.RecentMoves, s.describe(g, m))
+	}
+	slices.SortStableFunc(info.RecentMoves, func(a, b service.Move) int { return a.At.Compare(b.At) })
+	a := s.answer(g)
+	a.Result, _ = json.Marshal(info) // has nothing that could fail
+	s.replyAfterRead(g, c, core.Linearizable, a)
+}
+
+func (s *Server) names(nodes []member.ID) []string {
+	names := make([]string, len(nodes))
+	for i, node := range nodes {
+		names[i] = s.Name(node)
+	}
+	return names
+}
+
+// delete marks the group as ended. Its seats delete themselves once the directory knows.
+func (s *Server) delete(g *group, c *route.Call) {
+	if !s.mayWrite(g, c) {
+		return
+	}
+	if len(state.Receivers(g.Keys(), 1)) > 0 {
+		s.router.Answer(c, route.NotNow(call.Conflict, "%q has messages that are yet to be delivered", g.Group))
+		return
+	}
+	header := g.Header
+	header.Deleted, header.Wake = true, 0
+	g.Write(header, nil, nil)
+	c.Tainted = true
+	s.publish(g, func(ok bool) { s.settle(g, c, ok, route.Ended(c.Group)) })
+}
+
+func (s *Server) export(g *group, c *route.Call) {
+	a := s.answer(g)
+	a.Result = state.Export(&g.Header, g.Keys())
+	s.replyAfterRead(g, c, core.Linearizable, a)
+}
+
+func (s *Server) holdLetters(g *group, c *route.Call) {
+	if !s.mayWrite(g, c) || s.answerRepeat(g, c, &invoke.Job{}) {
+		return
+	}
+	d := g.Draft()
+	if c.Count == 0 {
+		d.HoldLetters(0)
+	} else {
+		d.HoldLetters(s.Time().UnixMilli() + int64(c.Count))
+	}
+	// Recorded, or a late copy of this call could undo the release that followed it.
+	d.Record(c.ID, state.Record{Digest: state.Digest("", nil)})
+	s.commit(g, c, d, nil)
+	s.deliver(g)
+}
+
+func (s *Server) importArchive(g *group, c *route.Call) {
+	archive, err := state.ParseArchive(c.Argument)
+	switch {
+	case err != nil:
+		s.router.Answer(c, route.Refusal(call.BadRequest, "%v", err))
+		return
+	case archive.Level != g.Header.Level:
+		s.router.Answer(c, route.Refusal(call.Conflict, "%q is %s, and the archive is of a %s group", g.Group, g.Header.Level, archive.Level))
+		return
+	case !s.mayWrite(g, c) || s.answerRepeat(g, c, &invoke.Job{}):
+		return
+	}
+	d := g.Draft()
+	d.Import(archive, s.Time().UnixMilli())
+	if err := invoke.CheckSize(g.Group, &g.Header, &d.Header); err != nil {
+		s.router.Answer(c, &route.Answer{Err: err})
+		return
+	}
+	d.Header.Version++
+	d.Record(c.ID, state.Record{Digest: state.Digest("", nil)})
+	s.commit(g, c, d, nil)
+}

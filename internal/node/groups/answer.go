@@ -1,0 +1,90 @@
+package groups
+
+import (
+	"tagalong/internal/call"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/session"
+	"tagalong/internal/node/state"
+)
+
+// answer describes the group as it is now.
+func (s *Server) answer(g *group) *route.Answer {
+	h := &g.Header
+	return &route.Answer{
+		Node: s.Self, Level: h.Level, Epoch: h.Epoch, Version: h.Version,
+		Token: session.Token{Route: routeOf(g.Replica), Past: state.Past{Born: h.Born, Seq: h.Stamp.Seq}},
+	}
+}
+
+func (s *Server) noQuorum(g *group) *route.Answer {
+	if awaited := s.Awaited(); g.QuorumInReach() && len(awaited) > 0 {
+		return route.NotNow(call.NoQuorum, "%s has restarted, and can't vote for %q until it hears from %v", s.Name(s.Self), g.Group, awaited)
+	}
+	a := route.NotNow(call.NoQuorum, "a majority of the replicas of %q is out of reach of %s", g.Group, s.Name(s.Self))
+	if !g.QuorumInReach() {
+		a.Node = s.Self
+	}
+	return a
+}
+
+// replyAfterRead sends an answer once the state that it rests on is committed and fresh enough.
+func (s *Server) replyAfterRead(g *group, c *route.Call, freshness core.Freshness, a *route.Answer) {
+	g.Read(freshness, func(ok bool) { s.settle(g, c, ok, a) })
+}
+
+// settle sends an answer if its wait went well. Otherwise the call starts again, wherever the owner now is.
+func (s *Server) settle(g *group, c *route.Call, ok bool, a *route.Answer) {
+	switch {
+	case ok:
+		s.router.Answer(c, a)
+	case g.Owns():
+		s.router.Answer(c, s.noQuorum(g))
+	default:
+		c.Held = false
+		s.Serve(c)
+	}
+}
+
+// commit writes a draft for a call, and answers once it has committed. Finish, if not nil, completes the answer.
+func (s *Server) commit(g *group, c *route.Call, d *state.Draft, finish func(*route.Answer)) {
+	var a *route.Answer
+	g.Write(d.Header, d.Changes(), func(ok bool) {
+		c.Tainted = c.Tainted || !ok && !mutant.On("uncommitted write says not applied")
+		if s.settle(g, c, ok, a); ok && g.Owns() {
+			s.committed(g)
+		}
+	})
+	if a = s.answer(g); finish != nil {
+		finish(a)
+	}
+}
+
+// committed follows a write.
+func (s *Server) committed(g *group) {
+	if len(g.watching) > 0 {
+		s.resume(&g.watching)
+	}
+	if len(g.waiting) > 0 && !g.running {
+		s.resume(&g.waiting)
+	}
+}
+
+// mayWrite answers or keeps a call if the owner can't write now, and reports whether it can.
+func (s *Server) mayWrite(g *group, c *route.Call) bool {
+	switch {
+	case g.running:
+		s.hold(c, maxWait)
+		s.wait(g, c, call.Timeout, "a slow call")
+	case !g.QuorumInReach():
+		g.Yield()
+		s.router.Answer(c, s.noQuorum(g))
+	case g.Congested():
+		s.hold(c, maxWait) // or its entry would add to the load by repeating it
+		s.wait(g, c, call.Overloaded, "its replicas to catch up")
+	default:
+		return true
+	}
+	return false
+}

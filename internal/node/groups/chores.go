@@ -1,0 +1,148 @@
+package groups
+
+import (
+	"slices"
+
+	"tagalong/internal/call"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+)
+
+const (
+	wakesPerTick = 256
+	// maxConsults bounds the node's audits and publications in flight. What doesn't fit is done at its seat's next wake.
+	maxConsults = 128
+)
+
+// wake sees to a seat whose work is due. Other seats than the owner's only make sure that there is an owner.
+func (s *Server) wake(r *core.Replica) {
+	g := s.group(r)
+	if r.Owns() {
+		s.tend(g)
+	} else {
+		s.audit(g, nil)
+	}
+}
+
+// Doubt implements core.Tenant.
+func (s *Server) Doubt(r *core.Replica) {
+	if g := s.group(r); s.Now() >= g.planAt && !s.Isolated() {
+		g.planAt, g.doubted = s.Now()+maxWait, true
+		s.audit(g, nil)
+	}
+}
+
+// audit asks the directory whether a seat is still wanted, and deletes it or has the owner see to it. Done may be nil.
+func (s *Server) audit(g *group, done func()) {
+	sweeping := done != nil
+	if !sweeping {
+		done = func() {}
+	}
+	if g.auditing || g.Dropped() || s.consults >= s.throttled(maxConsults)/2 && !sweeping {
+		s.Later(done)
+		return
+	}
+	g.auditing = true
+	g.Pins++
+	s.consults++
+	finish := func() {
+		s.consults--
+		done()
+	}
+	s.router.Consult(directory.Get, &directory.Request{Group: g.Group}, 0, func(entry *directory.Entry, _ *call.Error) {
+		g.auditing = false
+		g.Pins--
+		// A seat that can't yet be deleted gives way even if the directory lacks it, or its bids would leave the group with no owner.
+		if entry != nil && !g.Dropped() && !g.Obey(entry.Config) && g.doubted {
+			g.GiveWay(entry.Config)
+		}
+		if g.doubted = false; g.Dropped() || !g.Unsettled() && g.Header.Wake == 0 {
+			finish()
+			return
+		}
+		c := &route.Call{Group: g.Group, Op: route.Touch, Lazy: true}
+		if entry != nil && !entry.Config.Has(g.ID) {
+			c.Op, c.Count = route.Renumber, g.MintedUnder
+		}
+		s.router.Send(c, route.Options{}, func(*route.Answer) { finish() })
+	})
+}
+
+// Dropped implements core.Tenant.
+func (s *Server) Dropped(r *core.Replica, config state.Config) {
+	forward := routeOf(r)
+	if forward.Seats = state.Nodes(config.Seats); !slices.Contains(forward.Seats, forward.Owner) {
+		forward.Owner = 0
+	}
+	s.router.Learn(r.Group, forward)
+}
+
+func (s *Server) touch(g *group, c *route.Call) {
+	g.Refresh()
+	g.Read(core.Linearizable, func(ok bool) {
+		if ok && g.Owns() {
+			if c.Op == route.Renumber && c.Count >= g.Header.Config.Number {
+				g.Renumber()
+			}
+			s.tend(g)
+			s.place(g)
+		}
+		s.settle(g, c, ok, s.answer(g))
+	})
+}
+
+// Reseated implements core.Tenant.
+func (s *Server) Reseated(r *core.Replica) {
+	g := s.group(r)
+	s.publish(g, nil)
+	if r.Header.Wake != 0 && r.ConfigCommitted() {
+		s.deliver(g)
+	}
+	if len(s.deadSeats(g)) > 0 {
+		s.due = true // the group may have been born after the last search, and this try may fail
+		s.place(g)
+	}
+}
+
+// tend does whatever a group's owner has to do unasked.
+func (s *Server) tend(g *group) {
+	if g.Unsettled() {
+		g.Settle()
+		s.publish(g, nil)
+	}
+	if now := s.Time().UnixMilli(); g.Header.Due(now) <= now {
+		s.runDue(g)
+	}
+}
+
+// runDue expires keys, fires timers and sends letters.
+func (s *Server) runDue(g *group) {
+	if g.Header.Wake == 0 || g.Header.Deleted || g.Congested() || !s.TimeKnown() {
+		return
+	}
+	if g.overdue = g.running; g.overdue {
+		return
+	}
+	now, d := s.Time().UnixMilli(), g.Draft()
+	timers := d.Expire(now)
+	if d.Header.Bytes != g.Header.Bytes {
+		d.Header.Version++
+	}
+	s.commit(g, &route.Call{Group: g.Group, Op: route.Touch}, d, nil)
+	for _, name := range timers {
+		s.Serve(&route.Call{Group: g.Group, Op: route.Fire, Caller: call.Caller{Kind: call.FromTimer, ID: name}})
+	}
+	g.overdue = g.running && len(timers) > 1
+	if g.Owns() {
+		s.deliver(g)
+	}
+}
+
+// bindTimer fills in a timer's call, and reports whether the timer is still due.
+func (s *Server) bindTimer(g *group, c *route.Call) bool {
+	timer, ok := state.TimerNamed(g.Keys(), c.Caller.ID)
+	c.Method, c.Argument = timer.Method, timer.Argument
+	return ok && timer.At <= s.Time().UnixMilli() && !g.running
+}

@@ -1,0 +1,240 @@
+package groups
+
+import (
+	"slices"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/invoke"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
+)
+
+// invoke runs a client's call, a letter, a timer or a migration on the owner's newest state.
+func (s *Server) invoke(g *group, c *route.Call) {
+	if c.Op == route.Fire && !s.bindTimer(g, c) {
+		return
+	}
+	if g.Header.Level == call.Causal && !mutant.On("owner ignores the token") && !s.meetsPast(g, c) {
+		return
+	}
+	// All that is born hangs from the root, so nothing is while the root rests on one disk.
+	if c.Group == directory.Root && c.Method == directory.Birth && s.rootIsShort() {
+		s.wait(g, c, call.NoQuorum, "three regionals to hold it")
+		return
+	}
+	if c.Op == route.Deliver && state.LettersHeld(g.Keys(), s.Time().UnixMilli()) {
+		s.router.Answer(c, route.Refusal(call.Overloaded, "the messages of %q are held", g.Group)) // the sender's next wake sends it again
+		return
+	}
+	job, refusal := s.invoker.Prepare(c, &g.Header)
+	if refusal != nil {
+		if c.Op == route.Fire && refusal.Outcome == route.Final && s.mayWrite(g, c) {
+			s.conclude(g, c, &invoke.Job{}, function.Outcome{Err: refusal.Err})
+		}
+		s.router.Answer(c, refusal)
+		return
+	}
+	if job.Outdated && !mutant.On("no migration") && c.Op != route.Migrate {
+		s.migrate(g, c)
+		return
+	}
+	if !job.Write && c.Op == route.Invoke && !g.Header.Requests.Taken(g.Keys(), c.ID) {
+		if c.Watch > 0 && g.Header.Version <= c.Count && s.Now()-c.Arrived < c.Watch {
+			s.watch(g, c)
+			return
+		}
+	} else if !s.mayWrite(g, c) || s.answerRepeat(g, c, job) {
+		return
+	}
+	if outcome, finished := s.invoker.Try(job, g.Keys()); finished {
+		s.conclude(g, c, job, outcome)
+	} else {
+		s.runSlowly(g, c, job)
+	}
+}
+
+// migrate runs the function's migration, and then the call that found the group outdated.
+func (s *Server) migrate(g *group, c *route.Call) {
+	if g.migration != nil && g.migrationOf == s.catalog.Current(g.Group.Public().Function).Version && s.Now() < g.migrateAt {
+		s.router.Answer(c, &route.Answer{Err: g.migration})
+		return
+	}
+	if s.mayWrite(g, c) {
+		s.invoke(g, &route.Call{Group: c.Group, Op: route.Migrate})
+		s.Later(func() { s.Serve(c) })
+	}
+}
+
+// answerRepeat answers a write that has run before or may not run, and reports whether it did.
+func (s *Server) answerRepeat(g *group, c *route.Call, job *invoke.Job) bool {
+	var a *route.Answer
+	switch {
+	case c.Op == route.Deliver && c.Count <= mutant.Zero("letter is taken twice", state.LastReceived(g.Keys(), state.Group(c.Caller.ID))):
+		a = s.answer(g)
+	case c.ID == "", mutant.On("request IDs are ignored"):
+		return false
+	default:
+		record, err := g.Header.Requests.Admit(g.Keys(), c.ID, state.Digest(job.Method, job.Argument), c.Player())
+		if record == nil && err == nil {
+			return false
+		}
+		if a = s.answer(g); record != nil {
+			invoke.Repeat(a, record)
+		}
+		a.Err = err
+	}
+	s.replyAfterRead(g, c, core.Committed, a)
+	return true
+}
+
+// runSlowly runs a call beside the node, on a snapshot. A write holds back the group's other writes.
+func (s *Server) runSlowly(g *group, c *route.Call, job *invoke.Job) {
+	writes := job.Write || c.Op != route.Invoke
+	began, a := g.Header, s.answer(g)
+	g.running = g.running || writes
+	g.Pins++
+	s.hold(c, min(c.Patience, call.DefaultTimeout))
+	s.invoker.Run(job, g.Draft(), g.Slot, func(outcome function.Outcome) {
+		g.Pins--
+		g.running = g.running && !writes
+		deposed := !g.Owns() || g.Header.Stamp.Ballot != began.Stamp.Ballot
+		overtaken := g.Header.Base != began.Base || g.Header.Deleted
+		switch {
+		case mutant.On("slow write outlives its ballot") && writes && g.Owns():
+			s.conclude(g, c, job, outcome)
+		case deposed, writes && overtaken:
+			s.Serve(c)
+		case writes:
+			s.conclude(g, c, job, outcome)
+		default:
+			s.concludeRead(g, c, job, outcome, a)
+		}
+		// Timers and calls take turns, so that neither starves the other.
+		if c.Op == route.Fire && !g.running {
+			s.resume(&g.waiting)
+		}
+		if g.overdue && !g.running && g.Owns() {
+			// A timer that found no room is still due, and waits for the next wake.
+			if g.overdue = false; outcome.Err != nil && outcome.Err.Code == call.Overloaded {
+				s.tend(g)
+			} else {
+				s.runDue(g)
+			}
+		}
+		if !g.running {
+			s.resume(&g.waiting)
+		}
+	})
+}
+
+func (s *Server) concludeRead(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome, a *route.Answer) {
+	a.Result, a.Err, a.FunctionVersion = outcome.Result, outcome.Err, job.Version
+	freshness := core.Linearizable
+	if g.Header.Level == call.Causal || mutant.On("bounded owner reads unconfirmed") && g.Header.Level == call.Bounded && !job.Write {
+		freshness = core.Committed
+	} else if g.Header.Level == call.Bounded && !job.Write {
+		freshness = core.Freshness(job.Bound - job.Bound/20)
+	}
+	s.replyAfterRead(g, c, freshness, a)
+	if outcome.Err == nil {
+		s.noteCall(g, c)
+	}
+}
+
+// conclude commits a run's effects, or answers without.
+func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome) {
+	if outcome.Err != nil && outcome.Err.Code == call.Overloaded {
+		s.router.Answer(c, &route.Answer{Err: outcome.Err})
+		g.noteMigration(c, job, outcome.Err, s.Now())
+		return
+	}
+	if c.Op == route.Invoke && len(outcome.Effects) == 0 && (!job.Write || outcome.Err != nil) {
+		s.concludeRead(g, c, job, outcome, s.answer(g))
+		return
+	}
+	now := s.Time().UnixMilli()
+	d := s.draftFor(g, c, now)
+	d.Apply(outcome.Effects, now)
+	if err := invoke.CheckSize(g.Group, &g.Header, &d.Header); err != nil {
+		s.conclude(g, c, job, function.Outcome{Err: err})
+		return
+	}
+	if g.noteMigration(c, job, outcome.Err, s.Now()); outcome.Err != nil {
+		s.Log.Warn("a call that no client made has failed", "group", string(g.Group), "method", job.Method, "cause", outcome.Err.Detail)
+		if c.Op == route.Migrate {
+			return
+		}
+	} else {
+		d.Header.Version++
+		d.Header.FunctionVersion = job.Version
+	}
+	if c.ID != "" {
+		d.Forget(now)
+		d.Record(c.ID, state.Record{
+			Digest: state.Digest(job.Method, job.Argument), Player: c.Player(), Result: outcome.Result,
+			Node: s.Self, Epoch: d.Header.Epoch, Version: d.Header.Version, FunctionVersion: job.Version,
+		})
+	}
+	s.commit(g, c, d, func(a *route.Answer) {
+		a.Result, a.Saved, a.FunctionVersion = outcome.Result, call.SavedYes, job.Version
+	})
+	if slices.ContainsFunc(outcome.Effects, isSend) {
+		s.deliver(g)
+	}
+	s.noteCall(g, c)
+}
+
+func isSend(e function.Effect) bool { return e.Op == function.Send }
+
+// draftFor begins a call's write. A letter or a timer is used up by its run, whether that succeeds or fails.
+func (s *Server) draftFor(g *group, c *route.Call, now int64) *state.Draft {
+	d := g.Draft()
+	switch c.Op {
+	case route.Deliver:
+		d.Receive(state.Group(c.Caller.ID), c.Count)
+	case route.Fire:
+		timer, _ := state.TimerNamed(d, c.Caller.ID)
+		if !mutant.On("timer outlives its firing") {
+			d.Fire(timer, now)
+		}
+	}
+	return d
+}
+
+// noteMigration remembers a failed migration for a moment, so that the calls behind it fail with its cause.
+func (g *group) noteMigration(c *route.Call, job *invoke.Job, err *call.Error, now time.Duration) {
+	if c.Op != route.Migrate {
+		return
+	}
+	if g.migration, g.migrationOf, g.migrateAt = nil, job.Version, now+time.Second; err != nil {
+		g.migration = call.Errorf(err.Code, "the group's migration to version %d failed: %s", job.Version, err.Detail)
+	}
+}
+
+// watch keeps a read until the group changes.
+func (s *Server) watch(g *group, c *route.Call) {
+	if s.waitingBytes > s.maxWaitingBytes {
+		s.router.Answer(c, route.Refusal(call.Overloaded, "too many calls are waiting at %s", s.Name(s.Self)))
+		return
+	}
+	s.hold(c, c.Watch+turn.Tick)
+	g.watching = append(g.watching, c)
+	s.attend(g, c)
+}
+
+func (s *Server) expireWatches(g *group, now time.Duration) {
+	turn.Visit(&g.watching, func(c *route.Call) bool {
+		if now-c.Arrived < c.Watch {
+			return true
+		}
+		s.waitingBytes -= callBytes(c)
+		s.Serve(c)
+		return false
+	})
+}

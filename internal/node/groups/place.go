@@ -1,0 +1,218 @@
+package groups
+
+import (
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/placement"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+	"tagalong/internal/service"
+)
+
+const (
+	planEvery       = 100 * time.Millisecond
+	maxChanges      = 256 // of seats, under way on one node
+	reversalWithin  = time.Minute
+	recentMovesKept = 32
+	sampleEvery     = 50 * time.Millisecond
+	maxPutOff       = 1 << 16 // groups in each queue
+	reviewsPerTick  = 256
+	forcedReason    = "asked for"
+)
+
+// noteCall counts a call toward where the group should be.
+func (s *Server) noteCall(g *group, c *route.Call) {
+	if c.Entry == 0 || c.Op == route.Deliver {
+		return
+	}
+	now := s.Now()
+	g.tally.Note(c.Entry, now)
+	if g.lastEntry = c.Entry; now >= g.planAt {
+		s.place(g)
+	}
+}
+
+func (s *Server) approach(g *group, c *route.Call) {
+	// The callers of a shared group come and go, and copies serve them; only its calls say where it belongs.
+	if g.Header.Level == call.Strict {
+		g.tally.Approach(c.Entry, s.Now())
+		if g.lastEntry = c.Entry; s.Now() >= g.planAt {
+			s.place(g)
+		}
+	}
+	s.router.Answer(c, s.answer(g))
+}
+
+func (s *Server) deadSeats(g *group) (dead []member.ID) {
+	for _, seat := range g.Header.Config.Seats {
+		if g.Gone(seat) {
+			dead = append(dead, seat.Node)
+		}
+	}
+	return dead
+}
+
+func (s *Server) situation(g *group) placement.Group {
+	h := &g.Header
+	return placement.Group{
+		Level: h.Level, System: g.Group.System(), Seats: state.Nodes(h.Config.Seats), Dead: s.deadSeats(g),
+		Bytes: h.SnapshotBytes(), Tally: &g.tally,
+	}
+}
+
+// place moves or repairs the group if the planner sees cause.
+func (s *Server) place(g *group) {
+	if !g.Owns() || g.Reseating() || g.Header.Deleted || !g.Header.Config.Has(g.ID) || !g.QuorumInReach() {
+		return
+	}
+	if s.crowded() {
+		s.putOff(g)
+		return
+	}
+	g.planAt = s.Now() + planEvery
+	plan, ok := s.planner.Decide(s.situation(g), s.Now())
+	if !ok {
+		if s.planner.Spent(s.Now()) {
+			s.putOff(g)
+		}
+		return
+	}
+	// A move ahead of a traveller can share the calls' frames and syncs.
+	urgent := plan.Reason == placement.ReasonRepair || plan.Reason == placement.ReasonShed
+	g.Reseat(plan.Seats, plan.Reason, urgent, func(ok bool) {
+		if ok && plan.Reason == placement.ReasonRepair {
+			s.Counters.Repairs++
+		} else if !ok {
+			g.planAt = s.Now() + time.Second
+		}
+	})
+}
+
+func (s *Server) crowded() bool { return s.table.Changes() >= s.throttled(maxChanges) }
+
+// putOff queues a group whose place can't be seen to now. A tramful of players, or a cell that is back, asks for
+// many moves at once, and nothing else would bring those groups up again before a call that is then late.
+func (s *Server) putOff(g *group) {
+	queue := 1
+	if g.tally.Called() {
+		queue = 0
+	}
+	if !g.putOff[queue] && len(s.unplaced[queue]) < maxPutOff {
+		g.putOff[queue] = true
+		s.unplaced[queue] = append(s.unplaced[queue], g.Group)
+	}
+}
+
+// tickPlacement works through the groups that were put off, first those that are being called.
+func (s *Server) tickPlacement() {
+	left := reviewsPerTick
+	for queue := range s.unplaced {
+		for ; left > 0 && len(s.unplaced[queue]) > 0 && !s.crowded() && !s.planner.Spent(s.Now()); left-- {
+			r := s.table.Resident(s.unplaced[queue][0])
+			if s.unplaced[queue] = s.unplaced[queue][1:]; r != nil {
+				g := s.group(r)
+				g.putOff[queue] = false
+				s.place(g)
+			}
+		}
+	}
+}
+
+// move serves an operator's request. The call follows the group, and the target answers it.
+func (s *Server) move(g *group, c *route.Call) {
+	to := member.ID(c.Count)
+	switch {
+	case g.Reseating() || !g.Header.Config.Has(g.ID):
+		g.Read(core.Committed, func(bool) {}) // somebody waits now, so the change must not go on at leisure
+		s.hold(c, maxWait)
+		s.wait(g, c, call.Timeout, "its seats to change")
+	case to == s.Self:
+		g.tally.Pin(s.Now())
+		s.replyAfterRead(g, c, core.Linearizable, s.answer(g))
+	case c.Tainted && g.cameFrom != 0 && s.Now()-g.cameAt < 4*s.Patience(g.cameFrom):
+		// Another move has overtaken this one. It is answered first, or the two would chase each other.
+		s.hold(c, maxWait)
+		s.wait(g, c, call.Timeout, "another move")
+	case !g.QuorumInReach():
+		s.router.Answer(c, s.noQuorum(g))
+	case !s.Up(to) || s.catalog.Member(to) == nil:
+		s.router.Answer(c, route.NotNow(call.NoQuorum, "%s is out of reach of the owner, %s", s.Name(to), s.Name(s.Self)))
+	default:
+		seats := s.planner.Seat(to, s.situation(g))
+		if seats == nil {
+			s.router.Answer(c, route.NotNow(call.Conflict, "%s can't take a seat of %q now", s.Name(to), g.Group))
+			return
+		}
+		g.tally.Pin(s.Now())
+		s.hold(c, min(c.Patience, call.DefaultTimeout))
+		g.Reseat(seats, forcedReason, true, func(ok bool) {
+			if c.Tainted = true; ok {
+				c.Patience, c.Arrived = c.Patience-(s.Now()-c.Arrived), s.Now()
+				s.Serve(c)
+			} else {
+				s.router.Answer(c, route.NotNow(call.NoQuorum, "%s did not take the group over", s.Name(to)))
+			}
+		})
+	}
+}
+
+// Welcome implements core.Tenant.
+func (s *Server) Welcome(name state.Group) (willing, ready bool) {
+	// A removed node has no place on the planner's map, so it could never give a group away again.
+	if self := s.catalog.Member(s.Self); self != nil && self.Standing == member.Removed {
+		return false, false
+	}
+	if ready = name.System(); !ready {
+		if d := s.catalog.Current(name.Public().Function); d != nil {
+			ready, _ = s.catalog.Loaded(d.Code.Module)
+		}
+	}
+	return !s.Pressed || name.System(), ready
+}
+
+// Parting implements core.Tenant.
+func (s *Server) Parting(r *core.Replica, to member.ID) []byte {
+	g := s.group(r)
+	if to == g.cameFrom && s.Now()-g.cameAt < reversalWithin {
+		s.Counters.Reversals++
+	}
+	// The caller for whom the group is moving would otherwise come here once more.
+	if g.lastEntry != 0 && g.lastEntry != to && g.lastEntry != s.Self {
+		next := routeOf(r)
+		next.Epoch, next.Owner = next.Epoch+1, to
+		s.router.Tell(g.lastEntry, g.Group, next)
+	}
+	return g.tally.Append(nil, s.Now())
+}
+
+// Arrived implements core.Tenant.
+func (s *Server) Arrived(r *core.Replica, move state.Move, note []byte) {
+	g := s.group(r)
+	g.tally, g.cameFrom, g.cameAt = placement.ReadTally(note, s.Now()), move.From, s.Now()
+	s.noteMove(g, move)
+}
+
+// sampleTakeover notes a takeover that has just happened, unless one was noted lately: an outage brings thousands.
+func (s *Server) sampleTakeover(g *group) {
+	if s.Now() < s.sampleAt || g.Group.System() {
+		return
+	}
+	if move, taken := g.Header.Takeover(); taken && s.Time().Sub(time.UnixMilli(move.At)).Abs() < sampleEvery {
+		s.sampleAt = s.Now() + sampleEvery
+		s.noteMove(g, move)
+	}
+}
+
+func (s *Server) noteMove(g *group, move state.Move) {
+	if !g.Group.System() {
+		kept := s.RecentMoves[max(0, len(s.RecentMoves)+1-recentMovesKept):]
+		s.RecentMoves = append(kept, s.describe(g, move))
+	}
+}
+
+func (s *Server) describe(g *group, m state.Move) service.Move {
+	return service.Move{Group: g.Group.Public(), At: time.UnixMilli(m.At).UTC(), From: s.Name(m.From), To: s.Name(m.To), Reason: m.Reason}
+}

@@ -1,0 +1,67 @@
+package groups
+
+import (
+	"tagalong/internal/call"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
+)
+
+// publish tells the directory of a committed config, and then releases the seats that it leaves out. Done may be nil.
+func (s *Server) publish(g *group, done func(ok bool)) {
+	header := g.Header
+	if done == nil {
+		news := header.Deleted || !header.Settled() && !header.Config.Joint()
+		if !news || g.publishing || s.consults >= s.throttled(maxConsults) {
+			return
+		}
+		done = func(bool) {}
+	}
+	entry := directory.EntryOf(&header)
+	g.publishing = true
+	s.consults++
+	g.Pins++
+	finish := func(ok bool) {
+		g.publishing = false
+		s.consults--
+		g.Pins--
+		done(ok)
+	}
+	s.whenCommitted(g, mutant.On("publish an uncommitted config"), func(ok bool) {
+		if !ok {
+			finish(false)
+			return
+		}
+		s.router.Consult(directory.Publish, &directory.Request{Group: g.Group, Entry: entry}, 0, func(stored *directory.Entry, _ *call.Error) {
+			if finish(stored != nil); stored != nil {
+				s.published(g, &header, &entry)
+			}
+		})
+	})
+}
+
+// whenCommitted tells done once the group's present state has committed, or may not. Only a mutant is hasty.
+func (s *Server) whenCommitted(g *group, hasty bool, done func(ok bool)) {
+	if hasty {
+		s.Later(func() { done(true) })
+	} else {
+		g.Read(core.Committed, done)
+	}
+}
+
+func (s *Server) published(g *group, header *state.Header, entry *directory.Entry) {
+	if header.Deleted {
+		s.table.Release(g.Group, entry.Config, append(state.Nodes(header.Config.Voters()), header.Former...))
+		return
+	}
+	s.table.Release(g.Group, entry.Config, header.Former)
+	if !g.Owns() {
+		return
+	}
+	if now := g.Header; now.Config.Number == header.Config.Number && !now.Settled() {
+		now.Published, now.Former = now.Config.Number, nil
+		g.Write(now, nil, nil)
+	}
+	s.publish(g, nil)
+}

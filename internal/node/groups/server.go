@@ -1,0 +1,224 @@
+// Package groups does a node's work for the groups that it has seats of: it finds or makes their owner,
+// runs their calls, sees to their timers and letters, and moves and repairs them.
+package groups
+
+import (
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/node/catalog"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/invoke"
+	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/placement"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/session"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
+	"tagalong/internal/service"
+)
+
+// Server serves one node's seats.
+type Server struct {
+	*mesh.Mesh
+	Counters    service.Counters // those that only this package knows
+	RecentMoves []service.Move
+
+	table   *core.Table
+	router  *route.Router
+	catalog *catalog.Catalog
+	invoker *invoke.Invoker
+	planner *placement.Planner
+
+	attended                      []*group // with calls waiting
+	waitingBytes, maxWaitingBytes int
+	sampleAt                      time.Duration // of the next takeover to note
+	consults                      int
+	unplaced                      [2][]state.Group // see putOff
+	sweeper
+}
+
+// group is what the server keeps for a resident replica.
+type group struct {
+	*core.Replica
+	waiting, watching []*route.Call
+	attended          bool
+	overdue           bool // timers wait for the slow write, and go before the calls that do
+	running           bool // a slow write, which other writes wait for
+
+	tally          placement.Tally
+	putOff         [2]bool
+	lastEntry      member.ID
+	cameFrom       member.ID
+	cameAt, planAt time.Duration
+
+	migration   *call.Error // why the last one failed
+	migrationOf uint64
+	migrateAt   time.Duration
+
+	afterTakeover        func()
+	publishing, auditing bool
+	doubted              bool // the audit follows a takeover that failed
+	delivering           []state.Group
+	flushAt, tidyAt      time.Duration
+}
+
+// New makes the server, and makes it the table's tenant and the router's groups.
+func New(table *core.Table, router *route.Router, invoker *invoke.Invoker, planner *placement.Planner, maxWaitingBytes int) *Server {
+	s := &Server{Mesh: table.Mesh, table: table, router: router, catalog: invoker.Catalog, invoker: invoker, planner: planner, maxWaitingBytes: maxWaitingBytes}
+	table.Tenant, router.Groups = s, s
+	s.startSweeper()
+	return s
+}
+
+func (s *Server) group(r *core.Replica) *group {
+	if r.Tenant == nil {
+		r.Tenant = &group{Replica: r}
+	}
+	return r.Tenant.(*group)
+}
+
+// Where implements route.Groups.
+func (s *Server) Where(name state.Group) (session.Route, bool) {
+	if r := s.table.Get(name); r != nil && r.Header.Exists() {
+		return routeOf(r), true
+	}
+	return session.Route{}, false
+}
+
+func routeOf(r *core.Replica) session.Route {
+	owner := r.Leader().Owner
+	if r.Owns() {
+		owner = r.ID.Node
+	}
+	return session.Route{Epoch: r.Header.Epoch, Owner: owner, Seats: state.Nodes(r.Header.Config.Voters())}
+}
+
+// Serve implements route.Groups.
+func (s *Server) Serve(c *route.Call) {
+	var r *core.Replica
+	if c.Birth != nil && s.Incarnation > 0 {
+		r = s.table.Birth(c.Group, c.Birth.FirstHeader())
+	} else {
+		r = s.table.Get(c.Group)
+	}
+	if r == nil || !r.Header.Exists() {
+		s.router.Miss(c)
+		return
+	}
+	g := s.group(r)
+	switch {
+	case !g.Owns():
+		s.redirect(g, c)
+	case g.Header.Deleted:
+		s.replyAfterRead(g, c, core.Committed, route.Ended(c.Group))
+	default:
+		s.serveOwned(g, c)
+	}
+}
+
+func (s *Server) serveOwned(g *group, c *route.Call) {
+	c.Gone = 0 // it is old news by now, and would make this node take back a group that it hands there
+	switch c.Op {
+	case route.Invoke, route.Deliver, route.Fire, route.Migrate:
+		s.invoke(g, c)
+	case route.Approach:
+		s.approach(g, c)
+	case route.Touch, route.Renumber:
+		s.touch(g, c)
+	case route.Subscribe:
+		s.subscribe(g, c)
+	case route.Push:
+		s.push(g, c)
+	case route.Inspect:
+		s.inspect(g, c)
+	case route.Move:
+		s.move(g, c)
+	case route.Delete:
+		s.delete(g, c)
+	case route.Export:
+		s.export(g, c)
+	case route.Hold:
+		s.holdLetters(g, c)
+	case route.Import:
+		s.importArchive(g, c)
+	}
+}
+
+// redirect passes a call toward the owner, or takes the group over if it has none.
+func (s *Server) redirect(g *group, c *route.Call) {
+	if c.Entry == 0 {
+		return
+	}
+	if g.Changing() {
+		s.wait(g, c, call.NoQuorum, "a change of owner")
+		return
+	}
+	// Each seat passes a call on under a ballot at least as high as it came with, so a call can't go round.
+	g.Hear(c.Ballot)
+	leader := g.Leader()
+	owner := leader.Owner
+	if owner == 0 && c.Birth != nil {
+		owner = g.Header.Config.Seats[0].Node // who may only be slow; the group was placed for it to lead
+	}
+	c.Ballot = leader
+	if owner != 0 && owner != s.Self && owner != c.Gone && s.Up(owner) && !s.ownerRetired(g, owner) {
+		if c.Via != 0 || c.Elect {
+			s.Probe(owner)
+		}
+		c.Path |= call.Rerouted
+		s.router.Forward(c, owner)
+		return
+	}
+	c.Path |= call.Failover
+	if heir := s.table.Heir(&g.Header.Config, c.Gone); owner != s.Self && heir != s.Self && heir != 0 && !c.Elect && c.Via == 0 {
+		c.Elect = true
+		s.router.Forward(c, heir)
+		return
+	}
+	if g.Campaign() {
+		s.wait(g, c, call.NoQuorum, "a takeover")
+		return
+	}
+	s.Doubt(g.Replica)
+	s.router.Answer(c, s.noQuorum(g))
+}
+
+func (s *Server) ownerRetired(g *group, owner member.ID) bool {
+	retired := false
+	for _, seat := range g.Header.Config.Voters() {
+		if seat.Node == owner {
+			if retired = s.table.Retired(seat); !retired {
+				return false
+			}
+		}
+	}
+	return retired
+}
+
+// Tick serves waiting calls again, and starts the work that is due.
+func (s *Server) Tick() {
+	now := s.Now()
+	turn.Visit(&s.attended, func(g *group) bool {
+		if !g.running || len(g.waiting) > 0 && now-g.waiting[0].Arrived > min(g.waiting[0].Patience, maxWait) {
+			s.resume(&g.waiting)
+		}
+		s.expireWatches(g, now)
+		if g.attended = len(g.waiting)+len(g.watching) > 0; !g.attended {
+			g.Pins--
+		}
+		return g.attended
+	})
+	if s.TimeKnown() {
+		s.table.Wake(wakesPerTick, s.wake)
+	}
+	s.tickSweeper()
+	s.tickPlacement()
+	if s.rootIsShort() {
+		if root := s.group(s.table.Get(directory.Root)); now >= root.planAt {
+			s.place(root)
+		}
+	}
+}

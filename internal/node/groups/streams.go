@@ -1,0 +1,147 @@
+package groups
+
+import (
+	"slices"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/node/copies"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
+	"tagalong/internal/node/wire"
+)
+
+const (
+	tidyEvery = 10 * time.Second // how often an owner asks whether each stream's site is still there
+	seenStep  = 20_000           // a stream's Seen is rewritten when it has moved this many milliseconds
+)
+
+// subscribe feeds a copy, and proves to it how fresh the group's state is.
+func (s *Server) subscribe(g *group, c *route.Call) {
+	var sub copies.Subscription
+	if wire.Decode(c.Argument, &sub) != nil {
+		return
+	}
+	if sub.Stream != nil && !g.running && g.QuorumInReach() {
+		s.noteStream(g, sub.Stream)
+	}
+	a := s.answer(g)
+	if mutant.On("proof without confirmation") {
+		sub.Freshness = time.Duration(core.Committed)
+	}
+	g.Read(core.Freshness(max(sub.Freshness, 1)), func(ok bool) {
+		if ok && g.Owns() {
+			g.Subscribe(c.Entry, sub.Stamp, sub.Base, g.Header.Level == call.Bounded)
+		}
+		s.settle(g, c, ok, a)
+	})
+}
+
+// noteStream opens a site's stream, or records what the site has seen.
+func (s *Server) noteStream(g *group, theirs *state.Stream) {
+	d := g.Draft()
+	if theirs.ID == 0 {
+		if len(theirs.Holders) > 0 && !slices.ContainsFunc(state.Streams(d), func(open state.Stream) bool { return open.Nonce == theirs.Nonce }) {
+			d.SetStream(&state.Stream{ID: g.Header.Stamp.Seq + 1, Nonce: theirs.Nonce, Holders: theirs.Holders})
+		}
+	} else if stream, open := state.StreamByID(d, theirs.ID); open && theirs.Seen > stream.Seen+seenStep {
+		stream.Seen = theirs.Seen
+		d.SetStream(&stream)
+	}
+	if changes := d.Changes(); len(changes) > 0 {
+		g.Write(d.Header, changes, nil)
+	}
+	s.tidyStreams(g)
+}
+
+func (s *Server) tidyStreams(g *group) {
+	if now := s.Now(); now >= g.tidyAt {
+		g.tidyAt = now + tidyEvery
+		for _, stream := range state.Streams(g.Keys()) {
+			s.flush(g, &stream, false)
+		}
+	}
+}
+
+// push commits a site's writes in order.
+func (s *Server) push(g *group, c *route.Call) {
+	var p copies.Push
+	if wire.Decode(c.Argument, &p) != nil || !s.mayWrite(g, c) {
+		return
+	}
+	d, now := g.Draft(), s.Time().UnixMilli()
+	stream, open := state.StreamByID(d, p.Stream)
+	if !open || stream.Nonce != p.Nonce && !mutant.On("stream is known by its number alone") {
+		// An owner that has been deposed may not know of a stream at all.
+		a := s.answer(g)
+		a.Result = wire.Encode(&copies.Pushed{Sealed: true})
+		s.replyAfterRead(g, c, core.Linearizable, a)
+		return
+	}
+	sends := false
+	for i := range p.Writes {
+		if w := &p.Writes[i]; w.Position == stream.Position+1 || mutant.On("owner commits past a gap") && w.Position > stream.Position {
+			d.Merge(w, now)
+			stream.Position, sends = w.Position, sends || slices.ContainsFunc(w.Effects, isSend)
+		}
+	}
+	for i, holder := range stream.Holders {
+		if p.Final && stream.Position >= p.Through && (holder.Node == c.Entry || p.Clean) {
+			stream.Drained |= 1 << i
+		}
+	}
+	d.SetStream(&stream)
+	d.Forget(now)
+	s.commit(g, c, d, func(a *route.Answer) { a.Result = wire.Encode(&copies.Pushed{Position: stream.Position}) })
+	if p.Final {
+		s.flush(g, &stream, false)
+	}
+	if sends {
+		s.deliver(g)
+	}
+	if len(p.Writes) > 0 {
+		s.noteCall(g, c)
+	}
+}
+
+// flush asks a stream's holders for what they have, or seals it if none can have more. A timeout never seals:
+// a holder counts as drained only on its own word, or when its disk is retired.
+func (s *Server) flush(g *group, stream *state.Stream, urgent bool) {
+	drained := func(i int) bool { return stream.Drained&(1<<i) != 0 || s.table.Retired(stream.Holders[i]) }
+	open := false
+	for i, holder := range stream.Holders {
+		if drained(i) {
+			continue
+		}
+		if open = true; i == 0 || urgent || drained(0) {
+			s.Post(holder.Node, copies.NewFlush(g.Group, stream, i), !urgent)
+		}
+	}
+	if (!open || mutant.On("seal before the buddies are drained") && drained(0)) && !g.running {
+		d := g.Draft()
+		d.Seal(stream.ID)
+		g.Write(d.Header, d.Changes(), nil)
+	}
+}
+
+// meetsPast reports whether the owner holds all that a causal call's client has seen. If not, the call waits for it.
+func (s *Server) meetsPast(g *group, c *route.Call) bool {
+	ok, lagging := c.Past.Within(&g.Header, g.Keys(), state.Position{})
+	if ok {
+		return true
+	}
+	if now := s.Now(); now >= g.flushAt || !c.Held {
+		g.flushAt = now + 4*turn.Tick
+		if lagging != nil {
+			s.flush(g, lagging, true)
+		}
+		// If the client has seen a later state, this node is no longer the owner.
+		g.Read(core.Linearizable, func(bool) {})
+	}
+	s.hold(c, maxWait)
+	s.wait(g, c, call.SessionBehind, "writes that this session has seen at another site")
+	return false
+}

@@ -1,0 +1,177 @@
+package groups
+
+import (
+	"slices"
+	"time"
+
+	"tagalong/internal/member"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
+	"tagalong/internal/node/wire"
+)
+
+// Work on idle groups begins with a scan of the node's seats, a slice at a time. No index by peer is kept:
+// it would cost every move several writes on every seat, to save a scan of a few milliseconds for each outage.
+const (
+	seatsPerSlice   = 1024
+	startsPerSlice  = 32
+	takeoversAtOnce = 32   // more would delay calls, here and on every other seat's node
+	busiestSeats    = 4096 // are looked at before the scan
+	catchUpsPerTick = 64
+	auditsAtOnce    = 16
+)
+
+// sweep is one pass over the node's seats.
+type sweep struct {
+	owner  member.ID // if not zero, only its groups
+	wanted func() bool
+	pick   func(state.Group, *core.Seat) bool
+	start  func(g *group, done func())
+	atOnce int
+	scanAt time.Duration
+	end    func() // may be nil
+
+	queue   []state.Group
+	cursor  state.Group
+	scanned bool
+	running int
+}
+
+func (w *sweep) mayScan(now time.Duration) bool {
+	return !w.scanned && len(w.queue) < w.atOnce && now >= w.scanAt
+}
+
+type sweeper struct {
+	sweeps    []*sweep
+	catchUps  []state.Group
+	auditing  bool
+	lost      []member.ID
+	inspectAt time.Duration
+	repairer
+}
+
+// audit tells a node that was away for long that some of its seats have been replaced.
+type audit struct{}
+
+func (*audit) Kind() wire.Kind  { return wire.Audit }
+func (*audit) Code(*wire.Coder) {}
+
+func (s *Server) startSweeper() {
+	mesh.Handle(s.Mesh, func(mesh.Sender, *audit) { s.auditAll() })
+	if slices.ContainsFunc(s.catalog.Members(), func(m member.Member) bool { return m.Incarnation > 1 || m.Standing != member.Active }) {
+		s.Repair()
+	}
+}
+
+// Sweep does a slice of each sweep, and reports whether more could be done at once.
+func (s *Server) Sweep() (more bool) {
+	turn.Visit(&s.sweeps, func(w *sweep) bool {
+		if !w.wanted() {
+			w.queue, w.scanned = nil, true
+		}
+		if w.mayScan(s.Now()) {
+			w.cursor = s.table.Scan(w.cursor, seatsPerSlice, w.owner, func(name state.Group, seat *core.Seat) {
+				if w.pick(name, seat) {
+					w.queue = append(w.queue, name)
+				}
+			})
+			w.scanned = w.cursor == ""
+		}
+		room := func() bool {
+			return w.running < s.throttled(w.atOnce) && (w.owner != 0 || s.table.Changes() < maxChanges/2)
+		}
+		for n := 0; n < startsPerSlice && len(w.queue) > 0 && room(); n++ {
+			if r := s.table.Get(w.queue[0]); r != nil {
+				w.running++
+				w.start(s.group(r), func() { w.running-- })
+			}
+			w.queue = w.queue[1:]
+		}
+		if w.scanned && len(w.queue) == 0 && w.running == 0 {
+			if w.end != nil {
+				w.end()
+			}
+			return false
+		}
+		more = more || len(w.queue) > 0 && room() || w.mayScan(s.Now())
+		return true
+	})
+	return more
+}
+
+// throttled scales background work down as nodes grow late, so that it never turns a busy moment into an outage.
+func (s *Server) throttled(n int) int {
+	const tolerated = 20 * time.Millisecond
+	return max(n*int(tolerated)/int(max(s.Slack(), tolerated)), 4)
+}
+
+// OnDown takes over a failed node's groups before anyone calls them, the busiest first: a call can't afford a takeover.
+func (s *Server) OnDown(node member.ID) {
+	if !s.SharesWith(node) || slices.ContainsFunc(s.sweeps, func(w *sweep) bool { return w.owner == node && !w.scanned }) {
+		return
+	}
+	inherits := func(seat *core.Seat) bool {
+		return seat.Promised.Owner == node && s.table.Heir(&seat.Header.Config, node) == s.Self
+	}
+	w := &sweep{
+		owner: node, atOnce: takeoversAtOnce, scanAt: s.Now() + 2*s.Slack(),
+		wanted: func() bool { return !s.Up(node) && !s.Isolated() },
+		pick:   func(_ state.Group, seat *core.Seat) bool { return inherits(seat) },
+		start: func(g *group, done func()) {
+			if g.Leader().Owner != node || g.Changing() || !g.Campaign() {
+				done()
+			} else {
+				g.afterTakeover = done
+			}
+		},
+	}
+	s.table.Recent(busiestSeats, func(r *core.Replica) {
+		if inherits(&r.Seat) {
+			w.queue = append(w.queue, r.Group)
+		}
+	})
+	s.sweeps = append(s.sweeps, w)
+}
+
+// OnUp brings a node that is back up to date, which also tells it which groups it no longer owns.
+func (s *Server) OnUp(node member.ID) {
+	s.catchUps = append(s.catchUps, s.table.Skipped(node)...)
+	if i := slices.Index(s.lost, node); i >= 0 {
+		s.lost = slices.Delete(s.lost, i, i+1)
+		s.Send(node, &audit{})
+	}
+	s.hurryRepair()
+}
+
+func (s *Server) auditAll() {
+	if s.auditing {
+		return
+	}
+	s.auditing = true
+	s.sweeps = append(s.sweeps, &sweep{
+		atOnce: auditsAtOnce, wanted: func() bool { return true }, pick: func(state.Group, *core.Seat) bool { return true },
+		start: s.audit, end: func() { s.auditing = false },
+	})
+}
+
+func (s *Server) tickSweeper() {
+	n := min(len(s.catchUps), s.throttled(catchUpsPerTick))
+	for _, name := range s.catchUps[:n] {
+		if r := s.table.Resident(name); r != nil && r.Owns() {
+			r.Refresh()
+		}
+	}
+	s.catchUps = s.catchUps[n:]
+	if now := s.Now(); now >= s.inspectAt {
+		s.inspectAt = now + time.Second
+		for _, name := range s.Down() {
+			if node := member.IDOf(name); s.Lost(node) && s.SharesWith(node) && !slices.Contains(s.lost, node) {
+				s.lost = append(s.lost, node)
+				s.Repair()
+			}
+		}
+	}
+	s.tickRepair()
+}

@@ -1,0 +1,86 @@
+package groups
+
+import (
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/turn"
+)
+
+// Bounds on calls that wait at a seat.
+const (
+	maxWaitingInGroup = 16_384
+	maxWait           = 3 * time.Second
+)
+
+func callBytes(c *route.Call) int { return 512 + len(c.Argument) }
+
+// wait keeps a call until the group's situation changes, and at most for a while.
+func (s *Server) wait(g *group, c *route.Call, code call.Code, cause string) {
+	switch {
+	case c.Entry != 0 && s.Now()-c.Arrived > min(c.Patience, maxWait):
+		s.router.Answer(c, route.NotNow(code, "%q is waiting for %s", c.Group, cause))
+	case len(g.waiting) >= maxWaitingInGroup || s.waitingBytes > s.maxWaitingBytes:
+		s.router.Answer(c, route.Refusal(call.Overloaded, "too many calls to %q are waiting for %s", c.Group, cause))
+	default:
+		g.waiting = append(g.waiting, c)
+		s.attend(g, c)
+	}
+}
+
+// hold tells the entry not to repeat a call that will take a while.
+func (s *Server) hold(c *route.Call, wait time.Duration) {
+	if !c.Held {
+		c.Held = true
+		s.router.Answer(c, &route.Answer{Outcome: route.Pending, Node: s.Self, Wait: wait})
+	}
+}
+
+func (s *Server) attend(g *group, c *route.Call) {
+	s.waitingBytes += callBytes(c)
+	if !g.attended {
+		g.attended = true
+		g.Pins++
+		s.attended = append(s.attended, g)
+	}
+}
+
+// resume serves some waiting calls again.
+func (s *Server) resume(calls *[]*route.Call) {
+	turn.Visit(calls, func(c *route.Call) bool {
+		s.waitingBytes -= callBytes(c)
+		s.Serve(c)
+		return false
+	})
+}
+
+// RoleChanged implements core.Tenant.
+func (s *Server) RoleChanged(r *core.Replica) {
+	g := s.group(r)
+	if done := g.afterTakeover; done != nil {
+		g.afterTakeover = nil
+		done()
+	}
+	if len(g.waiting) > 0 {
+		stall := &s.Counters.MoveStall
+		if g.waiting[0].Path&call.Failover != 0 {
+			stall = &s.Counters.FailoverStall
+		}
+		if g.waiting[0].Op == route.Invoke {
+			*stall = max(*stall, s.Now()-g.waiting[0].Arrived)
+		}
+	}
+	// After a failed takeover, calls that have nowhere else to go wait for the next tick rather than start another at once.
+	next := r.Leader()
+	succeeded := next.Owner != s.Self && next != r.Header.Stamp.Ballot && s.Up(next.Owner)
+	if r.Owns() || r.Dropped() || succeeded {
+		s.resume(&g.waiting)
+	}
+	s.resume(&g.watching)
+	if r.Owns() {
+		s.router.Learn(r.Group, routeOf(r))
+		s.sampleTakeover(g)
+	}
+}

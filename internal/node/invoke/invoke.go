@@ -1,0 +1,128 @@
+// Package invoke runs a call's method on a state, the same way at an owner, a copy and a site.
+package invoke
+
+import (
+	"fmt"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/node/catalog"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+)
+
+// Native is one of the platform's own functions. A run with no effects is a read.
+type Native func(*function.Invocation) function.Outcome
+
+// Invoker runs functions for one node.
+type Invoker struct {
+	Catalog *catalog.Catalog
+	Natives map[string]Native
+	Runs    uint64
+}
+
+// Job is a call bound to a version of its function.
+type Job struct {
+	function.Invocation
+	Version uint64
+	Bound   time.Duration
+	// Outdated says that the group must be migrated first.
+	Outdated bool
+
+	native Native
+}
+
+// Bound is how stale a function's bounded reads may be.
+func Bound(d *function.Deployment) time.Duration {
+	if d == nil || d.Manifest.Bound == 0 {
+		return call.DefaultBound
+	}
+	return d.Manifest.Bound
+}
+
+// Check says whether a deployment lets a caller use a method.
+func Check(d *function.Deployment, group call.Group, name string, caller call.Caller) (function.Method, *call.Error) {
+	if d == nil {
+		return function.Method{}, call.Errorf(call.NotFound, "there is no function %q", group.Function)
+	}
+	method, ok := d.Manifest.Methods[name]
+	if !ok || name == function.MigrateMethod {
+		return method, call.Errorf(call.NotFound, "function %q has no method %q", d.Name, name)
+	}
+	if !method.Access.Allows(caller, group.Name) {
+		return method, call.Errorf(call.Forbidden, "player %q may not call %q on %q", caller.ID, name, group)
+	}
+	return method, nil
+}
+
+// Prepare binds a call to the latest version that this node knows, which is never older than the entry's or the group's.
+// If it can't, it gives the answer.
+func (iv *Invoker) Prepare(c *route.Call, header *state.Header) (*Job, *route.Answer) {
+	job := &Job{Invocation: function.Invocation{Group: c.Group.Public(), Method: c.Method, Argument: c.Argument, Caller: c.Caller}}
+	if c.Group.System() {
+		if job.native, job.Write = iv.Natives[job.Group.Function], c.ID != ""; job.native == nil {
+			return nil, route.Refusal(call.NotFound, "there is no function %q", job.Group.Function)
+		}
+		return job, nil
+	}
+	d := iv.Catalog.Current(job.Group.Function)
+	if d == nil || d.Version < max(c.FunctionVersion, header.FunctionVersion) {
+		iv.Catalog.Refresh(nil)
+		return nil, route.NotNow(call.Timeout, "the latest version of %q has yet to reach the group's node", job.Group.Function)
+	}
+	if loaded, err := iv.Catalog.Loaded(d.Code.Module); err != nil {
+		return nil, route.NotNow(call.Timeout, "function %q can't be loaded: %v", d.Name, err)
+	} else if !loaded {
+		return nil, route.NotNow(call.Timeout, "function %q is still being loaded", d.Name)
+	}
+	job.Code, job.Version, job.Bound = d.Code, d.Version, Bound(d)
+	_, migrates := d.Manifest.Methods[function.MigrateMethod]
+	job.Outdated = migrates && header.FunctionVersion != 0 && header.FunctionVersion != d.Version
+	if c.Op == route.Migrate {
+		job.Method, job.Write = function.MigrateMethod, true
+		job.Argument = fmt.Appendf(nil, `{"from":%d,"to":%d}`, header.FunctionVersion, d.Version)
+		return job, nil
+	}
+	method, err := Check(d, job.Group, c.Method, c.Caller)
+	if err != nil {
+		return nil, &route.Answer{Err: err}
+	}
+	job.Write = method.Write
+	return job, nil
+}
+
+// Try runs a job within the turn, unless it is slow.
+func (iv *Invoker) Try(job *Job, keys state.Keys) (function.Outcome, bool) {
+	iv.Runs++
+	job.State, job.Now, job.Seed = state.Values{Keys: keys}, iv.Catalog.Time(), iv.Catalog.Rand.Uint64()
+	if job.native != nil {
+		return job.native(&job.Invocation), true
+	}
+	return iv.Catalog.Runner.Try(&job.Invocation)
+}
+
+// Run runs a job that Try gave up on beside the node, on the draft as it is now. The draft is of the given slot.
+func (iv *Invoker) Run(job *Job, d *state.Draft, slot state.Slot, done func(function.Outcome)) {
+	snapshot := iv.Catalog.Disk.Snapshot()
+	job.State = state.Values{Keys: d.Fork(slot.In(snapshot))}
+	iv.Catalog.Runner.Run(&job.Invocation, func(outcome function.Outcome) {
+		snapshot.Close()
+		done(outcome)
+	})
+}
+
+// CheckSize refuses a write that grows a group past the limit.
+func CheckSize(group state.Group, before, after *state.Header) *call.Error {
+	if after.Bytes > call.MaxGroupBytes && after.Bytes > before.Bytes && !group.System() {
+		return call.Errorf(call.TooLarge, "the write would grow %q to %d bytes, and the limit is %d", group, after.Bytes, call.MaxGroupBytes)
+	}
+	return nil
+}
+
+// Repeat makes an answer that of a request's first run.
+func Repeat(a *route.Answer, record *state.Record) *route.Answer {
+	a.Result, a.Node, a.Saved = record.Result, record.Node, call.SavedYes
+	a.Epoch, a.Version, a.FunctionVersion = record.Epoch, record.Version, record.FunctionVersion
+	return a
+}

@@ -1,0 +1,359 @@
+package mesh
+
+import (
+	"time"
+
+	"tagalong/internal/member"
+	"tagalong/internal/node/turn"
+	"tagalong/internal/node/wire"
+)
+
+// Verdicts only steer traffic and start takeovers, so they may be wrong, and can be fast.
+// Two watchers hear from a node, in turn, one every tick. When one doesn't, it warns the node's neighbours, and each asks for itself.
+const (
+	silence      = 2*turn.Tick + 3*turn.Tick/5
+	probeGrace   = 20 * time.Millisecond  // beyond the round trip
+	lateLimit    = 700 * time.Millisecond // a later answer tells of an outage, not of a slow machine
+	recheckEvery = 500 * time.Millisecond
+	settling     = 1500 * time.Millisecond // a node that is back takes this long to learn what it missed
+	lostAfter    = 35 * time.Second
+	falseAlarm   = 600 * time.Millisecond // a peer that is back this soon was only slow
+	maxCaution   = 2 * time.Second
+	diskStall    = time.Second // a node whose sync takes longer plays dead, so that its groups go elsewhere
+)
+
+type health struct {
+	lastTick, lastHeard time.Duration
+	isolatedAt          time.Duration
+	lastLate            struct {
+		peer member.ID
+		by   time.Duration
+	}
+	verdictAt time.Duration
+	ticks     uint64
+	slack     time.Duration // how late healthy nodes have been lately, this one included
+	caution   time.Duration // grows with each false alarm: takeovers add load, so they must not feed on it
+	troubled  []*peer       // probed, down or settling
+	isolated  bool
+	backAt    time.Duration // when this node last returned from isolation or a pause
+	announced bool          // the host believes that this node is up
+}
+
+type liveness struct {
+	heard, spokenAt, probedAt, pingedAt, changedAt, judgeAt time.Duration
+	caution                                                 time.Duration // as of changedAt; grows with each verdict, so that a peer can't flap
+	probed, down, settling                                  bool
+	troubled, watched, warned                               bool
+}
+
+type ping struct{ sent time.Duration }
+
+func (*ping) Kind() wire.Kind      { return wire.Ping }
+func (p *ping) Code(c *wire.Coder) { wire.Int(c, &p.sent) }
+
+type pong struct {
+	sent time.Duration
+	wall int64 // zero from an edge
+}
+
+func (*pong) Kind() wire.Kind { return wire.Pong }
+func (p *pong) Code(c *wire.Coder) {
+	wire.Int(c, &p.sent)
+	wire.Int(c, &p.wall)
+}
+
+type suspect struct{ node member.ID }
+
+func (*suspect) Kind() wire.Kind      { return wire.Suspect }
+func (s *suspect) Code(c *wire.Coder) { wire.Fixed32(c, &s.node) }
+
+func (m *Mesh) startHealth() {
+	m.lastTick, m.lastHeard, m.announced = m.Now(), m.Now(), true
+	m.backAt = m.Now() - settling
+	Handle(m, func(from Sender, p *ping) {
+		if m.Stalled() < diskStall {
+			reply := &pong{sent: p.sent}
+			if m.Regional {
+				reply.wall = m.Clock.Wall().UnixMilli()
+			}
+			m.Send(from.ID, reply)
+		}
+	})
+	Handle(m, m.onPong)
+	Handle(m, func(from Sender, s *suspect) {
+		m.check(s.node)
+		m.enqueue(m.peer(from.ID), true) // shows the watcher that it isn't the one cut off
+	})
+}
+
+// Up reports whether a node is believed to be in reach.
+func (m *Mesh) Up(id member.ID) bool { return id == m.Self || !m.isolated && !m.peer(id).down }
+
+// Steady is Up, for long enough that the node knows which groups it still owns.
+func (m *Mesh) Steady(id member.ID) bool {
+	if id == m.Self {
+		return m.announced
+	}
+	return m.Up(id) && !m.peer(id).settling
+}
+
+// Lost reports whether a node has been down for so long that its seats should be replaced.
+func (m *Mesh) Lost(id member.ID) bool {
+	p := m.peer(id)
+	return p.down && !m.isolated && m.Now()-p.changedAt > lostAfter
+}
+
+// Full reports whether a node is under pressure.
+func (m *Mesh) Full(id member.ID) bool { return id == m.Self && m.Pressed || m.peer(id).pressed }
+
+// Isolated reports whether this node hears from no other.
+func (m *Mesh) Isolated() bool { return m.isolated }
+
+// IsolatedFor is how long it has been so.
+func (m *Mesh) IsolatedFor() time.Duration {
+	if !m.isolated {
+		return 0
+	}
+	return m.Now() - m.isolatedAt
+}
+
+// Down lists the peers that are out of reach.
+func (m *Mesh) Down() []string { return m.names(func(p *peer) bool { return p.down }) }
+
+func (m *Mesh) names(of func(*peer) bool) (names []string) {
+	for _, p := range m.known {
+		if of(p) && p.name != "" {
+			names = append(names, p.name)
+		}
+	}
+	return names
+}
+
+// Patience is how long a peer's answer may take before something is probably wrong.
+func (m *Mesh) Patience(id member.ID) time.Duration {
+	return m.RoundTrip(id)*3/2 + probeGrace + m.Slack()
+}
+
+// Slack is how much lateness must be put down to busy machines just now.
+func (m *Mesh) Slack() time.Duration { return m.slack + m.caution }
+
+func (p *peer) cautionAt(now time.Duration) time.Duration {
+	const halfLife = 10 * time.Second
+	return p.caution >> min((now-p.changedAt)/halfLife, 62)
+}
+
+// Probe starts to find out whether a peer is up.
+func (m *Mesh) Probe(id member.ID) {
+	p := m.peer(id)
+	if id == m.Self || p.probed || p.down {
+		return
+	}
+	p.probed, p.probedAt = true, m.Now()
+	p.judgeAt = p.probedAt + m.Patience(id) + p.cautionAt(p.probedAt)
+	m.ping(p)
+	if !p.troubled {
+		p.troubled = true
+		m.troubled = append(m.troubled, p)
+	}
+}
+
+// check is Probe for a node whose watcher has already been patient with it.
+func (m *Mesh) check(id member.ID) {
+	m.Probe(id)
+	if p, now := m.peer(id), m.Now(); p.probed {
+		p.judgeAt = min(p.judgeAt, now+m.RoundTrip(id)*3/2+(probeGrace+m.Slack())/2+p.cautionAt(now)/2)
+		if m.verdictAt == 0 || p.judgeAt < m.verdictAt {
+			m.verdictAt = p.judgeAt
+		}
+	}
+}
+
+// Judge gives the verdicts that are due and shouldn't wait for a tick. It returns when it is next needed, or zero.
+func (m *Mesh) Judge() time.Duration {
+	if now := m.Now(); m.verdictAt != 0 && now >= m.verdictAt {
+		// A node that is this late has been paused, which its next tick will see to.
+		if m.verdictAt = 0; now-m.lastTick < 2*turn.Tick {
+			m.judgeAll(now)
+		}
+	}
+	return m.verdictAt
+}
+
+func (m *Mesh) ping(p *peer) {
+	p.pingedAt = m.Now()
+	m.Send(p.id, &ping{p.pingedAt})
+}
+
+func (m *Mesh) heardFrom(p *peer) {
+	now := m.Now()
+	p.heard, p.warned, m.lastHeard = now, false, now
+	m.VouchedBy(p.id) // it may be a fellow voter one day, or be one that an old disk has forgotten
+	if m.isolated {
+		m.isolated = false
+		m.cameBack(now)
+	}
+	// Only an answer proves that the link works both ways.
+	if p.down && now-p.pingedAt > turn.Tick {
+		m.ping(p)
+	}
+}
+
+func (m *Mesh) onPong(from Sender, reply *pong) {
+	p, now := m.peer(from.ID), m.Now()
+	if took := now - reply.sent; took >= 0 && took < lateLimit && reply.sent >= max(m.backAt, p.changedAt) && !p.down {
+		m.noteLateness(p.id, took-m.RoundTrip(p.id))
+		m.Geography.Observe(p.id, took)
+		if reply.wall != 0 {
+			m.compareClocks(p.id, time.UnixMilli(reply.wall).Add(took/2))
+		}
+	}
+	p.probed = false
+	if p.down {
+		if now-p.changedAt < falseAlarm {
+			m.caution = min(m.caution*5/4+turn.Tick/2, maxCaution)
+		}
+		p.down, p.settling, p.changedAt = false, true, now
+		m.Log.Info("peer is back", "peer", p.name)
+		m.OnVerdict(p.id, true)
+	}
+}
+
+// noteLateness raises the slack only for what two peers in a row show: one alone may be failing.
+func (m *Mesh) noteLateness(id member.ID, late time.Duration) {
+	if id != m.lastLate.peer {
+		m.slack = max(m.slack, min(late, m.lastLate.by))
+	}
+	m.lastLate.peer, m.lastLate.by = id, late
+}
+
+// cameBack discounts the silence that this node itself caused, and tells its neighbours.
+func (m *Mesh) cameBack(now time.Duration) {
+	m.backAt, m.lastHeard = now, now
+	for _, p := range m.known {
+		p.heard, p.warned, p.probedAt, p.judgeAt = now, false, now, now+m.Patience(m.Self)+lateLimit/4
+	}
+	for _, id := range m.Geography.Audience(m.Self) {
+		m.enqueue(m.peer(id), true)
+	}
+}
+
+func (m *Mesh) tickHealth() {
+	now := m.Now()
+	if late := now - m.lastTick - turn.Tick; late > lateLimit {
+		m.announce(false)
+		m.cameBack(now)
+	} else {
+		m.slack = max(m.slack-m.slack/32, late)
+		for _, p := range m.troubled {
+			p.judgeAt += max(late-turn.Tick/5, 0) // its answer may be waiting to be read
+		}
+	}
+	m.lastTick, m.caution = now, m.caution-m.caution/256
+	m.ticks++
+	if !m.isolated && now-m.backAt >= settling {
+		m.announce(true)
+	}
+	m.beat(now)
+	m.watch(now)
+	m.measure()
+	m.judgeAll(now)
+}
+
+func (m *Mesh) judgeAll(now time.Duration) {
+	turn.Visit(&m.troubled, func(p *peer) bool {
+		m.judge(p, now)
+		p.troubled = p.probed || p.down || p.settling
+		return p.troubled
+	})
+}
+
+func (m *Mesh) announce(up bool) {
+	if m.announced != up {
+		m.announced = up
+		m.Host.Health(m.Name(m.Self), up)
+	}
+}
+
+func (m *Mesh) beat(now time.Duration) {
+	for i, id := range m.Geography.Watchers(m.Self) {
+		p := m.peer(id)
+		if now-m.lastHeard > silence+m.caution {
+			m.Probe(id)
+		}
+		if (m.ticks+uint64(i))%2 == 0 && now-p.spokenAt > turn.Tick/2 && !m.isolated && m.Stalled() < diskStall {
+			m.flush(p)
+		}
+	}
+}
+
+func (m *Mesh) watch(now time.Duration) {
+	for _, id := range m.Geography.Watched() {
+		p := m.peer(id)
+		if !p.watched {
+			p.watched, p.heard = true, now
+		}
+		if p.warned || now-p.heard <= silence+m.Slack()+p.cautionAt(now) {
+			continue
+		}
+		p.warned = true
+		m.check(id)
+		for _, neighbour := range m.Geography.Audience(id) {
+			if neighbour != m.Self {
+				m.Send(neighbour, &suspect{id})
+			}
+		}
+	}
+}
+
+// measure probes neighbours and partners in rotation: quickly at first, then four a second whatever the cluster's size.
+func (m *Mesh) measure() {
+	const startTicks, period = 200, 10
+	n := m.ticks
+	if n > startTicks {
+		if n%period != 0 {
+			return
+		}
+		n /= period
+		if p := m.known[n/2%uint64(len(m.known))]; n%2 == 0 && m.SharesWith(p.id) {
+			m.Probe(p.id)
+			return
+		}
+		n /= 2
+	}
+	if neighbours := m.Geography.Neighbours(); len(neighbours) > 0 {
+		m.Probe(neighbours[n%uint64(len(neighbours))])
+	}
+}
+
+func (m *Mesh) judge(p *peer, now time.Duration) {
+	switch {
+	case p.down:
+		if now-p.pingedAt > recheckEvery {
+			m.ping(p)
+		}
+	case p.probed && now < p.judgeAt:
+		if now-p.pingedAt > (now-p.probedAt)/4 {
+			m.ping(p)
+		}
+	case p.probed && m.lastHeard > p.probedAt:
+		p.caution = min(2*p.cautionAt(now)+turn.Tick/2, maxCaution)
+		p.probed, p.settling, p.down, p.changedAt = false, false, true, now
+		m.Verdicts++
+		m.Log.Info("peer is out of reach", "peer", p.name)
+		m.Host.Health(p.name, false)
+		m.OnVerdict(p.id, false)
+	case p.probed: // nobody at all has spoken since
+		if now-m.lastHeard > silence+m.Patience(p.id) && !m.isolated {
+			m.isolated, m.isolatedAt = true, now
+			m.Log.Warn("no peer is in reach")
+			m.announce(false)
+		}
+		if now-p.pingedAt > 3*turn.Tick {
+			m.ping(p)
+		}
+	}
+	if p.settling && now-p.changedAt >= settling {
+		p.settling = false
+		m.Host.Health(p.name, true)
+	}
+}

@@ -1,0 +1,318 @@
+// Package mesh is a node's view of its peers: it batches messages into frames, judges who is up,
+// and keeps old copies of disks from speaking.
+package mesh
+
+import (
+	"context"
+	"time"
+
+	"tagalong/internal/env"
+	"tagalong/internal/member"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/turn"
+	"tagalong/internal/node/wire"
+)
+
+const (
+	frameBytes = 256 << 10 // a fuller outbox is sent without waiting for the turn's end
+	heldBytes  = 1 << 20   // of messages kept for a peer that has yet to vouch
+)
+
+// Geography says whom to watch and measure. The placement planner is one.
+type Geography interface {
+	Observe(peer member.ID, roundTrip time.Duration)
+	RoundTrip(a, b member.ID) time.Duration
+	Neighbours() []member.ID
+	Watchers(of member.ID) []member.ID
+	Watched() []member.ID
+	Audience(of member.ID) []member.ID
+}
+
+// Mesh connects one node to the others.
+type Mesh struct {
+	*turn.Turns
+	Self        member.ID
+	Incarnation uint32 // zero until the node has joined
+	Regional    bool
+	Geography   Geography
+
+	// Every frame tells its receiver these.
+	CatalogVersion uint64
+	Pressed        bool
+
+	OnCatalog func(peer member.ID, version uint64)
+	OnVerdict func(peer member.ID, up bool)
+	OnOldDisk func(reason string)
+	Verdicts  uint64
+
+	firstMark    turn.Mark
+	peers        map[member.ID]*peer
+	known        []*peer // in a fixed order, for replayable runs
+	queued       []*peer
+	awaited      []*peer // asked to vouch
+	introducedAt time.Duration
+	handlers     [wire.Kinds]func(Sender, []byte) ([]byte, error)
+	frame        []byte
+	coder        wire.Coder
+	tracing      bool
+	witnessed    turn.Mark
+	health
+	clock
+}
+
+type peer struct {
+	id             member.ID
+	name           string
+	outbox         []byte
+	queued, urgent bool
+	framesSent     uint64
+	seen           repeats
+	pressed        bool
+	firstLive      uint32 // incarnations below this are retired
+	liveness
+	standing
+}
+
+// Sender is where a message came from.
+type Sender struct {
+	ID       member.ID
+	Run      uint64
+	Repeated bool // the frame may have been delivered before
+	header   *header
+}
+
+type header struct {
+	version     uint8
+	incarnation uint32
+	run         uint64
+	number      uint64 // among the prompt frames of this run to this peer
+	mark        turn.Mark
+	pass        uint64
+	catalog     uint64
+	pressed     bool
+}
+
+func (h *header) Code(c *wire.Coder) {
+	wire.Uint(c, &h.version)
+	wire.Uint(c, &h.incarnation)
+	wire.Fixed64(c, &h.run)
+	wire.Uint(c, &h.number)
+	wire.Uint(c, &h.mark)
+	wire.Uint(c, &h.pass)
+	wire.Uint(c, &h.catalog)
+	wire.Flags(c, &h.pressed)
+}
+
+// New makes the mesh of the named node. The caller sets its Geography and callbacks before the turn ends.
+func New(t *turn.Turns, name string) *Mesh {
+	m := &Mesh{Turns: t, Self: member.IDOf(name), peers: map[member.ID]*peer{}, firstMark: t.Dirty()}
+	m.peer(m.Self).name = name
+	m.tracing = t.Log.Enabled(context.Background(), LevelTrace)
+	m.startHealth()
+	m.openClock()
+	m.startWitness()
+	return m
+}
+
+// message is a *M that is a Message.
+type message[M any] interface {
+	*M
+	wire.Message
+}
+
+// Handle routes one kind of message to f.
+func Handle[M any, P message[M]](m *Mesh, f func(Sender, P)) {
+	HandleInPlace(m, func(from Sender, msg P) { f(from, new(*msg)) })
+}
+
+// HandleInPlace is Handle for an f that doesn't keep the message, though it may keep the slices in it.
+func HandleInPlace[M any, P message[M]](m *Mesh, f func(Sender, P)) {
+	msg := P(new(M))
+	kind := msg.Kind()
+	m.handlers[kind] = func(from Sender, buf []byte) ([]byte, error) {
+		rest, err := m.coder.Next(buf, msg)
+		if err == nil && (!kind.Guarded() || m.admits(from)) {
+			m.trace("<-", from.ID, msg)
+			f(from, msg)
+		}
+		var blank M
+		*msg = blank
+		return rest, err
+	}
+}
+
+func (m *Mesh) peer(id member.ID) *peer {
+	p := m.peers[id]
+	if p == nil {
+		p = &peer{id: id}
+		m.peers[id] = p
+		m.known = append(m.known, p)
+	}
+	return p
+}
+
+// Learn makes a peer reachable.
+func (m *Mesh) Learn(name, address string) {
+	m.peer(member.IDOf(name)).name = name
+	m.Network.Learn(name, address)
+}
+
+// Retire records that a node's disks before the given incarnation will never count again.
+func (m *Mesh) Retire(id member.ID, before uint32) { m.peer(id).firstLive = before }
+
+// Retired reports whether a node's disk has been replaced or removed.
+func (m *Mesh) Retired(id member.ID, incarnation uint32) bool {
+	return incarnation < m.peer(id).firstLive
+}
+
+// Name gives a peer's name, or "" if it isn't known.
+func (m *Mesh) Name(id member.ID) string {
+	if p := m.peers[id]; p != nil {
+		return p.name
+	}
+	return ""
+}
+
+// RoundTrip is the expected round trip to a peer.
+func (m *Mesh) RoundTrip(to member.ID) time.Duration { return m.Geography.RoundTrip(m.Self, to) }
+
+// Send sends a message at the end of this turn. A node may send to itself.
+func (m *Mesh) Send(to member.ID, msg wire.Message) { m.Post(to, msg, false) }
+
+// Post is Send, but a lazy message may wait for turn.Leisure, to share a frame and a wake-up with others.
+func (m *Mesh) Post(to member.ID, msg wire.Message, lazy bool) {
+	p := m.peer(to)
+	if msg.Kind().Guarded() && !m.VouchedBy(to) {
+		if len(p.held) < heldBytes {
+			p.held = m.appendMessage(p.held, msg)
+		}
+		return
+	}
+	m.trace("->", to, msg)
+	p.outbox = m.appendMessage(p.outbox, msg)
+	m.enqueue(p, !lazy || to == m.Self)
+	if len(p.outbox) > frameBytes {
+		m.flush(p)
+	}
+}
+
+// SendBulk sends a large message in a frame of its own, which yields to all others.
+func (m *Mesh) SendBulk(to member.ID, msg wire.Message) {
+	if to == m.Self || !m.VouchedBy(to) {
+		m.Send(to, msg)
+		return
+	}
+	m.trace("=>", to, msg)
+	m.transmit(m.peer(to), env.Bulk, m.appendMessage(nil, msg))
+}
+
+func (m *Mesh) appendMessage(buf []byte, msg wire.Message) []byte {
+	return m.coder.Append(append(buf, byte(msg.Kind())), msg)
+}
+
+func (m *Mesh) enqueue(p *peer, urgent bool) {
+	p.urgent = p.urgent || urgent
+	if !p.queued {
+		p.queued = true
+		m.queued = append(m.queued, p)
+	}
+}
+
+// Flush sends the urgent outboxes.
+func (m *Mesh) Flush() {
+	kept := m.queued[:0]
+	for _, p := range m.queued {
+		if p.urgent {
+			m.flush(p)
+			p.queued, p.urgent = false, false
+		} else {
+			kept = append(kept, p)
+		}
+	}
+	m.queued = kept
+}
+
+func (m *Mesh) flush(p *peer) {
+	messages := p.outbox
+	if p.id == m.Self {
+		p.outbox = nil
+		m.Later(func() { m.dispatch(Sender{ID: m.Self, Run: m.Run}, messages) })
+		return
+	}
+	m.transmit(p, env.Prompt, messages)
+	if p.outbox = messages[:0]; cap(messages) > 64<<10 {
+		p.outbox = nil
+	}
+}
+
+// Started reports whether the disk knows of this run. No frame leaves before, or a peer could later name a run that the disk never saw.
+func (m *Mesh) Started() bool { return m.Synced() >= m.firstMark }
+
+func (m *Mesh) transmit(p *peer, lane env.Lane, messages []byte) {
+	if p.name == "" || !m.Started() {
+		return
+	}
+	h := header{wire.Version, m.Incarnation, m.Run, 0, m.Synced(), p.pass, m.CatalogVersion, m.Pressed}
+	if mutant.On("announce an unsynced mark") {
+		h.mark = m.Unsynced()
+	}
+	if lane == env.Prompt {
+		p.framesSent++
+		h.number, p.spokenAt = p.framesSent, m.Now()
+	}
+	m.frame = append(m.coder.Append(m.frame[:0], &h), messages...)
+	m.Network.Send(p.name, lane, m.frame)
+	if cap(m.frame) > 2*frameBytes {
+		m.frame = nil
+	}
+}
+
+// Receive handles a frame from an authenticated peer.
+func (m *Mesh) Receive(from string, frame []byte) {
+	h := new(header)
+	messages, err := m.coder.Next(frame, h)
+	if err != nil || h.version != wire.Version {
+		m.Log.Warn("ignoring a frame of an unknown format", "peer", from)
+		return
+	}
+	p := m.peer(member.IDOf(from))
+	if p.name == "" {
+		p.name = from
+	}
+	if p.name != from || p.id == m.Self {
+		m.Log.Error("two nodes have the same name or ID: rename one", "peer", from, "other", p.name)
+		return
+	}
+	p.pressed = h.pressed
+	m.heardFrom(p)
+	if h.catalog > m.CatalogVersion {
+		m.OnCatalog(p.id, h.catalog)
+	}
+	m.dispatch(Sender{p.id, h.run, h.number > 0 && p.seen.repeated(h.run, h.number), h}, messages)
+}
+
+func (m *Mesh) dispatch(from Sender, messages []byte) {
+	for len(messages) > 0 {
+		kind, err := wire.Kind(messages[0]), wire.ErrMalformed
+		if kind < wire.Kinds && m.handlers[kind] != nil {
+			messages, err = m.handlers[kind](from, messages[1:])
+		}
+		if err != nil {
+			m.Log.Warn("ignoring a malformed message", "peer", m.Name(from.ID), "kind", kind)
+			return
+		}
+	}
+}
+
+// Tick does the mesh's timed work, and makes lazy messages due.
+func (m *Mesh) Tick() {
+	m.tickHealth()
+	m.tickClock()
+	m.tickWitness()
+	if m.ticks%uint64(turn.Leisure/turn.Tick) == 0 {
+		m.EndLeisure()
+		for _, p := range m.queued {
+			p.urgent = p.urgent || len(p.outbox) > 0
+		}
+	}
+}

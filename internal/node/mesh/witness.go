@@ -1,0 +1,214 @@
+package mesh
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tagalong/internal/member"
+	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/turn"
+	"tagalong/internal/node/wire"
+)
+
+// A node that starts from an old copy of its disk has forgotten votes, and can't tell. Its peers can:
+// whoever relies on a vote first stores how far the voter's disk was synced. A restarted node shows itself
+// to a peer before it says anything guarded to it, and gives up its disk if the peer saw more than the disk holds.
+
+const introduceEvery = 100 * time.Millisecond
+
+// introduceWithin is how long after its start a node holds back its readiness for a peer's word. That peer may be down.
+const introduceWithin = 2 * time.Second
+
+// testimony is what a node has stored about a peer's disk.
+type testimony struct {
+	incarnation uint32
+	run         uint64
+	mark        turn.Mark
+	// Each run that is vouched for gets a new pass. Without it, a vote still in flight
+	// from an earlier run could be counted after the testimony was given.
+	pass, passRun uint64
+}
+
+func (t *testimony) Code(c *wire.Coder) {
+	wire.Uint(c, &t.incarnation)
+	wire.Fixed64(c, &t.run)
+	wire.Uint(c, &t.mark)
+	wire.Uint(c, &t.pass)
+	wire.Fixed64(c, &t.passRun)
+}
+
+type standing struct {
+	testimony testimony // ours, about the peer
+	met       bool      // the testimony is on disk, even if it is empty
+
+	vouched, asked    bool // the peer, for us
+	askedAt, neededAt time.Duration
+	pass              uint64
+	held              []byte
+}
+
+type introduce struct{}
+
+func (*introduce) Kind() wire.Kind  { return wire.Introduce }
+func (*introduce) Code(*wire.Coder) {}
+
+type vouch struct{ testimony }
+
+func (*vouch) Kind() wire.Kind { return wire.Vouch }
+
+func (m *Mesh) startWitness() {
+	m.Disk.Scan(keyspace.Witness.Start(), keyspace.Witness.End(), func(key, value []byte) bool {
+		id, _ := keyspace.Split(key)
+		p := m.peer(member.ID(id))
+		p.met = true
+		wire.MustDecode(value, &p.testimony)
+		return true
+	})
+	Handle(m, func(from Sender, _ *introduce) { m.testify(from) })
+	Handle(m, m.onVouch)
+	m.introducedAt = m.Now() + introduceWithin
+	// Ask now all whose word may be needed: by the time that it is, they may be out of reach.
+	m.Await(m.firstMark, func() {
+		for _, p := range m.known {
+			if p.met {
+				m.VouchedBy(p.id)
+			}
+		}
+	})
+}
+
+// Introduced reports whether the peers of earlier runs have vouched for this one, or have had their time.
+// Until then, stopping the next node of a rolling restart would leave the groups that the two share without either vote.
+func (m *Mesh) Introduced() bool {
+	if m.Fresh || m.Now() >= m.introducedAt {
+		return true
+	}
+	if slices.ContainsFunc(m.known, func(p *peer) bool { return p.met && !p.vouched && p.id != m.Self }) {
+		return false
+	}
+	m.introducedAt = 0 // a peer that is met later takes nothing back
+	return true
+}
+
+// Meet remembers, for later runs, that a peer votes in a group with this node.
+func (m *Mesh) Meet(id member.ID) {
+	if p := m.peer(id); !p.met && id != m.Self {
+		p.met = true
+		m.store(id, &p.testimony)
+	}
+}
+
+// SharesWith reports whether this node has ever relied on the peer's disk.
+func (m *Mesh) SharesWith(id member.ID) bool { return m.peer(id).testimony.mark > 0 }
+
+// VouchedBy reports whether the peer has found nothing wrong with this disk, and asks it if it has yet to.
+func (m *Mesh) VouchedBy(id member.ID) bool {
+	if m.Fresh || id == m.Self {
+		return true
+	}
+	p := m.peer(id)
+	if p.vouched {
+		return true
+	}
+	if p.neededAt = m.Now(); !p.asked {
+		p.asked = true
+		m.awaited = append(m.awaited, p)
+		m.introduceTo(p)
+	}
+	return false
+}
+
+func (m *Mesh) introduceTo(p *peer) {
+	p.askedAt = m.Now()
+	m.Send(p.id, &introduce{})
+}
+
+// tickWitness asks again, for as long as a peer's word has been needed lately.
+func (m *Mesh) tickWitness() {
+	now := m.Now()
+	turn.Visit(&m.awaited, func(p *peer) bool {
+		if p.asked = !p.vouched && now-p.neededAt < time.Minute; p.asked && now-p.askedAt > introduceEvery && m.Up(p.id) {
+			m.Probe(p.id)
+			m.introduceTo(p)
+		}
+		return p.asked
+	})
+}
+
+// Awaited lists the peers whose word was needed lately, and hasn't come.
+func (m *Mesh) Awaited() []string {
+	return m.names(func(p *peer) bool { return p.asked && !p.vouched })
+}
+
+// current gives the testimony about the sender's incarnation, or nil if that has been replaced.
+func (m *Mesh) current(from Sender) *testimony {
+	t := &m.peer(from.ID).testimony
+	if from.header.incarnation < t.incarnation {
+		return nil
+	}
+	if from.header.incarnation > t.incarnation {
+		*t = testimony{incarnation: from.header.incarnation}
+	}
+	return t
+}
+
+func (m *Mesh) admits(from Sender) bool {
+	if from.ID == m.Self {
+		return true
+	}
+	t := m.current(from)
+	if t == nil || mutant.Zero("vote of an earlier run counts late", t.pass) > 0 && (t.pass != from.header.pass || t.passRun != from.Run) {
+		m.testify(from)
+		return false
+	}
+	return m.Incarnation > 0
+}
+
+func (m *Mesh) testify(from Sender) {
+	if t := m.current(from); t != nil && t.passRun != from.Run {
+		t.pass, t.passRun = t.pass+1, from.Run
+		m.store(from.ID, t)
+	}
+	reply := &vouch{m.peer(from.ID).testimony}
+	reply.passRun = from.Run
+	m.Await(m.witnessed, func() { m.Send(from.ID, reply) })
+}
+
+func (m *Mesh) onVouch(from Sender, v *vouch) {
+	// A disk that has yet to learn its incarnation can't tell whether the testimony is about it, and asks again.
+	if v.passRun != m.Run || m.Incarnation == 0 && !m.Fresh {
+		return
+	}
+	reached, known := m.Reached(v.run)
+	replaced := v.incarnation > m.Incarnation && m.Incarnation > 0
+	behind := mutant.Zero("old disk goes unnoticed", v.mark) > 0 && (!known || reached < v.mark)
+	if replaced || v.incarnation == m.Incarnation && behind {
+		m.OnOldDisk(fmt.Sprintf("%s has seen a later state of this node's disk", m.Name(from.ID)))
+		return
+	}
+	p := m.peer(from.ID)
+	p.vouched, p.pass = true, v.pass
+	p.outbox, p.held = append(p.outbox, p.held...), nil
+	m.enqueue(p, true)
+}
+
+// Witness stores how far the sender's disk had got. Whatever relies on its message must await Witnessed.
+func (m *Mesh) Witness(from Sender) {
+	if from.ID == m.Self {
+		return
+	}
+	if t := m.current(from); t != nil && from.header.mark > t.mark {
+		t.run, t.mark = from.Run, from.header.mark
+		m.store(from.ID, t)
+	}
+}
+
+// Witnessed is the mark that covers all testimony.
+func (m *Mesh) Witnessed() turn.Mark { return m.witnessed }
+
+func (m *Mesh) store(id member.ID, t *testimony) {
+	m.Disk.Set(keyspace.Witness.Numbered(uint64(id), ""), wire.Encode(t))
+	m.witnessed = m.Unsynced()
+}

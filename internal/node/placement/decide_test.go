@@ -1,0 +1,309 @@
+package placement_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/node/placement"
+	"tagalong/internal/tools/city"
+)
+
+func TestBirthPicksTheSetThatSuitsTheCity(t *testing.T) {
+	for _, c := range []struct {
+		name             string
+		trips            city.RoundTrips
+		policy           placement.Policy
+		edges, regionals int
+	}{
+		{"far", city.Far, placement.Follow, 4, 1},
+		{"no delay", noDelay, placement.Follow, 2, 1},
+		{"regional", city.Far, placement.Regional, 0, 3},
+	} {
+		w := newWorld(t, c.trips, 96, c.policy)
+		for _, edge := range w.edgesFrom(home) {
+			seats := w.planner(edge).Birth()
+			if w.count(seats, member.Edge) != c.edges || w.count(seats, member.Regional) != c.regionals {
+				t.Errorf("%s: born at %s with %d edges of %d seats", c.name, w.member(edge).Name, w.count(seats, member.Edge), len(seats))
+			}
+		}
+	}
+}
+
+func TestFollowsAFarCallerWithinAFewCalls(t *testing.T) {
+	for _, trips := range []city.RoundTrips{city.Near, city.Far} {
+		for _, level := range []call.Level{call.Strict, call.Bounded, call.Causal} {
+			for _, gap := range []time.Duration{100 * time.Millisecond, time.Minute} {
+				w := newWorld(t, trips, 96, placement.Follow)
+				g := w.born(home, level)
+				for range 30 {
+					g.call(home, gap)
+				}
+				for range 5 {
+					g.call(abroad, gap)
+				}
+				if g.delay(abroad) > onTime || g.moves != 1 {
+					t.Errorf("%v, a call each %v: %v away after %d moves", level, gap, g.delay(abroad), g.moves)
+				}
+			}
+		}
+	}
+}
+
+func TestATravellersIdleGroupKeepsUp(t *testing.T) {
+	w := newWorld(t, city.Far, 1200, placement.Follow)
+	path := w.edgesFrom(member.IDOf("n-e001"))
+	g := w.born(path[0], call.Strict)
+	for _, entry := range []member.ID{path[20], path[100], path[200], path[300], path[399]} {
+		g.approach(entry, 30*time.Second)
+		if g.delay(entry) > onTime {
+			t.Errorf("%v away from %s", g.delay(entry), w.member(entry).Name)
+		}
+	}
+}
+
+func TestNothingMovesWithoutGain(t *testing.T) {
+	w := newWorld(t, noDelay, 12, placement.Follow)
+	g := w.born(home, call.Strict)
+	for range 200 {
+		entry := w.members[w.random.IntN(len(w.members))].ID
+		for range 1 + w.random.IntN(30) {
+			g.call(entry, 3*time.Second)
+		}
+	}
+	if g.moves != 0 || len(g.Seats) != 3 {
+		t.Errorf("%d moves, %d seats", g.moves, len(g.Seats))
+	}
+}
+
+func TestCallersEverywhereDoNotDragAGroupAbout(t *testing.T) {
+	for _, trips := range []city.RoundTrips{city.Near, city.Far} {
+		w := newWorld(t, trips, 12, placement.Follow)
+		g := w.born(home, call.Strict)
+		for range 3000 {
+			g.call(w.members[w.random.IntN(len(w.members))].ID, 100*time.Millisecond)
+		}
+		if g.moves > 3 {
+			t.Errorf("%d moves in five minutes", g.moves)
+		}
+	}
+}
+
+func TestDitherIsIgnored(t *testing.T) {
+	moves := map[placement.Policy]int{}
+	for _, policy := range []placement.Policy{placement.Follow, placement.Greedy} {
+		w := newWorld(t, city.Far, 96, policy)
+		for _, edge := range w.edgesFrom(home) {
+			sites := []member.ID{edge, w.edgesFrom(edge)[4]} // the nearest in another domain
+			g := w.born(edge, call.Strict)
+			for flip := range 40 {
+				g.approach(sites[flip%2], 0)
+				for range 1 + w.random.IntN(30) {
+					g.call(sites[flip%2], time.Second)
+				}
+			}
+			moves[policy] += g.moves
+		}
+	}
+	if moves[placement.Follow]*20 > moves[placement.Greedy] {
+		t.Errorf("moves: %v", moves)
+	}
+}
+
+func TestPingPongSlowsDown(t *testing.T) {
+	w := newWorld(t, city.Far, 96, placement.Follow)
+	g := w.born(home, call.Strict)
+	for flip := range 100 {
+		for range 30 {
+			g.call([]member.ID{abroad, home}[flip%2], 100*time.Millisecond)
+		}
+	}
+	if g.moves == 0 || g.moves > 12 {
+		t.Errorf("%d moves for 100 flips", g.moves)
+	}
+}
+
+func TestBaselines(t *testing.T) {
+	for policy, want := range map[placement.Policy]func(w *world, owner member.ID) bool{
+		placement.Static: func(_ *world, owner member.ID) bool { return owner == home },
+		placement.Greedy: func(_ *world, owner member.ID) bool { return owner == abroad },
+		placement.Regional: func(w *world, owner member.ID) bool {
+			return w.member(owner).Kind == member.Regional && w.member(owner).Metro == "south"
+		},
+	} {
+		w := newWorld(t, city.Far, 96, policy)
+		g := w.born(home, call.Strict)
+		for range 5 {
+			g.call(abroad, time.Second)
+		}
+		if !want(w, g.owner()) {
+			t.Errorf("%s: owned by %s", policy, w.member(g.owner()).Name)
+		}
+		if got := w.planner(home).KeepsCopies(); got == (policy == placement.Regional) {
+			t.Errorf("%s: an edge keeps copies: %v", policy, got)
+		}
+	}
+}
+
+func TestAForcedMoveIsLeftAloneForAWhile(t *testing.T) {
+	for _, policy := range []placement.Policy{placement.Follow, placement.Greedy} {
+		w := newWorld(t, city.Far, 96, policy)
+		g := w.born(home, call.Strict)
+		g.Seats = w.planner(g.owner()).Seat(abroad, g.Group)
+		g.Tally.Pin(w.now)
+		for range 50 {
+			g.call(home, time.Second)
+		}
+		if g.owner() != abroad {
+			t.Errorf("%s: moved while pinned", policy)
+		}
+		for range 20 {
+			g.call(home, time.Second)
+		}
+		if g.delay(home) > onTime {
+			t.Errorf("%s: never came back", policy)
+		}
+	}
+}
+
+func TestRepairReplacesOnlyTheLostSeat(t *testing.T) {
+	for _, policy := range policies {
+		for seat := 1; seat < 3; seat++ {
+			w := newWorld(t, city.Far, 96, policy)
+			g := w.born(home, call.Strict)
+			before := g.Seats
+			w.lost[before[seat]] = true
+			g.Tally.Pin(w.now)
+			plan, _ := g.decide()
+			kept := slices.DeleteFunc(slices.Clone(g.Seats), func(id member.ID) bool { return !slices.Contains(before, id) })
+			if plan.Reason != placement.ReasonRepair || len(g.Seats) != len(before) || len(kept) != len(before)-1 {
+				t.Errorf("%s: %v became %v", policy, before, plan)
+			}
+		}
+	}
+}
+
+func TestASystemGroupGrowsWithTheCluster(t *testing.T) {
+	w := newWorld(t, city.Near, 12, placement.Follow)
+	first := w.members[0].ID
+	p := placement.NewPlanner(placement.Follow, first, w)
+	g := placement.Group{System: true, Seats: []member.ID{first}}
+	p.SetMembers(slices.Delete(slices.Clone(w.members), 1, 2))
+	if plan, ok := p.Decide(g, 0); ok || p.SystemSeats(1) != nil {
+		t.Errorf("two regionals seat a system group: %v", plan)
+	}
+	p.SetMembers(w.members)
+	plan, _ := p.Decide(g, 0)
+	if w.count(plan.Seats, member.Regional) != 3 || plan.Seats[0] != first {
+		t.Fatalf("planned %v", plan)
+	}
+	g.Seats, g.Dead = plan.Seats, plan.Seats[1:2]
+	if plan, _ := p.Decide(g, 0); !slices.Contains(plan.Seats, g.Dead[0]) {
+		t.Errorf("a wiped regional is not used again: %v", plan)
+	}
+}
+
+func TestAFullNodeShedsWithinItsBudget(t *testing.T) {
+	w := newWorld(t, city.Far, 96, placement.Follow)
+	seats := w.planner(home).Seat(home, placement.Group{})
+	w.full[home] = true
+	for _, bytes := range []int64{100, 1 << 20} {
+		shed, copied := 0, int64(0)
+		for range 10_000 {
+			w.now += time.Millisecond
+			g := &group{world: w, Group: placement.Group{Level: call.Strict, Seats: seats, Bytes: bytes, Tally: &placement.Tally{}}}
+			if g.call(home, 0); g.moves > 0 {
+				shed++
+				copied += bytes
+				if slices.Contains(g.Seats, home) || g.delay(home) > onTime {
+					t.Fatalf("shed to %v, %v away", g.Seats, g.delay(home))
+				}
+			}
+		}
+		if shed == 0 || shed > 2200 || copied > 48<<20 {
+			t.Errorf("%d groups of %d bytes shed in 10 s", shed, bytes)
+		}
+	}
+}
+
+func BenchmarkBirth(b *testing.B) {
+	p := newWorld(b, city.Far, 1200, placement.Follow).planner(member.IDOf("n-e200"))
+	for b.Loop() {
+		p.Birth()
+	}
+}
+
+func BenchmarkDecide(b *testing.B) {
+	w := newWorld(b, city.Far, 1200, placement.Follow)
+	edges := w.edgesFrom(member.IDOf("n-e200"))
+	for _, c := range []struct {
+		name    string
+		entries []member.ID
+		moves   bool
+	}{{"one caller stays", edges[:1], false}, {"a crowd stays", edges[:30], false}, {"move", edges[399:], true}} {
+		b.Run(c.name, func(b *testing.B) {
+			g := w.born(edges[0], call.Strict)
+			p := w.planner(g.owner())
+			for i := 0; b.Loop(); i++ {
+				w.now += 100 * time.Millisecond
+				if c.moves {
+					*g.Tally = placement.Tally{}
+					g.Tally.Approach(c.entries[0], w.now)
+				}
+				g.Tally.Note(c.entries[i%len(c.entries)], w.now)
+				p.Decide(g.Group, w.now)
+			}
+		})
+	}
+}
+
+func TestSidestepsAnOutageOnlyIfCallsAreLate(t *testing.T) {
+	for down, want := range map[int]int{1: 0, 2: 1} {
+		w := newWorld(t, city.Far, 1200, placement.Follow)
+		entry := member.IDOf("n-e200")
+		g := w.born(entry, call.Strict)
+		owner, silent := g.owner(), g.Seats[1:1+down]
+		for _, id := range silent {
+			w.down[id] = true
+		}
+		for range 5 {
+			g.call(entry, time.Second)
+		}
+		if g.moves != want || g.owner() != owner || slices.Contains(g.Seats, silent[0]) == (want == 1) {
+			t.Errorf("%d partners down: %d moves, to %v", down, g.moves, g.Seats)
+		}
+	}
+}
+
+func TestManyWatchersAreNotMistakenForATraveller(t *testing.T) {
+	w := newWorld(t, city.Far, 1200, placement.Follow)
+	edges := w.edgesFrom(member.IDOf("n-e200"))
+	g := w.born(edges[0], call.Strict)
+	for range 600 {
+		g.approach(edges[w.random.IntN(len(edges))], time.Second)
+	}
+	if g.moves > 6 {
+		t.Errorf("%d moves in ten minutes", g.moves)
+	}
+}
+
+func TestAGroupFollowsItsCallerNextDoorOnceThatPays(t *testing.T) {
+	w := newWorld(t, city.Near, 96, placement.Follow)
+	g := w.born(home, call.Strict)
+	entry := w.edgesFrom(home)[4]
+	before := g.delay(entry)
+	for range 30 {
+		g.call(entry, time.Second)
+	}
+	if g.moves != 0 {
+		t.Error("moved for what may be a flicker")
+	}
+	for range 30 {
+		g.call(entry, time.Second)
+	}
+	if g.moves != 1 || g.delay(entry) >= before {
+		t.Errorf("%d moves, from %v to %v away", g.moves, before, g.delay(entry))
+	}
+}

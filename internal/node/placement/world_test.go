@@ -1,0 +1,143 @@
+package placement_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/node/placement"
+	"tagalong/internal/tools/city"
+)
+
+// world is a city whose nodes all share one view of health.
+type world struct {
+	city             *city.City
+	policy           placement.Policy
+	members          []member.Member
+	down, lost, full map[member.ID]bool
+	planners         map[member.ID]*placement.Planner
+	random           *rand.Rand
+	now              time.Duration
+}
+
+func (w *world) Up(id member.ID) bool   { return !w.down[id] && !w.lost[id] }
+func (w *world) Lost(id member.ID) bool { return w.lost[id] }
+func (w *world) Full(id member.ID) bool { return w.full[id] }
+
+func newWorld(t testing.TB, trips city.RoundTrips, edges int, policy placement.Policy) *world {
+	t.Helper()
+	c, err := city.Sized(trips, edges).Generate()
+	if err != nil {
+		t.Fatal(err)
+	}
+	w := &world{
+		city: c, policy: policy, random: rand.New(rand.NewPCG(1, 2)), planners: map[member.ID]*placement.Planner{},
+		down: map[member.ID]bool{}, lost: map[member.ID]bool{}, full: map[member.ID]bool{},
+	}
+	for _, n := range c.Nodes {
+		w.members = append(w.members, member.Member{Profile: n, ID: member.IDOf(n.Name), Standing: member.Active})
+	}
+	return w
+}
+
+func (w *world) member(id member.ID) *member.Member {
+	return &w.members[slices.IndexFunc(w.members, func(m member.Member) bool { return m.ID == id })]
+}
+
+func (w *world) roundTrip(a, b member.ID) time.Duration {
+	return w.city.RoundTrip(w.member(a).Profile, w.member(b).Profile)
+}
+
+// planner gives a node's planner, which has pinged its neighbours over a noisy network.
+func (w *world) planner(id member.ID) *placement.Planner {
+	if w.planners[id] == nil {
+		p := placement.NewPlanner(w.policy, id, w)
+		p.SetMembers(w.members)
+		for _, peer := range p.Neighbours() {
+			for range 8 {
+				noise := w.random.Float64()*float64(w.city.Jitter()) + w.random.ExpFloat64()*float64(time.Millisecond)/2
+				p.Observe(peer, w.roundTrip(id, peer)+time.Duration(noise))
+			}
+		}
+		w.planners[id] = p
+	}
+	return w.planners[id]
+}
+
+// edgesFrom lists the edges of a node's metro, nearest first.
+func (w *world) edgesFrom(id member.ID) []member.ID {
+	var edges []member.ID
+	for _, m := range w.members {
+		if m.Kind == member.Edge && m.Metro == w.member(id).Metro {
+			edges = append(edges, m.ID)
+		}
+	}
+	slices.SortStableFunc(edges, func(a, b member.ID) int { return int(w.roundTrip(id, a) - w.roundTrip(id, b)) })
+	return edges
+}
+
+func (w *world) count(seats []member.ID, kind member.Kind) (n int) {
+	for _, id := range seats {
+		if w.member(id).Kind == kind {
+			n++
+		}
+	}
+	return n
+}
+
+// group is carried from owner to owner as a node would carry it.
+type group struct {
+	placement.Group
+	*world
+	moves int
+}
+
+func (w *world) born(at member.ID, level call.Level) *group {
+	return &group{world: w, Group: placement.Group{Level: level, Seats: w.planner(at).Birth(), Bytes: 4096, Tally: &placement.Tally{}}}
+}
+
+func (g *group) owner() member.ID { return g.Seats[0] }
+
+func (g *group) decide() (placement.Plan, bool) {
+	plan, ok := g.planner(g.owner()).Decide(g.Group, g.now)
+	if ok {
+		g.moves++
+		g.Seats, g.Dead = plan.Seats, nil
+		*g.Tally = placement.ReadTally(g.Tally.Append(nil, g.now), g.now)
+	}
+	return plan, ok
+}
+
+func (g *group) call(entry member.ID, after time.Duration) {
+	g.now += after
+	g.Tally.Note(entry, g.now)
+	g.decide()
+}
+
+func (g *group) approach(entry member.ID, after time.Duration) {
+	g.now += after
+	g.Tally.Approach(entry, g.now)
+	g.decide()
+}
+
+// delay is the network's part in a call from entry.
+func (g *group) delay(entry member.ID) time.Duration {
+	var trips []time.Duration
+	for _, seat := range g.Seats {
+		trips = append(trips, g.roundTrip(g.owner(), seat))
+	}
+	slices.Sort(trips)
+	return g.roundTrip(entry, g.owner()) + trips[len(trips)/2]
+}
+
+var (
+	home     = member.IDOf("n-e01")
+	abroad   = member.IDOf("s-e01")
+	noDelay  = city.RoundTrips{}
+	policies = []placement.Policy{placement.Follow, placement.Static, placement.Regional, placement.Greedy}
+)
+
+const onTime = 16 * time.Millisecond

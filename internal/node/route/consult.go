@@ -1,0 +1,28 @@
+package route
+
+import (
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/wire"
+)
+
+// Consult runs a directory method for a group. Done gets the group's entry, or nil if it has none.
+func (r *Router) Consult(method string, request *directory.Request, timeout time.Duration, done func(*directory.Entry, *call.Error)) {
+	c, options := &Call{Group: directory.Parent(request.Group), Method: method, Argument: wire.Encode(request)}, Options{Timeout: timeout}
+	if c.Lazy = method == directory.Publish; method == directory.Birth {
+		options.Create = call.Strict
+	}
+	r.Send(c, options, func(a *Answer) {
+		entry := new(directory.Entry)
+		switch {
+		case a.Err != nil && a.Err.Code != call.NotFound: // a shard that isn't born has no entries
+			done(nil, a.Err)
+		case wire.Decode(a.Result, entry) != nil:
+			done(nil, nil)
+		default:
+			done(entry, nil)
+		}
+	})
+}

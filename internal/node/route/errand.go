@@ -1,0 +1,259 @@
+package route
+
+import (
+	"slices"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/session"
+	"tagalong/internal/node/turn"
+)
+
+// maxDoubts bounds the lookups for calls that are merely slow, or an overload would spread to the directory.
+const maxDoubts = 32
+
+// errand is a call at its entry, from the first attempt to the final answer.
+type errand struct {
+	router  *Router
+	call    Call
+	options Options
+	done    func(*Answer) // nil once finished
+
+	route  session.Route
+	missed []member.ID // nodes with no seat
+	target member.ID   // of the attempt that is awaited, if one is
+
+	began, probeAt, retryAt, lookAt time.Duration
+	attempts, failures              int
+	unanswered                      int // attempts that may yet run
+	tainted, looking, created       bool
+	hurried                         bool // the next attempt goes to the same seat, which has had time to find the owner down
+	lastError                       *call.Error
+}
+
+// attempt sends the call to the most promising node, or asks where the group is.
+func (e *errand) attempt() {
+	r, now := e.router, e.router.Now()
+	// A route whose nodes are all down is likelier to be old than the group is to be out.
+	if e.target = e.choose(); e.target != 0 && !r.Up(e.target) && !r.Isolated() && r.lookups < maxDoubts {
+		e.lookUp()
+		e.target = e.choose()
+	}
+	if e.target == 0 {
+		e.retryAt = now + e.backoff()
+		e.lookUp()
+		return
+	}
+	if e.attempts++; e.attempts > 1 {
+		e.call.Path |= call.Retried
+	}
+	e.unanswered++
+	c := &r.outgoing
+	*c = e.call
+	c.Patience, c.Watch = e.began+e.options.Timeout-now, max(0, c.Watch-(now-e.began))
+	ownerDown := e.route.Owner != 0 && !r.Up(e.route.Owner)
+	// The owner may be unable to reach this node, or not know its address yet.
+	if e.target != r.Self && (e.failures > 0 || ownerDown || r.Incarnation == 0) {
+		c.Via = e.target
+	}
+	// Links rarely lose a call unless a node fails, and then a verdict comes first; so repeats can be unhurried.
+	// But a seat that has yet to learn of the owner's failure passes calls into the void.
+	wait := r.Patience(e.target)
+	if c.Lazy {
+		wait += 3 * turn.Leisure
+	}
+	e.probeAt, e.retryAt = now+wait, now+max(4*wait, 200*time.Millisecond)<<min(max(e.failures, 0), 2)
+	if e.hurried = ownerDown && e.attempts <= 2; e.hurried {
+		e.retryAt = now + wait + turn.Tick
+	}
+	if e.target == r.Self {
+		own := *c
+		own.Arrived = now
+		r.Later(func() { r.Groups.Serve(&own) })
+	} else {
+		r.Post(e.target, c, c.Lazy)
+	}
+	c.Argument = nil
+}
+
+// choose picks the owner or the next in succession, and after each failure another seat.
+func (e *errand) choose() member.ID {
+	r := e.router
+	if owner := e.route.Owner; owner != 0 && e.attempts == 0 && r.Steady(owner) && r.Name(owner) != "" {
+		return owner
+	}
+	for _, usable := range []func(member.ID) bool{r.Steady, r.Up, func(member.ID) bool { return true }} {
+		var nodes []member.ID
+		for _, node := range append([]member.ID{e.route.Owner}, e.route.Seats...) {
+			if r.Name(node) != "" && usable(node) && !slices.Contains(e.missed, node) && !slices.Contains(nodes, node) {
+				nodes = append(nodes, node)
+			}
+		}
+		if len(nodes) > 0 {
+			return nodes[e.failures%len(nodes)]
+		}
+	}
+	return 0
+}
+
+func (e *errand) backoff() time.Duration { return turn.Tick / 2 << min(e.failures, 5) }
+
+func (e *errand) onAnswer(a *Answer) {
+	r := e.router
+	e.tainted, e.call.Path = e.tainted || a.Tainted, e.call.Path|a.Path
+	if a.Outcome == Pending {
+		e.retryAt = max(e.retryAt, r.Now()+a.Wait+r.Patience(a.Node))
+		return
+	}
+	e.unanswered--
+	switch a.Outcome {
+	case Final:
+		r.Learn(e.call.Group, a.Token.Route)
+		// An ID of a moment ago is too old only if this node's clock is wrong. It has never run, so another may take its place.
+		if a.Err != nil && a.Err.Code == call.RequestExpired && e.call.ID.Minted() {
+			if e.target, e.retryAt = 0, r.Now()+e.backoff(); !e.tainted && e.unanswered == 0 {
+				e.call.ID = e.call.ID.Timeless()
+			}
+			return
+		}
+		e.finish(a)
+	case Again:
+		e.call.Gone = a.Node
+		e.lastError, e.target, e.retryAt = a.Err, 0, r.Now()+e.backoff()
+	case Miss:
+		e.call.Path |= call.Rerouted
+		e.call.Gone = a.Node
+		later, namesOwner := a.Token.Route.Epoch > e.route.Epoch, e.route.Owner == 0 && a.Token.Route.Owner != 0
+		hinted := a.Token.Route.Known() && (later || namesOwner)
+		if hinted {
+			e.route, e.failures = a.Token.Route, 0
+		} else {
+			e.lookUp()
+		}
+		if slices.Contains(e.missed, a.Node) && !hinted { // a seat keeps passing the call there
+			e.target, e.retryAt = 0, r.Now()+e.backoff()
+			return
+		}
+		e.missed = append(e.missed, a.Node)
+		e.attempt()
+	}
+}
+
+func (e *errand) tick(now time.Duration) {
+	r := e.router
+	switch {
+	case now >= e.began+e.options.Timeout:
+		e.finish(&Answer{Err: e.timedOut()})
+	case now >= e.retryAt:
+		if !e.hurried {
+			e.failures++
+		}
+		if e.failures >= 2 && r.lookups < maxDoubts {
+			e.lookUp()
+		}
+		e.attempt()
+	case e.target != 0 && now >= e.probeAt:
+		e.probeAt = e.retryAt
+		if r.Probe(e.target); e.route.Owner != 0 {
+			r.Probe(e.route.Owner)
+		}
+	}
+}
+
+func (e *errand) timedOut() *call.Error {
+	switch {
+	case e.router.Isolated():
+		return call.Errorf(call.NoQuorum, "%s is cut off from the other nodes", e.router.Name(e.router.Self))
+	case e.lastError != nil:
+		return e.lastError
+	case e.route.Known() && 2*len(slices.DeleteFunc(slices.Clone(e.route.Seats), e.router.Up)) >= len(e.route.Seats):
+		return call.Errorf(call.NoQuorum, "most replicas of %q are out of reach", e.call.Group)
+	}
+	return call.Errorf(call.Timeout, "no answer from %q within %v", e.call.Group, e.options.Timeout)
+}
+
+func (e *errand) finish(a *Answer) {
+	done := e.done
+	e.done = nil
+	delete(e.router.errands, e.call.Number)
+	a.Path, a.Created = e.call.Path, e.created
+	if a.Err != nil {
+		a.Err = &call.Error{Code: a.Err.Code, Detail: a.Err.Detail, MaybeApplied: e.tainted || e.options.Writes && mutant.Zero("unanswered attempt says not applied", e.unanswered) > 0}
+	}
+	e.router.Later(func() { done(a) })
+}
+
+// lookUp asks the directory for the group, creating it if need be, and meanwhile asks the neighbours, who are nearer.
+func (e *errand) lookUp() {
+	const neighboursAsked, spacing = 6, 100 * time.Millisecond
+	r, group, now := e.router, e.call.Group, e.router.Now()
+	if e.looking || e.lookAt != 0 && now < e.lookAt {
+		return
+	}
+	e.call.Path |= call.ColdRoute
+	if group == directory.Root {
+		if e.lookAt != 0 {
+			e.missed = nil
+		}
+		e.route, e.lookAt = session.Route{Seats: r.Places.Guess(group)}, now+spacing
+		return
+	}
+	if e.lookAt == 0 && !group.System() {
+		neighbours := r.Geography.Neighbours()
+		for _, node := range neighbours[:min(len(neighbours), neighboursAsked)] {
+			r.Post(node, &where{group, e.call.Number}, e.call.Lazy)
+		}
+	}
+	method, request := directory.Get, directory.Request{Group: group}
+	if e.options.Create != 0 {
+		request.Entry = directory.Entry{Born: r.Rand.Uint64() | 1, Level: e.options.Create}
+		if request.Entry.Config.Seats = r.Places.FirstSeats(group); request.Entry.Config.Seats != nil {
+			method, request.Entry.Config.Number = directory.Birth, 1
+		}
+	}
+	e.looking, e.lookAt = true, now+spacing
+	r.lookups++
+	r.Consult(method, &request, e.began+e.options.Timeout-now, func(entry *directory.Entry, err *call.Error) {
+		r.lookups--
+		if entry != nil && entry.Born == request.Entry.Born {
+			e.created = true
+			r.Births++
+		}
+		if e.looking, e.lookAt = false, r.Now()+spacing+e.backoff(); e.done != nil {
+			e.onEntry(entry, err)
+		}
+	})
+}
+
+func (e *errand) onEntry(entry *directory.Entry, err *call.Error) {
+	switch {
+	case err != nil:
+		if e.lastError == nil {
+			e.lastError = call.Errorf(call.NoQuorum, "the directory is out of reach: %s", err.Detail)
+		}
+	case entry == nil && e.options.Create != 0:
+		e.lastError = call.Errorf(call.NoQuorum, "a new group needs three regionals in reach")
+	case entry == nil:
+		e.finish(&Answer{Err: call.Errorf(call.NotFound, "there is no group %q", e.call.Group), Absent: true})
+	case entry.Deleted():
+		e.finish(Ended(e.call.Group))
+	default:
+		seats := entry.Nodes()
+		if entry.Newborn() {
+			e.call.Birth = entry
+		}
+		if !slices.Equal(e.route.Seats, seats) || e.target == 0 {
+			e.route = session.Route{Seats: seats}
+		}
+		// A newborn's seats said that they had none because they hadn't heard of it.
+		if e.missed = nil; entry.Newborn() && e.attempts <= len(seats) {
+			e.call.Gone = 0
+		}
+		if e.target == 0 {
+			e.attempt()
+		}
+	}
+}

@@ -1,0 +1,209 @@
+package route
+
+import (
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/session"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/wire"
+)
+
+// Op is what a Call asks of a group's owner.
+type Op uint8
+
+// The ops, with their arguments.
+const (
+	Invoke    Op = iota // a method
+	Deliver             // a method, as the letter numbered Count
+	Fire                // the timer that is the caller; never leaves the owner
+	Migrate             // never leaves the owner
+	Approach            // a caller has attached at the entry
+	Touch               // have an owner, and let it see to its work
+	Renumber            // the config numbered Count
+	Subscribe           // a copies.Subscription
+	Push                // a copies.Push
+	Inspect
+	Move // to the node whose ID is Count
+	Delete
+	Export
+	Import // an archive
+	Hold   // letters, for Count milliseconds
+)
+
+// Call is one attempt to reach a group's owner.
+type Call struct {
+	Group           state.Group
+	Op              Op
+	Method          string
+	Argument        []byte
+	ID              state.RequestID
+	Caller          call.Caller
+	FunctionVersion uint64 // the least that may run it
+	Past            state.Past
+	Count           uint64        // for a watch, the version to exceed
+	Watch           time.Duration // how long it may still be held back
+	Lazy            bool          // no player waits for it
+
+	Entry    member.ID
+	Number   uint64
+	Patience time.Duration    // how long the entry will wait
+	Birth    *directory.Entry // of a group whose seats may not have heard of it
+	Via      member.ID        // the answer goes back through this node
+	Gone     member.ID        // this node has said that it has no seat, or no quorum
+
+	Hops    uint8
+	Ballot  state.Ballot // the highest known to the seats that passed it on
+	Elect   bool         // one of them asks the receiver to take over if need be
+	Tainted bool         // an owner has written for it, and couldn't commit
+	Path    call.Path
+
+	// These don't travel.
+	Arrived time.Duration
+	Held    bool // the entry has been told to wait
+}
+
+// Kind implements wire.Message.
+func (*Call) Kind() wire.Kind { return wire.Call }
+
+// Code implements wire.Value.
+func (m *Call) Code(c *wire.Coder) {
+	wire.String(c, &m.Group)
+	wire.Uint(c, &m.Op)
+	wire.String(c, &m.Method)
+	wire.Bytes(c, &m.Argument)
+	m.ID.Code(c)
+	wire.Uint(c, &m.Caller.Kind)
+	wire.String(c, &m.Caller.ID)
+	wire.Uint(c, &m.FunctionVersion)
+	m.Past.Code(c)
+	wire.Uint(c, &m.Count)
+	wire.Int(c, &m.Watch)
+	wire.Fixed32(c, &m.Entry)
+	wire.Fixed64(c, &m.Number)
+	wire.Int(c, &m.Patience)
+	wire.Optional(c, &m.Birth)
+	wire.Uint(c, &m.Via)
+	wire.Uint(c, &m.Gone)
+	wire.Uint(c, &m.Hops)
+	m.Ballot.Code(c)
+	wire.Flags(c, &m.Lazy, &m.Elect, &m.Tainted)
+	wire.Uint(c, &m.Path)
+}
+
+// Player is the ID of the player who makes the call, if one does.
+func (m *Call) Player() string {
+	if m.Caller.Kind == call.Player {
+		return m.Caller.ID
+	}
+	return ""
+}
+
+// Outcome says what an entry should do with an Answer.
+type Outcome uint8
+
+// The outcomes.
+const (
+	Final   Outcome = iota
+	Again           // Err says why it can't be done just now. If Node is set, another seat may do better
+	Miss            // Node has no seat of the group
+	Pending         // another answer will follow within Wait
+)
+
+// Answer is what comes back for a Call.
+type Answer struct {
+	Outcome Outcome
+	Err     *call.Error
+	Result  []byte
+	Wait    time.Duration
+
+	Node                            member.ID
+	Level                           call.Level
+	Epoch, Version, FunctionVersion uint64
+	Saved                           call.Saved
+	Token                           session.Token
+	Deleted                         bool
+
+	Entry   member.ID
+	Number  uint64
+	Tainted bool
+	Path    call.Path
+
+	Created, Absent bool // set by the entry
+}
+
+// Kind implements wire.Message.
+func (*Answer) Kind() wire.Kind { return wire.Answer }
+
+// Code implements wire.Value.
+func (m *Answer) Code(c *wire.Coder) {
+	wire.Uint(c, &m.Outcome)
+	CodeError(c, &m.Err)
+	wire.Bytes(c, &m.Result)
+	wire.Int(c, &m.Wait)
+	wire.Fixed32(c, &m.Node)
+	wire.Uint(c, &m.Level)
+	wire.Uint(c, &m.Epoch)
+	wire.Uint(c, &m.Version)
+	wire.Uint(c, &m.FunctionVersion)
+	wire.Uint(c, &m.Saved)
+	m.Token.Code(c)
+	wire.Fixed32(c, &m.Entry)
+	wire.Fixed64(c, &m.Number)
+	wire.Flags(c, &m.Deleted, &m.Tainted)
+	wire.Uint(c, &m.Path)
+}
+
+// CodeError codes an error that may be nil.
+func CodeError(c *wire.Coder, p **call.Error) {
+	present := *p != nil
+	if wire.Flags(c, &present); !present {
+		return
+	}
+	if *p == nil {
+		*p = new(call.Error)
+	}
+	wire.String(c, &(*p).Code)
+	wire.String(c, &(*p).Detail)
+}
+
+// Refusal is a final answer that changed nothing.
+func Refusal(code call.Code, format string, args ...any) *Answer {
+	return &Answer{Err: call.Errorf(code, format, args...)}
+}
+
+// NotNow is an answer that makes the entry try again, and is its client's if time runs out.
+func NotNow(code call.Code, format string, args ...any) *Answer {
+	return &Answer{Outcome: Again, Err: call.Errorf(code, format, args...)}
+}
+
+// Ended answers for a group that was deleted.
+func Ended(group state.Group) *Answer {
+	return &Answer{Err: call.Errorf(call.NotFound, "group %q was deleted", group), Deleted: true}
+}
+
+// where asks a neighbour whether it has a seat of a group.
+type where struct {
+	Group  state.Group
+	Number uint64
+}
+
+func (*where) Kind() wire.Kind { return wire.Where }
+func (m *where) Code(c *wire.Coder) {
+	wire.String(c, &m.Group)
+	wire.Fixed64(c, &m.Number)
+}
+
+// hint answers a where, or tells of a move unasked.
+type hint struct {
+	where
+	Route session.Route
+}
+
+func (*hint) Kind() wire.Kind { return wire.Hint }
+func (m *hint) Code(c *wire.Coder) {
+	m.where.Code(c)
+	m.Route.Code(c)
+}

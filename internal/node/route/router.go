@@ -1,0 +1,226 @@
+// Package route gets a call from its entry to its group's owner, and the answer back.
+//
+// Every route is a hint, and a wrong one costs a hop. The entry tries the best that it has: its own seat,
+// its cache, the client's token, its neighbours, the directory. It repeats a call freely, since request IDs make that safe.
+package route
+
+import (
+	"slices"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/session"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
+)
+
+// Groups is the part of the node that holds seats.
+type Groups interface {
+	Serve(c *Call)
+	// Where gives the route that the node's own seat knows, if it has one.
+	Where(group state.Group) (session.Route, bool)
+}
+
+// Places says where groups begin.
+type Places interface {
+	// FirstSeats proposes seats for a new group, or none if the cluster can't seat it yet.
+	FirstSeats(group state.Group) []state.SeatID
+	// Guess gives the nodes on which a system group probably is.
+	Guess(group state.Group) []member.ID
+}
+
+// Router is a node's entry.
+type Router struct {
+	*mesh.Mesh
+	Groups Groups
+	Places Places
+	Births uint64
+
+	errands  map[uint64]*errand
+	inOrder  []*errand
+	lookups  int
+	number   uint64
+	routes   cache
+	outgoing Call // scratch
+}
+
+// New makes a router that remembers about the given number of routes. The caller sets Groups and Places before the turn ends.
+func New(m *mesh.Mesh, routes int) *Router {
+	r := &Router{Mesh: m, errands: map[uint64]*errand{}, number: m.Rand.Uint64(), routes: cache{limit: routes / 2}}
+	mesh.Handle(m, func(from mesh.Sender, c *Call) {
+		// A call runs at most once for each time that it was sent, or the entry couldn't say that nothing was applied.
+		if !from.Repeated || mutant.On("repeated frame runs its call again") {
+			c.Arrived = m.Now()
+			r.Groups.Serve(c)
+		}
+	})
+	mesh.Handle(m, func(from mesh.Sender, a *Answer) {
+		if a.Entry != m.Self && !from.Repeated {
+			m.Send(a.Entry, a)
+		} else if !from.Repeated {
+			r.onAnswer(a)
+		}
+	})
+	mesh.Handle(m, func(from mesh.Sender, w *where) {
+		if route, ok := r.Groups.Where(w.Group); ok {
+			m.Send(from.ID, &hint{*w, route})
+		}
+	})
+	mesh.Handle(m, r.onHint)
+	return r
+}
+
+// Options say how to send a call.
+type Options struct {
+	Timeout time.Duration // zero means call.DefaultTimeout
+	Route   session.Route // from the client, so not to be trusted for others
+	Create  call.Level    // of the group, if it is absent; zero makes that NotFound
+	Writes  bool
+}
+
+// Send gets a final answer to a call. Done is called later, exactly once.
+func (r *Router) Send(c *Call, options Options, done func(*Answer)) {
+	if options.Timeout <= 0 {
+		options.Timeout = call.DefaultTimeout
+	}
+	r.number++
+	now := r.Now()
+	e := &errand{router: r, call: *c, options: options, done: done, began: now, route: r.Route(c.Group)}
+	e.call.Entry, e.call.Number = r.Self, r.number
+	if hint := options.Route; hint.Known() && (!e.route.Known() || hint.Epoch > e.route.Epoch) && r.namesMembers(hint) {
+		e.route = hint
+	}
+	if !e.route.Known() && c.Group.System() {
+		e.route.Seats = r.Places.Guess(c.Group)
+	}
+	r.errands[r.number] = e
+	r.inOrder = append(r.inOrder, e)
+	e.attempt()
+}
+
+// namesMembers keeps out a client's route to nodes that don't exist, which the mesh would remember and probe for good.
+func (r *Router) namesMembers(route session.Route) bool {
+	stranger := func(node member.ID) bool { return r.Name(node) == "" }
+	return !slices.ContainsFunc(route.Seats, stranger) && (route.Owner == 0 || !stranger(route.Owner))
+}
+
+// InFlight counts the calls that await an answer.
+func (r *Router) InFlight() int { return len(r.errands) }
+
+// Route is the best that this node knows of where a group is.
+func (r *Router) Route(group state.Group) session.Route {
+	cached := r.routes.get(group)
+	if !cached.Known() || slices.Contains(cached.Seats, r.Self) {
+		if own, ok := r.Groups.Where(group); ok && own.Epoch >= cached.Epoch {
+			return own
+		}
+	}
+	return cached
+}
+
+// Learn remembers a route, unless a later one is known.
+func (r *Router) Learn(group state.Group, route session.Route) {
+	if route.Known() {
+		r.routes.put(group, route)
+	}
+}
+
+// Tell gives a route to another node.
+func (r *Router) Tell(node member.ID, group state.Group, route session.Route) {
+	r.Mesh.Send(node, &hint{where{Group: group}, route})
+}
+
+func (r *Router) onHint(_ mesh.Sender, h *hint) {
+	r.Learn(h.Group, h.Route)
+	if e := r.errands[h.Number]; e != nil && e.target == 0 && !slices.Contains(e.missed, h.Route.Owner) {
+		e.route = h.Route
+		e.attempt()
+	}
+}
+
+// Forward passes a call to another node's seat.
+func (r *Router) Forward(c *Call, to member.ID) {
+	const maxHops = 6
+	if c.Hops++; c.Hops > maxHops {
+		r.Answer(c, NotNow(call.NoQuorum, "the seats of %q don't agree on its owner", c.Group))
+		return
+	}
+	c.Patience -= r.Now() - c.Arrived
+	// The owner may not reach the first node on the way either, but it does reach the last.
+	if c.Via != 0 && c.Entry != r.Self && r.Name(c.Entry) != "" && r.Up(c.Entry) {
+		c.Via = r.Self
+	}
+	r.Post(to, c, c.Lazy)
+}
+
+// Answer answers a call. Calls that an owner makes to itself have no entry, and get none.
+func (r *Router) Answer(c *Call, a *Answer) {
+	a.Entry, a.Number, a.Tainted, a.Path = c.Entry, c.Number, c.Tainted, c.Path
+	switch {
+	case c.Entry == 0:
+	case c.Entry == r.Self:
+		r.Later(func() { r.onAnswer(a) })
+	case c.Via != 0 && c.Via != r.Self:
+		r.Mesh.Send(c.Via, a)
+	default:
+		r.Post(c.Entry, a, c.Lazy)
+	}
+}
+
+// Miss answers a call for a group that has no seat here.
+func (r *Router) Miss(c *Call) {
+	r.Answer(c, &Answer{Outcome: Miss, Node: r.Self, Token: session.Token{Route: r.routes.get(c.Group)}})
+}
+
+func (r *Router) onAnswer(a *Answer) {
+	if e := r.errands[a.Number]; e != nil {
+		e.onAnswer(a)
+	}
+}
+
+// OnDown sends again, at once, the calls that were waiting for a node.
+func (r *Router) OnDown(node member.ID) {
+	for _, e := range r.inOrder {
+		if e.done != nil && e.target != 0 && (e.target == node || e.route.Owner == node) {
+			e.attempt()
+		}
+	}
+}
+
+// Tick repeats and times out calls.
+func (r *Router) Tick() {
+	now := r.Now()
+	turn.Visit(&r.inOrder, func(e *errand) bool {
+		if e.done != nil {
+			e.tick(now)
+		}
+		return e.done != nil
+	})
+}
+
+// cache forgets the routes that have gone unused for a generation.
+type cache struct {
+	young, old map[state.Group]session.Route
+	limit      int
+}
+
+func (c *cache) get(group state.Group) session.Route {
+	route, ok := c.young[group]
+	if !ok {
+		route = c.old[group]
+	}
+	return route
+}
+
+func (c *cache) put(group state.Group, route session.Route) {
+	if c.get(group).Epoch > route.Epoch {
+		return
+	}
+	if c.young == nil || len(c.young) >= c.limit {
+		c.young, c.old = map[state.Group]session.Route{}, c.young
+	}
+	c.young[group] = route
+}

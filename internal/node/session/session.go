@@ -1,0 +1,163 @@
+// Package session is the token that a client keeps for each group: where the group was, and how much of it the client has seen.
+//
+// Tokens aren't signed. A false route costs its bearer a hop, and a false past makes only its bearer wait.
+package session
+
+import (
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tagalong/internal/member"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/wire"
+)
+
+const (
+	version  = 1
+	maxBytes = 32 << 10
+	// A node does work for each seat and each position, so a token that a client made up can name only so many.
+	maxSeats   = 16
+	maxPending = 256
+	// ReceiptMark goes before the token of a "local" answer, to say that a call is that write again. Such a token demands nothing.
+	ReceiptMark = "~"
+	maxReceipts = 8
+)
+
+// Route is where a group was last known to be. It is only ever a hint.
+type Route struct {
+	Epoch uint64
+	Owner member.ID
+	Seats []member.ID // in order of succession
+}
+
+// Known reports whether the route names any node.
+func (r *Route) Known() bool { return len(r.Seats) > 0 }
+
+// Code implements wire.Value.
+func (r *Route) Code(c *wire.Coder) {
+	wire.Uint(c, &r.Epoch)
+	wire.Fixed32(c, &r.Owner)
+	wire.Each(c, &r.Seats, wire.Fixed32)
+}
+
+// Token is a session token. The zero Token is that of a new client.
+type Token struct {
+	Route Route
+	Past  state.Past
+	Wrote state.Position // of a write that was saved only locally
+}
+
+// Code implements wire.Value.
+func (t *Token) Code(c *wire.Coder) {
+	t.Route.Code(c)
+	t.Past.Code(c)
+	t.Wrote.Code(c)
+}
+
+func (t *Token) String() string {
+	return base64.RawURLEncoding.EncodeToString(wire.Append(append(make([]byte, 0, 64), version), t))
+}
+
+var (
+	errMalformed = errors.New("the session token is not one that Tagalong gave out")
+	errTooWide   = fmt.Errorf("the session tokens name pending writes at more than %d sites", maxPending)
+)
+
+// Parse reads a token, or several joined by commas.
+func Parse(text string) (Token, error) {
+	t, _, err := ParseCall(text)
+	return t, err
+}
+
+// ParseCall reads a call's tokens. The Resend is nil unless a receipt is among them.
+func ParseCall(text string) (merged Token, resend *Resend, err error) {
+	if len(text) > maxBytes {
+		return Token{}, nil, errMalformed
+	}
+	for part := range strings.SplitSeq(text, ",") {
+		if part = strings.TrimSpace(part); part == "" {
+			continue
+		}
+		part, receipt := strings.CutPrefix(part, ReceiptMark)
+		var t Token
+		data, err := base64.RawURLEncoding.DecodeString(part)
+		if err != nil || len(data) == 0 || data[0] != version || wire.Decode(data[1:], &t) != nil {
+			return Token{}, nil, errMalformed
+		}
+		if len(t.Route.Seats) > maxSeats || len(t.Past.Pending) > maxPending {
+			return Token{}, nil, errMalformed
+		}
+		if !receipt {
+			if merged.merge(t); len(merged.Past.Pending) > maxPending {
+				return Token{}, nil, errTooWide
+			}
+			continue
+		}
+		if resend == nil || resend.born != t.Past.Born {
+			resend = &Resend{born: t.Past.Born}
+		}
+		if t.Wrote.At > 0 && len(resend.wrote) < maxReceipts {
+			resend.wrote = append(resend.wrote, t.Wrote)
+		}
+	}
+	if resend != nil && resend.born == merged.Past.Born {
+		resend.reruns = merged.Past.Reruns
+	}
+	return merged, resend, nil
+}
+
+func (t *Token) merge(later Token) {
+	if t.Past.Born != later.Past.Born {
+		*t = Token{Route: later.Route, Past: state.Past{Born: later.Past.Born, Seq: later.Past.Seq, Pending: later.Past.Pending}}
+		t.Past.AddReruns(later.Past.Reruns...)
+		return
+	}
+	if later.Route.Known() && later.Route.Epoch >= t.Route.Epoch {
+		t.Route = later.Route
+	}
+	t.Past.Join(later.Past)
+}
+
+// Resend is what a call adds to its answer's token if it repeats a write that sites had saved only locally.
+type Resend struct {
+	born   uint64
+	reruns []state.Rerun
+	wrote  []state.Position
+}
+
+// Complete notes in the token of a successful answer that it stands in for those sites' runs of the write.
+func (r *Resend) Complete(t *Token) {
+	if r == nil || r.born != t.Past.Born {
+		return
+	}
+	var in state.Position
+	if len(t.Past.Pending) > 0 { // an answer names one stream at most
+		in = t.Past.Pending[0]
+	}
+	t.Past.AddReruns(r.reruns...)
+	for _, w := range r.wrote {
+		if w.Stream != in.Stream {
+			t.Past.AddReruns(state.Rerun{Stream: w.Stream, From: w.At, To: w.At, In: in})
+		}
+	}
+}
+
+// Advance gives the token that a client should hold after a reply. The reply's token covers the one that its call carried,
+// but not what the client has got since from calls that ran beside it.
+func Advance(held, carried, got Token) Token {
+	held.Past.Pending = slices.DeleteFunc(slices.Clone(held.Past.Pending), func(p state.Position) bool {
+		covers := func(q state.Position) bool { return q.Stream == p.Stream && q.At >= p.At }
+		return carried.Past.Born == held.Past.Born && slices.ContainsFunc(carried.Past.Pending, covers)
+	})
+	// Reruns go with the positions that they stand in for.
+	if carried.Past.Born == held.Past.Born && len(carried.Past.Reruns) > 0 {
+		held.Past.Reruns = slices.DeleteFunc(slices.Clone(held.Past.Reruns), func(r state.Rerun) bool {
+			return !slices.ContainsFunc(held.Past.Pending, func(p state.Position) bool { return p.Stream == r.Stream })
+		})
+	}
+	held.merge(got)
+	return held
+}

@@ -1,0 +1,94 @@
+package state
+
+import (
+	"github.com/tidwall/btree"
+
+	"tagalong/internal/node/wire"
+)
+
+// Draft is a state plus changes that have not been made yet.
+type Draft struct {
+	Header  Header
+	base    Keys
+	changes btree.Map[string, Change]
+}
+
+// NewDraft starts from a state.
+func NewDraft(header Header, base Keys) *Draft { return &Draft{Header: header, base: base} }
+
+// Fork gives an independent draft with the same changes, over another reader of the same state.
+func (d *Draft) Fork(base Keys) *Draft { return &Draft{d.Header, base, *d.changes.Copy()} }
+
+// Changes lists the draft's changes.
+func (d *Draft) Changes() []Change { return d.changes.Values() }
+
+// Get implements Keys.
+func (d *Draft) Get(key string) ([]byte, bool) {
+	if ch, ok := d.changes.Get(key); ok {
+		return ch.Value, !ch.Deleted
+	}
+	return d.base.Get(key)
+}
+
+// Scan implements Keys.
+func (d *Draft) Scan(from, to string, visit func(key, value []byte) bool) {
+	own := d.changes.Iter()
+	pending, going := own.Seek(from), true
+	visitOwn := func() {
+		if ch := own.Value(); !ch.Deleted {
+			going = visit([]byte(ch.Key), ch.Value)
+		}
+		pending = own.Next()
+	}
+	d.base.Scan(from, to, func(key, value []byte) bool {
+		for going && pending && own.Key() < string(key) {
+			visitOwn()
+		}
+		if going && pending && own.Key() == string(key) {
+			visitOwn()
+		} else if going {
+			going = visit(key, value)
+		}
+		return going
+	})
+	for going && pending && own.Key() < to {
+		visitOwn()
+	}
+}
+
+func (d *Draft) set(key string, value []byte) { d.changes.Set(key, Change{Key: key, Value: value}) }
+func (d *Draft) delete(key string)            { d.changes.Set(key, Change{Key: key, Deleted: true}) }
+
+// load decodes the record under a key, if there is one. The record owns its bytes.
+func load(keys Keys, key string, record wire.Value) bool {
+	value, ok := keys.Get(key)
+	if ok {
+		wire.MustDecode(append([]byte(nil), value...), record)
+	}
+	return ok
+}
+
+// loadAll decodes the first records under a prefix.
+func loadAll[T any, P wire.Pointer[T]](keys Keys, prefix string, limit int) (records []T) {
+	keys.Scan(prefix, after(prefix), func(_, value []byte) bool {
+		var record T
+		wire.MustDecode(append([]byte(nil), value...), P(&record))
+		records = append(records, record)
+		return len(records) < limit
+	})
+	return records
+}
+
+// after gives the lowest key past all that have the prefix.
+func after(prefix string) string {
+	end := []byte(prefix)
+	for end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return string(end)
+}
+
+func bigEndian(n uint64) string {
+	return string([]byte{byte(n >> 56), byte(n >> 48), byte(n >> 40), byte(n >> 32), byte(n >> 24), byte(n >> 16), byte(n >> 8), byte(n)})
+}

@@ -1,0 +1,133 @@
+package state
+
+import (
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/node/wire"
+)
+
+// Header is all of a state but its keys. It travels whole with every update.
+type Header struct {
+	Stamp Stamp
+	// Base is the stamp of the last write that changed a key. Replicas with one Base hold the same keys,
+	// so one that missed only takeovers catches up without a copy.
+	Base Stamp
+
+	Config    Config
+	Published uint64      // the highest config number that the directory is known to hold
+	Former    []member.ID // nodes that lost their seats since then
+
+	Born    uint64 // random: tells this group from one of the same name in another cluster
+	Level   call.Level
+	Deleted bool
+
+	Epoch, Version, Moves uint64
+	TakenFrom             member.ID // the owner before the last change, if that was a takeover
+	TakenAt               int64     // Unix milliseconds, like all wall times here
+	FunctionVersion       uint64
+	Bytes                 int64
+	Wake                  int64 // when a timer, an expiry or a message is next due; zero if never
+	Busy                  bool  // letters or timers are under way, so Wake is no more than a moment off
+
+	Requests Requests
+}
+
+// Code implements wire.Value.
+func (h *Header) Code(c *wire.Coder) {
+	h.Stamp.Code(c)
+	h.Base.Code(c)
+	h.Config.Code(c)
+	wire.Uint(c, &h.Published)
+	wire.Each(c, &h.Former, wire.Fixed32)
+	wire.Fixed64(c, &h.Born)
+	wire.Uint(c, &h.Level)
+	minted := h.Requests.MintedHorizon != 0
+	if wire.Flags(c, &h.Deleted, &h.Busy, &minted); minted {
+		wire.Int(c, &h.Requests.MintedHorizon)
+	}
+	wire.Uint(c, &h.Epoch)
+	wire.Uint(c, &h.Version)
+	wire.Uint(c, &h.Moves)
+	wire.Uint(c, &h.TakenFrom)
+	wire.Int(c, &h.TakenAt)
+	wire.Uint(c, &h.FunctionVersion)
+	wire.Int(c, &h.Bytes)
+	wire.Int(c, &h.Wake)
+	h.Requests.Code(c)
+}
+
+// Exists is false of a seat that has yet to receive any state.
+func (h *Header) Exists() bool { return h.Config.Number > 0 }
+
+// Settled reports whether no change of seats has work left.
+func (h *Header) Settled() bool { return h.Exists() && h.Published == h.Config.Number }
+
+// SnapshotBytes is about how much a copy of the whole state takes.
+func (h *Header) SnapshotBytes() int64 {
+	const recordBytes = 100
+	return h.Bytes + recordBytes*h.Requests.Count
+}
+
+// WakeBy brings Wake forward to at, if it is later.
+func (h *Header) WakeBy(at int64) {
+	if at = min(max(at, 1), endOfTime); h.Wake == 0 || at < h.Wake {
+		h.Wake = at
+	}
+}
+
+// recheckMillis is how soon a group wakes again while it has work under way, in case its owner stops.
+const recheckMillis = 1000
+
+func (h *Header) recheck(now int64) {
+	h.Busy = true
+	h.WakeBy(now + recheckMillis)
+}
+
+// Due is Wake, unless a clock that was ahead has put off work that is under way.
+func (h *Header) Due(now int64) int64 {
+	if h.Busy && h.Wake > now+3*recheckMillis {
+		return now - 10*recheckMillis
+	}
+	return h.Wake
+}
+
+// Change sets or deletes one key. Changes are blind, so applying one twice does no harm.
+type Change struct {
+	Key     string
+	Value   []byte
+	Deleted bool
+}
+
+// Code implements wire.Value.
+func (ch *Change) Code(c *wire.Coder) {
+	wire.String(c, &ch.Key)
+	wire.Bytes(c, &ch.Value)
+	wire.Flags(c, &ch.Deleted)
+	c.Require(func() bool { return ch.Deleted || wellFormed(ch.Key, ch.Value) })
+}
+
+// Size is about how much memory some changes take.
+func Size(changes []Change) (bytes int) {
+	for i := range changes {
+		bytes += 48 + len(changes[i].Key) + len(changes[i].Value)
+	}
+	return bytes
+}
+
+// A group's keys begin with one of these. Values sort first, so that a bounded copy can stop after them.
+const (
+	valueKeys   = "a"
+	EndOfValues = "b"
+	dueKeys     = "d" // time, then a value's or a timer's key
+	inboxKeys   = "i" // sender
+	sentKeys    = "n" // receiver
+	outboxKeys  = "o" // receiver, number
+	timerKeys   = "p" // name
+	endOfExport = "q"
+	moveKeys    = "q" // number
+	holdKey     = "r" // the time until which no letter leaves or arrives
+	streamKeys  = "s" // ID
+	namedKeys   = "t" // a request ID that is any string
+	timedKeys   = "u" // a request ID that is a UUIDv7
+	EndOfKeys   = "v"
+)

@@ -1,0 +1,237 @@
+package state
+
+import (
+	"crypto/sha256"
+	"math/rand/v2"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/google/uuid"
+
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/wire"
+)
+
+// How long and how many request records are kept. Times are in milliseconds.
+const (
+	keepUsually = 10 * 60_000
+	keepAtLeast = 65_000 // a minute, on a clock that may run fast
+	manyRecords = 50_000 // a group with more keeps them for the least time
+	MaxRecords  = 4_000_000
+	forgetBatch = 256
+	// A hot group forgets steadily, and a backlog at a bounded rate: seconds' worth at once would stall its owner and overrun its tail.
+	forgetAgain = 50
+	forgetPace  = 2
+	maxPassed   = 8192 // young records that a batch looks past; more than a player may write in keepAtLeast
+)
+
+// longID is the length past which the rest of an ID is stored as a digest.
+const longID = 256
+
+// RequestID is the key of a request's record.
+type RequestID string
+
+// ParseRequestID tells a UUIDv7, which can be forgotten in time, from any other string.
+func ParseRequestID(text string) RequestID {
+	if len(text) == 36 {
+		if id, err := uuid.Parse(text); err == nil && id.Version() == 7 && id.Variant() == uuid.RFC4122 {
+			return RequestID(timedKeys + string(id[:]))
+		}
+	}
+	if len(text) > longID {
+		digest := sha256.Sum256([]byte(text))
+		text = text[:longID] + string(digest[:])
+	}
+	return RequestID(namedKeys + text)
+}
+
+// NewRequestID mints a time-ordered ID. Where a UUIDv7 has its version, it has zero.
+func NewRequestID(now int64, random *rand.Rand) RequestID {
+	return RequestID(timedKeys + bigEndian(uint64(now)<<16|random.Uint64()>>52) + bigEndian(random.Uint64()))
+}
+
+// Minted reports whether a node made the ID up for a call that had none.
+func (id RequestID) Minted() bool {
+	_, timed := id.time()
+	return timed && id[7]>>4 == 0
+}
+
+// Timeless gives an ID that never expires, in place of one that a slow clock has minted.
+func (id RequestID) Timeless() RequestID { return namedKeys + id }
+
+// Code implements wire.Value. A call that no client made has no ID.
+func (id *RequestID) Code(c *wire.Coder) {
+	wire.String(c, id)
+	c.Require(func() bool { return *id == "" || id.valid() })
+}
+
+func (id RequestID) valid() bool {
+	_, timed := id.time()
+	return timed || strings.HasPrefix(string(id), namedKeys)
+}
+
+func (id RequestID) time() (millis int64, timed bool) {
+	if len(id) != 17 || id[0] != timedKeys[0] {
+		return 0, false
+	}
+	for i := 1; i <= 6; i++ {
+		millis = millis<<8 | int64(id[i])
+	}
+	return millis, true
+}
+
+// Requests sums up a group's request records.
+type Requests struct {
+	Count int64
+	// Age is a lower bound on the group's lifetime, added up from its owners' monotonic clocks.
+	Age            int64
+	Oldest, Newest int64 // bounds on the times of recorded IDs
+	Horizon        int64 // an unknown ID of this time or earlier may have been forgotten
+	MintedHorizon  int64 // the same for minted IDs, so that a node's wrong clock can't expire its clients' IDs. Header codes it
+	ForgetAt       int64 // the Age before which nothing can be forgotten
+}
+
+// Code implements wire.Value.
+func (r *Requests) Code(c *wire.Coder) {
+	for _, field := range []*int64{&r.Count, &r.Age, &r.Oldest, &r.Newest, &r.Horizon, &r.ForgetAt} {
+		wire.Int(c, field)
+	}
+}
+
+func (r *Requests) horizonOf(id RequestID) *int64 {
+	if id.Minted() {
+		return &r.MintedHorizon
+	}
+	return &r.Horizon
+}
+
+// Record is what a write answered, kept so that a repeat gets the same.
+type Record struct {
+	Age                             int64
+	Digest                          uint64
+	Player                          string
+	Node                            member.ID
+	Epoch, Version, FunctionVersion uint64
+	Result                          []byte
+}
+
+// Code implements wire.Value.
+func (r *Record) Code(c *wire.Coder) {
+	wire.Int(c, &r.Age)
+	wire.Fixed64(c, &r.Digest)
+	wire.String(c, &r.Player)
+	wire.Fixed32(c, &r.Node)
+	wire.Uint(c, &r.Epoch)
+	wire.Uint(c, &r.Version)
+	wire.Uint(c, &r.FunctionVersion)
+	wire.Bytes(c, &r.Result)
+}
+
+// Digest tells apart calls that share an ID.
+func Digest(method string, argument []byte) uint64 {
+	return xxhash.Sum64String(method)*31 + xxhash.Sum64(argument)
+}
+
+// Recorded finds a request's record.
+func (d *Draft) Recorded(id RequestID) (*Record, bool) {
+	return d.Header.Requests.find(d, id)
+}
+
+func (r *Requests) find(keys Keys, id RequestID) (*Record, bool) {
+	if at, timed := id.time(); timed && at > r.Newest {
+		return nil, false
+	}
+	record := new(Record)
+	return record, load(keys, string(id), record)
+}
+
+// Taken reports whether a write has used a caller's ID, which a read may then not use.
+func (r *Requests) Taken(keys Keys, id RequestID) bool {
+	if id == "" || id.Minted() {
+		return false
+	}
+	_, taken := r.find(keys, id)
+	return taken
+}
+
+// Admit decides on a write: it gives the record of a repeat, or an error, or neither if the write may run.
+func (r *Requests) Admit(keys Keys, id RequestID, digest uint64, player string) (*Record, *call.Error) {
+	if record, ok := r.find(keys, id); ok {
+		if record.Digest != digest || record.Player != player {
+			return nil, call.Errorf(call.Conflict, "this request ID was used with another method, argument or caller")
+		}
+		return record, nil
+	}
+	horizon := mutant.Zero("forgotten ID runs again", *r.horizonOf(id))
+	if at, timed := id.time(); timed && horizon > 0 && at <= horizon {
+		return nil, call.Errorf(call.RequestExpired, "this request ID is older than the group remembers; it may or may not have been applied before")
+	}
+	if r.Count >= MaxRecords {
+		return nil, call.Errorf(call.Overloaded, "the group holds %d request records, and none may be forgotten yet", MaxRecords)
+	}
+	return nil, nil
+}
+
+// Record stores a request's record.
+func (d *Draft) Record(id RequestID, record Record) {
+	r := &d.Header.Requests
+	record.Age = r.Age
+	r.Count++
+	if at, timed := id.time(); timed {
+		if r.Newest == 0 {
+			r.Oldest, r.ForgetAt = at, r.Age+keepUsually
+		}
+		r.Oldest, r.Newest = min(r.Oldest, at), max(r.Newest, at, 1)
+	}
+	d.set(string(id), wire.Encode(&record))
+}
+
+// Forget drops a batch of the oldest records, if any are old enough both by the group's own age and by the time in their IDs.
+func (d *Draft) Forget(now int64) {
+	r := &d.Header.Requests
+	keep := int64(keepUsually)
+	if r.Count > manyRecords {
+		keep, r.ForgetAt = keepAtLeast, min(r.ForgetAt, r.Age+keepAtLeast/8)
+	}
+	if r.Newest == 0 || r.Age < r.ForgetAt {
+		return
+	}
+	// A causal site may hold a repeat of any request that it had not seen.
+	before := r.Age - keepAtLeast
+	if d.Header.Level == call.Causal && !mutant.On("forget what a site may hold") {
+		for _, stream := range Streams(d) {
+			before = min(before, stream.Seen)
+		}
+	}
+	var forgotten []RequestID
+	passed := 0
+	r.ForgetAt = r.Age + keep/8
+	d.Scan(timedKeys+bigEndian(uint64(r.Oldest) << 16)[:6], EndOfKeys, func(key, value []byte) bool {
+		at, _ := RequestID(key).time()
+		if at >= now-keep && !mutant.On("forget an ID from the future") {
+			return false
+		}
+		// A young record with an old ID stays, but mustn't shield those behind it: a client chooses its IDs.
+		var record Record
+		if wire.MustDecode(value, &record); record.Age >= before && !mutant.On("forget a young record") {
+			passed++
+			return passed < maxPassed
+		}
+		horizon := r.horizonOf(RequestID(key))
+		if *horizon = max(*horizon, at, 1); passed == 0 {
+			r.Oldest = at
+		}
+		forgotten = append(forgotten, RequestID(key))
+		return len(forgotten) < forgetBatch
+	})
+	for _, id := range forgotten {
+		d.delete(string(id))
+	}
+	if r.Count -= int64(len(forgotten)); len(forgotten) == forgetBatch {
+		r.ForgetAt = r.Age + forgetPace
+	} else if r.Count > manyRecords && passed < forgetBatch {
+		r.ForgetAt = r.Age + forgetAgain
+	}
+}

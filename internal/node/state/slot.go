@@ -1,0 +1,130 @@
+package state
+
+import (
+	"tagalong/internal/env"
+	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/wire"
+)
+
+// Keys reads a group's keys. The slices it gives are valid until its next use.
+type Keys interface {
+	Get(key string) ([]byte, bool)
+	// Scan visits from <= key < to in order, until visit returns false. Visit must not use the Keys.
+	Scan(from, to string, visit func(key, value []byte) bool)
+}
+
+// Slot is the part of a disk that holds one replica's keys. A snapshot fills a new slot, so that one write installs it.
+type Slot uint64
+
+// In gives the slot's keys on a disk or in a snapshot of one.
+func (s Slot) In(disk env.Reader) Keys { return slotKeys{s, disk} }
+
+func (s Slot) key(key string) []byte { return keyspace.Data.Numbered(uint64(s), key) }
+
+type slotKeys struct {
+	slot Slot
+	disk env.Reader
+}
+
+func (k slotKeys) Get(key string) ([]byte, bool) { return k.disk.Get(k.slot.key(key)) }
+
+func (k slotKeys) Scan(from, to string, visit func(key, value []byte) bool) {
+	if from >= to {
+		return
+	}
+	k.disk.Scan(k.slot.key(from), k.slot.key(to), func(key, value []byte) bool {
+		_, name := keyspace.Split(key)
+		return visit(name, value)
+	})
+}
+
+// Census counts what a disk holds, so that a start needs no scan.
+type Census struct {
+	Slots        uint64
+	Seats, Owned int64
+}
+
+// Code implements wire.Value.
+func (n *Census) Code(c *wire.Coder) {
+	wire.Uint(c, &n.Slots)
+	wire.Int(c, &n.Seats)
+	wire.Int(c, &n.Owned)
+}
+
+// Store hands out a disk's slots.
+type Store struct {
+	Census
+	disk  env.Disk
+	saved Census
+	key   []byte // scratch
+}
+
+// OpenStore discards the snapshots that the last run had only begun to receive.
+func OpenStore(disk env.Disk) *Store {
+	s := &Store{disk: disk}
+	if value, ok := disk.Get(keyspace.Census.Start()); ok {
+		wire.MustDecode(value, &s.Census)
+	}
+	s.saved = s.Census
+	var partial []Slot
+	disk.Scan(keyspace.Partial.Start(), keyspace.Partial.End(), func(key, _ []byte) bool {
+		slot, _ := keyspace.Split(key)
+		partial = append(partial, Slot(slot))
+		return true
+	})
+	for _, slot := range partial {
+		s.Drop(slot)
+		s.SetPartial(slot, false)
+	}
+	return s
+}
+
+// Save stores the census. It ends each turn.
+func (s *Store) Save() {
+	if s.saved != s.Census {
+		s.saved = s.Census
+		s.disk.Set(keyspace.Census.Start(), wire.Encode(&s.Census))
+	}
+}
+
+// NewSlot gives an empty slot.
+func (s *Store) NewSlot() Slot {
+	s.Slots++
+	return Slot(s.Slots)
+}
+
+// SetPartial says whether a restart should drop the slot.
+func (s *Store) SetPartial(slot Slot, partial bool) {
+	if key := keyspace.Partial.Numbered(uint64(slot), ""); partial {
+		s.disk.Set(key, nil)
+	} else {
+		s.disk.Delete(key)
+	}
+}
+
+// Apply makes changes in a slot.
+func (s *Store) Apply(slot Slot, changes []Change) {
+	for i := range changes {
+		ch := &changes[i]
+		if s.key = keyspace.Data.AppendNumbered(s.key[:0], uint64(slot), ch.Key); ch.Deleted {
+			s.disk.Delete(s.key)
+		} else {
+			s.disk.Set(s.key, ch.Value)
+		}
+	}
+}
+
+// Drop deletes a slot's keys: one by one if they are few, since range deletions slow down all later reads.
+func (s *Store) Drop(slot Slot) {
+	const few = 512
+	var deletions []Change
+	slot.In(s.disk).Scan("", EndOfKeys, func(key, _ []byte) bool {
+		deletions = append(deletions, Change{Key: string(key), Deleted: true})
+		return len(deletions) <= few
+	})
+	if len(deletions) > few {
+		s.disk.DeleteRange(slot.key(""), slot.key(EndOfKeys))
+		return
+	}
+	s.Apply(slot, deletions)
+}

@@ -1,0 +1,163 @@
+// Package state is what a replica of a group holds: a header, and keys stored one by one.
+package state
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/wire"
+)
+
+// Group is a group's name in one string: FUNCTION/GROUP.
+type Group string
+
+// GroupOf joins a public name.
+func GroupOf(g call.Group) Group { return Group(g.String()) }
+
+// Public splits the name again.
+func (g Group) Public() call.Group {
+	function, name, _ := strings.Cut(string(g), "/")
+	return call.Group{Function: function, Name: name}
+}
+
+// System reports whether the group is the platform's own.
+func (g Group) System() bool { return strings.HasPrefix(string(g), "$") }
+
+// Ballot is one term of ownership. A takeover starts a round; each handoff adds a hop.
+type Ballot struct {
+	Round uint64
+	Run   uint64 // of the process that started the round, so that no restart can use a ballot again
+	Hop   uint64
+	Owner member.ID
+}
+
+// Compare orders ballots. A whole chain of handoffs lies below any later takeover.
+func (b Ballot) Compare(o Ballot) int {
+	if mutant.On("hop outranks run") {
+		return cmp.Or(cmp.Compare(b.Round, o.Round), cmp.Compare(b.Hop, o.Hop), cmp.Compare(b.Run, o.Run))
+	}
+	return cmp.Or(cmp.Compare(b.Round, o.Round), cmp.Compare(b.Run, o.Run), cmp.Compare(b.Hop, o.Hop))
+}
+
+// Less reports whether b is below o.
+func (b Ballot) Less(o Ballot) bool { return b.Compare(o) < 0 }
+
+// Code implements wire.Value.
+func (b *Ballot) Code(c *wire.Coder) {
+	wire.Fixed32(c, &b.Owner)
+	wire.Uint(c, &b.Round)
+	wire.Fixed64(c, &b.Run)
+	wire.Uint(c, &b.Hop)
+}
+
+// Stamp names one state of a group. Seq goes on rising from one ballot to the next.
+type Stamp struct {
+	Ballot Ballot
+	Seq    uint64
+}
+
+// Less orders stamps, ballot first.
+func (s Stamp) Less(o Stamp) bool {
+	if mutant.On("seq outranks ballot") && s.Seq != o.Seq {
+		return s.Seq < o.Seq
+	}
+	return cmp.Or(s.Ballot.Compare(o.Ballot), cmp.Compare(s.Seq, o.Seq)) < 0
+}
+
+// Code implements wire.Value.
+func (s *Stamp) Code(c *wire.Coder) {
+	s.Ballot.Code(c)
+	wire.Uint(c, &s.Seq)
+}
+
+// SeatID names one replica. Once a seat is deleted, its ID never votes again.
+type SeatID struct {
+	Node        member.ID
+	Incarnation uint32
+	Serial      uint32
+}
+
+// BirthSerial marks the seats that a group is born with. Their nodes create them on first use, so a birth needs no round to mint them.
+const BirthSerial = 0
+
+// Code implements wire.Value.
+func (s *SeatID) Code(c *wire.Coder) {
+	wire.Fixed32(c, &s.Node)
+	wire.Uint(c, &s.Incarnation)
+	wire.Uint(c, &s.Serial)
+}
+
+// Config is a group's voters, in order of succession. During a change it is joint: Next is the set to come. Its slices are never changed in place.
+type Config struct {
+	Number      uint64
+	Seats, Next []SeatID
+}
+
+// Joint reports whether a change of seats is under way.
+func (c *Config) Joint() bool { return len(c.Next) > 0 }
+
+// Has reports whether the seat votes.
+func (c *Config) Has(seat SeatID) bool {
+	return slices.Contains(c.Seats, seat) || slices.Contains(c.Next, seat)
+}
+
+// Voters lists every voting seat once.
+func (c *Config) Voters() []SeatID {
+	voters := slices.Clip(c.Seats)
+	for _, seat := range c.Next {
+		if !slices.Contains(c.Seats, seat) {
+			voters = append(voters, seat)
+		}
+	}
+	return voters
+}
+
+// Agreed is the highest value that a quorum has reached.
+func (c *Config) Agreed(value func(SeatID) uint64) uint64 {
+	if c.Joint() {
+		return min(majority(c.Seats, value), majority(c.Next, value))
+	}
+	return majority(c.Seats, value)
+}
+
+// Quorum reports whether the seats that say yes are a quorum.
+func (c *Config) Quorum(yes func(SeatID) bool) bool {
+	return c.Agreed(func(seat SeatID) uint64 {
+		if yes(seat) {
+			return 1
+		}
+		return 0
+	}) > 0
+}
+
+func majority(seats []SeatID, value func(SeatID) uint64) uint64 {
+	if len(seats) == 0 {
+		return 0
+	}
+	values := make([]uint64, 0, 8)
+	for _, seat := range seats {
+		values = append(values, value(seat))
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}
+
+// Code implements wire.Value.
+func (c *Config) Code(w *wire.Coder) {
+	wire.Uint(w, &c.Number)
+	wire.Slice(w, &c.Seats)
+	wire.Slice(w, &c.Next)
+}
+
+// Nodes gives the nodes of some seats.
+func Nodes(seats []SeatID) []member.ID {
+	nodes := make([]member.ID, len(seats))
+	for i, seat := range seats {
+		nodes[i] = seat.Node
+	}
+	return nodes
+}

@@ -1,0 +1,79 @@
+package state
+
+import (
+	"math"
+
+	"tagalong/internal/function"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/wire"
+)
+
+// Stream is the committed record of one causal site's writes. It exists from before the site's first write until no more can come.
+type Stream struct {
+	ID       uint64   // the Seq of the write that opened it
+	Nonce    uint64   // the site's, so that a repeated request opens only one
+	Holders  []SeatID // the site, then its buddies
+	Drained  uint64   // bit i: holder i will bring nothing more
+	Position uint64
+	Seen     int64 // every write still to come was run on a state of at least this Age
+}
+
+// Code implements wire.Value.
+func (s *Stream) Code(c *wire.Coder) {
+	wire.Uint(c, &s.ID)
+	wire.Fixed64(c, &s.Nonce)
+	wire.Slice(c, &s.Holders)
+	wire.Uint(c, &s.Drained)
+	wire.Uint(c, &s.Position)
+	wire.Int(c, &s.Seen)
+}
+
+// StreamByID finds an open stream.
+func StreamByID(keys Keys, id uint64) (s Stream, open bool) {
+	open = load(keys, streamKeys+bigEndian(id), &s)
+	return s, open
+}
+
+// Streams lists the open streams.
+func Streams(keys Keys) []Stream { return loadAll[Stream](keys, streamKeys, math.MaxInt) }
+
+// SetStream opens or updates a stream.
+func (d *Draft) SetStream(s *Stream) { d.set(streamKeys+bigEndian(s.ID), wire.Encode(s)) }
+
+// Seal ends a stream.
+func (d *Draft) Seal(id uint64) { d.delete(streamKeys + bigEndian(id)) }
+
+// Write is one call that a causal site has run.
+type Write struct {
+	Position uint64
+	ID       RequestID
+	Record   Record // its Age is that of the state it ran on
+	Effects  []function.Effect
+}
+
+// Code implements wire.Value.
+func (w *Write) Code(c *wire.Coder) {
+	wire.Uint(c, &w.Position)
+	w.ID.Code(c)
+	w.Record.Code(c)
+	wire.Each(c, &w.Effects, CodeEffect)
+}
+
+// Size is about how much memory the write takes.
+func (w *Write) Size() int {
+	bytes := 200 + len(w.Record.Result)
+	for i := range w.Effects {
+		bytes += 128 + len(w.Effects[i].Key) + len(w.Effects[i].Value)
+	}
+	return bytes
+}
+
+// Merge applies a site's write, unless its request has been applied already.
+func (d *Draft) Merge(w *Write, now int64) {
+	if _, repeat := d.Recorded(w.ID); !repeat || mutant.On("merge counts a repeat twice") {
+		d.Apply(w.Effects, now)
+		d.Record(w.ID, w.Record)
+		d.Header.Version++
+		d.Header.FunctionVersion = max(d.Header.FunctionVersion, w.Record.FunctionVersion)
+	}
+}

@@ -1,0 +1,35 @@
+package state
+
+import (
+	"encoding/binary"
+	"strings"
+
+	"tagalong/internal/node/wire"
+)
+
+// wellFormed reports whether a key and its value are as this package writes them. Stored records are decoded
+// without a way to fail, so all that comes from another node or from an archive is checked on its way in.
+func wellFormed(key string, value []byte) bool {
+	switch key[:min(1, len(key))] {
+	case valueKeys, inboxKeys, sentKeys:
+		_, n := binary.Uvarint(value)
+		return n > 0
+	case namedKeys, timedKeys:
+		return RequestID(key).valid() && wire.Decode(value, new(Record)) == nil
+	case dueKeys:
+		due := key[min(len(dueKeys)+8, len(key)):]
+		return strings.HasPrefix(due, valueKeys) || strings.HasPrefix(due, timerKeys)
+	case timerKeys:
+		var t Timer
+		return wire.Decode(value, &t) == nil && key == timerKeys+t.Name
+	case outboxKeys:
+		var l Letter
+		return wire.Decode(value, &l) == nil && l.To != "" && key == outboxOf(l.To)+bigEndian(l.Number)
+	case moveKeys:
+		return wire.Decode(value, new(Move)) == nil
+	case streamKeys:
+		var s Stream
+		return wire.Decode(value, &s) == nil && key == streamKeys+bigEndian(s.ID)
+	}
+	return true // of a kind that needs no decoding, or from a later release
+}

@@ -1,0 +1,189 @@
+// Package turn orders a node's work in time: later in this turn, after the next sync, or at the next tick.
+package turn
+
+import (
+	"encoding/binary"
+	"time"
+
+	"tagalong/internal/env"
+	"tagalong/internal/node/keyspace"
+)
+
+// Tick is the period of all timed work. A node has no other timer, so that an idle one wakes rarely and a busy one never for a deadline.
+const Tick = 25 * time.Millisecond
+
+// Leisure is how long a message or a sync that no caller waits for may be put off, to share a wake-up with one that somebody does.
+const Leisure = 4 * Tick
+
+// A Mark counts a disk's syncs, across runs. It names the writes that its sync covers.
+type Mark uint64
+
+// Turns is one run of a node.
+type Turns struct {
+	env.Env
+	Run   uint64 // random, and never zero
+	Fresh bool   // the disk had never been used
+	Syncs uint64
+	// MaxUnsynced is how many bytes may wait for a sync before the node is Swamped. Zero is no limit.
+	MaxUnsynced int64
+
+	now              time.Duration
+	timed            bool
+	later            []func()
+	issued, synced   Mark
+	bytes            struct{ written, issued, synced int64 } // of values, in this run
+	issuedAt         time.Duration
+	wanted, inFlight bool
+	owed             bool     // a sync is wanted, at leisure
+	next, current    []func() // awaiting the sync to come, and the one in flight
+}
+
+// New starts a run.
+func New(e env.Env) *Turns {
+	t := &Turns{Env: e, Run: e.Rand.Uint64() | 1, Fresh: true, wanted: true}
+	e.Disk.Scan(keyspace.Run.Start(), keyspace.Run.End(), func(_, value []byte) bool {
+		t.issued, t.Fresh = max(t.issued, Mark(binary.BigEndian.Uint64(value))), false
+		return true
+	})
+	t.synced, t.Disk = t.issued, countedDisk{e.Disk, &t.bytes.written}
+	return t
+}
+
+type countedDisk struct {
+	env.Disk
+	bytes *int64
+}
+
+func (d countedDisk) Set(key, value []byte) {
+	*d.bytes += int64(len(value))
+	d.Disk.Set(key, value)
+}
+
+// Swamped reports whether new writes should wait for the disk, and if so asks for a sync.
+// A write is in memory several times over on its way there.
+func (t *Turns) Swamped() bool {
+	swamped := t.MaxUnsynced > 0 && t.bytes.written-t.bytes.synced > t.MaxUnsynced
+	t.wanted = t.wanted || swamped
+	return swamped
+}
+
+// Now is the monotonic time, read no earlier than the last Arrive.
+func (t *Turns) Now() time.Duration {
+	if !t.timed {
+		t.now, t.timed = t.Clock.Now(), true
+	}
+	return t.now
+}
+
+// Arrive makes the next Now read the clock. Whatever judges a call's freshness needs a time from after the call came.
+func (t *Turns) Arrive() { t.timed = false }
+
+// Later runs f in this turn, once the present work has returned.
+func (t *Turns) Later(f func()) { t.later = append(t.later, f) }
+
+// Drain runs what Later has queued, and reports whether there was any.
+func (t *Turns) Drain() bool {
+	worked := len(t.later) > 0
+	for i := 0; i < len(t.later); i++ {
+		t.later[i]()
+	}
+	clear(t.later)
+	t.later = t.later[:0]
+	return worked
+}
+
+// Dirty asks for a sync, and gives the mark that will cover this turn's writes.
+func (t *Turns) Dirty() Mark {
+	t.wanted = true
+	return t.Unsynced()
+}
+
+// DirtyAtLeisure is Dirty for writes that can wait.
+func (t *Turns) DirtyAtLeisure() Mark {
+	t.owed = true
+	return t.Unsynced()
+}
+
+// Hurry asks for a sync now, if the mark still needs one.
+func (t *Turns) Hurry(mark Mark) { t.wanted = t.wanted || mark > t.issued }
+
+// EndLeisure asks for the sync that has been put off.
+func (t *Turns) EndLeisure() { t.wanted = t.wanted || t.owed }
+
+// Unsynced is Dirty for writes that need no sync until something awaits them.
+func (t *Turns) Unsynced() Mark { return t.issued + 1 }
+
+// Synced is the highest mark that is durable.
+func (t *Turns) Synced() Mark { return t.synced }
+
+// Await runs f once the mark is durable, which may be at once.
+func (t *Turns) Await(mark Mark, f func()) {
+	t.Hurry(mark)
+	t.AwaitAtLeisure(mark, f)
+}
+
+// AwaitAtLeisure is Await for work that can wait.
+func (t *Turns) AwaitAtLeisure(mark Mark, f func()) {
+	switch {
+	case mark <= t.synced:
+		f()
+	case mark <= t.issued:
+		t.current = append(t.current, f)
+	default:
+		t.next, t.owed = append(t.next, f), true
+	}
+}
+
+// Stalled is how long the sync in flight has taken.
+func (t *Turns) Stalled() time.Duration {
+	if !t.inFlight {
+		return 0
+	}
+	return t.Now() - t.issuedAt
+}
+
+// Reached gives the last mark that this disk holds of a run, if it knows the run.
+func (t *Turns) Reached(run uint64) (Mark, bool) {
+	value, ok := t.Disk.Get(keyspace.Run.Numbered(run, ""))
+	if !ok {
+		return 0, false
+	}
+	return Mark(binary.BigEndian.Uint64(value)), true
+}
+
+// Sync ends a turn: it starts a sync if one is wanted and none is in flight.
+func (t *Turns) Sync() {
+	if !t.wanted || t.inFlight {
+		return
+	}
+	t.issued++
+	t.Syncs++
+	t.bytes.issued = t.bytes.written
+	t.wanted, t.owed, t.inFlight, t.issuedAt = false, false, true, t.Now()
+	t.current, t.next = t.next, t.current
+	t.Disk.Set(keyspace.Run.Numbered(t.Run, ""), binary.BigEndian.AppendUint64(nil, uint64(t.issued)))
+	t.Disk.Sync(t.durable)
+}
+
+func (t *Turns) durable() {
+	t.synced, t.bytes.synced, t.inFlight = t.issued, t.bytes.issued, false
+	t.later = append(t.later, t.current...)
+	clear(t.current)
+	t.current = t.current[:0]
+}
+
+// Visit calls keep for each element of a list, and removes those for which it returns false. Keep may append to the list.
+func Visit[T any](list *[]T, keep func(T) bool) {
+	visited := *list
+	*list = nil
+	kept := visited[:0]
+	for _, v := range visited {
+		if keep(v) {
+			kept = append(kept, v)
+		}
+	}
+	clear(visited[len(kept):])
+	if len(kept) > 0 {
+		*list = append(kept, *list...)
+	}
+}

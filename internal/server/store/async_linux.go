@@ -1,0 +1,126 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"tagalong/internal/server/loop"
+)
+
+// asyncIO writes through Linux's native AIO, and hears of the end through an eventfd in Go's poller. That is one
+// wake-up, where a thread that blocks in a write costs several, and keeps the runtime's monitor thread polling.
+type asyncIO struct {
+	context uintptr
+	fds     []int // opened so that a write is durable when it ends
+	eventFD int
+	events  io.Closer
+
+	data     []byte // in flight
+	request  iocb
+	requests [1]*iocb
+	result   ioEvent
+}
+
+// iocb and ioEvent are those of linux/aio_abi.h.
+type iocb struct {
+	_, _          uint64
+	opcode        uint16
+	_             int16
+	fd            uint32
+	buffer, bytes uint64
+	offset        int64
+	_             uint64
+	flags, resFD  uint32
+}
+
+type ioEvent struct {
+	_, _      uint64
+	result, _ int64
+}
+
+const (
+	iocbCmdPwrite = 1
+	iocbFlagResFD = 1
+)
+
+// asyncFileSystems don't wait for the disk within io_submit. Others may, and a wait there stops the node's turns.
+// An overlay passes the write to its upper layer, which is nearly always one of the first two.
+var asyncFileSystems = []int64{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.OVERLAYFS_SUPER_MAGIC, unix.TMPFS_MAGIC}
+
+// newAsyncIO gives nil if the kernel has no AIO to spare, or the file system no asynchronous direct I/O.
+func newAsyncIO(files [2]*logFile, wake func()) *asyncIO {
+	a := &asyncIO{}
+	if a.open(files, wake) != nil {
+		a.close()
+		return nil
+	}
+	return a
+}
+
+func (a *asyncIO) open(files [2]*logFile, wake func()) (err error) {
+	var system unix.Statfs_t
+	if err := unix.Statfs(files[0].path, &system); err != nil || !slices.Contains(asyncFileSystems, system.Type) {
+		return errors.ErrUnsupported
+	}
+	for _, file := range files {
+		fd, err := unix.Open(file.path, unix.O_WRONLY|unix.O_DIRECT|unix.O_DSYNC|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return err
+		}
+		a.fds = append(a.fds, fd)
+	}
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&a.context)), 0); errno != 0 {
+		return errno
+	}
+	if a.eventFD, err = unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC); err != nil {
+		return err
+	}
+	a.events, a.requests[0] = loop.OnSignal(a.eventFD, wake), &a.request
+	return nil
+}
+
+// submit reports whether the kernel took the write. If it didn't, an ordinary write does the work or meets the error.
+func (a *asyncIO) submit(file int, data []byte, offset int64) bool {
+	a.data, a.request = data, iocb{
+		opcode: iocbCmdPwrite, fd: uint32(a.fds[file]), flags: iocbFlagResFD, resFD: uint32(a.eventFD),
+		buffer: uint64(uintptr(unsafe.Pointer(&data[0]))), bytes: uint64(len(data)), offset: offset,
+	}
+	_, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, a.context, 1, uintptr(unsafe.Pointer(&a.requests)))
+	return errno == 0
+}
+
+func (a *asyncIO) reap(wait bool) (ended bool, err error) {
+	n, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, a.context, 0, 1, uintptr(unsafe.Pointer(&a.result)), 0, 0)
+	for wait && n == 0 || errno == unix.EINTR {
+		n, _, errno = unix.Syscall6(unix.SYS_IO_GETEVENTS, a.context, 1, 1, uintptr(unsafe.Pointer(&a.result)), 0, 0)
+	}
+	switch {
+	case errno != 0:
+		err = errno
+	case n == 0:
+		return false, nil
+	case a.result.result < 0:
+		err = unix.Errno(-a.result.result)
+	case a.result.result != int64(len(a.data)):
+		err = io.ErrShortWrite
+	}
+	return true, os.NewSyscallError("write the log", err)
+}
+
+// close doesn't wait: ending a context takes tens of milliseconds, and the eventfd's goroutine may be this one.
+func (a *asyncIO) close() {
+	for _, fd := range a.fds {
+		_ = unix.Close(fd)
+	}
+	go func() {
+		if a.events != nil {
+			_ = a.events.Close()
+		}
+		_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, a.context, 0, 0)
+	}()
+}

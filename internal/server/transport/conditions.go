@@ -1,0 +1,136 @@
+package transport
+
+import (
+	"hash/maphash"
+	"net"
+	"sync"
+	"time"
+
+	"tagalong/internal/env"
+	"tagalong/internal/server/loop"
+)
+
+// Conditions make a local or test cluster's network behave like a city's. The zero value changes nothing.
+type Conditions struct {
+	// RoundTrip gives the delay to inject between this node and a peer. Both must be told the same.
+	RoundTrip func(peer string) time.Duration
+	// Jitter is a uniform extra of up to this much on each round trip.
+	Jitter time.Duration
+	// LinkMbit caps what the node sends, and what it receives, in Mbit/s.
+	LinkMbit float64
+	// Switchboard is the path of the file that says which links are cut.
+	Switchboard string
+}
+
+func (c *Conditions) slows() bool { return c.RoundTrip != nil || c.Jitter > 0 || c.LinkMbit > 0 }
+
+func (c *Conditions) roundTrip(peer string) time.Duration {
+	if c.RoundTrip == nil {
+		return 0
+	}
+	return c.RoundTrip(peer)
+}
+
+// path times the frames of one connection. They cross the real socket at once and wait at the receiver, counting from
+// when they were sent: so the machine's own latency is inside the delay, and frames from many peers share a wake-up.
+type path struct {
+	lane      env.Lane
+	oneWay    time.Duration
+	beat      beat
+	sameClock bool
+	downlink  *pipe
+	last      time.Duration
+}
+
+// beat makes jitter by holding each frame until the node's next beat. The beat's phase is secret and keeps changing,
+// so each frame waits a uniform share of the period, as if it had drawn that; but close frames arrive in one turn.
+type beat struct {
+	period time.Duration
+	seed   maphash.Seed
+}
+
+func (b beat) next(at time.Duration) time.Duration {
+	const beatsPerPhase = 4
+	if b.period <= 0 {
+		return at
+	}
+	phase := time.Duration(maphash.Comparable(b.seed, at/(beatsPerPhase*b.period)) % uint64(b.period))
+	return at + b.period - 1 - (at+phase)%b.period
+}
+
+func (n *Network) pathFrom(c *conn) *path {
+	conditions := &n.cfg.Conditions
+	if !conditions.slows() {
+		return nil
+	}
+	local, remote := c.socket.LocalAddr().(*net.TCPAddr).IP, c.socket.RemoteAddr().(*net.TCPAddr).IP
+	return &path{
+		lane:      c.lane,
+		oneWay:    conditions.roundTrip(c.holder.Name) / 2,
+		beat:      n.beat,
+		sameClock: remote.IsLoopback() || remote.Equal(local),
+		downlink:  n.downlink,
+	}
+}
+
+// arrival says when a frame is due, or that the capped link dropped it. Frames keep their order, as on TCP.
+func (p *path) arrival(h header) (at time.Duration, arrives bool) {
+	at = loop.Now()
+	if p.sameClock && h.sentAt > 0 {
+		at = min(at, h.sentAt)
+	}
+	queued, arrives := p.downlink.pass(at, p.lane, h.length)
+	if !arrives {
+		return 0, false
+	}
+	// The two links carry a frame at the same time, so the slower decides.
+	p.last = max(p.last, p.beat.next(at+max(h.queued, queued)+p.oneWay))
+	return p.last, true
+}
+
+// pipe is one direction of a capped link with fair queueing, such as Linux's default: a prompt frame waits for other
+// prompt frames and for the one bulk packet that is on the wire, and bulk gets what is left.
+type pipe struct {
+	nanosPerByte float64
+
+	mu     sync.Mutex
+	freeAt [lanes]time.Duration
+}
+
+const (
+	packetBytes         = 1500
+	packetOverheadBytes = 74 // IP, TCP and TLS
+	maxPipeQueue        = 2 * time.Second
+)
+
+func newPipe(mbit float64) *pipe {
+	if mbit <= 0 {
+		return nil
+	}
+	return &pipe{nanosPerByte: 8000 / mbit}
+}
+
+// pass says how long a frame takes to get through, or that the queue is full.
+func (p *pipe) pass(now time.Duration, lane env.Lane, length int) (takes time.Duration, fits bool) {
+	if p == nil {
+		return 0, true
+	}
+	length += headerBytes
+	onWire := time.Duration(p.nanosPerByte * float64(length+packetOverheadBytes*(1+length/packetBytes)))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.freeAt[lane]-now > maxPipeQueue {
+		return 0, false
+	}
+	bulkBusy := p.freeAt[env.Bulk] > max(now, p.freeAt[env.Prompt])
+	p.freeAt[env.Bulk] = max(p.freeAt[env.Bulk], now) + onWire
+	if lane == env.Bulk {
+		return p.freeAt[env.Bulk] - now, true
+	}
+	p.freeAt[env.Prompt] = max(p.freeAt[env.Prompt], now) + onWire
+	takes = p.freeAt[env.Prompt] - now
+	if bulkBusy {
+		takes += time.Duration(p.nanosPerByte * packetBytes)
+	}
+	return takes, true
+}

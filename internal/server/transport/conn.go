@@ -1,0 +1,115 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"io"
+	"time"
+
+	"tagalong/internal/eager"
+	"tagalong/internal/env"
+	"tagalong/internal/server/loop"
+	"tagalong/internal/server/pki"
+)
+
+// frameOverheadBytes is about what a waiting frame costs beyond its bytes.
+const frameOverheadBytes = 128
+
+// conn is one authenticated connection.
+type conn struct {
+	tls      *tls.Conn
+	socket   *eager.Conn
+	holder   pki.Holder
+	lane     env.Lane
+	dialed   bool
+	openedAt time.Duration
+	path     *path       // nil unless Conditions slow the network
+	polled   bool        // by the delay line
+	unwatch  func() bool // stops waiting for the network to close
+
+	// Turns own these.
+	link    *link
+	used    bool
+	dropped bool
+	lineID  int32
+}
+
+func (c *conn) close() {
+	c.unwatch()
+	c.socket.Abort()
+}
+
+// serve reads a connection until it ends, or has the delay line do so. All the frames that the socket holds share one turn.
+func (n *Network) serve(c *conn, adopted func()) {
+	c.openedAt, c.path = loop.Now(), n.pathFrom(c)
+	c.socket.Open(eager.Options{Unsent: func(bytes int64) { n.unsent[c.lane].Add(bytes) }, Direct: c.lane == env.Prompt, BeforeWait: n.cfg.Loop.Flush})
+	c.polled = n.line.takes(c)
+	// This can't be left to a turn, as there may be none. A peer would go on sending to a socket that nobody reads.
+	c.unwatch = context.AfterFunc(n.ctx, c.socket.Abort)
+	n.cfg.Loop.Do(func() { n.adopt(c); adopted() })
+	if c.polled {
+		n.line.add(c, func() { n.read(c) })
+	} else {
+		n.read(c)
+	}
+}
+
+func (n *Network) read(c *conn) {
+	err := n.readFrames(c)
+	c.close()
+	refused := isRefusal(err) // TLS tells a dialer only now that its certificate was refused
+	if refused && n.complaints.allow() {
+		n.cfg.Log.Warn("a peer ended its connection", "peer", c.holder.Name, "cause", err)
+	}
+	n.cfg.Loop.Do(func() {
+		if refused {
+			c.link.redialAt = loop.Now() + redialAfterNo
+		}
+		delete(n.conns, c)
+		if c.link.conn == c {
+			c.link.conn = nil
+		}
+	})
+}
+
+func (n *Network) readFrames(c *conn) error {
+	reader := bufio.NewReaderSize(c.tls, 2048)
+	inbox := n.inbox[c.lane]
+	for {
+		h, err := readHeader(reader)
+		if err != nil {
+			return err
+		}
+		weight := min(int64(h.length+frameOverheadBytes), n.cfg.QueueBytes)
+		frame := make([]byte, h.length)
+		if _, err := io.ReadFull(reader, frame); err != nil {
+			return err
+		}
+		// Room is taken only for a whole frame, or a peer that stopped in mid-frame would hold it against all others.
+		if !inbox.TryAcquire(weight) {
+			if c.polled {
+				continue // waiting would stop the turns that make room
+			}
+			n.cfg.Loop.Flush()
+			if err := inbox.Acquire(n.ctx, weight); err != nil {
+				return err
+			}
+		}
+		deliver := func() {
+			inbox.Release(weight)
+			if from := c.link.peer; *from.cutFrom == 0 && !c.dropped {
+				c.used = true
+				from.received.Add(uint64(headerBytes + len(frame)))
+				n.cfg.Receive(from.name, frame)
+			}
+		}
+		if c.path == nil {
+			n.cfg.Loop.Queue(deliver)
+		} else if at, arrives := c.path.arrival(h); arrives {
+			n.cfg.Loop.QueueAt(at, deliver)
+		} else {
+			inbox.Release(weight)
+		}
+	}
+}

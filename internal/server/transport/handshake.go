@@ -1,0 +1,210 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"tagalong/internal/eager"
+	"tagalong/internal/env"
+	"tagalong/internal/member"
+	"tagalong/internal/server/loop"
+	"tagalong/internal/server/pki"
+)
+
+// The wire version and the lane are agreed by ALPN. A change to frames, or to what nodes put in them, needs new names.
+var laneProtocols = []string{env.Prompt: "tagalong/1", env.Bulk: "tagalong-bulk/1"}
+
+const joinProtocol = "tagalong-join/1"
+
+const (
+	connectTimeout    = time.Second // TCP's own first retry comes no sooner
+	handshakeTimeout  = 5 * time.Second
+	redialAfter       = 40 * time.Millisecond
+	redialAfterNo     = time.Second // the peer is there, and one of the two refuses the other
+	unacknowledgedFor = 3 * time.Second
+	maxHandshakes     = 512
+)
+
+// tlsConfig presents the node's certificate, and accepts a peer's only if it is the cluster's and passes check.
+func tlsConfig(id pki.Identity, protocols []string, check func(pki.Holder) error) *tls.Config {
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{id.TLS()},
+		NextProtos:                  protocols,
+		ClientAuth:                  tls.RequireAnyClientCert,
+		InsecureSkipVerify:          true, // VerifyConnection does it: nodes have names, not host names
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if !slices.Contains(protocols, state.NegotiatedProtocol) {
+				return errors.New("the peer speaks no wire version that this node does")
+			}
+			holder, err := id.Root.Verify(state.PeerCertificates[0].Raw)
+			if err != nil {
+				return err
+			}
+			return check(holder)
+		},
+	}
+}
+
+// shake authenticates a connection. It gives nil for a joiner, once that has been served.
+func (n *Network) shake(tcp net.Conn, dialed *link) (*conn, error) {
+	ctx, cancel := context.WithTimeout(n.ctx, handshakeTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { _ = tcp.Close() })()
+	socket, err := eager.New(tcp.(*net.TCPConn), unacknowledgedFor)
+	if err != nil {
+		return nil, err
+	}
+	id := n.cfg.Credentials.Identity()
+	c := &conn{socket: socket, dialed: dialed != nil}
+	check := func(holder pki.Holder) error {
+		if dialed != nil && holder.Name != dialed.peer.name {
+			return fmt.Errorf("the node at that address is %q", holder.Name)
+		}
+		c.holder = holder
+		return n.cfg.Credentials.Admits(holder)
+	}
+	if dialed != nil {
+		c.tls = tls.Client(socket, tlsConfig(id, laneProtocols[dialed.lane:][:1], check))
+	} else {
+		c.tls = tls.Server(socket, n.withJoiners(tlsConfig(id, laneProtocols, check)))
+	}
+	if err := c.tls.Handshake(); err != nil {
+		return nil, err
+	}
+	lane := slices.Index(laneProtocols, c.tls.ConnectionState().NegotiatedProtocol)
+	if lane < 0 {
+		n.cfg.ServeJoiner(c.tls)
+		return nil, nil
+	}
+	c.lane = env.Lane(lane)
+	return c, nil
+}
+
+func (n *Network) withJoiners(config *tls.Config) *tls.Config {
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if n.cfg.ServeJoiner == nil || !slices.Equal(hello.SupportedProtos, []string{joinProtocol}) {
+			return nil, nil
+		}
+		return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: config.Certificates, NextProtos: hello.SupportedProtos}, nil
+	}
+	return config
+}
+
+// Accept takes over a TCP connection that a peer opened, and returns at once.
+func (n *Network) Accept(tcp net.Conn) {
+	select {
+	case n.handshakes <- struct{}{}:
+	default:
+		_ = tcp.Close()
+		return
+	}
+	go func() {
+		c, err := n.shake(tcp, nil)
+		<-n.handshakes
+		if c != nil {
+			n.serve(c, func() {})
+			return
+		}
+		_ = tcp.Close()
+		if isRefusal(err) && n.complaints.allow() {
+			n.cfg.Log.Warn("refused a connection", "from", tcp.RemoteAddr().String(), "cause", err)
+		}
+	}()
+}
+
+func (n *Network) dial(l *link, address string, notBefore time.Duration) {
+	time.Sleep(notBefore - loop.Now())
+	began := loop.Now()
+	var c *conn
+	tcp, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(n.ctx, "tcp", address)
+	if err == nil {
+		if c, err = n.shake(tcp, l); err != nil {
+			_ = tcp.Close()
+		}
+	}
+	pause := redialAfter
+	if tcp != nil && isRefusal(err) {
+		pause = redialAfterNo
+		if n.complaints.allow() {
+			n.cfg.Log.Warn("can't connect to a peer", "peer", l.peer.name, "address", address, "cause", err)
+		}
+	}
+	if c != nil {
+		// Across the injected distance, TCP's and TLS's handshakes would have taken a round trip each.
+		time.Sleep(began + 2*n.cfg.Conditions.roundTrip(l.peer.name) - loop.Now())
+	}
+	ended := func() {
+		l.dialing, l.redialAt = false, loop.Now()+pause
+		if c == nil && l.conn == nil {
+			n.empty(l)
+		}
+	}
+	if c == nil {
+		n.cfg.Loop.Do(ended)
+		return
+	}
+	n.serve(c, ended)
+}
+
+// isRefusal tells a failure that an operator should hear of from a peer that is merely down.
+func isRefusal(err error) bool {
+	var errno syscall.Errno
+	gone := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.As(err, &errno)
+	return err != nil && !gone && !errors.Is(err, net.ErrClosed) && !errors.Is(err, context.Canceled)
+}
+
+// complaints keeps a peer that retries from flooding the log.
+type complaints struct {
+	mu   sync.Mutex
+	next time.Duration
+}
+
+func (c *complaints) allow() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := loop.Now()
+	if now < c.next {
+		return false
+	}
+	c.next = now + 10*time.Second
+	return true
+}
+
+// DialSeed connects, without a certificate, to a regional of the cluster whose root has the fingerprint.
+// No edge can pass for one, so it is safe to tell it a join token. Nothing but a join is served on the connection.
+func DialSeed(ctx context.Context, address string, fingerprint [32]byte) (c net.Conn, seed string, err error) {
+	dialer := tls.Dialer{Config: &tls.Config{
+		MinVersion:         tls.VersionTLS13,
+		NextProtos:         []string{joinProtocol},
+		InsecureSkipVerify: true, // VerifyConnection does it
+		VerifyConnection: func(state tls.ConnectionState) error {
+			chain := state.PeerCertificates
+			root := pki.Root(chain[len(chain)-1].Raw)
+			if root.Fingerprint() != fingerprint {
+				return fmt.Errorf("%w: it belongs to another cluster", ErrNotASeed)
+			}
+			holder, err := root.Verify(chain[0].Raw)
+			if err == nil && holder.Kind != member.Regional {
+				return fmt.Errorf("%w: %q is an edge", ErrNotASeed, holder.Name)
+			}
+			seed = holder.Name
+			return err
+		},
+	}}
+	c, err = dialer.DialContext(ctx, "tcp", address)
+	return c, seed, err
+}
+
+// ErrNotASeed means that a node answered, and is not a regional of the expected cluster.
+var ErrNotASeed = errors.New("the node at that address can't be a seed")

@@ -1,0 +1,265 @@
+// Package transport carries frames between nodes over mutually authenticated TLS.
+//
+// A pair of nodes has one connection for each lane, opened by whichever first has something to send, and used both ways.
+// Frames sent in a turn leave at its end, in one write per connection that never blocks. What can't be sent is dropped.
+package transport
+
+import (
+	"context"
+	"hash/maphash"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"tagalong/internal/env"
+	"tagalong/internal/server/loop"
+	"tagalong/internal/server/pki"
+)
+
+const (
+	lanes = 2
+	// idleAfter is how long a connection may carry nothing before it is closed. It is generous, because a call that
+	// finds no connection pays two more round trips.
+	idleAfter = 15 * time.Minute
+	// keptBufferBytes is the largest buffer that a connection keeps for reuse.
+	keptBufferBytes = 64 << 10
+)
+
+// Credentials may change while the network runs. Their methods are called on any goroutine.
+type Credentials interface {
+	Identity() pki.Identity
+	// Admits says why the holder of one of the cluster's certificates is no longer let in, or nil.
+	Admits(pki.Holder) error
+}
+
+// Config is what a Network is made from.
+type Config struct {
+	Name        string
+	Credentials Credentials
+	Loop        *loop.Loop
+	// Receive is called within a turn, and may keep frame.
+	Receive func(from string, frame []byte)
+	// ServeJoiner, if set, talks to a caller that has no certificate yet.
+	ServeJoiner func(net.Conn)
+	// QueueBytes bounds the frames that wait, in each lane and direction. One frame may exceed it.
+	QueueBytes int64
+	Conditions Conditions
+	Log        *slog.Logger
+}
+
+// Network is an env.Network. Only Accept, Traffic and Close may be used outside a turn.
+type Network struct {
+	cfg         Config
+	ctx         context.Context
+	cancel      context.CancelFunc
+	switchboard *Switchboard
+	uplink      *pipe
+	downlink    *pipe
+	line        *delayLine // may be nil
+	beat        beat
+	inbox       [lanes]*semaphore.Weighted // bytes received and not yet delivered
+	unsent      [lanes]atomic.Int64        // bytes that wait for a dial or a full socket
+	handshakes  chan struct{}
+	complaints  complaints
+
+	peersMu sync.Mutex // lets Traffic read peers, which only turns change
+	peers   map[string]*peer
+	conns   map[*conn]struct{}
+	dirty   []*link
+}
+
+type peer struct {
+	name, address  string
+	cutTo, cutFrom *byte
+	links          [lanes]link
+	sent, received atomic.Uint64
+}
+
+// link is the way to one peer in one lane.
+type link struct {
+	peer     *peer
+	lane     env.Lane
+	conn     *conn
+	out      []byte // frames of this turn or, during a dial, of earlier ones too
+	dialing  bool
+	redialAt time.Duration
+}
+
+// New makes a network that dials on demand. The caller listens, and hands connections to Accept.
+func New(cfg Config) (*Network, error) {
+	n := &Network{
+		cfg:        cfg,
+		uplink:     newPipe(cfg.Conditions.LinkMbit),
+		downlink:   newPipe(cfg.Conditions.LinkMbit),
+		beat:       beat{period: cfg.Conditions.Jitter / 2, seed: maphash.MakeSeed()},
+		handshakes: make(chan struct{}, maxHandshakes),
+		peers:      map[string]*peer{},
+		conns:      map[*conn]struct{}{},
+	}
+	if path := cfg.Conditions.Switchboard; path != "" {
+		var err error
+		if n.switchboard, err = OpenSwitchboard(path); err != nil {
+			return nil, err
+		}
+	}
+	for lane := range n.inbox {
+		n.inbox[lane] = semaphore.NewWeighted(cfg.QueueBytes)
+	}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	if cfg.Conditions.RoundTrip != nil {
+		var err error
+		if n.line, err = newDelayLine(n.ctx, cfg.Loop); err != nil {
+			return nil, err
+		}
+	}
+	n.closeIdle()
+	return n, nil
+}
+
+// Close ends all connections. The switchboard stays mapped, as a turn may still be reading it.
+func (n *Network) Close() { n.cancel() }
+
+// Learn gives a peer's address.
+func (n *Network) Learn(name, address string) { n.peer(name).address = address }
+
+// Send queues a frame for the end of the turn.
+func (n *Network) Send(name string, lane env.Lane, frame []byte) {
+	l := &n.peer(name).links[lane]
+	if *l.peer.cutTo != 0 || len(frame) > env.MaxFrameBytes || !n.hasRoom(l) {
+		return
+	}
+	h := header{length: len(frame)}
+	if n.cfg.Conditions.slows() {
+		h.sentAt = loop.Now()
+		var fits bool
+		if h.queued, fits = n.uplink.pass(h.sentAt, lane, len(frame)); !fits {
+			return
+		}
+	}
+	if len(l.out) == 0 {
+		n.dirty = append(n.dirty, l)
+	}
+	l.out = append(h.append(l.out), frame...)
+	n.unsent[lane].Add(int64(headerBytes + len(frame)))
+	l.peer.sent.Add(uint64(headerBytes + len(frame)))
+}
+
+// hasRoom gives a link half the lane's budget at most, and a small share even when stopped peers hold all of it.
+func (n *Network) hasRoom(l *link) bool {
+	waiting := int64(len(l.out))
+	if l.conn != nil {
+		waiting += l.conn.socket.Waiting()
+	}
+	return waiting < keptBufferBytes || waiting < n.cfg.QueueBytes/2 && n.unsent[l.lane].Load() < n.cfg.QueueBytes
+}
+
+// EndTurn sends the turn's frames.
+func (n *Network) EndTurn() {
+	for _, l := range n.dirty {
+		switch {
+		case len(l.out) == 0:
+		case l.conn != nil:
+			l.conn.used = true
+			// A failed write closes the socket, and a reader that the delay line polls never hears of that.
+			if _, err := l.conn.tls.Write(l.out); err != nil {
+				n.drop(l.conn)
+			}
+			n.empty(l)
+		case l.peer.address == "":
+			n.empty(l)
+		case !l.dialing:
+			l.dialing = true
+			go n.dial(l, l.peer.address, l.redialAt)
+		}
+	}
+	n.dirty = n.dirty[:0]
+}
+
+func (n *Network) empty(l *link) {
+	n.unsent[l.lane].Add(-int64(len(l.out)))
+	l.out = reuse(l.out)
+}
+
+func reuse(buffer []byte) []byte {
+	if cap(buffer) > keptBufferBytes {
+		return nil
+	}
+	return buffer[:0]
+}
+
+func (n *Network) peer(name string) *peer {
+	p := n.peers[name]
+	if p == nil {
+		p = &peer{name: name, cutTo: n.switchboard.cell(n.cfg.Name, name), cutFrom: n.switchboard.cell(name, n.cfg.Name)}
+		for lane := range p.links {
+			p.links[lane] = link{peer: p, lane: env.Lane(lane)}
+		}
+		n.peersMu.Lock()
+		n.peers[name] = p
+		n.peersMu.Unlock()
+	}
+	return p
+}
+
+// adopt makes a new connection its link's way out. The earlier one may be to a run of the peer that vanished
+// without a word, so the newer wins; but of two dials that crossed, both ends keep the same one.
+func (n *Network) adopt(c *conn) {
+	c.link = &n.peer(c.holder.Name).links[c.lane]
+	c.used = true
+	n.conns[c] = struct{}{}
+	old := c.link.conn
+	crossed := old != nil && old.dialed != c.dialed && c.openedAt-old.openedAt < time.Second
+	if !crossed || c.dialed == (n.cfg.Name < c.holder.Name) {
+		c.link.conn = c
+		n.dirty = append(n.dirty, c.link)
+	}
+	if n.cfg.Credentials.Admits(c.holder) != nil { // revoked during the handshake
+		n.drop(c)
+	}
+}
+
+func (n *Network) drop(c *conn) {
+	c.dropped = true
+	delete(n.conns, c)
+	if c.link.conn == c {
+		c.link.conn = nil
+	}
+	go c.close()
+	n.line.remove(c)
+}
+
+// DropRefused closes the connections of peers that the Credentials no longer admit.
+func (n *Network) DropRefused() {
+	for c := range n.conns {
+		if n.cfg.Credentials.Admits(c.holder) != nil {
+			n.drop(c)
+		}
+	}
+}
+
+func (n *Network) closeIdle() {
+	for c := range n.conns {
+		if !c.used {
+			n.drop(c)
+		}
+		c.used = false
+	}
+	n.cfg.Loop.QueueAt(loop.Now()+idleAfter, n.closeIdle)
+}
+
+// Traffic gives the bytes of frames sent to and received from each peer since the start.
+func (n *Network) Traffic() (sent, received map[string]uint64) {
+	sent, received = map[string]uint64{}, map[string]uint64{}
+	n.peersMu.Lock()
+	defer n.peersMu.Unlock()
+	for name, p := range n.peers {
+		if to, from := p.sent.Load(), p.received.Load(); to+from > 0 {
+			sent[name], received[name] = to, from
+		}
+	}
+	return sent, received
+}

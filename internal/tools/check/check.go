@@ -1,0 +1,160 @@
+// Package check judges a history against Tagalong's promises, one group at a time.
+//
+// It knows the four sample functions. Each of their calls touches one key or reads them all, so a group's
+// history splits into one per key. Calls to other methods are held only to the rules that need no model.
+package check
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/tools/history"
+)
+
+// Options tune a check. The zero value is ready for use.
+type Options struct {
+	// MinAnswered is the share of each level's requests that must have been answered, since a dead cluster breaks no promise.
+	// Zero means DefaultMinAnswered, and a negative share demands nothing.
+	MinAnswered float64
+	// GroupTimeout is how long one group may take before it counts as undecided. Zero means DefaultGroupTimeout.
+	GroupTimeout time.Duration
+}
+
+// The defaults of Options.
+const (
+	DefaultMinAnswered  = 0.5
+	DefaultGroupTimeout = time.Minute
+)
+
+// Records checks a history that is in memory.
+func Records(ctx context.Context, records []history.Record, options Options) Report {
+	var world circumstances
+	for _, record := range records {
+		world.note(record)
+	}
+	report := world.judge(ctx, records, options)
+	report.conclude(options)
+	return report
+}
+
+// circumstances are the records that bear on every group.
+type circumstances struct {
+	clockError history.Time
+	losses     []history.DiskLoss
+}
+
+func (c *circumstances) note(record history.Record) {
+	if record.Header != nil {
+		c.clockError = max(c.clockError, history.Time(record.Header.ClockError))
+	}
+	if record.DiskLoss != nil {
+		c.losses = append(c.losses, *record.DiskLoss)
+	}
+}
+
+// judge checks the groups whose records are all given.
+func (c *circumstances) judge(ctx context.Context, records []history.Record, options Options) Report {
+	groups := map[string]*group{}
+	named := func(name string) *group {
+		g := groups[name]
+		if g == nil {
+			function, _, _ := strings.Cut(name, "/")
+			g = &group{circumstances: c, Group: history.Group{Name: name}, sample: samples[function]}
+			groups[name] = g
+		}
+		return g
+	}
+	for _, record := range records {
+		if record.Group != nil {
+			named(record.Group.Name).Group = *record.Group
+		}
+		if record.Op != nil {
+			g := named(record.Op.Group)
+			g.ops = append(g.ops, record.Op)
+		}
+	}
+	var report Report
+	for _, g := range groups {
+		if len(g.ops) > 0 {
+			limited, cancel := context.WithTimeout(ctx, cmp.Or(options.GroupTimeout, DefaultGroupTimeout))
+			g.judge(limited, &report)
+			cancel()
+		}
+	}
+	return report
+}
+
+// group is one group's history.
+type group struct {
+	*circumstances
+	history.Group
+	sample  sample
+	ops     []*history.Op
+	initial map[key]cell
+	loose   bool // see loosely
+}
+
+func (g *group) judge(ctx context.Context, report *Report) {
+	g.Level = cmp.Or(g.Level, g.sample.level, call.Strict)
+	g.Bound = cmp.Or(g.Bound, call.DefaultBound)
+	slices.SortStableFunc(g.ops, func(a, b *history.Op) int { return cmp.Compare(a.Start, b.Start) })
+
+	requests, found := g.requests()
+	report.count(g, requests)
+	if found == nil {
+		found = g.readInitial()
+	}
+	if found == nil {
+		found = g.consistent(ctx, requests)
+	}
+	if found != nil {
+		found.Group = strings.Clone(g.Name)
+		report.add(*found)
+	} else if g.loose {
+		report.Loose++
+	}
+}
+
+// consistent applies the rules of the group's level. If they fail, it looks for a more telling cause.
+func (g *group) consistent(ctx context.Context, requests []*request) *Finding {
+	rules := g.ordered
+	if g.Level == call.Causal {
+		rules = g.causal
+	}
+	found := rules(ctx, requests)
+	if found == nil || found.Rule == Undecided {
+		return found
+	}
+	for _, suspect := range []struct {
+		rule   Rule
+		is     func(*request) bool
+		reason string
+	}{
+		{AppliedNo, func(r *request) bool { return r.fate == rejected && r.answer == nil }, `a write that was answered applied:"no" took effect`},
+		{AtMostOnce, func(r *request) bool { return r.fate != rejected && len(r.attempts) > 1 }, "a repeated write took effect twice"},
+	} {
+		widened := slices.Clip(requests)
+		for _, r := range requests {
+			if r.writes() && suspect.is(r) {
+				widened = append(widened, r.ghost())
+			}
+		}
+		if len(widened) > len(requests) && rules(ctx, widened) == nil {
+			found.Rule, found.Detail = suspect.rule, found.Detail+"; all is explained if "+suspect.reason
+			break
+		}
+	}
+	return found
+}
+
+func undecided(ctx context.Context) *Finding {
+	if errors.Is(ctx.Err(), context.Canceled) {
+		return violation(Undecided, "the check was interrupted")
+	}
+	return violation(Undecided, "the check ran out of time")
+}

@@ -1,0 +1,128 @@
+package check
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/tools/history"
+)
+
+// fate is what the clients learned of a request.
+type fate uint8
+
+const (
+	rejected fate = iota // it changed nothing
+	unknown              // it may take effect at any time after its start
+	done
+)
+
+// request is all the attempts under one request ID, or a single operation without one.
+type request struct {
+	action
+	attempts []*history.Op // by start
+	fate     fate
+	start    history.Time // of the first attempt that may have run
+	answer   *history.Op  // the first success or, failing that, a spend's refusal
+	rival    bool         // its ID was used for another call too
+}
+
+// ghost is an unknown write of the same action, which nobody made.
+func (r *request) ghost() *request {
+	op := &history.Op{Start: r.attempts[0].Start, End: r.attempts[0].End, Code: history.NoAnswer}
+	return &request{action: r.action, attempts: []*history.Op{op}, fate: unknown, start: op.Start}
+}
+
+func mayHaveRun(op *history.Op) bool {
+	return op.Code == "" || op.MaybeApplied || op.Code == history.NoAnswer
+}
+
+// refusal reports whether an attempt showed that the spend was more than was held.
+func (r *request) refusal(op *history.Op) bool {
+	return r.verb == spend && r.n < 0 && op.Code == call.FunctionError && !op.MaybeApplied
+}
+
+func malformed(op *history.Op, err error) *Finding {
+	return violation(WellFormed, "the result is not what the method gives: "+err.Error(), op)
+}
+
+// idsLast is how long a request ID must be remembered.
+const idsLast = history.Time(time.Minute)
+
+// requests folds the group's operations, and applies the rules that concern one request.
+func (g *group) requests() (requests []*request, found *Finding) {
+	byID := map[string][]*request{}
+	for _, op := range g.ops {
+		var r *request
+		for _, earlier := range byID[op.ID] {
+			if first := earlier.attempts[0]; first.Method == op.Method && bytes.Equal(first.Argument, op.Argument) {
+				r = earlier
+			}
+		}
+		if r == nil {
+			r = &request{action: g.sample.action(op.Method, op.Argument)}
+			requests = append(requests, r)
+			// A read's ID means nothing: each attempt runs.
+			if op.ID != "" && r.writes() {
+				byID[op.ID] = append(byID[op.ID], r)
+			}
+		}
+		r.attempt(op)
+	}
+	for _, r := range requests {
+		rivals := byID[r.attempts[0].ID]
+		r.rival = len(rivals) > 1
+		if found == nil {
+			found = g.answersAgree(r, rivals)
+		}
+	}
+	return requests, found
+}
+
+func (r *request) attempt(op *history.Op) {
+	r.attempts = append(r.attempts, op)
+	if r.fate == rejected && mayHaveRun(op) && (r.writes() || op.Code == "") {
+		r.fate, r.start = unknown, op.Start
+	}
+	switch {
+	case op.Code == "" && (r.fate != done || op.End < r.answer.End):
+		r.fate, r.answer = done, op
+	case r.answer == nil && r.refusal(op):
+		r.answer = op
+	}
+}
+
+func (g *group) answersAgree(r *request, rivals []*request) *Finding {
+	for _, op := range r.attempts {
+		switch op.Code {
+		case call.BadRequest, call.Unauthenticated, call.Forbidden, call.NotFound:
+			return violation(ValidRequest, "a valid request was refused with "+string(op.Code), op)
+		case call.Conflict:
+			if !r.rival && r.verb != unmodelled {
+				return violation(ValidRequest, "a request got conflict, though no other call had its ID", op)
+			}
+		case call.RequestExpired:
+			if age := op.End - r.attempts[0].Start; age < idsLast-idsLast/50 && r.verb != unmodelled {
+				return violation(ValidRequest, fmt.Sprintf("a request ID expired after only %v", time.Duration(age)), op)
+			}
+		}
+		// A causal repeat at another site may give another result.
+		if r.fate != done || g.Level == call.Causal {
+			continue
+		}
+		first := r.answer
+		if op.Code == "" && (!bytes.Equal(op.Result, first.Result) || op.Version != first.Version) {
+			return violation(AtMostOnce, "two attempts under one request ID got different results", first, op)
+		}
+		if op.Code == call.FunctionError && op.Start-first.End > 2*g.clockError {
+			return violation(AtMostOnce, "a request that had succeeded was run again", first, op)
+		}
+	}
+	for _, other := range rivals {
+		if other != r && r.writes() && r.fate == done && other.fate == done && g.Level != call.Causal {
+			return violation(AtMostOnce, "two different calls succeeded under one request ID", r.answer, other.answer)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,252 @@
+package check
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"time"
+
+	"github.com/segmentio/encoding/json"
+
+	"tagalong/internal/call"
+	"tagalong/internal/tools/history"
+)
+
+// key is a counter or a register.
+type key struct {
+	counter bool
+	name    string
+}
+
+// cell is a key's value. The zero cell is an absent key, and so a counter at zero.
+type cell struct {
+	n    int64
+	text string
+	set  bool
+}
+
+func (k key) show(c cell) string {
+	switch {
+	case k.counter:
+		return fmt.Sprintf("%q = %d", k.name, c.n)
+	case c.set:
+		return fmt.Sprintf("%q = %q", k.name, c.text)
+	}
+	return fmt.Sprintf("%q absent", k.name)
+}
+
+func register(text *string) cell {
+	if text == nil {
+		return cell{}
+	}
+	return cell{text: *text, set: true}
+}
+
+type verb uint8
+
+const (
+	unmodelled verb = iota
+	get
+	getAll
+	put // of the zero cell, to delete
+	cas
+	add
+	spend // an add of a negative n that is refused below zero
+)
+
+// action is what a call asks for.
+type action struct {
+	verb     verb
+	key      key
+	n        int64 // the sum to add, or the most that a getAll shows
+	old, new cell
+}
+
+func (a action) writes() bool { return a.verb >= put }
+
+// outcome is what a call's answer reveals.
+type outcome struct {
+	seen    cell // by a get, or after an add
+	refused bool // a spend or cas changed nothing
+	all     map[key]cell
+	partial bool // all may have left keys out
+}
+
+// sample models one function.
+type sample struct {
+	level call.Level
+	verbs map[string]verb
+	lasts history.Time // if not zero, a key may expire this long after its write began, and an initial key at any time
+}
+
+// presenceLasts is the sample's ten minutes, less a margin for the nodes' wall clocks.
+const presenceLasts = history.Time(9 * time.Minute)
+
+var samples = map[string]sample{
+	"inventory": {call.Strict, map[string]verb{"grant": add, "spend": spend, "list": getAll}, 0},
+	"score":     {call.Bounded, map[string]verb{"add": add, "get": get}, 0},
+	"presence":  {call.Causal, map[string]verb{"update": put, "leave": put, "nearby": getAll}, presenceLasts},
+	"kv":        {call.Strict, map[string]verb{"put": put, "delete": put, "get": get, "add": add, "count": get, "cas": cas, "dump": getAll}, 0},
+}
+
+type position struct {
+	Player string  `json:"player"`
+	Lat    float64 `json:"lat"`
+	Lon    float64 `json:"lon"`
+}
+
+func (p position) cell() cell {
+	text := strconv.AppendFloat(make([]byte, 0, 48), p.Lat, 'g', -1, 64)
+	return cell{text: string(strconv.AppendFloat(append(text, ','), p.Lon, 'g', -1, 64)), set: true}
+}
+
+// argument and result have the fields of all the samples' methods.
+type argument struct {
+	position
+	Item  string  `json:"item"`
+	Key   string  `json:"key"`
+	N     int64   `json:"n"`
+	Limit *int64  `json:"limit"`
+	Value *string `json:"value"`
+	Old   *string `json:"old"`
+	New   *string `json:"new"`
+}
+
+type result struct {
+	Count   *int64            `json:"count"`
+	Total   *int64            `json:"total"`
+	Value   *string           `json:"value"`
+	Swapped *bool             `json:"swapped"`
+	Items   map[string]int64  `json:"items"`
+	Counts  map[string]int64  `json:"counts"`
+	Values  map[string]string `json:"values"`
+	Players []position        `json:"players"`
+}
+
+func decode(text []byte, into any) error {
+	_, err := json.Parse(text, into, json.ZeroCopy)
+	return err
+}
+
+// action interprets a call. One whose argument makes no sense is unmodelled.
+func (s sample) action(method string, text []byte) action {
+	var arg argument
+	verb := s.verbs[method]
+	if verb == unmodelled || len(text) > 0 && decode(text, &arg) != nil {
+		return action{}
+	}
+	a := action{verb: verb, key: key{name: cmp.Or(arg.Key, arg.Item, arg.Player)}}
+	switch method {
+	case "grant", "add":
+		a.key.counter, a.n = true, arg.N
+	case "spend":
+		a.key.counter, a.n = true, -arg.N
+	case "count", "get":
+		a.key.counter = method == "count" || s.verbs["put"] == unmodelled
+	case "put":
+		a.new = register(arg.Value)
+	case "update":
+		a.new = arg.cell()
+	case "cas":
+		a.old, a.new = register(arg.Old), register(arg.New)
+	case "list", "dump", "nearby":
+		a.n = *cmp.Or(arg.Limit, new(int64(math.MaxInt64)))
+	}
+	return a
+}
+
+// outcome interprets the result of a call that succeeded.
+func (a action) outcome(text []byte) (o outcome, err error) {
+	if a.verb == unmodelled || a.verb == put {
+		return o, nil
+	}
+	var r result
+	if err := decode(text, &r); err != nil {
+		return o, err
+	}
+	switch {
+	case a.verb == getAll:
+		o.all = r.cells()
+		o.partial = int64(len(r.Players)) >= a.n
+	case a.verb == cas && r.Swapped != nil:
+		o.refused = !*r.Swapped
+	case a.verb == get && !a.key.counter:
+		o.seen = register(r.Value)
+	case a.key.counter && (r.Count != nil || r.Total != nil):
+		o.seen.n = *cmp.Or(r.Count, r.Total)
+	default:
+		return o, errors.New("a field is missing")
+	}
+	return o, nil
+}
+
+func (r *result) cells() map[key]cell {
+	all := make(map[key]cell, len(r.Items)+len(r.Counts)+len(r.Values)+len(r.Players))
+	for _, counters := range []map[string]int64{r.Items, r.Counts} {
+		for name, n := range counters {
+			all[key{true, name}] = cell{n: n}
+		}
+	}
+	if r.Total != nil {
+		all[key{counter: true}] = cell{n: *r.Total}
+	}
+	for name, text := range r.Values {
+		all[key{name: name}] = register(&text)
+	}
+	for _, p := range r.Players {
+		all[key{name: p.Player}] = p.cell()
+	}
+	return all
+}
+
+func (g *group) readInitial() *Finding {
+	if len(g.Initial) == 0 {
+		return nil
+	}
+	var r result
+	if err := decode(g.Initial, &r); err != nil {
+		return violation(WellFormed, "its initial state can't be read: "+err.Error())
+	}
+	g.initial = r.cells()
+	return nil
+}
+
+// eachSeen visits what a getAll reveals of the written keys, and holds the other keys to their initial values.
+func eachSeen[T any](g *group, r *request, written map[key]T, visit func(key, T, cell)) *Finding {
+	o, err := r.outcome(r.answer.Result)
+	if err != nil {
+		return malformed(r.answer, err)
+	}
+	// Of several strays the first by name is reported, so that a report doesn't vary.
+	var stray *key
+	compare := func(k key) {
+		if _, ok := written[k]; !ok && o.all[k] != g.initial[k] && (stray == nil || k.name < stray.name) {
+			stray = new(k)
+		}
+	}
+	for k, seen := range o.all {
+		if t, ok := written[k]; ok {
+			visit(k, t, seen)
+		} else {
+			compare(k)
+		}
+	}
+	if !o.partial {
+		for k, t := range written {
+			if _, ok := o.all[k]; !ok {
+				visit(k, t, cell{})
+			}
+		}
+	}
+	if !o.partial && g.sample.lasts == 0 {
+		for k := range g.initial {
+			compare(k)
+		}
+	}
+	if stray != nil {
+		return violation(Durable, fmt.Sprintf("a read saw %s, though nobody changed %s", stray.show(o.all[*stray]), stray.show(g.initial[*stray])), r.answer)
+	}
+	return nil
+}

@@ -1,0 +1,61 @@
+package local
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"time"
+
+	"tagalong/internal/member"
+	"tagalong/internal/server"
+	"tagalong/internal/server/transport"
+)
+
+// SupervisedFlag is the flag of `tagalong node` that must lead to RunSupervised.
+const SupervisedFlag = "supervised"
+
+// Launch is what a supervisor tells a node, as JSON on its standard input.
+type Launch struct {
+	Self                     member.Profile
+	Seeds                    []member.Profile
+	DataDir, CacheDir        string
+	PeerListen, ClientListen string
+	Placement                string
+	DeploySamples            bool
+
+	// The rest is for the transport alone: the node above it learns round trips by measuring.
+	RoundTrips  map[string]time.Duration
+	Jitter      time.Duration
+	LinkMbit    float64
+	Switchboard string
+}
+
+func (l Launch) config() server.Config {
+	return server.Config{
+		Self: l.Self, Seeds: l.Seeds, DataDir: l.DataDir, PeerListen: l.PeerListen, ClientListen: l.ClientListen,
+		Placement: l.Placement, DeploySamples: l.DeploySamples, CacheDir: l.CacheDir,
+		Conditions: transport.Conditions{
+			RoundTrip: func(peer string) time.Duration { return l.RoundTrips[peer] },
+			Jitter:    l.Jitter, LinkMbit: l.LinkMbit, Switchboard: l.Switchboard,
+		},
+	}
+}
+
+// RunSupervised runs the node that stdin describes, until ctx ends or the supervisor's end closes stdin.
+func RunSupervised(ctx context.Context, stdin io.Reader, log *slog.Logger) error {
+	var launch Launch
+	if err := json.NewDecoder(stdin).Decode(&launch); err != nil {
+		return fmt.Errorf("read the supervisor's orders: %w", err)
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		_, _ = io.Copy(io.Discard, stdin)
+		stop()
+	}()
+	cfg := launch.config()
+	cfg.Log = log
+	return server.Run(ctx, cfg)
+}

@@ -1,0 +1,119 @@
+package local
+
+import (
+	"net"
+	"slices"
+	"strings"
+	"testing"
+
+	"tagalong/internal/member"
+	"tagalong/internal/tools/city"
+)
+
+func TestLayoutKeepsDomainsAndMetrosTogether(t *testing.T) {
+	c, err := city.Load("far-lanternfield")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var machines []Machine
+	for i := range 60 {
+		machines = append(machines, Machine{Host: strings.Repeat("h", i+1), Port: DefaultPort})
+	}
+	addresses, domains, metros, regionals, nodes := map[string]bool{}, map[string]int{}, map[int]string{}, map[int]int{}, map[int]int{}
+	slots, err := layOut(c, machines)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, s := range slots {
+		if home, seen := domains[s.Domain]; seen && home != s.machine {
+			t.Errorf("domain %s is on two machines", s.Domain)
+		}
+		if metro, seen := metros[s.machine]; seen && metro != s.Metro {
+			t.Errorf("machine %d is in two metros", s.machine)
+		}
+		if s.Kind == member.Regional {
+			regionals[s.machine]++
+		}
+		if nodes[s.machine]++; regionals[s.machine] > 1 || nodes[s.machine] > 25 {
+			t.Errorf("machine %d has more than its share", s.machine)
+		}
+		domains[s.Domain], metros[s.machine] = s.machine, s.Metro
+		addresses[s.Address], addresses[strings.TrimPrefix(s.URL, "http://")] = true, true
+	}
+	if len(addresses) != 2*len(c.Nodes) {
+		t.Errorf("%d nodes share %d addresses", len(c.Nodes), len(addresses))
+	}
+}
+
+func TestAMachineMayRunOneKindOnly(t *testing.T) {
+	c, err := city.Load("far-demo")
+	if err != nil {
+		t.Fatal(err)
+	}
+	machines := []Machine{{Only: member.Edge}, {Only: member.Regional}, {Only: member.Edge}}
+	slots, err := layOut(c, machines)
+	if err != nil || slices.ContainsFunc(slots, func(s slot) bool { return machines[s.machine].Only != s.Kind }) {
+		t.Errorf("got %v, %v", slots, err)
+	}
+	if _, err := layOut(c, machines[:1]); err == nil {
+		t.Error("the regionals were given no machine")
+	}
+}
+
+func TestParseMachine(t *testing.T) {
+	for text, want := range map[string]Machine{
+		"a.example": {"a.example", DefaultPort, ""}, "a:9000=edge": {"a", 9000, member.Edge}, "::1": {"::1", DefaultPort, ""}, "[::1]:9000": {"::1", 9000, ""},
+		"": {}, "a:": {}, "a=cloud": {}, ":9000": {}, "a:70000": {}, "http://a:1": {},
+	} {
+		if got, err := ParseMachine(text); got != want || (err == nil) != (want != Machine{}) {
+			t.Errorf("%q: got %v, %v", text, got, err)
+		}
+	}
+}
+
+func TestClaimedPortsAreSharedWithNobody(t *testing.T) {
+	claim := func() (Machine, func()) {
+		m, release, err := ClaimPorts("one key", 40)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(release)
+		return m, release
+	}
+	first, release := claim()
+	if second, _ := claim(); max(first.Port, second.Port) < min(first.Port, second.Port)+40 {
+		t.Errorf("two clusters got %v and %v", first, second)
+	}
+	stranger, err := net.Listen("tcp", first.address(39))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = stranger.Close() }()
+	release()
+	if third, _ := claim(); third.Port <= first.Port+39 && first.Port+39 < third.Port+40 {
+		t.Errorf("%v includes a port in use", third)
+	}
+}
+
+func TestLostLinks(t *testing.T) {
+	names := []string{"a", "b", "c"}
+	for want, cuts := range map[string][]Cut{
+		"":                  nil,
+		"ab ac ba ca":       {{From: names[:1]}},
+		"ac bc ca cb":       {{From: names[:2]}},
+		"ab ac ba bc ca cb": {{From: names[:1]}, {From: names[1:2]}},
+		"ab ac":             {{From: names[:1], OneWay: true}},
+		"ba ca":             {{To: names[:1], OneWay: true}},
+		"ac ca":             {{From: names[:1], To: names[2:]}},
+	} {
+		var got []string
+		for i, lost := range lostLinks(names, cuts) {
+			if lost {
+				got = append(got, names[i/3]+names[i%3])
+			}
+		}
+		if !slices.Equal(got, strings.Fields(want)) {
+			t.Errorf("%+v loses %v, want %s", cuts, got, want)
+		}
+	}
+}

@@ -1,0 +1,106 @@
+package operate
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"tagalong/client"
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/node/state"
+)
+
+type noKeys struct{}
+
+func (noKeys) Get(string) ([]byte, bool)                        { return nil, false }
+func (noKeys) Scan(_, _ string, _ func(key, value []byte) bool) {}
+
+// postOffice has groups that exchange letters between any two exports.
+type postOffice struct {
+	sync.Mutex
+	*rand.Rand
+	groups map[call.Group]*state.Draft
+	held   map[call.Group]bool
+	count  int
+}
+
+func numbered(n int) call.Group { return call.Group{Function: "f", Name: strconv.Itoa(n)} }
+
+func (p *postOffice) group(g call.Group) *state.Draft {
+	if p.groups[g] == nil {
+		p.groups[g] = state.NewDraft(state.Header{Level: call.Strict}, noKeys{})
+	}
+	return p.groups[g]
+}
+
+// Letters to this group are dropped, as those to a function that doesn't exist are.
+var nowhere = call.Group{Function: "none", Name: "x"}
+
+func (p *postOffice) step() {
+	from, to := numbered(p.IntN(p.count)), numbered(p.IntN(p.count))
+	if p.IntN(20) == 0 {
+		to = nowhere
+	}
+	sender := p.group(from)
+	sender.Apply([]function.Effect{{Op: function.Send, To: to, Method: "m"}}, 1)
+	for _, l := range state.Letters(sender, state.GroupOf(to), p.IntN(3)+1) {
+		if p.held[from] || p.held[to] || p.IntN(4) == 0 {
+			return
+		}
+		if to != nowhere {
+			p.group(to).Receive(state.GroupOf(from), l.Number)
+		}
+		sender.Delivered(&l)
+	}
+}
+
+func (p *postOffice) export(_ context.Context, g call.Group, hold time.Duration) ([]byte, error) {
+	p.Lock()
+	defer p.Unlock()
+	for range 5 {
+		p.step()
+	}
+	d := p.groups[g]
+	if d == nil {
+		return nil, nil
+	}
+	p.held[g] = p.held[g] || hold > 0
+	return state.Export(&d.Header, d), nil
+}
+
+func TestSavedGroupsAgreeOnTheirMessages(t *testing.T) {
+	for seed := range uint64(100) {
+		p := &postOffice{Rand: rand.New(rand.NewPCG(seed, 0)), groups: map[call.Group]*state.Draft{}, held: map[call.Group]bool{}}
+		p.count = 2 + p.IntN(30)
+		var file bytes.Buffer
+		w, _ := newArchiveWriter(&file)
+		c := &cut{export: p.export, archive: w, saved: map[call.Group]*saved{}, summary: &Summary{Ended: time.Unix(1, 0)}}
+		err := errors.Join(w.putJSON(manifestEntry, manifest{Format: backupFormat}), c.round(t.Context(), 0, func(_ context.Context, save func(call.Group)) error {
+			for n := range p.count / 2 { // the others are born too late to be listed
+				save(numbered(n))
+			}
+			return nil
+		}), c.settle(t.Context()), w.putJSON(summaryEntry, c.summary), w.close())
+		mail := map[call.Group]client.Mail{}
+		_, unread := readArchive(&file, func(_ int, g call.Group, archive []byte) error {
+			info, err := client.DescribeArchive(archive)
+			mail[g] = info.Mail
+			return err
+		})
+		if err := errors.Join(err, unread); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		for i := range p.count * p.count {
+			from, to := numbered(i/p.count), numbered(i%p.count)
+			if out, got := mail[from][to], mail[to][from].Received; got < out.Delivered || got > out.Sent {
+				t.Fatalf("seed %d: %v has %+v for %v, which has received %d", seed, from, out, to, got)
+			}
+		}
+	}
+}

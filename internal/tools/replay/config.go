@@ -1,0 +1,204 @@
+package replay
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"tagalong/internal/member"
+	"tagalong/internal/tools/city"
+	"tagalong/internal/tools/replay/game"
+	"tagalong/internal/tools/replay/report"
+	"tagalong/internal/tools/trace"
+)
+
+// Bounds on a Config, which keep a slip of the finger from filling the machine's memory.
+const (
+	maxPlayers  = 20_000_000
+	maxRate     = 10_000_000
+	maxDuration = 24 * time.Hour
+)
+
+// Config describes a run. A zero field takes the value that suits the scenario and the size of the city.
+type Config struct {
+	Scenario string
+	Seed     uint64
+	Size     string // demo, town or lanternfield
+	Players  int
+	Rate     float64 // calls a second
+	Duration time.Duration
+	Speedup  float64
+	Trace    *trace.Trace // replaces the scenario's own movement
+
+	GroupBytes     int // in place of the usual 0.5 to 8 KB
+	MovesPerMinute float64
+
+	Radio, RadioP99               time.Duration // a P99 above Radio gives it a log-normal tail
+	OutageShare                   float64       // of edges
+	ShortestOutage, LongestOutage time.Duration
+
+	HTTP        bool    // plain HTTP calls in place of sockets with a standby
+	MinAnswered float64 // of each level's calls
+
+	Part       game.Part
+	Start      time.Time     // when the clock starts; all parts must be given the same
+	ClockError time.Duration // between the parts' machines
+	Sample     float64       // the share of groups whose whole history is kept
+
+	History  string            // the file to keep it in
+	Progress func(line string) // is told what is going on, about once a second
+}
+
+// size is a city's usual game.
+type size struct {
+	name      string
+	edges     int
+	players   int
+	rate      float64
+	duration  time.Duration
+	speedup   float64
+	commuters float64
+}
+
+var sizes = []size{
+	{"demo", 12, 600, 500, 30 * time.Second, 30, 0.2},
+	{"town", 96, 100_000, 15_000, 5 * time.Minute, 6, 0.2},
+	{"lanternfield", 1200, 4_000_000, 600_000, 10 * time.Minute, 3, 0.05},
+}
+
+// sizeFor finds a size by name or else takes the one nearest to the city's, at the same load for each edge.
+func sizeFor(name string, edges int) (size, error) {
+	off := func(s size) float64 { return math.Abs(math.Log(float64(edges) / float64(s.edges))) }
+	nearest := sizes[0]
+	for _, s := range sizes {
+		if s.name == name {
+			return s, nil
+		}
+		if off(s) < off(nearest) {
+			nearest = s
+		}
+	}
+	if name != "" {
+		return size{}, fmt.Errorf("unknown size %q: use demo, town or lanternfield", name)
+	}
+	nearest.players = nearest.players * edges / nearest.edges
+	nearest.rate = math.Round(nearest.rate * float64(edges) / float64(nearest.edges))
+	return nearest, nil
+}
+
+// Validate refuses a Config that no city could play.
+func (c *Config) Validate() error {
+	s, err := findScenario(c.Scenario)
+	if err != nil {
+		return err
+	}
+	_, err = sizeFor(c.Size, 1)
+	problems := []error{err}
+	require := func(ok bool, problem string, args ...any) {
+		if !ok {
+			problems = append(problems, fmt.Errorf(problem, args...))
+		}
+	}
+	within := func(name string, value, most float64) {
+		require(value >= 0 && value <= most, "%s must be between 0 and %.0f, not %v", name, most, value)
+	}
+	within("the number of players", float64(c.Players), maxPlayers)
+	within("the rate", c.Rate, maxRate)
+	within("the speedup", c.Speedup, 1e6)
+	within("the bytes of a group", float64(c.GroupBytes), maxPadBytes)
+	within("the moves a minute", c.MovesPerMinute, maxRate)
+	within("the share of edges out", c.OutageShare, 1)
+	within("the share to answer", c.MinAnswered, 1)
+	within("the share to check", c.Sample, 1)
+	require(c.Duration == 0 || c.Duration >= time.Second && c.Duration <= maxDuration, "the duration must be between 1s and %v, not %v", maxDuration, c.Duration)
+	require(min(c.Radio, c.RadioP99, c.ShortestOutage, c.LongestOutage, c.ClockError) >= 0, "a length of time can't be negative")
+	require(c.ShortestOutage == 0 || c.ShortestOutage >= 10*time.Millisecond, "an outage lasts 10ms at least")
+	require(c.LongestOutage == 0 || c.LongestOutage >= max(c.ShortestOutage, 10*time.Millisecond), "the longest outage must be no shorter than the shortest, or than 10ms")
+	require(c.Trace == nil || s.movement == game.Everyday && s.cast == nil, "%s has movement of its own: play a trace with steady, flaky, commute or blackout", s.name)
+	require(c.Sample == 0 || c.Sample == 1 || s.cast == nil, "%s always checks every group", s.name)
+	if c.Part.Of > 1 {
+		require(s.cast == nil, "%s is played by one generator", s.name)
+		require(!c.Start.IsZero(), "the parts of a run need a common start time")
+		require(c.History != "", "a part needs a history file, to be checked together with the others")
+	}
+	require(c.Start.IsZero() || time.Until(c.Start) > 0, "the start time, %s, has passed", c.Start.Format(time.RFC3339))
+	return errors.Join(problems...)
+}
+
+// complete fills in the defaults, and gives the share of players who commute.
+func (c *Config) complete(s *scenario, place *city.City) (commuters float64, err error) {
+	edges := len(place.OfKind(member.Edge))
+	if edges == 0 {
+		return 0, errors.New("the city has no edge for players to attach to")
+	}
+	usual, err := sizeFor(c.Size, edges)
+	if err != nil {
+		return 0, err
+	}
+	if s.resize != nil {
+		s.resize(&usual)
+	}
+	if !s.commute {
+		usual.speedup, usual.commuters = 1, 0
+	}
+	if c.Trace != nil {
+		usual = c.sizeOfTrace(usual)
+	}
+	c.Players = cmp.Or(c.Players, usual.players)
+	c.Rate = cmp.Or(c.Rate, usual.rate*float64(c.Players)/float64(usual.players))
+	c.Duration = cmp.Or(c.Duration, usual.duration)
+	c.Speedup = cmp.Or(c.Speedup, usual.speedup)
+	c.MovesPerMinute = cmp.Or(c.MovesPerMinute, s.movesPerMinute)
+	c.Radio = cmp.Or(c.Radio, place.Radio())
+	c.RadioP99 = cmp.Or(c.RadioP99, c.Radio)
+	c.OutageShare = cmp.Or(c.OutageShare, 0.02)
+	c.LongestOutage = cmp.Or(c.LongestOutage, max(30*time.Second, c.ShortestOutage))
+	c.ShortestOutage = cmp.Or(c.ShortestOutage, min(time.Second, c.LongestOutage))
+	c.MinAnswered = cmp.Or(c.MinAnswered, s.minAnswered)
+	c.Sample = cmp.Or(c.Sample, 1)
+	c.Part.Of = max(c.Part.Of, 1)
+	if c.Progress == nil {
+		c.Progress = func(string) {}
+	}
+	switch {
+	case c.RadioP99 < c.Radio:
+		return 0, fmt.Errorf("the radio's p99, %v, is below its median, %v", c.RadioP99, c.Radio)
+	case c.Players < c.Part.Of:
+		return 0, fmt.Errorf("%d players are too few for %d parts", c.Players, c.Part.Of)
+	}
+	return usual.commuters, nil
+}
+
+// sizeOfTrace gives each track a player. A trace plays to its end: in real time if it is short, or else faster.
+func (c *Config) sizeOfTrace(usual size) size {
+	const callsPerPlayer, shortest = 5, 5 * time.Second
+	span := c.Trace.Span().Seconds()
+	usual.players = cmp.Or(c.Players, len(c.Trace.Tracks))
+	usual.rate = min(usual.rate, callsPerPlayer*float64(usual.players))
+	if c.Speedup > 0 {
+		usual.duration = maxDuration
+	}
+	played := min(math.Ceil(span/cmp.Or(c.Speedup, 1)), usual.duration.Seconds())
+	usual.duration = max(time.Duration(played)*time.Second, shortest)
+	usual.speedup = max(math.Ceil(10*span/cmp.Or(c.Duration, usual.duration).Seconds())/10, 1)
+	return usual
+}
+
+func (r *run) describe() report.Run {
+	edges := len(r.city.OfKind(member.Edge))
+	run := report.Run{
+		Scenario: r.Scenario, ID: r.id, Seed: r.Seed, Placement: r.cluster.Placement, Client: "WebSocket",
+		Edges: edges, Regionals: len(r.city.Nodes) - edges, Players: r.Players, Groups: r.work.groups(),
+		Rate: r.Rate, Seconds: r.Duration.Seconds(), Speedup: r.Speedup, MinAnswered: r.MinAnswered, Parts: r.Part.Of,
+		Radio: report.MillisOf(r.Radio), RadioP99: report.MillisOf(r.RadioP99), EdgeToRegional: report.Millis(r.city.RoundTrips.EdgeToRegional),
+	}
+	if r.HTTP {
+		run.Client = "HTTP"
+	}
+	if r.Part.Of > 1 {
+		run.Part = r.Part.Index + 1
+	}
+	return run
+}

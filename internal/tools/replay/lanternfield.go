@@ -1,0 +1,335 @@
+package replay
+
+import (
+	"cmp"
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/tools/replay/game"
+)
+
+const (
+	groupsPerPlayer = 5
+	nearbyLimit     = 10
+	// A phone looks at its position once a second. The players take turns, in this many shifts.
+	fixShifts = 200
+	// A trade is born a second before the first of its calls, which come a second apart.
+	tradeCalls = 4
+	births     = "births of trades"
+	// counted names the item or counter that the game's writes change.
+	counted = "ember"
+)
+
+// otherGroups are a player's rarely called ones.
+var otherGroups = [...]string{"quests", "friends", "mail"}
+
+// lanternfield is the workload of the game.
+type lanternfield struct {
+	run     *run
+	world   *game.World
+	players []*player // this part's
+	random  *rand.Rand
+
+	lastCaller []*player // by cell: someone to trade with
+	trades     []*trade  // under way, in order of their next call
+	tradeCount int
+}
+
+type player struct {
+	*phone
+	number    int
+	inventory call.Group
+	embers    atomic.Int64 // known to be held and not promised to a spend
+	tile      atomic.Int32 // where it is
+	shownIn   int32        // the tile whose group lists it
+}
+
+type trade struct {
+	group  call.Group
+	sides  [2]*player
+	next   time.Duration
+	called int
+}
+
+func newLanternfield(r *run, movement game.Movement, commuters float64) (*lanternfield, error) {
+	cfg := game.Config{Seed: r.Seed, Players: r.Players, Rate: r.Rate, Duration: r.Duration, Movement: movement, Commuters: commuters, Speedup: r.Speedup}
+	if r.Trace != nil {
+		metros, err := game.Metros(r.city.Nodes)
+		if err != nil {
+			return nil, err
+		}
+		var how string
+		cfg.Movement = game.Recorded
+		cfg.Tracks, how = game.Fit(r.Trace, metros, r.Speedup)
+		r.Progress(how)
+	}
+	world, err := game.NewWorld(cfg, r.city)
+	return &lanternfield{run: r, world: world, random: r.random(workStream), lastCaller: make([]*player, len(r.city.Nodes))}, err
+}
+
+func (l *lanternfield) score(team int) call.Group { return l.run.group("score", "team", team) }
+func (l *lanternfield) presence(tile int32) call.Group {
+	return l.run.group("presence", "tile", int(tile))
+}
+
+func (l *lanternfield) finishedTrades() int {
+	return max(l.world.Players*(groupsPerPlayer-1-len(otherGroups))-l.world.Teams-l.world.Tiles, 0)
+}
+
+func (l *lanternfield) groups() int {
+	return l.world.Players*(1+len(otherGroups)) + l.world.Teams + l.world.Tiles + l.finishedTrades()
+}
+
+// notable names groups that a sample must not miss: the busiest of each kind, and the inventories of busy travellers.
+func (l *lanternfield) notable() map[string]bool {
+	const each = 10
+	w, names := l.world, map[string]bool{}
+	if l.run.Sample == 1 {
+		return names
+	}
+	top := func(function, kind string, count int, shares []float64) {
+		least := slices.Sorted(slices.Values(shares))[max(len(shares)-count, 0)]
+		for number, share := range shares {
+			if share >= least && count > 0 {
+				names[l.run.group(function, kind, number).Name] = true
+				count--
+			}
+		}
+	}
+	players, travellers, teams, tiles := make([]float64, w.Players), make([]float64, w.Players), make([]float64, w.Teams), make([]float64, w.Tiles)
+	for i := range players {
+		from := w.Locate(i, 0)
+		players[i] = w.Share(i)
+		tiles[from.Tile] += players[i]
+		if w.Locate(i, w.Duration).Cell != from.Cell {
+			travellers[i] = players[i]
+		}
+	}
+	for team := range teams {
+		teams[team] = w.TeamShare(team)
+	}
+	top("inventory", "player", each, players)
+	top("inventory", "player", 10*each, travellers)
+	top("score", "team", each, teams)
+	top("presence", "tile", each, tiles)
+	return names
+}
+
+func (l *lanternfield) setup() []iter.Seq[*step] {
+	part := l.run.Part
+	for i := range part.Size(l.world.Players) {
+		number := part.Nth(i)
+		fix := l.world.Locate(number, 0)
+		p := &player{phone: l.run.newPhone(int(fix.Cell)), number: number, inventory: l.run.group("inventory", "player", number), shownIn: fix.Tile}
+		p.tile.Store(fix.Tile)
+		l.players = append(l.players, p)
+	}
+	return []iter.Seq[*step]{l.openTiles, l.playBefore, l.comeOnline}
+}
+
+// openTiles creates each neighbourhood from its own cell.
+func (l *lanternfield) openTiles(yield func(*step) bool) {
+	residents := map[int]*phone{}
+	for i := range l.run.Part.Size(l.world.Tiles) {
+		tile := l.run.Part.Nth(i)
+		cell := l.world.TileCell(tile)
+		if residents[cell] == nil {
+			residents[cell] = l.run.newPhone(cell)
+		}
+		if !yield(newStep(residents[cell], l.presence(int32(tile)), "nearby", `{"limit":1}`)) {
+			return
+		}
+	}
+}
+
+// playBefore creates the players' own groups and their finished trades, and leaves them the session tokens.
+func (l *lanternfield) playBefore(yield func(*step) bool) {
+	for _, p := range l.players {
+		steps := []*step{newStep(p.phone, p.inventory, "grant", `{"item":"%s","n":1}`, l.run.padding.of(p.inventory.Name))}
+		for _, kind := range otherGroups {
+			steps = append(steps, l.run.fill(p.phone, l.run.group("kv", kind, p.number)))
+		}
+		if p.number < l.finishedTrades() {
+			steps = append(steps, l.run.fill(p.phone, l.run.group("kv", "traded", p.number)))
+		}
+		for _, s := range steps {
+			if !yield(s) {
+				return
+			}
+		}
+	}
+}
+
+// fill creates a kv group at its size.
+func (r *run) fill(p *phone, group call.Group) *step {
+	return newStep(p, group, "put", `{"key":"notes","value":"%s"}`, r.padding.of(group.Name))
+}
+
+// comeOnline opens the game on each phone.
+func (l *lanternfield) comeOnline(yield func(*step) bool) {
+	for _, p := range l.players {
+		score, presence := l.score(l.world.Team(p.number)), l.presence(p.shownIn)
+		if !yield(newStep(p.phone, score, "get", `{}`)) || !yield(l.update(p, l.world.Locate(p.number, 0))) {
+			return
+		}
+		p.Forget("kv", l.run.group("kv", "traded", p.number).Name)
+		for _, group := range []call.Group{p.inventory, score, presence} {
+			p.Follow(group.Function, group.Name)
+		}
+		for _, kind := range otherGroups {
+			p.Follow("kv", l.run.group("kv", kind, p.number).Name)
+		}
+	}
+}
+
+func (l *lanternfield) update(p *player, fix game.Fix) *step {
+	// The last digits differ from one update to the next, so that a read shows which of them it saw.
+	lat := fix.Lat + l.random.Float64()*1e-6
+	return newStep(p.phone, l.presence(fix.Tile), "update", `{"player":"p%d","lat":%.10f,"lon":%.6f}`, p.number, lat, fix.Lon)
+}
+
+func (l *lanternfield) play() {
+	var moving sync.WaitGroup
+	defer moving.Wait()
+	moving.Go(l.travel)
+	for a := range l.world.Arrivals(l.run.Part) {
+		if !l.continueTrades(a.At) || !l.run.waitUntil(a.At) {
+			return
+		}
+		l.act(a.At, l.players[a.Player], a.Action)
+	}
+}
+
+// travel keeps each phone attached to the cell where it finds itself.
+func (l *lanternfield) travel() {
+	for shift := 0; ; shift++ {
+		at := time.Duration(shift) * time.Second / fixShifts
+		if at >= l.run.Duration || !l.run.waitUntil(at) {
+			return
+		}
+		for i := shift % fixShifts; i < len(l.players); i += fixShifts {
+			p := l.players[i]
+			fix := l.world.Locate(p.number, at)
+			left := p.tile.Swap(fix.Tile)
+			if left != fix.Tile {
+				p.Forget("presence", l.presence(left).Name)
+			}
+			p.attach(int(fix.Cell))
+			if left != fix.Tile {
+				p.Follow("presence", l.presence(fix.Tile).Name)
+			}
+		}
+	}
+}
+
+func (l *lanternfield) act(at time.Duration, p *player, action game.Action) {
+	var s *step
+	switch action {
+	case game.WriteInventory:
+		s = l.changeInventory(p)
+	case game.ReadInventory:
+		s = newStep(p.phone, p.inventory, "list", `{}`)
+	case game.UseOther:
+		s = useCounter(l.random, p.phone, l.run.group("kv", otherGroups[l.random.IntN(len(otherGroups))], p.number))
+	case game.Trade:
+		if l.random.IntN(tradeCalls) == 0 {
+			l.openTrade(at, p)
+		}
+		return
+	case game.AddScore, game.ReadScore:
+		team := l.world.Team(p.number)
+		if s = newStep(p.phone, l.score(team), "get", `{}`); action == game.AddScore {
+			points := 1 + l.random.Int64N(100)
+			s.method, s.argument, s.change = "add", append(strconv.AppendInt([]byte(`{"n":`), points, 10), '}'), points
+		}
+		s.team = team + 1
+	case game.UpdatePresence:
+		fix := l.world.Locate(p.number, at)
+		fix.Tile = p.tile.Load()
+		if s = l.update(p, fix); fix.Tile != p.shownIn {
+			left := l.presence(p.shownIn)
+			l.run.send(at, newStep(p.phone, left, "leave", `{"player":"p%d"}`, p.number))
+			p.Forget(left.Function, left.Name)
+			p.shownIn = fix.Tile
+		}
+	case game.ReadPresence:
+		s = newStep(p.phone, l.presence(p.tile.Load()), "nearby", `{"limit":%d}`, nearbyLimit)
+	}
+	s.personal = action <= game.UseOther
+	l.run.send(at, s)
+	l.lastCaller[p.cell.Load()] = p
+}
+
+// changeInventory spends only what the player knows that it holds, so a refusal is never right.
+func (l *lanternfield) changeInventory(p *player) *step {
+	n := 1 + l.random.Int64N(9)
+	s := newStep(p.phone, p.inventory, "grant", `{"item":%q,"n":%d}`, counted, n)
+	if l.random.IntN(2) == 0 && p.embers.Load() >= n {
+		p.embers.Add(-n)
+		s.method, s.change = "spend", -n
+		return s
+	}
+	s.change, s.then = n, func(res *result) {
+		if res.err == nil {
+			p.embers.Add(n)
+		}
+	}
+	return s
+}
+
+// useCounter writes or reads a kv group's counter, in the ratio of the inventory's calls.
+func useCounter(r *rand.Rand, p *phone, group call.Group) *step {
+	if r.IntN(8) < 3 {
+		return newStep(p, group, "count", `{"key":%q}`, counted)
+	}
+	return bump(p, group)
+}
+
+func bump(p *phone, group call.Group) *step {
+	s := newStep(p, group, "add", `{"key":%q,"n":1}`, counted)
+	s.change = 1
+	return s
+}
+
+func (l *lanternfield) openTrade(at time.Duration, p *player) {
+	t := &trade{group: l.run.group("kv", "trade", l.run.Part.Nth(l.tradeCount)), next: at + time.Second}
+	t.sides = [2]*player{cmp.Or(l.lastCaller[p.cell.Load()], p), p}
+	l.tradeCount++
+	birth := l.run.fill(p.phone, t.group)
+	birth.timing = births
+	l.run.send(at, birth)
+	l.trades = append(l.trades, t)
+	t.sides[0].Follow(t.group.Function, t.group.Name)
+}
+
+// continueTrades makes the trades' calls that are due before a time. It is false if the run has been cancelled.
+func (l *lanternfield) continueTrades(before time.Duration) bool {
+	for len(l.trades) > 0 && l.trades[0].next <= before {
+		t := l.trades[0]
+		if l.trades = l.trades[1:]; !l.run.waitUntil(t.next) {
+			return false
+		}
+		if t.called == tradeCalls {
+			for _, p := range t.sides {
+				p.Forget(t.group.Function, t.group.Name)
+			}
+			continue
+		}
+		l.run.send(t.next, useCounter(l.random, t.sides[t.called%2].phone, t.group))
+		t.called, t.next = t.called+1, t.next+time.Second
+		l.trades = append(l.trades, t)
+	}
+	return true
+}
+
+// forcedMove sends an inventory to an edge next to its player, where it can still be on time.
+func (l *lanternfield) forcedMove(r *rand.Rand, _ time.Duration) (call.Group, int) {
+	p := l.players[r.IntN(len(l.players))]
+	return p.inventory, l.run.net.neighbour[p.cell.Load()]
+}

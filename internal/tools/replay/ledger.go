@@ -1,0 +1,194 @@
+package replay
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"tagalong/client"
+	"tagalong/internal/call"
+	"tagalong/internal/tools/replay/report"
+)
+
+// The names of timings and events that every scenario may have.
+const (
+	generatorLag  = "generator's lag"
+	ownerOutCalls = "calls whose owner was out"
+	movesForced   = "forced moves"
+	movesRefused  = "forced moves refused"
+)
+
+// result is how a timed step ended.
+type result struct {
+	*step
+	at, lag, latency, radio time.Duration
+	cell                    int
+	newCell                 bool
+	reply                   client.Reply
+	err                     *call.Error
+}
+
+func (res *result) answered() bool {
+	return res.err == nil || res.mayRefuse && res.err.Code == call.FunctionError
+}
+
+// account is what is known of a group, for explaining misses and for its final reads. No player sees it.
+type account struct {
+	level   call.Level
+	owner   int   // as last seen, or -1
+	entries []int // where it was last called or, if it is causal, everywhere that it was written
+	reread  bool  // it gets a final read
+	shared  bool  // other parts may write it too
+}
+
+// ledger counts results. While the clock runs it belongs to one goroutine.
+type ledger struct {
+	run      *run
+	tally    *report.Tally
+	results  chan *result
+	blame    *blame
+	mu       sync.Mutex // guards accounts and tally against the many goroutines of untimed calls and forced moves
+	accounts map[call.Group]*account
+}
+
+func newLedger(r *run, players *lanternfield) *ledger {
+	return &ledger{run: r, tally: report.NewTally(r.describe()), results: make(chan *result, backlog), blame: newBlame(r, players), accounts: map[call.Group]*account{}}
+}
+
+// update changes the tally from any goroutine.
+func (l *ledger) update(change func(*report.Tally)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	change(l.tally)
+}
+
+func (l *ledger) problem(format string, args ...any) {
+	l.update(func(t *report.Tally) { t.Problems = append(t.Problems, fmt.Sprintf(format, args...)) })
+}
+
+func (l *ledger) account(s *step) *account {
+	a := l.accounts[s.group]
+	if a == nil {
+		a = &account{level: s.consistency(), owner: -1, shared: s.team > 0}
+		l.accounts[s.group] = a
+	}
+	return a
+}
+
+// seeded notes a step of the setup. The counters that seeding makes start at zero, so there is nothing to add up.
+func (l *ledger) seeded(s *step) {
+	reread := fraction("idle "+s.group.Name) < idleGroupsRead/float64(l.tally.Run.Groups) && l.run.recorder.keeps(s.group.Name)
+	if !isRead(s.method) && (reread || s.consistency() == call.Causal) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		a := l.account(s)
+		a.wroteAt(int(s.phone.cell.Load()))
+		a.reread = reread
+	}
+}
+
+func (a *account) wroteAt(entry int) {
+	if !slices.Contains(a.entries, entry) {
+		a.entries = append(a.entries, entry)
+	}
+}
+
+// keep counts results, and shows the progress, until the function that it returns is called.
+func (l *ledger) keep() (finish func()) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		ticker := time.NewTicker(time.Second)
+		defer ticker.Stop()
+		for {
+			select {
+			case res, more := <-l.results:
+				if !more {
+					return
+				}
+				l.update(func(*report.Tally) { l.count(res) })
+			case <-ticker.C:
+				l.show()
+			}
+		}
+	}()
+	return func() { close(l.results); <-done }
+}
+
+func (l *ledger) show() {
+	now, all := time.Since(l.run.start), l.tally.Rows[report.All]
+	if now > l.run.Duration || all.Calls == 0 {
+		return
+	}
+	out := 0
+	for node := range l.blame.outages {
+		if _, ok := l.blame.outages.During(node, now, now); ok {
+			out++
+		}
+	}
+	l.run.Progress(fmt.Sprintf("playing %s: %.0f of %.0f s, %d calls, %.2f%% on time, %d unanswered, %d out",
+		l.run.Scenario, now.Seconds(), l.run.Duration.Seconds(), all.Calls, 100*float64(all.OnTime())/float64(all.Calls), all.Calls-all.AtPlayer.Count, out))
+}
+
+func (l *ledger) count(res *result) {
+	t, a := l.tally, l.account(res.step)
+	t.Timing(generatorLag).Add(res.lag)
+	switch {
+	case res.timing == "":
+		t.Add(l.outcome(res, a))
+	case res.answered():
+		t.Timing(res.timing).Add(res.latency)
+	default:
+		t.Events[res.timing+" unanswered"]++
+	}
+	l.remember(res, a)
+	if res.then != nil {
+		res.then(res)
+	}
+}
+
+func (l *ledger) outcome(res *result, a *account) *report.Outcome {
+	kind := " write"
+	if isRead(res.method) {
+		kind = " read"
+	}
+	o := &report.Outcome{At: res.at, Latency: res.latency, Radio: res.radio, Method: res.group.Function + "." + res.method, Rows: []string{a.level.String() + kind}}
+	if res.personal {
+		o.Rows = append(o.Rows, report.PersonalStrict)
+	}
+	if res.newCell {
+		o.Rows = append(o.Rows, report.FirstAtCell)
+	}
+	if !res.answered() {
+		o.Refusal = string(res.err.Code)
+	}
+	onTime := res.answered() && res.latency <= report.Deadline
+	// What was done was in reach, whatever the model of the best placement says.
+	if o.Reachable = onTime || l.blame.ideal(res) <= report.Deadline; !o.Reachable {
+		o.Cause = report.OutOfReach
+	} else if !onTime {
+		o.Cause = l.blame.cause(res, a.owner)
+	}
+	if res.answered() && needsOwner(res) && l.blame.wasOut(a.owner, res) {
+		l.tally.Timing(ownerOutCalls).Add(res.latency)
+	}
+	return o
+}
+
+func (l *ledger) remember(res *result, a *account) {
+	a.reread = res.group.Function != "trade" // which may have no offer to read; the market audits them
+	if a.level != call.Causal {
+		a.entries = append(a.entries[:0], res.cell)
+	} else if !isRead(res.method) || len(a.entries) == 0 {
+		a.wroteAt(res.cell)
+	}
+	if node, known := l.run.net.index[res.reply.Node]; known && needsOwner(res) {
+		a.owner = node
+	} else if known && a.level == call.Causal && !isRead(res.method) {
+		a.wroteAt(node)
+	}
+	if res.change != 0 && !l.run.recorder.keeps(res.group.Name) && (res.err == nil || res.err.MaybeApplied) {
+		l.tally.Total(res.group.String()).Add(res.change, res.err == nil)
+	}
+}

@@ -1,0 +1,95 @@
+package replay
+
+import (
+	"tagalong/client"
+	"tagalong/internal/call"
+	"tagalong/internal/tools/history"
+)
+
+// backlog bounds the attempts and results that wait to be written down. Past it, the generator lags, and reports that.
+const backlog = 1 << 16
+
+// recorder streams attempts to the history, off the goroutines that time calls.
+type recorder struct {
+	out     *history.Writer
+	clock   history.Clock
+	padding padding
+	sample  float64
+	except  map[string]bool // by name, the groups whose history is kept or not, whatever the sample
+	queue   chan *history.Op
+	stop    chan struct{}
+	stopped chan struct{}
+}
+
+func newRecorder(r *run) (*recorder, error) {
+	out, err := history.Create(r.History, r.ClockError)
+	if err != nil {
+		return nil, err
+	}
+	rec := &recorder{
+		out: out, clock: history.NewClock(), padding: r.padding, sample: r.Sample, except: map[string]bool{},
+		queue: make(chan *history.Op, backlog), stop: make(chan struct{}), stopped: make(chan struct{}),
+	}
+	go rec.write()
+	return rec, nil
+}
+
+// keeps says whether a group's whole history is recorded. Every part gives the same answer.
+func (rec *recorder) keeps(name string) bool {
+	if kept, excepted := rec.except[name]; excepted {
+		return kept
+	}
+	return rec.sample == 1 || fraction("sample "+name) < rec.sample
+}
+
+func (rec *recorder) attempt(session uint64, a client.Attempt) {
+	// A late answer's token is not taken, and a resent write carries its first one, so neither is a link in the session.
+	if a.Late || a.Resend {
+		session = 0
+	}
+	rec.add(session, a, false)
+}
+
+func (rec *recorder) add(session uint64, a client.Attempt, final bool) {
+	req := a.Request
+	if !rec.keeps(req.Group) {
+		return
+	}
+	op := &history.Op{
+		Group: req.Function + "/" + req.Group, Client: session, Method: req.Method, Argument: rec.padding.shorten(req.Group, req.Argument),
+		Start: rec.clock.At(a.Sent), End: rec.clock.At(a.Received), Entry: a.Entry, Final: final,
+	}
+	if !isRead(req.Method) {
+		op.ID = req.ID
+	}
+	got := a.Reply
+	op.SetReply(call.Reply{Err: a.Err, Result: rec.padding.shorten(req.Group, got.Result), Node: got.Node, Epoch: got.Epoch, Version: got.Version, Saved: got.Saved})
+	if op.Code == client.Unavailable && op.MaybeApplied {
+		op.Code = history.NoAnswer
+	}
+	select {
+	case rec.queue <- op:
+	case <-rec.stopped:
+	}
+}
+
+func (rec *recorder) write() {
+	defer close(rec.stopped)
+	for {
+		select {
+		case op := <-rec.queue:
+			rec.out.Op(*op)
+		case <-rec.stop:
+			for len(rec.queue) > 0 {
+				rec.out.Op(*<-rec.queue)
+			}
+			return
+		}
+	}
+}
+
+func (rec *recorder) close() error {
+	close(rec.stop)
+	<-rec.stopped
+	return rec.out.Close()
+}

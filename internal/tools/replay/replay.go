@@ -1,0 +1,312 @@
+// Package replay plays scenarios against a running cluster, as its players would, and judges what they saw.
+//
+// A run seeds its groups, plays timed calls in an open loop while faults come and go, reads every group that it
+// touched once more, and checks the history. Players use only the client package. The fault plan and the city's
+// geometry serve to delay their messages and to explain their misses, never to guide them.
+package replay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tagalong/client"
+	"tagalong/internal/tools/check"
+	"tagalong/internal/tools/city"
+	"tagalong/internal/tools/history"
+	"tagalong/internal/tools/local"
+	"tagalong/internal/tools/replay/outage"
+	"tagalong/internal/tools/replay/report"
+)
+
+// The streams of random numbers that a seed gives.
+const (
+	faultStream = 1 + iota
+	radioStream
+	workStream
+	moveStream
+)
+
+// run is one generator's playing of a scenario.
+type run struct {
+	Config
+	ctx     context.Context
+	id      string
+	cluster *local.Cluster
+	city    *city.City
+	net     *network
+	padding padding
+	pool    *client.Pool
+	admins  []*client.Admin // by node
+	work    workload
+	plan    outage.Plan
+
+	recorder *recorder
+	ledger   *ledger
+	phones   []*phone
+
+	start    time.Time
+	alarm    *alarm
+	timed    atomic.Bool
+	radios   *rand.Rand
+	inFlight sync.WaitGroup
+}
+
+// Run plays a scenario. An error means that it could not be played to its end; a broken promise is in the report.
+func Run(ctx context.Context, cluster *local.Cluster, cfg Config) (*report.Report, error) {
+	if err := cfg.Validate(); err != nil {
+		return nil, err
+	}
+	if cfg.History == "" {
+		scratch, err := os.MkdirTemp("", "tagalong-replay-")
+		if err != nil {
+			return nil, err
+		}
+		defer func() { _ = os.RemoveAll(scratch) }()
+		cfg.History = filepath.Join(scratch, "history.zst")
+	}
+	r, err := newRun(ctx, cluster, cfg)
+	if err != nil {
+		return nil, err
+	}
+	err = r.perform()
+	r.pool.Close()
+	for _, admin := range r.admins {
+		admin.Close()
+	}
+	if err = errors.Join(err, r.recorder.close()); err != nil {
+		return nil, err
+	}
+	if r.Part.Of > 1 {
+		return report.New(r.ledger.tally, nil), nil
+	}
+	r.Progress("checking the history")
+	return judge(ctx, r.ledger.tally, []string{r.History})
+}
+
+// Merge adds up the parts of a run, and checks their histories together.
+func Merge(ctx context.Context, reports, histories []string) (*report.Report, error) {
+	if len(reports) == 0 || len(reports) != len(histories) {
+		return nil, fmt.Errorf("each part has a report and a history, but there are %d reports and %d histories", len(reports), len(histories))
+	}
+	parts := make([]*report.Tally, len(reports))
+	for i, path := range reports {
+		var err error
+		if parts[i], err = report.LoadPart(path); err != nil {
+			return nil, err
+		}
+	}
+	tally, err := report.Merge(parts)
+	if err != nil {
+		return nil, err
+	}
+	return judge(ctx, tally, histories)
+}
+
+func judge(ctx context.Context, tally *report.Tally, histories []string) (*report.Report, error) {
+	verdict, err := check.Files(ctx, histories, check.Options{})
+	if err != nil {
+		return nil, fmt.Errorf("check the history: %w", err)
+	}
+	return report.New(tally, &verdict), nil
+}
+
+func newRun(ctx context.Context, cluster *local.Cluster, cfg Config) (*run, error) {
+	s, err := findScenario(cfg.Scenario)
+	if err != nil {
+		return nil, err
+	}
+	if s.faults != nil && cluster.Nodes[0].Supervisor == "" {
+		return nil, fmt.Errorf("%s injects faults, which only a cluster started by `tagalong up` takes: give its --dir", s.name)
+	}
+	commuters, err := cfg.complete(s, cluster.City)
+	if err != nil {
+		return nil, err
+	}
+	r := &run{Config: cfg, ctx: ctx, cluster: cluster, city: cluster.City, net: newNetwork(cluster.City), padding: newPadding(cfg.GroupBytes)}
+	// Each run has groups of its own, so a cluster can be played again.
+	if r.id = strconv.FormatInt(time.Now().UnixMilli(), 36); !cfg.Start.IsZero() {
+		r.id = strconv.FormatInt(cfg.Start.UnixMilli(), 36)
+	}
+	r.radios = r.random(radioStream)
+	access := client.Config{Token: cluster.Token, HTTP: cfg.HTTP}
+	for _, node := range cluster.Nodes {
+		r.admins = append(r.admins, client.NewAdmin(node.URL, access))
+	}
+	if err := r.learnEntries(); err != nil {
+		return nil, err
+	}
+	var players *lanternfield
+	if s.cast == nil {
+		if players, err = newLanternfield(r, s.movement, commuters); err != nil {
+			return nil, err
+		}
+	}
+	if r.recorder, err = newRecorder(r); err != nil {
+		return nil, err
+	}
+	r.pool = client.NewPool(access)
+	if players != nil {
+		r.work, r.recorder.except = players, players.notable()
+	} else {
+		r.work = s.cast(r)
+	}
+	if s.faults != nil {
+		r.plan = s.faults(r, rand.New(rand.NewPCG(cfg.Seed, faultStream<<32)))
+	}
+	r.ledger = newLedger(r, players)
+	return r, nil
+}
+
+// random gives one of this part's streams.
+func (r *run) random(stream uint64) *rand.Rand {
+	return rand.New(rand.NewPCG(r.Seed, stream<<32|uint64(r.Part.Index)))
+}
+
+func (r *run) leads() bool { return r.Part.Index == 0 }
+
+func (r *run) perform() error {
+	for _, stage := range r.work.setup() {
+		if err := r.seed(stage); err != nil {
+			return err
+		}
+	}
+	if err := r.playTimed(); err != nil {
+		return err
+	}
+	if err := r.readFinally(); err != nil {
+		return err
+	}
+	if c, ok := r.work.(concluder); ok {
+		c.conclude()
+	}
+	return nil
+}
+
+// lead is the pause between seeding and the start of the clock.
+const lead = 2 * time.Second
+
+func (r *run) playTimed() error {
+	var err error
+	if r.alarm, err = newAlarm(); err != nil {
+		return err
+	}
+	defer r.alarm.close()
+	// The start is put on the monotonic clock, so that a step of the wall clock can't shift the schedule.
+	if r.start = time.Now().Add(lead); !r.Start.IsZero() {
+		wait := time.Until(r.Start)
+		if wait < 0 {
+			return fmt.Errorf("seeding ended %v after the start time: give a later one", -wait.Round(time.Second))
+		}
+		r.start = time.Now().Add(wait)
+	}
+	r.Progress(fmt.Sprintf("starting in %v", time.Until(r.start).Round(time.Second)))
+	if !r.waitUntil(-lead / 2) {
+		return r.ctx.Err()
+	}
+	outer := r.ctx
+	playing, cancel := context.WithCancel(outer)
+	r.ctx = playing
+	defer func() { cancel(); r.ctx = outer }()
+	var tasks errgroup.Group
+	launch := func(task func() error) {
+		tasks.Go(func() error {
+			err := task()
+			if err != nil {
+				cancel()
+			}
+			return err
+		})
+	}
+	var faults []outage.Outage
+	var watch *watch
+	if r.leads() {
+		watch = r.newWatch()
+		launch(watch.follow)
+		launch(func() (err error) {
+			injector := outage.Injector{Cluster: r.cluster, Repaired: r.repaired}
+			faults, err = injector.Run(r.ctx, r.plan, r.start)
+			return err
+		})
+	}
+	r.timed.Store(true)
+	cpu, counted := processCPU(), r.ledger.keep()
+	launch(r.forceMoves)
+	r.work.play()
+	r.waitUntil(r.Duration)
+	err = tasks.Wait()
+	if r.leads() && err == nil {
+		r.ledger.tally.Cluster = watch.finish()
+	}
+	if err == nil && r.ctx.Err() == nil {
+		r.Progress("waiting for the last answers")
+	} else {
+		r.pool.Close() // ends the calls in flight
+	}
+	r.inFlight.Wait()
+	counted()
+	r.timed.Store(false)
+	r.ledger.tally.GeneratorCPU = processCPU() - cpu
+	r.noteFaults(faults)
+	if outer.Err() != nil {
+		return context.Cause(outer)
+	}
+	return err
+}
+
+func (r *run) noteFaults(faults []outage.Outage) {
+	for _, o := range faults {
+		fault := report.Fault{Kind: string(o.Kind), Nodes: o.Victims(), From: o.From.Seconds(), Until: o.Until.Seconds()}
+		r.ledger.tally.Faults = append(r.ledger.tally.Faults, fault)
+		if o.Kind == outage.Wipe {
+			at := func(d time.Duration) history.Time { return r.recorder.clock.At(r.start.Add(d)) }
+			r.recorder.out.DiskLoss(history.DiskLoss{Node: o.Nodes[0], Start: at(o.From), End: at(o.Until)})
+		}
+	}
+}
+
+// waitUntil sleeps until a time from the start of the clock. It is false if the run has been cancelled.
+func (r *run) waitUntil(at time.Duration) bool {
+	const longestNap = 100 * time.Millisecond
+	for r.ctx.Err() == nil {
+		left := at - time.Since(r.start)
+		if left <= 0 {
+			return true
+		}
+		if left <= longestNap {
+			r.alarm.expect(left)
+		}
+		time.Sleep(min(left, longestNap))
+	}
+	return false
+}
+
+// send makes a call that was scheduled for a time, now. Only the goroutine that plays may call it.
+func (r *run) send(at time.Duration, s *step) {
+	res := &result{step: s, at: at, radio: r.drawRadio(), cell: int(s.phone.cell.Load())}
+	res.newCell = s.timing == "" && s.phone.newCell.Swap(false)
+	s.phone.radio.Store(int64(res.radio))
+	r.inFlight.Add(1)
+	res.lag = time.Since(r.start) - at
+	s.phone.Go(s.request(), func(reply client.Reply, err error) {
+		res.latency, res.reply, res.err = time.Since(r.start)-at, reply, refusal(err)
+		r.ledger.results <- res
+		r.inFlight.Done()
+	})
+}
+
+func processCPU() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for a bad argument
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

@@ -1,0 +1,121 @@
+package report
+
+import (
+	"encoding/json"
+	"math"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tagalong/internal/tools/check"
+)
+
+var passed = &check.Report{Pass: true}
+
+func TestPercentilesAreWithinOnePercentAndNeverLow(t *testing.T) {
+	r := rand.New(rand.NewPCG(3, 4))
+	var h Histogram
+	exact := make([]time.Duration, 10_000)
+	for i := range exact {
+		exact[i] = time.Duration(r.ExpFloat64() * float64(20*time.Millisecond))
+		h.Add(exact[i])
+	}
+	slices.Sort(exact)
+	s := h.Spread(h.Count)
+	for rank, got := range map[int]Millis{5000: s.P50, 9900: s.P99, 9990: s.P999} {
+		if want := MillisOf(exact[rank-1]); got < want || got > want*1.011 {
+			t.Errorf("rank %d: %v, want %v", rank, float64(got), float64(want))
+		}
+	}
+	if s := h.Spread(h.Count + 20); !math.IsInf(float64(s.P999), 1) || math.IsInf(float64(s.P99), 1) {
+		t.Errorf("with 0.2%% unanswered: %+v", s)
+	}
+}
+
+// play counts 100 calls in each of 30 seconds. In seconds 12 to 21, the first ten of each are refused.
+func play(t *Tally, mine func(call int) bool) *Tally {
+	for i := range 3000 {
+		o := &Outcome{At: time.Duration(i) * 10 * time.Millisecond, Latency: 20 * time.Millisecond, Radio: 12 * time.Millisecond, Reachable: true, Method: "kv.get", Rows: []string{"strict read"}}
+		if i >= 1200 && i < 2200 && i%100 < 10 {
+			o.Refusal, o.Cause = "timeout", OwnerOut
+		}
+		if mine(i) {
+			t.Add(o)
+		}
+	}
+	return t
+}
+
+func everyCall(int) bool { return true }
+
+func TestRefusalsAreMisses(t *testing.T) {
+	r := New(play(NewTally(Run{Seconds: 30}), everyCall), passed)
+	if r.All.OnTime != 2900.0/3000 || r.Worst.OnTime != 0.9 || !strings.Contains(r.Worst.Name, "from 12 s") || r.Refusals["timeout"] != 100 || r.All.NoRadio.Mean != 8 || !r.Passed {
+		t.Errorf("%v", r)
+	}
+}
+
+func TestWhatFailsARun(t *testing.T) {
+	lost := play(NewTally(Run{}), everyCall)
+	lost.Total("kv/a").Add(5, true)
+	lost.Total("kv/a").Add(2, false)
+	lost.Total("kv/a").Final = []int64{4}
+	for want, r := range map[string]*Report{
+		"floor":           New(play(NewTally(Run{MinAnswered: 0.99}), everyCall), passed),
+		"did not pass":    New(play(NewTally(Run{}), everyCall), &check.Report{}),
+		"no call":         New(NewTally(Run{}), passed),
+		"between 5 and 7": New(lost, passed),
+	} {
+		if r.Passed || !strings.Contains(r.String(), want) {
+			t.Errorf("want a failure with %q, got\n%v", want, r)
+		}
+	}
+}
+
+func TestSavedPartsMergeIntoTheWhole(t *testing.T) {
+	var parts []*Tally
+	for part := 1; part <= 2; part++ {
+		tally := play(NewTally(Run{Seconds: 30, Part: part, Parts: 2}), func(i int) bool { return i%2 == part-1 })
+		tally.Total("score/a").Add(3, true)
+		tally.Total("score/a").Final = []int64{6}
+		path := filepath.Join(t.TempDir(), "part.json")
+		if err := New(tally, nil).Save(path); err != nil {
+			t.Fatal(err)
+		}
+		loaded, err := LoadPart(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		parts = append(parts, loaded)
+	}
+	merged, err := Merge(parts)
+	if err != nil {
+		t.Fatal(err)
+	}
+	whole := play(NewTally(Run{Seconds: 30, Parts: 2}), everyCall)
+	whole.Events[TotalsChecked] = 1
+	got, _ := json.Marshal(New(merged, passed))
+	if want, _ := json.Marshal(New(whole, passed)); string(got) != string(want) {
+		t.Errorf("merged:\n%s\nwhole:\n%s", got, want)
+	}
+	for want, wrong := range map[string][]*Tally{"missing": parts[:1], "twice": {parts[0], parts[0]}, "different": {parts[0], NewTally(Run{Part: 2})}} {
+		if _, err := Merge(wrong); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func TestPageKeepsNamesAsText(t *testing.T) {
+	tally := play(NewTally(Run{Seconds: 30}), everyCall)
+	tally.Faults = []Fault{{Kind: "pause", Nodes: []string{"<script>"}, From: 1, Until: 2}}
+	var page strings.Builder
+	if err := New(tally, passed).WriteHTML(&page); err != nil {
+		t.Fatal(err)
+	}
+	if text := page.String(); strings.Contains(text, "<script") || !strings.Contains(text, "&lt;script") || strings.Contains(text, "NaN") || strings.Count(text, "<polyline") != 8 {
+		t.Error(text)
+	}
+}

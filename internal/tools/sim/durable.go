@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"bytes"
+	"math/bits"
+	"strconv"
+
+	"tagalong/internal/call"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/wire"
+)
+
+// A missing sync shows in a history only if a crash comes within a millisecond of it. So the world also looks at the disks:
+// each write has a tag, which its result and the results of later reads carry, and a node stores that result wherever it stores the write.
+// No answer may leave before its tag has been durable on as many disks as it claims.
+
+const (
+	tagField = `"shows":`
+	tagKey   = "~tag"
+)
+
+// tag marks a result with the write that made it, or the last one that it saw.
+func (c *invocation) tag(result object) {
+	switch {
+	case !c.Write:
+		last, _ := c.State.Get(tagKey)
+		result["shows"] = tagIn(last)
+	case c.Caller.Kind == call.Admin && c.arg.Tag != 0:
+		if result["shows"] = c.arg.Tag; len(c.effects) > 0 {
+			c.put(tagKey, tagField+strconv.Itoa(c.arg.Tag)+"}")
+		}
+	}
+}
+
+func tagIn(data []byte) int {
+	_, rest, _ := bytes.Cut(data, []byte(tagField))
+	tag, _ := strconv.Atoi(string(rest[:max(bytes.IndexAny(rest, ",}"), 0)]))
+	return tag
+}
+
+// noted is a tag that has been written to a disk, and is durable once its mark is.
+type noted struct{ tag, mark int }
+
+// Set is part of env.Disk.
+func (p *process) Set(key, value []byte) {
+	p.mustBeInTurn()
+	p.disk.Set(key, value)
+	if tag := tagIn(value); tag != 0 {
+		p.unsynced = append(p.unsynced, noted{tag, p.durable + len(p.undo)})
+	}
+}
+
+func (p *process) noteDurable(mark int) {
+	for ; len(p.unsynced) > 0 && p.unsynced[0].mark <= mark; p.unsynced = p.unsynced[1:] {
+		p.holders[p.unsynced[0].tag] |= 1 << (p.index % 64)
+	}
+}
+
+func (w *world) mustBeDurable(req call.Request, reply call.Reply) {
+	needed := 2
+	if reply.Level == call.Causal && reply.Saved != call.SavedYes {
+		needed = 1
+	}
+	tag := tagIn(reply.Result)
+	holders := w.holders[tag]
+	if tag == 0 || bits.OnesCount64(holders) >= needed {
+		return
+	}
+	// A snapshot can bring a disk a write's effects without its tag, if a later write has replaced that and its record is forgotten.
+	if tag <= w.untraceable && reply.Level != call.Causal {
+		holders |= w.holdersOfVersion(req.Group, reply)
+	}
+	if bits.OnesCount64(holders) < needed {
+		w.failf("%s of %s was answered by %s while write %d was durable on %d disks, not %d",
+			req.Method, req.Group, reply.Node, tag, bits.OnesCount64(holders), needed)
+	}
+}
+
+// holdersOfVersion has a bit for each machine whose seat would, after a power cut, be at the reply's version or a later one.
+func (w *world) holdersOfVersion(g call.Group, reply call.Reply) (holders uint64) {
+	for _, m := range w.machines {
+		if record, seated := m.disk.afterCrash(0).Get(keyspace.Seat.Key(g.String())); seated {
+			var seat core.Seat
+			wire.MustDecode(record, &seat)
+			if seat.Header.Epoch >= reply.Epoch && seat.Header.Version >= reply.Version {
+				holders |= 1 << (m.index % 64)
+			}
+		}
+	}
+	return holders
+}

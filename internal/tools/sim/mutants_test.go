@@ -1,0 +1,86 @@
+//go:build mutants
+
+package sim
+
+import (
+	"context"
+	"flag"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+
+	"tagalong/internal/node/mutant"
+)
+
+var hunt = flag.Uint64("sim.hunt", 20000, "how many seeds may be spent on a mutant that no story catches")
+
+// mutants finds every name that the source gives to package mutant.
+func mutants(t *testing.T) (names []string) {
+	mark := regexp.MustCompile(`mutant\.(?:On|Zero)(?:\[\w+\])?\("([^"]+)"`)
+	err := filepath.WalkDir("..", func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, ".go") {
+			return err
+		}
+		source, err := os.ReadFile(path)
+		for _, match := range mark.FindAllSubmatch(source, -1) {
+			names = append(names, string(match[1]))
+		}
+		return err
+	})
+	if err != nil || len(names) == 0 {
+		t.Fatalf("found %d mutants: %v", len(names), err)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+func TestEveryMutantIsCaught(t *testing.T) {
+	defer mutant.Set("")
+	for _, name := range mutants(t) {
+		t.Run(name, func(t *testing.T) {
+			mutant.Set(name)
+			if i := slices.IndexFunc(stories, func(s story) bool { return slices.Contains(s.catches, name) }); i >= 0 {
+				catchByStory(t, stories[i])
+			} else {
+				catchBySeed(t)
+			}
+		})
+	}
+}
+
+func catchByStory(t *testing.T, s story) {
+	for seed := uint64(1); seed <= 100; seed++ {
+		if failure := s.take(seed); failure != "" {
+			if mutant.Set(""); s.take(seed) != "" {
+				t.Fatalf("take %d fails without the mutant too", seed)
+			}
+			t.Logf("story, take %d: %.150s", seed, strings.SplitN(failure, "\n", 2)[0])
+			return
+		}
+	}
+	t.Fatalf("it survived the story %q", s.name)
+}
+
+func catchBySeed(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	var first Result
+	Sweep(ctx, 1, *hunt, runtime.GOMAXPROCS(0), func(r Result) {
+		if r.Failure != "" && (first.Seed == 0 || r.Seed < first.Seed) {
+			first = r
+			stop()
+		}
+	})
+	if first.Seed == 0 {
+		t.Fatalf("it survived %d seeds", *hunt)
+	}
+	if mutant.Set(""); Run(first.Seed, nil).Failure != "" {
+		t.Fatalf("seed %d fails without the mutant too", first.Seed)
+	}
+	t.Logf("seed %d: %.150s", first.Seed, strings.SplitN(first.Failure, "\n", 2)[0])
+}

@@ -1,0 +1,142 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"tagalong/internal/env"
+	"tagalong/internal/node/wire"
+)
+
+// kinds is a set of kinds of message.
+type kinds uint64
+
+func kindsOf(list ...wire.Kind) (set kinds) {
+	for _, kind := range list {
+		set |= 1 << kind
+	}
+	return set
+}
+
+// noteMessage follows a node's messages into its frames, which the network can't read.
+func (p *process) noteMessage(way, peer string, message wire.Message) {
+	switch kind := kindsOf(message.Kind()); way {
+	case "<-":
+		p.heard |= kind
+	case "->":
+		p.queued[peer] |= kind
+	}
+}
+
+// weather is how badly the network treats frames: the first three are chances.
+type weather struct {
+	drop, repeat, delay float64
+	longestDelay        time.Duration
+	victims             kinds // suffer ten times as often
+}
+
+// cut is a rule that makes frames vanish, or holds them until it is lifted.
+type cut struct {
+	blocks func(from, to *machine) bool
+	only   kinds // if not empty, it stops only frames that hold one of these
+	holds  bool
+	held   []func()
+}
+
+type network struct {
+	weather
+	cuts []*cut
+	tap  func(from, to *machine, frame []byte) // if set, sees each frame that leaves
+}
+
+// Learn is part of env.Network.
+func (p *process) Learn(peer, address string) {
+	p.mustBeInTurn()
+	p.known[peer] = p.known[peer] || address == peer
+}
+
+// Send is part of env.Network.
+func (p *process) Send(peer string, lane env.Lane, frame []byte) {
+	p.mustBeInTurn()
+	w, to := p.world, p.byName[peer]
+	if len(frame) > env.MaxFrameBytes {
+		w.failf("%s sent a frame of %d bytes", p.Name, len(frame))
+	}
+	w.absorb(frame)
+	p.framesSent++
+	if p.sentTo != nil {
+		p.sentTo[to] = true
+	}
+	p.bytesSent += int64(len(frame))
+	content, luck := kindsOf(wire.Update), 1.0
+	if lane == env.Prompt {
+		content, p.queued[peer] = p.queued[peer], 0
+	}
+	if p.said |= content; content&w.net.victims != 0 {
+		luck = 10
+	}
+	if to == nil || !p.known[peer] || w.chance(min(luck*w.net.drop, 0.5)) {
+		return
+	}
+	if w.net.tap != nil {
+		w.net.tap(p.machine, to, frame)
+	}
+	// A frame may wait at its sender for the receiver's next run, but a repeat reaches only the run that the first did.
+	var reached *process
+	copies := 1
+	if w.chance(luck * w.net.repeat) {
+		copies++
+	}
+	for range copies {
+		frame := bytes.Clone(frame)
+		transit := w.transit(p.machine, to, lane, len(frame))
+		if w.chance(min(luck*w.net.delay, 0.6)) {
+			transit += between(w.rand, time.Millisecond, w.net.longestDelay)
+		}
+		w.after(transit, func() {
+			w.passCuts(p.machine, to, content, func() {
+				if r := to.process; r != nil && (reached == nil || reached == r) {
+					reached = r
+					r.post(func() {
+						r.known[p.Name] = true
+						r.node.Receive(p.Name, frame)
+					})
+				}
+			})
+		})
+	}
+}
+
+func (w *world) transit(from, to *machine, lane env.Lane, size int) time.Duration {
+	const perByte = 8 * time.Nanosecond // 1 Gbit/s
+	d := (w.city.RoundTrip(from.Profile, to.Profile)+w.upTo(w.city.Jitter()))/2 + time.Duration(size)*perByte
+	if lane == env.Bulk {
+		d += w.upTo(d)
+	}
+	return d
+}
+
+func (w *world) passCuts(from, to *machine, content kinds, arrive func()) {
+	for _, c := range w.net.cuts {
+		if (c.only == 0 || c.only&content != 0) && c.blocks(from, to) {
+			if c.holds {
+				c.held = append(c.held, func() { w.passCuts(from, to, content, arrive) })
+			}
+			return
+		}
+	}
+	arrive()
+}
+
+// sever puts a cut in force until lift is called.
+func (w *world) sever(c *cut) (lift func()) {
+	w.net.cuts = append(w.net.cuts, c)
+	return func() {
+		w.net.cuts = slices.DeleteFunc(w.net.cuts, func(other *cut) bool { return other == c })
+		for _, arrive := range c.held {
+			w.after(w.upTo(w.city.Jitter()), arrive)
+		}
+		c.held = nil
+	}
+}

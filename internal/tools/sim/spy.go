@@ -1,0 +1,58 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"tagalong/internal/member"
+	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/wire"
+)
+
+// spy is a node's log. It tells the world what the node sends and receives, and writes the trace.
+type spy struct{ *process }
+
+func (spy) Enabled(context.Context, slog.Level) bool { return true }
+func (s spy) WithAttrs([]slog.Attr) slog.Handler     { return s }
+func (s spy) WithGroup(string) slog.Handler          { return s }
+
+func (s spy) Handle(_ context.Context, record slog.Record) error {
+	var peer string
+	var message wire.Message
+	if record.Level == mesh.LevelTrace {
+		for a := range record.Attrs {
+			if a.Key == "peer" {
+				peer = a.Value.String()
+			} else {
+				message = a.Value.Any().(wire.Message)
+			}
+		}
+		s.noteMessage(record.Message, peer, message)
+	}
+	if s.trace != nil && (message == nil || message.Kind() != wire.Ping && message.Kind() != wire.Pong) {
+		s.traceRecord(record)
+	}
+	return nil
+}
+
+// Zero fields and raw bytes would bury the rest.
+var clutter = regexp.MustCompile(`\b\w+:(0s?|false|<nil>|\[\]|\[\d+( \d+){3,}\]|0\.00\.0@0(#0)?)?( |(\}))`)
+
+func (s spy) traceRecord(record slog.Record) {
+	line := record.Message
+	for a := range record.Attrs {
+		if message, ok := a.Value.Any().(wire.Message); ok {
+			line += fmt.Sprintf(" %T", message) + clutter.ReplaceAllString(fmt.Sprintf("%+v", message)[1:], "$5")
+		} else {
+			line += " " + a.Value.String()
+		}
+	}
+	for _, m := range s.machines {
+		line = strings.ReplaceAll(line, strconv.Itoa(int(member.IDOf(m.Name))), m.Name)
+	}
+	s.tracef(s.Name, "%.900s", line)
+}

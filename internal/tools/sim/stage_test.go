@@ -1,0 +1,173 @@
+package sim
+
+import (
+	"flag"
+	"io"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/node/placement"
+	"tagalong/internal/node/wire"
+	"tagalong/internal/tools/city"
+)
+
+var traceStory = flag.Uint64("sim.trace", 0, "print this take of the stories that -run selects")
+
+const ms = time.Millisecond
+
+// story is an interleaving that random faults seldom reach. It asserts nothing itself: it is judged as any seed is.
+type story struct {
+	name    string
+	kind    groupKind
+	play    func(*stage)
+	catches []string // mutants
+}
+
+// Jitter and the order of ballots differ by seed.
+var takes = flag.Uint64("sim.takes", 12, "how often each story is played")
+
+// stage is a calm cluster with one group, which is on owner, a and b in that order of succession.
+type stage struct {
+	*world
+	g                 *group
+	owner, a, b, c, d *machine // c and d are edges with no seat
+	undo              []func()
+}
+
+func (s story) take(seed uint64) (failure string) {
+	var trace io.Writer
+	if seed == *traceStory {
+		trace = os.Stdout
+	}
+	p := calm(smallCity(city.Near, 1, 3, 4, 1))
+	p.policy = placement.Static
+	w := newWorld(p, rand.New(rand.NewPCG(seed, 1)), trace)
+	st := &stage{world: w, owner: w.byName["e4"], a: w.byName["e3"], b: w.byName["r3"], c: w.byName["e1"], d: w.byName["e2"]}
+	return w.try(func() {
+		w.found()
+		st.g = w.addGroup(s.kind.function, s.kind.level)
+		c := w.newClient(st.owner)
+		c.mustSave(c.invent(st.g, true))
+		st.settleOn(st.owner, st.a, st.b)
+		w.tracef("world", "THE STORY BEGINS")
+		s.play(st)
+		st.heal()
+		w.conclude()
+	})
+}
+
+func (s *stage) heal() {
+	s.tracef("world", "HEALS")
+	for _, undo := range s.undo {
+		undo()
+	}
+	s.undo = nil
+	for _, m := range s.machines {
+		m.start()
+	}
+}
+
+// settleOn moves the group, and waits until nothing more is happening to it.
+func (s *stage) settleOn(seats ...*machine) {
+	s.await(progressWithin, func() string {
+		s.seat(s.g, seats...)
+		s.pass(300 * ms)
+		info, _ := s.inspect(seats[0], s.g)
+		if !slices.EqualFunc(seats, info.Replicas, func(m *machine, name string) bool { return m.Name == name }) || info.Owner != seats[0].Name {
+			return "the group doesn't move"
+		}
+		return s.misplacement(s.g)
+	})
+}
+
+// once makes something that ends a fault safe to call twice, and has heal call it.
+func (s *stage) once(end func()) func() {
+	once := func() {
+		if end != nil {
+			end()
+			end = nil
+		}
+	}
+	s.undo = append(s.undo, once)
+	return once
+}
+
+// anyone stands for every machine, as an end of a link.
+var anyone *machine
+
+func link(from, to *machine, holds bool, only []wire.Kind) *cut {
+	return &cut{holds: holds, only: kindsOf(only...), blocks: func(f, t *machine) bool {
+		return (from == anyone || f == from) && (to == anyone || t == to)
+	}}
+}
+
+// drop loses the frames on a link that hold one of the kinds, or all of them. Hold delivers them when it is lifted.
+func (s *stage) drop(from, to *machine, only ...wire.Kind) (lift func()) {
+	return s.once(s.sever(link(from, to, false, only)))
+}
+
+func (s *stage) hold(from, to *machine, only ...wire.Kind) (lift func()) {
+	return s.once(s.sever(link(from, to, true, only)))
+}
+
+// delay waits for a frame of a kind, and keeps it until deliver is called. Later ones pass.
+func (s *stage) delay(from, to *machine, kind wire.Kind, cause func()) (deliver func()) {
+	c := link(from, to, true, []wire.Kind{kind})
+	deliver = s.once(s.sever(c))
+	cause()
+	s.within(3*time.Second, func() bool { return len(c.held) > 0 })
+	c.blocks = func(_, _ *machine) bool { return false }
+	return deliver
+}
+
+func (s *stage) isolate(inside ...*machine) (lift func()) {
+	return s.once(s.sever(&cut{blocks: func(from, to *machine) bool { return slices.Contains(inside, from) != slices.Contains(inside, to) }}))
+}
+
+// sleep lets a long time pass at no cost.
+func (s *stage) sleep(d time.Duration) {
+	for _, m := range s.machines {
+		s.after(d, m.pause())
+	}
+	s.pass(d + 2*time.Second)
+}
+
+// put makes a write to a key of its own, so that no later one can hide its loss.
+func (s *stage) put() *request {
+	n := s.unique()
+	return &request{group: s.g, id: s.timedID(0), method: "put", arg: argument{Key: strconv.Itoa(n), Value: new("x"), Tag: n}}
+}
+
+func (s *stage) add(idSkew time.Duration) *request {
+	return &request{group: s.g, id: s.timedID(idSkew), method: "add", arg: argument{Key: "n", N: 1 + s.rand.Int64N(1000), Tag: s.unique()}}
+}
+
+func (s *stage) dump() *request { return &request{group: s.g, method: "dump"} }
+
+// begin makes a call and doesn't wait for its end. Do waits, whatever the end is.
+func (s *stage) begin(entry *machine, r *request) {
+	s.stranger().attempt(r, entry, 3*time.Second, func(call.Reply) {})
+}
+
+func (s *stage) do(entry *machine, r *request) { s.as(s.stranger(), entry, r) }
+
+func (s *stage) as(c *client, entry *machine, r *request) {
+	outcome(s.world, func(then func(call.Reply)) { c.attempt(r, entry, time.Second, then) })
+}
+
+// useCopy makes a machine keep a copy of the group.
+func (s *stage) useCopy(m *machine) {
+	for range 3 {
+		s.do(m, s.dump())
+		s.pass(100 * ms)
+	}
+}
+
+func (s *stage) restart(m *machine) {
+	m.crashKeeping(0)
+	m.start()
+}

@@ -1,0 +1,47 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"tagalong/internal/member"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/wire"
+)
+
+// No client would notice a needless seat or a stale directory until much later, when disks fill up or every hint is gone.
+// So the world looks for both on the disks.
+
+func (w *world) needlessSeat(g *group, replicas []string) string {
+	for _, m := range w.machines {
+		// The news that a seat is needless may have been lost with a disk.
+		if _, seated := m.disk.Get(keyspace.Seat.Key(g.String())); seated && w.stats["disks lost"] == 0 && !slices.Contains(replicas, m.Name) {
+			return fmt.Sprintf("%s keeps a seat of %s, which is on %v", m.Name, g.Group, replicas)
+		}
+	}
+	return ""
+}
+
+func (w *world) staleDirectory(g *group, replicas []string) string {
+	var ids []member.ID
+	for _, name := range replicas {
+		ids = append(ids, member.IDOf(name))
+	}
+	slices.Sort(ids)
+	listed, suffix := false, []byte("g"+g.String())
+	for _, m := range w.machines {
+		m.disk.Scan(keyspace.Data.Start(), keyspace.Data.End(), func(key, value []byte) bool {
+			var entry directory.Entry
+			// A stored value begins with its expiry, which is one byte here.
+			listed = bytes.HasSuffix(key, suffix) && len(value) > 0 && wire.Decode(value[1:], &entry) == nil &&
+				slices.Equal(slices.Sorted(slices.Values(entry.Nodes())), ids)
+			return !listed
+		})
+		if listed {
+			return ""
+		}
+	}
+	return fmt.Sprintf("the directory doesn't know that %s is on %v", g.Group, replicas)
+}
