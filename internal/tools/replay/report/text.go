@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -39,7 +40,7 @@ func (r *Report) title() string {
 func (r *Report) setting() string {
 	run := r.Run
 	return fmt.Sprintf("%d edges, %d regionals, %s placement, %s client. Assumed: radio %v ms (p99 %v), edge to regional %v ms, travel at %gx.",
-		run.Edges, run.Regionals, run.Placement, run.Client, run.Radio, run.RadioP99, run.EdgeToRegional, run.Speedup)
+		run.Edges, run.Regionals, cmp.Or(run.Placement, "unknown"), run.Client, run.Radio, run.RadioP99, run.EdgeToRegional, run.Speedup)
 }
 
 func (r *Report) headline() string {
