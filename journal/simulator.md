@@ -79,6 +79,7 @@ since the owner answered instead. Runs now demand that a site comes to answer by
 | 8190dab | 928,616, and 71,432 more begun and stopped | 2,668 | 50: none broke a promise, five were wrong refusals, three were the simulator's own, and the rest were stuck, slow or untidy |
 | e3b8246 | 306,773 | 871 | three, all stuck |
 | a9244fa | 37,773 | 106 | none; at the last million's rate about two were due, so this says little |
+| 090c5cb | 1,000,008 | 2,808 | 12, none a wrong answer: five calls that timed out after healing (7117071, 7172614, 7240461, 7423726, 7794704), four late timers (7010146, 7291189, 7524969, 7997392), two leftover seats (7117100, 7739242), one group under strength (7171827) |
 
 Simulated hours leave out the stretches that a run skips at once.
 
