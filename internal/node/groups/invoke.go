@@ -159,7 +159,7 @@ func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome func
 		return
 	}
 	now := s.Time().UnixMilli()
-	d := s.draftFor(g, c, now)
+	d := s.draftFor(g, c, job)
 	d.Apply(outcome.Effects, now)
 	if err := invoke.CheckSize(g.Group, &g.Header, &d.Header); err != nil {
 		s.conclude(g, c, job, function.Outcome{Err: err})
@@ -193,7 +193,7 @@ func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome func
 func isSend(e function.Effect) bool { return e.Op == function.Send }
 
 // draftFor begins a call's write. A letter or a timer is used up by its run, whether that succeeds or fails.
-func (s *Server) draftFor(g *group, c *route.Call, now int64) *state.Draft {
+func (s *Server) draftFor(g *group, c *route.Call, job *invoke.Job) *state.Draft {
 	d := g.Draft()
 	switch c.Op {
 	case route.Deliver:
@@ -201,7 +201,7 @@ func (s *Server) draftFor(g *group, c *route.Call, now int64) *state.Draft {
 	case route.Fire:
 		timer, _ := state.TimerNamed(d, c.Caller.ID)
 		if !mutant.On("timer outlives its firing") {
-			d.Fire(timer, now)
+			d.Fire(timer, s.invoker.Ended(job).UnixMilli())
 		}
 	}
 	return d

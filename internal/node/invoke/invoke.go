@@ -31,6 +31,16 @@ type Job struct {
 	Outdated bool
 
 	native Native
+	began  time.Duration // on the monotonic clock, when Now was read
+}
+
+// Ended is the time at the end of a job's run, less any step forward that the clock took during it.
+func (iv *Invoker) Ended(job *Job) time.Time {
+	now := iv.Catalog.Time()
+	if steady := job.Now.Add(iv.Catalog.Now() - job.began); !job.Now.IsZero() && steady.Before(now) {
+		return steady
+	}
+	return now
 }
 
 // Bound is how stale a function's bounded reads may be.
@@ -96,6 +106,7 @@ func (iv *Invoker) Prepare(c *route.Call, header *state.Header) (*Job, *route.An
 func (iv *Invoker) Try(job *Job, keys state.Keys) (function.Outcome, bool) {
 	iv.Runs++
 	job.State, job.Now, job.Seed = state.Values{Keys: keys}, iv.Catalog.Time(), iv.Catalog.Rand.Uint64()
+	job.began = iv.Catalog.Now()
 	if job.native != nil {
 		return job.native(&job.Invocation), true
 	}
