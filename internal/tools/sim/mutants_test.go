@@ -22,7 +22,7 @@ var hunt = flag.Uint64("sim.hunt", 20000, "how many seeds may be spent on a muta
 // mutants finds every name that the source gives to package mutant.
 func mutants(t *testing.T) (names []string) {
 	mark := regexp.MustCompile(`mutant\.(?:On|Zero)(?:\[\w+\])?\("([^"]+)"`)
-	err := filepath.WalkDir("..", func(path string, _ fs.DirEntry, err error) error {
+	err := filepath.WalkDir("../..", func(path string, _ fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(path, ".go") {
 			return err
 		}
