@@ -252,7 +252,8 @@ func (e *errand) onEntry(entry *directory.Entry, err *call.Error) {
 		if e.missed = nil; entry.Newborn() && e.attempts <= len(seats) {
 			e.call.Gone = 0
 		}
-		if e.target == 0 {
+		// An attempt at a node that is down was a last resort, and isn't worth waiting for.
+		if e.target == 0 || !e.router.Up(e.target) {
 			e.attempt()
 		}
 	}

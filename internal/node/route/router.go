@@ -153,6 +153,10 @@ func (r *Router) Forward(c *Call, to member.ID) {
 	if c.Via != 0 && c.Entry != r.Self && r.Name(c.Entry) != "" && r.Up(c.Entry) {
 		c.Via = r.Self
 	}
+	// A repeat that the entry's own seat passes on needs a way back as much as one that the entry sends.
+	if c.Via == 0 && c.Entry == r.Self && c.Path&call.Retried != 0 {
+		c.Via = to
+	}
 	r.Post(to, c, c.Lazy)
 }
 
