@@ -88,4 +88,5 @@ A later run met it in two cities at once: after a start from an old copy, the no
 Both times that peer had the lower name, which wins when dials cross. A write that finds a connection reset closes its socket, and a
 closed socket is silent in the delay line's epoll, so its reader never ended and the link kept the dead connection. A failed write now
 drops it. Only clusters with injected delays read that way. `TestAConnectionWhoseEndAWriteFindsIsGivenUp` fails without the change;
-that this is what struck in those two runs is inferred from their logs.
+that this is what struck in those two runs is inferred from their logs. `TestOwners` once met the same split, for 90 s, before the change.
+We first took it for a stale verdict and made moves wait; a story that passed without that fix showed the guess wrong. It has passed 64 runs of 64 since.
