@@ -83,7 +83,10 @@ since the owner answered instead. Runs now demand that a site comes to answer by
 
 The four timers had one cause: the clock stepped ahead during a slow run, and the next period was counted from there. The five calls
 were slow, not stuck: a repeat through the entry's own seat lost its way back, or an attempt at a down node was still awaited. Those nine are
-fixed. The other three are not understood yet.
+fixed. Both leftover seats were deposed owners that had not heard of it, and were enlisted in vain before their release came. That voided
+the release, and an owner never asked the directory about its own seat. Now one that was enlisted under a later config than its own does.
+The weak group's owner had come back with an empty disk. Its heir was behind, and waited for that owner because the node was up, while the seat that
+was ahead sent every call to the heir. Now the heir asks that seat to stand. All three seeds pass at 72da198 with these two changes.
 
 Simulated hours leave out the stretches that a run skips at once.
 

@@ -158,7 +158,7 @@ func (r *Replica) lose() {
 			r.Hear(a.Promised)
 		}
 	}
-	leaderless := func(b state.Ballot) bool { return b.Owner == t.Self || !t.Up(b.Owner) }
+	leaderless := func(b state.Ballot) bool { return b.Owner == t.Self || !t.Up(b.Owner) || r.RetiredOn(b.Owner) }
 	// The owner that a seat ahead knows of may be fine, unless this campaign has taken promises from it.
 	if ahead != nil && (disturbed || leaderless(ahead.Promised) || leaderless(r.Leader()) || ahead.Promised == r.Promised) {
 		r.passTo(ahead.Seat, c.ballot)
@@ -173,6 +173,19 @@ func (r *Replica) lose() {
 	if doubt {
 		t.Tenant.Doubt(r)
 	}
+}
+
+// RetiredOn reports whether a node has voted in the group only with disks that are now retired. It may be up, but can't be the owner.
+func (r *Replica) RetiredOn(node member.ID) bool {
+	retired := false
+	for _, seat := range r.Header.Config.Voters() {
+		if seat.Node == node {
+			if retired = r.table.Retired(seat); !retired {
+				return false
+			}
+		}
+	}
+	return retired
 }
 
 // passTo asks another seat to take over above a ballot, and sends calls there meanwhile.

@@ -19,7 +19,8 @@ const (
 // wake sees to a seat whose work is due. Other seats than the owner's only make sure that there is an owner.
 func (s *Server) wake(r *core.Replica) {
 	g := s.group(r)
-	if r.Owns() {
+	// An owner that was enlisted under a later config than its own has been deposed, and may never be told.
+	if r.Owns() && r.Header.Config.Number >= r.MintedUnder {
 		s.tend(g)
 	} else {
 		s.audit(g, nil)

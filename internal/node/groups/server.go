@@ -164,7 +164,7 @@ func (s *Server) redirect(g *group, c *route.Call) {
 		owner = g.Header.Config.Seats[0].Node // who may only be slow; the group was placed for it to lead
 	}
 	c.Ballot = leader
-	if owner != 0 && owner != s.Self && owner != c.Gone && s.Up(owner) && !s.ownerRetired(g, owner) {
+	if owner != 0 && owner != s.Self && owner != c.Gone && s.Up(owner) && !g.RetiredOn(owner) {
 		if c.Via != 0 || c.Elect {
 			s.Probe(owner)
 		}
@@ -184,18 +184,6 @@ func (s *Server) redirect(g *group, c *route.Call) {
 	}
 	s.Doubt(g.Replica)
 	s.router.Answer(c, s.noQuorum(g))
-}
-
-func (s *Server) ownerRetired(g *group, owner member.ID) bool {
-	retired := false
-	for _, seat := range g.Header.Config.Voters() {
-		if seat.Node == owner {
-			if retired = s.table.Retired(seat); !retired {
-				return false
-			}
-		}
-	}
-	return retired
 }
 
 // Tick serves waiting calls again, and starts the work that is due.

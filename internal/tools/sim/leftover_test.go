@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"tagalong/internal/node/wire"
+)
+
+// In these stories a seat goes on believing in an owner that is no more.
+func TestBeliefInAFormerOwnerEnds(t *testing.T) {
+	for _, s := range []story{
+		{"a deposed owner is enlisted in vain before it is released", strict, func(s *stage) {
+			// Only the new owner is asked: the old one would learn from its own attempt that it is deposed.
+			reseat := func(third *machine) {
+				p := s.a.process
+				p.post(func() { p.node.Reseat(s.g.Group, []string{s.a.Name, s.b.Name, third.Name}) })
+			}
+			deaf := s.drop(anyone, s.owner, wire.Prepare, wire.Update, wire.Release)
+			s.a.campaign(s.g)
+			s.pass(time.Second)
+			reseat(s.c)
+			s.pass(2 * time.Second)
+			reseat(s.owner)
+			s.pass(time.Second)
+			s.a.crash()
+			s.pass(500 * ms)
+			s.a.start()
+			s.pass(500 * ms)
+			deaf()
+			// A call through the old owner would tell it the news, so none is made.
+			s.await(progressWithin, func() string { return s.needlessSeat(s.g, []string{s.a.Name, s.b.Name, s.c.Name}) })
+		}, nil},
+
+		{"the owner comes back empty, and its heir is behind", strict, func(s *stage) {
+			rejoin := s.isolate(s.owner)
+			s.a.campaign(s.g)
+			s.pass(time.Second)
+			s.do(s.a, s.put())
+			s.a.replaceDisk(newDisk())
+			s.a.start()
+			s.pass(3 * time.Second)
+			// A call from another entry would have the seat that is ahead stand unasked, so those are held too.
+			nudges := link(s.owner, s.b, true, []wire.Kind{wire.Nudge})
+			s.once(s.sever(nudges))
+			s.hold(s.owner, s.b, wire.Call)
+			rejoin()
+			s.await(progressWithin, func() string {
+				if s.inspect(s.b, s.g); len(nudges.held) == 0 {
+					return "the heir never asks the seat that is ahead to stand"
+				}
+				return ""
+			})
+		}, nil},
+	} {
+		t.Run(s.name, func(t *testing.T) {
+			t.Parallel()
+			for seed := uint64(1); seed <= *takes; seed++ {
+				if failure := s.take(seed); failure != "" {
+					t.Fatalf("take %d: %s", seed, failure)
+				}
+			}
+		})
+	}
+}
