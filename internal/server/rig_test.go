@@ -35,10 +35,10 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-// freeAddress is below the range from which outgoing connections take their ports, so it stays free while its node is down.
+// freeAddress is above the ports of local clusters and below those of outgoing connections, so it stays free while its node is down.
 func freeAddress() string {
 	for {
-		address := fmt.Sprintf("127.0.0.1:%d", 10000+rand.IntN(10000))
+		address := fmt.Sprintf("127.0.0.1:%d", 16384+rand.IntN(8192))
 		if _, taken := handedOut.LoadOrStore(address, nil); taken {
 			continue
 		}
