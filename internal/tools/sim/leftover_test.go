@@ -46,7 +46,7 @@ func TestBeliefInAFormerOwnerEnds(t *testing.T) {
 			s.hold(s.owner, s.b, wire.Call)
 			rejoin()
 			s.await(progressWithin, func() string {
-				if s.inspect(s.b, s.g); len(nudges.held) == 0 {
+				if _, _ = s.inspect(s.b, s.g); len(nudges.held) == 0 {
 					return "the heir never asks the seat that is ahead to stand"
 				}
 				return ""
