@@ -241,8 +241,13 @@ func TestAStoppedPeerHoldsUpNoTurnAndNoOtherPeer(t *testing.T) {
 		a.say("c", "still here")
 		c.expect("a", "still here")
 		close(resume)
-		for a.say("b", "back"); b.next().frame != "back"; {
-			a.say("b", "back")
+		// A frame is dropped while the backlog still counts, which may be after b has read all of it.
+		a.until("the backlog has drained", func() bool {
+			return a.unsent[env.Prompt].Load() == 0 && a.hasRoom(&a.peer("b").links[env.Prompt])
+		})
+		a.say("b", "back")
+		for b.next().frame != "back" {
+			continue
 		}
 	})
 }
