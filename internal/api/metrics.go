@@ -141,6 +141,12 @@ func (s *Server) metrics(x *exchange) *call.Error {
 	counter("copied_bytes", "Bytes of state copied to other nodes.", c.BytesCopied)
 	counter("disk_syncs", "Syncs of the disk.", c.Syncs)
 	counter("peer_verdicts", "Times that a peer was found to be down.", c.Verdicts)
+	counter("peer_frames", "Frames received from other nodes.", c.Frames)
+	messages := prometheus.NewCounterVec(prometheus.CounterOpts{Name: "tagalong_peer_messages_total", Help: "Messages received from nodes."}, []string{"kind"})
+	for kind, count := range status.Messages {
+		messages.WithLabelValues(kind).Add(float64(count))
+	}
+	scrape.MustRegister(messages)
 	self := s.cfg.Self
 	scrape.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tagalong_node_info", Help: "Always 1; the labels describe the node.",

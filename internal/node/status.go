@@ -30,13 +30,13 @@ func (n *Node) Status() service.Status {
 	counters.Calls, counters.Runs, counters.Births = n.calls, n.invoker.Runs, n.router.Births
 	counters.Moves, counters.Takeovers = n.table.Handoffs, n.table.Takeovers
 	counters.Evictions, counters.BytesCopied = n.table.Evictions, n.table.BytesCopied
-	counters.Syncs, counters.Verdicts = n.mesh.Syncs, n.mesh.Verdicts
+	counters.Syncs, counters.Verdicts, counters.Frames = n.mesh.Syncs, n.mesh.Verdicts, n.mesh.Frames
 	return service.Status{
 		Name: n.config.Self.Name, Ready: n.catalog.Ready() && n.mesh.Started() && n.mesh.Introduced() && !n.condemned && !n.membersChanged, Isolated: n.mesh.Isolated(),
 		Down: slices.DeleteFunc(n.mesh.Down(), n.removed), Awaiting: slices.DeleteFunc(n.mesh.Awaited(), n.removed),
 		Seats: n.table.Store.Seats, Owned: n.table.Store.Owned, Resident: int64(n.table.Residents()), Copies: int64(n.copies.Count()),
 		UnderStrength: n.groups.UnderStrength(), InFlight: int64(n.router.InFlight()),
-		RecentMoves: slices.Clone(n.groups.RecentMoves), Counters: counters,
+		RecentMoves: slices.Clone(n.groups.RecentMoves), Counters: counters, Messages: n.mesh.Messages(),
 	}
 }
 

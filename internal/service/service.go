@@ -100,6 +100,8 @@ type Status struct {
 	InFlight      int64    `json:"in_flight"`
 	RecentMoves   []Move   `json:"recent_moves"` // the last few to this node; of takeovers, a sample
 	Counters      Counters `json:"counters"`
+
+	Messages map[string]uint64 `json:"-"` // received, by kind
 }
 
 // Counters count from the start of the process.
@@ -114,6 +116,7 @@ type Counters struct {
 	Evictions   uint64 `json:"evictions"`
 	BytesCopied uint64 `json:"bytes_copied"`
 	Syncs       uint64 `json:"syncs"`
+	Frames      uint64 `json:"frames"`   // received
 	Verdicts    uint64 `json:"verdicts"` // peers found to be down
 	// The longest that a call waited here for a handoff and for a takeover.
 	MoveStall     time.Duration `json:"move_stall_ns"`

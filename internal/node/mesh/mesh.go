@@ -4,6 +4,8 @@ package mesh
 
 import (
 	"context"
+	"reflect"
+	"strings"
 	"time"
 
 	"tagalong/internal/env"
@@ -44,6 +46,7 @@ type Mesh struct {
 	OnVerdict func(peer member.ID, up bool)
 	OnOldDisk func(reason string)
 	Verdicts  uint64
+	Frames    uint64 // received
 
 	firstMark    turn.Mark
 	peers        map[member.ID]*peer
@@ -52,12 +55,18 @@ type Mesh struct {
 	awaited      []*peer // asked to vouch
 	introducedAt time.Duration
 	handlers     [wire.Kinds]func(Sender, []byte) ([]byte, error)
+	handled      [wire.Kinds]tally
 	frame        []byte
 	coder        wire.Coder
 	tracing      bool
 	witnessed    turn.Mark
 	health
 	clock
+}
+
+type tally struct {
+	name  string
+	count uint64
 }
 
 type peer struct {
@@ -129,7 +138,9 @@ func Handle[M any, P message[M]](m *Mesh, f func(Sender, P)) {
 func HandleInPlace[M any, P message[M]](m *Mesh, f func(Sender, P)) {
 	msg := P(new(M))
 	kind := msg.Kind()
+	m.handled[kind].name = strings.ToLower(reflect.TypeFor[M]().Name())
 	m.handlers[kind] = func(from Sender, buf []byte) ([]byte, error) {
+		m.handled[kind].count++
 		rest, err := m.coder.Next(buf, msg)
 		if err == nil && (!kind.Guarded() || m.admits(from)) {
 			m.trace("<-", from.ID, msg)
@@ -139,6 +150,17 @@ func HandleInPlace[M any, P message[M]](m *Mesh, f func(Sender, P)) {
 		*msg = blank
 		return rest, err
 	}
+}
+
+// Messages counts the messages that this run has received, by kind.
+func (m *Mesh) Messages() map[string]uint64 {
+	counts := map[string]uint64{}
+	for _, kind := range m.handled {
+		if kind.count > 0 {
+			counts[kind.name] = kind.count
+		}
+	}
+	return counts
 }
 
 func (m *Mesh) peer(id member.ID) *peer {
@@ -283,6 +305,7 @@ func (m *Mesh) Receive(from string, frame []byte) {
 		m.Log.Error("two nodes have the same name or ID: rename one", "peer", from, "other", p.name)
 		return
 	}
+	m.Frames++
 	p.pressed = h.pressed
 	m.heardFrom(p)
 	if h.catalog > m.CatalogVersion {
