@@ -118,6 +118,7 @@ func (n *Node) EndTurn() (wakeAt time.Duration) {
 		n.table.Evict()
 	}
 	n.table.Store.Save()
+	n.mesh.Save()
 	n.mesh.Sync()
 	if sweeping {
 		return now

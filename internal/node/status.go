@@ -35,7 +35,7 @@ func (n *Node) Status() service.Status {
 		Name: n.config.Self.Name, Ready: n.catalog.Ready() && n.mesh.Started() && n.mesh.Introduced() && !n.condemned && !n.membersChanged, Isolated: n.mesh.Isolated(),
 		Down: slices.DeleteFunc(n.mesh.Down(), n.removed), Awaiting: slices.DeleteFunc(n.mesh.Awaited(), n.removed),
 		Seats: n.table.Store.Seats, Owned: n.table.Store.Owned, Resident: int64(n.table.Residents()), Copies: int64(n.copies.Count()),
-		UnderStrength: n.groups.UnderStrength(), InFlight: int64(n.router.InFlight()),
+		UnderStrength: n.groups.UnderStrength() + int64(n.table.Floored()), InFlight: int64(n.router.InFlight()),
 		RecentMoves: slices.Clone(n.groups.RecentMoves), Counters: counters, Messages: n.mesh.Messages(),
 	}
 }

@@ -26,7 +26,7 @@ func (t *Table) onUpdate(from mesh.Sender, u *update) {
 	v := outranked
 	if !u.Ballot.Less(r.Promised) || mutant.On("accept below the promise") || u.Piece != nil && mutant.On("snapshot below the promise") {
 		r.promise(mutant.Zero("accept raises no promise", u.Ballot))
-		v = r.accept(u)
+		v = r.accept(from, u)
 	}
 	if r.unsaved {
 		t.Witness(from)
@@ -68,12 +68,13 @@ func (t *Table) newAck() *dueAck {
 	return a
 }
 
-func (r *Replica) accept(u *update) verdict {
+func (r *Replica) accept(from mesh.Sender, u *update) verdict {
 	v, applied, advanced := r.take(r.table.Store, u)
 	if !advanced {
 		return v
 	}
 	r.save()
+	r.claimOwner(from, u)
 	if r.lead != nil && u.Piece != nil {
 		r.stepDown()
 	}

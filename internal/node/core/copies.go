@@ -49,7 +49,7 @@ func (r *Replica) feedCopies() {
 		switch {
 		case !k.isCopy() || !t.Up(k.seat.Node):
 		case k.transfer != nil:
-			r.sendPiece(k, l.committed)
+			r.sendPiece(k)
 		case k.sentSeq < l.committed.Stamp.Seq && now >= k.quietUntil:
 			r.send(k, l.committed, true)
 			if k.below == state.EndOfValues {

@@ -21,29 +21,30 @@ func (r *Replica) feed(all bool) {
 	needed := len(config.Seats) / 2
 	urgent := l.urgent()
 	all = all || !urgent || config.Joint() || l.change != nil || !config.Has(r.ID)
-	// A read that saw an unsynced write rides on that write's update.
-	asking := l.wantAsk > l.confirmed && l.synced.Stamp == r.Header.Stamp
+	header := l.sendable()
+	// A read that saw a write which can't be sent yet rides on that write's update.
+	asking := l.wantAsk > l.confirmed && header.Stamp == r.Header.Stamp
 	rank := 0
 	for _, k := range l.links {
 		if k.isCopy() || k.gone {
 			continue
 		}
 		if !t.Live(k.seat) {
-			if k.sentSeq < l.synced.Stamp.Seq {
+			if k.sentSeq < header.Stamp.Seq {
 				r.skip(k)
 			}
 			continue
 		}
 		if k.transfer != nil {
-			r.sendPiece(k, l.synced)
+			r.sendPiece(k)
 			continue
 		}
 		prompt := urgent && (all || rank < needed+spares)
 		confirms := all || rank < needed || prompt && needed > 1 // it is among those that a read asks
 		asked := asking && confirms && k.asked < l.wantAsk
-		dawdling := prompt && k.lazy && k.answered < k.asked && l.synced.Stamp == r.Header.Stamp
-		if asked || dawdling || k.sentSeq < l.synced.Stamp.Seq {
-			r.send(k, l.synced, !prompt)
+		dawdling := prompt && k.lazy && k.answered < k.asked && header.Stamp == r.Header.Stamp
+		if asked || dawdling || k.sentSeq < header.Stamp.Seq {
+			r.send(k, header, !prompt)
 		}
 		// A seat that is slow or catching up doesn't use up a place.
 		if k.transfer == nil && k.resends == 0 {
@@ -60,7 +61,7 @@ func (r *Replica) send(k *link, header *state.Header, lazy bool) {
 	}
 	if !ok {
 		r.startTransfer(k)
-		r.sendPiece(k, header)
+		r.sendPiece(k)
 		return
 	}
 	if k.below != state.EndOfKeys {
@@ -72,6 +73,9 @@ func (r *Replica) send(k *link, header *state.Header, lazy bool) {
 	k.base, k.sentSeq = header.Base, header.Stamp.Seq
 	u := &r.table.outgoing
 	*u = update{Lazy: lazy, Header: *header, Steps: steps}
+	if header.Stamp.Seq > r.lead.synced.Stamp.Seq {
+		u.Durable = r.dirty
+	}
 	r.table.Post(k.seat.Node, r.ask(k, u), lazy)
 	u.Steps = nil
 }

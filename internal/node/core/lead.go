@@ -19,8 +19,9 @@ const (
 
 // leadership is the owner's view of one ballot.
 //
-// A write goes to the owner's disk, then to the other seats, and commits once a quorum holds it and the owner has
-// stored its testimony about their disks. The owner syncs first so that they can testify about its disk in turn.
+// A write goes to the owner's disk and to the other seats at once, and commits once the owner and a quorum hold it.
+// Claims stand in for the testimony that they can't yet have about each other's disks (floors.go). A write that begins
+// a ballot or a config makes no claims: the owner syncs it, sends it, and syncs its testimony.
 type leadership struct {
 	ballot state.Ballot
 	links  []*link
@@ -29,12 +30,14 @@ type leadership struct {
 	openFrom state.Stamp
 	unsealed bool
 
-	sealed    []*state.Header // at the ends of turns; from the oldest that isn't committed
-	synced    *state.Header   // the latest of them on this disk, or nil
-	committed *state.Header   // never nil, but of Seq zero until a quorum has been heard
-	counted   uint64          // held by a quorum, awaiting testimony
-	configSeq uint64          // the write that set the config or began the ballot
-	backlog   int             // bytes written since all was last committed
+	sealed      []*state.Header // at the ends of turns; from the oldest that isn't committed
+	synced      *state.Header   // the latest of them on this disk, or nil
+	committed   *state.Header   // never nil, but of Seq zero until a quorum has been heard
+	counted     uint64          // held by a quorum, awaiting testimony
+	configSeq   uint64          // the write that set the config or began the ballot
+	committedAt time.Duration
+	listed      turn.Mark // from which the disk holds claims for these writes, or zero
+	backlog     int       // bytes written since all was last committed
 
 	wantAsk   uint64 // a read awaits the answers to this ask or a later one
 	confirmed uint64 // a quorum has answered this ask, having promised nothing higher
@@ -244,11 +247,20 @@ func (r *Replica) seal() {
 func (r *Replica) flushLead() {
 	if r.seal(); r.lead.urgent() {
 		r.table.Hurry(r.dirty)
+		r.listFlight()
 	}
 	if l := r.lead; l.synced != nil && r.table.vouchedBy(&r.Header.Config) {
 		r.feed(false)
 		r.count()
 	}
+}
+
+// sendable is the latest state that the other seats may be sent.
+func (l *leadership) sendable() *state.Header {
+	if l.synced.Stamp.Seq < l.configSeq {
+		return l.synced
+	}
+	return l.sealed[len(l.sealed)-1]
 }
 
 // count works out what the links' answers add up to.
@@ -277,10 +289,14 @@ func (r *Replica) count() {
 			held = max(held, l.link(seat).match)
 		}
 	}
-	if held > l.counted {
+	if held = min(held, l.synced.Stamp.Seq); held > l.counted {
 		l.counted = held
-		witnessed := mutant.Zero("commit before testimony is stored", t.Witnessed())
-		t.AwaitAtLeisure(mutant.Zero("owner counts its unsynced copy", witnessed), func() { r.commit(l, held) })
+		claimed := l.listed != 0 && l.listed <= t.Synced() && r.ConfigCommitted()
+		if claimed || mutant.On("commit before testimony is stored") || mutant.On("owner counts its unsynced copy") {
+			r.commit(l, held)
+		} else {
+			t.AwaitAtLeisure(t.Witnessed(), func() { r.commit(l, held) })
+		}
 	}
 	if l.counted > l.committed.Stamp.Seq && l.urgent() {
 		t.Hurry(t.Witnessed())
@@ -295,7 +311,7 @@ func (r *Replica) commit(l *leadership, seq uint64) {
 	}
 	reseated := l.committed.Stamp.Seq < l.configSeq && l.configSeq <= seq
 	l.sealed = slices.Delete(l.sealed, 0, i)
-	l.committed = l.sealed[0]
+	l.committed, l.committedAt = l.sealed[0], r.table.Now()
 	if l.backlog /= 2; seq == r.Header.Stamp.Seq {
 		l.backlog = 0
 	}

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
 	"tagalong/internal/node/wire"
 )
 
@@ -26,11 +27,12 @@ func (a *address) Code(c *wire.Coder) {
 // update brings a replica to Header, by steps or by the pieces of a snapshot. With neither, it only asks who the owner is.
 type update struct {
 	address
-	Ask    uint64
-	Lazy   bool
-	Header state.Header
-	Steps  []step
-	Piece  *piece
+	Ask     uint64
+	Lazy    bool
+	Durable turn.Mark // of the owner's disk, from which it holds Header
+	Header  state.Header
+	Steps   []step
+	Piece   *piece
 }
 
 func (*update) Kind() wire.Kind { return wire.Update }
@@ -38,6 +40,7 @@ func (u *update) Code(c *wire.Coder) {
 	u.address.Code(c)
 	wire.Uint(c, &u.Ask)
 	wire.Flags(c, &u.Lazy)
+	wire.Uint(c, &u.Durable)
 	u.Header.Code(c)
 	wire.Slice(c, &u.Steps)
 	wire.Optional(c, &u.Piece)
@@ -64,6 +67,7 @@ const (
 	mismatch                 // the update doesn't start from what the replica holds; of a prepare: the seat is ahead
 	outranked                // the seat has promised a higher ballot
 	unknown                  // the node has no such seat, which is never a vote
+	unsure                   // of a prepare: the candidate is below the seat's floor
 )
 
 // report is a replica's state at the moment it answered.

@@ -125,6 +125,7 @@ func (r *Replica) flush() {
 		return
 	}
 	r.unsaved = false
+	r.shedFloors()
 	r.indexWake()
 	r.countOwned(r.Promised.Owner == r.table.Self)
 	t := r.table
@@ -185,6 +186,7 @@ func (r *Replica) drop(config state.Config) {
 		r.endCampaign()
 	}
 	r.dropped = true
+	r.shedFloors()
 	r.setWake(0)
 	r.countOwned(false)
 	r.Discard(t.Store)

@@ -68,6 +68,8 @@ type Table struct {
 	pending            []*Replica // with work for the end of this turn
 	active             []*Replica // with work for the next tick
 	skipped            map[member.ID][]state.Group
+	floors             map[state.Group]floors
+	flights            flights
 	releaseAt          time.Duration
 	lastAsk            uint64
 	nextWake, lastWake int64
@@ -77,6 +79,7 @@ type Table struct {
 	// Every write would otherwise allocate these.
 	coder       wire.Coder
 	outgoing    update
+	claim       mesh.Claim
 	key, record []byte
 	spareAcks   []*dueAck
 }
@@ -84,6 +87,8 @@ type Table struct {
 // NewTable opens a node's seats. The caller sets Tenant and Copies before the turn ends.
 func NewTable(m *mesh.Mesh, memoryBytes int64) *Table {
 	t := &Table{Mesh: m, Store: state.OpenStore(m.Disk), resident: map[state.Group]*Replica{}, skipped: map[member.ID][]state.Group{}, budget: memoryBytes, tickedAt: m.Now(), lastWake: math.MaxInt64}
+	t.floors = map[state.Group]floors{}
+	t.openFloors()
 	mesh.HandleInPlace(m, t.onUpdate)
 	mesh.HandleInPlace(m, t.onAck)
 	mesh.Handle(m, t.onPrepare)

@@ -83,6 +83,8 @@ func (t *Table) onPrepare(from mesh.Sender, p *prepare) {
 		v = mismatch
 	case p.Ballot.Less(r.Promised):
 		v = outranked
+	case r.belowFloor(p.Stamp) && !mutant.On("seat promises below its floor"):
+		v = unsure
 	default:
 		if r.campaign != nil && r.campaign.ballot.Less(p.Ballot) {
 			r.deferTo(from.ID)
@@ -109,7 +111,10 @@ func (r *Replica) tally() {
 	t, c, config := r.table, r.campaign, &r.Header.Config
 	promised := func(seat state.SeatID) bool {
 		a, answered := c.answer(seat)
-		return seat == r.ID || answered && a.Verdict == holds && !r.Header.Stamp.Less(mutant.Zero("candidate may be behind", a.Stamp))
+		if seat == r.ID {
+			return !r.belowFloor(r.Header.Stamp) || mutant.On("candidate below its floor counts itself")
+		}
+		return answered && a.Verdict == holds && !r.Header.Stamp.Less(mutant.Zero("candidate may be behind", a.Stamp))
 	}
 	if mutant.On("takeover ignores the next seats") {
 		config = &state.Config{Seats: config.Seats}

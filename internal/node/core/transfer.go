@@ -76,9 +76,12 @@ func (r *Replica) cutPiece(k *link, p *piece) {
 	r.atNextTick()
 }
 
-// sendPiece sends the present piece if it is due. The last one installs a state, so it waits until that state may be shown: until it is no later than ready.
-func (r *Replica) sendPiece(k *link, ready *state.Header) {
-	tr := k.transfer
+// sendPiece sends the present piece if it is due. The last one installs a state, so it waits until that state may be shown.
+func (r *Replica) sendPiece(k *link) {
+	tr, ready := k.transfer, r.lead.synced
+	if k.isCopy() {
+		ready = r.lead.committed
+	}
 	if tr.sent || tr.piece.Last && ready.Stamp.Seq < tr.header.Stamp.Seq {
 		return
 	}

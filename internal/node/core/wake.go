@@ -17,6 +17,9 @@ func (s *Seat) Unsettled() bool {
 	return !s.Header.Settled() || !s.Header.Config.Has(s.ID) || s.Header.Config.Number < s.MintedUnder || s.Header.Deleted
 }
 
+// Unsettled is also true of a seat that has a floor to reach.
+func (r *Replica) Unsettled() bool { return r.Seat.Unsettled() || r.table.floors[r.Group] != nil }
+
 // wanted is when the seat should next be woken, or zero.
 func (r *Replica) wanted(now int64) int64 {
 	at := r.Header.Due(now)

@@ -14,9 +14,12 @@ const (
 	Copy      Space = 'c' // group
 	Data      Space = 'd' // slot, key
 	Effect    Space = 'e' // group, stream, position
+	Floors    Space = 'f' // group
 	Seat      Space = 'g' // group
 	Identity  Space = 'i'
 	Catalog   Space = 'k' // name
+	Claims    Space = 'l' // peer, batch
+	Flights   Space = 'm'
 	Census    Space = 'n'
 	Release   Space = 'q' // peer, group
 	Clock     Space = 'o'

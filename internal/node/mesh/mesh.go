@@ -11,6 +11,7 @@ import (
 	"tagalong/internal/env"
 	"tagalong/internal/member"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/node/wire"
 )
@@ -45,18 +46,21 @@ type Mesh struct {
 	OnCatalog func(peer member.ID, version uint64)
 	OnVerdict func(peer member.ID, up bool)
 	OnOldDisk func(reason string)
-	Verdicts  uint64
-	Frames    uint64 // received
+	// OnClaims honours a peer's claims on this disk, and gives the mark that covers what it wrote.
+	OnClaims func(claimant state.SeatID, claims []Claim) turn.Mark
+	Verdicts uint64
+	Frames   uint64 // received
 
 	firstMark    turn.Mark
 	peers        map[member.ID]*peer
 	known        []*peer // in a fixed order, for replayable runs
 	queued       []*peer
 	awaited      []*peer // asked to vouch
+	unsaved      []*peer // whose testimony or claims this turn has changed
 	introducedAt time.Duration
 	handlers     [wire.Kinds]func(Sender, []byte) ([]byte, error)
 	handled      [wire.Kinds]tally
-	frame        []byte
+	frame, key   []byte // scratch
 	coder        wire.Coder
 	tracing      bool
 	witnessed    turn.Mark
@@ -90,6 +94,9 @@ type Sender struct {
 	header   *header
 }
 
+// Mark is how far the sender's disk was synced when the frame left.
+func (s Sender) Mark() turn.Mark { return s.header.mark }
+
 type header struct {
 	version     uint8
 	incarnation uint32
@@ -120,6 +127,7 @@ func New(t *turn.Turns, name string) *Mesh {
 	m.startHealth()
 	m.openClock()
 	m.startWitness()
+	m.openClaims()
 	return m
 }
 

@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/node/wire"
 )
@@ -42,6 +43,8 @@ func (t *testimony) Code(c *wire.Coder) {
 type standing struct {
 	testimony testimony // ours, about the peer
 	met       bool      // the testimony is on disk, even if it is empty
+	claims    []claims
+	unsaved   bool
 
 	vouched, asked    bool // the peer, for us
 	askedAt, neededAt time.Duration
@@ -54,9 +57,16 @@ type introduce struct{}
 func (*introduce) Kind() wire.Kind  { return wire.Introduce }
 func (*introduce) Code(*wire.Coder) {}
 
-type vouch struct{ testimony }
+type vouch struct {
+	testimony
+	claims []Claim
+}
 
 func (*vouch) Kind() wire.Kind { return wire.Vouch }
+func (v *vouch) Code(c *wire.Coder) {
+	v.testimony.Code(c)
+	wire.Slice(c, &v.claims)
+}
 
 func (m *Mesh) startWitness() {
 	m.Disk.Scan(keyspace.Witness.Start(), keyspace.Witness.End(), func(key, value []byte) bool {
@@ -96,7 +106,7 @@ func (m *Mesh) Introduced() bool {
 func (m *Mesh) Meet(id member.ID) {
 	if p := m.peer(id); !p.met && id != m.Self {
 		p.met = true
-		m.store(id, &p.testimony)
+		m.saveLater(p)
 	}
 }
 
@@ -169,9 +179,10 @@ func (m *Mesh) admits(from Sender) bool {
 func (m *Mesh) testify(from Sender) {
 	if t := m.current(from); t != nil && t.passRun != from.Run {
 		t.pass, t.passRun = t.pass+1, from.Run
-		m.store(from.ID, t)
+		m.saveLater(m.peer(from.ID))
 	}
-	reply := &vouch{m.peer(from.ID).testimony}
+	p := m.peer(from.ID)
+	reply := &vouch{p.testimony, m.claimsOn(p)}
 	reply.passRun = from.Run
 	m.Await(m.witnessed, func() { m.Send(from.ID, reply) })
 }
@@ -188,10 +199,14 @@ func (m *Mesh) onVouch(from Sender, v *vouch) {
 		m.OnOldDisk(fmt.Sprintf("%s has seen a later state of this node's disk", m.Name(from.ID)))
 		return
 	}
-	p := m.peer(from.ID)
-	p.vouched, p.pass = true, v.pass
-	p.outbox, p.held = append(p.outbox, p.held...), nil
-	m.enqueue(p, true)
+	m.dateClaims(from)
+	// The peer drops its claims once it has testimony of this run, so they must be on disk first.
+	m.Await(m.OnClaims(state.SeatID{Node: from.ID, Incarnation: from.header.incarnation}, v.claims), func() {
+		p := m.peer(from.ID)
+		p.vouched, p.pass = true, v.pass
+		p.outbox, p.held = append(p.outbox, p.held...), nil
+		m.enqueue(p, true)
+	})
 }
 
 // Witness stores how far the sender's disk had got. Whatever relies on its message must await Witnessed.
@@ -201,14 +216,31 @@ func (m *Mesh) Witness(from Sender) {
 	}
 	if t := m.current(from); t != nil && from.header.mark > t.mark {
 		t.run, t.mark = from.Run, from.header.mark
-		m.store(from.ID, t)
+		m.saveLater(m.peer(from.ID))
 	}
 }
 
 // Witnessed is the mark that covers all testimony.
 func (m *Mesh) Witnessed() turn.Mark { return m.witnessed }
 
-func (m *Mesh) store(id member.ID, t *testimony) {
-	m.Disk.Set(keyspace.Witness.Numbered(uint64(id), ""), wire.Encode(t))
-	m.witnessed = m.Unsynced()
+func (m *Mesh) saveLater(p *peer) {
+	if m.witnessed = m.Unsynced(); !p.unsaved {
+		p.unsaved = true
+		m.unsaved = append(m.unsaved, p)
+	}
+}
+
+// Save stores the testimony and the claims that this turn has changed. It ends each turn.
+func (m *Mesh) Save() {
+	for _, p := range m.unsaved {
+		p.unsaved = false
+		m.set(keyspace.Witness, uint64(p.id), &p.testimony)
+		m.saveClaims(p)
+	}
+	m.unsaved = m.unsaved[:0]
+}
+
+func (m *Mesh) set(space keyspace.Space, n uint64, record wire.Value) {
+	m.key, m.frame = space.AppendNumbered(m.key[:0], n, ""), m.coder.Append(m.frame[:0], record)
+	m.Disk.Set(m.key, m.frame)
 }

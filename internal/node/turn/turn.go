@@ -26,6 +26,8 @@ type Turns struct {
 	Syncs uint64
 	// MaxUnsynced is how many bytes may wait for a sync before the node is Swamped. Zero is no limit.
 	MaxUnsynced int64
+	// BeforeSync may write what each sync must hold. It may be nil.
+	BeforeSync func()
 
 	now              time.Duration
 	timed            bool
@@ -155,6 +157,9 @@ func (t *Turns) Reached(run uint64) (Mark, bool) {
 func (t *Turns) Sync() {
 	if !t.wanted || t.inFlight {
 		return
+	}
+	if t.BeforeSync != nil {
+		t.BeforeSync()
 	}
 	t.issued++
 	t.Syncs++

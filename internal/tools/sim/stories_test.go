@@ -272,10 +272,32 @@ var stories = []story{
 		loseOwner(s)
 	}, []string{"vote without the other voters' word", "old disk goes unnoticed", "wiped seat votes"}},
 
-	{"the owner crashes as it stores its testimony, and the voter's disk goes back", strict, func(s *stage) {
+	{"the owner crashes before it has stored its testimony, and the voter's disk goes back", strict, func(s *stage) {
 		copied := s.a.disk.afterCrash(0)
 		s.drop(s.owner, s.b, wire.Update)
 		deliver := s.delay(s.a, s.owner, wire.Ack, func() { s.begin(s.owner, s.put()) })
+		free := s.once(s.owner.stallDisk())
+		deliver()
+		s.pass(10 * ms)
+		s.drop(s.owner, anyone, wire.Update, wire.Prepare)
+		s.restart(s.owner)
+		free()
+		s.pass(pick(s.rand, 0, 50*ms))
+		s.a.replaceDisk(copied)
+		s.a.start()
+		s.pass(200 * ms)
+		loseOwner(s)
+	}, []string{"owner makes no claim", "claims lapse without testimony", "candidate below its floor counts itself"}},
+
+	{"a write that has waited long is acknowledged, the owner crashes, and the voter's disk goes back", strict, func(s *stage) {
+		copied := s.a.disk.afterCrash(0)
+		s.drop(s.owner, s.b, wire.Update)
+		deliver := s.hold(s.a, s.owner, wire.Ack)
+		s.begin(s.owner, s.put())
+		s.pass(300 * ms)
+		other := s.stranger()
+		other.attempt(other.invent(s.addGroup("kv", call.Strict), true), s.owner, time.Second, func(call.Reply) {}) // a sync, which ends the claims
+		s.pass(100 * ms)
 		free := s.once(s.owner.stallDisk())
 		deliver()
 		s.pass(10 * ms)
@@ -287,6 +309,20 @@ var stories = []story{
 		s.pass(200 * ms)
 		loseOwner(s)
 	}, []string{"commit before testimony is stored"}},
+
+	{"the owner's disk goes back to just before a write that one other seat holds", strict, func(s *stage) {
+		copied := s.owner.disk.afterCrash(0)
+		s.drop(s.owner, s.b, wire.Update)
+		s.do(s.owner, s.put())
+		s.drop(s.a, anyone, wire.Update, wire.Prepare, wire.Promise)
+		s.owner.replaceDisk(copied)
+		s.owner.start()
+		s.pass(100 * ms)
+		s.isolate(s.a)
+		s.b.campaign(s.g)
+		s.pass(500 * ms)
+		s.do(s.b, s.dump())
+	}, []string{"follower makes no claim", "seat promises below its floor"}},
 
 	{"a vote arrives after its disk has gone back and been vouched for", strict, func(s *stage) {
 		copied := s.a.disk.afterCrash(0)

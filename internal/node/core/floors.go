@@ -1,0 +1,170 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
+	"tagalong/internal/node/wire"
+)
+
+// All the disks of a write sync at once, so none holds testimony that the others have. Each holds a claim in its place:
+// a follower on the owner's seat, and the owner on all seats. A restarted seat that lacks a claimed stamp may have crashed
+// before it was counted, or may be an old copy. It can't tell, and takes the stamp as a floor: it helps no candidate that lacks it.
+
+// floor is a claimed stamp, which the claimant's disk holds.
+type floor struct {
+	Stamp    state.Stamp
+	Claimant state.SeatID
+}
+
+func (f *floor) Code(c *wire.Coder) {
+	f.Stamp.Code(c)
+	f.Claimant.Code(c)
+}
+
+type floors []floor
+
+func (f *floors) Code(c *wire.Coder) { wire.Slice(c, (*[]floor)(f)) }
+
+// inFlight is an owner's write that may commit before its testimony is stored.
+type inFlight struct {
+	Group state.Group
+	Stamp state.Stamp
+	Seats []state.SeatID
+}
+
+func (w *inFlight) Code(c *wire.Coder) {
+	wire.String(c, &w.Group)
+	w.Stamp.Code(c)
+	wire.Slice(c, &w.Seats)
+}
+
+// flights is the owner's claims. Each sync stores them afresh, and only a restart hands them to the mesh.
+type flights struct {
+	listed []flight
+	stored []inFlight
+}
+
+type flight struct {
+	replica *Replica
+	lead    *leadership
+	since   time.Duration
+}
+
+func (f *flights) Code(c *wire.Coder) { wire.Slice(c, &f.stored) }
+
+// longestFlight keeps the list short when quorums are out of reach. A write that takes longer waits for its testimony.
+const longestFlight = 8 * turn.Tick
+
+func (t *Table) openFloors() {
+	t.Disk.Scan(keyspace.Floors.Start(), keyspace.Floors.End(), func(key, value []byte) bool {
+		var stored floors
+		wire.MustDecode(value, &stored)
+		t.floors[state.Group(key[1:])] = stored
+		return true
+	})
+	if value, ok := t.Disk.Get(keyspace.Flights.Start()); ok {
+		wire.MustDecode(value, &t.flights)
+	}
+	for _, w := range t.flights.stored {
+		for _, seat := range w.Seats {
+			if seat.Node != t.Self && !mutant.On("owner makes no claim") {
+				t.Claim(&mesh.Claim{Group: w.Group, Seat: seat, Stamp: w.Stamp}, mesh.UnknownMark)
+			}
+		}
+	}
+	t.OnClaims, t.BeforeSync = t.onClaims, t.storeFlights
+}
+
+// listFlight has the owner's claims stored with each sync, until its writes have committed.
+func (r *Replica) listFlight() {
+	if t, l := r.table, r.lead; l.listed == 0 && r.dirty == t.Unsynced() {
+		l.listed = r.dirty
+		t.flights.listed = append(t.flights.listed, flight{r, l, t.Now()})
+	}
+}
+
+func (t *Table) storeFlights() {
+	f, now, wasEmpty := &t.flights, t.Now(), len(t.flights.stored) == 0
+	clear(f.stored)
+	f.stored = f.stored[:0]
+	f.listed = slices.DeleteFunc(f.listed, func(w flight) bool {
+		r, l := w.replica, w.lead
+		if r.lead != l || l.handed || l.committed.Stamp == r.Header.Stamp || now-max(w.since, l.committedAt) > longestFlight {
+			l.listed = 0
+			return true
+		}
+		f.stored = append(f.stored, inFlight{r.Group, r.Header.Stamp, r.Header.Config.Voters()})
+		return false
+	})
+	if !wasEmpty || len(f.stored) > 0 {
+		t.record = t.coder.Append(t.record[:0], f)
+		t.Disk.Set(keyspace.Flights.Start(), t.record)
+	}
+}
+
+// claimOwner is for an update that left before its owner had synced it. A learner makes no claim:
+// it isn't counted, and no candidate would ask it for the state that it claimed.
+func (r *Replica) claimOwner(from mesh.Sender, u *update) {
+	if u.Durable <= from.Mark() || !u.Header.Config.Has(r.ID) || mutant.On("follower makes no claim") {
+		return
+	}
+	for _, seat := range u.Header.Config.Voters() {
+		if seat.Node == from.ID {
+			r.table.claim = mesh.Claim{Group: r.Group, Seat: seat, Stamp: u.Header.Stamp}
+			r.table.Claim(&r.table.claim, u.Durable)
+		}
+	}
+}
+
+// onClaims gives the mark that covers the floors that it has set.
+func (t *Table) onClaims(claimant state.SeatID, claims []mesh.Claim) (written turn.Mark) {
+	for _, claim := range claims {
+		r := t.seat(claim.Group, claim.Seat)
+		if r == nil || !r.Header.Stamp.Less(claim.Stamp) {
+			continue
+		}
+		if f := (floor{claim.Stamp, claimant}); !slices.Contains(t.floors[r.Group], f) {
+			r.setFloors(append(t.floors[r.Group], f))
+			r.save()
+		}
+		written = max(written, r.dirty)
+	}
+	return written
+}
+
+// belowFloor reports whether a stamp lacks a write that this seat may have been counted as holding.
+func (r *Replica) belowFloor(stamp state.Stamp) bool {
+	return slices.ContainsFunc(r.table.floors[r.Group], func(f floor) bool { return r.table.binds(f, stamp) })
+}
+
+// binds is false once the claimant's disk is lost, since no candidate might ever reach the floor.
+func (t *Table) binds(f floor, stamp state.Stamp) bool {
+	return stamp.Less(f.Stamp) && !t.Retired(f.Claimant)
+}
+
+// shedFloors forgets the floors that the seat has reached.
+func (r *Replica) shedFloors() {
+	if held := r.table.floors[r.Group]; held != nil {
+		r.setFloors(slices.DeleteFunc(held, func(f floor) bool { return r.dropped || !r.table.binds(f, r.Header.Stamp) }))
+	}
+}
+
+func (r *Replica) setFloors(f floors) {
+	t, key := r.table, keyspace.Floors.Key(string(r.Group))
+	if len(f) == 0 {
+		delete(t.floors, r.Group)
+		t.Disk.Delete(key)
+	} else {
+		t.floors[r.Group] = f
+		t.Disk.Set(key, wire.Encode(&f))
+	}
+}
+
+// Floored counts the seats that have yet to catch up with a claim.
+func (t *Table) Floored() int { return len(t.floors) }
