@@ -30,6 +30,13 @@ const (
 	Partial   Space = 'z' // slot
 )
 
+// A key in Data is a slot's prefix, a byte for its kind, and a name.
+const (
+	SlotPrefixBytes = 9
+	// FirstRecordKind and the kinds after it are request records, which are many and seldom read.
+	FirstRecordKind = 't'
+)
+
 // Key gives the space's key for a name.
 func (s Space) Key(name string) []byte { return s.AppendKey(make([]byte, 0, 1+len(name)), name) }
 

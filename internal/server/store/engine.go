@@ -106,14 +106,14 @@ func (e *engine) commit(l *layer, from mark) error {
 	batch := e.db.NewBatchWithSize(l.bytes + 64)
 	// A batch without an index fails only in Commit.
 	for _, gap := range l.gaps {
-		_ = batch.DeleteRange([]byte(gap.from), []byte(gap.to), nil)
+		_ = batch.DeleteRange(gap.from, gap.to, nil)
 	}
 	_ = batch.Set(markKey, from.encode(), nil)
-	for key, value := range l.keys.Scan {
+	for key, value := range l.all {
 		if value == nil {
-			_ = batch.Delete(asBytes(key), nil)
+			_ = batch.Delete(key, nil)
 		} else {
-			_ = batch.Set(asBytes(key), value, nil)
+			_ = batch.Set(key, value, nil)
 		}
 	}
 	if err := batch.Commit(pebble.Sync); err != nil {
@@ -124,7 +124,7 @@ func (e *engine) commit(l *layer, from mark) error {
 
 // recover commits what the log holds beyond Pebble, and starts the log afresh so that nothing follows a torn record.
 func (e *engine) recover(l *log, logged bool) error {
-	replayed := &layer{}
+	replayed := newLayer(0)
 	if logged {
 		stored, closer, err := e.db.Get(markKey)
 		if errors.Is(err, pebble.ErrNotFound) {

@@ -1,115 +1,184 @@
 package store
 
 import (
-	"encoding/binary"
-	"fmt"
+	"bytes"
+	"hash/maphash"
+	"math"
+	"math/bits"
 	"slices"
-	"unsafe"
-
-	"github.com/tidwall/btree"
+	"sync"
 )
 
-// layer holds recent changes, in order of key. It hides the older layer, and Pebble, wherever it has a key or a gap.
+// layer holds recent changes. It hides the older layer, and Pebble, wherever it has a key or a gap.
+//
+// Most keys are written and not read again while they are here, so a write keeps no order: it finds its key by hash,
+// and a new key joins the chain of its family. order.go sorts a family when it is scanned.
 type layer struct {
-	keys  btree.Map[string, []byte] // a nil value is a deletion
-	gaps  []gap                     // older than any key in them
-	bytes int
+	mu sync.Mutex // snapshots read on other goroutines
+	arena
+	index    []indexed // open addressing, at most half full
+	seed     maphash.Seed
+	keys     int
+	families map[family]chain
+	sorted   map[family]*run
+	gaps     []gap   // older than any key in them
+	sealed   address // a snapshot may see the values below this, so they aren't rewritten in place
+	bytes    int
 }
 
-type gap struct{ from, to string }
+type indexed struct {
+	hash uint32
+	key  address
+}
 
+type gap struct{ from, to []byte }
+
+// What a layer takes besides its arena.
 const (
-	entryOverheadBytes = 72
+	keyOverheadBytes    = 32
+	familyOverheadBytes = 64
 	// gapBytes overstates a gap, to keep their number small: each read looks at all of them.
 	gapBytes = 64 << 10
 )
 
-func (l *layer) apply(op op, key, value []byte) {
-	if op == opDeleteRange {
-		l.deleteRange(gap{string(key), string(value)})
-		return
-	}
-	entry := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
-	if value = entry[len(key):len(entry):len(entry)]; op == opDelete {
-		value = nil
-	}
-	if old, replaced := l.keys.Set(asString(entry[:len(key)]), value); replaced {
-		l.bytes += len(value) - len(old)
-	} else {
-		l.bytes += len(entry) + entryOverheadBytes
+func newLayer(expectedKeys int) *layer {
+	return &layer{
+		index: make([]indexed, 2<<bits.Len(uint(expectedKeys))), seed: maphash.MakeSeed(),
+		families: map[family]chain{}, sorted: map[family]*run{},
 	}
 }
 
-func (l *layer) deleteRange(g gap) {
-	var doomed []string
-	l.keys.Ascend(g.from, func(key string, value []byte) bool {
-		if key < g.to {
-			doomed = append(doomed, key)
-			l.bytes -= len(key) + len(value) + entryOverheadBytes
+func (l *layer) apply(op op, key, value []byte) {
+	if op == opDeleteRange {
+		l.deleteRange(gap{bytes.Clone(key), bytes.Clone(value)})
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	place, hash := l.find(key)
+	at := place.key
+	if at == nowhere {
+		at = l.addKey(key)
+		if *place = (indexed{hash, at}); 2*l.keys > len(l.index) {
+			l.growIndex()
 		}
-		return key < g.to
-	})
-	for _, key := range doomed {
-		l.keys.Delete(key)
+	}
+	v := l.valueCell(at, len(value))
+	if v.fill(value); op == opDelete {
+		v.set(length, deleted)
+	}
+}
+
+// find gives the key's place in the index, or the free one that it would take.
+func (l *layer) find(key []byte) (place *indexed, hash uint32) {
+	hash = uint32(maphash.Bytes(l.seed, key))
+	for i := int(hash); ; i++ {
+		place = &l.index[i&(len(l.index)-1)]
+		if place.key == nowhere || place.hash == hash && bytes.Equal(l.keyAt(place.key), key) {
+			return place, hash
+		}
+	}
+}
+
+func (l *layer) growIndex() {
+	grown := make([]indexed, 2*len(l.index))
+	for _, entry := range l.index {
+		if entry.key == nowhere {
+			continue
+		}
+		i := int(entry.hash) & (len(grown) - 1)
+		for grown[i].key != nowhere {
+			i = (i + 1) & (len(grown) - 1)
+		}
+		grown[i] = entry
+	}
+	l.index = grown
+}
+
+func (l *layer) newCell(size int) (address, cell) {
+	at, grown := l.allocate(cellHeaderBytes + size)
+	l.bytes += grown
+	return at, l.cell(at)
+}
+
+func (l *layer) keyAt(at address) []byte { return l.cell(at).bytes() }
+
+func (l *layer) addKey(key []byte) address {
+	at, k := l.newCell(len(key))
+	k.fill(key)
+	l.keys++
+	l.bytes += keyOverheadBytes
+	l.join(familyOf(key), at)
+	return at
+}
+
+// valueCell gives a cell for the key's next value: that of its last, if it can.
+func (l *layer) valueCell(key address, size int) cell {
+	old := l.cell(key).link(latest)
+	if old != nowhere && old >= l.sealed && size <= int(l.cell(old).get(room)) {
+		return l.cell(old)
+	}
+	size += size / 32 // records grow a little as their numbers do
+	at, v := l.newCell(size)
+	v.set(previous, uint32(old))
+	v.set(room, uint32(size))
+	l.cell(key).set(latest, uint32(at))
+	return v
+}
+
+func (l *layer) deleteRange(g gap) {
+	var c cursor
+	for c.start(l.live(), g.from, g.to); c.key != nil; c.next() {
+		l.apply(opDelete, c.key, nil)
 	}
 	l.gaps = append(l.gaps, g)
 	l.bytes += gapBytes
 }
 
+// moment is a layer as it was at some time, or as it is.
+type moment struct {
+	*layer
+	end    address
+	hidden *[]gap
+}
+
+func (l *layer) live() moment { return moment{l, math.MaxUint32, &l.gaps} }
+
+// seal gives the layer as it is now, for good, in constant time.
+func (l *layer) seal() moment {
+	l.sealed = l.arena.end()
+	return moment{l, l.sealed, new(slices.Clip(l.gaps))}
+}
+
+// get gives a nil value for a deletion.
+func (m moment) get(key []byte) (value []byte, ok bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if place, _ := m.find(key); place.key != nowhere {
+		return m.valueOf(place.key)
+	}
+	return nil, false
+}
+
+func (m moment) valueOf(key address) (value []byte, ok bool) {
+	at := m.cell(key).link(latest)
+	for at != nowhere && at >= m.end {
+		at = m.cell(at).link(previous)
+	}
+	if at == nowhere {
+		return nil, false
+	}
+	return m.cell(at).bytes(), true
+}
+
 // gapAt gives the end of a gap, in any of the layers, that the key is in.
-func gapAt(layers []*layer, key string) (to string, found bool) {
+func gapAt(layers []moment, key []byte) (to []byte, found bool) {
 	for _, l := range layers {
-		for _, g := range l.gaps {
-			if g.from <= key && key < g.to {
+		for _, g := range *l.hidden {
+			if string(g.from) <= string(key) && string(key) < string(g.to) {
 				return g.to, true
 			}
 		}
 	}
-	return "", false
-}
-
-// copy takes constant time, as the two share their nodes until one writes.
-func (l *layer) copy() *layer { return &layer{keys: *l.keys.Copy(), gaps: slices.Clip(l.gaps)} }
-
-// asString and asBytes convert without copying, for bytes that don't change while the result is in use.
-
-func asString(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
-func asBytes(s string) []byte  { return unsafe.Slice(unsafe.StringData(s), len(s)) }
-
-type op byte
-
-const (
-	opSet op = iota + 1
-	opDelete
-	opDeleteRange // the value is the end of the range
-)
-
-// changes are writes as the log keeps them: an op, then a key and a value, each after its length.
-type changes []byte
-
-func (c changes) add(op op, key, value []byte) changes {
-	c = append(binary.AppendUvarint(append(c, byte(op)), uint64(len(key))), key...)
-	return append(binary.AppendUvarint(c, uint64(len(value))), value...)
-}
-
-func (c changes) applyTo(l *layer) error {
-	for len(c) > 0 {
-		op := op(c[0])
-		key, rest, keyOK := cutField(c[1:])
-		value, rest, valueOK := cutField(rest)
-		if !keyOK || !valueOK || isReserved(key) || op < opSet || op > opDeleteRange {
-			return fmt.Errorf("%w: a record of its log makes no sense", ErrDamaged)
-		}
-		l.apply(op, key, value)
-		c = rest
-	}
-	return nil
-}
-
-func cutField(b []byte) (field, rest []byte, ok bool) {
-	length, n := binary.Uvarint(b)
-	if n <= 0 || length > uint64(len(b)-n) {
-		return nil, nil, false
-	}
-	return b[n:][:length], b[n:][length:], true
+	return nil, false
 }

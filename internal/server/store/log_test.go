@@ -125,12 +125,14 @@ func FuzzChanges(f *testing.F) {
 	f.Add([]byte(changes{}.add(opSet, []byte("a"), []byte("1")).add(opDeleteRange, []byte("a"), []byte("b")).add(opDelete, []byte("c"), nil)))
 	f.Add([]byte{byte(opSet), 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 1})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var l layer
-		if err := changes(data).applyTo(&l); err != nil && !errors.Is(err, ErrDamaged) {
+		l := newLayer(0)
+		if err := changes(data).applyTo(l); err != nil && !errors.Is(err, ErrDamaged) {
 			t.Error(err)
 		}
-		if key, _, ok := l.keys.Min(); ok && isReserved([]byte(key)) {
-			t.Errorf("a record set the key %q", key)
+		for key := range l.all {
+			if isReserved(key) {
+				t.Errorf("a record set the key %q", key)
+			}
 		}
 	})
 }

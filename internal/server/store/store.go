@@ -26,6 +26,7 @@ const (
 // Store is an env.Disk. Keys start with a byte other than zero.
 type Store struct {
 	view
+	cache      cache
 	post       func(func())
 	layerBytes int
 	snapshots  sync.Map
@@ -43,7 +44,8 @@ type Store struct {
 // Open opens the store in opts.Dir, or makes an empty one. See ErrDamaged.
 func Open(opts Options) (*Store, error) {
 	s := &Store{post: opts.Post, layerBytes: int(min(max(opts.MemoryBytes/16, 256<<10), 16<<20)), layerBorn: time.Now()}
-	e, version, err := openEngine(opts, opts.MemoryBytes-4*int64(s.layerBytes))
+	s.cache = newCache(&s.view, int(opts.MemoryBytes/4))
+	e, version, err := openEngine(opts, opts.MemoryBytes-int64(4*s.layerBytes+s.cache.budget))
 	if err != nil {
 		return nil, err
 	}
@@ -56,8 +58,16 @@ func Open(opts Options) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.log.close(), e.db.Close())
 	}
-	s.view = e.newView(&layer{})
+	s.view = e.newView(newLayer(0).live())
 	return s, nil
+}
+
+// Get reads one key.
+func (s *Store) Get(key []byte) ([]byte, bool) { return s.cache.Get(key) }
+
+// Scan visits from <= key < to in order, until visit returns false.
+func (s *Store) Scan(from, to []byte, visit func(key, value []byte) bool) {
+	s.cache.Scan(from, to, visit)
 }
 
 // Set writes one key.
@@ -79,6 +89,7 @@ func (s *Store) change(op op, key, value []byte) {
 	}
 	s.unlogged = s.unlogged.add(op, key, value)
 	s.layers[0].apply(op, key, value)
+	s.cache.apply(op, key, s.unlogged[len(s.unlogged)-len(value):]) // the caller's value may be part of a page
 }
 
 // Sync has done called once all writes up to the end of this turn are durable.
@@ -138,9 +149,9 @@ func (s *Store) retire() {
 	old, tooSmall := s.layers[0], s.log.isFull(0) && time.Since(s.layerBorn) < minLogLife
 	file := s.log.switchFiles()
 	mark, retired := s.log.mark, make(chan struct{})
-	s.layers, s.layerBorn, s.retired = []*layer{{}, old}, time.Now(), retired
+	s.layers, s.layerBorn, s.retired = []moment{newLayer(old.keys).live(), old}, time.Now(), retired
 	go func() {
-		s.check(s.commit(old, mark))
+		s.check(s.commit(old.layer, mark))
 		if tooSmall {
 			s.check(file.grow())
 		}
@@ -158,7 +169,7 @@ func (s *Store) endRetirement(wait bool) {
 	select {
 	case <-s.retired:
 		s.closeIter()
-		s.iter, s.layers, s.retired = s.newIter(), []*layer{s.layers[0]}, nil
+		s.iter, s.layers, s.retired = s.newIter(), []moment{s.layers[0]}, nil
 	default:
 	}
 }
@@ -178,7 +189,7 @@ func (s *Store) Close() error {
 
 // Snapshot freezes the store as it is, in mid-turn.
 func (s *Store) Snapshot() env.Snapshot {
-	frozen := &snapshot{s.newView(append([]*layer{s.layers[0].copy()}, s.layers[1:]...)...), &s.snapshots}
+	frozen := &snapshot{s.newView(append([]moment{s.layers[0].seal()}, s.layers[1:]...)...), &s.snapshots}
 	s.snapshots.Store(frozen, nil)
 	return frozen
 }

@@ -1,15 +1,12 @@
 package store
 
-import (
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/tidwall/btree"
-)
+import "github.com/cockroachdb/pebble/v2"
 
 // view reads layers over Pebble. Pebble changes only by taking in a layer that the view already has,
 // so one iterator serves for many reads, and none pays for making one.
 type view struct {
 	*engine
-	layers []*layer // newest first; two at most
+	layers []moment // newest first; two at most
 	iter   *pebble.Iterator
 	reads  int
 }
@@ -17,7 +14,7 @@ type view struct {
 // readsPerIter is how soon an iterator is replaced, so as to gain from compactions and let go of their inputs.
 const readsPerIter = 4096
 
-func (e *engine) newView(layers ...*layer) view {
+func (e *engine) newView(layers ...moment) view {
 	return view{engine: e, layers: layers, iter: e.newIter()}
 }
 
@@ -53,10 +50,10 @@ func afterMark(from []byte) []byte {
 // Get reads one key.
 func (v *view) Get(key []byte) ([]byte, bool) {
 	for i, l := range v.layers {
-		if value, ok := l.keys.Get(asString(key)); ok {
+		if value, ok := l.get(key); ok {
 			return value, value != nil
 		}
-		if _, gone := gapAt(v.layers[i:i+1], asString(key)); gone {
+		if _, gone := gapAt(v.layers[i:i+1], key); gone {
 			return nil, false
 		}
 	}
@@ -80,23 +77,22 @@ func (v *view) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	if from = afterMark(from); string(from) >= string(to) {
 		return
 	}
-	var cursors [2]btree.MapIter[string, []byte]
-	var more [2]bool
+	var both [2]cursor
+	cursors := both[:len(v.layers)]
 	for i, l := range v.layers {
-		cursors[i] = l.keys.Iter()
-		more[i] = cursors[i].Seek(asString(from))
+		cursors[i].start(l, from, to)
 	}
 	v.reads++
 	v.iter.SetBounds(from, to)
 	for stored := v.skipGaps(v.iter.First()); ; {
 		// The lowest key comes next, from the newest source that has it.
-		key, source := asString(to), -1
-		for i := range v.layers {
-			if more[i] && cursors[i].Key() < key {
-				key, source = cursors[i].Key(), i
+		key, source := to, -1
+		for i := range cursors {
+			if c := &cursors[i]; c.key != nil && string(c.key) < string(key) {
+				key, source = c.key, i
 			}
 		}
-		if stored && asString(v.iter.Key()) < key {
+		if stored && string(v.iter.Key()) < string(key) {
 			if !visit(v.iter.Key(), v.storedValue()) {
 				return
 			}
@@ -107,15 +103,15 @@ func (v *view) Scan(from, to []byte, visit func(key, value []byte) bool) {
 			return
 		}
 		_, gone := gapAt(v.layers[:source], key)
-		if value := cursors[source].Value(); value != nil && !gone && !visit(asBytes(key), value) {
+		if value := cursors[source].value; value != nil && !gone && !visit(key, value) {
 			return
 		}
-		for i := range v.layers {
-			if more[i] && cursors[i].Key() == key {
-				more[i] = cursors[i].Next()
+		for i := range cursors {
+			if string(cursors[i].key) == string(key) {
+				cursors[i].next()
 			}
 		}
-		if stored && asString(v.iter.Key()) == key {
+		if stored && string(v.iter.Key()) == string(key) {
 			stored = v.skipGaps(v.iter.Next())
 		}
 	}
@@ -124,11 +120,11 @@ func (v *view) Scan(from, to []byte, visit func(key, value []byte) bool) {
 // skipGaps moves Pebble's iterator past what the layers have deleted by range, and reports whether it is at a key.
 func (v *view) skipGaps(valid bool) bool {
 	for valid {
-		to, gone := gapAt(v.layers, asString(v.iter.Key()))
+		to, gone := gapAt(v.layers, v.iter.Key())
 		if !gone {
 			return true
 		}
-		valid = v.iter.SeekGE(asBytes(to))
+		valid = v.iter.SeekGE(to)
 	}
 	v.check(v.iter.Error())
 	return false

@@ -1,0 +1,174 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"tagalong/internal/node/keyspace"
+)
+
+// A family is the keys that are scanned together: those of one slot, or of any other space. Families sort as their keys do.
+type family uint64
+
+const lastSlot = 1<<56 - 1
+
+func familyOf(key []byte) family {
+	space := family(key[0]) << 56
+	if keyspace.Space(key[0]) != keyspace.Data {
+		return space
+	}
+	var slot [8]byte
+	copy(slot[:], key[1:])
+	return space | family(min(binary.BigEndian.Uint64(slot[:]), lastSlot))
+}
+
+// familiesOf gives bounds on the families that have keys in a range.
+func familiesOf(from, to []byte) (first, last family) {
+	if first = familyOf(from); len(to) == 1 && to[0] == from[0]+1 && keyspace.Space(from[0]) != keyspace.Data {
+		return first, first
+	}
+	return first, familyOf(to)
+}
+
+// chain is a family's keys in a layer, linked from the latest.
+type chain struct {
+	latest address
+	keys   uint32
+}
+
+// run is the oldest keys of a chain, in order.
+type run []address
+
+// maxUnsorted bounds the sorting that one scan can be left with, to a few milliseconds.
+const maxUnsorted = 8192
+
+func (l *layer) join(f family, key address) {
+	c := l.families[f]
+	if c.keys == 0 {
+		l.bytes += familyOverheadBytes
+	}
+	l.cell(key).set(previous, uint32(c.latest))
+	if l.families[f] = (chain{key, c.keys + 1}); c.keys%maxUnsorted == maxUnsorted-1 {
+		l.sort(f)
+	}
+}
+
+// sortLatest gives the last n keys of a chain in order, in buffer if that has room.
+func (l *layer) sortLatest(c chain, n int, buffer []address) []address {
+	keys := slices.Grow(buffer[:0], n)[:n]
+	for at := c.latest; n > 0; at = l.cell(at).link(previous) {
+		n--
+		keys[n] = at // as they came, which for request records is nearly their order
+	}
+	slices.SortFunc(keys, func(a, b address) int { return bytes.Compare(l.keyAt(a), l.keyAt(b)) })
+	return keys
+}
+
+// sort brings a family's run up to date. It gives nil if the family has no keys here.
+func (l *layer) sort(f family) *run {
+	c, ok := l.families[f]
+	if !ok {
+		return nil
+	}
+	r := l.sorted[f]
+	if r == nil {
+		r = new(run(l.sortLatest(c, int(c.keys), nil)))
+		l.sorted[f] = r
+	}
+	old := len(*r)
+	added := l.sortLatest(c, int(c.keys)-old, nil)
+	*r = append(*r, added...)
+	for i, key := range slices.Backward(added) {
+		place := l.search((*r)[:old], l.keyAt(key))
+		copy((*r)[place+i+1:], (*r)[place:old])
+		(*r)[place+i], old = key, place
+	}
+	return r
+}
+
+// search gives the place of the first key that is no lower than the given one.
+func (l *layer) search(r run, key []byte) int {
+	if len(r) == 0 || bytes.Compare(l.keyAt(r[len(r)-1]), key) < 0 {
+		return len(r)
+	}
+	place, _ := slices.BinarySearchFunc(r, key, func(at address, key []byte) int { return bytes.Compare(l.keyAt(at), key) })
+	return place
+}
+
+// all visits the keys of a layer that is no longer written, in order. It leaves the runs alone, so as to keep no reader waiting.
+func (l *layer) all(visit func(key, value []byte) bool) {
+	var keys []address
+	for _, f := range slices.Sorted(maps.Keys(l.families)) {
+		c := l.families[f]
+		keys = l.sortLatest(c, int(c.keys), keys)
+		for _, at := range keys {
+			if value, _ := l.live().valueOf(at); !visit(l.keyAt(at), value) {
+				return
+			}
+		}
+	}
+}
+
+// cursor walks a range of a layer.
+type cursor struct {
+	key, value []byte // a nil key is the end, and a nil value a deletion
+
+	moment
+	from, to    []byte
+	later       []family
+	run         *run
+	place, size int // of the next key, for as long as the run has that size
+}
+
+func (c *cursor) start(m moment, from, to []byte) {
+	*c = cursor{moment: m, from: from, to: to}
+	c.mu.Lock()
+	if first, last := familiesOf(from, to); first == last {
+		c.run = c.sort(first)
+	} else {
+		for f := range c.families {
+			if first <= f && f <= last {
+				c.later = append(c.later, f)
+			}
+		}
+		slices.Sort(c.later)
+	}
+	c.mu.Unlock()
+	c.next()
+}
+
+func (c *cursor) next() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.findPlace() {
+		at := (*c.run)[c.place]
+		key := c.keyAt(at)
+		if string(key) >= string(c.to) {
+			break
+		}
+		c.place++
+		if value, ok := c.valueOf(at); ok && string(key) != string(c.key) {
+			c.key, c.value, c.from = key, value, key
+			return
+		}
+	}
+	c.key, c.value = nil, nil
+}
+
+// findPlace reports whether any keys are left. Under a snapshot a run can grow between two steps.
+func (c *cursor) findPlace() bool {
+	for {
+		if c.run != nil && len(*c.run) != c.size {
+			c.place, c.size = c.search(*c.run, c.from), len(*c.run)
+		}
+		if c.place < c.size {
+			return true
+		}
+		if len(c.later) == 0 {
+			return false
+		}
+		c.run, c.later, c.size = c.sort(c.later[0]), c.later[1:], 0
+	}
+}
