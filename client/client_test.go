@@ -177,6 +177,52 @@ func TestSilentEntryIsHedged(t *testing.T) {
 	})
 }
 
+// Every call looks like one to a silent entry, and a hedge helps none of them.
+func TestOverloadIsNotMultipliedByHedges(t *testing.T) {
+	bothWays(t, func(r *rig) {
+		const calls = 40
+		held := make(chan func(call.Reply), 3*calls)
+		for _, n := range r.Nodes {
+			n.Script(func(_ call.Request, done func(call.Reply)) { held <- done })
+		}
+		p, attempts := r.player(r.a, r.b), make(chan int, calls)
+		r.awaitEntry(p, r.a)
+		req := put("")
+		req.Timeout = time.Hour
+		for range calls {
+			p.Go(req, func(reply client.Reply, _ error) { attempts <- reply.Attempts })
+		}
+		apitest.Await(r, "two calls are hedged", func() bool { return len(held) >= calls+2 })
+		p.Close()
+		total := 0
+		for range calls {
+			total += <-attempts
+		}
+		if total != calls+2 {
+			r.Errorf("%d calls took %d attempts", calls, total)
+		}
+	})
+}
+
+func TestHedgeBudgetFailsNoCall(t *testing.T) {
+	bothWays(t, func(r *rig) {
+		const calls = 5
+		r.a.Script(hang)
+		p, ended := r.player(r.a, r.b), make(chan error, calls)
+		r.awaitEntry(p, r.a)
+		req := put("")
+		req.Timeout = 6 * time.Second
+		for range calls {
+			p.Go(req, func(_ client.Reply, err error) { ended <- err })
+		}
+		for range calls {
+			if err := <-ended; err != nil {
+				r.Error(err)
+			}
+		}
+	})
+}
+
 func TestThirdEntryServesWhenADomainIsOut(t *testing.T) {
 	for _, script := range []func(call.Request, func(call.Reply)){hang, refuse(call.NoQuorum, false)} {
 		bothWays(t, func(r *rig) {

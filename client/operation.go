@@ -13,9 +13,6 @@ const (
 	maxOpenAttempts = 3
 	firstBackoff    = 4 * time.Millisecond
 	longestBackoff  = time.Second
-	// An entry is unusually silent after this many of a Client's usual round trips, within these bounds.
-	hedgeAfterTrips           = 3
-	soonestHedge, latestHedge = 50 * time.Millisecond, time.Second
 )
 
 // An operation is one call, across its attempts. The Client's lock guards it.
@@ -29,11 +26,13 @@ type operation struct {
 	resend  *unsavedWrite
 
 	deadline  time.Time
+	halfway   time.Time // to the deadline
 	timer     *time.Timer
 	open      []*attempt // not yet answered
 	attempts  int
 	failures  int
 	retryDue  bool
+	hedged    bool
 	failedAt  *link
 	clearedAt *link // where its group's unsaved writes were just confirmed
 	lastError *Error
@@ -76,7 +75,8 @@ func (c *Client) start(op *operation) {
 // enlist makes an operation one of the Client's calls, or fails it.
 func (c *Client) enlist(op *operation) bool {
 	op.client, op.group, op.index = c, c.group(op.request.group()), len(c.calls)
-	op.deadline = time.Now().Add(cmp.Or(op.request.Timeout, call.DefaultTimeout))
+	now, timeout := time.Now(), cmp.Or(op.request.Timeout, call.DefaultTimeout)
+	op.deadline, op.halfway = now.Add(timeout), now.Add(timeout/2)
 	c.calls = append(c.calls, op)
 	req := &op.request
 	switch {
@@ -143,10 +143,6 @@ func (op *operation) send(r *route, session string) {
 	op.wakeIn(c.patience())
 }
 
-func (c *Client) patience() time.Duration {
-	return min(max(hedgeAfterTrips*c.roundTrip, soonestHedge), latestHedge)
-}
-
 // wakeIn sets the operation's one timer, for no later than its end.
 func (op *operation) wakeIn(d time.Duration) {
 	if op.push == nil {
@@ -190,30 +186,6 @@ func (op *operation) whyLate() *Error {
 		return op.lastError
 	}
 	return call.Errorf(Timeout, "no answer came in time")
-}
-
-// hedge tries another entry if those that have the call have told this Client nothing for unusually long.
-func (op *operation) hedge() {
-	c := op.client
-	var mute []*route
-	for _, a := range op.open {
-		if r := c.routeTo(a.link); r != nil {
-			mute = append(mute, r)
-		}
-	}
-	if len(op.open) > 0 && len(op.open) < maxOpenAttempts && !op.request.Once &&
-		!slices.ContainsFunc(mute, func(r *route) bool { return c.elapsed()-r.heard < c.patience() }) {
-		if len(mute) > 1 { // their whole domain may be out, and then neither can say so
-			for _, r := range mute {
-				c.suspect(r)
-			}
-		}
-		if next, its := c.pick(op); next != nil && its <= connecting {
-			op.tryAt(next)
-			return
-		}
-	}
-	op.wakeIn(c.patience())
 }
 
 // reconsider tries elsewhere at once if every entry that has the operation is out, and a better one is at hand.
@@ -330,8 +302,12 @@ func (op *operation) setback(reply *Reply, err *Error) {
 	if err.Code == Overloaded {
 		first *= 8
 	}
+	longest := longestBackoff
+	if op.push == nil { // a pause must leave time for the attempt that follows it
+		longest = min(longest, max(time.Until(op.deadline)/2, first))
+	}
 	op.retryDue = true
-	op.wakeIn(backoff(op.failures, first, longestBackoff))
+	op.wakeIn(backoff(op.failures, first, longest))
 	op.failures++
 }
 
@@ -376,7 +352,7 @@ func (op *operation) failWith(last *Reply, cause *Error) {
 
 func (op *operation) finish(reply Reply, err error) {
 	c := op.client
-	op.finished = true
+	op.finished, c.hedgeDebt = true, max(c.hedgeDebt-1, 0)
 	if op.timer != nil {
 		op.timer.Stop()
 	}

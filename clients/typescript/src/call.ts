@@ -24,13 +24,15 @@ const clockJumpMs = 10_000;
 
 /** One call: tried again, and at a second entry, under one request ID until it is answered or its time is up. */
 export class Call<T> extends Operation {
-  readonly #deadline: number;
+  protected override readonly deadline: number;
+  readonly #halfway: number;
   /** The entries that haven't answered, and when each was asked. */
   readonly #open = new Map<Link, number>();
   #id: string;
   /** The clock's setting when the ID was made, unless it is the caller's own. */
   #mintedAtOffset: number | undefined;
   #attempts = 0;
+  #hedged = false;
   /** Attempts that may have changed state, or yet may. */
   #doubtful = 0;
 
@@ -45,19 +47,21 @@ export class Call<T> extends Operation {
   ) {
     super(context, past, options.signal);
     this.#id = options.id ?? "";
-    this.#deadline = performance.now() + (options.timeoutMs ?? defaultTimeoutMs);
+    const [now, timeoutMs] = [performance.now(), options.timeoutMs ?? defaultTimeoutMs];
+    this.deadline = now + timeoutMs;
+    this.#halfway = now + timeoutMs / 2;
   }
 
   step(): void {
     if (this.finished || this.failIfShutOut()) return;
     const { routes } = this.context;
     const now = performance.now();
-    const end = this.#deadline + (this.#open.size > 0 ? graceMs : 0);
+    const end = this.deadline + (this.#open.size > 0 ? graceMs : 0);
     if (!(now < end)) {
       this.fail(this.lastError ?? routes.failure ?? new TagalongError("timeout", "no answer came in time"));
       return;
     }
-    if (now >= this.retryAt && now < this.#deadline && this.past.admit(this)) {
+    if (now >= this.retryAt && now < this.deadline && this.past.admit(this)) {
       const next = routes.pick({ tiedTo: this.past.tiedTo, failedAt: this.failedAt, except: this.#open });
       if (next?.connection && this.#isWorthTrying(next, now)) void this.#attempt(next, next.connection);
       // An entry and its standby may fail together, and neither report the other. Suspecting them brings in a spare.
@@ -72,7 +76,22 @@ export class Call<T> extends Operation {
     const best = Math.min(...[...this.#open.keys()].map((link) => routes.condition(link)));
     const out = best > Condition.cutOff || (best === Condition.cutOff && !this.past.causal);
     if (out) return routes.condition(next) < best;
-    return routes.condition(next) === Condition.fit && this.#open.size < maxOpen && this.#allSilent(now);
+    return (
+      routes.condition(next) === Condition.fit &&
+      this.#open.size < maxOpen &&
+      this.#allSilent(now) &&
+      this.#payForHedge(now)
+    );
+  }
+
+  /** A call that has used half its time passes the budget, or it could fail for want of a hedge. */
+  #payForHedge(now: number): boolean {
+    const { routes } = this.context;
+    if (!this.#hedged && (routes.affordsHedge || now > this.#halfway)) {
+      this.#hedged = true;
+      routes.noteHedge();
+    }
+    return this.#hedged;
   }
 
   #allSilent(now: number): boolean {
@@ -112,7 +131,7 @@ export class Call<T> extends Operation {
       argument: this.argument,
       id: this.#id,
       session: this.past.session,
-      timeoutMs: Math.ceil(Math.min(Math.max(this.#deadline - performance.now(), 1), longestAttemptMs)),
+      timeoutMs: Math.ceil(Math.min(Math.max(this.deadline - performance.now(), 1), longestAttemptMs)),
     };
     this.#attempts++;
     this.#doubtful++;
@@ -137,6 +156,7 @@ export class Call<T> extends Operation {
   protected override finish(): void {
     super.finish();
     this.past.dismiss(this);
+    this.context.routes.noteCallEnded();
   }
 
   protected fail({ code, detail }: TagalongError): void {

@@ -16,6 +16,7 @@ export interface Context extends Shared {
  * only notes what happened and calls `step`, which decides from the state alone what to do next.
  */
 export abstract class Operation {
+  protected readonly deadline: number = Number.POSITIVE_INFINITY;
   protected finished = false;
   protected failures = 0;
   protected failedAt: Link | undefined;
@@ -68,7 +69,10 @@ export abstract class Operation {
       this.fail(error);
       return;
     }
-    this.retryAt = performance.now() + backoff(this.failures++, error.code === "overloaded" ? 32 : 4, 1000);
+    const [now, firstMs] = [performance.now(), error.code === "overloaded" ? 32 : 4];
+    // A pause must leave time for the attempt that follows it.
+    const longestMs = Math.min(Math.max((this.deadline - now) / 2, firstMs), 1000);
+    this.retryAt = now + backoff(this.failures++, firstMs, longestMs);
     // The entry may be cut off together with its neighbours, who would then see nothing wrong.
     if (error.code === "no_quorum" || error.code === "timeout") this.context.routes.suspect(link);
     this.step();

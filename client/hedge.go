@@ -1,0 +1,50 @@
+package client
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// An entry is unusually silent after this many of a Client's usual round trips, within these bounds.
+	hedgeAfterTrips           = 3
+	soonestHedge, latestHedge = 50 * time.Millisecond, time.Second
+	// An overloaded cluster looks like a silent entry to every Client at once, so each hedges only one call in this many, and one more.
+	callsPerHedge = 10
+)
+
+func (c *Client) patience() time.Duration {
+	return min(max(hedgeAfterTrips*c.roundTrip, soonestHedge), latestHedge)
+}
+
+// hedge tries another entry if those that have the call have told this Client nothing for unusually long.
+func (op *operation) hedge() {
+	c := op.client
+	var mute []*route
+	for _, a := range op.open {
+		if r := c.routeTo(a.link); r != nil {
+			mute = append(mute, r)
+		}
+	}
+	if op.mayHedge() && !slices.ContainsFunc(mute, func(r *route) bool { return c.elapsed()-r.heard < c.patience() }) {
+		if len(mute) > 1 { // their whole domain may be out, and then neither can say so
+			for _, r := range mute {
+				c.suspect(r)
+			}
+		}
+		if next, its := c.pick(op); next != nil && its <= connecting {
+			if !op.hedged {
+				op.hedged, c.hedgeDebt = true, min(c.hedgeDebt+callsPerHedge, 2*callsPerHedge)
+			}
+			op.tryAt(next)
+			return
+		}
+	}
+	op.wakeIn(c.patience())
+}
+
+// mayHedge lets a call that has used half its time pass the budget, or it could fail for want of a hedge.
+func (op *operation) mayHedge() bool {
+	afforded := op.hedged || op.client.hedgeDebt <= callsPerHedge || time.Now().After(op.halfway)
+	return afforded && len(op.open) > 0 && len(op.open) < maxOpenAttempts && !op.request.Once
+}
