@@ -12,8 +12,11 @@ import (
 	"tagalong/internal/node/turn"
 )
 
-// maxDoubts bounds the lookups for calls that are merely slow, or an overload would spread to the directory.
-const maxDoubts = 32
+const (
+	// maxDoubts bounds the lookups for calls that are merely slow, or an overload would spread to the directory.
+	maxDoubts   = 32
+	leastRepeat = 200 * time.Millisecond
+)
 
 // errand is a call at its entry, from the first attempt to the final answer.
 type errand struct {
@@ -65,9 +68,11 @@ func (e *errand) attempt() {
 	if c.Lazy {
 		wait += 3 * turn.Leisure
 	}
-	e.probeAt, e.retryAt = now+wait, now+max(4*wait, 200*time.Millisecond)<<min(max(e.failures, 0), 2)
+	e.probeAt, e.retryAt = now+wait, now+max(4*wait, leastRepeat)<<min(max(e.failures, 0), 2)
+	// However patient false alarms have made the node, a repeat must have time to be answered.
+	e.retryAt = min(e.retryAt, now+max(c.Patience/2, leastRepeat))
 	if e.hurried = ownerDown && e.attempts <= 2; e.hurried {
-		e.retryAt = now + wait + turn.Tick
+		e.retryAt = min(e.retryAt, now+wait+turn.Tick)
 	}
 	if e.target == r.Self {
 		own := *c
