@@ -2,7 +2,7 @@
 
 // Command log-writes times ways of making one 4 KiB block durable, from many processes that share a disk.
 //
-//	go run . -mode buffered|direct|dsync|aio -processes 100 -rate 250
+//	go run . -mode buffered|direct|dsync|aio|split -processes 100 -rate 250
 package main
 
 import (
@@ -23,7 +23,7 @@ import (
 )
 
 var (
-	mode      = flag.String("mode", "direct", "buffered, direct, dsync or aio")
+	mode      = flag.String("mode", "direct", "buffered, direct, dsync, aio, or split: aio with the flush asked of an unchanged file")
 	processes = flag.Int("processes", 100, "")
 	rate      = flag.Float64("rate", 250, "writes a second in each process")
 	seconds   = flag.Float64("seconds", 5, "")
@@ -95,7 +95,7 @@ func onReadable(fd int, f func()) {
 }
 
 func child() {
-	flags := map[string]int{"buffered": 0, "direct": unix.O_DIRECT, "dsync": unix.O_DIRECT | unix.O_DSYNC, "aio": unix.O_DIRECT | unix.O_DSYNC}[*mode]
+	flags := map[string]int{"buffered": 0, "direct": unix.O_DIRECT, "dsync": unix.O_DIRECT | unix.O_DSYNC, "aio": unix.O_DIRECT | unix.O_DSYNC, "split": unix.O_DIRECT}[*mode]
 	fd := must(unix.Open(*file, unix.O_RDWR|flags, 0))
 	buffer := must(unix.Mmap(-1, 0, block, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE))
 	timer := must(unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK))
@@ -123,7 +123,9 @@ func child() {
 			done()
 		}()
 	}
-	if *mode == "aio" {
+	if *mode == "aio" || *mode == "split" {
+		still := must(unix.Open(*file+"-still", unix.O_RDWR|unix.O_CREAT, 0o600))
+		request := new([8]uint64) // struct iocb
 		var context uintptr
 		if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&context)), 0); errno != 0 {
 			panic(errno)
@@ -132,13 +134,19 @@ func child() {
 		onReadable(event, func() {
 			var result [4]int64
 			if n, _, _ := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, context, 0, 1, uintptr(unsafe.Pointer(&result)), 0, 0); n == 1 {
-				if result[2] != block {
+				switch {
+				case result[2] < 0:
 					panic(result[2])
+				case result[2] == block && *mode == "split":
+					*request = [8]uint64{2: 3 | uint64(still)<<32, 7: 1 | uint64(event)<<32}
+					if _, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, context, 1, uintptr(unsafe.Pointer(&request))); errno != 0 {
+						panic(errno)
+					}
+				default:
+					done()
 				}
-				done()
 			}
 		})
-		request := new([8]uint64) // struct iocb
 		start = func() {
 			*request = [8]uint64{2: 1 | uint64(fd)<<32, 3: uint64(uintptr(unsafe.Pointer(&buffer[0]))), 4: block, 5: uint64(offset), 7: 1 | uint64(event)<<32}
 			if _, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, context, 1, uintptr(unsafe.Pointer(&request))); errno != 0 {

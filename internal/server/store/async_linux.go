@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -16,19 +17,25 @@ import (
 // wake-up, where a thread that blocks in a write costs several, and keeps the runtime's monitor thread polling.
 type asyncIO struct {
 	context uintptr
-	fds     []int // opened so that a write is durable when it ends
+	fds     []int
 	eventFD int
 	events  io.Closer
+	flusher *flusher // may be nil
 
-	data     []byte // in flight
-	request  iocb
-	requests [1]*iocb
-	result   ioEvent
+	mu        sync.Mutex
+	inFlight  bool
+	data      []byte
+	mustFlush bool // once the request has ended
+	err       error
+	request   iocb
+	requests  [1]*iocb
+	result    ioEvent
 }
 
-// iocb and ioEvent are those of linux/aio_abi.h.
+// iocb and ioEvent are those of linux/aio_abi.h, for little-endian machines.
 type iocb struct {
-	_, _          uint64
+	_             uint64
+	_, writeFlags uint32
 	opcode        uint16
 	_             int16
 	fd            uint32
@@ -45,6 +52,7 @@ type ioEvent struct {
 
 const (
 	iocbCmdPwrite = 1
+	iocbCmdFdsync = 3
 	iocbFlagResFD = 1
 )
 
@@ -68,7 +76,7 @@ func (a *asyncIO) open(files [2]*logFile, wake func()) (err error) {
 		return errors.ErrUnsupported
 	}
 	for _, file := range files {
-		fd, err := unix.Open(file.path, unix.O_WRONLY|unix.O_DIRECT|unix.O_DSYNC|unix.O_CLOEXEC, 0)
+		fd, err := unix.Open(file.path, unix.O_WRONLY|unix.O_DIRECT|unix.O_CLOEXEC, 0)
 		if err != nil {
 			return err
 		}
@@ -80,36 +88,70 @@ func (a *asyncIO) open(files [2]*logFile, wake func()) (err error) {
 	if a.eventFD, err = unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC); err != nil {
 		return err
 	}
-	a.events, a.requests[0] = loop.OnSignal(a.eventFD, wake), &a.request
+	a.flusher, a.requests[0] = newFlusher(files), &a.request
+	a.events = loop.OnSignal(a.eventFD, func() {
+		if a.advance() {
+			wake()
+		}
+	})
 	return nil
 }
 
 // submit reports whether the kernel took the write. If it didn't, an ordinary write does the work or meets the error.
 func (a *asyncIO) submit(file int, data []byte, offset int64) bool {
-	a.data, a.request = data, iocb{
-		opcode: iocbCmdPwrite, fd: uint32(a.fds[file]), flags: iocbFlagResFD, resFD: uint32(a.eventFD),
-		buffer: uint64(uintptr(unsafe.Pointer(&data[0]))), bytes: uint64(len(data)), offset: offset,
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	write := iocb{opcode: iocbCmdPwrite, fd: uint32(a.fds[file]), buffer: uint64(uintptr(unsafe.Pointer(&data[0]))), bytes: uint64(len(data)), offset: offset}
+	if a.data, a.mustFlush = data, a.flusher.takes(file, offset, offset+int64(len(data))); !a.mustFlush {
+		write.writeFlags = unix.RWF_DSYNC
 	}
+	return a.start(write)
+}
+
+func (a *asyncIO) start(request iocb) bool {
+	request.flags, request.resFD = iocbFlagResFD, uint32(a.eventFD)
+	a.request, a.err = request, nil
 	_, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, a.context, 1, uintptr(unsafe.Pointer(&a.requests)))
-	return errno == 0
+	a.inFlight = errno == 0
+	return a.inFlight
+}
+
+// advance reports whether the write has just ended. The step from a write to its flush takes no turn.
+func (a *asyncIO) advance() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !a.inFlight {
+		return false
+	}
+	a.collect(unix.RawSyscall6(unix.SYS_IO_GETEVENTS, a.context, 0, 1, uintptr(unsafe.Pointer(&a.result)), 0, 0))
+	return !a.inFlight
+}
+
+func (a *asyncIO) collect(events, _ uintptr, errno unix.Errno) {
+	if events == 0 || errno == unix.EINTR {
+		return
+	}
+	switch a.inFlight = false; {
+	case errno != 0:
+		a.err = errno
+	case a.result.result < 0:
+		a.err = unix.Errno(-a.result.result)
+	case a.result.result != int64(a.request.bytes):
+		a.err = io.ErrShortWrite
+	case a.mustFlush:
+		if a.mustFlush = false; !a.start(iocb{opcode: iocbCmdFdsync, fd: uint32(a.flusher.still.Fd())}) {
+			a.err = errRefused
+		}
+	}
 }
 
 func (a *asyncIO) reap(wait bool) (ended bool, err error) {
-	n, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, a.context, 0, 1, uintptr(unsafe.Pointer(&a.result)), 0, 0)
-	for wait && n == 0 || errno == unix.EINTR {
-		n, _, errno = unix.Syscall6(unix.SYS_IO_GETEVENTS, a.context, 1, 1, uintptr(unsafe.Pointer(&a.result)), 0, 0)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for wait && a.inFlight {
+		a.collect(unix.Syscall6(unix.SYS_IO_GETEVENTS, a.context, 1, 1, uintptr(unsafe.Pointer(&a.result)), 0, 0))
 	}
-	switch {
-	case errno != 0:
-		err = errno
-	case n == 0:
-		return false, nil
-	case a.result.result < 0:
-		err = unix.Errno(-a.result.result)
-	case a.result.result != int64(len(a.data)):
-		err = io.ErrShortWrite
-	}
-	return true, os.NewSyscallError("write the log", err)
+	return !a.inFlight, os.NewSyscallError("write the log", a.err)
 }
 
 // close doesn't wait: ending a context takes tens of milliseconds, and the eventfd's goroutine may be this one.
@@ -121,6 +163,7 @@ func (a *asyncIO) close() {
 		if a.events != nil {
 			_ = a.events.Close()
 		}
+		a.flusher.close()
 		_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, a.context, 0, 0)
 	}()
 }

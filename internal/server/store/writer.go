@@ -5,6 +5,9 @@ import (
 	"syscall"
 )
 
+// errRefused is how the kernel says that it can't make a write in the way that was asked.
+const errRefused = syscall.EINVAL
+
 // writer makes one write at a time durable, without holding up its caller.
 type writer struct {
 	files  [2]*logFile
@@ -48,7 +51,7 @@ func (w *writer) writePlainly() {
 func (w *writer) ended(wait bool) (bool, error) {
 	if w.queued {
 		ended, err := w.async.reap(wait)
-		if !errors.Is(err, syscall.EINVAL) {
+		if !errors.Is(err, errRefused) {
 			return ended, err
 		}
 		// A file system that opens for direct I/O may still refuse it, as for a device with larger blocks. It says so only now.
