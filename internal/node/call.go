@@ -160,7 +160,7 @@ func (n *Node) Approach(group call.Group, text string, caller call.Caller) {
 	}
 	// Only those who may call a group have a say in where it is.
 	name := state.GroupOf(group)
-	if !d.Manifest.Opens(caller, group.Name) || n.copies.Approached(name) {
+	if !d.Manifest.Opens(caller, group.Name) || n.copies.Approached(name, token.Past) {
 		return
 	}
 	n.router.Send(&route.Call{Group: name, Op: route.Approach, Lazy: true}, route.Options{Route: token.Route}, func(a *route.Answer) {

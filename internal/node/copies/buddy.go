@@ -1,6 +1,8 @@
 package copies
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"tagalong/internal/node/mesh"
@@ -8,34 +10,48 @@ import (
 	"tagalong/internal/node/state"
 )
 
+// buddyGrace is how long a buddy may take beyond its round trip before the next is sent writes too.
+const buddyGrace = 10 * time.Millisecond
+
 // buddy is a site's record of a node in another domain that keeps its writes until they commit.
 type buddy struct {
+	seat       state.SeatID
 	sent, held uint64
 	sentAt     time.Duration
 }
 
-// sendToBuddies sends pending writes to the first n buddies in reach.
-func (r *replica) sendToBuddies(n int) {
-	k, s := r.keeper, r.site
-	for i := range s.buddies {
-		b, seat := &s.buddies[i], s.holders[i+1]
-		if n == 0 || !k.Up(seat.Node) {
-			continue
-		}
-		n--
-		if writes := s.spool.batch(max(b.sent, s.spool.committed)); len(writes) > 0 {
-			b.sent, b.sentAt = writes[len(writes)-1].Position, k.Now()
-			k.Send(seat.Node, &hold{s.spool.streamID, s.holders[0], seat, s.spool.committed, writes})
+// sendToBuddy sends pending writes to the nearest buddy that isn't overdue, and reports whether there is one.
+// Those that are overdue get them too, since only an answer clears them.
+func (r *replica) sendToBuddy() bool {
+	k, buddies := r.keeper, r.site.buddies
+	slices.SortStableFunc(buddies, func(a, b buddy) int { return cmp.Compare(k.RoundTrip(a.seat.Node), k.RoundTrip(b.seat.Node)) })
+	for i := range buddies {
+		if node := buddies[i].seat.Node; k.Up(node) {
+			since, owes := k.silentSince[node]
+			if r.sendTo(&buddies[i]); !owes || k.Now()-since < k.RoundTrip(node)+buddyGrace+k.Slack() {
+				return true
+			}
 		}
 	}
+	return false
 }
 
-// pressBuddies tries every buddy for writes that have waited too long, or were answered from one disk.
-func (r *replica) pressBuddies() {
+func (r *replica) sendTo(b *buddy) {
 	k, s := r.keeper, r.site
-	if s.spool == nil || s.spool.committed >= s.spool.synced {
+	writes := s.spool.batch(max(b.sent, s.spool.committed))
+	if len(writes) == 0 {
 		return
 	}
+	b.sent, b.sentAt = writes[len(writes)-1].Position, k.Now()
+	if _, owes := k.silentSince[b.seat.Node]; !owes {
+		k.silentSince[b.seat.Node] = b.sentAt
+	}
+	k.Send(b.seat.Node, &hold{s.spool.streamID, s.holders[0], b.seat, s.spool.committed, writes})
+}
+
+// pressBuddies tries every buddy, and the owner, for writes that have waited too long or were answered from one disk.
+func (r *replica) pressBuddies() {
+	k, s := r.keeper, r.site
 	safe := s.spool.committed
 	for _, b := range s.buddies {
 		safe = max(safe, b.held)
@@ -44,20 +60,24 @@ func (r *replica) pressBuddies() {
 		return
 	}
 	for i := range s.buddies {
-		if b, node := &s.buddies[i], s.holders[i+1].Node; b.sent > b.held && k.Now()-b.sentAt > k.Patience(node) {
+		b := &s.buddies[i]
+		if b.sent > b.held && k.Now()-b.sentAt > k.Patience(b.seat.Node) {
 			b.sent = b.held
-			k.Probe(node)
+			k.Probe(b.seat.Node)
+		}
+		if k.Up(b.seat.Node) {
+			r.sendTo(b)
 		}
 	}
-	r.sendToBuddies(len(s.buddies))
+	s.spool.hurry()
 }
 
 // releaseBuddies tells the buddies what has committed.
 func (r *replica) releaseBuddies() {
 	s := r.site
-	for i, b := range s.buddies {
+	for _, b := range s.buddies {
 		if len(s.spool.writes) > 0 && b.sent >= s.spool.writes[0].Position {
-			r.keeper.Post(s.holders[i+1].Node, &hold{s.spool.streamID, s.holders[0], s.holders[i+1], s.spool.committed, nil}, true)
+			r.keeper.Post(b.seat.Node, &hold{s.spool.streamID, s.holders[0], b.seat, s.spool.committed, nil}, true)
 		}
 	}
 }
@@ -74,6 +94,7 @@ func (k *Keeper) onHold(from mesh.Sender, h *hold) {
 		return
 	}
 	sp := k.spool(h.streamID)
+	sp.source = from.ID
 	sp.noteCommitted(h.Committed)
 	sp.last = max(sp.last, sp.committed)
 	for _, w := range h.Writes {
@@ -87,13 +108,14 @@ func (k *Keeper) onHold(from mesh.Sender, h *hold) {
 }
 
 func (k *Keeper) onHeld(from mesh.Sender, h *held) {
+	delete(k.silentSince, from.ID)
 	sp := k.spools[h.streamID]
 	if sp == nil || sp.site == nil {
 		return
 	}
 	s := sp.site.site
 	for i := range s.buddies {
-		if s.holders[i+1].Node == from.ID {
+		if s.buddies[i].seat.Node == from.ID {
 			s.buddies[i].held = max(s.buddies[i].held, h.Through)
 		}
 	}
@@ -112,7 +134,9 @@ func (k *Keeper) onFlush(_ mesh.Sender, f *Flush) {
 	}
 	if ended || k.spools[f.streamID] != nil {
 		sp := k.spool(f.streamID)
-		sp.final = sp.final || ended
+		if sp.final = sp.final || ended; f.Urgent {
+			sp.awaited = sp.last
+		}
 		sp.push()
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/member"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/keyspace"
@@ -42,15 +43,16 @@ type Keeper struct {
 	places  Places
 	limits  Limits
 
-	copies     map[state.Group]*replica
-	inOrder    []*replica
-	busy       []*replica // sites with calls or writes waiting
-	opening    []*replica // sites with answers waiting
-	spools     map[streamID]*spool
-	spooling   []*spool
-	spoolBytes int
-	lastReads  map[state.Group]time.Duration // of bounded groups with no copy
-	renewAt    time.Duration
+	copies          map[state.Group]*replica
+	inOrder         []*replica
+	busy            []*replica // sites with calls or writes waiting
+	opening         []*replica // sites with answers waiting
+	spools          map[streamID]*spool
+	spooling        []*spool
+	spoolBytes      int
+	lastReads       map[state.Group]time.Duration // of bounded groups with no copy
+	silentSince     map[member.ID]time.Duration   // of each buddy that owes an answer
+	renewAt, pushAt time.Duration
 }
 
 // replica is one copy.
@@ -67,6 +69,7 @@ type replica struct {
 	proved      proof // the latest that the copy meets
 	coming      proof // awaiting its state
 	unreachable bool  // the last renewal failed
+	catchUps    int   // under way
 
 	site    *site
 	opening []awaited // answers that wait for the site to open
@@ -84,6 +87,7 @@ func New(router *route.Router, store *state.Store, invoker *invoke.Invoker, plac
 	k := &Keeper{
 		Mesh: router.Mesh, store: store, router: router, invoker: invoker, places: places, limits: limits,
 		copies: map[state.Group]*replica{}, spools: map[streamID]*spool{}, lastReads: map[state.Group]time.Duration{},
+		silentSince: map[member.ID]time.Duration{},
 	}
 	k.Disk.Scan(keyspace.Copy.Start(), keyspace.Copy.End(), func(key, value []byte) bool {
 		r := k.add(state.Group(key[1:]))
@@ -145,8 +149,11 @@ func (k *Keeper) Serve(q *Request) {
 }
 
 // Approached keeps a copy for a caller that is attached here, and reports whether there is one.
-func (k *Keeper) Approached(group state.Group) bool {
+func (k *Keeper) Approached(group state.Group, past state.Past) bool {
 	r := k.copies[group]
+	if r != nil && r.level == call.Causal {
+		r.catchUp(past)
+	}
 	if r != nil && (r.level == call.Causal || k.far(k.router.Route(group).Owner)) {
 		r.wantedUntil = k.Now() + keepUnused
 	}
@@ -155,6 +162,9 @@ func (k *Keeper) Approached(group state.Group) bool {
 
 // Consider makes a copy, if one would pay, of a group whose owner has just answered a read, an approach or a causal call.
 func (k *Keeper) Consider(group state.Group, a *route.Answer, approach bool) {
+	if r := k.copies[group]; r != nil && r.level == call.Causal {
+		r.catchUp(a.Token.Past) // or the caller's next call would be forwarded too
+	}
 	if a.Level != call.Bounded && a.Level != call.Causal || a.Deleted || k.copies[group] != nil ||
 		k.Incarnation == 0 || len(k.copies) >= k.limits.Copies || !k.places.KeepsCopies() {
 		return
@@ -267,10 +277,14 @@ func (r *replica) drop() {
 
 // Tick renews and drops copies, and moves pending writes along.
 func (k *Keeper) Tick() {
-	turn.Visit(&k.spooling, (*spool).tick)
+	now := k.Now()
+	pushing := now >= k.pushAt
+	if pushing {
+		k.pushAt = now + pushEvery
+	}
+	turn.Visit(&k.spooling, func(sp *spool) bool { return sp.tick(pushing) })
 	turn.Visit(&k.busy, (*replica).tickSite)
 	turn.Visit(&k.opening, (*replica).releaseAwaited)
-	now := k.Now()
 	if now < k.renewAt {
 		return
 	}

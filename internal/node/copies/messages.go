@@ -45,12 +45,13 @@ func (p *Push) Code(c *wire.Coder) {
 type Pushed struct {
 	Position uint64
 	Sealed   bool
+	Watched  bool // a watch waits for the group's writes
 }
 
 // Code implements wire.Value.
 func (p *Pushed) Code(c *wire.Coder) {
 	wire.Uint(c, &p.Position)
-	wire.Flags(c, &p.Sealed)
+	wire.Flags(c, &p.Sealed, &p.Watched)
 }
 
 // streamID needs the nonce: an owner whose writes never commit may give a stream an ID that the next gives to another.
@@ -71,11 +72,12 @@ type Flush struct {
 	Site, Holder state.SeatID
 	ToSite       bool
 	Ended        bool // the site has said that it will write no more
+	Urgent       bool // a call waits
 }
 
 // NewFlush addresses a stream's i-th holder.
-func NewFlush(group state.Group, s *state.Stream, i int) *Flush {
-	return &Flush{streamID{group, s.ID, s.Nonce}, s.Holders[0], s.Holders[i], i == 0, s.Drained&1 != 0}
+func NewFlush(group state.Group, s *state.Stream, i int, urgent bool) *Flush {
+	return &Flush{streamID{group, s.ID, s.Nonce}, s.Holders[0], s.Holders[i], i == 0, s.Drained&1 != 0, urgent}
 }
 
 // Kind implements wire.Message.
@@ -86,7 +88,7 @@ func (f *Flush) Code(c *wire.Coder) {
 	f.streamID.Code(c)
 	f.Site.Code(c)
 	f.Holder.Code(c)
-	wire.Flags(c, &f.ToSite, &f.Ended)
+	wire.Flags(c, &f.ToSite, &f.Ended, &f.Urgent)
 }
 
 // hold gives a buddy some writes to keep, and lets it drop those that have committed.

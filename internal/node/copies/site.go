@@ -6,19 +6,22 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
+	"tagalong/internal/node/core"
 	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
+	"tagalong/internal/node/wire"
 )
 
 const (
 	// siteTrust is how long a site answers without word from the owner, unless it has tried and failed to get some.
 	siteTrust = 10 * time.Second
 	// aloneAfter is how long a write waits for a second disk that seems to be in reach.
-	aloneAfter = time.Second
-	maxWaiting = 4096
+	aloneAfter  = time.Second
+	maxWaiting  = 4096
+	maxCatchUps = 8
 )
 
 // site is a causal copy's own stream of writes. A stream belongs to one run: after a restart it is only drained.
@@ -63,7 +66,9 @@ func (r *replica) stream() *state.Stream {
 	if r.site == nil {
 		self := state.SeatID{Node: k.Self, Incarnation: k.Incarnation}
 		r.site = &site{nonce: k.Rand.Uint64(), holders: append([]state.SeatID{self}, k.places.Buddies()...)}
-		r.site.buddies = make([]buddy, len(r.site.holders)-1)
+		for _, seat := range r.site.holders[1:] {
+			r.site.buddies = append(r.site.buddies, buddy{seat: seat})
+		}
 	}
 	s := r.site
 	if s.spool == nil {
@@ -109,7 +114,7 @@ func (r *replica) closeSite() {
 	r.site = nil
 	if sp := s.spool; sp != nil {
 		sp.site, sp.final, sp.clean = nil, true, len(s.holders) > 0
-		sp.push()
+		sp.hurry()
 	}
 	for _, u := range s.unsaved {
 		u.request.Done(&route.Answer{Err: &call.Error{Code: call.NoQuorum, Detail: "the site was closed", MaybeApplied: u.wrote}})
@@ -185,6 +190,21 @@ func (r *replica) serveCausal(q *Request) {
 		}
 		r.finish(q, job, a, age, outcome)
 	})
+}
+
+// catchUp fetches what a client has seen elsewhere, ahead of its call.
+func (r *replica) catchUp(past state.Past) {
+	k, s := r.keeper, r.site
+	if s == nil || s.spool == nil || r.catchUps >= maxCatchUps {
+		return
+	}
+	if ok, _ := past.Within(&r.Header, r.Slot.In(k.Disk), state.Position{Stream: s.spool.Stream, At: s.told}); ok {
+		return
+	}
+	r.catchUps++
+	sub := Subscription{Stamp: r.Header.Stamp, Base: r.Header.Base, Freshness: time.Duration(core.Committed)}
+	c := &route.Call{Group: r.group, Op: route.Subscribe, Argument: wire.Encode(&sub), Past: past}
+	k.router.Send(c, route.Options{Timeout: time.Second}, func(*route.Answer) { r.catchUps-- })
 }
 
 func (r *replica) enqueue(q *Request) {
@@ -274,22 +294,18 @@ func (r *replica) save(u unsaved) {
 	r.keeper.Later(func() { r.spread(s) })
 }
 
+// spread gets new writes onto a second disk. The owner can wait for them, unless no buddy is in reach or somebody watches the group.
 func (r *replica) spread(s *site) {
-	if r.site != s {
-		return
-	}
-	s.spool.push()
-	// An owner commits as soon as a buddy would answer.
-	if r.Header.Stamp.Ballot.Owner != r.keeper.Self {
-		r.sendToBuddies(1)
+	if r.site == s && (!r.sendToBuddy() || r.keeper.Now() < s.spool.watchedUntil) {
+		s.spool.hurry()
 	}
 }
 
 func (r *replica) acknowledge() {
 	k, s := r.keeper, r.site
 	safe, inReach := s.spool.committed, false
-	for i, b := range s.buddies {
-		safe, inReach = max(safe, min(b.held, s.spool.synced)), inReach || k.Up(s.holders[i+1].Node)
+	for _, b := range s.buddies {
+		safe, inReach = max(safe, min(b.held, s.spool.synced)), inReach || k.Up(b.seat.Node)
 	}
 	now := k.Now()
 	turn.Visit(&s.unsaved, func(u unsaved) bool {

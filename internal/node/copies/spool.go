@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tagalong/internal/member"
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
@@ -17,16 +18,21 @@ const (
 	maxSpoolBytes = 16 << 20
 	batchBytes    = 256 << 10
 	maxPushes     = 16 // in flight
-	// forwardAfter is how long a buddy leaves the pushing to the site.
-	forwardAfter = time.Second
-	pushAgain    = 250 * time.Millisecond
+	// pushEvery gathers a site's writes into batches, while nobody waits for them.
+	pushEvery = 2 * turn.Leisure
+	// forwardAfter is how long a buddy leaves the pushing to a site that seems to be up.
+	forwardAfter = 3 * time.Second
+	// watchLasts is how long a site pushes each write at once after it has heard that the group is watched.
+	watchLasts = 10 * time.Second
+	pushAgain  = 250 * time.Millisecond
 )
 
 // spool is a stream's uncommitted writes on one disk, with no gap: the site's own, or a buddy's.
 type spool struct {
 	streamID
 	keeper *Keeper
-	site   *replica // if this node is the stream's site and still shows these writes
+	site   *replica  // if this node is the stream's site and still shows these writes
+	source member.ID // the site, if this node is its buddy and has heard from it in this run
 
 	writes  []spooled
 	bytes   int
@@ -34,9 +40,12 @@ type spool struct {
 
 	// Positions: the last here, the last synced here, and the last sent to and committed by the owner.
 	last, synced, pushed, committed uint64
+	// Somebody waits for the writes up to awaited. Those up to hurried have been sent as such.
+	awaited, hurried uint64
 
 	pushes       int
 	pushAt       time.Duration
+	watchedUntil time.Duration
 	final, clean bool // to be said to the owner
 	listed       bool
 }
@@ -170,22 +179,36 @@ func (sp *spool) noteCommitted(position uint64) {
 	}
 }
 
+// hurry has the owner commit all the writes now, even those that are on their way at leisure.
+func (sp *spool) hurry() {
+	sp.awaited = sp.last
+	sp.push()
+}
+
 // push sends the owner what it hasn't been sent.
 func (sp *spool) push() {
 	k := sp.keeper
 	sp.list()
-	p := Push{Stream: sp.Stream, Nonce: sp.Nonce, Writes: sp.batch(max(sp.pushed, sp.committed)), Through: sp.last}
-	news := len(p.Writes) > 0 || sp.final && sp.pushes == 0
-	if !news || sp.pushes >= maxPushes || k.Now() < sp.pushAt {
+	if sp.pushes >= maxPushes || k.Now() < sp.pushAt {
 		return
 	}
+	from, urgent := max(sp.pushed, sp.committed), sp.awaited > sp.committed
+	if sp.hurried < sp.awaited {
+		from = max(min(sp.hurried, sp.pushed), sp.committed)
+	}
+	p := Push{Stream: sp.Stream, Nonce: sp.Nonce, Writes: sp.batch(from), Through: sp.last}
 	if len(p.Writes) > 0 {
 		sp.pushed = p.Writes[len(p.Writes)-1].Position
+	} else if !sp.final || sp.pushes > 0 {
+		return
+	}
+	if urgent {
+		sp.hurried = sp.pushed
 	}
 	p.Final, p.Clean = sp.final, sp.clean
 	sent := sp.pushed
 	sp.pushes++
-	c := &route.Call{Group: sp.Group, Op: route.Push, Argument: wire.Encode(&p)}
+	c := &route.Call{Group: sp.Group, Op: route.Push, Argument: wire.Encode(&p), Lazy: !urgent}
 	k.router.Send(c, route.Options{Timeout: 2 * time.Second}, func(a *route.Answer) {
 		sp.pushes--
 		var result Pushed
@@ -196,6 +219,9 @@ func (sp *spool) push() {
 		}
 		if r := sp.site; r != nil && a.Epoch > r.Header.Epoch {
 			r.renew(false) // a new owner doesn't know of the copy
+		}
+		if result.Watched {
+			sp.watchedUntil = k.Now() + watchLasts
 		}
 		if !failed {
 			sp.noteCommitted(result.Position)
@@ -210,7 +236,9 @@ func (sp *spool) push() {
 		if p.Final && (failed || sp.committed >= p.Through) {
 			sp.final = false
 		}
-		sp.push()
+		if sp.pressing() {
+			sp.push()
+		}
 	})
 }
 
@@ -224,9 +252,20 @@ func (sp *spool) end() {
 	sp.dropThrough(sp.last)
 }
 
-func (sp *spool) tick() (more bool) {
+// pressing reports whether the next push shouldn't wait for its period.
+func (sp *spool) pressing() bool { return sp.final || sp.awaited > sp.committed }
+
+// abandoned reports whether a buddy should push in its site's stead.
+func (sp *spool) abandoned() bool {
 	k := sp.keeper
-	if sp.site != nil || sp.final || len(sp.writes) > 0 && k.Now()-sp.writes[0].at > forwardAfter {
+	return len(sp.writes) > 0 && (sp.source == 0 || !k.Up(sp.source) || k.Now()-sp.writes[0].at > forwardAfter)
+}
+
+func (sp *spool) tick(periodBegins bool) (more bool) {
+	k := sp.keeper
+	if sp.site == nil && sp.abandoned() {
+		sp.hurry() // the site's players are taking their tokens elsewhere
+	} else if sp.pressing() || sp.site != nil && periodBegins {
 		sp.push()
 	}
 	sp.listed = len(sp.writes) > 0 || sp.pushes > 0 || sp.final

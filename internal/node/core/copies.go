@@ -6,13 +6,14 @@ import (
 
 	"tagalong/internal/member"
 	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
 )
 
 const (
 	// CopyLease is how long an owner feeds a copy that it doesn't hear from.
 	CopyLease = 6 * time.Second
-	// boundedQuiet spaces a bounded copy's updates. What it misses comes with its next proof.
-	boundedQuiet = 200 * time.Millisecond
+	// feedEvery spaces a copy's updates. All groups keep the same periods, so as to share frames. A copy that can't wait subscribes again.
+	feedEvery = 4 * turn.Leisure
 )
 
 // Subscribe feeds a node's copy, which holds the given state, with committed states for the next CopyLease.
@@ -28,7 +29,7 @@ func (r *Replica) Subscribe(node member.ID, stamp, base state.Stamp, valuesOnly 
 	} else if k.transfer == nil && stamp.Seq < k.sentSeq && r.table.Now()-time.Duration(k.asked) > 4*r.table.Patience(node)+lazyAllowance {
 		k.base, k.sentSeq = base, stamp.Seq // the last update was lost
 	}
-	k.until, k.quietUntil, k.resends, k.heldBase = r.table.Now()+CopyLease, 0, 0, base
+	k.until, k.feedAt, k.resends, k.heldBase = r.table.Now()+CopyLease, r.table.Now(), 0, base
 	r.feedCopies()
 }
 
@@ -42,7 +43,8 @@ func (r *Replica) Copies() (nodes []member.ID) {
 	return nodes
 }
 
-func (r *Replica) feedCopies() {
+// feedCopies sends the copies what is due, and reports whether any is still behind.
+func (r *Replica) feedCopies() (behind bool) {
 	t, l, now := r.table, r.lead, r.table.Now()
 	l.links = slices.DeleteFunc(l.links, func(k *link) bool { return k.isCopy() && k.until <= now })
 	for _, k := range l.links {
@@ -50,11 +52,15 @@ func (r *Replica) feedCopies() {
 		case !k.isCopy() || !t.Up(k.seat.Node):
 		case k.transfer != nil:
 			r.sendPiece(k)
-		case k.sentSeq < l.committed.Stamp.Seq && now >= k.quietUntil:
+		case k.sentSeq >= l.committed.Stamp.Seq:
+			k.feedAt = 0
+		case k.sentSeq == 0 || k.feedAt != 0 && now >= k.feedAt:
+			k.feedAt = 0
 			r.send(k, l.committed, true)
-			if k.below == state.EndOfValues {
-				k.quietUntil = now + boundedQuiet
-			}
+		default:
+			k.feedAt, behind = now-now%feedEvery+feedEvery, true
+			r.atNextTick()
 		}
 	}
+	return behind
 }

@@ -361,6 +361,7 @@ func (r *Replica) tickLead() (more bool) {
 	}
 	r.fail(l, overdue)
 	more = r.resend()
+	more = r.feedCopies() || more
 	r.tickChange()
 	return more || len(l.waiters) > 0 || l.change != nil || l.handed
 }

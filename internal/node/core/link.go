@@ -25,10 +25,10 @@ type link struct {
 	lazy                     bool // its last update
 	gone, skipped            bool // for good; while its node was down
 
-	transfer   *transfer
-	below      string        // a copy is sent only the keys below this
-	until      time.Duration // the end of a copy's lease
-	quietUntil time.Duration
+	transfer *transfer
+	below    string        // a copy is sent only the keys below this
+	until    time.Duration // the end of a copy's lease
+	feedAt   time.Duration // of a copy that is behind
 }
 
 var noLink = &link{}

@@ -61,6 +61,9 @@ func (s *Server) delete(g *group, c *route.Call) {
 }
 
 func (s *Server) export(g *group, c *route.Call) {
+	if !s.gathered(g, c) {
+		return
+	}
 	a := s.answer(g)
 	a.Result = state.Export(&g.Header, g.Keys())
 	s.replyAfterRead(g, c, core.Linearizable, a)

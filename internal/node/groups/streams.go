@@ -22,7 +22,7 @@ const (
 // subscribe feeds a copy, and proves to it how fresh the group's state is.
 func (s *Server) subscribe(g *group, c *route.Call) {
 	var sub copies.Subscription
-	if wire.Decode(c.Argument, &sub) != nil {
+	if wire.Decode(c.Argument, &sub) != nil || !s.meetsPast(g, c) {
 		return
 	}
 	if sub.Stream != nil && !g.running && g.QuorumInReach() {
@@ -32,7 +32,11 @@ func (s *Server) subscribe(g *group, c *route.Call) {
 	if mutant.On("proof without confirmation") {
 		sub.Freshness = time.Duration(core.Committed)
 	}
-	g.Read(core.Freshness(max(sub.Freshness, 1)), func(ok bool) {
+	read := g.Read
+	if c.Lazy && g.Header.Level == call.Causal {
+		read = g.ReadAtLeisure
+	}
+	read(core.Freshness(max(sub.Freshness, 1)), func(ok bool) {
 		if ok && g.Owns() {
 			g.Subscribe(c.Entry, sub.Stamp, sub.Base, g.Header.Level == call.Bounded)
 		}
@@ -95,7 +99,17 @@ func (s *Server) push(g *group, c *route.Call) {
 	}
 	d.SetStream(&stream)
 	d.Forget(now)
-	s.commit(g, c, d, func(a *route.Answer) { a.Result = wire.Encode(&copies.Pushed{Position: stream.Position}) })
+	g.Write(d.Header, d.Changes(), nil)
+	a, await := s.answer(g), g.Read
+	a.Result = wire.Encode(&copies.Pushed{Position: stream.Position, Watched: len(g.watching) > 0})
+	if c.Lazy && len(g.watching)+len(g.waiting) == 0 {
+		await = g.ReadAtLeisure
+	}
+	await(core.Committed, func(ok bool) {
+		if s.settle(g, c, ok, a); ok && g.Owns() {
+			s.committed(g)
+		}
+	})
 	if p.Final {
 		s.flush(g, &stream, false)
 	}
@@ -117,7 +131,7 @@ func (s *Server) flush(g *group, stream *state.Stream, urgent bool) {
 			continue
 		}
 		if open = true; i == 0 || urgent || drained(0) {
-			s.Post(holder.Node, copies.NewFlush(g.Group, stream, i), !urgent)
+			s.Post(holder.Node, copies.NewFlush(g.Group, stream, i, urgent), !urgent)
 		}
 	}
 	if (!open || mutant.On("seal before the buddies are drained") && drained(0)) && !g.running {
@@ -143,5 +157,21 @@ func (s *Server) meetsPast(g *group, c *route.Call) bool {
 	}
 	s.hold(c, maxWait)
 	s.wait(g, c, call.SessionBehind, "writes that this session has seen at another site")
+	return false
+}
+
+// gathered gives the sites a moment to bring the writes that they were keeping for later, and reports whether it has passed.
+func (s *Server) gathered(g *group, c *route.Call) bool {
+	streams := state.Streams(g.Keys())
+	if len(streams) == 0 || s.Now()-c.Arrived > min(turn.Leisure, c.Patience/2) {
+		return true
+	}
+	if !c.Held {
+		for i := range streams {
+			s.flush(g, &streams[i], true)
+		}
+	}
+	s.hold(c, maxWait)
+	s.wait(g, c, call.Timeout, "its sites' writes")
 	return false
 }

@@ -66,7 +66,7 @@ func (e *errand) attempt() {
 	// But a seat that has yet to learn of the owner's failure passes calls into the void.
 	wait := r.Patience(e.target)
 	if c.Lazy {
-		wait += 3 * turn.Leisure
+		wait += 6 * turn.Leisure // there and back, and a round among the seats
 	}
 	e.probeAt, e.retryAt = now+wait, now+max(4*wait, leastRepeat)<<min(max(e.failures, 0), 2)
 	// However patient false alarms have made the node, a repeat must have time to be answered.
