@@ -292,9 +292,7 @@ func (e *examiner) requestIDs() {
 			}
 			e.refused(kv("add", `{"key":"k","n":2}`, key, id), 409)
 			e.refused(kv("delete", one, key, id), 409)
-			if read := kv("count", one, key, id); level != "bounded" || read.status != 200 { // the reference exempts a bounded copy
-				e.refused(read, 409)
-			}
+			e.refused(kv("count", one, key, id), 409)
 		}
 		e.gives(kv("cas", `{"key":"v","old":"a","new":"b"}`, key, "failed"), `{"swapped":false}`)
 		e.gives(kv("put", `{"key":"v","value":"a"}`), `{}`)

@@ -129,7 +129,7 @@ func (op *operation) tryAt(r *route) {
 func (op *operation) send(r *route, session string) {
 	c, req, now := op.client, &op.request, time.Now()
 	a := &attempt{op: op, link: r.link, sent: now, watching: op.push != nil, session: session, request: call.Request{
-		Group: req.group(), Method: req.Method, Argument: req.Argument, ID: req.ID, Session: session,
+		Group: req.group(), Method: req.Method, Argument: req.Argument, ID: req.ID, FreshID: op.mintedAt != 0, Session: session,
 	}}
 	if !a.watching {
 		a.request.Timeout = min(max(op.deadline.Sub(now), time.Millisecond), call.MaxTimeout)

@@ -126,6 +126,9 @@ func (w *web) call(ctx context.Context, base string, req *call.Request) (reply c
 	if req.ID != "" {
 		header.Set(schema.RequestID, req.ID)
 	}
+	if req.FreshID {
+		header.Set(schema.FreshID, "1")
+	}
 	if req.Session != "" {
 		header.Set(schema.Session, req.Session)
 	}

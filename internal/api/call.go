@@ -77,6 +77,7 @@ func (x *exchange) readCall(req *call.Request) (err *call.Error) {
 		Group:     call.Group{Function: x.names[0], Name: x.names[1]},
 		Method:    x.names[2],
 		ID:        x.Header.Get(schema.RequestID),
+		FreshID:   x.Header.Get(schema.FreshID) == "1",
 		Session:   strings.Join(x.Header[schema.Session], ","),
 		NoStandby: true,
 	}

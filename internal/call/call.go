@@ -87,6 +87,7 @@ type Request struct {
 	Method   string
 	Argument []byte
 	ID       string // the request ID; the entry mints one for a write that has none
+	FreshID  bool   // the client made ID up for this call alone, so a read needn't ask the owner whether a write has used it
 	Session  string // the last token that the client received for this group
 	Caller   Caller
 	Timeout  time.Duration // zero means DefaultTimeout

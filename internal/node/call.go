@@ -89,7 +89,7 @@ func (n *Node) dispatch(req *call.Request, token session.Token, resend *session.
 		return
 	}
 	held := c
-	n.copies.Serve(&copies.Request{Call: &held, Writes: writes, Timeout: p.options.Timeout, Done: p.finish, Forward: func(code call.Code) {
+	n.copies.Serve(&copies.Request{Call: &held, Writes: writes, UsedID: req.ID != "" && !req.FreshID, Timeout: p.options.Timeout, Done: p.finish, Forward: func(code call.Code) {
 		p.behind, p.options.Timeout = code, max(p.deadline-n.mesh.Now(), 1)
 		n.router.Send(&held, p.options, p.answered)
 	}})

@@ -130,6 +130,7 @@ export class Call<T> extends Operation {
       method: this.method,
       argument: this.argument,
       id: this.#id,
+      freshId: this.#mintedAtOffset !== undefined,
       session: this.past.session,
       timeoutMs: Math.ceil(Math.min(Math.max(this.deadline - performance.now(), 1), longestAttemptMs)),
     };

@@ -18,6 +18,8 @@ export interface Request extends GroupName {
   readonly method: string;
   readonly argument: Uint8Array;
   readonly id: string;
+  /** The ID was made for this call alone. */
+  readonly freshId?: boolean;
   readonly session: string;
   readonly timeoutMs: number;
 }
@@ -80,7 +82,7 @@ export function record(type: number, ...fields: Field[]): Uint8Array {
 }
 
 const request = (type: number) => (tag: number, r: Request) =>
-  record(type, tag, r.timeoutMs, r.function, r.group, r.method, r.id, r.session, r.argument);
+  record(type, tag, r.timeoutMs, r.function, r.group, r.method, r.id, r.session, r.argument, r.freshId ? 1 : 0);
 
 export const outgoing = {
   auth: (token: string) => record(1, token),

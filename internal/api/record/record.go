@@ -75,6 +75,9 @@ func (r *Record) fields(c *codec) {
 		}
 		c.text(&request.Group.Function, &request.Group.Name, &request.Method, &request.ID, &request.Session)
 		c.bytes(&request.Argument)
+		if request.FreshID || c.reading && len(c.data) > 0 {
+			c.flag(&request.FreshID)
+		}
 	case Cancel, Ping:
 		number(c, &r.Tag)
 	case Approach:

@@ -13,6 +13,7 @@ import (
 // The headers of a call, in canonical form.
 const (
 	RequestID       = "Idempotency-Key"
+	FreshID         = "Tagalong-Fresh-Key"
 	Session         = "Tagalong-Session"
 	TimeoutMs       = "Tagalong-Timeout-Ms"
 	After           = "Tagalong-After"

@@ -121,6 +121,7 @@ func (k *Keeper) Count() int { return len(k.copies) }
 type Request struct {
 	Call    *route.Call
 	Writes  bool
+	UsedID  bool // some write may have had the same ID
 	Timeout time.Duration
 	Done    func(*route.Answer)
 	// Forward sends it to the owner. If that fails, the client is told the given code, unless it is empty.
@@ -141,7 +142,7 @@ func (k *Keeper) Serve(q *Request) {
 	case r.level == call.Causal:
 		q.arrived, r.wantedUntil = k.Now(), k.Now()+keepUnused
 		r.serveCausal(q)
-	case q.Writes:
+	case q.Writes, q.UsedID && !mutant.On("copy answers under a write's ID"):
 		q.Forward("")
 	default:
 		r.serveBounded(q)

@@ -475,6 +475,20 @@ var stories = []story{
 		s.do(s.owner, s.dump())
 	}, []string{"bounded owner reads unconfirmed", "proof without confirmation", "proof never runs out"}},
 
+	{"a read at a copy takes the ID of a write that has just entered elsewhere", bounded, func(s *stage) {
+		s.useCopy(s.c)
+		write := s.put()
+		s.stranger().must(write, s.owner, failOverWithin)
+		read := call.Request{Group: s.g.Group, Method: "dump", Argument: []byte("{}"), ID: write.id}
+		if reply := s.callAt(s.c, read); reply.Err == nil || reply.Err.Code != call.Conflict {
+			s.failf("the read gives %s, %v", reply.Result, reply.Err)
+		}
+		read.ID, read.FreshID = s.timedID(0), true
+		if reply := s.callAt(s.c, read); reply.Node != s.c.Name {
+			s.failf("a read with a fresh ID ran at %q: %v", reply.Node, reply.Err)
+		}
+	}, []string{"copy answers under a write's ID"}},
+
 	{"a large bounded group gets a copy", bounded, copyLargeGroup, nil},
 	{"a large causal group gets a site", causal, copyLargeGroup, nil},
 
