@@ -255,12 +255,14 @@ func (r *Replica) flushLead() {
 	}
 }
 
-// sendable is the latest state that the other seats may be sent.
+// sendable is the latest state that the other seats may be sent. A write that marks a config as published also
+// forgets who must be told so, and mustn't outrun this disk's record of them.
 func (l *leadership) sendable() *state.Header {
-	if l.synced.Stamp.Seq < l.configSeq {
+	latest := l.sealed[len(l.sealed)-1]
+	if l.synced.Stamp.Seq < l.configSeq || l.synced.Published != latest.Published {
 		return l.synced
 	}
-	return l.sealed[len(l.sealed)-1]
+	return latest
 }
 
 // count works out what the links' answers add up to.
