@@ -101,6 +101,7 @@ func prepare(binary []byte) (metered []byte, data []wasm.Data, err error) {
 	}
 	data = m.Data
 	m.Exports, m.Start, m.Data = exports, nil, nil
+	m.ShortenJumps()
 	meter.Instrument(m)
 	return m.Encode(), data, nil
 }

@@ -17,7 +17,7 @@ import (
 
 // An image is a folder that holds a module ready to run: metered, compiled and initialized.
 const (
-	imageFormat  = "v2" // changes with the meter, and with the files below
+	imageFormat  = "v3" // changes with the meter, and with the files below
 	meteredFile  = "metered.wasm"
 	snapshotFile = "memory"
 	metaFile     = "meta.json"
