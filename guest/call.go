@@ -34,14 +34,14 @@ type Caller struct {
 func (c *Call) Argument() []byte { return c.host.Input(abi.Argument) }
 
 // Function is the name under which the function is deployed.
-func (c *Call) Function() string { return string(c.host.Input(abi.Function)) }
+func (c *Call) Function() string { return abi.Text(c.host.Input(abi.Function)) }
 
 // Group is the group's name, without its function's.
-func (c *Call) Group() string { return string(c.host.Input(abi.Group)) }
+func (c *Call) Group() string { return abi.Text(c.host.Input(abi.Group)) }
 
 // Caller tells who makes the call.
 func (c *Call) Caller() Caller {
-	return Caller{CallerKind(c.host.CallerKind()), string(c.host.Input(abi.CallerID))}
+	return Caller{CallerKind(c.host.CallerKind()), abi.Text(c.host.Input(abi.CallerID))}
 }
 
 // Now is the time at which the call began, to the millisecond.
@@ -49,6 +49,22 @@ func (c *Call) Now() time.Time { return time.UnixMilli(c.host.Now()).UTC() }
 
 // Rand gives randomness that differs from call to call. It is fit for dice, not for keys.
 func (c *Call) Rand() *rand.Rand { return rand.New(c.host) }
+
+// Buffer gives an empty slice with room for so many bytes. A call's first few kilobytes cost far less than make's.
+func (c *Call) Buffer(capacity int) []byte { return c.host.Room(capacity)[:0] }
+
+// Join is + for strings, in a Buffer.
+func (c *Call) Join(parts ...string) string {
+	size := 0
+	for _, part := range parts {
+		size += len(part)
+	}
+	joined, at := c.host.Room(size), 0
+	for _, part := range parts {
+		at += copy(joined[at:], part)
+	}
+	return abi.Text(joined)
+}
 
 // Log writes a line to the function's log. So does printing.
 func (c *Call) Log(line string) { c.host.Log(line) }
@@ -95,16 +111,17 @@ func (c *Call) ScanFrom(prefix, from string, limit int) iter.Seq2[string, []byte
 	const maxPage = 256
 	return func(yield func(string, []byte) bool) {
 		for from, left := from, limit; left > 0; {
-			page, more := c.host.Scan(prefix, from, min(left, maxPage))
-			for _, entry := range page {
-				if !yield(entry.Key, entry.Value) {
+			page := c.host.Scan(prefix, from, min(left, maxPage))
+			for rest := page[1:]; len(rest) > 0; left-- {
+				var value []byte
+				if from, value, rest = abi.Pair(rest); !yield(from, value) {
 					return
 				}
 			}
-			if !more {
+			if page[0] == 0 {
 				return
 			}
-			from, left = page[len(page)-1].Key+"\x00", left-len(page)
+			from = c.Join(from, "\x00")
 		}
 	}
 }

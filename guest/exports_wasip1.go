@@ -6,10 +6,15 @@ import (
 	"tagalong/guest/internal/abi"
 )
 
+var (
+	platform abi.Platform
+	theCall  = Call{&platform}
+)
+
 //go:wasmexport tagalong_call
 func exportCall() {
-	var host abi.Platform
-	abi.Finish(find(abi.Text(host.Input(abi.Export))).Serve(host))
+	export, method := platform.Open()
+	abi.Finish(find(export).serve(&theCall, method))
 }
 
 //go:wasmexport tagalong_manifest

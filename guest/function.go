@@ -107,28 +107,31 @@ func (f *Function) Migrate(hook func(c *Call, from, to uint64) error) *Function 
 }
 
 func (f *Function) declare(m method) *Function {
-	if _, taken := f.method(m.name); taken {
+	if f.method(m.name) != nil {
 		panic("guest: method " + m.name + " is declared twice")
 	}
 	f.methods = append(f.methods, m)
 	return f
 }
 
-func (f *Function) method(name string) (method, bool) {
-	for _, m := range f.methods {
-		if m.name == name {
-			return m, true
+func (f *Function) method(name string) *method {
+	for i := range f.methods {
+		if m := &f.methods[i]; m.name == name {
+			return m
 		}
 	}
-	return method{}, false
+	return nil
 }
 
-// Serve runs one call for its host: the platform, or package guesttest.
+// Serve runs one call for package guesttest.
 func (f *Function) Serve(host abi.Host) ([]byte, error) {
-	name := host.Input(abi.Method)
-	m, ok := f.method(string(name))
-	if !ok {
-		return nil, errors.New("there is no method " + strconv.Quote(string(name)))
+	return f.serve(&Call{host}, string(host.Input(abi.Method)))
+}
+
+func (f *Function) serve(c *Call, name string) ([]byte, error) {
+	m := f.method(name)
+	if m == nil {
+		return nil, errors.New("there is no method " + strconv.Quote(name))
 	}
-	return m.handler(&Call{host})
+	return m.handler(c)
 }

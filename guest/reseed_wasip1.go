@@ -7,8 +7,6 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	_ "unsafe" // for go:linkname
-
-	"tagalong/guest/internal/abi"
 )
 
 // The Go runtime seeds math/rand once, before the snapshot, so rand.IntN would give the same numbers in every call.
@@ -20,7 +18,9 @@ var globalRand *rand.Rand
 //go:linkname oldGlobalRand math/rand.globalRandGenerator
 var oldGlobalRand atomic.Pointer[old.Rand]
 
-type source struct{ abi.Platform }
+type source struct{}
+
+func (source) Uint64() uint64 { return platform.Uint64() }
 
 func (s source) Int63() int64 { return int64(s.Uint64() >> 1) }
 func (source) Seed(int64)     {}

@@ -83,23 +83,31 @@ func (h *host) Input(field abi.Field) []byte {
 	}[field])
 }
 
-func (h *host) CallerKind() uint32 { return uint32(h.caller.Kind) }
-func (h *host) Now() int64         { return h.world.now.UnixMilli() }
-func (h *host) Uint64() uint64     { return h.world.random.Uint64() }
-func (h *host) Log(line string)    { h.world.t.Logf("%s %s: %s", h.group, h.method, line) }
+func (h *host) Room(bytes int) []byte { return make([]byte, bytes) }
+func (h *host) CallerKind() uint32    { return uint32(h.caller.Kind) }
+func (h *host) Now() int64            { return h.world.now.UnixMilli() }
+func (h *host) Uint64() uint64        { return h.world.random.Uint64() }
+func (h *host) Log(line string)       { h.world.t.Logf("%s %s: %s", h.group, h.method, line) }
 
 func (h *host) Get(key string) ([]byte, bool) {
 	e, ok := h.draft.keys[key]
 	return slices.Clone(e.value), ok
 }
 
-func (h *host) Scan(prefix, from string, limit int) (page []abi.Entry, more bool) {
+func (h *host) Scan(prefix, from string, limit int) abi.Page {
+	page := abi.Page{0}
 	for _, key := range slices.Sorted(maps.Keys(h.draft.keys)) {
-		if strings.HasPrefix(key, prefix) && key >= from && len(page) < limit {
-			page = append(page, abi.Entry{Key: key, Value: slices.Clone(h.draft.keys[key].value)})
+		if value := h.draft.keys[key].value; strings.HasPrefix(key, prefix) && key >= from {
+			page = binary.LittleEndian.AppendUint32(page, uint32(len(key)))
+			page = binary.LittleEndian.AppendUint32(page, uint32(len(value)))
+			page = append(append(page, key...), value...)
+			if limit--; limit == 0 {
+				page[0] = 1
+				break
+			}
 		}
 	}
-	return page, len(page) == limit
+	return page
 }
 
 func (h *host) Put(key string, value []byte, expires int64) {

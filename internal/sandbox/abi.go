@@ -48,8 +48,10 @@ var abi = map[string]hostFunction{
 
 func (in *instance) input(a []uint64) {
 	fields := [...]string{in.inv.Code.Export, in.inv.Method, "", in.inv.Group.Function, in.inv.Group.Name, in.inv.Caller.ID}
-	const argumentField = 2
+	const argumentField, openingField = 2, 6
 	switch field := uint32(a[0]); {
+	case field == openingField:
+		in.pending = append(appendPair(in.pending[:0], in.inv.Code.Export, in.inv.Method), in.inv.Argument...)
 	case field == argumentField:
 		in.pending = append(in.pending[:0], in.inv.Argument...)
 	case field < uint32(len(fields)):
@@ -58,6 +60,12 @@ func (in *instance) input(a []uint64) {
 		in.fail("there is no input %d", field)
 	}
 	in.offer(a)
+}
+
+func appendPair[T string | []byte](to []byte, first, second T) []byte {
+	to = binary.LittleEndian.AppendUint32(to, uint32(len(first)))
+	to = binary.LittleEndian.AppendUint32(to, uint32(len(second)))
+	return append(append(to, first...), second...)
 }
 
 // offer answers with the length of the pending bytes.
@@ -81,9 +89,7 @@ func (in *instance) scan(a []uint64) {
 	in.charge(stateFuel + entryFuel*len(in.state.written))
 	page, count := append(in.pending[:0], 0), uint32(0)
 	in.state.scan(prefix, from, func(key, value []byte) bool {
-		page = binary.LittleEndian.AppendUint32(page, uint32(len(key)))
-		page = binary.LittleEndian.AppendUint32(page, uint32(len(value)))
-		page = append(append(page, key...), value...)
+		page = appendPair(page, key, value)
 		if count++; count == limit || len(page) >= scanPageBytes {
 			page[0] = 1 // there may be more
 		}

@@ -31,18 +31,18 @@ func stock(handle func(c *guest.Call, item string, n int64) ([]byte, error)) gue
 }
 
 func grant(c *guest.Call, item string, n int64) ([]byte, error) {
-	return number("count", c.Add(itemPrefix+item, n)), nil
+	return number(c, `{"count":`, c.Add(c.Join(itemPrefix, item), n)), nil
 }
 
 func spend(c *guest.Call, item string, n int64) ([]byte, error) {
-	if held := c.Count(itemPrefix + item); held < n {
+	if held := c.Count(c.Join(itemPrefix, item)); held < n {
 		return nil, errors.New("can't spend " + strconv.FormatInt(n, 10) + " of " + quote(item) + ": only " + strconv.FormatInt(held, 10) + " held")
 	}
 	return grant(c, item, -n)
 }
 
 func list(c *guest.Call, _ *flat.Object) ([]byte, error) {
-	return append(appendObject(buffer(`{"items":`), c, itemPrefix, appendCounter), '}'), nil
+	return append(appendObject(buffer(c, `{"items":`), c, itemPrefix, appendCounter), '}'), nil
 }
 
 // escrow hands a stake to the trade that asks for it, or tells it that the stake isn't here.
@@ -67,7 +67,7 @@ func escrow(c *guest.Call, arg *flat.Object) ([]byte, error) {
 // deposit is a grant that mustn't fail, because its items have already left another group.
 // What would overflow the count waits in a timer.
 func deposit(c *guest.Call, item string, n int64) ([]byte, error) {
-	if c.Count(itemPrefix+item) > math.MaxInt64-n {
+	if c.Count(c.Join(itemPrefix, item)) > math.MaxInt64-n {
 		c.After("deposit "+strconv.FormatInt(c.Add("deferred", 1), 10), time.Minute, "deposit", c.Argument())
 		return empty, nil
 	}

@@ -23,7 +23,7 @@ const (
 // keyed makes a handler for a method that takes a key. If any field proves bad, the error discards the call's effects.
 func keyed(prefix string, handle func(c *guest.Call, key string, arg *flat.Object) []byte) guest.Handler {
 	return method(func(c *guest.Call, arg *flat.Object) ([]byte, error) {
-		result := handle(c, prefix+arg.String("key"), arg)
+		result := handle(c, c.Join(prefix, arg.String("key")), arg)
 		return result, arg.Err
 	})
 }
@@ -61,12 +61,14 @@ func cas(c *guest.Call, key string, arg *flat.Object) []byte {
 }
 
 func add(c *guest.Call, key string, arg *flat.Object) []byte {
-	return number("count", c.Add(key, arg.Int("n")))
+	return number(c, `{"count":`, c.Add(key, arg.Int("n")))
 }
 
-func count(c *guest.Call, key string, _ *flat.Object) []byte { return number("count", c.Count(key)) }
+func count(c *guest.Call, key string, _ *flat.Object) []byte {
+	return number(c, `{"count":`, c.Count(key))
+}
 
 func dump(c *guest.Call, _ *flat.Object) ([]byte, error) {
-	out := appendObject(buffer(`{"values":`), c, valuePrefix, appendString)
+	out := appendObject(buffer(c, `{"values":`), c, valuePrefix, appendString)
 	return append(appendObject(append(out, `,"counts":`...), c, countPrefix, appendCounter), '}'), nil
 }

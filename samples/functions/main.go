@@ -1,6 +1,6 @@
 // Command functions is the module of sample functions. They are ordinary guests, built with the SDK.
 //
-// They are the workload of every benchmark, so they read and write JSON without reflection.
+// They are the workload of every benchmark, so they read and write JSON without reflection, and their usual calls allocate nothing.
 // Most functions should use package typed instead.
 package main
 
@@ -16,20 +16,21 @@ func main() {}
 // method makes a handler that parses its argument as a JSON object.
 func method(handle func(c *guest.Call, arg *flat.Object) ([]byte, error)) guest.Handler {
 	return func(c *guest.Call) ([]byte, error) {
-		arg := flat.Parse(c.Argument())
-		if arg.Err != nil {
-			return nil, arg.Err
+		if argument.Read(c.Argument()); argument.Err != nil {
+			return nil, argument.Err
 		}
-		return handle(c, arg)
+		return handle(c, &argument)
 	}
 }
 
-var empty = []byte("{}")
+var (
+	argument flat.Object // of the call, since a guest runs only one
+	empty    = []byte("{}")
+)
 
-// number gives {"NAME":N}.
-func number(name string, n int64) []byte {
-	out := append(append(append(make([]byte, 0, 32), `{"`...), name...), `":`...)
-	return append(strconv.AppendInt(out, n, 10), '}')
+// number gives an object whose only field is n.
+func number(c *guest.Call, opening string, n int64) []byte {
+	return append(strconv.AppendInt(append(c.Buffer(32), opening...), n, 10), '}')
 }
 
 // appendObject appends the keys under a prefix as a JSON object.
@@ -49,7 +50,7 @@ func appendCounter(out, value []byte) []byte { return strconv.AppendInt(out, gue
 func appendString(out, value []byte) []byte  { return guest.AppendJSONString(out, string(value)) }
 
 // buffer starts a result that may be long.
-func buffer(opening string) []byte { return append(make([]byte, 0, 512), opening...) }
+func buffer(c *guest.Call, opening string) []byte { return append(c.Buffer(2<<10), opening...) }
 
 func quote(text string) string { return string(guest.AppendJSONString(nil, text)) }
 

@@ -21,12 +21,13 @@ const (
 )
 
 func update(c *guest.Call, arg *flat.Object) ([]byte, error) {
-	position := `,"lat":` + arg.Number("lat") + `,"lon":` + arg.Number("lon") + "}"
+	position := append(append(append(c.Buffer(64), `,"lat":`...), arg.Number("lat")...), `,"lon":`...)
+	position = append(append(position, arg.Number("lon")...), '}')
 	key, err := playerKey(c, arg)
 	if err != nil {
 		return nil, err
 	}
-	c.PutFor(key, []byte(position), presenceLasts)
+	c.PutFor(key, position, presenceLasts)
 	return empty, nil
 }
 
@@ -44,7 +45,7 @@ func playerKey(c *guest.Call, arg *flat.Object) (string, error) {
 	if arg.Err == nil && !actsFor(c, player) {
 		return "", errors.New("a player may change only its own presence")
 	}
-	return playerPrefix + player, arg.Err
+	return c.Join(playerPrefix, player), arg.Err
 }
 
 // nearby lists the neighbourhood's players by name: all of them, if there is no limit.
@@ -56,7 +57,7 @@ func nearby(c *guest.Call, arg *flat.Object) ([]byte, error) {
 	if arg.Err != nil {
 		return nil, arg.Err
 	}
-	out, opening := buffer(`{"players":[`), `{"player":`
+	out, opening := buffer(c, `{"players":[`), `{"player":`
 	for key, position := range c.ScanFrom(playerPrefix, "", limit) {
 		out = append(guest.AppendJSONString(append(out, opening...), key[len(playerPrefix):]), position...)
 		opening = `,{"player":`

@@ -14,9 +14,9 @@ func addScore(c *guest.Call, arg *flat.Object) ([]byte, error) {
 	if arg.Err != nil {
 		return nil, arg.Err
 	}
-	return number("total", c.Add("total", n)), nil
+	return number(c, `{"total":`, c.Add("total", n)), nil
 }
 
 func getScore(c *guest.Call, _ *flat.Object) ([]byte, error) {
-	return number("total", c.Count("total")), nil
+	return number(c, `{"total":`, c.Count("total")), nil
 }

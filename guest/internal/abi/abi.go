@@ -1,6 +1,8 @@
 // Package abi is the host as the SDK sees it: the platform's imports in WebAssembly, and guesttest elsewhere.
 package abi
 
+import "unsafe"
+
 // Field is one of a call's inputs.
 type Field uint32
 
@@ -12,22 +14,32 @@ const (
 	Function
 	Group
 	CallerID
+	Opening // the first three together
 )
 
-// Entry is one key and its value.
-type Entry struct {
-	Key   string
-	Value []byte
+// Text views bytes that will not change as a string.
+func Text(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
+
+// Page is part of a scan: a byte that says whether more may follow, then pairs of a key and a value.
+type Page []byte
+
+// Pair splits the first two items off some bytes that start with their lengths.
+func Pair(b []byte) (first string, second, rest []byte) {
+	_ = b[7]
+	middle := 8 + (int(b[0]) | int(b[1])<<8 | int(b[2])<<16 | int(b[3])<<24)
+	end := middle + (int(b[4]) | int(b[5])<<8 | int(b[6])<<16 | int(b[7])<<24)
+	return Text(b[8:middle]), b[middle:end:end], b[end:]
 }
 
 // Host serves one call. Times are Unix milliseconds. A method that passes a limit doesn't return.
 type Host interface {
 	Input(field Field) []byte
+	Room(bytes int) []byte // zeroes, which last until the call ends
 	CallerKind() uint32
 	Now() int64
 	Uint64() uint64 // random
 	Get(key string) (value []byte, ok bool)
-	Scan(prefix, from string, limit int) (page []Entry, more bool)
+	Scan(prefix, from string, limit int) Page
 	Put(key string, value []byte, expires int64)
 	Delete(key string)
 	Add(key string, n int64) int64

@@ -3,58 +3,78 @@ package abi
 import "unsafe"
 
 // Platform is the Host of a deployed function.
-type Platform struct{}
+//
+// Go's allocator costs a small call more than all its own work, and writes to many pages, which the platform
+// must then restore. So bytes come from here while they fit. None is ever given back: the next call starts afresh.
+type Platform struct {
+	argument []byte // until it is first asked for
+	used     int
+	room     [32 << 10]byte
+}
 
-// Text views bytes that will not change as a string.
-func Text(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
+// Open begins a call, and says which it is.
+func (p *Platform) Open() (export, method string) {
+	export, name, argument := Pair(p.take(hostInput(Opening)))
+	p.argument = argument
+	return export, Text(name)
+}
 
-func take(length int32) []byte {
-	b := make([]byte, length)
-	hostTake(unsafe.Pointer(unsafe.SliceData(b)))
+func (p *Platform) Room(bytes int) []byte {
+	from, to := p.used, p.used+bytes
+	if uint(bytes) > uint(len(p.room)-from) {
+		return make([]byte, bytes)
+	}
+	p.used = to
+	return p.room[from:to:to]
+}
+
+func (p *Platform) take(length int32) []byte {
+	b := p.Room(int(length))
+	if length > 0 {
+		hostTake(unsafe.Pointer(unsafe.SliceData(b)))
+	}
 	return b
 }
 
-func (Platform) Input(field Field) []byte { return take(hostInput(field)) }
-func (Platform) CallerKind() uint32       { return hostCallerKind() }
-func (Platform) Now() int64               { return hostNow() }
+func (p *Platform) Input(field Field) []byte {
+	if argument := p.argument; field == Argument && argument != nil {
+		p.argument = nil // the handler may change it
+		return argument
+	}
+	return p.take(hostInput(field))
+}
 
-func (Platform) Uint64() (n uint64) {
+func (*Platform) CallerKind() uint32 { return hostCallerKind() }
+func (*Platform) Now() int64         { return hostNow() }
+
+func (*Platform) Uint64() (n uint64) {
 	hostRandom(unsafe.Pointer(&n), 8)
 	return n
 }
 
-func (Platform) Get(key string) ([]byte, bool) {
+func (p *Platform) Get(key string) ([]byte, bool) {
 	length := hostGet(key)
 	if length < 0 {
 		return nil, false
 	}
-	return take(length), true
+	return p.take(length), true
 }
 
-func (Platform) Scan(prefix, from string, limit int) (page []Entry, more bool) {
-	raw := take(hostScan(prefix, from, uint32(limit)))
-	for rest := raw[1:]; len(rest) > 0; {
-		keyEnd := 8 + length(rest)
-		valueEnd := keyEnd + length(rest[4:])
-		page = append(page, Entry{Text(rest[8:keyEnd]), rest[keyEnd:valueEnd:valueEnd]})
-		rest = rest[valueEnd:]
-	}
-	return page, raw[0] != 0
+func (p *Platform) Scan(prefix, from string, limit int) Page {
+	return p.take(hostScan(prefix, from, uint32(limit)))
 }
 
-func length(b []byte) int { return int(b[0]) | int(b[1])<<8 | int(b[2])<<16 | int(b[3])<<24 }
+func (*Platform) Put(key string, value []byte, expires int64) { hostPut(key, Text(value), expires) }
+func (*Platform) Delete(key string)                           { hostDelete(key) }
+func (*Platform) Add(key string, n int64) int64               { return hostAdd(key, n) }
+func (*Platform) CancelTimer(name string)                     { hostCancelTimer(name) }
+func (*Platform) Log(line string)                             { hostLog(line) }
 
-func (Platform) Put(key string, value []byte, expires int64) { hostPut(key, Text(value), expires) }
-func (Platform) Delete(key string)                           { hostDelete(key) }
-func (Platform) Add(key string, n int64) int64               { return hostAdd(key, n) }
-func (Platform) CancelTimer(name string)                     { hostCancelTimer(name) }
-func (Platform) Log(line string)                             { hostLog(line) }
-
-func (Platform) Send(function, group, method string, argument []byte) {
+func (*Platform) Send(function, group, method string, argument []byte) {
 	hostSend(function, group, method, Text(argument))
 }
 
-func (Platform) SetTimer(name, method string, argument []byte, at, period int64) {
+func (*Platform) SetTimer(name, method string, argument []byte, at, period int64) {
 	hostSetTimer(name, method, Text(argument), at, period)
 }
 

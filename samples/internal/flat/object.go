@@ -5,12 +5,14 @@ package flat
 import (
 	"errors"
 	"strconv"
+	"unsafe"
 )
 
 // Object is a parsed argument. Its first error sticks, so a handler reads all its fields and then checks Err.
 type Object struct {
 	Err    error
 	fields []field
+	few    [4]field // the first fields
 }
 
 type field struct {
@@ -19,11 +21,18 @@ type field struct {
 	value string // a string's contents, or a number's literal
 }
 
-// Parse reads one object. Nothing at all, and null, count as an object with no fields.
-func Parse(argument []byte) *Object {
-	s := scanner{text: string(argument)}
+// Parse reads a new Object.
+func Parse(text []byte) *Object {
+	o := new(Object)
+	o.Read(text)
+	return o
+}
+
+// Read reads one object from text that will not change. Nothing at all, and null, count as an object with no fields.
+func (o *Object) Read(text []byte) {
+	s := scanner{text: unsafe.String(unsafe.SliceData(text), len(text))}
 	s.skipByteOrderMark()
-	o := &Object{fields: make([]field, 0, 3)}
+	o.fields = o.few[:0]
 	if s.peek(); s.at < len(s.text) && !s.word("null") {
 		s.object(0, &o.fields)
 	}
@@ -31,18 +40,19 @@ func Parse(argument []byte) *Object {
 		s.fail("the end")
 	}
 	o.Err = s.err
-	return o
 }
 
 // find gives the last field of that name, as other decoders do. An absent one is null.
-func (o *Object) find(name string) field {
+func (o *Object) find(name string) *field {
 	for i := len(o.fields) - 1; i >= 0; i-- {
 		if o.fields[i].name == name {
-			return o.fields[i]
+			return &o.fields[i]
 		}
 	}
-	return field{kind: 'n'}
+	return &null
 }
+
+var null = field{kind: 'n'}
 
 // Has reports whether a field is present and not null.
 func (o *Object) Has(name string) bool { return o.find(name).kind != 'n' }
@@ -80,7 +90,17 @@ func (o *Object) Natural(name string) int64 {
 func (o *Object) Number(name string) string {
 	const maxLiteral = 64
 	f := o.find(name)
-	_, err := strconv.ParseFloat(f.value, 64)
-	o.Require(f.kind == '0' && err == nil && len(f.value) <= maxLiteral, name, "a finite number of at most 64 characters")
+	o.Require(f.kind == '0' && len(f.value) <= maxLiteral && finite(f.value), name, "a finite number of at most 64 characters")
 	return f.value
+}
+
+// finite takes a short literal, which only an exponent can make too large.
+func finite(literal string) bool {
+	for i := range len(literal) {
+		if literal[i] > '9' {
+			_, err := strconv.ParseFloat(literal, 64)
+			return err == nil
+		}
+	}
+	return true
 }
