@@ -95,8 +95,22 @@ func (a *Admin) Delete(ctx context.Context, function, group string) error {
 
 // List gives a page of a function's groups. The first cursor and the one after the last page are empty.
 func (a *Admin) List(ctx context.Context, function, cursor string) (groups []string, next string, _ error) {
-	page, err := exchange[schema.GroupPage](ctx, a.web, http.MethodGet, join(a.url+"/v1/groups", function)+"?cursor="+url.QueryEscape(cursor), nil)
+	return a.list(ctx, function, url.Values{"cursor": {cursor}})
+}
+
+// ListDeleted is List for the deleted groups that had sent or taken messages.
+func (a *Admin) ListDeleted(ctx context.Context, function, cursor string) (groups []string, next string, _ error) {
+	return a.list(ctx, function, url.Values{"cursor": {cursor}, "deleted": {"true"}})
+}
+
+func (a *Admin) list(ctx context.Context, function string, query url.Values) (groups []string, next string, _ error) {
+	page, err := exchange[schema.GroupPage](ctx, a.web, http.MethodGet, join(a.url+"/v1/groups", function)+"?"+query.Encode(), nil)
 	return page.Groups, page.Next, err
+}
+
+// Remains gives an archive of a deleted group's message counts. It is a Conflict for a group that lives.
+func (a *Admin) Remains(ctx context.Context, function, group string) ([]byte, error) {
+	return exchange[[]byte](ctx, a.web, http.MethodGet, a.groupURL(function, group)+"/remains", nil)
 }
 
 // Export gives a group's state as an archive.

@@ -106,6 +106,7 @@ func (h *chronicle) save(groups []history.Group) string {
 // bazaar keeps trades going among a few players, so that messages are in flight at every moment.
 type bazaar struct {
 	players int
+	tidy    bool // finished trades are deleted
 	opened  atomic.Int64
 	stopped atomic.Bool
 	traders sync.WaitGroup
@@ -113,8 +114,8 @@ type bazaar struct {
 
 const stock = 1_000_000
 
-func openBazaar(t *testing.T, c *localtest.Cluster) *bazaar {
-	b := &bazaar{players: 12}
+func openBazaar(t *testing.T, c *localtest.Cluster, tidy bool) *bazaar {
+	b := &bazaar{players: 12, tidy: tidy}
 	for p := range b.players {
 		for _, item := range []string{"oil", "wick"} {
 			c.MustCall("e1", fmt.Sprint("inventory/p", p), "grant", fmt.Sprintf(`{"item":%q,"n":%d}`, item, stock))
@@ -133,6 +134,9 @@ func openBazaar(t *testing.T, c *localtest.Cluster) *bazaar {
 						return
 					}
 				}
+				if b.tidy {
+					b.traders.Go(func() { deleteWhenDone(t, c, entry, fmt.Sprint("trade/t", n)) })
+				}
 			}
 		})
 	}
@@ -144,6 +148,15 @@ func openBazaar(t *testing.T, c *localtest.Cluster) *bazaar {
 		return nil
 	})
 	return b
+}
+
+func deleteWhenDone(t *testing.T, c *localtest.Cluster, entry, trade string) {
+	for began := time.Now(); time.Since(began) < localtest.Patience; time.Sleep(10 * time.Millisecond) {
+		if strings.Contains(c.Call(entry, trade, "get", `{}`).Body, `"done"`) && c.Do(entry, http.MethodDelete, "/v1/groups/"+trade, "").Failure() == nil {
+			return
+		}
+	}
+	t.Errorf("%s was never done and deleted", trade)
 }
 
 func (b *bazaar) close() {
@@ -173,14 +186,21 @@ func (b *bazaar) audit(t *testing.T, c *localtest.Cluster) {
 
 // slowForInventories delays their imports, as a large backup would, so that trades are in place long before them.
 func slowForInventories(t *testing.T, node string) string {
+	return slowDown(t, node, func(path string) bool {
+		return strings.HasPrefix(path, "/v1/groups/inventory/p") && strings.HasSuffix(path, "/archive")
+	}, 3*time.Second)
+}
+
+// slowDown gives a way to a node that delays some requests.
+func slowDown(t *testing.T, node string, slow func(path string) bool, delay time.Duration) string {
 	target, err := url.Parse(node)
 	if err != nil {
 		t.Fatal(err)
 	}
 	proxy := httputil.NewSingleHostReverseProxy(target)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if strings.HasPrefix(r.URL.Path, "/v1/groups/inventory/p") && strings.HasSuffix(r.URL.Path, "/archive") {
-			time.Sleep(3 * time.Second)
+		if slow(r.URL.Path) {
+			time.Sleep(delay)
 		}
 		proxy.ServeHTTP(w, r)
 	}))
@@ -201,7 +221,7 @@ func TestRestoredClusterCarriesOnItsHistoryAndItsTrades(t *testing.T) {
 	h := &chronicle{t: t, clock: history.NewClock()}
 	h.play(c, groups, 1)
 	converge(t, c, groups)
-	b := openBazaar(t, c)
+	b := openBazaar(t, c, false)
 	file := filepath.Join(t.TempDir(), "backup")
 	c.Must("backup", file)
 	b.close()
@@ -229,4 +249,25 @@ func TestRestoredClusterCarriesOnItsHistoryAndItsTrades(t *testing.T) {
 	if r := localtest.Run(t, "check", h.save(groups)); r.Code != 0 {
 		t.Error(r)
 	}
+}
+
+func TestGroupsDeletedDuringABackupLoseNoMessage(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, "")
+	b := openBazaar(t, c, true)
+	file := filepath.Join(t.TempDir(), "backup")
+	// The inventories are saved first, and the trades that were under way then are gone before they are listed.
+	slow := slowDown(t, c.Node("r1").URL, func(path string) bool { return path == "/v1/groups/trade" }, 100*time.Millisecond)
+	if r := localtest.Run(t, "backup", file, "--url", slow, "--token", c.Token); r.Code != 0 {
+		t.Fatal(r)
+	}
+	b.close()
+	c.Stop(syscall.SIGTERM)
+
+	fresh := localtest.Up(t, "near-2")
+	fresh.Must("restore", file)
+	b.audit(t, fresh)
+	// A new trade of this name would have its letters taken for repeats.
+	wantRefusal(t, fresh.Insist("n-e01", "trade/t1", "cancel", `{}`), http.StatusNotFound, "not_found")
+	fresh.Must("restore", file, "--overwrite")
 }

@@ -65,12 +65,15 @@ func (s *Server) deleteGroup(x *exchange, group call.Group) *call.Error {
 	return x.send(struct{}{}, s.Order(x.Context(), func(n service.Node, done func(*call.Error)) { n.Delete(group, done) }))
 }
 
-func (s *Server) exportGroup(x *exchange, group call.Group) *call.Error {
-	archive, err := Ask(x.Context(), s, func(n service.Node, done func([]byte, *call.Error)) { n.Export(group, done) })
-	if err != nil {
-		return err
+// sendArchive serves one of the node's ways to give a group's archive.
+func (s *Server) sendArchive(get func(service.Node, call.Group, func([]byte, *call.Error))) func(*exchange, call.Group) *call.Error {
+	return func(x *exchange, group call.Group) *call.Error {
+		archive, err := Ask(x.Context(), s, func(n service.Node, done func([]byte, *call.Error)) { get(n, group, done) })
+		if err != nil {
+			return err
+		}
+		return x.sendBytes("application/octet-stream", archive)
 	}
-	return x.sendBytes("application/octet-stream", archive)
 }
 
 func (s *Server) importGroup(x *exchange, group call.Group) *call.Error {
@@ -97,9 +100,9 @@ func (s *Server) listGroups(x *exchange) *call.Error {
 	if err := checkFunction(x.names[0]); err != nil {
 		return err
 	}
-	cursor := x.URL.Query().Get("cursor")
+	cursor, deleted := x.URL.Query().Get("cursor"), x.URL.Query().Get("deleted") == "true"
 	return x.send(Ask(x.Context(), s, func(n service.Node, done func(schema.GroupPage, *call.Error)) {
-		n.List(x.names[0], cursor, func(names []string, next string, err *call.Error) {
+		n.List(x.names[0], cursor, deleted, func(names []string, next string, err *call.Error) {
 			done(schema.GroupPage{Groups: orEmpty(names), Next: next}, err)
 		})
 	}))

@@ -78,6 +78,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/function"
         - {name: cursor, in: query, allowEmptyValue: true, schema: {type: string}, description: "The last page's next."}
+        - {name: deleted, in: query, schema: {type: boolean}, description: List the deleted groups that had sent or taken messages.}
       responses:
         "200": {description: A page., content: {application/json: {schema: {$ref: "#/components/schemas/GroupPage"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -137,6 +138,17 @@ paths:
       requestBody: {required: true, content: {application/octet-stream: {schema: {$ref: "#/components/schemas/Bytes"}}}}
       responses:
         "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/groups/{function}/{group}/remains:
+    parameters:
+      - $ref: "#/components/parameters/function"
+      - $ref: "#/components/parameters/group"
+    get:
+      operationId: groupRemains
+      tags: [admin]
+      summary: Give an archive of a deleted group's message counts. A group that lives is a 409.
+      responses:
+        "200": {description: The archive., content: {application/octet-stream: {schema: {$ref: "#/components/schemas/Bytes"}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/groups/{function}/{group}/hold:
     put:

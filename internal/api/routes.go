@@ -12,6 +12,7 @@ import (
 	"tagalong/internal/api/record"
 	"tagalong/internal/api/schema"
 	"tagalong/internal/call"
+	"tagalong/internal/service"
 )
 
 //go:embed openapi.yaml
@@ -51,7 +52,8 @@ func (s *Server) endpoints() []route {
 		at("GET /v1/groups/{function}/{group}", adminOnly, onGroup(s.inspectGroup)),
 		at("DELETE /v1/groups/{function}/{group}", adminOnly, onGroup(s.deleteGroup)),
 		at("POST /v1/groups/{function}/{group}/move", adminOnly, onGroup(s.moveGroup)),
-		at("GET /v1/groups/{function}/{group}/archive", adminOnly, onGroup(s.exportGroup)),
+		at("GET /v1/groups/{function}/{group}/archive", adminOnly, onGroup(s.sendArchive(service.Node.Export))),
+		at("GET /v1/groups/{function}/{group}/remains", adminOnly, onGroup(s.sendArchive(service.Node.Remains))),
 		at("PUT /v1/groups/{function}/{group}/archive", adminOnly, onGroup(s.importGroup)),
 		at("PUT /v1/groups/{function}/{group}/hold", adminOnly, onGroup(s.holdMessages)),
 

@@ -15,7 +15,11 @@ import (
 const shardsPerPage = 64
 
 // List implements service.Node. A cursor is a shard's number and the group to go on from in it.
-func (n *Node) List(function, cursor string, done func([]string, string, *call.Error)) {
+func (n *Node) List(function, cursor string, deleted bool, done func([]string, string, *call.Error)) {
+	method := directory.List
+	if deleted {
+		method = directory.ListDeleted
+	}
 	first, from, ok := parseCursor(cursor)
 	if !ok {
 		done(nil, "", call.Errorf(call.BadRequest, "%q is not a cursor that a list gave", cursor))
@@ -33,7 +37,7 @@ func (n *Node) List(function, cursor string, done func([]string, string, *call.E
 			if i == 0 {
 				request.From = from
 			}
-			c := &route.Call{Group: directory.Shard(first + i), Method: directory.List, Argument: wire.Encode(&request)}
+			c := &route.Call{Group: directory.Shard(first + i), Method: method, Argument: wire.Encode(&request)}
 			n.router.Send(c, route.Options{}, func(a *route.Answer) {
 				answers[i] = a
 				if awaited--; awaited == 0 {
@@ -41,6 +45,18 @@ func (n *Node) List(function, cursor string, done func([]string, string, *call.E
 				}
 			})
 		}
+	})
+}
+
+// Remains implements service.Node.
+func (n *Node) Remains(group call.Group, done func([]byte, *call.Error)) {
+	request := directory.Request{Group: state.GroupOf(group)}
+	c := &route.Call{Group: directory.Parent(request.Group), Method: directory.Remains, Argument: wire.Encode(&request)}
+	n.router.Send(c, route.Options{}, func(a *route.Answer) {
+		if a.Absent || a.Err == nil && len(a.Result) == 0 {
+			a.Err = call.Errorf(call.NotFound, "there never was a group %q", group)
+		}
+		done(a.Result, a.Err)
 	})
 }
 

@@ -23,7 +23,10 @@ type Node interface {
 	// Delete ends a group for good: later calls to its name are NotFound.
 	Delete(group call.Group, done func(*call.Error))
 	// List gives a page of a function's groups in no useful order. The first cursor and the one after the last page are empty.
-	List(function, cursor string, done func(names []string, next string, err *call.Error))
+	// With deleted, it gives the deleted groups that had sent or taken messages.
+	List(function, cursor string, deleted bool, done func(names []string, next string, err *call.Error))
+	// Remains gives an archive of a deleted group's message counts. It is a Conflict for a group that lives.
+	Remains(group call.Group, done func(archive []byte, err *call.Error))
 	// Export gives a group's state at one linearizable point, in a versioned binary form.
 	Export(group call.Group, done func(archive []byte, err *call.Error))
 	// Import replaces a group's state with an archive's, creating the group at the archive's level if need be.

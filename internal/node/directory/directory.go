@@ -82,12 +82,16 @@ const (
 	Birth   = "birth"   // stores the entry if there is none
 	Publish = "publish" // stores it if its config is later
 	List    = "list"    // Group is the function's name and a slash; From is where to start
+
+	ListDeleted = "list deleted" // List, of the deleted groups that had mail
+	Remains     = "remains"      // gives a deleted group's archive, and a Conflict for one that lives
 )
 
 // Request is the argument of every method.
 type Request struct {
 	Group, From state.Group
 	Entry       Entry
+	Remains     []byte // of a deleted group: see state.Remains
 }
 
 // Code implements wire.Value.
@@ -95,6 +99,7 @@ func (r *Request) Code(c *wire.Coder) {
 	wire.String(c, &r.Group)
 	wire.String(c, &r.From)
 	r.Entry.Code(c)
+	wire.Bytes(c, &r.Remains)
 }
 
 // Page is some of a shard's groups. Next is empty after the last.
@@ -110,8 +115,9 @@ func (p *Page) Code(c *wire.Coder) {
 }
 
 const (
-	entryKeys = "g"
-	pageSize  = 1000
+	entryKeys   = "g"
+	remainsKeys = "r"
+	pageSize    = 1000
 )
 
 // Run runs a method. All of them can be repeated.
@@ -121,20 +127,40 @@ func Run(inv *function.Invocation) function.Outcome {
 		return function.Outcome{Err: call.Errorf(call.BadRequest, "directory request: %v", err)}
 	}
 	key := entryKeys + string(req.Group)
-	if inv.Method == List {
-		return function.Outcome{Result: wire.Encode(list(inv.State, key, entryKeys+string(req.From)))}
+	switch inv.Method {
+	case List:
+		return list(inv.State, entryKeys, &req, lives)
+	case ListDeleted:
+		return list(inv.State, remainsKeys, &req, func([]byte) bool { return true })
 	}
 	var entry Entry
 	stored, exists := inv.State.Get(key)
 	if exists && wire.Decode(stored, &entry) != nil {
 		return function.Outcome{Err: call.Errorf(call.FunctionError, "the directory's entry for %q is damaged", req.Group)}
 	}
+	if inv.Method == Remains && exists {
+		return remains(inv.State, req.Group, &entry)
+	}
 	if inv.Method == Birth && (!exists || mutant.On("birth replaces an entry")) ||
 		inv.Method == Publish && mutant.Zero("directory takes an older config", entry.Config.Number) < req.Entry.Config.Number {
 		value := wire.Encode(&req.Entry)
-		return function.Outcome{Result: value, Effects: []function.Effect{{Op: function.Put, Key: key, Value: value}}}
+		effects := []function.Effect{{Op: function.Put, Key: key, Value: value}}
+		if len(req.Remains) > 0 {
+			effects = append(effects, function.Effect{Op: function.Put, Key: remainsKeys + string(req.Group), Value: req.Remains})
+		}
+		return function.Outcome{Result: value, Effects: effects}
 	}
 	return function.Outcome{Result: append([]byte(nil), stored...)}
+}
+
+func remains(keys function.State, group state.Group, entry *Entry) function.Outcome {
+	if !entry.Deleted() {
+		return function.Outcome{Err: call.Errorf(call.Conflict, "%q is not deleted, or its deletion is unfinished", group)}
+	}
+	if archive, ok := keys.Get(remainsKeys + string(group)); ok {
+		return function.Outcome{Result: append([]byte(nil), archive...)}
+	}
+	return function.Outcome{Result: (&state.Archive{Level: entry.Level}).Bytes()}
 }
 
 // Newborns visits the groups of a shard, or of the root, that still have the seats that they were born with.
@@ -148,19 +174,23 @@ func Newborns(keys function.State, visit func(state.Group, *Entry)) {
 	})
 }
 
-func list(keys function.State, prefix, from string) *Page {
+func lives(stored []byte) bool {
+	var entry Entry
+	return wire.Decode(stored, &entry) == nil && !entry.Deleted()
+}
+
+func list(keys function.State, kind string, req *Request, wanted func(value []byte) bool) function.Outcome {
 	page, visited := new(Page), 0
-	keys.Scan(prefix, from, func(key, value []byte) bool {
-		group := state.Group(key[len(entryKeys):])
+	keys.Scan(kind+string(req.Group), kind+string(req.From), func(key, value []byte) bool {
+		group := state.Group(key[len(kind):])
 		if visited++; visited > pageSize {
 			page.Next = group
 			return false
 		}
-		var entry Entry
-		if wire.Decode(value, &entry) == nil && !entry.Deleted() {
+		if wanted(value) {
 			page.Groups = append(page.Groups, group)
 		}
 		return true
 	})
-	return page
+	return function.Outcome{Result: wire.Encode(page)}
 }

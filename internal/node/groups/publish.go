@@ -18,7 +18,7 @@ func (s *Server) publish(g *group, done func(ok bool)) {
 		}
 		done = func(bool) {}
 	}
-	entry := directory.EntryOf(&header)
+	entry, remains := directory.EntryOf(&header), state.Remains(&header, g.Keys())
 	g.publishing = true
 	s.consults++
 	g.Pins++
@@ -33,7 +33,7 @@ func (s *Server) publish(g *group, done func(ok bool)) {
 			finish(false)
 			return
 		}
-		s.router.Consult(directory.Publish, &directory.Request{Group: g.Group, Entry: entry}, 0, func(stored *directory.Entry, _ *call.Error) {
+		s.router.Consult(directory.Publish, &directory.Request{Group: g.Group, Entry: entry, Remains: remains}, 0, func(stored *directory.Entry, _ *call.Error) {
 			if finish(stored != nil); stored != nil {
 				s.published(g, &header, &entry)
 			}

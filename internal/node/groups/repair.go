@@ -33,6 +33,7 @@ type repairer struct {
 // Repair starts a search for groups that are under strength.
 func (s *Server) Repair() {
 	s.due, s.unborn, s.found, s.stalled = true, true, 0, false
+	s.scrub.again()
 	s.hurryRepair()
 }
 

@@ -50,6 +50,7 @@ type sweeper struct {
 	lost      []member.ID
 	inspectAt time.Duration
 	repairer
+	scrub scrub
 }
 
 // audit tells a node that was away for long that some of its seats have been replaced.
@@ -174,4 +175,5 @@ func (s *Server) tickSweeper() {
 		}
 	}
 	s.tickRepair()
+	s.tickScrub()
 }

@@ -46,7 +46,31 @@ func Export(header *Header, keys Keys) []byte {
 		a.Keys = append(a.Keys, Change{Key: string(key), Value: bytes.Clone(value)})
 		return true
 	})
-	data := wire.Append([]byte(archiveMagic), &a)
+	return a.Bytes()
+}
+
+// Remains gives an archive of a deleted group's letter counts, by which a backup finds the groups that it dealt with.
+// It is nil for a group that lives, or that had no mail.
+func Remains(header *Header, keys Keys) []byte {
+	if !header.Deleted {
+		return nil
+	}
+	a := Archive{Level: header.Level}
+	for _, kind := range []string{inboxKeys, sentKeys} {
+		keys.Scan(kind, after(kind), func(key, value []byte) bool {
+			a.Keys = append(a.Keys, Change{Key: string(key), Value: bytes.Clone(value)})
+			return true
+		})
+	}
+	if a.Keys == nil {
+		return nil
+	}
+	return a.Bytes()
+}
+
+// Bytes encodes the archive.
+func (a *Archive) Bytes() []byte {
+	data := wire.Append([]byte(archiveMagic), a)
 	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
 }
 

@@ -18,12 +18,14 @@ import (
 // A backup is a tar file under zstd, whose checksum covers it. In order, it holds the manifest,
 // modules/HASH, groups/FUNCTION/GROUP with both names percent-encoded, and a summary that shows it to be whole.
 // Of several entries for one group the last counts. An empty one says that the group was deleted.
+// deleted/FUNCTION/GROUP holds the message counts of a group that is to be restored as deleted.
 const (
 	backupFormat  = 1
 	manifestEntry = "manifest.json"
 	summaryEntry  = "summary.json"
 	modulesPrefix = "modules/"
 	groupsPrefix  = "groups/"
+	deletedPrefix = "deleted/"
 	maxEntryBytes = 1 << 30
 )
 
@@ -62,8 +64,8 @@ func (w *archiveWriter) putJSON(name string, value any) error {
 	return w.put(name, data)
 }
 
-func (w *archiveWriter) putGroup(g call.Group, state []byte) error {
-	return w.put(groupsPrefix+url.PathEscape(g.Function)+"/"+url.PathEscape(g.Name), state)
+func (w *archiveWriter) putGroup(prefix string, g call.Group, state []byte) error {
+	return w.put(prefix+url.PathEscape(g.Function)+"/"+url.PathEscape(g.Name), state)
 }
 
 func (w *archiveWriter) close() error { return errors.Join(w.tar.Close(), w.zstd.Close()) }
@@ -73,6 +75,7 @@ type contents struct {
 	manifest
 	modules map[string][]byte
 	groups  map[call.Group]int // the number of the entry that counts, from 1
+	deleted map[call.Group][]byte
 	summary Summary
 }
 
@@ -84,7 +87,7 @@ func readArchive(r io.Reader, visit func(entry int, g call.Group, state []byte) 
 	}
 	defer plain.Close()
 	damaged := func(err error) error { return fmt.Errorf("the backup is damaged, or is no backup: %w", err) }
-	c, entry := &contents{modules: map[string][]byte{}, groups: map[call.Group]int{}}, 0
+	c, entry := &contents{modules: map[string][]byte{}, groups: map[call.Group]int{}, deleted: map[call.Group][]byte{}}, 0
 	for entries := tar.NewReader(plain); ; {
 		name, data, err := nextEntry(entries)
 		if err == io.EOF {
@@ -144,6 +147,10 @@ func (c *contents) take(name string, data []byte) error {
 		return json.Unmarshal(data, &c.summary)
 	case isModule:
 		c.modules[hash] = data
+	case strings.HasPrefix(name, deletedPrefix):
+		g, err := parseGroup(name[len(deletedPrefix):])
+		c.deleted[g] = data
+		return err
 	}
 	return nil
 }

@@ -16,8 +16,10 @@ import (
 	"tagalong/internal/function"
 )
 
-// groupsAtOnce bounds the exports or imports in flight.
-const groupsAtOnce = 64
+const (
+	groupsAtOnce = 64 // exports or imports in flight
+	deletionTime = 30 * time.Second
+)
 
 // Summary describes a backup. Each group is in it as it stood at some moment from Began to Ended,
 // and all agree on the messages between them.
@@ -45,12 +47,15 @@ func (c *Cluster) Backup(ctx context.Context, w io.Writer) (Summary, error) {
 	groups := &cut{export: c.export, archive: archive, saved: map[call.Group]*saved{}, summary: &summary}
 	err = groups.round(ctx, 0, func(ctx context.Context, save func(call.Group)) error {
 		for _, f := range Latest(functions) {
-			err := c.Groups(ctx, f.Name, func(name string) error {
-				save(call.Group{Function: f.Name, Name: name})
-				return ctx.Err()
-			})
-			if err != nil {
-				return err
+			// In this order, a group that is deleted meanwhile is in one list or the other.
+			for _, list := range []lister{(*client.Admin).List, (*client.Admin).ListDeleted} {
+				err := c.eachListed(ctx, list, f.Name, func(name string) error {
+					save(call.Group{Function: f.Name, Name: name})
+					return ctx.Err()
+				})
+				if err != nil {
+					return err
+				}
 			}
 		}
 		return nil
@@ -74,20 +79,29 @@ func (c *Cluster) Backup(ctx context.Context, w io.Writer) (Summary, error) {
 	return summary, errors.Join(archive.putJSON(summaryEntry, summary), archive.close())
 }
 
-// export gives a group's archive, or nil if there is no such group.
-func (c *Cluster) export(ctx context.Context, g call.Group, hold time.Duration) ([]byte, error) {
-	state, err := Get(ctx, c, func(a *client.Admin) ([]byte, error) {
-		if hold > 0 {
-			if err := a.HoldMessages(ctx, g.Function, g.Name, hold); err != nil {
-				return nil, err
+// export gives a group's archive, or its remains if it is deleted, or nil if there never was such a group.
+func (c *Cluster) export(ctx context.Context, g call.Group, hold time.Duration) (state []byte, deleted bool, err error) {
+	for began := time.Now(); ; {
+		state, err = Get(ctx, c, func(a *client.Admin) ([]byte, error) {
+			if hold > 0 {
+				if err := a.HoldMessages(ctx, g.Function, g.Name, hold); err != nil {
+					return nil, err
+				}
 			}
+			return a.Export(ctx, g.Function, g.Name)
+		})
+		if client.CodeOf(err) != client.NotFound {
+			return state, false, err
 		}
-		return a.Export(ctx, g.Function, g.Name)
-	})
-	if client.CodeOf(err) == client.NotFound {
-		return nil, nil
+		state, err = Get(ctx, c, func(a *client.Admin) ([]byte, error) { return a.Remains(ctx, g.Function, g.Name) })
+		if client.CodeOf(err) == client.NotFound {
+			return nil, false, nil
+		}
+		// A conflict says that the group was born just now, or that the directory has yet to hear of its end.
+		if client.CodeOf(err) != client.Conflict || time.Since(began) > deletionTime || !pause(ctx) {
+			return state, true, err
+		}
 	}
-	return state, err
 }
 
 func (c *Cluster) backUpCatalog(ctx context.Context, archive *archiveWriter) (_ []client.Deployment, err error) {
@@ -169,6 +183,11 @@ func (c *Cluster) restoreGroups(ctx context.Context, file io.Reader, backup *con
 		})
 		return importing.Err()
 	})
+	for g, remains := range backup.deleted {
+		imports.Go(func() error {
+			return c.doTo(importing, "delete", g, func(a *client.Admin) error { return bury(importing, a, g, remains) })
+		})
+	}
 	if err := cmp.Or(imports.Wait(), err); err != nil {
 		return err
 	}
@@ -180,6 +199,14 @@ func (c *Cluster) restoreGroups(ctx context.Context, file io.Reader, backup *con
 		})
 	}
 	return releases.Wait()
+}
+
+// bury restores a group as deleted. A new one of its name would be sent its letters again, and have its own taken for repeats.
+func bury(ctx context.Context, a *client.Admin, g call.Group, remains []byte) error {
+	if err := a.Import(ctx, g.Function, g.Name, remains); err != nil && client.CodeOf(err) != client.NotFound {
+		return err
+	}
+	return a.Delete(ctx, g.Function, g.Name)
 }
 
 func (c *Cluster) doTo(ctx context.Context, verb string, g call.Group, request func(*client.Admin) error) error {

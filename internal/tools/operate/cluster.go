@@ -109,10 +109,16 @@ func Latest(all []client.Deployment) []client.Deployment {
 
 // Groups visits a function's groups, in no useful order, until visit fails.
 func (c *Cluster) Groups(ctx context.Context, function string, visit func(name string) error) error {
+	return c.eachListed(ctx, (*client.Admin).List, function, visit)
+}
+
+type lister func(a *client.Admin, ctx context.Context, function, cursor string) (names []string, next string, err error)
+
+func (c *Cluster) eachListed(ctx context.Context, list lister, function string, visit func(name string) error) error {
 	for cursor := ""; ; {
 		var next string
 		names, err := Get(ctx, c, func(a *client.Admin) (names []string, err error) {
-			names, next, err = a.List(ctx, function, cursor)
+			names, next, err = list(a, ctx, function, cursor)
 			return names, err
 		})
 		if err != nil {

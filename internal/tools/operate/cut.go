@@ -25,8 +25,9 @@ const (
 // A cut saves groups so that they agree on their messages: none is received but not sent, or delivered but not received.
 //
 // Groups number the messages of each pair, so their archives show which of two was saved too early. That one is saved again.
+// A deleted group leaves its counts behind, and takes part like any other.
 type cut struct {
-	export  func(context.Context, call.Group, time.Duration) ([]byte, error) // after a hold, if not zero; nil if there is no such group
+	export  func(context.Context, call.Group, time.Duration) (state []byte, deleted bool, _ error) // after a hold, if not zero
 	archive *archiveWriter
 
 	clock   atomic.Int64 // orders the beginnings and ends of exports
@@ -41,6 +42,7 @@ type saved struct {
 	client.Mail
 	bytes        int
 	since, until int64
+	deleted      bool
 }
 
 // round saves the groups that list gives.
@@ -60,7 +62,7 @@ func (c *cut) round(ctx context.Context, hold time.Duration, list func(context.C
 
 func (c *cut) save(ctx context.Context, g call.Group, hold time.Duration) error {
 	now := &saved{until: c.clock.Add(1)}
-	state, err := c.export(ctx, g, hold)
+	state, deleted, err := c.export(ctx, g, hold)
 	if err != nil {
 		return err
 	}
@@ -74,11 +76,14 @@ func (c *cut) save(ctx context.Context, g call.Group, hold time.Duration) error 
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	old := c.of(g)
-	if state == nil && old.bytes > 0 { // deleted, so it has delivered all that it sent
-		now.Mail = maps.Clone(old.Mail)
-		for peer := range now.Mail {
-			now.Mail[peer] = client.Counts{Sent: math.MaxUint64, Delivered: math.MaxUint64}
+	if now.deleted = deleted; old.deleted { // both lists named it, and the later export ended first
+		return nil
+	}
+	if deleted {
+		if err := c.archive.putGroup(deletedPrefix, g, state); err != nil {
+			return err
 		}
+		state, now.bytes = nil, 0
 	}
 	if old.since > 0 && maps.Equal(old.Mail, now.Mail) {
 		now.since = old.since
@@ -91,7 +96,7 @@ func (c *cut) save(ctx context.Context, g call.Group, hold time.Duration) error 
 	}
 	c.summary.Groups += int64(min(now.bytes, 1) - min(old.bytes, 1))
 	c.summary.Bytes += int64(now.bytes - old.bytes)
-	return c.archive.putGroup(g, state)
+	return c.archive.putGroup(groupsPrefix, g, state)
 }
 
 func (c *cut) of(g call.Group) *saved {

@@ -25,9 +25,10 @@ func (noKeys) Scan(_, _ string, _ func(key, value []byte) bool) {}
 type postOffice struct {
 	sync.Mutex
 	*rand.Rand
-	groups map[call.Group]*state.Draft
-	held   map[call.Group]bool
-	count  int
+	groups  map[call.Group]*state.Draft
+	held    map[call.Group]bool
+	deleted map[call.Group]bool
+	count   int
 }
 
 func numbered(n int) call.Group { return call.Group{Function: "f", Name: strconv.Itoa(n)} }
@@ -47,7 +48,11 @@ func (p *postOffice) step() {
 	if p.IntN(20) == 0 {
 		to = nowhere
 	}
+	if p.deleted[from] || p.deleted[to] {
+		return
+	}
 	sender := p.group(from)
+	defer func() { p.deleted[from] = p.IntN(15) == 0 && len(state.Receivers(sender, 1)) == 0 }()
 	sender.Apply([]function.Effect{{Op: function.Send, To: to, Method: "m"}}, 1)
 	for _, l := range state.Letters(sender, state.GroupOf(to), p.IntN(3)+1) {
 		if p.held[from] || p.held[to] || p.IntN(4) == 0 {
@@ -60,7 +65,7 @@ func (p *postOffice) step() {
 	}
 }
 
-func (p *postOffice) export(_ context.Context, g call.Group, hold time.Duration) ([]byte, error) {
+func (p *postOffice) export(_ context.Context, g call.Group, hold time.Duration) ([]byte, bool, error) {
 	p.Lock()
 	defer p.Unlock()
 	for range 5 {
@@ -68,15 +73,18 @@ func (p *postOffice) export(_ context.Context, g call.Group, hold time.Duration)
 	}
 	d := p.groups[g]
 	if d == nil {
-		return nil, nil
+		return nil, false, nil
+	}
+	if p.deleted[g] {
+		return state.Remains(&state.Header{Level: call.Strict, Deleted: true}, d), true, nil
 	}
 	p.held[g] = p.held[g] || hold > 0
-	return state.Export(&d.Header, d), nil
+	return state.Export(&d.Header, d), false, nil
 }
 
 func TestSavedGroupsAgreeOnTheirMessages(t *testing.T) {
 	for seed := range uint64(100) {
-		p := &postOffice{Rand: rand.New(rand.NewPCG(seed, 0)), groups: map[call.Group]*state.Draft{}, held: map[call.Group]bool{}}
+		p := &postOffice{Rand: rand.New(rand.NewPCG(seed, 0)), groups: map[call.Group]*state.Draft{}, held: map[call.Group]bool{}, deleted: map[call.Group]bool{}}
 		p.count = 2 + p.IntN(30)
 		var file bytes.Buffer
 		w, _ := newArchiveWriter(&file)
@@ -88,13 +96,22 @@ func TestSavedGroupsAgreeOnTheirMessages(t *testing.T) {
 			return nil
 		}), c.settle(t.Context()), w.putJSON(summaryEntry, c.summary), w.close())
 		mail := map[call.Group]client.Mail{}
-		_, unread := readArchive(&file, func(_ int, g call.Group, archive []byte) error {
+		note := func(_ int, g call.Group, archive []byte) error {
+			if len(archive) == 0 {
+				return nil
+			}
 			info, err := client.DescribeArchive(archive)
 			mail[g] = info.Mail
 			return err
-		})
+		}
+		backup, unread := readArchive(&file, note)
 		if err := errors.Join(err, unread); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
+		}
+		for g, remains := range backup.deleted {
+			if err := note(0, g, remains); err != nil || backup.groups[g] != 0 {
+				t.Fatalf("seed %d: the deleted %v is entry %d: %v", seed, g, backup.groups[g], err)
+			}
 		}
 		for i := range p.count * p.count {
 			from, to := numbered(i/p.count), numbered(i%p.count)

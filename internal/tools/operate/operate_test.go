@@ -59,7 +59,7 @@ func sampleArchive(t testing.TB, format int) []byte {
 	check(w.putJSON(manifestEntry, manifest{Format: format}))
 	check(w.put(modulesPrefix+"abc", []byte("code")))
 	for g, state := range sampleGroups {
-		check(w.putGroup(g, []byte(state)))
+		check(w.putGroup(groupsPrefix, g, []byte(state)))
 	}
 	check(w.putJSON(summaryEntry, Summary{Ended: time.Unix(1, 0), Groups: 2}))
 	check(w.close())

@@ -32,6 +32,25 @@ func TestBeliefInAFormerOwnerEnds(t *testing.T) {
 			s.await(progressWithin, func() string { return s.needlessSeat(s.g, []string{s.a.Name, s.b.Name, s.c.Name}) })
 		}, nil},
 
+		{"the news that a seat is needless is lost with the teller's disk", strict, func(s *stage) {
+			reseat := func(at *machine, seats ...string) {
+				p := at.process
+				p.post(func() { p.node.Reseat(s.g.Group, seats) })
+				s.pass(2 * time.Second)
+			}
+			deaf := s.drop(anyone, s.owner, wire.Prepare, wire.Update, wire.Release)
+			s.a.campaign(s.g)
+			s.pass(time.Second)
+			// The teller is a node that the old owner doesn't know to have a seat, so its loss starts no repair there.
+			reseat(s.a, s.c.Name, s.b.Name, s.owner.Name)
+			reseat(s.c, s.c.Name, s.b.Name, s.d.Name)
+			reseat(s.c, s.d.Name, s.b.Name, s.a.Name)
+			s.c.replaceDisk(newDisk())
+			deaf()
+			s.c.start()
+			s.await(progressWithin, func() string { return s.needlessSeat(s.g, []string{s.d.Name, s.b.Name, s.a.Name}) })
+		}, nil},
+
 		{"the owner comes back empty, and its heir is behind", strict, func(s *stage) {
 			rejoin := s.isolate(s.owner)
 			s.a.campaign(s.g)

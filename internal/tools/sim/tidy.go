@@ -16,8 +16,7 @@ import (
 
 func (w *world) needlessSeat(g *group, replicas []string) string {
 	for _, m := range w.machines {
-		// The news that a seat is needless may have been lost with a disk.
-		if _, seated := m.disk.Get(keyspace.Seat.Key(g.String())); seated && w.stats["disks lost"] == 0 && !slices.Contains(replicas, m.Name) {
+		if _, seated := m.disk.Get(keyspace.Seat.Key(g.String())); seated && !slices.Contains(replicas, m.Name) {
 			return fmt.Sprintf("%s keeps a seat of %s, which is on %v", m.Name, g.Group, replicas)
 		}
 	}
