@@ -9,10 +9,12 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// answer describes the group as it is now.
-func (s *Server) answer(g *group) *route.Answer {
+// answer answerNows the group as it is now.
+func (s *Server) answer(g *group) *route.Answer { return new(s.answerNow(g)) }
+
+func (s *Server) answerNow(g *group) route.Answer {
 	h := &g.Header
-	return &route.Answer{
+	return route.Answer{
 		Node: s.Self, Level: h.Level, Epoch: h.Epoch, Version: h.Version,
 		Token: session.Token{Route: routeOf(g.Replica), Past: state.Past{Born: h.Born, Seq: h.Stamp.Seq}},
 	}
@@ -49,14 +51,14 @@ func (s *Server) settle(g *group, c *route.Call, ok bool, a *route.Answer) {
 
 // commit writes a draft for a call, and answers once it has committed. Finish, if not nil, completes the answer.
 func (s *Server) commit(g *group, c *route.Call, d *state.Draft, finish func(*route.Answer)) {
-	var a *route.Answer
+	a := new(route.Answer)
 	g.Write(d.Header, d.Changes(), func(ok bool) {
 		c.Tainted = c.Tainted || !ok && !mutant.On("uncommitted write says not applied")
 		if s.settle(g, c, ok, a); ok && g.Owns() {
 			s.committed(g)
 		}
 	})
-	if a = s.answer(g); finish != nil {
+	if *a = s.answerNow(g); finish != nil {
 		finish(a)
 	}
 }

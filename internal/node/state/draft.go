@@ -1,30 +1,26 @@
 package state
 
-import (
-	"github.com/tidwall/btree"
-
-	"tagalong/internal/node/wire"
-)
+import "tagalong/internal/node/wire"
 
 // Draft is a state plus changes that have not been made yet.
 type Draft struct {
 	Header  Header
 	base    Keys
-	changes btree.Map[string, Change]
+	changes changeSet
 }
 
 // NewDraft starts from a state.
 func NewDraft(header Header, base Keys) *Draft { return &Draft{Header: header, base: base} }
 
 // Fork gives an independent draft with the same changes, over another reader of the same state.
-func (d *Draft) Fork(base Keys) *Draft { return &Draft{d.Header, base, *d.changes.Copy()} }
+func (d *Draft) Fork(base Keys) *Draft { return &Draft{d.Header, base, d.changes.clone()} }
 
-// Changes lists the draft's changes.
-func (d *Draft) Changes() []Change { return d.changes.Values() }
+// Changes lists the draft's changes. The list is valid until the next is made.
+func (d *Draft) Changes() []Change { return d.changes.all() }
 
 // Get implements Keys.
 func (d *Draft) Get(key string) ([]byte, bool) {
-	if ch, ok := d.changes.Get(key); ok {
+	if ch, ok := d.changes.get(key); ok {
 		return ch.Value, !ch.Deleted
 	}
 	return d.base.Get(key)
@@ -32,32 +28,41 @@ func (d *Draft) Get(key string) ([]byte, bool) {
 
 // Scan implements Keys.
 func (d *Draft) Scan(from, to string, visit func(key, value []byte) bool) {
-	own := d.changes.Iter()
-	pending, going := own.Seek(from), true
+	own, pending := d.changes.from(from, false)
+	if !pending || own.Key >= to {
+		d.base.Scan(from, to, visit)
+		return
+	}
+	d.merge(own, from, to, visit)
+}
+
+// merge is Scan from the draft's first change in the range.
+func (d *Draft) merge(own Change, from, to string, visit func(key, value []byte) bool) {
+	pending, going := true, true
 	visitOwn := func() {
-		if ch := own.Value(); !ch.Deleted {
-			going = visit([]byte(ch.Key), ch.Value)
+		if !own.Deleted {
+			going = visit([]byte(own.Key), own.Value)
 		}
-		pending = own.Next()
+		own, pending = d.changes.from(own.Key, true)
 	}
 	d.base.Scan(from, to, func(key, value []byte) bool {
-		for going && pending && own.Key() < string(key) {
+		for going && pending && own.Key < string(key) {
 			visitOwn()
 		}
-		if going && pending && own.Key() == string(key) {
+		if going && pending && own.Key == string(key) {
 			visitOwn()
 		} else if going {
 			going = visit(key, value)
 		}
 		return going
 	})
-	for going && pending && own.Key() < to {
+	for going && pending && own.Key < to {
 		visitOwn()
 	}
 }
 
-func (d *Draft) set(key string, value []byte) { d.changes.Set(key, Change{Key: key, Value: value}) }
-func (d *Draft) delete(key string)            { d.changes.Set(key, Change{Key: key, Deleted: true}) }
+func (d *Draft) set(key string, value []byte) { d.changes.put(Change{Key: key, Value: value}) }
+func (d *Draft) delete(key string)            { d.changes.put(Change{Key: key, Deleted: true}) }
 
 // load decodes the record under a key, if there is one. The record owns its bytes.
 func load(keys Keys, key string, record wire.Value) bool {

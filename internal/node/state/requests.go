@@ -1,9 +1,11 @@
 package state
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"math/rand/v2"
 	"strings"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/google/uuid"
@@ -59,7 +61,7 @@ func (id RequestID) Minted() bool {
 }
 
 // Timeless gives an ID that never expires, in place of one that a slow clock has minted.
-func (id RequestID) Timeless() RequestID { return namedKeys + id }
+func (id RequestID) Timeless() RequestID { return RequestID(namedKeys) + id }
 
 // Code implements wire.Value. A call that no client made has no ID.
 func (id *RequestID) Code(c *wire.Coder) {
@@ -129,6 +131,33 @@ func (r *Record) Code(c *wire.Coder) {
 	wire.Bytes(c, &r.Result)
 }
 
+// recordCoder codes the record that comes with every write, on every seat, without allocating.
+type recordCoder struct {
+	coder  wire.Coder
+	record Record
+}
+
+var recordCoders = sync.Pool{New: func() any { return new(recordCoder) }}
+
+func encodeRecord(record Record) []byte {
+	const usualBytes = 28
+	rc := recordCoders.Get().(*recordCoder)
+	rc.record = record
+	encoded := rc.coder.Append(make([]byte, 0, usualBytes+len(record.Player)+len(record.Result)), &rc.record)
+	*rc = recordCoder{}
+	recordCoders.Put(rc)
+	return encoded
+}
+
+// decodeRecord gives a record whose Result is part of the value.
+func decodeRecord(value []byte) (record Record, ok bool) {
+	rc := recordCoders.Get().(*recordCoder)
+	rest, err := rc.coder.Next(value, &rc.record)
+	record, *rc = rc.record, recordCoder{}
+	recordCoders.Put(rc)
+	return record, err == nil && len(rest) == 0
+}
+
 // Digest tells apart calls that share an ID.
 func Digest(method string, argument []byte) uint64 {
 	return xxhash.Sum64String(method)*31 + xxhash.Sum64(argument)
@@ -143,8 +172,13 @@ func (r *Requests) find(keys Keys, id RequestID) (*Record, bool) {
 	if at, timed := id.time(); timed && at > r.Newest {
 		return nil, false
 	}
+	value, ok := keys.Get(string(id))
+	if !ok {
+		return nil, false
+	}
 	record := new(Record)
-	return record, load(keys, string(id), record)
+	wire.MustDecode(bytes.Clone(value), record)
+	return record, true
 }
 
 // Taken reports whether a write has used a caller's ID, which a read may then not use.
@@ -185,7 +219,7 @@ func (d *Draft) Record(id RequestID, record Record) {
 		}
 		r.Oldest, r.Newest = min(r.Oldest, at), max(r.Newest, at, 1)
 	}
-	d.set(string(id), wire.Encode(&record))
+	d.set(string(id), encodeRecord(record))
 }
 
 // Forget drops a batch of the oldest records, if any are old enough both by the group's own age and by the time in their IDs.
@@ -214,8 +248,7 @@ func (d *Draft) Forget(now int64) {
 			return false
 		}
 		// A young record with an old ID stays, but mustn't shield those behind it: a client chooses its IDs.
-		var record Record
-		if wire.MustDecode(value, &record); record.Age >= before && !mutant.On("forget a young record") {
+		if record, ok := decodeRecord(value); !ok || record.Age >= before && !mutant.On("forget a young record") {
 			passed++
 			return passed < maxPassed
 		}

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"sync"
+
 	"tagalong/internal/env"
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/wire"
@@ -26,13 +28,27 @@ type slotKeys struct {
 	disk env.Reader
 }
 
-func (k slotKeys) Get(key string) ([]byte, bool) { return k.disk.Get(k.slot.key(key)) }
+// keyBuffers spares each read an allocation. Snapshots are read on other goroutines, so no one buffer would do.
+var keyBuffers = sync.Pool{New: func() any { return new([2][]byte) }}
+
+func (s Slot) keyIn(buffer *[]byte, key string) []byte {
+	*buffer = keyspace.Data.AppendNumbered((*buffer)[:0], uint64(s), key)
+	return *buffer
+}
+
+func (k slotKeys) Get(key string) ([]byte, bool) {
+	buffers := keyBuffers.Get().(*[2][]byte)
+	defer keyBuffers.Put(buffers)
+	return k.disk.Get(k.slot.keyIn(&buffers[0], key))
+}
 
 func (k slotKeys) Scan(from, to string, visit func(key, value []byte) bool) {
 	if from >= to {
 		return
 	}
-	k.disk.Scan(k.slot.key(from), k.slot.key(to), func(key, value []byte) bool {
+	buffers := keyBuffers.Get().(*[2][]byte)
+	defer keyBuffers.Put(buffers)
+	k.disk.Scan(k.slot.keyIn(&buffers[0], from), k.slot.keyIn(&buffers[1], to), func(key, value []byte) bool {
 		_, name := keyspace.Split(key)
 		return visit(name, value)
 	})
@@ -105,11 +121,10 @@ func (s *Store) SetPartial(slot Slot, partial bool) {
 // Apply makes changes in a slot.
 func (s *Store) Apply(slot Slot, changes []Change) {
 	for i := range changes {
-		ch := &changes[i]
-		if s.key = keyspace.Data.AppendNumbered(s.key[:0], uint64(slot), ch.Key); ch.Deleted {
-			s.disk.Delete(s.key)
+		if ch := &changes[i]; ch.Deleted {
+			s.disk.Delete(slot.keyIn(&s.key, ch.Key))
 		} else {
-			s.disk.Set(s.key, ch.Value)
+			s.disk.Set(slot.keyIn(&s.key, ch.Key), ch.Value)
 		}
 	}
 }

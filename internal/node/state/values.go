@@ -63,7 +63,7 @@ func (d *Draft) put(key string, value []byte, expires int64) {
 		earlier, _ := splitValue(old)
 		indexed = earlier != 0 && earlier <= expires
 	}
-	d.replace(key, old, existed, append(binary.AppendVarint(nil, expires), value...))
+	d.replace(key, old, existed, append(binary.AppendVarint(make([]byte, 0, 8+len(value)), expires), value...))
 	if expires != 0 && !indexed {
 		d.schedule(expires, key)
 	}

@@ -15,7 +15,8 @@ func wellFormed(key string, value []byte) bool {
 		_, n := binary.Uvarint(value)
 		return n > 0
 	case namedKeys, timedKeys:
-		return RequestID(key).valid() && wire.Decode(value, new(Record)) == nil
+		_, ok := decodeRecord(value)
+		return ok && RequestID(key).valid()
 	case dueKeys:
 		due := key[min(len(dueKeys)+8, len(key)):]
 		return strings.HasPrefix(due, valueKeys) || strings.HasPrefix(due, timerKeys)
