@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	"tagalong/internal/member"
 	"tagalong/internal/node/mesh"
 	"tagalong/internal/node/mutant"
@@ -20,7 +22,8 @@ func (t *Table) onUpdate(from mesh.Sender, u *update) {
 		t.Send(from.ID, &ack{report{address: u.address, Verdict: unknown}, u.Ask})
 		return
 	}
-	if !t.vouchedBy(&r.Header.Config, &u.Header.Config) {
+	same := slices.Equal(r.Header.Config.Seats, u.Header.Config.Seats) && !u.Header.Config.Joint()
+	if !t.vouchedBy(&r.Header.Config) || !same && !t.vouchedBy(&u.Header.Config) {
 		return
 	}
 	v := outranked

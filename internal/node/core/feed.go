@@ -76,6 +76,7 @@ func (r *Replica) send(k *link, header *state.Header, lazy bool) {
 	if header.Stamp.Seq > r.lead.synced.Stamp.Seq {
 		u.Durable = r.dirty
 	}
+	u.Bare = k.match == header.Stamp.Seq && !k.isCopy() && k.heldBase == header.Base
 	r.table.Post(k.seat.Node, r.ask(k, u), lazy)
 	u.Steps = nil
 }
@@ -153,7 +154,17 @@ func (t *Table) onAck(from mesh.Sender, a *ack) {
 	if !k.isCopy() {
 		r.count()
 		r.advanceChange()
+		r.rest()
 	}
+}
+
+// rest does now, while the replica is in the processor's cache, all that its next tick would: usually nothing is left of a call.
+func (r *Replica) rest() {
+	l := r.lead
+	if l == nil || l.handed || l.change != nil || len(l.waiters) > 0 || r.campaign != nil || l.committed.Stamp != r.Header.Stamp {
+		return
+	}
+	r.resting = !slices.ContainsFunc(l.links, func(k *link) bool { return k.isCopy() || k.answered < k.asked || k.transfer != nil }) && !r.ageTail()
 }
 
 // follow sends a link what its answer shows that it needs next.

@@ -202,7 +202,7 @@ func (r *Replica) read(freshness Freshness, lazy bool, done func(ok bool)) {
 		}
 	}
 	if ask <= l.confirmed && l.committed.Stamp.Seq == r.Header.Stamp.Seq {
-		t.Later(func() { done(true) })
+		t.Succeed(done)
 		return
 	}
 	if ask > l.confirmed {
@@ -336,7 +336,7 @@ func (r *Replica) release(l *leadership) {
 		if w.seq > l.committed.Stamp.Seq || w.ask > l.confirmed {
 			return true
 		}
-		r.table.Later(func() { w.done(true) })
+		r.table.Succeed(w.done)
 		return false
 	})
 }

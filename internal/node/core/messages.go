@@ -19,27 +19,29 @@ type address struct {
 }
 
 func (a *address) Code(c *wire.Coder) {
-	wire.String(c, &a.Group)
+	wire.View(c, &a.Group)
 	a.Seat.Code(c)
 	a.Ballot.Code(c)
 }
 
-// update brings a replica to Header, by steps or by the pieces of a snapshot. With neither, it only asks who the owner is.
+// update brings a replica to Header, by steps or by the pieces of a snapshot. A bare one only asks who the owner is.
 type update struct {
 	address
-	Ask     uint64
-	Lazy    bool
-	Durable turn.Mark // of the owner's disk, from which it holds Header
-	Header  state.Header
-	Steps   []step
-	Piece   *piece
+	Ask        uint64
+	Lazy, Bare bool
+	Durable    turn.Mark // of the owner's disk, from which it holds Header
+	Header     state.Header
+	Steps      []step
+	Piece      *piece
 }
 
 func (*update) Kind() wire.Kind { return wire.Update }
 func (u *update) Code(c *wire.Coder) {
 	u.address.Code(c)
 	wire.Uint(c, &u.Ask)
-	wire.Flags(c, &u.Lazy)
+	if wire.Flags(c, &u.Lazy, &u.Bare); u.Bare {
+		return
+	}
 	wire.Uint(c, &u.Durable)
 	u.Header.Code(c)
 	wire.Slice(c, &u.Steps)
@@ -81,6 +83,14 @@ type report struct {
 func (r *report) Code(c *wire.Coder) {
 	r.address.Code(c)
 	wire.Uint(c, &r.Verdict)
+	// The usual answer names one ballot four times.
+	usual := r.Promised == r.Ballot && r.Stamp.Ballot == r.Ballot && r.Base == r.Stamp
+	if wire.Flags(c, &usual); usual {
+		wire.Uint(c, &r.Stamp.Seq)
+		r.Promised, r.Stamp.Ballot = r.Ballot, r.Ballot
+		r.Base = r.Stamp
+		return
+	}
 	r.Promised.Code(c)
 	r.Stamp.Code(c)
 	r.Base.Code(c)

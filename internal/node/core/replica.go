@@ -60,6 +60,7 @@ type Replica struct {
 	place                                  *list.Element
 	unsaved, pending, active, countedOwned bool
 	dropped                                bool
+	resting                                bool // it is among the active, but has no work left
 }
 
 // Keys reads the replica's newest state, which may not be committed.
@@ -110,7 +111,7 @@ func (r *Replica) atEndOfTurn() {
 }
 
 func (r *Replica) atNextTick() {
-	if !r.active {
+	if r.resting = false; !r.active {
 		r.active = true
 		r.table.active = append(r.table.active, r)
 	}
@@ -143,7 +144,7 @@ func (r *Replica) countOwned(owned bool) {
 }
 
 func (r *Replica) tick() (more bool) {
-	if r.dropped {
+	if r.dropped || r.resting {
 		return false
 	}
 	if r.campaign != nil {

@@ -8,6 +8,7 @@ package core
 import (
 	"container/list"
 	"math"
+	"strings"
 	"time"
 
 	"tagalong/internal/member"
@@ -121,7 +122,7 @@ func (t *Table) Get(group state.Group) *Replica {
 	if !ok {
 		return nil
 	}
-	r := &Replica{table: t, Group: group}
+	r := t.newReplica(group)
 	wire.MustDecode(value, &r.Seat)
 	r.countedOwned = r.Promised.Owner == t.Self
 	t.admit(r)
@@ -131,6 +132,11 @@ func (t *Table) Get(group state.Group) *Replica {
 	return r
 }
 
+// newReplica clones the name, which may be part of a frame.
+func (t *Table) newReplica(group state.Group) *Replica {
+	return &Replica{table: t, Group: state.Group(strings.Clone(string(group)))}
+}
+
 func (t *Table) admit(r *Replica) {
 	r.used, r.place = t.tickedAt, t.recency.PushBack(r)
 	t.resident[r.Group] = r
@@ -138,7 +144,7 @@ func (t *Table) admit(r *Replica) {
 }
 
 func (t *Table) create(group state.Group, serial uint32, mintedUnder uint64) *Replica {
-	r := &Replica{table: t, Group: group}
+	r := t.newReplica(group)
 	r.ID = state.SeatID{Node: t.Self, Incarnation: t.Incarnation, Serial: serial}
 	r.MintedUnder, r.Slot = mintedUnder, t.Store.NewSlot()
 	t.Store.Seats++
@@ -205,8 +211,7 @@ func (t *Table) vouchedBy(configs ...*state.Config) bool {
 	all := true
 	for _, config := range configs {
 		for _, seat := range config.Voters() {
-			t.Meet(seat.Node)
-			all = (t.Retired(seat) || t.VouchedBy(seat.Node)) && all
+			all = t.Meet(seat.Node, seat.Incarnation) && all
 		}
 	}
 	return all

@@ -102,12 +102,14 @@ func (m *Mesh) Introduced() bool {
 	return true
 }
 
-// Meet remembers, for later runs, that a peer votes in a group with this node.
-func (m *Mesh) Meet(id member.ID) {
-	if p := m.peer(id); !p.met && id != m.Self {
+// Meet remembers, for later runs, that a peer votes in a group with this node, and reports whether it has vouched or been retired.
+func (m *Mesh) Meet(id member.ID, incarnation uint32) bool {
+	p := m.peer(id)
+	if !p.met && id != m.Self {
 		p.met = true
 		m.saveLater(p)
 	}
+	return incarnation < p.firstLive || m.VouchedBy(id)
 }
 
 // SharesWith reports whether this node has ever relied on the peer's disk.

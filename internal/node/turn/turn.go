@@ -31,7 +31,7 @@ type Turns struct {
 
 	now              time.Duration
 	timed            bool
-	later            []func()
+	later            []task
 	issued, synced   Mark
 	bytes            struct{ written, issued, synced int64 } // of values, in this run
 	issuedAt         time.Duration
@@ -80,14 +80,27 @@ func (t *Turns) Now() time.Duration {
 // Arrive makes the next Now read the clock. Whatever judges a call's freshness needs a time from after the call came.
 func (t *Turns) Arrive() { t.timed = false }
 
+// task is one of two kinds of callback, so that neither needs wrapping.
+type task struct {
+	run     func()
+	succeed func(ok bool)
+}
+
+// Succeed is Later for done(true).
+func (t *Turns) Succeed(done func(ok bool)) { t.later = append(t.later, task{succeed: done}) }
+
 // Later runs f in this turn, once the present work has returned.
-func (t *Turns) Later(f func()) { t.later = append(t.later, f) }
+func (t *Turns) Later(f func()) { t.later = append(t.later, task{run: f}) }
 
 // Drain runs what Later has queued, and reports whether there was any.
 func (t *Turns) Drain() bool {
 	worked := len(t.later) > 0
 	for i := 0; i < len(t.later); i++ {
-		t.later[i]()
+		if next := t.later[i]; next.run != nil {
+			next.run()
+		} else {
+			next.succeed(true)
+		}
 	}
 	clear(t.later)
 	t.later = t.later[:0]
@@ -172,7 +185,9 @@ func (t *Turns) Sync() {
 
 func (t *Turns) durable() {
 	t.synced, t.bytes.synced, t.inFlight = t.issued, t.bytes.issued, false
-	t.later = append(t.later, t.current...)
+	for _, f := range t.current {
+		t.Later(f)
+	}
 	clear(t.current)
 	t.current = t.current[:0]
 }

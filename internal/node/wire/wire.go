@@ -5,6 +5,7 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"unsafe"
 )
 
 // Value is anything that can be encoded.
@@ -86,6 +87,10 @@ func (c *Coder) uvarint(v uint64) uint64 {
 		c.buf = append(c.buf, byte(rest))
 		return v
 	}
+	if len(c.buf) > 0 && c.buf[0] < 0x80 {
+		v, c.buf = uint64(c.buf[0]), c.buf[1:]
+		return v
+	}
 	v, n := binary.Uvarint(c.buf)
 	if n <= 0 {
 		c.buf, c.failed = nil, true
@@ -158,6 +163,16 @@ func String[T ~string](c *Coder, p *T) {
 	} else {
 		c.buf = append(c.buf, *p...)
 	}
+}
+
+// View is String for a string that, when read, shares the buffer as a byte slice does. Whoever keeps it for long clones it.
+func View[T ~string](c *Coder, p *T) {
+	if !c.reading {
+		String(c, p)
+		return
+	}
+	b := c.take(c.uvarint(0))
+	*p = T(unsafe.String(unsafe.SliceData(b), len(b)))
 }
 
 // Each codes a slice whose elements take at least a byte each.
