@@ -66,7 +66,7 @@ func buildImage(binary []byte, dir string) error {
 		err = errors.Join(err, os.WriteFile(filepath.Join(dir, name), contents, 0o600))
 	}
 	text, failure := json.Marshal(m)
-	return errors.Join(err, failure, os.WriteFile(filepath.Join(dir, metaFile), text, 0o600))
+	return errors.Join(err, failure, os.WriteFile(filepath.Join(dir, codeFile), in.entry.code(), 0o600), os.WriteFile(filepath.Join(dir, metaFile), text, 0o600))
 }
 
 // prepare meters a module, and takes out all that would run or write when it is instantiated: the snapshot replaces that.

@@ -17,9 +17,10 @@ import (
 
 // An image is a folder that holds a module ready to run: metered, compiled and initialized.
 const (
-	imageFormat  = "v3" // changes with the meter, and with the files below
+	imageFormat  = "v4" // changes with the meter, and with the files below
 	meteredFile  = "metered.wasm"
 	snapshotFile = "memory"
+	codeFile     = "code"
 	metaFile     = "meta.json"
 	nativeDir    = "native"
 )
@@ -93,6 +94,10 @@ func openImage(ctx context.Context, dir string, limit int) (*image, error) {
 		return nil, err
 	}
 	im.inline.give(first)
+	if _, err := memory.ShareCode(first.entry.code(), filepath.Join(dir, codeFile)); err != nil {
+		im.close()
+		return nil, err
+	}
 	return im, nil
 }
 

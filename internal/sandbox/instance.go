@@ -47,6 +47,17 @@ func (in *instance) enter(name string) bool {
 	return export != nil
 }
 
+// code is the module's native code, from another of the engine's private fields. An interpreter has none.
+func (e entry) code() []byte {
+	field := reflect.ValueOf(e.Function)
+	for _, name := range []string{"parent", "parent", "executable"} {
+		if field = reflect.Indirect(field).FieldByName(name); !field.IsValid() {
+			return nil
+		}
+	}
+	return field.Bytes()
+}
+
 type instanceKey struct{}
 
 func (e *engine) instantiate(snapshot *memory.Snapshot, limit int) (*instance, error) {

@@ -99,22 +99,25 @@ func (r *Runner) Close() {
 // Try runs a call within the turn, unless it proves large or its method has been slow lately.
 func (r *Runner) Try(inv *function.Invocation) (function.Outcome, bool) {
 	m := r.use(inv.Code.Module)
-	start := time.Since(r.epoch)
-	if m == nil || m.slow[methodOf(inv)].barred(start) {
+	if m == nil {
 		return function.Outcome{}, false
 	}
 	clock := func() time.Duration { return time.Since(r.epoch) }
-	if m.slow[methodOf(inv)].paidAt > start {
+	start, slow := clock(), m.slow[methodOf(inv)]
+	if slow.barred(start) {
+		return function.Outcome{}, false
+	}
+	began := start
+	if slow.paidAt > start {
 		// A suspect is timed by the work that it does. That takes system calls, but on a busy machine
 		// the wall clock would send quick methods to the workers, which makes the machine busier still.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		clock = threadTime
+		clock, began = threadTime, threadTime()
 	}
-	began := clock()
 	done := m.image.call(run{inv: inv, inline: true})
 	if took := clock() - began; done.large || took > tryTime {
-		m.slow[methodOf(inv)] = m.slow[methodOf(inv)].overran(start, took, done.large)
+		m.slow[methodOf(inv)] = slow.overran(start, took, done.large)
 	}
 	if done.large {
 		return function.Outcome{}, false

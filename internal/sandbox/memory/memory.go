@@ -14,9 +14,9 @@ import (
 
 // Private pages that a call didn't write are copied in vain, but giving them back costs system calls and fresh faults.
 const (
-	usualBytes      = 128 << 10 // what small calls write between them
+	usualBytes      = 32 << 10 // what small calls write between them
 	maxPrivateBytes = 2 << 20
-	maxWastedBytes  = 256 << 20 // copying this much costs many times what giving back does
+	maxWastedBytes  = 64 << 20 // copying this much costs many times what giving back does
 )
 
 // Snapshot is the memory of a guest that has initialized itself.

@@ -55,3 +55,21 @@ func TestResetUndoesEveryWrite(t *testing.T) {
 		}
 	}
 }
+
+func TestCodeIsSharedOnlyWithAFileOfTheSameBytes(t *testing.T) {
+	want := bytes.Repeat([]byte("code"), 3000)
+	for name, contents := range map[string][]byte{"same": want, "short": want[:4096], "other": append([]byte("CODE"), want[4:]...), "absent": nil} {
+		m, _ := open(t, 64<<10)
+		code, path := m.Bytes()[:len(want)], filepath.Join(t.TempDir(), name)
+		if copy(code, want); contents != nil {
+			if err := os.WriteFile(path, contents, 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+		shared, err := ShareCode(code, path)
+		maps, _ := os.ReadFile("/proc/self/maps")
+		if err != nil || shared && name != "same" || shared != bytes.Contains(maps, []byte(path)) || !bytes.Equal(code, want) {
+			t.Errorf("%s: shared is %v, with the error %v, and the code starts %.8q", name, shared, err, code)
+		}
+	}
+}
