@@ -67,8 +67,8 @@ type ticket struct {
 }
 
 // admit makes every check that needs no turn. Whatever it says, finish must follow.
-func (s *Server) admit(t *ticket, who identity, overhead int) *call.Error {
-	t.Caller, t.account, t.arrived = who.Caller, who.account, time.Now()
+func (s *Server) admit(t *ticket, who *identity, overhead int) *call.Error {
+	t.Caller, t.account = who.Caller, who.account
 	if err := checkRequest(&t.Request); err != nil {
 		return err
 	}
@@ -92,13 +92,14 @@ func (s *Server) admit(t *ticket, who identity, overhead int) *call.Error {
 
 // finish releases a ticket and counts its outcome.
 func (s *Server) finish(t *ticket, reply *call.Reply) {
-	now := time.Now()
+	took := time.Since(t.arrived)
+	now := t.arrived.Add(took)
 	t.account.give(t.bytes)
 	if t.allowance != nil {
 		t.allowance.End(&t.Request, reply, now)
 	}
 	if !t.Watch {
-		s.meter.count(reply, now.Sub(t.arrived), now.Add(time.Duration(s.skew.Load())))
+		s.meter.count(reply, took, now.Add(time.Duration(s.skew.Load())))
 	}
 }
 

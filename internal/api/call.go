@@ -21,7 +21,8 @@ func (s *Server) call(x *exchange) *call.Error {
 		return err
 	}
 	x.release() // the ticket takes the argument over
-	reply := call.Reply{Err: s.admit(t, x.who, httpCallBytes)}
+	t.arrived = time.Now()
+	reply := call.Reply{Err: s.admit(t, &x.who, httpCallBytes)}
 	if reply.Err == nil {
 		if k := s.keep(x); k != nil {
 			s.inTurn(func(n service.Node) {

@@ -22,7 +22,9 @@ type meter struct {
 	registry *prometheus.Registry
 	calls    *prometheus.CounterVec
 	onTime   prometheus.Counter
-	duration *prometheus.HistogramVec
+	ok       prometheus.Counter
+	// A series is looked up by its labels once, when it is first needed.
+	durations [call.Causal + 1][2]func() prometheus.Observer
 
 	mu      sync.Mutex
 	seconds history
@@ -37,16 +39,21 @@ func newMeter() *meter {
 		onTime: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "tagalong_calls_on_time_total", Help: "Calls whose function's result or refusal left this entry within 18 ms.",
 		}),
-		duration: prometheus.NewHistogramVec(prometheus.HistogramOpts{
-			Name: "tagalong_call_duration_seconds", Help: "Time at this entry of the calls that succeeded.",
-			Buckets: []float64{.001, .002, .004, .008, .012, entryBudget.Seconds(), .03, .05, .1, .25, 1, 5},
-		}, []string{"level", "kind"}),
 	}
-	m.calls.WithLabelValues("ok")
+	duration := prometheus.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "tagalong_call_duration_seconds", Help: "Time at this entry of the calls that succeeded.",
+		Buckets: []float64{.001, .002, .004, .008, .012, entryBudget.Seconds(), .03, .05, .1, .25, 1, 5},
+	}, []string{"level", "kind"})
+	m.ok = m.calls.WithLabelValues("ok")
+	for level := range m.durations {
+		for i, kind := range []string{"read", "write"} {
+			m.durations[level][i] = sync.OnceValue(func() prometheus.Observer { return duration.WithLabelValues(call.Level(level).String(), kind) })
+		}
+	}
 	for code := range schema.Statuses {
 		m.calls.WithLabelValues(string(code))
 	}
-	m.registry.MustRegister(m.calls, m.onTime, m.duration, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m.registry.MustRegister(m.calls, m.onTime, duration, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return m
 }
 
@@ -55,12 +62,8 @@ func (m *meter) count(reply *call.Reply, took time.Duration, now time.Time) {
 	if reply.Err != nil {
 		m.calls.WithLabelValues(string(reply.Err.Code)).Inc()
 	} else {
-		kind := "read"
-		if reply.Saved != 0 {
-			kind = "write"
-		}
-		m.calls.WithLabelValues("ok").Inc()
-		m.duration.WithLabelValues(reply.Level.String(), kind).Observe(took.Seconds())
+		m.ok.Inc()
+		m.durations[reply.Level][min(reply.Saved, 1)]().Observe(took.Seconds())
 	}
 	if took <= entryBudget && (reply.Err == nil || reply.Err.Code == call.FunctionError) {
 		second.OnTime = 1

@@ -2,6 +2,7 @@ package api
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"tagalong/internal/api/record"
@@ -15,6 +16,7 @@ func (k *socket) handle(message []byte) (err error) {
 	var work []func(service.Node)
 	who, refusal := k.caller()
 	var r record.Record
+	arrived := time.Now()
 	for len(message) > 0 {
 		if message, err = r.Parse(message); err != nil {
 			break
@@ -35,7 +37,7 @@ func (k *socket) handle(message []byte) (err error) {
 				k.refuse(r.Tag, refusal)
 			}
 		case r.Type == record.Call:
-			next = k.call(who, r.Tag, r.Request)
+			next = k.call(&who, r.Tag, &r.Request, arrived)
 		case r.Type == record.Watch:
 			next = k.watch(who, r.Tag, r.Request)
 		case r.Type == record.Approach:
@@ -118,15 +120,34 @@ func (k *socket) welcome(token string, who identity) *call.Error {
 	return nil
 }
 
-func (k *socket) call(who identity, tag uint64, req call.Request) func(service.Node) {
-	s, t := k.server, &ticket{Request: req}
-	done := func(reply call.Reply) {
-		s.finish(t, &reply)
-		k.send(record.Answer(tag, reply))
+// A socketCall is a call from its record to its answer. It is used again, with its bound methods.
+type socketCall struct {
+	ticket
+	socket *socket
+	tag    uint64
+	start  func(service.Node)
+	done   func(call.Reply)
+}
+
+var socketCalls sync.Pool
+
+func (k *socket) call(who *identity, tag uint64, req *call.Request, arrived time.Time) func(service.Node) {
+	c, _ := socketCalls.Get().(*socketCall)
+	if c == nil {
+		c = new(socketCall)
+		c.start, c.done = func(n service.Node) { n.Call(c.Request, c.done) }, c.answer
 	}
-	if err := s.admit(t, who, socketCallBytes); err != nil {
-		done(call.Reply{Err: err})
+	c.Request, c.arrived, c.socket, c.tag = *req, arrived, k, tag
+	if err := k.server.admit(&c.ticket, who, socketCallBytes); err != nil {
+		c.answer(call.Reply{Err: err})
 		return nil
 	}
-	return func(n service.Node) { n.Call(t.Request, done) }
+	return c.start
+}
+
+func (c *socketCall) answer(reply call.Reply) {
+	c.socket.server.finish(&c.ticket, &reply)
+	c.socket.send(record.Answer(c.tag, reply))
+	c.ticket, c.socket = ticket{}, nil
+	socketCalls.Put(c)
 }

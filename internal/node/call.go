@@ -15,7 +15,7 @@ import (
 func (n *Node) Call(req call.Request, done func(call.Reply)) {
 	n.calls++
 	n.mesh.Arrive()
-	token, resend, err := session.ParseCall(req.Session)
+	token, resend, err := n.tokens.ParseCall(req.Session)
 	if err != nil {
 		done(call.Reply{Err: call.Errorf(call.BadRequest, "%v", err)})
 		return
@@ -77,7 +77,7 @@ func (n *Node) dispatch(req *call.Request, token session.Token, resend *session.
 		}
 		c.Watch, c.Count = min(call.WatchWindow, req.Timeout*3/4), req.After
 	}
-	p := &passage{
+	p := passage{
 		node: n, group: c.Group, done: done, deadline: began + req.Timeout, watch: req.Watch, noStandby: req.NoStandby, resend: resend,
 		options: route.Options{Timeout: max(began+req.Timeout-n.mesh.Now(), 1), Route: token.Route, Writes: writes},
 	}
@@ -85,70 +85,12 @@ func (n *Node) dispatch(req *call.Request, token session.Token, resend *session.
 		p.options.Create = d.Manifest.Level
 	}
 	if !n.copies.Has(c.Group) {
-		n.router.Send(&c, p.options, p.answered)
+		n.toOwner(&p, &c)
 		return
 	}
-	held := c
-	n.copies.Serve(&copies.Request{Call: &held, Writes: writes, UsedID: req.ID != "" && !req.FreshID, Timeout: p.options.Timeout, Done: p.finish, Forward: func(code call.Code) {
-		p.behind, p.options.Timeout = code, max(p.deadline-n.mesh.Now(), 1)
-		n.router.Send(&held, p.options, p.answered)
-	}})
-}
-
-// passage is what an entry needs to finish a call.
-type passage struct {
-	node      *Node
-	group     state.Group
-	done      func(call.Reply)
-	deadline  time.Duration
-	options   route.Options
-	watch     bool
-	noStandby bool
-	resend    *session.Resend
-	behind    call.Code // why a copy couldn't answer
-}
-
-// answered puts an owner's answer, or the lack of one, in the caller's terms.
-func (p *passage) answered(a *route.Answer) {
-	if a.Err == nil && (!p.options.Writes || a.Level == call.Causal) && !p.watch {
-		p.node.copies.Consider(p.group, a, false)
-	}
-	if p.behind != "" || a.Level == call.Causal {
-		a.Path |= call.CaughtUp
-	}
-	switch {
-	case a.Err == nil:
-	case p.behind != "" && (a.Err.Code == call.NoQuorum || a.Err.Code == call.Timeout):
-		a.Err.Code, a.Err.Detail = p.behind, "the copy at this node is behind, and "+a.Err.Detail
-	case p.options.Create == 0 && a.Absent:
-		a.Err = call.Errorf(call.Overloaded, "%q doesn't exist, and this caller may create no more groups just now", p.group)
-	}
-	if p.noStandby && a.Err == nil && a.Level == call.Causal {
-		reply := p.reply(a)
-		p.node.copies.AwaitSite(p.group, p.deadline, func() { p.done(reply) })
-		return
-	}
-	p.finish(a)
-}
-
-func (p *passage) finish(a *route.Answer) { p.done(p.reply(a)) }
-
-func (p *passage) reply(a *route.Answer) call.Reply {
-	if a.Err == nil && p.options.Writes {
-		p.resend.Complete(&a.Token)
-	}
-	return p.node.reply(a)
-}
-
-func (n *Node) reply(a *route.Answer) call.Reply {
-	reply := call.Reply{
-		Err: a.Err, Result: a.Result, Node: n.mesh.Name(a.Node), Level: a.Level, Epoch: a.Epoch, Version: a.Version,
-		Saved: a.Saved, FunctionVersion: a.FunctionVersion, Created: a.Created, Path: a.Path,
-	}
-	if a.Token.Route.Known() {
-		reply.Session = a.Token.String()
-	}
-	return reply
+	v := &viaCopy{passage: p, call: c}
+	v.request = copies.Request{Call: &v.call, Writes: writes, UsedID: req.ID != "" && !req.FreshID, Timeout: p.options.Timeout, Done: v.finish, Forward: v.forward}
+	n.copies.Serve(&v.request)
 }
 
 // Approach implements service.Node.

@@ -20,6 +20,7 @@ import (
 	"tagalong/internal/node/mesh"
 	"tagalong/internal/node/placement"
 	"tagalong/internal/node/route"
+	"tagalong/internal/node/session"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/service"
@@ -37,6 +38,8 @@ type Node struct {
 	groups  *groups.Server
 	copies  *copies.Keeper
 	queries queries
+	tokens  session.Codec
+	spare   []*viaOwner
 
 	tickAt, secondAt time.Duration
 	membersChanged   bool

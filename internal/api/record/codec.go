@@ -35,13 +35,27 @@ func (c *codec) flag(v *bool) {
 	}
 }
 
+// text reads all its fields into one allocation.
 func (c *codec) text(fields ...*string) {
-	for _, v := range fields {
-		if c.reading {
-			*v = string(c.take())
-		} else {
+	if !c.reading {
+		for _, v := range fields {
 			c.data = append(binary.AppendUvarint(c.data, uint64(len(*v))), *v...)
 		}
+		return
+	}
+	end := *c
+	for range fields {
+		end.take()
+	}
+	if end.short {
+		*c = end
+		return
+	}
+	all := string(c.data[:len(c.data)-len(end.data)])
+	for _, v := range fields {
+		size := len(c.take())
+		to := len(all) - (len(c.data) - len(end.data))
+		*v = all[to-size : to]
 	}
 }
 

@@ -31,6 +31,7 @@ type Job struct {
 	Outdated bool
 
 	native Native
+	values state.Values  // what State points to, which saves an allocation
 	began  time.Duration // on the monotonic clock, when Now was read
 }
 
@@ -105,7 +106,8 @@ func (iv *Invoker) Prepare(c *route.Call, header *state.Header) (*Job, *route.An
 // Try runs a job within the turn, unless it is slow.
 func (iv *Invoker) Try(job *Job, keys state.Keys) (function.Outcome, bool) {
 	iv.Runs++
-	job.State, job.Now, job.Seed = state.Values{Keys: keys}, iv.Catalog.Time(), iv.Catalog.Rand.Uint64()
+	job.values = state.Values{Keys: keys}
+	job.State, job.Now, job.Seed = &job.values, iv.Catalog.Time(), iv.Catalog.Rand.Uint64()
 	job.began = iv.Catalog.Now()
 	if job.native != nil {
 		return job.native(&job.Invocation), true

@@ -19,15 +19,21 @@ const (
 )
 
 // errand is a call at its entry, from the first attempt to the final answer.
+// Its Room is then used again, so only a lookup may hold on to it: all else finds it by its number.
 type errand struct {
 	router  *Router
 	call    Call
 	options Options
 	done    func(*Answer) // nil once finished
 
-	route  session.Route
-	missed []member.ID // nodes with no seat
-	target member.ID   // of the attempt that is awaited, if one is
+	answer   Answer
+	answered func(*Answer) // done, once finished
+	deliver  func()        // gives it the answer
+
+	route      session.Route
+	remembered session.Route // what the router knew at first
+	missed     []member.ID   // nodes with no seat
+	target     member.ID     // of the attempt that is awaited, if one is
 
 	began, probeAt, retryAt, lookAt time.Duration
 	attempts, failures              int
@@ -116,7 +122,9 @@ func (e *errand) onAnswer(a *Answer) {
 	e.unanswered--
 	switch a.Outcome {
 	case Final:
-		r.Learn(e.call.Group, a.Token.Route)
+		if !a.Token.Route.Equal(&e.remembered) {
+			r.Learn(e.call.Group, a.Token.Route)
+		}
 		// An ID of a moment ago is too old only if this node's clock is wrong. It has never run, so another may take its place.
 		if a.Err != nil && a.Err.Code == call.RequestExpired && e.call.ID.Minted() {
 			if e.target, e.retryAt = 0, r.Now()+e.backoff(); !e.tainted && e.unanswered == 0 {
@@ -181,14 +189,14 @@ func (e *errand) timedOut() *call.Error {
 }
 
 func (e *errand) finish(a *Answer) {
-	done := e.done
-	e.done = nil
+	e.answer, e.answered, e.done = *a, e.done, nil
+	a = &e.answer
 	delete(e.router.errands, e.call.Number)
 	a.Path, a.Created = e.call.Path, e.created
 	if a.Err != nil {
 		a.Err = &call.Error{Code: a.Err.Code, Detail: a.Err.Detail, MaybeApplied: e.tainted || e.options.Writes && mutant.Zero("unanswered attempt says not applied", e.unanswered) > 0}
 	}
-	e.router.Later(func() { done(a) })
+	e.router.Later(e.deliver)
 }
 
 // lookUp asks the directory for the group, creating it if need be, and meanwhile asks the neighbours, who are nearer.

@@ -40,7 +40,7 @@ type Router struct {
 	Births uint64
 
 	errands  map[uint64]*errand
-	inOrder  []*errand
+	inOrder  []uint64 // numbers, some of which have ended
 	lookups  int
 	number   uint64
 	routes   cache
@@ -57,7 +57,7 @@ func New(m *mesh.Mesh, routes int) *Router {
 			r.Groups.Serve(c)
 		}
 	})
-	mesh.Handle(m, func(from mesh.Sender, a *Answer) {
+	mesh.HandleInPlace(m, func(from mesh.Sender, a *Answer) {
 		if a.Entry != m.Self && !from.Repeated {
 			m.Send(a.Entry, a)
 		} else if !from.Repeated {
@@ -83,13 +83,34 @@ type Options struct {
 
 // Send gets a final answer to a call. Done is called later, exactly once.
 func (r *Router) Send(c *Call, options Options, done func(*Answer)) {
+	r.SendIn(new(Room), c, options, done)
+}
+
+// Room holds a call on its way, and then its answer. A sender of many calls can use it again.
+type Room struct{ errand errand }
+
+// Vacate forgets the call and its answer once done has been called, and reports whether the Room may be used again.
+func (room *Room) Vacate() bool {
+	e := &room.errand
+	if e.looking {
+		return false
+	}
+	*e = errand{deliver: e.deliver}
+	return true
+}
+
+// SendIn is Send in a Room that is new or vacated.
+func (r *Router) SendIn(room *Room, c *Call, options Options, done func(*Answer)) {
 	if options.Timeout <= 0 {
 		options.Timeout = call.DefaultTimeout
 	}
 	r.number++
-	now := r.Now()
-	e := &errand{router: r, call: *c, options: options, done: done, began: now, route: r.Route(c.Group)}
-	e.call.Entry, e.call.Number = r.Self, r.number
+	e := &room.errand
+	if e.deliver == nil {
+		e.deliver = func() { e.answered(&e.answer) }
+	}
+	e.router, e.call, e.options, e.done, e.began, e.route = r, *c, options, done, r.Now(), r.Route(c.Group)
+	e.call.Entry, e.call.Number, e.remembered = r.Self, r.number, e.route
 	if hint := options.Route; hint.Known() && (!e.route.Known() || hint.Epoch > e.route.Epoch) && r.namesMembers(hint) {
 		e.route = hint
 	}
@@ -97,7 +118,7 @@ func (r *Router) Send(c *Call, options Options, done func(*Answer)) {
 		e.route.Seats = r.Places.Guess(c.Group)
 	}
 	r.errands[r.number] = e
-	r.inOrder = append(r.inOrder, e)
+	r.inOrder = append(r.inOrder, r.number)
 	e.attempt()
 }
 
@@ -115,6 +136,9 @@ func (r *Router) Route(group state.Group) session.Route {
 	cached := r.routes.get(group)
 	if !cached.Known() || slices.Contains(cached.Seats, r.Self) {
 		if own, ok := r.Groups.Where(group); ok && own.Epoch >= cached.Epoch {
+			if cached.Known() {
+				r.routes.forget(group)
+			}
 			return own
 		}
 	}
@@ -165,7 +189,9 @@ func (r *Router) Answer(c *Call, a *Answer) {
 	a.Entry, a.Number, a.Tainted, a.Path = c.Entry, c.Number, c.Tainted, c.Path
 	switch {
 	case c.Entry == 0:
-	case c.Entry == r.Self:
+	case c.Entry == r.Self && a.Outcome == Final:
+		r.onAnswer(a)
+	case c.Entry == r.Self: // it may start another attempt
 		r.Later(func() { r.onAnswer(a) })
 	case c.Via != 0 && c.Via != r.Self:
 		r.Mesh.Send(c.Via, a)
@@ -187,8 +213,8 @@ func (r *Router) onAnswer(a *Answer) {
 
 // OnDown sends again, at once, the calls that were waiting for a node.
 func (r *Router) OnDown(node member.ID) {
-	for _, e := range r.inOrder {
-		if e.done != nil && e.target != 0 && (e.target == node || e.route.Owner == node) {
+	for _, number := range r.inOrder {
+		if e := r.errands[number]; e != nil && e.target != 0 && (e.target == node || e.route.Owner == node) {
 			e.attempt()
 		}
 	}
@@ -197,34 +223,11 @@ func (r *Router) OnDown(node member.ID) {
 // Tick repeats and times out calls.
 func (r *Router) Tick() {
 	now := r.Now()
-	turn.Visit(&r.inOrder, func(e *errand) bool {
-		if e.done != nil {
+	turn.Visit(&r.inOrder, func(number uint64) bool {
+		e := r.errands[number]
+		if e != nil {
 			e.tick(now)
 		}
-		return e.done != nil
+		return e != nil
 	})
-}
-
-// cache forgets the routes that have gone unused for a generation.
-type cache struct {
-	young, old map[state.Group]session.Route
-	limit      int
-}
-
-func (c *cache) get(group state.Group) session.Route {
-	route, ok := c.young[group]
-	if !ok {
-		route = c.old[group]
-	}
-	return route
-}
-
-func (c *cache) put(group state.Group, route session.Route) {
-	if c.get(group).Epoch > route.Epoch {
-		return
-	}
-	if c.young == nil || len(c.young) >= c.limit {
-		c.young, c.old = map[state.Group]session.Route{}, c.young
-	}
-	c.young[group] = route
 }

@@ -36,6 +36,11 @@ type Route struct {
 // Known reports whether the route names any node.
 func (r *Route) Known() bool { return len(r.Seats) > 0 }
 
+// Equal reports whether two routes say the same.
+func (r *Route) Equal(other *Route) bool {
+	return r.Epoch == other.Epoch && r.Owner == other.Owner && slices.Equal(r.Seats, other.Seats)
+}
+
 // Code implements wire.Value.
 func (r *Route) Code(c *wire.Coder) {
 	wire.Uint(c, &r.Epoch)
@@ -57,8 +62,30 @@ func (t *Token) Code(c *wire.Coder) {
 	t.Wrote.Code(c)
 }
 
-func (t *Token) String() string {
-	return base64.RawURLEncoding.EncodeToString(wire.Append(append(make([]byte, 0, 64), version), t))
+func (t *Token) String() string { return new(Codec).Format(t) }
+
+// A Codec turns tokens into text and back, in scratch space that it keeps.
+type Codec struct {
+	coder      wire.Coder
+	data, text []byte
+	token      Token
+}
+
+// Format gives a token's text.
+func (c *Codec) Format(t *Token) string {
+	c.data = c.coder.Append(append(c.data[:0], version), t)
+	c.text = base64.RawURLEncoding.AppendEncode(c.text[:0], c.data)
+	return string(c.text)
+}
+
+func (c *Codec) decode(text string) (_ Token, ok bool) {
+	var err error
+	c.text, c.token = append(c.text[:0], text...), Token{}
+	if c.data, err = base64.RawURLEncoding.AppendDecode(c.data[:0], c.text); err != nil || len(c.data) == 0 || c.data[0] != version {
+		return Token{}, false
+	}
+	rest, err := c.coder.Next(c.data[1:], &c.token)
+	return c.token, err == nil && len(rest) == 0 && len(c.token.Route.Seats) <= maxSeats && len(c.token.Past.Pending) <= maxPending
 }
 
 var (
@@ -68,12 +95,12 @@ var (
 
 // Parse reads a token, or several joined by commas.
 func Parse(text string) (Token, error) {
-	t, _, err := ParseCall(text)
+	t, _, err := new(Codec).ParseCall(text)
 	return t, err
 }
 
 // ParseCall reads a call's tokens. The Resend is nil unless a receipt is among them.
-func ParseCall(text string) (merged Token, resend *Resend, err error) {
+func (c *Codec) ParseCall(text string) (merged Token, resend *Resend, err error) {
 	if len(text) > maxBytes {
 		return Token{}, nil, errMalformed
 	}
@@ -82,12 +109,8 @@ func ParseCall(text string) (merged Token, resend *Resend, err error) {
 			continue
 		}
 		part, receipt := strings.CutPrefix(part, ReceiptMark)
-		var t Token
-		data, err := base64.RawURLEncoding.DecodeString(part)
-		if err != nil || len(data) == 0 || data[0] != version || wire.Decode(data[1:], &t) != nil {
-			return Token{}, nil, errMalformed
-		}
-		if len(t.Route.Seats) > maxSeats || len(t.Past.Pending) > maxPending {
+		t, ok := c.decode(part)
+		if !ok {
 			return Token{}, nil, errMalformed
 		}
 		if !receipt {
