@@ -24,7 +24,8 @@ const (
 type exchange struct {
 	*http.Request
 	w        http.ResponseWriter
-	names    []string // from the path, in order
+	kept     *keptConn // if it came on one
+	names    []string  // from the path, in order
 	who      identity
 	held     int  // bytes of the request budget
 	consumed bool // the body

@@ -20,8 +20,15 @@ func (s *Server) BytesHeld() (requests, sockets int64) {
 	return s.requests.used.Load(), s.idle.used.Load()
 }
 
-// NextPlainCall is how a kept connection reads a stream: the call at its start, and the length of that call's head.
-func NextPlainCall(stream []byte) (*http.Request, int) {
+// NextPlainCall is how a kept connection reads a stream: the call at its start, its names, and the length of its head.
+func NextPlainCall(stream []byte) (*http.Request, []string, int) {
 	head, _ := peekHead(bufio.NewReader(bytes.NewReader(stream)))
-	return parseCall(head), len(head)
+	p := plainCalls.New().(*plainCall)
+	if !p.parse(head) {
+		return nil, nil, 0
+	}
+	return &p.request, p.names[:], len(head)
 }
+
+// KnownHeaders are those that a kept connection doesn't skip.
+var KnownHeaders = knownHeaders

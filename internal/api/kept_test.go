@@ -3,11 +3,13 @@ package api_test
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -106,15 +108,27 @@ func TestSocketOpensOnAConnectionThatMadeCalls(t *testing.T) {
 func FuzzPlainCall(f *testing.F) {
 	f.Add([]byte("POST /v1/call/f/g/m HTTP/1.1\r\nHost: x\r\nContent-Length: 2\r\n\r\n{}GET /"))
 	f.Add([]byte("POST /v1/call/f/g/m HTTP/1.1\nHost: x\n \r\nTransfer-Encoding: chunked\n\n0\r\n\r\n"))
+	f.Add([]byte("POST /v1/call/f/a%2Fb/m HTTP/1.1\r\nhost:x\r\nConnection: Keep-Alive\r\nidempotency-key:  k \r\nAccept: */*\r\n\r\n"))
+	f.Add([]byte("POST /v1/call/f/g/m HTTP/1.1\r\nHost: x\r\nContent-Length: 2\r\nContent-Length: 3\r\n\r\n{}"))
+	f.Add([]byte("POST /v1/call/f/%zz/m HTTP/1.1\r\nHost: x\r\n\r\n"))
 	f.Fuzz(func(t *testing.T, stream []byte) {
-		got, head := api.NextPlainCall(stream)
+		got, names, head := api.NextPlainCall(stream)
 		if got == nil {
 			return
 		}
 		in := bufio.NewReaderSize(bytes.NewReader(stream), len(stream))
 		want, err := http.ReadRequest(in)
 		if err != nil || head != len(stream)-in.Buffered() || got.ContentLength != want.ContentLength || len(want.TransferEncoding) > 0 {
-			t.Errorf("a head of %d bytes gave %+v, but net/http has %+v, %v", head, got, want, err)
+			t.Fatalf("a head of %d bytes gave %+v, but net/http has %+v, %v", head, got, want, err)
+		}
+		want.Header.Set("Host", want.Host)
+		for _, name := range api.KnownHeaders {
+			if !slices.Equal(got.Header[name], want.Header[name]) {
+				t.Errorf("%s is %q, but net/http has %q", name, got.Header[name], want.Header[name])
+			}
+		}
+		if path := "/v1/call/" + strings.Join(names, "/"); want.Close || path != cmp.Or(want.URL.RawPath, want.URL.EscapedPath()) {
+			t.Errorf("the path is %q, but net/http has %+v", path, want)
 		}
 	})
 }

@@ -37,13 +37,15 @@ type route struct {
 	serve    func(*exchange) *call.Error
 }
 
+const callRoute = 0
+
 func (s *Server) endpoints() []route {
 	at := func(pattern string, who audience, serve func(*exchange) *call.Error) route {
 		method, path, _ := strings.Cut(pattern, " ")
 		return route{method, strings.Split(path, "/"), who, serve}
 	}
 	routes := []route{
-		at("POST /v1/call/{function}/{group}/{method}", anyPlayer, s.call),
+		callRoute: at("POST /v1/call/{function}/{group}/{method}", anyPlayer, s.call),
 		at("GET "+record.Path, anyone, s.openSocket), // browsers can't set its headers, so its first record has the token
 		at("GET /v1/entries", anyPlayer, s.entries),
 

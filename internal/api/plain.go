@@ -1,0 +1,173 @@
+package api
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"tagalong/internal/api/schema"
+)
+
+const (
+	callPrefix        = "POST /v1/call/"
+	maxPlainBodyBytes = 64 << 10
+)
+
+// plain reports whether a call needs nothing of HTTP but a head and a body of known length each way.
+func plain(r *http.Request) bool {
+	for name := range r.Header {
+		if name == "Expect" || name == "Origin" || name == "Upgrade" || strings.Contains(name, " ") {
+			return false
+		}
+	}
+	return r.Proto == "HTTP/1.1" && !r.Close && r.Host != "" && r.ContentLength >= 0 && r.ContentLength <= maxPlainBodyBytes
+}
+
+// peekHead gives the next request up to its empty line, and leaves it unread.
+func peekHead(in *bufio.Reader) ([]byte, error) {
+	for end := 0; ; {
+		data, _ := in.Peek(in.Buffered())
+		for {
+			n := bytes.IndexByte(data[end:], '\n') + 1
+			if n == 0 {
+				break
+			}
+			if end += n; n == 1 || n == 2 && data[end-2] == '\r' {
+				return data[:end], nil
+			}
+		}
+		if _, err := in.Peek(len(data) + 1); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// knownHeaders are all that can bear on a call. Any other is skipped.
+var knownHeaders = [...]string{
+	"Host", "Authorization", "Content-Length", schema.RequestID, schema.Session, schema.FreshID, schema.TimeoutMs, schema.After,
+	"Connection", "Transfer-Encoding", "Expect", "Origin", "Upgrade",
+}
+
+// A plainCall is a request on a kept connection, with its response. All connections share a few, which stay in the processor's cache.
+type plainCall struct {
+	request  http.Request
+	names    [3]string // still escaped
+	values   [len(knownHeaders)]string
+	body     body
+	exchange exchange
+
+	header http.Header
+	status int
+	result []byte
+}
+
+type body struct{ io.LimitedReader }
+
+func (*body) Close() error { return nil }
+
+var plainCalls = sync.Pool{New: func() any { return &plainCall{request: http.Request{Header: http.Header{}}, header: http.Header{}} }}
+
+func (p *plainCall) recycle() {
+	clear(p.request.Header)
+	if clear(p.header); cap(p.result) > 4<<10 {
+		p.result = nil
+	}
+	*p = plainCall{request: http.Request{Header: p.request.Header}, header: p.header, result: p.result[:0]}
+	plainCalls.Put(p)
+}
+
+// parse takes only a plain call in the strictest form. All others are for net/http to judge.
+func (p *plainCall) parse(head []byte) bool {
+	if !bytes.HasPrefix(head, []byte(callPrefix)) {
+		return false
+	}
+	path, lines, ok := strings.Cut(string(head[len(callPrefix):]), " HTTP/1.1\r\n")
+	if !ok || !printable(path) || strings.ContainsAny(path, " ?#") || strings.Count(path, "/") != len(p.names)-1 {
+		return false
+	}
+	for i := range p.names {
+		p.names[i], path, _ = strings.Cut(path, "/")
+		if _, err := url.PathUnescape(p.names[i]); err != nil {
+			return false
+		}
+	}
+	for lines != "\r\n" {
+		var line string
+		if line, lines, ok = strings.Cut(lines, "\r\n"); !ok || !p.parseHeader(line) {
+			return false
+		}
+	}
+	r := &p.request
+	if length := r.Header["Content-Length"]; length != nil {
+		n, err := strconv.ParseUint(length[0], 10, 32)
+		if r.ContentLength = int64(n); err != nil {
+			return false
+		}
+	}
+	connection := r.Header.Get("Connection")
+	r.Proto, r.Host, r.Close = "HTTP/1.1", r.Header.Get("Host"), connection != "" && !strings.EqualFold(connection, "keep-alive")
+	return r.Header["Transfer-Encoding"] == nil && plain(r)
+}
+
+func (p *plainCall) parseHeader(line string) bool {
+	name, value, ok := strings.Cut(line, ":")
+	if !ok || name == "" || !printable(value) || strings.ContainsFunc(name, notInName) {
+		return false
+	}
+	i := slices.IndexFunc(knownHeaders[:], func(known string) bool { return len(known) == len(name) && strings.EqualFold(known, name) })
+	if i < 0 {
+		return true
+	}
+	before := len(p.request.Header)
+	p.values[i] = strings.TrimSpace(value)
+	p.request.Header[knownHeaders[i]] = p.values[i : i+1 : i+1]
+	return len(p.request.Header) > before
+}
+
+func notInName(r rune) bool {
+	return (r|0x20 < 'a' || r|0x20 > 'z') && (r < '0' || r > '9') && r != '-'
+}
+
+func printable(text string) bool {
+	for i := range len(text) {
+		if text[i] < ' ' || text[i] > '~' {
+			return false
+		}
+	}
+	return true
+}
+
+// A plainCall is its own http.ResponseWriter. Its deadlines are the connection's.
+
+func (p *plainCall) Header() http.Header              { return p.header }
+func (p *plainCall) WriteHeader(status int)           { p.status = status }
+func (p *plainCall) SetReadDeadline(time.Time) error  { return nil }
+func (p *plainCall) SetWriteDeadline(time.Time) error { return nil }
+
+func (p *plainCall) Write(data []byte) (int, error) {
+	p.result = append(p.result, data...)
+	return len(data), nil
+}
+
+func (p *plainCall) appendResponse(out []byte) []byte {
+	status := max(p.status, http.StatusOK)
+	out = strconv.AppendInt(append(out, "HTTP/1.1 "...), int64(status), 10)
+	out = append(append(append(out, ' '), http.StatusText(status)...), "\r\nContent-Length: "...)
+	out = append(strconv.AppendInt(out, int64(len(p.result)), 10), "\r\nX-Content-Type-Options: nosniff\r\nDate: "...)
+	out = time.Now().UTC().AppendFormat(out, http.TimeFormat)
+	for name, values := range p.header {
+		for _, value := range values {
+			if name != "Content-Length" && strings.IndexByte(value, '\n') < 0 && strings.IndexByte(value, '\r') < 0 {
+				out = append(append(append(append(out, "\r\n"...), name...), ": "...), value...)
+			}
+		}
+	}
+	return append(append(out, "\r\n\r\n"...), p.result...)
+}
