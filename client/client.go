@@ -15,6 +15,8 @@ type Options struct {
 	Entries []Entry
 	// Delay holds back every message to or from the named entry, to play a radio link in tests. It must not use the Client.
 	Delay func(entry string) time.Duration
+	// Carry is Delay for those who keep their own timers: it calls arrive once the message has come to the entry, or from it.
+	Carry func(entry string, toEntry bool, arrive func())
 	// OnAttempt hears how each attempt ended, even one that ends after its call. It must not block.
 	OnAttempt func(Attempt)
 }
@@ -24,7 +26,7 @@ type Client struct {
 	pool      *Pool
 	index     int // in the Pool, under its lock
 	ownsPool  bool
-	delay     func(entry string) time.Duration
+	carry     func(entry string, toEntry bool, arrive func())
 	onAttempt func(Attempt)
 
 	mu        sync.Mutex
@@ -43,7 +45,10 @@ type Client struct {
 
 // NewClient starts to connect, and doesn't wait.
 func (p *Pool) NewClient(options Options) *Client {
-	c := &Client{pool: p, delay: options.Delay, onAttempt: options.OnAttempt, roundTrip: 50 * time.Millisecond}
+	c := &Client{pool: p, carry: options.Carry, onAttempt: options.OnAttempt, roundTrip: 50 * time.Millisecond}
+	if delay := options.Delay; delay != nil {
+		c.carry = func(entry string, _ bool, arrive func()) { time.AfterFunc(delay(entry), arrive) }
+	}
 	p.add(c)
 	c.SetEntries(options.Entries...)
 	return c
@@ -62,16 +67,16 @@ func (c *Client) unlock() {
 func (c *Client) later(f func()) { c.deferred = append(c.deferred, f) }
 
 // travel runs f after a message's way to or from an entry. The lock must not be held.
-func (c *Client) travel(l *link, f func()) {
-	if c.delay == nil {
+func (c *Client) travel(l *link, toEntry bool, f func()) {
+	if c.carry == nil {
 		f()
 	} else {
-		time.AfterFunc(c.delay(l.label()), f)
+		c.carry(l.label(), toEntry, f)
 	}
 }
 
-// transmit is travel for those who hold the lock.
-func (c *Client) transmit(l *link, f func()) { c.later(func() { c.travel(l, f) }) }
+// transmit is travel to an entry, for those who hold the lock.
+func (c *Client) transmit(l *link, f func()) { c.later(func() { c.travel(l, true, f) }) }
 
 // Go starts a call without a goroutine of its own. Done is called once, and must not block.
 func (c *Client) Go(req Request, done func(Reply, error)) {

@@ -225,7 +225,7 @@ func (a *attempt) answer(reply call.Reply, from *connection) {
 		a.results++
 		serial = a.results
 	}
-	c.travel(a.link, func() {
+	c.travel(a.link, false, func() {
 		c.mu.Lock()
 		defer c.unlock()
 		if serial == 0 || serial > a.pushed {

@@ -199,7 +199,7 @@ func (c *Client) offer(l *link, n *news, about string) {
 	c.mu.Lock()
 	defer c.unlock()
 	if about == "" || about == n.node || slices.ContainsFunc(c.routes, func(r *route) bool { return r.link != nil && r.node() == about }) {
-		c.transmit(l, func() { c.learn(l, n) })
+		c.later(func() { c.travel(l, false, func() { c.learn(l, n) }) })
 	}
 }
 

@@ -4,9 +4,22 @@ package replay
 
 import "time"
 
-// alarm has nothing to do where Go's timers are punctual.
-type alarm struct{}
+// alarm is a plain timer where Go's are punctual.
+type alarm struct {
+	timer  *time.Timer
+	closed chan struct{}
+}
 
-func newAlarm() (*alarm, error)     { return &alarm{}, nil }
-func (*alarm) expect(time.Duration) {}
-func (*alarm) close()               {}
+func newAlarm() (*alarm, error) { return &alarm{time.NewTimer(unset), make(chan struct{})}, nil }
+
+func (a *alarm) set(in time.Duration) { a.timer.Reset(in) }
+func (a *alarm) close()               { close(a.closed) }
+
+func (a *alarm) wait() bool {
+	select {
+	case <-a.timer.C:
+		return true
+	case <-a.closed:
+		return false
+	}
+}

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"slices"
 	"time"
 
 	"tagalong/internal/call"
@@ -107,6 +108,11 @@ func (b *blame) misplaced(res *result, travel time.Duration) bool {
 	return travel > report.Deadline || res.latency-detour <= report.Deadline && detour >= res.latency-travel
 }
 
+// lacksNearSeat says whether an owner had reason to commit through a regional. If not, a latency that fits one is a slow sync's.
+func (b *blame) lacksNearSeat(owner int, res *result) bool {
+	return slices.ContainsFunc(b.net.partners[owner], func(node int) bool { return b.wasOut(node, res) })
+}
+
 // cause explains a miss that was in reach. The owner is the one that last answered for the group, or -1.
 func (b *blame) cause(res *result, owner int) report.Cause {
 	path := res.reply.Path
@@ -116,7 +122,7 @@ func (b *blame) cause(res *result, owner int) report.Cause {
 	}
 	entry, entered := b.net.index[res.reply.Entry]
 	switch {
-	case res.answered() && res.latency-res.lag <= report.Deadline && res.lag > time.Millisecond:
+	case res.answered() && res.latency-res.lag <= report.Deadline && res.lag > 2*uplinkTick:
 		return report.GeneratorLag
 	case b.wasOut(res.cell, res):
 		return report.OwnCellOut
@@ -132,7 +138,7 @@ func (b *blame) cause(res *result, owner int) report.Cause {
 	case path&(call.ColdRoute|call.Rerouted|call.CaughtUp) != 0:
 		return report.ColdRoute
 	}
-	if far := b.travel(res, entry, runner, b.net.farQuorum); needsQuorum(res) && res.latency >= far && res.latency <= far+quorumSlack && far+quorumSlack/2 > report.Deadline {
+	if far := b.travel(res, entry, runner, b.net.farQuorum); needsQuorum(res) && res.latency >= far && res.latency <= far+quorumSlack && far+quorumSlack/2 > report.Deadline && b.lacksNearSeat(runner, res) {
 		return report.FarQuorum
 	}
 	return report.Queueing

@@ -22,11 +22,12 @@ func TestEachMissGetsItsCause(t *testing.T) {
 	net.entries[cell] = []client.Entry{{Name: here}, {Name: neighbour}}
 	r := &run{net: net, plan: outage.Plan{
 		{Kind: outage.Pause, Nodes: []string{here}, From: 10 * time.Second, Until: 11 * time.Second},
+		{Kind: outage.Pause, Nodes: []string{net.nodes[net.partners[cell][1]].Name}, From: 30 * time.Second, Until: 31 * time.Second},
 		{Kind: outage.Pause, Nodes: []string{neighbour}, From: 20 * time.Second, Until: 21 * time.Second},
 	}}
 	l := &ledger{run: r, tally: report.NewTally(report.Run{}), blame: newBlame(r, nil)}
 	const ms = time.Millisecond
-	for want, change := range map[report.Cause]func(*result){
+	causes := map[report.Cause]func(*result){
 		"":                  func(res *result) { res.latency = report.Deadline },
 		report.OutOfReach:   func(res *result) { res.radio = 29 * ms },
 		report.GeneratorLag: func(res *result) { res.lag = 80 * ms },
@@ -34,9 +35,10 @@ func TestEachMissGetsItsCause(t *testing.T) {
 		report.OwnerOut:     func(res *result) { res.at = 20 * time.Second },
 		report.ColdRoute:    func(res *result) { res.reply.Path = call.ColdRoute },
 		report.WrongPlace:   func(res *result) { res.reply.Node = regional },
-		report.FarQuorum:    func(res *result) { res.latency = 33 * ms },
+		report.FarQuorum:    func(res *result) { res.at, res.latency = 30*time.Second, 33*ms },
 		report.Queueing:     func(res *result) { res.err, res.reply.Node = call.Errorf(call.Overloaded, "busy"), "" },
-	} {
+	}
+	check := func(want report.Cause, change func(*result)) {
 		res := &result{step: bump(nil, call.Group{Function: "kv"}), cell: cell, radio: 12 * ms, latency: 100 * ms}
 		res.reply.Entry, res.reply.Node = here, here
 		change(res)
@@ -44,4 +46,8 @@ func TestEachMissGetsItsCause(t *testing.T) {
 			t.Errorf("got %q, want %q", o.Cause, want)
 		}
 	}
+	for want, change := range causes {
+		check(want, change)
+	}
+	check(report.Queueing, func(res *result) { res.latency = 33 * ms }) // as slow as a far quorum, but with every near seat up
 }

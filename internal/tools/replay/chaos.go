@@ -85,11 +85,11 @@ func (c *chaos) setup() []iter.Seq[*step] {
 func (c *chaos) play() {
 	r := c.random
 	for at := range game.Poisson(r, c.run.Rate, c.run.Duration) {
-		for len(c.later) > 0 && c.later[0].at <= at && c.run.waitUntil(c.later[0].at) {
+		for len(c.later) > 0 && c.later[0].at <= at && c.run.playUntil(c.later[0].at) {
 			c.run.send(c.later[0].at, c.later[0].step)
 			c.later = c.later[1:]
 		}
-		if !c.run.waitUntil(at) {
+		if !c.run.playUntil(at) {
 			return
 		}
 		p := c.phones[r.IntN(len(c.phones))]

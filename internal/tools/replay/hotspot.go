@@ -47,7 +47,7 @@ func (h *hotspot) play() {
 			turns = random.Perm(len(h.phones))
 		}
 		s := useCounter(random, h.phones[turns[0]], h.group(turns[0]))
-		if s.personal, turns = true, turns[1:]; !h.run.waitUntil(at) {
+		if s.personal, turns = true, turns[1:]; !h.run.playUntil(at) {
 			return
 		}
 		h.run.send(at, s)

@@ -199,11 +199,12 @@ func (l *lanternfield) play() {
 	defer moving.Wait()
 	moving.Go(l.travel)
 	for a := range l.world.Arrivals(l.run.Part) {
-		if !l.continueTrades(a.At) || !l.run.waitUntil(a.At) {
+		if !l.continueTrades(a.At) || !l.run.playUntil(a.At) {
 			return
 		}
 		l.act(a.At, l.players[a.Player], a.Action)
 	}
+	l.run.playUntil(l.run.Duration)
 }
 
 // travel keeps each phone attached to the cell where it finds itself.
@@ -312,7 +313,7 @@ func (l *lanternfield) openTrade(at time.Duration, p *player) {
 func (l *lanternfield) continueTrades(before time.Duration) bool {
 	for len(l.trades) > 0 && l.trades[0].next <= before {
 		t := l.trades[0]
-		if l.trades = l.trades[1:]; !l.run.waitUntil(t.next) {
+		if l.trades = l.trades[1:]; !l.run.playUntil(t.next) {
 			return false
 		}
 		if t.called == tradeCalls {

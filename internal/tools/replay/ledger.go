@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tagalong/client"
@@ -23,6 +24,7 @@ const (
 type result struct {
 	*step
 	at, lag, latency, radio time.Duration
+	late                    atomic.Int64 // the lag, as the uplink notes it
 	cell                    int
 	newCell                 bool
 	reply                   client.Reply

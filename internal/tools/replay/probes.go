@@ -36,7 +36,7 @@ func (b *beat) setup() []iter.Seq[*step] {
 func (b *beat) keepTime(then func(player int, res *result)) {
 	for i := 0; ; i++ {
 		at, player := time.Duration(float64(i)/b.run.Rate*float64(time.Second)), i%len(b.phones)
-		if at >= b.run.Duration || !b.run.waitUntil(at) {
+		if at >= b.run.Duration || !b.run.playUntil(at) {
 			return
 		}
 		s := bump(b.phones[player], b.group(player))

@@ -13,9 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -56,10 +54,9 @@ type run struct {
 	phones   []*phone
 
 	start    time.Time
-	alarm    *alarm
-	timed    atomic.Bool
+	air      atomic.Pointer[air] // nil until the clock is about to start
 	radios   *rand.Rand
-	inFlight sync.WaitGroup
+	inFlight atomic.Int64
 }
 
 // Run plays a scenario. An error means that it could not be played to its end; a broken promise is in the report.
@@ -197,11 +194,7 @@ func (r *run) perform() error {
 const lead = 2 * time.Second
 
 func (r *run) playTimed() error {
-	var err error
-	if r.alarm, err = newAlarm(); err != nil {
-		return err
-	}
-	defer r.alarm.close()
+	defer keepQuiet(r.Rate / float64(r.Part.Of))()
 	// The start is put on the monotonic clock, so that a step of the wall clock can't shift the schedule.
 	if r.start = time.Now().Add(lead); !r.Start.IsZero() {
 		wait := time.Until(r.Start)
@@ -213,6 +206,10 @@ func (r *run) playTimed() error {
 	r.Progress(fmt.Sprintf("starting in %v", time.Until(r.start).Round(time.Second)))
 	if !r.waitUntil(-lead / 2) {
 		return r.ctx.Err()
+	}
+	air, err := newAir(r.start, r.Radio)
+	if err != nil {
+		return err
 	}
 	outer := r.ctx
 	playing, cancel := context.WithCancel(outer)
@@ -239,23 +236,21 @@ func (r *run) playTimed() error {
 			return err
 		})
 	}
-	r.timed.Store(true)
+	r.air.Store(air)
 	cpu, counted := processCPU(), r.ledger.keep()
 	launch(r.forceMoves)
 	r.work.play()
-	r.waitUntil(r.Duration)
-	err = tasks.Wait()
-	if r.leads() && err == nil {
-		r.ledger.tally.Cluster = watch.finish()
-	}
-	if err == nil && r.ctx.Err() == nil {
+	if r.playUntil(r.Duration) {
 		r.Progress("waiting for the last answers")
 	} else {
 		r.pool.Close() // ends the calls in flight
 	}
-	r.inFlight.Wait()
+	air.advance(unset, func() bool { return r.inFlight.Load() == 0 })
+	air.close()
 	counted()
-	r.timed.Store(false)
+	if err = tasks.Wait(); r.leads() && err == nil {
+		r.ledger.tally.Cluster = watch.finish()
+	}
 	r.ledger.tally.GeneratorCPU = processCPU() - cpu
 	r.noteFaults(faults)
 	if outer.Err() != nil {
@@ -283,30 +278,31 @@ func (r *run) waitUntil(at time.Duration) bool {
 		if left <= 0 {
 			return true
 		}
-		if left <= longestNap {
-			r.alarm.expect(left)
-		}
 		time.Sleep(min(left, longestNap))
 	}
 	return false
 }
 
-// send makes a call that was scheduled for a time, now. Only the goroutine that plays may call it.
-func (r *run) send(at time.Duration, s *step) {
-	res := &result{step: s, at: at, radio: r.drawRadio(), cell: int(s.phone.cell.Load())}
-	res.newCell = s.timing == "" && s.phone.newCell.Swap(false)
-	s.phone.radio.Store(int64(res.radio))
-	r.inFlight.Add(1)
-	res.lag = time.Since(r.start) - at
-	s.phone.Go(s.request(), func(reply client.Reply, err error) {
-		res.latency, res.reply, res.err = time.Since(r.start)-at, reply, refusal(err)
-		r.ledger.results <- res
-		r.inFlight.Done()
-	})
+// playUntil is waitUntil for the goroutine that plays, which runs the phones meanwhile.
+func (r *run) playUntil(at time.Duration) bool {
+	return r.air.Load().advance(at, func() bool { return r.ctx.Err() != nil })
 }
 
-func processCPU() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for a bad argument
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+// send makes a call at the time that playUntil has reached. Only the goroutine that plays may call it.
+func (r *run) send(at time.Duration, s *step) {
+	p := s.phone
+	res := &result{step: s, at: at, radio: r.drawRadio(), cell: int(p.cell.Load())}
+	res.newCell = s.timing == "" && p.newCell.Swap(false)
+	p.radio.Store(int64(res.radio))
+	r.inFlight.Add(1)
+	p.calling.Store(res)
+	p.actAt(at, func() {
+		p.Go(s.request(), func(reply client.Reply, err error) {
+			res.latency, res.lag = p.now(r.air.Load())-at, time.Duration(res.late.Load())
+			res.reply, res.err = reply, refusal(err)
+			r.ledger.results <- res
+			r.inFlight.Add(-1)
+		})
+	})
+	p.calling.Store(nil)
 }

@@ -29,7 +29,7 @@ type workload interface {
 	groups() int
 	// setup gives the calls to make before the clock starts. Each stage ends before the next begins.
 	setup() []iter.Seq[*step]
-	// play sends the timed calls, through run.waitUntil and run.send.
+	// play sends the timed calls, through run.playUntil and run.send.
 	play()
 	// forcedMove picks a group and a new owner for it. It may be called while play runs.
 	forcedMove(r *rand.Rand, at time.Duration) (group call.Group, to int)

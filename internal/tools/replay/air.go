@@ -1,0 +1,158 @@
+package replay
+
+import (
+	"container/heap"
+	"math"
+	"sync"
+	"time"
+)
+
+const (
+	// Messages reach their sockets at whole multiples of this, so that one wake-up serves several.
+	uplinkTick = 100 * time.Microsecond
+	// The phones act in batches, at most this far apart.
+	longestStride = time.Millisecond
+	unset         = time.Duration(math.MaxInt64)
+)
+
+// air holds the messages that are on their way between phones and entries. Times count from the start of the clock.
+//
+// Only two moments of a call need be real: when it is written to its socket, and when its reply is read. What a phone
+// does lies a radio's delay away from both. So the goroutine that plays runs the phones a little behind the clock, in
+// the order of their times, and each acts as of its own time. A phone thus knows just what it would have known then.
+type air struct {
+	start        time.Time
+	stride       time.Duration
+	bell, uplink *alarm // for the goroutine that plays, and for the one that transmits
+
+	mu       sync.Mutex
+	up, down messages
+	serial   uint64
+	ringAt   time.Duration // of the uplink
+	closed   bool
+}
+
+type message struct {
+	due    time.Duration
+	serial uint64
+	phone  *phone
+	call   *result // that it belongs to, if it is a first attempt
+	arrive func()
+}
+
+// messages is a heap, soonest first.
+type messages []*message
+
+func (m messages) Len() int      { return len(m) }
+func (m messages) Swap(i, j int) { m[i], m[j] = m[j], m[i] }
+func (m messages) Less(i, j int) bool {
+	return m[i].due < m[j].due || m[i].due == m[j].due && m[i].serial < m[j].serial
+}
+func (m *messages) Push(x any) { *m = append(*m, x.(*message)) }
+func (m *messages) Pop() any {
+	end := len(*m) - 1
+	last := (*m)[end]
+	(*m)[end], *m = nil, (*m)[:end]
+	return last
+}
+
+func newAir(start time.Time, radio time.Duration) (*air, error) {
+	a := &air{start: start, stride: min(max(radio/12, uplinkTick), longestStride), ringAt: unset}
+	var err error
+	if a.bell, err = newAlarm(); err != nil {
+		return nil, err
+	}
+	if a.uplink, err = newAlarm(); err != nil {
+		a.bell.close()
+		return nil, err
+	}
+	go a.transmit()
+	return a, nil
+}
+
+func (a *air) now() time.Duration { return time.Since(a.start) }
+
+// carry delivers a message when it is due, or at once if the air is closed.
+func (a *air) carry(m *message, toEntry bool) {
+	a.mu.Lock()
+	a.serial++
+	m.serial = a.serial
+	closed := a.closed
+	switch {
+	case closed:
+	case toEntry:
+		heap.Push(&a.up, m)
+		a.setUplink()
+	default:
+		heap.Push(&a.down, m)
+	}
+	a.mu.Unlock()
+	if closed {
+		m.arrive()
+	}
+}
+
+func (a *air) setUplink() {
+	if len(a.up) == 0 {
+		return
+	}
+	if at := a.up[0].due.Truncate(uplinkTick) + uplinkTick; at < a.ringAt {
+		a.ringAt = at
+		a.uplink.set(at - a.now())
+	}
+}
+
+// take gives the first message that is due by a time, or nil.
+func (a *air) take(from *messages, by time.Duration) *message {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(*from) > 0 && (*from)[0].due <= by {
+		return heap.Pop(from).(*message)
+	}
+	if from == &a.up && !a.closed {
+		a.ringAt = unset
+		a.setUplink()
+	}
+	return nil
+}
+
+func (a *air) transmit() {
+	for a.uplink.wait() {
+		for m := a.take(&a.up, a.now()); m != nil; m = a.take(&a.up, a.now()) {
+			if m.call != nil {
+				m.call.late.Store(int64(a.now() - m.due))
+			}
+			m.arrive()
+		}
+	}
+}
+
+// advance gives the phones what has reached them by a time, and returns once that time has come, or stop says so.
+func (a *air) advance(to time.Duration, stop func() bool) bool {
+	for !stop() {
+		now := a.now()
+		for m := a.take(&a.down, min(now, to)); m != nil; m = a.take(&a.down, min(now, to)) {
+			m.phone.actAt(m.due, m.arrive)
+		}
+		if now >= to {
+			return true
+		}
+		a.bell.set(a.stride)
+		a.bell.wait()
+	}
+	return false
+}
+
+// close delivers all that is still on its way.
+func (a *air) close() {
+	a.mu.Lock()
+	a.closed = true
+	a.bell.close()
+	a.uplink.close()
+	a.mu.Unlock()
+	for _, queue := range []*messages{&a.up, &a.down} {
+		for m := a.take(queue, unset); m != nil; m = a.take(queue, unset) {
+			m.arrive()
+		}
+	}
+}

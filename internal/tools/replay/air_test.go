@@ -1,0 +1,36 @@
+package replay
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestAPhoneHearsNothingBeforeItsTime(t *testing.T) {
+	const ms = time.Millisecond
+	a, err := newAir(time.Now().Add(-time.Second), 12*ms) // so the phones are a second behind
+	if err != nil {
+		t.Fatal(err)
+	}
+	p, never := &phone{}, func() bool { return false }
+	var heard []time.Duration
+	for _, due := range []time.Duration{30 * ms, 10 * ms, 21 * ms, time.Hour} {
+		a.carry(&message{due: due, phone: p, arrive: func() { heard = append(heard, p.now(a)) }}, false)
+	}
+	if a.advance(20*ms, never); !slices.Equal(heard, []time.Duration{10 * ms}) {
+		t.Errorf("by 20 ms it heard at %v", heard)
+	}
+	if a.advance(40*ms, never); !slices.Equal(heard, []time.Duration{10 * ms, 21 * ms, 30 * ms}) {
+		t.Errorf("by 40 ms it heard at %v", heard)
+	}
+
+	due, sent := a.now()+5*ms, make(chan time.Duration)
+	a.carry(&message{due: time.Hour, arrive: func() {}}, true)
+	a.carry(&message{due: due, arrive: func() { sent <- a.now() }}, true)
+	if at := <-sent; at < due {
+		t.Errorf("a message due at %v reached its entry at %v", due, at)
+	}
+	if a.close(); len(heard) != 4 {
+		t.Error("closing lost a message")
+	}
+}

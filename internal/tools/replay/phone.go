@@ -1,0 +1,88 @@
+package replay
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"tagalong/client"
+)
+
+// phone is one player's client, and the radio between it and its cell. It shares sockets with others, but no knowledge.
+type phone struct {
+	*client.Client
+	run   *run
+	cell  atomic.Int32
+	radio atomic.Int64 // the round trip, drawn afresh for each timed call; zero before the clock starts
+	// newCell says that it has made no call since it changed cells.
+	newCell atomic.Bool
+
+	acting  atomic.Int64           // one more than the time as of which it is acting, or zero
+	calling atomic.Pointer[result] // the call that it is starting
+}
+
+func (r *run) newPhone(cell int) *phone {
+	p := &phone{run: r}
+	p.cell.Store(int32(cell))
+	// Parts count their sessions apart, as a history's must be unique.
+	r.phones = append(r.phones, p)
+	session := uint64(len(r.phones))*uint64(r.Part.Of) + uint64(r.Part.Index)
+	p.Client = r.pool.NewClient(client.Options{
+		Entries:   r.net.entries[cell],
+		Carry:     p.carry,
+		OnAttempt: func(a client.Attempt) { r.recorder.attempt(session, a) },
+	})
+	return p
+}
+
+// actAt has the phone do something as of a time that has just passed.
+func (p *phone) actAt(at time.Duration, act func()) {
+	p.acting.Store(int64(at) + 1)
+	act()
+	p.acting.Store(0)
+}
+
+func (p *phone) now(a *air) time.Duration {
+	if at := p.acting.Load(); at != 0 {
+		return time.Duration(at - 1)
+	}
+	return a.now()
+}
+
+// carry takes a message between the phone and an entry: by radio to its cell, and a hop from there.
+func (p *phone) carry(entry string, toEntry bool, arrive func()) {
+	r, air := p.run, p.run.air.Load()
+	if air == nil {
+		arrive()
+		return
+	}
+	hop := r.net.roundTrips[p.cell.Load()][r.net.index[entry]]
+	if hop > 0 {
+		hop += rand.N(r.city.Jitter() + 1)
+	}
+	m := &message{due: (cmp.Or(time.Duration(p.radio.Load()), r.Radio) + hop) / 2, phone: p, arrive: arrive}
+	if toEntry {
+		m.due, m.call = m.due+p.now(air), p.calling.Load()
+	} else {
+		m.due += air.now()
+	}
+	air.carry(m, toEntry)
+}
+
+func (p *phone) attach(cell int) {
+	if int(p.cell.Swap(int32(cell))) != cell {
+		p.newCell.Store(true)
+		p.SetEntries(p.run.net.entries[cell]...)
+	}
+}
+
+// drawRadio picks a round trip from the log-normal law with the configured median and p99.
+func (r *run) drawRadio() time.Duration {
+	if r.RadioP99 == r.Radio || r.Radio == 0 {
+		return r.Radio
+	}
+	const z99 = 2.3263
+	return time.Duration(float64(r.Radio) * math.Pow(float64(r.RadioP99)/float64(r.Radio), r.radios.NormFloat64()/z99))
+}
