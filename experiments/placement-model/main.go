@@ -15,12 +15,14 @@ import (
 	"tagalong/internal/tools/city"
 	"tagalong/internal/tools/replay/game"
 	"tagalong/internal/tools/replay/outage"
+	"tagalong/internal/tools/trace"
 )
 
 var (
 	cityName = flag.String("city", "far-town", "a built-in city")
 	scenario = flag.String("scenario", "commute", "commute, flaky or dither")
 	policies = flag.String("policies", "follow", "a list of follow, static, regional, greedy and oracle")
+	tracks   = flag.String("trace", "", "a file of recorded movement, played in a minute by players who call five times a second")
 	seed     = flag.Uint64("seed", 1, "the first seed")
 	seeds    = flag.Int("seeds", 4, "how many seeds to pool")
 	players  = flag.Int("players", 20_000, "a sample of the city's players; counts are scaled up to all of them")
@@ -30,11 +32,12 @@ var (
 	outShare = flag.Float64("out", 0.02, "the share of edges out in commute")
 	detect   = flag.Duration("detect", 100*time.Millisecond, "how long an outage goes unnoticed")
 	noise    = flag.Float64("noise", 0.3, "the mean of an exponential delay added to each call, in ms")
+	queues   = flag.Float64("queues", 0, "the same, added only to the pings that planners go by")
 	standby  = flag.String("standby", "nearest", "a client's second entry: nearest (by round trip), or other (nearest in another domain)")
 	takeover = flag.String("takeover", "eager", "eager (every group of a silent owner), or lazy (only those called, inside the call)")
 	giveBack = flag.Bool("give-back", false, "hand a group back to its owner two seconds after an outage")
 	approach = flag.String("approach", "all", "the groups that a client announces itself to: all, inventory (and shared groups), or none")
-	sweep    = flag.Bool("sweep", false, "a second into an outage, owners call Decide on groups that were called in the last minute")
+	sweep    = flag.Bool("sweep", true, "a second into an outage, owners call Decide on their busy groups")
 	feeder   = flag.Bool("feeder", false, "a team's write is acknowledged by its entry and a buddy")
 	stale    = flag.Bool("stale-routes", false, "a client learns of a move only from its next reply")
 	verbose  = flag.Bool("v", false, "list the causes of misses and moves")
@@ -62,6 +65,9 @@ func main() {
 		cfg.Commuters = 0
 	}
 	cfg.Rate = *perSec * float64(cfg.Players)
+	if *tracks != "" {
+		cfg, everyone = recorded(c), *players
+	}
 	for name := range strings.SplitSeq(*policies, ",") {
 		scores := make([]score, *seeds)
 		var runs sync.WaitGroup
@@ -76,6 +82,21 @@ func main() {
 		}
 		fmt.Printf("%-8s %s\n", name, scores[0].summary(float64(everyone)/float64(cfg.Players)))
 	}
+}
+
+func recorded(c *city.City) game.Config {
+	t, err := trace.Load([]string{*tracks}, trace.Options{})
+	if err != nil {
+		log.Fatal(err)
+	}
+	metros, err := game.Metros(c.Nodes)
+	if err != nil {
+		log.Fatal(err)
+	}
+	cfg := game.Config{Players: *players, Rate: 5 * float64(*players), Duration: time.Minute, Movement: game.Recorded}
+	cfg.Speedup = max(t.Span().Minutes(), 1)
+	cfg.Tracks, _ = game.Fit(t, metros, cfg.Speedup)
+	return cfg
 }
 
 func run(c *city.City, cfg game.Config, name string) score {

@@ -26,7 +26,6 @@ type group struct {
 	hint    int           // the owner that its client last heard from
 	touched time.Duration // outages before this have been applied
 	decided time.Duration
-	called  time.Duration
 	lender  int // the owner that it was taken from, or -1
 	lentTil time.Duration
 }
@@ -44,12 +43,13 @@ type model struct {
 
 func newModel(n *network, w *game.World, oracle bool) *model {
 	m := &model{network: n, world: w, oracle: oracle, away: make([]bool, w.Players), score: newScore(w.Duration)}
-	births := map[int][]int{}
+	births := map[[2]int][]int{}
 	born := func(kind string, level call.Level, cell int) group {
-		if births[cell] == nil {
-			births[cell] = m.indexes(n.planners[cell].Birth())
+		key := [2]int{cell, int(level)}
+		if births[key] == nil {
+			births[key] = m.indexes(n.planners[cell].Birth(level))
 		}
-		return group{kind: kind, level: level, seats: slices.Clone(births[cell]), hint: births[cell][0], decided: -time.Hour, lender: -1}
+		return group{kind: kind, level: level, seats: slices.Clone(births[key]), hint: births[key][0], decided: -time.Hour, lender: -1}
 	}
 	for p := range w.Players {
 		m.fixes = append(m.fixes, w.Locate(p, 0))
@@ -199,7 +199,7 @@ func (m *model) act(player int, action game.Action) {
 	case game.UseOther:
 		g = &m.personal[player*personalGroups+1+m.random.IntN(personalGroups-1)]
 	case game.Trade:
-		g = &group{kind: "trade", level: call.Strict, seats: m.indexes(m.planners[entry].Birth()), touched: m.now, decided: m.now, lender: -1}
+		g = &group{kind: "trade", level: call.Strict, seats: m.indexes(m.planners[entry].Birth(call.Strict)), touched: m.now, decided: m.now, lender: -1}
 		g.hint = g.seats[0]
 	case game.AddScore:
 		if g = &m.teams[m.world.Team(player)]; *feeder {
@@ -237,12 +237,11 @@ func (m *model) ordered(g *group, entry, team int) (ms float64, cause string) {
 		return m.best(g, entry, team), "place"
 	}
 	inCall := m.catchUp(g, true)
-	if *sweep && g.called > 0 && m.now < g.called+time.Minute && !m.out(g.seats[0]) &&
+	if *sweep && g.tally.Busy(m.now) && !m.out(g.seats[0]) &&
 		slices.ContainsFunc(g.seats, func(s int) bool { out, _ := m.state(s, m.now-time.Second); return out && m.out(s) }) {
 		m.decide(g)
 		g.decided -= decideGap
 	}
-	g.called = m.now
 	owner := g.seats[0]
 	if m.out(owner) || m.out(entry) {
 		return lost, "unnoticed outage"

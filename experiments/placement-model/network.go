@@ -51,7 +51,7 @@ func newNetwork(c *city.City, faults outage.Plan, policy placement.Policy, seed 
 		p.SetMembers(members)
 		for _, peer := range p.Neighbours() {
 			for range 8 {
-				p.Observe(peer, time.Duration((n.trip(i, n.index[peer])+n.random.ExpFloat64()**noise)*1e6))
+				p.Observe(peer, time.Duration((n.trip(i, n.index[peer])+n.random.ExpFloat64()*(*noise+*queues))*1e6))
 			}
 		}
 		n.planners = append(n.planners, p)
@@ -77,11 +77,12 @@ func (n *network) state(node int, at time.Duration) (out, known bool) {
 	return false, false
 }
 
-func (n *network) out(node int) bool      { out, _ := n.state(node, n.now); return out }
-func (n *network) knownOut(node int) bool { _, known := n.state(node, n.now); return known }
-func (n *network) Up(id member.ID) bool   { return !n.knownOut(n.index[id]) }
-func (n *network) Lost(member.ID) bool    { return false }
-func (n *network) Full(member.ID) bool    { return false }
+func (n *network) out(node int) bool              { out, _ := n.state(node, n.now); return out }
+func (n *network) knownOut(node int) bool         { _, known := n.state(node, n.now); return known }
+func (n *network) Up(id member.ID) bool           { return !n.knownOut(n.index[id]) }
+func (n *network) Lost(member.ID) bool            { return false }
+func (n *network) Full(member.ID) bool            { return false }
+func (n *network) Strain(member.ID) time.Duration { return 0 }
 
 // entry is the node that a player in a cell calls through.
 func (n *network) entry(cell int) int {

@@ -85,6 +85,8 @@ type Host interface {
 	Condemn(reason string)
 	// Health reports a change in the verdict on a peer or, under the node's own name, on whether it hears any peer.
 	Health(node string, up bool)
+	// Backlog is how long the oldest event has waited for its turn.
+	Backlog() time.Duration
 	// Answer serves a peer's Query.
 	Answer(from string, question []byte) []byte
 }

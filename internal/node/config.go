@@ -34,6 +34,5 @@ func (c *Config) unsyncedBytes() int64 { return max(c.Self.SpareBytes()/128, 1<<
 func (c *Config) waitingBytes() int    { return int(max(c.Self.SpareBytes()/64, 4<<20)) }
 func (c *Config) spoolBytes() int      { return int(max(c.Self.SpareBytes()/32, 4<<20)) }
 
-// An edge is under pressure, and sheds groups, beyond this many seats or runs a second.
+// An edge is under pressure, and sheds groups, beyond this many seats.
 func (c *Config) seats() int64 { return int64(c.mebibytes()) * 500 }
-func (c *Config) runs() uint64 { return uint64(max(c.Self.Cores, 1)) * 20_000 }

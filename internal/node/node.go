@@ -41,10 +41,10 @@ type Node struct {
 	tokens  session.Codec
 	spare   []*viaOwner
 
-	tickAt, secondAt time.Duration
-	membersChanged   bool
-	calls, runsThen  uint64
-	condemned        bool
+	tickAt         time.Duration
+	membersChanged bool
+	calls          uint64
+	condemned      bool
 }
 
 var _ service.Node = (*Node)(nil)
@@ -151,11 +151,9 @@ func (n *Node) tick(now time.Duration) {
 		n.membersChanged = false
 		n.planner.SetMembers(n.catalog.Members())
 	}
-	if now >= n.secondAt {
-		n.secondAt = now + time.Second
-		overworked := n.invoker.Runs-n.runsThen > n.config.runs() || n.table.Store.Seats > n.config.seats()
-		n.mesh.Pressed, n.runsThen = overworked && n.config.Self.Kind == member.Edge, n.invoker.Runs
-	}
+	strain, pressed := n.planner.Feel(n.mesh.Host.Backlog()+n.mesh.Stalled(), now)
+	pressed = pressed || n.table.Store.Seats > n.config.seats()
+	n.mesh.OwnStrain, n.mesh.Pressed = strain, pressed && !n.mesh.Regional
 	if !n.mesh.TimeKnown() {
 		n.askTheTime()
 	}
@@ -210,11 +208,11 @@ func (p places) seats(nodes []member.ID) (seats []state.SeatID) {
 	return seats
 }
 
-func (p places) FirstSeats(group state.Group) []state.SeatID {
+func (p places) FirstSeats(group state.Group, level call.Level) []state.SeatID {
 	if group.System() {
 		return p.seats(p.planner.SystemSeats(directory.Hash(group)))
 	}
-	return p.seats(p.planner.Birth())
+	return p.seats(p.planner.Birth(level))
 }
 
 func (p places) Guess(group state.Group) []member.ID {

@@ -1,6 +1,7 @@
 package groups
 
 import (
+	"slices"
 	"time"
 
 	"tagalong/internal/call"
@@ -106,8 +107,23 @@ func (s *Server) putOff(g *group) {
 	}
 }
 
+// reviewAfterVerdicts queues the busy groups with a seat that is down, so that their next calls needn't be late to show it.
+func (s *Server) reviewAfterVerdicts() {
+	if s.reviewed == s.Verdicts {
+		return
+	}
+	s.reviewed = s.Verdicts
+	s.table.Recent(busiestSeats, func(r *core.Replica) {
+		if g, _ := r.Tenant.(*group); g != nil && r.Owns() && g.tally.Busy(s.Now()) &&
+			slices.ContainsFunc(r.Header.Config.Seats, func(seat state.SeatID) bool { return !s.Up(seat.Node) }) {
+			s.putOff(g)
+		}
+	})
+}
+
 // tickPlacement works through the groups that were put off, first those that are being called.
 func (s *Server) tickPlacement() {
+	s.reviewAfterVerdicts()
 	left := reviewsPerTick
 	for queue := range s.unplaced {
 		for ; left > 0 && len(s.unplaced[queue]) > 0 && !s.crowded() && !s.planner.Spent(s.Now()); left-- {

@@ -37,6 +37,7 @@ type Server struct {
 	sampleAt                      time.Duration // of the next takeover to note
 	consults                      int
 	unplaced                      [2][]state.Group // see putOff
+	reviewed                      uint64           // Verdicts, as of the last review
 	sweeper
 }
 

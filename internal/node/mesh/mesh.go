@@ -42,6 +42,7 @@ type Mesh struct {
 	// Every frame tells its receiver these.
 	CatalogVersion uint64
 	Pressed        bool
+	OwnStrain      time.Duration
 
 	OnCatalog func(peer member.ID, version uint64)
 	OnVerdict func(peer member.ID, up bool)
@@ -81,6 +82,7 @@ type peer struct {
 	framesSent     uint64
 	seen           repeats
 	pressed        bool
+	strain         uint8  // ms
 	firstLive      uint32 // incarnations below this are retired
 	liveness
 	standing
@@ -106,6 +108,7 @@ type header struct {
 	pass        uint64
 	catalog     uint64
 	pressed     bool
+	strain      uint8
 }
 
 func (h *header) Code(c *wire.Coder) {
@@ -117,6 +120,7 @@ func (h *header) Code(c *wire.Coder) {
 	wire.Uint(c, &h.pass)
 	wire.Uint(c, &h.catalog)
 	wire.Flags(c, &h.pressed)
+	wire.Uint(c, &h.strain)
 }
 
 // New makes the mesh of the named node. The caller sets its Geography and callbacks before the turn ends.
@@ -206,6 +210,11 @@ func (m *Mesh) Name(id member.ID) string {
 // RoundTrip is the expected round trip to a peer.
 func (m *Mesh) RoundTrip(to member.ID) time.Duration { return m.Geography.RoundTrip(m.Self, to) }
 
+// Strain is how long work lately waited at a peer, as of its last frame.
+func (m *Mesh) Strain(id member.ID) time.Duration {
+	return time.Duration(m.peer(id).strain) * time.Millisecond
+}
+
 // Send sends a message at the end of this turn. A node may send to itself.
 func (m *Mesh) Send(to member.ID, msg wire.Message) { m.Post(to, msg, false) }
 
@@ -282,7 +291,7 @@ func (m *Mesh) transmit(p *peer, lane env.Lane, messages []byte) {
 	if p.name == "" || !m.Started() {
 		return
 	}
-	h := header{wire.Version, m.Incarnation, m.Run, 0, m.Synced(), p.pass, m.CatalogVersion, m.Pressed}
+	h := header{wire.Version, m.Incarnation, m.Run, 0, m.Synced(), p.pass, m.CatalogVersion, m.Pressed, uint8(min(m.OwnStrain.Milliseconds(), 255))}
 	if mutant.On("announce an unsynced mark") {
 		h.mark = m.Unsynced()
 	}
@@ -314,7 +323,7 @@ func (m *Mesh) Receive(from string, frame []byte) {
 		return
 	}
 	m.Frames++
-	p.pressed = h.pressed
+	p.pressed, p.strain = h.pressed, h.strain
 	m.heardFrom(p)
 	if h.catalog > m.CatalogVersion {
 		m.OnCatalog(p.id, h.catalog)

@@ -42,7 +42,7 @@ func (p *Planner) Decide(g Group, now time.Duration) (Plan, bool) {
 	}
 	p.budget.spend(g.Bytes*int64(s.copies(&to)), now)
 	if reason != ReasonRepair && reason != ReasonOutage {
-		t.recordMove(self.id, to.owner().id, t.read(g.Level).lone, now)
+		t.recordMove(self.id, to.owner().id, t.read(g.Level).lone && reason != ReasonShed, now)
 	}
 	return Plan{Seats: to.ids(), Reason: reason}, true
 }

@@ -24,7 +24,7 @@ func TestBirthPicksTheSetThatSuitsTheCity(t *testing.T) {
 	} {
 		w := newWorld(t, c.trips, 96, c.policy)
 		for _, edge := range w.edgesFrom(home) {
-			seats := w.planner(edge).Birth()
+			seats := w.planner(edge).Birth(call.Strict)
 			if w.count(seats, member.Edge) != c.edges || w.count(seats, member.Regional) != c.regionals {
 				t.Errorf("%s: born at %s with %d edges of %d seats", c.name, w.member(edge).Name, w.count(seats, member.Edge), len(seats))
 			}
@@ -231,7 +231,7 @@ func TestAFullNodeShedsWithinItsBudget(t *testing.T) {
 func BenchmarkBirth(b *testing.B) {
 	p := newWorld(b, city.Far, 1200, placement.Follow).planner(member.IDOf("n-e200"))
 	for b.Loop() {
-		p.Birth()
+		p.Birth(call.Strict)
 	}
 }
 
@@ -289,21 +289,117 @@ func TestManyWatchersAreNotMistakenForATraveller(t *testing.T) {
 	}
 }
 
-func TestAGroupFollowsItsCallerNextDoorOnceThatPays(t *testing.T) {
-	w := newWorld(t, city.Near, 96, placement.Follow)
+func TestAGroupFollowsItsCallerNextDoorOnlyIfThatPays(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		calls int
+		moves int
+	}{{"idle", 1, 0}, {"busy", 60, 1}} {
+		w := newWorld(t, city.Far, 96, placement.Follow)
+		g := w.born(home, call.Strict)
+		for range c.calls {
+			g.call(home, time.Second)
+		}
+		entry := w.edgesFrom(home)[4]
+		before := g.delay(entry)
+		if g.approach(entry, time.Second); g.moves != c.moves || (g.delay(entry) < before) != (c.moves > 0) {
+			t.Errorf("%s: %d moves, from %v to %v away", c.name, g.moves, before, g.delay(entry))
+		}
+	}
+}
+
+func TestACallerWhoWaversIsFollowedForItsCallsOnly(t *testing.T) {
+	for calls, wait := range map[int]int{0: 4, 10: 0} {
+		w := newWorld(t, city.Far, 96, placement.Follow)
+		g := w.born(home, call.Strict)
+		sites := []member.ID{home, w.edgesFrom(home)[4]}
+		for flip := range 10 {
+			if g.approach(sites[flip%2], 10*time.Second); flip == 8 {
+				for range calls {
+					g.call(home, time.Second)
+				}
+			}
+		}
+		g.approach(abroad, 10*time.Second)
+		waited := 0
+		for ; g.delay(abroad) > onTime && waited < 100; waited++ {
+			g.call(abroad, 10*time.Second)
+		}
+		if waited != wait || g.moves != 1 {
+			t.Errorf("after %d calls at home: %d moves, and %d calls from afar", calls, g.moves, waited)
+		}
+	}
+}
+
+func TestACausalGroupHasThreeSeats(t *testing.T) {
+	w := newWorld(t, city.Far, 96, placement.Follow)
+	g := w.born(home, call.Causal)
+	born := len(g.Seats)
+	for range 30 {
+		g.call(abroad, time.Second)
+	}
+	if born != 3 || len(g.Seats) != 3 || g.moves != 1 {
+		t.Errorf("%d seats at birth, and %d after %d moves", born, len(g.Seats), g.moves)
+	}
+}
+
+func TestQueuesCauseFewMoves(t *testing.T) {
+	w := newWorld(t, city.Far, 96, placement.Follow)
+	w.queues = 30 * time.Millisecond
+	moves := 0
+	for _, edge := range w.edgesFrom(home) {
+		g := w.born(edge, call.Strict)
+		next := w.edgesFrom(edge)[4]
+		if g.delay(next) < 13*time.Millisecond {
+			g.approach(next, time.Second)
+		}
+		moves += g.moves
+	}
+	if moves > 4 { // of 32; it is 20 if the gauges are believed
+		t.Errorf("%d idle groups moved, though their callers were in reach", moves)
+	}
+}
+
+func TestNothingFollowsWhileAllAreStrained(t *testing.T) {
+	w := newWorld(t, city.Far, 96, placement.Follow)
 	g := w.born(home, call.Strict)
-	entry := w.edgesFrom(home)[4]
-	before := g.delay(entry)
-	for range 30 {
-		g.call(entry, time.Second)
+	for _, w.strain = range []time.Duration{100 * time.Millisecond, 0} {
+		for range 20 {
+			w.planner(g.owner()).Feel(w.strain, w.now)
+			g.call(w.edgesFrom(home)[20], time.Second)
+		}
+		if (g.moves == 0) != (w.strain > 0) {
+			t.Errorf("%d moves at a strain of %v", g.moves, w.strain)
+		}
 	}
-	if g.moves != 0 {
-		t.Error("moved for what may be a flicker")
-	}
-	for range 30 {
-		g.call(entry, time.Second)
-	}
-	if g.moves != 1 || g.delay(entry) >= before {
-		t.Errorf("%d moves, from %v to %v away", g.moves, before, g.delay(entry))
+}
+
+func TestOnlyALastingAndLonelyStrainIsPressure(t *testing.T) {
+	const ms = time.Millisecond
+	w := newWorld(t, city.Far, 96, placement.Follow)
+	for i, step := range []struct {
+		own, others time.Duration
+		seconds     int
+		pressed     bool
+	}{
+		{ms, ms, 5, false},
+		{time.Second, ms, 1, false}, // a hiccup
+		{ms, ms, 3, false},
+		{80 * ms, 50 * ms, 10, false}, // all are overloaded
+		{8 * ms, ms, 10, false},
+		{20 * ms, ms, 5, true},
+		{8 * ms, ms, 10, true},
+		{4 * ms, ms, 3, false},
+	} {
+		w.strain = step.others
+		var pressed, ever bool
+		for range 40 * step.seconds {
+			w.now += 25 * ms
+			_, pressed = w.planner(home).Feel(step.own, w.now)
+			ever = ever || pressed
+		}
+		if pressed != step.pressed || ever && i < 5 {
+			t.Errorf("step %d: pressed %v, at some time %v", i, pressed, ever)
+		}
 	}
 }

@@ -2,29 +2,23 @@ package placement
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"tagalong/internal/call"
 )
 
-// Predicted delays of a call, in milliseconds, beyond which a group moves at once.
+// What a move must show, whatever it saves.
 const (
-	lateInUse  = 16.0
-	lateIdle   = 17.0 // for a group that has had approaches but no calls
-	lateOutage = 17.0 // while seats are down
-)
+	leastGain  = 1.0  // ms
+	gainDoubts = 3    // and this many times the gauges' doubt
+	late       = 17.0 // ms
 
-// What a move that is not urgent must show.
-const (
-	aim         = 13.0 // ms; within this, a group moves only to lower the mean
-	leastGain   = 2.5  // ms; less is within what measurements can get wrong
-	clearGain   = 8.0  // ms; more than the hop to a neighbouring cell, so not a flicker between two
-	moveCost    = 50   // what the calls since a caller arrived must have lost
+	// A caller that goes back and forth is believed once it has stayed, and for a group that is really called.
 	settleTime  = 40 * time.Second
-	settleCalls = 3
+	settleCalls = 4   // from the newest entry
+	settleHeat  = 2.5 // before those
 
-	crowdSamples = 8 // new ones between two searches for a crowd's place
+	crowdSamples = 6 // new ones between two searches for a crowd's place
 	crowdReview  = 10 * time.Second
 	crowdErrors  = 1.0 // standard errors by which a crowd must gain
 )
@@ -35,16 +29,16 @@ func (s *search) follow(t *Tally, level call.Level, now time.Duration) (layout, 
 		return layout{}, ""
 	}
 	var to layout
-	var reason string
+	reason := ReasonCloser
 	switch r := t.read(level); {
 	case r.lone:
 		t.unseen = 0
 		s.expect(t, r)
-		to, reason = s.followOne(r, now-t.arrived)
-	case t.unseen >= crowdSamples && (t.reviewed == 0 || now >= t.reviewed+crowdReview):
-		t.unseen, t.reviewed = 0, now
+		to, reason = s.followOne(t, r, now-t.arrived)
+	case t.unseen >= crowdSamples && now >= time.Duration(t.reviewAt)*time.Second:
+		t.unseen, t.reviewAt = 0, uint32((now+crowdReview)/time.Second)
 		s.expect(t, r)
-		to, reason = s.followCrowd(r), ReasonCloser
+		to = s.followCrowd(r, float64(t.heat))
 	}
 	if to.size > 0 && to.owner().id == s.selfID {
 		if s.copies(&to) == 0 {
@@ -55,49 +49,41 @@ func (s *search) follow(t *Tally, level call.Level, now time.Duration) (layout, 
 	return to, reason
 }
 
-// followOne follows a lone caller at once if its calls would be late. Otherwise it waits, as one who rents skis
-// waits to buy them, until the calls from the new entry have lost as much as a move costs.
-func (s *search) followOne(r reading, stayed time.Duration) (layout, string) {
-	delay, limit := s.delay(&s.held, &s.demand), lateInUse
-	if r.calls == 0 {
-		limit = lateIdle
-	}
-	late, settled := delay > limit, stayed >= settleTime
-	if !late && (r.streakCalls < settleCalls || delay < overhead+leastGain || !settled && delay < overhead+clearGain) {
+// followOne follows a lone caller as far as that pays, so a busy group keeps to its caller's cell, and an idle one only in reach.
+// A caller that goes back and forth may not stay where it says: it is followed only for calls that it has made.
+func (s *search) followOne(t *Tally, r reading, stayed time.Duration) (layout, string) {
+	delay := s.delay(&s.held, &s.demand)
+	if t.wavers > 0 && (r.streakCalls < settleCalls && float64(t.heat)-float64(r.streakCalls) < settleHeat || delay <= late && stayed < settleTime) {
 		return layout{}, ""
 	}
+	// One call, such as the one that bore the group, says nothing of how often it is called.
+	calls := max(float64(t.heat)-1, 0) * min(max(stayed.Seconds()/heatSpan.Seconds(), leastStay), 1)
+	if delay > late {
+		calls += idleCalls
+	}
+	s.stake(calls)
 	cost := s.costNow()
-	if cost-s.idealFor(s.demand.list[0].entry).cost < leastGain {
+	if (cost-s.idealFor(s.demand.list[0].entry).cost)*s.calls < handoffPrice {
 		return layout{}, ""
 	}
 	to := s.anywhere()
-	if to.size == 0 {
-		return layout{}, ""
-	}
-	gain, saving := delay-s.delay(&to.layout, &s.demand), cost-to.cost
-	lost := saving
-	if delay < aim {
-		lost = gain // the slight risk of being late would have every group move at every cell
-	}
 	switch {
-	case saving < leastGain:
-	case late && gain >= leastGain:
+	case !s.pays(&to, cost) || delay-s.delay(&to.layout, &s.demand) < s.clearGain():
+		return layout{}, ""
+	case delay > late:
 		return to.layout, ReasonLate
-	case r.streakCalls < settleCalls:
-	case gain >= clearGain, settled && lost*float64(r.streakCalls) >= moveCost:
-		return to.layout, ReasonCloser
 	}
-	return layout{}, ""
+	return to.layout, ReasonCloser
 }
 
 // followCrowd moves a group with many callers if their gain is too large to be an accident of so few samples.
-func (s *search) followCrowd(r reading) layout {
-	delay := s.delay(&s.held, &s.demand)
-	if delay < overhead+leastGain {
+func (s *search) followCrowd(r reading, calls float64) layout {
+	if s.delay(&s.held, &s.demand) < overhead+s.clearGain() {
 		return layout{}
 	}
+	s.stake(calls)
 	to := s.anywhere()
-	if to.size == 0 || s.costNow()-to.cost < leastGain || delay < aim && delay-s.delay(&to.layout, &s.demand) < leastGain {
+	if !s.pays(&to, s.costNow()) {
 		return layout{}
 	}
 	before, after := s.commit(&s.held, 0, nobody), s.commit(&to.layout, 0, nobody)
@@ -107,7 +93,7 @@ func (s *search) followCrowd(r reading) layout {
 		mean += c.share * gain
 		square += c.share * gain * gain
 	}
-	if mean < leastGain || mean < crowdErrors*math.Sqrt(max(0, square-mean*mean)/float64(r.samples)) {
+	if before+s.hop(&s.held, s.held.owner())-s.delay(&to.layout, &s.demand) < s.model.doubt || mean < crowdErrors*math.Sqrt(max(0, square-mean*mean)/float64(r.samples)) {
 		return layout{}
 	}
 	return to.layout
@@ -119,59 +105,5 @@ func (s *search) costNow() float64 {
 	return s.cost(&l, &s.demand)
 }
 
-// sidestep replaces seats that are down, without waiting for them to be lost, if calls are late meanwhile.
-// That happens when a commit needs a far regional, or when callers come by way of a standby.
-func (s *search) sidestep(t *Tally, level call.Level) layout {
-	whole, live := s.held, layout{}
-	for _, n := range whole.nodes() {
-		if s.up(n) {
-			live.add(n)
-		}
-	}
-	if s.policy != Follow || live.size == whole.size || live.size <= whole.size/2 {
-		return layout{}
-	}
-	r := t.read(level)
-	if r.samples > 0 && r.calls == 0 {
-		return layout{}
-	}
-	s.expect(t, r)
-	var trips [maxSeats]float64
-	for i, n := range live.nodes() {
-		trips[i] = s.roundTrip(live.owner(), n)
-	}
-	slices.Sort(trips[:live.size])
-	before := trips[whole.size/2] + overhead + s.hop(&whole, live.owner())
-	if before <= lateOutage {
-		return layout{}
-	}
-	s.held = live
-	defer func() { s.held = whole }()
-	mended := func(to *choice) bool {
-		return to.size > 0 && s.commit(&to.layout, 0, nobody)+s.hop(&whole, to.owner()) < min(lateOutage, before-leastGain)
-	}
-	var to choice
-	if s.offerRefill(&to, whole.size); !mended(&to) && r.lone {
-		to = s.anywhere()
-	}
-	if !mended(&to) {
-		return layout{}
-	}
-	return to.layout
-}
-
-// hop is the callers' mean round trip to owner. Calls that enter at the standby of a seat that is down
-// are taken to have come from that seat's cell.
-func (s *search) hop(seats *layout, owner *node) float64 {
-	ms := 0.0
-	for _, c := range s.demand.callers() {
-		trip := s.roundTrip(c.entry, owner)
-		for _, n := range seats.nodes() {
-			if n.edge && !s.up(n) && (n == c.entry || s.atlas().standbyOf(n) == c.entry) {
-				trip = s.detour(n, owner)
-			}
-		}
-		ms += c.share * trip
-	}
-	return ms
-}
+// clearGain is the least gain, in milliseconds, that can't be an error of measurement.
+func (s *search) clearGain() float64 { return leastGain + gainDoubts*s.model.doubt }

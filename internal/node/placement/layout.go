@@ -70,10 +70,11 @@ func (l *layout) metroCrowding(n *node) float64 {
 // A layout's cost is the mean delay of its calls in milliseconds, plus missCost for each call that is late.
 const (
 	deadline     = 18.0 // what the radio leaves of a player's 30 ms
-	overhead     = 1.8  // of a call: syncs, and the jitter that a gauge leaves out
+	overhead     = 2.3  // of a call: syncs, and the jitter that a gauge leaves out
 	jitter       = 0.4  // what a gauge leaves out of a round trip
 	tail         = 2.0  // a call this much further inside the deadline is e times less likely to be late
 	missCost     = 1000 // one call in a thousand late is as bad as all being 1 ms slower
+	overdueCost  = 10   // of each millisecond that a call is late by
 	outageRate   = 0.02 // the share of time that an edge is out
 	seatCost     = 0.6  // the messages and syncs of one more voter
 	regionalCost = 0.6  // of a seat on a regional, which thirty edges share
@@ -82,7 +83,7 @@ const (
 )
 
 func callCost(ms float64) float64 {
-	return ms + missCost*math.Exp(min(0, ms-deadline)/tail)
+	return ms + missCost*math.Exp(min(0, ms-deadline)/tail) + overdueCost*max(0, ms-deadline)
 }
 
 // commit is how long the seat at index leader needs to hear from a majority while the one at index out is silent.

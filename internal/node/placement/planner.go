@@ -9,6 +9,7 @@ package placement
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/member"
@@ -38,9 +39,10 @@ func ParsePolicy(name string) (Policy, error) {
 
 // Health is what a node believes about the others, and about itself.
 type Health interface {
-	Up(member.ID) bool   // not believed down just now
-	Lost(member.ID) bool // down so long that its seats should be replaced
-	Full(member.ID) bool // under CPU, memory or disk pressure
+	Up(member.ID) bool              // not believed down just now
+	Lost(member.ID) bool            // down so long that its seats should be replaced
+	Full(member.ID) bool            // under CPU, memory or disk pressure
+	Strain(member.ID) time.Duration // as the node last told of it; see Planner.Feel
 }
 
 // Group is what an owner knows about one of its groups.
@@ -76,12 +78,14 @@ type Planner struct {
 	selfID member.ID
 	health Health
 
-	members []member.Member
-	indexed *atlas // of members; nil until needed
-	gauges  map[member.ID]*gauge
-	model   model
-	fits    int // counts the model's changes
-	budget  budget
+	members  []member.Member
+	indexed  *atlas // of members; nil until needed
+	gauges   map[member.ID]*gauge
+	model    model
+	fits     int // counts the model's changes
+	budget   budget
+	pressure pressure
+	pings    int
 }
 
 // NewPlanner returns the planner of node self.
@@ -115,22 +119,25 @@ func (p *Planner) KeepsCopies() bool {
 	return self != nil && self.active && (p.policy != Regional || !self.edge) && !p.health.Full(self.id)
 }
 
+// birthBias keeps a new group at its entry unless another owner is clearly better.
+const birthBias = 2.5
+
 // Birth gives the first seats of a group that was first called here, owner first.
 // It gives nil if the cluster cannot seat a group yet.
-func (p *Planner) Birth() []member.ID {
+func (p *Planner) Birth(level call.Level) []member.ID {
 	self := p.atlas().self
 	if self == nil {
 		// A node that is removed, or has yet to join, still passes calls on. The group will follow its callers.
 		return p.SystemSeats(uint64(p.selfID))
 	}
-	s := search{Planner: p, demand: demandAt(self), regionalsOnly: p.policy == Regional}
+	s := search{Planner: p, demand: demandAt(self), causal: level == call.Causal, regionalsOnly: p.policy == Regional}
 	for _, s.desperate = range []bool{false, true} {
 		var best choice
 		if s.mayOwn(self) {
 			s.offerMenu(&best, self)
-			best.cost -= leastGain
+			best.cost -= birthBias
 		}
-		if best.size == 0 || p.policy == Follow {
+		if best.size == 0 || p.policy == Follow && !s.causal {
 			s.offerAll(&best)
 		}
 		if best.size > 0 {

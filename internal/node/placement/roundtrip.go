@@ -16,6 +16,8 @@ const (
 	gaugeWindow  = 8
 	gaugeAgree   = 6   // samples of a window that must agree before the estimate rises
 	gaugeMemory  = 512 // samples after which a floor that none came near is given up
+	refitEvery   = 64  // samples of any peer
+	strayDoubts  = 3   // doubts by which a gauge may exceed the model by chance
 	trustedAfter = 3   // samples; the first ones pay for a handshake
 )
 
@@ -26,6 +28,7 @@ type gauge struct {
 	samples [gaugeWindow]float64
 	count   int
 	least   float64
+	second  float64 // the next lowest
 	metAt   int     // count, when a sample last came near least
 	fitted  float64 // least, when the model was last fitted
 }
@@ -34,10 +37,13 @@ func alike(ms, floor float64) bool { return ms <= floor+1+floor/20 }
 
 func (g *gauge) add(ms float64) {
 	g.samples[g.count%gaugeWindow] = ms
-	if g.count++; g.count == 1 || alike(ms, g.least) {
-		if g.metAt = g.count; g.count == 1 || ms < g.least {
-			g.least = ms
-		}
+	if g.count++; g.count == 1 {
+		g.least, g.second = ms, never
+	} else {
+		g.least, g.second = min(g.least, ms), min(g.second, max(g.least, ms))
+	}
+	if alike(ms, g.least) {
+		g.metAt = g.count
 	}
 	if g.count-g.metAt < gaugeWindow {
 		return
@@ -45,7 +51,7 @@ func (g *gauge) add(ms float64) {
 	recent := g.samples
 	slices.Sort(recent[:])
 	if alike(recent[gaugeAgree-1], recent[0]) || g.count-g.metAt >= gaugeMemory {
-		g.least, g.metAt = recent[0], g.count
+		g.least, g.second, g.metAt = recent[0], recent[1], g.count
 	}
 }
 
@@ -61,7 +67,7 @@ func (p *Planner) Observe(peer member.ID, roundTrip time.Duration) {
 	}
 	g := n.gauge
 	g.add(milliseconds(roundTrip))
-	if g.count <= trustedAfter || math.Abs(g.least-g.fitted) > 0.5+g.fitted/10 {
+	if p.pings++; g.count <= trustedAfter || p.pings%refitEvery == 0 || math.Abs(g.least-g.fitted) > 0.5+g.fitted/10 {
 		p.refit()
 	}
 }
@@ -89,11 +95,16 @@ func (p *Planner) roundTrip(a, b *node) float64 {
 	case b.id == p.selfID:
 		g = a.gauge
 	}
+	predicted := p.model.predict(a, b)
 	switch {
 	case g == nil:
-		return p.model.predict(a, b)
+		return predicted
 	case g.count < trustedAfter:
-		return min(g.least, p.model.predict(a, b))
+		return min(g.least, predicted)
+	}
+	// The model pools many gauges, so it is the better guess wherever queues can explain the difference.
+	if g.least-predicted < strayDoubts*p.model.doubt {
+		return min(g.least, predicted)
 	}
 	return g.least
 }
@@ -128,6 +139,7 @@ func classOf(a, b *node) class {
 type model struct {
 	base     [classes]float64
 	perKm    float64 // between edges
+	doubt    float64 // how far queues have left a typical gauge above its path
 	measured bool    // rests on at least one trusted gauge
 }
 
@@ -159,7 +171,7 @@ func (p *Planner) refit() {
 		return
 	}
 	var peers [classes][]*node
-	var ratios []float64
+	var ratios, gaps []float64
 	m := prior
 	for _, n := range p.indexed.nodes {
 		if g := n.gauge; g != nil {
@@ -167,11 +179,17 @@ func (p *Planner) refit() {
 			c := classOf(self, n)
 			peers[c] = append(peers[c], n)
 			ratios = append(ratios, g.least/prior.predict(self, n))
-			m.measured = m.measured || g.count >= trustedAfter
+			if g.count >= trustedAfter {
+				gaps = append(gaps, g.second-g.least)
+			}
 		}
 	}
 	if len(ratios) == 0 {
 		return
+	}
+	// With random queues, the lowest sample is on average as far above the path as the next is above it.
+	if m.measured = len(gaps) > 0; m.measured {
+		m.doubt = median(gaps)
 	}
 	// A class with no sample keeps its prior, shrunk if this network is faster than the prior's.
 	scale := min(1, median(ratios))
@@ -179,7 +197,7 @@ func (p *Planner) refit() {
 	for c, nodes := range peers {
 		m.base[c] *= scale
 		if len(nodes) > 0 {
-			m.base[c] = max(0, m.base[c]+medianOf(nodes, func(n *node) float64 { return n.gauge.least - m.predict(self, n) }))
+			m.base[c] = max(0, m.base[c]+medianOf(nodes, func(n *node) float64 { return n.gauge.least - m.doubt - m.predict(self, n) }))
 		}
 	}
 	p.model = m

@@ -3,7 +3,9 @@ package placement
 import (
 	"cmp"
 	"slices"
+	"time"
 
+	"tagalong/internal/call"
 	"tagalong/internal/member"
 )
 
@@ -27,14 +29,18 @@ type search struct {
 	*Planner
 	demand        demand
 	held          layout // the seats that the group may keep
+	bytes         int64
+	calls         float64 // that a move must pay for itself in; zero if it needn't
 	regionalsOnly bool
 	spreadMetros  bool
+	causal        bool // its sites answer, so few calls wait for its quorum and three seats will do
 	desperate     bool // nodes that are down or full will do
 }
 
 // begin fits the search to a group.
 func (s *search) begin(g Group) {
 	s.regionalsOnly, s.spreadMetros = g.System || s.policy == Regional, g.System
+	s.bytes, s.causal = g.Bytes, g.Level == call.Causal
 	a := s.atlas()
 	if a.self != nil && a.self.active {
 		s.held.add(a.self)
@@ -133,18 +139,15 @@ type choice struct {
 	cost float64
 }
 
-// copyCost is what a new seat adds to a layout's cost, so that a handoff among voters wins a close contest.
-const copyCost = 0.25
-
 func (s *search) offer(best *choice, l layout) {
 	if !s.sound(&l) {
 		return
 	}
 	s.order(&l)
-	cost := s.cost(&l, &s.demand) + copyCost*float64(s.copies(&l))
+	cost := s.cost(&l, &s.demand) + s.copyCost(s.copies(&l))
 	for _, n := range l.nodes() {
 		if !s.up(n) {
-			cost += copyCost
+			cost += leastCopyCost
 		}
 	}
 	if best.size == 0 || cost < best.cost {
@@ -235,7 +238,7 @@ func (s *search) offerMenu(best *choice, owner *node) {
 		s.extend(&anchored, a.regionals, 1)
 	}
 	for _, kind := range [...]struct{ size, perDomain int }{{3, 1}, {5, 1}, {5, 2}} {
-		if l := anchored; s.fill(&l, kind.size, edges, kind.perDomain) {
+		if l := anchored; (kind.size == 3 || !s.causal || best.size == 0) && s.fill(&l, kind.size, edges, kind.perDomain) {
 			s.offer(best, l)
 		}
 	}
@@ -274,9 +277,10 @@ type ideal struct {
 
 type allWell struct{}
 
-func (allWell) Up(member.ID) bool   { return true }
-func (allWell) Lost(member.ID) bool { return false }
-func (allWell) Full(member.ID) bool { return false }
+func (allWell) Up(member.ID) bool              { return true }
+func (allWell) Lost(member.ID) bool            { return false }
+func (allWell) Full(member.ID) bool            { return false }
+func (allWell) Strain(member.ID) time.Duration { return 0 }
 
 func (p *Planner) idealFor(entry *node) ideal {
 	if entry.ideal.size == 0 || entry.ideal.fits != p.fits {
@@ -285,14 +289,14 @@ func (p *Planner) idealFor(entry *node) ideal {
 		s := search{Planner: &well, demand: demandAt(entry), regionalsOnly: p.policy == Regional}
 		var best choice
 		s.offerNear(&best)
-		entry.ideal = ideal{best.layout, best.cost - copyCost*float64(best.size), p.fits}
+		entry.ideal = ideal{best.layout, best.cost - leastCopyCost*float64(best.size), p.fits}
 	}
 	return entry.ideal
 }
 
 // offerAll offers every layout worth a look.
 func (s *search) offerAll(best *choice) {
-	if s.demand.size == 1 {
+	if s.demand.size == 1 && !s.causal {
 		l := s.idealFor(s.demand.list[0].entry).layout
 		if owner := l.owner(); owner != nil && s.mayOwn(owner) {
 			if slices.ContainsFunc(l.nodes(), func(n *node) bool { return !s.mayOwn(n) }) {

@@ -11,7 +11,10 @@ import (
 const (
 	tallySamples = 18
 	sampleGap    = 50 * time.Millisecond // a hot group is sampled, so that its tally spans more than one burst
-	tallyVersion = 1
+	tallyVersion = 2
+	heatSpan     = 5 * time.Minute
+	busyHeat     = 6
+	mostWavers   = 2
 )
 
 // How long a group stays after a move.
@@ -29,15 +32,18 @@ type Tally struct {
 	entries [tallySamples]member.ID // newest first
 	calls   uint32                  // bit i is set if entries[i] is a call, not an approach
 	left    member.ID               // the owner before the last move
+	before  member.ID               // the entry before entries[0]
+	heat    float32                 // calls, each fading by a factor of e in heatSpan
 
-	sampled  time.Duration // when entries[0] was recorded
-	arrived  time.Duration // since when the samples have all been of that entry
-	reviewed time.Duration // when a crowd's place was last searched for
-	held     time.Duration // until when the group stays
+	sampled time.Duration // when entries[0] was recorded
+	arrived time.Duration // since when the samples have all been of that entry
+	held    time.Duration // until when the group stays
 
-	unseen   uint8 // samples since the last review
-	restless uint8 // how often the stay has doubled
-	pinned   bool  // held by a forced move
+	reviewAt uint32 // the second from which a crowd's place may be searched for again
+	unseen   uint8  // samples since the last review
+	restless uint8  // how often the stay has doubled
+	wavers   uint8  // rises when the entry goes back to the one before, and falls when it goes on
+	pinned   bool   // held by a forced move
 }
 
 // Note records a call that entered at entry and needed the owner.
@@ -47,16 +53,33 @@ func (t *Tally) Note(entry member.ID, now time.Duration) { t.record(entry, now, 
 func (t *Tally) Approach(entry member.ID, now time.Duration) { t.record(entry, now, 0) }
 
 func (t *Tally) record(entry member.ID, now time.Duration, call uint32) {
-	if entry == 0 || t.entries[tallySamples-1] != 0 && now-t.sampled < sampleGap && call == 1 {
+	if entry == 0 {
 		return
 	}
+	if t.entries[tallySamples-1] != 0 && now-t.sampled < sampleGap && call == 1 {
+		t.heat++
+		return
+	}
+	t.heat = float32(t.heatAt(now)) + float32(call)
 	if entry != t.entries[0] {
-		t.arrived = now
+		if entry == t.before && now-t.arrived < settleTime {
+			t.wavers = min(t.wavers+1, mostWavers)
+		} else if t.wavers > 0 {
+			t.wavers--
+		}
+		t.before, t.arrived = t.entries[0], now
 	}
 	copy(t.entries[1:], t.entries[:])
 	t.entries[0], t.calls, t.sampled = entry, t.calls<<1|call, now
 	t.unseen = min(t.unseen+1, tallySamples)
 }
+
+func (t *Tally) heatAt(now time.Duration) float64 {
+	return float64(t.heat) * math.Exp(-max(now-t.sampled, 0).Seconds()/heatSpan.Seconds())
+}
+
+// Busy reports whether the group is likely to be called within an outage of a few seconds.
+func (t *Tally) Busy(now time.Duration) bool { return t.heatAt(now) >= busyHeat }
 
 // Called reports whether either of the last two samples is a call.
 func (t *Tally) Called() bool { return t.calls&3 != 0 }
@@ -81,12 +104,13 @@ func (t *Tally) recordMove(from, to member.ID, lone bool, now time.Duration) {
 
 // tallyRecord is a Tally in transit. Its times are milliseconds from the moment of sending, since clocks differ.
 type tallyRecord struct {
-	Version, Restless      uint8
-	Pinned                 bool
-	Calls                  uint32
-	Left                   member.ID
-	Sampled, Arrived, Held uint32
-	Entries                [tallySamples]member.ID
+	Version, Restless, Wavers uint8
+	Pinned                    bool
+	Calls                     uint32
+	Heat                      uint32
+	Left, Before              member.ID
+	Sampled, Arrived, Held    uint32
+	Entries                   [tallySamples]member.ID
 }
 
 // Append adds the tally's encoding to b, to travel with a handoff.
@@ -94,6 +118,7 @@ func (t *Tally) Append(b []byte, now time.Duration) []byte {
 	span := func(d time.Duration) uint32 { return uint32(min(max(0, d.Milliseconds()), math.MaxUint32)) }
 	b, _ = binary.Append(b, binary.LittleEndian, tallyRecord{ // a record of fixed size always encodes
 		Version: tallyVersion, Restless: t.restless, Pinned: t.pinned, Calls: t.calls, Left: t.left, Entries: t.entries,
+		Wavers: t.wavers, Heat: uint32(t.heat * 16), Before: t.before,
 		Sampled: span(now - t.sampled), Arrived: span(now - t.arrived), Held: span(t.held - now),
 	})
 	return b
@@ -108,6 +133,7 @@ func ReadTally(b []byte, now time.Duration) Tally {
 	span := func(ms uint32) time.Duration { return time.Duration(ms) * time.Millisecond }
 	return Tally{
 		entries: r.Entries, calls: r.Calls, left: r.Left, restless: min(r.Restless, mostRestless), pinned: r.Pinned,
+		wavers: min(r.Wavers, mostWavers), heat: float32(r.Heat) / 16, before: r.Before,
 		sampled: now - span(r.Sampled), arrived: now - span(r.Arrived), held: now + min(span(r.Held), longestStay),
 	}
 }

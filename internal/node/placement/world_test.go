@@ -18,14 +18,17 @@ type world struct {
 	policy           placement.Policy
 	members          []member.Member
 	down, lost, full map[member.ID]bool
+	strain           time.Duration // of every node
+	queues           time.Duration // the mean wait of a ping, beyond the usual
 	planners         map[member.ID]*placement.Planner
 	random           *rand.Rand
 	now              time.Duration
 }
 
-func (w *world) Up(id member.ID) bool   { return !w.down[id] && !w.lost[id] }
-func (w *world) Lost(id member.ID) bool { return w.lost[id] }
-func (w *world) Full(id member.ID) bool { return w.full[id] }
+func (w *world) Up(id member.ID) bool           { return !w.down[id] && !w.lost[id] }
+func (w *world) Lost(id member.ID) bool         { return w.lost[id] }
+func (w *world) Full(id member.ID) bool         { return w.full[id] }
+func (w *world) Strain(member.ID) time.Duration { return w.strain }
 
 func newWorld(t testing.TB, trips city.RoundTrips, edges int, policy placement.Policy) *world {
 	t.Helper()
@@ -58,7 +61,7 @@ func (w *world) planner(id member.ID) *placement.Planner {
 		p.SetMembers(w.members)
 		for _, peer := range p.Neighbours() {
 			for range 8 {
-				noise := w.random.Float64()*float64(w.city.Jitter()) + w.random.ExpFloat64()*float64(time.Millisecond)/2
+				noise := w.random.Float64()*float64(w.city.Jitter()) + w.random.ExpFloat64()*float64(time.Millisecond/2+w.queues)
 				p.Observe(peer, w.roundTrip(id, peer)+time.Duration(noise))
 			}
 		}
@@ -96,7 +99,7 @@ type group struct {
 }
 
 func (w *world) born(at member.ID, level call.Level) *group {
-	return &group{world: w, Group: placement.Group{Level: level, Seats: w.planner(at).Birth(), Bytes: 4096, Tally: &placement.Tally{}}}
+	return &group{world: w, Group: placement.Group{Level: level, Seats: w.planner(at).Birth(level), Bytes: 4096, Tally: &placement.Tally{}}}
 }
 
 func (g *group) owner() member.ID { return g.Seats[0] }

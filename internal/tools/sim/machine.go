@@ -21,9 +21,10 @@ type machine struct {
 	rate    float64       // of its monotonic clock
 	skew    time.Duration // of its wall clock
 
-	stalls      int    // faults that keep its syncs from ending
-	stalledSync func() // the sync that they hold up
-	oldDisk     bool   // the disk is an old copy, which the node may condemn
+	diskLag     time.Duration // added to each sync
+	stalls      int           // faults that keep its syncs from ending
+	stalledSync func()        // the sync that they hold up
+	oldDisk     bool          // the disk is an old copy, which the node may condemn
 
 	framesSent, bytesSent int64
 	sentTo                map[*machine]bool // if not nil
@@ -184,7 +185,7 @@ func (p *process) turn() {
 	p.wakeUpAt(wakeAt)
 	if done := p.syncDone; done != nil {
 		p.syncDone = nil
-		p.after(between(p.rand, p.syncTime/4, p.syncTime), func() { p.finishSync(mark, done) })
+		p.after(p.diskLag+between(p.rand, p.syncTime/4, p.syncTime), func() { p.finishSync(mark, done) })
 	}
 	acted := moment{heard: p.heard, said: p.said}
 	p.heard, p.said = 0, 0
@@ -249,6 +250,9 @@ func (p *process) Now() time.Duration { return p.bootedAt + time.Duration(float6
 
 // Wall is part of env.Clock.
 func (p *process) Wall() time.Time { return epoch.Add(p.now + p.skew) }
+
+// Backlog is part of env.Host.
+func (p *process) Backlog() time.Duration { return 0 }
 
 // Condemn is part of env.Host.
 func (p *process) Condemn(reason string) {

@@ -69,3 +69,63 @@ func TestMovesThatWerePutOffAreMade(t *testing.T) {
 		t.Fatal(failure)
 	}
 }
+
+func TestOnlyAnEdgeThatIsSlowAloneSheds(t *testing.T) {
+	for _, alone := range []bool{true, false} {
+		w := newWorld(calm(smallCity(city.Far, 1, 3, 6, 2)), rand.New(rand.NewPCG(1, 1)), nil)
+		s, entry := &stage{world: w}, w.byName["e3"]
+		failure := w.try(func() {
+			w.found()
+			s.pass(6000 * ms)
+			c := w.newClient(entry)
+			s.g = w.addGroup("kv", call.Strict)
+			c.must(s.put(), entry, progressWithin)
+			before, _ := w.inspect(entry, s.g)
+			for _, m := range w.machines {
+				if !alone || m.Name == before.Owner {
+					m.diskLag = 60 * ms
+				}
+			}
+			for range 500 {
+				c.must(s.put(), entry, progressWithin)
+			}
+			after, _ := w.inspect(entry, s.g)
+			shed := after.Moves == 1 && after.RecentMoves[0].Reason == placement.ReasonShed
+			if alone && !shed || !alone && after.Moves > 0 {
+				w.failf("alone %v: moves %v", alone, after.RecentMoves)
+			}
+		})
+		if failure != "" {
+			t.Error(failure)
+		}
+	}
+}
+
+func TestABusyGroupReplacesTwoSilentSeatsBeforeItsNextCall(t *testing.T) {
+	w := newWorld(calm(smallCity(city.Far, 1, 3, 8, 2)), rand.New(rand.NewPCG(1, 1)), nil)
+	s, entry := &stage{world: w}, w.byName["e4"]
+	failure := w.try(func() {
+		w.found()
+		s.pass(6000 * ms)
+		c := w.newClient(entry)
+		s.g = w.addGroup("kv", call.Strict)
+		for range 20 {
+			c.must(s.put(), entry, progressWithin)
+		}
+		before, _ := w.inspect(entry, s.g)
+		var silent []*machine
+		for _, name := range before.Replicas {
+			if m := w.byName[name]; m.Kind == member.Edge && name != before.Owner && len(silent) < 2 {
+				silent = append(silent, m)
+			}
+		}
+		s.isolate(silent...)
+		s.pass(3000 * ms)
+		if after, _ := w.inspect(entry, s.g); slices.Equal(after.Replicas, before.Replicas) {
+			w.failf("still on %v", after.Replicas)
+		}
+	})
+	if failure != "" {
+		t.Fatal(failure)
+	}
+}

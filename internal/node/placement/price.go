@@ -1,0 +1,45 @@
+package placement
+
+import "math"
+
+// A group moves when the calls that it can expect would save more than the move's price. Prices are in the unit of a
+// layout's cost, and in proportion to the messages that each step takes: a whole move is worth a ninth of a late call.
+const (
+	handoffPrice = 50.0
+	reseatPrice  = 40.0     // of any change of seats
+	copyPrice    = 5.0      // of each new seat
+	copyBytes    = 64 << 10 // each of which add that price again
+
+	leastCopyCost = 0.25
+)
+
+// What calls to expect.
+const (
+	idleCalls   = 0.15 // of any group, if they would be late
+	leastStay   = 0.15 // of heatSpan: how long a caller who has just arrived will stay
+	causalShare = 0.2  // of a causal group's, those that wait for its owner
+)
+
+// stake sets how many of the calls to come a move could help. Few of a causal group's reach its owner,
+// and where all nodes are strained, calls are late wherever the group is.
+func (s *search) stake(calls float64) {
+	if s.causal {
+		calls *= causalShare
+	}
+	s.calls = calls * math.Exp(-float64(s.pressure.usual)/float64(pressedStrain))
+}
+
+// pays reports whether a move from a layout of the given cost is worth its price.
+func (s *search) pays(to *choice, cost float64) bool {
+	return to.size > 0 && (cost-to.cost)*s.calls >= handoffPrice
+}
+
+// copyCost is what new seats add to a layout's cost: their price, spread over the calls that will gain by them.
+// It is always enough for a handoff among voters to win a close contest.
+func (s *search) copyCost(copies int) float64 {
+	least := leastCopyCost * float64(copies)
+	if s.calls == 0 || copies == 0 {
+		return least
+	}
+	return max((reseatPrice+copyPrice*float64(copies)*(1+float64(s.bytes)/copyBytes))/s.calls, least)
+}
