@@ -34,6 +34,9 @@ func (t *Table) onUpdate(from mesh.Sender, u *update) {
 	if r.unsaved {
 		t.Witness(from)
 	}
+	if v == holds && len(u.Errands) > 0 {
+		r.vote(u)
+	}
 	// The report waits for the disk even if this update changed nothing: an earlier one may not be synced yet.
 	reply := t.newAck()
 	reply.ack, reply.to, reply.lazy = ack{r.report(u.address, v), u.Ask}, from.ID, u.Lazy

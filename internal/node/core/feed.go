@@ -77,6 +77,9 @@ func (r *Replica) send(k *link, header *state.Header, lazy bool) {
 		u.Durable = r.dirty
 	}
 	u.Bare = k.match == header.Stamp.Seq && !k.isCopy() && k.heldBase == header.Base
+	if !lazy {
+		u.Errands = r.lead.errands
+	}
 	r.table.Post(k.seat.Node, r.ask(k, u), lazy)
 	u.Steps = nil
 }

@@ -42,6 +42,7 @@ type leadership struct {
 	wantAsk   uint64 // a read awaits the answers to this ask or a later one
 	confirmed uint64 // a quorum has answered this ask, having promised nothing higher
 	waiters   []waiter
+	errands   []Errand // of this turn's writes, that take a short cut
 
 	change          *change
 	parting, handed bool // a handoff: about to be sent, and begun
@@ -249,10 +250,12 @@ func (r *Replica) flushLead() {
 		r.table.Hurry(r.dirty)
 		r.listFlight()
 	}
-	if l := r.lead; l.synced != nil && r.table.vouchedBy(&r.Header.Config) {
+	l := r.lead
+	if l.synced != nil && r.table.vouchedBy(&r.Header.Config) {
 		r.feed(false)
 		r.count()
 	}
+	l.errands = nil
 }
 
 // sendable is the latest state that the other seats may be sent. A write that marks a config as published also
@@ -314,6 +317,7 @@ func (r *Replica) commit(l *leadership, seq uint64) {
 	reseated := l.committed.Stamp.Seq < l.configSeq && l.configSeq <= seq
 	l.sealed = slices.Delete(l.sealed, 0, i)
 	l.committed, l.committedAt = l.sealed[0], r.table.Now()
+	r.redeem()
 	if l.backlog /= 2; seq == r.Header.Stamp.Seq {
 		l.backlog = 0
 	}

@@ -33,6 +33,7 @@ type update struct {
 	Header     state.Header
 	Steps      []step
 	Piece      *piece
+	Errands    []Errand // that take a short cut
 }
 
 func (*update) Kind() wire.Kind { return wire.Update }
@@ -46,6 +47,7 @@ func (u *update) Code(c *wire.Coder) {
 	u.Header.Code(c)
 	wire.Slice(c, &u.Steps)
 	wire.Optional(c, &u.Piece)
+	wire.Slice(c, &u.Errands)
 }
 
 type piece struct {

@@ -187,6 +187,7 @@ func (r *Replica) drop(config state.Config) {
 		r.endCampaign()
 	}
 	r.dropped = true
+	r.redeem()
 	r.shedFloors()
 	r.setWake(0)
 	r.countOwned(false)

@@ -71,6 +71,7 @@ type Table struct {
 	skipped            map[member.ID][]state.Group
 	floors             map[state.Group]floors
 	flights            flights
+	pledges            map[state.Group][]inFlight
 	releaseAt          time.Duration
 	lastAsk            uint64
 	nextWake, lastWake int64
@@ -90,6 +91,7 @@ func NewTable(m *mesh.Mesh, memoryBytes int64) *Table {
 	t := &Table{Mesh: m, Store: state.OpenStore(m.Disk), resident: map[state.Group]*Replica{}, skipped: map[member.ID][]state.Group{}, budget: memoryBytes, tickedAt: m.Now(), lastWake: math.MaxInt64}
 	t.floors = map[state.Group]floors{}
 	t.openFloors()
+	t.openPledges()
 	mesh.HandleInPlace(m, t.onUpdate)
 	mesh.HandleInPlace(m, t.onAck)
 	mesh.Handle(m, t.onPrepare)

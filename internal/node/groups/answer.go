@@ -61,6 +61,11 @@ func (s *Server) commit(g *group, c *route.Call, d *state.Draft, finish func(*ro
 	if *a = s.answerNow(g); finish != nil {
 		finish(a)
 	}
+	if c.Op == route.Invoke && c.Entry != s.Self && c.Entry != 0 && c.Via == 0 && !c.Lazy {
+		g.Shortcut(core.Errand{Entry: c.Entry, Number: c.Number}, func(stamp state.Stamp, followers []state.SeatID, needed int) {
+			s.router.Offer(c, &route.Offer{Answer: *a, Stamp: stamp, Followers: followers, Needed: uint8(needed)})
+		})
+	}
 }
 
 // committed follows a write.

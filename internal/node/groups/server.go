@@ -70,6 +70,7 @@ type group struct {
 func New(table *core.Table, router *route.Router, invoker *invoke.Invoker, planner *placement.Planner, maxWaitingBytes int) *Server {
 	s := &Server{Mesh: table.Mesh, table: table, router: router, catalog: invoker.Catalog, invoker: invoker, planner: planner, maxWaitingBytes: maxWaitingBytes}
 	table.Tenant, router.Groups = s, s
+	mesh.HandleInPlace(s.Mesh, func(_ mesh.Sender, v *core.Vote) { router.OnVote(v.Number, v.Seat, v.Stamp) })
 	s.startSweeper()
 	return s
 }

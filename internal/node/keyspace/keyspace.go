@@ -23,6 +23,7 @@ const (
 	Census    Space = 'n'
 	Release   Space = 'q' // peer, group
 	Clock     Space = 'o'
+	Pledges   Space = 'p' // group
 	Run       Space = 'r' // run
 	Tombstone Space = 't' // group
 	Witness   Space = 'v' // peer

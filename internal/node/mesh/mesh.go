@@ -49,6 +49,8 @@ type Mesh struct {
 	OnOldDisk func(reason string)
 	// OnClaims honours a peer's claims on this disk, and gives the mark that covers what it wrote.
 	OnClaims func(claimant state.SeatID, claims []Claim) turn.Mark
+	// Pledges gives the claims on a peer that the mesh doesn't keep.
+	Pledges  func(peer member.ID) []Claim
 	Verdicts uint64
 	Frames   uint64 // received
 

@@ -184,7 +184,7 @@ func (m *Mesh) testify(from Sender) {
 		m.saveLater(m.peer(from.ID))
 	}
 	p := m.peer(from.ID)
-	reply := &vouch{p.testimony, m.claimsOn(p)}
+	reply := &vouch{p.testimony, append(m.claimsOn(p), m.Pledges(p.id)...)}
 	reply.passRun = from.Run
 	m.Await(m.witnessed, func() { m.Send(from.ID, reply) })
 }

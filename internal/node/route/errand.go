@@ -40,6 +40,7 @@ type errand struct {
 	unanswered                      int // attempts that may yet run
 	tainted, looking, created       bool
 	hurried                         bool // the next attempt goes to the same seat, which has had time to find the owner down
+	count                           count
 	lastError                       *call.Error
 }
 

@@ -70,6 +70,7 @@ func New(m *mesh.Mesh, routes int) *Router {
 		}
 	})
 	mesh.Handle(m, r.onHint)
+	mesh.Handle(m, r.onOffer)
 	return r
 }
 

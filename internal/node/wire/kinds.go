@@ -26,6 +26,8 @@ const (
 	Answer
 	Where
 	Hint
+	Offer
+	Vote // from core
 
 	// catalog
 	Pull

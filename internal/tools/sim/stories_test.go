@@ -324,6 +324,28 @@ var stories = []story{
 		s.do(s.b, s.dump())
 	}, []string{"follower makes no claim", "seat promises below its floor"}},
 
+	{"a far entry counts a vote that the owner never hears of, and the voter's disk goes back", strict, func(s *stage) {
+		copied := s.a.disk.afterCrash(0)
+		s.drop(s.owner, s.b, wire.Update)
+		s.drop(s.a, s.owner, wire.Ack)
+		s.stranger().must(s.put(), s.byName["r1"], time.Second)
+		s.drop(s.owner, anyone, wire.Update, wire.Prepare)
+		s.pass(300 * ms)
+		if s.do(s.owner, s.put()); s.chance(0.5) { // a sync, which ends the claims on writes in flight
+			s.restart(s.owner)
+		}
+		s.a.replaceDisk(copied)
+		s.a.start()
+		s.pass(200 * ms)
+		loseOwner(s)
+	}, []string{"owner makes no pledge", "pledge isn't stored"}},
+
+	{"a far entry's write meets one slow disk", strict, func(s *stage) {
+		s.drop(s.owner, s.b, wire.Update)
+		s.after(200*ms, pick(s.rand, s.owner, s.a).stallDisk())
+		s.do(s.byName["r1"], s.put())
+	}, []string{"owner offers before its sync", "vote before sync", "offer needs no votes"}},
+
 	{"a vote arrives after its disk has gone back and been vouched for", strict, func(s *stage) {
 		copied := s.a.disk.afterCrash(0)
 		s.drop(s.owner, s.b, wire.Update)

@@ -1,0 +1,128 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tagalong/internal/member"
+	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/wire"
+)
+
+// A write from a far entry takes a short cut: the followers tell the entry that they hold it, as well as the owner, and the entry
+// counts the quorum itself. The owner may never hear what the entry counted, so it can't testify to it. In its place it keeps
+// a pledge, which is a claim on every seat, until it has itself seen the write commit.
+
+// longWay is the time in round trips, from the entry to the owner and on to its quorum, at which a short cut is worth its frames.
+const longWay = 10 * time.Millisecond
+
+// Errand names a call that an entry waits for.
+type Errand struct {
+	Entry  member.ID
+	Number uint64
+}
+
+// Code implements wire.Value.
+func (e *Errand) Code(c *wire.Coder) {
+	wire.Fixed32(c, &e.Entry)
+	wire.Fixed64(c, &e.Number)
+}
+
+// Vote tells an entry that a follower's disk holds a stamp.
+type Vote struct {
+	Number uint64
+	Seat   state.SeatID
+	Stamp  state.Stamp
+}
+
+// Kind implements wire.Message.
+func (*Vote) Kind() wire.Kind { return wire.Vote }
+
+// Code implements wire.Value.
+func (v *Vote) Code(c *wire.Coder) {
+	wire.Fixed64(c, &v.Number)
+	v.Seat.Code(c)
+	v.Stamp.Code(c)
+}
+
+// Shortcut lets an entry count the write that has just been made, if that is worth it. Offer is called once this disk holds
+// the write, which has then committed if needed of the followers vote for its stamp, or a later one of its ballot.
+func (r *Replica) Shortcut(e Errand, offer func(stamp state.Stamp, followers []state.SeatID, needed int)) {
+	t, l, config := r.table, r.lead, &r.Header.Config
+	needed := len(config.Seats) / 2
+	if needed == 0 || config.Joint() || l.change != nil || !r.ConfigCommitted() || !config.Has(r.ID) ||
+		t.RoundTrip(e.Entry)+r.quorumTrip(needed) < longWay {
+		return
+	}
+	stamp := r.Header.Stamp
+	followers := slices.DeleteFunc(slices.Clone(config.Seats), func(seat state.SeatID) bool { return seat == r.ID })
+	l.errands = append(l.errands, e)
+	t.pledge(&inFlight{r.Group, stamp, followers})
+	t.AwaitAtLeisure(mutant.Zero("owner offers before its sync", r.dirty), func() { offer(stamp, followers, needed) })
+}
+
+// quorumTrip is the round trip to the farthest of the nearest seats that are needed.
+func (r *Replica) quorumTrip(needed int) (trip time.Duration) {
+	for _, k := range r.lead.links {
+		if needed > 0 && !k.isCopy() && r.table.Live(k.seat) {
+			needed, trip = needed-1, r.table.RoundTrip(k.seat.Node)
+		}
+	}
+	return trip
+}
+
+// vote follows an update that this seat has accepted.
+func (r *Replica) vote(u *update) {
+	t, errands, seat, stamp := r.table, u.Errands, r.ID, r.Header.Stamp
+	t.AwaitAtLeisure(mutant.Zero("vote before sync", r.dirty), func() {
+		for _, e := range errands {
+			t.Send(e.Entry, &Vote{e.Number, seat, stamp})
+		}
+	})
+}
+
+func (t *Table) openPledges() {
+	t.pledges, t.Pledges = map[state.Group][]inFlight{}, t.pledgesOn
+	t.Disk.Scan(keyspace.Pledges.Start(), keyspace.Pledges.End(), func(key, value []byte) bool {
+		var stored flights
+		wire.MustDecode(value, &stored)
+		t.pledges[state.Group(key[1:])] = stored.stored
+		return true
+	})
+}
+
+// pledge replaces the pledge of the same ballot, which it covers. Those of earlier ballots may name other seats.
+func (t *Table) pledge(w *inFlight) {
+	kept := slices.DeleteFunc(t.pledges[w.Group], func(old inFlight) bool { return old.Stamp.Ballot == w.Stamp.Ballot })
+	t.pledges[w.Group] = append(kept, *w)
+	if !mutant.On("pledge isn't stored") {
+		t.Disk.Set(keyspace.Pledges.Key(string(w.Group)), wire.Encode(&flights{stored: t.pledges[w.Group]}))
+	}
+}
+
+// redeem drops the pledges once this node has committed the last of them, or a later config has done without its seat.
+func (r *Replica) redeem() {
+	t := r.table
+	if held := t.pledges[r.Group]; held != nil && (r.dropped || !r.lead.committed.Stamp.Less(held[len(held)-1].Stamp)) {
+		delete(t.pledges, r.Group)
+		t.Disk.Delete(keyspace.Pledges.Key(string(r.Group)))
+	}
+}
+
+func (t *Table) pledgesOn(peer member.ID) (claims []mesh.Claim) {
+	for _, held := range t.pledges {
+		for _, w := range held {
+			for _, seat := range w.Seats {
+				if seat.Node == peer && !mutant.On("owner makes no pledge") {
+					claims = append(claims, mesh.Claim{Group: w.Group, Seat: seat, Stamp: w.Stamp})
+				}
+			}
+		}
+	}
+	slices.SortStableFunc(claims, func(a, b mesh.Claim) int { return cmp.Compare(a.Group, b.Group) }) // for replayable runs
+	return claims
+}

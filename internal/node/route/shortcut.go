@@ -1,0 +1,83 @@
+package route
+
+import (
+	"slices"
+
+	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/wire"
+)
+
+// maxVotes bounds what an errand keeps. Its later attempts do without a short cut.
+const maxVotes = 16
+
+// Offer is a write's answer, sent ahead of its commit by an owner whose disk holds it.
+// It is final once Needed of the Followers have voted for Stamp, or for a later stamp of that ballot.
+type Offer struct {
+	Answer    Answer
+	Stamp     state.Stamp
+	Followers []state.SeatID
+	Needed    uint8
+}
+
+// Kind implements wire.Message.
+func (*Offer) Kind() wire.Kind { return wire.Offer }
+
+// Code implements wire.Value.
+func (m *Offer) Code(c *wire.Coder) {
+	m.Answer.Code(c)
+	m.Stamp.Code(c)
+	wire.Slice(c, &m.Followers)
+	wire.Uint(c, &m.Needed)
+}
+
+// count is what an entry has heard of a write's short cut, in any order.
+type count struct {
+	offer *Offer
+	votes []vote
+}
+
+type vote struct {
+	seat  state.SeatID
+	stamp state.Stamp
+}
+
+// Offer sends an offer for a call.
+func (r *Router) Offer(c *Call, o *Offer) {
+	o.Answer.Number, o.Answer.Path = c.Number, c.Path
+	r.Mesh.Send(c.Entry, o)
+}
+
+func (r *Router) onOffer(_ mesh.Sender, o *Offer) {
+	if e := r.errands[o.Answer.Number]; e != nil {
+		e.count.offer = o
+		e.recount()
+	}
+}
+
+// OnVote hears that a seat's disk holds a stamp of the group that a call went to.
+func (r *Router) OnVote(number uint64, seat state.SeatID, stamp state.Stamp) {
+	if e := r.errands[number]; e != nil && len(e.count.votes) < maxVotes {
+		e.count.votes = append(e.count.votes, vote{seat, stamp})
+		e.recount()
+	}
+}
+
+func (e *errand) recount() {
+	o := e.count.offer
+	if o == nil {
+		return
+	}
+	var held uint8
+	for _, seat := range o.Followers {
+		if slices.ContainsFunc(e.count.votes, func(v vote) bool {
+			return v.seat == seat && v.stamp.Ballot == o.Stamp.Ballot && v.stamp.Seq >= o.Stamp.Seq
+		}) {
+			held++
+		}
+	}
+	if held >= mutant.Zero("offer needs no votes", o.Needed) {
+		e.onAnswer(&o.Answer)
+	}
+}
