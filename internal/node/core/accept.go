@@ -34,7 +34,7 @@ func (t *Table) onUpdate(from mesh.Sender, u *update) {
 	if r.unsaved {
 		t.Witness(from)
 	}
-	if v == holds && len(u.Errands) > 0 {
+	if len(u.Errands) > 0 && v == holds && r.Header.Stamp.Ballot == u.Ballot {
 		r.vote(u)
 	}
 	// The report waits for the disk even if this update changed nothing: an earlier one may not be synced yet.

@@ -42,7 +42,7 @@ type leadership struct {
 	wantAsk   uint64 // a read awaits the answers to this ask or a later one
 	confirmed uint64 // a quorum has answered this ask, having promised nothing higher
 	waiters   []waiter
-	errands   []Errand // of this turn's writes, that take a short cut
+	errands   []Errand // of this turn's calls, that take a short cut
 
 	change          *change
 	parting, handed bool // a handoff: about to be sent, and begun

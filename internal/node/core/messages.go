@@ -40,6 +40,7 @@ func (*update) Kind() wire.Kind { return wire.Update }
 func (u *update) Code(c *wire.Coder) {
 	u.address.Code(c)
 	wire.Uint(c, &u.Ask)
+	wire.Slice(c, &u.Errands)
 	if wire.Flags(c, &u.Lazy, &u.Bare); u.Bare {
 		return
 	}
@@ -47,7 +48,6 @@ func (u *update) Code(c *wire.Coder) {
 	u.Header.Code(c)
 	wire.Slice(c, &u.Steps)
 	wire.Optional(c, &u.Piece)
-	wire.Slice(c, &u.Errands)
 }
 
 type piece struct {

@@ -10,15 +10,19 @@ import (
 	"tagalong/internal/node/mesh"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
 	"tagalong/internal/node/wire"
 )
 
-// A write from a far entry takes a short cut: the followers tell the entry that they hold it, as well as the owner, and the entry
-// counts the quorum itself. The owner may never hear what the entry counted, so it can't testify to it. In its place it keeps
-// a pledge, which is a claim on every seat, until it has itself seen the write commit.
+// A call from a far entry takes a short cut: the followers answer the entry as well as the owner, and the entry counts the
+// quorum itself. The owner may never hear what the entry counted, so it can't testify to it. In its place it keeps a pledge,
+// which is a claim on every seat, until it has itself seen the state commit.
 
-// longWay is the time in round trips, from the entry to the owner and on to its quorum, at which a short cut is worth its frames.
-const longWay = 10 * time.Millisecond
+// A short cut is worth its frames when the round trips, from the entry to the owner and on to its quorum, add up to this.
+const (
+	longWrite = 10 * time.Millisecond
+	longRead  = 12 * time.Millisecond // which waits for no disk
+)
 
 // Errand names a call that an entry waits for.
 type Errand struct {
@@ -32,7 +36,7 @@ func (e *Errand) Code(c *wire.Coder) {
 	wire.Fixed64(c, &e.Number)
 }
 
-// Vote tells an entry that a follower's disk holds a stamp.
+// Vote tells an entry that a follower's disk holds a stamp, and that it had promised no higher ballot when the entry's call reached it.
 type Vote struct {
 	Number uint64
 	Seat   state.SeatID
@@ -49,20 +53,26 @@ func (v *Vote) Code(c *wire.Coder) {
 	v.Stamp.Code(c)
 }
 
-// Shortcut lets an entry count the write that has just been made, if that is worth it. Offer is called once this disk holds
-// the write, which has then committed if needed of the followers vote for its stamp, or a later one of its ballot.
+// Shortcut lets an entry count the quorum for the Write or Read that has just been made, if that is worth it. Offer is called
+// once this disk holds the state. The call's wait is over when needed of the followers vote for its stamp, or a later one of its ballot.
 func (r *Replica) Shortcut(e Errand, offer func(stamp state.Stamp, followers []state.SeatID, needed int)) {
 	t, l, config := r.table, r.lead, &r.Header.Config
-	needed := len(config.Seats) / 2
-	if needed == 0 || config.Joint() || l.change != nil || !r.ConfigCommitted() || !config.Has(r.ID) ||
-		t.RoundTrip(e.Entry)+r.quorumTrip(needed) < longWay {
+	needed, long := len(config.Seats)/2, longRead
+	if l.unsealed {
+		long = longWrite
+	}
+	asks := l.unsealed || l.wantAsk > l.confirmed
+	if !asks || needed == 0 || config.Joint() || l.change != nil || !r.ConfigCommitted() || !config.Has(r.ID) ||
+		t.RoundTrip(e.Entry)+r.quorumTrip(needed) < long {
 		return
 	}
-	stamp := r.Header.Stamp
+	stamp, written := r.Header.Stamp, turn.Mark(0)
 	followers := slices.DeleteFunc(slices.Clone(config.Seats), func(seat state.SeatID) bool { return seat == r.ID })
-	l.errands = append(l.errands, e)
-	t.pledge(&inFlight{r.Group, stamp, followers})
-	t.AwaitAtLeisure(mutant.Zero("owner offers before its sync", r.dirty), func() { offer(stamp, followers, needed) })
+	if l.errands = append(l.errands, e); l.committed.Stamp != stamp {
+		t.pledge(&inFlight{r.Group, stamp, followers})
+		written = t.Unsynced()
+	}
+	t.Await(mutant.Zero("owner offers before its sync", written), func() { offer(stamp, followers, needed) })
 }
 
 // quorumTrip is the round trip to the farthest of the nearest seats that are needed.

@@ -34,6 +34,7 @@ func (s *Server) noQuorum(g *group) *route.Answer {
 // replyAfterRead sends an answer once the state that it rests on is committed and fresh enough.
 func (s *Server) replyAfterRead(g *group, c *route.Call, freshness core.Freshness, a *route.Answer) {
 	g.Read(freshness, func(ok bool) { s.settle(g, c, ok, a) })
+	s.shortcut(g, c, a)
 }
 
 // settle sends an answer if its wait went well. Otherwise the call starts again, wherever the owner now is.
@@ -61,6 +62,11 @@ func (s *Server) commit(g *group, c *route.Call, d *state.Draft, finish func(*ro
 	if *a = s.answerNow(g); finish != nil {
 		finish(a)
 	}
+	s.shortcut(g, c, a)
+}
+
+// shortcut offers a far entry the answer that its call is waiting for.
+func (s *Server) shortcut(g *group, c *route.Call, a *route.Answer) {
 	if c.Op == route.Invoke && c.Entry != s.Self && c.Entry != 0 && c.Via == 0 && !c.Lazy {
 		g.Shortcut(core.Errand{Entry: c.Entry, Number: c.Number}, func(stamp state.Stamp, followers []state.SeatID, needed int) {
 			s.router.Offer(c, &route.Offer{Answer: *a, Stamp: stamp, Followers: followers, Needed: uint8(needed)})

@@ -12,7 +12,7 @@ import (
 // maxVotes bounds what an errand keeps. Its later attempts do without a short cut.
 const maxVotes = 16
 
-// Offer is a write's answer, sent ahead of its commit by an owner whose disk holds it.
+// Offer is an answer that an owner sends ahead of its quorum's, once its own disk holds the state.
 // It is final once Needed of the Followers have voted for Stamp, or for a later stamp of that ballot.
 type Offer struct {
 	Answer    Answer
@@ -32,7 +32,7 @@ func (m *Offer) Code(c *wire.Coder) {
 	wire.Uint(c, &m.Needed)
 }
 
-// count is what an entry has heard of a write's short cut, in any order.
+// count is what an entry has heard of a call's short cut, in any order.
 type count struct {
 	offer *Offer
 	votes []vote
