@@ -10,39 +10,51 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// A copy costs a renewal every second. It pays where reads are frequent, or where a trip to the owner and its quorum would be late.
+// A copy costs a renewal every second. It pays where reads are frequent, or where a trip to the owner would be late.
 const (
-	farRoundTrip = 7500 * time.Microsecond
-	frequentRead = 10 * time.Second
+	farRoundTrip = 10 * time.Millisecond
+	frequentRead = 4 * time.Second
+	// keepRead is how long a copy outlasts its last read, wherever its owner is.
+	keepRead = 10 * time.Second
+	// maxUnread bounds the copies that are kept only because their owners are far, and so the renewals that no read pays for.
+	maxUnread = 128
 )
 
 func (k *Keeper) far(owner member.ID) bool { return owner != 0 && k.RoundTrip(owner) > farRoundTrip }
 
-// worthKeeping says for how long to keep a new copy of a bounded group, if at all.
-func (k *Keeper) worthKeeping(group state.Group, owner member.ID, approach bool) time.Duration {
-	if k.far(owner) {
-		return keepUnused
+// worthKeeping reports whether to make a copy of a bounded group.
+func (k *Keeper) worthKeeping(group state.Group, owner member.ID, approach bool) bool {
+	if k.far(owner) && k.unread < maxUnread {
+		k.unread++
+		return true
 	}
 	if approach || owner == k.Self {
-		return 0
+		return false
 	}
 	last, seen := k.lastReads[group]
 	if len(k.lastReads) >= k.limits.Copies {
 		clear(k.lastReads)
 	}
-	if k.lastReads[group] = k.Now(); seen && k.Now()-last < frequentRead {
-		return frequentRead
+	k.lastReads[group] = k.Now()
+	return seen && k.Now()-last < frequentRead
+}
+
+// pays reports whether a bounded copy is still worth its renewals, and counts it if it is unread.
+func (r *replica) pays() bool {
+	k := r.keeper
+	if k.Now() < r.readUntil {
+		return true
 	}
-	return 0
+	if k.unread >= maxUnread || r.Header.Exists() && !k.far(r.owner()) {
+		return false
+	}
+	k.unread++
+	return true
 }
 
 func (r *replica) serveBounded(q *Request) {
 	k := r.keeper
-	keep := frequentRead
-	if k.far(r.Header.Stamp.Ballot.Owner) {
-		keep = keepUnused
-	}
-	r.wantedUntil = max(r.wantedUntil, k.Now()+keep)
+	r.readUntil, r.wantedUntil = k.Now()+keepRead, k.Now()+keepUnused
 	job, _ := k.invoker.Prepare(q.Call, &r.Header)
 	if job == nil || job.Outdated || job.Write || !r.fresh(job.Bound) && (!r.proved.valid || !mutant.On("proof never runs out")) {
 		r.renew(false)

@@ -52,6 +52,7 @@ type Keeper struct {
 	spoolBytes      int
 	lastReads       map[state.Group]time.Duration // of bounded groups with no copy
 	silentSince     map[member.ID]time.Duration   // of each buddy that owes an answer
+	unread          int                           // bounded copies that are kept for their distance alone
 	renewAt, pushAt time.Duration
 }
 
@@ -61,7 +62,8 @@ type replica struct {
 	keeper      *Keeper
 	group       state.Group
 	level       call.Level
-	wantedUntil time.Duration
+	wantedUntil time.Duration // after its last call or approach
+	readUntil   time.Duration // of a bounded copy
 	dropped     bool
 
 	renewing    bool
@@ -152,33 +154,31 @@ func (k *Keeper) Serve(q *Request) {
 // Approached keeps a copy for a caller that is attached here, and reports whether there is one.
 func (k *Keeper) Approached(group state.Group, past state.Past) bool {
 	r := k.copies[group]
-	if r != nil && r.level == call.Causal {
-		r.catchUp(past)
+	if r == nil {
+		return false
 	}
-	if r != nil && (r.level == call.Causal || k.far(k.router.Route(group).Owner)) {
-		r.wantedUntil = k.Now() + keepUnused
-	}
-	return r != nil
+	r.wantedUntil = k.Now() + keepUnused
+	r.catchUp(past)
+	return true
 }
 
 // Consider makes a copy, if one would pay, of a group whose owner has just answered a read, an approach or a causal call.
 func (k *Keeper) Consider(group state.Group, a *route.Answer, approach bool) {
-	if r := k.copies[group]; r != nil && r.level == call.Causal {
+	if r := k.copies[group]; r != nil {
 		r.catchUp(a.Token.Past) // or the caller's next call would be forwarded too
 	}
 	if a.Level != call.Bounded && a.Level != call.Causal || a.Deleted || k.copies[group] != nil ||
 		k.Incarnation == 0 || len(k.copies) >= k.limits.Copies || !k.places.KeepsCopies() {
 		return
 	}
-	keep := keepUnused
-	if a.Level == call.Bounded {
-		keep = k.worthKeeping(group, a.Token.Route.Owner, approach)
+	if a.Level == call.Bounded && !k.worthKeeping(group, a.Token.Route.Owner, approach) {
+		return
 	}
-	if keep > 0 {
-		r := k.add(group)
-		r.level, r.Slot, r.wantedUntil = a.Level, k.store.NewSlot(), k.Now()+keep
-		r.renew(false)
+	r := k.add(group)
+	if r.level, r.Slot, r.wantedUntil = a.Level, k.store.NewSlot(), k.Now()+keepUnused; !approach {
+		r.readUntil = k.Now() + keepRead
 	}
+	r.renew(false)
 }
 
 // Mirror implements core.Copies.
@@ -222,6 +222,14 @@ func (r *replica) lifetime() time.Duration {
 // renewEvery leaves time for a takeover before a proof runs out.
 func (r *replica) renewEvery() time.Duration { return min(r.lifetime()/2, core.CopyLease/3) }
 
+func (r *replica) owner() member.ID { return r.Header.Stamp.Ballot.Owner }
+
+// periodAt numbers the periods between renewals. All copies of one owner's groups renew at about the same moment,
+// so that their asks share frames and confirmations; those of the next owner at another, so that they make no queue.
+func (r *replica) periodAt(wall int64) int64 {
+	return (wall + int64(r.owner())) / int64(r.renewEvery())
+}
+
 // renew asks the owner for a proof, and to go on feeding the copy.
 func (r *replica) renew(lazy bool) {
 	k := r.keeper
@@ -231,10 +239,10 @@ func (r *replica) renew(lazy bool) {
 	// The owner may use a confirmation that it got for another copy a moment ago.
 	s := Subscription{Stamp: r.Header.Stamp, Base: r.Header.Base, Freshness: min(r.lifetime()/5, time.Second)}
 	if r.level == call.Causal {
-		s.Stream = r.stream()
+		s.Stream, s.Freshness = r.stream(), r.renewEvery()
 	}
 	asked := k.Now()
-	r.renewing, r.period = true, k.Time().UnixNano()/int64(r.renewEvery())
+	r.renewing, r.period = true, r.periodAt(k.Time().UnixNano())
 	c := &route.Call{Group: r.group, Op: route.Subscribe, Argument: wire.Encode(&s), Lazy: lazy}
 	k.router.Send(c, route.Options{Timeout: time.Second}, func(a *route.Answer) {
 		r.renewing, r.unreachable = false, a.Err != nil
@@ -291,12 +299,12 @@ func (k *Keeper) Tick() {
 	}
 	k.renewAt = now + 3*turn.Tick
 	wall, keeps := k.Time().UnixNano(), k.places.KeepsCopies()
+	k.unread = 0
 	turn.Visit(&k.inOrder, func(r *replica) bool {
-		if !r.dropped && (now > r.wantedUntil || !keeps) && !r.site.occupied() {
+		if !r.dropped && (now > r.wantedUntil || !keeps || r.level == call.Bounded && !r.pays()) && !r.site.occupied() {
 			r.drop()
 		}
-		// All nodes renew at about the same moment, so that their asks share frames and confirmations.
-		if !r.dropped && (r.unreachable || r.period != wall/int64(r.renewEvery())) {
+		if !r.dropped && (r.unreachable || r.period != r.periodAt(wall)) {
 			r.renew(true)
 		}
 		return !r.dropped

@@ -17,7 +17,7 @@ import (
 
 const (
 	// siteTrust is how long a site answers without word from the owner, unless it has tried and failed to get some.
-	siteTrust = 10 * time.Second
+	siteTrust = 20 * time.Second
 	// aloneAfter is how long a write waits for a second disk that seems to be in reach.
 	aloneAfter  = time.Second
 	maxWaiting  = 4096

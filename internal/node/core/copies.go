@@ -11,7 +11,7 @@ import (
 
 const (
 	// CopyLease is how long an owner feeds a copy that it doesn't hear from.
-	CopyLease = 6 * time.Second
+	CopyLease = 12 * time.Second
 	// feedEvery spaces a copy's updates. All groups keep the same periods, so as to share frames. A copy that can't wait subscribes again.
 	feedEvery = 4 * turn.Leisure
 )

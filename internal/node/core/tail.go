@@ -13,7 +13,7 @@ import (
 const (
 	tailBytes    = 4 << 20
 	maxTailBytes = 16 << 20        // for a group whose snapshot would take far longer; it must fit a frame
-	tailAge      = 4 * time.Second // outlasts a site's renewal, so that a new owner can feed it
+	tailAge      = 6 * time.Second // outlasts a site's renewal, so that a new owner can feed it
 )
 
 // step is the changes between two bases.
