@@ -40,6 +40,7 @@ type Client struct {
 	unsaved   int
 	refused   error // for Flush to report
 	travelled bool  // its cell has changed, and no entry there has been told
+	unheeded  bool  // a notice has come since it last steered
 	closed    bool
 }
 

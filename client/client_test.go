@@ -254,6 +254,28 @@ func TestNoticesSteerTheClient(t *testing.T) {
 	})
 }
 
+func TestIdleClientSitsOutAnOutage(t *testing.T) {
+	r := start(t, client.Config{})
+	idle, busy := r.player(r.a, r.b), r.player(r.a, r.b)
+	idle.Follow("f", "idle")
+	r.call(idle, put(""))
+	r.call(busy, put(""))
+	announced := func(group string) (times int) {
+		for _, approach := range r.a.Approaches {
+			if approach.Group.Name == group {
+				times++
+			}
+		}
+		return times
+	}
+	r.Turn(func() { r.a.Approaches = nil })
+	r.b.API.Health("a", false)
+	apitest.Await(t, "calls go to the standby", func() bool { return r.call(busy, put("")).Entry == "b" })
+	r.b.API.Health("a", true)
+	apitest.Await(t, "calls go to the entry again", func() bool { return r.call(busy, put("")).Entry == "a" })
+	r.Await(t, "only the client that left announces its return", func() bool { return announced("g") > 0 && announced("idle") == 0 })
+}
+
 func TestCallsInFlightFollowANotice(t *testing.T) {
 	r := start(t, client.Config{})
 	p := r.player(r.a, r.b)

@@ -105,6 +105,7 @@ func (c *Client) Follow(function, name string) {
 	defer c.unlock()
 	id := call.Group{Function: function, Name: name}
 	if g := c.group(id); !g.followed && max(len(function), len(name)) <= call.MaxNameBytes {
+		c.heed()
 		g.followed = true
 		c.announce([]call.Request{{Group: id, Session: g.session}}, true)
 	}

@@ -80,8 +80,15 @@ func (l *link) publish(about string, change func(*news)) {
 	l.news = &next
 	clients := slices.Collect(maps.Keys(l.clients))
 	l.mu.Unlock()
-	for _, c := range clients {
-		c.offer(l, &next, about)
+	tell := func() {
+		for _, c := range clients {
+			c.offer(l, &next, about)
+		}
+	}
+	if about == "" {
+		tell()
+	} else {
+		go tell() // the answers behind a notice mustn't wait for thousands of Clients to hear it
 	}
 }
 

@@ -62,7 +62,7 @@ type attempt struct {
 func (c *Client) start(op *operation) {
 	c.mu.Lock()
 	defer c.unlock()
-	if !c.enlist(op) {
+	if c.heed(); !c.enlist(op) {
 		return
 	}
 	op.group.used = c.elapsed()

@@ -101,7 +101,7 @@ func (c *Client) SetEntries(entries ...Entry) {
 func (c *Client) Entry() string {
 	c.mu.Lock()
 	defer c.unlock()
-	if c.home == nil {
+	if c.heed(); c.home == nil {
 		return ""
 	}
 	return cmp.Or(c.home.node(), c.home.url)
@@ -126,6 +126,7 @@ func (c *Client) detach(r *route) {
 
 // steer follows any change in what the Client knows: it settles which entries to hold and which is home, and moves calls off those that are out.
 func (c *Client) steer() {
+	c.unheeded = false
 	c.attachEnough()
 	before := c.home
 	var best *route
@@ -210,11 +211,21 @@ func (c *Client) learn(l *link, n *news) {
 	if r == nil || r.news != nil && r.news.serial >= n.serial {
 		return
 	}
-	renamed := r.node() != n.node
+	renamed, notice := r.node() != n.node, r.connection() != nil && r.connection() == n.connection
 	if r.news = n; renamed {
 		c.observe()
 	}
-	c.steer()
+	if c.unheeded = true; !notice || len(c.calls) > 0 {
+		c.steer()
+	}
+}
+
+// heed acts on the notices that came while the Client was idle. Most players make no call during an outage,
+// and all of a cell's would otherwise connect to a third entry at once, and announce their groups at once when it ends.
+func (c *Client) heed() {
+	if c.unheeded {
+		c.steer()
+	}
 }
 
 func (c *Client) routeTo(l *link) *route {

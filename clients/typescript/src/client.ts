@@ -57,7 +57,8 @@ export class Client {
 
   private constructor({ urls, token }: ConnectOptions) {
     const shared = { clock: new Clock(), tokens: new Tokens(token) };
-    const routes = new Routes(shared, () => this.#entriesChanged());
+    const idle = () => this.#context.operations.size === 0;
+    const routes = new Routes(shared, () => this.#entriesChanged(), idle);
     this.#context = { ...shared, routes, operations: new Set() };
     this.#finder = new Finder(shared, routes, urls);
     shared.tokens.onRenewed = (renewed) => {
@@ -75,6 +76,7 @@ export class Client {
 
   /** The entry that calls go to now, if any is connected. */
   get entry(): string | undefined {
+    this.#context.routes.heed();
     return this.#context.routes.home?.connection?.node;
   }
 
@@ -186,9 +188,10 @@ export class Client {
     const { routes, tokens, clock } = this.#context;
     tokens.renewIfDue(clock.now());
     for (const link of routes.links) link.connection?.keepAlive();
-    routes.steer();
+    const reminderDue = () => performance.now() - this.#remindedAt >= remindEveryMs;
+    if (reminderDue() || !routes.unheeded) routes.steer();
     this.#resendUnsaved();
-    if (performance.now() - this.#remindedAt >= remindEveryMs) this.#remind(false);
+    if (reminderDue()) this.#remind(false);
     this.#finder.searchAgainIfLost();
   }
 

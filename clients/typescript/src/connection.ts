@@ -4,6 +4,9 @@ import { TagalongError } from "./error.js";
 import { type Answer, type Incoming, outgoing, parse, type Request, subprotocol } from "./records.js";
 import type { Tokens } from "./tokens.js";
 
+/** Hears that a connection has opened or ended, or has brought a notice about some node. */
+export type Changed = (by?: "notice") => void;
+
 const answerWithinMs = 5000;
 const pingAfterMs = 15_000;
 // What one connection holds for an entry that doesn't answer.
@@ -37,7 +40,7 @@ export class Connection {
     readonly url: string,
     token: string,
     private readonly shared: Shared,
-    private readonly changed: () => void,
+    private readonly changed: Changed,
   ) {
     this.#socket = new WebSocket(`${url.replace(/^http/, "ws")}/v1/socket`, subprotocol);
     this.#socket.binaryType = "arraybuffer";
@@ -159,7 +162,7 @@ export class Connection {
       case "health":
         if (record.up) this.silent.delete(record.node);
         else this.silent.add(record.node);
-        this.changed();
+        this.changed("notice");
         break;
       case "answer": {
         const { tag, answer } = record;

@@ -1,4 +1,4 @@
-import { Connection, type Shared } from "./connection.js";
+import { type Changed, Connection, type Shared } from "./connection.js";
 import { backoff, TagalongError } from "./error.js";
 
 /** A node to attach to. */
@@ -30,7 +30,7 @@ export class Link {
   constructor(
     entry: Entry,
     private readonly shared: Shared,
-    private readonly changed: () => void,
+    private readonly changed: Changed,
   ) {
     this.url = entry.url;
     this.name = entry.name ?? "";
@@ -69,8 +69,10 @@ export class Link {
     try {
       const token = await this.shared.tokens.get();
       if (!this.attached) return;
-      const connection = new Connection(this.url, token, this.shared, () => {
-        if (connection === this.#connection) this.#notice(connection, began);
+      const connection = new Connection(this.url, token, this.shared, (by) => {
+        if (connection !== this.#connection) return;
+        if (by) this.changed(by);
+        else this.#notice(connection, began);
       });
       this.#connection = connection;
     } catch (error) {

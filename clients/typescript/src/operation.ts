@@ -32,6 +32,7 @@ export abstract class Operation {
   ) {}
 
   start(): void {
+    this.context.routes.heed();
     this.past.users++;
     this.context.operations.add(this);
     this.signal?.addEventListener("abort", this.#abort);

@@ -32,11 +32,14 @@ export class Routes {
   #roundTripMs = 50;
   /** Calls to make before its hedges are paid for. */
   #hedgeDebt = 0;
+  /** A notice has come since it last steered. */
+  unheeded = false;
   #closed = false;
 
   constructor(
     private readonly shared: Shared,
     private readonly changed: () => void,
+    private readonly idle: () => boolean,
   ) {}
 
   get links(): Link[] {
@@ -81,7 +84,7 @@ export class Routes {
     const known = this.links;
     const byUrl = new Map(entries.map((entry) => [entry.url, entry]));
     this.#listed = [...byUrl.values()].map(
-      (entry) => known.find((link) => link.url === entry.url) ?? new Link(entry, this.shared, () => this.steer()),
+      (entry) => known.find((link) => link.url === entry.url) ?? new Link(entry, this.shared, (by) => this.#hear(by)),
     );
     this.#leaving = known.filter((link) => link.attached && !byUrl.has(link.url));
     this.steer();
@@ -123,8 +126,19 @@ export class Routes {
     });
   }
 
+  #hear(by?: "notice"): void {
+    this.unheeded = true;
+    if (!by || !this.idle()) this.steer();
+  }
+
+  /** Acts on the notices that came while the client was idle. A whole cell would otherwise connect to a third entry at once. */
+  heed(): void {
+    if (this.unheeded) this.steer();
+  }
+
   /** Follows any change: settles which entries to hold and which is home, and tells those who wait on one. */
   steer(): void {
+    this.unheeded = false;
     const wanted = this.#attachEnough();
     this.#wanted = wanted;
     const candidates = this.home?.attached ? [...wanted, this.home] : wanted;
