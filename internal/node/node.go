@@ -41,7 +41,6 @@ type Node struct {
 	tokens  session.Codec
 	spare   []*viaOwner
 
-	tickAt         time.Duration
 	membersChanged bool
 	calls          uint64
 	condemned      bool
@@ -110,8 +109,7 @@ func (n *Node) EndTurn() (wakeAt time.Duration) {
 		return now + time.Hour
 	}
 	n.settle()
-	if now >= n.tickAt {
-		n.tickAt = now + turn.Tick
+	if now >= n.nextTick() {
 		n.tick(now)
 	}
 	verdictAt := n.mesh.Judge()
@@ -127,10 +125,12 @@ func (n *Node) EndTurn() (wakeAt time.Duration) {
 		return now
 	}
 	if verdictAt != 0 {
-		return min(verdictAt, n.tickAt)
+		return min(verdictAt, n.nextTick())
 	}
-	return n.tickAt
+	return n.nextTick()
 }
+
+func (n *Node) nextTick() time.Duration { return n.mesh.NextTick(n.calls + n.invoker.Runs) }
 
 // settle runs the turn's deferred work until none is left. Frames leave last, so that they carry as much as they can.
 func (n *Node) settle() {

@@ -18,14 +18,16 @@ const (
 	settling     = 1500 * time.Millisecond // a node that is back takes this long to learn what it missed
 	lostAfter    = 35 * time.Second
 	falseAlarm   = 600 * time.Millisecond // a peer that is back this soon was only slow
+	startTicks   = 200                    // in which a new node measures quickly
 	maxCaution   = 2 * time.Second
 	diskStall    = time.Second // a node whose sync takes longer plays dead, so that its groups go elsewhere
 )
 
 type health struct {
-	lastTick, lastHeard time.Duration
-	isolatedAt          time.Duration
-	lastLate            struct {
+	rest
+	lastHeard  time.Duration
+	isolatedAt time.Duration
+	lastLate   struct {
 		peer member.ID
 		by   time.Duration
 	}
@@ -40,10 +42,10 @@ type health struct {
 }
 
 type liveness struct {
-	heard, spokenAt, probedAt, pingedAt, changedAt, judgeAt time.Duration
-	caution                                                 time.Duration // as of changedAt; grows with each verdict, so that a peer can't flap
-	probed, down, settling                                  bool
-	troubled, watched, warned                               bool
+	heard, spokenAt, probedAt, pingedAt, changedAt, judgeAt, restsUntil time.Duration
+	caution                                                             time.Duration // as of changedAt; grows with each verdict, so that a peer can't flap
+	probed, down, settling                                              bool
+	troubled, watched, warned                                           bool
 }
 
 type ping struct{ sent time.Duration }
@@ -68,7 +70,8 @@ func (*suspect) Kind() wire.Kind      { return wire.Suspect }
 func (s *suspect) Code(c *wire.Coder) { wire.Fixed32(c, &s.node) }
 
 func (m *Mesh) startHealth() {
-	m.lastTick, m.lastHeard, m.announced = m.Now(), m.Now(), true
+	m.startRest()
+	m.lastHeard, m.announced = m.Now(), true
 	m.backAt = m.Now() - settling
 	Handle(m, func(from Sender, p *ping) {
 		if m.Stalled() < diskStall {
@@ -172,7 +175,7 @@ func (m *Mesh) check(id member.ID) {
 func (m *Mesh) Judge() time.Duration {
 	if now := m.Now(); m.verdictAt != 0 && now >= m.verdictAt {
 		// A node that is this late has been paused, which its next tick will see to.
-		if m.verdictAt = 0; now-m.lastTick < 2*turn.Tick {
+		if m.verdictAt = 0; now-m.tickAt < turn.Tick {
 			m.judgeAll(now)
 		}
 	}
@@ -239,7 +242,7 @@ func (m *Mesh) cameBack(now time.Duration) {
 
 func (m *Mesh) tickHealth() {
 	now := m.Now()
-	if late := now - m.lastTick - turn.Tick; late > lateLimit {
+	if late := now - m.tickAt; late > lateLimit {
 		m.announce(false)
 		m.cameBack(now)
 	} else {
@@ -248,12 +251,14 @@ func (m *Mesh) tickHealth() {
 			p.judgeAt += max(late-turn.Tick/5, 0) // its answer may be waiting to be read
 		}
 	}
-	m.lastTick, m.caution = now, m.caution-m.caution/256
+	m.caution -= m.caution / 256
 	m.ticks++
 	if !m.isolated && now-m.backAt >= settling {
 		m.announce(true)
 	}
-	m.beat(now)
+	if m.tickRest(now); !m.resting() {
+		m.beat(now)
+	}
 	m.watch(now)
 	m.measure()
 	m.judgeAll(now)
@@ -292,7 +297,7 @@ func (m *Mesh) watch(now time.Duration) {
 		if !p.watched {
 			p.watched, p.heard = true, now
 		}
-		if p.warned || now-p.heard <= silence+m.Slack()+p.cautionAt(now) {
+		if p.warned || now-max(p.heard, p.restsUntil) <= silence+m.Slack()+p.cautionAt(now) {
 			continue
 		}
 		p.warned = true
@@ -307,7 +312,7 @@ func (m *Mesh) watch(now time.Duration) {
 
 // measure probes neighbours and partners in rotation: quickly at first, then four a second whatever the cluster's size.
 func (m *Mesh) measure() {
-	const startTicks, period = 200, 10
+	const period = 10
 	n := m.ticks
 	if n > startTicks {
 		if n%period != 0 {
@@ -343,7 +348,7 @@ func (m *Mesh) judge(p *peer, now time.Duration) {
 		m.Host.Health(p.name, false)
 		m.OnVerdict(p.id, false)
 	case p.probed: // nobody at all has spoken since
-		if now-m.lastHeard > silence+m.Patience(p.id) && !m.isolated {
+		if m.stir(); now-max(m.lastHeard, m.wokeAt) > silence+m.Patience(p.id) && !m.isolated {
 			m.isolated, m.isolatedAt = true, now
 			m.Log.Warn("no peer is in reach")
 			m.announce(false)

@@ -154,7 +154,9 @@ func HandleInPlace[M any, P message[M]](m *Mesh, f func(Sender, P)) {
 	kind := msg.Kind()
 	m.handled[kind].name = strings.ToLower(reflect.TypeFor[M]().Name())
 	m.handlers[kind] = func(from Sender, buf []byte) ([]byte, error) {
-		m.handled[kind].count++
+		if m.handled[kind].count++; kind > wire.Resting {
+			m.messages++
+		}
 		rest, err := m.coder.Next(buf, msg)
 		if err == nil && (!kind.Guarded() || m.admits(from)) {
 			m.trace("<-", from.ID, msg)
