@@ -15,6 +15,13 @@ func (n *Node) Campaign(group call.Group) {
 	}
 }
 
+// Stand is Campaign as if no call were waiting.
+func (n *Node) Stand(group call.Group) {
+	if r := n.table.Get(state.GroupOf(group)); r != nil {
+		r.Stand()
+	}
+}
+
 // Reseat moves a group that this node owns to the named nodes, owner first, as if the planner had chosen them.
 func (n *Node) Reseat(group call.Group, names []string) {
 	r := n.table.Get(state.GroupOf(group))

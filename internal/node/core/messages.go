@@ -127,9 +127,16 @@ type promise struct{ report }
 func (*promise) Kind() wire.Kind { return wire.Promise }
 
 // nudge asks a seat to take the group over, above Ballot.
-type nudge struct{ address }
+type nudge struct {
+	address
+	Idle bool // no call waits
+}
 
 func (*nudge) Kind() wire.Kind { return wire.Nudge }
+func (n *nudge) Code(c *wire.Coder) {
+	n.address.Code(c)
+	wire.Flags(c, &n.Idle)
+}
 
 type handoff struct {
 	address

@@ -128,7 +128,7 @@ func (t *Table) Get(group state.Group) *Replica {
 	wire.MustDecode(value, &r.Seat)
 	r.countedOwned = r.Promised.Owner == t.Self
 	t.admit(r)
-	if r.OwnedRun == t.Run || mutant.On("ballot survives a restart") && r.OwnedRun != 0 {
+	if r.holdsBallot() && (r.restamped() || mutant.On("elected seat leads without a restamp")) {
 		r.resume()
 	}
 	return r
@@ -289,14 +289,14 @@ func (t *Table) Skipped(node member.ID) []state.Group {
 }
 
 // Scan visits up to limit stored seats from a group on, and gives the group to go on from, or "" at the end.
-// With an owner, it decodes only the seats that have promised to that node. Visit must not use the table.
-func (t *Table) Scan(from state.Group, limit int, owner member.ID, visit func(state.Group, *Seat)) (next state.Group) {
+// Unless owners is nil, it decodes only the seats that have promised to one of those. Visit must not use the table.
+func (t *Table) Scan(from state.Group, limit int, owners func(member.ID) bool, visit func(state.Group, *Seat)) (next state.Group) {
 	t.Disk.Scan(keyspace.Seat.Key(string(from)), keyspace.Seat.End(), func(key, value []byte) bool {
 		if limit--; limit < 0 {
 			next = state.Group(key[1:])
 			return false
 		}
-		if owner == 0 || promisedOwner(value) == owner {
+		if owners == nil || owners(promisedOwner(value)) {
 			var seat Seat
 			wire.MustDecode(value, &seat)
 			visit(state.Group(key[1:]), &seat)

@@ -22,6 +22,7 @@ type campaign struct {
 	ballot          state.Ballot
 	answers         []report
 	began, lastSent time.Duration
+	idle            bool // no call waits, so it ends with the promises (elected.go)
 }
 
 // deference keeps a seat that has given way to another candidate from outbidding it at once, and so for ever.
@@ -42,25 +43,39 @@ func (c *campaign) answer(seat state.SeatID) (*report, bool) {
 	return &c.answers[i], true
 }
 
-// Campaign starts a takeover, and reports whether one is under way. It does nothing if it could not succeed.
+// Campaign starts or hurries a takeover, and reports whether one is under way. It does nothing if it could not succeed.
 func (r *Replica) Campaign() bool {
+	switch c := r.campaign; {
+	case r.Elected():
+		r.takeLead(r.Promised, r.Inherited(), nil)
+		return true
+	case c != nil && c.idle:
+		c.idle = false
+		r.canvass(r.Header.Config.Voters())
+	case r.stand(false):
+		r.canvass(r.Header.Config.Voters())
+		r.tally()
+		return true
+	}
+	return r.Changing()
+}
+
+func (r *Replica) stand(idle bool) bool {
 	t := r.table
 	if r.Changing() || r.Owns() || !r.Header.Exists() || !r.QuorumInReach() || !t.vouchedBy(&r.Header.Config) ||
 		r.Header.Config.Number < r.leftOutOf || t.Now() < r.deferred.until && t.Up(r.deferred.to) {
-		return r.Changing()
+		return false
 	}
 	ballot := state.Ballot{Round: max(r.Leader().Round, 1) + 1, Run: t.Run, Owner: t.Self}
-	r.campaign = &campaign{ballot: ballot, began: t.Now()}
+	r.campaign = &campaign{ballot: ballot, began: t.Now(), idle: idle}
 	r.atNextTick()
-	r.canvass()
-	r.tally()
 	return true
 }
 
-func (r *Replica) canvass() {
+func (r *Replica) canvass(seats []state.SeatID) {
 	c := r.campaign
 	c.lastSent = r.table.Now()
-	for _, seat := range r.Header.Config.Voters() {
+	for _, seat := range seats {
 		if _, answered := c.answer(seat); seat != r.ID && !answered && r.table.Live(seat) {
 			r.table.Send(seat.Node, &prepare{address{r.Group, seat, c.ballot}, r.Header.Stamp, r.Header.Config})
 		}
@@ -103,6 +118,10 @@ func (t *Table) onPromise(from mesh.Sender, p *promise) {
 	if _, answered := r.campaign.answer(p.Seat); !answered {
 		t.Witness(from)
 		r.campaign.answers = append(r.campaign.answers, p.report)
+		// Seats that differ are brought into line now, or the first call would have to.
+		if p.Verdict != holds || p.Base != r.Header.Base {
+			r.Campaign()
+		}
 		r.tally()
 	}
 }
@@ -132,19 +151,31 @@ func (r *Replica) tally() {
 }
 
 func (r *Replica) win() {
-	t, c, header := r.table, r.campaign, r.Header
+	t, c := r.table, r.campaign
 	r.campaign = nil
-	if last := header.Stamp.Ballot.Owner; last != t.Self && last != 0 {
-		header.Moves++
-		header.TakenFrom, header.TakenAt = last, t.Time().UnixMilli()
+	if !c.idle || r.Header.Stamp.Ballot.Owner != t.Self {
+		t.Takeovers++
 	}
-	t.Takeovers++
-	r.takeLead(c.ballot, header, nil)
+	if c.idle {
+		r.elect(c.ballot)
+		return
+	}
+	r.takeLead(c.ballot, r.Inherited(), nil)
 	for _, a := range c.answers {
 		if k := r.lead.link(a.Seat); k != noLink && a.Verdict != unknown {
 			k.base, k.heldBase = a.Base, a.Base
 		}
 	}
+}
+
+// Inherited is the header with which the seat begins to lead.
+func (r *Replica) Inherited() state.Header {
+	t, header := r.table, r.Header
+	if last := header.Stamp.Ballot.Owner; last != t.Self && last != 0 {
+		header.Moves++
+		header.TakenFrom, header.TakenAt = last, t.Time().UnixMilli()
+	}
+	return header
 }
 
 // lose ends a campaign, and leaves the replica pointing at whoever has the better chance.
@@ -200,7 +231,7 @@ func (r *Replica) passTo(seat state.SeatID, above state.Ballot) {
 	hint := r.Leader()
 	hint.Hop, hint.Owner = hint.Hop+1, seat.Node
 	r.Hear(hint)
-	r.table.Send(seat.Node, &nudge{address{r.Group, seat, hint}})
+	r.table.Send(seat.Node, &nudge{address: address{r.Group, seat, hint}})
 }
 
 // GiveWay has a seat that can't win, because the directory holds a later config than its own, ask a seat of that config to stand.
@@ -221,20 +252,26 @@ func (r *Replica) GiveWay(directory state.Config) {
 func (r *Replica) Yield() {
 	for _, seat := range r.Header.Config.Voters() {
 		if seat != r.ID && r.table.Live(seat) {
-			r.table.Send(seat.Node, &nudge{address{r.Group, seat, r.Promised}})
+			r.table.Send(seat.Node, &nudge{address: address{r.Group, seat, r.Promised}})
 			return
 		}
 	}
 }
 
 func (t *Table) onNudge(_ mesh.Sender, n *nudge) {
-	if r := t.Get(n.Group); r != nil && r.ID == n.Seat && !n.Ballot.Less(r.Promised) {
-		r.Hear(n.Ballot)
-		if r.Owns() {
-			r.Refresh()
-		}
-		r.Campaign()
+	r := t.Get(n.Group)
+	if r == nil || r.ID != n.Seat || n.Ballot.Less(r.Promised) {
+		return
 	}
+	if r.Hear(n.Ballot); n.Idle {
+		r.promise(n.Ballot)
+		r.Stand()
+		return
+	}
+	if r.Owns() {
+		r.Refresh()
+	}
+	r.Campaign()
 }
 
 func (r *Replica) endCampaign() {
@@ -258,7 +295,7 @@ func (r *Replica) tickCampaign() {
 		for _, seat := range r.Header.Config.Voters() {
 			t.Probe(seat.Node)
 		}
-		r.canvass()
+		r.canvass(r.Header.Config.Voters())
 	}
 	r.tally()
 }

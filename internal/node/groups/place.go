@@ -216,7 +216,12 @@ func (s *Server) sampleTakeover(g *group) {
 	if s.Now() < s.sampleAt || g.Group.System() {
 		return
 	}
-	if move, taken := g.Header.Takeover(); taken && s.Time().Sub(time.UnixMilli(move.At)).Abs() < sampleEvery {
+	header := g.Header
+	if g.Elected() {
+		header = g.Inherited()
+		header.Stamp.Ballot = g.Promised
+	}
+	if move, taken := header.Takeover(); taken && s.Time().Sub(time.UnixMilli(move.At)).Abs() < sampleEvery {
 		s.sampleAt = s.Now() + sampleEvery
 		s.noteMove(g, move)
 	}

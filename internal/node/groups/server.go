@@ -39,6 +39,7 @@ type Server struct {
 	unplaced                      [2][]state.Group // see putOff
 	reviewed                      uint64           // Verdicts, as of the last review
 	sweeper
+	heir
 }
 
 // group is what the server keeps for a resident replica.
@@ -60,6 +61,7 @@ type group struct {
 	migrateAt   time.Duration
 
 	afterTakeover        func()
+	lender               member.ID // the owner from which it was taken for being down
 	publishing, auditing bool
 	doubted              bool // the audit follows a takeover that failed
 	delivering           []state.Group
@@ -71,6 +73,7 @@ func New(table *core.Table, router *route.Router, invoker *invoke.Invoker, plann
 	s := &Server{Mesh: table.Mesh, table: table, router: router, catalog: invoker.Catalog, invoker: invoker, planner: planner, maxWaitingBytes: maxWaitingBytes}
 	table.Tenant, router.Groups = s, s
 	mesh.HandleInPlace(s.Mesh, func(_ mesh.Sender, v *core.Vote) { router.OnVote(v.Number, v.Seat, v.Stamp) })
+	s.borrowed = map[member.ID][]state.Group{}
 	s.startSweeper()
 	return s
 }
@@ -112,12 +115,17 @@ func (s *Server) Serve(c *route.Call) {
 	}
 	g := s.group(r)
 	switch {
+	case c.Op == route.Approach && c.Entry == s.Self && g.Elected(): // it is where its caller is, and can sleep on
+		s.router.Answer(c, s.answer(g))
 	case !g.Owns():
 		s.redirect(g, c)
 	case g.Header.Deleted:
 		s.replyAfterRead(g, c, core.Committed, route.Ended(c.Group))
 	default:
 		s.serveOwned(g, c)
+		if g.lender != 0 {
+			s.handBack(g, c)
+		}
 	}
 }
 
@@ -154,7 +162,7 @@ func (s *Server) redirect(g *group, c *route.Call) {
 	if c.Entry == 0 {
 		return
 	}
-	if g.Changing() {
+	if g.Changing() && g.Campaign() {
 		s.wait(g, c, call.NoQuorum, "a change of owner")
 		return
 	}
@@ -174,13 +182,16 @@ func (s *Server) redirect(g *group, c *route.Call) {
 		s.router.Forward(c, owner)
 		return
 	}
-	c.Path |= call.Failover
+	if !g.Elected() {
+		c.Path |= call.Failover
+	}
 	if heir := s.table.Heir(&g.Header.Config, c.Gone); owner != s.Self && heir != s.Self && heir != 0 && !c.Elect && c.Via == 0 {
 		c.Elect = true
 		s.router.Forward(c, heir)
 		return
 	}
 	if g.Campaign() {
+		s.noteFailover(g, owner)
 		s.wait(g, c, call.NoQuorum, "a takeover")
 		return
 	}
@@ -204,6 +215,7 @@ func (s *Server) Tick() {
 	if s.TimeKnown() {
 		s.table.Wake(wakesPerTick, s.wake)
 	}
+	s.tickReturns()
 	s.tickSweeper()
 	s.tickPlacement()
 	if s.rootIsShort() {

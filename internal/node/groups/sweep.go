@@ -15,17 +15,14 @@ import (
 // Work on idle groups begins with a scan of the node's seats, a slice at a time. No index by peer is kept:
 // it would cost every move several writes on every seat, to save a scan of a few milliseconds for each outage.
 const (
-	seatsPerSlice   = 1024
-	startsPerSlice  = 32
-	takeoversAtOnce = 32   // more would delay calls, here and on every other seat's node
-	busiestSeats    = 4096 // are looked at before the scan
-	catchUpsPerTick = 64
-	auditsAtOnce    = 16
+	seatsPerSlice  = 1024
+	startsPerSlice = 32
+	auditsAtOnce   = 16
 )
 
 // sweep is one pass over the node's seats.
 type sweep struct {
-	owner  member.ID // if not zero, only its groups
+	owners func(member.ID) bool // if not nil, only their groups
 	wanted func() bool
 	pick   func(state.Group, *core.Seat) bool
 	start  func(g *group, done func())
@@ -45,7 +42,6 @@ func (w *sweep) mayScan(now time.Duration) bool {
 
 type sweeper struct {
 	sweeps    []*sweep
-	catchUps  []state.Group
 	auditing  bool
 	lost      []member.ID
 	inspectAt time.Duration
@@ -73,15 +69,18 @@ func (s *Server) Sweep() (more bool) {
 			w.queue, w.scanned = nil, true
 		}
 		if w.mayScan(s.Now()) {
-			w.cursor = s.table.Scan(w.cursor, seatsPerSlice, w.owner, func(name state.Group, seat *core.Seat) {
+			w.cursor = s.table.Scan(w.cursor, seatsPerSlice, w.owners, func(name state.Group, seat *core.Seat) {
 				if w.pick(name, seat) {
 					w.queue = append(w.queue, name)
 				}
 			})
-			w.scanned = w.cursor == ""
+			// A scan that finds little is in no hurry, and many nodes may be making it at once.
+			if w.scanned = w.cursor == ""; w.owners != nil && len(w.queue) < w.atOnce {
+				w.scanAt = s.Now() + turn.Tick/2
+			}
 		}
 		room := func() bool {
-			return w.running < s.throttled(w.atOnce) && (w.owner != 0 || s.table.Changes() < maxChanges/2)
+			return w.running < s.throttled(w.atOnce) && (w.owners != nil || s.table.Changes() < maxChanges/2)
 		}
 		for n := 0; n < startsPerSlice && len(w.queue) > 0 && room(); n++ {
 			if r := s.table.Get(w.queue[0]); r != nil {
@@ -108,37 +107,9 @@ func (s *Server) throttled(n int) int {
 	return max(n*int(tolerated)/int(max(s.Slack(), tolerated)), 4)
 }
 
-// OnDown takes over a failed node's groups before anyone calls them, the busiest first: a call can't afford a takeover.
-func (s *Server) OnDown(node member.ID) {
-	if !s.SharesWith(node) || slices.ContainsFunc(s.sweeps, func(w *sweep) bool { return w.owner == node && !w.scanned }) {
-		return
-	}
-	inherits := func(seat *core.Seat) bool {
-		return seat.Promised.Owner == node && s.table.Heir(&seat.Header.Config, node) == s.Self
-	}
-	w := &sweep{
-		owner: node, atOnce: takeoversAtOnce, scanAt: s.Now() + 2*s.Slack(),
-		wanted: func() bool { return !s.Up(node) && !s.Isolated() },
-		pick:   func(_ state.Group, seat *core.Seat) bool { return inherits(seat) },
-		start: func(g *group, done func()) {
-			if g.Leader().Owner != node || g.Changing() || !g.Campaign() {
-				done()
-			} else {
-				g.afterTakeover = done
-			}
-		},
-	}
-	s.table.Recent(busiestSeats, func(r *core.Replica) {
-		if inherits(&r.Seat) {
-			w.queue = append(w.queue, r.Group)
-		}
-	})
-	s.sweeps = append(s.sweeps, w)
-}
-
-// OnUp brings a node that is back up to date, which also tells it which groups it no longer owns.
+// OnUp brings a node that is back up to date, and gives it back its groups.
 func (s *Server) OnUp(node member.ID) {
-	s.catchUps = append(s.catchUps, s.table.Skipped(node)...)
+	s.welcomeBack(node)
 	if i := slices.Index(s.lost, node); i >= 0 {
 		s.lost = slices.Delete(s.lost, i, i+1)
 		s.Send(node, &audit{})
@@ -158,13 +129,6 @@ func (s *Server) auditAll() {
 }
 
 func (s *Server) tickSweeper() {
-	n := min(len(s.catchUps), s.throttled(catchUpsPerTick))
-	for _, name := range s.catchUps[:n] {
-		if r := s.table.Resident(name); r != nil && r.Owns() {
-			r.Refresh()
-		}
-	}
-	s.catchUps = s.catchUps[n:]
 	if now := s.Now(); now >= s.inspectAt {
 		s.inspectAt = now + time.Second
 		for _, name := range s.Down() {

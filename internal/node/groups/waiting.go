@@ -81,6 +81,8 @@ func (s *Server) RoleChanged(r *core.Replica) {
 	s.resume(&g.watching)
 	if r.Owns() {
 		s.router.Learn(r.Group, routeOf(r))
+	}
+	if r.Owns() || r.Elected() {
 		s.sampleTakeover(g)
 	}
 }

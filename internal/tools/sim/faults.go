@@ -259,7 +259,11 @@ func (n *nemesis) move(*machine) func() {
 
 func (n *nemesis) usurp(m *machine) func() {
 	for _, g := range n.groups {
-		m.campaign(g)
+		if p := m.process; p != nil && n.rand.IntN(3) == 0 {
+			p.post(func() { p.node.Stand(g.Group) })
+		} else {
+			m.campaign(g)
+		}
 	}
 	return nil
 }

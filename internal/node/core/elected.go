@@ -1,0 +1,58 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
+)
+
+// Most groups get no call while their owner is out, so their heir only gathers a quorum's promises, and is then elected.
+// That is a winner who is slow to write: its restamp rides on the first call, which takes one round like any other.
+// A later candidate outbids it as it would an owner.
+
+// Stand is Campaign for a group that no call waits for. It asks only the nearest quorum, and leaves the seat elected.
+func (r *Replica) Stand() bool {
+	if r.Elected() {
+		return false
+	}
+	if r.Unsettled() || r.Header.Config.Joint() || r.Header.Wake != 0 { // an owner has work to do unasked
+		return r.Campaign()
+	}
+	if !r.stand(true) {
+		return false
+	}
+	t, seats := r.table, r.Header.Config.Seats
+	others := slices.DeleteFunc(slices.Clone(seats), func(seat state.SeatID) bool { return seat == r.ID || !t.Live(seat) })
+	slices.SortStableFunc(others, func(a, b state.SeatID) int { return cmp.Compare(t.RoundTrip(a.Node), t.RoundTrip(b.Node)) })
+	r.canvass(others[:len(seats)/2])
+	r.tally()
+	return true
+}
+
+func (r *Replica) elect(ballot state.Ballot) {
+	r.promise(ballot)
+	r.OwnedRun = r.table.Run
+	r.roleChanged()
+}
+
+// Elected reports whether the seat has won a ballot, the highest that it knows of, and has yet to write under it.
+func (r *Replica) Elected() bool {
+	return r.holdsBallot() && !r.restamped() && r.campaign == nil && r.Leader() == r.Promised
+}
+
+func (r *Replica) holdsBallot() bool {
+	return r.OwnedRun == r.table.Run || mutant.On("ballot survives a restart") && r.OwnedRun != 0
+}
+
+func (r *Replica) restamped() bool { return r.Header.Stamp.Ballot == r.Promised }
+
+// Resign has an elected seat ask the last owner, which is back, to stand again.
+func (r *Replica) Resign() {
+	for _, seat := range r.Header.Config.Seats {
+		if seat.Node == r.Header.Stamp.Ballot.Owner && seat != r.ID && r.Elected() {
+			r.table.Send(seat.Node, &nudge{address{r.Group, seat, r.Promised}, true})
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tagalong/internal/node"
+	"tagalong/internal/node/wire"
+	"tagalong/internal/service"
+)
+
+func (s story) takeAll(t *testing.T) {
+	for seed := uint64(1); seed <= *takes; seed++ {
+		if failure := s.take(seed); failure != "" {
+			t.Fatalf("take %d: %s", seed, failure)
+		}
+	}
+}
+
+func (m *machine) status() service.Status { return ask(m.process, (*node.Node).Status) }
+
+// mustServe makes a write that needs no takeover, and says who must answer it.
+func (s *stage) mustServe(entry, owner *machine) {
+	lift := s.drop(anyone, anyone, wire.Prepare)
+	defer lift()
+	if reply := s.stranger().must(s.put(), entry, time.Second); reply.Node != owner.Name {
+		s.failf("%s answered, not %s", reply.Node, owner.Name)
+	}
+}
+
+func TestAnOutageWritesToNoIdleGroup(t *testing.T) {
+	story{kind: strict, play: func(s *stage) {
+		before, _ := s.inspect(s.owner, s.g)
+		back := s.isolate(s.owner)
+		s.pass(2 * time.Second)
+		if s.a.status().Counters.Takeovers == 0 {
+			s.failf("the heir didn't stand")
+		}
+		back()
+		s.pass(3 * time.Second)
+		s.mustServe(s.owner, s.owner)
+		if after, _ := s.inspect(s.owner, s.g); after.Moves != before.Moves {
+			s.failf("the group has moved: %v", after.RecentMoves)
+		}
+	}}.takeAll(t)
+}
+
+func TestACalledGroupGoesBackWithItsCaller(t *testing.T) {
+	story{kind: strict, play: func(s *stage) {
+		back := s.isolate(s.owner)
+		s.pass(2 * time.Second)
+		s.mustServe(s.a, s.a)
+		back()
+		s.pass(3 * time.Second)
+		s.mustServe(s.owner, s.a)
+		s.pass(2 * time.Second)
+		s.mustServe(s.owner, s.owner)
+	}}.takeAll(t)
+}
+
+func TestARestingNodeIsQuietAndIsMissed(t *testing.T) {
+	story{kind: strict, play: func(s *stage) {
+		s.pass(20 * time.Second)
+		s.d.framesSent = 0
+		if s.pass(10 * time.Second); s.d.framesSent > 150 {
+			s.failf("an idle node sent %d frames in 10 s", s.d.framesSent)
+		}
+		for _, m := range s.machines {
+			if down := m.status().Down; len(down) > 0 {
+				s.failf("%s takes %v to be down", m.Name, down)
+			}
+		}
+		s.d.crash()
+		if s.pass(time.Second); !slices.Contains(s.c.status().Down, s.d.Name) {
+			s.failf("nobody missed it")
+		}
+	}}.takeAll(t)
+}
