@@ -41,7 +41,7 @@ func (r *Replica) feed(all bool) {
 		}
 		prompt := urgent && (all || rank < needed+spares)
 		confirms := all || rank < needed || prompt && needed > 1 // it is among those that a read asks
-		asked := asking && confirms && k.asked < l.wantAsk
+		asked := asking && confirms && k.asked < l.wantAsk || l.change.mustAsk(k)
 		dawdling := prompt && k.lazy && k.answered < k.asked && header.Stamp == r.Header.Stamp
 		if asked || dawdling || k.sentSeq < header.Stamp.Seq {
 			r.send(k, header, !prompt)
@@ -185,9 +185,6 @@ func (r *Replica) follow(k *link, a *ack) {
 		k.transfer = nil
 		if k.rewind(a.Base); a.Verdict == holds {
 			k.sentSeq = max(a.Stamp.Seq, sent)
-			if r.lead.change != nil {
-				r.askForChange()
-			}
 		}
 	case a.Verdict == mismatch && a.Ask > k.rewound:
 		k.rewind(a.Base)

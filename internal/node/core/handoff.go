@@ -8,12 +8,12 @@ import (
 
 // handOff passes the owner's ballot, one hop on, to a seat that is up to date. The owner stops at once and never resumes;
 // if the message is lost, the calls that follow it make the target take over.
-func (r *Replica) handOff(k *link, reason string) {
+func (r *Replica) handOff(k *link, c *change) {
 	t, l := r.table, r.lead
 	r.seal()
 	next := l.ballot
 	next.Hop, next.Owner = next.Hop+1, k.seat.Node
-	message := &handoff{address{r.Group, k.seat, next}, k.run, r.Header.Stamp, reason, t.Tenant.Parting(r, k.seat.Node)}
+	message := &handoff{address{r.Group, k.seat, next}, k.run, r.Header.Stamp, c.seats, c.reason, t.Tenant.Parting(r, k.seat.Node)}
 	written := r.dirty
 	l.parting, l.handed, l.handedAt = true, true, t.Now()
 	r.promise(mutant.Zero("sender resumes after a handoff", next))
@@ -49,6 +49,7 @@ func (t *Table) onHandoff(from mesh.Sender, h *handoff) {
 	d := state.NewDraft(r.Header, r.Keys())
 	move := state.Move{At: t.Time().UnixMilli(), From: from.ID, To: t.Self, Reason: h.Reason}
 	d.LogMove(move)
+	reorder(&d.Header.Config, h.Order)
 	r.takeLead(h.Ballot, d.Header, d.Changes())
 	t.Tenant.Arrived(r, move, h.Note)
 }

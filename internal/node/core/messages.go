@@ -142,6 +142,7 @@ type handoff struct {
 	address
 	Run    uint64
 	Stamp  state.Stamp
+	Order  []state.SeatID // of succession
 	Reason string
 	Note   []byte
 }
@@ -151,6 +152,7 @@ func (h *handoff) Code(c *wire.Coder) {
 	h.address.Code(c)
 	wire.Fixed64(c, &h.Run)
 	h.Stamp.Code(c)
+	wire.Slice(c, &h.Order)
 	wire.String(c, &h.Reason)
 	wire.Bytes(c, &h.Note)
 }

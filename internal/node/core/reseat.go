@@ -16,12 +16,13 @@ const changePatience = 3 * time.Second
 // change is a move or a repair: enlist seats, let them catch up, commit a joint config, then the new one, and hand off.
 // Calls go on throughout.
 type change struct {
-	nodes  []member.ID
-	seats  []state.SeatID // zero until the node has answered
-	under  uint64         // the config number that they were enlisted under
-	reason string
-	urgent bool
-	since  uint64 // an ask: only answers to later ones count
+	nodes       []member.ID
+	seats       []state.SeatID // zero until the node has answered
+	under       uint64         // the config number that they were enlisted under
+	reason      string
+	urgent      bool
+	amongVoters bool   // the seats stay the same
+	since       uint64 // an ask: only answers to later ones count
 
 	enlistedAt, progressAt time.Duration
 	done                   func(ok bool)
@@ -37,7 +38,9 @@ func (r *Replica) Reseating() bool { return r.lead.change != nil || r.Header.Con
 func (r *Replica) Reseat(nodes []member.ID, reason string, urgent bool, done func(ok bool)) {
 	t, config := r.table, &r.Header.Config
 	c := &change{nodes: nodes, seats: make([]state.SeatID, len(nodes)), under: config.Number, reason: reason, urgent: urgent, done: done}
+	c.amongVoters = len(nodes) == len(config.Seats)
 	for i, node := range nodes {
+		c.amongVoters = c.amongVoters && r.seatOn(node).Node != 0
 		// The next owner is asked even if it has a seat, so that it loads the function first.
 		if i > 0 || node == t.Self {
 			c.seats[i] = r.seatOn(node)
@@ -48,7 +51,7 @@ func (r *Replica) Reseat(nodes []member.ID, reason string, urgent bool, done fun
 	t.changes++
 	r.atNextTick()
 	r.enlist()
-	r.askForChange()
+	r.nudgeChange()
 }
 
 func (r *Replica) enlist() {
@@ -117,12 +120,21 @@ func (t *Table) onEnlisted(from mesh.Sender, e *enlisted) {
 	if l.link(e.Seat) == noLink {
 		r.addLink(e.Seat, e.Base)
 	}
-	r.askForChange()
+	r.nudgeChange()
 }
 
-// askForChange asks every seat, and then takes the change's next step. A learner has caught up only once it answers
-// a later ask, and an idle group makes none.
-func (r *Replica) askForChange() { r.ReadAtLeisure(Linearizable, func(bool) { r.advanceChange() }) }
+// nudgeChange sends what the change waits for, and takes its next step if it waits for nothing.
+func (r *Replica) nudgeChange() {
+	r.atEndOfTurn()
+	r.table.Later(r.advanceChange)
+}
+
+// mustAsk reports whether the change waits to see that a seat has caught up. That takes an answer to a later ask,
+// and an idle group makes none. A handoff among voters waits only for the next owner. The change may be nil.
+func (c *change) mustAsk(k *link) bool {
+	return c != nil && k.asked <= max(c.since, k.rewound) &&
+		(k.seat.Node == c.nodes[0] || !c.amongVoters && slices.Contains(c.nodes, k.seat.Node))
+}
 
 // Settle carries on a change of seats that an earlier owner began.
 func (r *Replica) Settle() { r.ReadAtLeisure(Committed, func(bool) { r.advanceChange() }) }
@@ -183,19 +195,25 @@ func (r *Replica) advanceHandoff() {
 	if c == nil || !r.Header.Config.Has(c.seats[0]) || !r.caughtUp(c.seats[0]) {
 		return
 	}
-	// The order of succession is no matter of safety, so it needs no new config.
-	if header := r.Header; !header.Config.Joint() && sameSeats(header.Config.Seats, c.seats) && !slices.Equal(header.Config.Seats, c.seats) {
-		header.Config.Seats = c.seats
-		r.Write(header, nil, nil)
-	}
 	done := c.done
 	c.done = nil
 	r.table.Later(func() { done(true) })
-	if c.seats[0] == r.ID {
-		r.endChange(l)
-	} else {
-		r.handOff(l.link(c.seats[0]), c.reason)
+	if c.seats[0] != r.ID {
+		r.handOff(l.link(c.seats[0]), c)
+		return
 	}
+	if header := r.Header; reorder(&header.Config, c.seats) {
+		r.Write(header, nil, nil)
+	}
+	r.endChange(l)
+}
+
+// reorder gives a config another order of succession, if that is all that differs. It is no matter of safety, so it needs no new number.
+func reorder(config *state.Config, seats []state.SeatID) (changed bool) {
+	if changed = !config.Joint() && sameSeats(config.Seats, seats) && !slices.Equal(config.Seats, seats); changed {
+		config.Seats = seats
+	}
+	return changed
 }
 
 func sameSeats(a, b []state.SeatID) bool {
@@ -268,6 +286,6 @@ func (r *Replica) tickChange() {
 			}
 		}
 		r.enlist()
-		r.askForChange()
+		r.nudgeChange()
 	}
 }
