@@ -19,7 +19,8 @@ const (
 	reversalWithin  = time.Minute
 	recentMovesKept = 32
 	sampleEvery     = 50 * time.Millisecond
-	maxPutOff       = 1 << 16 // groups in each queue
+	troubleLasts    = time.Minute // after a verdict
+	maxPutOff       = 1 << 16     // groups in each queue
 	reviewsPerTick  = 256
 	forcedReason    = "asked for"
 )
@@ -31,7 +32,8 @@ func (s *Server) noteCall(g *group, c *route.Call) {
 	}
 	now := s.Now()
 	g.tally.Note(c.Entry, now)
-	if g.lastEntry = c.Entry; now >= g.planAt {
+	troubled := s.Pressed || now < s.troubledUntil
+	if g.lastEntry = c.Entry; now >= g.planAt && (troubled || s.planner.HasNews(&g.tally, g.Header.Level, now)) {
 		s.place(g)
 	}
 }
@@ -112,7 +114,7 @@ func (s *Server) reviewAfterVerdicts() {
 	if s.reviewed == s.Verdicts {
 		return
 	}
-	s.reviewed = s.Verdicts
+	s.reviewed, s.troubledUntil = s.Verdicts, s.Now()+troubleLasts
 	s.table.Recent(busiestSeats, func(r *core.Replica) {
 		if g, _ := r.Tenant.(*group); g != nil && r.Owns() && g.tally.Busy(s.Now()) &&
 			slices.ContainsFunc(r.Header.Config.Seats, func(seat state.SeatID) bool { return !s.Up(seat.Node) }) {

@@ -38,6 +38,7 @@ type Server struct {
 	consults                      int
 	unplaced                      [2][]state.Group // see putOff
 	reviewed                      uint64           // Verdicts, as of the last review
+	troubledUntil                 time.Duration    // until when any call may show that its group needs other seats
 	sweeper
 	heir
 }

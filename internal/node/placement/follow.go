@@ -35,7 +35,7 @@ func (s *search) follow(t *Tally, level call.Level, now time.Duration) (layout, 
 		t.unseen = 0
 		s.expect(t, r)
 		to, reason = s.followOne(t, r, now-t.arrived)
-	case t.unseen >= crowdSamples && now >= time.Duration(t.reviewAt)*time.Second:
+	case t.crowdDue(now):
 		t.unseen, t.reviewAt = 0, uint32((now+crowdReview)/time.Second)
 		s.expect(t, r)
 		to = s.followCrowd(r, float64(t.heat))
@@ -49,10 +49,26 @@ func (s *search) follow(t *Tally, level call.Level, now time.Duration) (layout, 
 	return to, reason
 }
 
+func (t *Tally) crowdDue(now time.Duration) bool {
+	return t.unseen >= crowdSamples && now >= time.Duration(t.reviewAt)*time.Second
+}
+
+// HasNews reports whether a group's latest calls could change what Decide says. It is far cheaper.
+func (p *Planner) HasNews(t *Tally, level call.Level, now time.Duration) bool {
+	r := t.read(level)
+	if r.lone {
+		return p.policy == Greedy || r.streakCalls <= settleCalls || t.unseen >= crowdSamples
+	}
+	return p.policy == Greedy || t.crowdDue(now)
+}
+
 // followOne follows a lone caller as far as that pays, so a busy group keeps to its caller's cell, and an idle one only in reach.
 // A caller that goes back and forth may not stay where it says: it is followed only for calls that it has made.
 func (s *search) followOne(t *Tally, r reading, stayed time.Duration) (layout, string) {
 	delay := s.delay(&s.held, &s.demand)
+	if delay < overhead+s.clearGain() {
+		return layout{}, ""
+	}
 	if t.wavers > 0 && (r.streakCalls < settleCalls && float64(t.heat)-float64(r.streakCalls) < settleHeat || delay <= late && stayed < settleTime) {
 		return layout{}, ""
 	}
