@@ -75,6 +75,7 @@ func (t *Table) newAck() *dueAck {
 }
 
 func (r *Replica) accept(from mesh.Sender, u *update) verdict {
+	r.unshareHeader()
 	v, applied, advanced := r.take(r.table.Store, u)
 	if !advanced {
 		return v

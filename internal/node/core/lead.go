@@ -25,6 +25,12 @@ const (
 type leadership struct {
 	ballot state.Ballot
 	links  []*link
+	// The first links are kept here, since a call reads them all.
+	near struct {
+		links [2]link
+		list  [2]*link
+		used  int
+	}
 
 	open     []state.Change // written in this turn
 	openFrom state.Stamp
@@ -150,6 +156,7 @@ func (r *Replica) Write(header state.Header, changes []state.Change, done func(o
 		l.open = append(l.open, changes...)
 		l.backlog += state.Size(changes)
 	}
+	r.unshareHeader()
 	r.Header = header
 	r.save()
 	r.atNextTick()
@@ -235,11 +242,11 @@ func (r *Replica) seal() {
 		}
 		l.open = nil
 	}
-	header := r.Header
-	l.sealed = append(l.sealed, &header)
+	header := r.table.copyHeader(&r.Header)
+	l.sealed = append(l.sealed, header)
 	written := mutant.Zero("lead before the own promise is synced", r.dirty)
 	r.table.AwaitAtLeisure(mutant.Zero("owner counts its unsynced copy", written), func() {
-		if l.synced = &header; r.lead == l {
+		if l.synced = header; r.lead == l {
 			r.atEndOfTurn()
 		}
 	})
@@ -315,8 +322,10 @@ func (r *Replica) commit(l *leadership, seq uint64) {
 		return
 	}
 	reseated := l.committed.Stamp.Seq < l.configSeq && l.configSeq <= seq
+	r.table.freeHeaders(l.sealed[:i]...)
 	l.sealed = slices.Delete(l.sealed, 0, i)
 	l.committed, l.committedAt = l.sealed[0], r.table.Now()
+	r.shareHeader()
 	r.redeem()
 	if l.backlog /= 2; seq == r.Header.Stamp.Seq {
 		l.backlog = 0

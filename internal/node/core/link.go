@@ -45,8 +45,19 @@ func (l *leadership) link(seat state.SeatID) *link {
 func (k *link) isCopy() bool { return k.seat.Serial == copySerial }
 
 func (r *Replica) addLink(seat state.SeatID, base state.Stamp) *link {
-	k := &link{seat: seat, base: base, heldBase: base, below: state.EndOfKeys}
-	r.lead.links = append(r.lead.links, k)
+	l := r.lead
+	var k *link
+	if l.near.used < len(l.near.links) {
+		k = &l.near.links[l.near.used]
+		l.near.used++
+	} else {
+		k = new(link)
+	}
+	if l.links == nil {
+		l.links = l.near.list[:0]
+	}
+	*k = link{seat: seat, base: base, heldBase: base, below: state.EndOfKeys}
+	l.links = append(l.links, k)
 	return k
 }
 

@@ -2,7 +2,6 @@ package core
 
 import (
 	"cmp"
-	"container/list"
 	"encoding/binary"
 	"time"
 
@@ -57,7 +56,7 @@ type Replica struct {
 
 	dirty                                  turn.Mark // covers its last write
 	used                                   time.Duration
-	place                                  *list.Element
+	before, after                          *Replica // in order of use
 	unsaved, pending, active, countedOwned bool
 	dropped                                bool
 	resting                                bool // it is among the active, but has no work left

@@ -6,7 +6,6 @@
 package core
 
 import (
-	"container/list"
 	"math"
 	"strings"
 	"time"
@@ -63,8 +62,9 @@ type Table struct {
 	Counters
 
 	resident           map[state.Group]*Replica
-	recency            list.List // of *Replica, least recently used first
-	inTails            int64     // of bytes
+	recency            recency
+	warmed             byte  // see warm
+	inTails            int64 // of bytes
 	bytes, budget      int64
 	pending            []*Replica // with work for the end of this turn
 	active             []*Replica // with work for the next tick
@@ -79,11 +79,12 @@ type Table struct {
 	tickedAt           time.Duration
 
 	// Every write would otherwise allocate these.
-	coder       wire.Coder
-	outgoing    update
-	claim       mesh.Claim
-	key, record []byte
-	spareAcks   []*dueAck
+	coder        wire.Coder
+	outgoing     update
+	claim        mesh.Claim
+	key, record  []byte
+	spareHeaders []*state.Header
+	spareAcks    []*dueAck
 }
 
 // NewTable opens a node's seats. The caller sets Tenant and Copies before the turn ends.
@@ -115,8 +116,9 @@ func (t *Table) Residents() int { return len(t.resident) }
 func (t *Table) Get(group state.Group) *Replica {
 	if r := t.resident[group]; r != nil {
 		if t.tickedAt-r.used >= recencyGrain {
+			r.warm()
 			r.used = t.tickedAt
-			t.recency.MoveToBack(r.place)
+			t.recency.touch(r)
 		}
 		return r
 	}
@@ -140,7 +142,8 @@ func (t *Table) newReplica(group state.Group) *Replica {
 }
 
 func (t *Table) admit(r *Replica) {
-	r.used, r.place = t.tickedAt, t.recency.PushBack(r)
+	r.used = t.tickedAt
+	t.recency.add(r)
 	t.resident[r.Group] = r
 	t.bytes += replicaBytes
 }
@@ -247,13 +250,13 @@ func (t *Table) Tick() {
 
 // Evict drops replicas from memory while they are too many or long unused. An evicted owner is still the owner.
 func (t *Table) Evict() {
-	for tries := t.recency.Len(); tries > 0; tries-- {
-		r := t.recency.Front().Value.(*Replica)
+	for tries := len(t.resident); tries > 0; tries-- {
+		r := t.recency.first
 		if t.bytes <= t.budget && t.Now()-r.used < idleResidence {
 			return
 		}
 		if r.busy() {
-			t.recency.MoveToBack(r.place)
+			t.recency.touch(r)
 			tries -= 64 // don't go round and round when all are busy
 			continue
 		}
@@ -270,14 +273,14 @@ func (t *Table) forget(r *Replica) {
 	r.abandon(t.Store)
 	r.lead = nil
 	delete(t.resident, r.Group)
-	t.recency.Remove(r.place)
+	t.recency.remove(r)
 	t.bytes -= replicaBytes
 }
 
 // Recent visits the n replicas that were used last, latest first. Visit must not use the table.
 func (t *Table) Recent(n int, visit func(*Replica)) {
-	for place := t.recency.Back(); place != nil && n > 0; place, n = place.Prev(), n-1 {
-		visit(place.Value.(*Replica))
+	for r := t.recency.last; r != nil && n > 0; r, n = r.before, n-1 {
+		visit(r)
 	}
 }
 

@@ -31,7 +31,7 @@ func (g Group) System() bool { return strings.HasPrefix(string(g), "$") }
 type Ballot struct {
 	Round uint64
 	Run   uint64 // of the process that started the round, so that no restart can use a ballot again
-	Hop   uint64
+	Hop   uint32
 	Owner member.ID
 }
 

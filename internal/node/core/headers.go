@@ -1,0 +1,40 @@
+package core
+
+import (
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
+)
+
+// An owner needs the headers of its writes from the committed one on. Between writes that is only the replica's own,
+// so it keeps no copy then; and the copies are used again, while they are still in the processor's cache.
+
+func (t *Table) copyHeader(h *state.Header) *state.Header {
+	last := len(t.spareHeaders) - 1
+	if last < 0 {
+		return new(*h)
+	}
+	spare := t.spareHeaders[last]
+	*spare, t.spareHeaders = *h, t.spareHeaders[:last]
+	return spare
+}
+
+func (t *Table) freeHeaders(headers ...*state.Header) {
+	const mostSpare = 1024
+	t.spareHeaders = append(t.spareHeaders, headers[:min(len(headers), mostSpare-len(t.spareHeaders))]...)
+}
+
+// shareHeader follows a commit.
+func (r *Replica) shareHeader() {
+	if l := r.lead; len(l.sealed) == 1 && l.committed != &r.Header && l.committed.Stamp == r.Header.Stamp {
+		r.table.freeHeaders(l.committed)
+		l.sealed[0], l.synced, l.committed = &r.Header, &r.Header, &r.Header
+	}
+}
+
+// unshareHeader must come before any change to the replica's header.
+func (r *Replica) unshareHeader() {
+	if l := r.lead; l != nil && l.committed == &r.Header && !mutant.On("committed header follows the newest") {
+		h := r.table.copyHeader(&r.Header)
+		l.sealed[0], l.synced, l.committed = h, h, h
+	}
+}
