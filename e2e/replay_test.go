@@ -14,13 +14,16 @@ import (
 
 // played is the part of a replay's report that these tests read.
 type played struct {
-	Passed  bool
-	Run     struct{ Players int }
-	All     struct{ Calls int64 }
-	Check   struct{ Operations int64 }
-	Faults  []struct{ Kind string }
-	Events  map[string]int64
-	Timings map[string]struct{ Count int64 }
+	Passed   bool
+	Run      struct{ Players int }
+	All      struct{ Calls int64 }
+	Check    struct{ Operations int64 }
+	Faults   []struct{ Kind string }
+	Events   map[string]int64
+	Timings  map[string]struct{ Count int64 }
+	Strength []struct {
+		Silent int64 `json:"silent_nodes"`
+	}
 }
 
 func wantPass(t *testing.T, r localtest.Result) played {

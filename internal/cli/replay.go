@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tagalong/internal/tools/city"
 	"tagalong/internal/tools/local"
 	"tagalong/internal/tools/replay"
 	"tagalong/internal/tools/replay/game"
@@ -41,10 +42,10 @@ func replayCommand() *cobra.Command {
 		Args:      operands(1, 1),
 		ValidArgs: names,
 	}
-	cmd.AddCommand(mergeCommand())
+	cmd.AddCommand(mergeCommand(), loadsCommand())
 	where, play := targetFlags(cmd), addPlayFlags(cmd)
 	flags, cfg := cmd.Flags(), &play.Config
-	flags.StringVar(&cfg.Size, "size", "", "play the game of this `size`: demo, town or lanternfield (default: the city's)")
+	flags.StringVar(&cfg.Size, "size", "", sizeHelp)
 	flags.IntVar(&cfg.GroupBytes, "group-bytes", 0, "give every personal group this many `bytes` (default: 500 to 8,000)")
 	flags.Float64Var(&cfg.MovesPerMinute, "moves-per-minute", 0, "force this `many` moves a minute")
 	flags.DurationVar(&cfg.Radio, "radio", 0, "the radio's median round `trip` (default: the city's)")
@@ -56,6 +57,10 @@ func replayCommand() *cobra.Command {
 	flags.Float64Var(&cfg.MinAnswered, "min-answered", 0, "the `share` of each level's calls that must be answered (default: the scenario's)")
 	flags.Float64Var(&cfg.Sample, "sample", 1, "check the whole history of this `share` of groups and of the busiest, and the final totals of the rest")
 	flags.DurationVar(&cfg.ClockError, "clock-error", 0, "with --part: the `most` by which this machine's clock is wrong")
+	flags.StringVar(&cfg.Name, "name", "", "with --part: a new `name` for the run, by which its parts meet and start once all have seeded")
+	flags.BoolVar(&cfg.ByMachine, "by-machine", false, "with --part: part I plays those who start at the I-th machine that runs edges")
+	flags.BoolVar(&cfg.OutsideFaults, "outside-faults", false, "something else puts nodes or machines out, perhaps for good")
+	flags.DurationVar(&cfg.RepairWait, "repair-wait", 0, "the longest `time` to wait for full strength after the run (default 40s)")
 	part := flags.String("part", "", "play share `I/N` of the players, from 1/N to N/N; the first injects the faults")
 	start := flags.String("start", "", "start the clock at this `time` (RFC 3339, or Unix seconds), which must leave room for seeding")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
@@ -150,6 +155,43 @@ func mergeCommand() *cobra.Command {
 	return cmd
 }
 
+func loadsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "loads SCENARIO CITY",
+		Short:   "Estimate how busy each edge will be, for `up --loads`",
+		Example: "  tagalong replay loads commute far-400 --seed 7 > loads.json",
+		Args:    operands(2, 2),
+	}
+	var cfg replay.Config
+	addWorldFlags(cmd, &cfg)
+	cmd.Flags().StringVar(&cfg.Size, "size", "", sizeHelp)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		c, err := city.Load(args[1])
+		if err != nil {
+			return err
+		}
+		cfg.Scenario = args[0]
+		loads, err := replay.Loads(c, cfg)
+		if err != nil {
+			return err
+		}
+		return printJSON(cmd, loads)
+	}
+	return cmd
+}
+
+const sizeHelp = "play the game of this `size`: demo, town or lanternfield (default: the city's)"
+
+// addWorldFlags adds those that decide who is where.
+func addWorldFlags(cmd *cobra.Command, f *replay.Config) {
+	flags := cmd.Flags()
+	flags.Uint64Var(&f.Seed, "seed", 1, "the `number` that fixes the players, their calls and the faults")
+	flags.IntVar(&f.Players, "players", 0, "the `number` of players; with --trace, several may follow one track")
+	flags.Float64Var(&f.Rate, "rate", 0, "`calls` a second, by all players")
+	flags.DurationVar(&f.Duration, "duration", 0, "the `time` for which the clock runs, such as 90s")
+	flags.Float64Var(&f.Speedup, "speedup", 0, "travel at this `multiple` of real speeds")
+}
+
 // reportFlags say where a report goes.
 type reportFlags struct {
 	asJSON     *bool
@@ -212,11 +254,7 @@ type playFlags struct {
 func addPlayFlags(cmd *cobra.Command) *playFlags {
 	f := &playFlags{reportFlags: addReportFlags(cmd)}
 	flags := cmd.Flags()
-	flags.Uint64Var(&f.Seed, "seed", 1, "the `number` that fixes the players, their calls and the faults")
-	flags.IntVar(&f.Players, "players", 0, "the `number` of players; with --trace, several may follow one track")
-	flags.Float64Var(&f.Rate, "rate", 0, "`calls` a second, by all players")
-	flags.DurationVar(&f.Duration, "duration", 0, "the `time` for which the clock runs, such as 90s")
-	flags.Float64Var(&f.Speedup, "speedup", 0, "travel at this `multiple` of real speeds")
+	addWorldFlags(cmd, &f.Config)
 	flags.StringVar(&f.History, "history", "", "keep what the clients saw in this `file`, compressed if it ends in .zst")
 	flags.StringArrayVar(&f.traces, "trace", nil, "take the players' movement from a CSV or GPX `file`; may be repeated")
 	flags.StringToStringVar(&f.reading.Columns, "trace-columns", nil, "name a trace's columns, as `ROLE=HEADER,...`; the roles are player, date, time, lat and lon")

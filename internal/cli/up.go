@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"encoding/json"
 	"fmt"
 	"log/slog"
+	"os"
 	"strings"
 	"time"
 
@@ -19,8 +21,8 @@ const placementHelp = "the placement `policy`: follow, or a baseline: static, re
 
 // cityFlags say which cluster to run, and where.
 type cityFlags struct {
-	dir, city, secrets string
-	machines           []string
+	dir, city, secrets, loads string
+	machines                  []string
 }
 
 func addCityFlags(cmd *cobra.Command) *cityFlags {
@@ -35,6 +37,7 @@ func addMachineFlags(cmd *cobra.Command) *cityFlags {
 	f, flags := addCityFlags(cmd), cmd.Flags()
 	flags.StringSliceVar(&f.machines, "machines", nil, fmt.Sprintf("spread the city over these `HOST[:PORT][=KIND],...`; each uses PORT (%d) and two more ports per node", local.DefaultPort))
 	flags.StringVar(&f.secrets, "secrets", "", "with --machines: the `file` that 'tagalong secrets' made")
+	flags.StringVar(&f.loads, "loads", "", "with --machines: give each an equally busy patch of edges, by this `file` of 'tagalong replay loads'")
 	cmd.MarkFlagsRequiredTogether("machines", "secrets")
 	return f
 }
@@ -56,6 +59,15 @@ func (f *cityFlags) options() (opts local.Options, err error) {
 			return opts, err
 		}
 		opts.Share.Machines = append(opts.Share.Machines, machine)
+	}
+	if f.loads != "" {
+		text, err := os.ReadFile(f.loads)
+		if err != nil {
+			return opts, err
+		}
+		if err := json.Unmarshal(text, &opts.Share.Loads); err != nil {
+			return opts, fmt.Errorf("%s is not a file of `tagalong replay loads`: %w", f.loads, err)
+		}
 	}
 	opts.Share.Secrets, err = local.ReadSecrets(f.secrets)
 	return opts, err
@@ -145,7 +157,7 @@ Every command that takes --dir, fault and replay among them, then works from thi
 		if opts.City == nil || opts.Share == nil {
 			return usageError(cmd, fmt.Errorf("--city and --machines can't be empty"))
 		}
-		return local.Attach(opts.Dir, opts.City, opts.Share.Machines, opts.Share.Secrets.AdminToken)
+		return local.Attach(opts.Dir, opts.City, *opts.Share)
 	}
 	return cmd
 }

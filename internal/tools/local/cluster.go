@@ -32,6 +32,8 @@ type Cluster struct {
 	// Nodes are in the order of City.Nodes.
 	Nodes []Node     `json:"nodes"`
 	City  *city.City `json:"-"`
+
+	deliver func(supervisor, action string, o order) // set by Couriers
 }
 
 // Node is one process of a Cluster.
@@ -48,6 +50,8 @@ type Node struct {
 	Log     string `json:"log,omitempty"`
 	// Supervisor is the URL at which its parent takes faults.
 	Supervisor string `json:"supervisor"`
+	// Machine is its machine's position in the list.
+	Machine int `json:"machine,omitempty"`
 }
 
 // State is what a node's process is doing.

@@ -108,17 +108,23 @@ func (c *Cluster) onNodes(ctx context.Context, action string, names []string) er
 func (c *Cluster) send(ctx context.Context, action string, orders map[string]order) error {
 	var all errgroup.Group
 	for supervisor, o := range orders {
-		all.Go(func() error { return c.post(ctx, supervisor+"/v1/faults/"+action, o) })
+		if c.deliver != nil {
+			c.deliver(supervisor, action, o)
+		} else {
+			all.Go(func() error { return c.post(ctx, supervisor, action, o) })
+		}
 	}
 	return all.Wait()
 }
 
-func (c *Cluster) post(ctx context.Context, url string, o order) error {
+var errNoSupervisor = errors.New("the cluster's `tagalong up` does not answer")
+
+func (c *Cluster) post(ctx context.Context, supervisor, action string, o order) error {
 	body, err := json.Marshal(o)
 	if err != nil {
 		return err
 	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, supervisor+"/v1/faults/"+action, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
@@ -127,7 +133,7 @@ func (c *Cluster) post(ctx context.Context, url string, o order) error {
 	req.Header["Idempotency-Key"] = nil
 	resp, err := http.DefaultClient.Do(req)
 	if err != nil {
-		return fmt.Errorf("the cluster's `tagalong up` does not answer: %w", err)
+		return fmt.Errorf("%w: %w", errNoSupervisor, err)
 	}
 	defer func() { _ = resp.Body.Close() }()
 	if resp.StatusCode == http.StatusNoContent {

@@ -51,8 +51,8 @@ type slot struct {
 }
 
 // layOut gives each node a machine and ports. Every machine works out the same answer.
-func layOut(c *city.City, machines []Machine) ([]slot, error) {
-	assigned, err := assign(c, machines)
+func layOut(c *city.City, machines []Machine, loads Loads) ([]slot, error) {
+	assigned, err := assign(c, machines, loads)
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +72,8 @@ func portsFor(nodes int) int { return 1 + 2*nodes }
 
 // assign gives each metro its own run of machines if there are enough, and deals whole domains to the
 // least loaded of them, regionals first. Losing a machine is then like losing some domains of one metro.
-func assign(c *city.City, machines []Machine) ([]int, error) {
+// Loads, if there are any, decide where the edges go.
+func assign(c *city.City, machines []Machine, loads Loads) ([]int, error) {
 	var metros []string
 	for _, n := range c.Nodes {
 		if !slices.Contains(metros, n.Metro) {
@@ -86,6 +87,15 @@ func assign(c *city.City, machines []Machine) ([]int, error) {
 			if cmp.Or(machine.Only, kind) == kind {
 				open = append(open, m)
 			}
+		}
+		if kind == member.Edge && loads != nil {
+			patches, err := loads.balance(c, open)
+			for i, n := range c.Nodes {
+				if n.Kind == kind {
+					assigned[i] = patches[n.Name]
+				}
+			}
+			return assigned, err
 		}
 		homes := map[[2]string]int{}
 		for i, n := range c.Nodes {

@@ -20,7 +20,7 @@ func TestLayoutKeepsDomainsAndMetrosTogether(t *testing.T) {
 		machines = append(machines, Machine{Host: strings.Repeat("h", i+1), Port: DefaultPort})
 	}
 	addresses, domains, metros, regionals, nodes := map[string]bool{}, map[string]int{}, map[int]string{}, map[int]int{}, map[int]int{}
-	slots, err := layOut(c, machines)
+	slots, err := layOut(c, machines, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -51,11 +51,11 @@ func TestAMachineMayRunOneKindOnly(t *testing.T) {
 		t.Fatal(err)
 	}
 	machines := []Machine{{Only: member.Edge}, {Only: member.Regional}, {Only: member.Edge}}
-	slots, err := layOut(c, machines)
+	slots, err := layOut(c, machines, nil)
 	if err != nil || slices.ContainsFunc(slots, func(s slot) bool { return machines[s.machine].Only != s.Kind }) {
 		t.Errorf("got %v, %v", slots, err)
 	}
-	if _, err := layOut(c, machines[:1]); err == nil {
+	if _, err := layOut(c, machines[:1], nil); err == nil {
 		t.Error("the regionals were given no machine")
 	}
 }
@@ -115,5 +115,41 @@ func TestLostLinks(t *testing.T) {
 		if !slices.Equal(got, strings.Fields(want)) {
 			t.Errorf("%+v loses %v, want %s", cuts, got, want)
 		}
+	}
+}
+
+func TestLoadsAreSharedEvenlyAmongPatchesOfOneMetro(t *testing.T) {
+	c, err := city.Load("far-400")
+	if err != nil {
+		t.Fatal(err)
+	}
+	loads, machines := Loads{}, append(slices.Repeat([]Machine{{Only: member.Edge}}, 24), Machine{Only: member.Regional})
+	edges := c.OfKind(member.Edge)
+	for i, e := range edges {
+		if loads[e.Name] = 1; i < 40 {
+			loads[e.Name] = 4
+		}
+	}
+	slots, err := layOut(c, machines, loads)
+	if err != nil {
+		t.Fatal(err)
+	}
+	patches := make([][]member.Profile, len(machines))
+	for _, s := range slots {
+		patches[s.machine] = append(patches[s.machine], s.Profile)
+	}
+	for m, patch := range patches[:24] {
+		if share := loads.sum(patch) * 24 / loads.sum(edges); share < 0.75 || share > 1.25 {
+			t.Errorf("machine %d has %.2f times the mean load", m, share)
+		}
+		for _, e := range patch {
+			if km := member.Kilometres(e.Lat, e.Lon, patch[0].Lat, patch[0].Lon); km > 20 {
+				t.Errorf("machine %d has edges %.0f km apart", m, km)
+			}
+		}
+	}
+	delete(loads, edges[0].Name)
+	if _, err := layOut(c, machines, loads); err == nil {
+		t.Error("loads of another city were taken")
 	}
 }

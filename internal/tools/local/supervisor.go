@@ -40,9 +40,10 @@ type Options struct {
 	Share      *Share       // nil runs the whole city on loopback
 }
 
-// Share says which part of a city that spans machines is this one's. All machines need the same City, Machines and Secrets.
+// Share says which part of a city that spans machines is this one's. All machines need the same City, Machines, Loads and Secrets.
 type Share struct {
 	Machines []Machine
+	Loads    Loads // if set, edges are dealt to machines by these
 	Index    int
 	Listen   string // the host to listen on; empty means the machine's own
 	Secrets  server.Secrets
@@ -136,7 +137,7 @@ func (s *Supervisor) claim(ctx context.Context) (err error) {
 	}
 	s.listen = share.Machines[share.Index]
 	s.listen.Host = cmp.Or(share.Listen, s.listen.Host)
-	if s.slots, err = layOut(c, share.Machines); err != nil {
+	if s.slots, err = layOut(c, share.Machines, share.Loads); err != nil {
 		return err
 	}
 	for i, slot := range s.slots {
@@ -159,15 +160,15 @@ func describe(c *city.City, slots []slot, machines []Machine, token, placement s
 	for _, s := range slots {
 		cluster.Nodes = append(cluster.Nodes, Node{
 			Name: s.Name, Kind: s.Kind, Metro: s.Metro, Domain: s.Domain, URL: s.URL,
-			Supervisor: "http://" + machines[s.machine].address(0),
+			Supervisor: "http://" + machines[s.machine].address(0), Machine: s.machine,
 		})
 	}
 	return cluster
 }
 
 // Attach writes a folder through which this machine can use a cluster that runs on others.
-func Attach(dir string, c *city.City, machines []Machine, token string) error {
-	slots, err := layOut(c, machines)
+func Attach(dir string, c *city.City, share Share) error {
+	slots, err := layOut(c, share.Machines, share.Loads)
 	if err != nil {
 		return err
 	}
@@ -181,7 +182,7 @@ func Attach(dir string, c *city.City, machines []Machine, token string) error {
 	if err := f.saveCity(c); err != nil {
 		return err
 	}
-	return writeJSON(f.path(clusterFile), describe(c, slots, machines, token, ""))
+	return writeJSON(f.path(clusterFile), describe(c, slots, share.Machines, share.Secrets.AdminToken, ""))
 }
 
 // prepare makes the switchboard, founds a new cluster, and listens for faults.

@@ -18,41 +18,68 @@ import (
 const (
 	windowPerEdge = 32
 	widestWindow  = 4096
-	// Without a bound for each cell, the whole window gathers at the slowest. All generators share it.
+	// Without a bound for each cell, the whole window gathers at the slowest.
 	windowPerCell = 384
+	seedTries     = 4
 )
 
-func (r *run) window() int { return min(windowPerEdge*len(r.net.edges), widestWindow) }
+// pacer runs untimed calls as fast as the cluster takes them.
+type pacer struct {
+	window  chan struct{}
+	cells   map[int]chan struct{}
+	perCell int
+	calls   sync.WaitGroup
+}
+
+func (r *run) newPacer() *pacer {
+	// Parts finish at different times, so each takes twice its share.
+	window := min(windowPerEdge*len(r.net.edges)*min(r.Part.Of, 2)/r.Part.Of, widestWindow)
+	p := &pacer{window: make(chan struct{}, max(window, windowPerEdge)), cells: map[int]chan struct{}{}, perCell: windowPerCell}
+	if !r.ByMachine {
+		p.perCell = max(windowPerCell/r.Part.Of, windowPerEdge)
+	}
+	return p
+}
+
+// start waits for room for a call at a cell. It is false if ctx ends first.
+func (p *pacer) start(ctx context.Context, at int, call func()) bool {
+	if p.cells[at] == nil {
+		p.cells[at] = make(chan struct{}, p.perCell)
+	}
+	cell := p.cells[at]
+	for _, limit := range []chan struct{}{cell, p.window} {
+		select {
+		case limit <- struct{}{}:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	p.calls.Go(func() {
+		defer func() { <-p.window; <-cell }()
+		call()
+	})
+	return true
+}
+
+func (p *pacer) wait() { p.calls.Wait() }
 
 // seed makes the calls of one stage of the setup. The first that fails for good ends the run.
 func (r *run) seed(stage iter.Seq[*step]) error {
 	ctx, fail := context.WithCancelCause(r.ctx)
 	defer fail(nil)
-	window := make(chan struct{}, r.window())
-	cells := map[int32]chan struct{}{}
-	var calls sync.WaitGroup
-	progress := r.newMeter("seeding")
+	calls, progress := r.newPacer(), r.newMeter("seeding")
 	for s := range stage {
-		at := s.phone.cell.Load()
-		if cells[at] == nil {
-			cells[at] = make(chan struct{}, max(windowPerCell/max(r.Part.Of, 1), windowPerEdge))
-		}
-		cell := cells[at]
-		for _, limit := range []chan struct{}{cell, window} {
-			select {
-			case limit <- struct{}{}:
-			case <-ctx.Done():
-				return context.Cause(ctx)
-			}
-		}
-		calls.Go(func() {
-			defer func() { <-window; <-cell; progress.tick() }()
+		started := calls.start(ctx, int(s.phone.cell.Load()), func() {
 			if err := r.seedOne(ctx, s); err != nil {
 				fail(fmt.Errorf("seed %s with %s: %w", s.group, s.method, err))
 			}
+			progress.tick()
 		})
+		if !started {
+			break
+		}
 	}
-	calls.Wait()
+	calls.wait()
 	return context.Cause(ctx)
 }
 
@@ -64,8 +91,18 @@ func (r *run) seedOne(ctx context.Context, s *step) error {
 		r.recorder.out.Group(history.Group{Name: s.group.String(), Level: s.level})
 	}
 	req := s.request()
-	req.Timeout = call.MaxTimeout
-	_, err := s.phone.Call(ctx, req)
+	// A closed loop is slow by design. A hedge would double its work, and might bear the group in the wrong cell.
+	req.Timeout, req.Once = call.MaxTimeout/4, true
+	reply, err := s.phone.Call(ctx, req)
+	for try := 1; err != nil && try < seedTries && ctx.Err() == nil; try++ {
+		// An ID may expire in a minute. The parts of a run play the game, whose seeding can be done twice.
+		if req.Timeout, req.Once, req.ID = call.MaxTimeout, false, reply.ID; try > 1 && r.Part.Of > 1 {
+			req.ID = ""
+		} else if try > 1 {
+			break
+		}
+		reply, err = s.phone.Call(ctx, req)
+	}
 	if err == nil {
 		r.ledger.seeded(s)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"time"
 
 	"tagalong/internal/member"
@@ -43,9 +44,14 @@ type Config struct {
 	MinAnswered float64 // of each level's calls
 
 	Part       game.Part
-	Start      time.Time     // when the clock starts; all parts must be given the same
+	ByMachine  bool          // each part plays those who start at one machine's edges, and not every N-th
+	Name       string        // of the run; parts that share one start when all are seeded
+	Start      time.Time     // when the clock starts, if the parts are to be told
 	ClockError time.Duration // between the parts' machines
 	Sample     float64       // the share of groups whose whole history is kept
+
+	OutsideFaults bool          // something else puts nodes out, perhaps for good
+	RepairWait    time.Duration // after the end, for full strength
 
 	History  string            // the file to keep it in
 	Progress func(line string) // is told what is going on, about once a second
@@ -113,14 +119,15 @@ func (c *Config) Validate() error {
 	within("the share to answer", c.MinAnswered, 1)
 	within("the share to check", c.Sample, 1)
 	require(c.Duration == 0 || c.Duration >= time.Second && c.Duration <= maxDuration, "the duration must be between 1s and %v, not %v", maxDuration, c.Duration)
-	require(min(c.Radio, c.RadioP99, c.ShortestOutage, c.LongestOutage, c.ClockError) >= 0, "a length of time can't be negative")
+	require(min(c.Radio, c.RadioP99, c.ShortestOutage, c.LongestOutage, c.ClockError, c.RepairWait) >= 0, "a length of time can't be negative")
 	require(c.ShortestOutage == 0 || c.ShortestOutage >= 10*time.Millisecond, "an outage lasts 10ms at least")
 	require(c.LongestOutage == 0 || c.LongestOutage >= max(c.ShortestOutage, 10*time.Millisecond), "the longest outage must be no shorter than the shortest, or than 10ms")
 	require(c.Trace == nil || s.movement == game.Everyday && s.cast == nil, "%s has movement of its own: play a trace with steady, flaky, commute or blackout", s.name)
 	require(c.Sample == 0 || c.Sample == 1 || s.cast == nil, "%s always checks every group", s.name)
+	require(len(c.Name) <= 64 && !strings.Contains(c.Name, "/"), "a run's name has up to 64 bytes, and no slash")
 	if c.Part.Of > 1 {
 		require(s.cast == nil, "%s is played by one generator", s.name)
-		require(!c.Start.IsZero(), "the parts of a run need a common start time")
+		require(!c.Start.IsZero() || c.Name != "", "the parts of a run need a common name or start time")
 		require(c.History != "", "a part needs a history file, to be checked together with the others")
 	}
 	require(c.Start.IsZero() || time.Until(c.Start) > 0, "the start time, %s, has passed", c.Start.Format(time.RFC3339))
@@ -157,6 +164,7 @@ func (c *Config) complete(s *scenario, place *city.City) (commuters float64, err
 	c.LongestOutage = cmp.Or(c.LongestOutage, max(30*time.Second, c.ShortestOutage))
 	c.ShortestOutage = cmp.Or(c.ShortestOutage, min(time.Second, c.LongestOutage))
 	c.MinAnswered = cmp.Or(c.MinAnswered, s.minAnswered)
+	c.RepairWait = cmp.Or(c.RepairWait, 40*time.Second)
 	c.Sample = cmp.Or(c.Sample, 1)
 	c.Part.Of = max(c.Part.Of, 1)
 	if c.Progress == nil {

@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"tagalong/client"
 	"tagalong/internal/call"
@@ -20,105 +20,192 @@ import (
 const (
 	// convergence is how long replicas may differ after the last fault and the last write.
 	convergence = 30 * time.Second
-	// repairTime is how long groups may be under strength after a wiped node's return.
-	repairTime = 40 * time.Second
+	// readPatience is how long after that the final reads go on while none of them succeeds.
+	readPatience = 30 * time.Second
 	// idleGroupsRead is about how many groups get a final read even if no timed call touches them.
 	idleGroupsRead = 10_000
 	pollEvery      = 250 * time.Millisecond
+	rollsChecked   = "final neighbourhoods checked"
 )
 
 // readFinally reads each group that a timed call touched, and a sample of the others, so that no lost write can hide.
 func (r *run) readFinally() error {
 	r.Progress("letting the replicas settle")
-	flushing, cancel := context.WithTimeout(r.ctx, convergence)
-	defer cancel()
-	for _, p := range r.phones {
-		if p.Unsaved() > 0 && p.Flush(flushing) != nil {
-			r.ledger.problem("writes that a cut-off site took were still not saved %v after the faults had ended", convergence)
-			break
+	r.flushPhones()
+	// Past its bound, a bounded read must show every write.
+	ended := time.Since(r.start)
+	ownAt, sharedAt, converged := ended+call.DefaultBound+pollEvery, time.Duration(0), ended+convergence
+	if r.Part.Of > 1 {
+		// Another part's calls may last until their timeout, and only the full time of the promise tells that its causal writes have spread.
+		converged = r.Duration + call.DefaultTimeout + r.ClockError + convergence
+		sharedAt = converged
+	}
+	if cluster := r.ledger.tally.Cluster; cluster != nil && !r.followsStrength() {
+		cluster.FullStrength = r.awaitStrength()
+	}
+	var own, shared []call.Group
+	for group, a := range r.ledger.accounts {
+		if a.reread && (a.shared || a.level == call.Causal) {
+			shared = append(shared, group)
+		} else if a.reread {
+			own = append(own, group)
 		}
 	}
-	ended := time.Now()
-	// Past its bound, a bounded read must show every write. Another part's calls may last until their timeout,
-	// and only the full time of the promise tells that its causal writes have spread.
-	wait := call.DefaultBound + pollEvery
-	if r.Part.Of > 1 {
-		ended, wait = r.start.Add(r.Duration+call.DefaultTimeout+r.ClockError), convergence
-	}
-	if cluster := r.ledger.tally.Cluster; cluster != nil {
-		cluster.FullStrength = r.awaitStrength()
+	r.waitUntil(ownAt)
+	reads := &finalReads{run: r, converged: converged, progress: r.newMeter("final reads")}
+	own = reads.pass(own, false)
+	r.waitUntil(sharedAt)
+	reads.insist(append(own, shared...))
+	if r.leads() && !r.OutsideFaults {
 		// No fault is in force now, so a node that doesn't answer has crashed or hung.
 		if err := r.eachNode(func(node int) error { _, err := r.status(r.ctx, node, false); return err }); err != nil {
 			r.ledger.problem("a node is out that no fault put out: %v", err)
 		}
 	}
-	r.waitUntil(ended.Sub(r.start) + wait)
-
-	var unread atomic.Int64
-	var firstError atomic.Pointer[error]
-	var readers errgroup.Group
-	readers.SetLimit(r.window() / 4)
-	progress := r.newMeter("final reads")
-	for group, a := range r.ledger.accounts {
-		kept := r.recorder.keeps(group.Name)
-		if !a.reread || !kept && a.level == call.Causal || r.ctx.Err() != nil {
-			continue
-		}
-		readers.Go(func() error {
-			defer progress.tick()
-			if err := r.readGroup(group, a, kept, ended.Add(convergence)); err != nil {
-				unread.Add(1)
-				firstError.CompareAndSwap(nil, new(fmt.Errorf("%s: %w", group, err)))
-			}
-			return nil
+	r.ledger.update(func(t *report.Tally) {
+		t.SettleTotals(func(name string) bool {
+			function, group, _ := strings.Cut(name, "/")
+			return !r.ledger.accounts[call.Group{Function: function, Name: group}].shared
 		})
-	}
-	_ = readers.Wait() // failures are counted above
-	if r.ctx.Err() != nil {
-		return context.Cause(r.ctx)
-	}
-	if unread.Load() > 0 {
-		r.ledger.problem("%d groups could not be read after the faults had ended, such as %v", unread.Load(), *firstError.Load())
-	}
-	r.ledger.tally.SettleTotals(func(name string) bool {
-		function, group, _ := strings.Cut(name, "/")
-		return !r.ledger.accounts[call.Group{Function: function, Name: group}].shared
 	})
-	return nil
+	return context.Cause(r.ctx)
 }
 
-// readGroup reads a group where it was last called. A causal group is read wherever it was written and at one more
-// entry, again and again until they all agree or their time to converge is over.
-func (r *run) readGroup(group call.Group, a *account, kept bool, deadline time.Time) error {
-	entries := a.entries
-	if a.level == call.Causal {
-		entries = append(slices.Clone(entries), r.net.neighbour[entries[0]])
+func (r *run) flushPhones() {
+	flushing, cancel := context.WithTimeout(r.ctx, convergence)
+	defer cancel()
+	for _, p := range r.phones {
+		if p.Unsaved() > 0 && p.Flush(flushing) != nil {
+			r.ledger.problem("writes that a cut-off site took were still not saved %v after the faults had ended", convergence)
+			return
+		}
 	}
-	for {
-		late := time.Now().After(deadline)
-		reads := make([]client.Attempt, 0, len(entries))
-		var err error
-		for _, entry := range entries {
-			read := r.readAt(group, entry)
-			if reads = append(reads, read); read.Err != nil {
-				err = read.Err
+}
+
+// finalReads goes over the groups in passes, each of those that the last could not read.
+type finalReads struct {
+	*run
+	converged time.Duration // the time by which replicas must agree
+	progress  *meter
+
+	mu        sync.Mutex
+	succeeded time.Duration // last
+	failure   error         // the last
+	wrong     []error
+}
+
+func (f *finalReads) exhausted() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.ctx.Err() != nil || time.Since(f.start) > max(f.succeeded, f.converged)+readPatience
+}
+
+func (f *finalReads) insist(groups []call.Group) {
+	f.succeeded = time.Since(f.start)
+	for groups = f.pass(groups, false); len(groups) > 0 && !f.exhausted(); groups = f.pass(groups, true) {
+		time.Sleep(pollEvery)
+	}
+	if len(groups) > 0 {
+		f.ledger.problem("%d groups could not be read after the faults had ended, such as %v", len(groups), f.failure)
+	}
+	if len(f.wrong) > 0 {
+		f.ledger.problem("%d neighbourhoods ended wrong, such as %v", len(f.wrong), f.wrong[0])
+	}
+}
+
+// pass reads groups, and gives back those that must be read again.
+func (f *finalReads) pass(groups []call.Group, again bool) (left []call.Group) {
+	answers := f.askEntries(groups)
+	reads := f.newPacer()
+	for _, group := range groups {
+		a := f.ledger.accounts[group]
+		entries := f.entriesFor(group, a, answers, again)
+		note := func(err error) {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			if err != nil {
+				left, f.failure = append(left, group), fmt.Errorf("%s: %w", group, err)
+				return
 			}
+			f.succeeded = time.Since(f.start)
+			f.progress.tick()
 		}
-		differs := func(read client.Attempt) bool { return !bytes.Equal(read.Reply.Result, reads[0].Reply.Result) }
-		if (err != nil || slices.ContainsFunc(reads, differs)) && !late && r.ctx.Err() == nil {
-			time.Sleep(pollEvery)
-			continue
+		if f.exhausted() || !reads.start(f.ctx, entries[0], func() { note(f.readGroup(group, a, entries)) }) {
+			note(errors.New("there was no time left to try"))
 		}
+	}
+	reads.wait()
+	return left
+}
+
+// askEntries finds out which of the groups' entries answer.
+func (f *finalReads) askEntries(groups []call.Group) (answers []bool) {
+	answers = make([]bool, len(f.net.nodes))
+	for _, group := range groups {
+		for _, entry := range f.ledger.accounts[group].entries {
+			answers[entry], answers[f.net.neighbour[entry]] = true, true
+		}
+	}
+	_ = f.eachNode(func(node int) error {
+		if answers[node] {
+			_, err := f.status(f.ctx, node, false)
+			answers[node] = err == nil
+		}
+		return nil
+	})
+	return answers
+}
+
+// entriesFor says where to read a group: where it was last called, or anywhere if that has failed.
+// A causal group whose history is kept is read wherever it was written, and at one more entry.
+func (f *finalReads) entriesFor(group call.Group, a *account, answers []bool, again bool) []int {
+	entries := append(slices.Clone(a.entries), f.net.neighbour[a.entries[0]])
+	everywhere := a.level == call.Causal && f.recorder.keeps(group.Name)
+	if !everywhere || f.OutsideFaults {
+		entries = slices.DeleteFunc(entries, func(entry int) bool { return !answers[entry] })
+	}
+	switch {
+	case len(entries) == 0 || again && !everywhere && rand.N(2) == 0:
+		return []int{rand.N(len(f.net.nodes))}
+	case everywhere:
+		return entries
+	}
+	return entries[:1]
+}
+
+// readGroup fails if an entry doesn't answer, or if causal replicas are behind while they still may be.
+func (f *finalReads) readGroup(group call.Group, a *account, entries []int) error {
+	early := time.Since(f.start) < f.converged
+	var reads []client.Attempt
+	for _, entry := range entries {
+		read := f.readAt(group, entry)
+		if read.Err != nil {
+			return read.Err
+		}
+		if reads = append(reads, read); early && !bytes.Equal(read.Reply.Result, reads[0].Reply.Result) {
+			return errors.New("its replicas differ")
+		}
+	}
+	switch whole := reads[0].Reply.Result; {
+	case f.recorder.keeps(group.Name):
 		for _, read := range reads {
-			r.recorder.add(0, read, true)
+			f.recorder.add(0, read, true)
 		}
-		if err != nil || kept {
+	case a.level == call.Causal:
+		if err := a.roll.check(whole, time.Since(f.start)); err != nil && early {
 			return err
+		} else if err != nil {
+			f.mu.Lock()
+			f.wrong = append(f.wrong, fmt.Errorf("%s: %w", group, err))
+			f.mu.Unlock()
 		}
-		total, err := counter(reads[0].Reply.Result)
-		r.ledger.update(func(t *report.Tally) { t.Total(group.String()).Final = []int64{total} })
+		f.ledger.update(func(t *report.Tally) { t.Events[rollsChecked]++ })
+	default:
+		total, err := counter(whole)
+		f.ledger.update(func(t *report.Tally) { t.Total(group.String()).Final = []int64{total} })
 		return err
 	}
+	return nil
 }
 
 // readAt reads a whole group through one entry, as a stranger with no session would.
@@ -141,14 +228,4 @@ func counter(whole []byte) (int64, error) {
 	}
 	err := json.Unmarshal(whole, &state)
 	return state.Total + state.Items[counted] + state.Counts[counted], err
-}
-
-// awaitStrength gives the seconds from the end of the run until no group needs repair, or nil if that takes too long.
-func (r *run) awaitStrength() *float64 {
-	for at := time.Since(r.start); at < r.Duration+call.DefaultTimeout+repairTime && r.waitUntil(at); at = time.Since(r.start) + pollEvery {
-		if r.repaired(r.ctx) {
-			return new((at - r.Duration).Seconds())
-		}
-	}
-	return nil
 }

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"cmp"
+	"errors"
 	"iter"
 	"math/rand/v2"
 	"slices"
@@ -33,7 +34,8 @@ var otherGroups = [...]string{"quests", "friends", "mail"}
 type lanternfield struct {
 	run     *run
 	world   *game.World
-	players []*player // this part's
+	numbers []int // of this part's players
+	players []*player
 	random  *rand.Rand
 
 	lastCaller []*player // by cell: someone to trade with
@@ -58,6 +60,18 @@ type trade struct {
 }
 
 func newLanternfield(r *run, movement game.Movement, commuters float64) (*lanternfield, error) {
+	world, err := r.newWorld(movement, commuters)
+	if err != nil {
+		return nil, err
+	}
+	numbers := r.share(world.Players, func(player int) int { return int(world.Locate(player, 0).Cell) })
+	if len(numbers) == 0 {
+		return nil, errors.New("no player starts at this part's machine: use more players, or fewer machines")
+	}
+	return &lanternfield{run: r, world: world, numbers: numbers, random: r.random(workStream), lastCaller: make([]*player, len(r.city.Nodes))}, nil
+}
+
+func (r *run) newWorld(movement game.Movement, commuters float64) (*game.World, error) {
 	cfg := game.Config{Seed: r.Seed, Players: r.Players, Rate: r.Rate, Duration: r.Duration, Movement: movement, Commuters: commuters, Speedup: r.Speedup}
 	if r.Trace != nil {
 		metros, err := game.Metros(r.city.Nodes)
@@ -69,8 +83,7 @@ func newLanternfield(r *run, movement game.Movement, commuters float64) (*lanter
 		cfg.Tracks, how = game.Fit(r.Trace, metros, r.Speedup)
 		r.Progress(how)
 	}
-	world, err := game.NewWorld(cfg, r.city)
-	return &lanternfield{run: r, world: world, random: r.random(workStream), lastCaller: make([]*player, len(r.city.Nodes))}, err
+	return game.NewWorld(cfg, r.city)
 }
 
 func (l *lanternfield) score(team int) call.Group { return l.run.group("score", "team", team) }
@@ -122,9 +135,7 @@ func (l *lanternfield) notable() map[string]bool {
 }
 
 func (l *lanternfield) setup() []iter.Seq[*step] {
-	part := l.run.Part
-	for i := range part.Size(l.world.Players) {
-		number := part.Nth(i)
+	for _, number := range l.numbers {
 		fix := l.world.Locate(number, 0)
 		p := &player{phone: l.run.newPhone(int(fix.Cell)), number: number, inventory: l.run.group("inventory", "player", number), shownIn: fix.Tile}
 		p.tile.Store(fix.Tile)
@@ -136,8 +147,7 @@ func (l *lanternfield) setup() []iter.Seq[*step] {
 // openTiles creates each neighbourhood from its own cell.
 func (l *lanternfield) openTiles(yield func(*step) bool) {
 	residents := map[int]*phone{}
-	for i := range l.run.Part.Size(l.world.Tiles) {
-		tile := l.run.Part.Nth(i)
+	for _, tile := range l.run.share(l.world.Tiles, l.world.TileCell) {
 		cell := l.world.TileCell(tile)
 		if residents[cell] == nil {
 			residents[cell] = l.run.newPhone(cell)
@@ -198,7 +208,7 @@ func (l *lanternfield) play() {
 	var moving sync.WaitGroup
 	defer moving.Wait()
 	moving.Go(l.travel)
-	for a := range l.world.Arrivals(l.run.Part) {
+	for a := range l.world.Arrivals(l.run.Part, l.numbers) {
 		if !l.continueTrades(a.At) || !l.run.playUntil(a.At) {
 			return
 		}
@@ -299,7 +309,7 @@ func bump(p *phone, group call.Group) *step {
 }
 
 func (l *lanternfield) openTrade(at time.Duration, p *player) {
-	t := &trade{group: l.run.group("kv", "trade", l.run.Part.Nth(l.tradeCount)), next: at + time.Second}
+	t := &trade{group: l.run.group("kv", "trade", l.tradeCount*l.run.Part.Of+l.run.Part.Index), next: at + time.Second}
 	t.sides = [2]*player{cmp.Or(l.lastCaller[p.cell.Load()], p), p}
 	l.tradeCount++
 	birth := l.run.fill(p.phone, t.group)

@@ -42,6 +42,7 @@ type account struct {
 	entries []int // where it was last called or, if it is causal, everywhere that it was written
 	reread  bool  // it gets a final read
 	shared  bool  // other parts may write it too
+	roll    roll  // of a neighbourhood whose history is not kept
 }
 
 // ledger counts results. While the clock runs it belongs to one goroutine.
@@ -80,7 +81,7 @@ func (l *ledger) account(s *step) *account {
 
 // seeded notes a step of the setup. The counters that seeding makes start at zero, so there is nothing to add up.
 func (l *ledger) seeded(s *step) {
-	reread := fraction("idle "+s.group.Name) < idleGroupsRead/float64(l.tally.Run.Groups) && l.run.recorder.keeps(s.group.Name)
+	reread := fraction("idle "+s.group.Name) < idleGroupsRead/float64(l.tally.Run.Groups)/l.run.Sample && l.run.recorder.keeps(s.group.Name)
 	if !isRead(s.method) && (reread || s.consistency() == call.Causal) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -190,7 +191,14 @@ func (l *ledger) remember(res *result, a *account) {
 	} else if known && a.level == call.Causal && !isRead(res.method) {
 		a.wroteAt(node)
 	}
-	if res.change != 0 && !l.run.recorder.keeps(res.group.Name) && (res.err == nil || res.err.MaybeApplied) {
+	switch {
+	case isRead(res.method) || l.run.recorder.keeps(res.group.Name) || res.err != nil && !res.err.MaybeApplied:
+	case res.change != 0:
 		l.tally.Total(res.group.String()).Add(res.change, res.err == nil)
+	case a.level == call.Causal:
+		if a.roll == nil {
+			a.roll = roll{}
+		}
+		a.roll.add(res)
 	}
 }

@@ -118,7 +118,7 @@ func (m *market) audit() error {
 	}
 	deals := make([]deal, len(m.trades))
 	var closing errgroup.Group
-	closing.SetLimit(m.run.window() / 4)
+	closing.SetLimit(windowPerEdge / 4)
 	for i, group := range m.trades {
 		closing.Go(func() error {
 			if err := ask(group, "cancel", &deal{}); err != nil {

@@ -71,11 +71,17 @@ func (n *network) nearestOutside(node, count int) (nearest []int) {
 // learnEntries asks each node where a phone beside it should attach. That also refuses a cluster with a node out,
 // whose misses would be blamed on something else.
 func (r *run) learnEntries() error {
+	began := time.Now()
 	return r.eachNode(func(node int) error {
-		ctx, cancel := context.WithTimeout(r.ctx, call.DefaultTimeout)
-		defer cancel()
-		self := r.cluster.Nodes[node]
-		named, err := r.admins[node].Entries(ctx)
+		self, ask := r.cluster.Nodes[node], func() ([]client.Entry, error) {
+			ctx, cancel := context.WithTimeout(r.ctx, call.DefaultTimeout)
+			defer cancel()
+			return r.admins[node].Entries(ctx)
+		}
+		named, err := ask()
+		for ; err != nil && r.Part.Of > 1 && time.Since(began) < time.Minute && r.ctx.Err() == nil; time.Sleep(pollEvery) {
+			named, err = ask() // one part that gives up costs all the others their run
+		}
 		if err != nil {
 			return fmt.Errorf("a replay starts with every node running (see `tagalong status`), but %s gave: %w", self.Name, err)
 		}

@@ -6,6 +6,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,6 +44,7 @@ type run struct {
 	cluster *local.Cluster
 	city    *city.City
 	net     *network
+	cells   []bool // by node: this part plays those who start there; nil if it plays every N-th
 	padding padding
 	pool    *client.Pool
 	admins  []*client.Admin // by node
@@ -81,11 +83,15 @@ func Run(ctx context.Context, cluster *local.Cluster, cfg Config) (*report.Repor
 	for _, admin := range r.admins {
 		admin.Close()
 	}
-	if err = errors.Join(err, r.recorder.close()); err != nil {
-		return nil, err
-	}
-	if r.Part.Of > 1 {
+	err = errors.Join(err, r.recorder.close())
+	if r.Part.Of > 1 && r.air.Load() != nil { // the other parts can't be checked without what this one did
+		if err != nil {
+			r.ledger.problem("part %d ended early: %v", r.Part.Index+1, err)
+		}
 		return report.New(r.ledger.tally, nil), nil
+	}
+	if err != nil {
+		return nil, err
 	}
 	r.Progress("checking the history")
 	return judge(ctx, r.ledger.tally, []string{r.History})
@@ -93,7 +99,7 @@ func Run(ctx context.Context, cluster *local.Cluster, cfg Config) (*report.Repor
 
 // Merge adds up the parts of a run, and checks their histories together.
 func Merge(ctx context.Context, reports, histories []string) (*report.Report, error) {
-	if len(reports) == 0 || len(reports) != len(histories) {
+	if len(reports) == 0 || len(reports) > len(histories) {
 		return nil, fmt.Errorf("each part has a report and a history, but there are %d reports and %d histories", len(reports), len(histories))
 	}
 	parts := make([]*report.Tally, len(reports))
@@ -135,12 +141,13 @@ func newRun(ctx context.Context, cluster *local.Cluster, cfg Config) (*run, erro
 	if r.id = strconv.FormatInt(time.Now().UnixMilli(), 36); !cfg.Start.IsZero() {
 		r.id = strconv.FormatInt(cfg.Start.UnixMilli(), 36)
 	}
+	r.id = cmp.Or(cfg.Name, r.id)
 	r.radios = r.random(radioStream)
 	access := client.Config{Token: cluster.Token, HTTP: cfg.HTTP}
 	for _, node := range cluster.Nodes {
 		r.admins = append(r.admins, client.NewAdmin(node.URL, access))
 	}
-	if err := r.learnEntries(); err != nil {
+	if err := r.findCells(); err != nil {
 		return nil, err
 	}
 	var players *lanternfield
@@ -152,10 +159,19 @@ func newRun(ctx context.Context, cluster *local.Cluster, cfg Config) (*run, erro
 	if r.recorder, err = newRecorder(r); err != nil {
 		return nil, err
 	}
-	r.pool = client.NewPool(access)
 	if players != nil {
 		r.work, r.recorder.except = players, players.notable()
-	} else {
+	}
+	if r.Part.Of > 1 && r.Start.IsZero() {
+		_, err = r.meet("ready")
+	}
+	if err == nil {
+		err = r.learnEntries()
+	}
+	if err != nil {
+		return nil, errors.Join(err, r.recorder.close())
+	}
+	if r.pool = client.NewPool(access); players == nil {
 		r.work = s.cast(r)
 	}
 	if s.faults != nil {
@@ -178,10 +194,22 @@ func (r *run) perform() error {
 			return err
 		}
 	}
-	if err := r.playTimed(); err != nil {
+	unquiet := keepQuiet(r.Rate / float64(r.Part.Of))
+	if err := r.chooseStart(); err != nil {
+		unquiet()
 		return err
 	}
-	if err := r.readFinally(); err != nil {
+	following, stop := context.WithCancel(r.ctx)
+	defer stop()
+	finish := r.followStrength(following)
+	err := r.playTimed()
+	if unquiet(); err == nil {
+		err = r.readFinally()
+	}
+	if err != nil {
+		stop()
+	}
+	if finish(); err != nil {
 		return err
 	}
 	if c, ok := r.work.(concluder); ok {
@@ -194,16 +222,6 @@ func (r *run) perform() error {
 const lead = 2 * time.Second
 
 func (r *run) playTimed() error {
-	defer keepQuiet(r.Rate / float64(r.Part.Of))()
-	// The start is put on the monotonic clock, so that a step of the wall clock can't shift the schedule.
-	if r.start = time.Now().Add(lead); !r.Start.IsZero() {
-		wait := time.Until(r.Start)
-		if wait < 0 {
-			return fmt.Errorf("seeding ended %v after the start time: give a later one", -wait.Round(time.Second))
-		}
-		r.start = time.Now().Add(wait)
-	}
-	r.Progress(fmt.Sprintf("starting in %v", time.Until(r.start).Round(time.Second)))
 	if !r.waitUntil(-lead / 2) {
 		return r.ctx.Err()
 	}
@@ -228,13 +246,8 @@ func (r *run) playTimed() error {
 	var faults []outage.Outage
 	var watch *watch
 	if r.leads() {
-		watch = r.newWatch()
-		launch(watch.follow)
-		launch(func() (err error) {
-			injector := outage.Injector{Cluster: r.cluster, Repaired: r.repaired}
-			faults, err = injector.Run(r.ctx, r.plan, r.start)
-			return err
-		})
+		launch(func() error { watch = r.newWatch(); return watch.follow() })
+		launch(func() (err error) { faults, err = r.injectFaults(); return err })
 	}
 	r.air.Store(air)
 	cpu, counted := processCPU(), r.ledger.keep()
@@ -257,6 +270,21 @@ func (r *run) playTimed() error {
 		return context.Cause(outer)
 	}
 	return err
+}
+
+// injectFaults carries out the plan. A run in parts goes on if a machine takes no orders, and says how many it missed.
+func (r *run) injectFaults() ([]outage.Outage, error) {
+	injector := outage.Injector{Cluster: r.cluster, Repaired: r.repaired}
+	if r.followsStrength() && len(r.plan) > 0 && r.ledger.blame.players != nil {
+		couriers := local.NewCouriers(r.cluster)
+		injector.Cluster = couriers
+		defer func() {
+			if lost := couriers.Close(); lost > 0 {
+				r.ledger.update(func(t *report.Tally) { t.Events["orders for faults not carried out"] = lost })
+			}
+		}()
+	}
+	return injector.Run(r.ctx, r.plan, r.start)
 }
 
 func (r *run) noteFaults(faults []outage.Outage) {

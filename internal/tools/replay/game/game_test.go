@@ -41,7 +41,7 @@ func TestTrafficHasItsRateMixAndSkew(t *testing.T) {
 	players, teams, tiles := make([]float64, w.Players), make([]float64, w.Teams), make([]float64, w.Tiles)
 	var calls float64
 	var last time.Duration
-	for a := range w.Arrivals(Part{0, 1}) {
+	for a := range w.Arrivals(Part{0, 1}, everyNth(w, 0, 1)) {
 		if a.At < last {
 			t.Fatalf("a call at %v follows one at %v", a.At, last)
 		}
@@ -79,15 +79,22 @@ func TestPartsAddUpAndRepeat(t *testing.T) {
 		calls, covered := 0, 0
 		for i := range 3 {
 			part := Part{i, 3}
-			arrivals := slices.Collect(w.Arrivals(part))
-			if !slices.Equal(arrivals, slices.Collect(w.Arrivals(part))) {
+			arrivals := slices.Collect(w.Arrivals(part, everyNth(w, i, 3)))
+			if !slices.Equal(arrivals, slices.Collect(w.Arrivals(part, everyNth(w, i, 3)))) {
 				t.Error("one seed gave two schedules")
 			}
-			calls, covered = calls+len(arrivals), covered+part.Size(players)
+			calls, covered = calls+len(arrivals), covered+len(everyNth(w, i, 3))
 		}
 		near(t, "calls", float64(calls), w.Rate*w.Duration.Seconds(), 0.03)
 		near(t, "players", float64(covered), float64(players), 0)
 	}
+}
+
+func everyNth(w *World, first, n int) (players []int) {
+	for player := first; player < w.Players; player += n {
+		players = append(players, player)
+	}
+	return players
 }
 
 func kilometres(a, b Fix) float64 { return member.Kilometres(a.Lat, a.Lon, b.Lat, b.Lon) }

@@ -29,27 +29,26 @@ var shares = [...]float64{
 
 const scoreShare = 0.22
 
-// Part is one generator's share of the players: those whose number is Index modulo Of.
+// Part is one of the generators that share a run.
 type Part struct{ Index, Of int }
 
-// Size counts the numbers below n that are in the part.
-func (p Part) Size(n int) int { return (n + p.Of - 1 - p.Index) / p.Of }
-
-// Nth gives the part's i-th number.
-func (p Part) Nth(i int) int { return i*p.Of + p.Index }
+// AllCalls gives a player's part of all calls.
+func (w *World) AllCalls(player int) float64 {
+	return (1-scoreShare)*float64(w.players[player].rate) + scoreShare*float64(w.players[player].teamRate)
+}
 
 // Arrival is an action at its scheduled time.
 type Arrival struct {
 	At     time.Duration
-	Player int // counted within the part
+	Player int // its place among the part's
 	Action Action
 }
 
-// Arrivals gives a part's actions in time order, as a Poisson process.
-func (w *World) Arrivals(part Part) iter.Seq[Arrival] {
+// Arrivals gives the actions of a part's players in time order, as a Poisson process.
+func (w *World) Arrivals(part Part, players []int) iter.Seq[Arrival] {
 	var byPlayer, byTeam, actions lottery
-	for i := range part.Size(w.Players) {
-		p := w.players[part.Nth(i)]
+	for _, number := range players {
+		p := w.players[number]
 		byPlayer.add(float64(p.rate))
 		byTeam.add(float64(p.teamRate))
 	}

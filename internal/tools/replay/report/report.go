@@ -106,6 +106,7 @@ type Report struct {
 	Check               *check.Report `json:"check"`
 	Faults              []Fault       `json:"faults"`
 	Seconds             []Row         `json:"seconds"`
+	Strength            []Strength    `json:"strength,omitempty"`
 
 	// Tally is kept in the report of one part, for Merge.
 	Tally *Tally `json:"tally,omitempty"`
@@ -115,7 +116,7 @@ type Report struct {
 func New(t *Tally, verdict *check.Report) *Report {
 	r := &Report{
 		Format: Format, Run: t.Run, Problems: append([]string{}, t.Problems...), All: t.Rows[All].row(All),
-		Refusals: t.Refusals, Timings: map[string]Spread{}, Events: t.Events, Cluster: t.Cluster, Check: verdict, Faults: t.Faults,
+		Refusals: t.Refusals, Timings: map[string]Spread{}, Events: t.Events, Cluster: t.Cluster, Check: verdict, Faults: t.Faults, Strength: t.Strength,
 	}
 	for _, name := range slices.SortedFunc(maps.Keys(t.Rows), byLevel) {
 		if name != All {
@@ -132,6 +133,9 @@ func New(t *Tally, verdict *check.Report) *Report {
 		r.Timings[name] = timing.Spread(timing.Count)
 	}
 	r.Worst = worst(t.Seconds)
+	if t.Cluster != nil && t.Strength != nil {
+		t.Cluster.FullStrength = t.fullStrength()
+	}
 	calls := float64(max(r.All.Calls, 1))
 	r.GeneratorCPUPerCall = float64(t.GeneratorCPU/time.Microsecond) / calls
 	if t.Run.Part > 0 {

@@ -101,7 +101,10 @@ func TestSavedPartsMergeIntoTheWhole(t *testing.T) {
 	if want, _ := json.Marshal(New(whole, passed)); string(got) != string(want) {
 		t.Errorf("merged:\n%s\nwhole:\n%s", got, want)
 	}
-	for want, wrong := range map[string][]*Tally{"missing": parts[:1], "twice": {parts[0], parts[0]}, "different": {parts[0], NewTally(Run{Part: 2})}} {
+	if half, err := Merge(parts[:1]); err != nil || New(half, passed).Passed || !strings.Contains(half.Problems[0], "2/2 is missing") {
+		t.Errorf("a run without one of its parts gives %v, %v", half.Problems, err)
+	}
+	for want, wrong := range map[string][]*Tally{"twice": {parts[0], parts[0]}, "different": {parts[0], NewTally(Run{Part: 2})}} {
 		if _, err := Merge(wrong); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
@@ -117,5 +120,23 @@ func TestPageKeepsNamesAsText(t *testing.T) {
 	}
 	if text := page.String(); strings.Contains(text, "<script") || !strings.Contains(text, "&lt;script") || strings.Contains(text, "NaN") || strings.Count(text, "<polyline") != 8 {
 		t.Error(text)
+	}
+}
+
+func TestPartsAgreeOnTheTimeBackToFullStrength(t *testing.T) {
+	var parts []*Tally
+	for part, weak := range [][]int64{{0, 5, 1, 0, 0}, {0, 2, 0, 0, 3, 1, 0}} {
+		parts = append(parts, NewTally(Run{Seconds: 4, Part: part + 1, Parts: 2}))
+		for second, groups := range weak {
+			parts[part].AddStrength(second, Strength{Weak: groups})
+		}
+	}
+	parts[0].Cluster = &Cluster{}
+	merged, _ := Merge(parts)
+	text := New(merged, nil).String()
+	for _, want := range []string{"full 2.0 s after the end", "from 1 to 3 s (7 groups at most), from 4 to 6 s (3 groups at most)"} {
+		if !strings.Contains(text, want) {
+			t.Errorf("%q is not in\n%s", want, text)
+		}
 	}
 }

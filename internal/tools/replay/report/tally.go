@@ -99,6 +99,10 @@ type Tally struct {
 	Events   map[string]int64      `json:"events"`
 	Totals   map[string]*Total     `json:"totals"`
 
+	// Strength goes second by second, past the end of the run, if the nodes were asked.
+	Strength  []Strength `json:"strength"`
+	StillWeak bool       `json:"still_weak"`
+
 	GeneratorCPU time.Duration `json:"generator_cpu_ns"`
 	// Only the first generator injects faults and watches the nodes.
 	Faults  []Fault  `json:"faults"`
@@ -140,7 +144,7 @@ func (t *Tally) second(i int) *Counts {
 	return t.Seconds[i]
 }
 
-// Merge adds up the tallies of all the generators of one run.
+// Merge adds up the tallies of the generators of one run. One that is missing fails the run.
 func Merge(parts []*Tally) (*Tally, error) {
 	whole := parts[0].Run
 	whole.Part = 0
@@ -158,7 +162,7 @@ func Merge(parts []*Tally) (*Tally, error) {
 	}
 	for i := 1; i <= whole.Parts; i++ {
 		if !seen[i] {
-			return nil, fmt.Errorf("the report of part %d/%d is missing", i, whole.Parts)
+			sum.Problems = append(sum.Problems, fmt.Sprintf("the report of part %d/%d is missing, so groups that it wrote may be found wrong", i, whole.Parts))
 		}
 	}
 	return sum, nil
@@ -180,6 +184,10 @@ func (t *Tally) merge(other *Tally) {
 	for group, total := range other.Totals {
 		t.Total(group).merge(total)
 	}
+	for second, s := range other.Strength {
+		t.AddStrength(second, s)
+	}
+	t.StillWeak = t.StillWeak || other.StillWeak
 	addCounts(t.Refusals, other.Refusals)
 	addCounts(t.Events, other.Events)
 	t.GeneratorCPU += other.GeneratorCPU

@@ -114,6 +114,9 @@ func (r *Report) facts() (facts [][2]string) {
 		add("Links", "%.1f MB in all; the busiest, %s, carried %.2f Mbit/s", float64(c.BytesSent)/1e6, c.BusiestLink, c.LinkMbit)
 		add("Memory", "%.0f MiB at the peak of the largest edge, %s; %d evictions", c.PeakMiB, c.LargestEdge, c.Evictions)
 	}
+	if spells := weakSpells(r.Strength); spells != "" {
+		add("Repairs", "under way %s", spells)
+	}
 	if r.NodeCPUPerCall > 0 {
 		add("CPU", "%.0f µs a call in the nodes (%.1f cores), %.0f µs in the generator", r.NodeCPUPerCall, r.Cluster.CPUSeconds/r.Run.Seconds, r.GeneratorCPUPerCall)
 	}

@@ -1,0 +1,66 @@
+package e2e
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"tagalong/internal/tools/local"
+	"tagalong/internal/tools/localtest"
+)
+
+func TestARunInPartsOutlastsTheLossOfAMachine(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	path := func(name ...any) string { return filepath.Join(dir, fmt.Sprint(name...)) }
+	kinds := []string{"edge", "edge", "regional", "regional", "regional"}
+	const portsEach = 16
+	block, release, err := local.ClaimPorts(dir, portsEach*len(kinds))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(release)
+	var machines []string
+	for i, kind := range kinds {
+		machines = append(machines, fmt.Sprintf("%s:%d=%s", block.Host, block.Port+i*portsEach, kind))
+	}
+	game := []string{"--players", "2500", "--rate", "200", "--duration", "10s"}
+	loads := localtest.Run(t, append([]string{"replay", "loads", "flaky", "far-6"}, game...)...)
+	if r := localtest.Run(t, "secrets", path("secrets")); r.Code != 0 || loads.Code != 0 {
+		t.Fatal(r, loads)
+	}
+	var shares []*localtest.Process
+	for i := range kinds {
+		shares = append(shares, localtest.Start(t, "up", "--city", "far-6", "--dir", path(i), "--machines", strings.Join(machines, ","), "--machine", fmt.Sprint(i),
+			"--secrets", path("secrets"), "--found", "--loads", localtest.WriteFile(t, "loads", loads.Stdout)))
+	}
+	var parts []*localtest.Process
+	merge := []string{"replay", "merge", "--json"}
+	for i, share := range shares {
+		if localtest.Await(t, share, path(i)); kinds[i] == "edge" {
+			merge = append(merge, path(i, ".json"), path(i, ".zst"))
+			parts = append(parts, localtest.Start(t, append([]string{
+				"replay", "flaky", "--dir", path(i), "--part", fmt.Sprint(i+1, "/2"), "--by-machine", "--name", "run", "--outside-faults", "--repair-wait", "1s",
+				"--outage-max", "1s", "--min-answered", "0.5", "--sample", "0.3", "--clock-error", "1ms", "--report", path(i, ".json"), "--history", path(i, ".zst"),
+			}, game...)...))
+		}
+	}
+	parts[0].AwaitOutput("playing")
+	shares[len(shares)-1].Stop(syscall.SIGKILL)
+	for _, part := range parts {
+		if r := part.Wait(); r.Code != 0 {
+			t.Fatal(r)
+		}
+	}
+	whole := wantPass(t, localtest.Run(t, merge...))
+	for _, event := range []string{"final totals checked", "final neighbourhoods checked", "orders for faults not carried out"} {
+		if whole.Events[event] == 0 {
+			t.Errorf("no %s among %v", event, whole.Events)
+		}
+	}
+	if whole.All.Calls < 1800 || whole.All.Calls > 2300 || len(whole.Strength) < 10 || whole.Strength[9].Silent == 0 {
+		t.Errorf("%d calls were made, and the nodes were %v", whole.All.Calls, whole.Strength)
+	}
+}

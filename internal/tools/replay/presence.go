@@ -1,0 +1,58 @@
+package replay
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// presenceLasts is a little under the time for which the sample lists a player.
+const presenceLasts = 9*time.Minute + 50*time.Second
+
+// roll is the ledger of a neighbourhood whose history is not kept: for each player, the writes that may be its last.
+type roll map[string][]sighting
+
+type sighting struct {
+	listed         []byte        // the player's entry in the list, which is its update's argument; nil if it left
+	sent, answered time.Duration // unset if the write was never answered
+}
+
+// playerIn gives the part of an entry or an argument that names the player.
+func playerIn(entry []byte) string {
+	return string(entry[:max(bytes.IndexAny(entry, ",}"), 0)])
+}
+
+// add notes a write that may have been applied. One that was answered replaces those that its player knew to be done.
+func (r roll) add(res *result) {
+	player, now := playerIn(res.argument), sighting{sent: res.at, answered: unset}
+	if res.method == "update" {
+		now.listed = res.argument
+	}
+	if res.err == nil {
+		now.answered = res.at + res.latency
+		r[player] = slices.DeleteFunc(r[player], func(old sighting) bool { return old.answered <= res.at })
+	}
+	r[player] = append(r[player], now)
+}
+
+// check compares the whole neighbourhood, as read by a time, with the writes.
+func (r roll) check(whole []byte, at time.Duration) error {
+	var state struct{ Players []json.RawMessage }
+	if err := json.Unmarshal(whole, &state); err != nil {
+		return err
+	}
+	listed := map[string][]byte{}
+	for _, entry := range state.Players {
+		listed[playerIn(entry)] = entry
+	}
+	for player, writes := range r {
+		got := listed[player]
+		fits := func(s sighting) bool { return bytes.Equal(got, s.listed) || got == nil && at-s.sent > presenceLasts }
+		if slices.ContainsFunc(writes, func(s sighting) bool { return s.answered != unset }) && !slices.ContainsFunc(writes, fits) {
+			return fmt.Errorf("it lists %q, but the last write of %s} left %q", got, player, writes[len(writes)-1].listed)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,74 @@
+package replay
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tagalong/internal/tools/city"
+	"tagalong/internal/tools/local"
+)
+
+// findCells notes the edges of this part's machine, if the players are shared out by machine.
+func (r *run) findCells() error {
+	if !r.ByMachine {
+		return nil
+	}
+	var machines []int
+	for _, edge := range r.net.edges {
+		machines = append(machines, r.cluster.Nodes[edge].Machine)
+	}
+	if slices.Sort(machines); len(slices.Compact(slices.Clone(machines))) != r.Part.Of {
+		return fmt.Errorf("%d machines run edges, so --by-machine needs that many parts", len(slices.Compact(machines)))
+	}
+	own := slices.Compact(machines)[r.Part.Index]
+	r.cells = make([]bool, len(r.net.nodes))
+	for _, edge := range r.net.edges {
+		r.cells[edge] = r.cluster.Nodes[edge].Machine == own
+	}
+	return nil
+}
+
+// share lists this part's players or tiles, of which there are count in all.
+func (r *run) share(count int, cellOf func(number int) int) (numbers []int) {
+	for number := range count {
+		if r.cells == nil && number%r.Part.Of == r.Part.Index || r.cells != nil && r.cells[cellOf(number)] {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers
+}
+
+// Loads estimates the work that a scenario of the game will give each edge of a city, as a multiple of the mean.
+func Loads(c *city.City, cfg Config) (local.Loads, error) {
+	const idle, replicas, moments = 0.15, 0.35, 3 // the first two are shares of all work
+	if err := cfg.Validate(); err != nil {
+		return nil, err
+	}
+	s, _ := findScenario(cfg.Scenario)
+	commuters, err := cfg.complete(s, c)
+	if err != nil {
+		return nil, err
+	}
+	r := &run{Config: cfg, city: c, net: newNetwork(c)}
+	world, err := r.newWorld(s.movement, commuters)
+	if err != nil {
+		return nil, err
+	}
+	work := make([]float64, len(c.Nodes))
+	for moment := range time.Duration(moments) {
+		for player := range world.Players {
+			cell := world.Locate(player, r.Duration*(2*moment+1)/(2*moments)).Cell
+			calls := world.AllCalls(player) * float64(len(r.net.edges)) / moments
+			work[cell] += (1 - idle - replicas) * calls
+			for _, partner := range r.net.partners[cell] {
+				work[partner] += replicas * calls / likelyPartners
+			}
+		}
+	}
+	loads := local.Loads{}
+	for _, edge := range r.net.edges {
+		loads[c.Nodes[edge].Name] = idle + work[edge]
+	}
+	return loads, nil
+}
