@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // A turn writes this much itself. More means that the node is busy, and then a goroutine costs less than the turn's time.
 const (
 	writesPerTurn = 4
 	bytesPerTurn  = 64 << 10
+	busyBacklog   = time.Millisecond // which counts the turn itself
 )
 
 // An outbox lists the connections that have answers to write.
@@ -38,7 +40,7 @@ func (s *Server) EndTurn() {
 	o.mu.Unlock()
 	switch {
 	case len(writers) == 0:
-	case o.bytes.Swap(0) > bytesPerTurn || len(writers) > writesPerTurn || s.cfg.Host.Backlog() > 0:
+	case o.bytes.Swap(0) > bytesPerTurn || len(writers) > writesPerTurn || s.cfg.Host.Backlog() > busyBacklog:
 		go writeAll(writers)
 	default:
 		writeAll(writers)

@@ -84,6 +84,12 @@ func (s *Conn) Open(o Options) {
 	s.unsent, s.direct, s.beforeWait = o.Unsent, o.Direct, o.BeforeWait
 }
 
+// ReadWith has Read call await whenever it has run dry. That returns once the socket may be readable, or false to give up.
+func (s *Conn) ReadWith(await func() bool) { s.await = await }
+
+// Control calls f with the socket's descriptor, unless it is closed.
+func (s *Conn) Control(f func(fd uintptr)) error { return s.raw.Control(f) }
+
 // Waiting counts the bytes that were written and that the kernel hasn't taken.
 func (s *Conn) Waiting() int64 { return s.waiting.Load() }
 

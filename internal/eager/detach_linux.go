@@ -24,12 +24,6 @@ func (s *Conn) Detach() (err error) {
 	return nil
 }
 
-// ReadWith has Read call await whenever it has run dry. That returns once the socket may be readable, or false to give up.
-func (s *Conn) ReadWith(await func() bool) { s.await = await }
-
-// Control calls f with the socket's descriptor, unless it is closed.
-func (s *Conn) Control(f func(fd uintptr)) error { return s.raw.Control(f) }
-
 type detached struct {
 	*os.File
 	raw syscall.RawConn

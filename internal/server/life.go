@@ -91,7 +91,7 @@ func (p *process) newLife() (_ *life, err error) {
 func (l *life) openStore(memory int64) error {
 	return l.besideStore(func() (err error) {
 		l.store, err = store.Open(store.Options{
-			Dir: l.folder.store(), MemoryBytes: memory, Post: l.loop.Do, Log: l.cfg.Log,
+			Dir: l.folder.store(), MemoryBytes: memory, Post: l.loop.Do, Watch: l.loop.Watch, Log: l.cfg.Log,
 			Fail: func(err error) {
 				l.failure = fmt.Errorf("the disk under %s failed: %w", l.folder.dir, err)
 				l.stop(l.failure)

@@ -19,8 +19,8 @@ const Never = time.Duration(math.MaxInt64)
 
 const (
 	// borrowFor is how long a poster is kept running other posters' turns before a new goroutine takes over.
-	borrowFor = 200 * time.Microsecond
-	// pollEvery is how often a loop that is awake asks its Poller.
+	borrowFor = time.Millisecond
+	// pollEvery is how often a loop that is awake looks at what it watches.
 	pollEvery = 100 * time.Microsecond
 	// maxTurnEvents ends a turn early under load, so that what its first events sent and wrote gets under way.
 	maxTurnEvents = 256
@@ -28,7 +28,7 @@ const (
 
 // Loop orders events into turns. Its queue is bounded by its posters, which each limit what they have outstanding.
 type Loop struct {
-	alarm *alarm
+	poller *poller
 	// waitingSince is when the oldest event that has not run was queued, or zero.
 	waitingSince atomic.Int64
 
@@ -39,43 +39,28 @@ type Loop struct {
 	timed    timedEvents
 	posted   uint64 // timed events so far
 	wakeAt   time.Duration
-	armedAt  time.Duration
 	running  bool // the goroutine that set it owns spare, and may call endTurn
 	stopped  bool
 	unpolled bool // the poller has more since it was last polled
 
-	poller   Poller
 	polledAt time.Duration
 	spare    []func()
 	endTurn  func() (wakeAt time.Duration)
 }
 
-// A Poller is a source of events that needn't wake the loop for each, because it is asked whenever the loop is awake.
-// Its methods are called one at a time, and never during a turn.
-type Poller interface {
-	// Poll queues the events that it has.
-	Poll()
-	// Sleep says that the loop may not poll again until wakeAt. If that turns out too late, the Poller calls Repoll.
-	// Sleep must not use the loop.
-	Sleep(wakeAt time.Duration)
-}
-
-// SetPoller must come before Start.
-func (l *Loop) SetPoller(p Poller) { l.poller = p }
-
-// Repoll makes the loop poll soon.
-func (l *Loop) Repoll() {
-	l.mu.Lock()
-	l.unpolled = true
-	l.runUnlessBusy()
+// Watch has ready called between turns while a descriptor is readable, and within patience of its becoming so.
+// Ready must read all there is without blocking, and may Queue. To end it, call forget and close the descriptor.
+// It works on Linux alone.
+func (l *Loop) Watch(fd int, patience time.Duration, ready func()) (forget func(), err error) {
+	return l.poller.watch(fd, patience, ready)
 }
 
 // New makes a loop that holds events until Start.
 func New() (*Loop, error) {
-	l := &Loop{running: true, wakeAt: Never, armedAt: Never}
+	l := &Loop{running: true, wakeAt: Never}
 	l.idle.L = &l.mu
 	var err error
-	l.alarm, err = newAlarm(l.ring)
+	l.poller, err = newPoller(l.ring)
 	return l, err
 }
 
@@ -84,7 +69,7 @@ func New() (*Loop, error) {
 func (l *Loop) Start(endTurn func() (wakeAt time.Duration)) {
 	l.mu.Lock()
 	l.endTurn, l.wakeAt = endTurn, 0
-	l.drain()
+	l.drain(borrowFor)
 }
 
 // Do runs event in a turn: at once and on this goroutine if none is running, and otherwise in a later one.
@@ -134,7 +119,7 @@ func (l *Loop) Stop() {
 	l.running = l.running && l.endTurn != nil
 	l.mu.Unlock()
 	if !already {
-		go l.alarm.close() // waits for the alarm's goroutine, which may be this one
+		go l.poller.close() // waits for the poller's goroutine, which may be this one
 	}
 }
 
@@ -160,7 +145,7 @@ func (l *Loop) enqueue(event func()) {
 
 func (l *Loop) ring() {
 	l.mu.Lock()
-	l.armedAt = 0 // unknown, so the next drain sets the alarm
+	l.unpolled = true
 	l.runUnlessBusy()
 }
 
@@ -171,26 +156,32 @@ func (l *Loop) runUnlessBusy() {
 		return
 	}
 	l.running = true
-	l.drain()
+	l.drain(borrowFor)
 }
 
-// drain runs turns until nothing is due. It is called with mu held and running set, and releases mu.
-func (l *Loop) drain() {
+// drain runs turns until nothing is due, on another goroutine once it has kept this one for so long.
+// It is called with mu held and running set, and releases mu.
+func (l *Loop) drain(keep time.Duration) {
 	began := Now()
 	for now := began; !l.stopped; now = Now() {
-		l.poll(now)
-		if l.stopped || len(l.queue) == 0 && l.nextDue() > now {
+		if l.unpolled || now-l.polledAt > pollEvery {
+			l.poll(now)
+		}
+		due := len(l.queue) > 0 || l.nextDue() <= now
+		if l.stopped || !due && !l.unpolled {
 			break
 		}
-		if now-began > borrowFor {
-			go func() { l.mu.Lock(); l.drain() }()
+		if now-began > keep {
+			go func() { l.mu.Lock(); l.drain(Never) }()
 			l.mu.Unlock()
 			return
 		}
-		l.runTurns(now)
+		if due {
+			l.runTurns(now)
+		}
 	}
 	if !l.stopped {
-		l.sleep(l.nextDue())
+		l.poller.sleep(l.nextDue())
 	}
 	l.running = false
 	l.idle.Broadcast()
@@ -198,22 +189,12 @@ func (l *Loop) drain() {
 }
 
 func (l *Loop) poll(now time.Duration) {
-	for l.poller != nil && (l.unpolled || now-l.polledAt > pollEvery) {
-		l.unpolled, l.polledAt = false, now
-		l.mu.Unlock()
-		l.poller.Poll()
-		l.mu.Lock()
-	}
-}
-
-func (l *Loop) sleep(until time.Duration) {
-	if until != l.armedAt {
-		l.armedAt = until
-		l.alarm.set(until)
-	}
-	if l.poller != nil {
-		l.poller.Sleep(until)
-	}
+	l.unpolled, l.polledAt = false, now
+	l.mu.Unlock()
+	defer crashOnPanic()
+	more := l.poller.poll(now)
+	l.mu.Lock()
+	l.unpolled = l.unpolled || more
 }
 
 func (l *Loop) nextDue() time.Duration {

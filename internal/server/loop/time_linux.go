@@ -1,11 +1,8 @@
 package loop
 
 import (
-	"io"
-	"os"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -55,37 +52,3 @@ func sinceBoot() time.Duration {
 	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now)
 	return time.Duration(now.Nano())
 }
-
-// alarm is a timerfd, because Go's timers round an idle process's sleep to whole milliseconds.
-type alarm struct {
-	fd   int
-	file io.Closer
-}
-
-func newAlarm(ring func()) (*alarm, error) {
-	fd, err := unix.TimerfdCreate(unix.CLOCK_BOOTTIME, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
-	if err != nil {
-		return nil, os.NewSyscallError("timerfd_create", err)
-	}
-	return &alarm{fd, OnSignal(fd, ring)}, nil
-}
-
-// OnSignal takes over a non-blocking timerfd, eventfd or epoll descriptor, and calls f, on one goroutine, at first and
-// then whenever it is signalled. Go's poller is edge-triggered, so it need never be read. Closing waits for f to return.
-func OnSignal(fd int, f func()) io.Closer {
-	file := os.NewFile(uintptr(fd), "signal")
-	raw, _ := file.SyscallConn() // fails only for a nil file
-	go func() { _ = raw.Read(func(uintptr) bool { f(); return false }) }()
-	return file
-}
-
-// set makes a raw system call, as an ordinary one would wake the runtime's monitor thread.
-func (a *alarm) set(at time.Duration) {
-	var spec unix.ItimerSpec
-	if at != Never {
-		spec.Value = unix.NsecToTimespec(int64(at))
-	}
-	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(a.fd), unix.TFD_TIMER_ABSTIME, uintptr(unsafe.Pointer(&spec)), 0, 0, 0)
-}
-
-func (a *alarm) close() { _ = a.file.Close() }

@@ -9,17 +9,15 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"tagalong/internal/server/loop"
 )
 
-// asyncIO writes through Linux's native AIO, and hears of the end through an eventfd in Go's poller. That is one
+// asyncIO writes through Linux's native AIO, and hears of the end through an eventfd that the loop watches. That is one
 // wake-up, where a thread that blocks in a write costs several, and keeps the runtime's monitor thread polling.
 type asyncIO struct {
 	context uintptr
 	fds     []int
 	eventFD int
-	events  io.Closer
+	forget  func()
 	flusher *flusher // may be nil
 
 	mu        sync.Mutex
@@ -61,16 +59,16 @@ const (
 var asyncFileSystems = []int64{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.OVERLAYFS_SUPER_MAGIC, unix.TMPFS_MAGIC}
 
 // newAsyncIO gives nil if the kernel has no AIO to spare, or the file system no asynchronous direct I/O.
-func newAsyncIO(files [2]*logFile, wake func()) *asyncIO {
-	a := &asyncIO{}
-	if a.open(files, wake) != nil {
+func newAsyncIO(files [2]*logFile, watch watcher, wake func()) *asyncIO {
+	a := &asyncIO{eventFD: -1, forget: func() {}}
+	if a.open(files, watch, wake) != nil {
 		a.close()
 		return nil
 	}
 	return a
 }
 
-func (a *asyncIO) open(files [2]*logFile, wake func()) (err error) {
+func (a *asyncIO) open(files [2]*logFile, watch watcher, wake func()) (err error) {
 	var system unix.Statfs_t
 	if err := unix.Statfs(files[0].path, &system); err != nil || !slices.Contains(asyncFileSystems, system.Type) {
 		return errors.ErrUnsupported
@@ -89,12 +87,15 @@ func (a *asyncIO) open(files [2]*logFile, wake func()) (err error) {
 		return err
 	}
 	a.flusher, a.requests[0] = newFlusher(files), &a.request
-	a.events = loop.OnSignal(a.eventFD, func() {
+	forget, err := watch(a.eventFD, 0, func() {
 		if a.advance() {
 			wake()
 		}
 	})
-	return nil
+	if err == nil {
+		a.forget = forget
+	}
+	return err
 }
 
 // submit reports whether the kernel took the write. If it didn't, an ordinary write does the work or meets the error.
@@ -120,6 +121,7 @@ func (a *asyncIO) start(request iocb) bool {
 func (a *asyncIO) advance() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	_, _, _ = unix.RawSyscall(unix.SYS_READ, uintptr(a.eventFD), uintptr(unsafe.Pointer(&a.result)), 8) // silences it
 	if !a.inFlight {
 		return false
 	}
@@ -154,16 +156,15 @@ func (a *asyncIO) reap(wait bool) (ended bool, err error) {
 	return !a.inFlight, os.NewSyscallError("write the log", a.err)
 }
 
-// close doesn't wait: ending a context takes tens of milliseconds, and the eventfd's goroutine may be this one.
+// close doesn't wait for the context to end, which takes tens of milliseconds.
 func (a *asyncIO) close() {
-	for _, fd := range a.fds {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.forget()
+	a.flusher.close()
+	for _, fd := range append(a.fds, a.eventFD) {
 		_ = unix.Close(fd)
 	}
-	go func() {
-		if a.events != nil {
-			_ = a.events.Close()
-		}
-		a.flusher.close()
-		_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, a.context, 0, 0)
-	}()
+	a.fds, a.eventFD = nil, -1
+	go func() { _, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, a.context, 0, 0) }()
 }

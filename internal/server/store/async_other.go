@@ -4,7 +4,7 @@ package store
 
 type asyncIO struct{}
 
-func newAsyncIO([2]*logFile, func()) *asyncIO   { return nil }
-func (*asyncIO) submit(int, []byte, int64) bool { return false }
-func (*asyncIO) reap(bool) (bool, error)        { return false, nil }
-func (*asyncIO) close()                         {}
+func newAsyncIO([2]*logFile, watcher, func()) *asyncIO { return nil }
+func (*asyncIO) submit(int, []byte, int64) bool        { return false }
+func (*asyncIO) reap(bool) (bool, error)               { return false, nil }
+func (*asyncIO) close()                                {}

@@ -23,6 +23,8 @@ type Options struct {
 	MemoryBytes int64
 	// Post runs an event in a later turn. It is never called within a turn.
 	Post func(func())
+	// Watch is loop.Watch. Without it, a goroutine writes the log.
+	Watch watcher
 	// Fail is told, on any goroutine, that the store can't go on. That goroutine then stops for good, so that nothing
 	// is answered from a failed read or write, and the store leaves its folder alone. Don't Close it.
 	Fail func(error)

@@ -57,8 +57,8 @@ type logFile struct {
 	size int64
 }
 
-// openLog opens the log's files, or makes them. It calls wake, on another goroutine, when a write may have ended.
-func openLog(files *files, dir string, exists bool, wake func()) (l *log, err error) {
+// openLog opens the log's files, or makes them. It calls wake, outside a turn, when a write may have ended.
+func openLog(files *files, dir string, exists bool, watch watcher, wake func()) (l *log, err error) {
 	l = &log{mark: mark{hash: rand.Uint64()}}
 	for i := range l.files {
 		if l.files[i], err = openLogFile(files, files.PathJoin(dir, fmt.Sprint("LOG-", i)), exists); err != nil {
@@ -70,7 +70,7 @@ func openLog(files *files, dir string, exists bool, wake func()) (l *log, err er
 			return nil, errors.Join(err, l.close())
 		}
 	}
-	l.writer = newWriter(l.files, files.real, wake)
+	l.writer = newWriter(l.files, files.real, watch, wake)
 	return l, nil
 }
 

@@ -49,7 +49,7 @@ func Open(opts Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.log, err = openLog(e.files, opts.Dir, version >= firstLoggedFormat, func() { s.post(s.reap) }); err != nil {
+	if s.log, err = openLog(e.files, opts.Dir, version >= firstLoggedFormat, opts.Watch, func() { s.post(s.reap) }); err != nil {
 		return nil, errors.Join(err, e.db.Close())
 	}
 	if err = e.recover(s.log, version >= firstLoggedFormat); err == nil && version < formatVersion {

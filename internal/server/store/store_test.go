@@ -11,14 +11,17 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tagalong/internal/env"
+	"tagalong/internal/server/loop"
 )
 
 // rig drives a store as a node's host does.
@@ -28,12 +31,22 @@ type rig struct {
 	failed chan error
 }
 
+// watching is a loop that only tells stores of their disks.
+var watching = sync.OnceValue(func() *loop.Loop {
+	l, err := loop.New()
+	if err != nil {
+		panic(err)
+	}
+	l.Start(func() time.Duration { return loop.Never })
+	return l
+})
+
 func tryRig(files vfs.FS, dir string) (*rig, error) {
 	r := &rig{posted: make(chan func(), 1<<16), failed: make(chan error, 1)}
 	err := r.try(func() (err error) {
 		r.Store, err = Open(Options{
 			Dir: dir, FS: files, MemoryBytes: 4 << 20, Log: slog.New(slog.DiscardHandler),
-			Post: func(f func()) { r.posted <- f }, Fail: func(err error) { r.failed <- err },
+			Watch: watching().Watch, Post: func(f func()) { r.posted <- f }, Fail: func(err error) { r.failed <- err },
 		})
 		return err
 	})

@@ -3,10 +3,13 @@ package store
 import (
 	"errors"
 	"syscall"
+	"time"
 )
 
 // errRefused is how the kernel says that it can't make a write in the way that was asked.
 const errRefused = syscall.EINVAL
+
+type watcher = func(fd int, patience time.Duration, ready func()) (forget func(), err error)
 
 // writer makes one write at a time durable, without holding up its caller.
 type writer struct {
@@ -22,10 +25,10 @@ type writer struct {
 	offset int64
 }
 
-func newWriter(files [2]*logFile, real bool, wake func()) *writer {
+func newWriter(files [2]*logFile, real bool, watch watcher, wake func()) *writer {
 	w := &writer{files: files, wake: wake, result: make(chan error, 1)}
-	if real {
-		w.async = newAsyncIO(files, wake)
+	if real && watch != nil {
+		w.async = newAsyncIO(files, watch, wake)
 	}
 	return w
 }

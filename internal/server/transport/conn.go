@@ -24,15 +24,14 @@ type conn struct {
 	lane     env.Lane
 	dialed   bool
 	openedAt time.Duration
-	path     *path       // nil unless Conditions slow the network
-	polled   bool        // by the delay line
-	unwatch  func() bool // stops waiting for the network to close
+	path     *path         // nil unless Conditions slow the network
+	polled   *polledReader // nil if a goroutine reads it
+	unwatch  func() bool   // stops waiting for the network to close
 
 	// Turns own these.
 	link    *link
 	used    bool
 	dropped bool
-	lineID  int32
 }
 
 func (c *conn) close() {
@@ -40,21 +39,34 @@ func (c *conn) close() {
 	c.socket.Abort()
 }
 
-// serve reads a connection until it ends, or has the delay line do so. All the frames that the socket holds share one turn.
+// abort ends a connection from outside its reader.
+func (c *conn) abort() {
+	c.socket.Abort()
+	c.polled.end()
+}
+
+// serve reads a connection until it ends, or has the loop do so. All the frames that the socket holds share one turn.
 func (n *Network) serve(c *conn, adopted func()) {
 	c.openedAt, c.path = loop.Now(), n.pathFrom(c)
 	c.socket.Open(eager.Options{Unsent: func(bytes int64) { n.unsent[c.lane].Add(bytes) }, Direct: c.lane == env.Prompt, BeforeWait: n.cfg.Loop.Flush})
-	c.polled = n.line.takes(c)
+	if c.detach() {
+		c.polled = &polledReader{}
+	}
 	// This can't be left to a turn, as there may be none. A peer would go on sending to a socket that nobody reads.
-	c.unwatch = context.AfterFunc(n.ctx, c.socket.Abort)
-	n.cfg.Loop.Do(func() { n.adopt(c); adopted() })
-	if c.polled {
-		n.line.add(c, func() { n.read(c) })
-	} else {
+	c.unwatch = context.AfterFunc(n.ctx, c.abort)
+	n.cfg.Loop.Do(func() {
+		n.adopt(c)
+		if adopted(); c.polled != nil {
+			n.poll(c)
+		}
+	})
+	if c.polled == nil {
 		n.read(c)
+		n.cfg.Loop.Flush()
 	}
 }
 
+// read leaves the turn that hears of its end to its caller.
 func (n *Network) read(c *conn) {
 	err := n.readFrames(c)
 	c.close()
@@ -62,7 +74,7 @@ func (n *Network) read(c *conn) {
 	if refused && n.complaints.allow() {
 		n.cfg.Log.Warn("a peer ended its connection", "peer", c.holder.Name, "cause", err)
 	}
-	n.cfg.Loop.Do(func() {
+	n.cfg.Loop.Queue(func() {
 		if refused {
 			c.link.redialAt = loop.Now() + redialAfterNo
 		}
@@ -88,7 +100,7 @@ func (n *Network) readFrames(c *conn) error {
 		}
 		// Room is taken only for a whole frame, or a peer that stopped in mid-frame would hold it against all others.
 		if !inbox.TryAcquire(weight) {
-			if c.polled {
+			if c.polled != nil {
 				continue // waiting would stop the turns that make room
 			}
 			n.cfg.Loop.Flush()

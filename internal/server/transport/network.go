@@ -59,7 +59,6 @@ type Network struct {
 	switchboard *Switchboard
 	uplink      *pipe
 	downlink    *pipe
-	line        *delayLine // may be nil
 	beat        beat
 	inbox       [lanes]*semaphore.Weighted // bytes received and not yet delivered
 	unsent      [lanes]atomic.Int64        // bytes that wait for a dial or a full socket
@@ -110,12 +109,6 @@ func New(cfg Config) (*Network, error) {
 		n.inbox[lane] = semaphore.NewWeighted(cfg.QueueBytes)
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
-	if cfg.Conditions.RoundTrip != nil {
-		var err error
-		if n.line, err = newDelayLine(n.ctx, cfg.Loop); err != nil {
-			return nil, err
-		}
-	}
 	n.closeIdle()
 	return n, nil
 }
@@ -164,7 +157,7 @@ func (n *Network) EndTurn() {
 		case len(l.out) == 0:
 		case l.conn != nil:
 			l.conn.used = true
-			// A failed write closes the socket, and a reader that the delay line polls never hears of that.
+			// A failed write closes the socket, and a reader that the loop polls never hears of that.
 			if _, err := l.conn.tls.Write(l.out); err != nil {
 				n.drop(l.conn)
 			}
@@ -228,8 +221,7 @@ func (n *Network) drop(c *conn) {
 	if c.link.conn == c {
 		c.link.conn = nil
 	}
-	go c.close()
-	n.line.remove(c)
+	go c.abort()
 }
 
 // DropRefused closes the connections of peers that the Credentials no longer admit.

@@ -1,0 +1,16 @@
+package loop
+
+import (
+	"errors"
+	"time"
+)
+
+// poller is only a Go timer, which kqueue makes precise.
+type poller struct{ timer *time.Timer }
+
+func newPoller(ring func()) (*poller, error) { return &poller{time.AfterFunc(Never, ring)}, nil }
+
+func (*poller) watch(int, time.Duration, func()) (func(), error) { return nil, errors.ErrUnsupported }
+func (*poller) poll(time.Duration) bool                          { return false }
+func (p *poller) sleep(until time.Duration)                      { p.timer.Reset(until - Now()) }
+func (p *poller) close()                                         { p.timer.Stop() }

@@ -1,0 +1,161 @@
+package loop
+
+import (
+	"errors"
+	"math/bits"
+	"net"
+	"os"
+	"sync"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// poller shows Go's poller one descriptor for all that a loop waits for. If Go's poller finds two ready, it wakes a
+// second thread, which costs as much as the event. Blocking in an epoll of our own would cost still more.
+//
+// A patient source is polled whenever the loop is awake anyway, and may wake it only if it means to sleep for longer
+// than that source can wait.
+type poller struct {
+	timer int      // a timerfd, because Go's timers round an idle process's sleep to whole milliseconds
+	bell  int      // an epoll of the impatient sources, and of the tiers' epolls, of which one at most is armed
+	file  *os.File // the bell, in Go's poller
+
+	mu      sync.Mutex
+	tiers   [tiers]tier      // the last holds every source
+	sources map[int32]func() // nil once closed
+	added   int32
+
+	// Whoever runs the loop owns these.
+	armed    int // or -1
+	timerAt  time.Duration
+	polledAt time.Duration
+	events   [128]unix.EpollEvent
+}
+
+// A tier is the sources whose patience is within a power of two.
+type tier struct {
+	epoll    int           // of this tier's sources, and those of all shorter ones
+	shortest time.Duration // of this tier's
+}
+
+const (
+	tiers         = 4
+	leastPatience = 300 * time.Microsecond // that is worth hiding a wake-up in
+	firstTierEnds = 1400 * time.Microsecond
+)
+
+func newPoller(ring func()) (_ *poller, err error) {
+	p := &poller{armed: -1, timerAt: Never, sources: map[int32]func(){}}
+	made := func(fd int, failure error) int { err = errors.Join(err, failure); return fd }
+	p.bell = made(unix.EpollCreate1(unix.EPOLL_CLOEXEC))
+	p.timer = made(unix.TimerfdCreate(unix.CLOCK_BOOTTIME, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC))
+	for i := range p.tiers {
+		p.tiers[i] = tier{made(unix.EpollCreate1(unix.EPOLL_CLOEXEC)), Never}
+		err = errors.Join(err, unix.EpollCtl(p.bell, unix.EPOLL_CTL_ADD, p.tiers[i].epoll, &unix.EpollEvent{}))
+	}
+	_, unwatched := p.watch(p.timer, 0, func() { p.timerAt = 0 }) // setting it again silences it
+	err = errors.Join(err, unwatched, unix.SetNonblock(p.bell, true))
+	if p.file = os.NewFile(uintptr(p.bell), "bell"); err != nil {
+		p.close()
+		return nil, os.NewSyscallError("make an epoll and a timer", err)
+	}
+	raw, _ := p.file.SyscallConn() // fails only for a nil file
+	go func() { _ = raw.Read(func(uintptr) bool { ring(); return false }) }()
+	return p, nil
+}
+
+func (p *poller) watch(fd int, patience time.Duration, ready func()) (forget func(), err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.sources == nil {
+		return nil, net.ErrClosed
+	}
+	epolls := []int{p.bell, p.tiers[tiers-1].epoll}
+	if patience >= leastPatience {
+		own := min(bits.Len64(uint64(patience/firstTierEnds)), tiers-1)
+		p.tiers[own].shortest, epolls = min(p.tiers[own].shortest, patience), nil
+		for _, t := range p.tiers[own:] {
+			epolls = append(epolls, t.epoll)
+		}
+	}
+	p.added++
+	id := p.added
+	for _, epoll := range epolls {
+		if err := unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP, Fd: id}); err != nil {
+			return nil, os.NewSyscallError("epoll_ctl", err)
+		}
+	}
+	p.sources[id] = ready
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		delete(p.sources, id)
+	}, nil
+}
+
+// poll tells the sources that are readable, and reports whether some may still be: Go's poller announces only changes.
+// Here and below, system calls are raw, as an ordinary one would wake the runtime's monitor thread.
+func (p *poller) poll(now time.Duration) (more bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.sources == nil {
+		return false
+	}
+	p.polledAt = now
+	n, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.tiers[tiers-1].epoll), uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), 0, 0, 0)
+	for _, event := range p.events[:max(int(n), 0)] {
+		if ready := p.sources[event.Fd]; ready != nil {
+			more = more || event.Events&unix.EPOLLRDHUP != 0 // the end comes after the data
+			p.mu.Unlock()
+			ready()
+			p.mu.Lock()
+		}
+	}
+	return more || int(n) == len(p.events)
+}
+
+// sleep sets the timer, and arms the tiers on which something that came since the last poll could wait too long.
+func (p *poller) sleep(until time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.sources == nil {
+		return
+	}
+	if until != p.timerAt {
+		var spec unix.ItimerSpec
+		if p.timerAt = until; until != Never {
+			spec.Value = unix.NsecToTimespec(int64(until))
+		}
+		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timer), unix.TFD_TIMER_ABSTIME, uintptr(unsafe.Pointer(&spec)), 0, 0, 0)
+	}
+	needed := tiers - 1
+	for needed >= 0 && (p.tiers[needed].shortest == Never || p.tiers[needed].shortest >= until-p.polledAt) {
+		needed--
+	}
+	if needed != p.armed {
+		p.listen(p.armed, 0)
+		p.listen(needed, unix.EPOLLIN)
+		p.armed = needed
+	}
+}
+
+func (p *poller) listen(tier int, events uint32) {
+	if tier >= 0 {
+		p.events[0] = unix.EpollEvent{Events: events}
+		_, _, _ = unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(p.bell), unix.EPOLL_CTL_MOD, uintptr(p.tiers[tier].epoll), uintptr(unsafe.Pointer(&p.events)), 0, 0)
+	}
+}
+
+// close waits for the goroutine that rings.
+func (p *poller) close() {
+	p.mu.Lock()
+	p.sources = nil
+	p.mu.Unlock()
+	_ = p.file.Close()
+	_ = unix.Close(p.timer)
+	for _, t := range p.tiers {
+		_ = unix.Close(t.epoll)
+	}
+}

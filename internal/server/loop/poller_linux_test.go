@@ -1,0 +1,76 @@
+package loop
+
+import (
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// watchedPair gives the far end of a socket that l watches. The length of each read comes on reads, by way of a turn.
+func watchedPair(t *testing.T, l *Loop, patience time.Duration, reads chan<- int) (far int) {
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	l.Do(func() {
+		var forget func()
+		if forget, err = l.Watch(ends[0], patience, func() {
+			n, _ := unix.Read(ends[0], make([]byte, 16))
+			if l.Queue(func() { reads <- n }); n == 0 {
+				forget()
+				_ = unix.Close(ends[0])
+			}
+		}); err != nil {
+			t.Error(err)
+		}
+	})
+	l.Wait()
+	return ends[1]
+}
+
+// All comes during one turn, so one change in Go's poller stands for more than a poll can take, and for each end.
+func TestALoopWithNoTimerHearsAllThatCameAtOnce(t *testing.T) {
+	for _, patience := range []time.Duration{0, time.Millisecond, 20 * time.Millisecond} {
+		l, reads := started(t, never), make(chan int, 1000)
+		fars := make([]int, len(l.poller.events)+10)
+		for i := range fars {
+			fars[i] = watchedPair(t, l, patience, reads)
+		}
+		l.Do(func() {
+			for _, far := range fars {
+				_, _ = unix.Write(far, []byte{1})
+				_ = unix.Close(far)
+			}
+		})
+		bytes := 0
+		for range 2 * len(fars) {
+			bytes += <-reads
+		}
+		if bytes != len(fars) {
+			t.Errorf("with patience %v, %d of %d bytes were read", patience, bytes, len(fars))
+		}
+	}
+}
+
+func TestAPatientSourceMayWakeOnlyALongerSleep(t *testing.T) {
+	p, err := newPoller(func() {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer p.close()
+	for _, patience := range []time.Duration{time.Millisecond, 10 * time.Millisecond} {
+		fd, _ := unix.Eventfd(0, 0)
+		t.Cleanup(func() { _ = unix.Close(fd) })
+		if _, err := p.watch(fd, patience, func() {}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for sleep, armed := range map[time.Duration]int{time.Millisecond: -1, time.Millisecond + 1: 0, 10 * time.Millisecond: 0, 11 * time.Millisecond: 3} {
+		now := Now()
+		p.poll(now)
+		if p.sleep(now + sleep); p.armed != armed {
+			t.Errorf("a sleep of %v armed tier %d, want %d", sleep, p.armed, armed)
+		}
+	}
+}
