@@ -150,6 +150,9 @@ func (s *Server) metrics(x *exchange) *call.Error {
 		messages.WithLabelValues(kind).Add(float64(count))
 	}
 	scrape.MustRegister(messages)
+	if s.cfg.Metrics != nil {
+		scrape.MustRegister(s.cfg.Metrics)
+	}
 	self := s.cfg.Self
 	scrape.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tagalong_node_info", Help: "Always 1; the labels describe the node.",

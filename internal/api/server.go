@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/member"
@@ -42,7 +44,8 @@ type Config struct {
 	Host    Host
 	Log     *slog.Logger
 	Version string
-	Console http.Handler // if not nil, served to anyone under /console/
+	Console http.Handler         // if not nil, served to anyone under /console/
+	Metrics prometheus.Collector // the host's own, if not nil
 }
 
 // Server is an http.Handler for one life of one node.

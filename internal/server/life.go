@@ -63,8 +63,10 @@ func (p *process) newLife() (_ *life, err error) {
 		}
 	}()
 	shares := shareOut(p.cfg.Self)
-	l.api = api.New(api.Config{Self: p.cfg.Self, Host: l, Log: p.cfg.Log, Version: version.String(), Console: console.Handler()})
-	if err := l.openStore(shares.store); err != nil {
+	waits := newWaits()
+	l.loop.OnTurn = waits.turned
+	l.api = api.New(api.Config{Self: p.cfg.Self, Host: l, Log: p.cfg.Log, Version: version.String(), Console: console.Handler(), Metrics: waits.all})
+	if err := l.openStore(shares.store, waits.synced); err != nil {
 		return nil, err
 	}
 	network := transport.Config{
@@ -88,10 +90,10 @@ func (p *process) newLife() (_ *life, err error) {
 	return l, err
 }
 
-func (l *life) openStore(memory int64) error {
+func (l *life) openStore(memory int64, onWrite func(time.Duration)) error {
 	return l.besideStore(func() (err error) {
 		l.store, err = store.Open(store.Options{
-			Dir: l.folder.store(), MemoryBytes: memory, Post: l.loop.Do, Watch: l.loop.Watch, Log: l.cfg.Log,
+			Dir: l.folder.store(), MemoryBytes: memory, Post: l.loop.Do, Watch: l.loop.Watch, OnWrite: onWrite, Log: l.cfg.Log,
 			Fail: func(err error) {
 				l.failure = fmt.Errorf("the disk under %s failed: %w", l.folder.dir, err)
 				l.stop(l.failure)

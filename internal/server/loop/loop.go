@@ -28,6 +28,9 @@ const (
 
 // Loop orders events into turns. Its queue is bounded by its posters, which each limit what they have outstanding.
 type Loop struct {
+	// OnTurn, if set before Start, hears how long after it was due each turn began, and how long it took.
+	OnTurn func(late, took time.Duration)
+
 	poller *poller
 	// waitingSince is when the oldest event that has not run was queued, or zero.
 	waitingSince atomic.Int64
@@ -68,7 +71,7 @@ func New() (*Loop, error) {
 // All that the caller did before Start counts as part of the first turn.
 func (l *Loop) Start(endTurn func() (wakeAt time.Duration)) {
 	l.mu.Lock()
-	l.endTurn, l.wakeAt = endTurn, 0
+	l.endTurn, l.wakeAt = endTurn, Now()
 	l.drain(borrowFor)
 }
 
@@ -206,7 +209,10 @@ func (l *Loop) nextDue() time.Duration {
 
 // runTurns runs all that is due, with mu released.
 func (l *Loop) runTurns(now time.Duration) {
-	events := l.queue
+	events, dueAt := l.queue, l.nextDue()
+	if len(events) > 0 {
+		dueAt = min(dueAt, l.queuedAt)
+	}
 	l.queue = l.spare
 	for len(l.timed) > 0 && l.timed[0].at <= now {
 		events = append(events, heap.Pop(&l.timed).(timedEvent).run)
@@ -221,6 +227,9 @@ func (l *Loop) runTurns(now time.Duration) {
 		event()
 	}
 	wakeAt := l.endTurn()
+	if l.OnTurn != nil {
+		l.OnTurn(max(now-dueAt, 0), Now()-now)
+	}
 	clear(events)
 	l.spare = events[:0]
 

@@ -118,6 +118,17 @@ func TestBacklogIsTheAgeOfTheOldestWaitingEvent(t *testing.T) {
 	}
 }
 
+func TestATurnBehindASlowOneIsReportedLate(t *testing.T) {
+	const slow = 5 * time.Millisecond
+	l := started(t, never)
+	var lates, tooks []time.Duration
+	l.OnTurn = func(late, took time.Duration) { lates, tooks = append(lates, late), append(tooks, took) }
+	l.Do(func() { l.Queue(func() {}); time.Sleep(slow) })
+	if l.Wait(); len(lates) != 2 || tooks[0] < slow || lates[1] < slow {
+		t.Errorf("turns were late by %v and took %v", lates, tooks)
+	}
+}
+
 func TestNothingRunsBeforeStartOrAfterStop(t *testing.T) {
 	l, err := New()
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -25,6 +26,8 @@ type Options struct {
 	Post func(func())
 	// Watch is loop.Watch. Without it, a goroutine writes the log.
 	Watch watcher
+	// OnWrite, if set, hears how long each write to the log took to become durable.
+	OnWrite func(took time.Duration)
 	// Fail is told, on any goroutine, that the store can't go on. That goroutine then stops for good, so that nothing
 	// is answered from a failed read or write, and the store leaves its folder alone. Don't Close it.
 	Fail func(error)

@@ -35,6 +35,8 @@ type Store struct {
 	unlogged changes
 	wanted   func() // the Sync that no write covers yet
 	writing  bool
+	began    time.Time
+	onWrite  func(time.Duration)
 	covered  func() // the Sync that the write in flight covers
 
 	layerBorn time.Time
@@ -43,7 +45,7 @@ type Store struct {
 
 // Open opens the store in opts.Dir, or makes an empty one. See ErrDamaged.
 func Open(opts Options) (*Store, error) {
-	s := &Store{post: opts.Post, layerBytes: int(min(max(opts.MemoryBytes/16, 256<<10), 16<<20)), layerBorn: time.Now()}
+	s := &Store{post: opts.Post, onWrite: opts.OnWrite, layerBytes: int(min(max(opts.MemoryBytes/16, 256<<10), 16<<20)), layerBorn: time.Now()}
 	s.cache = newCache(&s.view, int(opts.MemoryBytes/4))
 	e, version, err := openEngine(opts, opts.MemoryBytes-int64(4*s.layerBytes+s.cache.budget))
 	if err != nil {
@@ -118,6 +120,7 @@ func (s *Store) EndTurn() {
 }
 
 func (s *Store) startWrite() {
+	s.began = time.Now()
 	s.log.append(s.unlogged)
 	s.writing, s.covered, s.wanted = true, s.wanted, nil
 	if s.unlogged = s.unlogged[:0]; cap(s.unlogged) > keptBufferBytes {
@@ -133,6 +136,9 @@ func (s *Store) endWrite(wait bool) (done func()) {
 	ended, err := s.log.writer.ended(wait)
 	if s.check(err); !ended {
 		return nil
+	}
+	if s.onWrite != nil {
+		s.onWrite(time.Since(s.began))
 	}
 	done, s.writing, s.covered = s.covered, false, nil
 	return done
