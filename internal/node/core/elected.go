@@ -37,6 +37,14 @@ func (r *Replica) elect(ballot state.Ballot) {
 	r.roleChanged()
 }
 
+// takeOffice begins to lead. If the seat's own promise is on disk by now, the restamp needn't wait for a sync before it leaves.
+func (r *Replica) takeOffice() {
+	stored, synced := r.Header, r.dirty <= r.table.Synced() || mutant.On("elected seat sends before its promise is synced")
+	if r.takeLead(r.Promised, r.Inherited(), nil); synced {
+		r.lead.synced = &stored
+	}
+}
+
 // Elected reports whether the seat has won a ballot, the highest that it knows of, and has yet to write under it.
 func (r *Replica) Elected() bool {
 	return r.holdsBallot() && !r.restamped() && r.campaign == nil && r.Leader() == r.Promised

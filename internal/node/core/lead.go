@@ -20,8 +20,8 @@ const (
 // leadership is the owner's view of one ballot.
 //
 // A write goes to the owner's disk and to the other seats at once, and commits once the owner and a quorum hold it.
-// Claims stand in for the testimony that they can't yet have about each other's disks (floors.go). A write that begins
-// a ballot or a config makes no claims: the owner syncs it, sends it, and syncs its testimony.
+// Claims stand in for the testimony that they can't yet have about each other's disks (floors.go). A write that holds
+// the owner's own promise, or a new config, is synced before it is sent. While a config is unsettled, testimony is awaited too.
 type leadership struct {
 	ballot state.Ballot
 	links  []*link
@@ -269,7 +269,7 @@ func (r *Replica) flushLead() {
 // forgets who must be told so, and mustn't outrun this disk's record of them.
 func (l *leadership) sendable() *state.Header {
 	latest := l.sealed[len(l.sealed)-1]
-	if l.synced.Stamp.Seq < l.configSeq || l.synced.Published != latest.Published {
+	if l.synced.Config.Number != latest.Config.Number || l.synced.Published != latest.Published {
 		return l.synced
 	}
 	return latest
@@ -303,7 +303,7 @@ func (r *Replica) count() {
 	}
 	if held = min(held, l.synced.Stamp.Seq); held > l.counted {
 		l.counted = held
-		claimed := l.listed != 0 && l.listed <= t.Synced() && r.ConfigCommitted()
+		claimed := l.listed != 0 && l.listed <= t.Synced() && (r.ConfigCommitted() || r.Header.Settled())
 		if claimed || mutant.On("commit before testimony is stored") || mutant.On("owner counts its unsynced copy") {
 			r.commit(l, held)
 		} else {

@@ -47,7 +47,7 @@ func (c *campaign) answer(seat state.SeatID) (*report, bool) {
 func (r *Replica) Campaign() bool {
 	switch c := r.campaign; {
 	case r.Elected():
-		r.takeLead(r.Promised, r.Inherited(), nil)
+		r.takeOffice()
 		return true
 	case c != nil && c.idle:
 		c.idle = false

@@ -259,8 +259,8 @@ func (n *nemesis) move(*machine) func() {
 
 func (n *nemesis) usurp(m *machine) func() {
 	for _, g := range n.groups {
-		if p := m.process; p != nil && n.rand.IntN(3) == 0 {
-			p.post(func() { p.node.Stand(g.Group) })
+		if n.rand.IntN(3) == 0 {
+			m.stand(g)
 		} else {
 			m.campaign(g)
 		}
@@ -271,6 +271,12 @@ func (n *nemesis) usurp(m *machine) func() {
 func (m *machine) campaign(g *group) {
 	if p := m.process; p != nil {
 		p.post(func() { p.node.Campaign(g.Group) })
+	}
+}
+
+func (m *machine) stand(g *group) {
+	if p := m.process; p != nil {
+		p.post(func() { p.node.Stand(g.Group) })
 	}
 }
 

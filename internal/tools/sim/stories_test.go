@@ -142,6 +142,20 @@ var stories = []story{
 		loseOwner(s)
 	}, []string{"lead before the own promise is synced"}},
 
+	{"an elected seat takes office, and crashes before its own promise is durable", strict, func(s *stage) {
+		s.drop(s.a, s.owner, wire.Prepare, wire.Update)
+		s.drop(s.owner, s.b, wire.Update)
+		free := s.once(s.a.stallDisk())
+		s.a.stand(s.g)
+		s.pass(150 * ms)
+		s.a.campaign(s.g)
+		s.pass(30 * ms)
+		s.restart(s.a)
+		free()
+		s.do(s.owner, s.put())
+		loseOwner(s)
+	}, []string{"elected seat sends before its promise is synced"}},
+
 	{"a new seat takes over in a joint config that the old seats never saw", strict, func(s *stage) {
 		for _, m := range []*machine{s.a, s.b} {
 			s.drop(anyone, m, wire.Update)
