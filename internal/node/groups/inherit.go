@@ -13,8 +13,8 @@ import (
 // before they are called. When the node is back it gets the idle ones again at once, and the others at their next use there.
 const (
 	busiestSeats    = 4096 // are looked at before the scan
-	electionsAtOnce = 64   // more would delay calls, here and on the other seats' nodes
-	returnsPerTick  = 64
+	electionsAtOnce = 256  // more would delay calls, here and on the other seats' nodes
+	returnsPerTick  = 160
 	mostBorrowed    = 100_000
 	returnedReason  = "its owner is back"
 )
@@ -23,6 +23,7 @@ type heir struct {
 	inheriting *sweep
 	unswept    bool // a node has gone down, and this one had none of its groups in use
 	borrowed   map[member.ID][]state.Group
+	allowance  int // of returns, until the next tick
 	returning  []state.Group
 }
 
@@ -88,16 +89,19 @@ func (s *Server) welcomeBack(node member.ID) {
 	delete(s.borrowed, node)
 }
 
-func (s *Server) tickReturns() {
-	n := min(len(s.returning), s.throttled(returnsPerTick))
-	for _, name := range s.returning[:n] {
-		if r := s.table.Resident(name); r != nil && r.Owns() {
+// returnSome does a slice of this tick's share, and reports whether more could be done at once.
+func (s *Server) returnSome() (more bool) {
+	const refreshCost = 8 // it may take a snapshot
+	for until := max(s.allowance-startsPerSlice, 0); s.allowance > until && len(s.returning) > 0; s.returning = s.returning[1:] {
+		s.allowance--
+		if r := s.table.Resident(s.returning[0]); r != nil && r.Owns() {
+			s.allowance -= refreshCost
 			r.Refresh()
 		} else if r != nil {
 			r.Resign()
 		}
 	}
-	s.returning = s.returning[n:]
+	return s.allowance > 0 && len(s.returning) > 0
 }
 
 // handBack returns a group to the owner that it was placed at, once that is back and its callers are too.

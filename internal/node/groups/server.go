@@ -216,7 +216,7 @@ func (s *Server) Tick() {
 	if s.TimeKnown() {
 		s.table.Wake(wakesPerTick, s.wake)
 	}
-	s.tickReturns()
+	s.allowance = s.throttled(returnsPerTick)
 	s.tickSweeper()
 	s.tickPlacement()
 	if s.rootIsShort() {

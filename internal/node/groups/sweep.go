@@ -98,7 +98,7 @@ func (s *Server) Sweep() (more bool) {
 		more = more || len(w.queue) > 0 && room() || w.mayScan(s.Now())
 		return true
 	})
-	return more
+	return s.returnSome() || more
 }
 
 // throttled scales background work down as nodes grow late, so that it never turns a busy moment into an outage.
