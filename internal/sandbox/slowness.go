@@ -3,8 +3,6 @@ package sandbox
 import (
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"tagalong/internal/function"
 )
 
@@ -30,11 +28,4 @@ func (s slowness) barred(now time.Duration) bool { return s.large || s.paidAt > 
 
 func (s slowness) overran(now, took time.Duration, large bool) slowness {
 	return slowness{large, max(s.paidAt, now) + overrunPrice*min(took, longestOverrun)}
-}
-
-// threadTime is how long this thread has computed.
-func threadTime() time.Duration {
-	var t unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t) // can't fail for this clock
-	return time.Duration(t.Nano())
 }
