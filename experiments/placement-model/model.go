@@ -247,7 +247,7 @@ func (m *model) ordered(g *group, entry, team int) (ms float64, cause string) {
 		return lost, "unnoticed outage"
 	}
 	cause = "place"
-	ms = m.trip(entry, owner) + m.majority(owner, g.seats) + syncs
+	ms = m.answer(entry, owner, g.seats) + syncs
 	switch {
 	case inCall:
 		ms, cause = ms+m.majority(owner, g.seats)+syncs, "takeover"

@@ -114,6 +114,24 @@ func (n *network) majority(leader int, seats []int) float64 {
 	return trips[len(trips)/2]
 }
 
+// answer draws the time until an entry has a call's answer. Followers answer a far entry themselves.
+func (n *network) answer(entry, owner int, seats []int) float64 {
+	hop, commit := n.trip(entry, owner), n.majority(owner, seats)
+	if hop+commit < 11+n.RoundTrips.Jitter || !*shortcut {
+		return hop + commit
+	}
+	votes := make([]float64, 0, 5)
+	for _, seat := range seats {
+		if n.out(seat) {
+			votes = append(votes, lost)
+		} else {
+			votes = append(votes, (hop+n.trip(owner, seat)+n.trip(seat, entry))/2)
+		}
+	}
+	slices.Sort(votes)
+	return max(hop, votes[len(votes)/2])
+}
+
 // nearestLive gives the nearest live nodes in as many other domains.
 func (n *network) nearestLive(node, count int) []int {
 	found := append(make([]int, 0, 3), node)

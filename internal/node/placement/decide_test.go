@@ -309,7 +309,7 @@ func TestAGroupFollowsItsCallerNextDoorOnlyIfThatPays(t *testing.T) {
 }
 
 func TestACallerWhoWaversIsFollowedForItsCallsOnly(t *testing.T) {
-	for calls, wait := range map[int]int{0: 4, 10: 0} {
+	for calls, wait := range map[int]int{0: 5, 10: 0} {
 		w := newWorld(t, city.Far, 96, placement.Follow)
 		g := w.born(home, call.Strict)
 		sites := []member.ID{home, w.edgesFrom(home)[4]}

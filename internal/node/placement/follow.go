@@ -11,12 +11,12 @@ import (
 const (
 	leastGain  = 1.0  // ms
 	gainDoubts = 3    // and this many times the gauges' doubt
-	late       = 17.0 // ms
+	late       = 15.5 // ms
 
 	// A caller that goes back and forth is believed once it has stayed, and for a group that is really called.
 	settleTime  = 40 * time.Second
-	settleCalls = 4   // from the newest entry
-	settleHeat  = 2.5 // before those
+	settleCalls = 5   // from the newest entry
+	settleHeat  = 4.0 // before those
 
 	crowdSamples = 6 // new ones between two searches for a crowd's place
 	crowdReview  = 10 * time.Second
@@ -66,7 +66,8 @@ func (p *Planner) HasNews(t *Tally, level call.Level, now time.Duration) bool {
 // A caller that goes back and forth may not stay where it says: it is followed only for calls that it has made.
 func (s *search) followOne(t *Tally, r reading, stayed time.Duration) (layout, string) {
 	delay := s.delay(&s.held, &s.demand)
-	if delay < overhead+s.clearGain() {
+	ideal := s.idealFor(s.demand.list[0].entry)
+	if delay < overhead+s.clearGain() || ideal.size > 0 && delay < s.delay(&ideal.layout, &s.demand)+s.clearGain() {
 		return layout{}, ""
 	}
 	if t.wavers > 0 && (r.streakCalls < settleCalls && float64(t.heat)-float64(r.streakCalls) < settleHeat || delay <= late && stayed < settleTime) {
@@ -79,7 +80,7 @@ func (s *search) followOne(t *Tally, r reading, stayed time.Duration) (layout, s
 	}
 	s.stake(calls)
 	cost := s.costNow()
-	if (cost-s.idealFor(s.demand.list[0].entry).cost)*s.calls < handoffPrice {
+	if (cost-ideal.cost)*s.calls < handoffPrice {
 		return layout{}, ""
 	}
 	to := s.anywhere()
@@ -102,14 +103,13 @@ func (s *search) followCrowd(r reading, calls float64) layout {
 	if !s.pays(&to, s.costNow()) {
 		return layout{}
 	}
-	before, after := s.commit(&s.held, 0, nobody), s.commit(&to.layout, 0, nobody)
 	var mean, square float64
 	for _, c := range s.demand.callers() {
-		gain := callCost(before+s.roundTrip(c.entry, s.held.owner())) - callCost(after+s.roundTrip(c.entry, to.owner()))
+		gain := callCost(s.delayFrom(c.entry, &s.held)) - callCost(s.delayFrom(c.entry, &to.layout))
 		mean += c.share * gain
 		square += c.share * gain * gain
 	}
-	if before+s.hop(&s.held, s.held.owner())-s.delay(&to.layout, &s.demand) < s.model.doubt || mean < crowdErrors*math.Sqrt(max(0, square-mean*mean)/float64(r.samples)) {
+	if s.delay(&s.held, &s.demand)-s.delay(&to.layout, &s.demand) < s.model.doubt || mean < crowdErrors*math.Sqrt(max(0, square-mean*mean)/float64(r.samples)) {
 		return layout{}
 	}
 	return to.layout

@@ -5,8 +5,8 @@ import "math"
 // A group moves when the calls that it can expect would save more than the move's price. Prices are in the unit of a
 // layout's cost, and in proportion to the messages that each step takes: a whole move is worth a ninth of a late call.
 const (
-	handoffPrice = 50.0
-	reseatPrice  = 40.0     // of any change of seats
+	handoffPrice = 30.0
+	reseatPrice  = 60.0     // of any change of seats
 	copyPrice    = 5.0      // of each new seat
 	copyBytes    = 64 << 10 // each of which add that price again
 
@@ -15,8 +15,8 @@ const (
 
 // What calls to expect.
 const (
-	idleCalls   = 0.15 // of any group, if they would be late
-	leastStay   = 0.15 // of heatSpan: how long a caller who has just arrived will stay
+	idleCalls   = 0.25 // of any group, if they would be late
+	leastStay   = 0.25 // of heatSpan: how long a caller who has just arrived will stay
 	causalShare = 0.2  // of a causal group's, those that wait for its owner
 )
 

@@ -21,6 +21,7 @@ const (
 
 const (
 	ownersNearCentre = 12
+	polishCalls      = 20 // a crowd that will make fewer isn't worth the search
 	polishedDrafts   = 3
 )
 
@@ -158,14 +159,18 @@ func (s *search) offer(best *choice, l layout) {
 // order puts first among the successors the one that would serve the callers best without the owner.
 func (s *search) order(l *layout) {
 	var costs [maxSeats]float64
+	var heirs [maxSeats]quorum
 	for i := 1; i < l.size; i++ {
-		costs[i] = s.commit(l, i, 0)
-		for _, c := range s.demand.callers() {
-			ms := s.roundTrip(c.entry, l.seats[i])
-			if c.entry == l.owner() {
-				ms = s.detour(c.entry, l.seats[i])
-			}
-			costs[i] += c.share * ms
+		heirs[i] = s.quorumOf(l, i, 0)
+	}
+	for _, c := range s.demand.callers() {
+		entry := c.entry
+		if entry == l.owner() {
+			entry = cmp.Or(s.atlas().standbyOf(entry), entry)
+		}
+		from := s.tripsFrom(entry, l)
+		for i := 1; i < l.size; i++ {
+			costs[i] += c.share * heirs[i].delay(&from)
 		}
 	}
 	for i := 2; i < l.size; i++ {
@@ -336,9 +341,8 @@ func (s *search) offerNear(best *choice) {
 		}
 	}
 	slices.SortStableFunc(drafts, func(a, b choice) int { return cmp.Compare(a.cost, b.cost) })
-	for _, draft := range drafts[:min(len(drafts), polishedDrafts)] {
-		// A crowd's few samples are too rough to tell such fine differences.
-		if s.demand.size == 1 {
+	for i, draft := range drafts[:min(len(drafts), polishedDrafts)] {
+		if s.demand.size == 1 || i == 0 && s.calls >= polishCalls {
 			s.polish(&draft)
 		}
 		s.offer(best, draft.layout)

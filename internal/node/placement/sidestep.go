@@ -1,8 +1,6 @@
 package placement
 
 import (
-	"slices"
-
 	"tagalong/internal/call"
 )
 
@@ -26,19 +24,14 @@ func (s *search) sidestep(t *Tally, level call.Level) layout {
 		return layout{}
 	}
 	s.expect(t, r)
-	var trips [maxSeats]float64
-	for i, n := range live.nodes() {
-		trips[i] = s.roundTrip(live.owner(), n)
-	}
-	slices.Sort(trips[:live.size])
-	before := trips[whole.size/2] + overhead + s.hop(&whole, live.owner())
+	before := s.delayNow(&whole, &whole)
 	if before <= lateOutage {
 		return layout{}
 	}
 	s.held = live
 	defer func() { s.held = whole }()
 	mended := func(to *choice) bool {
-		return to.size > 0 && s.commit(&to.layout, 0, nobody)+s.hop(&whole, to.owner()) < min(lateOutage, before-s.clearGain())
+		return to.size > 0 && s.delayNow(&whole, &to.layout) < min(lateOutage, before-s.clearGain())
 	}
 	var to choice
 	if s.offerRefill(&to, whole.size); !mended(&to) && r.lone {
@@ -50,18 +43,24 @@ func (s *search) sidestep(t *Tally, level call.Level) layout {
 	return to.layout
 }
 
-// hop is the callers' mean round trip to owner. Calls that enter at the standby of a seat that is down
-// are taken to have come from that seat's cell.
-func (s *search) hop(seats *layout, owner *node) float64 {
-	ms := 0.0
+// delayNow is the mean time of a call to l without its seats that are down. Calls that enter at the standby of one
+// of the group's seats that is down are taken to have come from that seat's cell.
+func (s *search) delayNow(seats, l *layout) (mean float64) {
+	q := s.quorumOf(l, 0, nobody)
+	for i, n := range l.nodes() {
+		if !s.up(n) {
+			q.trips[i] = downCost
+		}
+	}
 	for _, c := range s.demand.callers() {
-		trip := s.roundTrip(c.entry, owner)
+		from := s.tripsFrom(c.entry, l)
+		ms := q.delay(&from)
 		for _, n := range seats.nodes() {
 			if n.edge && !s.up(n) && (n == c.entry || s.atlas().standbyOf(n) == c.entry) {
-				trip = s.detour(n, owner)
+				ms = s.detour(n, l, &q)
 			}
 		}
-		ms += c.share * trip
+		mean += c.share * ms
 	}
-	return ms
+	return mean
 }

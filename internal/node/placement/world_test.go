@@ -128,12 +128,18 @@ func (g *group) approach(entry member.ID, after time.Duration) {
 
 // delay is the network's part in a call from entry.
 func (g *group) delay(entry member.ID) time.Duration {
-	var trips []time.Duration
+	var trips, votes []time.Duration
+	hop := g.roundTrip(entry, g.owner())
 	for _, seat := range g.Seats {
 		trips = append(trips, g.roundTrip(g.owner(), seat))
+		votes = append(votes, (hop+g.roundTrip(g.owner(), seat)+g.roundTrip(seat, entry))/2)
 	}
 	slices.Sort(trips)
-	return g.roundTrip(entry, g.owner()) + trips[len(trips)/2]
+	slices.Sort(votes)
+	if long := hop + trips[len(trips)/2]; long < 12*time.Millisecond {
+		return long
+	}
+	return max(hop, votes[len(votes)/2])
 }
 
 var (

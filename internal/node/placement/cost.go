@@ -1,0 +1,133 @@
+package placement
+
+import (
+	"cmp"
+	"math"
+)
+
+// A layout's cost is the mean delay of its calls in milliseconds, plus missCost for each call that is late.
+const (
+	deadline     = 18.0 // what the radio leaves of a player's 30 ms
+	overhead     = 2.3  // of a call: syncs, and the jitter that a gauge leaves out
+	shortcutFrom = 11.0 // of two round trips in a row, followers answer the entry itself
+	jitter       = 0.4  // what a gauge leaves out of a round trip
+	tail         = 2.0  // a call this much further inside the deadline is e times less likely to be late
+	missCost     = 1000 // one call in a thousand late is as bad as all being 1 ms slower
+	overdueCost  = 10   // of each millisecond that a call is late by
+	outageRate   = 0.02 // the share of time that an edge is out
+	forwardCost  = 10   // of a call that enters elsewhere: it queues at one more node, twice
+	seatCost     = 0.6  // the messages and syncs of one more voter
+	regionalCost = 0.6  // of a seat on a regional, which thirty edges share
+	twinCost     = 0.1  // of a seat that shares its domain, so that a wider spread wins a tie
+	smallCost    = 1.0  // of an owner with no capacity to speak of
+)
+
+func callCost(ms float64) float64 {
+	return ms + missCost*math.Exp(min(0, ms-deadline)/tail) + overdueCost*max(0, ms-deadline)
+}
+
+// trips are the round trips from one node to each seat of a layout.
+type trips [maxSeats]float64
+
+func (p *Planner) tripsFrom(n *node, l *layout) (t trips) {
+	for i, seat := range l.nodes() {
+		t[i] = p.roundTrip(n, seat)
+	}
+	return t
+}
+
+// quorum is a layout at work: one seat leads, and one may be silent.
+type quorum struct {
+	size, leader, out int
+	trips             trips // from the leader
+}
+
+const nobody = -1
+
+func (p *Planner) quorumOf(l *layout, leader, out int) quorum {
+	return quorum{l.size, leader, out, p.tripsFrom(l.seats[leader], l)}
+}
+
+// heard is when enough followers have answered, given when each does.
+func (q *quorum) heard(times *trips) float64 {
+	first, second := never, never
+	for i, ms := range times[:q.size] {
+		if i != q.leader && i != q.out {
+			first, second = min(first, ms), min(second, max(first, ms))
+		}
+	}
+	if q.size > 3 {
+		return second
+	}
+	return first
+}
+
+// delay is the time of a call from an entry that has the given trips.
+func (q *quorum) delay(entry *trips) float64 {
+	hop, commit := entry[q.leader], q.heard(&q.trips)
+	if hop == 0 || hop+commit < shortcutFrom {
+		return hop + commit + overhead
+	}
+	var votes trips
+	for i := range q.size {
+		votes[i] = (hop + q.trips[i] + entry[i]) / 2
+	}
+	return min(hop+commit, max(hop, q.heard(&votes))) + overhead
+}
+
+// delayFrom is the time of a call while every seat is up.
+func (p *Planner) delayFrom(entry *node, l *layout) float64 {
+	q, from := p.quorumOf(l, 0, nobody), p.tripsFrom(entry, l)
+	return q.delay(&from)
+}
+
+// delay is the mean of that.
+func (p *Planner) delay(l *layout, d *demand) (ms float64) {
+	for _, c := range d.callers() {
+		ms += c.share * p.delayFrom(c.entry, l)
+	}
+	return ms
+}
+
+// cost is the expected cost of a call, over all being well, each edge among the seats being out, and the caller's own cell being out.
+func (p *Planner) cost(l *layout, d *demand) float64 {
+	owner := l.owner()
+	total := seatCost*float64(l.size) + smallCost*owner.smallness
+	for _, n := range l.nodes() {
+		if total += twinCost * float64(l.inDomainOf(n)-1); !n.edge {
+			total += regionalCost
+		}
+	}
+	well, ownerless := p.quorumOf(l, 0, nobody), p.quorumOf(l, 1, 0)
+	for _, c := range d.callers() {
+		from := p.tripsFrom(c.entry, l)
+		usual := callCost(well.delay(&from))
+		cost := usual
+		if c.entry != owner {
+			cost += forwardCost
+		}
+		if c.entry.edge && !l.has(c.entry) {
+			cost += outageRate * (callCost(p.detour(c.entry, l, &well)) - usual)
+		}
+		for out, n := range l.nodes() {
+			q := well
+			if q.out = out; out == 0 {
+				q = ownerless
+			}
+			if n.edge && n == c.entry {
+				cost += outageRate * (callCost(p.detour(n, l, &q)) - usual)
+			} else if n.edge {
+				cost += outageRate * (callCost(q.delay(&from)) - usual)
+			}
+		}
+		total += c.share * cost
+	}
+	return total
+}
+
+// detour is the time of a call from a cell whose edge is out, through its clients' standby.
+func (p *Planner) detour(cell *node, l *layout, q *quorum) float64 {
+	standby := cmp.Or(p.atlas().standbyOf(cell), l.seats[q.leader])
+	from := p.tripsFrom(standby, l)
+	return p.roundTrip(cell, standby) + q.delay(&from) + jitter
+}
