@@ -14,6 +14,7 @@ const (
 	tallyVersion = 2
 	heatSpan     = 5 * time.Minute
 	busyHeat     = 6
+	passingTime  = 2 * time.Second // nobody crosses a cell in less
 	mostWavers   = 2
 )
 
@@ -42,7 +43,7 @@ type Tally struct {
 	reviewAt uint32 // the second from which a crowd's place may be searched for again
 	unseen   uint8  // samples since the last review
 	restless uint8  // how often the stay has doubled
-	wavers   uint8  // rises when the entry goes back to the one before, and falls when it goes on
+	wavers   uint8  // rises when the entry jumps about or goes back, and falls when it goes on
 	pinned   bool   // held by a forced move
 }
 
@@ -62,7 +63,7 @@ func (t *Tally) record(entry member.ID, now time.Duration, call uint32) {
 	}
 	t.heat = float32(t.heatAt(now)) + float32(call)
 	if entry != t.entries[0] {
-		if entry == t.before && now-t.arrived < settleTime {
+		if stayed := now - t.arrived; t.before != 0 && stayed < passingTime || entry == t.before && stayed < settleTime {
 			t.wavers = min(t.wavers+1, mostWavers)
 		} else if t.wavers > 0 {
 			t.wavers--
