@@ -174,6 +174,9 @@ func newRun(ctx context.Context, cluster *local.Cluster, cfg Config) (*run, erro
 	if r.pool = client.NewPool(access); players == nil {
 		r.work = s.cast(r)
 	}
+	if s.cargo {
+		r.work = &surge{workload: r.work, run: r}
+	}
 	if s.faults != nil {
 		r.plan = s.faults(r, rand.New(rand.NewPCG(cfg.Seed, faultStream<<32)))
 	}

@@ -17,7 +17,7 @@ type scenario struct {
 	name, about    string
 	minAnswered    float64
 	movement       game.Movement
-	commute        bool
+	commute, cargo bool
 	cast           func(*run) workload // nil for the game
 	faults         func(*run, *rand.Rand) outage.Plan
 	movesPerMinute float64
@@ -47,6 +47,7 @@ var scenarios = []*scenario{
 	{name: "flaky", about: "the game, while 2% of edges are paused or cut off", minAnswered: 0.95, faults: flaky},
 	{name: "commute", about: "flaky, while commuters cross their metro", minAnswered: 0.95, faults: flaky, commute: true},
 	{name: "dither", about: "players flip between two sites; then half leave for good", minAnswered: 0.99, movement: game.Dithering},
+	{name: "surge", about: "steady, while groups of 1 MiB are moved across their metro", minAnswered: 0.99, cargo: true, movesPerMinute: 240},
 	{
 		name: "hotspot", about: "50,000 groups are all called through one edge", minAnswered: 0.99, cast: newHotspot,
 		resize: func(s *size) { s.players, s.rate, s.duration = 50_000, 5000, time.Minute },
