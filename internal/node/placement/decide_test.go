@@ -403,3 +403,18 @@ func TestOnlyALastingAndLonelyStrainIsPressure(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyCallerIsFollowedToAnyCell(t *testing.T) {
+	for _, trips := range []city.RoundTrips{city.Near, city.Far} {
+		w := newWorld(t, trips, 96, placement.Follow)
+		for _, entry := range w.edgesFrom(home) {
+			g := w.born(home, call.Strict)
+			for range 100 {
+				g.call(entry, 100*time.Millisecond)
+			}
+			if w.member(g.owner()).Domain != w.member(entry).Domain || g.moves > 2 {
+				t.Errorf("called at %s: on %s after %d moves", w.member(entry).Name, w.member(g.owner()).Name, g.moves)
+			}
+		}
+	}
+}

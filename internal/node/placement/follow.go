@@ -67,10 +67,8 @@ func (p *Planner) HasNews(t *Tally, level call.Level, now time.Duration) bool {
 func (s *search) followOne(t *Tally, r reading, stayed time.Duration) (layout, string) {
 	delay := s.delay(&s.held, &s.demand)
 	ideal := s.idealFor(s.demand.list[0].entry)
-	if delay < overhead+s.clearGain() || ideal.size > 0 && delay < s.delay(&ideal.layout, &s.demand)+s.clearGain() {
-		return layout{}, ""
-	}
-	if t.wavers > 0 && (r.streakCalls < settleCalls && float64(t.heat)-float64(r.streakCalls) < settleHeat || delay <= late && stayed < settleTime) {
+	unproven := r.streakCalls < settleCalls && float64(t.heat)-float64(r.streakCalls) < settleHeat
+	if ideal.size > 0 && !s.clearlyNearer(&ideal.layout) || t.wavers > 0 && (unproven || delay <= late && stayed < settleTime) {
 		return layout{}, ""
 	}
 	// One call, such as the one that bore the group, says nothing of how often it is called.
@@ -85,7 +83,7 @@ func (s *search) followOne(t *Tally, r reading, stayed time.Duration) (layout, s
 	}
 	to := s.anywhere()
 	switch {
-	case !s.pays(&to, cost) || delay-s.delay(&to.layout, &s.demand) < s.clearGain():
+	case !s.pays(&to, cost) || !s.clearlyNearer(&to.layout):
 		return layout{}, ""
 	case delay > late:
 		return to.layout, ReasonLate
@@ -119,6 +117,12 @@ func (s *search) costNow() float64 {
 	l := s.held
 	s.order(&l)
 	return s.cost(&l, &s.demand)
+}
+
+// clearlyNearer reports whether l would shorten a lone caller's calls, or their way to the owner, beyond doubt.
+func (s *search) clearlyNearer(l *layout) bool {
+	entry := s.demand.list[0].entry
+	return max(s.delayFrom(entry, &s.held)-s.delayFrom(entry, l), s.roundTrip(entry, s.held.owner())-s.roundTrip(entry, l.owner())) >= s.clearGain()
 }
 
 // clearGain is the least gain, in milliseconds, that can't be an error of measurement.

@@ -3,7 +3,7 @@ package placement
 import "math"
 
 // A group moves when the calls that it can expect would save more than the move's price. Prices are in the unit of a
-// layout's cost, and in proportion to the messages that each step takes: a whole move is worth a ninth of a late call.
+// layout's cost, and grow with the messages that each step takes: a whole move is worth a ninth of a late call.
 const (
 	handoffPrice = 30.0
 	reseatPrice  = 60.0     // of any change of seats
