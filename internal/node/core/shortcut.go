@@ -18,11 +18,8 @@ import (
 // quorum itself. The owner may never hear what the entry counted, so it can't testify to it. In its place it keeps a pledge,
 // which is a claim on every seat, until it has itself seen the state commit.
 
-// A short cut is worth its frames when the round trips, from the entry to the owner and on to its quorum, add up to this.
-const (
-	longWrite = 10 * time.Millisecond
-	longRead  = 12 * time.Millisecond // which waits for no disk
-)
+// longWay is the sum of round trips, from the entry to the owner and on to its quorum, at which a short cut is worth its frames.
+const longWay = 10 * time.Millisecond
 
 // Errand names a call that an entry waits for.
 type Errand struct {
@@ -57,13 +54,9 @@ func (v *Vote) Code(c *wire.Coder) {
 // once this disk holds the state. The call's wait is over when needed of the followers vote for its stamp, or a later one of its ballot.
 func (r *Replica) Shortcut(e Errand, offer func(stamp state.Stamp, followers []state.SeatID, needed int)) {
 	t, l, config := r.table, r.lead, &r.Header.Config
-	needed, long := len(config.Seats)/2, longRead
-	if l.unsealed {
-		long = longWrite
-	}
-	asks := l.unsealed || l.wantAsk > l.confirmed
+	needed, asks := len(config.Seats)/2, l.unsealed || l.wantAsk > l.confirmed
 	if !asks || needed == 0 || config.Joint() || l.change != nil || !r.ConfigCommitted() || !config.Has(r.ID) ||
-		t.RoundTrip(e.Entry)+r.quorumTrip(needed) < long {
+		t.RoundTrip(e.Entry)+r.quorumTrip(needed) < longWay {
 		return
 	}
 	stamp, written := r.Header.Stamp, turn.Mark(0)
