@@ -45,13 +45,12 @@ func (p *Push) Code(c *wire.Coder) {
 type Pushed struct {
 	Position uint64
 	Sealed   bool
-	Watched  bool // a watch waits for the group's writes
 }
 
 // Code implements wire.Value.
 func (p *Pushed) Code(c *wire.Coder) {
 	wire.Uint(c, &p.Position)
-	wire.Flags(c, &p.Sealed, &p.Watched)
+	wire.Flags(c, &p.Sealed)
 }
 
 // streamID needs the nonce: an owner whose writes never commit may give a stream an ID that the next gives to another.

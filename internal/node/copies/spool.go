@@ -22,9 +22,7 @@ const (
 	pushEvery = 2 * turn.Leisure
 	// forwardAfter is how long a buddy leaves the pushing to a site that seems to be up.
 	forwardAfter = 3 * time.Second
-	// watchLasts is how long a site pushes each write at once after it has heard that the group is watched.
-	watchLasts = 10 * time.Second
-	pushAgain  = 250 * time.Millisecond
+	pushAgain    = 250 * time.Millisecond
 )
 
 // spool is a stream's uncommitted writes on one disk, with no gap: the site's own, or a buddy's.
@@ -45,7 +43,6 @@ type spool struct {
 
 	pushes       int
 	pushAt       time.Duration
-	watchedUntil time.Duration
 	final, clean bool // to be said to the owner
 	listed       bool
 }
@@ -217,11 +214,10 @@ func (sp *spool) push() {
 			sp.end()
 			return
 		}
-		if r := sp.site; r != nil && a.Epoch > r.Header.Epoch {
-			r.renew(false) // a new owner doesn't know of the copy
-		}
-		if result.Watched {
-			sp.watchedUntil = k.Now() + watchLasts
+		if r := sp.site; r != nil {
+			if r.hear(a); a.Epoch > r.Header.Epoch {
+				r.renew(false) // a new owner doesn't know of the copy
+			}
 		}
 		if !failed {
 			sp.noteCommitted(result.Position)

@@ -29,6 +29,7 @@ func (s *Server) subscribe(g *group, c *route.Call) {
 		s.noteStream(g, sub.Stream)
 	}
 	a := s.answer(g)
+	a.Watched = len(g.watching) > 0
 	if mutant.On("proof without confirmation") {
 		sub.Freshness = time.Duration(core.Committed)
 	}
@@ -101,7 +102,7 @@ func (s *Server) push(g *group, c *route.Call) {
 	d.Forget(now)
 	g.Write(d.Header, d.Changes(), nil)
 	a, await := s.answer(g), g.Read
-	a.Result = wire.Encode(&copies.Pushed{Position: stream.Position, Watched: len(g.watching) > 0})
+	a.Result, a.Watched = wire.Encode(&copies.Pushed{Position: stream.Position}), len(g.watching) > 0
 	if c.Lazy && len(g.watching)+len(g.waiting) == 0 {
 		await = g.ReadAtLeisure
 	}

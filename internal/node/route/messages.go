@@ -125,6 +125,7 @@ type Answer struct {
 	Saved                           call.Saved
 	Token                           session.Token
 	Deleted                         bool
+	Watched                         bool // tells a site that a watch waits for the group's writes
 
 	Entry   member.ID
 	Number  uint64
@@ -152,7 +153,7 @@ func (m *Answer) Code(c *wire.Coder) {
 	m.Token.Code(c)
 	wire.Fixed32(c, &m.Entry)
 	wire.Fixed64(c, &m.Number)
-	wire.Flags(c, &m.Deleted, &m.Tainted)
+	wire.Flags(c, &m.Deleted, &m.Watched, &m.Tainted)
 	wire.Uint(c, &m.Path)
 }
 

@@ -1,0 +1,156 @@
+package copies
+
+import (
+	"slices"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/node/invoke"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+)
+
+const (
+	// siteTrust is how long a site answers without word from the owner, unless it has tried and failed to get some.
+	siteTrust  = 20 * time.Second
+	maxWaiting = 4096
+)
+
+// view is the copy plus the spool's writes up to a position.
+type view struct {
+	*state.Draft // nil when out of date
+	through      uint64
+}
+
+func (r *replica) extend(v *view, through uint64) *state.Draft {
+	if v.Draft == nil {
+		*v = view{Draft: state.NewDraft(r.Header, r.Slot.In(r.keeper.Disk))}
+	}
+	for _, w := range r.site.spool.after(v.through) {
+		if w.Position > through {
+			break
+		}
+		v.Merge(&w.Write, 0)
+	}
+	v.through = through
+	return v.Draft
+}
+
+func (r *replica) serveCausal(q *Request) {
+	k, s := r.keeper, r.site
+	if s == nil || s.spool == nil {
+		q.Forward("")
+		return
+	}
+	awaitsOwner := !r.fresh(siteTrust) && !r.unreachable && !k.Isolated()
+	if awaitsOwner || q.Writes && (s.running || k.Swamped()) {
+		r.enqueue(q)
+		return
+	}
+	v, shown := &s.read, state.Position{Stream: s.spool.Stream, At: s.told}
+	if q.Writes || s.told == s.spool.last || mutant.On("site shows an unsynced write") {
+		v, shown.At = &s.latest, s.spool.last
+	}
+	if ok, _ := q.Call.Past.Within(&r.Header, r.Slot.In(k.Disk), shown); !ok && !mutant.On("site ignores the token") {
+		q.Forward(call.SessionBehind)
+		return
+	}
+	view := r.extend(v, shown.At)
+	job, _ := k.invoker.Prepare(q.Call, &view.Header)
+	if job == nil || job.Outdated || job.Write && (s.ending || s.running || !q.Writes) {
+		q.Forward("")
+		return
+	}
+	a := r.answer(&view.Header, job)
+	if len(s.spool.writes) > 0 && s.spool.writes[0].Position <= shown.At && !mutant.On("token omits pending writes") {
+		a.Token.Past.Pending = []state.Position{shown}
+	}
+	if (job.Write || q.UsedID && view.Header.Requests.Taken(view, q.Call.ID)) && !r.admit(q, a) {
+		return
+	}
+	age := r.Header.Requests.Age
+	if outcome, finished := k.invoker.Try(job, view); finished {
+		r.finish(q, job, a, age, outcome)
+		return
+	}
+	s.running = s.running || job.Write
+	k.invoker.Run(job, view, r.Slot, func(outcome function.Outcome) {
+		s.running = s.running && !job.Write
+		if r.site != s {
+			q.Forward("")
+			return
+		}
+		r.finish(q, job, a, age, outcome)
+	})
+}
+
+func (r *replica) enqueue(q *Request) {
+	s := r.site
+	switch {
+	case len(s.queued) >= maxWaiting:
+		q.Done(route.Refusal(call.Overloaded, "too many calls wait for %q at this node", r.group))
+	case r.keeper.Now()-q.arrived > min(q.Timeout/2, 2*time.Second):
+		q.Forward("")
+	default:
+		// The call is queued first, since a renewal may close a site that has none.
+		s.queued = append(s.queued, q)
+		r.markBusy()
+		if !r.fresh(siteTrust) {
+			r.renew(false)
+		}
+	}
+}
+
+// admit answers a write that may not run, and reports whether it may.
+func (r *replica) admit(q *Request, a *route.Answer) bool {
+	k, sp := r.keeper, r.site.spool
+	latest := r.extend(&r.site.latest, sp.last)
+	record, err := latest.Header.Requests.Admit(latest, q.Call.ID, state.Digest(q.Call.Method, q.Call.Argument), q.Call.Player())
+	if record != nil {
+		r.save(unsaved{sp.last, q, invoke.Repeat(a, record), true})
+		return false
+	}
+	if err != nil && err.Code == call.RequestExpired && q.Call.ID.Minted() {
+		q.Forward("")
+		return false
+	}
+	if err == nil && (sp.bytes > maxSpoolBytes || k.spoolBytes > k.limits.SpoolBytes) {
+		err = call.Errorf(call.Overloaded, "this node holds as many uncommitted writes as it may")
+	}
+	if a.Err = err; err != nil {
+		r.show(q, a)
+	}
+	return err == nil
+}
+
+func (r *replica) finish(q *Request, job *invoke.Job, a *route.Answer, age int64, outcome function.Outcome) {
+	k, sp := r.keeper, r.site.spool
+	a.Result, a.Err = outcome.Result, outcome.Err
+	if job.Write && a.Err == nil {
+		w := state.Write{Position: sp.last + 1, ID: q.Call.ID, Effects: outcome.Effects, Record: state.Record{
+			Age: age, Digest: state.Digest(q.Call.Method, q.Call.Argument), Player: q.Call.Player(),
+			Node: k.Self, Epoch: a.Epoch, Version: a.Version + 1, FunctionVersion: job.Version, Result: outcome.Result,
+		}}
+		latest := r.extend(&r.site.latest, sp.last)
+		before := latest.Header
+		latest.Merge(&w, 0)
+		if a.Err = invoke.CheckSize(r.group, &before, &latest.Header); a.Err == nil {
+			r.site.latest.through, a.Version = w.Position, w.Record.Version
+			a.Token.Past.Seq, a.Token.Past.Pending = r.Header.Stamp.Seq, []state.Position{{Stream: sp.Stream, At: w.Position}}
+			if sp.append(w, true); slices.ContainsFunc(w.Effects, actsOnCommit) {
+				sp.awaited = sp.last
+			}
+			r.save(unsaved{w.Position, q, a, true})
+			return
+		}
+		a.Result, r.site.latest = nil, view{}
+	}
+	r.show(q, a)
+}
+
+// actsOnCommit is true of letters and timers, which only the owner sees to.
+func actsOnCommit(e function.Effect) bool {
+	return e.Op == function.Send || e.Op == function.SetTimer || e.Op == function.CancelTimer
+}

@@ -1,0 +1,100 @@
+package copies
+
+import (
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/invoke"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/wire"
+)
+
+const maxCatchUps = 8 // under way, for one site
+
+// proof says that state Seq held every write acknowledged before a time on this node's clock. It is never stored.
+type proof struct {
+	valid bool
+	seq   uint64
+	at    time.Duration
+}
+
+func (r *replica) prove(p proof) {
+	if !p.valid {
+		return
+	}
+	if r.coming = p; r.Header.Exists() && r.Header.Stamp.Seq >= mutant.Zero("proof without its state", p.seq) {
+		r.proved, r.coming = p, proof{}
+	}
+}
+
+// lifetime is how long a proof is good for.
+func (r *replica) lifetime() time.Duration {
+	if r.level == call.Causal {
+		return siteTrust
+	}
+	return invoke.Bound(r.keeper.invoker.Catalog.Current(r.group.Public().Function))
+}
+
+// renewEvery leaves time for a takeover before a proof runs out.
+func (r *replica) renewEvery() time.Duration { return min(r.lifetime()/2, core.CopyLease/3) }
+
+func (r *replica) owner() member.ID { return r.Header.Stamp.Ballot.Owner }
+
+// periodAt numbers the periods between renewals. All copies of one owner's groups renew at about the same moment,
+// so that their asks share frames and confirmations; those of the next owner at another, so that they make no queue.
+func (r *replica) periodAt(wall int64) int64 {
+	return (wall + int64(r.owner())) / int64(r.renewEvery())
+}
+
+// renew asks the owner for a proof, and to go on feeding the copy.
+func (r *replica) renew(lazy bool) {
+	k := r.keeper
+	if r.renewing || r.dropped {
+		return
+	}
+	// The owner may use a confirmation that it got for another copy a moment ago.
+	s := Subscription{Stamp: r.Header.Stamp, Base: r.Header.Base, Freshness: min(r.lifetime()/5, time.Second)}
+	if r.level == call.Causal {
+		s.Stream, s.Freshness = r.stream(), r.renewEvery()
+	}
+	asked := k.Now()
+	r.renewing, r.period = true, r.periodAt(k.Time().UnixNano())
+	c := &route.Call{Group: r.group, Op: route.Subscribe, Argument: wire.Encode(&s), Lazy: lazy}
+	k.router.Send(c, route.Options{Timeout: time.Second}, func(a *route.Answer) {
+		r.renewing, r.unreachable = false, a.Err != nil
+		r.hear(a)
+		switch {
+		case r.dropped:
+		case a.Deleted:
+			r.drop()
+		case a.Err == nil && mutant.On("proof dates from its answer"):
+			r.prove(proof{true, a.Token.Past.Seq, k.Now()})
+		case a.Err == nil:
+			r.prove(proof{true, a.Token.Past.Seq, asked - s.Freshness})
+		}
+	})
+}
+
+// fresh reports whether the copy has a proof, by a clock that is read after the call arrived and may be a little slow.
+func (r *replica) fresh(bound time.Duration) bool {
+	return r.proved.valid && r.keeper.Now()-r.proved.at < bound-bound/20
+}
+
+// catchUp fetches what a client has seen elsewhere, ahead of its call.
+func (r *replica) catchUp(past state.Past) {
+	k, s := r.keeper, r.site
+	if s == nil || s.spool == nil || r.catchUps >= maxCatchUps {
+		return
+	}
+	if ok, _ := past.Within(&r.Header, r.Slot.In(k.Disk), state.Position{Stream: s.spool.Stream, At: s.told}); ok {
+		return
+	}
+	r.catchUps++
+	sub := Subscription{Stamp: r.Header.Stamp, Base: r.Header.Base, Freshness: time.Duration(core.Committed)}
+	c := &route.Call{Group: r.group, Op: route.Subscribe, Argument: wire.Encode(&sub), Past: past}
+	k.router.Send(c, route.Options{Timeout: time.Second}, func(*route.Answer) { r.catchUps-- })
+}
