@@ -185,6 +185,9 @@ func (n *Node) onVerdict(peer member.ID, up bool) {
 
 func (n *Node) onMember(was, is *member.Member) {
 	n.membersChanged = true
+	if is.Kind == member.Regional {
+		n.groups.RegionalJoined()
+	}
 	changed := was == nil || was.Incarnation != is.Incarnation || was.Standing != is.Standing
 	if changed && (is.Incarnation > 1 || is.Standing != member.Active) && n.table.Store.Seats > 0 {
 		n.groups.Repair()

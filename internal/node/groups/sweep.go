@@ -46,6 +46,7 @@ type sweeper struct {
 	lost      []member.ID
 	inspectAt time.Duration
 	repairer
+	spreader
 	scrub scrub
 }
 
@@ -140,4 +141,5 @@ func (s *Server) tickSweeper() {
 	}
 	s.tickRepair()
 	s.tickScrub()
+	s.tickSpread()
 }

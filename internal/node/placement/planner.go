@@ -163,25 +163,6 @@ func (p *Planner) Seat(owner member.ID, g Group) []member.ID {
 	return nil
 }
 
-// SystemSeats gives three regionals for a system group, in different metros where there are that many.
-// Nodes with the same members give the same answer. It gives nil with under three regionals.
-func (p *Planner) SystemSeats(key uint64) []member.ID {
-	var l layout
-	for l.size < 3 {
-		next := cheapest(p.atlas().regionals, func(n *node) float64 {
-			if !n.active || l.has(n) {
-				return never
-			}
-			return l.crowding(n, 1) + l.metroCrowding(n) + draw(key, n.id)
-		})
-		if next == nil {
-			return nil
-		}
-		l.add(next)
-	}
-	return l.ids()
-}
-
 // Buddies gives the two nearest usable nodes in other domains, to back a causal site here.
 func (p *Planner) Buddies() []member.ID {
 	a := p.atlas()

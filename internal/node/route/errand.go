@@ -202,7 +202,7 @@ func (e *errand) finish(a *Answer) {
 
 // lookUp asks the directory for the group, creating it if need be, and meanwhile asks the neighbours, who are nearer.
 func (e *errand) lookUp() {
-	const neighboursAsked, spacing = 6, 100 * time.Millisecond
+	const neighboursAsked, flood, spacing = 6, 8, 100 * time.Millisecond
 	r, group, now := e.router, e.call.Group, e.router.Now()
 	if e.looking || e.lookAt != 0 && now < e.lookAt {
 		return
@@ -218,7 +218,8 @@ func (e *errand) lookUp() {
 	if e.lookAt == 0 && !group.System() {
 		neighbours := r.Geography.Neighbours()
 		for _, node := range neighbours[:min(len(neighbours), neighboursAsked)] {
-			r.Post(node, &where{group, e.call.Number}, e.call.Lazy)
+			// In a flood of births they will know nothing, and these would be half of all frames.
+			r.Post(node, &where{group, e.call.Number}, e.call.Lazy || r.birthsInARow >= flood)
 		}
 	}
 	method, request := directory.Get, directory.Request{Group: group}
@@ -235,6 +236,9 @@ func (e *errand) lookUp() {
 		if entry != nil && entry.Born == request.Entry.Born {
 			e.created = true
 			r.Births++
+			r.birthsInARow++
+		} else if !group.System() {
+			r.birthsInARow = 0
 		}
 		if e.looking, e.lookAt = false, r.Now()+spacing+e.backoff(); e.done != nil {
 			e.onEntry(entry, err)
@@ -261,6 +265,9 @@ func (e *errand) onEntry(entry *directory.Entry, err *call.Error) {
 		}
 		if !slices.Equal(e.route.Seats, seats) || e.target == 0 {
 			e.route = session.Route{Seats: seats}
+		}
+		if e.attempts == 0 { // waiting for the directory was no seat's failure
+			e.failures = 0
 		}
 		// A newborn's seats said that they had none because they hadn't heard of it.
 		if e.missed = nil; entry.Newborn() && e.attempts <= len(seats) {

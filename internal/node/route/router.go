@@ -39,12 +39,13 @@ type Router struct {
 	Places Places
 	Births uint64
 
-	errands  map[uint64]*errand
-	inOrder  []uint64 // numbers, some of which have ended
-	lookups  int
-	number   uint64
-	routes   cache
-	outgoing Call // scratch
+	errands      map[uint64]*errand
+	inOrder      []uint64 // numbers, some of which have ended
+	lookups      int
+	birthsInARow int // among the lookups
+	number       uint64
+	routes       cache
+	outgoing     Call // scratch
 }
 
 // New makes a router that remembers about the given number of routes. The caller sets Groups and Places before the turn ends.

@@ -1,0 +1,59 @@
+package groups
+
+import (
+	"slices"
+	"time"
+
+	"tagalong/internal/member"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/placement"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+)
+
+const (
+	spreadEvery      = 2 * time.Second
+	spreadsAtOnce    = 8
+	mostSystemGroups = 4 * directory.Shards
+)
+
+// spreader moves system groups into more metros. The root and the first shards are born on the first three regionals
+// to join, which are likely to fail together.
+type spreader struct {
+	spread   bool // no group was found that could be wider
+	spreadAt time.Duration
+}
+
+// RegionalJoined has the node look at its system groups again.
+func (s *Server) RegionalJoined() { s.spread = false }
+
+func (s *Server) tickSpread() {
+	if s.spread || !s.Regional || s.Now() < s.spreadAt {
+		return
+	}
+	s.spread, s.spreadAt = true, s.Now()+spreadEvery
+	var narrow []state.Group
+	s.table.Scan("$", mostSystemGroups, nil, func(name state.Group, seat *core.Seat) {
+		if name.System() && seat.Header.Exists() && s.planner.Spread(state.Nodes(seat.Header.Config.Seats)) != nil {
+			// The others keep looking too, in case the owner changes first.
+			if s.spread = false; s.responsible(seat) && len(narrow) < spreadsAtOnce {
+				narrow = append(narrow, name)
+			}
+		}
+	})
+	for _, name := range narrow {
+		s.router.Send(&route.Call{Group: name, Op: route.Touch}, route.Options{}, func(*route.Answer) { s.widen(name) })
+	}
+}
+
+func (s *Server) widen(name state.Group) {
+	r := s.table.Get(name)
+	if r == nil || !r.Owns() || r.Reseating() || !r.Header.Config.Has(r.ID) || !r.QuorumInReach() || s.crowded() {
+		return
+	}
+	seats := s.planner.Spread(state.Nodes(r.Header.Config.Seats))
+	if seats != nil && !slices.ContainsFunc(seats, func(node member.ID) bool { return !s.Up(node) }) {
+		r.Reseat(seats, placement.ReasonRepair, true, func(bool) {})
+	}
+}

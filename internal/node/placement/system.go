@@ -1,0 +1,75 @@
+package placement
+
+import (
+	"math"
+	"slices"
+
+	"tagalong/internal/member"
+)
+
+// SystemSeats gives three regionals for a system group, in different metros where there are that many.
+// Nodes with the same members give the same answer. It gives nil with under three regionals.
+func (p *Planner) SystemSeats(key uint64) []member.ID {
+	first := cheapest(p.atlas().regionals, func(n *node) float64 {
+		if !n.active {
+			return never
+		}
+		return draw(key, n.id)
+	})
+	if l := p.withPartners(first); l.size == 3 {
+		return l.ids()
+	}
+	return nil
+}
+
+// withPartners seats a regional with those of like rank in other metros. All its system groups thus have the same seats,
+// and their writes share frames and syncs however many regionals there are.
+func (p *Planner) withPartners(first *node) (l layout) {
+	regionals := p.atlas().regionals
+	for next := first; next != nil && l.size < 3; {
+		l.add(next)
+		own := rank(regionals, first)
+		next = cheapest(regionals, func(n *node) float64 {
+			if !n.active || l.has(n) || l.size == 3 {
+				return never
+			}
+			return l.crowding(n, 1) + l.metroCrowding(n) + math.Abs(rank(regionals, n)-own) + draw(uint64(first.id), n.id)/1e4
+		})
+	}
+	return l
+}
+
+// rank is a regional's place among those of its metro, from 0 to 1.
+func rank(regionals []*node, of *node) float64 {
+	before, all := 0.5, 0.0
+	for _, n := range regionals {
+		if n.metro == of.metro {
+			if all++; n.id < of.id {
+				before++
+			}
+		}
+	}
+	return before / all
+}
+
+// Spread gives seats in more metros for a system group that this node owns, or nil if there are none to be had.
+func (p *Planner) Spread(seats []member.ID) []member.ID {
+	a := p.atlas()
+	if a.self == nil || a.self.edge || !a.self.active {
+		return nil
+	}
+	wider := p.withPartners(a.self)
+	metros := func(ids []member.ID) (count int) {
+		var seen []*node
+		for _, id := range ids {
+			if n := a.byID[id]; n != nil && !slices.ContainsFunc(seen, func(other *node) bool { return other.metro == n.metro }) {
+				seen = append(seen, n)
+			}
+		}
+		return len(seen)
+	}
+	if wider.size < 3 || metros(wider.ids()) <= metros(seats) {
+		return nil
+	}
+	return wider.ids()
+}
