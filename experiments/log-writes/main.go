@@ -95,6 +95,10 @@ func onReadable(fd int, f func()) {
 }
 
 func child() {
+	if *depth > 0 {
+		overlap()
+		return
+	}
 	flags := map[string]int{"buffered": 0, "direct": unix.O_DIRECT, "dsync": unix.O_DIRECT | unix.O_DSYNC, "aio": unix.O_DIRECT | unix.O_DSYNC, "split": unix.O_DIRECT}[*mode]
 	fd := must(unix.Open(*file, unix.O_RDWR|flags, 0))
 	buffer := must(unix.Mmap(-1, 0, block, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE))
