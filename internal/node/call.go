@@ -80,6 +80,7 @@ func (n *Node) dispatch(req *call.Request, token session.Token, resend *session.
 	p := passage{
 		node: n, group: c.Group, done: done, deadline: began + req.Timeout, watch: req.Watch, noStandby: req.NoStandby, resend: resend,
 		options: route.Options{Timeout: max(began+req.Timeout-n.mesh.Now(), 1), Route: token.Route, Writes: writes},
+		usedID:  req.ID != "" && !req.FreshID,
 	}
 	if !req.NoCreate {
 		p.options.Create = d.Manifest.Level
@@ -89,7 +90,7 @@ func (n *Node) dispatch(req *call.Request, token session.Token, resend *session.
 		return
 	}
 	v := &viaCopy{passage: p, call: c}
-	v.request = copies.Request{Call: &v.call, Writes: writes, UsedID: req.ID != "" && !req.FreshID, Timeout: p.options.Timeout, Done: v.finish, Forward: v.forward}
+	v.request = copies.Request{Call: &v.call, Writes: writes, UsedID: p.usedID, Timeout: p.options.Timeout, Done: v.finish, Forward: v.forward}
 	n.copies.Serve(&v.request)
 }
 

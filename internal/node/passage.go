@@ -19,13 +19,14 @@ type passage struct {
 	options   route.Options
 	watch     bool
 	noStandby bool
+	usedID    bool
 	resend    *session.Resend
 	behind    call.Code // why a copy couldn't answer
 }
 
 // answered puts an owner's answer, or the lack of one, in the caller's terms.
 func (p *passage) answered(a *route.Answer) {
-	if a.Err == nil && (!p.options.Writes || a.Level == call.Causal) && !p.watch {
+	if a.Err == nil && (!p.options.Writes && !p.usedID || a.Level == call.Causal) && !p.watch {
 		p.node.copies.Consider(p.group, a, false)
 	}
 	if p.behind != "" || a.Level == call.Causal {
