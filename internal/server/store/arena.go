@@ -14,15 +14,17 @@ const (
 	nowhere    address = 0
 )
 
-// allocate also gives the bytes by which the arena grew. What is larger than a chunk gets one to itself.
-func (a *arena) allocate(size int) (at address, grown int) {
+// allocate also gives the bytes that it has used up, with what it passed over. What is larger than a chunk gets one to itself.
+func (a *arena) allocate(size int) (at address, used int) {
 	if n := len(a.chunks); n == 0 || len(a.chunks[n-1])+size >= chunkBytes {
-		grown = max(size, chunkBytes)
-		a.chunks = append(a.chunks, make([]byte, 0, grown))
+		if n > 0 {
+			used = cap(a.chunks[n-1]) - len(a.chunks[n-1])
+		}
+		a.chunks = append(a.chunks, make([]byte, 0, max(size, chunkBytes)))
 	}
 	at, last := a.end(), &a.chunks[len(a.chunks)-1]
 	*last = (*last)[:len(*last)+size]
-	return at, grown
+	return at, used + size
 }
 
 // end is above all that has been allocated, and no higher than the next.

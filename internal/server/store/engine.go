@@ -91,7 +91,7 @@ func (e *engine) pebbleOptions(memory int64) *pebble.Options {
 		// Stopping writes would in the end stop the node's turns, so compaction may fall far behind first.
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       100,
-		L0CompactionThreshold:       8, // every layer touches every slot, so each compaction rewrites the whole next level
+		L0CompactionThreshold:       16, // every layer touches every slot, so each compaction rewrites the whole next level
 		MaxOpenFiles:                500,
 		EventListener: &pebble.EventListener{
 			BackgroundError: e.stop,
@@ -129,7 +129,7 @@ func (e *engine) commit(l *layer, from mark) error {
 
 // recover commits what the log holds beyond Pebble, and starts the log afresh so that nothing follows a torn record.
 func (e *engine) recover(l *log, logged bool) error {
-	replayed := newLayer(0)
+	replayed := newLayer()
 	if logged {
 		stored, closer, err := e.db.Get(markKey)
 		if errors.Is(err, pebble.ErrNotFound) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"hash/maphash"
 	"math"
-	"math/bits"
 	"slices"
 	"sync"
 )
@@ -41,9 +40,9 @@ const (
 	gapBytes = 64 << 10
 )
 
-func newLayer(expectedKeys int) *layer {
+func newLayer() *layer {
 	return &layer{
-		index: make([]indexed, 2<<bits.Len(uint(expectedKeys))), seed: maphash.MakeSeed(),
+		index: make([]indexed, 1<<10), seed: maphash.MakeSeed(),
 		families: map[family]chain{}, sorted: map[family]*run{},
 	}
 }
@@ -96,8 +95,8 @@ func (l *layer) growIndex() {
 }
 
 func (l *layer) newCell(size int) (address, cell) {
-	at, grown := l.allocate(cellHeaderBytes + size)
-	l.bytes += grown
+	at, used := l.allocate(cellHeaderBytes + size)
+	l.bytes += used
 	return at, l.cell(at)
 }
 

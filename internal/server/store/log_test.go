@@ -125,7 +125,7 @@ func FuzzChanges(f *testing.F) {
 	f.Add([]byte(changes{}.add(opSet, []byte("a"), []byte("1")).add(opDeleteRange, []byte("a"), []byte("b")).add(opDelete, []byte("c"), nil)))
 	f.Add([]byte{byte(opSet), 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 1})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		l := newLayer(0)
+		l := newLayer()
 		if err := changes(data).applyTo(l); err != nil && !errors.Is(err, ErrDamaged) {
 			t.Error(err)
 		}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/tidwall/btree"
@@ -180,5 +181,28 @@ func TestAWarmGroupIsReadAndWrittenWithoutPebbleOrAllocation(t *testing.T) {
 	})
 	if allocations > 0 || s.reads != reads {
 		t.Errorf("%v allocations a call, and %d reads of Pebble", allocations, s.reads-reads)
+	}
+}
+
+func TestAQuietStoreLetsGoOfALargeLayer(t *testing.T) {
+	s := newRig(t, vfs.NewMem(), "store")
+	defer s.mustClose(t)
+	s.layerBytes = 10 * largeLayerBytes
+	for range 3 {
+		if err := s.log.files[s.log.file].grow(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s.Set([]byte("k"), make([]byte, largeLayerBytes))
+	s.lookedAt = time.Now().Add(time.Hour)
+	if s.sync(); s.layers[0].bytes < largeLayerBytes {
+		t.Fatal("the layer was retired at once")
+	}
+	for range 2 { // one look finds the write, and the next finds none
+		s.lookedAt = time.Now().Add(-quietAfter)
+		s.sync()
+	}
+	if value, _ := s.Get([]byte("k")); s.layers[0].bytes >= largeLayerBytes || len(value) != largeLayerBytes {
+		t.Errorf("the layer has %d bytes, and the value %d", s.layers[0].bytes, len(value))
 	}
 }

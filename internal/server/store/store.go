@@ -21,6 +21,8 @@ const (
 	overrun = 3
 	// minLogLife is how long a log file should last. One that fills sooner is made larger.
 	minLogLife = 5 * time.Second
+	// A layer of largeLayerBytes is retired once under quietBytes are written in quietAfter.
+	largeLayerBytes, quietBytes, quietAfter = 2 << 20, 16 << 10, time.Second
 )
 
 // Store is an env.Disk. Keys start with a byte other than zero.
@@ -40,13 +42,15 @@ type Store struct {
 	covered  func() // the Sync that the write in flight covers
 
 	layerBorn time.Time
+	lookedAt  time.Time
+	written   int           // bytes since then
 	retired   chan struct{} // closed when the older layer is in Pebble; nil if there is none
 }
 
 // Open opens the store in opts.Dir, or makes an empty one. See ErrDamaged.
 func Open(opts Options) (*Store, error) {
-	s := &Store{post: opts.Post, onWrite: opts.OnWrite, layerBytes: int(min(max(opts.MemoryBytes/16, 256<<10), 16<<20)), layerBorn: time.Now()}
-	s.cache = newCache(&s.view, int(opts.MemoryBytes/4))
+	s := &Store{post: opts.Post, onWrite: opts.OnWrite, layerBytes: int(min(max(opts.MemoryBytes/10, 256<<10), 32<<20)), layerBorn: time.Now()}
+	s.cache = newCache(&s.view, int(opts.MemoryBytes/5))
 	e, version, err := openEngine(opts, opts.MemoryBytes-int64(4*s.layerBytes+s.cache.budget))
 	if err != nil {
 		return nil, err
@@ -60,7 +64,7 @@ func Open(opts Options) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.log.close(), e.db.Close())
 	}
-	s.view = e.newView(newLayer(0).live())
+	s.view = e.newView(newLayer().live())
 	return s, nil
 }
 
@@ -90,6 +94,7 @@ func (s *Store) change(op op, key, value []byte) {
 		panic("store: a key must start with a byte other than zero")
 	}
 	s.unlogged = s.unlogged.add(op, key, value)
+	s.written += len(key) + len(value)
 	s.layers[0].apply(op, key, value)
 	s.cache.apply(op, key, s.unlogged[len(s.unlogged)-len(value):]) // the caller's value may be part of a page
 }
@@ -108,7 +113,7 @@ func (s *Store) EndTurn() {
 	}
 	s.endRetirement(swamped)
 	s.refresh()
-	full := s.retired == nil && (newest.bytes > s.layerBytes || s.log.isFull(len(s.unlogged)))
+	full := s.retired == nil && (newest.bytes > s.layerBytes || s.log.isFull(len(s.unlogged)) || s.hasGoneQuiet())
 	due := s.wanted != nil || full || len(s.unlogged) >= maxUnloggedBytes
 	if s.writing || !due {
 		return
@@ -117,6 +122,18 @@ func (s *Store) EndTurn() {
 	if full {
 		s.retire()
 	}
+}
+
+// hasGoneQuiet reports whether a large layer is hardly written any more. Retiring it frees its memory, and shortens a restart.
+func (s *Store) hasGoneQuiet() bool {
+	if s.layers[0].bytes < largeLayerBytes || time.Since(s.lookedAt) < quietAfter {
+		return false
+	}
+	if s.written < quietBytes {
+		return true
+	}
+	s.lookedAt, s.written = time.Now(), 0
+	return false
 }
 
 func (s *Store) startWrite() {
@@ -155,7 +172,7 @@ func (s *Store) retire() {
 	old, tooSmall := s.layers[0], s.log.isFull(0) && time.Since(s.layerBorn) < minLogLife
 	file := s.log.switchFiles()
 	mark, retired := s.log.mark, make(chan struct{})
-	s.layers, s.layerBorn, s.retired = []moment{newLayer(old.keys).live(), old}, time.Now(), retired
+	s.layers, s.layerBorn, s.retired = []moment{newLayer().live(), old}, time.Now(), retired
 	go func() {
 		s.check(s.commit(old.layer, mark))
 		if tooSmall {
