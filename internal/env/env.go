@@ -52,6 +52,15 @@ type Network interface {
 	Send(peer string, lane Lane, frame []byte)
 }
 
+// Most keys are in a slot: SlotSpace, eight bytes that number the slot, one for the key's kind, and a name.
+// A Disk may count on this for speed: scans mostly stay within a kind of one slot, or within one other first byte.
+const (
+	SlotSpace       = 'd'
+	SlotPrefixBytes = 9
+	// FirstRecordKind and the kinds after it are request records, which are many and seldom read.
+	FirstRecordKind = 't'
+)
+
 // Reader reads ordered keys. The slices it gives are valid until its next use, and must not be changed.
 type Reader interface {
 	Get(key []byte) (value []byte, ok bool)

@@ -1,7 +1,11 @@
 // Package keyspace divides a node's disk among the packages that use it.
 package keyspace
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"tagalong/internal/env"
+)
 
 // Format numbers the layout below and every record in it.
 const Format = 1
@@ -11,11 +15,11 @@ type Space byte
 
 // The spaces, and what follows the first byte.
 const (
-	Copy      Space = 'c' // group
-	Data      Space = 'd' // slot, key
-	Effect    Space = 'e' // group, stream, position
-	Floors    Space = 'f' // group
-	Seat      Space = 'g' // group
+	Copy      Space = 'c'           // group
+	Data      Space = env.SlotSpace // slot, key
+	Effect    Space = 'e'           // group, stream, position
+	Floors    Space = 'f'           // group
+	Seat      Space = 'g'           // group
 	Identity  Space = 'i'
 	Catalog   Space = 'k' // name
 	Claims    Space = 'l' // peer, batch
@@ -29,13 +33,6 @@ const (
 	Witness   Space = 'v' // peer
 	Wake      Space = 'w' // time, group
 	Partial   Space = 'z' // slot
-)
-
-// A key in Data is a slot's prefix, a byte for its kind, and a name.
-const (
-	SlotPrefixBytes = 9
-	// FirstRecordKind and the kinds after it are request records, which are many and seldom read.
-	FirstRecordKind = 't'
 )
 
 // Key gives the space's key for a name.

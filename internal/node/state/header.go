@@ -2,8 +2,8 @@ package state
 
 import (
 	"tagalong/internal/call"
+	"tagalong/internal/env"
 	"tagalong/internal/member"
-	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/wire"
 )
 
@@ -125,10 +125,10 @@ const (
 	outboxKeys  = "o" // receiver, number
 	timerKeys   = "p" // name
 	endOfExport = "q"
-	moveKeys    = "q"                              // number
-	holdKey     = "r"                              // the time until which no letter leaves or arrives
-	streamKeys  = "s"                              // ID
-	namedKeys   = string(keyspace.FirstRecordKind) // a request ID that is any string
-	timedKeys   = "u"                              // a request ID that is a UUIDv7
+	moveKeys    = "q"                         // number
+	holdKey     = "r"                         // the time until which no letter leaves or arrives
+	streamKeys  = "s"                         // ID
+	namedKeys   = string(env.FirstRecordKind) // a request ID that is any string
+	timedKeys   = "u"                         // a request ID that is a UUIDv7
 	EndOfKeys   = "v"
 )

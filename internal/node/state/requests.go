@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"math/rand/v2"
 	"strings"
-	"sync"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/google/uuid"
@@ -131,31 +130,18 @@ func (r *Record) Code(c *wire.Coder) {
 	wire.Bytes(c, &r.Result)
 }
 
-// recordCoder codes the record that comes with every write, on every seat, without allocating.
-type recordCoder struct {
-	coder  wire.Coder
-	record Record
-}
-
-var recordCoders = sync.Pool{New: func() any { return new(recordCoder) }}
-
 func encodeRecord(record Record) []byte {
 	const usualBytes = 28
-	rc := recordCoders.Get().(*recordCoder)
-	rc.record = record
-	encoded := rc.coder.Append(make([]byte, 0, usualBytes+len(record.Player)+len(record.Result)), &rc.record)
-	*rc = recordCoder{}
-	recordCoders.Put(rc)
-	return encoded
+	c := wire.Writing(make([]byte, 0, usualBytes+len(record.Player)+len(record.Result)))
+	record.Code(&c)
+	return c.Written()
 }
 
 // decodeRecord gives a record whose Result is part of the value.
 func decodeRecord(value []byte) (record Record, ok bool) {
-	rc := recordCoders.Get().(*recordCoder)
-	rest, err := rc.coder.Next(value, &rc.record)
-	record, *rc = rc.record, recordCoder{}
-	recordCoders.Put(rc)
-	return record, err == nil && len(rest) == 0
+	c := wire.Reading(value)
+	record.Code(&c)
+	return record, c.ReadAll()
 }
 
 // Digest tells apart calls that share an ID.

@@ -127,3 +127,14 @@ func TestAHotGroupForgetsSteadily(t *testing.T) {
 		}
 	}
 }
+
+func TestARecordIsCheckedWithoutAllocating(t *testing.T) {
+	id, value := string(NewRequestID(1, rand.New(rand.NewPCG(1, 1)))), encodeRecord(Record{Version: 7, Result: []byte("result")})
+	if allocations := testing.AllocsPerRun(100, func() {
+		if !wellFormed(id, value) || wellFormed(id, value[:len(value)-1]) {
+			t.Fatal("the check is wrong")
+		}
+	}); allocations > 0 {
+		t.Errorf("%v allocations", allocations)
+	}
+}

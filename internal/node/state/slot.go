@@ -1,8 +1,6 @@
 package state
 
 import (
-	"sync"
-
 	"tagalong/internal/env"
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/wire"
@@ -19,36 +17,28 @@ type Keys interface {
 type Slot uint64
 
 // In gives the slot's keys on a disk or in a snapshot of one.
-func (s Slot) In(disk env.Reader) Keys { return slotKeys{s, disk} }
+func (s Slot) In(disk env.Reader) Keys { return &slotKeys{slot: s, disk: disk} }
 
-func (s Slot) key(key string) []byte { return keyspace.Data.Numbered(uint64(s), key) }
+func (s Slot) appendKey(buf []byte, key string) []byte {
+	return keyspace.Data.AppendNumbered(buf, uint64(s), key)
+}
 
 type slotKeys struct {
-	slot Slot
-	disk env.Reader
+	slot    Slot
+	disk    env.Reader
+	scratch [40]byte // spares a usual read an allocation
 }
 
-// keyBuffers spares each read an allocation. Snapshots are read on other goroutines, so no one buffer would do.
-var keyBuffers = sync.Pool{New: func() any { return new([2][]byte) }}
-
-func (s Slot) keyIn(buffer *[]byte, key string) []byte {
-	*buffer = keyspace.Data.AppendNumbered((*buffer)[:0], uint64(s), key)
-	return *buffer
+func (k *slotKeys) Get(key string) ([]byte, bool) {
+	return k.disk.Get(k.slot.appendKey(k.scratch[:0], key))
 }
 
-func (k slotKeys) Get(key string) ([]byte, bool) {
-	buffers := keyBuffers.Get().(*[2][]byte)
-	defer keyBuffers.Put(buffers)
-	return k.disk.Get(k.slot.keyIn(&buffers[0], key))
-}
-
-func (k slotKeys) Scan(from, to string, visit func(key, value []byte) bool) {
+func (k *slotKeys) Scan(from, to string, visit func(key, value []byte) bool) {
 	if from >= to {
 		return
 	}
-	buffers := keyBuffers.Get().(*[2][]byte)
-	defer keyBuffers.Put(buffers)
-	k.disk.Scan(k.slot.keyIn(&buffers[0], from), k.slot.keyIn(&buffers[1], to), func(key, value []byte) bool {
+	first := k.slot.appendKey(k.scratch[:0], from)
+	k.disk.Scan(first, k.slot.appendKey(first[len(first):], to), func(key, value []byte) bool {
 		_, name := keyspace.Split(key)
 		return visit(name, value)
 	})
@@ -121,10 +111,11 @@ func (s *Store) SetPartial(slot Slot, partial bool) {
 // Apply makes changes in a slot.
 func (s *Store) Apply(slot Slot, changes []Change) {
 	for i := range changes {
-		if ch := &changes[i]; ch.Deleted {
-			s.disk.Delete(slot.keyIn(&s.key, ch.Key))
+		ch := &changes[i]
+		if s.key = slot.appendKey(s.key[:0], ch.Key); ch.Deleted {
+			s.disk.Delete(s.key)
 		} else {
-			s.disk.Set(slot.keyIn(&s.key, ch.Key), ch.Value)
+			s.disk.Set(s.key, ch.Value)
 		}
 	}
 }
@@ -138,7 +129,7 @@ func (s *Store) Drop(slot Slot) {
 		return len(deletions) <= few
 	})
 	if len(deletions) > few {
-		s.disk.DeleteRange(slot.key(""), slot.key(EndOfKeys))
+		s.disk.DeleteRange(slot.appendKey(nil, ""), slot.appendKey(nil, EndOfKeys))
 		return
 	}
 	s.Apply(slot, deletions)

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sort"
 
-	"tagalong/internal/node/keyspace"
+	"tagalong/internal/env"
 )
 
 // cache keeps the ranges of slots that have lately been read, as pages, and is written through. A call on a warm group
@@ -18,7 +18,7 @@ type cache struct {
 }
 
 const (
-	prefixBytes       = keyspace.SlotPrefixBytes
+	prefixBytes       = env.SlotPrefixBytes
 	pageOverheadBytes = 96
 )
 
@@ -27,8 +27,8 @@ func newCache(below *view, budget int) cache {
 }
 
 func isCached(key []byte) bool {
-	return len(key) > prefixBytes && keyspace.Space(key[0]) == keyspace.Data &&
-		key[prefixBytes] < keyspace.FirstRecordKind && familyOf(key)&lastSlot != lastSlot
+	return len(key) > prefixBytes && key[0] == env.SlotSpace &&
+		key[prefixBytes] < env.FirstRecordKind && familyOf(key)&lastSlot != lastSlot
 }
 
 // withinKind reports whether a range holds only keys of one slot and kind. Wider ones are for copying or deleting a slot.

@@ -102,6 +102,7 @@ func (e *engine) pebbleOptions(memory int64) *pebble.Options {
 	// The usual scheduler wakes an idle process ten times a second to see whether the limit on compactions has risen. Ours is fixed.
 	options.CompactionConcurrencyRange = func() (int, int) { return 1, 1 }
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	options.Levels[0].BlockSize = 16 << 10                  // writing a block wakes two threads
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // most request IDs are looked up in vain
 	return options
 }

@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"tagalong/internal/node/keyspace"
+	"tagalong/internal/env"
 )
 
 // A family is the keys that are scanned together: those of one slot, or of any other space. Families sort as their keys do.
@@ -16,7 +16,7 @@ const lastSlot = 1<<56 - 1
 
 func familyOf(key []byte) family {
 	space := family(key[0]) << 56
-	if keyspace.Space(key[0]) != keyspace.Data {
+	if key[0] != env.SlotSpace {
 		return space
 	}
 	var slot [8]byte
@@ -26,7 +26,7 @@ func familyOf(key []byte) family {
 
 // familiesOf gives bounds on the families that have keys in a range.
 func familiesOf(from, to []byte) (first, last family) {
-	if first = familyOf(from); len(to) == 1 && to[0] == from[0]+1 && keyspace.Space(from[0]) != keyspace.Data {
+	if first = familyOf(from); len(to) == 1 && to[0] == from[0]+1 && from[0] != env.SlotSpace {
 		return first, first
 	}
 	return first, familyOf(to)
