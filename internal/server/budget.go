@@ -35,6 +35,8 @@ const (
 	quietLooks = 3
 	// That marks the whole heap, a fifth of a second for 100,000 resident groups, so it must give back this much and an eighth of the heap.
 	leastSpare = 1 << 20
+	// A heap under minHugeBytes fits the TLB well enough, and would grow by a large share if rounded up to huge pages.
+	minHugeBytes = 32 << 20
 )
 
 // keepToBudget sets the process's cores, and steers the garbage collector once a second.
@@ -53,6 +55,7 @@ func keepToBudget(self member.Profile) (stop func()) {
 type governor struct {
 	total, store int64
 	allocated    int64 // since the start, at the last look
+	inHugePages  int64 // no more than this is known to be
 	quietFor     int   // looks since the node was last busy
 }
 
@@ -77,6 +80,13 @@ func (g *governor) steer() {
 	// Where the budget allows, a busy node collects about once a second.
 	growth := max(minHeapGrowth, live, min(allocated, g.total/8))
 	debug.SetGCPercent(int(100 * growth / max(live, 4<<20)))
+
+	// Huge pages take back what has been released, so that must be little. Making them copies the heap, so it must have grown.
+	g.inHugePages = min(g.inHugePages, inGo)
+	if released := value(3); inGo > max(minHugeBytes, g.inHugePages+g.inHugePages/8) && released < inGo/8 && inGo+outside < g.total/2 && allocated > quietBytes {
+		g.inHugePages = inGo
+		useHugePages()
+	}
 
 	if g.quietFor++; allocated > quietBytes {
 		g.quietFor = 0
