@@ -79,7 +79,11 @@ func (m *model) indexes(ids []member.ID) (nodes []int) {
 func (m *model) play() {
 	// Each player looks at its position once a second, the players in turn.
 	players, looked := int64(m.world.Players), int64(0)
-	for a := range m.world.Arrivals(game.Part{Of: 1}) {
+	everyone := make([]int, players)
+	for i := range everyone {
+		everyone[i] = i
+	}
+	for a := range m.world.Arrivals(game.Part{Of: 1}, everyone) {
 		for ; looked*int64(time.Second)/players <= int64(a.At); looked++ {
 			m.now = time.Duration(looked * int64(time.Second) / players)
 			m.look(int(looked%players), int(looked/players))

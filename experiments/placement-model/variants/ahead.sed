@@ -1,5 +1,5 @@
 # A traveller's group is placed for its cell and for the one 6 km further on, equally.
-s/^\t\tto, reason = s.followOne\(r, now-t.arrived\)$/&\
+s/^\t\tto, reason = s.followOne\(t, r, now-t.arrived\)$/&\
 		if a := s.atlas(); to.size > 0 {\
 			var trail []*node\
 			for _, id := range t.entries[:r.samples] {\
