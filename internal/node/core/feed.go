@@ -114,7 +114,7 @@ func (r *Replica) ask(k *link, u *update) *update {
 const lazyAllowance = 3*turn.Leisure + turn.Tick
 
 func (t *Table) onAck(from mesh.Sender, a *ack) {
-	r := t.resident[a.Group]
+	r := t.resident.get(a.Group)
 	if r == nil || r.lead == nil || r.lead.ballot != a.Ballot {
 		return
 	}

@@ -102,7 +102,7 @@ func (t *Table) onEnlist(from mesh.Sender, e *enlist) {
 }
 
 func (t *Table) onEnlisted(from mesh.Sender, e *enlisted) {
-	r := t.resident[e.Group]
+	r := t.resident.get(e.Group)
 	if r == nil || !r.Owns() || r.lead.ballot != e.Ballot || r.lead.change == nil || r.lead.change.under != e.Under {
 		return
 	}

@@ -61,9 +61,7 @@ type Table struct {
 	Copies Copies
 	Counters
 
-	resident           map[state.Group]*Replica
-	recency            recency
-	warmed             byte  // see warm
+	resident           residents
 	inTails            int64 // of bytes
 	bytes, budget      int64
 	pending            []*Replica // with work for the end of this turn
@@ -89,7 +87,7 @@ type Table struct {
 
 // NewTable opens a node's seats. The caller sets Tenant and Copies before the turn ends.
 func NewTable(m *mesh.Mesh, memoryBytes int64) *Table {
-	t := &Table{Mesh: m, Store: state.OpenStore(m.Disk), resident: map[state.Group]*Replica{}, skipped: map[member.ID][]state.Group{}, budget: memoryBytes, tickedAt: m.Now(), lastWake: math.MaxInt64}
+	t := &Table{Mesh: m, Store: state.OpenStore(m.Disk), skipped: map[member.ID][]state.Group{}, budget: memoryBytes, tickedAt: m.Now(), lastWake: math.MaxInt64}
 	t.floors = map[state.Group]floors{}
 	t.openFloors()
 	t.openPledges()
@@ -107,18 +105,17 @@ func NewTable(m *mesh.Mesh, memoryBytes int64) *Table {
 }
 
 // Resident gives the group's replica if it is in memory.
-func (t *Table) Resident(group state.Group) *Replica { return t.resident[group] }
+func (t *Table) Resident(group state.Group) *Replica { return t.resident.get(group) }
 
 // Residents counts the replicas in memory.
-func (t *Table) Residents() int { return len(t.resident) }
+func (t *Table) Residents() int { return t.resident.count }
 
 // Get gives the group's replica, or nil if the node has no seat of it. It stays valid until the turn ends, or while it is pinned.
 func (t *Table) Get(group state.Group) *Replica {
-	if r := t.resident[group]; r != nil {
+	if r := t.resident.get(group); r != nil {
 		if t.tickedAt-r.used >= recencyGrain {
-			r.warm()
 			r.used = t.tickedAt
-			t.recency.touch(r)
+			t.resident.touch(r)
 		}
 		return r
 	}
@@ -143,8 +140,7 @@ func (t *Table) newReplica(group state.Group) *Replica {
 
 func (t *Table) admit(r *Replica) {
 	r.used = t.tickedAt
-	t.recency.add(r)
-	t.resident[r.Group] = r
+	t.resident.add(r)
 	t.bytes += replicaBytes
 }
 
@@ -250,13 +246,13 @@ func (t *Table) Tick() {
 
 // Evict drops replicas from memory while they are too many or long unused. An evicted owner is still the owner.
 func (t *Table) Evict() {
-	for tries := len(t.resident); tries > 0; tries-- {
-		r := t.recency.first
+	for tries := t.resident.count; tries > 0; tries-- {
+		r := t.resident.first
 		if t.bytes <= t.budget && t.Now()-r.used < idleResidence {
 			return
 		}
 		if r.busy() {
-			t.recency.touch(r)
+			t.resident.touch(r)
 			tries -= 64 // don't go round and round when all are busy
 			continue
 		}
@@ -272,14 +268,13 @@ func (t *Table) forget(r *Replica) {
 	r.trimTail(len(r.tail))
 	r.abandon(t.Store)
 	r.lead = nil
-	delete(t.resident, r.Group)
-	t.recency.remove(r)
+	t.resident.remove(r)
 	t.bytes -= replicaBytes
 }
 
 // Recent visits the n replicas that were used last, latest first. Visit must not use the table.
 func (t *Table) Recent(n int, visit func(*Replica)) {
-	for r := t.recency.last; r != nil && n > 0; r, n = r.before, n-1 {
+	for r := t.resident.last; r != nil && n > 0; r, n = r.before, n-1 {
 		visit(r)
 	}
 }

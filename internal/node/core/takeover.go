@@ -111,7 +111,7 @@ func (t *Table) onPrepare(from mesh.Sender, p *prepare) {
 }
 
 func (t *Table) onPromise(from mesh.Sender, p *promise) {
-	r := t.resident[p.Group]
+	r := t.resident.get(p.Group)
 	if r == nil || r.campaign == nil || r.campaign.ballot != p.Ballot || p.Seat.Node != from.ID {
 		return
 	}

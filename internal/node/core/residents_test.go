@@ -1,0 +1,42 @@
+package core
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"tagalong/internal/node/state"
+)
+
+func TestResidentsKeepNamesAndOrderAsTheyGrowAndShrink(t *testing.T) {
+	var s residents
+	var order []*Replica
+	random := rand.New(rand.NewPCG(1, 1))
+	for step := range 40_000 {
+		name, shrinking := state.Group(fmt.Sprint(random.IntN(500))), step/5000%2 == 1
+		i := slices.IndexFunc(order, func(r *Replica) bool { return r.Group == name })
+		switch r := s.get(name); {
+		case (r == nil) != (i < 0) || r != nil && r != order[i]:
+			t.Fatalf("step %d: %q gave the wrong replica", step, name)
+		case r == nil && !shrinking:
+			order = append(order, &Replica{Group: name})
+			s.add(order[len(order)-1])
+		case r == nil:
+		case shrinking || random.IntN(4) == 0:
+			order = slices.Delete(order, i, i+1)
+			s.remove(r)
+			s.remove(r)
+		default:
+			order = append(slices.Delete(order, i, i+1), r)
+			s.touch(r)
+		}
+		var listed []*Replica
+		for r := s.first; r != nil; r = r.after {
+			listed = append(listed, r)
+		}
+		if !slices.Equal(listed, order) || s.count != len(order) || len(s.places) > 16*max(len(order), 16) {
+			t.Fatalf("step %d: %d are listed and %d counted in %d places, of %d", step, len(listed), s.count, len(s.places), len(order))
+		}
+	}
+}
