@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
@@ -136,4 +137,31 @@ func (r *rig) benchmark(b *testing.B, inv *function.Invocation) {
 		}
 	}
 	b.ReportMetric(float64(missed)/float64(b.N), "given-up/op")
+}
+
+// BenchmarkCold gives the median of a game's mix of calls, each with the processor's caches emptied, as at a quiet edge.
+func BenchmarkCold(b *testing.B) {
+	r := newRig(b, Config{})
+	hash := r.load(samples.Module())
+	r.fill("p/player-%06d", 1000, position)
+	r.fill("i/item-%02d", 5, "\x01\x02\x00\x00\x00\x00\x00\x00")
+	var mix []*function.Invocation
+	for _, c := range [][2]string{
+		{"score.get", `{}`}, {"score.add", `{"n":1}`}, {"inventory.spend", `{"item":"item-02","n":1}`}, {"inventory.list", `{}`},
+		{"presence.update", `{"player":"player-000007","lat":52.520008,"lon":13.404954}`}, {"presence.nearby", `{"limit":10}`},
+	} {
+		mix = append(mix, r.invocation(hash, c[0], c[1]))
+	}
+	evictor := make([]byte, 64<<20)
+	var took []time.Duration
+	for b.Loop() {
+		for i := 0; i < len(evictor); i += 64 {
+			evictor[i]++
+		}
+		began := time.Now()
+		r.Try(mix[len(took)%len(mix)])
+		took = append(took, time.Since(began))
+	}
+	slices.Sort(took)
+	b.ReportMetric(float64(took[len(took)/2]), "ns/op")
 }

@@ -31,6 +31,9 @@ func TestGoSDK(t *testing.T) {
 	r := newRig(t, Config{})
 	hash := r.load(build(t, "testdata/probe"))
 	testProbe(r, hash, "main.go:")
+	for range 2 {
+		r.want(r.invocation(hash, "probe.buffers", `whole`), `"0 whole"`)
+	}
 	r.want(r.invocation(hash, "probe.file", ``), "true")
 	r.wantFailure(r.invocation(hash, "probe.block", ``), "deadlock")
 	r.wantFailure(r.invocation(hash, "probe.sleep", ``), "the function ran")

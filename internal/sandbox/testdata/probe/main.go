@@ -2,6 +2,7 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
 	old "math/rand"
 	"math/rand/v2"
@@ -38,6 +39,22 @@ func init() {
 			before := leftover
 			leftover = string(c.Argument())
 			return before
+		},
+		// Gives the bytes that weren't zero at first or were changed later, and the argument after spoiling a copy.
+		"buffers": func(c *guest.Call) any {
+			clear(c.Argument())
+			var all [][]byte
+			wrong := 0
+			for i := 1; i <= 50; i++ {
+				b := c.Buffer(100 * i)[:100*i]
+				wrong += len(b) - bytes.Count(b, []byte{0})
+				all = append(all, append(b[:0], bytes.Repeat([]byte{byte(i)}, len(b))...))
+				_ = append(b, 0xff)
+			}
+			for i, b := range all {
+				wrong += len(b) - bytes.Count(b, []byte{byte(i + 1)})
+			}
+			return c.Join(fmt.Sprint(wrong), "", " ", string(c.Argument()))
 		},
 		"effects": func(c *guest.Call) any {
 			c.PutFor("k", []byte("1"), time.Minute)
