@@ -1,4 +1,4 @@
-# Exposing an old copy of a disk costs the owner a second sync
+# Exposing an old copy of a disk
 
 ## The problem
 
@@ -19,14 +19,13 @@ storing it "eventually" leaves three holes.
 | Store counts lazily | none | Leaves all three |
 | A restarted seat is suspect until its group is written | After a rolling restart every idle group needs all its voters | No: one more failure stops millions of groups |
 | A former owner's seats are suspect | The same for a third of them | No |
-| Followers list the groups accepted from an owner's unsynced turns, and hand the list back when it restarts | No extra sync; a floor stamp on seats, a list on disk, a new way to be stuck | Plausible, and not built |
-| The owner syncs, sends, and syncs its testimony before it replies | Three syncs in series where there was one; five where there were four, with five seats | **Chosen** |
+| Followers list the groups accepted from an owner's unsynced turns, and hand the list back when it restarts | No extra sync; a floor stamp on seats, a list on disk, a new way to be stuck | Put off, and built later: [one sync](one-sync.md) |
+| The owner syncs, sends, and syncs its testimony before it replies | Three syncs in series where there was one; five where there were four, with five seats | **Chosen at first** |
 
 The third hole is closed by a pass: each run that is vouched for gets a number, which its frames must carry.
 
-We chose the option with no new state. Syncs are shared by all that a turn wrote, so it costs little at saturation. At an edge's
-real load it costs two more sync times on each write, and a wake-up. On disks with slow syncs the fourth option would be worth
-building.
+We chose the option with no new state, and guessed that two more sync times would hardly show. They were the largest cause of late
+calls in the town. That option is now the slow path, for the root and for changes of seats.
 
 ## What it doesn't cover
 

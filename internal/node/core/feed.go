@@ -21,7 +21,7 @@ func (r *Replica) feed(all bool) {
 	needed := len(config.Seats) / 2
 	urgent := l.urgent()
 	all = all || !urgent || config.Joint() || l.change != nil || !config.Has(r.ID)
-	header := l.sendable()
+	header := r.sendable()
 	// A read that saw a write which can't be sent yet rides on that write's update.
 	asking := l.wantAsk > l.confirmed && header.Stamp == r.Header.Stamp
 	rank := 0

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tagalong/internal/node/directory"
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/mesh"
 	"tagalong/internal/node/mutant"
@@ -81,9 +82,12 @@ func (t *Table) openFloors() {
 	t.OnClaims, t.BeforeSync = t.onClaims, t.storeFlights
 }
 
+// claims is false of the root. A floor outlasts its claimant's disk until that is retired, and retiring it is a write to the root.
+func (r *Replica) claims() bool { return r.Group != directory.Root || mutant.On("root makes claims") }
+
 // listFlight has the owner's claims stored with each sync, until its writes have committed.
 func (r *Replica) listFlight() {
-	if t, l := r.table, r.lead; l.listed == 0 && r.dirty == t.Unsynced() {
+	if t, l := r.table, r.lead; l.listed == 0 && r.dirty == t.Unsynced() && r.claims() {
 		l.listed = r.dirty
 		t.flights.listed = append(t.flights.listed, flight{r, l, t.Now()})
 	}

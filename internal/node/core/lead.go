@@ -267,9 +267,10 @@ func (r *Replica) flushLead() {
 
 // sendable is the latest state that the other seats may be sent. A write that marks a config as published also
 // forgets who must be told so, and mustn't outrun this disk's record of them.
-func (l *leadership) sendable() *state.Header {
+func (r *Replica) sendable() *state.Header {
+	l := r.lead
 	latest := l.sealed[len(l.sealed)-1]
-	if l.synced.Config.Number != latest.Config.Number || l.synced.Published != latest.Published {
+	if l.synced.Config.Number != latest.Config.Number || l.synced.Published != latest.Published || !r.claims() {
 		return l.synced
 	}
 	return latest

@@ -55,7 +55,7 @@ func (v *Vote) Code(c *wire.Coder) {
 func (r *Replica) Shortcut(e Errand, offer func(stamp state.Stamp, followers []state.SeatID, needed int)) {
 	t, l, config := r.table, r.lead, &r.Header.Config
 	needed, asks := len(config.Seats)/2, l.unsealed || l.wantAsk > l.confirmed
-	if !asks || needed == 0 || config.Joint() || l.change != nil || !r.ConfigCommitted() || !config.Has(r.ID) ||
+	if !asks || needed == 0 || config.Joint() || l.change != nil || !r.ConfigCommitted() || !config.Has(r.ID) || !r.claims() ||
 		t.RoundTrip(e.Entry)+r.quorumTrip(needed) < longWay {
 		return
 	}

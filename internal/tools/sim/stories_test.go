@@ -360,6 +360,20 @@ var stories = []story{
 		s.do(s.byName["r1"], s.put())
 	}, []string{"owner offers before its sync", "vote before sync", "offer needs no votes"}},
 
+	{"the root's other seats miss a write and restart, and its owner's disk is lost", strict, func(s *stage) {
+		regionals := []*machine{s.byName["r1"], s.byName["r2"], s.byName["r3"]}
+		for _, m := range regionals {
+			s.drop(anyone, m, wire.Update)
+		}
+		s.d.process.post(func() { s.d.process.node.SetSetting("x", []byte("y"), func(*call.Error) {}) })
+		s.pass(50 * ms)
+		for _, m := range regionals {
+			s.restart(m)
+		}
+		s.pass(50 * ms)
+		pick(s.rand, regionals...).replaceDisk(newDisk())
+	}, []string{"root makes claims"}},
+
 	{"a vote arrives after its disk has gone back and been vouched for", strict, func(s *stage) {
 		copied := s.a.disk.afterCrash(0)
 		s.drop(s.owner, s.b, wire.Update)
