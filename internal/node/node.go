@@ -180,6 +180,7 @@ func (n *Node) onVerdict(peer member.ID, up bool) {
 		return
 	}
 	n.router.OnDown(peer)
+	n.copies.OnDown(peer)
 	n.groups.OnDown(peer)
 }
 

@@ -55,6 +55,7 @@ type Keeper struct {
 	silentSince     map[member.ID]time.Duration   // of each buddy that owes an answer
 	unread          int                           // bounded copies that are kept for their distance alone
 	renewAt, pushAt time.Duration
+	standby
 }
 
 // replica is one copy.
@@ -93,6 +94,7 @@ func New(router *route.Router, store *state.Store, invoker *invoke.Invoker, plac
 		return true
 	})
 	k.openSpools()
+	k.startStandby()
 	mesh.Handle(k.Mesh, k.onHold)
 	mesh.Handle(k.Mesh, k.onHeld)
 	mesh.Handle(k.Mesh, k.onFlush)
@@ -232,6 +234,7 @@ func (k *Keeper) Tick() {
 		return
 	}
 	k.renewAt = now + 3*turn.Tick
+	k.briefStandby(now)
 	wall, keeps := k.Time().UnixNano(), k.places.KeepsCopies()
 	k.unread = 0
 	turn.Visit(&k.inOrder, func(r *replica) bool {

@@ -40,6 +40,7 @@ const (
 	Hold
 	Held
 	Flush
+	Briefing
 
 	// groups
 	Audit

@@ -59,6 +59,18 @@ func TestACalledGroupGoesBackWithItsCaller(t *testing.T) {
 	}}.takeAll(t)
 }
 
+func TestAStandbyOpensItsEdgesSites(t *testing.T) {
+	story{kind: causal, play: func(s *stage) {
+		s.useCopy(s.c)
+		if s.pass(11 * time.Second); s.d.status().Copies > 0 {
+			s.failf("the standby has a site before it is needed")
+		}
+		s.isolate(s.c)
+		s.pass(time.Second)
+		s.mustServe(s.d, s.d)
+	}}.takeAll(t)
+}
+
 func TestARestingNodeIsQuietAndIsMissed(t *testing.T) {
 	story{kind: strict, play: func(s *stage) {
 		s.pass(20 * time.Second)
