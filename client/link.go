@@ -18,6 +18,8 @@ const (
 	maxUnsentBytes = 64 << 20
 )
 
+const toldAtOnce = 384
+
 type address struct{ name, url string }
 
 // A link is a Pool's line to one entry, across reconnections.
@@ -80,16 +82,21 @@ func (l *link) publish(about string, change func(*news)) {
 	l.news = &next
 	clients := slices.Collect(maps.Keys(l.clients))
 	l.mu.Unlock()
-	tell := func() {
+	if about == "" {
 		for _, c := range clients {
 			c.offer(l, &next, about)
 		}
+		return
 	}
-	if about == "" {
-		tell()
-	} else {
-		go tell() // the answers behind a notice mustn't wait for thousands of Clients to hear it
-	}
+	// Answers mustn't wait while thousands of Clients hear a notice.
+	go func() {
+		for some := range slices.Chunk(clients, toldAtOnce) {
+			for _, c := range some {
+				c.offer(l, &next, about)
+			}
+			time.Sleep(time.Millisecond)
+		}
+	}()
 }
 
 // observe asks the entry for notices about other nodes, and gives the news so far.

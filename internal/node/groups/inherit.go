@@ -13,7 +13,7 @@ import (
 // before they are called. When the node is back it gets the idle ones again at once, and the others at their next use there.
 const (
 	busiestSeats    = 4096 // are looked at before the scan
-	electionsAtOnce = 256  // more would delay calls, here and on the other seats' nodes
+	electionsAtOnce = 128  // more would delay calls, here and on the other seats' nodes
 	returnsPerTick  = 160
 	mostBorrowed    = 100_000
 	returnedReason  = "its owner is back"

@@ -344,7 +344,7 @@ func (m *Mesh) judge(p *peer, now time.Duration) {
 		p.caution = min(2*p.cautionAt(now)+turn.Tick/2, maxCaution)
 		p.probed, p.settling, p.down, p.changedAt = false, false, true, now
 		m.Verdicts++
-		m.Log.Info("peer is out of reach", "peer", p.name)
+		m.Log.Info("peer is out of reach", "peer", p.name, "asked", now-p.probedAt, "slack", m.Slack())
 		m.Host.Health(p.name, false)
 		m.OnVerdict(p.id, false)
 	case p.probed: // nobody at all has spoken since
