@@ -53,10 +53,11 @@ func keepToBudget(self member.Profile) (stop func()) {
 }
 
 type governor struct {
-	total, store int64
-	allocated    int64 // since the start, at the last look
-	inHugePages  int64 // no more than this is known to be
-	quietFor     int   // looks since the node was last busy
+	total, store   int64
+	allocated      int64 // since the start, at the last look
+	inHugePages    int64 // no more than this is known to be
+	limit, percent int64 // as the collector was last told
+	quietFor       int   // looks since the node was last busy
 }
 
 func (g *governor) steer() {
@@ -76,10 +77,14 @@ func (g *governor) steer() {
 		outside = max(resident-inGo, programBytes)
 	}
 	// Some is kept back for what grows between two looks. A limit at the live heap would only burn CPU.
-	debug.SetMemoryLimit(max(g.total-max(g.total/8, min(g.total/5, burstBytes))-outside, live+live/8+8<<20))
+	if limit := max(g.total-max(g.total/8, min(g.total/5, burstBytes))-outside, live+live/8+8<<20); moved(&g.limit, limit, 256) {
+		debug.SetMemoryLimit(limit)
+	}
 	// Where the budget allows, a busy node collects about once a second.
 	growth := max(minHeapGrowth, live, min(allocated, g.total/8))
-	debug.SetGCPercent(int(100 * growth / max(live, 4<<20)))
+	if percent := 100 * growth / max(live, 4<<20); moved(&g.percent, percent, 8) {
+		debug.SetGCPercent(int(percent))
+	}
 
 	// Huge pages take back what has been released, so that must be little. Making them copies the heap, so it must have grown.
 	g.inHugePages = min(g.inHugePages, inGo)
@@ -94,6 +99,15 @@ func (g *governor) steer() {
 		g.quietFor = 0
 		debug.FreeOSMemory()
 	}
+}
+
+// moved updates a setting that is off by more than one part in so many. Each change stops every goroutine.
+func moved(setting *int64, to, parts int64) bool {
+	if max(to-*setting, *setting-to) <= to/parts {
+		return false
+	}
+	*setting = to
+	return true
 }
 
 func residentBytes() (bytes int64, known bool) {

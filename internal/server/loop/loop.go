@@ -179,6 +179,9 @@ func (l *Loop) drain(keep time.Duration) {
 			l.mu.Unlock()
 			return
 		}
+		if keep == Never {
+			l.poller.mute()
+		}
 		if due {
 			l.runTurns(now)
 		}

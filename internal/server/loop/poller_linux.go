@@ -18,9 +18,10 @@ import (
 // A patient source is polled whenever the loop is awake anyway, and may wake it only if it means to sleep for longer
 // than that source can wait.
 type poller struct {
-	timer int      // a timerfd, because Go's timers round an idle process's sleep to whole milliseconds
-	bell  int      // an epoll of the impatient sources, and of the tiers' epolls, of which one at most is armed
-	file  *os.File // the bell, in Go's poller
+	timer  int      // a timerfd, because Go's timers round an idle process's sleep to whole milliseconds
+	urgent int      // an epoll of the sources that can't wait
+	bell   int      // an epoll of that, and of the tiers' epolls, of which one at most is armed
+	file   *os.File // the bell, in Go's poller
 
 	mu      sync.Mutex
 	tiers   [tiers]tier      // the last holds every source
@@ -29,6 +30,7 @@ type poller struct {
 
 	// Whoever runs the loop owns these.
 	armed    int // or -1
+	muted    bool
 	timerAt  time.Duration
 	polledAt time.Duration
 	events   [128]unix.EpollEvent
@@ -50,6 +52,8 @@ func newPoller(ring func()) (_ *poller, err error) {
 	p := &poller{armed: -1, timerAt: Never, sources: map[int32]func(){}}
 	made := func(fd int, failure error) int { err = errors.Join(err, failure); return fd }
 	p.bell = made(unix.EpollCreate1(unix.EPOLL_CLOEXEC))
+	p.urgent = made(unix.EpollCreate1(unix.EPOLL_CLOEXEC))
+	err = errors.Join(err, unix.EpollCtl(p.bell, unix.EPOLL_CTL_ADD, p.urgent, &unix.EpollEvent{Events: unix.EPOLLIN}))
 	p.timer = made(unix.TimerfdCreate(unix.CLOCK_BOOTTIME, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC))
 	for i := range p.tiers {
 		p.tiers[i] = tier{made(unix.EpollCreate1(unix.EPOLL_CLOEXEC)), Never}
@@ -72,7 +76,7 @@ func (p *poller) watch(fd int, patience time.Duration, ready func()) (forget fun
 	if p.sources == nil {
 		return nil, net.ErrClosed
 	}
-	epolls := []int{p.bell, p.tiers[tiers-1].epoll}
+	epolls := []int{p.urgent, p.tiers[tiers-1].epoll}
 	if patience >= leastPatience {
 		own := min(bits.Len64(uint64(patience/firstTierEnds)), tiers-1)
 		p.tiers[own].shortest, epolls = min(p.tiers[own].shortest, patience), nil
@@ -134,18 +138,36 @@ func (p *poller) sleep(until time.Duration) {
 	for needed >= 0 && (p.tiers[needed].shortest == Never || p.tiers[needed].shortest >= until-p.polledAt) {
 		needed--
 	}
-	if needed != p.armed {
-		p.listen(p.armed, 0)
-		p.listen(needed, unix.EPOLLIN)
-		p.armed = needed
+	p.arm(needed, false)
+}
+
+// mute holds until the next sleep. A busy loop polls, and each ring would wake a thread in Go's poller for nothing.
+func (p *poller) mute() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.sources != nil {
+		p.arm(-1, true)
 	}
 }
 
-func (p *poller) listen(tier int, events uint32) {
-	if tier >= 0 {
-		p.events[0] = unix.EpollEvent{Events: events}
-		_, _, _ = unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(p.bell), unix.EPOLL_CTL_MOD, uintptr(p.tiers[tier].epoll), uintptr(unsafe.Pointer(&p.events)), 0, 0)
+func (p *poller) arm(tier int, muted bool) {
+	if muted != p.muted {
+		p.listen(p.urgent, !muted)
 	}
+	if tier != p.armed && p.armed >= 0 {
+		p.listen(p.tiers[p.armed].epoll, false)
+	}
+	if tier != p.armed && tier >= 0 {
+		p.listen(p.tiers[tier].epoll, true)
+	}
+	p.armed, p.muted = tier, muted
+}
+
+func (p *poller) listen(epoll int, on bool) {
+	if p.events[0] = (unix.EpollEvent{}); on {
+		p.events[0].Events = unix.EPOLLIN
+	}
+	_, _, _ = unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(p.bell), unix.EPOLL_CTL_MOD, uintptr(epoll), uintptr(unsafe.Pointer(&p.events)), 0, 0)
 }
 
 // close waits for the goroutine that rings.
@@ -155,6 +177,7 @@ func (p *poller) close() {
 	p.mu.Unlock()
 	_ = p.file.Close()
 	_ = unix.Close(p.timer)
+	_ = unix.Close(p.urgent)
 	for _, t := range p.tiers {
 		_ = unix.Close(t.epoll)
 	}

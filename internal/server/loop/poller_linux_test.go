@@ -53,6 +53,20 @@ func TestALoopWithNoTimerHearsAllThatCameAtOnce(t *testing.T) {
 	}
 }
 
+func TestALoopThatWasBusyCanBeWokenAgain(t *testing.T) {
+	l, reads := started(t, never), make(chan int, 1)
+	far, muted := watchedPair(t, l, 0, reads), false
+	l.Do(func() {
+		time.Sleep(2 * borrowFor)
+		l.Queue(func() { muted = l.poller.muted })
+	})
+	if l.Wait(); !muted {
+		t.Error("a busy loop still had its bell on")
+	}
+	_ = unix.Close(far)
+	<-reads
+}
+
 func TestAPatientSourceMayWakeOnlyALongerSleep(t *testing.T) {
 	p, err := newPoller(func() {})
 	if err != nil {
