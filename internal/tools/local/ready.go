@@ -25,7 +25,7 @@ func (s *Supervisor) awaitCalls(ctx context.Context) error {
 		n.mu.Lock()
 		p := n.process
 		n.mu.Unlock()
-		if err := n.await(ctx, p, func(ctx context.Context) error { return takesCalls(ctx, admin) }); err != nil {
+		if err := n.await(ctx, p, func(ctx context.Context) error { return TakesCalls(ctx, admin) }); err != nil {
 			cancel(err)
 		}
 		return nil
@@ -33,7 +33,8 @@ func (s *Supervisor) awaitCalls(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
-func takesCalls(ctx context.Context, node *client.Admin) error {
+// TakesCalls is nil if a call to any sample would work at a node.
+func TakesCalls(ctx context.Context, node *client.Admin) error {
 	if err := node.Ready(ctx); err != nil {
 		return err
 	}

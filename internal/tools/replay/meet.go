@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"strconv"
@@ -9,6 +10,8 @@ import (
 	"github.com/google/uuid"
 
 	"tagalong/client"
+	"tagalong/internal/call"
+	"tagalong/internal/tools/local"
 )
 
 const (
@@ -50,6 +53,36 @@ func (r *run) meet(stage string) (last time.Time, _ error) {
 		}
 	}
 	return last, fmt.Errorf("not all parts came to be %s", stage)
+}
+
+// awaitCluster lets parts be started along with the cluster. Each waits for its share of the nodes, and then for the others.
+func (r *run) awaitCluster() error {
+	ctx, cancel := context.WithTimeout(r.ctx, longestMeeting)
+	defer cancel()
+	for node := r.Part.Index; node < len(r.admins); node += r.Part.Of {
+		for err := r.isReady(ctx, node); err != nil; err = r.isReady(ctx, node) {
+			if ctx.Err() != nil {
+				return fmt.Errorf("%s is not ready: %w", r.net.nodes[node].Name, err)
+			}
+			r.Progress(fmt.Sprintf("waiting for the nodes: %s gives %v", r.net.nodes[node].Name, err))
+			time.Sleep(2 * pollEvery)
+		}
+	}
+	_, err := r.meet("ready")
+	return err
+}
+
+func (r *run) isReady(ctx context.Context, node int) error {
+	ctx, cancel := context.WithTimeout(ctx, call.DefaultTimeout)
+	defer cancel()
+	if err := local.TakesCalls(ctx, r.admins[node]); err != nil {
+		return err
+	}
+	members, err := r.admins[node].Members(ctx)
+	if err == nil && len(members) < len(r.admins) {
+		err = fmt.Errorf("only %d members", len(members))
+	}
+	return err
 }
 
 // chooseStart sets the start of the clock, on the monotonic one, so that a step of the wall clock can't shift the schedule.

@@ -163,7 +163,7 @@ func newRun(ctx context.Context, cluster *local.Cluster, cfg Config) (*run, erro
 		r.work, r.recorder.except = players, players.notable()
 	}
 	if r.Part.Of > 1 && r.Start.IsZero() {
-		_, err = r.meet("ready")
+		err = r.awaitCluster()
 	}
 	if err == nil {
 		err = r.learnEntries()
