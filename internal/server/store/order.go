@@ -41,8 +41,8 @@ type chain struct {
 // run is the oldest keys of a chain, in order.
 type run []address
 
-// maxUnsorted bounds the sorting that one scan can be left with, to a few milliseconds.
-const maxUnsorted = 8192
+// maxUnsorted bounds the sorting that one write or scan does, to well under a millisecond.
+const maxUnsorted = 256
 
 func (l *layer) join(f family, key address) {
 	c := l.families[f]
@@ -97,12 +97,18 @@ func (l *layer) search(r run, key []byte) int {
 	return place
 }
 
-// all visits the keys of a layer that is no longer written, in order. It leaves the runs alone, so as to keep no reader waiting.
+// all visits the keys of a layer that is no longer written, in order.
 func (l *layer) all(visit func(key, value []byte) bool) {
-	var keys []address
+	buffer := make([]address, maxUnsorted)
 	for _, f := range slices.Sorted(maps.Keys(l.families)) {
-		c := l.families[f]
-		keys = l.sortLatest(c, int(c.keys), keys)
+		var keys []address
+		if c := l.families[f]; c.keys < maxUnsorted {
+			keys = l.sortLatest(c, int(c.keys), buffer)
+		} else {
+			l.mu.Lock()
+			keys = *l.sort(f)
+			l.mu.Unlock()
+		}
 		for _, at := range keys {
 			if value, _ := l.live().valueOf(at); !visit(l.keyAt(at), value) {
 				return

@@ -99,7 +99,7 @@ func (m ordered) probe(r *rand.Rand, names int, reader env.Reader) error {
 func TestSlotsMatchAModelWhateverIsCached(t *testing.T) {
 	cases := []struct{ names, cacheBytes, layerBytes, writesPerProbe int }{
 		{20, 1 << 20, 256 << 10, 1}, {1000, 1 << 20, 256 << 10, 3}, {1000, 20 << 10, 256 << 10, 3}, {1000, 0, 1 << 20, 3},
-		{100_000, 1 << 20, 64 << 20, 30}, // families outgrow maxUnsorted
+		{100_000, 1 << 20, 1 << 20, 10}, // families outgrow maxUnsorted
 	}
 	for seed, c := range cases {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
