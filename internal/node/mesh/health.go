@@ -145,14 +145,20 @@ func (p *peer) cautionAt(now time.Duration) time.Duration {
 	return p.caution >> min((now-p.changedAt)/halfLife, 62)
 }
 
-// Probe starts to find out whether a peer is up.
+// leeway is the patience that one peer has earned, by flapping or by saying that it is busy. Its longest turns are several times its mean wait.
+func (m *Mesh) leeway(p *peer) time.Duration {
+	const usualStrain = 2 * time.Millisecond
+	return p.cautionAt(m.Now()) + 4*max(m.Strain(p.id)-usualStrain, 0)
+}
+
+// Probe starts to find out whether a peer is up. It bears as long a silence as a watcher would, or any long turn that it met would be an outage.
 func (m *Mesh) Probe(id member.ID) {
 	p := m.peer(id)
 	if id == m.Self || p.probed || p.down {
 		return
 	}
 	p.probed, p.probedAt = true, m.Now()
-	p.judgeAt = p.probedAt + m.Patience(id) + p.cautionAt(p.probedAt)
+	p.judgeAt = p.probedAt + silence + m.Patience(id) + m.leeway(p)
 	m.ping(p)
 	if !p.troubled {
 		p.troubled = true
@@ -160,11 +166,11 @@ func (m *Mesh) Probe(id member.ID) {
 	}
 }
 
-// check is Probe for a node whose watcher has already been patient with it.
+// check is Probe for a node that has already been silent for long.
 func (m *Mesh) check(id member.ID) {
 	m.Probe(id)
 	if p, now := m.peer(id), m.Now(); p.probed {
-		p.judgeAt = min(p.judgeAt, now+m.RoundTrip(id)*3/2+(probeGrace+m.Slack())/2+p.cautionAt(now)/2)
+		p.judgeAt = min(p.judgeAt, now+m.RoundTrip(id)*3/2+(probeGrace+m.Slack())/2+m.leeway(p)/2)
 		if m.verdictAt == 0 || p.judgeAt < m.verdictAt {
 			m.verdictAt = p.judgeAt
 		}
@@ -297,7 +303,7 @@ func (m *Mesh) watch(now time.Duration) {
 		if !p.watched {
 			p.watched, p.heard = true, now
 		}
-		if p.warned || now-max(p.heard, p.restsUntil) <= silence+m.Slack()+p.cautionAt(now) {
+		if p.warned || now-max(p.heard, p.restsUntil) <= silence+m.Slack()+m.leeway(p) {
 			continue
 		}
 		p.warned = true

@@ -61,6 +61,7 @@ func TestACalledGroupGoesBackWithItsCaller(t *testing.T) {
 
 func TestAStandbyOpensItsEdgesSites(t *testing.T) {
 	story{kind: causal, play: func(s *stage) {
+		s.sleep(3 * time.Minute) // for the site at which the group was first called to lapse
 		s.useCopy(s.c)
 		if s.pass(11 * time.Second); s.d.status().Copies > 0 {
 			s.failf("the standby has a site before it is needed")
@@ -68,6 +69,22 @@ func TestAStandbyOpensItsEdgesSites(t *testing.T) {
 		s.isolate(s.c)
 		s.pass(time.Second)
 		s.mustServe(s.d, s.d)
+	}}.takeAll(t)
+}
+
+// A regional watches no edge, and here hears no warning, so only its own probes can meet the turns.
+func TestAProbeOutlastsALongTurn(t *testing.T) {
+	story{kind: strict, play: func(s *stage) {
+		s.drop(anyone, s.b, wire.Suspect)
+		before := s.b.status().Counters.Verdicts
+		for range 100 {
+			s.after(80*ms, s.d.pause())
+			s.do(s.b, s.put())
+			s.pass(100*ms + s.upTo(50*ms))
+		}
+		if n := s.b.status().Counters.Verdicts - before; n > 0 {
+			s.failf("%d verdicts", n)
+		}
 	}}.takeAll(t)
 }
 
