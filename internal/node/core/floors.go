@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tagalong/internal/member"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/mesh"
@@ -150,6 +151,23 @@ func (r *Replica) belowFloor(stamp state.Stamp) bool {
 // binds is false once the claimant's disk is lost, since no candidate might ever reach the floor.
 func (t *Table) binds(f floor, stamp state.Stamp) bool {
 	return stamp.Less(f.Stamp) && !t.Retired(f.Claimant)
+}
+
+// questionFloors is for a candidate that is below a floor. If it is the claimant, either its bid is an old one or its disk has gone
+// back unnoticed, and nothing would ever reach the floor. This seat finds out by a bid of its own, whose answers can't be old.
+func (r *Replica) questionFloors(candidate member.ID) {
+	if slices.ContainsFunc(r.table.floors[r.Group], func(f floor) bool { return f.Claimant.Node == candidate }) {
+		r.Campaign()
+	}
+}
+
+// reviseFloors drops the floors whose claimant has lost what it claimed. That is the one lost disk, so this one is no old copy.
+func (r *Replica) reviseFloors(a *report) {
+	if held := r.table.floors[r.Group]; held != nil && a.Verdict != unknown && !mutant.On("floor outlasts its claimant's write") {
+		r.setFloors(slices.DeleteFunc(held, func(f floor) bool {
+			return f.Claimant.Node == a.Seat.Node && f.Claimant.Incarnation == a.Seat.Incarnation && a.Stamp.Less(f.Stamp)
+		}))
+	}
 }
 
 // shedFloors forgets the floors that the seat has reached.

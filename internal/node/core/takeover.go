@@ -100,6 +100,7 @@ func (t *Table) onPrepare(from mesh.Sender, p *prepare) {
 		v = outranked
 	case r.belowFloor(p.Stamp) && !mutant.On("seat promises below its floor"):
 		v = unsure
+		r.questionFloors(from.ID)
 	default:
 		if r.campaign != nil && r.campaign.ballot.Less(p.Ballot) {
 			r.deferTo(from.ID)
@@ -117,6 +118,7 @@ func (t *Table) onPromise(from mesh.Sender, p *promise) {
 	}
 	if _, answered := r.campaign.answer(p.Seat); !answered {
 		t.Witness(from)
+		r.reviseFloors(&p.report)
 		r.campaign.answers = append(r.campaign.answers, p.report)
 		// Seats that differ are brought into line now, or the first call would have to.
 		if p.Verdict != holds || p.Base != r.Header.Base {

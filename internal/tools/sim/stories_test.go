@@ -354,6 +354,17 @@ var stories = []story{
 		loseOwner(s)
 	}, []string{"owner makes no pledge", "pledge isn't stored"}},
 
+	{"both followers take a floor, and its claimant's disk goes back unnoticed", strict, func(s *stage) {
+		copied := s.owner.disk.afterCrash(0)
+		s.drop(s.owner, anyone, wire.Update)
+		s.stranger().attempt(s.put(), s.byName["r1"], 50*ms, func(call.Reply) {})
+		s.pass(20 * ms)
+		s.restart(s.a)
+		s.restart(s.b)
+		s.pass(60 * ms)
+		s.owner.replaceDisk(copied)
+	}, []string{"floor outlasts its claimant's write"}},
+
 	{"a far entry's write meets one slow disk", strict, func(s *stage) {
 		s.drop(s.owner, s.b, wire.Update)
 		s.after(200*ms, pick(s.rand, s.owner, s.a).stallDisk())
