@@ -171,8 +171,11 @@ func (l *Loop) drain(keep time.Duration) {
 			l.poll(now)
 		}
 		due := len(l.queue) > 0 || l.nextDue() <= now
-		if l.stopped || !due && !l.unpolled {
-			break
+		if !due && !l.unpolled {
+			if l.poller.sleep(l.nextDue()) {
+				break
+			}
+			l.unpolled = true
 		}
 		if now-began > keep {
 			go func() { l.mu.Lock(); l.drain(Never) }()
@@ -182,12 +185,9 @@ func (l *Loop) drain(keep time.Duration) {
 		if keep == Never {
 			l.poller.mute()
 		}
-		if due {
+		if due && !l.stopped {
 			l.runTurns(now)
 		}
-	}
-	if !l.stopped {
-		l.poller.sleep(l.nextDue())
 	}
 	l.running = false
 	l.idle.Broadcast()

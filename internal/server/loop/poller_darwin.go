@@ -13,5 +13,5 @@ func newPoller(ring func()) (*poller, error) { return &poller{time.AfterFunc(Nev
 func (*poller) watch(int, time.Duration, func()) (func(), error) { return nil, errors.ErrUnsupported }
 func (*poller) poll(time.Duration) bool                          { return false }
 func (*poller) mute()                                            {}
-func (p *poller) sleep(until time.Duration)                      { p.timer.Reset(until - Now()) }
+func (p *poller) sleep(until time.Duration) bool                 { p.timer.Reset(until - Now()); return true }
 func (p *poller) close()                                         { p.timer.Stop() }

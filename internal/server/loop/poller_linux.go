@@ -108,8 +108,8 @@ func (p *poller) poll(now time.Duration) (more bool) {
 		return false
 	}
 	p.polledAt = now
-	n, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.tiers[tiers-1].epoll), uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), 0, 0, 0)
-	for _, event := range p.events[:max(int(n), 0)] {
+	n := p.ready(p.tiers[tiers-1].epoll)
+	for _, event := range p.events[:n] {
 		if ready := p.sources[event.Fd]; ready != nil {
 			more = more || event.Events&unix.EPOLLRDHUP != 0 // the end comes after the data
 			p.mu.Unlock()
@@ -117,15 +117,21 @@ func (p *poller) poll(now time.Duration) (more bool) {
 			p.mu.Lock()
 		}
 	}
-	return more || int(n) == len(p.events)
+	return more || n == len(p.events)
+}
+
+func (p *poller) ready(epoll int) int {
+	n, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), 0, 0, 0)
+	return max(int(n), 0)
 }
 
 // sleep sets the timer, and arms the tiers on which something that came since the last poll could wait too long.
-func (p *poller) sleep(until time.Duration) {
+// It reports false if that has happened already, and the loop must poll.
+func (p *poller) sleep(until time.Duration) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.sources == nil {
-		return
+		return true
 	}
 	if until != p.timerAt {
 		var spec unix.ItimerSpec
@@ -138,7 +144,10 @@ func (p *poller) sleep(until time.Duration) {
 	for needed >= 0 && (p.tiers[needed].shortest == Never || p.tiers[needed].shortest >= until-p.polledAt) {
 		needed--
 	}
+	widened := p.muted || needed != p.armed && needed >= 0
 	p.arm(needed, false)
+	// Arming what is readable doesn't ring if the kernel still lists it as ready from an earlier time.
+	return !widened || p.ready(p.bell) == 0
 }
 
 // mute holds until the next sleep. A busy loop polls, and each ring would wake a thread in Go's poller for nothing.

@@ -67,6 +67,34 @@ func TestALoopThatWasBusyCanBeWokenAgain(t *testing.T) {
 	<-reads
 }
 
+// The source has rung before, and becomes readable again between the last poll and the sleep.
+func TestWhatComesJustBeforeASleepIsNotMissed(t *testing.T) {
+	for _, patience := range []time.Duration{0, time.Millisecond} {
+		rings := make(chan struct{}, 100)
+		p, err := newPoller(func() { rings <- struct{}{} })
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer p.close()
+		<-rings // as it does at first
+		fd, _ := unix.Eventfd(0, unix.EFD_NONBLOCK)
+		t.Cleanup(func() { _ = unix.Close(fd) })
+		one := []byte{1, 0, 0, 0, 0, 0, 0, 0}
+		if _, err := p.watch(fd, patience, func() { _, _ = unix.Read(fd, make([]byte, 8)) }); err != nil {
+			t.Fatal(err)
+		}
+		p.sleep(Never)
+		_, _ = unix.Write(fd, one)
+		<-rings
+		p.poll(Now())
+		p.mute()
+		_, _ = unix.Write(fd, one)
+		if p.sleep(Never) {
+			t.Errorf("with patience %v, the loop went to sleep on a readable source", patience)
+		}
+	}
+}
+
 func TestAPatientSourceMayWakeOnlyALongerSleep(t *testing.T) {
 	p, err := newPoller(func() {})
 	if err != nil {
