@@ -9,7 +9,6 @@ import (
 )
 
 // Verdicts only steer traffic and start takeovers, so they may be wrong, and can be fast.
-// Two watchers hear from a node, in turn, one every tick. When one doesn't, it warns the node's neighbours, and each asks for itself.
 const (
 	silence      = 2*turn.Tick + 3*turn.Tick/5
 	probeGrace   = 20 * time.Millisecond  // beyond the round trip
@@ -63,11 +62,6 @@ func (p *pong) Code(c *wire.Coder) {
 	wire.Int(c, &p.sent)
 	wire.Int(c, &p.wall)
 }
-
-type suspect struct{ node member.ID }
-
-func (*suspect) Kind() wire.Kind      { return wire.Suspect }
-func (s *suspect) Code(c *wire.Coder) { wire.Fixed32(c, &s.node) }
 
 func (m *Mesh) startHealth() {
 	m.startRest()
@@ -171,9 +165,13 @@ func (m *Mesh) check(id member.ID) {
 	m.Probe(id)
 	if p, now := m.peer(id), m.Now(); p.probed {
 		p.judgeAt = min(p.judgeAt, now+m.RoundTrip(id)*3/2+(probeGrace+m.Slack())/2+m.leeway(p)/2)
-		if m.verdictAt == 0 || p.judgeAt < m.verdictAt {
-			m.verdictAt = p.judgeAt
-		}
+		m.awaitVerdict(p)
+	}
+}
+
+func (m *Mesh) awaitVerdict(p *peer) {
+	if m.verdictAt == 0 || p.judgeAt < m.verdictAt {
+		m.verdictAt = p.judgeAt
 	}
 }
 
@@ -285,57 +283,6 @@ func (m *Mesh) announce(up bool) {
 	}
 }
 
-func (m *Mesh) beat(now time.Duration) {
-	for i, id := range m.Geography.Watchers(m.Self) {
-		p := m.peer(id)
-		if now-m.lastHeard > silence+m.caution {
-			m.Probe(id)
-		}
-		if (m.ticks+uint64(i))%2 == 0 && now-p.spokenAt > turn.Tick/2 && !m.isolated && m.Stalled() < diskStall {
-			m.flush(p)
-		}
-	}
-}
-
-func (m *Mesh) watch(now time.Duration) {
-	for _, id := range m.Geography.Watched() {
-		p := m.peer(id)
-		if !p.watched {
-			p.watched, p.heard = true, now
-		}
-		if p.warned || now-max(p.heard, p.restsUntil) <= silence+m.Slack()+m.leeway(p) {
-			continue
-		}
-		p.warned = true
-		m.check(id)
-		for _, neighbour := range m.Geography.Audience(id) {
-			if neighbour != m.Self {
-				m.Send(neighbour, &suspect{id})
-			}
-		}
-	}
-}
-
-// measure probes neighbours and partners in rotation: quickly at first, then four a second whatever the cluster's size.
-func (m *Mesh) measure() {
-	const period = 10
-	n := m.ticks
-	if n > startTicks {
-		if n%period != 0 {
-			return
-		}
-		n /= period
-		if p := m.known[n/2%uint64(len(m.known))]; n%2 == 0 && m.SharesWith(p.id) {
-			m.Probe(p.id)
-			return
-		}
-		n /= 2
-	}
-	if neighbours := m.Geography.Neighbours(); len(neighbours) > 0 {
-		m.Probe(neighbours[n%uint64(len(neighbours))])
-	}
-}
-
 func (m *Mesh) judge(p *peer, now time.Duration) {
 	switch {
 	case p.down:
@@ -343,6 +290,9 @@ func (m *Mesh) judge(p *peer, now time.Duration) {
 			m.ping(p)
 		}
 	case p.probed && now < p.judgeAt:
+		if p.judgeAt < now+turn.Tick {
+			m.awaitVerdict(p)
+		}
 		if now-p.pingedAt > (now-p.probedAt)/4 {
 			m.ping(p)
 		}

@@ -1,0 +1,67 @@
+package mesh
+
+import (
+	"time"
+
+	"tagalong/internal/member"
+	"tagalong/internal/node/turn"
+	"tagalong/internal/node/wire"
+)
+
+// Two watchers hear from a node, in turn, one every tick. When one doesn't, it warns the node's neighbours, and each asks for itself.
+
+type suspect struct{ node member.ID }
+
+func (*suspect) Kind() wire.Kind      { return wire.Suspect }
+func (s *suspect) Code(c *wire.Coder) { wire.Fixed32(c, &s.node) }
+
+func (m *Mesh) beat(now time.Duration) {
+	for i, id := range m.Geography.Watchers(m.Self) {
+		p := m.peer(id)
+		if now-m.lastHeard > silence+m.caution {
+			m.Probe(id)
+		}
+		if (m.ticks+uint64(i))%2 == 0 && now-p.spokenAt > turn.Tick/2 && !m.isolated && m.Stalled() < diskStall {
+			m.flush(p)
+		}
+	}
+}
+
+func (m *Mesh) watch(now time.Duration) {
+	for _, id := range m.Geography.Watched() {
+		p := m.peer(id)
+		if !p.watched {
+			p.watched, p.heard = true, now
+		}
+		if p.warned || now-max(p.heard, p.restsUntil) <= silence+m.Slack()+m.leeway(p) {
+			continue
+		}
+		p.warned = true
+		m.check(id)
+		for _, neighbour := range m.Geography.Audience(id) {
+			if neighbour != m.Self {
+				m.Send(neighbour, &suspect{id})
+			}
+		}
+	}
+}
+
+// measure probes neighbours and partners in rotation: quickly at first, then four a second whatever the cluster's size.
+func (m *Mesh) measure() {
+	const period = 10
+	n := m.ticks
+	if n > startTicks {
+		if n%period != 0 {
+			return
+		}
+		n /= period
+		if p := m.known[n/2%uint64(len(m.known))]; n%2 == 0 && m.SharesWith(p.id) {
+			m.Probe(p.id)
+			return
+		}
+		n /= 2
+	}
+	if neighbours := m.Geography.Neighbours(); len(neighbours) > 0 {
+		m.Probe(neighbours[n%uint64(len(neighbours))])
+	}
+}
