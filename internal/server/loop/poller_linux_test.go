@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -92,6 +93,38 @@ func TestWhatComesJustBeforeASleepIsNotMissed(t *testing.T) {
 		if p.sleep(Never) {
 			t.Errorf("with patience %v, the loop went to sleep on a readable source", patience)
 		}
+	}
+}
+
+// Each step waits for the last, so one lost wake-up stops them all.
+func TestNoWakeUpIsLostAmongBusySpellsAndTimers(t *testing.T) {
+	l, reads := started(t, never), make(chan int, 1)
+	var fars []int
+	for _, patience := range []time.Duration{0, 400 * time.Microsecond, 2 * time.Millisecond} {
+		fars = append(fars, watchedPair(t, l, patience, reads))
+	}
+	for range 3000 {
+		far, busyFor := fars[rand.IntN(len(fars))], rand.N(borrowFor/4)
+		if rand.IntN(8) == 0 {
+			busyFor += borrowFor
+		}
+		step := func() { _, _ = unix.Write(far, []byte{1}) }
+		l.Do(func() {
+			for end := Now() + busyFor; Now() < end; {
+			}
+			l.Queue(func() {
+				if rand.IntN(2) == 0 {
+					step()
+				} else {
+					l.QueueAt(Now()+rand.N(20*time.Microsecond), step)
+				}
+			})
+		})
+		<-reads
+	}
+	for _, far := range fars {
+		_ = unix.Close(far)
+		<-reads
 	}
 }
 
