@@ -2,6 +2,7 @@ package placement
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"tagalong/internal/call"
@@ -26,6 +27,10 @@ const (
 // follow moves the group if its callers gain enough.
 func (s *search) follow(t *Tally, level call.Level, now time.Duration) (layout, string) {
 	if now < t.held || t.unseen == 0 {
+		return layout{}, ""
+	}
+	// While a cell is out its calls enter next door. That will pass, and is no reason to move.
+	if entry := s.atlas().byID[t.entries[0]]; entry != nil && t.calls&1 == 1 && s.standsIn(entry) {
 		return layout{}, ""
 	}
 	var to layout
@@ -60,6 +65,11 @@ func (p *Planner) HasNews(t *Tally, level call.Level, now time.Duration) bool {
 		return p.policy == Greedy || r.streakCalls <= settleCalls || t.unseen >= crowdSamples
 	}
 	return p.policy == Greedy || t.crowdDue(now)
+}
+
+// standsIn reports whether an entry is in the domain of a seat that is down, whose clients it may have.
+func (s *search) standsIn(entry *node) bool {
+	return slices.ContainsFunc(s.held.nodes(), func(n *node) bool { return n.domain == entry.domain && !s.up(n) })
 }
 
 // followOne follows a lone caller as far as that pays, so a busy group keeps to its caller's cell, and an idle one only in reach.
