@@ -151,9 +151,7 @@ func (n *Node) tick(now time.Duration) {
 		n.membersChanged = false
 		n.planner.SetMembers(n.catalog.Members())
 	}
-	strain, pressed := n.planner.Feel(n.mesh.Host.Backlog()+n.mesh.Stalled(), now)
-	pressed = pressed || n.table.Store.Seats > n.config.seats()
-	n.mesh.OwnStrain, n.mesh.Pressed = strain, pressed && !n.mesh.Regional
+	n.feelPressure(now)
 	if !n.mesh.TimeKnown() {
 		n.askTheTime()
 	}
@@ -164,6 +162,15 @@ func (n *Node) tick(now time.Duration) {
 	n.copies.Tick()
 	n.tickQueries(now)
 	n.mesh.Tick()
+}
+
+func (n *Node) feelPressure(now time.Duration) {
+	m, seats := n.mesh, n.table.Store.Seats
+	strain, pressed := n.planner.Feel(m.Host.Backlog()+m.Stalled(), now)
+	if pressed = (pressed || seats > n.config.seats()) && !m.Regional; pressed != m.Pressed {
+		m.Log.Info("pressure has changed", "shedding", pressed, "strain", strain, "seats", seats)
+	}
+	m.OwnStrain, m.Pressed = strain, pressed
 }
 
 func (n *Node) askTheTime() {
