@@ -39,7 +39,6 @@ var (
 	approach = flag.String("approach", "all", "the groups that a client announces itself to: all, inventory (and shared groups), or none")
 	sweep    = flag.Bool("sweep", true, "a second into an outage, owners call Decide on their busy groups")
 	feeder   = flag.Bool("feeder", false, "a team's write is acknowledged by its entry and a buddy")
-	shortcut = flag.Bool("shortcut", true, "followers answer a far entry themselves")
 	stale    = flag.Bool("stale-routes", false, "a client learns of a move only from its next reply")
 	verbose  = flag.Bool("v", false, "list the causes of misses and moves")
 )

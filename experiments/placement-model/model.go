@@ -26,7 +26,8 @@ type group struct {
 	hint    int           // the owner that its client last heard from
 	touched time.Duration // outages before this have been applied
 	decided time.Duration
-	lender  int // the owner that it was taken from, or -1
+	lender  int  // the owner that it was taken from, or -1
+	elected bool // and not called since
 	lentTil time.Duration
 }
 
@@ -143,13 +144,14 @@ func (m *model) catchUp(g *group, called bool) (inCall bool) {
 				g.lender, g.lentTil, g.touched = g.seats[0], o.Until+giveBackAfter, at
 				lead(next + 1)
 				m.takeovers++
+				g.elected = true
 				again, inCall = true, lazy
 				break
 			}
 		}
 		if i := slices.Index(g.seats, g.lender); !again && *giveBack && i > 0 && m.now >= g.lentTil {
 			lead(i)
-			g.lender, g.touched, again = -1, g.lentTil, true
+			g.lender, g.touched, again, g.elected = -1, g.lentTil, true, false
 		}
 	}
 	g.touched = m.now
@@ -251,7 +253,8 @@ func (m *model) ordered(g *group, entry, team int) (ms float64, cause string) {
 		return lost, "unnoticed outage"
 	}
 	cause = "place"
-	ms = m.answer(entry, owner, g.seats) + syncs
+	ms = m.answer(entry, owner, g.seats, !g.elected) + syncs
+	g.elected = false
 	switch {
 	case inCall:
 		ms, cause = ms+m.majority(owner, g.seats)+syncs, "takeover"

@@ -115,9 +115,9 @@ func (n *network) majority(leader int, seats []int) float64 {
 }
 
 // answer draws the time until an entry has a call's answer. Followers answer a far entry themselves.
-func (n *network) answer(entry, owner int, seats []int) float64 {
+func (n *network) answer(entry, owner int, seats []int, established bool) float64 {
 	hop, commit := n.trip(entry, owner), n.majority(owner, seats)
-	if hop+commit < 11+n.RoundTrips.Jitter || !*shortcut {
+	if hop+commit < 10+n.RoundTrips.Jitter || !established {
 		return hop + commit
 	}
 	votes := make([]float64, 0, 5)

@@ -1,2 +1,2 @@
 # The planner doesn't know that followers answer a far entry.
-s/(shortcutFrom += )11.0/\11e9/
+s/(shortcutFrom += )10.0/\11e9/

@@ -9,7 +9,7 @@ import (
 const (
 	deadline     = 18.0 // what the radio leaves of a player's 30 ms
 	overhead     = 2.3  // of a call: syncs, and the jitter that a gauge leaves out
-	shortcutFrom = 11.0 // of two round trips in a row, followers answer the entry itself
+	shortcutFrom = 10.0 // of two round trips in a row, followers answer the entry itself
 	jitter       = 0.4  // what a gauge leaves out of a round trip
 	tail         = 2.0  // a call this much further inside the deadline is e times less likely to be late
 	missCost     = 1000 // one call in a thousand late is as bad as all being 1 ms slower
@@ -65,7 +65,8 @@ func (q *quorum) heard(times *trips) float64 {
 // delay is the time of a call from an entry that has the given trips.
 func (q *quorum) delay(entry *trips) float64 {
 	hop, commit := entry[q.leader], q.heard(&q.trips)
-	if hop == 0 || hop+commit < shortcutFrom {
+	// An heir's first call has no short cut, and during an outage most groups get no second.
+	if hop == 0 || hop+commit < shortcutFrom || q.leader != 0 {
 		return hop + commit + overhead
 	}
 	var votes trips

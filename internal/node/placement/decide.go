@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// shedHeat is more than one call. Shedding a group that isn't called again only adds work.
+const shedHeat = 1.5
+
 // Decide says where a group that this node owns should go, or false if it should stay.
 // It records a planned move in the group's tally.
 func (p *Planner) Decide(g Group, now time.Duration) (Plan, bool) {
@@ -26,7 +29,7 @@ func (p *Planner) Decide(g Group, now time.Duration) (Plan, bool) {
 		to, reason = s.repair(len(g.Seats)), ReasonRepair
 	case g.System || p.policy == Static || now < t.held && t.pinned || p.Spent(now):
 	case p.health.Full(self.id):
-		if now >= t.held {
+		if now >= t.held && t.heat >= shedHeat {
 			s.expect(t, t.read(g.Level))
 			to, reason = s.anywhere().layout, ReasonShed
 		}

@@ -215,6 +215,9 @@ func TestAFullNodeShedsWithinItsBudget(t *testing.T) {
 			w.now += time.Millisecond
 			g := &group{world: w, Group: placement.Group{Level: call.Strict, Seats: seats, Bytes: bytes, Tally: &placement.Tally{}}}
 			if g.call(home, 0); g.moves > 0 {
+				t.Fatal("shed for a single call")
+			}
+			if g.call(home, 0); g.moves > 0 {
 				shed++
 				copied += bytes
 				if slices.Contains(g.Seats, home) || g.delay(home) > onTime {
@@ -416,5 +419,29 @@ func TestABusyCallerIsFollowedToAnyCell(t *testing.T) {
 				t.Errorf("called at %s: on %s after %d moves", w.member(entry).Name, w.member(g.owner()).Name, g.moves)
 			}
 		}
+	}
+}
+
+func TestACellsHeirIsNextToItsStandby(t *testing.T) {
+	w := newWorld(t, city.Far, 96, placement.Follow)
+	for _, edge := range w.edgesFrom(home) {
+		if heir := w.member(w.born(edge, call.Strict).Seats[1]); heir.Domain != w.member(edge).Domain {
+			t.Errorf("%s is succeeded by %s", w.member(edge).Name, heir.Name)
+		}
+	}
+}
+
+func TestCallsThroughAStandbyDrawNoGroup(t *testing.T) {
+	w := newWorld(t, city.Far, 96, placement.Follow)
+	g := w.born(home, call.Strict)
+	standby := w.edgesFrom(home)[slices.IndexFunc(w.edgesFrom(home), func(id member.ID) bool { return !slices.Contains(g.Seats, id) })]
+	g.Seats[0], g.Seats[1] = g.Seats[1], g.Seats[0]
+	w.down[home] = true
+	heir := g.owner()
+	for range 50 {
+		g.call(standby, 100*time.Millisecond)
+	}
+	if g.owner() != heir {
+		t.Errorf("moved to %s", w.member(g.owner()).Name)
 	}
 }

@@ -136,7 +136,7 @@ func (g *group) delay(entry member.ID) time.Duration {
 	}
 	slices.Sort(trips)
 	slices.Sort(votes)
-	if long := hop + trips[len(trips)/2]; long < 12*time.Millisecond {
+	if long := hop + trips[len(trips)/2]; long < 10*time.Millisecond {
 		return long
 	}
 	return max(hop, votes[len(votes)/2])
