@@ -3,6 +3,7 @@ package replay
 import (
 	"container/heap"
 	"math"
+	"slices"
 	"sync"
 	"time"
 )
@@ -20,6 +21,9 @@ const (
 // Only two moments of a call need be real: when it is written to its socket, and when its reply is read. What a phone
 // does lies a radio's delay away from both. So the goroutine that plays runs the phones a little behind the clock, in
 // the order of their times, and each acts as of its own time. A phone thus knows just what it would have known then.
+//
+// An outage is news to thousands of phones at once. Those with no call under way take it in when the goroutine has time
+// to spare, or before their next call, so that they hold up no other.
 type air struct {
 	start        time.Time
 	stride       time.Duration
@@ -27,6 +31,7 @@ type air struct {
 
 	mu       sync.Mutex
 	up, down messages
+	idle     messages // those in phones' inboxes
 	serial   uint64
 	ringAt   time.Duration // of the uplink
 	closed   bool
@@ -37,7 +42,7 @@ type message struct {
 	serial uint64
 	phone  *phone
 	call   *result // that it belongs to, if it is a first attempt
-	arrive func()
+	arrive func()  // nil once it has left the inbox
 }
 
 // messages is a heap, soonest first.
@@ -83,13 +88,51 @@ func (a *air) carry(m *message, toEntry bool) {
 	case toEntry:
 		heap.Push(&a.up, m)
 		a.setUplink()
-	default:
+	case m.phone.busy.Load() > 0:
 		heap.Push(&a.down, m)
+	default:
+		heap.Push(&a.idle, m)
+		m.phone.inbox = append(m.phone.inbox, m)
 	}
 	a.mu.Unlock()
 	if closed {
 		m.arrive()
 	}
+}
+
+// rouse has a phone, which is about to make a call, take in all that has reached it by then.
+func (a *air) rouse(p *phone, at time.Duration) {
+	a.mu.Lock()
+	p.busy.Add(1)
+	for _, m := range p.inbox {
+		heap.Push(&a.down, new(*m))
+		m.arrive = nil
+	}
+	waited := p.inbox != nil
+	p.inbox = nil
+	if a.mu.Unlock(); waited {
+		a.deliver(at)
+	}
+}
+
+func (a *air) deliver(by time.Duration) {
+	for m := a.take(&a.down, by); m != nil; m = a.take(&a.down, by) {
+		m.phone.actAt(m.due, m.arrive)
+	}
+}
+
+// deliverIdle works on the inboxes for a stride at most, and reports whether there was anything to do.
+func (a *air) deliverIdle(by time.Duration) (worked bool) {
+	for a.now() < by+a.stride {
+		m := a.take(&a.idle, by)
+		if m == nil {
+			break
+		}
+		if worked = true; m.arrive != nil {
+			m.arrive()
+		}
+	}
+	return worked
 }
 
 func (a *air) setUplink() {
@@ -107,7 +150,11 @@ func (a *air) take(from *messages, by time.Duration) *message {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if len(*from) > 0 && (*from)[0].due <= by {
-		return heap.Pop(from).(*message)
+		m := heap.Pop(from).(*message)
+		if from == &a.idle {
+			m.phone.inbox = slices.DeleteFunc(m.phone.inbox, func(other *message) bool { return other == m })
+		}
+		return m
 	}
 	if from == &a.up && !a.closed {
 		a.ringAt = unset
@@ -131,14 +178,13 @@ func (a *air) transmit() {
 func (a *air) advance(to time.Duration, stop func() bool) bool {
 	for !stop() {
 		now := a.now()
-		for m := a.take(&a.down, min(now, to)); m != nil; m = a.take(&a.down, min(now, to)) {
-			m.phone.actAt(m.due, m.arrive)
-		}
-		if now >= to {
+		if a.deliver(min(now, to)); now >= to {
 			return true
 		}
-		a.bell.set(a.stride)
-		a.bell.wait()
+		if !a.deliverIdle(now) {
+			a.bell.set(a.stride)
+			a.bell.wait()
+		}
 	}
 	return false
 }
@@ -150,9 +196,11 @@ func (a *air) close() {
 	a.bell.close()
 	a.uplink.close()
 	a.mu.Unlock()
-	for _, queue := range []*messages{&a.up, &a.down} {
+	for _, queue := range []*messages{&a.up, &a.down, &a.idle} {
 		for m := a.take(queue, unset); m != nil; m = a.take(queue, unset) {
-			m.arrive()
+			if m.arrive != nil {
+				m.arrive()
+			}
 		}
 	}
 }

@@ -17,12 +17,16 @@ func TestAPhoneHearsNothingBeforeItsTime(t *testing.T) {
 	for _, due := range []time.Duration{30 * ms, 10 * ms, 21 * ms, time.Hour} {
 		a.carry(&message{due: due, phone: p, arrive: func() { heard = append(heard, p.now(a)) }}, false)
 	}
-	if a.advance(20*ms, never); !slices.Equal(heard, []time.Duration{10 * ms}) {
+	if a.rouse(p, 20*ms); !slices.Equal(heard, []time.Duration{10 * ms}) {
 		t.Errorf("by 20 ms it heard at %v", heard)
 	}
 	if a.advance(40*ms, never); !slices.Equal(heard, []time.Duration{10 * ms, 21 * ms, 30 * ms}) {
 		t.Errorf("by 40 ms it heard at %v", heard)
 	}
+
+	idle := &phone{}
+	a.carry(&message{due: 0, phone: idle, arrive: func() { idle = nil }}, false)
+	a.advance(unset, func() bool { return idle == nil }) // with time to spare
 
 	due, sent := a.now()+5*ms, make(chan time.Duration)
 	a.carry(&message{due: time.Hour, arrive: func() {}}, true)

@@ -32,8 +32,7 @@ type pacer struct {
 }
 
 func (r *run) newPacer() *pacer {
-	// Parts finish at different times, so each takes twice its share.
-	window := min(windowPerEdge*len(r.net.edges)*min(r.Part.Of, 2)/r.Part.Of, widestWindow)
+	window := min(windowPerEdge*len(r.net.edges)/r.Part.Of, widestWindow)
 	p := &pacer{window: make(chan struct{}, max(window, windowPerEdge)), cells: map[int]chan struct{}{}, perCell: windowPerCell}
 	if !r.ByMachine {
 		p.perCell = max(windowPerCell/r.Part.Of, windowPerEdge)

@@ -36,8 +36,15 @@ type lanternfield struct {
 	world   *game.World
 	numbers []int // of this part's players
 	players []*player
-	random  *rand.Rand
+	metros  []*metro
+}
 
+// metro is the players of one metro, who meet no others. Its lane's goroutine owns it.
+type metro struct {
+	*lanternfield
+	lane       *lane
+	number     int
+	random     *rand.Rand
 	lastCaller []*player // by cell: someone to trade with
 	trades     []*trade  // under way, in order of their next call
 	tradeCount int
@@ -46,6 +53,7 @@ type lanternfield struct {
 type player struct {
 	*phone
 	number    int
+	metro     *metro
 	inventory call.Group
 	embers    atomic.Int64 // known to be held and not promised to a spend
 	tile      atomic.Int32 // where it is
@@ -68,7 +76,15 @@ func newLanternfield(r *run, movement game.Movement, commuters float64) (*lanter
 	if len(numbers) == 0 {
 		return nil, errors.New("no player starts at this part's machine: use more players, or fewer machines")
 	}
-	return &lanternfield{run: r, world: world, numbers: numbers, random: r.random(workStream), lastCaller: make([]*player, len(r.city.Nodes))}, nil
+	l := &lanternfield{run: r, world: world, numbers: numbers}
+	for i := range world.Metros {
+		if i > 0 {
+			r.addLane()
+		}
+		random := r.random(workStream + uint64(i)*streams)
+		l.metros = append(l.metros, &metro{lanternfield: l, lane: r.lanes[i], number: i, random: random, lastCaller: make([]*player, len(r.city.Nodes))})
+	}
+	return l, nil
 }
 
 func (r *run) newWorld(movement game.Movement, commuters float64) (*game.World, error) {
@@ -137,7 +153,8 @@ func (l *lanternfield) notable() map[string]bool {
 func (l *lanternfield) setup() []iter.Seq[*step] {
 	for _, number := range l.numbers {
 		fix := l.world.Locate(number, 0)
-		p := &player{phone: l.run.newPhone(int(fix.Cell)), number: number, inventory: l.run.group("inventory", "player", number), shownIn: fix.Tile}
+		m := l.metros[l.world.Metro(number)]
+		p := &player{phone: m.lane.newPhone(int(fix.Cell)), metro: m, number: number, inventory: l.run.group("inventory", "player", number), shownIn: fix.Tile}
 		p.tile.Store(fix.Tile)
 		l.players = append(l.players, p)
 	}
@@ -200,7 +217,7 @@ func (l *lanternfield) comeOnline(yield func(*step) bool) {
 
 func (l *lanternfield) update(p *player, fix game.Fix) *step {
 	// The last digits differ from one update to the next, so that a read shows which of them it saw.
-	lat := fix.Lat + l.random.Float64()*1e-6
+	lat := fix.Lat + p.metro.random.Float64()*1e-6
 	return newStep(p.phone, l.presence(fix.Tile), "update", `{"player":"p%d","lat":%.10f,"lon":%.6f}`, p.number, lat, fix.Lon)
 }
 
@@ -208,13 +225,22 @@ func (l *lanternfield) play() {
 	var moving sync.WaitGroup
 	defer moving.Wait()
 	moving.Go(l.travel)
-	for a := range l.world.Arrivals(l.run.Part, l.numbers) {
-		if !l.continueTrades(a.At) || !l.run.playUntil(a.At) {
-			return
-		}
-		l.act(a.At, l.players[a.Player], a.Action)
+	l.run.eachLane(func(own *lane) { l.metros[slices.Index(l.run.lanes, own)].playOwn() })
+}
+
+func (l *metro) playOwn() {
+	if !slices.ContainsFunc(l.players, func(p *player) bool { return p.metro == l }) {
+		return
 	}
-	l.run.playUntil(l.run.Duration)
+	for a := range l.world.Arrivals(l.run.Part, l.numbers) {
+		if p := l.players[a.Player]; p.metro == l {
+			if !l.continueTrades(a.At) || !l.lane.playUntil(a.At) {
+				return
+			}
+			l.act(a.At, p, a.Action)
+		}
+	}
+	l.lane.playUntil(l.run.Duration)
 }
 
 // travel keeps each phone attached to the cell where it finds itself.
@@ -239,7 +265,7 @@ func (l *lanternfield) travel() {
 	}
 }
 
-func (l *lanternfield) act(at time.Duration, p *player, action game.Action) {
+func (l *metro) act(at time.Duration, p *player, action game.Action) {
 	var s *step
 	switch action {
 	case game.WriteInventory:
@@ -278,7 +304,7 @@ func (l *lanternfield) act(at time.Duration, p *player, action game.Action) {
 }
 
 // changeInventory spends only what the player knows that it holds, so a refusal is never right.
-func (l *lanternfield) changeInventory(p *player) *step {
+func (l *metro) changeInventory(p *player) *step {
 	n := 1 + l.random.Int64N(9)
 	s := newStep(p.phone, p.inventory, "grant", `{"item":%q,"n":%d}`, counted, n)
 	if l.random.IntN(2) == 0 && p.embers.Load() >= n {
@@ -308,8 +334,8 @@ func bump(p *phone, group call.Group) *step {
 	return s
 }
 
-func (l *lanternfield) openTrade(at time.Duration, p *player) {
-	t := &trade{group: l.run.group("kv", "trade", l.tradeCount*l.run.Part.Of+l.run.Part.Index), next: at + time.Second}
+func (l *metro) openTrade(at time.Duration, p *player) {
+	t := &trade{group: l.run.group("kv", "trade", (l.tradeCount*len(l.metros)+l.number)*l.run.Part.Of+l.run.Part.Index), next: at + time.Second}
 	t.sides = [2]*player{cmp.Or(l.lastCaller[p.cell.Load()], p), p}
 	l.tradeCount++
 	birth := l.run.fill(p.phone, t.group)
@@ -320,10 +346,10 @@ func (l *lanternfield) openTrade(at time.Duration, p *player) {
 }
 
 // continueTrades makes the trades' calls that are due before a time. It is false if the run has been cancelled.
-func (l *lanternfield) continueTrades(before time.Duration) bool {
+func (l *metro) continueTrades(before time.Duration) bool {
 	for len(l.trades) > 0 && l.trades[0].next <= before {
 		t := l.trades[0]
-		if l.trades = l.trades[1:]; !l.run.playUntil(t.next) {
+		if l.trades = l.trades[1:]; !l.lane.playUntil(t.next) {
 			return false
 		}
 		if t.called == tradeCalls {

@@ -14,17 +14,23 @@ import (
 type phone struct {
 	*client.Client
 	run   *run
+	lane  *lane
 	cell  atomic.Int32
 	radio atomic.Int64 // the round trip, drawn afresh for each timed call; zero before the clock starts
 	// newCell says that it has made no call since it changed cells.
 	newCell atomic.Bool
 
+	busy    atomic.Int32           // with so many calls
+	inbox   []*message             // what came while it had none; under its air's lock
 	acting  atomic.Int64           // one more than the time as of which it is acting, or zero
 	calling atomic.Pointer[result] // the call that it is starting
 }
 
-func (r *run) newPhone(cell int) *phone {
-	p := &phone{run: r}
+func (r *run) newPhone(cell int) *phone { return r.lanes[0].newPhone(cell) }
+
+func (l *lane) newPhone(cell int) *phone {
+	r := l.run
+	p := &phone{run: r, lane: l}
 	p.cell.Store(int32(cell))
 	// Parts count their sessions apart, as a history's must be unique.
 	r.phones = append(r.phones, p)
@@ -53,7 +59,7 @@ func (p *phone) now(a *air) time.Duration {
 
 // carry takes a message between the phone and an entry: by radio to its cell, and a hop from there.
 func (p *phone) carry(entry string, toEntry bool, arrive func()) {
-	r, air := p.run, p.run.air.Load()
+	r, air := p.run, p.lane.air.Load()
 	if air == nil {
 		arrive()
 		return
@@ -79,10 +85,10 @@ func (p *phone) attach(cell int) {
 }
 
 // drawRadio picks a round trip from the log-normal law with the configured median and p99.
-func (r *run) drawRadio() time.Duration {
+func (r *run) drawRadio(radios *rand.Rand) time.Duration {
 	if r.RadioP99 == r.Radio || r.Radio == 0 {
 		return r.Radio
 	}
 	const z99 = 2.3263
-	return time.Duration(float64(r.Radio) * math.Pow(float64(r.RadioP99)/float64(r.Radio), r.radios.NormFloat64()/z99))
+	return time.Duration(float64(r.Radio) * math.Pow(float64(r.RadioP99)/float64(r.Radio), radios.NormFloat64()/z99))
 }

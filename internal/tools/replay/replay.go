@@ -14,7 +14,6 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -34,6 +33,7 @@ const (
 	radioStream
 	workStream
 	moveStream
+	streams
 )
 
 // run is one generator's playing of a scenario.
@@ -55,10 +55,8 @@ type run struct {
 	ledger   *ledger
 	phones   []*phone
 
-	start    time.Time
-	air      atomic.Pointer[air] // nil until the clock is about to start
-	radios   *rand.Rand
-	inFlight atomic.Int64
+	start time.Time
+	lanes []*lane
 }
 
 // Run plays a scenario. An error means that it could not be played to its end; a broken promise is in the report.
@@ -84,7 +82,7 @@ func Run(ctx context.Context, cluster *local.Cluster, cfg Config) (*report.Repor
 		admin.Close()
 	}
 	err = errors.Join(err, r.recorder.close())
-	if r.Part.Of > 1 && r.air.Load() != nil { // the other parts can't be checked without what this one did
+	if r.Part.Of > 1 && r.lanes[0].air.Load() != nil { // the other parts can't be checked without what this one did
 		if err != nil {
 			r.ledger.problem("part %d ended early: %v", r.Part.Index+1, err)
 		}
@@ -142,7 +140,7 @@ func newRun(ctx context.Context, cluster *local.Cluster, cfg Config) (*run, erro
 		r.id = strconv.FormatInt(cfg.Start.UnixMilli(), 36)
 	}
 	r.id = cmp.Or(cfg.Name, r.id)
-	r.radios = r.random(radioStream)
+	r.addLane()
 	access := client.Config{Token: cluster.Token, HTTP: cfg.HTTP}
 	for _, node := range cluster.Nodes {
 		r.admins = append(r.admins, client.NewAdmin(node.URL, access))
@@ -228,8 +226,7 @@ func (r *run) playTimed() error {
 	if !r.waitUntil(-lead / 2) {
 		return r.ctx.Err()
 	}
-	air, err := newAir(r.start, r.Radio)
-	if err != nil {
+	if err := r.openLanes(); err != nil {
 		return err
 	}
 	outer := r.ctx
@@ -252,7 +249,6 @@ func (r *run) playTimed() error {
 		launch(func() error { watch = r.newWatch(); return watch.follow() })
 		launch(func() (err error) { faults, err = r.injectFaults(); return err })
 	}
-	r.air.Store(air)
 	cpu, counted := processCPU(), r.ledger.keep()
 	launch(r.forceMoves)
 	r.work.play()
@@ -261,10 +257,10 @@ func (r *run) playTimed() error {
 	} else {
 		r.pool.Close() // ends the calls in flight
 	}
-	air.advance(unset, func() bool { return r.inFlight.Load() == 0 })
-	air.close()
+	r.eachLane((*lane).finish)
 	counted()
-	if err = tasks.Wait(); r.leads() && err == nil {
+	err := tasks.Wait()
+	if r.leads() && err == nil {
 		r.ledger.tally.Cluster = watch.finish()
 	}
 	r.ledger.tally.GeneratorCPU = processCPU() - cpu
@@ -312,28 +308,4 @@ func (r *run) waitUntil(at time.Duration) bool {
 		time.Sleep(min(left, longestNap))
 	}
 	return false
-}
-
-// playUntil is waitUntil for the goroutine that plays, which runs the phones meanwhile.
-func (r *run) playUntil(at time.Duration) bool {
-	return r.air.Load().advance(at, func() bool { return r.ctx.Err() != nil })
-}
-
-// send makes a call at the time that playUntil has reached. Only the goroutine that plays may call it.
-func (r *run) send(at time.Duration, s *step) {
-	p := s.phone
-	res := &result{step: s, at: at, radio: r.drawRadio(), cell: int(p.cell.Load())}
-	res.newCell = s.timing == "" && p.newCell.Swap(false)
-	p.radio.Store(int64(res.radio))
-	r.inFlight.Add(1)
-	p.calling.Store(res)
-	p.actAt(at, func() {
-		p.Go(s.request(), func(reply client.Reply, err error) {
-			res.latency, res.lag = p.now(r.air.Load())-at, time.Duration(res.late.Load())
-			res.reply, res.err = reply, refusal(err)
-			r.ledger.results <- res
-			r.inFlight.Add(-1)
-		})
-	})
-	p.calling.Store(nil)
 }

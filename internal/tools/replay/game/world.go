@@ -248,6 +248,9 @@ func (w *World) Locate(player int, t time.Duration) Fix {
 	return Fix{Cell: int32(w.cells.Nearest(lat, lon)), Tile: int32(m.firstTile + m.tiles.square(at)), Lat: lat, Lon: lon}
 }
 
+// Metro gives a player's place in Metros. It never leaves that one.
+func (w *World) Metro(player int) int { return int(w.players[player].metro) }
+
 // Team gives a player's team.
 func (w *World) Team(player int) int { return int(w.players[player].team) }
 

@@ -1,0 +1,80 @@
+package replay
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tagalong/client"
+)
+
+// lane is some phones that have nothing to do with the others, and the one goroutine that plays them.
+// The game has a lane for each metro; other workloads have only the first.
+type lane struct {
+	run      *run
+	air      atomic.Pointer[air] // nil until the clock is about to start
+	radios   *rand.Rand
+	inFlight atomic.Int64
+}
+
+func (r *run) addLane() {
+	r.lanes = append(r.lanes, &lane{run: r, radios: r.random(radioStream + uint64(len(r.lanes))*streams)})
+}
+
+func (r *run) openLanes() error {
+	for i, l := range r.lanes {
+		air, err := newAir(r.start, r.Radio)
+		if err != nil {
+			for _, opened := range r.lanes[:i] {
+				opened.air.Load().close()
+			}
+			return err
+		}
+		l.air.Store(air)
+	}
+	return nil
+}
+
+func (r *run) eachLane(play func(*lane)) {
+	var lanes sync.WaitGroup
+	for _, l := range r.lanes {
+		lanes.Go(func() { play(l) })
+	}
+	lanes.Wait()
+}
+
+// playUntil is waitUntil for the goroutine that plays, which runs the phones meanwhile.
+func (l *lane) playUntil(at time.Duration) bool {
+	return l.air.Load().advance(at, func() bool { return l.run.ctx.Err() != nil })
+}
+
+func (r *run) playUntil(at time.Duration) bool { return r.lanes[0].playUntil(at) }
+
+// finish runs the phones until their calls have ended.
+func (l *lane) finish() {
+	air := l.air.Load()
+	air.advance(unset, func() bool { return l.inFlight.Load() == 0 })
+	air.close()
+}
+
+// send makes a call at the time that playUntil has reached. Only the goroutine that plays its phone may call it.
+func (r *run) send(at time.Duration, s *step) {
+	p, l := s.phone, s.phone.lane
+	l.air.Load().rouse(p, at)
+	res := &result{step: s, at: at, radio: r.drawRadio(l.radios), cell: int(p.cell.Load())}
+	res.newCell = s.timing == "" && p.newCell.Swap(false)
+	p.radio.Store(int64(res.radio))
+	l.inFlight.Add(1)
+	p.calling.Store(res)
+	p.actAt(at, func() {
+		p.Go(s.request(), func(reply client.Reply, err error) {
+			res.latency, res.lag = p.now(l.air.Load())-at, time.Duration(res.late.Load())
+			res.reply, res.err = reply, refusal(err)
+			r.ledger.results <- res
+			p.busy.Add(-1)
+			l.inFlight.Add(-1)
+		})
+	})
+	p.calling.Store(nil)
+}
