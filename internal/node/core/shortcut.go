@@ -50,22 +50,30 @@ func (v *Vote) Code(c *wire.Coder) {
 	v.Stamp.Code(c)
 }
 
-// Shortcut lets an entry count the quorum for the Write or Read that has just been made, if that is worth it. Offer is called
-// once this disk holds the state. The call's wait is over when needed of the followers vote for its stamp, or a later one of its ballot.
-func (r *Replica) Shortcut(e Errand, offer func(stamp state.Stamp, followers []state.SeatID, needed int)) {
+// Shortcut is what an entry must hear to count a quorum: the call's wait is over when Needed of the Followers vote for Stamp,
+// or for a later stamp of its ballot.
+type Shortcut struct {
+	Stamp     state.Stamp
+	Followers []state.SeatID
+	Needed    int
+	Written   turn.Mark // the entry mustn't be told before this
+}
+
+// Shortcut has the followers vote at an entry on the Write or Read that has just been made. It gives nil if that isn't worth it.
+func (r *Replica) Shortcut(e Errand) *Shortcut {
 	t, l, config := r.table, r.lead, &r.Header.Config
 	needed, asks := len(config.Seats)/2, l.unsealed || l.wantAsk > l.confirmed
 	if !asks || needed == 0 || config.Joint() || l.change != nil || !r.ConfigCommitted() || !config.Has(r.ID) || !r.claims() ||
 		t.RoundTrip(e.Entry)+r.quorumTrip(needed) < longWay {
-		return
+		return nil
 	}
-	stamp, written := r.Header.Stamp, turn.Mark(0)
 	followers := slices.DeleteFunc(slices.Clone(config.Seats), func(seat state.SeatID) bool { return seat == r.ID })
-	if l.errands = append(l.errands, e); l.committed.Stamp != stamp {
-		t.pledge(&inFlight{r.Group, stamp, followers})
-		written = t.Unsynced()
+	cut := &Shortcut{Stamp: r.Header.Stamp, Followers: followers, Needed: needed}
+	if l.errands = append(l.errands, e); l.committed.Stamp != cut.Stamp {
+		t.pledge(&inFlight{r.Group, cut.Stamp, followers})
+		cut.Written = mutant.Zero("owner offers before its sync", t.Unsynced())
 	}
-	t.Await(mutant.Zero("owner offers before its sync", written), func() { offer(stamp, followers, needed) })
+	return cut
 }
 
 // quorumTrip is the round trip to the farthest of the nearest seats that are needed.

@@ -65,12 +65,17 @@ func (s *Server) commit(g *group, c *route.Call, d *state.Draft, finish func(*ro
 	s.shortcut(g, c, a)
 }
 
-// shortcut offers a far entry the answer that its call is waiting for.
+// shortcut offers a far entry the answer that its call is waiting for. A refusal isn't offered:
+// it may not end the errand, which would then count one attempt as answered twice.
 func (s *Server) shortcut(g *group, c *route.Call, a *route.Answer) {
-	if c.Op == route.Invoke && c.Entry != s.Self && c.Entry != 0 && c.Via == 0 && !c.Lazy {
-		g.Shortcut(core.Errand{Entry: c.Entry, Number: c.Number}, func(stamp state.Stamp, followers []state.SeatID, needed int) {
-			s.router.Offer(c, &route.Offer{Answer: *a, Stamp: stamp, Followers: followers, Needed: uint8(needed)})
-		})
+	if c.Op != route.Invoke || c.Entry == s.Self || c.Entry == 0 || c.Via != 0 || c.Lazy || a.Err != nil {
+		return
+	}
+	if cut := g.Shortcut(core.Errand{Entry: c.Entry, Number: c.Number}); cut != nil {
+		offer := &route.Offer{Answer: *a, Stamp: cut.Stamp, Followers: cut.Followers, Needed: uint8(cut.Needed)}
+		offer.Answer.Number, offer.Answer.Path = c.Number, c.Path
+		entry := c.Entry
+		s.Await(cut.Written, func() { s.Send(entry, offer) })
 	}
 }
 

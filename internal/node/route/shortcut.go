@@ -43,12 +43,6 @@ type vote struct {
 	stamp state.Stamp
 }
 
-// Offer sends an offer for a call.
-func (r *Router) Offer(c *Call, o *Offer) {
-	o.Answer.Number, o.Answer.Path = c.Number, c.Path
-	r.Mesh.Send(c.Entry, o)
-}
-
 func (r *Router) onOffer(_ mesh.Sender, o *Offer) {
 	if e := r.errands[o.Answer.Number]; e != nil {
 		e.count.offer = o
