@@ -20,17 +20,17 @@ const (
 	maxUnread = 128
 )
 
-func (k *Keeper) far(owner member.ID) bool { return owner != 0 && k.RoundTrip(owner) > farRoundTrip }
-
-// worthKeeping reports whether to make a copy of a bounded group.
-func (k *Keeper) worthKeeping(group state.Group, owner member.ID, approach bool) bool {
-	if k.far(owner) && k.unread < maxUnread {
+// roomForFar reports whether a copy is worth having for its owner's distance alone, and counts it if so.
+func (k *Keeper) roomForFar(owner member.ID) bool {
+	room := k.unread < maxUnread && owner != 0 && k.RoundTrip(owner) > farRoundTrip
+	if room {
 		k.unread++
-		return true
 	}
-	if approach || owner == k.Self {
-		return false
-	}
+	return room
+}
+
+// readAgain notes a read that went to another node, and reports whether the group's last was recent.
+func (k *Keeper) readAgain(group state.Group) bool {
 	last, seen := k.lastReads[group]
 	if len(k.lastReads) >= k.limits.Copies {
 		clear(k.lastReads)
@@ -39,17 +39,10 @@ func (k *Keeper) worthKeeping(group state.Group, owner member.ID, approach bool)
 	return seen && k.Now()-last < frequentRead
 }
 
-// pays reports whether a bounded copy is still worth its renewals, and counts it if it is unread.
+// pays reports whether a bounded copy is still worth its renewals.
 func (r *replica) pays() bool {
 	k := r.keeper
-	if k.Now() < r.readUntil {
-		return true
-	}
-	if k.unread >= maxUnread || r.Header.Exists() && !k.far(r.owner()) {
-		return false
-	}
-	k.unread++
-	return true
+	return k.Now() < r.readUntil || k.roomForFar(r.owner)
 }
 
 func (r *replica) serveBounded(q *Request) {

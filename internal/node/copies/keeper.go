@@ -64,6 +64,7 @@ type replica struct {
 	keeper      *Keeper
 	group       state.Group
 	level       call.Level
+	owner       member.ID     // as last heard
 	wantedUntil time.Duration // after its last call or approach
 	readUntil   time.Duration // of a bounded copy
 	dropped     bool
@@ -90,7 +91,7 @@ func New(router *route.Router, store *state.Store, invoker *invoke.Invoker, plac
 	k.Disk.Scan(keyspace.Copy.Start(), keyspace.Copy.End(), func(key, value []byte) bool {
 		r := k.add(state.Group(key[1:]))
 		wire.MustDecode(value, r)
-		r.wantedUntil = k.Now() + keepUnused/4
+		r.owner, r.wantedUntil = r.Header.Stamp.Ballot.Owner, k.Now()+keepUnused/4
 		return true
 	})
 	k.openSpools()
@@ -168,13 +169,15 @@ func (k *Keeper) Consider(group state.Group, a *route.Answer, approach bool) {
 		k.Incarnation == 0 || len(k.copies) >= k.limits.Copies || !k.places.KeepsCopies() {
 		return
 	}
-	if a.Level == call.Bounded && !k.worthKeeping(group, a.Token.Route.Owner, approach) {
+	owner, readUntil := a.Token.Route.Owner, time.Duration(0)
+	if a.Level == call.Bounded && !approach && owner != k.Self && k.readAgain(group) {
+		readUntil = k.Now() + keepRead
+	} else if a.Level == call.Bounded && !k.roomForFar(owner) {
 		return
 	}
 	r := k.add(group)
-	if r.level, r.Slot, r.wantedUntil = a.Level, k.store.NewSlot(), k.Now()+keepUnused; !approach {
-		r.readUntil = k.Now() + keepRead
-	}
+	r.level, r.owner, r.Slot = a.Level, owner, k.store.NewSlot()
+	r.wantedUntil, r.readUntil = k.Now()+keepUnused, readUntil
 	r.renew(false)
 }
 
@@ -190,6 +193,7 @@ func (k *Keeper) Mirror(group state.Group) *core.Mirror {
 func (k *Keeper) Advanced(group state.Group) {
 	r := k.copies[group]
 	k.Disk.Set(keyspace.Copy.Key(string(group)), wire.Append(make([]byte, 0, 256), r))
+	r.owner = r.Header.Stamp.Ballot.Owner
 	r.prove(r.coming)
 	if r.Header.Deleted {
 		r.drop()

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"tagalong/internal/call"
-	"tagalong/internal/member"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/mutant"
@@ -42,12 +41,10 @@ func (r *replica) lifetime() time.Duration {
 // renewEvery leaves time for a takeover before a proof runs out.
 func (r *replica) renewEvery() time.Duration { return min(r.lifetime()/2, core.CopyLease/3) }
 
-func (r *replica) owner() member.ID { return r.Header.Stamp.Ballot.Owner }
-
 // periodAt numbers the periods between renewals. All copies of one owner's groups renew at about the same moment,
 // so that their asks share frames and confirmations; those of the next owner at another, so that they make no queue.
 func (r *replica) periodAt(wall int64) int64 {
-	return (wall + int64(r.owner())) / int64(r.renewEvery())
+	return (wall + int64(r.owner)) / int64(r.renewEvery())
 }
 
 // renew asks the owner for a proof, and to go on feeding the copy.

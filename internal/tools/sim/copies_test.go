@@ -13,22 +13,17 @@ import (
 // atTwoSites plays a story in which c and d are sites of a causal group, at a random moment of their periods.
 func atTwoSites(t *testing.T, play func(*stage)) {
 	t.Helper()
-	s := story{kind: causal, play: func(s *stage) {
+	story{kind: causal, play: func(s *stage) {
 		s.useCopy(s.c)
 		s.useCopy(s.d)
 		s.pass(time.Second + s.upTo(time.Second))
 		play(s)
-	}}
-	for seed := range *takes {
-		if failure := s.take(seed + 1); failure != "" {
-			t.Fatalf("take %d: %s", seed+1, failure)
-		}
-	}
+	}}.takeAll(t)
 }
 
 func (s *stage) syncs() (n uint64) {
 	for _, m := range s.machines {
-		n += ask(m.process, (*node.Node).Status).Counters.Syncs
+		n += m.status().Counters.Syncs
 	}
 	return n
 }
@@ -104,4 +99,23 @@ func TestAnExportHasTheWritesThatSitesKeptForLater(t *testing.T) {
 			s.failf("the archive lacks the write")
 		}
 	})
+}
+
+func TestFarGroupsThatAreSeldomReadGetABoundedNumberOfCopies(t *testing.T) {
+	const groups, most = 200, 128
+	s := story{kind: bounded, play: func(s *stage) {
+		far, reader := s.byName["r1"], s.stranger()
+		for range groups {
+			g := s.addGroup("score", call.Bounded)
+			reader.must(reader.invent(g, true), s.owner, time.Second)
+			reader.must(reader.invent(g, false), far, time.Second)
+		}
+		if copies := far.status().Copies; copies != most {
+			s.failf("%d of %d far groups have a copy", copies, groups)
+		}
+		s.mustServeLocally(s.groups[len(s.groups)-1], far) // frequent reads earn one all the same
+	}}
+	if failure := s.take(1); failure != "" {
+		t.Fatal(failure)
+	}
 }
