@@ -28,11 +28,11 @@ A fault that wasn't the guest's costs one needless reading of the map. In a prof
 A kernel that doesn't count faults would make this leak silently, so the process first checks that a write to a fresh page shows in both the count and the map, and else copies everything.
 With the fault count ignored, `TestResetUndoesEveryWrite` fails.
 
-Private pages never become clean, so one large call would tax all later ones. They are given back at once past 2 MiB, and otherwise when the needless copying has added up to 256 MiB.
+Private pages never become clean, so one large call would tax all later ones. They are given back at once past 2 MiB, and otherwise when the needless copying has added up to 64 MiB.
 
 ## Not built
 A write barrier in the rewriter (mark a card at each store) would be exact and would work on macOS. It adds code to every store of a Go guest, whose stack is in linear memory, and
-each node process already holds 13 MB of private memory for the samples. I didn't measure it.
+the size of that code is already [half of a cold call](guest-cost.md). I didn't measure it.
 
 ## A trap that the snapshot sets
 Go seeds `math/rand` at start, and QuickJS seeds `Math.random`, so every call would roll the same dice. The JavaScript SDK replaces `Math.random`. Go has no way to replace the global source, so

@@ -1,0 +1,43 @@
+# What a Go guest spends its time on
+
+## The problem
+
+Go's profiler files guest code under `runtime._ExternalCode`, with no caller, so it was easy to overlook. It was 11.5% of all CPU in a
+town at 15,000 calls/s: over 100 µs a call, for functions that take 6 in a benchmark. A quiet edge runs each call with cold caches.
+`BenchmarkCold` empties them between calls, and shows the same.
+
+`perf`, with wazero built with the tag `perfmap`, names guest functions. In `score.get`, Go's allocator was about 30%, and copying
+pages back 17%. The two go together: each size class writes to its own span and its own bookkeeping, on different pages.
+
+## Options
+
+µs a whole call with its reset, median (range) of five alternating runs on an 8-core virtual machine:
+`go test ./internal/sandbox -run '^$' -bench 'Try|Cold'`.
+
+| | `kv.add` | `list` of 20 | `nearby` of 20 | cold, mixed |
+| --- | --- | --- | --- | --- |
+| before | 12.1 (8.0-12.2) | 36 (20-37) | 55 (32-55) | 206 (173-221) |
+| no allocation in a usual call; two host calls to begin it, not six | 7.1 (7.0-7.2) | 17 (17-18) | 17 (16-17) | 122 (81-124) |
+| **and forward jumps shortened** | **6.5 (4.3-6.9)** | **15 (13-16)** | **15 (15-16)** | **109 (101-120)** |
+
+**No allocation.** Every call starts from a snapshot, so nothing need be freed, and the SDK hands out bytes from an array. The
+samples' usual calls now write to three pages. Putting all of Go's heap there would have helped every guest, but its
+collector may run in a large call, and must know which words are pointers.
+
+**Jumps.** Go compiles each jump as a store and a trip round a loop with a jump table, where the meter also checks the fuel. The rewriter
+now branches to the target's block. This helps every Go guest, and runs before the meter, so a fault in it can't lose a check.
+
+**Native code from a file.** wazero reads its cache into private memory: 9 MB a node for the samples. The image now holds the same bytes
+in a file of their own, which is mapped over that copy. Three idle nodes went from 199 MiB to about 165, with the other changes of that day.
+
+## Not built
+
+- TinyGo should give far smaller code. No build of it could be had, and the samples would no longer show what `tagalong deploy` makes.
+- The two `getrusage` calls that tell whether a page became private are a quarter of the smallest call, but 2% of a saturated
+  cluster's CPU and 0.2% of the town's. Their 5% in the town's profile was the guest's host calls, which run between them.
+- Half of a cold call is still guest code. Each load and store carries some 50 bytes of bounds check, since wazero uses no guard pages.
+
+## Wrong guess
+
+I expected the jumps to halve the guest's time, and they gave a tenth. Every call site is a place where a goroutine may resume, so
+the blocks still meet with all their locals live, and the engine still spills them and checks each address again.
