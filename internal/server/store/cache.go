@@ -66,12 +66,11 @@ func (c *cache) Scan(from, to []byte, visit func(key, value []byte) bool) {
 			if c.key = append(c.key[:prefixBytes], name...); string(c.key) >= string(to) {
 				return
 			}
-			if value[0] == large {
-				value, _ = c.below.Get(c.key)
-			} else {
-				value = value[1:]
+			if value[0] == large { // more are likely, and one scan is cheaper than a read for each
+				c.below.Scan(c.key, to, visit)
+				return
 			}
-			if !visit(c.key, value) {
+			if !visit(c.key, value[1:]) {
 				return
 			}
 		}

@@ -56,7 +56,7 @@ func (m ordered) write(r *rand.Rand, names int, s *Store) {
 	key := nodeKey(r, names)
 	switch n := r.IntN(4000); {
 	case n < 3400:
-		value := strings.Repeat(string(rune('a'+r.IntN(26))), r.IntN(2<<r.IntN(10)))
+		value := strings.Repeat(string(rune('a'+r.IntN(26))), r.IntN(2<<r.IntN(8+r.IntN(30)/29*3)))
 		s.Set([]byte(key), []byte(value))
 		m.Set(key, value)
 	case n < 3500: // a value that the store has lent

@@ -4,6 +4,8 @@
 // is one write to the disk and no work for Pebble. When a layer or a log file is full, both are retired: the layer is
 // committed to Pebble in the background, with each key once however often it was rewritten, and with the place in the
 // log from which a restart is to replay.
+//
+// A read of a warm group is served by the cache's pages. Any other goes through a view: the layers, and then Pebble.
 package store
 
 import (
