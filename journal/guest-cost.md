@@ -37,7 +37,9 @@ in a file of their own, which is mapped over that copy. Three idle nodes went fr
   cluster's CPU and 0.2% of the town's. Their 5% in the town's profile was the guest's host calls, which run between them.
 - Half of a cold call is still guest code. Each load and store carries some 50 bytes of bounds check, since wazero uses no guard pages.
 
-## Wrong guess
+## Wrong guesses
 
-I expected the jumps to halve the guest's time, and they gave a tenth. Every call site is a place where a goroutine may resume, so
-the blocks still meet with all their locals live, and the engine still spills them and checks each address again.
+I expected the jumps to halve the guest's time, and they gave a tenth. I then blamed the jump table: every call site is a place where a
+goroutine may resume, so blocks meet with all their locals live. `experiments/guest-clones` gives each function a second copy with no such
+places. In three alternating runs `list` went from 14.0-14.5 µs to 10.3-13.4, and a cold call from 80-117 to 94-100. Building the samples
+took 1.9 s of CPU, not 1.1, which would also have pushed large modules past the limit. I left it out.
