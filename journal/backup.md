@@ -45,3 +45,17 @@ seems early was in fact saved before its peer.
 Reading the restore turned up a second fault. An imported trade delivered its letters within a second, and the later import of the
 inventory overwrote what they had done. A small restore ends before that, so the test passed without a fix until it slowed the
 inventories' imports; then 853 oil and 373 wicks were missing. Restore now holds each group that has letters or timers until all are in.
+
+## Deleted groups
+A deleted group took its counts with it. One that had passed an item on, after its receiver was saved, left nothing to show that the receiver
+was early. Reading for that showed a second loss, which needs no race: after a restore the name was free, its peers still held its counts, and
+a new group of that name would have its first letters taken for repeats.
+
+| option | against it |
+| --- | --- |
+| refuse deletions during a backup | only a mark in each of 1,024 shards would be exact, and a backup that dies must not leave them set |
+| notice a deletion and start again | a game that deletes finished trades would never get a backup |
+| **the directory keeps a deleted group's counts** | a few dozen bytes for each peer, for good; the name's tombstone is there for good already |
+
+Only the last was built. A deleted group now takes part in the comparison like any other, and is restored as deleted.
+`TestGroupsDeletedDuringABackupLoseNoMessage` deletes every finished trade while a backup runs, and counts the items.

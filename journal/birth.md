@@ -25,3 +25,24 @@ silently lost a voter. The simulator found it. Enlisting now brings the birth se
 
 Births within one metro were not tried. A shard's voters would have to share a metro, and then a metro's loss would stop
 births for its share of all names.
+
+## A birth went round by a far seat
+Births of trades took 88 ms at the median in town, where the delays add up to about 70. Counting messages during seeding showed three calls for each birth, and
+one answer. The entry counted each tick of its wait for the directory as a failure, and after failures it tries another seat. So the first call went to
+a far seat, which sent it back.
+
+Seeding 24 regionals and 9 edges in the far city, 288 calls in flight, six shared cores, one run each:
+
+| | births a second | frames a birth |
+| --- | --- | --- |
+| before | 4,308 | 15.2 |
+| a regional's shards all have the same seats | 4,089 | 14.3 |
+| and the first call goes straight, and a flood of births asks the neighbours at leisure | 5,381 | 10.5 |
+
+The fixed seats gain little at this rate, which leaves a regional under 200 births a second to batch. At full size it has 3,500, and they go to 2 peers in place
+of 26; that is not measured. I did not send directory requests through the edge's own regional. On paper that adds a frame each way,
+between regionals whose 1,560 pairs have as little to batch, and leaves the eight frames of replication as they were.
+
+## The root stayed where it was founded
+The root, and any shard born in the first second, sat on the first three regionals to join, which may share a metro or a test machine. Nothing moved them
+unless a seat was lost. A regional now moves its system groups when more metros are to be had (`groups/spread.go`).

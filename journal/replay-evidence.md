@@ -34,3 +34,4 @@ The real binary passed that run, and seeds 2 to 4 for 130 s each (51 to 61 fault
 At first "wrong place" meant that the nominal round trips alone exceeded 30 ms. Jitter and syncs add a few milliseconds, so a call with a 4 ms
 detour that missed by 1 ms was put down to queueing. Now the detour is blamed if it decided the miss and outweighed the rest. "Far quorum" is
 the weakest cause: a reply doesn't say which voter completed its quorum, so a call that queued for as long as a regional's round trip looks the same.
+On a town that shared one disk it took 51,477 of 194,000 misses, with 2 of 96 edges out. It now also needs an edge near the owner to be out.

@@ -16,7 +16,7 @@ two minutes apart, and the last column of the plain row shows how much the machi
 | the same every 500 µs | 1.5 ms | 0.2 ms | 763 µs |
 | a timerfd set only for 200 µs ticks in which a timer is due | 1.2 ms | 0.2 ms | 646 µs |
 
-I chose the last (`alarm_linux.go`). The client sets its own timers, but asks the replay for each delay first, which is where the alarm learns of them.
+I first chose the last.
 
 ## Wrong guesses
 - I expected the steady beat to cost a few percent of a core. It cost 0.3 to 0.45, too much for a demo on two cores.
@@ -24,4 +24,22 @@ I chose the last (`alarm_linux.go`). The client sets its own timers, but asks th
   I batched the two queues that take results and history off the calls' goroutines: 215 µs before, 216 after. I took that out again.
 - `GOMAXPROCS=3` against 32 made no difference either (155 and 149 µs).
 
-What remains of the error counts against Tagalong, never for it. Only the first timer's share is reported, as the generator's lag.
+## Only one timer needs to be punctual
+In town the generator took 187 µs a call, and its lag (p99 1.0 ms, p99.9 5.9) alone made 0.1% of calls late. But a phone acts a radio's delay away
+from any socket. So the phones now run in batches, up to 1 ms behind the clock, in the order of their own times (`air.go`). A call still leaves at its
+scheduled time plus the radio, and ends when its reply was read plus the radio. No phone hears anything early. Garbage is collected a fifth as often.
+
+`replay steady --players 20000 --rate 7000 --duration 25s` on `far-demo`, alternating, at idle priority on a machine with a load of 13 to 25:
+
+| | causal read without radio, p50 | lag p99 | generator CPU a call |
+| --- | --- | --- | --- |
+| three timers | 0.6 and 1.3 ms | 0.9 and 3.9 ms | 242 and 163 µs |
+| one timer | 0.4 and 0.4 ms | 0.8 and 0.3 ms | 184 and 183 µs |
+
+So the error fell, and the CPU did not clearly. Half of it is still the kernel: a write, a read and the wake-ups around them.
+
+That first version was worse in town, with a lag of 35 to 40 ms at p99. I had measured it without outages and at half the rate, and given it one goroutine and four
+threads. An outage is news to thousands of phones, and every call waited behind them. Now each metro has a goroutine, there is a thread for each 1,000 calls/s,
+and a phone with no call under way takes in its news when there is time, or before its next call. I changed all three at once, so I can't say which mattered most.
+
+What remains of the error counts against Tagalong, never for it. A late write is reported as the generator's lag; a late read can't be told from queueing.

@@ -16,8 +16,7 @@ Only fuel does that now. The seeder also bounds its calls at each cell, since a 
 With 40 regionals on 12 machines, seeding stalled at 1.2 million groups. The tunnel process on such a machine was at 97% of
 its one core. Each birth is a small frame from some edge to some regional, and 1,200 edges times 40 regionals leaves nothing to
 batch. (One machine also had a full disk and the wrong binary, which we first took for the whole cause.) With a regional to a
-machine, 20 million groups were seeded at 140,000 a second. Sending an edge's directory requests through its own regional would
-let them batch; it adds a hop to a birth, and is not built.
+machine, 20 million groups were seeded at 140,000 a second. What was done about it since is in birth.md.
 
 ## 3. The machines were too few (not overcome)
 
@@ -36,13 +35,25 @@ budget for that, so **we don't know the on-time share at this size on adequate m
 | 4,100 moves a second, where the brief expects 330 | Lateness that no move could cure. The offline model gives 1,500 even without it, with travel at three times real speed | Stop moving for latency while the node's slack is high |
 | Three minutes after a regional was wiped, 148,000 groups were still under strength | Repair yields to lateness, by design | Nothing, if the rest is fixed |
 
-## 5. The generator that drives the faults gave up (request now repeated; not run again)
+## 5. The generator that drives the faults gave up (fixed)
 
 One lost request to a supervisor ended part 1 of 24 at 150 s. It wrote no report, and its calls in flight were never recorded.
 The check of the 1% sample then found five groups showing writes that the history lacks. In the four neighbourhoods, each such
 value is of a player of part 1. The fifth is a team's total, read at the moment part 1 stopped; we believe that it has the same
 cause, and can't show it. Seven more teams were undecided. Without part 1's report the totals of shared groups can't be merged.
 So **this run is not a clean check**.
+
+| what cost that run | now |
+| --- | --- |
+| One unanswered order ended a part | Each supervisor has a queue of its own, and a part that ends early still writes its report |
+| 15,565 groups refused a final read. The reads took longer than the 30 s allowed, and each late one got a single try | They go in passes, bounded at each cell, for as long as any succeeds |
+| Neighbourhoods outside the sample were not checked | Each must list every player's last write |
+| The start time was a guess, with minutes of margin | The parts meet in a group of the cluster |
+| Every call crossed a tunnel from a generator's machine | A part plays beside its own edges |
+| Busy cells shared machines | Patches of equal estimated load: 0.81 to 1.28 of the mean, for 1,200 edges on 140 machines |
+
+Rehearsed on loopback with 45 nodes in six shares: one metro's regionals were killed for good, and another's edges for 10 s. The merged run passed, with every written
+group read. `check` takes 27 s on six cores for 10.3 million operations (thirty copies of one real history).
 
 ## Ten times Lanternfield, on paper
 
@@ -51,7 +62,7 @@ So **this run is not a clean check**.
 | An idle node | 58 frames a second, against 56 at 105 nodes (simulated) | the same | no |
 | A directory shard | 20,000 entries | 200,000; but 1,024 shards on 400 regionals is under three each, and uneven | balance only |
 | Connections to regionals | an edge may need all 40; a regional all 1,200, at 24 KiB each | 400, and 12,000 (290 MiB) | births can't batch at all: bottleneck 2, ten times over |
-| The catalog | each node holds all members; a change costs the root a scan of them | a cold start is 150 million entries sent, and a scan for each join | yes: starting everything at once |
-| A deploy | two broadcasts from one node, and each node fetches the module from one regional | 12,400 fetches of about 3 MB | yes: modules must spread from peer to peer |
+| The catalog | each node holds all members; a change costs the root a scan of them | a cold start is 150 million entries sent, and a scan for each join | yes: starting everything at once. At 1,240 simulated nodes it costs each 6 ms of CPU and the root 1.2 s, so it is left alone |
+| A deploy | two broadcasts from one node. A module is stored once for each 128 nodes: at 1,240 simulated nodes the busiest sends it 256 times, where it was 2,482 | 97 stored copies, all sent by the deploying node | no |
 | `status` | one node asks all; 0.4 s | 4 s, past the 2 s of a query | yes: it needs a tree |
 | Eager takeovers | follow each edge's groups, not the cluster's | the same for each node | no |

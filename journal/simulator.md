@@ -93,7 +93,6 @@ Simulated hours leave out the stretches that a run skips at once.
 ## What is left
 - A repeating timer that fires while the cluster's time is over a second ahead isn't held to its next period.
 - `TestSeeds` demands three quarters of bounded and causal requests, but two thirds of strict ones: 75.0% of those were answered in 1,500 seeds, and 76.7% in 12,000.
-- The demand for tidy disks is off in runs that lose one. With it on, one seed in 12,000 failed: an old copy brought back a seat that had been released.
 - No mutant removes the check of a handoff's run. An owner sends only what it has synced, so a run that forgets a ballot has told nobody of it.
   A story that repeats a handoff after such a crash passed 100 takes without the check.
 - The simulator runs no sandbox, adapter or real store, models no CPU time, and so says nothing about overload.

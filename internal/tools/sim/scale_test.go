@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/member"
+	"tagalong/internal/node"
 	"tagalong/internal/tools/city"
 )
 
@@ -68,5 +70,50 @@ func TestBackgroundCostDoesNotGrowWithTheCluster(t *testing.T) {
 		if is := full[kind]; is.frames > 1.5*was.frames || is.bytes > 1.5*was.bytes {
 			t.Errorf("each %s sent %+.1f in the small city, and %+.1f in the large", kind, was, is)
 		}
+	}
+}
+
+func TestNoNodeServesAModuleToAll(t *testing.T) {
+	edges, blob := 270, bytes.Repeat([]byte("wasm"), 16<<10)
+	if *large {
+		edges = 1200
+	}
+	c, err := city.Sized(city.Far, edges).Generate()
+	if err != nil {
+		t.Fatal(err)
+	}
+	p := calm(c)
+	p.maxSteps = 1e9
+	w := newWorld(p, rand.New(rand.NewPCG(1, 2)), nil)
+	failure := w.try(func() {
+		w.found()
+		w.pass(time.Second)
+		if err := w.command(w.machines[0], func(at *node.Node, done func(*call.Error)) { at.PutBlob("module", blob, done) }); err != nil {
+			w.failf("%v", err)
+		}
+		fetched := 0
+		for _, m := range w.machines {
+			m.bytesSent = 0
+			m.process.post(func() {
+				m.process.node.GetBlob("module", func(got []byte, _ *call.Error) {
+					if bytes.Equal(got, blob) {
+						fetched++
+					}
+				})
+			})
+		}
+		if !w.within(progressWithin, func() bool { return fetched == len(w.machines) }) {
+			w.failf("only %d nodes got the module", fetched)
+		}
+		most := 0
+		for _, m := range w.machines {
+			most = max(most, int(m.bytesSent)/len(blob))
+		}
+		if t.Logf("of %d nodes, one sent the module %d times", len(w.machines), most); most > len(w.machines)*3/4 {
+			w.failf("one node served nearly all")
+		}
+	})
+	if failure != "" {
+		t.Fatal(failure)
 	}
 }
