@@ -50,7 +50,7 @@ it missed that the writes from 3 to 9 ms away, which are most of the late ones, 
 ## What the short cut costs
 
 An offer and up to three votes, taken when the two round trips add up to 10 ms: about 160 offers and 450 votes a second at 3,000 calls,
-among 27,000 messages. It serves every level, and reads too, whose votes say that no higher ballot was promised. It isn't taken while seats change.
+among 30,000 messages. It serves every level, and reads too, whose votes say that no higher ballot was promised. It isn't taken while seats change, or for a result over 8 KiB.
 
 The hard part was old disks. Whoever counts a vote must be able to tell the voter so after a restart, and a restarted node asks only
 its fellow voters, not every entry. So the owner stores a *pledge* with the write, which is a claim on every seat, and keeps it until it has itself seen the
@@ -61,4 +61,4 @@ owner's disk had then gone back to before the write, which nobody could notice. 
 
 ## What is left
 
-Beyond 12 ms to the owner a write is still late about as often as not. From another metro it always is.
+Beyond 12 ms to the owner a write is still late about one time in three. From another metro it always is.

@@ -65,10 +65,13 @@ func (s *Server) commit(g *group, c *route.Call, d *state.Draft, finish func(*ro
 	s.shortcut(g, c, a)
 }
 
+// maxOffered bounds the results that take a short cut, since they travel twice.
+const maxOffered = 8 << 10
+
 // shortcut offers a far entry the answer that its call is waiting for. A refusal isn't offered:
 // it may not end the errand, which would then count one attempt as answered twice.
 func (s *Server) shortcut(g *group, c *route.Call, a *route.Answer) {
-	if c.Op != route.Invoke || c.Entry == s.Self || c.Entry == 0 || c.Via != 0 || c.Lazy || a.Err != nil {
+	if c.Op != route.Invoke || c.Entry == s.Self || c.Entry == 0 || c.Via != 0 || c.Lazy || a.Err != nil || len(a.Result) > maxOffered {
 		return
 	}
 	if cut := g.Shortcut(core.Errand{Entry: c.Entry, Number: c.Number}); cut != nil {
