@@ -63,7 +63,7 @@ type Replica struct {
 }
 
 // Keys reads the replica's newest state, which may not be committed.
-func (r *Replica) Keys() state.Keys { return r.Slot.In(r.table.Disk) }
+func (r *Replica) Keys() state.Keys { return r.table.Store.Keys(r.Slot) }
 
 // Owns reports whether this node may run the group's calls.
 func (r *Replica) Owns() bool { return r.lead != nil && !r.lead.handed }

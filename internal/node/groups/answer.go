@@ -9,7 +9,7 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// answer answerNows the group as it is now.
+// answer describes the group as it is now.
 func (s *Server) answer(g *group) *route.Answer { return new(s.answerNow(g)) }
 
 func (s *Server) answerNow(g *group) route.Answer {

@@ -44,8 +44,7 @@ func (s *Server) invoke(g *group, c *route.Call) {
 		s.migrate(g, c)
 		return
 	}
-	keys := g.Keys()
-	if !job.Write && c.Op == route.Invoke && !g.Header.Requests.Taken(keys, c.ID) {
+	if !job.Write && c.Op == route.Invoke && !g.Header.Requests.Taken(g.Keys(), c.ID) {
 		if c.Watch > 0 && g.Header.Version <= c.Count && s.Now()-c.Arrived < c.Watch {
 			s.watch(g, c)
 			return
@@ -53,7 +52,7 @@ func (s *Server) invoke(g *group, c *route.Call) {
 	} else if !s.mayWrite(g, c) || s.answerRepeat(g, c, job) {
 		return
 	}
-	if outcome, finished := s.invoker.Try(job, keys); finished {
+	if outcome, finished := s.invoker.Try(job, g.Keys()); finished {
 		s.conclude(g, c, job, outcome)
 	} else {
 		s.runSlowly(g, c, job)

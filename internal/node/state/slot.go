@@ -63,6 +63,7 @@ type Store struct {
 	disk  env.Disk
 	saved Census
 	key   []byte // scratch
+	last  *slotKeys
 }
 
 // OpenStore discards the snapshots that the last run had only begun to receive.
@@ -91,6 +92,14 @@ func (s *Store) Save() {
 		s.saved = s.Census
 		s.disk.Set(keyspace.Census.Start(), wire.Encode(&s.Census))
 	}
+}
+
+// Keys is slot.In for the store's own disk. A call asks several times for the same.
+func (s *Store) Keys(slot Slot) Keys {
+	if s.last == nil || s.last.slot != slot {
+		s.last = &slotKeys{slot: slot, disk: s.disk}
+	}
+	return s.last
 }
 
 // NewSlot gives an empty slot.

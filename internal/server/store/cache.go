@@ -26,10 +26,12 @@ func newCache(below *view, budget int) cache {
 	return cache{below: below, slots: map[family][]page{}, budget: budget}
 }
 
-func isCached(key []byte) bool {
-	return len(key) > prefixBytes && key[0] == env.SlotSpace &&
-		key[prefixBytes] < env.FirstRecordKind && familyOf(key)&lastSlot != lastSlot
+// inSlot reports whether a key has a kind, and a slot that is a family to itself.
+func inSlot(key []byte) bool {
+	return len(key) > prefixBytes && key[0] == env.SlotSpace && familyOf(key)&lastSlot != lastSlot
 }
+
+func isCached(key []byte) bool { return inSlot(key) && key[prefixBytes] < env.FirstRecordKind }
 
 // withinKind reports whether a range holds only keys of one slot and kind. Wider ones are for copying or deleting a slot.
 func withinKind(from, to []byte) bool {

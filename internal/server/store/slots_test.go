@@ -206,3 +206,28 @@ func TestAQuietStoreLetsGoOfALargeLayer(t *testing.T) {
 		t.Errorf("the layer has %d bytes, and the value %d", s.layers[0].bytes, len(value))
 	}
 }
+
+func TestABusyGroupFindsItsOldRecordsAndSeldomAsksPebbleForNewOnes(t *testing.T) {
+	s := newRig(t, vfs.NewMem(), "store")
+	defer s.mustClose(t)
+	record := func(i int) []byte { return keyspace.Data.Numbered(7, fmt.Sprintf("u%08d", i)) }
+	const writes = 20_000
+	asked := 0
+	for i := range writes {
+		before := s.reads
+		if _, found := s.Get(record(i)); found {
+			t.Fatalf("record %d was found before it was written", i)
+		}
+		asked += s.reads - before
+		s.Set(record(i), make([]byte, 50))
+		if _, found := s.Get(record(max(i-3000, i/2))); !found {
+			t.Fatalf("an older record is missing at write %d", i)
+		}
+		if i%100 == 0 {
+			s.sync()
+		}
+	}
+	if asked > writes/20 {
+		t.Errorf("Pebble was asked for %d new records of %d", asked, writes)
+	}
+}

@@ -67,6 +67,7 @@ func Open(opts Options) (*Store, error) {
 		return nil, errors.Join(err, s.log.close(), e.db.Close())
 	}
 	s.view = e.newView(newLayer().live())
+	s.ceilings = ceilings{}
 	return s, nil
 }
 
@@ -195,6 +196,7 @@ func (s *Store) endRetirement(wait bool) {
 	case <-s.retired:
 		s.closeIter()
 		s.iter, s.layers, s.retired = s.newIter(), []moment{s.layers[0]}, nil
+		clear(s.ceilings)
 	default:
 	}
 }

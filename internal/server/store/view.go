@@ -6,9 +6,10 @@ import "github.com/cockroachdb/pebble/v2"
 // so one iterator serves for many reads, and none pays for making one.
 type view struct {
 	*engine
-	layers []moment // newest first; two at most
-	iter   *pebble.Iterator
-	reads  int
+	layers   []moment // newest first; two at most
+	iter     *pebble.Iterator
+	reads    int
+	ceilings ceilings // nil in a snapshot
 }
 
 // readsPerIter is how soon an iterator is replaced, so as to gain from compactions and let go of their inputs.
@@ -56,6 +57,9 @@ func (v *view) Get(key []byte) ([]byte, bool) {
 		if _, gone := gapAt(v.layers[i:i+1], key); gone {
 			return nil, false
 		}
+	}
+	if v.aboveStored(key) {
+		return nil, false
 	}
 	v.reads++
 	v.iter.SetBounds(nil, nil)
