@@ -145,7 +145,7 @@ func (l *layer) live() moment { return moment{l, math.MaxUint32, &l.gaps} }
 
 // seal gives the layer as it is now, for good, in constant time.
 func (l *layer) seal() moment {
-	l.sealed = l.arena.end()
+	l.sealed = l.end()
 	return moment{l, l.sealed, new(slices.Clip(l.gaps))}
 }
 
