@@ -54,6 +54,7 @@ func (s *Server) invoke(g *group, c *route.Call) {
 	}
 	if outcome, finished := s.invoker.Try(job, g.Keys()); finished {
 		s.conclude(g, c, job, outcome)
+		s.invoker.Release(job)
 	} else {
 		s.runSlowly(g, c, job)
 	}

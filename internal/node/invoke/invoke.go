@@ -20,6 +20,8 @@ type Invoker struct {
 	Catalog *catalog.Catalog
 	Natives map[string]Native
 	Runs    uint64
+
+	spare *Job
 }
 
 // Job is a call bound to a version of its function.
@@ -70,7 +72,11 @@ func Check(d *function.Deployment, group call.Group, name string, caller call.Ca
 // Prepare binds a call to the latest version that this node knows, which is never older than the entry's or the group's.
 // If it can't, it gives the answer.
 func (iv *Invoker) Prepare(c *route.Call, header *state.Header) (*Job, *route.Answer) {
-	job := &Job{Invocation: function.Invocation{Group: c.Group.Public(), Method: c.Method, Argument: c.Argument, Caller: c.Caller}}
+	job := iv.spare
+	if iv.spare = nil; job == nil {
+		job = new(Job)
+	}
+	*job = Job{Invocation: function.Invocation{Group: c.Group.Public(), Method: c.Method, Argument: c.Argument, Caller: c.Caller}}
 	if c.Group.System() {
 		if job.native, job.Write = iv.Natives[job.Group.Function], c.ID != ""; job.native == nil {
 			return nil, route.Refusal(call.NotFound, "there is no function %q", job.Group.Function)
@@ -102,6 +108,9 @@ func (iv *Invoker) Prepare(c *route.Call, header *state.Header) (*Job, *route.An
 	job.Write = method.Write
 	return job, nil
 }
+
+// Release says that nothing refers to a job any more, so that the next can use its memory.
+func (iv *Invoker) Release(job *Job) { *job, iv.spare = Job{}, job }
 
 // Try runs a job within the turn, unless it is slow.
 func (iv *Invoker) Try(job *Job, keys state.Keys) (function.Outcome, bool) {
