@@ -92,9 +92,10 @@ func child() {
 	}
 	options := store.Options{Dir: *dir, MemoryBytes: 256 << 20, Post: turns.Do, Fail: func(err error) { panic(err) }, Log: slog.Default()}
 	if *kind == "own" {
+		options.Watch = turns.Watch
 		disk = must(store.Open(options))
 	} else {
-		disk = must(pebblelog.Open(pebblelog.Options(options)))
+		disk = must(pebblelog.Open(pebblelog.Options{Dir: options.Dir, MemoryBytes: options.MemoryBytes, Post: options.Post, Fail: options.Fail, Log: options.Log}))
 	}
 	r := rand.New(rand.NewPCG(rand.Uint64(), 0))
 	zipf := rand.NewZipf(r, 1.1, 1, *groups-1)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
+	"net"
 	"time"
 
 	"tagalong/internal/eager"
@@ -85,6 +86,20 @@ func (n *Network) read(c *conn) {
 	})
 }
 
+// awaitRoom lets the frames that hold the inbox be delivered.
+func (n *Network) awaitRoom(c *conn, weight int64) error {
+	if c.polled == nil {
+		n.cfg.Loop.Flush()
+		return n.inbox[c.lane].Acquire(n.ctx, weight)
+	}
+	for !n.inbox[c.lane].TryAcquire(weight) {
+		if n.cfg.Loop.Queue(c.polled.step); !c.polled.yield(struct{}{}) {
+			return net.ErrClosed
+		}
+	}
+	return nil
+}
+
 func (n *Network) readFrames(c *conn) error {
 	reader := bufio.NewReaderSize(c.tls, 2048)
 	inbox := n.inbox[c.lane]
@@ -100,11 +115,10 @@ func (n *Network) readFrames(c *conn) error {
 		}
 		// Room is taken only for a whole frame, or a peer that stopped in mid-frame would hold it against all others.
 		if !inbox.TryAcquire(weight) {
-			if c.polled != nil {
-				continue // waiting would stop the turns that make room
+			if c.polled != nil && c.path != nil {
+				continue // no turn makes room until frames fall due
 			}
-			n.cfg.Loop.Flush()
-			if err := inbox.Acquire(n.ctx, weight); err != nil {
+			if err := n.awaitRoom(c, weight); err != nil {
 				return err
 			}
 		}

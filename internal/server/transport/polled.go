@@ -14,6 +14,7 @@ type polledReader struct {
 	mu     sync.Mutex
 	resume func() (struct{}, bool)
 	stop   func()
+	yield  func(struct{}) bool // for the coroutine itself
 }
 
 // detach readies a connection for poll, if that would help. Bulk needs a reader that can wait for room.
@@ -35,6 +36,7 @@ func (n *Network) poll(c *conn) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.resume, r.stop = iter.Pull(func(yield func(struct{}) bool) {
+		r.yield = yield
 		c.socket.ReadWith(func() bool { return yield(struct{}{}) })
 		n.read(c)
 		forget()

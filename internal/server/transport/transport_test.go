@@ -211,6 +211,25 @@ func TestFramesOfEverySizeArriveWholeAndInOrder(t *testing.T) {
 	}
 }
 
+func TestABurstBeyondTheInboxWaitsInItsSocket(t *testing.T) {
+	a, b := pair(t, func(cfg *Config) {
+		if cfg.Name == "b" {
+			cfg.QueueBytes = 4 << 10
+		}
+	})
+	frame := func(i int) string { return fmt.Sprint(i, strings.Repeat("x", 1000)) }
+	b.inTurn(func() { // which reads nothing meanwhile
+		a.inTurn(func() {
+			for i := range 500 {
+				a.Send("b", env.Prompt, []byte(frame(i)))
+			}
+		})
+	})
+	for i := range 500 {
+		b.expect("a", frame(i))
+	}
+}
+
 func TestCrossedDialsBothDeliver(t *testing.T) {
 	for range 20 {
 		a, b := newStation(t, "a"), newStation(t, "b")
