@@ -28,7 +28,7 @@ One far metro on an 8-core virtual machine, `replay commute --size town --player
 | at leisure | 6,771 | 16,149 | 98.50% | 97.55% | 95.61% |
 
 We feared for the first call at a new cell, and for the `leave` at the old neighbourhood. In a later run (33,000 players, seed 4) about
-96% of leaves ran at their entry, and 110 that went to an owner 3 to 6 ms away missed 3 times. Local writes took the radio, the
+95% of leaves ran at their entry, and 110 that went to an owner 3 to 6 ms away missed 3 times. Local writes took the radio, the
 trip to the nearest other domain and 2.2 ms, at every edge. Their misses came in bursts on all nodes at once, so they are the machine's.
 
 ## Not done: a buddy in the site's own domain
