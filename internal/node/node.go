@@ -130,7 +130,9 @@ func (n *Node) EndTurn() (wakeAt time.Duration) {
 	return n.nextTick()
 }
 
-func (n *Node) nextTick() time.Duration { return n.mesh.NextTick(n.calls + n.invoker.Runs) }
+func (n *Node) nextTick() time.Duration {
+	return n.mesh.NextTick(n.calls + n.invoker.Runs - n.invoker.NativeRuns)
+}
 
 // settle runs the turn's deferred work until none is left. Frames leave last, so that they carry as much as they can.
 func (n *Node) settle() {

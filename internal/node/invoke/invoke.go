@@ -17,9 +17,10 @@ type Native func(*function.Invocation) function.Outcome
 
 // Invoker runs functions for one node.
 type Invoker struct {
-	Catalog *catalog.Catalog
-	Natives map[string]Native
-	Runs    uint64
+	Catalog    *catalog.Catalog
+	Natives    map[string]Native
+	Runs       uint64
+	NativeRuns uint64 // among those
 
 	spare *Job
 }
@@ -119,6 +120,7 @@ func (iv *Invoker) Try(job *Job, keys state.Keys) (function.Outcome, bool) {
 	job.State, job.Now, job.Seed = &job.values, iv.Catalog.Time(), iv.Catalog.Rand.Uint64()
 	job.began = iv.Catalog.Now()
 	if job.native != nil {
+		iv.NativeRuns++
 		return job.native(&job.Invocation), true
 	}
 	return iv.Catalog.Runner.Try(&job.Invocation)

@@ -78,6 +78,7 @@ func (m *Mesh) startHealth() {
 	})
 	Handle(m, m.onPong)
 	Handle(m, func(from Sender, s *suspect) {
+		m.stir()
 		m.check(s.node)
 		m.enqueue(m.peer(from.ID), true) // shows the watcher that it isn't the one cut off
 	})

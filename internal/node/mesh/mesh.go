@@ -154,9 +154,7 @@ func HandleInPlace[M any, P message[M]](m *Mesh, f func(Sender, P)) {
 	kind := msg.Kind()
 	m.handled[kind].name = strings.ToLower(reflect.TypeFor[M]().Name())
 	m.handlers[kind] = func(from Sender, buf []byte) ([]byte, error) {
-		if m.handled[kind].count++; kind > wire.Resting {
-			m.messages++
-		}
+		m.handled[kind].count++
 		rest, err := m.coder.Next(buf, msg)
 		if err == nil && (!kind.Guarded() || m.admits(from)) {
 			m.trace("<-", from.ID, msg)
@@ -353,7 +351,7 @@ func (m *Mesh) Tick() {
 	m.tickHealth()
 	m.tickClock()
 	m.tickWitness()
-	if m.ticks%uint64(turn.Leisure/turn.Tick) == 0 {
+	if m.ticks%uint64(turn.Leisure/turn.Tick) == 0 || m.resting() {
 		m.EndLeisure()
 		for _, p := range m.queued {
 			p.urgent = p.urgent || len(p.outbox) > 0

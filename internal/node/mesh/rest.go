@@ -17,7 +17,6 @@ const (
 )
 
 type rest struct {
-	messages         uint64 // received, other than those that idle nodes exchange
 	work             uint64
 	workedAt, wokeAt time.Duration
 	restedAt         time.Duration // when it last said so
@@ -45,9 +44,10 @@ func (m *Mesh) stir() {
 	m.workedAt = m.Now()
 }
 
-// NextTick says when Tick is due. Calls is any count that rises as the node takes or runs calls.
+// NextTick says when Tick is due. Calls is any count that rises as the node takes or runs users' calls.
+// The platform's own reads are no work, since regionals poll the root for ever.
 func (m *Mesh) NextTick(calls uint64) time.Duration {
-	if calls += m.messages; calls != m.work {
+	if calls += m.Syncs; calls != m.work {
 		m.work = calls
 		m.stir()
 	}

@@ -17,7 +17,7 @@ const (
 	// mesh
 	Ping Kind = iota + 1
 	Pong
-	Resting // and all after it show that a node has work
+	Resting
 	Suspect
 	Introduce
 	Vouch

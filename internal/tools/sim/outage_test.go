@@ -91,11 +91,14 @@ func TestAProbeOutlastsALongTurn(t *testing.T) {
 func TestARestingNodeIsQuietAndIsMissed(t *testing.T) {
 	story{kind: strict, play: func(s *stage) {
 		s.pass(20 * time.Second)
-		s.d.framesSent = 0
-		if s.pass(10 * time.Second); s.d.framesSent > 150 {
-			s.failf("an idle node sent %d frames in 10 s", s.d.framesSent)
-		}
 		for _, m := range s.machines {
+			m.framesSent = 0
+		}
+		s.pass(10 * time.Second)
+		for _, m := range s.machines {
+			if m.framesSent > 150 {
+				s.failf("%s is idle, and sent %d frames in 10 s", m.Name, m.framesSent)
+			}
 			if down := m.status().Down; len(down) > 0 {
 				s.failf("%s takes %v to be down", m.Name, down)
 			}
