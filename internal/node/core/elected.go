@@ -12,7 +12,7 @@ import (
 // That is a winner who is slow to write: its restamp rides on the first call, which takes one round like any other.
 // A later candidate outbids it as it would an owner.
 
-// Stand is Campaign for a group that no call waits for. It asks only the nearest quorum, and leaves the seat elected.
+// Stand is Campaign for a group that no call waits for. It asks few seats, and leaves the seat elected.
 func (r *Replica) Stand() bool {
 	if r.Elected() {
 		return false
@@ -23,10 +23,13 @@ func (r *Replica) Stand() bool {
 	if !r.stand(true) {
 		return false
 	}
-	t, seats := r.table, r.Header.Config.Seats
-	others := slices.DeleteFunc(slices.Clone(seats), func(seat state.SeatID) bool { return seat == r.ID || !t.Live(seat) })
+	t, config := r.table, &r.Header.Config
+	others := slices.DeleteFunc(slices.Clone(config.Seats), func(seat state.SeatID) bool { return seat == r.ID || !t.Live(seat) })
 	slices.SortStableFunc(others, func(a, b state.SeatID) int { return cmp.Compare(t.RoundTrip(a.Node), t.RoundTrip(b.Node)) })
-	r.canvass(others[:len(seats)/2])
+	nearest, heir := len(config.Seats)/2, t.Heir(config, t.Self)
+	r.canvass(others[:nearest])
+	// The next in line must know whose outage to act on.
+	r.canvass(slices.DeleteFunc(others[nearest:], func(seat state.SeatID) bool { return seat.Node != heir }))
 	r.tally()
 	return true
 }

@@ -46,6 +46,20 @@ func TestAnOutageWritesToNoIdleGroup(t *testing.T) {
 	}}.takeAll(t)
 }
 
+// The heir is not in the owner's nearest quorum, and must still hear that the owner has been elected again.
+func TestAFarHeirInheritsTwice(t *testing.T) {
+	story{kind: strict, play: func(s *stage) {
+		s.settleOn(s.owner, s.c, s.a, s.d, s.b)
+		back := s.isolate(s.owner)
+		s.pass(2 * time.Second)
+		back()
+		s.pass(3 * time.Second)
+		s.isolate(s.owner)
+		s.pass(2 * time.Second)
+		s.mustServe(s.c, s.c)
+	}}.takeAll(t)
+}
+
 func TestACalledGroupGoesBackWithItsCaller(t *testing.T) {
 	story{kind: strict, play: func(s *stage) {
 		back := s.isolate(s.owner)
