@@ -38,7 +38,9 @@ scheduled time plus the radio, and ends when its reply was read plus the radio. 
 
 So the error fell, and the CPU did not clearly. Half of it is still the kernel: a write, a read and the wake-ups around them.
 
-That first version was worse in town, with a lag of 35 to 40 ms at p99. I had measured it without outages and at half the rate, and given it one goroutine and four
+Writing to the socket from the timer's own goroutine, to save a wake-up, showed no gain at 15,000 calls/s on a busy machine: 97 and 105 µs against 101 and 91.
+
+The first version was worse in town, with a lag of 35 to 40 ms at p99. I had measured it without outages and at half the rate, and given it one goroutine and four
 threads. An outage is news to thousands of phones, and every call waited behind them. Now each metro has a goroutine, there is a thread for each 1,000 calls/s,
 and a phone with no call under way takes in its news when there is time, or before its next call. I changed all three at once, so I can't say which mattered most.
 

@@ -117,7 +117,8 @@ func (f *finalReads) insist(groups []call.Group) {
 func (f *finalReads) pass(groups []call.Group, again bool) (left []call.Group) {
 	answers := f.askEntries(groups)
 	reads := f.newPacer()
-	for _, group := range groups {
+	var untried []call.Group
+	for i, group := range groups {
 		a := f.ledger.accounts[group]
 		entries := f.entriesFor(group, a, answers, again)
 		note := func(err error) {
@@ -131,11 +132,12 @@ func (f *finalReads) pass(groups []call.Group, again bool) (left []call.Group) {
 			f.progress.tick()
 		}
 		if f.exhausted() || !reads.start(f.ctx, entries[0], func() { note(f.readGroup(group, a, entries)) }) {
-			note(errors.New("there was no time left to try"))
+			untried = groups[i:]
+			break
 		}
 	}
 	reads.wait()
-	return left
+	return append(left, untried...)
 }
 
 // askEntries finds out which of the groups' entries answer.
