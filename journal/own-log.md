@@ -72,7 +72,8 @@ nothing aside, and the node started again once the volume was larger.
 
 The tree was 13% of a saturated cluster's profile, so the hash index looked sure. But a third of writes are new request
 records, which need the tree anyway. With it, Pebble's seeks (26%) and compactions (28%) led the profile. A cache of
-clean values, with keys ordered only on demand (`lazy-order.patch`), gained nothing either: see saturation.md.
+clean values, with keys ordered only on demand (`lazy-order.patch`), gained nothing either: see saturation.md. An arena with pages for
+reads later did: see store-layout.md.
 
 ## Batching windows
 
