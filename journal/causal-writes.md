@@ -31,6 +31,9 @@ We feared for the first call at a new cell, and for the `leave` at the old neigh
 95% of leaves ran at their entry, and 110 that went to an owner 3 to 6 ms away missed 3 times. Local writes took the radio, the
 trip to the nearest other domain and 2.2 ms, at every edge. Their misses came in bursts on all nodes at once, so they are the machine's.
 
+A site names its buddies when its stream opens, and had two. With two edges out at once, a site that lost both wrote through its owner, at
+34 to 36 ms, for the whole outage. It now has three. Opening a new stream would do too, but a site that is itself being cut off sees the same signs, and would be left with none.
+
 ## Not done: a buddy in the site's own domain
 
 It would be 1.5 ms away and not 5, and two disks are all that `yes` promises. But a domain that goes dark would take the last

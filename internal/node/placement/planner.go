@@ -163,7 +163,8 @@ func (p *Planner) Seat(owner member.ID, g Group) []member.ID {
 	return nil
 }
 
-// Buddies gives the two nearest usable nodes in other domains, to back a causal site here.
+// Buddies gives the nearest usable nodes of two other domains, to back a causal site here, and the next nearest as a spare.
+// A site keeps its buddies for good, and only one of them is sent its writes.
 func (p *Planner) Buddies() []member.ID {
 	a := p.atlas()
 	if a.self == nil {
@@ -176,5 +177,6 @@ func (p *Planner) Buddies() []member.ID {
 	}
 	l := layoutOf(a.self)
 	s.fill(&l, 3, pool, 1)
+	s.fill(&l, 4, slices.DeleteFunc(slices.Clone(pool), func(n *node) bool { return n.domain == a.self.domain }), 2)
 	return l.ids()[1:]
 }

@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/node"
 	"tagalong/internal/node/turn"
+	"tagalong/internal/node/wire"
 )
 
 // atTwoSites plays a story in which c and d are sites of a causal group, at a random moment of their periods.
@@ -118,4 +119,16 @@ func TestFarGroupsThatAreSeldomReadGetABoundedNumberOfCopies(t *testing.T) {
 	if failure := s.take(1); failure != "" {
 		t.Fatal(failure)
 	}
+}
+
+func TestASiteHasABuddyLeftWhenItsNearestTwoAreOut(t *testing.T) {
+	atTwoSites(t, func(s *stage) {
+		s.isolate(s.d, s.a)
+		s.drop(s.c, anyone, wire.Call) // so the owner's commit can't stand in
+		s.pass(time.Second)
+		player := s.newClient(s.c)
+		if reply := outcome(s.world, func(then func(call.Reply)) { player.attempt(s.put(), s.c, time.Second, then) }); reply.Saved != call.SavedYes {
+			s.failf("the write is saved as %v: %v", reply.Saved, reply.Err)
+		}
+	})
 }
