@@ -83,8 +83,8 @@ func (s *Server) place(g *group) {
 		}
 		return
 	}
-	// A move ahead of a traveller can share the calls' frames and syncs.
-	urgent := plan.Reason == placement.ReasonRepair || plan.Reason == placement.ReasonShed
+	// A move ahead of a traveller can share the calls' frames and syncs. But it then takes a second, in which calls have no short cut.
+	urgent := plan.Reason == placement.ReasonRepair || plan.Reason == placement.ReasonShed || g.tally.Hot()
 	g.Reseat(plan.Seats, plan.Reason, urgent, func(ok bool) {
 		if ok && plan.Reason == placement.ReasonRepair {
 			s.Counters.Repairs++

@@ -15,7 +15,7 @@ const (
 	missCost     = 1000 // one call in a thousand late is as bad as all being 1 ms slower
 	overdueCost  = 10   // of each millisecond that a call is late by
 	outageRate   = 0.02 // the share of time that an edge is out
-	forwardCost  = 10   // of a call that enters elsewhere: it queues at one more node, twice
+	forwardCost  = 5    // of a call that enters elsewhere: it queues at one more node, twice
 	seatCost     = 0.6  // the messages and syncs of one more voter
 	regionalCost = 0.6  // of a seat on a regional, which thirty edges share
 	twinCost     = 0.1  // of a seat that shares its domain, so that a wider spread wins a tie

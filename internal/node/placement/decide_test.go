@@ -445,3 +445,14 @@ func TestCallsThroughAStandbyDrawNoGroup(t *testing.T) {
 		t.Errorf("moved to %s", w.member(g.owner()).Name)
 	}
 }
+
+func TestAGroupIsBornAtItsEntry(t *testing.T) {
+	for _, trips := range []city.RoundTrips{city.Near, city.Far} {
+		w := newWorld(t, trips, 96, placement.Follow)
+		for _, edge := range w.edgesFrom(home) {
+			if owner := w.born(edge, call.Strict).owner(); owner != edge {
+				t.Errorf("called at %s, born at %s", w.member(edge).Name, w.member(owner).Name)
+			}
+		}
+	}
+}

@@ -17,7 +17,7 @@ const (
 	// A caller that goes back and forth is believed once it has stayed, and for a group that is really called.
 	settleTime  = 40 * time.Second
 	settleCalls = 5   // from the newest entry
-	settleHeat  = 4.0 // before those
+	settleHeat  = 3.5 // before those
 
 	crowdSamples = 6 // new ones between two searches for a crowd's place
 	crowdReview  = 10 * time.Second
@@ -43,7 +43,7 @@ func (s *search) follow(t *Tally, level call.Level, now time.Duration) (layout, 
 	case t.crowdDue(now):
 		t.unseen, t.reviewAt = 0, uint32((now+crowdReview)/time.Second)
 		s.expect(t, r)
-		to = s.followCrowd(r, float64(t.heat))
+		to = s.followCrowd(r, float64(t.heat)*crowdShare)
 	}
 	if to.size > 0 && to.owner().id == s.selfID {
 		if s.copies(&to) == 0 {

@@ -120,7 +120,7 @@ func (p *Planner) KeepsCopies() bool {
 }
 
 // birthBias keeps a new group at its entry unless another owner is clearly better.
-const birthBias = 2.5
+const birthBias = 7.5
 
 // Birth gives the first seats of a group that was first called here, owner first.
 // It gives nil if the cluster cannot seat a group yet.

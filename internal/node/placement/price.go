@@ -5,8 +5,8 @@ import "math"
 // A group moves when the calls that it can expect would save more than the move's price. Prices are in the unit of a
 // layout's cost, and grow with the messages that each step takes: a whole move is worth a ninth of a late call.
 const (
-	handoffPrice = 30.0
-	reseatPrice  = 60.0     // of any change of seats
+	handoffPrice = 50.0
+	reseatPrice  = 40.0     // of any change of seats
 	copyPrice    = 5.0      // of each new seat
 	copyBytes    = 64 << 10 // each of which add that price again
 
@@ -15,9 +15,10 @@ const (
 
 // What calls to expect.
 const (
-	idleCalls   = 0.25 // of any group, if they would be late
-	leastStay   = 0.25 // of heatSpan: how long a caller who has just arrived will stay
-	causalShare = 0.2  // of a causal group's, those that wait for its owner
+	idleCalls   = 0.25  // of any group, if they would be late
+	leastStay   = 0.125 // of heatSpan: how long a caller who has just arrived will stay
+	crowdShare  = 0.3   // of heatSpan: how long a crowd will stay as it is
+	causalShare = 0.2   // of a causal group's, those that wait for its owner
 )
 
 // stake sets how many of the calls to come a move could help. Few of a causal group's reach its owner,

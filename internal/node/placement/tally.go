@@ -15,6 +15,7 @@ const (
 	heatSpan     = 5 * time.Minute
 	busyHeat     = 6
 	passingTime  = 2 * time.Second // nobody crosses a cell in less
+	hotHeat      = 30
 	mostWavers   = 2
 )
 
@@ -81,6 +82,9 @@ func (t *Tally) heatAt(now time.Duration) float64 {
 
 // Busy reports whether the group is likely to be called within an outage of a few seconds.
 func (t *Tally) Busy(now time.Duration) bool { return t.heatAt(now) >= busyHeat }
+
+// Hot reports whether the group is likely to be called during a move that is made at leisure.
+func (t *Tally) Hot() bool { return t.heat >= hotHeat }
 
 // Called reports whether either of the last two samples is a call.
 func (t *Tally) Called() bool { return t.calls&3 != 0 }
