@@ -21,6 +21,7 @@ const (
 	sampleEvery     = 50 * time.Millisecond
 	troubleLasts    = time.Minute // after a verdict
 	maxPutOff       = 1 << 16     // groups in each queue
+	reviewedSeats   = 1 << 15     // the most lately used
 	reviewsPerTick  = 256
 	forcedReason    = "asked for"
 )
@@ -109,16 +110,20 @@ func (s *Server) putOff(g *group) {
 	}
 }
 
-// reviewAfterVerdicts queues the busy groups with a seat that is down, so that their next calls needn't be late to show it.
+// reviewAfterVerdicts queues the busy groups with two seats down, so that their next calls needn't be late to show it.
 func (s *Server) reviewAfterVerdicts() {
 	if s.reviewed == s.Verdicts {
 		return
 	}
 	s.reviewed, s.troubledUntil = s.Verdicts, s.Now()+troubleLasts
-	s.table.Recent(busiestSeats, func(r *core.Replica) {
-		if g, _ := r.Tenant.(*group); g != nil && r.Owns() && g.tally.Busy(s.Now()) &&
-			slices.ContainsFunc(r.Header.Config.Seats, func(seat state.SeatID) bool { return !s.Up(seat.Node) }) {
-			s.putOff(g)
+	if len(s.Down()) < 2 {
+		return
+	}
+	s.table.Recent(reviewedSeats, func(r *core.Replica) {
+		if g, _ := r.Tenant.(*group); g != nil && r.Owns() && g.tally.Busy(s.Now()) {
+			if down := slices.DeleteFunc(state.Nodes(r.Header.Config.Seats), s.Up); len(down) >= 2 {
+				s.putOff(g)
+			}
 		}
 	})
 }
