@@ -78,6 +78,8 @@ type Invocation struct {
 	Now      time.Time
 	Seed     uint64 // of the call's randomness
 	State    State  // the runner lays the call's own effects over it
+
+	Patience time.Duration // of its caller, or zero if none waits. The method can't see it
 }
 
 // Op is the kind of an Effect.

@@ -89,6 +89,7 @@ func (n *Node) dispatch(req *call.Request, token session.Token, resend *session.
 		n.toOwner(&p, &c)
 		return
 	}
+	c.Patience = p.options.Timeout
 	v := &viaCopy{passage: p, call: c}
 	v.request = copies.Request{Call: &v.call, Writes: writes, UsedID: p.usedID, Timeout: p.options.Timeout, Done: v.finish, Forward: v.forward}
 	n.copies.Serve(&v.request)

@@ -269,3 +269,18 @@ func FuzzPrepare(f *testing.F) {
 		}
 	})
 }
+
+func TestAQueuedCallIsRefusedBeforeItsCallerGivesUp(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Config{Workers: 1})
+	spin := r.invocation(r.load(handmade(forever(nil), nil)), "f.m", "")
+	hasty := *spin
+	hasty.Patience = time.Millisecond
+	var codes []call.Code
+	for _, inv := range []*function.Invocation{spin, &hasty} {
+		r.Run(inv, func(o function.Outcome) { codes = append(codes, o.Err.Code) })
+	}
+	if r.until(func() bool { return len(codes) == 2 }); codes[0] != call.FunctionError || codes[1] != call.Overloaded {
+		t.Fatalf("the calls ended in %v", codes)
+	}
+}

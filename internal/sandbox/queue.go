@@ -21,6 +21,12 @@ type job struct {
 	queued time.Time
 }
 
+// overdue reports whether a job has waited too long. A refusal must reach its caller before the call times out.
+func (j *job) overdue() bool {
+	waited := time.Since(j.queued)
+	return waited > maxWait || j.inv.Patience > 0 && waited > j.inv.Patience/2
+}
+
 // queue shares out slots, each the right to hold an instance. Functions take turns,
 // and none may hold more than half, so that one function's backlog never keeps another from starting.
 type queue struct {

@@ -141,7 +141,7 @@ func backlogged(inv *function.Invocation) report {
 
 func (r *Runner) dispatch() {
 	for j := r.queue.next(); j != nil; j = r.queue.next() {
-		if time.Since(j.queued) > maxWait {
+		if j.overdue() {
 			r.later(func() { r.finish(j, backlogged(j.inv)) })
 		} else {
 			r.start(j)

@@ -77,7 +77,7 @@ func (iv *Invoker) Prepare(c *route.Call, header *state.Header) (*Job, *route.An
 	if iv.spare = nil; job == nil {
 		job = new(Job)
 	}
-	*job = Job{Invocation: function.Invocation{Group: c.Group.Public(), Method: c.Method, Argument: c.Argument, Caller: c.Caller}}
+	*job = Job{Invocation: function.Invocation{Group: c.Group.Public(), Method: c.Method, Argument: c.Argument, Caller: c.Caller, Patience: c.Patience}}
 	if c.Group.System() {
 		if job.native, job.Write = iv.Natives[job.Group.Function], c.ID != ""; job.native == nil {
 			return nil, route.Refusal(call.NotFound, "there is no function %q", job.Group.Function)
