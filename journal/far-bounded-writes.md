@@ -57,7 +57,11 @@ its fellow voters, not every entry. So the owner stores a *pledge* with the writ
 write commit. The claims for writes in flight wouldn't do: they lapse after 200 ms, and are handed over only if the owner has restarted.
 
 The simulator then found a group stuck for good, once in 18,000 seeds. Two followers had restarted and taken a floor from a pledge, and the
-owner's disk had then gone back to before the write, which nobody could notice. A floor now lapses when its claimant answers a bid without that stamp.
+owner's disk had then gone back to before the write, which nobody could notice. A floor now falls to its claimant's stamp when that answers a bid with a lower one.
+
+Our first cure dropped the floor altogether, and a review found that this could lose an acknowledged write. A later pledge replaces an earlier; it could be
+handed over unsynced and then lost in an honest crash, and the earlier write's floor went with it. The same review found that a vote for a follower's newest
+stamp could be counted, by a later attempt, for a state that no pledge had covered. A vote now names exactly the stamp that was pledged.
 
 ## What is left
 

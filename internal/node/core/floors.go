@@ -161,13 +161,18 @@ func (r *Replica) questionFloors(candidate member.ID) {
 	}
 }
 
-// reviseFloors drops the floors whose claimant has lost what it claimed. That is the one lost disk, so this one is no old copy.
+// reviseFloors lowers each floor whose claimant has lost what it claimed, to what that still holds.
 func (r *Replica) reviseFloors(a *report) {
-	if held := r.table.floors[r.Group]; held != nil && a.Verdict != unknown && !mutant.On("floor outlasts its claimant's write") {
-		r.setFloors(slices.DeleteFunc(held, func(f floor) bool {
-			return f.Claimant.Node == a.Seat.Node && f.Claimant.Incarnation == a.Seat.Incarnation && a.Stamp.Less(f.Stamp)
-		}))
+	held := r.table.floors[r.Group]
+	if held == nil || a.Verdict == unknown || mutant.On("floor outlasts its claimant's write") {
+		return
 	}
+	for i, f := range held {
+		if f.Claimant.Node == a.Seat.Node && f.Claimant.Incarnation == a.Seat.Incarnation && a.Stamp.Less(f.Stamp) {
+			held[i].Stamp = mutant.Zero("floor falls below its claimant", a.Stamp)
+		}
+	}
+	r.save() // which sheds those that the seat has now reached
 }
 
 // shedFloors forgets the floors that the seat has reached.

@@ -21,16 +21,18 @@ import (
 // longWay is the sum of round trips, from the entry to the owner and on to its quorum, at which a short cut is worth its frames.
 const longWay = 10 * time.Millisecond
 
-// Errand names a call that an entry waits for.
+// Errand names a call that an entry waits for, and the state that it rests on.
 type Errand struct {
 	Entry  member.ID
 	Number uint64
+	seq    uint64
 }
 
 // Code implements wire.Value.
 func (e *Errand) Code(c *wire.Coder) {
 	wire.Fixed32(c, &e.Entry)
 	wire.Fixed64(c, &e.Number)
+	wire.Uint(c, &e.seq)
 }
 
 // Vote tells an entry that a follower's disk holds a stamp, and that it had promised no higher ballot when the entry's call reached it.
@@ -50,8 +52,7 @@ func (v *Vote) Code(c *wire.Coder) {
 	v.Stamp.Code(c)
 }
 
-// Shortcut is what an entry must hear to count a quorum: the call's wait is over when Needed of the Followers vote for Stamp,
-// or for a later stamp of its ballot.
+// Shortcut is what an entry must hear to count a quorum: the call's wait is over when Needed of the Followers vote for Stamp.
 type Shortcut struct {
 	Stamp     state.Stamp
 	Followers []state.SeatID
@@ -69,6 +70,7 @@ func (r *Replica) Shortcut(e Errand) *Shortcut {
 	}
 	followers := slices.DeleteFunc(slices.Clone(config.Seats), func(seat state.SeatID) bool { return seat == r.ID })
 	cut := &Shortcut{Stamp: r.Header.Stamp, Followers: followers, Needed: needed}
+	e.seq = cut.Stamp.Seq
 	if l.errands = append(l.errands, e); l.committed.Stamp != cut.Stamp {
 		t.pledge(&inFlight{r.Group, cut.Stamp, followers})
 		cut.Written = mutant.Zero("owner offers before its sync", t.Unsynced())
@@ -86,12 +88,15 @@ func (r *Replica) quorumTrip(needed int) (trip time.Duration) {
 	return trip
 }
 
-// vote follows an update that this seat has accepted.
+// vote follows an update that this seat has accepted. It names the errand's stamp even if the seat holds a later one,
+// since the owner may have made no pledge for that.
 func (r *Replica) vote(u *update) {
 	t, errands, seat, stamp := r.table, u.Errands, r.ID, r.Header.Stamp
 	t.AwaitAtLeisure(mutant.Zero("vote before sync", r.dirty), func() {
 		for _, e := range errands {
-			t.Send(e.Entry, &Vote{e.Number, seat, stamp})
+			if e.seq <= stamp.Seq {
+				t.Send(e.Entry, &Vote{e.Number, seat, state.Stamp{Ballot: stamp.Ballot, Seq: e.seq}})
+			}
 		}
 	})
 }

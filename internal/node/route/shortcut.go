@@ -13,7 +13,7 @@ import (
 const maxVotes = 16
 
 // Offer is an answer that an owner sends ahead of its quorum's, once its own disk holds the state.
-// It is final once Needed of the Followers have voted for Stamp, or for a later stamp of that ballot.
+// It is final once Needed of the Followers have voted for Stamp.
 type Offer struct {
 	Answer    Answer
 	Stamp     state.Stamp
@@ -65,9 +65,7 @@ func (e *errand) recount() {
 	}
 	var held uint8
 	for _, seat := range o.Followers {
-		if slices.ContainsFunc(e.count.votes, func(v vote) bool {
-			return v.seat == seat && v.stamp.Ballot == o.Stamp.Ballot && v.stamp.Seq >= o.Stamp.Seq
-		}) {
+		if slices.Contains(e.count.votes, vote{seat, o.Stamp}) {
 			held++
 		}
 	}

@@ -365,6 +365,30 @@ var stories = []story{
 		s.owner.replaceDisk(copied)
 	}, []string{"floor outlasts its claimant's write"}},
 
+	{"a pledge is handed over unsynced and lost in a crash, after it has replaced an earlier one", strict, func(s *stage) {
+		far, copied := s.byName["r1"], s.a.disk.afterCrash(0)
+		s.drop(s.owner, s.b, wire.Update)
+		s.drop(s.a, s.owner, wire.Ack)
+		s.stranger().must(s.put(), far, time.Second)
+		s.drop(s.owner, anyone, wire.Update, wire.Prepare)
+		vouch := s.drop(s.owner, s.a, wire.Vouch) // a repeated vouch waits for no sync
+		s.a.replaceDisk(copied)
+		s.a.start()
+		s.pass(50 * ms)
+		free := s.once(s.owner.stallDisk())
+		s.stranger().attempt(s.put(), far, 50*ms, func(call.Reply) {})
+		s.pass(20 * ms)
+		vouch()
+		s.pass(100 * ms)
+		s.restart(s.owner)
+		free()
+		for range 20 {
+			s.pass(100 * ms)
+			s.a.campaign(s.g)
+		}
+		loseOwner(s)
+	}, []string{"floor falls below its claimant"}},
+
 	{"a far entry's write meets one slow disk", strict, func(s *stage) {
 		s.drop(s.owner, s.b, wire.Update)
 		s.after(200*ms, pick(s.rand, s.owner, s.a).stallDisk())
