@@ -10,6 +10,8 @@ type city struct {
 	metros, regionals, edges int
 	edgeToRegional, perKm    float64 // with neither, there are no delays at all
 	lastMiB                  int     // the last edge's memory, if not the default
+	quiet                    bool    // only the faults' own calls are made
+	crowd                    int     // more groups than an edge can keep in memory
 }
 
 var cities = map[string]city{
@@ -17,6 +19,8 @@ var cities = map[string]city{
 	"far":       {metros: 3, regionals: 1, edges: 6, edgeToRegional: 20, perKm: 0.5},
 	"memory128": {metros: 1, regionals: 3, edges: 2, edgeToRegional: 10, perKm: 0.25, lastMiB: 128},
 	"memory256": {metros: 1, regionals: 3, edges: 2, edgeToRegional: 10, perKm: 0.25, lastMiB: 256},
+	"quiet":     {metros: 1, regionals: 3, edges: 6, edgeToRegional: 20, perKm: 0.5, quiet: true},
+	"crowded":   {metros: 1, regionals: 3, edges: 1, edgeToRegional: 2, lastMiB: 128, crowd: 12000},
 	"instant":   {metros: 1, regionals: 3, edges: 6},
 }
 

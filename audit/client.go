@@ -25,6 +25,7 @@ type client struct {
 	sessions map[string]string
 	marks    map[string]int // how many it has made in each group
 	lastRead *string
+	socket   bool // its calls go by WebSocket
 }
 
 func (r *run) newClient(entry string) *client {
@@ -39,13 +40,17 @@ func (c *client) read(g group) call {
 	if isRegister(g.name) {
 		method = "get"
 	}
-	return call{Client: c.number, Group: g.name, Level: g.level, Method: method, Argument: argument{Key: "k"}}
+	read := call{Client: c.number, Group: g.name, Level: g.level, Method: method, Argument: argument{Key: "k"}}
+	if c.random.IntN(3) == 0 {
+		read.ID, read.Fresh = uuid.Must(uuid.NewV7()).String(), c.random.IntN(4) > 0
+	}
+	return read
 }
 
 // write makes up a write whose effect can be told from every other's, where the function allows.
 func (c *client) write(g group) call {
 	w := c.read(g)
-	w.Write, w.ID = int(c.writes.Add(1)), uuid.Must(uuid.NewV7()).String()
+	w.Write, w.ID, w.Fresh = int(c.writes.Add(1)), uuid.Must(uuid.NewV7()).String(), false
 	if c.random.IntN(4) == 0 {
 		w.ID = fmt.Sprint("order-", w.Write)
 	}
@@ -75,6 +80,7 @@ func (c *client) create(g group) call {
 
 // do sends the call once, at the client's entry.
 func (c *client) do(request call, timeout time.Duration) *call {
+	request.Socket = c.socket && !request.isAdmin()
 	done, session := c.exchange(request, c.entry, c.sessions[request.Group], timeout)
 	if session != "" {
 		c.sessions[request.Group] = session
@@ -95,8 +101,13 @@ func (c *client) insist(request call, limit time.Duration) (last *call) {
 func (r *run) exchange(c call, entry, session string, timeout time.Duration) (*call, string) {
 	verb, path, body := c.request()
 	c.Entry, c.Timeout, c.Start = entry, timeout, r.now()
-	got := r.cluster.send(timeout+3*time.Second, entry, verb, path, body,
-		"Idempotency-Key", c.ID, "Tagalong-Session", session, "Tagalong-Timeout-Ms", fmt.Sprint(timeout.Milliseconds()))
+	var got reply
+	if patience := timeout + 3*time.Second; c.Socket {
+		got = r.cluster.sendBySocket(patience, &c, session, body)
+	} else {
+		got = r.cluster.send(patience, entry, verb, path, body, "Idempotency-Key", c.ID, "Tagalong-Fresh-Key", map[bool]string{true: "1"}[c.Fresh],
+			"Tagalong-Session", session, "Tagalong-Timeout-Ms", fmt.Sprint(timeout.Milliseconds()))
+	}
 	c.End, c.Status, c.Hung = r.now(), got.status, got.hung
 	switch {
 	case got.status == 0:
@@ -118,6 +129,11 @@ func (r *run) exchange(c call, entry, session string, timeout time.Duration) (*c
 func (c *call) request() (verb, path, body string) {
 	type object = map[string]any
 	a := c.Argument
+	if isLarge(c.Group) && !c.isAdmin() {
+		if a.Value = padded(a.Value); a.Old != nil {
+			a.Old = new(padded(*a.Old))
+		}
+	}
 	verb, path = "POST", "/v1/call/"+c.Group+"/"+c.Method
 	fields := object{}
 	switch c.Method {
@@ -172,6 +188,8 @@ func (c *call) takeResult(got reply) string {
 	c.Epoch, badEpoch = strconv.ParseUint(got.header.Get("Tagalong-Epoch"), 10, 64)
 	c.Version, badVersion = strconv.ParseUint(got.header.Get("Tagalong-Version"), 10, 64)
 	switch {
+	case isLarge(c.Group) && c.Result.Value != nil && !unpad(c.Result.Value):
+		return "a value that nobody wrote"
 	case c.Node == "" || got.header.Get("Tagalong-Session") == "":
 		return "no Tagalong-Node or Tagalong-Session"
 	case c.Level == "strict" && cmp.Or(badEpoch, badVersion) != nil:

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -37,6 +38,7 @@ type cluster struct {
 	process *os.Process
 	ended   chan error
 	web     http.Client
+	sockets sync.Map // by entry
 }
 
 func newCluster(name, dir string) (*cluster, error) {
@@ -74,7 +76,7 @@ func (c *cluster) up() error {
 		return err
 	}
 	defer func() { _ = output.Close() }()
-	cmd := exec.Command(*binary, append([]string{"up"}, c.flags...)...)
+	cmd := exec.Command(*program, append([]string{"up"}, c.flags...)...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = c.dir, output, output
 	cmd.Env = []string{"PATH=/nonexistent"} // it must need no toolchain
 	if err := cmd.Start(); err != nil {
@@ -112,7 +114,7 @@ func (c *cluster) stop(signal os.Signal) bool {
 
 // command runs the binary in the cluster's folder, and returns its standard output.
 func (c *cluster) command(args ...string) (string, error) {
-	cmd := exec.Command(*binary, args...)
+	cmd := exec.Command(*program, args...)
 	var complaint bytes.Buffer
 	cmd.Dir, cmd.Stderr = c.dir, &complaint
 	out, err := cmd.Output()

@@ -31,6 +31,8 @@ var episodes = map[string]func(*run) error{
 	"storm":   (*run).storm,
 	"wipe":    (*run).wipe,
 	"restore": (*run).restore,
+	"rewind":  (*run).rewind,
+	"stutter": (*run).stutter,
 	"killall": func(r *run) error { return r.during("kill", r.everyone, r.linger(time.Second)) },
 	"crash":   func(r *run) error { return r.upAgain(syscall.SIGKILL) },
 	"stop":    func(r *run) error { return r.upAgain(syscall.SIGTERM) },
@@ -39,7 +41,9 @@ var episodes = map[string]func(*run) error{
 // strike deals episodes from a shuffled deck, so each kind comes once before any comes twice.
 func (r *run) strike(length time.Duration) error {
 	deck := slices.Sorted(maps.Keys(episodes))
-	if *only != "" {
+	if cities[r.name].quiet {
+		deck = []string{"rewind"}
+	} else if *only != "" {
 		deck = strings.Split(*only, ",")
 	}
 	time.Sleep(2 * time.Second)
@@ -305,6 +309,21 @@ func (r *run) storm() error {
 	return nil
 }
 
+// stutter stops the voters of busy groups for moments, some too short for a verdict, and kills some as they catch up.
+func (r *run) stutter() error {
+	for range 12 {
+		name := []string{r.victim()}
+		err := r.during("pause", name, r.linger(150*time.Millisecond))
+		if err == nil && r.random.IntN(4) == 0 {
+			err = errors.Join(r.during("kill", name, r.linger(time.Millisecond)), r.settle())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // wipe empties a node. Sometimes that is the first regional, and a second `up` starts it.
 func (r *run) wipe() error {
 	name, viaUp := r.victim(), r.random.IntN(3) == 0
@@ -326,10 +345,16 @@ func (r *run) restore() error {
 		}
 		_ = r.linger(5 * time.Second)()
 	}
+	return r.loseDisk("restore", name, r.random.IntN(4) == 0, func() error { return r.putBack(name) })
+}
+
+func (r *run) putBack(name string) error {
 	folder := r.cluster.running.Load().node(name).DataDir
-	return r.loseDisk("restore", name, r.random.IntN(4) == 0, func() error {
-		return errors.Join(os.RemoveAll(folder), exec.Command("cp", "-a", r.copyOf(name), folder).Run())
-	})
+	return errors.Join(os.RemoveAll(folder), exec.Command("cp", "-a", r.copyOf(name), folder).Run())
+}
+
+func (r *run) noteLoss(kind, name string) {
+	r.record.Faults = append(r.record.Faults, fault{kind, []string{name}, r.now(), r.now(), r.now(), r.now()})
 }
 
 func (r *run) copyOf(name string) string { return filepath.Join(r.cluster.dir, "old-"+name) }
@@ -347,7 +372,7 @@ func (r *run) loseDisk(kind, name string, viaUp bool, change func() error) error
 	}
 	lose := func() error {
 		return r.during("kill", []string{name}, func() error {
-			r.record.Faults = append(r.record.Faults, fault{kind, []string{name}, r.now(), r.now(), r.now(), r.now()})
+			r.noteLoss(kind, name)
 			if err := change(); err != nil || !viaUp {
 				return err
 			}
@@ -363,13 +388,20 @@ func (r *run) loseDisk(kind, name string, viaUp bool, change func() error) error
 	default: // with a peer that has missed writes, and is then among the few to ask
 		err = r.during("partition", other, func() error { return errors.Join(r.linger(3*time.Second)(), lose(), r.linger(3*time.Second)()) })
 	}
-	if err := errors.Join(err, r.settle()); err != nil {
+	if err := errors.Join(err, r.awaitStrength(kind, name)); err != nil {
+		return err
+	}
+	return r.proveStrength(name)
+}
+
+func (r *run) awaitStrength(kind, name string) error {
+	if err := r.settle(); err != nil {
 		return err
 	}
 	ready := r.now()
 	status, err := r.cluster.command("status", "--wait", "40s")
 	r.try(fullStrength, err == nil, "%.1f s after the %s of %s: %v\n%s", (r.now() - ready).Seconds(), kind, name, err, status)
-	return r.proveStrength(name)
+	return nil
 }
 
 // proveStrength takes the cluster at its word: idle groups that list the node must outlive the largest minority of their other voters.

@@ -21,9 +21,9 @@ import (
 var (
 	seconds = flag.Int("seconds", 200, "how long faults go on")
 	seed    = flag.Uint64("seed", 1, "chooses the faults and the calls")
-	parts   = flag.String("parts", "interface,memory128,memory256,default,minimal,far,instant", "what to run, side by side: the interface, and cities")
+	parts   = flag.String("parts", "interface,memory128,memory256,default,minimal,far,instant,quiet,crowded", "what to run, side by side: the interface, and cities")
 	only    = flag.String("faults", "", "the kinds of fault to draw from, joined by commas (default: all)")
-	binary  = flag.String("binary", "", "the tagalong binary (default: build ./cmd/tagalong)")
+	program = flag.String("binary", "", "the tagalong binary (default: build ./cmd/tagalong)")
 )
 
 func main() {
@@ -33,9 +33,9 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	if *binary == "" {
-		*binary = filepath.Join(dir, "tagalong")
-		if out, err := exec.Command("go", "build", "-o", *binary, "tagalong/cmd/tagalong").CombinedOutput(); err != nil {
+	if *program == "" {
+		*program = filepath.Join(dir, "tagalong")
+		if out, err := exec.Command("go", "build", "-o", *program, "tagalong/cmd/tagalong").CombinedOutput(); err != nil {
 			log.Fatalf("building tagalong: %v\n%s", err, out)
 		}
 	}
@@ -69,7 +69,7 @@ func auditPart(name, dir string) error {
 	var found findings
 	if name == "interface" {
 		found = checkInterface(c)
-	} else if budget := cities[name].lastMiB; budget > 0 {
+	} else if budget := cities[name].lastMiB; budget > 0 && cities[name].crowd == 0 {
 		found = checkMemory(c, budget)
 	} else {
 		r := newRun(name, c)

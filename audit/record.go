@@ -17,6 +17,8 @@ type record struct {
 	Calls  []*call
 	Faults []fault
 	Trials []trial
+	// Reached counts what the nodes say that they did. No verdict rests on it.
+	Reached map[string]int
 }
 
 // A call is one HTTP request and its reply.
@@ -27,7 +29,9 @@ type call struct {
 	Argument     argument
 	Write        int    // numbers the writes from 1; the repeats of one share its number
 	ID           string // empty if the write is sent only once
-	Misused      bool   // it has an acknowledged write's ID and another argument
+	Misused      bool   // it has an acknowledged write's ID, and another method or argument
+	Fresh        bool   // it says that its ID is its own
+	Socket       bool   // it goes by WebSocket
 	Final        bool   // it has no session, and the replicas have had their time to converge
 	Entry        string
 	Timeout      time.Duration
@@ -98,5 +102,5 @@ func (r *record) summary() string {
 	for _, f := range r.Faults {
 		kinds[f.Kind]++
 	}
-	return fmt.Sprintf("%d calls, %d answered, %d saved locally, %d trials, faults %v", len(r.Calls), answered, local, len(r.Trials), kinds)
+	return fmt.Sprintf("%d calls, %d answered, %d saved locally, %d trials, faults %v, reached %v", len(r.Calls), answered, local, len(r.Trials), kinds, r.Reached)
 }

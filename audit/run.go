@@ -17,6 +17,7 @@ var kinds = []group{
 	{"kv/strict", "strict"}, {"kv/register", "strict"}, {"inventory/bag", "strict"},
 	{"kv/bounded", "bounded"}, {"score/team", "bounded"},
 	{"kv/causal", "causal"}, {"presence/square", "causal"},
+	{"kv/register-large", "strict"},
 }
 
 func (g group) named(end ...any) group { return group{g.name + "-" + fmt.Sprint(end...), g.level} }
@@ -35,10 +36,12 @@ type run struct {
 	lock   sync.Mutex
 	record record
 	groups []group // those known to exist
+	listed map[group]bool
 }
 
 func newRun(name string, c *cluster) *run {
-	r := &run{name: name, cluster: c, everyone: c.names(anyNode), began: time.Now()}
+	r := &run{name: name, cluster: c, everyone: c.names(anyNode), began: time.Now(), listed: map[group]bool{}}
+	r.record.Reached = map[string]int{}
 	r.random = r.source(0)
 	return r
 }
@@ -60,8 +63,8 @@ func (r *run) try(p promise, met bool, format string, args ...any) {
 func (r *run) exists(g group) {
 	r.lock.Lock()
 	defer r.lock.Unlock()
-	if !slices.Contains(r.groups, g) {
-		r.groups = append(r.groups, g)
+	if !r.listed[g] {
+		r.groups, r.listed[g] = append(r.groups, g), true
 	}
 }
 
@@ -82,23 +85,38 @@ func each[T any](items []T, visit func(T)) {
 
 func (r *run) play(length time.Duration) error {
 	r.sow()
+	large := kinds[len(kinds)-1].named("hot")
+	r.loadBallast(large)
 	var load sync.WaitGroup
-	for _, kind := range kinds {
-		for i := range 6 {
-			c := r.newClient(pick(r.random, r.everyone))
-			load.Go(func() { c.work(kind, i >= 4) })
-		}
+	if load.Go(r.followPaths); !cities[r.name].quiet {
+		r.startClients(&load)
 	}
-	mover := r.newClient("")
-	load.Go(mover.moveGroups)
 	err := r.strike(length)
 	healed := r.now()
 	r.over.Store(true)
 	load.Wait()
 	if err == nil {
 		r.readFinally(healed)
+		r.weighBallast(large)
 	}
 	return err
+}
+
+func (r *run) startClients(load *sync.WaitGroup) {
+	start := func(i int, work func(*client)) {
+		c := r.newClient(pick(r.random, r.everyone))
+		c.socket = i%2 == 1
+		load.Go(func() { work(c) })
+	}
+	for _, kind := range kinds {
+		for i := range 6 {
+			start(i, func(c *client) { c.work(kind, i >= 4) })
+		}
+	}
+	for i := range min(crowdClients, cities[r.name].crowd) {
+		start(i, func(c *client) { c.wander(cities[r.name].crowd / crowdClients) })
+	}
+	start(0, (*client).moveGroups)
 }
 
 // sow makes the idle groups, some at each node.
@@ -194,11 +212,14 @@ func (c *client) persist(request call) *call {
 	}
 }
 
-// repeat sends an acknowledged write again, or its ID with another argument.
+// repeat sends an acknowledged write again, or its ID with another argument, or on a read.
 func (c *client) repeat(old *call) {
 	again := call{Client: c.number, Group: old.Group, Level: old.Level, Method: old.Method, Argument: old.Argument, Write: old.Write, ID: old.ID}
 	if old.Level != "causal" && c.random.IntN(4) == 0 {
 		again.Misused, again.Argument.Key, again.Argument.N = true, "misused", 1000
+		if c.random.IntN(2) == 0 && c.now()-old.Start < 50*time.Second { // a read may use an ID that is forgotten
+			again.Method = c.read(group{old.Group, old.Level}).Method
+		}
 	}
 	c.do(again, time.Second)
 }

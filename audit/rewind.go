@@ -1,0 +1,65 @@
+package main
+
+import (
+	"errors"
+	"slices"
+	"time"
+)
+
+// rewind puts a disk back to just before a few writes that a bare majority holds, and then asks the majority that has only that disk in common with it.
+// In a busy cluster the peers know enough to expose the copy. In a quiet one they may not, and the group must refuse.
+func (r *run) rewind() error {
+	if err := r.settle(); err != nil {
+		return err
+	}
+	g, c := kinds[pick(r.random, []int{0, 0, 3})].named("rewound", r.now().Milliseconds()), r.newClient(pick(r.random, r.everyone))
+	if !c.insist(c.create(g), takeoverLimit).ok() || !c.use(g).ok() {
+		return errors.New("a healthy cluster made no group")
+	}
+	r.exists(g)
+	time.Sleep(time.Second)
+	l, ok := r.cluster.inspect(c.entry, g.name)
+	if !ok {
+		return errors.New("a healthy cluster knows no layout")
+	}
+	followers := slices.DeleteFunc(l.Replicas, func(name string) bool { return name == l.Owner })
+	r.random.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
+	behind, holders := followers[:len(followers)/2], append([]string{l.Owner}, followers[len(followers)/2:]...)
+	name := holders[r.random.IntN(2)]
+	others := slices.DeleteFunc(slices.Clone(holders), func(holder string) bool { return holder == name })
+	if c.entry = l.Owner; r.random.IntN(2) == 0 { // a far entry counts the votes itself
+		c.entry = pick(r.random, r.except(behind))
+	}
+	c.use(g)
+	err := r.during("partition", behind, func() error {
+		time.Sleep(time.Second) // for the syncs that the verdicts cause
+		if err := r.copyFolder(name); err != nil {
+			return err
+		}
+		for range pick(r.random, []int{1, 1, 1, 3}) {
+			c.do(c.write(g), time.Second)
+		}
+		// The others lose what they had yet to store about the writes.
+		return r.during("kill", holders, func() error {
+			r.noteLoss("restore", name)
+			return r.putBack(name)
+		})
+	})
+	if err != nil {
+		return err
+	}
+	err = r.during("partition", others, func() error {
+		time.Sleep(bound)
+		each(append([]string{name}, behind...), func(entry string) {
+			c := r.newClient(entry)
+			c.do(c.read(g), time.Second)
+			c.do(c.write(g), time.Second)
+		})
+		return nil
+	})
+	if err := errors.Join(err, r.awaitStrength("restore", name)); err != nil {
+		return err
+	}
+	r.mustWork(majorityWorks, []group{g}, r.everyone, "after the rewind of "+name)
+	return nil
+}
