@@ -161,7 +161,7 @@ var stories = []story{
 			s.drop(anyone, m, wire.Update)
 		}
 		s.seat(s.g, s.c, s.d, s.byName["r2"])
-		s.pass(150 * ms)
+		s.pass(400 * ms) // for the learners to catch up, and be sent the joint config
 		s.c.campaign(s.g)
 		s.pass(100 * ms)
 		s.do(s.c, s.put())
