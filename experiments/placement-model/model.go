@@ -44,13 +44,12 @@ type model struct {
 
 func newModel(n *network, w *game.World, oracle bool) *model {
 	m := &model{network: n, world: w, oracle: oracle, away: make([]bool, w.Players), score: newScore(w.Duration)}
-	births := map[[2]int][]int{}
+	births := map[int][]int{}
 	born := func(kind string, level call.Level, cell int) group {
-		key := [2]int{cell, int(level)}
-		if births[key] == nil {
-			births[key] = m.indexes(n.planners[cell].Birth(level))
+		if births[cell] == nil {
+			births[cell] = m.indexes(n.planners[cell].Birth())
 		}
-		return group{kind: kind, level: level, seats: slices.Clone(births[key]), hint: births[key][0], decided: -time.Hour, lender: -1}
+		return group{kind: kind, level: level, seats: slices.Clone(births[cell]), hint: births[cell][0], decided: -time.Hour, lender: -1}
 	}
 	for p := range w.Players {
 		m.fixes = append(m.fixes, w.Locate(p, 0))
@@ -205,7 +204,7 @@ func (m *model) act(player int, action game.Action) {
 	case game.UseOther:
 		g = &m.personal[player*personalGroups+1+m.random.IntN(personalGroups-1)]
 	case game.Trade:
-		g = &group{kind: "trade", level: call.Strict, seats: m.indexes(m.planners[entry].Birth(call.Strict)), touched: m.now, decided: m.now, lender: -1}
+		g = &group{kind: "trade", level: call.Strict, seats: m.indexes(m.planners[entry].Birth()), touched: m.now, decided: m.now, lender: -1}
 		g.hint = g.seats[0]
 	case game.AddScore:
 		if g = &m.teams[m.world.Team(player)]; *feeder {

@@ -221,11 +221,11 @@ func (p places) seats(nodes []member.ID) (seats []state.SeatID) {
 	return seats
 }
 
-func (p places) FirstSeats(group state.Group, level call.Level) []state.SeatID {
+func (p places) FirstSeats(group state.Group) []state.SeatID {
 	if group.System() {
 		return p.seats(p.planner.SystemSeats(directory.Hash(group)))
 	}
-	return p.seats(p.planner.Birth(level))
+	return p.seats(p.planner.Birth())
 }
 
 func (p places) Guess(group state.Group) []member.ID {

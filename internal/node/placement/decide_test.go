@@ -24,7 +24,7 @@ func TestBirthPicksTheSetThatSuitsTheCity(t *testing.T) {
 	} {
 		w := newWorld(t, c.trips, 96, c.policy)
 		for _, edge := range w.edgesFrom(home) {
-			seats := w.planner(edge).Birth(call.Strict)
+			seats := w.planner(edge).Birth()
 			if w.count(seats, member.Edge) != c.edges || w.count(seats, member.Regional) != c.regionals {
 				t.Errorf("%s: born at %s with %d edges of %d seats", c.name, w.member(edge).Name, w.count(seats, member.Edge), len(seats))
 			}
@@ -234,7 +234,7 @@ func TestAFullNodeShedsWithinItsBudget(t *testing.T) {
 func BenchmarkBirth(b *testing.B) {
 	p := newWorld(b, city.Far, 1200, placement.Follow).planner(member.IDOf("n-e200"))
 	for b.Loop() {
-		p.Birth(call.Strict)
+		p.Birth()
 	}
 }
 
@@ -331,18 +331,6 @@ func TestACallerWhoWaversIsFollowedForItsCallsOnly(t *testing.T) {
 		if waited != wait || g.moves != 1 {
 			t.Errorf("after %d calls at home: %d moves, and %d calls from afar", calls, g.moves, waited)
 		}
-	}
-}
-
-func TestACausalGroupHasThreeSeats(t *testing.T) {
-	w := newWorld(t, city.Far, 96, placement.Follow)
-	g := w.born(home, call.Causal)
-	born := len(g.Seats)
-	for range 30 {
-		g.call(abroad, time.Second)
-	}
-	if born != 3 || len(g.Seats) != 3 || g.moves != 1 {
-		t.Errorf("%d seats at birth, and %d after %d moves", born, len(g.Seats), g.moves)
 	}
 }
 

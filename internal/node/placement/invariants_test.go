@@ -129,7 +129,7 @@ func TestSmallClustersSeatAGroupIfAnyCan(t *testing.T) {
 		}
 		p := placement.NewPlanner(placement.Follow, 1, w)
 		p.SetMembers(w.members)
-		if seats := p.Birth(call.Strict); len(seats) != c.seats {
+		if seats := p.Birth(); len(seats) != c.seats {
 			t.Errorf("%s: seats %v", c.nodes, seats)
 		}
 	}
@@ -142,14 +142,14 @@ func TestBirthGoesOnUnderPressureAndWithARegionalDown(t *testing.T) {
 		for _, m := range w.members {
 			w.full[m.ID] = true
 		}
-		w.checkSeats(t, w.planner(home).Birth(call.Strict), nil)
+		w.checkSeats(t, w.planner(home).Birth(), nil)
 	}
 }
 
 func TestARemovedNodeCanStillBeAnEntry(t *testing.T) {
 	w := newWorld(t, city.Far, 12, placement.Follow)
 	w.member(home).Standing = member.Removed
-	w.checkSeats(t, w.planner(home).Birth(call.Strict), nil)
+	w.checkSeats(t, w.planner(home).Birth(), nil)
 }
 
 func TestNodesAgreeOnWatchersAndSystemSeats(t *testing.T) {
@@ -166,7 +166,7 @@ func TestNodesAgreeOnWatchersAndSystemSeats(t *testing.T) {
 				t.Errorf("%s is no watcher of %s", w.member(id).Name, m.Name)
 			}
 		}
-		for _, id := range slices.Concat(w.planner(m.ID).Birth(call.Strict), w.planner(m.ID).Buddies()) {
+		for _, id := range slices.Concat(w.planner(m.ID).Birth(), w.planner(m.ID).Buddies()) {
 			if id != m.ID && !slices.Contains(one.Audience(m.ID), id) {
 				t.Errorf("%s works with %s and would not be warned", w.member(id).Name, m.Name)
 			}

@@ -124,20 +124,20 @@ const birthBias = 7.5
 
 // Birth gives the first seats of a group that was first called here, owner first.
 // It gives nil if the cluster cannot seat a group yet.
-func (p *Planner) Birth(level call.Level) []member.ID {
+func (p *Planner) Birth() []member.ID {
 	self := p.atlas().self
 	if self == nil {
 		// A node that is removed, or has yet to join, still passes calls on. The group will follow its callers.
 		return p.SystemSeats(uint64(p.selfID))
 	}
-	s := search{Planner: p, demand: demandAt(self), causal: level == call.Causal, regionalsOnly: p.policy == Regional}
+	s := search{Planner: p, demand: demandAt(self), regionalsOnly: p.policy == Regional}
 	for _, s.desperate = range []bool{false, true} {
 		var best choice
 		if s.mayOwn(self) {
 			s.offerMenu(&best, self)
 			best.cost -= birthBias
 		}
-		if best.size == 0 || p.policy == Follow && !s.causal {
+		if best.size == 0 || p.policy == Follow {
 			s.offerAll(&best)
 		}
 		if best.size > 0 {

@@ -34,7 +34,7 @@ type search struct {
 	calls         float64 // that a move must pay for itself in; zero if it needn't
 	regionalsOnly bool
 	spreadMetros  bool
-	causal        bool // its sites answer, so few calls wait for its quorum and three seats will do
+	causal        bool
 	desperate     bool // nodes that are down or full will do
 }
 
@@ -243,7 +243,7 @@ func (s *search) offerMenu(best *choice, owner *node) {
 		s.extend(&anchored, a.regionals, 1)
 	}
 	for _, kind := range [...]struct{ size, perDomain int }{{3, 1}, {5, 1}, {5, 2}} {
-		if l := anchored; (kind.size == 3 || !s.causal || best.size == 0) && s.fill(&l, kind.size, edges, kind.perDomain) {
+		if l := anchored; s.fill(&l, kind.size, edges, kind.perDomain) {
 			s.offer(best, l)
 		}
 	}
@@ -301,7 +301,7 @@ func (p *Planner) idealFor(entry *node) ideal {
 
 // offerAll offers every layout worth a look.
 func (s *search) offerAll(best *choice) {
-	if s.demand.size == 1 && !s.causal {
+	if s.demand.size == 1 {
 		l := s.idealFor(s.demand.list[0].entry).layout
 		if owner := l.owner(); owner != nil && s.mayOwn(owner) {
 			if slices.ContainsFunc(l.nodes(), func(n *node) bool { return !s.mayOwn(n) }) {

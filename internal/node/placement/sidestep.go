@@ -16,7 +16,7 @@ func (s *search) sidestep(t *Tally, level call.Level) layout {
 			live.add(n)
 		}
 	}
-	if s.policy != Follow || s.causal || s.pressure.usual > pressedStrain || live.size == whole.size || live.size <= whole.size/2 {
+	if s.policy != Follow || s.pressure.usual > pressedStrain || live.size == whole.size || live.size <= whole.size/2 {
 		return layout{}
 	}
 	r := t.read(level)

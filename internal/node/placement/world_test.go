@@ -99,7 +99,7 @@ type group struct {
 }
 
 func (w *world) born(at member.ID, level call.Level) *group {
-	return &group{world: w, Group: placement.Group{Level: level, Seats: w.planner(at).Birth(level), Bytes: 4096, Tally: &placement.Tally{}}}
+	return &group{world: w, Group: placement.Group{Level: level, Seats: w.planner(at).Birth(), Bytes: 4096, Tally: &placement.Tally{}}}
 }
 
 func (g *group) owner() member.ID { return g.Seats[0] }

@@ -225,7 +225,7 @@ func (e *errand) lookUp() {
 	method, request := directory.Get, directory.Request{Group: group}
 	if e.options.Create != 0 {
 		request.Entry = directory.Entry{Born: r.Rand.Uint64() | 1, Level: e.options.Create}
-		if request.Entry.Config.Seats = r.Places.FirstSeats(group, e.options.Create); request.Entry.Config.Seats != nil {
+		if request.Entry.Config.Seats = r.Places.FirstSeats(group); request.Entry.Config.Seats != nil {
 			method, request.Entry.Config.Number = directory.Birth, 1
 		}
 	}

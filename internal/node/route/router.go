@@ -27,7 +27,7 @@ type Groups interface {
 // Places says where groups begin.
 type Places interface {
 	// FirstSeats proposes seats for a new group, or none if the cluster can't seat it yet.
-	FirstSeats(group state.Group, level call.Level) []state.SeatID
+	FirstSeats(group state.Group) []state.SeatID
 	// Guess gives the nodes on which a system group probably is.
 	Guess(group state.Group) []member.ID
 }
