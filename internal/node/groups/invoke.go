@@ -137,7 +137,7 @@ func (s *Server) runSlowly(g *group, c *route.Call, job *invoke.Job) {
 func (s *Server) concludeRead(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome, a *route.Answer) {
 	a.Result, a.Err, a.FunctionVersion = outcome.Result, outcome.Err, job.Version
 	freshness := core.Linearizable
-	if g.Header.Level == call.Causal || mutant.On("bounded owner reads unconfirmed") && g.Header.Level == call.Bounded && !job.Write {
+	if g.Header.Level == call.Causal || g.ConfirmedBy(&c.Assent) || mutant.On("bounded owner reads unconfirmed") && g.Header.Level == call.Bounded && !job.Write {
 		freshness = core.Committed
 	} else if g.Header.Level == call.Bounded && !job.Write {
 		freshness = core.Freshness(job.Bound - job.Bound/20)

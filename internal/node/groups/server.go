@@ -94,6 +94,9 @@ func (s *Server) Where(name state.Group) (session.Route, bool) {
 	return session.Route{}, false
 }
 
+// Assent implements route.Groups.
+func (s *Server) Assent(name state.Group) state.Assent { return s.table.Assent(name) }
+
 func routeOf(r *core.Replica) session.Route {
 	owner := r.Leader().Owner
 	if r.Owns() {

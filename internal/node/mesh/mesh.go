@@ -156,7 +156,7 @@ func HandleInPlace[M any, P message[M]](m *Mesh, f func(Sender, P)) {
 	m.handlers[kind] = func(from Sender, buf []byte) ([]byte, error) {
 		m.handled[kind].count++
 		rest, err := m.coder.Next(buf, msg)
-		if err == nil && (!kind.Guarded() || m.admits(from)) {
+		if err == nil && (!kind.Guarded() || m.Admits(from)) {
 			m.trace("<-", from.ID, msg)
 			f(from, msg)
 		}

@@ -166,7 +166,8 @@ func (m *Mesh) current(from Sender) *testimony {
 	return t
 }
 
-func (m *Mesh) admits(from Sender) bool {
+// Admits reports whether a sender's votes count.
+func (m *Mesh) Admits(from Sender) bool {
 	if from.ID == m.Self {
 		return true
 	}

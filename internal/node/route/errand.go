@@ -86,6 +86,9 @@ func (e *errand) attempt() {
 		own.Arrived = now
 		r.Later(func() { r.Groups.Serve(&own) })
 	} else {
+		if c.Op == Invoke && !e.options.Writes {
+			c.Assent = r.Groups.Assent(c.Group)
+		}
 		r.Post(e.target, c, c.Lazy)
 	}
 	c.Argument = nil

@@ -53,6 +53,7 @@ type Call struct {
 	Birth    *directory.Entry // of a group whose seats may not have heard of it
 	Via      member.ID        // the answer goes back through this node
 	Gone     member.ID        // this node has said that it has no seat, or no quorum
+	Assent   state.Assent     // of the entry's seat, to a read
 
 	Hops    uint8
 	Ballot  state.Ballot // the highest known to the seats that passed it on
@@ -87,6 +88,7 @@ func (m *Call) Code(c *wire.Coder) {
 	wire.Optional(c, &m.Birth)
 	wire.Uint(c, &m.Via)
 	wire.Uint(c, &m.Gone)
+	m.Assent.Code(c)
 	wire.Uint(c, &m.Hops)
 	m.Ballot.Code(c)
 	wire.Flags(c, &m.Lazy, &m.Elect, &m.Tainted)

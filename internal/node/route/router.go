@@ -22,6 +22,8 @@ type Groups interface {
 	Serve(c *Call)
 	// Where gives the route that the node's own seat knows, if it has one.
 	Where(group state.Group) (session.Route, bool)
+	// Assent gives the word of the node's own seat, if it can.
+	Assent(group state.Group) state.Assent
 }
 
 // Places says where groups begin.
@@ -54,7 +56,10 @@ func New(m *mesh.Mesh, routes int) *Router {
 	mesh.Handle(m, func(from mesh.Sender, c *Call) {
 		// A call runs at most once for each time that it was sent, or the entry couldn't say that nothing was applied.
 		if !from.Repeated || mutant.On("repeated frame runs its call again") {
-			c.Arrived = m.Now()
+			// An assent is a vote, so it must come straight from a disk that is known not to be old.
+			if c.Arrived = m.Now(); c.Assent.Seat.Node != from.ID || !m.Admits(from) {
+				c.Assent = state.Assent{}
+			}
 			r.Groups.Serve(c)
 		}
 	})

@@ -102,6 +102,24 @@ var stories = []story{
 		s.pass(100 * ms)
 	}, []string{"late answer confirms a later read", "read shares a confirmation in flight"}},
 
+	{"a seat repeats a read to an owner that doesn't know it is deposed", strict, func(s *stage) {
+		deposeUnawares(s)
+		s.drop(s.b, s.a, wire.Call)
+		s.do(s.b, s.dump())
+	}, []string{"assent to another owner counts"}},
+
+	{"a read enters at an old disk, which still follows a deposed owner", strict, func(s *stage) {
+		s.do(s.owner, s.put())
+		s.pass(300 * ms)
+		copied := s.b.disk.afterCrash(0)
+		deposeUnawares(s)
+		s.drop(s.a, s.b)
+		s.b.replaceDisk(copied)
+		s.b.start()
+		s.pass(100 * ms)
+		s.do(s.b, s.dump())
+	}, []string{"old disk assents"}},
+
 	{"an answer to an owner's last run reaches its next", strict, func(s *stage) {
 		deliver := s.delay(s.a, s.owner, wire.Ack, func() { s.begin(s.owner, s.dump()) })
 		s.drop(anyone, s.owner, wire.Update, wire.Prepare)
@@ -701,4 +719,13 @@ var stories = []story{
 		)()
 		s.await(progressWithin, s.post.asleep)
 	}, []string{"only the owner wakes"}},
+}
+
+// deposeUnawares has a take over and write, with b's vote, while the owner hears nothing of it.
+func deposeUnawares(s *stage) {
+	s.drop(anyone, s.owner, wire.Update, wire.Prepare)
+	s.drop(s.owner, anyone, wire.Update)
+	s.a.campaign(s.g)
+	s.pass(50 * ms)
+	s.do(s.a, s.put())
 }

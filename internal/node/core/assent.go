@@ -1,0 +1,31 @@
+package core
+
+import (
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
+)
+
+// A read that enters at a seat would go to the owner, which would ask that very seat whether it has promised another.
+// So the entry sends the answer along with the read, on the conditions on which it would give it.
+
+// Assent gives the word of this node's seat, if it is in memory and follows an owner.
+func (t *Table) Assent(group state.Group) state.Assent {
+	r := t.Resident(group)
+	if r == nil {
+		return state.Assent{}
+	}
+	ballot, config := r.Header.Stamp.Ballot, &r.Header.Config
+	if r.Promised != ballot || config.Joint() || !config.Has(r.ID) || !t.VouchedBy(ballot.Owner) ||
+		!mutant.On("old disk assents") && !t.vouchedBy(config) {
+		return state.Assent{}
+	}
+	return state.Assent{Config: config.Number, Ballot: ballot, Seat: r.ID}
+}
+
+// ConfirmedBy reports whether the owner and an assent are a quorum, so that the assent's read need only wait for a commit.
+func (r *Replica) ConfirmedBy(a *state.Assent) bool {
+	config := &r.Header.Config
+	mine := a.Ballot == r.lead.ballot || mutant.On("assent to another owner counts")
+	return mine && a.Config == config.Number && !config.Joint() && r.table.vouchedBy(config) &&
+		config.Quorum(func(seat state.SeatID) bool { return seat == r.ID || seat == a.Seat })
+}
