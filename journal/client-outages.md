@@ -33,6 +33,16 @@ entry and standby go silent together. So both stay.
   So a client stays with that site for that group. At first it let go on leaving the cell: the history of seed 2 has a player who
   saved one write locally, moved, and got `session_behind` for the next 15 s. The site is now held as long as a group needs it.
 
+## A budget for hedges
+At 413 nodes an overloaded cluster was sent 1.6 times its load ([scale.md](scale.md)): every entry looked silent. A client now hedges
+two calls and then one in ten. A call that has used half its time may always hedge, so none fails for want of it. This was tested with
+scripted entries, and not measured at that size.
+
+## An idle client does nothing
+Every client used to act on a notice at once: it attached to a third entry, and announced its groups when its own was back. Most
+make no call in between. In the half second after the players' return, 16 of the cell's 214 calls were late, and 27 elsewhere; now that
+an idle client acts with its next call, 0 and 6 (one far metro, twelve outages).
+
 ## What remains
 If that site is dead as well, the client's kept writes go to the next site, but its token still names the old stream, and calls to that
 one group are refused until the site returns or is wiped. Dropping the token would answer them, and could show the player less than

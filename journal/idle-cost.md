@@ -17,5 +17,18 @@ looks for a change in a limit that we never change. Pebble exports a scheduler w
 | before | 1.00, 1.03, 0.80% | 0.99, 0.98%; a third run was refused as overloaded while it ran |
 | with both changes | 0.81, 0.84, 0.72% | 0.79, 0.90, 0.78% |
 
-The first of the later runs freed from 4 MiB of garbage on, and the others from 1 MiB. A slower tick would save more, but failures
-are detected by it.
+The first of the later runs freed from 4 MiB of garbage on, and the others from 1 MiB.
+
+## Resting
+A slower tick seemed out of the question, since failures are detected by it. But nobody waits to hear that an idle node has failed.
+After 3 s without a user's call or a sync, a node beats every 300 ms and tells its watchers so; once those that it watches rest too, it
+ticks every 100 ms. Any call ends that at once. The price is that a resting node's failure takes half a second to notice, unless a
+call meets it, and that a timer on one may fire 100 ms late.
+
+| `bench idle --duration 10s`, one run each on an 8-core VM where wake-ups cost more | resident | after a restart |
+| --- | --- | --- |
+| before | 1.96% | 1.63% |
+| any message counts as work | 1.72% | 1.98% |
+| the platform's own reads don't | 0.33% | 0.57% |
+
+The first try gained nothing, because regionals poll the root every 2 s.

@@ -23,9 +23,8 @@ These were decided by reasoning, and only the chosen side was built.
 
 ## Takeover in one round
 
-Not built. It is safe only for three seats, and the far city uses five. Near, with three, the two rounds go to a regional 10 ms
-away and one would fit a call; but an owner's outage is also its players' own cell's, and they spend longer learning of it than
-the heir spends taking all its groups over (see failure-detection.md). The rounds are off the calls' path either way.
+Built later, and dropped: it helps only reads, and loses writes with five seats. The heir gathers its promises before the call
+instead ([takeover.md](takeover.md)).
 
 ## What we got wrong
 
