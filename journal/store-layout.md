@@ -45,7 +45,7 @@ time a busy heap of over 32 MiB has grown by an eighth, needs no lasting flag, s
 | two demo cities side by side, `steady` at 600 calls/s, seconds in four windows of 10 s | 9.65, 10.03, 9.34, 10.81 | 9.54, 9.63, 8.92, 9.87 |
 
 I trust the last row, about 5%, since both sides had the same noise. The program's code in huge pages too gave 8.90, 9.71, 9.05 and 9.74,
-which is too little to keep. A collapse took up to 576 ms on its own thread, during seeding.
+which is little; one-poller.md found somewhat more, and keeps it. A collapse took up to 576 ms on its own thread, during seeding.
 
 ## What lost
 

@@ -37,7 +37,8 @@ One far metro, 35 nodes on an 8-core VM, `commute` at 2,500 calls/s for 30 s; on
 | `recvfrom` a second, for 19,000 frames | 37,700, 37,000 | 20,500, 20,400 |
 | on time | 97.2%, 98.1% | 98.7%, 98.3% |
 
-This is a gain for local clusters alone: it brings their cost closer to that of a real network, and speeds up no real one.
+This is a gain for local clusters alone: it brings their cost closer to that of a real network. The delay line has since become the
+loop's poller, which reads every peer; one-poller.md also tells of a fault in it that made frames late.
 It moves no frame's due time. Jitter is made by rounding up to a beat of the receiver whose phase keeps changing. Each
 frame's extra is still uniform, but those of frames that are close in time are no longer independent.
 
@@ -50,7 +51,3 @@ a capped link is modelled with fair queueing, so bulk delays a prompt frame by o
 cut CPU a call from 1,382 to 1,261 µs; but the p99 of strict writes rose from 39 to 51 ms, and takeovers with no fault
 from 29 to 343. With 2, on the VM, it was 1,342 µs against 1,430, in one run each, which is within the spread above. A
 node keeps the cores that it was given.
-
-## What is left
-
-For each call in that metro: 7.5 frames, 2.7 syncs and 14 context switches. The rest of the cost follows those counts.
