@@ -148,9 +148,11 @@ func requestIDs(t *testing.T, c *localtest.Cluster) {
 			wantJSON(t, c.MustCall("e1", group, "add", addOne, id...), `{"count":1}`)
 			wantRefusal(t, c.Insist("e1", group, "add", `{"key":"k","n":2}`, id...), 409, "conflict")
 			wantRefusal(t, c.Insist("e1", group, "delete", countIt, id...), 409, "conflict")
-			if level != "bounded" { // whose copies hold no request IDs
-				wantRefusal(t, c.Insist("e1", group, "count", countIt, id...), 409, "conflict")
+			if level == "bounded" {
+				c.Move(group, "r1")
+				awaitCopy(t, c, group, "e1")
 			}
+			wantRefusal(t, c.Insist("e1", group, "count", countIt, id...), 409, "conflict")
 			c.Move(group, "r2")
 			repeat := c.MustCall("e3", group, "add", addOne, id...)
 			for _, header := range []string{"Tagalong-Node", "Tagalong-Epoch"} {

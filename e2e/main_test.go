@@ -116,7 +116,7 @@ func awaitCount(t *testing.T, c *localtest.Cluster, group string, want int64, no
 func awaitCopy(t *testing.T, c *localtest.Cluster, group, node string) {
 	t.Helper()
 	localtest.Eventually(t, func() error {
-		if ran := c.MustCall(node, group, "count", countIt, "Tagalong-Fresh-Key", "1").Header.Get("Tagalong-Node"); ran != node {
+		if ran := c.MustCall(node, group, "count", countIt).Header.Get("Tagalong-Node"); ran != node {
 			return fmt.Errorf("a read of %s at %s ran on %s", group, node, ran)
 		}
 		return nil

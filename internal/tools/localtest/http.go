@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -124,7 +125,9 @@ func Settle(request func() Response) (r Response) {
 
 // Insist repeats a call under one request ID until its answer is final. It is safe on any goroutine.
 func (c *Cluster) Insist(node, group, method, argument string, headers ...string) Response {
-	headers = append(NewID(), headers...)
+	if !slices.Contains(headers, "Idempotency-Key") {
+		headers = slices.Concat(NewID(), []string{"Tagalong-Fresh-Key", "1"}, headers)
+	}
 	return Settle(func() Response { return c.Call(node, group, method, argument, headers...) })
 }
 
