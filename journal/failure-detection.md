@@ -39,16 +39,16 @@ neighbours, so some outages took them up to ten seconds to notice. And a node co
 raised everyone's slack to 250 ms just in time for the next outage. With those fixed, `failover` gives 105 ms at the median and
 129 at worst.
 
-Later, on one far metro, the first verdict came 47 to 96 ms after the outage and the median node's 15 to 50 ms after that. Beating to
-both watchers at every tick, with 40 ms of silence in place of 65, moved the median node's from 92 to 77 ms (the mean of 14 outages).
-That is 0.004% of calls, for up to twice the beats, and a stall of 55 ms would be an outage. Neither gave a takeover in `steady` with
+Later, on one far metro, the first verdict came 47 to 95 ms after the outage and the median node's 14 to 35 ms after that. Beating to
+both watchers at every tick, with 40 ms of silence in place of 65, moved the median node's from 93 to 80 ms (the mean of 14 outages).
+That is 0.003% of calls, for up to twice the beats, and a stall of 55 ms would be an outage. Neither gave a takeover in `steady` with
 the machine 70% busy. We kept the slower.
 
 ## The weakest link was not the watcher
 
 Three saturated nodes, with turns of 60 to 100 ms, took over 473 and 958 groups in two runs. A watcher bears 65 ms of silence, but a
 routine probe gave its verdict after 20. A probe now waits as long as a watcher unless one has warned, and a peer whose frames report
-strain gets four times that on top. The same runs then had 2 takeovers and 1.
+strain gets four times that on top. The same runs then had 2 takeovers and 1, though other work had landed between the builds.
 
 ## How fast to take over
 

@@ -5,10 +5,10 @@
 With 2% of edges out, the 0.1% of calls that may be late is gone if an outage costs its cell 400 ms. We listed every call of a
 `flaky` run by the time since an outage began or ended (`experiments/takeover`). Real figures here are single runs of one far metro,
 35 processes on an 8-core VM, with 20,000 players and 1,500 calls/s, on seed 3, which was tuned on. Other speed work landed between
-them. Runs in which the VM lost over a tenth of its time to its host were up to ten times as late, and are left out.
+them. A run in which the VM lost a fifth of its time to its host had eight times the late calls; it and two like it are left out.
 
-`steady` had 56 late calls in 75,000, and `flaky` 391. Only 78 of those were in the cell that was out. 150 came from *other* cells in
-the quarter second after an outage began, so our own reaction was the largest cause:
+`steady` had 56 late calls in 75,000, and `flaky` 391. Only 78 of those were in the cell that was out. 153 came from *other* cells in
+the quarter second after one outage ended and the next began, so our own reaction was the largest cause:
 
 - every node that shared a seat with the failed one scanned its disk;
 - a takeover wrote to all five seats, with 14 messages, though most groups got no call;
