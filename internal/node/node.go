@@ -113,6 +113,7 @@ func (n *Node) EndTurn() (wakeAt time.Duration) {
 		n.tick(now)
 	}
 	verdictAt := n.mesh.Judge()
+	n.table.Hedge()
 	sweeping := n.groups.Sweep()
 	n.settle()
 	if n.table.OverBudget() {

@@ -9,22 +9,22 @@ import (
 	"tagalong/internal/node/turn"
 )
 
-const (
-	spares     = 1 // seats beyond a quorum that are sent a write at once
-	maxResends = 6 // for a seat that nothing waits on; the group's next call tries again
-)
+const maxResends = 6 // for a seat that nothing waits on; the group's next call tries again
 
-// feed sends each seat what it lacks. The nearest quorum and one spare get it at once, the rest lazily.
-// A read asks only the nearest, unless all is set.
+// feed sends each seat what it lacks. The nearest quorum gets it at once and the rest lazily, unless all is set.
+// A read asks only those that would get a write at once.
 func (r *Replica) feed(all bool) {
 	t, l, config := r.table, r.lead, &r.Header.Config
 	needed := len(config.Seats) / 2
+	if len(l.errands) > 0 {
+		needed++ // the seats that are nearest to a far entry may be others
+	}
 	urgent := l.urgent()
 	all = all || !urgent || config.Joint() || l.change != nil || !config.Has(r.ID)
 	header := r.sendable()
 	// A read that saw a write which can't be sent yet rides on that write's update.
 	asking := l.wantAsk > l.confirmed && header.Stamp == r.Header.Stamp
-	rank := 0
+	rank, heir := 0, t.Heir(config, t.Self)
 	for _, k := range l.links {
 		if k.isCopy() || k.gone {
 			continue
@@ -39,17 +39,20 @@ func (r *Replica) feed(all bool) {
 			r.sendPiece(k)
 			continue
 		}
-		prompt := urgent && (all || rank < needed+spares)
-		confirms := all || rank < needed || prompt && needed > 1 // it is among those that a read asks
-		asked := asking && confirms && k.asked < l.wantAsk || l.change.mustAsk(k)
-		dawdling := prompt && k.lazy && k.answered < k.asked && header.Stamp == r.Header.Stamp
+		chosen := all || rank < needed
+		prompt := urgent && (chosen || k.seat.Node == heir) // which can take over only if it lacks nothing
+		asked := asking && chosen && k.asked < l.wantAsk || l.change.mustAsk(k)
+		dawdling := urgent && chosen && k.lazy && k.answered < k.asked && header.Stamp == r.Header.Stamp
 		if asked || dawdling || k.sentSeq < header.Stamp.Seq {
 			r.send(k, header, !prompt)
 		}
 		// A seat that is slow or catching up doesn't use up a place.
-		if k.transfer == nil && k.resends == 0 {
+		if k.transfer == nil && k.resends == 0 && !t.slow(k.seat.Node) {
 			rank++
 		}
+	}
+	if !all {
+		r.mayHedge()
 	}
 }
 
@@ -249,8 +252,8 @@ func (r *Replica) resend() (awaited bool) {
 			awaited = true
 		}
 	}
-	since, calls := l.awaited()
-	keptWaiting := calls && now-since > max(turn.Tick/2, t.Slack())
+	w := l.awaited()
+	keptWaiting := w != nil && now-w.since > max(turn.Tick/2, t.Slack())
 	if (late || keptWaiting) && t.vouchedBy(&r.Header.Config) {
 		r.feed(true)
 		r.feedCopies()

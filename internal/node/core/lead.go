@@ -182,19 +182,18 @@ func (r *Replica) ReadAtLeisure(freshness Freshness, done func(ok bool)) {
 	r.read(freshness, true, done)
 }
 
-// awaited reports whether a caller waits for the owner's next commit or confirmation, and since when.
-func (l *leadership) awaited() (since time.Duration, ok bool) {
+// awaited gives the first wait that a caller is behind, or nil.
+func (l *leadership) awaited() *waiter {
 	for i := range l.waiters {
 		if !l.waiters[i].lazy {
-			return l.waiters[i].since, true
+			return &l.waiters[i]
 		}
 	}
-	return 0, false
+	return nil
 }
 
 func (l *leadership) urgent() bool {
-	_, awaited := l.awaited()
-	return awaited || l.handed || l.change != nil && l.change.urgent
+	return l.awaited() != nil || l.handed || l.change != nil && l.change.urgent
 }
 
 func (r *Replica) read(freshness Freshness, lazy bool, done func(ok bool)) {

@@ -72,7 +72,15 @@ func (r *Replica) relink() {
 			r.addLink(seat, r.Header.Base)
 		}
 	}
-	slices.SortStableFunc(l.links, func(a, b *link) int { return cmp.Compare(t.RoundTrip(a.seat.Node), t.RoundTrip(b.seat.Node)) })
+	// The heir is sent each write at once in any case, so it wins a near tie.
+	heir := t.Heir(config, t.Self)
+	distance := func(k *link) time.Duration {
+		if k.seat.Node == heir {
+			return t.RoundTrip(heir) - time.Millisecond/2
+		}
+		return t.RoundTrip(k.seat.Node)
+	}
+	slices.SortStableFunc(l.links, func(a, b *link) int { return cmp.Compare(distance(a), distance(b)) })
 }
 
 func (l *leadership) heldEverywhere(now time.Duration) uint64 {

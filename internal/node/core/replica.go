@@ -58,7 +58,7 @@ type Replica struct {
 	used                                   time.Duration
 	before, after                          *Replica // in order of use
 	unsaved, pending, active, countedOwned bool
-	dropped                                bool
+	dropped, hedging                       bool
 	resting                                bool // it is among the active, but has no work left
 }
 

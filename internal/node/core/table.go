@@ -68,6 +68,7 @@ type Table struct {
 	active             []*Replica // with work for the next tick
 	skipped            map[member.ID][]state.Group
 	floors             map[state.Group]floors
+	hedges             hedges
 	flights            flights
 	pledges            map[state.Group][]inFlight
 	releaseAt          time.Duration
@@ -89,6 +90,7 @@ type Table struct {
 func NewTable(m *mesh.Mesh, memoryBytes int64) *Table {
 	t := &Table{Mesh: m, Store: state.OpenStore(m.Disk), skipped: map[member.ID][]state.Group{}, budget: memoryBytes, tickedAt: m.Now(), lastWake: math.MaxInt64}
 	t.floors = map[state.Group]floors{}
+	t.hedges.slow = map[member.ID]time.Duration{}
 	t.openFloors()
 	t.openPledges()
 	mesh.HandleInPlace(m, t.onUpdate)

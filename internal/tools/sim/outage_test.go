@@ -60,6 +60,18 @@ func TestAFarHeirInheritsTwice(t *testing.T) {
 	}}.takeAll(t)
 }
 
+func TestACallGoesRoundASilentSeatBeforeAnyVerdict(t *testing.T) {
+	story{kind: strict, play: func(s *stage) {
+		s.settleOn(s.owner, s.a, s.d, s.c, s.b)
+		s.drop(s.owner, s.a, wire.Update)
+		s.mustServe(s.owner, s.owner)
+		began := s.now
+		if s.mustServe(s.owner, s.owner); s.now-began > 12*ms {
+			s.failf("the second write took %v", s.now-began)
+		}
+	}}.takeAll(t)
+}
+
 func TestACalledGroupGoesBackWithItsCaller(t *testing.T) {
 	story{kind: strict, play: func(s *stage) {
 		back := s.isolate(s.owner)
