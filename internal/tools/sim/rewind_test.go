@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"flag"
+	"slices"
+	"testing"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/node/wire"
+)
+
+var firstTake = flag.Uint64("sim.first", 1, "the first take of the random stories")
+
+// Claims, pledges and floors matter only while one group's few seats fail within a few round trips, and all else is quiet.
+// A seed's faults are spread too widely for that, so these takes crowd them around one disk that goes back.
+func TestADiskGoesBackAmidShortFaults(t *testing.T) {
+	for name, kind := range map[string]groupKind{"strict": strict, "bounded": bounded, "causal": causal} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := *firstTake; seed < *firstTake+10**takes; seed++ {
+				if failure := (story{kind: kind, play: rewind}).take(seed); failure != "" {
+					t.Fatalf("take %d: %s", seed, failure)
+				}
+			}
+		})
+	}
+}
+
+func rewind(s *stage) {
+	seats := []*machine{s.owner, s.a, s.b}
+	if s.chance(0.2) {
+		seats = append(seats, s.c, s.d)
+		s.settleOn(seats...)
+	}
+	victim, far := pick(s.rand, s.owner, s.a, s.a), s.byName["r1"]
+	if s.g.level == call.Causal {
+		s.useCopy(far)
+		s.useCopy(victim)
+	}
+	seat := func() *machine { return pick(s.rand, s.owner, s.owner, victim, pick(s.rand, seats...)) }
+	var lifts []func()
+	send := func(r *request) {
+		entry := pick(s.rand, far, far, s.owner, seat())
+		s.stranger().attempt(r, entry, pick(s.rand, 50*ms, time.Second), func(call.Reply) {})
+	}
+	fault := func() {
+		m, kind := seat(), pick(s.rand, wire.Update, wire.Ack, wire.Vouch, wire.Introduce, wire.Prepare, wire.Promise, wire.Offer, wire.Vote)
+		switch s.rand.IntN(14) {
+		case 0, 1, 2:
+			send(s.put())
+		case 3:
+			send(s.dump())
+		case 4:
+			lifts = append(lifts, s.drop(m, pick(s.rand, anyone, seat()), kind))
+		case 5:
+			lifts = append(lifts, s.hold(m, pick(s.rand, anyone, seat()), kind))
+		case 6:
+			lifts = append(lifts, s.once(m.stallDisk()))
+		case 7, 8:
+			if len(lifts) > 0 {
+				pick(s.rand, lifts...)()
+			}
+		case 9, 10:
+			m.crash()
+			m.start()
+		case 11:
+			m.campaign(s.g)
+		case 12:
+			m.stand(s.g)
+		case 13:
+			s.seat(s.g, append([]*machine{m}, slices.DeleteFunc(slices.Clone(seats), func(other *machine) bool { return other == m })...)...)
+		}
+		s.pass(s.upTo(pick(s.rand, 2*ms, 20*ms, 20*ms, 150*ms)))
+	}
+	faults := func(most int) {
+		for range s.rand.IntN(most + 1) {
+			fault()
+		}
+	}
+
+	// Only a bare majority gets the writes, and the owner may never learn that.
+	behind := seats[2 : 2+len(seats)/2]
+	for _, m := range behind {
+		s.drop(anyone, m, wire.Update)
+	}
+	if s.chance(0.5) {
+		lifts = append(lifts, s.drop(s.a, s.owner, wire.Ack))
+	}
+	faults(2)
+	copied := victim.disk.afterCrash(0)
+	send(s.put())
+	s.pass(s.upTo(40 * ms))
+	faults(3)
+	if s.chance(0.7) {
+		s.drop(anyone, victim, wire.Update)
+	}
+	if s.chance(0.3) {
+		lifts = append(lifts, s.drop(anyone, victim, wire.Vouch))
+	}
+	victim.replaceDisk(copied)
+	victim.start()
+	faults(10)
+	for _, lift := range lifts {
+		lift()
+	}
+	s.pass(s.upTo(300 * ms))
+
+	// The majority that shares only the old copy with the first is then left to itself.
+	rest := append([]*machine{victim}, behind...)
+	victim.campaign(s.g)
+	s.pass(s.upTo(40 * ms))
+	s.heal()
+	s.isolate(slices.DeleteFunc(seats, func(m *machine) bool { return slices.Contains(rest, m) })...)
+	s.pass(500 * ms)
+	s.do(pick(s.rand, rest...), s.put())
+	s.do(pick(s.rand, rest...), s.dump())
+}
