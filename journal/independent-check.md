@@ -1,4 +1,4 @@
-# An outside check found no wrong answer, and nine other faults
+# Outside checks: one lost write, and nine other faults
 
 ## The problem
 
@@ -12,7 +12,7 @@ digit of its own, 31 to a key. One `dump` then says how often every write has ap
 checks at all three levels comparisons of sets, with no search. They do trust `Tagalong-Version` to suggest an order, so a register
 and an inventory go to Porcupine as well, with no header believed.
 
-Forty-two clients call seven kinds of group: one that stays hot, a new one every 7 s, and 28 that are left idle. They change entry,
+Forty-eight clients, half of them by WebSocket, call eight kinds of group: one that stays hot, a new one every 7 s, and 28 that are left idle. They change entry,
 retry, give up, send to two entries at once, set timeouts of 1 to 20 ms, repeat IDs up to 75 s old, and reuse them with other
 arguments. Groups are moved throughout. The cities are the default, three regionals with two edges, three far metros, and one with
 no delays.
@@ -33,9 +33,10 @@ no delays.
 | Full strength in 40 s; old copies are safe | `status` must be healthy by then. At once a minority of other voters is killed, and idle groups must work |
 | Calls are answered | Half of each level's calls overall, and 98% of those 2 s clear of a fault |
 | Commands, flags, `cluster.json`, samples, names, tokens, limits, city files, traces | `interface.go` and `commands.go`, with bad input for each |
+| No call sees another's bytes | One register's values are 30 bytes to 30 KB, each with its own pattern, in a group too large to copy in one piece |
 | `memory_mib` | 147 MB of state through one edge in 64 KB writes, then 48 dumps at once |
 
-It doesn't run `demo` or an operator's `node`, and doesn't use the WebSocket, timers, messages or backups. It can't cut power:
+It doesn't run `demo` or an operator's `node`, and doesn't use watches, timers, messages or backups. It can't cut power:
 a killed process loses nothing that it had written.
 
 ## Does it catch anything?
@@ -51,7 +52,7 @@ restart forgets pending writes, and unanswered attempt says not applied.
 | 1 | A node cut off just after its first call to an existing causal group refused writes: its site opened only after the answer | Fixed for plain HTTP, where the first answer now waits for the site |
 | 2 | A site that restarts while cut off takes no new writes | **A stated limit.** A stream belongs to one run, which is what makes an old disk safe. The trial demanded a write there at first; it now demands that the site shows its earlier ones, which is what is promised |
 | 3 | `PUT`, `GET` and `move` ignored `Tagalong-Timeout-Ms`, and a move took 10 s | Fixed |
-| 4 | A read under a write's ID got 200, not 409 | Fixed at owners and sites. **A bounded copy holds no IDs** and still answers; the reference says so, and the check allows it |
+| 4 | A read under a write's ID got 200, not 409 | Fixed at owners and sites. A bounded copy holds no IDs, so it now passes on any read whose ID isn't declared fresh |
 | 5 | An ID over 256 bytes got 413, though any string is allowed | The limit is 8 KiB, and a long one is stored as a digest |
 | 6 | `fault start` just after a kill by pid exited 0 and started nothing | Fixed |
 | 7 | After a start from an old copy, some peers held the node to be down for 20 s, and once for over 40 | Fixed. A connection that arrived as the node set its store aside was never read or closed |
@@ -90,3 +91,27 @@ closed socket is silent in the delay line's epoll, so its reader never ended and
 drops it. Only clusters with injected delays read that way. `TestAConnectionWhoseEndAWriteFindsIsGivenUp` fails without the change;
 that this is what struck in those two runs is inferred from their logs. `TestOwners` once met the same split, for 90 s, before the change.
 We first took it for a stale verdict and made moves wait; a story that passed without that fix showed the guess wrong. It has passed 64 runs of 64 since.
+
+## The second check: after a write came to need one sync
+
+[Claims and floors](one-sync.md), the [short cut](far-bounded-writes.md), elections by promises alone and reused objects all came at once.
+The audit passed on them unchanged, but that said little. In a busy cluster some peer has always seen more of a disk than its copy holds,
+so every old copy is condemned and no floor is ever needed. Nor had any run evicted a group, or opened a WebSocket.
+
+| added | reaches |
+| --- | --- |
+| The `quiet` city, with no load. A minority is cut off, a voter's folder is copied, one or three writes are made, their holders are killed, and the copy is put back. Then the majority that shares only that disk is left alone | Claims and floors. Binaries without the follower's claim, and without the owner's, each lost a write within 100 s. One without pledges passed: that takes a vote which reaches the entry and not the owner, and `fault` can't arrange it |
+| The `crowded` city: 12,000 groups, and an edge of 128 MiB | About 60,000 evictions a minute, among all the other faults |
+| Shared WebSockets, padded values, reads with fresh and with used IDs, pauses of under 150 ms | Reused calls and buffers, large values, and the short cut's limit on size |
+
+**Reading found what no run had.** A pledge replaced the one before it, which it covers. A floor was dropped when its claimant lacked
+the stamp, since that claimant must be the lost disk. Each rule is sound alone. But a repeated vouch waits for no sync, so it could hand
+over a pledge that an honest crash then lost, and with it went the floor for the earlier, acknowledged write. A story of a dozen steps lost that
+write at its first take. A floor is now lowered to what its claimant holds. The same reading found that a vote could name a later stamp than
+its pledge, for a later attempt to count; that was mended without a story.
+
+The simulator's seeds had missed it because their faults are spread over a cluster and many seconds. `TestADiskGoesBackAmidShortFaults`
+crowds them around one write. Within 500 takes it catches seven of eleven mutants of those rules, **but not the one for this fault**:
+five events in order are still too many for chance. Where two rules each drop something because the other keeps it, write the story.
+
+**Not checked by anything here:** that the log's flush without an inode write survives a real power cut.
