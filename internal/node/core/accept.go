@@ -26,6 +26,7 @@ func (t *Table) onUpdate(from mesh.Sender, u *update) {
 	if !t.vouchedBy(&r.Header.Config) || !same && !t.vouchedBy(&u.Header.Config) {
 		return
 	}
+	r.follows = true
 	v := outranked
 	if !u.Ballot.Less(r.Promised) || mutant.On("accept below the promise") || u.Piece != nil && mutant.On("snapshot below the promise") {
 		r.promise(mutant.Zero("accept raises no promise", u.Ballot))

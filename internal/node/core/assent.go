@@ -11,7 +11,8 @@ import (
 // Assent gives the word of this node's seat, if it is in memory and follows an owner.
 func (t *Table) Assent(group state.Group) state.Assent {
 	r := t.Resident(group)
-	if r == nil {
+	// Asking to be vouched for is left to the first update, by when the other nodes are in reach.
+	if r == nil || !r.follows && !mutant.On("old disk assents") {
 		return state.Assent{}
 	}
 	ballot, config := r.Header.Stamp.Ballot, &r.Header.Config

@@ -59,6 +59,7 @@ type Replica struct {
 	before, after                          *Replica // in order of use
 	unsaved, pending, active, countedOwned bool
 	dropped, hedging                       bool
+	follows                                bool // it has been sent an update that it could answer
 	resting                                bool // it is among the active, but has no work left
 }
 

@@ -135,3 +135,14 @@ func TestARestingNodeIsQuietAndIsMissed(t *testing.T) {
 		}
 	}}.takeAll(t)
 }
+
+func TestAReadThatEntersAtASeatAsksNoOther(t *testing.T) {
+	story{kind: strict, play: func(s *stage) {
+		s.mustServe(s.a, s.owner)
+		s.pass(300 * ms)
+		s.drop(s.owner, anyone, wire.Update)
+		if reply := s.stranger().must(s.dump(), s.a, 20*ms); reply.Node != s.owner.Name {
+			s.failf("the read gave %+v", reply)
+		}
+	}}.takeAll(t)
+}
