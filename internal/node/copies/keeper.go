@@ -162,7 +162,9 @@ func (k *Keeper) Approached(group state.Group, past state.Past) bool {
 
 // Consider makes a copy, if one would pay, of a group whose owner has just answered a read, an approach or a causal call.
 func (k *Keeper) Consider(group state.Group, a *route.Answer, approach bool) {
-	if r := k.copies[group]; r != nil {
+	if r := k.copies[group]; r != nil && a.Epoch > r.Header.Epoch {
+		r.renew(false) // a new owner doesn't know of the copy
+	} else if r != nil {
 		r.catchUp(a.Token.Past) // or the caller's next call would be forwarded too
 	}
 	if a.Level != call.Bounded && a.Level != call.Causal || a.Deleted || k.copies[group] != nil ||
