@@ -109,7 +109,7 @@ func (e *engine) pebbleOptions(memory int64) *pebble.Options {
 
 // commit puts a layer in Pebble, and with it the mark from which the log holds what came later.
 func (e *engine) commit(l *layer, from mark) error {
-	batch := e.db.NewBatchWithSize(l.bytes + 64)
+	batch := e.db.NewBatchWithSize(l.bytes - l.keys*(keyOverheadBytes+cellHeaderBytes) + 64)
 	// A batch without an index fails only in Commit.
 	for _, gap := range l.gaps {
 		_ = batch.DeleteRange(gap.from, gap.to, nil)

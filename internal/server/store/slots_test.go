@@ -214,7 +214,7 @@ func TestABusyGroupFindsItsOldRecordsAndSeldomAsksPebbleForNewOnes(t *testing.T)
 	const writes = 20_000
 	asked := 0
 	for i := range writes {
-		before := s.reads
+		before := s.reads // only EndTurn resets it
 		if _, found := s.Get(record(i)); found {
 			t.Fatalf("record %d was found before it was written", i)
 		}

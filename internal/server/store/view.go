@@ -1,6 +1,10 @@
 package store
 
-import "github.com/cockroachdb/pebble/v2"
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
 
 // view reads layers over Pebble. Pebble changes only by taking in a layer that the view already has,
 // so one iterator serves for many reads, and none pays for making one.
@@ -9,11 +13,15 @@ type view struct {
 	layers   []moment // newest first; two at most
 	iter     *pebble.Iterator
 	reads    int
+	iterBorn time.Time
 	ceilings ceilings // nil in a snapshot
 }
 
-// readsPerIter is how soon an iterator is replaced, so as to gain from compactions and let go of their inputs.
-const readsPerIter = 4096
+// An iterator is replaced this soon, so as to gain from flushes and compactions and let go of their inputs.
+const (
+	readsPerIter = 4096
+	iterLife     = time.Second
+)
 
 func (e *engine) newView(layers ...moment) view {
 	return view{engine: e, layers: layers, iter: e.newIter()}
@@ -29,9 +37,9 @@ func (v *view) closeIter() { v.check(v.iter.Close()) }
 
 // refresh is not for a snapshot.
 func (v *view) refresh() {
-	if v.reads > readsPerIter {
+	if v.reads > readsPerIter || time.Since(v.iterBorn) > iterLife {
 		v.closeIter()
-		v.iter, v.reads = v.newIter(), 0
+		v.iter, v.reads, v.iterBorn = v.newIter(), 0, time.Now()
 	}
 }
 
