@@ -61,6 +61,6 @@ About 14 wake-ups for each call of `steady`: 5.6 turns, and 1.5 syncs with one o
 The rest are the generator's, and frames that ring before they are due. A sender could set its receiver's timer to spare those, but
 only in a local cluster, so I didn't build it.
 
-Three nodes at 500 calls/s go to sleep about eight times for each call. At 50 to 80 µs each, this VM can't serve a call for 300 µs.
+Three nodes at 500 calls/s go to sleep eight times for each call, 99% of that in Go's poller. At 50 to 80 µs each, this VM can't serve a call for 300 µs.
 
 `tagalong_wait_seconds` came out of this work. It tells a node that waits for a core from one with long turns or a slow disk.

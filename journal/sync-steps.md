@@ -19,7 +19,8 @@ without `O_DSYNC`, and when the write has ended an empty file is synced.
 
 CPU is the same: the node wakes once more, and a kernel worker once less. **It gains only when the disk is busy.** Two clusters side by side
 at 1,300 syncs a second each had a mean sync of 382 µs with `O_DSYNC` and 392 with two steps, and then 580 and 656: the flush waits for
-the node's turn to end. A town makes some fifteen times as many syncs, so it is kept.
+the node's turn to end. A town makes some fifteen times as many syncs, so it is kept. I thought of choosing by the disk's load, but three nodes
+at 500 calls/s took 946 to 1,098 µs a call with `O_DSYNC` and 948 to 1,162 with two steps, in four pairs: a quiet disk has nothing to gain either way.
 
 ## Why it is safe
 
