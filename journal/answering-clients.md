@@ -37,7 +37,7 @@ the suspect.
 ## Plain HTTP
 `net/http` has the handler wait for the node, and starts a goroutine for each request to notice a client that leaves. Now a
 connection whose call is plain (HTTP/1.1, a known length up to 64 KiB, no `Expect` or `Origin`) is hijacked and answered like a
-socket. Its requests are still parsed by `http.ReadRequest` and go through the same routes. At the first request of any other kind it is
+socket. At the first request of any other kind it is
 given back to `net/http` with that request unread. I rejected serving everything in that loop, which would have meant
 writing chunking, `Expect`, streaming and upgrades again. `fasthttp` was not tried: its handler still waits.
 
@@ -50,6 +50,11 @@ I expected 30% at saturation, where the gap to WebSockets had been noticed. The 
 agree that it is small: the adapter went from 34% of the samples (one profile) to between 22 and 25% (three), and two fifths of what is left is the
 `write` call. A busy process has no sleeping threads to wake, so there was less to win. The path stays for the 20 to 26% at low rates,
 which is where edges live.
+
+At first its requests were still parsed by `http.ReadRequest` and went through the routes. With the rest of a call cheaper, that showed: parsing
+was 4.1% of a saturated cluster's CPU and writing headers 1.4%, and the path allocated 27% of all bytes. Each connection's own header
+map was also out of the cache by its next request. Now a strict parser takes the usual form into scratch space that all connections share, and
+gives anything else back to `net/http`. `FuzzPlainCall` holds it to that. It is 2.5% of a call that now costs about half as much.
 
 ## What a socket holds
 With 10,000 open, after a collection, the heap was 73 MB and stacks 92 MB: 16 KiB each, hence the 20 KiB that admission counts.

@@ -69,6 +69,7 @@ Two misses remain. Calls are not always refused early:
 - Large writes through other entries: in the last three runs, 0 of 19,629, 35 of 7,215 and 400 of 3,452 timed out.
 - Large reads on one WebSocket: in one of those runs 1,088 of 8,871 timed out and none was refused. Probably the socket's reader was running the
   turns itself, so that the excess waited in TCP, where the node can't see it. The test at first required refusals of reads too;
-  it now requires them of writes only.
+  it now requires them of writes only. Later runs showed a cause that I had missed: the sandbox kept a waiting call for 5 s, which is the default
+  timeout. It now refuses one after half its timeout. Floods from other entries had 1, 88 and 1 timeouts before that, and none in three runs after.
 
 A stalled disk is tested in the store and in the simulator, but not under a real process.
