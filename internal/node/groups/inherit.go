@@ -14,7 +14,7 @@ import (
 const (
 	busiestSeats    = 4096 // are looked at before the scan
 	electionsAtOnce = 128  // more would delay calls, here and on the other seats' nodes
-	returnsPerTick  = 160
+	returnsPerTick  = 256
 	mostBorrowed    = 100_000
 	returnedReason  = "its owner is back"
 )
@@ -65,37 +65,43 @@ func (s *Server) borrow(g *group, done func()) {
 		done()
 		return
 	}
-	g.lender = owner
-	g.afterTakeover = func() {
-		if last := g.Header.Stamp.Ballot.Owner; g.Elected() && s.down(last) && len(s.borrowed[last]) < mostBorrowed {
-			s.borrowed[last] = append(s.borrowed[last], g.Group)
-		}
-		done()
+	g.afterTakeover = done
+	s.noteLoan(g, owner)
+}
+
+// noteLoan is for a takeover that has begun because the owner is down.
+func (s *Server) noteLoan(g *group, owner member.ID) {
+	if last := g.Header.Stamp.Ballot.Owner; s.down(last) {
+		owner = last // and not an heir that was only elected
+	}
+	if g.lender = owner; len(s.borrowed[owner]) < mostBorrowed {
+		s.borrowed[owner] = append(s.borrowed[owner], g.Group)
 	}
 }
 
 // noteFailover is for a takeover that a call has started.
 func (s *Server) noteFailover(g *group, owner member.ID) {
 	if s.down(owner) {
-		if g.lender = owner; s.unswept {
+		if s.noteLoan(g, owner); s.unswept {
 			s.inherit(nil)
 		}
 	}
 }
 
-// welcomeBack tells a node which groups it has lost, by bringing its seats up to date, and then which it may have again.
+// welcomeBack sees first to the groups that a node still takes for its own, in the order in which they were taken, since its
+// callers will soon be back. The seats where it only follows can wait.
 func (s *Server) welcomeBack(node member.ID) {
-	s.returning = slices.Concat(s.table.Skipped(node), s.returning, s.borrowed[node])
+	s.returning = slices.Concat(s.borrowed[node], s.returning, s.table.Skipped(node))
 	delete(s.borrowed, node)
 }
 
 // returnSome does a slice of this tick's share, and reports whether more could be done at once.
 func (s *Server) returnSome() (more bool) {
-	const refreshCost = 8 // it may take a snapshot
+	const snapshotCost = 16 << 10 // bytes that count as one more return
 	for until := max(s.allowance-startsPerSlice, 0); s.allowance > until && len(s.returning) > 0; s.returning = s.returning[1:] {
 		s.allowance--
 		if r := s.table.Resident(s.returning[0]); r != nil && r.Owns() {
-			s.allowance -= refreshCost
+			s.allowance -= 1 + int(r.Header.SnapshotBytes()/snapshotCost)
 			r.Refresh()
 		} else if r != nil {
 			r.Resign()
