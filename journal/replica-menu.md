@@ -3,7 +3,7 @@
 A strict call has 18 ms for a hop to the owner and one quorum round, while 2% of edges are out. In the far city a regional
 is 20 ms away, so any commit that needs it is late.
 
-"Model" figures are from `experiments/placement-model/results.txt` (`commute`, town size). "Real" figures are single runs
+"Model" figures are from `experiments/placement-model/results-fixed-waits.txt` (`commute`, town size), but in the last four sections from `results.txt`. "Real" figures are single runs
 of `replay commute --size town --duration 40s --players 8000 --rate 1000`, seed 1, on one far metro of 35 node processes
 on an 8-core VM. Seed 1 was tuned on.
 
@@ -62,5 +62,33 @@ groups were born a hop from their player, on an edge with better partners. The r
 With four edges, two are out for about 0.1 to 0.2% of the time, and the commit then needs the regional. That alone spends the misses allowed,
 and no choice of five seats avoids it. So a group whose calls are late because seats are down replaces them at its next call:
 99.745% becomes 99.807% in the model, and the worst 10 s go from 97.55% to 98.99%. The real runs have one edge out at a time, so they cannot show
-this; without it one gave 99.391% on the other VM, which is within the spread between runs. Reviewing recently called groups
-as soon as a seat goes down would give 99.868%; the node does not do that yet.
+this; without it one gave 99.391% on the other VM, which is within the spread between runs.
+
+## Not waiting for that call
+
+An owner now reviews its busy groups as soon as two of their seats are down: 99.901% becomes 99.907%. We had hoped for the 0.046 points that reviewing every group called
+in the last minute gave the first planner. But half of such outages take the owner, whose heir doesn't know which groups are busy, and a quiet group's move costs more than the
+call that it might save. Two seats out is still 0.029% of calls, a third of the model's misses.
+
+## Five edges and no regional
+
+| far town | on time | personal strict | worst 10 s |
+| --- | --- | --- | --- |
+| **four edges and a regional** | **99.907%** | **99.835%** | **99.37%** |
+| five edges (`variants/edges-only.sed`) | 99.940% | 99.907% | 99.72% |
+
+It would end those misses. It is not taken: three of five edges are out two and a half times as often as three of four, and no copy would outlast a fault
+common to a metro's edges. Nor would it save work, since a fifth edge takes the same lazy updates.
+
+## Three seats
+
+They halve a write's updates. For strict groups they cost too much: 99.205% in the far city, and 99.596% against 99.964% in the near one.
+For causal groups, whose sites answer, we built it and took it back. In a real run with two of 32 edges out, 22 of 138,000 calls went unanswered
+for 5 s, because a standby could not open a site at a group that had lost both its edges. A rarely called group can't be told from a busy one at birth,
+and growing the busy ones would be a change of seats for each.
+
+## The heir
+
+Once the planner knew of the short cut, it often chose an heir in another domain, which on paper was as quick for the standby's calls as the twin.
+Real calls from a cell that was out were then late 8 to 12% of the time. An heir's first call has no short cut, and in an outage most groups get no second.
+Pricing heirs without it gave 3.4%.

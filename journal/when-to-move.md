@@ -1,14 +1,38 @@
 # When a group moves
 
 Moving at every change of cell is too much, and a rarely called group cannot learn from its own calls that its player has left.
-Figures are from `experiments/placement-model/results.txt` unless they say "real".
+Figures are from `experiments/placement-model/results.txt`, or from `results-fixed-waits.txt` where they say "first planner".
+"Real" figures are single runs on one far metro of 35 processes on an 8-core machine.
 
 | far town, `commute` | on time | personal strict | moves a minute |
 | --- | --- | --- | --- |
-| static | 98.587% | 97.367% | 0 |
-| greedy | 99.660% | 99.709% | 71,303 |
-| follow | 99.822% | 99.807% | 11,857 |
-| all-knowing | 99.942% | 99.977% | |
+| static | 99.782% | 99.592% | 0 |
+| greedy | 99.877% | 99.826% | 61,842 |
+| follow | 99.907% | 99.835% | 5,054 |
+
+The model doesn't count handing groups back after an outage, which in a real minute was about half of all moves.
+
+## A price in place of fixed waits
+
+The first planner moved a group at once if calls would take over 16 ms, and otherwise after 40 s and 50 ms lost. It treated a group
+that is called five times a second like one that is never called. That is why it lost to `static` on the bus and tram traces: played in a minute,
+a vehicle crosses a cell in under 40 s, so its groups trailed behind, just inside 16 ms. On the real tram run 44% of inventory writes were
+owned in another domain, at a mean of 15.7 ms, and 3.9% of those were late.
+
+Now a move has a price, and the calls that the group can expect must save it. In the model, with 1.5 ms of noise, no outages and tuning seeds,
+the bus went from 98.75% to 99.58% and the tram from 98.59% to 99.61%. docs/performance.md has the real runs.
+
+| tried | what happened |
+| --- | --- |
+| Prices of 20 for a handoff and 20 for each seat | 28,200 moves a minute, 7,698 of them for idle groups that were on time. An idle group now expects calls only if they would be late |
+| 62 samples for a crowd, not 18 | Team writes 96.16% against 96.40%. We had guessed that teams were misplaced for want of samples. It was a rule that ignored small gains, however busy the team |
+| A longer assumed overhead, with no cost for forwarding | Real: a third of calls were owned next door, where they were late twice as often. The planner had bought safety in outages with a hop that it took to be free |
+| A cost of 10 for forwarding | Lanternfield's cells are small: 246,890 moves a minute, with the same 99.925% on time as today's 139,885 |
+| Ignoring the [short cut](far-bounded-writes.md) | 99.798% against 99.750% with 1.5 ms of noise, for 19,827 moves against 5,157. The model charges nothing for a move, and on a shared machine moves are the noise |
+| Following calls that enter at a standby | Groups went there and back with each outage. Such calls now draw nothing |
+
+Lanternfield size is still far from the 20,000 moves a minute that were planned for: about 26,000 sidestep outages, 6,000 are for calls that would be late, and the
+rest keep busy groups at their callers' cells. The first planner made 92,425. Moves are now [half the price](cheaper-moves.md), and 44% of them copy nothing.
 
 ## What an owner remembers
 
@@ -17,9 +41,26 @@ whether there is one client (runs, and changes that were announced) or a crowd (
 A crowd gets the place of least cost, if the gain is over one standard error. At 3.5 standard errors team writes were on time 97.87%,
 at 2 98.56% and at 1 98.93% (tuning seeds, an earlier planner), with almost no more moves, since the doubling stay is what bounds them.
 
+## Dither
+
+This entry used to argue that a twentieth of `greedy`'s moves was out of reach, since half the players leave for good with four groups each.
+The count was right, and the premise wrong: the goal is to follow leavers *within a few calls*, and most of their groups get no more than a few.
+A client that has gone back and forth is no longer believed on its word. Its busy groups still move when it announces itself; the others wait for five calls.
+
+| five minutes | moves | on time | personal strict |
+| --- | --- | --- | --- |
+| model, greedy | 146,865 a minute | 98.865% | 98.788% |
+| model, follow, believing everyone | 42,723 | 99.320% | 99.217% |
+| **model, follow** | **6,822** | **98.899%** | **98.120%** |
+| real, greedy (6,000 players, seed 104) | GREEDY |
+| **real, follow** | **2,424** | **99.279%** | **98.64%** |
+
+It is a trade: personal calls are later than under `greedy`, and the share over all calls is no worse only because `greedy` drags teams about.
+The thresholds were tuned to this scenario, on other seeds. A shorter run gives `greedy` fewer flips to chase, and so a worse ratio.
+
 ## Moving a player's groups together
 
-No tie between groups is kept. The client announces its new entry to each group, and each decides alone. With no outages:
+No tie between groups is kept. The client announces its new entry to each group, and each decides alone. First planner, with no outages:
 
 | announced to | personal strict on time | moves a minute |
 | --- | --- | --- |
@@ -27,27 +68,16 @@ No tie between groups is kept. The client announces its new entry to each group,
 | the inventory | 99.943% | 4,580 |
 | **all four** | **99.999%** | **9,630** |
 
-Half of all moves are for groups that get 2% of the calls, and they are needed: without them those calls take over half of the 0.1% allowed.
-
 ## Moving ahead of a traveller
 
-`variants/ahead.sed` places a group between its player's cell and the one 6 km further on. It gains nothing: 99.998% against 99.999% in town,
-with 9,903 moves a minute against 9,630; at Lanternfield size both are on time for 100.000%, with 59,255 moves against 55,960. The announcement already comes before the call, and a trip
+`variants/ahead.sed` places a group between its player's cell and the one 6 km further on. It gains nothing: 99.904% against 99.907%,
+with 5,326 moves a minute against 5,054. The announcement already comes before the call, and a trip
 is only one or two moves long, so by the time that a heading shows, the trip is nearly over. Not built.
 
-## Dither
+## Takeovers
 
-A move that is not urgent waits 40 s, and then until the calls have lost 50 ms. While players only flip, follow makes 176 moves a minute and greedy
-162,438. Over the whole scenario it is 40,042 against 146,900, far from a twentieth: half the players leave for good with four groups each,
-which is 40,000 a minute by itself, and their inventories alone are more than a twentieth of greedy's. Real, with 4,000 players for 60 s: 8,070 moves,
-of which leavers need 8,000, against 13,231; on time 97.076% against 93.448%. Counting greedy as chasing announcements too would have met the ratio by spoiling the baseline.
-Placing a group for both of two sites was tried, and changed no count.
-
-## Lanternfield size
-
-92,425 moves a minute, against the 20,000 planned for. 20,485 are for calls that would be late; 28,175 sidestep outages, and the rest lower the mean.
-Takeovers dwarf them at 2.4 million a minute. Taking over only inside a call needs a thirteenth as many in town, but personal strict
-calls fall to 99.041%. Handing groups back after an outage gains little (99.830%) and doubles the changes of owner.
+They dwarf moves: 2.3 million a minute at Lanternfield size. With the first planner, taking over only inside a call needed a thirteenth as many in town,
+but personal strict calls fell from 99.807% to 99.041%.
 
 ## What the model missed
 

@@ -1,0 +1,33 @@
+# What a move costs, to its nodes and to its neighbours
+
+## Messages
+
+We took a move for about seven writes. Counting in the simulator gave 215 to 251 messages for a move to four new seats, where a write takes 8.
+A learner has caught up only once it answers a fresh ask, and each enlistment, each finished snapshot and each timer made that ask as a read, of all eight seats.
+Now only the seats that the change waits for are asked, once. The new order of succession rides on the handoff, in place of a write of its own.
+
+| messages, with the idle cluster's own in the same seconds | before | after |
+| --- | --- | --- |
+| handoff among voters | 49 | 35 |
+| move to four new seats | 215, 251 | 117, 121 |
+
+What is left is the protocol: snapshots, a joint config, a restamp, the new config, its publication, and the note that it was published.
+
+At leisure a move takes about a second, and meanwhile calls get no short cut. On the tram trace a few such calls took 18 to 19 ms. A group that had 30 calls lately is moved at once.
+
+## Links
+
+The first test of capped links forced 6,000 moves a minute, and no link carried over 1 Mbit/s: the groups were small, and went to a neighbour that had a seat already.
+`surge` moves uncalled groups of 1 MiB across the metro. Each move copies 3.3 MB on average, which fills its sender's link for a quarter of a second.
+
+One far metro with `link_mbit_s = 100`, `--players 5000 --rate 750 --duration 40s --seed 3`, all nodes on one disk; one run each:
+
+| p99 at the player, ms | all calls | strict writes | strict reads | copied |
+| --- | --- | --- | --- | --- |
+| `steady` | 22.9 | 23.2 | 24.6 | 0.5 MB |
+| `surge`, 240 moves a minute | 23.4 | 23.6 | 24.8 | 501 MB |
+| `surge`, 900 moves a minute | 24.6 | 25.8 | 22.0 | 1,920 MB |
+
+We expected to find pieces of 128 KiB in the way of calls, and found nothing to fix. Pieces have a connection of their own, and at 900 moves only writes suffer, which
+points at the disk that all 35 nodes share. With the data in memory, 240 moves gave 22.2 ms against 22.5.
+The result assumes fair queueing, as the injected cap does. Behind one FIFO queue a call could wait 10 ms for each piece.
