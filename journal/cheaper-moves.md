@@ -13,7 +13,7 @@ Now only the seats that the change waits for are asked, once. The new order of s
 
 What is left is the protocol: snapshots, a joint config, a restamp, the new config, its publication, and the note that it was published.
 
-At leisure a move takes about a second, and meanwhile calls get no short cut. On the tram trace a few such calls took 18 to 19 ms. A group that had 30 calls lately is moved at once.
+At leisure a move takes about a second, and meanwhile calls get no short cut. We put a few calls of 18 to 19 ms on the tram trace down to that. A group that had 30 calls lately is moved at once.
 
 ## Links
 

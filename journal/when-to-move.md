@@ -52,10 +52,11 @@ A client that has gone back and forth is no longer believed on its word. Its bus
 | model, greedy | 146,865 a minute | 98.865% | 98.788% |
 | model, follow, believing everyone | 42,723 | 99.320% | 99.217% |
 | **model, follow** | **6,822** | **98.899%** | **98.120%** |
-| real, greedy (6,000 players, seed 104) | GREEDY |
+| real, greedy (6,000 players, seed 104) | 66,592 | 90.776% | 88.63% |
 | **real, follow** | **2,424** | **99.279%** | **98.64%** |
 
-It is a trade: personal calls are later than under `greedy`, and the share over all calls is no worse only because `greedy` drags teams about.
+It is a trade. In the model personal calls are later than under `greedy`, and the share over all calls is no worse only because `greedy` drags teams about.
+In the real run `greedy`'s moves also overloaded the machine; an earlier pair had 53,329 moves and 97.95% against 2,276 and 98.72%.
 The thresholds were tuned to this scenario, on other seeds. A shorter run gives `greedy` fewer flips to chase, and so a worse ratio.
 
 ## Moving a player's groups together
