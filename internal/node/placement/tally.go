@@ -14,8 +14,8 @@ const (
 	tallyVersion = 2
 	heatSpan     = 5 * time.Minute
 	busyHeat     = 6
-	passingTime  = 2 * time.Second // nobody crosses a cell in less
 	hotHeat      = 30
+	passingTime  = 2 * time.Second // nobody crosses a cell in less
 	mostWavers   = 2
 )
 
