@@ -167,7 +167,7 @@ func (f *finalReads) entriesFor(group call.Group, a *account, answers []bool, ag
 		entries = slices.DeleteFunc(entries, func(entry int) bool { return !answers[entry] })
 	}
 	switch {
-	case len(entries) == 0 || again && !everywhere && rand.N(2) == 0:
+	case len(entries) == 0 || again && !everywhere && (f.OutsideFaults || f.Part.Of > 1) && rand.N(2) == 0:
 		return []int{rand.N(len(f.net.nodes))}
 	case everywhere:
 		return entries
