@@ -3,7 +3,8 @@
 ## The problem
 
 The aim was twice etcd's calls on four cores, which allows some 45 µs of CPU a call. The first measurement of three nodes over the
-WebSocket was 89 µs, and 70 with the store's own log. **The aim was missed**: docs/throughput.md has Tagalong about level with etcd.
+WebSocket was 89 µs, and 70 with the store's own log. A first round of tuning missed the aim, and left Tagalong level with etcd.
+A [second](#the-second-round) roughly doubled that; docs/throughput.md has the result.
 
 A profile at 68 µs a call (skewed, 1,024 callers) had no peak:
 
@@ -11,7 +12,7 @@ A profile at 68 µs a call (skewed, 1,024 callers) had no peak:
 | --- | --- | --- | --- | --- |
 | 22% | 15% | 17% | 16% | 30% |
 
-## What I tried
+## The first round
 
 The machine was shared, and one binary gave from 53 to 91 µs. So pairs ran at once on different cores and then swapped. µs of CPU a call:
 
@@ -20,7 +21,7 @@ The machine was shared, and one binary gave from 53 to 91 µs. So pairs ran at o
 | Updates and acks coded in place; the usual request kept off the heap | not timed alone | | yes: it is small |
 | Collecting every four seconds, not every one (second machine, alternating) | 110, 83, 91 | 95, 109, 86 | no: three nodes held 1,000 MiB, not 600 |
 | Huge pages for the heap, by `madvise`; skewed | 64, 54 | 60, 55 | no |
-| the same, uniform | 81, 82 | 76, 72 | no: it needs the address of Go's heap |
+| the same, uniform | 81, 82 | 76, 72 | not then: it needs the address of Go's heap |
 | Profile-guided optimisation | 73, 67, 69, 59 | 69, 64, 68, 59 | no: 3%, and a build takes three more CPU minutes |
 | A store layer found by hash, ordered only for scans, and caching what is read; skewed | 61, 70 | 60, 67 | no: `experiments/pebble-log/lazy-order.patch` |
 | the same, uniform | 80, 106 | 79, 106 | no |
@@ -50,8 +51,34 @@ Over the WebSocket there is no gain to be seen, and the uniform case may have lo
 - That the header was. Coding all messages and records is under 7% of the profile.
 - That four cores were the limit. Three nodes take turns on one core each, and use about three.
 
-What is left to try are designs, not tuning: one confirmation for all of a peer's reads rather than one for each group; a replica in one
-block of memory; and several turn loops in a node, each with a share of the groups.
+## The second round
+
+This one ran on an 8-core virtual machine of its own, with the nodes on four cores and 1,024 callers over WebSockets. It still varied by a
+fifth from run to run, and its host took about a tenth of the time. A skewed call began at 94 µs and 51 allocations, and a uniform one at 121 µs.
+
+No part was over a fifth, so every part had to shrink. [The guest](guest-cost.md), [the store](store-layout.md), [the poller](one-poller.md) and
+[the read's vote](assent.md) have their own pages. The rest, in µs of CPU a uniform call; each run has two loads:
+
+| change | without | with | kept |
+| --- | --- | --- | --- |
+| The entry reuses a call's memory, and caches no route that its own seat knows | not timed alone | | yes: the entry made about a quarter of the garbage |
+| Replicas link to each other in order of use, an owner's links lie inside it, and a lookup reads all their cache lines at once (pairs at once, on three cores each) | 114, 99; 102, 95 | 109, 95; 96, 87 | yes |
+| An open-addressed table of replicas in place of Go's map | 93, 94; 80, 75; 84, 75 | 86, 87; 77, 76; 84, 71 | yes, narrowly |
+| Huge pages | 87, 89; 86, 87 | 89, 72; 83, 78 | yes |
+| A goroutine sends frames when the node is a millisecond behind | 86, 87; 77, 76; 84, 71 | 87, 75; 80, 81; 87, 75 | no |
+| A turn ends after 1.5 ms | 71, 69; 75, 70 | 79, 67; 79, 67 | no |
+| the same after 0.4 ms | | 79, 76; 83, 70 | no |
+
+The last three rows were aimed at the fourth core. The nodes use about 3.2 of the 4, and each is in a turn three quarters of the time. I guessed that calls travelled
+in convoys, with one node busy and two waiting, and that shorter turns would break them up. They only added system calls, and calls/s didn't rise.
+Putting the data in memory didn't raise them either, so it isn't the disk. I don't know what it is.
+
+I left out one trick on purpose. A guest is a pure function of what the host tells it, so a read that meets the same values could be answered from a
+table. That would skip the function in half of this benchmark, and say nothing of other work.
+
+An owner at rest now shares its committed header with its replica, and a ballot's hop is 32 bits. A replica takes 576 bytes and an owner about 1,100 more.
+
+Left to try: several turn loops in a node, each with a share of the groups; and reading all of a frame's names first, to fetch their replicas together.
 
 ## Two gaps that going wide did find
 
