@@ -39,13 +39,17 @@ func (k *Catalog) openIdentity() error {
 		k.setIncarnation(0)
 		return nil
 	}
-	if err := wire.Decode(stored, &k.identity); err != nil || k.identity.format != keyspace.Format {
-		return fmt.Errorf("the data has format %d, and this release reads format %d", k.identity.format, keyspace.Format)
+	if err := wire.Decode(stored, &k.identity); err != nil || k.identity.format == 0 || k.identity.format > keyspace.Format {
+		return fmt.Errorf("the data has format %d, and this release reads formats 1 to %d", k.identity.format, keyspace.Format)
 	}
 	if k.identity.name != k.self.Name {
 		return fmt.Errorf("the data belongs to node %q, not %q", k.identity.name, k.self.Name)
 	}
-	k.Incarnation = k.identity.incarnation
+	// An earlier release would overlook what this one adds, so it must refuse the disk from now on.
+	if k.Incarnation = k.identity.incarnation; k.identity.format < keyspace.Format {
+		k.identity.format = keyspace.Format
+		k.setIncarnation(k.Incarnation)
+	}
 	return nil
 }
 

@@ -20,7 +20,7 @@ import (
 )
 
 // The wire version and the lane are agreed by ALPN. A change to frames, or to what nodes put in them, needs new names.
-var laneProtocols = []string{env.Prompt: "tagalong/1", env.Bulk: "tagalong-bulk/1"}
+var laneProtocols = []string{env.Prompt: "tagalong/2", env.Bulk: "tagalong-bulk/2"}
 
 const joinProtocol = "tagalong-join/1"
 
