@@ -67,6 +67,9 @@ stamps by digest and a way to lift them, and was not built.
   old ballot, was refused and stood aside, and first calls took 180 to 260 ms. The next in line is now always asked.
 - **Only strict groups need an heir.** The standby had no site for its neighbour's causal groups, so each one's first call there was
   late. An edge now lists its sites to its standby, which opens them at the verdict.
+- **The order of a return, unproven.** One town run had 779 strict calls late on a cold route in the ten seconds after an edge came back.
+  The heir then caught up the seats where that edge only follows before it gave any group back, so we reversed the order. A metro with its
+  busiest edge out twice for 10 s did not show the fault either way: 3 and 6 of 9,100 calls after the return were rerouted.
 
 ## What is left
 
