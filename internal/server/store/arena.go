@@ -3,7 +3,11 @@ package store
 import "encoding/binary"
 
 // arena is memory that only grows and holds no pointers, so the collector never looks into it.
-type arena struct{ chunks [][]byte }
+type arena struct {
+	chunks [][]byte // a large allocation has one to itself
+	spare  []byte
+	shared bool // spare is the rest of the last chunk
+}
 
 // address is a chunk's number, from one, and an offset in it. Later allocations have higher addresses.
 type address uint32
@@ -14,16 +18,20 @@ const (
 	nowhere    address = 0
 )
 
-// allocate also gives the bytes that it has used up, with what it passed over. What is larger than a chunk gets one to itself.
+// allocate also gives the bytes that it has used up, with what it passed over.
 func (a *arena) allocate(size int) (at address, used int) {
-	if n := len(a.chunks); n == 0 || len(a.chunks[n-1])+size >= chunkBytes {
-		if n > 0 {
-			used = cap(a.chunks[n-1]) - len(a.chunks[n-1])
-		}
-		a.chunks = append(a.chunks, make([]byte, 0, max(size, chunkBytes)))
+	if size >= chunkBytes/4 {
+		a.chunks, a.shared = append(a.chunks, make([]byte, size)), false
+		return address(len(a.chunks) << offsetBits), size
+	}
+	if size > len(a.spare) {
+		used, a.spare, a.shared = len(a.spare), make([]byte, chunkBytes), false
+	}
+	if !a.shared { // what is left after a large allocation goes on as a new chunk, so that addresses rise
+		a.chunks, a.shared = append(a.chunks, a.spare[:0]), true
 	}
 	at, last := a.end(), &a.chunks[len(a.chunks)-1]
-	*last = (*last)[:len(*last)+size]
+	*last, a.spare = (*last)[:len(*last)+size], a.spare[size:]
 	return at, used + size
 }
 

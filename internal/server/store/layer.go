@@ -117,7 +117,7 @@ func (l *layer) valueCell(key address, size int) cell {
 	if old != nowhere && old >= l.sealed && size <= int(l.cell(old).get(room)) {
 		return l.cell(old)
 	}
-	size += size / 32 // records grow a little as their numbers do
+	size += min(size/32, 16) // records grow a little as their numbers do
 	at, v := l.newCell(size)
 	v.set(previous, uint32(old))
 	v.set(room, uint32(size))

@@ -231,3 +231,24 @@ func TestABusyGroupFindsItsOldRecordsAndSeldomAsksPebbleForNewOnes(t *testing.T)
 		t.Errorf("Pebble was asked for %d new records of %d", asked, writes)
 	}
 }
+
+func TestALayerTakesLittleMoreThanItsValuesOfAnySize(t *testing.T) {
+	for _, size := range []int{1000, chunkBytes/4 - 100, chunkBytes / 4, 33_000, 64_000, chunkBytes, 200_000} {
+		const keys = 200
+		l, value := newLayer(), func(i int) []byte { return slices.Repeat([]byte{byte(i)}, size) }
+		var before []moment
+		for i := range keys {
+			before = append(before, l.seal())
+			l.apply(opSet, fmt.Append(nil, "k", i), value(i))
+		}
+		for i := range keys {
+			_, early := before[i].get(fmt.Append(nil, "k", i))
+			if got, _ := l.live().get(fmt.Append(nil, "k", i)); early || !slices.Equal(got, value(i)) {
+				t.Fatalf("value %d of %d bytes is wrong, or seen too early", i, size)
+			}
+		}
+		if l.bytes > keys*size*4/3 {
+			t.Errorf("%d values of %d bytes take %d", keys, size, l.bytes)
+		}
+	}
+}
