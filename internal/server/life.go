@@ -148,6 +148,7 @@ func (l *life) start(seeds []member.Profile) error {
 		if l.node, err = node.New(l.nodeConfig(seeds), l.env()); err != nil {
 			return err
 		}
+		l.loop.Full = l.store.Swamped
 		l.loop.Start(l.endTurn)
 		l.current.Store(l)
 		go l.followTrust()

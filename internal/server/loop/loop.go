@@ -30,6 +30,8 @@ const (
 type Loop struct {
 	// OnTurn, if set before Start, hears how long after it was due each turn began, and how long it took.
 	OnTurn func(late, took time.Duration)
+	// Full, if set before Start, is asked between events whether the turn must end now.
+	Full func() bool
 
 	poller *poller
 	// waitingSince is when the oldest event that has not run was queued, or zero.
@@ -224,16 +226,16 @@ func (l *Loop) runTurns(now time.Duration) {
 
 	defer crashOnPanic()
 	for i, event := range events {
-		if i > 0 && i%maxTurnEvents == 0 {
+		if i > 0 && (i%maxTurnEvents == 0 || l.Full != nil && l.Full()) {
 			l.endTurn()
 		}
+		events[i] = nil // it may hold a large frame
 		event()
 	}
 	wakeAt := l.endTurn()
 	if l.OnTurn != nil {
 		l.OnTurn(max(now-dueAt, 0), Now()-now)
 	}
-	clear(events)
 	l.spare = events[:0]
 
 	l.mu.Lock()

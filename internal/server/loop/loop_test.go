@@ -34,6 +34,20 @@ func TestABatchSharesOneTurn(t *testing.T) {
 	}
 }
 
+func TestAFullTurnEndsBeforeTheNextEvent(t *testing.T) {
+	var order []string
+	l := started(t, func() time.Duration { order = append(order, "end"); return Never })
+	l.Full = func() bool { return order[len(order)-1] == "large" }
+	for _, event := range []string{"a", "large", "b", "c"} {
+		l.Queue(func() { order = append(order, event) })
+	}
+	l.Flush()
+	l.Wait()
+	if want := []string{"end", "a", "large", "end", "b", "c", "end"}; !slices.Equal(order, want) {
+		t.Fatalf("got %v, want %v", order, want)
+	}
+}
+
 func TestEventsRunOneAtATimeInEachPostersOrder(t *testing.T) {
 	const posters, events = 8, 5000
 	var seen [posters]int

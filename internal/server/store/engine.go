@@ -37,15 +37,17 @@ type Options struct {
 
 // engine is Pebble, and the handling of its failures.
 type engine struct {
-	db     *pebble.DB
-	files  *files
-	fail   func(error)
-	logger *slog.Logger
+	db      *pebble.DB
+	dir     string
+	options *pebble.Options
+	files   *files
+	fail    func(error)
+	logger  *slog.Logger
 }
 
 // openEngine also gives the format that it found, or zero for a new store.
 func openEngine(opts Options, memory int64) (e *engine, version int, err error) {
-	e = &engine{files: newFiles(opts.FS), fail: opts.Fail, logger: opts.Log}
+	e = &engine{dir: opts.Dir, files: newFiles(opts.FS), fail: opts.Fail, logger: opts.Log}
 	e.files.check = e.check
 	if version, err = readFormat(e.files, opts.Dir); err != nil {
 		return nil, 0, err
@@ -56,7 +58,8 @@ func openEngine(opts Options, memory int64) (e *engine, version int, err error) 
 		}
 	}
 	options := e.pebbleOptions(memory)
-	options.ErrorIfNotExists = version > 0
+	options.EnsureDefaults()
+	e.options, options.ErrorIfNotExists = options, version > 0
 	if e.db, err = pebble.Open(opts.Dir, options); err == nil {
 		return e, version, nil
 	}
@@ -99,6 +102,7 @@ func (e *engine) pebbleOptions(memory int64) *pebble.Options {
 		},
 	}
 	options.Experimental.FileCacheShards = 1
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	// The usual scheduler wakes an idle process ten times a second to see whether the limit on compactions has risen. Ours is fixed.
 	options.CompactionConcurrencyRange = func() (int, int) { return 1, 1 }
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
@@ -109,6 +113,9 @@ func (e *engine) pebbleOptions(memory int64) *pebble.Options {
 
 // commit puts a layer in Pebble, and with it the mark from which the log holds what came later.
 func (e *engine) commit(l *layer, from mark) error {
+	if len(l.gaps) == 0 && uint64(l.bytes) > e.options.MemTableSize/2 {
+		return e.ingest(l, from)
+	}
 	batch := e.db.NewBatchWithSize(l.bytes - l.keys*(keyOverheadBytes+cellHeaderBytes) + 64)
 	// A batch without an index fails only in Commit.
 	for _, gap := range l.gaps {

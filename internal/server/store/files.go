@@ -94,6 +94,11 @@ func (f *files) Rename(from, to string) error {
 	return f.FS.Rename(from, to)
 }
 
+func (f *files) Link(from, to string) error {
+	defer f.enter()()
+	return f.FS.Link(from, to)
+}
+
 func (f *files) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	leave := f.enter()
 	file, err := f.FS.ReuseForWrite(from, to, category)

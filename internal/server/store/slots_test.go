@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -250,5 +251,43 @@ func TestALayerTakesLittleMoreThanItsValuesOfAnySize(t *testing.T) {
 		if l.bytes > keys*size*4/3 {
 			t.Errorf("%d values of %d bytes take %d", keys, size, l.bytes)
 		}
+	}
+}
+
+func TestAPowerCutKeepsEverySyncedTurnOfLayersThatGoInAsTables(t *testing.T) {
+	r, files, m := rand.New(rand.NewPCG(5, 5)), vfs.NewCrashableMem(), model{}
+	s, ingested := newRig(t, files, "store"), uint64(0)
+	for range 30 {
+		var synced model
+		for turn, last := 0, 1+r.IntN(4); turn <= last; turn++ {
+			synced = maps.Clone(m)
+			for range 1 + r.IntN(60) {
+				key, value := randomKey(r), strings.Repeat(fmt.Sprint(r.Uint32()), r.IntN(6000))
+				if m[key] = value; r.IntN(5) > 0 {
+					s.Set([]byte(key), []byte(value))
+				} else {
+					s.Delete([]byte(key))
+					delete(m, key)
+				}
+			}
+			if turn < last {
+				s.sync()
+			}
+		}
+		s.EndTurn()
+		time.Sleep(time.Duration(r.IntN(3000)) * time.Microsecond) // only to vary where the cut falls
+		files = files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: r.IntN(3) * 50, RNG: r})
+		s.endRetirement(true)
+		ingested += s.db.Metrics().Ingest.Count
+		s.mustClose(t)
+		s = newRig(t, files, "store")
+		if kept := read(s); maps.Equal(kept, synced) {
+			m = synced
+		} else if !maps.Equal(kept, m) {
+			t.Fatal("the store holds neither of the last two turns")
+		}
+	}
+	if s.mustClose(t); ingested == 0 {
+		t.Error("no layer went in as a table")
 	}
 }

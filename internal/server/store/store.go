@@ -105,10 +105,15 @@ func (s *Store) change(op op, key, value []byte) {
 // Sync has done called once all writes up to the end of this turn are durable.
 func (s *Store) Sync(done func()) { s.wanted = done }
 
+// Swamped reports whether the store holds as much as it may. The turn should then end, since only EndTurn makes room.
+func (s *Store) Swamped() bool {
+	return max(s.layers[0].bytes, len(s.unlogged)) > overrun*s.layerBytes || s.log.offset > 2*maxLogBytes
+}
+
 // EndTurn starts the writing that is due. It waits only if the disk has fallen far behind.
 func (s *Store) EndTurn() {
 	newest := s.layers[0]
-	swamped := max(newest.bytes, len(s.unlogged)) > overrun*s.layerBytes || s.log.offset > 2*maxLogBytes
+	swamped := s.Swamped()
 	if swamped {
 		if done := s.endWrite(true); done != nil {
 			go s.post(done)
