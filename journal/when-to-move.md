@@ -15,12 +15,14 @@ The model doesn't count handing groups back after an outage, which in a real min
 ## A price in place of fixed waits
 
 The first planner moved a group at once if calls would take over 16 ms, and otherwise after 40 s and 50 ms lost. It treated a group
-that is called five times a second like one that is never called. That is why it lost to `static` on the bus and tram traces: played in a minute,
+that is called five times a second like one that is never called. That is our best explanation of why it lost to `static` on the bus and tram traces, though with a new
+conversion of the timetable it won (98.50% against 97.54%), so we never saw the loss again. When a trace is played in a minute,
 a vehicle crosses a cell in under 40 s, so its groups trailed behind, just inside 16 ms. On the real tram run 44% of inventory writes were
 owned in another domain, at a mean of 15.7 ms, and 3.9% of those were late.
 
 Now a move has a price, and the calls that the group can expect must save it. In the model, with 1.5 ms of noise, no outages and tuning seeds,
-the bus went from 98.75% to 99.58% and the tram from 98.59% to 99.61%. docs/performance.md has the real runs.
+the bus went from 98.75% to 99.58% and the tram from 98.59% to 99.61%. docs/performance.md has the real runs. With the short cut
+`static` is hard to beat on such short lines, and on the bus it is still ahead, by 13 calls of 59,000.
 
 | tried | what happened |
 | --- | --- |
