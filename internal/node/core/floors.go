@@ -136,6 +136,7 @@ func (t *Table) onClaims(claimant state.SeatID, claims []mesh.Claim) (written tu
 		}
 		if f := (floor{claim.Stamp, claimant}); !slices.Contains(t.floors[r.Group], f) {
 			r.setFloors(append(t.floors[r.Group], f))
+			r.promise(claim.Stamp.Ballot) // under a lower ballot the group could go on for ever, and never reach the floor
 			r.save()
 		}
 		written = max(written, r.dirty)

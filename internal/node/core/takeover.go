@@ -188,8 +188,8 @@ func (r *Replica) lose() {
 	for i := range c.answers {
 		a := &c.answers[i]
 		disturbed, doubt = disturbed || a.Verdict == holds, doubt || a.Verdict == unknown || a.Verdict == mismatch
-		// The seat that is furthest ahead may reach no quorum, so any that is ahead has a chance.
-		if a.Verdict == mismatch && (ahead == nil || t.Rand.IntN(2) == 0) {
+		// The seat that is furthest ahead may reach no quorum, so any that is ahead has a chance, and the last one asked the least.
+		if a.Verdict == mismatch && (ahead == nil || ahead.Seat.Node == r.deferred.to || a.Seat.Node != r.deferred.to && t.Rand.IntN(2) == 0) {
 			ahead = a
 		}
 		if a.Verdict != holds {
