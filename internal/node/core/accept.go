@@ -108,7 +108,11 @@ func (t *Table) updateCopy(from mesh.Sender, u *update) {
 		}
 	}
 	// Nothing counts on a copy, so it speaks up only when the owner has something to do.
-	if reply.Verdict != holds || u.Piece != nil {
+	if reply.Verdict == tookPiece && t.Swamped() {
+		// The next piece waits for the disk, or an owner would copy whole groups to its own node within one turn.
+		owner := from.ID
+		t.Await(t.Unsynced(), func() { t.Send(owner, reply) })
+	} else if reply.Verdict != holds || u.Piece != nil {
 		t.Send(from.ID, reply)
 	}
 }
