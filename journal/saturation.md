@@ -27,7 +27,7 @@ The machine was shared, and one binary gave from 53 to 91 µs. So pairs ran at o
 | the same, uniform | 80, 106 | 79, 106 | no |
 
 The hashed layer did what it was meant to: reads fell from 9% of the profile to 5%. But Pebble then had to sort each batch, and
-the store's share went only from about 22% to 20%.
+the store's share went only from about 22% to 20%. A later design did gain, and huge pages were kept after all: see store-layout.md.
 
 `baseline`, which already has the own log, against the result, alternating on a machine that ran nothing else
 (`tagalong bench`, thousand calls/s). The first three of each had 5 s loads and collected every four seconds; the last three had 4 s loads.

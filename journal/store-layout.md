@@ -63,8 +63,23 @@ damaged table is reported and the store set aside. The patch guards against that
 **Sorting a family every 8,192 keys** bounded a scan's work, but in one run of `hotspot` 70 writes took 3 to 27 ms.
 With 256 keys, and on a quieter host, about ten did. Retirement now reuses that order.
 
+## An edge of 128 MiB went over its budget
+
+`go run ./audit --parts memory128`, which writes values of 64 KB, peaked at 135 to 160 MiB where the old build took 107 to 117. My tests had small values, and bounded a layer
+only between turns. Heap profiles at the peak showed four causes, each hidden by the one before:
+
+| cause | cure |
+| --- | --- |
+| A value of about a chunk's size took two chunks, and the batch was sized by that: 45 of 73 MB live | A large value has a chunk of its own, and the rest of the last is used later |
+| Pebble's batch is a second copy of the layer, and stays long after its flush | A large layer is written as a table and ingested |
+| Lazy updates and pushes arrive together, so one turn wrote many times a layer's share | A turn ends once the store is swamped |
+| An owner's snapshot for a copy on its own node went round, piece and ack, within one turn: 11 MB, held three times | The ack waits for a disk that is behind |
+
+With the first three it was still over in about half of the runs; with all four it peaked at 109 to 119 MiB in six.
+I first blamed Pebble's iterator for keeping the batch. Replacing it each second is right, since reads that reach Pebble are now few, but the batch stayed.
+
 ## Wrong guesses
 
-- That compaction was the cost, and tables built for ingestion the cure. Flushes and compactions were under 5% even after the rest had shrunk, so I didn't build it.
+- That compaction was the cost, and tables built for ingestion the cure. Flushes and compactions were under 5% even after the rest had shrunk. Such tables came later, for memory.
 - That evicting after three idle minutes hurts the town. Where every call found its seats evicted, a load took about 15 µs, and a group's pages
   outlast its eviction. That is nothing once in three minutes, so the rule stays.
