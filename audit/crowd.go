@@ -14,7 +14,11 @@ func (c *client) wander(groups int) {
 	created := map[group]bool{}
 	for !c.over.Load() {
 		for i := 0; i < groups && !c.over.Load(); i++ {
-			g := kinds[[]int{0, 0, 2, 3, 4, 5}[i%6]].named("crowd", c.number, "-", i)
+			kind := kinds[[]int{0, 0, 2, 3, 4}[i%5]]
+			if i%20 == 0 { // few, since an edge that has all the copies that it may opens no site
+				kind = kinds[5]
+			}
+			g := kind.named("crowd", c.number, "-", i)
 			if c.random.IntN(10) == 0 {
 				c.entry = pick(c.random, c.everyone)
 			}
