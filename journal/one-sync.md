@@ -36,7 +36,7 @@ The steady cost is about 60 bytes in a record that was being written anyway. Not
 
 ## Result
 
-One far metro on an 8-core machine at 3,000 calls/s, seed 7, one run each. The second also has [lazy causal commits](work-at-leisure.md).
+One far metro on an 8-core machine at 3,000 calls/s, seed 7, one run each. The second also has [lazy causal commits](causal-writes.md).
 
 | | on time | syncs a second | CPU a call |
 | --- | --- | --- | --- |
@@ -47,7 +47,7 @@ A run between these two, of the first change alone, gave 79.9%: the whole machin
 
 ## What the simulator found
 
-No wrong answer, and four ways to be stuck, all within the first 30,000 seeds:
+No wrong answer, and six ways to be stuck. The last took 465,000 seeds:
 
 1. A candidate below its floor gave up before the answers came, so it never learnt who was ahead. It now waits for them.
 2. A learner claimed a stamp. No candidate asks a learner, so nobody could ever reach that floor. Only voters claim.
@@ -55,6 +55,9 @@ No wrong answer, and four ways to be stuck, all within the first 30,000 seeds:
    outrun the note. Anything that an owner keeps beside a write was silently relying on the first sync; this was the only such thing.
 4. A floor is void once its claimant's disk is retired, and retiring a disk is a write to the root. So a floor on the root could outlive
    everything. The root makes no claims.
+5. The claimant's own disk went back unnoticed, so nobody held the floor. A floor now falls to what its claimant still has. Our first cure dropped it
+   instead, which could lose a write; [the independent check](independent-check.md) found that by reading, and it has a story.
+6. A group was born again under a lower ballot than its floor's, and ran happily below it for ever. A seat now promises its floor's ballot.
 
 ## What it costs in availability
 

@@ -26,9 +26,10 @@ With five seats a write needs two followers. Sending it to a third at once costs
 
 We expected two to be a quarter cheaper, and a little later only during a partner's outage. It was neither cheaper nor nearly as
 punctual: on a busy machine the slower of two is often late, and each late one is then resent to all. These are single runs on
-two machines whose speeds differ, so the CPU column proves little. Three stays. The other side is `spares = 0` in `core/feed.go`.
+two machines whose speeds differ, so the CPU column proves little. Three stayed, until writes were cheap enough for [a second look](nearest-quorum.md).
 
-## What is left
+## What was left
 
 About 7.5 frames, 2.7 syncs and 14 wake-ups for each call in the far city. That is nothing to an edge box with four cores and
 500 calls/s. It is most of a test machine that holds 35 or 105 of them, and the misses there are mostly its queues.
+Since [one sync](one-sync.md), [lazy causal commits](causal-writes.md) and the hedge it is 4.6 frames and 1.6 syncs.
