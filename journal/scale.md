@@ -1,7 +1,8 @@
 # Lanternfield's size: it stands, and it is late
 
-Three attempts at 413 nodes and two at 1,240, all on 8-core virtual machines whose traffic passes through user-space tunnels.
-docs/performance.md has the figures of the two that ran. These are the bottlenecks, in the order met.
+Three attempts at 413 nodes and three at 1,240, all on 8-core virtual machines whose traffic passes through user-space tunnels.
+docs/performance.md has the latest figures. These are the bottlenecks, in the order met. Sections 1 to 5 are of the first version,
+which was 33.9% on time at 413 nodes on 384 cores, and 1.5% at 1,240 nodes and 20 million groups on 1,104 cores.
 
 ## 1. A starved machine made quick functions look slow (fixed)
 
@@ -54,6 +55,36 @@ So **this run is not a clean check**.
 
 Rehearsed on loopback with 45 nodes in six shares: one metro's regionals were killed for good, and another's edges for 10 s. The merged run passed, with every written
 group read. `check` takes 27 s on six cores for 10.3 million operations (thirty copies of one real history).
+
+## 6. Seeding met the tunnel again (not fixed)
+
+The next attempt had 1,240 nodes on 1,488 cores, with two regionals to a machine. The rehearsal at 105 nodes had seeded 1.6 million groups in
+under two minutes. At full size one part's rate fell from 680 births a second to 65, and another's was 15. The edges were idle. On the
+one slow regional machine that we looked at, which was losing 19% of its time to its host, the tunnel was at 92% of its core, and the two nodes had
+begun 153 copies of large groups: directory shards, we take it, sent whole to seats that had fallen behind.
+
+This is bottleneck 2. We had made each birth cheaper, and decided against sending directory requests through an edge's own regional. The rehearsal
+couldn't show the mistake: with nine regionals an edge's requests share frames, and with forty they don't. Every birth needs some shard, and
+seeding is a closed loop, so the slowest regional sets the pace for all. What we would do: relay, and give each regional a machine.
+
+## 7. A smaller game has its crowds elsewhere (our mistake)
+
+With six minutes of budget left we restarted the generators with a tenth of the players and the same 600,000 calls/s. But the machines had been
+balanced for the full game's busy cells. Five machines now got 20,000 calls/s or more, against a mean of 3,600, and their generators, of one
+goroutine a metro, fell 20 to 80 s behind. Those five hold nearly all of the unanswered calls. The median part was 96.3% on time, and the best quarter over 98.2%.
+
+Two of them were still playing when the machines had to go back, so again **there is no clean check**:
+
+| the merged check said | what we found |
+| --- | --- |
+| 661 teams' totals are wrong | All are above the sum of the recorded writes, none below: the two parts' writes are missing. 7,027 teams and 1.28 million other totals are right |
+| 18 groups break a promise, and 2 are undecided | We checked the 18 again, with what the two parts had written so far, and without the final reads, which were made while generators were still writing. 16 pass and one is undecided. One read still shows an unrecorded write, in the last seconds before the records end |
+| One inventory has no quorum at the end | Unexplained. Two regionals were destroyed together and two restarted while those were down, so a set with two regionals could rightly be stopped. We didn't get to look at it |
+
+## 8. What held
+
+A call cost the nodes 636 µs of CPU, against 687 at 105 nodes with the same load for each. The largest edge took 1,362 MiB, and 313,000 groups
+moved a minute; 6% of those moves were reversed, against 1% at 105 nodes. Across the three faults the on-time share of any 5 s stayed between 62 and 68%, from 69% before them.
 
 ## Ten times Lanternfield, on paper
 
