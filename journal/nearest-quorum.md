@@ -29,7 +29,7 @@ So the spare bought little even against no hedge at all. Then one far metro on 8
 | --- | --- | --- | --- | --- |
 | first hedge, seed 7 | 99.92, 99.93 | 99.87, 99.83 | 5,550 and 16,300 | 4,680 and 13,600 |
 | with the heir, seed 11; 1.1% and 0.4% stolen | 99.77 | 99.85 | 5,680 and 16,700 | 4,800 and 14,100 |
-| with the heir, seed 12; 12% stolen | 93.7 | 94.6 | 5,120 and 15,800 | 4,470 and 14,000 |
+| with the heir, seed 12; 12% stolen | 93.7, 92.5 | 94.6, 93.8 | 5,120 and 15,800 | 4,470 and 14,000 |
 
 We kept the hedge for its 15% fewer syncs and frames. **These runs don't show it to be as punctual as the spare**: the first pair says that it isn't, and the others are
 within what stolen time does. On edges that have their own cores and disks the spare may be the better choice. It is in `experiments/spare-seat`.

@@ -70,8 +70,8 @@ seeding is a closed loop, so the slowest regional sets the pace for all. What we
 ## 7. A smaller game has its crowds elsewhere (our mistake)
 
 With six minutes of budget left we restarted the generators with a tenth of the players and the same 600,000 calls/s. But the machines had been
-balanced for the full game's busy cells. Five machines now got 20,000 calls/s or more, against a mean of 3,600, and their generators, of one
-goroutine a metro, fell 20 to 80 s behind. Those five hold nearly all of the unanswered calls. The median part was 96.3% on time, and the best quarter over 98.2%.
+balanced for the full game's busy cells. Several machines now got about 20,000 calls/s, against a mean of 3,600, and five of their generators, of one
+goroutine a metro, fell 20 s or more behind. Those five hold nearly all of the unanswered calls. The median part was 96.3% on time, and the best quarter over 98.2%.
 
 Two of them were still playing when the machines had to go back, so again **there is no clean check**:
 
