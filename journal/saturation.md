@@ -90,3 +90,13 @@ finishing the change at leisure while the operator waited. It now takes 22 ms.
 some 240,000, which is several times the 4 MiB tail. Its seats were sent snapshots of about two million records at least five times in
 the next minute. It now forgets every 50 ms, 256 records in 2 ms at most, and such a group's tail may reach 16 MiB. Three minutes gave
 49,300 calls/s before and 51,400 after, one run each and within the noise; I did not count snapshots in the second.
+
+## Before and after the second round
+
+Thousand calls/s over the WebSocket, in three alternating runs with the generator of docs/throughput.md:
+
+| | ab3f72a | after |
+| --- | --- | --- |
+| skewed | 27, 28, 27 | 63, 67, 61 |
+| uniform | 23, 22, 23 | 52, 54, 57 |
+| one key | 39, 36, 36 | 66, 62, 63 |
