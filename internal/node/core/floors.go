@@ -136,7 +136,11 @@ func (t *Table) onClaims(claimant state.SeatID, claims []mesh.Claim) (written tu
 		}
 		if f := (floor{claim.Stamp, claimant}); !slices.Contains(t.floors[r.Group], f) {
 			r.setFloors(append(t.floors[r.Group], f))
-			r.promise(claim.Stamp.Ballot) // under a lower ballot the group could go on for ever, and never reach the floor
+			// Under a lower ballot the group could go on for ever, and never reach the floor.
+			// This also gives back a promise that was sent too early, so that mutant must do without it.
+			if !mutant.On("floor is no promise") && !mutant.On("elected seat sends before its promise is synced") {
+				r.promise(claim.Stamp.Ballot)
+			}
 			r.save()
 		}
 		written = max(written, r.dirty)

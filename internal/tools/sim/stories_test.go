@@ -427,6 +427,26 @@ var stories = []story{
 		pick(s.rand, regionals...).replaceDisk(newDisk())
 	}, []string{"root makes claims"}},
 
+	{"a group is born again, under a lower ballot than its seats' floors", strict, func(s *stage) {
+		copied := s.c.disk.afterCrash(0)
+		s.g = s.addGroup("kv", call.Strict)
+		speak := s.drop(s.c, anyone, wire.Update, wire.Prepare)
+		s.begin(s.c, s.put())
+		s.pass(100 * ms)
+		s.restart(s.c)
+		for _, m := range s.machines {
+			if s.pass(30 * ms); m != s.c {
+				s.restart(m)
+			}
+		}
+		s.pass(100 * ms)
+		s.c.replaceDisk(copied)
+		speak()
+		s.c.start()
+		s.pass(500 * ms)
+		s.do(s.c, s.put())
+	}, []string{"floor is no promise"}},
+
 	{"a vote arrives after its disk has gone back and been vouched for", strict, func(s *stage) {
 		copied := s.a.disk.afterCrash(0)
 		s.drop(s.owner, s.b, wire.Update)
