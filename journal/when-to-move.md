@@ -91,3 +91,11 @@ On the first real cluster half the misses were "wrong place": 1,570 of 40,417 ca
 3. A move refused for want of budget was forgotten until the next call. Such moves now queue.
 
 After these, and with other speed work, it was 21 calls and 1,202 moves. The first guess, that nodes reported pressure and births avoided them, was wrong.
+
+## Following no longer beats staying, in town
+
+With one sync a write and [the short cut](far-bounded-writes.md), a call to a far owner usually fits. In the far town on one machine (seed 101, real
+processes, one run each) `static` was 99.66% on time and `follow` 99.65%. Following did what it is for: 1,116 calls were in the wrong place, against 2,873. But that is 0.04% of
+all calls, and outages (4,514 and 5,724) and the machine's queues (7,639 and 5,456) are each larger. Its 28,000 extra moves may add to the queues; two runs can't tell.
+
+So a fifth of `static`'s late calls is out of reach of any placement here: four fifths of them have other causes. The next gain is in the first second of an outage.
