@@ -94,6 +94,9 @@ func (r *Replica) vote(u *update) {
 	t, errands, seat, stamp := r.table, u.Errands, r.ID, r.Header.Stamp
 	t.AwaitAtLeisure(mutant.Zero("vote before sync", r.dirty), func() {
 		for _, e := range errands {
+			if mutant.On("vote names the latest stamp") {
+				e.seq = max(e.seq, stamp.Seq)
+			}
 			if e.seq <= stamp.Seq {
 				t.Send(e.Entry, &Vote{e.Number, seat, state.Stamp{Ballot: stamp.Ballot, Seq: e.seq}})
 			}

@@ -372,6 +372,28 @@ var stories = []story{
 		loseOwner(s)
 	}, []string{"owner makes no pledge", "pledge isn't stored"}},
 
+	{"a read's vote is cast after a later write, the voter's disk goes back, and the read is repeated", strict, func(s *stage) {
+		far, copied := s.byName["r1"], s.a.disk.afterCrash(0)
+		s.drop(s.owner, s.b, wire.Update)
+		s.drop(s.a, s.owner, wire.Ack)
+		// Few repeats take the short cut again. One does if the entry finds a seat down that it didn't know to be the owner.
+		s.drop(anyone, far, wire.Hint)
+		deliver := s.delay(s.owner, s.a, wire.Update, func() { s.begin(far, s.dump()) })
+		offer, repeat := s.drop(s.owner, far), s.hold(far, anyone, wire.Call)
+		s.begin(s.owner, s.put()) // takes no short cut, and so makes no pledge
+		s.pass(10 * ms)
+		deliver()
+		s.pass(20 * ms)
+		s.drop(s.owner, anyone, wire.Update, wire.Prepare)
+		s.a.replaceDisk(copied)
+		s.a.start()
+		s.pass(300 * ms)
+		offer()
+		repeat()
+		s.pass(50 * ms)
+		loseOwner(s)
+	}, []string{"vote names the latest stamp"}},
+
 	{"both followers take a floor, and its claimant's disk goes back unnoticed", strict, func(s *stage) {
 		copied := s.owner.disk.afterCrash(0)
 		s.drop(s.owner, anyone, wire.Update)
