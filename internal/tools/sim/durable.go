@@ -80,13 +80,20 @@ func (w *world) mustBeDurable(req call.Request, reply call.Reply) {
 // holdersOfVersion has a bit for each machine whose seat would, after a power cut, be at the reply's version or a later one.
 func (w *world) holdersOfVersion(g call.Group, reply call.Reply) (holders uint64) {
 	for _, m := range w.machines {
-		if record, seated := m.disk.afterCrash(0).Get(keyspace.Seat.Key(g.String())); seated {
-			var seat core.Seat
-			wire.MustDecode(record, &seat)
-			if seat.Header.Epoch >= reply.Epoch && seat.Header.Version >= reply.Version {
-				holders |= 1 << (m.index % 64)
-			}
+		if seat := m.disk.afterCrash(0).seatOf(g); seat != nil && seat.Header.Epoch >= reply.Epoch && seat.Header.Version >= reply.Version {
+			holders |= 1 << (m.index % 64)
 		}
 	}
 	return holders
+}
+
+// seatOf gives the disk's seat of a group, or nil.
+func (d *disk) seatOf(g call.Group) *core.Seat {
+	record, seated := d.Get(keyspace.Seat.Key(g.String()))
+	if !seated {
+		return nil
+	}
+	seat := new(core.Seat)
+	wire.MustDecode(record, seat)
+	return seat
 }

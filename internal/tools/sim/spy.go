@@ -51,8 +51,13 @@ func (s spy) traceRecord(record slog.Record) {
 			line += " " + a.Value.String()
 		}
 	}
-	for _, m := range s.machines {
-		line = strings.ReplaceAll(line, strconv.Itoa(int(member.IDOf(m.Name))), m.Name)
+	s.tracef(s.Name, "%.900s", s.named(line))
+}
+
+// named puts the nodes' names in place of their IDs.
+func (w *world) named(text string) string {
+	for _, m := range w.machines {
+		text = strings.ReplaceAll(text, strconv.Itoa(int(member.IDOf(m.Name))), m.Name)
 	}
-	s.tracef(s.Name, "%.900s", line)
+	return text
 }

@@ -16,7 +16,7 @@ import (
 
 func (w *world) needlessSeat(g *group, replicas []string) string {
 	for _, m := range w.machines {
-		if _, seated := m.disk.Get(keyspace.Seat.Key(g.String())); seated && !slices.Contains(replicas, m.Name) {
+		if m.disk.seatOf(g.Group) != nil && !slices.Contains(replicas, m.Name) {
 			return fmt.Sprintf("%s keeps a seat of %s, which is on %v", m.Name, g.Group, replicas)
 		}
 	}

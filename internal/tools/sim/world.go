@@ -54,15 +54,19 @@ type failure string
 
 func newWorld(p plan, rng *rand.Rand, trace io.Writer) *world {
 	w := &world{plan: p, rand: rng, trace: trace, byName: map[string]*machine{}, stats: Stats{}, holders: map[int]uint64{}}
-	for i, profile := range p.city.Nodes {
-		profile.Address = profile.Name
-		m := &machine{world: w, Profile: profile, index: i, disk: newDisk(), rate: 1}
-		w.machines, w.byName[profile.Name] = append(w.machines, m), m
-		if profile.Kind == member.Regional && len(w.seeds) < city.MinRegionals {
-			w.seeds = append(w.seeds, member.Profile{Name: profile.Name, Address: profile.Address})
+	for _, profile := range p.city.Nodes {
+		if m := w.addMachine(profile); m.Kind == member.Regional && len(w.seeds) < city.MinRegionals {
+			w.seeds = append(w.seeds, member.Profile{Name: m.Name, Address: m.Address})
 		}
 	}
 	return w
+}
+
+func (w *world) addMachine(profile member.Profile) *machine {
+	profile.Address = profile.Name
+	m := &machine{world: w, Profile: profile, index: len(w.machines), disk: newDisk(), rate: 1}
+	w.machines, w.byName[m.Name] = append(w.machines, m), m
+	return m
 }
 
 func (w *world) failf(format string, args ...any) { panic(failure(fmt.Sprintf(format, args...))) }
