@@ -31,11 +31,16 @@ func (n *Node) Status() service.Status {
 	counters.Moves, counters.Takeovers = n.table.Handoffs, n.table.Takeovers
 	counters.Evictions, counters.BytesCopied = n.table.Evictions, n.table.BytesCopied
 	counters.Syncs, counters.Verdicts, counters.Frames = n.mesh.Syncs, n.mesh.Verdicts, n.mesh.Frames
+	awaiting, underStrength := append(n.mesh.Awaited(), n.mesh.Summoned()...), n.groups.UnderStrength()+int64(n.table.Floored())
+	slices.Sort(awaiting)
+	if !n.catalog.RestartPublished() { // any of its seats may yet prove to be lost
+		underStrength = max(underStrength, 1)
+	}
 	return service.Status{
 		Name: n.config.Self.Name, Ready: n.catalog.Ready() && n.mesh.Started() && n.mesh.Introduced() && !n.condemned && !n.membersChanged, Isolated: n.mesh.Isolated(),
-		Down: slices.DeleteFunc(n.mesh.Down(), n.removed), Awaiting: slices.DeleteFunc(n.mesh.Awaited(), n.removed),
+		Down: slices.DeleteFunc(n.mesh.Down(), n.removed), Awaiting: slices.DeleteFunc(slices.Compact(awaiting), n.removed),
 		Seats: n.table.Store.Seats, Owned: n.table.Store.Owned, Resident: int64(n.table.Residents()), Copies: int64(n.copies.Count()),
-		UnderStrength: n.groups.UnderStrength() + int64(n.table.Floored()), InFlight: int64(n.router.InFlight()),
+		Catalog: n.CatalogVersion(), UnderStrength: underStrength, InFlight: int64(n.router.InFlight()),
 		RecentMoves: slices.Clone(n.groups.RecentMoves), Counters: counters, Messages: n.mesh.Messages(),
 	}
 }

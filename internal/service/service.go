@@ -93,8 +93,9 @@ type Status struct {
 	Name          string   `json:"name"`
 	Ready         bool     `json:"ready"` // joined, vouched for by the peers that answer, and with its functions loaded
 	Isolated      bool     `json:"isolated"`
-	Down          []string `json:"down"`     // peers that it can't reach
-	Awaiting      []string `json:"awaiting"` // peers whose word on its disk it still needs
+	Down          []string `json:"down"`              // peers that it can't reach
+	Awaiting      []string `json:"awaiting"`          // peers whose word on its disk it still needs, or that have restarted and not asked for its own
+	Catalog       uint64   `json:"catalog,omitempty"` // its CatalogVersion
 	Seats         int64    `json:"seats"`
 	Owned         int64    `json:"owned"`
 	Resident      int64    `json:"resident"`

@@ -146,6 +146,7 @@ func (k *Catalog) add(news []entry) {
 			k.addFunction(e.Value)
 		case settingNames:
 			k.settings[e.Name[1:]] = e.Value
+			k.addRestart(e.Name[1:], e.Value)
 		}
 	}
 	k.entries = append(slices.DeleteFunc(k.entries, func(e entry) bool { return replaced[e.Name] }), news...)

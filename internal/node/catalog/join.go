@@ -27,9 +27,10 @@ func (id *identity) Code(c *wire.Coder) {
 }
 
 type membership struct {
-	identity identity
-	joining  bool
-	joinAt   time.Duration
+	identity     identity
+	restartKnown bool // the root has recorded this run
+	telling      bool
+	tellAt       time.Duration
 }
 
 func (k *Catalog) openIdentity() error {
@@ -78,20 +79,29 @@ func (k *Catalog) Joined() bool {
 	return m != nil && m.DiskID == k.identity.diskID && m.Profile == k.self
 }
 
+// tickMembership has the root record the node, and then its restart. The peers that the disk remembers get the first word.
 func (k *Catalog) tickMembership() {
-	if k.joining || k.Joined() || k.Now() < k.joinAt || !k.Started() {
-		return
-	}
-	request := joinRequest{Profile: k.self, DiskID: k.identity.diskID}
-	if m := k.members[k.Self]; m != nil && k.Incarnation == 0 {
-		request.Replaces = m.Incarnation
-	}
-	k.joining = true
-	k.router.Send(&route.Call{Group: directory.Root, Method: joinMethod, Argument: toJSON(request)}, route.Options{}, func(a *route.Answer) {
-		if a.Err != nil {
-			k.Log.Warn("can't join the cluster yet", "cause", a.Err.Detail)
-			k.joinAt = k.Now() + time.Second/2
+	switch {
+	case k.telling || k.Now() < k.tellAt || !k.Started():
+	case !k.Joined():
+		request := joinRequest{Profile: k.self, DiskID: k.identity.diskID}
+		if m := k.members[k.Self]; m != nil && k.Incarnation == 0 {
+			request.Replaces = m.Incarnation
 		}
-		k.Refresh(func(*call.Error) { k.joining = false })
+		k.tellRoot(joinMethod, request, "can't join the cluster yet")
+	case !k.RestartPublished() && k.Introduced():
+		k.tellRoot(settingMethod, k.restartSetting(), "can't publish the restart yet")
+	}
+}
+
+// tellRoot makes a change that is harmless to repeat. The copy then shows whether it must be made again.
+func (k *Catalog) tellRoot(method string, request any, warning string) {
+	k.telling = true
+	k.router.Send(&route.Call{Group: directory.Root, Method: method, Argument: toJSON(request)}, route.Options{}, func(a *route.Answer) {
+		if a.Err != nil {
+			k.Log.Warn(warning, "cause", a.Err.Detail)
+			k.tellAt = k.Now() + time.Second/2
+		}
+		k.Refresh(func(*call.Error) { k.telling = false })
 	})
 }

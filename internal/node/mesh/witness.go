@@ -45,6 +45,8 @@ type standing struct {
 	met       bool      // the testimony is on disk, even if it is empty
 	claims    []claims
 	unsaved   bool
+	summons   Restart // that has yet to ask for the testimony, or zero
+	listed    bool    // among the awaited
 
 	vouched, asked    bool // the peer, for us
 	askedAt, neededAt time.Duration
@@ -76,7 +78,10 @@ func (m *Mesh) startWitness() {
 		wire.MustDecode(value, &p.testimony)
 		return true
 	})
-	Handle(m, func(from Sender, _ *introduce) { m.testify(from) })
+	Handle(m, func(from Sender, _ *introduce) {
+		m.answersSummons(from)
+		m.testify(from)
+	})
 	Handle(m, m.onVouch)
 	m.introducedAt = m.Now() + introduceWithin
 	// Ask now all whose word may be needed: by the time that it is, they may be out of reach.
@@ -109,7 +114,7 @@ func (m *Mesh) Meet(id member.ID, incarnation uint32) bool {
 		p.met = true
 		m.saveLater(p)
 	}
-	return incarnation < p.firstLive || m.VouchedBy(id)
+	return m.Retired(id, incarnation) || m.VouchedBy(id)
 }
 
 // SharesWith reports whether this node has ever relied on the peer's disk.
@@ -126,7 +131,7 @@ func (m *Mesh) VouchedBy(id member.ID) bool {
 	}
 	if p.neededAt = m.Now(); !p.asked {
 		p.asked = true
-		m.awaited = append(m.awaited, p)
+		m.await(p)
 		m.introduceTo(p)
 	}
 	return false
@@ -137,15 +142,23 @@ func (m *Mesh) introduceTo(p *peer) {
 	m.Send(p.id, &introduce{})
 }
 
-// tickWitness asks again, for as long as a peer's word has been needed lately.
+func (m *Mesh) await(p *peer) {
+	if !p.listed {
+		p.listed = true
+		m.awaited = append(m.awaited, p)
+	}
+}
+
+// tickWitness asks again, for as long as a peer's word has been needed lately, or it is summoned.
 func (m *Mesh) tickWitness() {
 	now := m.Now()
 	turn.Visit(&m.awaited, func(p *peer) bool {
-		if p.asked = !p.vouched && now-p.neededAt < time.Minute; p.asked && now-p.askedAt > introduceEvery && m.Up(p.id) {
+		p.asked = p.asked && !p.vouched && now-p.neededAt < time.Minute
+		if p.listed = p.asked || m.summoned(p); p.listed && now-p.askedAt > introduceEvery && m.Up(p.id) {
 			m.Probe(p.id)
 			m.introduceTo(p)
 		}
-		return p.asked
+		return p.listed
 	})
 }
 
@@ -195,6 +208,7 @@ func (m *Mesh) onVouch(from Sender, v *vouch) {
 	if v.passRun != m.Run || m.Incarnation == 0 && !m.Fresh {
 		return
 	}
+	m.answersSummons(from)
 	reached, known := m.Reached(v.run)
 	replaced := v.incarnation > m.Incarnation && m.Incarnation > 0
 	behind := mutant.Zero("old disk goes unnoticed", v.mark) > 0 && (!known || reached < v.mark)

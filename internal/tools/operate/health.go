@@ -80,11 +80,14 @@ func Diagnose(status client.ClusterStatus, remedy Remedy) Health {
 	h := Health{ClusterStatus: status, Problems: []Problem{}}
 	standing, awaited := map[string]client.NodeStatus{}, map[string][]string{}
 	var members []client.Member
+	var catalog uint64
 	for _, n := range status.Nodes {
 		if n.Standing != member.Removed {
 			standing[n.Name] = n
 		}
-		members = append(members, n.Member)
+		if members = append(members, n.Member); n.Status != nil {
+			catalog = max(catalog, n.Status.Catalog)
+		}
 	}
 	for _, n := range status.Nodes {
 		if n.Standing == member.Removed {
@@ -95,13 +98,17 @@ func Diagnose(status client.ClusterStatus, remedy Remedy) Health {
 			continue
 		}
 		h.noteTroubles(n, standing)
+		// It may be the one node that can expose an old disk, and not know yet of that disk's restart. An earlier release gives no version.
+		if n.Status.Catalog != 0 && n.Status.Catalog < catalog {
+			h.note("yet to hear the latest of members, restarts and functions", "wait; if it lasts, check its network", n.Name)
+		}
 		h.UnderStrength += n.Status.UnderStrength
 		for _, peer := range n.Status.Awaiting {
 			awaited[peer] = append(awaited[peer], n.Name)
 		}
 	}
 	for _, peer := range slices.Sorted(maps.Keys(awaited)) {
-		h.note(fmt.Sprintf("restarted, and awaiting %s to vouch for the disk; groups shared with it can't use this vote", peer),
+		h.note(fmt.Sprintf("awaiting %s after a restart of one or the other, whose votes don't count until its disk is vouched for", peer),
 			fmt.Sprintf("bring %s back; if it is gone for good: tagalong remove --dead %s", peer, peer), awaited[peer]...)
 	}
 	if h.UnderStrength > 0 {

@@ -30,6 +30,11 @@ func TestDiagnose(t *testing.T) {
 		t.Errorf("a sound cluster has %+v", h.Problems)
 	}
 
+	status.Nodes[0].Status.Catalog, status.Nodes[1].Status.Catalog = 8, 7 // and c, of an earlier release, gives none
+	if h := Diagnose(status, nil); len(h.Problems) != 1 || strings.Join(h.Problems[0].Nodes, ",") != "b" {
+		t.Errorf("with b behind, the cluster has %+v", h.Problems)
+	}
+
 	status.Nodes[0].Status = &service.Status{Ready: true, Down: []string{"b", "x"}, UnderStrength: 2, Awaiting: []string{"x"}}
 	status.Nodes[1].Status.UnderStrength = 3
 	status.Nodes = append(status.Nodes, node("x", member.Active, nil), node("y", member.Active, nil))
@@ -38,7 +43,7 @@ func TestDiagnose(t *testing.T) {
 	for _, p := range h.Problems {
 		got = append(got, strings.Join(p.Nodes, ",")+": "+p.What+": "+p.Remedy)
 	}
-	for i, want := range []string{"a: can't reach b, which", "x,y: killed: start x y", "a: restarted, and awaiting x", ": 5 groups are under strength"} {
+	for i, want := range []string{"a: can't reach b, which", "x,y: killed: start x y", "a: awaiting x after a restart", ": 5 groups are under strength"} {
 		if h.Healthy || len(got) != 4 || !strings.HasPrefix(got[i], want) {
 			t.Fatalf("problem %d should begin %q:\n%s", i, want, strings.Join(got, "\n"))
 		}

@@ -141,6 +141,7 @@ func (w *world) addGroup(function string, level call.Level) *group {
 // weakness names something that keeps the cluster from being whole.
 func (w *world) weakness() string {
 	var members []member.Member
+	var catalog uint64
 	for _, m := range w.machines {
 		if m.process == nil {
 			return m.Name + " is down"
@@ -152,6 +153,12 @@ func (w *world) weakness() string {
 		known := ask(m.process, (*node.Node).Members)
 		if len(known) != len(w.machines) || members != nil && !reflect.DeepEqual(known, members) {
 			return fmt.Sprintf("%s knows the members as %+v, but %s as %+v", m.Name, known, w.machines[0].Name, members)
+		}
+		// A removed node hears no news, and status asks nothing of it.
+		if !slices.ContainsFunc(known, func(k member.Member) bool { return k.Name == m.Name && k.Standing == member.Removed }) {
+			if catalog = cmp.Or(catalog, status.Catalog); status.Catalog != catalog {
+				return fmt.Sprintf("%s has version %d of the catalog, but another has %d", m.Name, status.Catalog, catalog)
+			}
 		}
 		members = known
 	}

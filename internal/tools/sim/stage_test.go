@@ -38,14 +38,17 @@ type stage struct {
 	undo              []func()
 }
 
-func (s story) take(seed uint64) (failure string) {
-	var trace io.Writer
-	if seed == *traceStory {
-		trace = os.Stdout
+func traceOf(take uint64) io.Writer {
+	if take == *traceStory {
+		return os.Stdout
 	}
+	return nil
+}
+
+func (s story) take(seed uint64) (failure string) {
 	p := calm(smallCity(city.Near, 1, 3, 4, 1))
 	p.policy = placement.Static
-	w := newWorld(p, rand.New(rand.NewPCG(seed, 1)), trace)
+	w := newWorld(p, rand.New(rand.NewPCG(seed, 1)), traceOf(seed))
 	st := &stage{world: w, owner: w.byName["e4"], a: w.byName["e3"], b: w.byName["r3"], c: w.byName["e1"], d: w.byName["e2"]}
 	return w.try(func() {
 		w.found()
@@ -82,6 +85,28 @@ func (s *stage) settleOn(seats ...*machine) {
 		}
 		return s.misplacement(s.g)
 	})
+	// The directory hears of the move before the seats hear that it has.
+	s.await(progressWithin, func() string {
+		for _, m := range seats {
+			if seat := m.disk.seatOf(s.g.Group); seat == nil || !seat.Header.Settled() {
+				return m.Name + " doesn't learn that the move is over"
+			}
+		}
+		return ""
+	})
+}
+
+// annex starts a metro of so many edges that they have no cause to speak to any other, and gives one of them.
+func (s *stage) annex(metro string) (edge *machine) {
+	const edges = 16
+	lat := s.machines[len(s.machines)-1].Lat + 1
+	for _, profile := range smallCity(city.Near, 1, 0, edges, 1).Nodes {
+		profile.Name, profile.Domain, profile.Metro, profile.Lat = metro+profile.Name, metro+profile.Domain, metro, lat
+		edge = s.addMachine(profile)
+		edge.start()
+	}
+	s.await(progressWithin, s.weakness)
+	return edge
 }
 
 // once makes something that ends a fault safe to call twice, and has heal call it.

@@ -304,6 +304,17 @@ var stories = []story{
 		loseOwner(s)
 	}, []string{"vote without the other voters' word", "old disk goes unnoticed", "wiped seat votes"}},
 
+	{"a disk goes back to before it met its group's owner, and another is lost as soon as all looks well", strict, func(s *stage) {
+		owner, old := s.annex("north-"), s.annex("south-")
+		copied := old.disk.afterCrash(0)
+		s.settleOn(owner, old, s.b)
+		s.pass(6 * time.Second) // for new nodes to stop measuring, and the group to fall silent
+		old.replaceDisk(copied)
+		old.start()
+		s.await(repairWithin, s.weakness)
+		pick(s.rand, owner, s.b).replaceDisk(newDisk())
+	}, []string{"forgotten peer stays silent"}},
+
 	{"the owner crashes before it has stored its testimony, and the voter's disk goes back", strict, func(s *stage) {
 		copied := s.a.disk.afterCrash(0)
 		s.drop(s.owner, s.b, wire.Update)

@@ -1,0 +1,32 @@
+package catalog
+
+import (
+	"strings"
+
+	"tagalong/internal/member"
+	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/wire"
+)
+
+// A node that starts on a disk with a past records that in the root, so that every peer which could know the disk to be old
+// comes to say so. The record is a setting, which the root of any release can store.
+const restartSettings = "restart/"
+
+func (k *Catalog) restartSetting() settingRequest {
+	return settingRequest{restartSettings + k.self.Name, wire.Encode(&mesh.Restart{Incarnation: k.Incarnation, Run: k.Run})}
+}
+
+func (k *Catalog) addRestart(setting string, value []byte) {
+	var latest mesh.Restart
+	node, ok := strings.CutPrefix(setting, restartSettings)
+	switch {
+	case !ok || wire.Decode(value, &latest) != nil:
+	case node == k.self.Name:
+		k.restartKnown = latest.Run == k.Run // an earlier run's request may come late
+	default:
+		k.Restarted(member.IDOf(node), latest)
+	}
+}
+
+// RestartPublished is false while a peer that could expose this disk may have no way to know of the restart.
+func (k *Catalog) RestartPublished() bool { return k.Fresh || k.restartKnown }
