@@ -135,15 +135,22 @@ func (s *Server) repairUnborn() {
 	})
 }
 
+// touchEach goes a batch at a time: a shard may have a thousand such groups, and the node counts as repairing until the last.
 func (s *Server) touchEach(groups []state.Group, done func()) {
 	if len(groups) == 0 {
 		s.Later(done)
 		return
 	}
-	s.router.Send(&route.Call{Group: groups[0], Op: route.Touch}, route.Options{}, func(a *route.Answer) {
-		if a.Err != nil && !a.Deleted {
-			s.due, s.unborn = true, true
-		}
-		s.touchEach(groups[1:], done)
-	})
+	batch := groups[:min(len(groups), s.throttled(repairsAtOnce))]
+	left := len(batch)
+	for _, name := range batch {
+		s.router.Send(&route.Call{Group: name, Op: route.Touch}, route.Options{}, func(a *route.Answer) {
+			if a.Err != nil && !a.Deleted {
+				s.due, s.unborn = true, true
+			}
+			if left--; left == 0 {
+				s.touchEach(groups[len(batch):], done)
+			}
+		})
+	}
 }
