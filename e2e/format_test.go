@@ -15,6 +15,7 @@ import (
 )
 
 // Each testdata/folder-N.zip is the folder of a four-node cluster that an earlier tagalong wrote. Never rewrite one.
+// The second is of db70c67. It was started without the samples, whose module would be most of the file.
 //
 // Its function, notes, stores the argument of each put and gives them all to list. Four groups took notes 0 to 9;
 // the nodes were restarted; the groups took notes 10 to 19; and the nodes were killed, with those still in their logs.
