@@ -16,6 +16,7 @@ const (
 	spreadEvery      = 2 * time.Second
 	spreadsAtOnce    = 8
 	mostSystemGroups = 4 * directory.Shards
+	strainMargin     = 5 * time.Millisecond
 )
 
 // spreader moves system groups into more metros. The root and the first shards are born on the first three regionals
@@ -29,10 +30,14 @@ type spreader struct {
 func (s *Server) RegionalJoined() { s.spread = false }
 
 func (s *Server) tickSpread() {
-	if s.spread || !s.Regional || s.Now() < s.spreadAt {
+	if !s.Regional || s.Now() < s.spreadAt {
 		return
 	}
-	s.spread, s.spreadAt = true, s.Now()+spreadEvery
+	s.spreadAt = s.Now() + spreadEvery
+	if s.returnShards(); s.spread {
+		return
+	}
+	s.spread = true
 	var narrow []state.Group
 	s.table.Scan("$", mostSystemGroups, nil, func(name state.Group, seat *core.Seat) {
 		if name.System() && seat.Header.Exists() && s.planner.Spread(state.Nodes(seat.Header.Config.Seats)) != nil {
@@ -55,5 +60,24 @@ func (s *Server) widen(name state.Group) {
 	seats := s.planner.Spread(state.Nodes(r.Header.Config.Seats))
 	if seats != nil && !slices.ContainsFunc(seats, func(node member.ID) bool { return !s.Up(node) }) {
 		r.Reseat(seats, placement.ReasonRepair, true, func(bool) {})
+	}
+}
+
+// returnShards hands some shards in use back to their own regionals. An heir takes all of a regional's shards at once,
+// so a few outages would otherwise leave some regionals with three times their share of the births, and others with none.
+func (s *Server) returnShards() {
+	for n, left := 0, spreadsAtOnce; n < directory.Shards && left > 0 && !s.crowded(); n++ {
+		r := s.table.Resident(directory.Shard(n))
+		if r == nil || !r.Owns() || r.Reseating() || !r.Header.Config.Has(r.ID) {
+			continue
+		}
+		home, seats := s.planner.SystemSeats(directory.Hash(r.Group)), r.Header.Config.Seats
+		if home == nil || home[0] == s.Self || !s.Steady(home[0]) || s.Strain(home[0]) > s.OwnStrain+strainMargin {
+			continue
+		}
+		if !slices.ContainsFunc(seats, func(seat state.SeatID) bool { return r.Gone(seat) || !slices.Contains(home, seat.Node) }) {
+			r.Reseat(home, returnedReason, true, func(bool) {})
+			left--
+		}
 	}
 }
