@@ -31,3 +31,17 @@ calls in the town. That option is now the slow path, for the root and for change
 
 The testimony about a write is on the disks that took part in it. Two disks failing at once, one wiped and one rolled back, can
 take the only witness with them. The promise is one disk at a time.
+
+## Status looked well too soon
+
+An old copy asks the peers that it remembers. The one that can expose it may be a later acquaintance, which spoke to it only in its
+rotation: a minute or more in a large cluster. Until then `status` was healthy, an operator could take the next disk, and a group was left without a majority.
+
+| option | cost | verdict |
+| --- | --- | --- |
+| A restarted node asks every member | 1,240 connections for a restart, and 1.5 million after a power cut | No |
+| Faster rotation | Only shortens the window, and an idle node pays for ever | No |
+| The restart is a setting in the root. A peer with testimony that hasn't been asked speaks first | One write to the root for each restart. 413 processes on one machine were healthy 6.3 s after all restarted | **Chosen** |
+
+The node counts as under strength until its restart is published, a peer lists it as awaited until it asks, and `status` waits for all nodes
+to have the same catalog. Our first version left out the last, and trusted a node to know that it was behind. It knows only if the node that asks is ahead.
