@@ -112,7 +112,7 @@ func (d *disaster) serveAllThatCan() (stopped int) {
 	for _, g := range d.groups {
 		config := d.config(g)
 		doubtful := slices.ContainsFunc(config.Voters(), func(seat state.SeatID) bool { return slices.Contains(d.destroyed, d.host(seat)) })
-		voters := d.quorum(config, func(m *machine) bool { return m.process != nil && !(doubtful && slices.Contains(d.restarted, m)) })
+		voters := d.quorum(config, func(m *machine) bool { return m.process != nil && (!doubtful || !slices.Contains(d.restarted, m)) })
 		if c := d.stranger(); voters != nil {
 			c.must(c.invent(g, true), pick(d.rand, voters...), failOverWithin) // at a seat, since the directory may be stopped
 		} else {
