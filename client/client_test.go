@@ -254,6 +254,21 @@ func TestNoticesSteerTheClient(t *testing.T) {
 	})
 }
 
+func TestAReturnOutranksTheWordOfAStandbyThatHasGoneOut(t *testing.T) {
+	r := start(t, client.Config{})
+	p := r.player(r.a, r.b, r.c)
+	r.call(p, put(""))
+
+	r.b.API.Health("a", false) // and b never takes it back
+	r.awaitEntry(p, r.b)
+	r.a.API.Health("b", false)
+	r.awaitEntry(p, r.c)
+	r.a.API.Health("a", true)
+	r.awaitEntry(p, r.a)
+	r.c.API.Health("a", false) // a later word counts
+	r.awaitEntry(p, r.c)
+}
+
 func TestIdleClientSitsOutAnOutage(t *testing.T) {
 	r := start(t, client.Config{})
 	idle, busy := r.player(r.a, r.b), r.player(r.a, r.b)

@@ -3,8 +3,8 @@ package client
 import (
 	"bytes"
 	"context"
+	"maps"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/coder/websocket"
@@ -170,8 +170,13 @@ func (l *link) hear(r *record.Record, c *connection) {
 		l.deliver(r.Tag, r.Reply, c)
 	case record.Health:
 		l.publish(r.Node, func(n *news) {
-			if n.silent = slices.DeleteFunc(slices.Clone(n.silent), func(node string) bool { return node == r.Node }); !r.Up {
-				n.silent = append(n.silent, r.Node)
+			silent := map[string]time.Time{}
+			maps.Copy(silent, n.silent)
+			if n.silent, silent[r.Node] = silent, time.Now(); r.Up {
+				delete(silent, r.Node)
+			}
+			if r.Up && r.Node == n.node {
+				n.back = time.Now()
 			}
 		})
 	case record.Welcome, record.Pong:

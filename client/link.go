@@ -50,7 +50,8 @@ type news struct {
 	node       string
 	connection *connection
 	failure    *Error
-	silent     []string // the nodes that the entry can't hear; itself, if it is cut off
+	silent     map[string]time.Time // the nodes that the entry can't hear, and when it said so; itself, if it is cut off
+	back       time.Time            // when it last said that it was no longer cut off
 }
 
 func newLink(p *Pool, at address) *link {

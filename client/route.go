@@ -48,7 +48,13 @@ func (r *route) connection() *connection {
 }
 
 func (r *route) reports(node string) bool {
-	return r.news != nil && slices.Contains(r.news.silent, node)
+	return r.news != nil && !r.news.silent[node].IsZero()
+}
+
+// accuses reports whether an entry's word that another is silent counts. To one that is cut off, everyone is silent.
+// One that has gone out since can't take its word back, so that ends when the other says that it has returned.
+func (r *route) accuses(other *route) bool {
+	return r.reports(other.node()) && !r.reports(r.node()) && (other.news == nil || other.news.back.Before(r.news.silent[other.node()]))
 }
 
 func (c *Client) condition(r *route) condition {
@@ -57,8 +63,7 @@ func (c *Client) condition(r *route) condition {
 		return unreached
 	case r.reports(r.node()):
 		return cutOff
-	// To a witness that is itself cut off, everyone is silent.
-	case slices.ContainsFunc(c.routes, func(witness *route) bool { return witness.reports(r.node()) && !witness.reports(witness.node()) }):
+	case slices.ContainsFunc(c.routes, func(witness *route) bool { return witness.accuses(r) }):
 		return silent
 	case r.connection() == nil && !c.pool.plain && r != c.home && c.home != nil:
 		return connecting

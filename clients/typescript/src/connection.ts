@@ -23,8 +23,10 @@ export interface Shared {
 export class Connection {
   /** The entry's name. Empty until it has accepted a token. */
   node = "";
-  /** The nodes that the entry can't hear; itself, if it is cut off. */
-  readonly silent = new Set<string>();
+  /** The nodes that the entry can't hear, and when it said so; itself, if it is cut off. */
+  readonly silent = new Map<string, number>();
+  /** When it last said that it was no longer cut off. */
+  backAt = -1;
   heardAt = performance.now();
   ended: TagalongError | undefined;
 
@@ -161,7 +163,8 @@ export class Connection {
         break;
       case "health":
         if (record.up) this.silent.delete(record.node);
-        else this.silent.add(record.node);
+        else this.silent.set(record.node, performance.now());
+        if (record.up && record.node === this.node) this.backAt = performance.now();
         this.changed("notice");
         break;
       case "answer": {

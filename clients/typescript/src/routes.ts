@@ -108,7 +108,11 @@ export class Routes {
     if (link.failure || !link.attached) return Condition.unreached;
     if (connection?.silent.has(link.name)) return Condition.cutOff;
     // To a witness that is itself cut off, everyone is silent.
-    const reported = this.links.some(({ connection: by }) => by?.silent.has(link.name) && !by.silent.has(by.node));
+    // One that has gone out since can't take its word back, so that ends when the entry says that it has returned.
+    const backAt = connection?.backAt ?? -1;
+    const reported = this.links.some(
+      ({ connection: by }) => by && (by.silent.get(link.name) ?? -1) > backAt && !by.silent.has(by.node),
+    );
     if (reported) return Condition.silent;
     return connection ? Condition.fit : Condition.connecting;
   }
