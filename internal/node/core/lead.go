@@ -48,7 +48,7 @@ type leadership struct {
 	wantAsk   uint64 // a read awaits the answers to this ask or a later one
 	confirmed uint64 // a quorum has answered this ask, having promised nothing higher
 	waiters   []waiter
-	errands   []Errand // of this turn's calls, that take a short cut
+	errands   []Errand // of the calls that take a short cut, until they are sent
 
 	change          *change
 	parting, handed bool // a handoff: about to be sent, and begun
@@ -257,7 +257,10 @@ func (r *Replica) flushLead() {
 		r.listFlight()
 	}
 	l := r.lead
-	if l.synced != nil && r.table.vouchedBy(&r.Header.Config) {
+	if l.synced == nil {
+		return // the errands leave with the ballot's first update
+	}
+	if r.table.vouchedBy(&r.Header.Config) {
 		r.feed(false)
 		r.count()
 	}
@@ -303,7 +306,7 @@ func (r *Replica) count() {
 	}
 	if held = min(held, l.synced.Stamp.Seq); held > l.counted {
 		l.counted = held
-		claimed := l.listed != 0 && l.listed <= t.Synced() && (r.ConfigCommitted() || r.Header.Settled())
+		claimed := l.listed != 0 && l.listed <= t.Synced() && r.claimsSuffice()
 		if claimed || mutant.On("commit before testimony is stored") || mutant.On("owner counts its unsynced copy") {
 			r.commit(l, held)
 		} else {
@@ -356,6 +359,9 @@ func (r *Replica) release(l *leadership) {
 
 // ConfigCommitted reports whether the owner's config, and its restamp, are known to be committed.
 func (r *Replica) ConfigCommitted() bool { return r.lead.committed.Stamp.Seq >= r.lead.configSeq }
+
+// claimsSuffice reports whether claims can stand in for testimony: the config is known to be committed, if only under an earlier ballot.
+func (r *Replica) claimsSuffice() bool { return r.ConfigCommitted() || r.Header.Settled() }
 
 func (r *Replica) tickLead() (more bool) {
 	l, now := r.lead, r.table.Now()

@@ -64,7 +64,7 @@ type Shortcut struct {
 func (r *Replica) Shortcut(e Errand) *Shortcut {
 	t, l, config := r.table, r.lead, &r.Header.Config
 	needed, asks := len(config.Seats)/2, l.unsealed || l.wantAsk > l.confirmed
-	if !asks || needed == 0 || config.Joint() || l.change != nil || !r.ConfigCommitted() || !config.Has(r.ID) || !r.claims() ||
+	if !asks || needed == 0 || config.Joint() || !r.claimsSuffice() || !config.Has(r.ID) || !r.claims() ||
 		t.RoundTrip(e.Entry)+r.quorumTrip(needed) < longWay {
 		return nil
 	}
