@@ -1,6 +1,7 @@
 package placement_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -441,6 +442,32 @@ func TestAGroupIsBornAtItsEntry(t *testing.T) {
 			if owner := w.born(edge, call.Strict).owner(); owner != edge {
 				t.Errorf("called at %s, born at %s", w.member(edge).Name, w.member(owner).Name)
 			}
+		}
+	}
+}
+
+// Round trips within a domain are all alike, so noise in the gauges could seat any twin as the heir.
+func TestANewGroupHasTheBestHeirForItsCallersStandby(t *testing.T) {
+	w := newWorld(t, city.Far, 96, placement.Follow)
+	for _, cell := range w.members {
+		seats := w.planner(cell.ID).Birth()
+		if cell.Kind != member.Edge || seats[0] != cell.ID {
+			continue
+		}
+		twins := slices.DeleteFunc(slices.Clone(w.members), func(m member.Member) bool { return m.Domain != cell.Domain || m.ID == cell.ID })
+		km := func(m member.Member) float64 { return member.Kilometres(cell.Lat, cell.Lon, m.Lat, m.Lon) }
+		standby := slices.MinFunc(twins, func(a, b member.Member) int { return cmp.Compare(km(a), km(b)) })
+		// The owner is out, so its heir needs two of the other three.
+		inherited := func(heir member.ID) time.Duration {
+			var trips []time.Duration
+			for _, seat := range seats[2:] {
+				trips = append(trips, w.roundTrip(heir, seat))
+			}
+			slices.Sort(trips)
+			return w.roundTrip(standby.ID, heir) + trips[1]
+		}
+		if lost := inherited(seats[1]) - inherited(standby.ID); lost > time.Millisecond/2 {
+			t.Errorf("born at %s with the heir %s, which is %v slower than its standby, %s", cell.Name, w.member(seats[1]).Name, lost, standby.Name)
 		}
 	}
 }

@@ -135,10 +135,11 @@ func (p *Planner) Birth() []member.ID {
 		var best choice
 		if s.mayOwn(self) {
 			s.offerMenu(&best, self)
-			best.cost -= birthBias
 		}
 		if best.size == 0 || p.policy == Follow {
-			s.offerAll(&best)
+			if to := s.anywhere(); best.size == 0 || to.size > 0 && (to.cost < best.cost-birthBias || to.owner() == self && to.cost < best.cost) {
+				best = to
+			}
 		}
 		if best.size > 0 {
 			return best.ids()
