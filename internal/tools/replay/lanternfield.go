@@ -30,6 +30,9 @@ const (
 // otherGroups are a player's rarely called ones.
 var otherGroups = [...]string{"quests", "friends", "mail"}
 
+// leaverRows show how soon an inventory follows a player who has left for good.
+var leaverRows = [...]string{"leavers' call 1", "leavers' call 2", "leavers' call 3", "leavers' call 4", "leavers' call 5", "leavers' later calls"}
+
 // lanternfield is the workload of the game.
 type lanternfield struct {
 	run     *run
@@ -58,6 +61,8 @@ type player struct {
 	embers    atomic.Int64 // known to be held and not promised to a spend
 	tile      atomic.Int32 // where it is
 	shownIn   int32        // the tile whose group lists it
+	left      atomic.Bool  // it has stopped dithering, and is attached far away
+	callsAway int          // to its inventory, since then
 }
 
 type trade struct {
@@ -258,6 +263,7 @@ func (l *lanternfield) travel() {
 				p.Forget("presence", l.presence(left).Name)
 			}
 			p.attach(int(fix.Cell))
+			p.left.Store(l.world.HasLeft(p.number, at))
 			if left != fix.Tile {
 				p.Follow("presence", l.presence(fix.Tile).Name)
 			}
@@ -298,7 +304,10 @@ func (l *metro) act(at time.Duration, p *player, action game.Action) {
 	case game.ReadPresence:
 		s = newStep(p.phone, l.presence(p.tile.Load()), "nearby", `{"limit":%d}`, nearbyLimit)
 	}
-	s.personal = action <= game.UseOther
+	if s.personal = action <= game.UseOther; s.group == p.inventory && p.left.Load() {
+		s.row = leaverRows[min(p.callsAway, len(leaverRows)-1)]
+		p.callsAway++
+	}
 	l.run.send(at, s)
 	l.lastCaller[p.cell.Load()] = p
 }

@@ -160,6 +160,9 @@ func (l *ledger) outcome(res *result, a *account) *report.Outcome {
 	if res.personal {
 		o.Rows = append(o.Rows, report.PersonalStrict)
 	}
+	if res.row != "" {
+		o.Rows = append(o.Rows, res.row)
+	}
 	if res.newCell {
 		o.Rows = append(o.Rows, report.FirstAtCell)
 	}

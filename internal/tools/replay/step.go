@@ -28,6 +28,7 @@ type step struct {
 	team      int    // one more than the number of the team whose group it is, or zero
 	mayRefuse bool   // function_error is a right answer
 	timing    string // if set, the call is timed under this name, apart from the game's calls
+	row       string // one more of the report's to count it in
 	// then is told how the call ended, on the goroutine that keeps the tally.
 	then func(*result)
 }

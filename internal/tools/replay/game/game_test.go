@@ -141,6 +141,9 @@ func TestDitherersFlipAndHalfLeave(t *testing.T) {
 		if len(late) == 1 {
 			left++
 		}
+		if w.HasLeft(i, 70*time.Second) || w.HasLeft(i, w.Duration) != (len(late) == 1) {
+			t.Errorf("player %d ends in the cells %v, but is said to have left: %v", i, late, w.HasLeft(i, w.Duration))
+		}
 	}
 	near(t, "players who left", float64(left), 100, 0)
 }

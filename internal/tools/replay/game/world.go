@@ -248,6 +248,12 @@ func (w *World) Locate(player int, t time.Duration) Fix {
 	return Fix{Cell: int32(w.cells.Nearest(lat, lon)), Tile: int32(m.firstTile + m.tiles.square(at)), Lat: lat, Lon: lon}
 }
 
+// HasLeft reports whether a player who dithered has gone away for good.
+func (w *World) HasLeft(player int, t time.Duration) bool {
+	d, dithers := w.players[player].route.(*dither)
+	return dithers && t.Seconds() >= d.leave
+}
+
 // Metro gives a player's place in Metros. It never leaves that one.
 func (w *World) Metro(player int) int { return int(w.players[player].metro) }
 
