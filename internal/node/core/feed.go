@@ -29,6 +29,10 @@ func (r *Replica) feed(all bool) {
 		if k.isCopy() || k.gone {
 			continue
 		}
+		// A learner can't take over, so it must never be the only survivor of a ballot: it would refuse every candidate that asks it.
+		if !r.ConfigCommitted() && !config.Has(k.seat) && !mutant.On("learner outruns the voters") {
+			continue
+		}
 		if !t.Live(k.seat) {
 			if k.sentSeq < header.Stamp.Seq {
 				r.skip(k)

@@ -341,6 +341,9 @@ func (r *Replica) commit(l *leadership, seq uint64) {
 		}
 		r.feedCopies()
 		r.advanceChange()
+		if reseated && l.change != nil {
+			r.atEndOfTurn() // its learners have waited for this
+		}
 		if reseated && r.Owns() {
 			r.table.Tenant.Reseated(r)
 		}

@@ -154,6 +154,14 @@ func (r *Replica) tally() {
 
 func (r *Replica) win() {
 	t, c := r.table, r.campaign
+	// A restarted seat asks only the voters what it has forgotten, so a learner mustn't be the sole witness of a vote.
+	// It still bids, since it may be the target of a lost handoff, and then has a voter win in its place.
+	if !r.Header.Config.Has(r.ID) && !mutant.On("learner takes over") {
+		willing := slices.DeleteFunc(c.answers, func(a report) bool { return a.Verdict != holds })
+		r.passTo(willing[t.Rand.IntN(len(willing))].Seat, c.ballot)
+		r.endCampaign()
+		return
+	}
 	r.campaign = nil
 	if !c.idle || r.Header.Stamp.Ballot.Owner != t.Self {
 		t.Takeovers++

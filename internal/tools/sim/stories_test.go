@@ -304,6 +304,53 @@ var stories = []story{
 		loseOwner(s)
 	}, []string{"vote without the other voters' word", "old disk goes unnoticed", "wiped seat votes"}},
 
+	{"a voter restarts while another is gone for good, and the group moves on without that one", strict, func(s *stage) {
+		s.settleOn(s.owner, s.a, s.b, s.c, s.d)
+		s.d.crash()
+		s.restart(s.a)
+		s.seat(s.g, s.owner, s.a, s.b)
+		s.pass(3 * time.Second)
+		s.isolate(pick(s.rand, s.owner, s.b))
+		s.stranger().must(s.put(), s.a, failOverWithin)
+	}, []string{"former voter's word is awaited"}},
+
+	{"a learner takes over, and then a voter's disk goes back", strict, func(s *stage) {
+		s.drop(s.c, s.owner, wire.Ack)
+		s.seat(s.g, s.owner, s.c, s.b)
+		s.pass(500 * ms)
+		copied := s.a.disk.afterCrash(0)
+		back := s.isolate(s.owner)
+		s.drop(s.c, anyone, wire.Handoff)
+		s.c.campaign(s.g)
+		s.begin(s.c, s.put())
+		s.pass(300 * ms)
+		s.isolate(s.c)
+		s.drop(s.b, s.owner)
+		s.drop(s.b, s.a, wire.Prepare)
+		s.a.replaceDisk(copied)
+		s.a.start()
+		back()
+		s.pass(2 * time.Second)
+		s.do(s.owner, s.dump())
+	}, []string{"learner takes over"}},
+
+	{"a joint config stays on its owner's disk, and an heir that has only taught the same learner fails", strict, func(s *stage) {
+		learner := s.byName["r1"]
+		s.drop(s.owner, s.a, wire.Update)
+		mute := s.drop(s.owner, s.b, wire.Update)
+		s.seat(s.g, s.owner, s.a, learner)
+		s.pass(600 * ms)
+		s.drop(s.a, s.owner)
+		s.drop(s.a, s.b, wire.Update)
+		s.a.campaign(s.g)
+		s.pass(30 * ms)
+		s.seat(s.g, s.a, s.b, learner)
+		s.pass(400 * ms)
+		s.isolate(s.a)
+		mute()
+		s.stranger().must(s.put(), s.b, failOverWithin)
+	}, []string{"learner outruns the voters"}},
+
 	{"a disk goes back to before it met its group's owner, and another is lost as soon as all looks well", strict, func(s *stage) {
 		owner, old := s.annex("north-"), s.annex("south-")
 		copied := old.disk.afterCrash(0)
