@@ -116,3 +116,49 @@ func rewind(s *stage) {
 	s.do(pick(s.rand, rest...), s.put())
 	s.do(pick(s.rand, rest...), s.dump())
 }
+
+// The same for a change of seats: whoever witnessed the victim's last votes may not be among the voters that its old copy names.
+func TestADiskGoesBackAmidChangesOfSeats(t *testing.T) {
+	for seed := *firstTake; seed < *firstTake+10**takes; seed++ {
+		if failure := (story{kind: strict, play: rewindAmidChanges}).take(seed); failure != "" {
+			t.Fatalf("take %d: %s", seed, failure)
+		}
+	}
+}
+
+func rewindAmidChanges(s *stage) {
+	cast := []*machine{s.owner, s.a, s.b, s.c, s.d, s.byName["r1"]}
+	anybody := func() *machine { return pick(s.rand, cast...) }
+	victim, copied := pick(s.rand, s.a, s.b), newDisk()
+	for step, copyAt := 0, s.rand.IntN(4); step < 4; step++ {
+		if step == copyAt {
+			copied = victim.disk.afterCrash(0)
+		}
+		s.drop(anybody(), pick(s.rand, anyone, s.owner, anybody()), pick(s.rand, wire.Ack, wire.Ack, wire.Update, wire.Handoff))
+		edges, regional := []*machine{s.owner, s.a, s.c, s.d}, pick(s.rand, s.b, s.byName["r1"])
+		s.rand.Shuffle(len(edges), func(i, j int) { edges[i], edges[j] = edges[j], edges[i] })
+		s.seat(s.g, append(edges[:pick(s.rand, 2, 2, 4)], regional)...)
+		s.pass(s.upTo(500 * ms))
+	}
+	last := anybody()
+	deposed := pick(s.rand, s.owner, s.owner, anybody())
+	s.heal()
+	s.isolate(deposed)
+	s.drop(last, anyone, wire.Handoff)
+	last.campaign(s.g)
+	s.begin(last, s.put())
+	s.pass(s.upTo(300 * ms))
+
+	victim.replaceDisk(copied)
+	s.heal()
+	s.isolate(last)
+	for _, m := range cast {
+		if m != victim && m != deposed {
+			s.drop(m, deposed)
+			s.drop(m, victim, wire.Prepare, wire.Update)
+		}
+	}
+	s.pass(time.Second)
+	s.do(deposed, s.put())
+	s.do(victim, s.dump())
+}
