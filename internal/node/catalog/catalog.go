@@ -160,6 +160,7 @@ func (k *Catalog) addMember(value []byte) {
 	was := k.members[m.ID]
 	k.members[m.ID], k.sorted = m, nil
 	k.Retire(m.ID, m.Incarnation)
+	k.SetDiskless(m.ID, m.DiskID == 0)
 	if m.ID != k.Self && !slices.ContainsFunc(k.seeds, func(seed member.Profile) bool { return seed.Name == m.Name && was == nil }) {
 		k.Learn(m.Name, m.Address)
 	}

@@ -1,8 +1,6 @@
 package core
 
 import (
-	"slices"
-
 	"tagalong/internal/member"
 	"tagalong/internal/node/mesh"
 	"tagalong/internal/node/mutant"
@@ -22,10 +20,7 @@ func (t *Table) onUpdate(from mesh.Sender, u *update) {
 		t.Send(from.ID, &ack{report{address: u.address, Verdict: unknown}, u.Ask})
 		return
 	}
-	// A later config that has committed holds all that the earlier voters could testify to, and one of them may be gone for good.
-	superseded := u.Header.Settled() && u.Header.Config.Number > r.Header.Config.Number && !mutant.On("former voter's word is awaited")
-	same := !superseded && slices.Equal(r.Header.Config.Seats, u.Header.Config.Seats) && !u.Header.Config.Joint()
-	if !superseded && !t.vouchedBy(&r.Header.Config) || !same && !t.vouchedBy(&u.Header.Config) {
+	if !r.mayAccept(&u.Header) {
 		return
 	}
 	r.follows = true

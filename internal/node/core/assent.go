@@ -17,7 +17,7 @@ func (t *Table) Assent(group state.Group) state.Assent {
 	}
 	ballot, config := r.Header.Stamp.Ballot, &r.Header.Config
 	if r.Promised != ballot || config.Joint() || !config.Has(r.ID) || !t.VouchedBy(ballot.Owner) ||
-		!mutant.On("old disk assents") && !t.vouchedBy(config) {
+		!mutant.On("old disk assents") && !r.vouched() {
 		return state.Assent{}
 	}
 	return state.Assent{Config: config.Number, Ballot: ballot, Seat: r.ID}
@@ -27,6 +27,6 @@ func (t *Table) Assent(group state.Group) state.Assent {
 func (r *Replica) ConfirmedBy(a *state.Assent) bool {
 	config := &r.Header.Config
 	mine := a.Ballot == r.lead.ballot || mutant.On("assent to another owner counts")
-	return mine && a.Config == config.Number && !config.Joint() && r.table.vouchedBy(config) &&
+	return mine && a.Config == config.Number && !config.Joint() && r.vouched() &&
 		config.Quorum(func(seat state.SeatID) bool { return seat == r.ID || seat == a.Seat })
 }

@@ -26,11 +26,7 @@ func (r *Replica) feed(all bool) {
 	asking := l.wantAsk > l.confirmed && header.Stamp == r.Header.Stamp
 	rank, heir := 0, t.Heir(config, t.Self)
 	for _, k := range l.links {
-		if k.isCopy() || k.gone {
-			continue
-		}
-		// A learner can't take over, so it must never be the only survivor of a ballot: it would refuse every candidate that asks it.
-		if !r.ConfigCommitted() && !config.Has(k.seat) && !mutant.On("learner outruns the voters") {
+		if k.isCopy() || k.gone || !r.mayFeed(k.seat) {
 			continue
 		}
 		if !t.Live(k.seat) {
@@ -258,7 +254,7 @@ func (r *Replica) resend() (awaited bool) {
 	}
 	w := l.awaited()
 	keptWaiting := w != nil && now-w.since > max(turn.Tick/2, t.Slack())
-	if (late || keptWaiting) && t.vouchedBy(&r.Header.Config) {
+	if (late || keptWaiting) && r.vouched() {
 		r.feed(true)
 		r.feedCopies()
 		r.count()

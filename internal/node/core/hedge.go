@@ -57,7 +57,7 @@ func (r *Replica) hedge(before time.Duration) (waits bool) {
 			t.hedges.slow[k.seat.Node], late = t.Now()+slowFor, true
 		}
 	}
-	if late && t.vouchedBy(&r.Header.Config) {
+	if late && r.vouched() {
 		r.feed(true)
 	}
 	return !late

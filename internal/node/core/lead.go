@@ -41,6 +41,8 @@ type leadership struct {
 	committed   *state.Header   // never nil, but of Seq zero until a quorum has been heard
 	counted     uint64          // held by a quorum, awaiting testimony
 	configSeq   uint64          // the write that set the config or began the ballot
+	anchored    uint64          // the configSeq of a joint config that new seats may be sent
+	anchoring   uint64          // the same, while it awaits testimony
 	committedAt time.Duration
 	listed      turn.Mark // from which the disk holds claims for these writes, or zero
 	backlog     int       // bytes written since all was last committed
@@ -260,7 +262,7 @@ func (r *Replica) flushLead() {
 	if l.synced == nil {
 		return // the errands leave with the ballot's first update
 	}
-	if r.table.vouchedBy(&r.Header.Config) {
+	if r.vouched() {
 		r.feed(false)
 		r.count()
 	}
@@ -316,6 +318,7 @@ func (r *Replica) count() {
 	if l.counted > l.committed.Stamp.Seq && l.urgent() {
 		t.Hurry(t.Witnessed())
 	}
+	r.anchor()
 	r.release(l)
 }
 

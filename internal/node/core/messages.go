@@ -112,7 +112,7 @@ func (a *ack) Code(c *wire.Coder) {
 type prepare struct {
 	address
 	Stamp  state.Stamp
-	Config state.Config
+	Config state.Config // only to name its witnesses
 }
 
 func (*prepare) Kind() wire.Kind { return wire.Prepare }

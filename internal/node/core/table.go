@@ -206,20 +206,6 @@ func (t *Table) ask() uint64 {
 	return t.lastAsk
 }
 
-// vouchedBy reports whether all who could have seen this disk vote among these seats have vouched for it.
-func (t *Table) vouchedBy(configs ...*state.Config) bool {
-	if mutant.On("vote without the other voters' word") {
-		return true
-	}
-	all := true
-	for _, config := range configs {
-		for _, seat := range config.Voters() {
-			all = t.Meet(seat.Node, seat.Incarnation) && all
-		}
-	}
-	return all
-}
-
 // Retired reports whether the seat's disk has been replaced or removed. A copy is tied to no disk.
 func (t *Table) Retired(seat state.SeatID) bool {
 	return seat.Serial != copySerial && t.Mesh.Retired(seat.Node, seat.Incarnation)

@@ -56,13 +56,15 @@ func (r *Replica) Campaign() bool {
 		r.canvass(r.Header.Config.Voters())
 		r.tally()
 		return true
+	default:
+		r.standAside()
 	}
 	return r.Changing()
 }
 
 func (r *Replica) stand(idle bool) bool {
 	t := r.table
-	if r.Changing() || r.Owns() || !r.Header.Exists() || !r.QuorumInReach() || !t.vouchedBy(&r.Header.Config) ||
+	if r.Changing() || r.Owns() || !r.Header.Exists() || !r.QuorumInReach() || !r.vouched() ||
 		r.Header.Config.Number < r.leftOutOf || t.Now() < r.deferred.until && t.Up(r.deferred.to) {
 		return false
 	}
@@ -73,11 +75,14 @@ func (r *Replica) stand(idle bool) bool {
 }
 
 func (r *Replica) canvass(seats []state.SeatID) {
-	c := r.campaign
+	c, named := r.campaign, witnesses(&r.Header)
+	if mutant.On("bid hides the dropped voters") {
+		named = &r.Header.Config
+	}
 	c.lastSent = r.table.Now()
 	for _, seat := range seats {
 		if _, answered := c.answer(seat); seat != r.ID && !answered && r.table.Live(seat) {
-			r.table.Send(seat.Node, &prepare{address{r.Group, seat, c.ballot}, r.Header.Stamp, r.Header.Config})
+			r.table.Send(seat.Node, &prepare{address{r.Group, seat, c.ballot}, r.Header.Stamp, *named})
 		}
 	}
 }
@@ -89,7 +94,7 @@ func (t *Table) onPrepare(from mesh.Sender, p *prepare) {
 		t.Send(from.ID, &promise{report{address: p.address, Verdict: unknown}})
 		return
 	}
-	if !t.vouchedBy(&r.Header.Config, &p.Config) || mutant.On("ignore a candidate outside the config") && !slices.Contains(state.Nodes(r.Header.Config.Voters()), from.ID) {
+	if !r.vouched() || !t.vouchedBy(&p.Config) || mutant.On("ignore a candidate outside the config") && !slices.Contains(state.Nodes(r.Header.Config.Voters()), from.ID) {
 		return
 	}
 	v := holds
@@ -154,8 +159,7 @@ func (r *Replica) tally() {
 
 func (r *Replica) win() {
 	t, c := r.table, r.campaign
-	// A restarted seat asks only the voters what it has forgotten, so a learner mustn't be the sole witness of a vote.
-	// It still bids, since it may be the target of a lost handoff, and then has a voter win in its place.
+	// A learner mustn't count votes (witnesses.go). It still bids, as the target of a lost handoff may, and has a voter win in its place.
 	if !r.Header.Config.Has(r.ID) && !mutant.On("learner takes over") {
 		willing := slices.DeleteFunc(c.answers, func(a report) bool { return a.Verdict != holds })
 		r.passTo(willing[t.Rand.IntN(len(willing))].Seat, c.ballot)

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -46,6 +47,7 @@ type standing struct {
 	claims    []claims
 	unsaved   bool
 	summons   Restart // that has yet to ask for the testimony, or zero
+	diskless  bool    // it has been removed
 	listed    bool    // among the awaited
 
 	vouched, asked    bool // the peer, for us
@@ -107,6 +109,12 @@ func (m *Mesh) Introduced() bool {
 	return true
 }
 
+// AnyDisk stands for whichever incarnation a node has now.
+const AnyDisk = math.MaxUint32
+
+// SetDiskless records whether a node has been removed, and so has no disk whose word could come.
+func (m *Mesh) SetDiskless(id member.ID, diskless bool) { m.peer(id).diskless = diskless }
+
 // Meet remembers, for later runs, that a peer votes in a group with this node, and reports whether it has vouched or been retired.
 func (m *Mesh) Meet(id member.ID, incarnation uint32) bool {
 	p := m.peer(id)
@@ -114,7 +122,7 @@ func (m *Mesh) Meet(id member.ID, incarnation uint32) bool {
 		p.met = true
 		m.saveLater(p)
 	}
-	return m.Retired(id, incarnation) || m.VouchedBy(id)
+	return m.Retired(id, incarnation) || incarnation == AnyDisk && p.diskless || m.VouchedBy(id)
 }
 
 // SharesWith reports whether this node has ever relied on the peer's disk.

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"slices"
 	"testing"
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/node/core"
 	"tagalong/internal/node/wire"
 )
 
@@ -130,7 +132,11 @@ func rewindAmidChanges(s *stage) {
 	cast := []*machine{s.owner, s.a, s.b, s.c, s.d, s.byName["r1"]}
 	anybody := func() *machine { return pick(s.rand, cast...) }
 	victim, copied := pick(s.rand, s.a, s.b), newDisk()
-	for step, copyAt := 0, s.rand.IntN(4); step < 4; step++ {
+	if s.chance(0.5) { // so that the owner is no witness
+		s.drop(victim, anyone, wire.Ack)
+	}
+	steps := 1 + s.rand.IntN(4)
+	for step, copyAt := 0, pick(s.rand, 0, s.rand.IntN(steps)); step < steps; step++ {
 		if step == copyAt {
 			copied = victim.disk.afterCrash(0)
 		}
@@ -138,8 +144,12 @@ func rewindAmidChanges(s *stage) {
 		edges, regional := []*machine{s.owner, s.a, s.c, s.d}, pick(s.rand, s.b, s.byName["r1"])
 		s.rand.Shuffle(len(edges), func(i, j int) { edges[i], edges[j] = edges[j], edges[i] })
 		s.seat(s.g, append(edges[:pick(s.rand, 2, 2, 4)], regional)...)
-		s.pass(s.upTo(500 * ms))
+		// The last change is often cut short just as a config is written.
+		number := func() uint64 { return cmp.Or(s.owner.disk.seatOf(s.g.Group), &core.Seat{}).Header.Config.Number }
+		goal := number() + pick[uint64](s.rand, 1, 2, 2, 9)
+		s.within(s.upTo(1500*ms), func() bool { return step == steps-1 && number() >= goal })
 	}
+	s.pass(pick(s.rand, 0, s.upTo(150*ms)))
 	last := anybody()
 	deposed := pick(s.rand, s.owner, s.owner, anybody())
 	s.heal()
@@ -154,11 +164,12 @@ func rewindAmidChanges(s *stage) {
 	s.isolate(last)
 	for _, m := range cast {
 		if m != victim && m != deposed {
-			s.drop(m, deposed)
+			s.drop(m, deposed, pick(s.rand, nil, []wire.Kind{wire.Prepare, wire.Update})...)
 			s.drop(m, victim, wire.Prepare, wire.Update)
 		}
 	}
 	s.pass(time.Second)
+	anybody().campaign(s.g)
 	s.do(deposed, s.put())
 	s.do(victim, s.dump())
 }

@@ -187,6 +187,22 @@ var stories = []story{
 		s.isolate(s.a, s.b)
 		s.a.campaign(s.g)
 		s.do(s.a, s.dump())
+	}, nil},
+
+	{"an owner restarts in a joint config that the old seats never saw", strict, func(s *stage) {
+		for _, m := range []*machine{s.a, s.b} {
+			s.drop(anyone, m, wire.Update, wire.Release)
+		}
+		s.seat(s.g, s.owner, s.d, s.byName["r2"])
+		s.pass(600 * ms)
+		s.restart(s.owner)
+		s.pass(200 * ms)
+		s.do(s.owner, s.put())
+		s.do(s.owner, s.put())
+		s.heal()
+		s.isolate(s.a, s.b)
+		s.a.campaign(s.g)
+		s.do(s.a, s.dump())
 	}, []string{"change before the restamp commits"}},
 
 	{"a deposed owner returns with more writes than its heir", strict, func(s *stage) {
@@ -333,6 +349,58 @@ var stories = []story{
 		s.pass(2 * time.Second)
 		s.do(s.owner, s.dump())
 	}, []string{"learner takes over"}},
+
+	{"a joint config reaches only its new seat, which takes over, and then a voter's disk goes back", strict, func(s *stage) {
+		joiner, copied := s.byName["r1"], s.a.disk.afterCrash(0)
+		s.drop(s.owner, s.a, wire.Update)
+		s.drop(anyone, s.b, wire.Update, wire.Prepare, wire.Release, wire.Nudge)
+		s.seat(s.g, s.owner, s.a, joiner)
+		s.pass(600 * ms)
+		s.drop(joiner, anyone, wire.Handoff)
+		joiner.campaign(s.g)
+		s.begin(joiner, s.put())
+		s.pass(300 * ms)
+		s.isolate(joiner)
+		s.drop(s.owner, anyone, wire.Update, wire.Prepare, wire.Promise)
+		s.a.replaceDisk(copied)
+		s.a.start()
+		s.pass(100 * ms)
+		s.b.campaign(s.g)
+		s.do(s.b, s.dump())
+	}, []string{"new seat gets a joint config first"}},
+
+	{"a seat that is being dropped takes over and stays, and a disk goes back to before it joined", strict, func(s *stage) {
+		copied := s.a.disk.afterCrash(0)
+		deaf := s.drop(s.a, s.owner, wire.Ack)
+		s.seat(s.g, s.owner, s.a, s.b, s.c, s.d)
+		s.pass(1500 * ms)
+		s.seat(s.g, s.owner, s.a, s.b)
+		s.within(3*time.Second, func() bool { return len(s.owner.disk.seatOf(s.g.Group).Header.Config.Voters()) == 3 })
+		back := s.isolate(s.owner)
+		s.c.campaign(s.g)
+		s.begin(s.c, s.put())
+		s.pass(50 * ms)
+		s.isolate(s.c)
+		s.isolate(s.d)
+		s.drop(s.b, anyone, wire.Prepare, wire.Nudge)
+		if s.chance(0.5) { // the owner doesn't learn that it was deposed
+			s.drop(s.b, s.owner)
+		}
+		s.a.replaceDisk(copied)
+		s.a.start()
+		deaf()
+		back()
+		s.pass(2 * time.Second)
+		s.do(s.owner, s.dump())
+		s.do(s.owner, s.dump())
+	}, []string{"dropped voter isn't asked", "bid hides the dropped voters"}},
+
+	{"an owner of five restarts while a voter is gone for good", strict, func(s *stage) {
+		s.settleOn(s.owner, s.a, s.b, s.c, s.d)
+		s.d.crash()
+		s.restart(s.owner)
+		s.stranger().must(s.put(), s.a, failOverWithin)
+	}, []string{"seat that can't vote holds on"}},
 
 	{"a joint config stays on its owner's disk, and an heir that has only taught the same learner fails", strict, func(s *stage) {
 		learner := s.byName["r1"]
