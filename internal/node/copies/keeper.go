@@ -70,6 +70,7 @@ type replica struct {
 	dropped     bool
 
 	renewing    bool
+	hurried     bool  // the latest renewal was prompt
 	period      int64 // of the wall clock, in which it last renewed
 	proved      proof // the latest that the copy meets
 	coming      proof // awaiting its state

@@ -50,7 +50,8 @@ func (r *replica) periodAt(wall int64) int64 {
 // renew asks the owner for a proof, and to go on feeding the copy.
 func (r *replica) renew(lazy bool) {
 	k := r.keeper
-	if r.renewing || r.dropped {
+	// A lazy renewal may not even have left yet, so a prompt one doesn't wait for it.
+	if r.renewing && (lazy || r.hurried) || r.dropped {
 		return
 	}
 	// The owner may use a confirmation that it got for another copy a moment ago.
@@ -59,7 +60,7 @@ func (r *replica) renew(lazy bool) {
 		s.Stream, s.Freshness = r.stream(), r.renewEvery()
 	}
 	asked := k.Now()
-	r.renewing, r.period = true, r.periodAt(k.Time().UnixNano())
+	r.renewing, r.hurried, r.period = true, !lazy, r.periodAt(k.Time().UnixNano())
 	c := &route.Call{Group: r.group, Op: route.Subscribe, Argument: wire.Encode(&s), Lazy: lazy}
 	k.router.Send(c, route.Options{Timeout: time.Second}, func(a *route.Answer) {
 		r.renewing, r.unreachable = false, a.Err != nil
