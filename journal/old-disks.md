@@ -45,3 +45,28 @@ rotation: a minute or more in a large cluster. Until then `status` was healthy, 
 
 The node counts as under strength until its restart is published, a peer lists it as awaited until it asks, and `status` waits for all nodes
 to have the same catalog. Our first version left out the last, and trusted a node to know that it was behind. It knows only if the node that asks is ahead.
+
+## The witness wasn't always a voter
+
+"A restarted node asks its group's other voters" assumes that whoever counted its vote is among the voters that it knows of. A change of seats
+broke that in three ways, and each lost an acknowledged write to one old disk. Three million seeds had found none of them. We found the first by trying
+to prove another change safe, the second in one of 20,000 takes of a random story written for the first, and the third by trying the proof again.
+
+| the only witness was | rule now | what failed |
+| --- | --- | --- |
+| A learner that had taken over | It may bid, but has a voter win in its place. It is fed only once the owner's restamp has committed, or it could be ahead of every voter and block them | Forbidding its bid left 438 of 20,000 seeds stuck: the target of a lost handoff is often still a learner |
+| A new seat that took over in a joint config which the old seats had never seen | It is sent that config only when a majority of the old seats holds it. A change of seats takes one more round trip | |
+| A seat that was being dropped, took over and stayed, while the deposed owner went on to the next config | Dropped voters are asked too, until the change is settled | |
+
+The random story catches the first within 250 takes, and neither of the others within 3,000. Each has a story of its own.
+
+## A restart beside a destroyed node
+
+The full-size run ended with one group that had no quorum. We can't say why, since its records are gone. The same faults in the simulator stop groups in four ways:
+
+| the group had | outcome |
+| --- | --- |
+| Most of its seats on the destroyed machine | Lost. Placement knows domains, not machines |
+| One destroyed seat and one restarted, of three | Stopped until the destroyed node is removed. It might be the only witness against the restarted disk, so this stays |
+| The same among five, and the restarted seat was its owner or heir | Stopped, though three could vote. Fixed: that seat passes the group on |
+| A restarted seat, and the destroyed one already replaced | The restarted seat stayed mute, so one more outage stopped the group. Fixed: a settled config needs only its own voters' word |
