@@ -31,6 +31,7 @@ type Options struct {
 type Result struct {
 	Case    string   `json:"case"`
 	Figures []Figure `json:"figures"`
+	Failure string   `json:"failure,omitempty"` // why one of the failed calls did
 }
 
 // Figure is one measurement.
@@ -47,6 +48,9 @@ func (r Result) String() string {
 			digits = 2
 		}
 		figures = append(figures, fmt.Sprintf("%.*f %s", digits, f.Value, f.Unit))
+	}
+	if r.Failure != "" {
+		figures = append(figures, "such as: "+r.Failure)
 	}
 	return fmt.Sprintf("%-27s %s", r.Case, strings.Join(figures, ", "))
 }
@@ -113,11 +117,12 @@ func (s suite) run(ctx context.Context, o Options, cores cores) (err error) {
 	defer func() { err = errors.Join(err, r.close()) }()
 	for _, c := range s.cases {
 		name := s.name + "/" + c.name
+		r.failure = ""
 		figures, err := c.run(ctx, r)
 		if err = errors.Join(ctx.Err(), err); err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
-		o.Report(Result{name, figures})
+		o.Report(Result{name, figures, r.failure})
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -98,6 +99,9 @@ func (r *rig) apply(ctx context.Context, l load, c *counters) ([]Figure, error) 
 	calls := float64(len(o.writes) + len(o.reads))
 	if err != nil || calls == 0 {
 		return nil, cmp.Or(err, o.failure, errors.New("the duration is too short for one call"))
+	}
+	if o.failure != nil {
+		r.failure = strings.TrimSpace(o.failure.Error())
 	}
 	return []Figure{
 		{calls / took.Seconds(), "calls/s"}, {float64((after.cpu - before.cpu).Microseconds()) / calls, "µs of CPU a call"},

@@ -24,6 +24,7 @@ type rig struct {
 	entries    []local.Node // the edges, or the regionals if there are none
 	admin      *client.Admin
 	made       map[shape]*counters
+	failure    string // of a call in the present case
 }
 
 func startRig(ctx context.Context, s suite, o Options, cores cores) (_ *rig, err error) {
