@@ -11,11 +11,16 @@ import (
 	"tagalong/internal/call"
 )
 
-// maxBacklog is the queueing delay past which new calls are refused, so that those accepted still finish.
-const maxBacklog = 100 * time.Millisecond
+// A node that is behind refuses new calls, so that those accepted still finish. While it holds only a few, they aren't the cause:
+// it has stalled, or met a burst of its peers' work, and will answer sooner than a refused caller comes back.
+const (
+	maxBacklog = 100 * time.Millisecond
+	maxStall   = time.Second
+	fewCalls   = 1024
+)
 
 func (s *Server) checkBacklog() *call.Error {
-	if backlog := s.cfg.Host.Backlog(); backlog > maxBacklog {
+	if backlog := s.cfg.Host.Backlog(); backlog >= maxStall || backlog > maxBacklog && s.inFlight.Load() > fewCalls {
 		return call.Errorf(call.Overloaded, "node %s is %v behind", s.cfg.Self.Name, backlog.Round(time.Millisecond))
 	}
 	return nil
@@ -61,7 +66,7 @@ func (s *Server) nodeAccount() account { return account{node: &s.requests} }
 type ticket struct {
 	call.Request
 	account   account
-	bytes     int
+	bytes     int // zero unless admitted
 	arrived   time.Time
 	allowance *players.Allowance // set while the call may create a group at a player's cost
 }
@@ -86,7 +91,9 @@ func (s *Server) admit(t *ticket, who *identity, overhead int) *call.Error {
 	if err := t.account.take(bytes); err != nil {
 		return err
 	}
-	t.bytes = bytes
+	if t.bytes = bytes; !t.Watch {
+		s.inFlight.Add(1)
+	}
 	return nil
 }
 
@@ -98,9 +105,13 @@ func (s *Server) finish(t *ticket, reply *call.Reply) {
 	if t.allowance != nil {
 		t.allowance.End(&t.Request, reply, now)
 	}
-	if !t.Watch {
-		s.meter.count(reply, took, now.Add(time.Duration(s.skew.Load())))
+	if t.Watch {
+		return
 	}
+	if t.bytes > 0 {
+		s.inFlight.Add(-1)
+	}
+	s.meter.count(reply, took, s.onClusterClock(now))
 }
 
 func checkRequest(req *call.Request) *call.Error {

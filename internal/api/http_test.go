@@ -19,6 +19,7 @@ import (
 
 	"tagalong/internal/api/apitest"
 	"tagalong/internal/api/schema"
+	"tagalong/internal/api/record"
 	"tagalong/internal/call"
 )
 
@@ -191,6 +192,27 @@ func TestEveryCodeHasItsStatus(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAStallRefusesCallsOnlyOnceManyWait(t *testing.T) {
+	n := apitest.Start(t, "a").Nodes[0]
+	n.Behind.Store(int64(300 * time.Millisecond))
+	for range 1100 { // those that have ended don't count
+		request(t, n, "POST /v1/call/f/g/get", "").want(t, 200)
+	}
+
+	var held []func(call.Reply)
+	n.Script(func(_ call.Request, done func(call.Reply)) { held = append(held, done) })
+	k := login(t, n, apitest.AdminToken)
+	for tag := range uint64(1025) {
+		k.send(record.Record{Type: record.Call, Tag: tag + 1, Request: call.Request{Group: call.Group{Function: "f", Name: "g"}, Method: "get"}})
+	}
+	n.Await(t, "all are in flight", func() bool { return len(held) == 1025 })
+	request(t, n, "POST /v1/call/f/g/get", "").want(t, 429)
+
+	n.Script(func(_ call.Request, done func(call.Reply)) { done(call.Reply{}) })
+	n.Behind.Store(0)
+	request(t, n, "POST /v1/call/f/g/get", "").want(t, 200)
 }
 
 func TestOverloadIsRefusedEarlyAndPasses(t *testing.T) {

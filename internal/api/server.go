@@ -59,6 +59,7 @@ type Server struct {
 	known    atomic.Pointer[catalog]
 	knownAt  atomic.Int64 // when known was last found current, as time since started
 	skew     atomic.Int64 // the cluster's clock less this machine's
+	inFlight atomic.Int64 // admitted calls, without watches
 	requests budget       // for calls in flight and answers not yet written
 	idle     budget       // for open sockets
 
@@ -103,7 +104,9 @@ func (s *Server) inTurn(f func(service.Node)) {
 }
 
 // now is the time on the cluster's clock.
-func (s *Server) now() time.Time { return time.Now().Add(time.Duration(s.skew.Load())) }
+func (s *Server) now() time.Time { return s.onClusterClock(time.Now()) }
+
+func (s *Server) onClusterClock(t time.Time) time.Time { return t.Add(time.Duration(s.skew.Load())) }
 
 func errStopping() *call.Error {
 	return &call.Error{Code: call.Timeout, Detail: "the node is stopping", MaybeApplied: true}
