@@ -16,7 +16,8 @@ import (
 
 // call serves one call over plain HTTP.
 func (s *Server) call(x *exchange) *call.Error {
-	t := new(ticket)
+	c := s.newCall()
+	t := &c.ticket
 	if err := x.readCall(&t.Request); err != nil {
 		return err
 	}
@@ -25,12 +26,8 @@ func (s *Server) call(x *exchange) *call.Error {
 	reply := call.Reply{Err: s.admit(t, &x.who, httpCallBytes)}
 	if reply.Err == nil {
 		if k := s.keep(x); k != nil {
-			s.inTurn(func(n service.Node) {
-				s.start(n, &t.Request, func(reply call.Reply) {
-					s.finish(t, &reply)
-					k.answer(reply)
-				})
-			})
+			c.client = k
+			s.inTurn(c.start)
 			return nil
 		}
 		reply = s.await(t)
@@ -50,16 +47,22 @@ func (s *Server) await(t *ticket) call.Reply {
 }
 
 func (s *Server) writeReply(x *exchange, reply *call.Reply) {
-	schema.WriteReply(x.w.Header(), reply)
-	x.w.Header()[schema.TimeMs] = []string{strconv.FormatInt(s.now().UnixMilli(), 10)}
-	switch {
-	case reply.Err != nil:
-		Refuse(x.w, reply.Err)
-	case json.Valid(reply.Result):
-		_ = x.sendBytes("application/json", reply.Result)
-	default:
-		_ = x.sendBytes("application/octet-stream", reply.Result)
+	for line := range strings.Lines(string(schema.AppendReply(nil, reply, s.now()))) {
+		name, value, _ := strings.Cut(strings.TrimSuffix(line, "\r\n"), ": ")
+		x.w.Header()[name] = []string{value}
 	}
+	if reply.Err != nil {
+		Refuse(x.w, reply.Err)
+	} else {
+		_ = x.sendBytes(typeOf(reply.Result), reply.Result)
+	}
+}
+
+func typeOf(result []byte) string {
+	if json.Valid(result) {
+		return "application/json"
+	}
+	return "application/octet-stream"
 }
 
 // start hands an admitted call to the node, within a turn.
@@ -77,15 +80,15 @@ func (x *exchange) readCall(req *call.Request) (err *call.Error) {
 	*req = call.Request{
 		Group:     call.Group{Function: x.names[0], Name: x.names[1]},
 		Method:    x.names[2],
-		ID:        x.Header.Get(schema.RequestID),
-		FreshID:   x.Header.Get(schema.FreshID) == "1",
+		ID:        x.header(schema.RequestID),
+		FreshID:   x.header(schema.FreshID) == "1",
 		Session:   strings.Join(x.Header[schema.Session], ","),
 		NoStandby: true,
 	}
 	if req.Timeout, err = x.timeout(); err != nil {
 		return err
 	}
-	if text := x.Header.Get(schema.After); text != "" {
+	if text := x.header(schema.After); text != "" {
 		after, err := strconv.ParseUint(text, 10, 64)
 		if err != nil {
 			return call.Errorf(call.BadRequest, "%s must be a %s, not %.40q", schema.After, schema.Version, text)
@@ -98,7 +101,7 @@ func (x *exchange) readCall(req *call.Request) (err *call.Error) {
 
 // timeout is zero if the request names none.
 func (x *exchange) timeout() (time.Duration, *call.Error) {
-	text := x.Header.Get(schema.TimeoutMs)
+	text := x.header(schema.TimeoutMs)
 	if text == "" {
 		return 0, nil
 	}

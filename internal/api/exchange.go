@@ -36,8 +36,16 @@ func (x *exchange) release() {
 	x.held = 0
 }
 
+// header is Header.Get for a name that is already canonical.
+func (x *exchange) header(name string) string {
+	if values := x.Header[name]; len(values) > 0 {
+		return values[0]
+	}
+	return ""
+}
+
 func (x *exchange) token() string {
-	scheme, token, _ := strings.Cut(x.Header.Get("Authorization"), " ")
+	scheme, token, _ := strings.Cut(x.header("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return ""
 	}
@@ -57,7 +65,9 @@ func (x *exchange) body(what string, limit int) ([]byte, *call.Error) {
 	if x.ContentLength > 0 {
 		size = int(min(x.ContentLength, int64(limit)))
 	}
-	_ = http.NewResponseController(x.w).SetReadDeadline(transferDeadline(size)) // net/http lifts it at the body's end
+	if x.kept == nil { // which has its own
+		_ = http.NewResponseController(x.w).SetReadDeadline(transferDeadline(size)) // net/http lifts it at the body's end
+	}
 	if x.ContentLength <= int64(limit) {
 		if err := x.who.take(size); err != nil {
 			return nil, err

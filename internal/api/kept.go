@@ -60,8 +60,11 @@ func (s *Server) keep(x *exchange) *keptConn {
 func (k *keptConn) read() {
 	stop := context.AfterFunc(k.server.alive, k.abandon)
 	defer stop()
-	for {
-		_ = k.conn.SetReadDeadline(time.Now().Add(silenceAllowed))
+	for renewed := (time.Time{}); ; {
+		if time.Since(renewed) > time.Second { // moving a timer takes a lock and a search
+			renewed = time.Now()
+			_ = k.conn.SetReadDeadline(renewed.Add(silenceAllowed + time.Second))
+		}
 		head, err := peekHead(k.in)
 		if !k.awaitAnswer() || err != nil && err != bufio.ErrBufferFull {
 			_ = k.conn.Close()
@@ -93,17 +96,21 @@ func (k *keptConn) serve(p *plainCall) bool {
 		x.refuse(err)
 	}
 	if x.release(); !k.handedOn {
-		k.write(p)
+		k.write(len(p.result), p.appendResponse)
 	}
 	return p.body.N == 0
 }
 
 // awaitAnswer waits until the kernel has all of the last answer. Only a client that pipelines requests makes it wait.
 func (k *keptConn) awaitAnswer() bool {
-	select {
-	case <-k.free:
-	case <-k.abandoned:
-		return false
+	if len(k.free) > 0 { // far cheaper than a select
+		<-k.free
+	} else {
+		select {
+		case <-k.free:
+		case <-k.abandoned:
+			return false
+		}
 	}
 	for k.conn.tcp.Waiting() > 0 {
 		time.Sleep(time.Millisecond)
@@ -112,7 +119,7 @@ func (k *keptConn) awaitAnswer() bool {
 }
 
 // answer queues the node's reply, within a turn.
-func (k *keptConn) answer(reply call.Reply) {
+func (k *keptConn) answer(_ uint64, reply call.Reply) {
 	if k.atNode.Swap(false) {
 		k.reply = reply
 		k.server.outbox.add(k, len(reply.Result))
@@ -130,20 +137,23 @@ func (k *keptConn) abandon() {
 }
 
 func (k *keptConn) turnEnded() {
+	if k.reply.Err == nil {
+		k.write(len(k.reply.Result), func(out []byte) []byte { return k.server.appendResult(out, &k.reply) })
+		return
+	}
 	p := plainCalls.Get().(*plainCall)
 	defer p.recycle()
 	p.exchange = exchange{w: p, who: identity{account: k.payer}}
 	k.server.writeReply(&p.exchange, &k.reply)
 	p.exchange.release()
-	k.write(p)
+	k.write(len(p.result), p.appendResponse)
 }
 
-func (k *keptConn) write(p *plainCall) {
+func (k *keptConn) write(bodyBytes int, appendResponse func([]byte) []byte) {
 	out := buffers.Get().(*bytes.Buffer)
 	defer recycle(out)
-	out.Grow(512 + len(p.result))
-	out.Write(p.appendResponse(out.AvailableBuffer()))
-	if _, err := k.conn.Write(out.Bytes()); err != nil {
+	out.Grow(512 + bodyBytes)
+	if _, err := k.conn.Write(appendResponse(out.AvailableBuffer())); err != nil {
 		k.conn.tcp.Abort()
 	}
 	k.reply = call.Reply{}

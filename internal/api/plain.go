@@ -10,9 +10,11 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tagalong/internal/api/schema"
+	"tagalong/internal/call"
 )
 
 const (
@@ -111,8 +113,9 @@ func (p *plainCall) parse(head []byte) bool {
 			return false
 		}
 	}
-	connection := r.Header.Get("Connection")
-	r.Proto, r.Host, r.Close = "HTTP/1.1", r.Header.Get("Host"), connection != "" && !strings.EqualFold(connection, "keep-alive")
+	x := exchange{Request: r}
+	connection := x.header("Connection")
+	r.Proto, r.Host, r.Close = "HTTP/1.1", x.header("Host"), connection != "" && !strings.EqualFold(connection, "keep-alive")
 	return r.Header["Transfer-Encoding"] == nil && plain(r)
 }
 
@@ -157,17 +160,42 @@ func (p *plainCall) Write(data []byte) (int, error) {
 }
 
 func (p *plainCall) appendResponse(out []byte) []byte {
-	status := max(p.status, http.StatusOK)
-	out = strconv.AppendInt(append(out, "HTTP/1.1 "...), int64(status), 10)
-	out = append(append(append(out, ' '), http.StatusText(status)...), "\r\nContent-Length: "...)
-	out = append(strconv.AppendInt(out, int64(len(p.result)), 10), "\r\nX-Content-Type-Options: nosniff\r\nDate: "...)
-	out = time.Now().UTC().AppendFormat(out, http.TimeFormat)
+	out = appendHead(out, max(p.status, http.StatusOK), len(p.result), time.Now())
 	for name, values := range p.header {
 		for _, value := range values {
-			if name != "Content-Length" && strings.IndexByte(value, '\n') < 0 && strings.IndexByte(value, '\r') < 0 {
-				out = append(append(append(append(out, "\r\n"...), name...), ": "...), value...)
+			if name != "Content-Length" {
+				out = schema.AppendHeader(out, name, value)
 			}
 		}
 	}
-	return append(append(out, "\r\n\r\n"...), p.result...)
+	return append(append(out, "\r\n"...), p.result...)
+}
+
+// appendResult is writeReply and appendResponse in one, for a call that has succeeded.
+func (s *Server) appendResult(out []byte, reply *call.Reply) []byte {
+	now := time.Now()
+	out = appendHead(out, http.StatusOK, len(reply.Result), now)
+	out = schema.AppendReply(out, reply, s.onClusterClock(now))
+	out = schema.AppendHeader(out, "Content-Type", typeOf(reply.Result))
+	return append(append(out, "\r\n"...), reply.Result...)
+}
+
+type date struct {
+	second int64
+	text   string
+}
+
+var lastDate atomic.Pointer[date]
+
+// appendHead appends the lines that every response starts with.
+func appendHead(out []byte, status, length int, now time.Time) []byte {
+	d := lastDate.Load()
+	if d == nil || d.second != now.Unix() {
+		d = &date{now.Unix(), now.UTC().Format(http.TimeFormat)}
+		lastDate.Store(d)
+	}
+	out = strconv.AppendInt(append(out, "HTTP/1.1 "...), int64(status), 10)
+	out = append(append(append(out, ' '), http.StatusText(status)...), "\r\nContent-Length: "...)
+	out = append(strconv.AppendInt(out, int64(length), 10), "\r\nX-Content-Type-Options: nosniff\r\n"...)
+	return schema.AppendHeader(out, "Date", d.text)
 }

@@ -2,7 +2,6 @@ package api
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"tagalong/internal/api/record"
@@ -120,24 +119,9 @@ func (k *socket) welcome(token string, who identity) *call.Error {
 	return nil
 }
 
-// A socketCall is a call from its record to its answer. It is used again, with its bound methods.
-type socketCall struct {
-	ticket
-	socket *socket
-	tag    uint64
-	start  func(service.Node)
-	done   func(call.Reply)
-}
-
-var socketCalls sync.Pool
-
 func (k *socket) call(who *identity, tag uint64, req *call.Request, arrived time.Time) func(service.Node) {
-	c, _ := socketCalls.Get().(*socketCall)
-	if c == nil {
-		c = new(socketCall)
-		c.start, c.done = func(n service.Node) { n.Call(c.Request, c.done) }, c.answer
-	}
-	c.Request, c.arrived, c.socket, c.tag = *req, arrived, k, tag
+	c := k.server.newCall()
+	c.Request, c.arrived, c.client, c.tag = *req, arrived, k, tag
 	if err := k.server.admit(&c.ticket, who, socketCallBytes); err != nil {
 		c.answer(call.Reply{Err: err})
 		return nil
@@ -145,9 +129,4 @@ func (k *socket) call(who *identity, tag uint64, req *call.Request, arrived time
 	return c.start
 }
 
-func (c *socketCall) answer(reply call.Reply) {
-	c.socket.server.finish(&c.ticket, &reply)
-	c.socket.send(record.Answer(c.tag, reply))
-	c.ticket, c.socket = ticket{}, nil
-	socketCalls.Put(c)
-}
+func (k *socket) answer(tag uint64, reply call.Reply) { k.send(record.Answer(tag, reply)) }

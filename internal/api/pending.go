@@ -1,0 +1,42 @@
+package api
+
+import (
+	"sync"
+
+	"tagalong/internal/call"
+	"tagalong/internal/service"
+)
+
+// An answerer is a connection to which the node's turn gives replies.
+type answerer interface {
+	answer(tag uint64, reply call.Reply)
+}
+
+// A pendingCall is a call from its arrival to its answer. It is used again, with its bound methods.
+type pendingCall struct {
+	ticket
+	server *Server
+	client answerer
+	tag    uint64
+	start  func(service.Node)
+	done   func(call.Reply)
+}
+
+var pendingCalls sync.Pool
+
+func (s *Server) newCall() *pendingCall {
+	c, _ := pendingCalls.Get().(*pendingCall)
+	if c == nil {
+		c = new(pendingCall)
+		c.start, c.done = func(n service.Node) { c.server.start(n, &c.Request, c.done) }, c.answer
+	}
+	c.server = s
+	return c
+}
+
+func (c *pendingCall) answer(reply call.Reply) {
+	c.server.finish(&c.ticket, &reply)
+	c.client.answer(c.tag, reply)
+	c.ticket, c.server, c.client = ticket{}, nil, nil
+	pendingCalls.Put(c)
+}
