@@ -2,6 +2,7 @@ package core
 
 import (
 	"hash/maphash"
+	"slices"
 	"unsafe"
 
 	"tagalong/internal/node/state"
@@ -16,6 +17,7 @@ type residents struct {
 	count       int
 	first, last *Replica // least recently used first
 	warmed      byte
+	seats       [256][]state.SeatID // by hash
 }
 
 type place struct {
@@ -56,6 +58,20 @@ func (s *residents) add(r *Replica) {
 	at, hash := s.find(r.Group)
 	s.places[at] = place{hash, r}
 	s.link(r)
+	s.shareSeats(&r.Header.Config)
+}
+
+// shareSeats lets the many groups that sit on the same nodes keep one list of them.
+func (s *residents) shareSeats(config *state.Config) {
+	var hash uint32
+	for _, seat := range config.Seats {
+		hash = (hash + uint32(seat.Node) + seat.Serial) * 0x9e3779b1
+	}
+	if shared := &s.seats[hash>>24]; slices.Equal(*shared, config.Seats) {
+		config.Seats = *shared
+	} else {
+		*shared = slices.Clip(config.Seats)
+	}
 }
 
 func (s *residents) remove(r *Replica) {
@@ -122,9 +138,6 @@ func (s *residents) unlink(r *Replica) {
 // warm reads all that a call will, so that the processor waits for those cache lines together and not one after another.
 func (r *Replica) warm() byte {
 	sum := readLines(r)
-	if seats := r.Header.Config.Seats; len(seats) > 0 {
-		sum += readLines(&seats[0])
-	}
 	if r.lead != nil {
 		sum += readLines(r.lead)
 	}
