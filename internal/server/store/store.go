@@ -23,7 +23,7 @@ const (
 	overrun = 3
 	// minLogLife is how long a log file should last. One that fills sooner is made larger.
 	minLogLife = 5 * time.Second
-	// A layer of largeLayerBytes is retired once under quietBytes are written in quietAfter.
+	// After largeLayerBytes, the layer is retired once under quietBytes are written in quietAfter.
 	largeLayerBytes, quietBytes, quietAfter = 2 << 20, 16 << 10, time.Second
 )
 
@@ -46,6 +46,7 @@ type Store struct {
 	layerBorn time.Time
 	lookedAt  time.Time
 	written   int           // bytes since then
+	unflushed int           // bytes of retired layers, which Pebble may still have in memory
 	retired   chan struct{} // closed when the older layer is in Pebble; nil if there is none
 }
 
@@ -121,20 +122,21 @@ func (s *Store) EndTurn() {
 	}
 	s.endRetirement(swamped)
 	s.refresh()
-	full := s.retired == nil && (newest.bytes > s.layerBytes || s.log.isFull(len(s.unlogged)) || s.hasGoneQuiet())
+	quiet := s.retired == nil && s.hasGoneQuiet()
+	full := quiet || s.retired == nil && (newest.bytes > s.layerBytes || s.log.isFull(len(s.unlogged)))
 	due := s.wanted != nil || full || len(s.unlogged) >= maxUnloggedBytes
 	if s.writing || !due {
 		return
 	}
 	s.startWrite()
 	if full {
-		s.retire()
+		s.retire(quiet)
 	}
 }
 
-// hasGoneQuiet reports whether a large layer is hardly written any more. Retiring it frees its memory, and shortens a restart.
+// hasGoneQuiet reports whether much has been written, and now little is. Retiring the layer frees memory, and shortens a restart.
 func (s *Store) hasGoneQuiet() bool {
-	if s.layers[0].bytes < largeLayerBytes || time.Since(s.lookedAt) < quietAfter {
+	if s.layers[0].bytes+s.unflushed < largeLayerBytes || time.Since(s.lookedAt) < quietAfter {
 		return false
 	}
 	if s.written < quietBytes {
@@ -176,14 +178,19 @@ func (s *Store) reap() {
 }
 
 // retire starts a new layer and log file. All that the old layer holds must be in the log.
-func (s *Store) retire() {
+func (s *Store) retire(flush bool) {
 	s.settle()
 	old, tooSmall := s.layers[0], s.log.isFull(0) && time.Since(s.layerBorn) < minLogLife
 	file := s.log.switchFiles()
 	mark, retired := s.log.mark, make(chan struct{})
 	s.layers, s.layerBorn, s.retired = []moment{newLayer().live(), old}, time.Now(), retired
+	if s.unflushed += old.bytes; flush {
+		s.unflushed = 0
+	}
 	go func() {
-		s.check(s.commit(old.layer, mark))
+		if s.check(s.commit(old.layer, mark)); flush {
+			s.check(s.db.Flush())
+		}
 		if tooSmall {
 			s.check(file.grow())
 		}
