@@ -208,6 +208,25 @@ func TestAQuietStoreLetsGoOfALargeLayer(t *testing.T) {
 	}
 }
 
+func TestAQuietStoreHasPebbleLetGoOfEarlierLayers(t *testing.T) {
+	s := newRig(t, vfs.NewMem(), "store")
+	defer s.mustClose(t)
+	s.lookedAt = time.Now().Add(time.Hour)
+	for i := 0; s.unflushed < largeLayerBytes; i++ {
+		s.Set([]byte{'k', byte(i), byte(i >> 8)}, make([]byte, 4<<10))
+		s.sync()
+		s.endRetirement(true)
+	}
+	before := s.db.Metrics().Flush.Count
+	for range 2 {
+		s.lookedAt = time.Now().Add(-quietAfter)
+		s.sync()
+	}
+	if s.endRetirement(true); s.db.Metrics().Flush.Count == before || s.unflushed > 0 {
+		t.Errorf("Pebble has not flushed, and %d bytes count as in its memory", s.unflushed)
+	}
+}
+
 func TestABusyGroupFindsItsOldRecordsAndSeldomAsksPebbleForNewOnes(t *testing.T) {
 	s := newRig(t, vfs.NewMem(), "store")
 	defer s.mustClose(t)

@@ -7,7 +7,7 @@ type stage struct {
 	count  int
 	bytes  [8 << 10]byte // of their keys and values
 	used   int
-	warmed byte
+	warmed byte // keeps the reads that only fetch memory
 }
 
 type write struct {
