@@ -18,8 +18,8 @@ import (
 	"unicode/utf8"
 
 	"tagalong/internal/api/apitest"
-	"tagalong/internal/api/schema"
 	"tagalong/internal/api/record"
+	"tagalong/internal/api/schema"
 	"tagalong/internal/call"
 )
 
