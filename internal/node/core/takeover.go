@@ -31,8 +31,9 @@ type deference struct {
 	until time.Duration
 }
 
+// deferTo has a limit, since false alarms make a node patient for seconds, and two seats may each be deferring to the other.
 func (r *Replica) deferTo(node member.ID) {
-	r.deferred = deference{node, r.table.Now() + 6*r.table.Patience(node)}
+	r.deferred = deference{node, r.table.Now() + min(6*r.table.Patience(node), quorumPatience)}
 }
 
 func (c *campaign) answer(seat state.SeatID) (*report, bool) {
