@@ -79,18 +79,43 @@ Two of them were still playing when the machines had to go back, so again **ther
 | --- | --- |
 | 661 teams' totals are wrong | All are above the sum of the recorded writes, none below: the two parts' writes are missing. 7,027 teams and 1.28 million other totals are right |
 | 18 groups break a promise, and 2 are undecided | We checked the 18 again, with what the two parts had written so far, and without the final reads, which were made while generators were still writing. 16 pass and one is undecided. One read still shows an unrecorded write, in the last seconds before the records end |
-| One inventory has no quorum at the end | Unexplained. Two regionals were destroyed together and two restarted while those were down, so a set with two regionals could rightly be stopped. We didn't get to look at it |
+| One inventory has no quorum at the end | Two regionals were destroyed together and two restarted while those were down. The simulator shows [four ways](old-disks.md#a-restart-beside-a-destroyed-node) in which that stops a group, two of them bugs. We don't know which it was |
 
 ## 8. What held
 
 A call cost the nodes 636 µs of CPU, against 687 at 105 nodes with the same load for each. The largest edge took 1,362 MiB, and 313,000 groups
 moved a minute; 6% of those moves were reversed, against 1% at 105 nodes. Across the three faults the on-time share of any 5 s stayed between 62 and 68%, from 69% before them.
 
+## 9. What one machine shows of those stalls
+
+All of this is on one 32-core virtual machine over loopback, one run each. The same work cost up to 1.5 times as much CPU from one run to the next. There is no tunnel here, so bottleneck 6 itself is not reproduced.
+
+**The store's size is not the cause.** `replay steady --players 800000 --group-bytes 64` seeded `near-24`, whose three regionals each came to hold 3 million directory entries and up to 1.3 million seats.
+That is about twice a regional's share at full size, in number; the groups are far smaller than the game's.
+
+| groups so far | births a second | regionals' CPU a birth | births a second for each regional core in use |
+| --- | --- | --- | --- |
+| 0.3 million | 24,100 | 129 µs | 7,700 |
+| 1.5 million | 22,500 | 141 µs | 7,100 |
+| 2.4 million | 21,800 | 155 µs | 6,500 |
+| 2.7 million, after false verdicts | 11,100 | 550 µs | 1,800 |
+| 3.1 million | 18,600 | 156 µs | 6,400 |
+
+| seen | why | outcome |
+| --- | --- | --- |
+| The dip above, in which 322 MB of shards were copied whole | A regional that is deposed with a write in flight holds a state that its heir never had, we take it, and only a snapshot undoes that | Not fixed. It needs an undo of uncommitted steps |
+| In `near-96`, nine regionals came to own from 0 to 341 shards each | An heir takes all of a regional's shards, and kept them for good | They now go back, four a second. With a false verdict on some regional every few seconds that is too slow: the busiest still reached 331 |
+| One of those nine, held to a sixth of a core, slowed births by a quarter at most | It loses its shards to a verdict | Nothing to do |
+| A wiped regional of `near-24` had 1.19 million seats. They were replaced at 17,000 a second, and 9 in 10 after 80 s, when we stopped | The last ones were of two busy edges, each repairing 64 at a time | Left. The count that `status` gives rises during a pass, since it is of groups found so far |
+| In the simulator, a shard with 1,000 weak entries that no seat knew of was still under repair after 40 s | They were woken one at a time | In batches it takes 1.25 s |
+
+We also played the last run's hot players, 32,000 at 48,000 calls/s, in `far-town`, to look for its excess of moves. That saturated the machine: 27% were answered, and the generator fell 27 s behind. It says nothing about moves.
+
 ## Ten times Lanternfield, on paper
 
 | part | cost now | at 12,400 nodes, 200 million groups | breaks? |
 | --- | --- | --- | --- |
-| An idle node | 58 frames a second, against 56 at 105 nodes (simulated) | the same | no |
+| An idle node | 8.8 frames a second, against 8.5 at 105 nodes (simulated) | the same | no |
 | A directory shard | 20,000 entries | 200,000; but 1,024 shards on 400 regionals is under three each, and uneven | balance only |
 | Connections to regionals | an edge may need all 40; a regional all 1,200, at 24 KiB each | 400, and 12,000 (290 MiB) | births can't batch at all: bottleneck 2, ten times over |
 | The catalog | each node holds all members; a change costs the root a scan of them | a cold start is 150 million entries sent, and a scan for each join | yes: starting everything at once. At 1,240 simulated nodes it costs each 6 ms of CPU and the root 1.2 s, so it is left alone |
