@@ -29,10 +29,6 @@ func (f *floor) Code(c *wire.Coder) {
 	f.Claimant.Code(c)
 }
 
-type floors []floor
-
-func (f *floors) Code(c *wire.Coder) { wire.Slice(c, (*[]floor)(f)) }
-
 // inFlight is an owner's write that may commit before its testimony is stored.
 type inFlight struct {
 	Group state.Group
@@ -64,12 +60,7 @@ func (f *flights) Code(c *wire.Coder) { wire.Slice(c, &f.stored) }
 const longestFlight = 8 * turn.Tick
 
 func (t *Table) openFloors() {
-	t.Disk.Scan(keyspace.Floors.Start(), keyspace.Floors.End(), func(key, value []byte) bool {
-		var stored floors
-		wire.MustDecode(value, &stored)
-		t.floors[state.Group(key[1:])] = stored
-		return true
-	})
+	t.floors.open(t.Disk, keyspace.Floors)
 	if value, ok := t.Disk.Get(keyspace.Flights.Start()); ok {
 		wire.MustDecode(value, &t.flights)
 	}
@@ -134,8 +125,8 @@ func (t *Table) onClaims(claimant state.SeatID, claims []mesh.Claim) (written tu
 		if r == nil || !r.Header.Stamp.Less(claim.Stamp) {
 			continue
 		}
-		if f := (floor{claim.Stamp, claimant}); !slices.Contains(t.floors[r.Group], f) {
-			r.setFloors(append(t.floors[r.Group], f))
+		if f := (floor{claim.Stamp, claimant}); !slices.Contains(t.floors.of[r.Group], f) {
+			r.setFloors(append(t.floors.of[r.Group], f))
 			// Under a lower ballot the group could go on for ever, and never reach the floor.
 			// This also gives back a promise that was sent too early, so that mutant must do without it.
 			if !mutant.On("floor is no promise") && !mutant.On("elected seat sends before its promise is synced") {
@@ -150,7 +141,7 @@ func (t *Table) onClaims(claimant state.SeatID, claims []mesh.Claim) (written tu
 
 // belowFloor reports whether a stamp lacks a write that this seat may have been counted as holding.
 func (r *Replica) belowFloor(stamp state.Stamp) bool {
-	return slices.ContainsFunc(r.table.floors[r.Group], func(f floor) bool { return r.table.binds(f, stamp) })
+	return slices.ContainsFunc(r.table.floors.of[r.Group], func(f floor) bool { return r.table.binds(f, stamp) })
 }
 
 // binds is false once the claimant's disk is lost, since no candidate might ever reach the floor.
@@ -161,14 +152,14 @@ func (t *Table) binds(f floor, stamp state.Stamp) bool {
 // questionFloors is for a candidate that is below a floor. If it is the claimant, either its bid is an old one or its disk has gone
 // back unnoticed, and nothing would ever reach the floor. This seat finds out by a bid of its own, whose answers can't be old.
 func (r *Replica) questionFloors(candidate member.ID) {
-	if slices.ContainsFunc(r.table.floors[r.Group], func(f floor) bool { return f.Claimant.Node == candidate }) {
+	if slices.ContainsFunc(r.table.floors.of[r.Group], func(f floor) bool { return f.Claimant.Node == candidate }) {
 		r.Campaign()
 	}
 }
 
 // reviseFloors lowers each floor whose claimant has lost what it claimed, to what that still holds.
 func (r *Replica) reviseFloors(a *report) {
-	held := r.table.floors[r.Group]
+	held := r.table.floors.of[r.Group]
 	if held == nil || a.Verdict == unknown || mutant.On("floor outlasts its claimant's write") {
 		return
 	}
@@ -182,21 +173,12 @@ func (r *Replica) reviseFloors(a *report) {
 
 // shedFloors forgets the floors that the seat has reached.
 func (r *Replica) shedFloors() {
-	if held := r.table.floors[r.Group]; held != nil {
+	if held := r.table.floors.of[r.Group]; held != nil {
 		r.setFloors(slices.DeleteFunc(held, func(f floor) bool { return r.dropped || !r.table.binds(f, r.Header.Stamp) }))
 	}
 }
 
-func (r *Replica) setFloors(f floors) {
-	t, key := r.table, keyspace.Floors.Key(string(r.Group))
-	if len(f) == 0 {
-		delete(t.floors, r.Group)
-		t.Disk.Delete(key)
-	} else {
-		t.floors[r.Group] = f
-		t.Disk.Set(key, wire.Encode(&f))
-	}
-}
+func (r *Replica) setFloors(f []floor) { r.table.floors.set(r.table.Disk, r.Group, f) }
 
 // Floored counts the seats that have yet to catch up with a claim.
-func (t *Table) Floored() int { return len(t.floors) }
+func (t *Table) Floored() int { return len(t.floors.of) }

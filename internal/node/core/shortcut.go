@@ -105,35 +105,30 @@ func (r *Replica) vote(u *update) {
 }
 
 func (t *Table) openPledges() {
-	t.pledges, t.Pledges = map[state.Group][]inFlight{}, t.pledgesOn
-	t.Disk.Scan(keyspace.Pledges.Start(), keyspace.Pledges.End(), func(key, value []byte) bool {
-		var stored flights
-		wire.MustDecode(value, &stored)
-		t.pledges[state.Group(key[1:])] = stored.stored
-		return true
-	})
+	t.pledges.open(t.Disk, keyspace.Pledges)
+	t.Pledges = t.pledgesOn
 }
 
 // pledge replaces the pledge of the same ballot, which it covers. Those of earlier ballots may name other seats.
 func (t *Table) pledge(w *inFlight) {
-	kept := slices.DeleteFunc(t.pledges[w.Group], func(old inFlight) bool { return old.Stamp.Ballot == w.Stamp.Ballot })
-	t.pledges[w.Group] = append(kept, *w)
-	if !mutant.On("pledge isn't stored") {
-		t.Disk.Set(keyspace.Pledges.Key(string(w.Group)), wire.Encode(&flights{stored: t.pledges[w.Group]}))
+	kept := slices.DeleteFunc(t.pledges.of[w.Group], func(old inFlight) bool { return old.Stamp.Ballot == w.Stamp.Ballot })
+	if mutant.On("pledge isn't stored") {
+		t.pledges.of[w.Group] = append(kept, *w)
+		return
 	}
+	t.pledges.set(t.Disk, w.Group, append(kept, *w))
 }
 
 // redeem drops the pledges once this node has committed the last of them, or a later config has done without its seat.
 func (r *Replica) redeem() {
 	t := r.table
-	if held := t.pledges[r.Group]; held != nil && (r.dropped || !r.lead.committed.Stamp.Less(held[len(held)-1].Stamp)) {
-		delete(t.pledges, r.Group)
-		t.Disk.Delete(keyspace.Pledges.Key(string(r.Group)))
+	if held := t.pledges.of[r.Group]; held != nil && (r.dropped || !r.lead.committed.Stamp.Less(held[len(held)-1].Stamp)) {
+		t.pledges.set(t.Disk, r.Group, nil)
 	}
 }
 
 func (t *Table) pledgesOn(peer member.ID) (claims []mesh.Claim) {
-	for _, held := range t.pledges {
+	for _, held := range t.pledges.of {
 		for _, w := range held {
 			for _, seat := range w.Seats {
 				if seat.Node == peer && !mutant.On("owner makes no pledge") {

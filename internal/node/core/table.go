@@ -67,10 +67,10 @@ type Table struct {
 	pending            []*Replica // with work for the end of this turn
 	active             []*Replica // with work for the next tick
 	skipped            map[member.ID][]state.Group
-	floors             map[state.Group]floors
+	floors             notes[floor, *floor]
 	hedges             hedges
 	flights            flights
-	pledges            map[state.Group][]inFlight
+	pledges            notes[inFlight, *inFlight]
 	releaseAt          time.Duration
 	lastAsk            uint64
 	nextWake, lastWake int64
@@ -89,7 +89,6 @@ type Table struct {
 // NewTable opens a node's seats. The caller sets Tenant and Copies before the turn ends.
 func NewTable(m *mesh.Mesh, memoryBytes int64) *Table {
 	t := &Table{Mesh: m, Store: state.OpenStore(m.Disk), skipped: map[member.ID][]state.Group{}, budget: memoryBytes, tickedAt: m.Now(), lastWake: math.MaxInt64}
-	t.floors = map[state.Group]floors{}
 	t.hedges.slow = map[member.ID]time.Duration{}
 	t.openFloors()
 	t.openPledges()

@@ -18,7 +18,7 @@ func (s *Seat) Unsettled() bool {
 }
 
 // Unsettled is also true of a seat that has a floor to reach.
-func (r *Replica) Unsettled() bool { return r.Seat.Unsettled() || r.table.floors[r.Group] != nil }
+func (r *Replica) Unsettled() bool { return r.Seat.Unsettled() || r.table.floors.of[r.Group] != nil }
 
 // wanted is when the seat should next be woken, or zero.
 func (r *Replica) wanted(now int64) int64 {
