@@ -13,6 +13,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/tools/replay/game"
+	"tagalong/internal/tools/replay/report"
 )
 
 const (
@@ -252,9 +253,12 @@ func (l *metro) playOwn() {
 func (l *lanternfield) travel() {
 	for shift := 0; ; shift++ {
 		at := time.Duration(shift) * time.Second / fixShifts
-		if at >= l.run.Duration || !l.run.waitUntil(at) {
+		// It ends by the clock even if it is behind, since the last calls' answers wait for it.
+		if !l.run.waitUntil(at) || time.Since(l.run.start) >= l.run.Duration {
 			return
 		}
+		lag := time.Since(l.run.start) - at
+		l.run.ledger.update(func(t *report.Tally) { t.Timing(travelLag).Add(lag) })
 		for i := shift % fixShifts; i < len(l.players); i += fixShifts {
 			p := l.players[i]
 			fix := l.world.Locate(p.number, at)

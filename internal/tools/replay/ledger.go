@@ -15,6 +15,7 @@ import (
 // The names of timings and events that every scenario may have.
 const (
 	generatorLag  = "generator's lag"
+	travelLag     = "lag of the players' movement"
 	ownerOutCalls = "calls whose owner was out"
 	movesForced   = "forced moves"
 	movesRefused  = "forced moves refused"
