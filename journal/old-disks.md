@@ -46,6 +46,9 @@ rotation: a minute or more in a large cluster. Until then `status` was healthy, 
 The node counts as under strength until its restart is published, a peer lists it as awaited until it asks, and `status` waits for all nodes
 to have the same catalog. Our first version left out the last, and trusted a node to know that it was behind. It knows only if the node that asks is ahead.
 
+A sweep then found the same in causal groups (seed 9508185 at a0ad184). A site lost its disk, its buddy left the pushing to it for 3 s, `status` was healthy, and the buddy's disk
+took a saved write with it. Writes that are pending when the catalog changes are now pushed at once, and count as under strength until they commit.
+
 ## The witness wasn't always a voter
 
 "A restarted node asks its group's other voters" assumes that whoever counted its vote is among the voters that it knows of. A change of seats

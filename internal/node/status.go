@@ -31,7 +31,7 @@ func (n *Node) Status() service.Status {
 	counters.Moves, counters.Takeovers = n.table.Handoffs, n.table.Takeovers
 	counters.Evictions, counters.BytesCopied = n.table.Evictions, n.table.BytesCopied
 	counters.Syncs, counters.Verdicts, counters.Frames = n.mesh.Syncs, n.mesh.Verdicts, n.mesh.Frames
-	awaiting, underStrength := append(n.mesh.Awaited(), n.mesh.Summoned()...), n.groups.UnderStrength()+int64(n.table.Floored())
+	awaiting, underStrength := append(n.mesh.Awaited(), n.mesh.Summoned()...), n.groups.UnderStrength()+int64(n.table.Floored()+n.copies.AtRisk())
 	slices.Sort(awaiting)
 	if !n.catalog.RestartPublished() { // any of its seats may yet prove to be lost
 		underStrength = max(underStrength, 1)

@@ -49,6 +49,7 @@ type Keeper struct {
 	busy            []*replica // sites with calls or writes waiting
 	opening         []*replica // sites with answers waiting
 	spools          map[streamID]*spool
+	exposedAt       uint64 // a version of the catalog
 	spooling        []*spool
 	spoolBytes      int
 	lastReads       map[state.Group]time.Duration // of bounded groups with no copy
@@ -229,6 +230,7 @@ func (r *replica) drop() {
 
 // Tick renews and drops copies, and moves pending writes along.
 func (k *Keeper) Tick() {
+	k.expose()
 	now := k.Now()
 	pushing := now >= k.pushAt
 	if pushing {

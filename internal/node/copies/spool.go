@@ -40,6 +40,7 @@ type spool struct {
 	last, synced, pushed, committed uint64
 	// Somebody waits for the writes up to awaited. Those up to hurried have been sent as such.
 	awaited, hurried uint64
+	exposed          uint64 // the writes up to this may have lost their other disk
 
 	pushes       int
 	pushAt       time.Duration
@@ -257,10 +258,33 @@ func (sp *spool) abandoned() bool {
 	return len(sp.writes) > 0 && (sp.source == 0 || !k.Up(sp.source) || k.Now()-sp.writes[0].at > forwardAfter)
 }
 
+// expose follows each change of the catalog, which is how a node hears that another's disk was lost or may have gone back.
+func (k *Keeper) expose() {
+	if k.exposedAt != k.CatalogVersion && !mutant.On("pending writes hide a lost disk") {
+		k.exposedAt = k.CatalogVersion
+		for _, sp := range k.spooling {
+			sp.exposed = sp.last
+		}
+	}
+}
+
+func (sp *spool) atRisk() bool { return len(sp.writes) > 0 && sp.committed < sp.exposed }
+
+// AtRisk counts the streams whose saved writes may be on this disk alone.
+func (k *Keeper) AtRisk() (streams int) {
+	k.expose()
+	for _, sp := range k.spooling {
+		if sp.atRisk() {
+			streams++
+		}
+	}
+	return streams
+}
+
 func (sp *spool) tick(periodBegins bool) (more bool) {
 	k := sp.keeper
-	if sp.site == nil && sp.abandoned() {
-		sp.hurry() // the site's players are taking their tokens elsewhere
+	if sp.site == nil && sp.abandoned() || sp.atRisk() {
+		sp.hurry() // the site's players are taking their tokens elsewhere, or the writes need a second disk
 	} else if sp.pressing() || sp.site != nil && periodBegins {
 		sp.push()
 	}

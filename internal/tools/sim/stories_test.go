@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node"
+	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/wire"
 	"tagalong/internal/tools/history"
 )
@@ -418,6 +420,23 @@ var stories = []story{
 		mute()
 		s.stranger().must(s.put(), s.b, failOverWithin)
 	}, []string{"learner outruns the voters"}},
+
+	{"a site loses its disk, and its buddy does as soon as all looks well", causal, func(s *stage) {
+		s.useCopy(s.c)
+		s.pass(time.Second)
+		mute := s.drop(s.c, anyone, wire.Call)
+		s.do(s.c, s.put())
+		s.c.replaceDisk(newDisk())
+		mute()
+		holders := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool {
+			empty := true
+			m.disk.Scan(keyspace.Effect.Start(), keyspace.Effect.End(), func(_, _ []byte) bool { empty = false; return false })
+			return empty
+		})
+		s.c.start()
+		s.await(repairWithin, s.weakness)
+		holders[0].replaceDisk(newDisk())
+	}, []string{"pending writes hide a lost disk"}},
 
 	{"a disk goes back to before it met its group's owner, and another is lost as soon as all looks well", strict, func(s *stage) {
 		owner, old := s.annex("north-"), s.annex("south-")
