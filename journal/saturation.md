@@ -100,3 +100,23 @@ Thousand calls/s over the WebSocket, in three alternating runs with the generato
 | skewed | 27, 28, 27 | 63, 67, 61 |
 | uniform | 23, 22, 23 | 52, 54, 57 |
 | one key | 39, 36, 36 | 66, 62, 63 |
+
+## The third round
+
+On a 32-core virtual machine, one binary gave from 71,000 to 100,000 calls/s within a quarter of an hour. So I judged small changes by their share of a profile.
+
+| change | measure | without | with | kept |
+| --- | --- | --- | --- | --- |
+| Small writes enter the store's layer 64 at a time, and their places are fetched together | the store's writes, of an HTTP profile | 7.0, 7.5% | 4.8% | yes |
+| An HTTP answer is written with no header map; tickets are reused, and the read deadline moves once a second | the adapter, less its turns and `send` | 15.6% | 11.5, 13.7% | yes |
+| A busy loop starts a turn once a millisecond at most, for larger batches (`experiments/paced-turns`) | thousand calls/s: WebSocket skewed, uniform; HTTP the same | 103, 88; 60, 60 | 91, 81; 62, 62 | no |
+| `GOMAXPROCS=2` for each node | thousand calls/s, skewed: WebSocket; HTTP | 70, 59; 41, 41 | 60, 69; 35, 41 | no |
+
+An HTTP call costs some 30 µs more than one over the WebSocket, and a third of that is the one `send` for its answer, which on loopback includes the
+caller's receiving. Reading kept connections from one poller might save 7% of a call, by the profile. I didn't build it: a reader may block on
+a token or on TLS, so the gain would be for plain text alone.
+
+## A resident group's bytes
+
+`tagalong bench idle/resident` gave 1,187. Groups on the same nodes now share their list of seats, and a store that has gone quiet has Pebble flush, which had kept
+up to 8 MB of batches: 1,105. What is left, for each replica, is 576 of its own, a third of an owner's 704 and of its tenant's 320, and about 40 each for the table and for cached routes.
