@@ -19,5 +19,6 @@ I didn't meet the strict failure again, so its cause is a guess: any stall of 10
 | Refuse once the backlog has stood for a while, as CoDel does | A flood queues unchecked meanwhile. Not built |
 | **Refuse at 100 ms if over 1,024 calls are in flight, and otherwise at 1 s** | A flood passes that count at once, and meets the old limit |
 
-The same 20 s, with backlogs of up to 239 ms, failed no call under the new rule. The bursts remain, and show as a write p99 of 100 to 220 ms.
+The same 20 s, with backlogs of up to 239 ms, failed no call under the new rule. In five alternating runs of 8 s, the old rule failed
+6,859, 0, 0, 226 and 139 calls, and the new one none. The bursts remain, and show as a write p99 of 100 to 220 ms.
 The number 1,024 is a choice, not a measurement.

@@ -112,7 +112,17 @@ On a 32-core virtual machine, one binary gave from 71,000 to 100,000 calls/s wit
 | A busy loop starts a turn once a millisecond at most, for larger batches (`experiments/paced-turns`) | thousand calls/s: WebSocket skewed, uniform; HTTP the same | 103, 88; 60, 60 | 91, 81; 62, 62 | no |
 | `GOMAXPROCS=2` for each node | thousand calls/s, skewed: WebSocket; HTTP | 70, 59; 41, 41 | 60, 69; 35, 41 | no |
 
-An HTTP call costs some 30 µs more than one over the WebSocket, and a third of that is the one `send` for its answer, which on loopback includes the
+Together they are lost in the noise. Thousand calls/s in five alternating runs of `tagalong bench CASE --duration 8s`, on a machine that ran nothing else:
+
+| | db70c67 | after |
+| --- | --- | --- |
+| `counter/skewed/http` | 54, 45, 42, 47, 65 | 50, 51, 62, 60, 71 |
+| `counter/uniform/http` | 53, 44, 39, 58, 62 | 42, 40, 48, 56, 62 |
+| `counter/skewed/socket` | 79, 63, 61, 74, 91 | 68, 68, 82, 81, 93 |
+| `counter/uniform/socket` | 69, 58, 68, 69, 87 | 59, 57, 67, 82, 88 |
+| `level/causal/http` | 31, 40, 42, 42, 50 | 47, 32, 41, 47, 43 |
+
+An HTTP call costs 20 to 30 µs more than one over the WebSocket, and about 11 of them are the one `send` for its answer, which on loopback includes the
 caller's receiving. Reading kept connections from one poller might save 7% of a call, by the profile. I didn't build it: a reader may block on
 a token or on TLS, so the gain would be for plain text alone.
 
