@@ -80,6 +80,8 @@ since the owner answered instead. Runs now demand that a site comes to answer by
 | e3b8246 | 306,773 | 871 | three, all stuck |
 | a9244fa | 37,773 | 106 | none; at the last million's rate about two were due, so this says little |
 | 090c5cb | 1,000,008 | 2,808 | 12, none a wrong answer: five calls that timed out after healing (7117071, 7172614, 7240461, 7423726, 7794704), four late timers (7010146, 7291189, 7524969, 7997392), two leftover seats (7117100, 7739242), one group under strength (7171827) |
+| a0ad184 | 25,358 | 80 | one, a [lost causal write](old-disks.md#status-looked-well-too-soon) after two lost disks (9508185) |
+| 533571a | 15,163 | 48 | none; too few to show a fault as rare as the last |
 
 The four timers had one cause: the clock stepped ahead during a slow run, and the next period was counted from there. The five calls
 were slow, not stuck: a repeat through the entry's own seat lost its way back, or an attempt at a down node was still awaited. Those nine are
