@@ -24,7 +24,8 @@ const (
 	// minLogLife is how long a log file should last. One that fills sooner is made larger.
 	minLogLife = 5 * time.Second
 	// After largeLayerBytes, the layer is retired once under quietBytes are written in quietAfter.
-	largeLayerBytes, quietBytes, quietAfter = 2 << 20, 16 << 10, time.Second
+	// That must outlast a lull, or the calls that end it would find the disk busy.
+	largeLayerBytes, quietBytes, quietAfter = 2 << 20, 64 << 10, 4 * time.Second
 )
 
 // Store is an env.Disk. Keys start with a byte other than zero.
