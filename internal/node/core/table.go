@@ -20,9 +20,11 @@ import (
 )
 
 const (
-	idleResidence = 3 * time.Minute
-	recencyGrain  = 100 * time.Millisecond // a replica that was used this lately keeps its place in the order of use
-	replicaBytes  = 1500                   // with its leadership and its tenant
+	// A node at work keeps its idle groups longer: an outage needs thousands at once, and reading them back delays its calls.
+	idleResidence, residenceAtWork = 3 * time.Minute, time.Hour
+
+	recencyGrain = 100 * time.Millisecond // a replica that was used this lately keeps its place in the order of use
+	replicaBytes = 1500                   // with its leadership and its tenant
 )
 
 // Tenant runs calls on the groups that the table owns.
@@ -233,9 +235,13 @@ func (t *Table) Tick() {
 
 // Evict drops replicas from memory while they are too many or long unused. An evicted owner is still the owner.
 func (t *Table) Evict() {
+	residence := residenceAtWork
+	if t.Resting() {
+		residence = idleResidence
+	}
 	for tries := t.resident.count; tries > 0; tries-- {
 		r := t.resident.first
-		if t.bytes <= t.budget && t.Now()-r.used < idleResidence {
+		if t.bytes <= t.budget && t.Now()-r.used < residence {
 			return
 		}
 		if r.busy() {

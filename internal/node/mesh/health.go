@@ -261,7 +261,7 @@ func (m *Mesh) tickHealth() {
 	if !m.isolated && now-m.backAt >= settling {
 		m.announce(true)
 	}
-	if m.tickRest(now); !m.resting() {
+	if m.tickRest(now); !m.Resting() {
 		m.beat(now)
 	}
 	m.watch(now)

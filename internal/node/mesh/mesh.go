@@ -351,7 +351,7 @@ func (m *Mesh) Tick() {
 	m.tickHealth()
 	m.tickClock()
 	m.tickWitness()
-	if m.ticks%uint64(turn.Leisure/turn.Tick) == 0 || m.resting() {
+	if m.ticks%uint64(turn.Leisure/turn.Tick) == 0 || m.Resting() {
 		m.EndLeisure()
 		for _, p := range m.queued {
 			p.urgent = p.urgent || len(p.outbox) > 0

@@ -33,12 +33,13 @@ func (m *Mesh) startRest() {
 	HandleInPlace(m, func(from Sender, _ *resting) { m.peer(from.ID).restsUntil = m.Now() + restLasts })
 }
 
-func (m *Mesh) resting() bool {
+// Resting reports whether the node has had no work for a while.
+func (m *Mesh) Resting() bool {
 	return m.Now()-m.workedAt > restAfter && m.ticks > startTicks && m.TimeKnown()
 }
 
 func (m *Mesh) stir() {
-	if m.resting() {
+	if m.Resting() {
 		m.wokeAt = m.Now()
 	}
 	m.workedAt = m.Now()
@@ -51,7 +52,7 @@ func (m *Mesh) NextTick(calls uint64) time.Duration {
 		m.work = calls
 		m.stir()
 	}
-	if !m.resting() {
+	if !m.Resting() {
 		m.tickAt = min(m.tickAt, m.Now()+turn.Tick)
 	}
 	return m.tickAt
@@ -59,7 +60,7 @@ func (m *Mesh) NextTick(calls uint64) time.Duration {
 
 func (m *Mesh) tickRest(now time.Duration) {
 	m.tickAt = now + turn.Tick
-	if !m.resting() {
+	if !m.Resting() {
 		return
 	}
 	if now-m.restedAt >= restingBeat && !m.isolated && m.Stalled() < diskStall {

@@ -146,3 +146,23 @@ func TestAReadThatEntersAtASeatAsksNoOther(t *testing.T) {
 		}
 	}}.takeAll(t)
 }
+
+func TestOnlyANodeAtRestDropsItsIdleGroups(t *testing.T) {
+	story{kind: strict, play: func(s *stage) {
+		s.g = s.addGroup(strict.function, strict.level)
+		s.stranger().must(s.put(), s.owner, progressWithin)
+		s.settleOn(s.owner, s.a, s.b)
+		before := s.a.status().Counters.Evictions
+		resident := func() bool { return s.a.status().Counters.Evictions == before }
+		for range 200 {
+			s.stranger().must(s.put(), s.a, time.Second)
+			s.pass(time.Second)
+		}
+		if !resident() {
+			s.failf("a busy heir dropped a group that it had room for")
+		}
+		if s.pass(20 * time.Second); resident() {
+			s.failf("a node at rest kept an idle group in memory")
+		}
+	}}.takeAll(t)
+}
