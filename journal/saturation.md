@@ -129,4 +129,5 @@ a token or on TLS, so the gain would be for plain text alone.
 ## A resident group's bytes
 
 `tagalong bench idle/resident` gave 1,187. Groups on the same nodes now share their list of seats, and a store that has gone quiet has Pebble flush, which had kept
-up to 8 MB of batches: 1,105. What is left, for each replica, is 576 of its own, a third of an owner's 704 and of its tenant's 320, and about 40 each for the table and for cached routes.
+up to 8 MB of batches: 1,105. Then a replica's hint and tail went behind pointers, as few groups have either, which took it into the next smaller size class: 1,019.
+What is left, for each replica, is 512 of its own, a third of an owner's 640 and of its tenant's 320, and about 40 each for the table and for cached routes.

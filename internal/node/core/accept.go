@@ -85,7 +85,7 @@ func (r *Replica) accept(from mesh.Sender, u *update) verdict {
 	}
 	// A follower of a large group keeps the latest steps: should it take over, they spare the other seats a snapshot.
 	if u.Piece != nil || !r.large() {
-		r.trimTail(len(r.tail))
+		r.dropTail()
 		return v
 	}
 	for _, s := range applied {

@@ -22,10 +22,7 @@ func (r *Replica) Subscribe(node member.ID, stamp, base state.Stamp, valuesOnly 
 	k := l.link(seat)
 	if k == noLink {
 		k = r.addLink(seat, base)
-		k.sentSeq = stamp.Seq
-		if valuesOnly {
-			k.below = state.EndOfValues
-		}
+		k.sentSeq, k.valuesOnly = stamp.Seq, valuesOnly
 	} else if k.transfer == nil && stamp.Seq < k.sentSeq && r.table.Now()-time.Duration(k.asked) > 4*r.table.Patience(node)+lazyAllowance {
 		k.base, k.sentSeq = base, stamp.Seq // the last update was lost
 	}

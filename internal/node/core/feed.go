@@ -67,10 +67,10 @@ func (r *Replica) send(k *link, header *state.Header, lazy bool) {
 		r.sendPiece(k)
 		return
 	}
-	if k.below != state.EndOfKeys {
+	if k.valuesOnly {
 		steps = slices.Clone(steps)
 		for i := range steps {
-			steps[i].Changes = changesBelow(steps[i].Changes, k.below)
+			steps[i].Changes = changesBelow(steps[i].Changes, k.below())
 		}
 	}
 	k.base, k.sentSeq = header.Base, header.Stamp.Seq

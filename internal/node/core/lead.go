@@ -29,12 +29,14 @@ type leadership struct {
 	near struct {
 		links [2]link
 		list  [2]*link
-		used  int
 	}
+	nearUsed        uint8
+	unsealed        bool  // this turn has written
+	parting, handed bool  // a handoff: about to be sent, and begun
+	backlog         int32 // bytes written since all was last committed
 
 	open     []state.Change // written in this turn
 	openFrom state.Stamp
-	unsealed bool
 
 	sealed      []*state.Header // at the ends of turns; from the oldest that isn't committed
 	synced      *state.Header   // the latest of them on this disk, or nil
@@ -45,16 +47,14 @@ type leadership struct {
 	anchoring   uint64          // the same, while it awaits testimony
 	committedAt time.Duration
 	listed      turn.Mark // from which the disk holds claims for these writes, or zero
-	backlog     int       // bytes written since all was last committed
 
 	wantAsk   uint64 // a read awaits the answers to this ask or a later one
 	confirmed uint64 // a quorum has answered this ask, having promised nothing higher
 	waiters   []waiter
 	errands   []Errand // of the calls that take a short cut, until they are sent
 
-	change          *change
-	parting, handed bool // a handoff: about to be sent, and begun
-	handedAt        time.Duration
+	change   *change
+	handedAt time.Duration
 }
 
 type waiter struct {
@@ -142,7 +142,7 @@ func (r *Replica) Congested() bool {
 	if t.inTails > t.budget/2+t.budget/4 { // only what is uncommitted keeps tails above half
 		allowed = minUncommitted
 	}
-	return r.lead.backlog > allowed || t.Swamped()
+	return int(r.lead.backlog) > allowed || t.Swamped()
 }
 
 // Write makes the owner's next state. Done, which may be nil, is told later that it has committed, or that it may or may not.
@@ -156,7 +156,7 @@ func (r *Replica) Write(header state.Header, changes []state.Change, done func(o
 		header.Base = header.Stamp
 		r.table.Store.Apply(r.Slot, changes)
 		l.open = append(l.open, changes...)
-		l.backlog += state.Size(changes)
+		l.backlog += int32(state.Size(changes))
 	}
 	r.unshareHeader()
 	r.Header = header

@@ -11,8 +11,9 @@ import (
 
 // link is the owner's line to another seat, a learner, or a copy.
 type link struct {
-	seat state.SeatID
-	run  uint64 // of its node, as of its last answer
+	seat       state.SeatID
+	valuesOnly bool   // a bounded copy
+	run        uint64 // of its node, as of its last answer
 
 	base     state.Stamp // of the last update sent
 	sentSeq  uint64
@@ -26,7 +27,6 @@ type link struct {
 	gone, skipped            bool // for good; while its node was down
 
 	transfer *transfer
-	below    string        // a copy is sent only the keys below this
 	until    time.Duration // the end of a copy's lease
 	feedAt   time.Duration // of a copy that is behind
 }
@@ -44,19 +44,27 @@ func (l *leadership) link(seat state.SeatID) *link {
 
 func (k *link) isCopy() bool { return k.seat.Serial == copySerial }
 
+// below bounds the keys that the link is sent.
+func (k *link) below() string {
+	if k.valuesOnly {
+		return state.EndOfValues
+	}
+	return state.EndOfKeys
+}
+
 func (r *Replica) addLink(seat state.SeatID, base state.Stamp) *link {
 	l := r.lead
 	var k *link
-	if l.near.used < len(l.near.links) {
-		k = &l.near.links[l.near.used]
-		l.near.used++
+	if int(l.nearUsed) < len(l.near.links) {
+		k = &l.near.links[l.nearUsed]
+		l.nearUsed++
 	} else {
 		k = new(link)
 	}
 	if l.links == nil {
 		l.links = l.near.list[:0]
 	}
-	*k = link{seat: seat, base: base, heldBase: base, below: state.EndOfKeys}
+	*k = link{seat: seat, base: base, heldBase: base}
 	l.links = append(l.links, k)
 	return k
 }

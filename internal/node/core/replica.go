@@ -38,7 +38,7 @@ func (s *Seat) Code(c *wire.Coder) {
 // promisedOwner reads the first field of a stored seat.
 func promisedOwner(stored []byte) member.ID { return member.ID(binary.BigEndian.Uint32(stored)) }
 
-// Replica is a resident seat. Only this package changes its Seat.
+// Replica is a resident seat. Only this package changes its Seat. It fits 512 bytes, past which Go would take 576.
 type Replica struct {
 	Seat
 	Group  state.Group
@@ -48,11 +48,10 @@ type Replica struct {
 	table     *Table
 	lead      *leadership
 	campaign  *campaign
-	heard     state.Ballot // the highest ballot that others have named: a hint
+	heard     *state.Ballot // the highest ballot that others have named, if that was above the promise: a hint
 	deferred  deference
 	leftOutOf uint64 // a config in the directory that lacks this seat; it doesn't stand with an older one
-	tail      []step
-	tailSize  int
+	tail      *tail  // nil when empty
 
 	dirty                                  turn.Mark // covers its last write
 	used                                   time.Duration
@@ -77,7 +76,10 @@ func (r *Replica) Dropped() bool { return r.dropped }
 
 // Leader is the highest ballot known here. Its Owner is the best guess at the group's owner.
 func (r *Replica) Leader() state.Ballot {
-	return higher(r.Promised, r.heard)
+	if r.heard == nil {
+		return r.Promised
+	}
+	return higher(r.Promised, *r.heard)
 }
 
 // higher breaks ties too, since a hint can equal a real ballot, and two seats that disagreed would pass calls to and fro.
@@ -89,7 +91,11 @@ func higher(a, b state.Ballot) state.Ballot {
 }
 
 // Hear notes a ballot that another seat has named.
-func (r *Replica) Hear(b state.Ballot) { r.heard = higher(r.heard, b) }
+func (r *Replica) Hear(b state.Ballot) {
+	if leader := r.Leader(); higher(leader, b) != leader {
+		r.heard = new(b)
+	}
+}
 
 // Live reports whether a seat is believed able to answer.
 func (t *Table) Live(seat state.SeatID) bool { return t.Up(seat.Node) && !t.Retired(seat) }

@@ -258,7 +258,7 @@ func (t *Table) Evict() {
 func (t *Table) OverBudget() bool { return t.bytes > t.budget }
 
 func (t *Table) forget(r *Replica) {
-	r.trimTail(len(r.tail))
+	r.dropTail()
 	r.abandon(t.Store)
 	r.lead = nil
 	t.resident.remove(r)

@@ -16,6 +16,12 @@ const (
 	tailAge      = 6 * time.Second // outlasts a site's renewal, so that a new owner can feed it
 )
 
+type tail struct {
+	steps []step
+	size  int
+	first [1]step // most have no more
+}
+
 // step is the changes between two bases.
 type step struct {
 	From, To state.Stamp
@@ -45,10 +51,14 @@ func (r *Replica) stepsBetween(from, to state.Stamp) ([]step, bool) {
 	if from == to {
 		return nil, true
 	}
-	if first := stepFrom(r.tail, from); first >= 0 {
-		for last := first; last < len(r.tail); last++ {
-			if r.tail[last].To == to {
-				return r.tail[first : last+1], true
+	if r.tail == nil {
+		return nil, false
+	}
+	steps := r.tail.steps
+	if first := stepFrom(steps, from); first >= 0 {
+		for last := first; last < len(steps); last++ {
+			if steps[last].To == to {
+				return steps[first : last+1], true
 			}
 		}
 	}
@@ -60,26 +70,42 @@ func (r *Replica) large() bool { return r.Header.SnapshotBytes() > pieceBytes }
 
 func (r *Replica) extendTail(s step) {
 	s.at, s.size = r.table.Now(), 128+state.Size(s.Changes)
-	r.tail = append(r.tail, s)
-	r.tailSize += s.size
+	if r.tail == nil {
+		r.tail = new(tail)
+		r.tail.steps = r.tail.first[:0]
+	}
+	if r.tail.steps = append(r.tail.steps, s); cap(r.tail.steps) > len(r.tail.first) {
+		r.tail.first[0].Changes = nil
+	}
+	r.tail.size += s.size
 	r.table.bytes += int64(s.size)
 	r.table.inTails += int64(s.size)
 	r.atNextTick()
 }
 
+func (r *Replica) dropTail() {
+	if r.tail != nil {
+		r.trimTail(len(r.tail.steps))
+	}
+}
+
 func (r *Replica) trimTail(n int) {
 	for i := range n {
-		r.tailSize -= r.tail[i].size
-		r.table.bytes -= int64(r.tail[i].size)
-		r.table.inTails -= int64(r.tail[i].size)
+		size := r.tail.steps[i].size
+		r.tail.size -= size
+		r.table.bytes -= int64(size)
+		r.table.inTails -= int64(size)
 	}
-	if r.tail = slices.Delete(r.tail, 0, n); len(r.tail) == 0 {
+	if r.tail.steps = slices.Delete(r.tail.steps, 0, n); len(r.tail.steps) == 0 {
 		r.tail = nil
 	}
 }
 
 // ageTail drops the steps that nobody needs, and reports whether more will be, in time.
 func (r *Replica) ageTail() (more bool) {
+	if r.tail == nil {
+		return false
+	}
 	committed, everywhere, keep := r.Header.Stamp.Seq, r.Header.Stamp.Seq, tailAge
 	if l := r.lead; l != nil {
 		committed, everywhere = l.committed.Stamp.Seq, l.heldEverywhere(r.table.Now())
@@ -87,10 +113,10 @@ func (r *Replica) ageTail() (more bool) {
 			keep = 0
 		}
 	}
-	n, size, now := 0, r.tailSize, r.table.Now()
+	n, size, now := 0, r.tail.size, r.table.Now()
 	limit := int(max(tailBytes, min(r.Header.SnapshotBytes()/4, r.table.budget/8, maxTailBytes)))
-	for ; n < len(r.tail) && r.tail[n].To.Seq <= committed; n++ {
-		s := &r.tail[n]
+	for ; n < len(r.tail.steps) && r.tail.steps[n].To.Seq <= committed; n++ {
+		s := &r.tail.steps[n]
 		if size <= limit && r.table.roomForTails() && (s.To.Seq > everywhere || now-s.at < keep) {
 			more = s.To.Seq <= everywhere
 			break

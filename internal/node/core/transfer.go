@@ -62,7 +62,7 @@ func (r *Replica) nextPiece(k *link) {
 func (r *Replica) cutPiece(k *link, p *piece) {
 	tr, size := k.transfer, 0
 	p.Changes, p.Last = tr.missed.Values(), true
-	r.Keys().Scan(tr.cursor, k.below, func(key, value []byte) bool {
+	r.Keys().Scan(tr.cursor, k.below(), func(key, value []byte) bool {
 		if size >= pieceBytes {
 			tr.cursor, p.Last = string(key), false
 			return false

@@ -18,17 +18,17 @@ type Header struct {
 	Published uint64      // the highest config number that the directory is known to hold
 	Former    []member.ID // nodes that lost their seats since then
 
-	Born    uint64 // random: tells this group from one of the same name in another cluster
-	Level   call.Level
-	Deleted bool
+	Born      uint64 // random: tells this group from one of the same name in another cluster
+	Level     call.Level
+	Deleted   bool
+	Busy      bool      // letters or timers are under way, so Wake is no more than a moment off
+	TakenFrom member.ID // the owner before the last change, if that was a takeover
 
 	Epoch, Version, Moves uint64
-	TakenFrom             member.ID // the owner before the last change, if that was a takeover
-	TakenAt               int64     // Unix milliseconds, like all wall times here
+	TakenAt               int64 // Unix milliseconds, like all wall times here
 	FunctionVersion       uint64
 	Bytes                 int64
 	Wake                  int64 // when a timer, an expiry or a message is next due; zero if never
-	Busy                  bool  // letters or timers are under way, so Wake is no more than a moment off
 
 	Requests Requests
 }
