@@ -125,3 +125,13 @@ The last check, on fresh seeds (7301 to 7303), made 1,102,049 calls in six citie
 10 wiped disks. Every promise held.
 
 **Not checked by anything here:** that the log's flush without an inode write survives a real power cut.
+
+## The third check: after the witnesses of a change of seats
+
+No run gave a wrong answer. Three things are worth keeping.
+
+| finding | outcome |
+| --- | --- |
+| By reading: a restarted seat now also awaits a voter that an unpublished move has dropped. If that node is gone, a group stops with all its voters up (6 of 6 takes; none before the change). Removing the node mends it | **A stated limit**, and the price of [not losing a write](old-disks.md#the-witness-wasnt-always-a-voter) |
+| Seed 83201, minimal city: all nodes were killed, and a regional was paused 1.1 s after they started. One group, which had a write in flight, stopped until that node was back | The stated limit on writes in flight; the trial demands more than is promised, and is unchanged. In the simulator, with the write on one follower alone, the group stops in 20 of 20 takes if that follower goes out about 1 s after the start. It stops in none 0.4 s later, or without the write. The last release does the same. That the run's write was held so is inferred: the paused node became the next owner |
+| Seed 83201, far city: a node's pid still existed 10 s after `up` was killed | The node had stopped answering at once, and its folder opened at the next `up`. Probably another thread had taken the pid, with 22 clusters on one machine; that isn't proved. The trial knows a node only by its pid |
