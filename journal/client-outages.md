@@ -33,6 +33,12 @@ entry and standby go silent together. So both stay.
   So a client stays with that site for that group. At first it let go on leaving the cell: the history of seed 2 has a player who
   saved one write locally, moved, and got `session_behind` for the next 15 s. The site is now held as long as a group needs it.
 
+## Two entries that accuse each other
+Listing late calls by entry showed cells whose players used their third entry, 6 ms away, for a whole outage. Their own entry had been out earlier, and
+had come back just as its standby went out. The standby's last word, that the entry was silent, could then never be taken back, so each stood accused by the other.
+An accusation now ends when the accused says, later, that it has returned. In 180 s of the far town the late calls from cells that were out fell from
+4,745 to 2,525, though the two runs also differed in the machine's load.
+
 ## A budget for hedges
 At 413 nodes an overloaded cluster was sent 1.6 times its load ([scale.md](scale.md)): every entry looked silent. A client now hedges
 two calls and then one in ten. A call that has used half its time may always hedge, so none fails for want of it. This was tested with

@@ -80,6 +80,9 @@ call that it might save. Two seats out is still 0.029% of calls, a third of the 
 It would end those misses. It is not taken: three of five edges are out two and a half times as often as three of four, and no copy would outlast a fault
 common to a metro's edges. Nor would it save work, since a fifth edge takes the same lazy updates.
 
+We later ran it in the real far town (120 s, seed 11, one run each). Late calls put down to a far quorum fell from 357 to 158, but the whole went only from 99.53 to 99.56%,
+and personal strict calls from 99.28 to 99.33%. That reaches no goal, so the regional stays.
+
 ## Three seats
 
 They halve a write's updates. For strict groups they cost too much: 99.205% in the far city, and 99.596% against 99.964% in the near one.
@@ -91,4 +94,4 @@ and growing the busy ones would be a change of seats for each.
 
 Once the planner knew of the short cut, it often chose an heir in another domain, which on paper was as quick for the standby's calls as the twin.
 Real calls from a cell that was out were then late 8 to 12% of the time. An heir's first call has no short cut, and in an outage most groups get no second.
-Pricing heirs without it gave 3.4%.
+Pricing heirs without it gave 3.4%. The first call has had the short cut [since](town-accounting.md); we kept the price, and have not tried the other again.
