@@ -150,10 +150,13 @@ func (r *Replica) tally() {
 		r.win()
 		return
 	}
-	if !config.Quorum(func(seat state.SeatID) bool {
+	awaited := func(seat state.SeatID) bool {
 		_, answered := c.answer(seat)
-		return promised(seat) || !answered && t.Live(seat)
-	}) {
+		return seat != r.ID && !answered && t.Live(seat)
+	}
+	// A candidate below its floor may yet count, but only if an answer lowers that.
+	hopeful := slices.ContainsFunc(config.Voters(), awaited) || mutant.On("candidate awaits its own answer")
+	if !hopeful || !config.Quorum(func(seat state.SeatID) bool { return seat == r.ID || promised(seat) || awaited(seat) }) {
 		r.lose()
 	}
 }

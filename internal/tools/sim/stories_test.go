@@ -332,6 +332,29 @@ var stories = []story{
 		s.stranger().must(s.put(), s.a, failOverWithin)
 	}, []string{"former voter's word is awaited"}},
 
+	{"all lose power while one follower alone holds a write, and it goes out again within a second", strict, func(s *stage) {
+		s.pass(time.Second)
+		free, lift := s.once(s.owner.stallDisk()), s.drop(s.owner, s.a, wire.Update)
+		s.begin(s.owner, s.put())
+		s.pass(150 * ms)
+		for _, m := range s.machines {
+			m.crashKeeping(0)
+		}
+		free()
+		lift()
+		for _, m := range s.machines {
+			s.after(s.upTo(60*ms), m.start)
+		}
+		s.pass(70 * ms)
+		for range 4 {
+			s.begin(pick(s.rand, s.owner, s.a, s.b, s.c), s.put())
+			s.pass(s.upTo(60 * ms))
+		}
+		s.pass(800 * ms)
+		s.isolate(s.b)
+		s.stranger().must(s.put(), s.owner, 8*time.Second)
+	}, []string{"candidate awaits its own answer"}},
+
 	{"a learner takes over, and then a voter's disk goes back", strict, func(s *stage) {
 		s.drop(s.c, s.owner, wire.Ack)
 		s.seat(s.g, s.owner, s.c, s.b)
