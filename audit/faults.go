@@ -435,11 +435,18 @@ func (r *run) upAgain(signal syscall.Signal) error {
 	if err != nil {
 		return err
 	}
+	// A pid may pass to another process, so each node is held by a handle from before it ends.
+	processes := map[string]*os.Process{}
+	for _, n := range before.Nodes {
+		if processes[n.Name], err = os.FindProcess(n.PID); err != nil {
+			return err
+		}
+	}
 	f := fault{Kind: "up", Nodes: r.everyone, From: r.now()}
 	clean := r.cluster.stop(signal)
 	r.try(answers, clean || signal == syscall.SIGKILL, "`up` exits with 0 on %v", signal)
 	for _, n := range before.Nodes {
-		r.try(answers, within(10*time.Second, func() bool { return syscall.Kill(n.PID, 0) != nil }), "%s ends with `up`", n.Name)
+		r.try(answers, within(10*time.Second, func() bool { return processes[n.Name].Signal(syscall.Signal(0)) != nil }), "%s ends with `up`", n.Name)
 	}
 	err = r.cluster.up()
 	f.To = r.now()

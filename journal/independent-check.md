@@ -133,5 +133,5 @@ No run gave a wrong answer. Three things are worth keeping.
 | finding | outcome |
 | --- | --- |
 | By reading: a restarted seat now also awaits a voter that an unpublished move has dropped. If that node is gone, a group stops with all its voters up (6 of 6 takes; none before the change). Removing the node mends it | **A stated limit**, and the price of [not losing a write](old-disks.md#the-witness-wasnt-always-a-voter) |
-| Seed 83201, minimal city: all nodes were killed, and a regional was paused 1.1 s after they started. One group, which had a write in flight, stopped until that node was back | The stated limit on writes in flight; the trial demands more than is promised, and is unchanged. In the simulator, with the write on one follower alone, the group stops in 20 of 20 takes if that follower goes out about 1 s after the start. It stops in none 0.4 s later, or without the write. The last release does the same. That the run's write was held so is inferred: the paused node became the next owner |
-| Seed 83201, far city: a node's pid still existed 10 s after `up` was killed | The node had stopped answering at once, and its folder opened at the next `up`. Probably another thread had taken the pid, with 22 clusters on one machine; that isn't proved. The trial knows a node only by its pid |
+| Seed 83201, minimal city: all nodes were killed, and a regional was paused 1.1 s after they started. One group, which had a write in flight, stopped until that node was back | **Fixed.** It first looked like the stated limit on writes in flight, since in the simulator it took a write that one follower alone held. But why a whole second? A candidate below its floor counted itself as yet to answer, so its lost bid ran to its timeout before the holder was asked to stand. It now ends with the last answer: 20 of 20 takes stopped before, and none now. The limit remains for the moments that a takeover needs. That the run's write was held so is inferred: the paused node became the next owner |
+| Seed 83201, far city: a node's pid still existed 10 s after `up` was killed | The node had stopped answering at once, and its folder opened at the next `up`. Probably another thread had taken the pid, with 22 clusters on one machine; that isn't proved. The trial now holds each process by a handle, which a reused pid can't fool |
