@@ -5,7 +5,7 @@ So we wrote down every call (time, cell, entry, owner, path) and every turn over
 
 Figures are single runs of `commute` on seed 11, which was tuned on, with all 105 nodes and the generator on one 32-core virtual machine.
 **That machine is the largest cause.** Two runs ten minutes apart, with little between their builds, cost 833 and 1,074 µs of CPU a call and were 99.84 and 99.41% on time.
-`vmstat` showed no steal in either. So a change counts here only where we could point at the calls that it mended.
+`vmstat` showed no steal in either; the first was rotating scheduler settings (below), and the second was being profiled for half a minute. So a change counts here only where we could point at the calls that it mended.
 
 | late calls of 1.85 million, in 120 s | at 833 µs a call | at 1,006 µs |
 | --- | --- | --- |
