@@ -32,7 +32,7 @@ func stallable(files vfs.FS, gate *sync.RWMutex, pattern string) vfs.FS {
 
 func TestARestartReplaysBothFilesIfPebbleLackedALayer(t *testing.T) {
 	var gate sync.RWMutex
-	r, files, m := rand.New(rand.NewPCG(3, 3)), vfs.NewCrashableMem(), model{}
+	r, files, m := rand.New(rand.NewPCG(3, 3)), newCrashable(), model{}
 	s := newRig(t, stallable(files, &gate, "*.log"), "store")
 	gate.Lock()
 	for s.retired == nil || s.log.offset < 10*blockBytes {
@@ -40,7 +40,7 @@ func TestARestartReplaysBothFilesIfPebbleLackedALayer(t *testing.T) {
 		s.sync()
 		m.probe(t, r, s)
 	}
-	after := newRig(t, files.CrashClone(vfs.CrashCloneCfg{}), "store")
+	after := newRig(t, files.cut(vfs.CrashCloneCfg{}), "store")
 	if !maps.Equal(read(after), m) {
 		t.Error("synced writes were lost")
 	}
@@ -139,7 +139,7 @@ func FuzzChanges(f *testing.F) {
 
 func TestADiskThatFillsAsPebbleChangesLogsStopsTheStore(t *testing.T) {
 	var full atomic.Bool
-	files := vfs.NewCrashableMem()
+	files := newCrashable()
 	s := newRig(t, noReuse{errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if full.Load() && op.Kind == errorfs.OpCreate && filepath.Ext(op.Path) == ".log" {
 			return &fs.PathError{Op: "create", Path: op.Path, Err: syscall.ENOSPC}

@@ -274,7 +274,7 @@ func TestALayerTakesLittleMoreThanItsValuesOfAnySize(t *testing.T) {
 }
 
 func TestAPowerCutKeepsEverySyncedTurnOfLayersThatGoInAsTables(t *testing.T) {
-	r, files, m := rand.New(rand.NewPCG(5, 5)), vfs.NewCrashableMem(), model{}
+	r, files, m := rand.New(rand.NewPCG(5, 5)), newCrashable(), model{}
 	s, ingested := newRig(t, files, "store"), uint64(0)
 	for range 30 {
 		var synced model
@@ -295,7 +295,7 @@ func TestAPowerCutKeepsEverySyncedTurnOfLayersThatGoInAsTables(t *testing.T) {
 		}
 		s.EndTurn()
 		time.Sleep(time.Duration(r.IntN(3000)) * time.Microsecond) // only to vary where the cut falls
-		files = files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: r.IntN(3) * 50, RNG: r})
+		files = files.cut(vfs.CrashCloneCfg{UnsyncedDataPercent: r.IntN(3) * 50, RNG: r})
 		s.endRetirement(true)
 		ingested += s.db.Metrics().Ingest.Count
 		s.mustClose(t)

@@ -174,7 +174,7 @@ func TestReadsAndSnapshotsMatchAModel(t *testing.T) {
 func TestAPowerCutKeepsWholeTurnsAndEverySyncedOne(t *testing.T) {
 	lostSome := false
 	for seed := range uint64(4) {
-		r, files, m := rand.New(rand.NewPCG(seed, 1)), vfs.NewCrashableMem(), model{}
+		r, files, m := rand.New(rand.NewPCG(seed, 1)), newCrashable(), model{}
 		s := newRig(t, files, "store")
 		for range 12 {
 			turns := []model{maps.Clone(m)} // the last one known to be synced, and all since
@@ -192,7 +192,7 @@ func TestAPowerCutKeepsWholeTurnsAndEverySyncedOne(t *testing.T) {
 					(<-s.posted)()
 				}
 			}
-			files = files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: r.IntN(3) * 50, RNG: r})
+			files = files.cut(vfs.CrashCloneCfg{UnsyncedDataPercent: r.IntN(3) * 50, RNG: r})
 			s.mustClose(t)
 			s = newRig(t, files, "store")
 			m = read(s)
@@ -240,7 +240,7 @@ func TestAFullDiskStopsTheStoreAndIsNotDamage(t *testing.T) {
 		}
 		return nil
 	})
-	files := vfs.NewCrashableMem()
+	files := newCrashable()
 	var isFull atomic.Bool
 	disk := func() vfs.FS {
 		return noReuse{errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -257,7 +257,7 @@ func TestAFullDiskStopsTheStoreAndIsNotDamage(t *testing.T) {
 	if err == nil || errors.Is(err, ErrDamaged) {
 		t.Fatalf("a sync on a full disk gave %v", err)
 	}
-	files = files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+	files = files.cut(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
 	if _, err := tryRig(disk(), "store"); err == nil || errors.Is(err, ErrDamaged) {
 		t.Fatalf("opening on a full disk gave %v", err)
 	}
