@@ -70,13 +70,15 @@ type replica struct {
 	readUntil   time.Duration // of a bounded copy
 	dropped     bool
 
-	renewing    bool
-	hurried     bool  // the latest renewal was prompt
-	period      int64 // of the wall clock, in which it last renewed
-	proved      proof // the latest that the copy meets
-	coming      proof // awaiting its state
-	unreachable bool  // the last renewal failed
-	catchUps    int   // under way
+	askedAt     time.Duration // when the latest renewal began
+	answeredAsk time.Duration // when the latest to have ended began
+	renewing    bool          // the latest is under way
+	hurried     bool          // the latest renewal was prompt
+	period      int64         // of the wall clock, in which it last renewed
+	proved      proof         // the latest that the copy meets
+	coming      proof         // awaiting its state
+	unreachable bool          // the last renewal failed
+	catchUps    int           // under way
 
 	site         *site
 	watchedUntil time.Duration

@@ -47,7 +47,7 @@ func (r *replica) periodAt(wall int64) int64 {
 	return (wall + int64(r.owner)) / int64(r.renewEvery())
 }
 
-// renew asks the owner for a proof, and to go on feeding the copy.
+// renew asks the owner for a proof, and to go on feeding the copy. Two renewals may be under way, so each keeps its own time.
 func (r *replica) renew(lazy bool) {
 	k := r.keeper
 	// A lazy renewal may not even have left yet, so a prompt one doesn't wait for it.
@@ -60,10 +60,13 @@ func (r *replica) renew(lazy bool) {
 		s.Stream, s.Freshness = r.stream(), r.renewEvery()
 	}
 	asked := k.Now()
-	r.renewing, r.hurried, r.period = true, !lazy, r.periodAt(k.Time().UnixNano())
+	r.askedAt, r.renewing, r.hurried, r.period = asked, true, !lazy, r.periodAt(k.Time().UnixNano())
 	c := &route.Call{Group: r.group, Op: route.Subscribe, Argument: wire.Encode(&s), Lazy: lazy}
 	k.router.Send(c, route.Options{Timeout: time.Second}, func(a *route.Answer) {
-		r.renewing, r.unreachable = false, a.Err != nil
+		if asked < r.answeredAsk {
+			return // its proof, or its failure, is old news
+		}
+		r.answeredAsk, r.renewing, r.unreachable = asked, asked < r.askedAt, a.Err != nil
 		r.hear(a)
 		switch {
 		case r.dropped:
@@ -71,6 +74,8 @@ func (r *replica) renew(lazy bool) {
 			r.drop()
 		case a.Err == nil && mutant.On("proof dates from its answer"):
 			r.prove(proof{true, a.Token.Past.Seq, k.Now()})
+		case a.Err == nil && mutant.On("proof dates from the latest renewal"):
+			r.prove(proof{true, a.Token.Past.Seq, r.askedAt - s.Freshness})
 		case a.Err == nil:
 			r.prove(proof{true, a.Token.Past.Seq, asked - s.Freshness})
 		}

@@ -132,3 +132,27 @@ func TestASiteHasABuddyLeftWhenItsNearestTwoAreOut(t *testing.T) {
 		}
 	})
 }
+
+// delayRenewal gives c a copy, and keeps back the answer to a renewal that it has just made.
+func delayRenewal(s *stage) (deliver func()) {
+	s.useCopy(s.c)
+	s.pass(time.Second)
+	return s.delay(s.owner, s.c, wire.Answer, func() {})
+}
+
+func TestALateProofDoesNotReplaceANewerOne(t *testing.T) {
+	story{kind: bounded, play: func(s *stage) {
+		deliver := delayRenewal(s)
+		speak := s.drop(s.c, anyone, wire.Call)
+		s.pass(700 * ms)
+		speak()
+		s.do(s.c, s.dump()) // its proof has run out, so it asks for another
+		s.pass(20 * ms)
+		s.drop(s.c, anyone, wire.Call)
+		deliver()
+		s.pass(time.Second)
+		if op := s.stranger().must(s.dump(), s.c, 20*ms); op.Node != s.c.Name {
+			s.failf("the read ran at %s", op.Node)
+		}
+	}}.takeAll(t)
+}
