@@ -137,7 +137,11 @@ func (p *Planner) Birth() []member.ID {
 			s.offerMenu(&best, self)
 		}
 		if best.size == 0 || p.policy == Follow {
-			if to := s.anywhere(); best.size == 0 || to.size > 0 && (to.cost < best.cost-birthBias || to.owner() == self && to.cost < best.cost) {
+			to := s.anywhere()
+			if to.owner() != self {
+				to.cost += birthBias
+			}
+			if best.size == 0 || to.size > 0 && to.cost < best.cost {
 				best = to
 			}
 		}
