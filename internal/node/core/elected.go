@@ -24,7 +24,7 @@ func (r *Replica) Stand() bool {
 		return false
 	}
 	t, config := r.table, &r.Header.Config
-	others := slices.DeleteFunc(slices.Clone(config.Seats), func(seat state.SeatID) bool { return seat == r.ID || !t.Live(seat) })
+	others := r.liveOthers(config.Seats)
 	slices.SortStableFunc(others, func(a, b state.SeatID) int { return cmp.Compare(t.RoundTrip(a.Node), t.RoundTrip(b.Node)) })
 	nearest, heir := len(config.Seats)/2, t.Heir(config, t.Self)
 	r.canvass(others[:nearest])

@@ -33,7 +33,11 @@ type deference struct {
 
 // deferTo has a limit, since false alarms make a node patient for seconds, and two seats may each be deferring to the other.
 func (r *Replica) deferTo(node member.ID) {
-	r.deferred = deference{node, r.table.Now() + min(6*r.table.Patience(node), quorumPatience)}
+	wait := 6 * r.table.Patience(node)
+	if !mutant.On("seat defers without a limit") {
+		wait = min(wait, quorumPatience)
+	}
+	r.deferred = deference{node, r.table.Now() + wait}
 }
 
 func (c *campaign) answer(seat state.SeatID) (*report, bool) {
@@ -252,6 +256,17 @@ func (r *Replica) passTo(seat state.SeatID, above state.Ballot) {
 	r.table.Send(seat.Node, &nudge{address: address{r.Group, seat, hint}})
 }
 
+// passToAny draws the seat, since any one may reach no quorum.
+func (r *Replica) passToAny(seats []state.SeatID) {
+	if others := r.liveOthers(seats); len(others) > 0 {
+		r.passTo(others[r.table.Rand.IntN(len(others))], r.Leader())
+	}
+}
+
+func (r *Replica) liveOthers(seats []state.SeatID) []state.SeatID {
+	return slices.DeleteFunc(slices.Clone(seats), func(seat state.SeatID) bool { return seat == r.ID || !r.table.Live(seat) })
+}
+
 // GiveWay has a seat that can't win, because the directory holds a later config than its own, ask a seat of that config to stand.
 func (r *Replica) GiveWay(directory state.Config) {
 	if r.Owns() || directory.Number <= r.Header.Config.Number {
@@ -261,18 +276,13 @@ func (r *Replica) GiveWay(directory state.Config) {
 	if !directory.Has(r.ID) {
 		r.leftOutOf = directory.Number
 	}
-	if others := slices.DeleteFunc(slices.Clone(directory.Seats), func(seat state.SeatID) bool { return seat == r.ID || !r.table.Live(seat) }); len(others) > 0 {
-		r.passTo(others[r.table.Rand.IntN(len(others))], r.Leader())
-	}
+	r.passToAny(directory.Seats)
 }
 
 // Yield offers the group to a seat that may reach a quorum where its owner can't.
 func (r *Replica) Yield() {
-	for _, seat := range r.Header.Config.Voters() {
-		if seat != r.ID && r.table.Live(seat) {
-			r.table.Send(seat.Node, &nudge{address: address{r.Group, seat, r.Promised}})
-			return
-		}
+	if others := r.liveOthers(r.Header.Config.Voters()); len(others) > 0 {
+		r.table.Send(others[0].Node, &nudge{address: address{r.Group, others[0], r.Promised}})
 	}
 }
 

@@ -58,8 +58,7 @@ func (r *Replica) standAside() {
 		!slices.ContainsFunc(witnesses(&r.Header).Voters(), silent) || !config.Quorum(able) {
 		return
 	}
-	others := slices.DeleteFunc(slices.Clone(config.Voters()), func(seat state.SeatID) bool { return !able(seat) })
-	r.passTo(others[t.Rand.IntN(len(others))], r.Leader())
+	r.passToAny(config.Voters())
 }
 
 // mayFeed reports whether a seat may be sent the owner's latest state.

@@ -196,3 +196,21 @@ func (s *stage) restart(m *machine) {
 	m.crashKeeping(0)
 	m.start()
 }
+
+// makePatient has a node find its peers to be down, and then to be up after all, until it waits as long as it ever does.
+func (s *stage) makePatient(m *machine, peers ...*machine) {
+	down := func() (n int) {
+		for _, peer := range peers {
+			if slices.Contains(m.status().Down, peer.Name) {
+				n++
+			}
+		}
+		return n
+	}
+	for range 8 {
+		deaf := s.once(s.sever(&cut{blocks: func(from, to *machine) bool { return to == m && slices.Contains(peers, from) }}))
+		s.within(progressWithin, func() bool { return down() == len(peers) })
+		deaf()
+		s.within(time.Second, func() bool { return down() == 0 })
+	}
+}

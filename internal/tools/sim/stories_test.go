@@ -817,6 +817,28 @@ var stories = []story{
 		s.do(s.c, s.dump())
 	}, []string{"proof dates from its answer"}},
 
+	{"a slow proof arrives while the next is on its way", bounded, func(s *stage) {
+		deliver := delayRenewal(s)
+		s.drop(anyone, s.c, wire.Update)
+		s.do(s.owner, s.put())
+		s.drop(s.c, anyone, wire.Call)
+		s.pass(850 * ms)
+		s.begin(s.c, s.dump()) // its proof has run out, so it asks for another
+		s.pass(10 * ms)
+		deliver()
+		s.pass(1200 * ms)
+		s.do(s.c, s.dump())
+	}, []string{"proof dates from the latest renewal"}},
+
+	{"an owner that false alarms have made patient is outranked by a seat that is gone", strict, func(s *stage) {
+		s.drop(s.a, s.owner)
+		s.a.stand(s.g)
+		s.pass(200 * ms)
+		s.isolate(s.a)
+		s.makePatient(s.owner, s.c, s.d, s.byName["r1"], s.byName["r2"])
+		s.stranger().must(s.put(), s.owner, failOverWithin) // it is ahead once it has written, so no other seat can win
+	}, []string{"seat defers without a limit"}},
+
 	{"a site is cut off as it answers its first call", causal, func(s *stage) {
 		player, first := s.newClient(s.c), s.dump()
 		first.noStandby = true
