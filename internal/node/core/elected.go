@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"tagalong/internal/member"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 )
@@ -59,11 +60,34 @@ func (r *Replica) holdsBallot() bool {
 
 func (r *Replica) restamped() bool { return r.Header.Stamp.Ballot == r.Promised }
 
-// Resign has an elected seat ask the last owner, which is back, to stand again.
-func (r *Replica) Resign() {
-	for _, seat := range r.Header.Config.Seats {
-		if seat.Node == r.Header.Stamp.Ballot.Owner && seat != r.ID && r.Elected() {
-			r.table.Send(seat.Node, &nudge{address{r.Group, seat, r.Promised}, true})
+// Rightful is the node that an idle group should be with: the last to write it, or else the first in line.
+func (r *Replica) Rightful() member.ID {
+	if last := r.Header.Stamp.Ballot.Owner; r.liveSeat(last).Node != 0 {
+		return last
+	}
+	return r.table.Heir(&r.Header.Config, 0)
+}
+
+// Remind has an elected seat tell the next in line, which may have missed the election, whose outage to act on.
+func (r *Replica) Remind() {
+	if next := r.liveSeat(r.table.Heir(&r.Header.Config, r.table.Self)); next.Node != 0 {
+		r.table.Send(next.Node, r.bid(next, r.Promised))
+	}
+}
+
+// Invite asks a node's seat to stand in place of the one that this seat has promised to: itself, or one that is down.
+func (r *Replica) Invite(node member.ID) {
+	if seat := r.liveSeat(node); seat.Node != 0 {
+		r.table.Send(node, &nudge{address{r.Group, seat, r.Promised}, true})
+	}
+}
+
+// liveSeat gives a node's voting seat if that may answer, or the zero SeatID.
+func (r *Replica) liveSeat(node member.ID) state.SeatID {
+	for _, seat := range r.Header.Config.Voters() {
+		if seat.Node == node && r.table.Live(seat) {
+			return seat
 		}
 	}
+	return state.SeatID{}
 }

@@ -80,16 +80,21 @@ func (r *Replica) stand(idle bool) bool {
 }
 
 func (r *Replica) canvass(seats []state.SeatID) {
-	c, named := r.campaign, witnesses(&r.Header)
-	if mutant.On("bid hides the dropped voters") {
-		named = &r.Header.Config
-	}
+	c := r.campaign
 	c.lastSent = r.table.Now()
 	for _, seat := range seats {
 		if _, answered := c.answer(seat); seat != r.ID && !answered && r.table.Live(seat) {
-			r.table.Send(seat.Node, &prepare{address{r.Group, seat, c.ballot}, r.Header.Stamp, *named})
+			r.table.Send(seat.Node, r.bid(seat, c.ballot))
 		}
 	}
+}
+
+func (r *Replica) bid(seat state.SeatID, ballot state.Ballot) *prepare {
+	named := witnesses(&r.Header)
+	if mutant.On("bid hides the dropped voters") {
+		named = &r.Header.Config
+	}
+	return &prepare{address{r.Group, seat, ballot}, r.Header.Stamp, *named}
 }
 
 func (t *Table) onPrepare(from mesh.Sender, p *prepare) {
@@ -204,12 +209,12 @@ func (r *Replica) Inherited() state.Header {
 func (r *Replica) lose() {
 	t, c := r.table, r.campaign
 	var ahead *report
-	disturbed, doubt := false, false
+	disturbed, doubt, again := false, false, t.Now() < r.deferred.until+5*campaignPatience
 	for i := range c.answers {
 		a := &c.answers[i]
 		disturbed, doubt = disturbed || a.Verdict == holds, doubt || a.Verdict == unknown || a.Verdict == mismatch
-		// The seat that is furthest ahead may reach no quorum, so any that is ahead has a chance, and the last one asked the least.
-		if a.Verdict == mismatch && (ahead == nil || ahead.Seat.Node == r.deferred.to || a.Seat.Node != r.deferred.to && t.Rand.IntN(2) == 0) {
+		// The nearest seat that is ahead is asked first. It may reach no quorum, so after that any has a chance, and the last one asked the least.
+		if a.Verdict == mismatch && (ahead == nil || ahead.Seat.Node == r.deferred.to || again && a.Seat.Node != r.deferred.to && t.Rand.IntN(2) == 0) {
 			ahead = a
 		}
 		if a.Verdict != holds {
@@ -286,14 +291,21 @@ func (r *Replica) Yield() {
 	}
 }
 
-func (t *Table) onNudge(_ mesh.Sender, n *nudge) {
+func (t *Table) onNudge(from mesh.Sender, n *nudge) {
 	r := t.Get(n.Group)
 	if r == nil || r.ID != n.Seat || n.Ballot.Less(r.Promised) {
 		return
 	}
 	if r.Hear(n.Ballot); n.Idle {
-		r.promise(n.Ballot)
-		r.Stand()
+		if r.deferred.to == from.ID {
+			r.deferred.until = 0
+		}
+		// Another's verdict deposes nobody. The promise is enough for this node's own to find the group.
+		if r.promise(n.Ballot); n.Ballot.Owner == from.ID || !t.Up(n.Ballot.Owner) {
+			r.Stand()
+		} else {
+			t.Probe(n.Ballot.Owner)
+		}
 		return
 	}
 	if r.Owns() {

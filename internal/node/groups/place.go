@@ -218,17 +218,20 @@ func (s *Server) Arrived(r *core.Replica, move state.Move, note []byte) {
 	s.noteMove(g, move)
 }
 
-// sampleTakeover notes a takeover that has just happened, unless one was noted lately: an outage brings thousands.
-func (s *Server) sampleTakeover(g *group) {
-	if s.Now() < s.sampleAt || g.Group.System() {
-		return
-	}
+// justTaken gives the takeover by which this node has just won the group, if it has.
+func (s *Server) justTaken(g *group) (state.Move, bool) {
 	header := g.Header
 	if g.Elected() {
 		header = g.Inherited()
 		header.Stamp.Ballot = g.Promised
 	}
-	if move, taken := header.Takeover(); taken && s.Time().Sub(time.UnixMilli(move.At)).Abs() < sampleEvery {
+	move, taken := header.Takeover()
+	return move, taken && s.Time().Sub(time.UnixMilli(move.At)).Abs() < sampleEvery
+}
+
+// sampleTakeover notes a takeover, unless one was noted lately: an outage brings thousands.
+func (s *Server) sampleTakeover(g *group, move state.Move) {
+	if s.Now() >= s.sampleAt && !g.Group.System() {
 		s.sampleAt = s.Now() + sampleEvery
 		s.noteMove(g, move)
 	}

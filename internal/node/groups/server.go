@@ -62,7 +62,7 @@ type group struct {
 	migrateAt   time.Duration
 
 	afterTakeover        func()
-	lender               member.ID // the owner from which it was taken for being down
+	lender               member.ID // the owner that it was placed at, if an outage has brought it here
 	publishing, auditing bool
 	doubted              bool // the audit follows a takeover that failed
 	delivering           []state.Group
@@ -74,7 +74,7 @@ func New(table *core.Table, router *route.Router, invoker *invoke.Invoker, plann
 	s := &Server{Mesh: table.Mesh, table: table, router: router, catalog: invoker.Catalog, invoker: invoker, planner: planner, maxWaitingBytes: maxWaitingBytes}
 	table.Tenant, router.Groups = s, s
 	mesh.HandleInPlace(s.Mesh, func(_ mesh.Sender, v *core.Vote) { router.OnVote(v.Number, v.Seat, v.Stamp) })
-	s.borrowed = map[member.ID][]state.Group{}
+	s.owed, s.unawareUntil = map[member.ID][]state.Group{}, map[member.ID]time.Duration{}
 	s.startSweeper()
 	return s
 }

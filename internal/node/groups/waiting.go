@@ -82,7 +82,12 @@ func (s *Server) RoleChanged(r *core.Replica) {
 	if r.Owns() {
 		s.router.Learn(r.Group, routeOf(r))
 	}
+	if r.Elected() {
+		s.noteElection(g)
+	}
 	if r.Owns() || r.Elected() {
-		s.sampleTakeover(g)
+		if move, taken := s.justTaken(g); taken {
+			s.noteWin(g, move)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -163,6 +164,66 @@ func TestOnlyANodeAtRestDropsItsIdleGroups(t *testing.T) {
 		}
 		if s.pass(20 * time.Second); resident() {
 			s.failf("a node at rest kept an idle group in memory")
+		}
+	}}.takeAll(t)
+}
+
+// In a script, O, H and T are the owner, its heir and the third in line going out, and o, h and t are their returns.
+// A dot is a wait, and w a write. Steps with no dot between them come before any verdict.
+func TestOutagesThatOverlapLeaveNoTakeoverToACall(t *testing.T) {
+	for script, answers := range map[string]int{
+		"O.oH": 0, "O.Ho": 0, "O.H.o": 0, "O.H.h.o": 0, "TO.tHo": 0, "O.w.oH.w": 0, "O.w.H.o.w": 0, // the owner returns without its heir
+		"O.H.h": 1, "O.H.o.h.O": 1, "O.Ho.h.O": 1, // the heir has missed an election
+		"OH": 2, "O.H": 2,
+	} {
+		t.Run(script, func(t *testing.T) {
+			t.Parallel()
+			story{kind: strict, play: func(s *stage) {
+				seats := []*machine{s.owner, s.a, s.d, s.c, s.b}
+				s.settleOn(seats...)
+				s.mustServe(s.playOutages(script+".", seats), seats[answers])
+			}}.takeAll(t)
+		})
+	}
+}
+
+// playOutages gives the first of the seats that is then in service.
+func (s *stage) playOutages(script string, seats []*machine) *machine {
+	back := make([]func(), len(seats))
+	entry := func() *machine { return seats[slices.IndexFunc(back, func(end func()) bool { return end == nil })] }
+	for _, step := range script {
+		out, in := strings.IndexRune("OHT", step), strings.IndexRune("oht", step)
+		switch {
+		case step == '.':
+			s.pass(2500 * ms)
+		case step == 'w':
+			s.stranger().must(s.put(), entry(), time.Second)
+		case in >= 0:
+			back[in]()
+			back[in] = nil
+		case s.chance(0.5):
+			back[out] = s.isolate(seats[out])
+		default:
+			back[out] = s.once(seats[out].pause())
+		}
+		s.pass(s.upTo(20 * ms))
+	}
+	return entry()
+}
+
+func TestOnlyTheHeirsOwnVerdictDeposesAnOwner(t *testing.T) {
+	story{kind: strict, play: func(s *stage) {
+		back := s.isolate(s.a)
+		s.pass(2 * time.Second)
+		back()
+		s.pass(time.Second)
+		s.drop(s.owner, s.b)
+		s.begin(s.b, s.dump())
+		if s.pass(time.Second); !slices.Contains(s.b.status().Down, s.owner.Name) {
+			s.failf("the third seat has no verdict")
+		}
+		if s.a.status().Counters.Takeovers > 0 {
+			s.failf("the heir stood")
 		}
 	}}.takeAll(t)
 }
