@@ -163,7 +163,7 @@ var stories = []story{
 	}, []string{"lead before the own promise is synced"}},
 
 	{"an elected seat takes office, and crashes before its own promise is durable", strict, func(s *stage) {
-		s.drop(s.a, s.owner, wire.Prepare, wire.Update)
+		s.drop(s.a, s.owner, wire.Prepare, wire.Update, wire.Nudge)
 		s.drop(s.owner, s.b, wire.Update)
 		free := s.once(s.a.stallDisk())
 		s.a.stand(s.g)
