@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"strconv"
 	"strings"
@@ -33,7 +32,7 @@ func (s *Server) call(x *exchange) *call.Error {
 		reply = s.await(t)
 	}
 	s.finish(t, &reply)
-	s.writeReply(x, &reply)
+	x.respond(s.responseTo(&reply))
 	return nil
 }
 
@@ -44,25 +43,6 @@ func (s *Server) await(t *ticket) call.Reply {
 	})
 	reply.Err = cmp.Or(err, reply.Err)
 	return reply
-}
-
-func (s *Server) writeReply(x *exchange, reply *call.Reply) {
-	for line := range strings.Lines(string(schema.AppendReply(nil, reply, s.now()))) {
-		name, value, _ := strings.Cut(strings.TrimSuffix(line, "\r\n"), ": ")
-		x.w.Header()[name] = []string{value}
-	}
-	if reply.Err != nil {
-		Refuse(x.w, reply.Err)
-	} else {
-		_ = x.sendBytes(typeOf(reply.Result), reply.Result)
-	}
-}
-
-func typeOf(result []byte) string {
-	if json.Valid(result) {
-		return "application/json"
-	}
-	return "application/octet-stream"
 }
 
 // start hands an admitted call to the node, within a turn.

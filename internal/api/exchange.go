@@ -5,10 +5,10 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
-	"strconv"
 	"strings"
 	"time"
 
+	"tagalong/internal/api/schema"
 	"tagalong/internal/call"
 )
 
@@ -24,7 +24,7 @@ const (
 type exchange struct {
 	*http.Request
 	w        http.ResponseWriter
-	kept     *keptConn // if it came on one
+	kept     *keptConn // in place of w, if it came on one
 	names    []string  // from the path, in order
 	who      identity
 	held     int  // bytes of the request budget
@@ -56,6 +56,13 @@ func transferDeadline(bytes int) time.Time {
 	return time.Now().Add(transferTime * time.Duration(1+bytes>>20))
 }
 
+// limitReading sets a deadline, which net/http lifts at the body's end. A kept connection has its own.
+func (x *exchange) limitReading(bytes int) {
+	if x.kept == nil {
+		_ = http.NewResponseController(x.w).SetReadDeadline(transferDeadline(bytes))
+	}
+}
+
 // body reads the body, once there is room for it.
 func (x *exchange) body(what string, limit int) ([]byte, *call.Error) {
 	if x.ContentLength == 0 {
@@ -65,9 +72,7 @@ func (x *exchange) body(what string, limit int) ([]byte, *call.Error) {
 	if x.ContentLength > 0 {
 		size = int(min(x.ContentLength, int64(limit)))
 	}
-	if x.kept == nil { // which has its own
-		_ = http.NewResponseController(x.w).SetReadDeadline(transferDeadline(size)) // net/http lifts it at the body's end
-	}
+	x.limitReading(size)
 	if x.ContentLength <= int64(limit) {
 		if err := x.who.take(size); err != nil {
 			return nil, err
@@ -130,24 +135,27 @@ func (x *exchange) send(value any, err *call.Error) *call.Error {
 }
 
 func (x *exchange) sendBytes(contentType string, data []byte) *call.Error {
-	x.who.force(len(data))
-	x.held += len(data)
-	h := x.w.Header()
-	h["Content-Type"], h["Content-Length"] = []string{contentType}, []string{strconv.Itoa(len(data))}
-	if len(data) > 4<<10 { // smaller answers fit the kernel's buffer
-		_ = http.NewResponseController(x.w).SetWriteDeadline(transferDeadline(len(data)))
-	}
-	_, _ = x.w.Write(data) // fails only if the client has gone
+	x.respond(response{status: http.StatusOK, contentType: contentType, body: data})
 	return nil
+}
+
+func (x *exchange) respond(r response) {
+	if x.kept != nil {
+		x.kept.write(r)
+		return
+	}
+	x.who.force(len(r.body))
+	x.held += len(r.body)
+	r.writeTo(x.w)
 }
 
 func (x *exchange) refuse(err *call.Error) {
 	x.release()
 	if !x.consumed && x.ContentLength != 0 && x.Header.Get("Expect") == "" {
-		_ = http.NewResponseController(x.w).SetReadDeadline(transferDeadline(0))
+		x.limitReading(0)
 		_, _ = io.CopyN(io.Discard, x.Body, maxDiscardBytes)
 	}
-	Refuse(x.w, err)
+	x.respond(problemResponse(schema.ProblemOf(err)))
 }
 
 // mustJSON encodes a value whose type always can be.

@@ -30,14 +30,12 @@ type keptConn struct {
 
 	payer account
 	reply call.Reply
-
-	handedOn bool // the reader's: the node will answer the current request
 }
 
 // keep takes over the connection of a call whose body has been read, if it can. The node must then answer through it.
 func (s *Server) keep(x *exchange) *keptConn {
 	if k := x.kept; k != nil {
-		k.handedOn, k.payer = true, x.who.account
+		k.payer = x.who.account
 		k.atNode.Store(true)
 		return k
 	}
@@ -90,14 +88,12 @@ func (k *keptConn) serve(p *plainCall) bool {
 	defer p.recycle()
 	s, x := k.server, &p.exchange
 	p.body.R, p.body.N, p.request.Body = k.in, p.request.ContentLength, &p.body
-	k.handedOn, k.payer = false, s.nodeAccount()
-	*x = exchange{Request: &p.request, w: p, kept: k, who: identity{account: k.payer}}
+	k.payer = s.nodeAccount()
+	*x = exchange{Request: &p.request, kept: k, who: identity{account: k.payer}}
 	if err := s.enter(x, &s.routes[callRoute], p.names[:]); err != nil {
 		x.refuse(err)
 	}
-	if x.release(); !k.handedOn {
-		k.write(len(p.result), p.appendResponse)
-	}
+	x.release()
 	return p.body.N == 0
 }
 
@@ -136,24 +132,14 @@ func (k *keptConn) abandon() {
 	close(k.abandoned)
 }
 
-func (k *keptConn) turnEnded() {
-	if k.reply.Err == nil {
-		k.write(len(k.reply.Result), func(out []byte) []byte { return k.server.appendResult(out, &k.reply) })
-		return
-	}
-	p := plainCalls.Get().(*plainCall)
-	defer p.recycle()
-	p.exchange = exchange{w: p, who: identity{account: k.payer}}
-	k.server.writeReply(&p.exchange, &k.reply)
-	p.exchange.release()
-	k.write(len(p.result), p.appendResponse)
-}
+func (k *keptConn) turnEnded() { k.write(k.server.responseTo(&k.reply)) }
 
-func (k *keptConn) write(bodyBytes int, appendResponse func([]byte) []byte) {
+// write answers the current request, and returns the token.
+func (k *keptConn) write(r response) {
 	out := buffers.Get().(*bytes.Buffer)
 	defer recycle(out)
-	out.Grow(512 + bodyBytes)
-	if _, err := k.conn.Write(appendResponse(out.AvailableBuffer())); err != nil {
+	out.Grow(512 + len(r.body))
+	if _, err := k.conn.Write(r.appendTo(out.AvailableBuffer())); err != nil {
 		k.conn.tcp.Abort()
 	}
 	k.reply = call.Reply{}

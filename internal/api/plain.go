@@ -10,11 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"tagalong/internal/api/schema"
-	"tagalong/internal/call"
 )
 
 const (
@@ -57,31 +54,24 @@ var knownHeaders = [...]string{
 	"Connection", "Transfer-Encoding", "Expect", "Origin", "Upgrade",
 }
 
-// A plainCall is a request on a kept connection, with its response. All connections share a few, which stay in the processor's cache.
+// A plainCall is a request on a kept connection. All connections share a few, which stay in the processor's cache.
 type plainCall struct {
 	request  http.Request
 	names    [3]string // still escaped
 	values   [len(knownHeaders)]string
 	body     body
 	exchange exchange
-
-	header http.Header
-	status int
-	result []byte
 }
 
 type body struct{ io.LimitedReader }
 
 func (*body) Close() error { return nil }
 
-var plainCalls = sync.Pool{New: func() any { return &plainCall{request: http.Request{Header: http.Header{}}, header: http.Header{}} }}
+var plainCalls = sync.Pool{New: func() any { return &plainCall{request: http.Request{Header: http.Header{}}} }}
 
 func (p *plainCall) recycle() {
 	clear(p.request.Header)
-	if clear(p.header); cap(p.result) > 4<<10 {
-		p.result = nil
-	}
-	*p = plainCall{request: http.Request{Header: p.request.Header}, header: p.header, result: p.result[:0]}
+	*p = plainCall{request: http.Request{Header: p.request.Header}}
 	plainCalls.Put(p)
 }
 
@@ -145,57 +135,4 @@ func printable(text string) bool {
 		}
 	}
 	return true
-}
-
-// A plainCall is its own http.ResponseWriter. Its deadlines are the connection's.
-
-func (p *plainCall) Header() http.Header              { return p.header }
-func (p *plainCall) WriteHeader(status int)           { p.status = status }
-func (p *plainCall) SetReadDeadline(time.Time) error  { return nil }
-func (p *plainCall) SetWriteDeadline(time.Time) error { return nil }
-
-func (p *plainCall) Write(data []byte) (int, error) {
-	p.result = append(p.result, data...)
-	return len(data), nil
-}
-
-func (p *plainCall) appendResponse(out []byte) []byte {
-	out = appendHead(out, max(p.status, http.StatusOK), len(p.result), time.Now())
-	for name, values := range p.header {
-		for _, value := range values {
-			if name != "Content-Length" {
-				out = schema.AppendHeader(out, name, value)
-			}
-		}
-	}
-	return append(append(out, "\r\n"...), p.result...)
-}
-
-// appendResult is writeReply and appendResponse in one, for a call that has succeeded.
-func (s *Server) appendResult(out []byte, reply *call.Reply) []byte {
-	now := time.Now()
-	out = appendHead(out, http.StatusOK, len(reply.Result), now)
-	out = schema.AppendReply(out, reply, s.onClusterClock(now))
-	out = schema.AppendHeader(out, "Content-Type", typeOf(reply.Result))
-	return append(append(out, "\r\n"...), reply.Result...)
-}
-
-type date struct {
-	second int64
-	text   string
-}
-
-var lastDate atomic.Pointer[date]
-
-// appendHead appends the lines that every response starts with.
-func appendHead(out []byte, status, length int, now time.Time) []byte {
-	d := lastDate.Load()
-	if d == nil || d.second != now.Unix() {
-		d = &date{now.Unix(), now.UTC().Format(http.TimeFormat)}
-		lastDate.Store(d)
-	}
-	out = strconv.AppendInt(append(out, "HTTP/1.1 "...), int64(status), 10)
-	out = append(append(append(out, ' '), http.StatusText(status)...), "\r\nContent-Length: "...)
-	out = append(strconv.AppendInt(out, int64(length), 10), "\r\nX-Content-Type-Options: nosniff\r\n"...)
-	return schema.AppendHeader(out, "Date", d.text)
 }

@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	_ "embed"
-	"encoding/json"
 	"net/http"
 	"net/http/pprof"
 	"net/url"
@@ -159,7 +158,7 @@ func (s *Server) dispatch(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Allow", strings.Join(allowed, ", "))
 		problem := schema.ProblemOf(call.Errorf(call.BadRequest, "this endpoint takes %s", strings.Join(allowed, " or ")))
 		problem.Status, problem.Title = http.StatusMethodNotAllowed, http.StatusText(http.StatusMethodNotAllowed)
-		writeProblem(w, problem)
+		x.respond(problemResponse(problem))
 	}
 }
 
@@ -182,19 +181,4 @@ func (s *Server) enter(x *exchange, route *route, names []string) *call.Error {
 	}
 	x.names = names
 	return route.serve(x)
-}
-
-// Refuse answers a request with an error.
-func Refuse(w http.ResponseWriter, err *call.Error) { writeProblem(w, schema.ProblemOf(err)) }
-
-func writeProblem(w http.ResponseWriter, p schema.Problem) {
-	switch p.Code {
-	case call.Unauthenticated:
-		w.Header().Set("WWW-Authenticate", "Bearer")
-	case call.Overloaded:
-		w.Header().Set("Retry-After", "1")
-	}
-	w.Header().Set("Content-Type", schema.ProblemType)
-	w.WriteHeader(p.Status)
-	_ = json.NewEncoder(w).Encode(p) // fails only if the client has gone
 }

@@ -40,24 +40,21 @@ var (
 	pathNames  = []string{"cold_route", "rerouted", "retried", "failover", "caught_up"} // by bit
 )
 
-// AppendReply appends the header lines that hold all of a reply but its result and error.
-func AppendReply(out []byte, r *call.Reply, now time.Time) []byte {
-	number := func(name string, value uint64) {
-		out = append(strconv.AppendUint(append(append(out, name...), ": "...), value, 10), "\r\n"...)
-	}
-	out = AppendHeader(out, Session, r.Session)
-	out = AppendHeader(out, Node, r.Node)
-	out = AppendHeader(out, Consistency, r.Level.String())
-	out = AppendHeader(out, Saved, savedNames[r.Saved])
+// WriteReply gives set the headers that hold all of a reply but its result and error. An empty value stands for no header.
+func WriteReply(r *call.Reply, now time.Time, set func(name, value string)) {
+	set(Session, r.Session)
+	set(Node, r.Node)
+	set(Consistency, r.Level.String())
+	set(Saved, savedNames[r.Saved])
 	if r.Node != "" {
 		if r.Level == call.Strict || r.Epoch != 0 {
-			number(Epoch, r.Epoch)
+			set(Epoch, strconv.FormatUint(r.Epoch, 10))
 		}
-		number(Version, r.Version)
-		number(FunctionVersion, r.FunctionVersion)
+		set(Version, strconv.FormatUint(r.Version, 10))
+		set(FunctionVersion, strconv.FormatUint(r.FunctionVersion, 10))
 	}
 	if r.Created {
-		out = AppendHeader(out, Created, "yes")
+		set(Created, "yes")
 	}
 	var path []string
 	for bit, name := range pathNames {
@@ -65,19 +62,11 @@ func AppendReply(out []byte, r *call.Reply, now time.Time) []byte {
 			path = append(path, name)
 		}
 	}
-	number(TimeMs, uint64(now.UnixMilli()))
-	return AppendHeader(out, Path, strings.Join(path, ","))
+	set(Path, strings.Join(path, ","))
+	set(TimeMs, strconv.FormatInt(now.UnixMilli(), 10))
 }
 
-// AppendHeader appends a header's line, unless its value is empty or would break the line.
-func AppendHeader(out []byte, name, value string) []byte {
-	if value == "" || strings.IndexByte(value, '\n') >= 0 || strings.IndexByte(value, '\r') >= 0 {
-		return out
-	}
-	return append(append(append(append(out, name...), ": "...), value...), "\r\n"...)
-}
-
-// ReadReply undoes AppendReply. What is absent or unknown reads as zero.
+// ReadReply undoes WriteReply. What is absent or unknown reads as zero.
 func ReadReply(h http.Header) call.Reply {
 	r := call.Reply{Session: h.Get(Session), Node: h.Get(Node), Created: h.Get(Created) != ""}
 	_ = r.Level.UnmarshalText([]byte(h.Get(Consistency)))
