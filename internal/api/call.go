@@ -1,8 +1,6 @@
 package api
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"strconv"
 	"strings"
@@ -15,34 +13,42 @@ import (
 
 // call serves one call over plain HTTP.
 func (s *Server) call(x *exchange) *call.Error {
-	c := s.newCall()
-	t := &c.ticket
-	if err := x.readCall(&t.Request); err != nil {
+	var req call.Request
+	if err := x.readCall(&req); err != nil {
 		return err
 	}
 	x.release() // the ticket takes the argument over
-	t.arrived = time.Now()
-	reply := call.Reply{Err: s.admit(t, &x.who, httpCallBytes)}
-	if reply.Err == nil {
-		if k := s.keep(x); k != nil {
-			c.client = k
-			s.inTurn(c.start)
-			return nil
-		}
-		reply = s.await(t)
+	c := s.newCall(&req, time.Now())
+	var reply call.Reply
+	if reply.Err = s.admit(&c.ticket, &x.who, httpCallBytes); reply.Err != nil {
+		c.end(&reply)
+	} else if k := s.keep(x); k != nil {
+		c.client = k
+		s.inTurn(c.start)
+		return nil
+	} else {
+		reply = s.await(c)
 	}
-	s.finish(t, &reply)
 	x.respond(s.responseTo(&reply))
 	return nil
 }
 
+// A waiter is a handler of net/http's, waiting for its reply.
+type waiter chan call.Reply
+
+func (w waiter) answer(_ uint64, reply call.Reply) { w <- reply }
+
 // await ignores a client that hangs up: its call holds memory in the node until it ends.
-func (s *Server) await(t *ticket) call.Reply {
-	reply, err := Ask(context.Background(), s, func(n service.Node, done func(call.Reply, *call.Error)) {
-		s.start(n, &t.Request, func(r call.Reply) { done(r, nil) })
-	})
-	reply.Err = cmp.Or(err, reply.Err)
-	return reply
+func (s *Server) await(c *pendingCall) call.Reply {
+	answered := make(waiter, 1)
+	c.client = answered
+	s.inTurn(c.start)
+	select {
+	case reply := <-answered:
+		return reply
+	case <-s.alive.Done():
+		return call.Reply{Err: errStopping()}
+	}
 }
 
 // start hands an admitted call to the node, within a turn.

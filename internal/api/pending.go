@@ -2,6 +2,7 @@ package api
 
 import (
 	"sync"
+	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/service"
@@ -24,19 +25,25 @@ type pendingCall struct {
 
 var pendingCalls sync.Pool
 
-func (s *Server) newCall() *pendingCall {
+func (s *Server) newCall(req *call.Request, arrived time.Time) *pendingCall {
 	c, _ := pendingCalls.Get().(*pendingCall)
 	if c == nil {
 		c = new(pendingCall)
 		c.start, c.done = func(n service.Node) { c.server.start(n, &c.Request, c.done) }, c.answer
 	}
-	c.server = s
+	c.server, c.Request, c.arrived = s, *req, arrived
 	return c
 }
 
 func (c *pendingCall) answer(reply call.Reply) {
-	c.server.finish(&c.ticket, &reply)
-	c.client.answer(c.tag, reply)
+	client, tag := c.client, c.tag
+	c.end(&reply)
+	client.answer(tag, reply)
+}
+
+// end counts the outcome, and gives the pendingCall back.
+func (c *pendingCall) end(reply *call.Reply) {
+	c.server.finish(&c.ticket, reply)
 	c.ticket, c.server, c.client = ticket{}, nil, nil
 	pendingCalls.Put(c)
 }

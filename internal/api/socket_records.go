@@ -120,8 +120,8 @@ func (k *socket) welcome(token string, who identity) *call.Error {
 }
 
 func (k *socket) call(who *identity, tag uint64, req *call.Request, arrived time.Time) func(service.Node) {
-	c := k.server.newCall()
-	c.Request, c.arrived, c.client, c.tag = *req, arrived, k, tag
+	c := k.server.newCall(req, arrived)
+	c.client, c.tag = k, tag
 	if err := k.server.admit(&c.ticket, who, socketCallBytes); err != nil {
 		c.answer(call.Reply{Err: err})
 		return nil
