@@ -123,8 +123,11 @@ func (s *Store) EndTurn() {
 	}
 	s.endRetirement(swamped)
 	s.refresh()
-	quiet := s.retired == nil && s.hasGoneQuiet()
-	full := quiet || s.retired == nil && (newest.bytes > s.layerBytes || s.log.isFull(len(s.unlogged)))
+	var quiet, full bool
+	if s.retired == nil { // one layer retires at a time
+		quiet = s.hasGoneQuiet()
+		full = quiet || newest.bytes > s.layerBytes || s.log.isFull(len(s.unlogged))
+	}
 	due := s.wanted != nil || full || len(s.unlogged) >= maxUnloggedBytes
 	if s.writing || !due {
 		return
