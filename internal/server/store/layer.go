@@ -54,33 +54,27 @@ func (l *layer) apply(op op, key, value []byte) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.put(&write{op, l.hash(key), key, value})
-}
-
-// put needs the lock.
-func (l *layer) put(w *write) {
-	place := l.find(w.key, w.hash)
+	place, hash := l.find(key)
 	at := place.key
 	if at == nowhere {
-		at = l.addKey(w.key)
-		if *place = (indexed{w.hash, at}); 2*l.keys > len(l.index) {
+		at = l.addKey(key)
+		if *place = (indexed{hash, at}); 2*l.keys > len(l.index) {
 			l.growIndex()
 		}
 	}
-	v := l.valueCell(at, len(w.value))
-	if v.fill(w.value); w.op == opDelete {
+	v := l.valueCell(at, len(value))
+	if v.fill(value); op == opDelete {
 		v.set(length, deleted)
 	}
 }
 
-func (l *layer) hash(key []byte) uint32 { return uint32(maphash.Bytes(l.seed, key)) }
-
 // find gives the key's place in the index, or the free one that it would take.
-func (l *layer) find(key []byte, hash uint32) *indexed {
+func (l *layer) find(key []byte) (place *indexed, hash uint32) {
+	hash = uint32(maphash.Bytes(l.seed, key))
 	for i := int(hash); ; i++ {
-		place := &l.index[i&(len(l.index)-1)]
+		place = &l.index[i&(len(l.index)-1)]
 		if place.key == nowhere || place.hash == hash && bytes.Equal(l.keyAt(place.key), key) {
-			return place
+			return place, hash
 		}
 	}
 }
@@ -159,7 +153,7 @@ func (l *layer) seal() moment {
 func (m moment) get(key []byte) (value []byte, ok bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if place := m.find(key, m.hash(key)); place.key != nowhere {
+	if place, _ := m.find(key); place.key != nowhere {
 		return m.valueOf(place.key)
 	}
 	return nil, false

@@ -69,7 +69,7 @@ func Open(opts Options) (*Store, error) {
 		return nil, errors.Join(err, s.log.close(), e.db.Close())
 	}
 	s.view = e.newView(newLayer().live())
-	s.ceilings, s.staged = ceilings{}, new(stage)
+	s.ceilings = ceilings{}
 	return s, nil
 }
 
@@ -100,7 +100,7 @@ func (s *Store) change(op op, key, value []byte) {
 	}
 	s.unlogged = s.unlogged.add(op, key, value)
 	s.written += len(key) + len(value)
-	s.staged.add(s.layers[0].layer, op, key, value)
+	s.layers[0].apply(op, key, value)
 	s.cache.apply(op, key, s.unlogged[len(s.unlogged)-len(value):]) // the caller's value may be part of a page
 }
 
@@ -183,7 +183,6 @@ func (s *Store) reap() {
 
 // retire starts a new layer and log file. All that the old layer holds must be in the log.
 func (s *Store) retire(flush bool) {
-	s.settle()
 	old, tooSmall := s.layers[0], s.log.isFull(0) && time.Since(s.layerBorn) < minLogLife
 	file := s.log.switchFiles()
 	mark, retired := s.log.mark, make(chan struct{})
@@ -233,7 +232,6 @@ func (s *Store) Close() error {
 
 // Snapshot freezes the store as it is, in mid-turn.
 func (s *Store) Snapshot() env.Snapshot {
-	s.settle()
 	frozen := &snapshot{s.newView(append([]moment{s.layers[0].seal()}, s.layers[1:]...)...), &s.snapshots}
 	s.snapshots.Store(frozen, nil)
 	return frozen

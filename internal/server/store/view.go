@@ -15,7 +15,6 @@ type view struct {
 	reads    int
 	iterBorn time.Time
 	ceilings ceilings // nil in a snapshot
-	staged   *stage   // likewise
 }
 
 // An iterator is replaced this soon, so as to gain from flushes and compactions and let go of their inputs.
@@ -35,8 +34,6 @@ func (e *engine) newIter() *pebble.Iterator {
 }
 
 func (v *view) closeIter() { v.check(v.iter.Close()) }
-
-func (v *view) settle() { v.staged.settle(v.layers[0].layer) }
 
 // refresh is not for a snapshot.
 func (v *view) refresh() {
@@ -61,7 +58,6 @@ func afterMark(from []byte) []byte {
 
 // Get reads one key.
 func (v *view) Get(key []byte) ([]byte, bool) {
-	v.settle()
 	for i, l := range v.layers {
 		if value, ok := l.get(key); ok {
 			return value, value != nil
@@ -93,7 +89,6 @@ func (v *view) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	if from = afterMark(from); string(from) >= string(to) {
 		return
 	}
-	v.settle()
 	var both [2]cursor
 	cursors := both[:len(v.layers)]
 	for i, l := range v.layers {
