@@ -19,17 +19,16 @@ func (s *Server) call(x *exchange) *call.Error {
 	}
 	x.release() // the ticket takes the argument over
 	c := s.newCall(&req, time.Now())
-	var reply call.Reply
-	if reply.Err = s.admit(&c.ticket, &x.who, httpCallBytes); reply.Err != nil {
-		c.end(&reply)
+	if err := s.admit(&c.ticket, &x.who, httpCallBytes); err != nil {
+		refusal := &call.Reply{Err: err}
+		c.end(refusal)
+		x.respond(s.responseTo(refusal))
 	} else if k := s.keep(x); k != nil {
 		c.client = k
 		s.inTurn(c.start)
-		return nil
 	} else {
-		reply = s.await(c)
+		x.respond(s.responseTo(new(s.await(c))))
 	}
-	x.respond(s.responseTo(&reply))
 	return nil
 }
 
