@@ -1,0 +1,3 @@
+module tagalong/experiments/cold-caches
+
+go 1.26.0
