@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"tagalong/internal/tools/replay/report"
 )
 
 const (
@@ -22,11 +24,15 @@ const (
 // does lies a radio's delay away from both. So the goroutine that plays runs the phones a little behind the clock, in
 // the order of their times, and each acts as of its own time. A phone thus knows just what it would have known then.
 //
+// But a phone's timers run on the real clock. If its answers waited for a goroutine that is far behind, it would hedge, shun its
+// entry and time out, which is work that keeps the goroutine behind. So answers wait only while a call could still be on time.
+//
 // An outage is news to thousands of phones at once. Those with no call under way take it in when the goroutine has time
 // to spare, or before their next call, so that they hold up no other.
 type air struct {
 	start        time.Time
 	stride       time.Duration
+	mostBehind   time.Duration
 	bell, uplink *alarm // for the goroutine that plays, and for the one that transmits
 
 	mu       sync.Mutex
@@ -62,7 +68,7 @@ func (m *messages) Pop() any {
 }
 
 func newAir(start time.Time, radio time.Duration) (*air, error) {
-	a := &air{start: start, stride: min(max(radio/12, uplinkTick), longestStride), ringAt: unset}
+	a := &air{start: start, stride: min(max(radio/12, uplinkTick), longestStride), mostBehind: report.Deadline, ringAt: unset}
 	var err error
 	if a.bell, err = newAlarm(); err != nil {
 		return nil, err
@@ -178,7 +184,7 @@ func (a *air) transmit() {
 func (a *air) advance(to time.Duration, stop func() bool) bool {
 	for !stop() {
 		now := a.now()
-		if a.deliver(min(now, to)); now >= to {
+		if a.deliver(max(min(now, to), now-a.mostBehind)); now >= to {
 			return true
 		}
 		if !a.deliverIdle(now) {

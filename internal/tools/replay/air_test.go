@@ -12,6 +12,7 @@ func TestAPhoneHearsNothingBeforeItsTime(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	a.mostBehind = time.Hour
 	p, never := &phone{}, func() bool { return false }
 	var heard []time.Duration
 	for _, due := range []time.Duration{30 * ms, 10 * ms, 21 * ms, time.Hour} {
@@ -36,5 +37,22 @@ func TestAPhoneHearsNothingBeforeItsTime(t *testing.T) {
 	}
 	if a.close(); len(heard) != 4 {
 		t.Error("closing lost a message")
+	}
+}
+
+func TestAnAnswerDoesNotWaitForPhonesThatAreFarBehind(t *testing.T) {
+	a, err := newAir(time.Now().Add(-time.Minute), 12*time.Millisecond)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer a.close()
+	p := &phone{}
+	a.rouse(p, 0)
+	var heard []time.Duration
+	for _, due := range []time.Duration{59 * time.Second, time.Hour} {
+		a.carry(&message{due: due, phone: p, arrive: func() { heard = append(heard, p.now(a)) }}, false)
+	}
+	if a.advance(time.Second, func() bool { return false }); !slices.Equal(heard, []time.Duration{59 * time.Second}) {
+		t.Errorf("a minute into the run, and playing its first second, it heard at %v", heard)
 	}
 }
