@@ -90,6 +90,8 @@ type run struct {
 	first int // the index in ranked, or -1
 }
 
+func (r run) is(s *step) bool { return len(r.steps) == 1 && &r.steps[0] == s }
+
 func (h *keyHistory) operations() []porcupine.Operation {
 	condense := len(h.ranked)+len(h.floating) > condenseAbove
 	if condense {
@@ -119,7 +121,7 @@ func (h *keyHistory) operations() []porcupine.Operation {
 
 // fitsSomewhere reports whether a floating step changes nothing, and fits a value that the key is known to have had in its time.
 func (h *keyHistory) fitsSomewhere(s step) bool {
-	if s.verb != get && !s.shown.refused {
+	if !s.idle() {
 		return false
 	}
 	next, _ := slices.BinarySearchFunc(h.ranked, s.call, func(r step, t history.Time) int { return cmp.Compare(r.ret, t) })
@@ -175,32 +177,37 @@ func (h *keyHistory) linearize(ctx context.Context) verdict {
 	return broken
 }
 
-// belief is the model's state: how many ranked steps are done, and what may be true after them.
+// belief is the model's state: which steps are done, and what may be true after them.
 type belief struct {
-	next   int
+	frontier
 	worlds []world
+	only   *step // if not nil, the one step to try next
+}
+
+func (h *keyHistory) believe(f frontier, worlds []world) *belief {
+	return &belief{f, worlds, f.due(worlds)}
 }
 
 func (h *keyHistory) try(s *search, operations []porcupine.Operation) bool {
 	model := porcupine.Model{
-		Init: func() any { return &belief{worlds: []world{{value: h.initial, notBefore: math.MinInt64}}} },
+		Init: func() any {
+			return h.believe(h.past(frontier{}, run{}), []world{{value: h.initial, notBefore: math.MinInt64}})
+		},
 		Step: func(state, input, _ any) (bool, any) {
-			b, r := *state.(*belief), input.(run)
-			if r.first >= 0 {
-				if r.first != b.next {
-					return false, nil
-				}
-				b.next += len(r.steps)
+			b, r := state.(*belief), input.(run)
+			if r.first >= 0 && r.first != b.next || b.only != nil && !r.is(b.only) {
+				return false, nil
 			}
+			worlds := b.worlds
 			for i := range r.steps {
 				// Carrying many worlds along is effort too.
-				s.effort -= len(b.worlds) / 8
-				if b.worlds = s.advance(b.worlds, h.key, &r.steps[i]); len(b.worlds) == 0 {
+				s.effort -= len(worlds) / 8
+				if worlds = s.advance(worlds, h.key, &r.steps[i]); len(worlds) == 0 {
 					return false, nil
 				}
 				r.steps[i].passed = true
 			}
-			return true, &b
+			return true, h.believe(h.past(b.frontier, r), worlds)
 		},
 		Equal: func(a, b any) bool { return slices.Equal(a.(*belief).worlds, b.(*belief).worlds) },
 	}
