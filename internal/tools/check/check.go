@@ -10,6 +10,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"tagalong/internal/call"
@@ -22,13 +23,17 @@ type Options struct {
 	// Zero means DefaultMinAnswered, and a negative share demands nothing.
 	MinAnswered float64
 	// GroupTimeout is how long one group may take before it counts as undecided. Zero means DefaultGroupTimeout.
+	// Once groups have failed, the others get less: see circumstances.patience.
 	GroupTimeout time.Duration
+
+	room int // the bytes that a search may fill beyond one straight pass. Zero means defaultRoom
 }
 
 // The defaults of Options.
 const (
 	DefaultMinAnswered  = 0.5
 	DefaultGroupTimeout = time.Minute
+	defaultRoom         = 256 << 20
 )
 
 // Records checks a history that is in memory.
@@ -42,10 +47,18 @@ func Records(ctx context.Context, records []history.Record, options Options) Rep
 	return report
 }
 
-// circumstances are the records that bear on every group.
+// circumstances are what bears on every group.
 type circumstances struct {
 	clockError history.Time
 	losses     []history.DiskLoss
+	wasted     atomic.Int64 // nanoseconds, on groups that did not pass
+}
+
+// patience is how long a group may take. Once the history has failed, hard groups share about two timeouts
+// instead of taking one each. Every group keeps time enough for a check that needs little search.
+func (c *circumstances) patience(timeout time.Duration, ops int) time.Duration {
+	least := 100*time.Millisecond + time.Duration(ops)*200*time.Microsecond
+	return max(timeout-time.Duration(c.wasted.Load())/2, min(timeout, least))
 }
 
 func (c *circumstances) note(record history.Record) {
@@ -64,7 +77,7 @@ func (c *circumstances) judge(ctx context.Context, records []history.Record, opt
 		g := groups[name]
 		if g == nil {
 			function, _, _ := strings.Cut(name, "/")
-			g = &group{circumstances: c, Group: history.Group{Name: name}, sample: samples[function]}
+			g = &group{circumstances: c, Group: history.Group{Name: name}, sample: samples[function], room: cmp.Or(options.room, defaultRoom)}
 			groups[name] = g
 		}
 		return g
@@ -81,8 +94,11 @@ func (c *circumstances) judge(ctx context.Context, records []history.Record, opt
 	var report Report
 	for _, g := range groups {
 		if len(g.ops) > 0 {
-			limited, cancel := context.WithTimeout(ctx, cmp.Or(options.GroupTimeout, DefaultGroupTimeout))
-			g.judge(limited, &report)
+			began := time.Now()
+			limited, cancel := context.WithTimeout(ctx, c.patience(cmp.Or(options.GroupTimeout, DefaultGroupTimeout), len(g.ops)))
+			if !g.judge(limited, &report) {
+				c.wasted.Add(int64(time.Since(began)))
+			}
 			cancel()
 		}
 	}
@@ -96,10 +112,11 @@ type group struct {
 	sample  sample
 	ops     []*history.Op
 	initial map[key]cell
+	room    int  // see Options
 	loose   bool // see loosely
 }
 
-func (g *group) judge(ctx context.Context, report *Report) {
+func (g *group) judge(ctx context.Context, report *Report) (passed bool) {
 	g.Level = cmp.Or(g.Level, g.sample.level, call.Strict)
 	g.Bound = cmp.Or(g.Bound, call.DefaultBound)
 	slices.SortStableFunc(g.ops, func(a, b *history.Op) int { return cmp.Compare(a.Start, b.Start) })
@@ -118,6 +135,7 @@ func (g *group) judge(ctx context.Context, report *Report) {
 	} else if g.loose {
 		report.Loose++
 	}
+	return found == nil
 }
 
 // consistent applies the rules of the group's level. If they fail, it looks for a more telling cause.
@@ -153,6 +171,9 @@ func (g *group) consistent(ctx context.Context, requests []*request) *Finding {
 }
 
 func undecided(ctx context.Context) *Finding {
+	if ctx.Err() == nil {
+		return violation(Undecided, "the search for an order grew too large")
+	}
 	if errors.Is(ctx.Err(), context.Canceled) {
 		return violation(Undecided, "the check was interrupted")
 	}

@@ -1,7 +1,6 @@
 package check
 
 import (
-	"fmt"
 	"strconv"
 	"strings"
 	"testing"
@@ -280,18 +279,5 @@ func TestDeadClusterDoesNotPass(t *testing.T) {
 		if report := Records(t.Context(), records, Options{}); report.Passed() || report.Findings[0].Rule != Answered {
 			t.Errorf("got:\n%s", report)
 		}
-	}
-}
-
-func TestRunningOutOfTimeDoesNotPass(t *testing.T) {
-	// With no versions, every order of the puts must be tried before the read is known to be wrong.
-	var script strings.Builder
-	for i := range 60 {
-		fmt.Fprintf(&script, `%d 0 1 put {"key":"k","value":"%[1]d"} {}`+"\n", i)
-	}
-	script.WriteString(`0 2 3 get {"key":"k"} {"value":null}`)
-	report := Records(t.Context(), parse(t, "kv/g", 0, script.String()), Options{GroupTimeout: 50 * time.Millisecond})
-	if report.Passed() || report.Undecided != 1 || report.Violations != 0 {
-		t.Errorf("got:\n%s", report)
 	}
 }

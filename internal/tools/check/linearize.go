@@ -151,27 +151,28 @@ const (
 // Unknown writes are no operations to Porcupine, which would try every subset of them. The model holds them back until
 // an answer doesn't fit, and then carries on with some of the ways to explain it. To share out a counter's unknown adds among
 // its jumps is NP-hard, so that search has a fixed effort; if it neither succeeds nor exhausts the choices, the loose search decides.
-func (h *keyHistory) linearize(ctx context.Context) verdict {
-	const effort = 1 << 22
+func (h *keyHistory) linearize(ctx context.Context, room int) verdict {
+	const effort, few, many, looseLimit = 1 << 22, 4, 64, 1 << 20
 	operations := h.operations()
-	for _, limit := range []int{4, 64} {
+	room += len(operations) * stateBytes(len(operations), many, 0)
+	for _, limit := range []int{few, many} {
 		for _, prefer := range []func(a, b offer) int{newestFirst, largestFirst, commonestFirst} {
-			s := search{ctx: ctx, unknown: &h.unknown, limit: limit, prefer: prefer, effort: effort}
+			s := search{ctx: ctx, unknown: &h.unknown, limit: limit, prefer: prefer, effort: effort, room: room}
 			switch {
 			case h.try(&s, operations):
 				return ordered
-			case ctx.Err() != nil:
+			case ctx.Err() != nil || s.room < 0 && !s.cutShort:
 				return unsettled
 			case !s.cutShort:
 				return broken
 			}
 		}
 	}
-	s := search{ctx: ctx, unknown: &h.unknown, limit: math.MaxInt, prefer: largestFirst, effort: math.MaxInt, loose: true}
+	s := search{ctx: ctx, unknown: &h.unknown, limit: looseLimit, prefer: largestFirst, effort: math.MaxInt, room: room, loose: true}
 	switch {
 	case h.try(&s, operations):
 		return loosely
-	case ctx.Err() != nil:
+	case ctx.Err() != nil || s.room < 0 || s.cutShort:
 		return unsettled
 	}
 	return broken
@@ -188,14 +189,18 @@ func (h *keyHistory) believe(f frontier, worlds []world) *belief {
 	return &belief{f, worlds, f.due(worlds)}
 }
 
+// stateBytes is about what Porcupine keeps for each state that it visits.
+func stateBytes(operations, worlds, open int) int { return 256 + operations/8 + 64*worlds + 8*open }
+
 func (h *keyHistory) try(s *search, operations []porcupine.Operation) bool {
+	size := func(b *belief) int { return stateBytes(len(operations), len(b.worlds), len(b.open)) }
 	model := porcupine.Model{
 		Init: func() any {
 			return h.believe(h.past(frontier{}, run{}), []world{{value: h.initial, notBefore: math.MinInt64}})
 		},
 		Step: func(state, input, _ any) (bool, any) {
 			b, r := state.(*belief), input.(run)
-			if r.first >= 0 && r.first != b.next || b.only != nil && !r.is(b.only) {
+			if s.room < 0 || r.first >= 0 && r.first != b.next || b.only != nil && !r.is(b.only) {
 				return false, nil
 			}
 			worlds := b.worlds
@@ -207,9 +212,17 @@ func (h *keyHistory) try(s *search, operations []porcupine.Operation) bool {
 				}
 				r.steps[i].passed = true
 			}
-			return true, h.believe(h.past(b.frontier, r), worlds)
+			b = h.believe(h.past(b.frontier, r), worlds)
+			s.room -= size(b)
+			return true, b
 		},
-		Equal: func(a, b any) bool { return slices.Equal(a.(*belief).worlds, b.(*belief).worlds) },
+		Equal: func(a, b any) bool {
+			same := slices.Equal(a.(*belief).worlds, b.(*belief).worlds)
+			if same && s.room >= 0 {
+				s.room += size(a.(*belief)) // Porcupine drops a state that it has met before
+			}
+			return same
+		},
 	}
 	deadline, _ := s.ctx.Deadline()
 	switch porcupine.CheckOperationsTimeout(model, operations, max(time.Until(deadline), 1)) {

@@ -75,7 +75,7 @@ func (g *group) ordered(ctx context.Context, requests []*request) *Finding {
 		}
 	}
 	for _, k := range slices.SortedFunc(maps.Keys(keys), compareKeys) {
-		switch keys[k].linearize(ctx) {
+		switch keys[k].linearize(ctx, g.room) {
 		case unsettled:
 			return undecided(ctx)
 		case loosely:

@@ -57,6 +57,7 @@ type search struct {
 	limit   int                  // of worlds
 	prefer  func(a, b offer) int // orders the offers
 	effort  int                  // what is left of it
+	room    int                  // the bytes left for Porcupine's states; the search ends below zero
 	// A loose search explains each answer from all the writes that had begun, and holds only their sum to what was on offer.
 	loose    bool
 	cutShort bool // some world was left out
@@ -205,6 +206,7 @@ func (s *search) chains(offers []offer, value cell, st *step, yield func(cell) b
 // sums yields the ways to take offers whose sum is from least to most, without going on from a sum that already is.
 // A loose search leaves out most further ways to the same one.
 func (s *search) sums(offers []offer, least, most int64, yield func(sum int64) bool) {
+	const maxDeadEnds = 1 << 22 // to forget one costs only time
 	// From offer i on, the sum can fall by down[i] and rise by up[i].
 	down, up := make([]int64, len(offers)+1), make([]int64, len(offers)+1)
 	for i, o := range slices.Backward(offers) {
@@ -238,7 +240,7 @@ func (s *search) sums(offers []offer, least, most int64, yield func(sum int64) b
 			}
 		}
 		o.taken = 0
-		if found == before || s.loose {
+		if (found == before || s.loose) && len(deadEnds) < maxDeadEnds {
 			deadEnds[here] = true
 		}
 	}
