@@ -27,6 +27,21 @@ Neither figure was measured; they come from reading its source, and ruled out ha
 The alternative to the loose check was to go on reporting those groups as undecided. That is the purer answer, but it fails every
 overloaded run for no fault of the system. What the loose check gives up is a fault that is exactly hidden by writes nobody saw the end of.
 
+## A starved cluster
+A 75 s commute whose nodes were starved of CPU for 20 s left 1.7 million operations, with 29,530 unknown writes. Its check was killed after
+8 minutes on four cores, at 7.7 GB. The slow calls were not the cause. In 33 score groups, 49 to 82 reads from before the first write had
+version 0, so they had no rank, and they overlapped. When the first guess at the unknown adds failed, Porcupine went back through every subset of those reads.
+
+| option | result on that history, on two cores |
+| --- | --- |
+| Rank version 0 first | Not built: 0 also means "not reported", and refused spends, which have no version, blow up in the same way |
+| Drop such reads if they fit somewhere, as long histories do | Not built: it forgets their order, so short histories would be checked less strictly |
+| **Take a step that changes nothing as soon as it fits**, and try nothing else there | 8.5 s and 0.35 GB, with three loose groups. It only forbids orders, and any valid order has a twin that it allows |
+| **Also plan a counter's jumps, smallest first**, before the loose check | 8.7 s, and no loose group. In those three, a jump of up to 138 adds had used up what later jumps of one add needed. The exact search verifies the plan |
+
+The history held no violation. A timeout for each group had bounded neither memory nor the total, so a search now counts the bytes of its states,
+and groups that fail share their time. The price is that a search which would have ended after more than 256 MiB is undecided.
+
 ## The format
 JSON lines rather than a binary form, so that a client in any language can write a history and a person can search or corrupt one.
 In the one profile taken, decoding was 7 s of the check's 53 s of CPU, so no binary form was built.

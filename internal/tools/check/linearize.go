@@ -90,7 +90,7 @@ type run struct {
 	first int // the index in ranked, or -1
 }
 
-func (r run) is(s *step) bool { return len(r.steps) == 1 && &r.steps[0] == s }
+func (r run) is(s *step) bool { return &r.steps[0] == s }
 
 func (h *keyHistory) operations() []porcupine.Operation {
 	condense := len(h.ranked)+len(h.floating) > condenseAbove
@@ -150,7 +150,8 @@ const (
 //
 // Unknown writes are no operations to Porcupine, which would try every subset of them. The model holds them back until
 // an answer doesn't fit, and then carries on with some of the ways to explain it. To share out a counter's unknown adds among
-// its jumps is NP-hard, so that search has a fixed effort; if it neither succeeds nor exhausts the choices, the loose search decides.
+// its jumps is NP-hard, so that search has a fixed effort; if it neither succeeds nor exhausts the choices, a plan is tried,
+// and then the loose search decides.
 func (h *keyHistory) linearize(ctx context.Context, room int) verdict {
 	const effort, few, many, looseLimit = 1 << 22, 4, 64, 1 << 20
 	operations := h.operations()
@@ -166,6 +167,12 @@ func (h *keyHistory) linearize(ctx context.Context, room int) verdict {
 			case !s.cutShort:
 				return broken
 			}
+		}
+	}
+	if h.key.counter {
+		s := search{ctx: ctx, unknown: &h.unknown, limit: few, prefer: largestFirst, effort: effort, room: room}
+		if s.plan = h.plan(&s); h.try(&s, operations) {
+			return ordered
 		}
 	}
 	s := search{ctx: ctx, unknown: &h.unknown, limit: looseLimit, prefer: largestFirst, effort: math.MaxInt, room: room, loose: true}
@@ -186,7 +193,8 @@ type belief struct {
 }
 
 func (h *keyHistory) believe(f frontier, worlds []world) *belief {
-	return &belief{f, worlds, f.due(worlds)}
+	only := h.due(&f, worlds)
+	return &belief{f, worlds, only}
 }
 
 // stateBytes is about what Porcupine keeps for each state that it visits.
@@ -196,7 +204,7 @@ func (h *keyHistory) try(s *search, operations []porcupine.Operation) bool {
 	size := func(b *belief) int { return stateBytes(len(operations), len(b.worlds), len(b.open)) }
 	model := porcupine.Model{
 		Init: func() any {
-			return h.believe(h.past(frontier{}, run{}), []world{{value: h.initial, notBefore: math.MinInt64}})
+			return h.believe(frontier{}, []world{{value: h.initial, notBefore: math.MinInt64}})
 		},
 		Step: func(state, input, _ any) (bool, any) {
 			b, r := state.(*belief), input.(run)
@@ -212,7 +220,7 @@ func (h *keyHistory) try(s *search, operations []porcupine.Operation) bool {
 				}
 				r.steps[i].passed = true
 			}
-			b = h.believe(h.past(b.frontier, r), worlds)
+			b = h.believe(b.past(r), worlds)
 			s.room -= size(b)
 			return true, b
 		},

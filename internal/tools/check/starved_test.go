@@ -84,6 +84,30 @@ func TestStarvedGroupsAreDecidedInLittleWork(t *testing.T) {
 	}
 }
 
+// When a starved node recovers, one read sees most of the unknown adds at once, and the rest then land one by one.
+func TestLargeJumpLeavesWhatSmallOnesNeed(t *testing.T) {
+	for _, twice := range []bool{false, true} {
+		rng := rand.New(rand.NewPCG(1, 3))
+		var script strings.Builder
+		total := 0
+		for i, n := range rng.Perm(60) {
+			n += 100
+			fmt.Fprintf(&script, `1 0 1 add {"n":%d} timeout?`+"\n", 100+i)
+			if total += n; i >= 40 {
+				fmt.Fprintf(&script, `2 %d %[1]d get {} {"total":%d} v=%d`+"\n", 2*i, total, i+1)
+			}
+			if twice && i == 59 {
+				// An add that never lands keeps the sums within what was on offer.
+				fmt.Fprintf(&script, `1 0 1 add {"n":100000} timeout?`+"\n"+`2 200 200 get {} {"total":%d} v=61`, total+n)
+			}
+		}
+		report := Records(t.Context(), parse(t, "score/g", call.Strict, script.String()), frugal)
+		if exact := report.Passed() && report.Loose == 0; exact == twice {
+			t.Errorf("with an add seen twice: %v, got:\n%s", twice, report)
+		}
+	}
+}
+
 // tangle has no versions, so every order of its puts must be tried before its read is known to be wrong.
 func tangle(t *testing.T, group string) []history.Record {
 	var script strings.Builder

@@ -58,6 +58,7 @@ type search struct {
 	prefer  func(a, b offer) int // orders the offers
 	effort  int                  // what is left of it
 	room    int                  // the bytes left for Porcupine's states; the search ends below zero
+	plan    plan
 	// A loose search explains each answer from all the writes that had begun, and holds only their sum to what was on offer.
 	loose    bool
 	cutShort bool // some world was left out
@@ -112,7 +113,7 @@ func (s *search) advance(worlds []world, k key, st *step) []world {
 		if s.effort -= len(s.unknown.kinds); !s.spend() {
 			break
 		}
-		offers := s.offers(w, st.ret)
+		offers := s.plan.allowed(st, s.offers(w, st.ret))
 		if k.counter {
 			least, most := st.needs()
 			s.sums(offers, least-w.value.n, most-w.value.n, func(sum int64) bool {
