@@ -37,10 +37,11 @@ version 0, so they had no rank, and they overlapped. When the first guess at the
 | Rank version 0 first | Not built: 0 also means "not reported", and refused spends, which have no version, blow up in the same way |
 | Drop such reads if they fit somewhere, as long histories do | Not built: it forgets their order, so short histories would be checked less strictly |
 | **Take a step that changes nothing as soon as it fits**, and try nothing else there | 8.5 s and 0.35 GB, with three loose groups. It only forbids orders, and any valid order has a twin that it allows |
-| **Also plan a counter's jumps, smallest first**, before the loose check | 8.7 s, and no loose group. In those three, a jump of up to 138 adds had used up what later jumps of one add needed. The exact search verifies the plan |
+| **Also plan a counter's jumps, smallest first**, before the loose check | 9 to 11 s in three runs, and no loose group. In those three, a jump of up to 138 adds had used up what later jumps of one add needed. The exact search verifies the plan |
 
 The history held no violation. A timeout for each group had bounded neither memory nor the total, so a search now counts the bytes of its states,
 and groups that fail share their time. The price is that a search which would have ended after more than 256 MiB is undecided.
+Still slow: the loose check of refused spends among thousands of unknown ones. Of 50 generated inventories under storms, one ran past 15 s.
 
 ## The format
 JSON lines rather than a binary form, so that a client in any language can write a history and a person can search or corrupt one.
