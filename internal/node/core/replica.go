@@ -69,7 +69,10 @@ func (r *Replica) Keys() state.Keys { return r.table.Store.Keys(r.Slot) }
 func (r *Replica) Owns() bool { return r.lead != nil && !r.lead.handed }
 
 // Changing reports whether a takeover or handoff is under way here. Tenant.RoleChanged follows.
-func (r *Replica) Changing() bool { return r.campaign != nil || r.lead != nil && r.lead.parting }
+func (r *Replica) Changing() bool { return r.campaign != nil || r.Parting() }
+
+// Parting reports whether the seat has ceased to own the group, and has yet to send the handoff.
+func (r *Replica) Parting() bool { return r.lead != nil && r.lead.parting }
 
 // Dropped reports whether the seat has been deleted.
 func (r *Replica) Dropped() bool { return r.dropped }

@@ -99,7 +99,8 @@ func (s *Server) Assent(name state.Group) state.Assent { return s.table.Assent(n
 
 func routeOf(r *core.Replica) session.Route {
 	owner := r.Leader().Owner
-	if r.Owns() {
+	// A call that got ahead of the handoff would be sent back here, and then after it.
+	if r.Owns() || r.Parting() {
 		owner = r.ID.Node
 	}
 	return session.Route{Epoch: r.Header.Epoch, Owner: owner, Seats: state.Nodes(r.Header.Config.Voters())}
