@@ -13,7 +13,7 @@ func (r *Replica) handOff(k *link, c *change) {
 	r.seal()
 	next := l.ballot
 	next.Hop, next.Owner = next.Hop+1, k.seat.Node
-	message := &handoff{address{r.Group, k.seat, next}, k.run, r.Header.Stamp, c.seats, c.reason, t.Tenant.Parting(r, k.seat.Node)}
+	message := &handoff{address{r.Group, k.seat, next}, k.run, r.Header.Stamp, c.seats, c.reason, nil}
 	written := r.dirty
 	l.parting, l.handed, l.handedAt = true, true, t.Now()
 	r.promise(mutant.Zero("sender resumes after a handoff", next))
@@ -26,6 +26,7 @@ func (r *Replica) handOff(k *link, c *change) {
 			if r.lead == l {
 				l.parting = false
 				r.feed(true)
+				message.Note = t.Tenant.Parting(r, k.seat.Node) // only now, as it tells a caller where to go
 				t.Send(k.seat.Node, message)
 				r.endChange(l)
 				l.handed = !mutant.On("sender resumes after a handoff")

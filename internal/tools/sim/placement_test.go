@@ -129,3 +129,25 @@ func TestABusyGroupReplacesTwoSilentSeatsBeforeItsNextCall(t *testing.T) {
 		t.Fatal(failure)
 	}
 }
+
+func TestNoCallGetsAheadOfAHandoff(t *testing.T) {
+	story{kind: strict, play: func(s *stage) {
+		entry := pick(s.rand, s.owner, s.c)
+		s.mustServe(entry, s.owner)
+		free := s.once(s.owner.stallDisk())
+		s.begin(entry, s.put())
+		s.pass(10 * ms)
+		s.seat(s.g, s.a, s.owner, s.b)
+		s.pass(400 * ms) // the handoff now waits for the write's sync
+		early := link(anyone, s.a, true, []wire.Kind{wire.Call})
+		lift := s.once(s.sever(early))
+		s.begin(entry, s.put())
+		if s.pass(20 * ms); len(early.held) > 0 {
+			s.failf("a call from %s went to the next owner before the group did", entry.Name)
+		}
+		lift()
+		free()
+		s.pass(100 * ms)
+		s.mustServe(entry, s.a)
+	}}.takeAll(t)
+}
