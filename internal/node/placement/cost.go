@@ -65,7 +65,7 @@ func (q *quorum) heard(times *trips) float64 {
 // delay is the time of a call from an entry that has the given trips.
 func (q *quorum) delay(entry *trips) float64 {
 	hop, commit := entry[q.leader], q.heard(&q.trips)
-	// An heir isn't credited with the short cut: on paper a far one would then equal the standby, and its calls queue at more nodes.
+	// An heir has the short cut too, but crediting it seats some in other domains, whose calls are no quicker (journal/replica-menu.md).
 	if hop == 0 || hop+commit < shortcutFrom || q.leader != 0 {
 		return hop + commit + overhead
 	}
