@@ -81,7 +81,9 @@ export class Past {
       return;
     }
     this.#strict = answer.consistency === "strict";
-    if (answer.session) {
+    let kept = answer.saved === "local" ? this.unsaved.find((write) => write.request.id === request.id) : undefined;
+    // A write that is still where it was shows the player nothing, but its new token covers what others have written there since.
+    if (answer.session && !kept?.heldBy.has(connection)) {
       // A strict group's token is only a route.
       this.session = this.#strict ? answer.session : advance(this.session, request.session, answer.session);
     }
@@ -90,7 +92,6 @@ export class Past {
       this.#tied = answer.saved === "local" || connection.silent.has(connection.node);
     }
     if (answer.saved === "local") {
-      let kept = this.unsaved.find((write) => write.request.id === request.id);
       if (!kept) {
         kept = { request: { ...request, timeoutMs: resendWithinMs }, receipts: [], heldBy: new WeakSet() };
         this.unsaved.push(kept);

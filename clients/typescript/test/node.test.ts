@@ -215,6 +215,22 @@ describe("faults", () => {
     await cluster.run("fault", "resume", here);
   });
 
+  test("asking again at a cut-off site ties a player to no other's writes", async () => {
+    const client = await attachedTo(here);
+    const { group, name } = await kvAt("causal", client);
+    const other = (await attachedTo(here)).group("kv", name);
+    await expect.poll(async () => (await group.call("count", { key: "k" }, patient)).node).toBe(here);
+    await cluster.run("fault", "partition", here);
+    expect([(await add(group)).saved, (await add(other)).saved]).toEqual(["local", "local"]);
+    await expect(client.flush(AbortSignal.timeout(500))).rejects.toMatchObject({ code: "cancelled" });
+    await cluster.run("fault", "kill", here);
+    client.setEntries([cluster.node(there)]);
+    const seen = await count(group).catch((error) => error);
+    await cluster.run("fault", "heal");
+    await cluster.run("fault", "start", here);
+    expect(seen).toBe(1);
+  });
+
   test.for(["keeps", "loses"])("local writes count once, in order, if their site %s its disk", async (fate) => {
     const client = await attachedTo(here);
     const { group, name } = await kvAt("causal", client);
