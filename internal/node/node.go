@@ -114,6 +114,7 @@ func (n *Node) EndTurn() (wakeAt time.Duration) {
 	}
 	verdictAt := n.mesh.Judge()
 	n.table.Hedge()
+	n.copies.Hedge()
 	sweeping := n.groups.Sweep()
 	n.settle()
 	if n.table.OverBudget() {

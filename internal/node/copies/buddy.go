@@ -10,9 +10,6 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// buddyGrace is how long a buddy may take beyond its round trip before the next is sent writes too.
-const buddyGrace = 10 * time.Millisecond
-
 // buddy is a site's record of a node in another domain that keeps its writes until they commit.
 type buddy struct {
 	seat       state.SeatID
@@ -28,12 +25,25 @@ func (r *replica) sendToBuddy() bool {
 	for i := range buddies {
 		if node := buddies[i].seat.Node; k.Up(node) {
 			since, owes := k.silentSince[node]
-			if r.sendTo(&buddies[i]); !owes || k.Now()-since < k.RoundTrip(node)+buddyGrace+k.Slack() {
+			if r.sendTo(&buddies[i]); !owes || k.Now()-since < k.RoundTrip(node)+k.HedgeGrace() {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// Hedge takes the writes whose buddy has fallen overdue to the next, without waiting for a tick.
+func (k *Keeper) Hedge() {
+	if len(k.silentSince) == 0 || k.Now() < k.hedgeAt {
+		return
+	}
+	k.hedgeAt = k.Now() + k.HedgeGrace()/4
+	for _, r := range k.busy {
+		if r.site != nil && len(r.site.unsaved) > 0 {
+			r.sendToBuddy()
+		}
+	}
 }
 
 func (r *replica) sendTo(b *buddy) {

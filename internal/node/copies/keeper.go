@@ -56,6 +56,7 @@ type Keeper struct {
 	silentSince     map[member.ID]time.Duration   // of each buddy that owes an answer
 	unread          int                           // bounded copies that are kept for their distance alone
 	renewAt, pushAt time.Duration
+	hedgeAt         time.Duration
 	standby
 }
 

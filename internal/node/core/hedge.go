@@ -9,10 +9,7 @@ import (
 
 // A call asks only the nearest quorum, since each further seat would cost it two frames and a sync. The rest are asked if one
 // of those is late, and the calls that follow go round that node from the start. No timer is set for this: a node that has calls has turns.
-const (
-	hedgeAfter = 2500 * time.Microsecond // beyond the round trip, on machines that are not busy
-	slowFor    = 4 * turn.Tick
-)
+const slowFor = 4 * turn.Tick
 
 type hedges struct {
 	waiting []*Replica // with a call that waits for the nearest quorum alone
@@ -35,8 +32,7 @@ func (t *Table) Hedge() {
 	if now < h.dueAt {
 		return
 	}
-	// Lateness that all nodes share is no reason to add to their load.
-	grace := hedgeAfter + t.Slack()/2
+	grace := t.HedgeGrace()
 	h.dueAt = now + grace/4
 	turn.Visit(&h.waiting, func(r *Replica) bool {
 		r.hedging = r.Owns() && r.hedge(now-grace)

@@ -135,6 +135,10 @@ func (m *Mesh) Patience(id member.ID) time.Duration {
 // Slack is how much lateness must be put down to busy machines just now.
 func (m *Mesh) Slack() time.Duration { return m.slack + m.caution }
 
+// HedgeGrace is how long beyond its round trip a peer may keep a caller waiting before others are asked too.
+// Lateness that all nodes share is no reason to add to their load.
+func (m *Mesh) HedgeGrace() time.Duration { return 2500*time.Microsecond + m.Slack()/2 }
+
 func (p *peer) cautionAt(now time.Duration) time.Duration {
 	const halfLife = 10 * time.Second
 	return p.caution >> min((now-p.changedAt)/halfLife, 62)

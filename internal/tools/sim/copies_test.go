@@ -133,6 +133,22 @@ func TestASiteHasABuddyLeftWhenItsNearestTwoAreOut(t *testing.T) {
 	})
 }
 
+func TestAWriteGoesToTheNextBuddyAsSoonAsTheFirstIsOverdue(t *testing.T) {
+	atTwoSites(t, func(s *stage) {
+		s.drop(s.c, s.d, wire.Hold)
+		var reply *call.Reply
+		s.stranger().attempt(s.put(), s.c, time.Second, func(got call.Reply) { reply = &got })
+		waited := time.Duration(0)
+		for ; reply == nil; waited += ms { // other calls give the site its turns
+			s.stranger().attempt(s.dump(), s.c, time.Second, func(call.Reply) {})
+			s.pass(ms)
+		}
+		if reply.Saved != call.SavedYes || waited >= turn.Tick {
+			s.failf("the write is saved as %v after %v: %v", reply.Saved, waited, reply.Err)
+		}
+	})
+}
+
 // delayRenewal gives c a copy, and keeps back the answer to a renewal that it has just made.
 func delayRenewal(s *stage) (deliver func()) {
 	s.useCopy(s.c)
