@@ -81,8 +81,9 @@ func (s *search) followOne(t *Tally, r reading, stayed time.Duration) (layout, s
 	if ideal.size > 0 && !s.clearlyNearer(&ideal.layout) || t.wavers > 0 && (unproven || delay <= late && stayed < settleTime) {
 		return layout{}, ""
 	}
+	// A traveller doesn't come back, so a move gains for as long as the tally looks back, even if another follows it.
 	// One call, such as the one that bore the group, says nothing of how often it is called.
-	calls := max(float64(t.heat)-1, 0) * min(max(stayed.Seconds()/heatSpan.Seconds(), leastStay), 1)
+	calls := max(float64(t.heat)-1, 0)
 	if delay > late {
 		calls += idleCalls
 	}

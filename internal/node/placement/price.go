@@ -15,10 +15,9 @@ const (
 
 // What calls to expect.
 const (
-	idleCalls   = 0.25  // of any group, if they would be late
-	leastStay   = 0.125 // of heatSpan: how long a caller who has just arrived will stay
-	crowdShare  = 0.3   // of heatSpan: how long a crowd will stay as it is
-	causalShare = 0.2   // of a causal group's, those that wait for its owner
+	idleCalls   = 0.25 // of any group, if they would be late
+	crowdShare  = 0.3  // of heatSpan: how long a crowd will stay as it is
+	causalShare = 0.2  // of a causal group's, those that wait for its owner
 )
 
 // stake sets how many of the calls to come a move could help. Few of a causal group's reach its owner,
