@@ -35,6 +35,9 @@ type Options struct {
 	FS   vfs.FS // nil means the machine's
 }
 
+// bulkBytes is how much of a large write goes to the disk at a time, since the log's next sync waits behind it.
+const bulkBytes = 256 << 10
+
 // engine is Pebble, and the handling of its failures.
 type engine struct {
 	db      *pebble.DB
@@ -96,6 +99,8 @@ func (e *engine) pebbleOptions(memory int64) *pebble.Options {
 		L0StopWritesThreshold:       100,
 		L0CompactionThreshold:       16, // every layer touches every slot, so each compaction rewrites the whole next level
 		MaxOpenFiles:                500,
+		BytesPerSync:                bulkBytes,
+		WALBytesPerSync:             bulkBytes,
 		EventListener: &pebble.EventListener{
 			BackgroundError: e.stop,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { e.stop(fmt.Errorf("%w: %w", ErrDamaged, info.Details)) },

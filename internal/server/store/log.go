@@ -98,9 +98,12 @@ func openLogFile(files *files, path string, exists bool) (f *logFile, err error)
 
 // grow doubles an idle file. It writes zeros, since the first write to space that is only reserved changes metadata.
 func (f *logFile) grow() error {
-	zeros := make([]byte, 256<<10)
+	zeros := make([]byte, bulkBytes)
 	for size := min(max(2*f.size, minLogBytes), maxLogBytes); f.size < size; f.size += int64(len(zeros)) {
 		if _, err := f.WriteAt(zeros, f.size); err != nil {
+			return err
+		}
+		if _, err := f.SyncTo(f.size + bulkBytes); err != nil {
 			return err
 		}
 	}
