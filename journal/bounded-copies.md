@@ -35,3 +35,9 @@ The interface says 409. A copy holds no IDs, and said 200.
 | **the same, unless the client says that it made the ID for this call** | a third client that sends IDs with reads must say so too, or its reads go to the owner |
 
 Only the last two are exact. The clients say it with `Tagalong-Fresh-Key`, or a flag on the socket, when the ID is their own and not their caller's.
+
+## Two renewals at once
+
+A prompt renewal may overtake a lazy one. That never let a read past its bound: each keeps its own time of asking, and answers are matched by number.
+A mutant now pairs an answer with the later time, and a story catches it. But the older answer, coming last, replaced the newer proof and sent reads
+to the owner for nothing. It is now ignored.

@@ -15,6 +15,22 @@ What is left is the protocol: snapshots, a joint config, a restamp, the new conf
 
 At leisure a move takes about a second, and meanwhile calls get no short cut. We put a few calls of 18 to 19 ms on the tram trace down to that. A group that had 30 calls lately is moved at once.
 
+## The calls that meet a handoff
+
+`handoff` showed 7.3 ms at p99, between owners 6.6 ms apart, and we blamed a sync at each owner. A list of the calls showed otherwise:
+
+- **Away from the caller**, a call went to the next owner while the handoff still waited for its sync. It was sent back, and crossed a third time.
+  An owner now names itself until the handoff has left, and tells a far caller only then. In the simulator, with syncs of up to 1.6 ms, the worst of 40 such moves fell from 17.4 to 14.2 ms.
+- **Toward the caller**, the seven or so calls that are on their way each go there and back. With the data in memory, and so no sync to wait for, p99 was still 6.8 to 7.6 ms.
+- A run's first moves change seats, and make much of its last percent.
+
+| option | gain | verdict |
+| --- | --- | --- |
+| Neither owner waits for its sync (`experiments/handoff`) | In the simulator, 0.5 to 1 ms of a move's worst call with syncs of up to 1.6 ms, and 0.1 at most with 0.4 | No. We found no flaw, but it was not swept, and a ballot could then be known to others and forgotten by its owner |
+| The entry is told ahead, and holds its calls | The first call held waits as long as one that is sent back | No. An enlisting doesn't say whether the handoff follows at once, so some calls would be held for nothing |
+
+No design spares the first of those calls its round trip: it must wait for the state that the call before it left at the old owner.
+
 ## Links
 
 The first test of capped links forced 6,000 moves a minute, and no link carried over 1 Mbit/s: the groups were small, and went to a neighbour that had a seat already.

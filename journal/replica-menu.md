@@ -94,4 +94,12 @@ and growing the busy ones would be a change of seats for each.
 
 Once the planner knew of the short cut, it often chose an heir in another domain, which on paper was as quick for the standby's calls as the twin.
 Real calls from a cell that was out were then late 8 to 12% of the time. An heir's first call has no short cut, and in an outage most groups get no second.
-Pricing heirs without it gave 3.4%. The first call has had the short cut [since](town-accounting.md); we kept the price, and have not tried the other again.
+Pricing heirs without it gave 3.4%. The first call has had the short cut [since](town-accounting.md), so we tried the true price again.
+In the simulated far town each edge bore a group and went out, and its standby made the first call (`experiments/takeover/heirs.patch`, three seeds):
+
+| an heir is priced | heirs in another domain, of 96 | that call: mean, ms | p90 |
+| --- | --- | --- | --- |
+| **without the short cut** | 0, 0, 0 | 8.86, 8.86, 8.80 | 9.87, 9.90, 9.85 |
+| with it | 3, 3, 7 | 8.89, 8.85, 9.21 | 10.19, 10.09, 10.16 |
+
+Calls with no outage differed by 0.1 ms at most. So the true price gains nothing even where nothing queues, and the other stays.

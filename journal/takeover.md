@@ -58,6 +58,31 @@ That happens to put the game's inventories before its rarely called groups; othe
 We thought of one promise for all of a node's groups, which would need no work for each. It needs stored fences, a comparison of
 stamps by digest and a way to lift them, and was not built.
 
+## Outages that overlap
+
+Only the heir stands, and only for an owner that it knows of. An edge that came back just as its heir went out still took its groups for its own, so nobody stood.
+Its first call was outranked by a ballot whose owner was down, and it then deferred to a seat that had no mind to stand.
+
+We scripted up to five departures and returns of the first three seats, with or without a wait or a write between them, and timed the next write
+(`experiments/takeover/overlaps.patch`; simulated far city, without radio). That showed a whole kind: a seat had missed an election.
+
+| then out | scripts | first calls that were slow, before | the slowest | after | the slowest |
+| --- | --- | --- | --- | --- | --- |
+| at most one edge; slow is over 18 ms | 1,721 | 108 | 249 ms | 2 | 51 ms |
+| two edges; slow is over 27 ms | 393 | 68 | 330 ms | 1 | 31 ms |
+
+| what had happened | rule now |
+| --- | --- |
+| The winner went out before it could tell the seat that was back | For 5 s after a node's return, each seat whose owner is down tells it so if it is the heir. It still stands only on its own verdict |
+| The heir was out while another was elected | A winner lists the group under every seat that is down. On its return that seat gets the group if it is ahead in line, and is told if it is next |
+| The owner came back during the election | A winner that sees a better seat up gives the group to it at once |
+| The heir was behind, and drew the regional to stand for it | The nearest seat that is ahead is asked first |
+| The third in line had no testimony about the heir, and so ignored the verdict on it | It looks at its busiest seats after any verdict. In a town most neighbours have testimony, so this flatters the second row |
+
+We did not have the next in line stand instead of telling the heir: the heir often does know, and the two would outbid each other.
+The two slow calls of the first row need three outages and a write. With two of four edges out a call still takes 22 ms, which is the trip to the regional and nothing else;
+only [other seats](replica-menu.md#two-edges-out-at-once) mend that.
+
 ## Wrong guesses
 
 - **The first call can afford three syncs.** So began every ballot. But after an outage every group at the returned edge is elected,
