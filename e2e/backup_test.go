@@ -150,13 +150,20 @@ func openBazaar(t *testing.T, c *localtest.Cluster, tidy bool) *bazaar {
 	return b
 }
 
+// deleteWhenDone looks at a trade only until it is done, since a deletion that timed out may have ended it all the same.
 func deleteWhenDone(t *testing.T, c *localtest.Cluster, entry, trade string) {
+	var state, deletion localtest.Response
 	for began := time.Now(); time.Since(began) < localtest.Patience; time.Sleep(10 * time.Millisecond) {
-		if strings.Contains(c.Call(entry, trade, "get", `{}`).Body, `"done"`) && c.Do(entry, http.MethodDelete, "/v1/groups/"+trade, "").Failure() == nil {
-			return
+		if !strings.Contains(state.Body, `"done"`) {
+			state = c.Call(entry, trade, "get", `{}`)
+		}
+		if strings.Contains(state.Body, `"done"`) {
+			if deletion = c.Do(entry, http.MethodDelete, "/v1/groups/"+trade, ""); deletion.Failure() == nil {
+				return
+			}
 		}
 	}
-	t.Errorf("%s was never done and deleted", trade)
+	t.Errorf("%s was never done and deleted at %s: it was %v, and deleting it gave %v", trade, entry, state, deletion)
 }
 
 func (b *bazaar) close() {
