@@ -107,7 +107,7 @@ On a 32-core virtual machine, one binary gave from 71,000 to 100,000 calls/s wit
 
 | change | measure | without | with | kept |
 | --- | --- | --- | --- | --- |
-| Small writes enter the store's layer 64 at a time, and their places are fetched together | the store's writes, of an HTTP profile | 7.0, 7.5% | 4.8% | yes |
+| Small writes enter the store's layer 64 at a time, and their places are fetched together | the store's writes, of an HTTP profile | 7.0, 7.5% | 4.8% | at first; [timed alone](cold-calls.md#batched-writes-to-the-layer), no |
 | An HTTP answer is written with no header map; tickets are reused, and the read deadline moves once a second | the adapter, less its turns and `send` | 18.3% | 14.1, 16.4% | yes |
 | A busy loop starts a turn once a millisecond at most, for larger batches (`experiments/paced-turns`) | thousand calls/s: WebSocket skewed, uniform; HTTP the same | 103, 88; 60, 60 | 91, 81; 62, 62 | no |
 | `GOMAXPROCS=2` for each node | thousand calls/s, skewed: WebSocket; HTTP | 70, 59; 41, 41 | 60, 69; 35, 41 | no |
