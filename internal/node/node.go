@@ -126,10 +126,13 @@ func (n *Node) EndTurn() (wakeAt time.Duration) {
 	if sweeping {
 		return now
 	}
-	if verdictAt != 0 {
-		return min(verdictAt, n.nextTick())
+	wakeAt = n.nextTick()
+	for _, at := range [...]time.Duration{verdictAt, n.mesh.SyncAt()} {
+		if at != 0 {
+			wakeAt = min(wakeAt, at)
+		}
 	}
-	return n.nextTick()
+	return wakeAt
 }
 
 func (n *Node) nextTick() time.Duration {

@@ -46,6 +46,14 @@ func (k *Keeper) Hedge() {
 	}
 }
 
+// buddyTrip is the round trip to the nearest buddy, as of the last write.
+func (r *replica) buddyTrip() time.Duration {
+	if len(r.site.buddies) == 0 {
+		return 0
+	}
+	return r.keeper.RoundTrip(r.site.buddies[0].seat.Node)
+}
+
 func (r *replica) sendTo(b *buddy) {
 	k, s := r.keeper, r.site
 	writes := s.spool.batch(max(b.sent, s.spool.committed))

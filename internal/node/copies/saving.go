@@ -34,7 +34,8 @@ func (r *replica) save(u unsaved) {
 	s := r.site
 	s.unsaved = append(s.unsaved, u)
 	r.markBusy()
-	r.keeper.Await(mutant.Zero("site answers before its sync", s.spool.written), func() {
+	r.keeper.HurrySparing(s.spool.written, r.buddyTrip())
+	r.keeper.AwaitAtLeisure(mutant.Zero("site answers before its sync", s.spool.written), func() {
 		if r.site != s {
 			return
 		}

@@ -118,7 +118,7 @@ func (sp *spool) append(w state.Write, own bool) {
 	sp.keep(w)
 	sp.list()
 	sp.keeper.Disk.Set(sp.key(w.Position), wire.Encode(&storedWrite{sp.streamID, own, w}))
-	sp.written = sp.keeper.Dirty()
+	sp.written = sp.keeper.DirtyAtLeisure()
 }
 
 func (sp *spool) dropThrough(position uint64) {

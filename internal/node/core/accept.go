@@ -43,7 +43,7 @@ func (t *Table) onUpdate(from mesh.Sender, u *update) {
 		written = 0
 	}
 	if !u.Lazy {
-		t.Hurry(written)
+		t.HurrySparing(written, r.followerSpares(u))
 	}
 	t.AwaitAtLeisure(written, reply.post)
 }

@@ -47,9 +47,10 @@ func (r *Replica) hedge(before time.Duration) (waits bool) {
 	if w == nil || w.since >= before {
 		return w != nil
 	}
+	quorumTrip := r.quorumTrip(len(r.Header.Config.Seats) / 2)
 	for _, k := range l.links {
 		owes := !k.isCopy() && !k.lazy && k.answered < k.asked && (k.match < w.seq || k.answered < w.ask)
-		if owes && max(k.askedAt, w.since)+t.RoundTrip(k.seat.Node) < before {
+		if trip := t.RoundTrip(k.seat.Node); owes && max(k.askedAt, w.since)+trip+turn.Grace(quorumTrip-trip) < before {
 			t.hedges.slow[k.seat.Node], late = t.Now()+slowFor, true
 		}
 	}

@@ -255,7 +255,7 @@ func (r *Replica) seal() {
 
 func (r *Replica) flushLead() {
 	if r.seal(); r.lead.urgent() {
-		r.table.Hurry(r.dirty)
+		r.table.HurrySparing(r.dirty, r.ownerSpares())
 		r.listFlight()
 	}
 	l := r.lead

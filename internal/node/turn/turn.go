@@ -9,7 +9,7 @@ import (
 	"tagalong/internal/node/keyspace"
 )
 
-// Tick is the period of all timed work. A node has no other timer, so that an idle one wakes rarely and a busy one never for a deadline.
+// Tick is the period of nearly all timed work, so that an idle node wakes rarely and a busy one seldom for a deadline.
 const Tick = 25 * time.Millisecond
 
 // Leisure is how long a message or a sync that no caller waits for may be put off, to share a wake-up with one that somebody does.
@@ -35,6 +35,7 @@ type Turns struct {
 	issued, synced   Mark
 	bytes            struct{ written, issued, synced int64 } // of values, in this run
 	issuedAt         time.Duration
+	wantedAt         time.Duration // of a sync that has been put off briefly, or zero
 	wanted, inFlight bool
 	owed             bool     // a sync is wanted, at leisure
 	next, current    []func() // awaiting the sync to come, and the one in flight
@@ -122,6 +123,32 @@ func (t *Turns) DirtyAtLeisure() Mark {
 // Hurry asks for a sync now, if the mark still needs one.
 func (t *Turns) Hurry(mark Mark) { t.wanted = t.wanted || mark > t.issued }
 
+// Grace is how long a sync is put off when its caller has so much time to spare, in the hope of sharing it with another's.
+func Grace(spare time.Duration) time.Duration {
+	const least, most = time.Millisecond, 5 * time.Millisecond
+	if grace := spare * 2 / 3; grace >= least {
+		return min(grace, most)
+	}
+	return 0
+}
+
+// HurrySparing is Hurry for a caller who must wait so much longer for some other node in any case.
+func (t *Turns) HurrySparing(mark Mark, spare time.Duration) {
+	if grace := Grace(spare); grace == 0 {
+		t.Hurry(mark)
+	} else if at := t.Now() + grace; mark > t.issued && (t.wantedAt == 0 || at < t.wantedAt) {
+		t.wantedAt = at
+	}
+}
+
+// SyncAt is when a turn is needed to start a sync, or zero.
+func (t *Turns) SyncAt() time.Duration {
+	if t.inFlight {
+		return 0
+	}
+	return t.wantedAt
+}
+
 // EndLeisure asks for the sync that has been put off.
 func (t *Turns) EndLeisure() { t.wanted = t.wanted || t.owed }
 
@@ -168,7 +195,7 @@ func (t *Turns) Reached(run uint64) (Mark, bool) {
 
 // Sync ends a turn: it starts a sync if one is wanted and none is in flight.
 func (t *Turns) Sync() {
-	if !t.wanted || t.inFlight {
+	if due := t.wanted || t.wantedAt != 0 && t.Now() >= t.wantedAt; !due || t.inFlight {
 		return
 	}
 	if t.BeforeSync != nil {
@@ -177,7 +204,7 @@ func (t *Turns) Sync() {
 	t.issued++
 	t.Syncs++
 	t.bytes.issued = t.bytes.written
-	t.wanted, t.owed, t.inFlight, t.issuedAt = false, false, true, t.Now()
+	t.wanted, t.owed, t.inFlight, t.issuedAt, t.wantedAt = false, false, true, t.Now(), 0
 	t.current, t.next = t.next, t.current
 	t.Disk.Set(keyspace.Run.Numbered(t.Run, ""), binary.BigEndian.AppendUint64(nil, uint64(t.issued)))
 	t.Disk.Sync(t.durable)
