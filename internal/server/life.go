@@ -157,7 +157,7 @@ func (l *life) start(seeds []member.Profile) error {
 	})
 }
 
-// endTurn starts the sync before it sends, because the sync takes longer.
+// endTurn sends before it starts the sync, because a write waits longest for a peer's sync.
 func (l *life) endTurn() (wakeAt time.Duration) {
 	if !l.condemned {
 		wakeAt = l.node.EndTurn()
@@ -169,8 +169,8 @@ func (l *life) endTurn() (wakeAt time.Duration) {
 		l.catalogVersion = now
 		l.learnTrust()
 	}
-	l.store.EndTurn()
 	l.network.EndTurn()
+	l.store.EndTurn()
 	l.api.EndTurn()
 	return wakeAt
 }
