@@ -28,6 +28,7 @@ At leisure a move takes about a second, and meanwhile calls get no short cut. We
 | --- | --- | --- |
 | Neither owner waits for its sync (`experiments/handoff`) | In the simulator, 0.5 to 1 ms of a move's worst call with syncs of up to 1.6 ms, and 0.1 at most with 0.4 | No. We found no flaw, but it was not swept, and a ballot could then be known to others and forgotten by its owner |
 | The entry is told ahead, and holds its calls | The first call held waits as long as one that is sent back | No. An enlisting doesn't say whether the handoff follows at once, so some calls would be held for nothing |
+| **The new owner repeats its own calls that are on their way** | Half as many calls are over 3 ms late. One run of 60 s each, data in memory: 6.4 ms at p99 against 6.8, and 5.2 against 6.5 from the fourth move on. Six shorter pairs, on a busy machine, showed no clear gain. Three of 40 s on a quiet one, on disk: 6.9, 6.6 and 6.4 against 7.2, 7.0 and 7.0 | Chosen. A refusal of such a call waits for the other attempt, or it couldn't say that nothing was applied |
 
 No design spares the first of those calls its round trip: it must wait for the state that the call before it left at the old owner.
 

@@ -216,6 +216,7 @@ func (s *Server) Arrived(r *core.Replica, move state.Move, note []byte) {
 	g := s.group(r)
 	g.tally, g.cameFrom, g.cameAt = placement.ReadTally(note, s.Now()), move.From, s.Now()
 	s.noteMove(g, move)
+	s.router.OnArrival(r.Group, move.From)
 }
 
 // justTaken gives the takeover by which this node has just won the group, if it has.

@@ -40,6 +40,7 @@ type errand struct {
 	unanswered                      int // attempts that may yet run
 	tainted, looking, created       bool
 	hurried                         bool // the next attempt goes to the same seat, which has had time to find the owner down
+	doubled                         bool // it was repeated with no fault, so both attempts will be answered
 	count                           count
 	lastError                       *call.Error
 }
@@ -134,6 +135,11 @@ func (e *errand) onAnswer(a *Answer) {
 			if e.target, e.retryAt = 0, r.Now()+e.backoff(); !e.tainted && e.unanswered == 0 {
 				e.call.ID = e.call.ID.Timeless()
 			}
+			return
+		}
+		// The other attempt may yet succeed, so this refusal couldn't say that nothing was applied.
+		if a.Err != nil && e.doubled && e.unanswered > 0 {
+			e.doubled = false
 			return
 		}
 		e.finish(a)

@@ -227,6 +227,16 @@ func (r *Router) OnDown(node member.ID) {
 	}
 }
 
+// OnArrival runs here, at once, the calls that are on their way to a group's last owner. Each would otherwise go there and back.
+func (r *Router) OnArrival(group state.Group, from member.ID) {
+	for _, number := range r.inOrder {
+		if e := r.errands[number]; e != nil && e.target == from && e.call.Group == group && e.attempts == 1 && e.call.Op == Invoke {
+			e.route, e.doubled = r.Route(group), true
+			e.attempt()
+		}
+	}
+}
+
 // Tick repeats and times out calls.
 func (r *Router) Tick() {
 	now := r.Now()

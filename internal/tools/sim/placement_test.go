@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/member"
@@ -149,5 +150,38 @@ func TestNoCallGetsAheadOfAHandoff(t *testing.T) {
 		free()
 		s.pass(100 * ms)
 		s.mustServe(entry, s.a)
+	}}.takeAll(t)
+}
+
+func TestANewOwnerDoesNotWaitForItsOwnCallsToComeBack(t *testing.T) {
+	story{kind: strict, play: func(s *stage) {
+		deliver := s.delay(s.owner, s.a, wire.Handoff, func() { s.seat(s.g, s.a, s.owner, s.b) })
+		s.hold(s.a, s.owner, wire.Call)
+		var answered string
+		s.stranger().attempt(s.put(), s.a, time.Second, func(reply call.Reply) { answered = reply.Node })
+		s.pass(2 * ms)
+		deliver()
+		if s.pass(40 * ms); answered != s.a.Name {
+			s.failf("the call was answered by %q", answered)
+		}
+	}}.takeAll(t)
+}
+
+func TestARefusalAtANewOwnerStillSaysThatNothingWasApplied(t *testing.T) {
+	story{kind: strict, play: func(s *stage) {
+		first, clashing := s.put(), s.put()
+		s.stranger().must(first, s.owner, time.Second)
+		clashing.id = first.id
+		deliver := s.delay(s.owner, s.a, wire.Handoff, func() { s.seat(s.g, s.a, s.owner, s.b) })
+		lift := s.hold(s.a, s.owner, wire.Call)
+		var refusal *call.Error
+		s.stranger().attempt(clashing, s.a, time.Second, func(reply call.Reply) { refusal = reply.Err })
+		s.pass(2 * ms)
+		deliver()
+		s.pass(40 * ms)
+		lift()
+		if s.pass(100 * ms); refusal == nil || refusal.MaybeApplied {
+			s.failf("the refusal is %#v", refusal)
+		}
 	}}.takeAll(t)
 }
