@@ -409,6 +409,20 @@ func TestLocalWritesGoFirstAtTheNextSite(t *testing.T) {
 	})
 }
 
+// A site's later tokens cover what other players have written there since, which no other site could be given.
+func TestAskingAgainAtACutOffSiteAddsNothingToTheSession(t *testing.T) {
+	r := start(t, client.Config{})
+	r.a.Script(func(_ call.Request, done func(call.Reply)) {
+		done(call.Reply{Level: call.Causal, Node: "a", Saved: call.SavedLocal, Session: fmt.Sprint("a", len(r.a.Calls))})
+	})
+	p := r.player(r.a)
+	first := r.call(p, put("1")).Session
+	r.Await(t, "one repeat has been answered, and the next is sent", func() bool { return len(r.a.Calls) >= 3 })
+	if got := p.Session("f", "g"); got != first {
+		t.Errorf("the session was %q, and with no call it became %q", first, got)
+	}
+}
+
 func TestFlushReportsAWriteThatMayBeLost(t *testing.T) {
 	r := start(t, client.Config{})
 	saves(r.a, call.SavedLocal)

@@ -42,7 +42,7 @@ func (c *Client) group(name call.Group) *group {
 }
 
 // absorb takes in what a reply says about its group.
-func (c *Client) absorb(g *group, a *attempt, reply *call.Reply) {
+func (c *Client) absorb(g *group, a *attempt, reply *call.Reply, from *connection) {
 	if reply.Err != nil && reply.Err.Code == SessionBehind {
 		g.tied = true
 		return
@@ -54,7 +54,10 @@ func (c *Client) absorb(g *group, a *attempt, reply *call.Reply) {
 		g.session = reply.Session
 		return
 	}
-	g.session, a.session = advance(g.session, a.session, reply.Session), reply.Session
+	// A write that is still where it was shows the player nothing, but its new token covers what others have written there since.
+	if w := a.op.resend; w == nil || reply.Saved != SavedLocal || from == nil || w.connection != from {
+		g.session, a.session = advance(g.session, a.session, reply.Session), reply.Session
+	}
 	if reply.Level == Causal {
 		r := c.routeTo(a.link)
 		g.causal, g.site = true, a.link

@@ -248,7 +248,7 @@ func (op *operation) receive(a *attempt, got call.Reply, from *connection) {
 	if op.finished || i < 0 {
 		return
 	}
-	c.absorb(op.group, a, &got)
+	c.absorb(op.group, a, &got, from)
 	if a.watching && got.Err == nil {
 		op.failures = 0
 		op.push(reply)
