@@ -34,6 +34,11 @@ So the spare bought little even against no hedge at all. Then one far metro on 8
 We kept the hedge for its 15% fewer syncs and frames. **These runs don't show it to be as punctual as the spare**: the first pair says that it isn't, and the others are
 within what stolen time does. On edges that have their own cores and disks the spare may be the better choice. It is in `experiments/spare-seat`.
 
+## The same for a site's buddy
+
+In a list of one idle metro's late calls, about a tenth of those outside the failed cell were causal writes of 40 to 60 ms, all in the first moments of a buddy's outage. They had waited for a tick to try the next buddy.
+They now have this hedge, with the same grace. In the simulator a write whose buddy is silent takes 14 ms, and 39 without the check at each turn.
+
 ## Wrong guesses
 
 - That the nearest quorum always includes the heir. A story about a far heir failed at once: it lacked the last write, and so couldn't take over. The heir is now always sent a write at once.

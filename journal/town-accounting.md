@@ -52,10 +52,8 @@ With the last two, a run of five minutes went from 99.25 to 99.48%, at 1,069 and
 
 ## What is left
 
-- **A collapse that we can't explain.** On a second machine, with 2 and 6% of its time stolen, seed 503 ended with 46% answered, and with 78% on the release before. Even local reads timed out,
-  and the history held up to 1.7 times the usual attempts, so repeats may have kept it going. Only the summaries were kept. The same seed elsewhere was 99.90% on time, and recovered
-  from a 2 s stop of the generator. The next thing to try is to take cores away for a minute, and see whether nodes and generator each come back.
-- **The machine.** At 65% busy a call's six or so wake-ups each have a small chance of waiting 10 ms. Only less CPU a call, or a machine for each node, would cure that.
+- **A collapse** of two runs on a second machine. We later [traced it to the generator](collapse.md).
+- **The machine.** At 65% busy a call's six or so wake-ups each have a small chance of waiting 10 ms. Much of that turned out to be [the one disk](shared-syncs.md).
 - **A node that returns just as its heir goes out.** It still believes that it owns its groups, so nobody stands for them, and each first call takes 120 to 150 ms.
   That was about 500 of 24,000 late calls in the five-minute run. It has [since been mended](takeover.md#outages-that-overlap), in the simulator's count.
 - **`static` is as good as `follow`** while a metro is 30 km wide: a strict write from 10 ms away took 26.8 ms at the median. No accounting will make its misses five times ours.

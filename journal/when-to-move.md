@@ -36,6 +36,23 @@ the bus went from 98.75% to 99.58% and the tram from 98.59% to 99.61%. docs/perf
 Lanternfield size is still far from the 20,000 moves a minute that were planned for: about 26,000 sidestep outages, 6,000 are for calls that would be late, and the
 rest keep busy groups at their callers' cells. The first planner made 92,425. Moves are now [half the price](cheaper-moves.md), and 44% of them copy nothing.
 
+## A traveller doesn't come back
+
+Late in a long `commute`, calls of 30 to 32 ms came in runs, each as long as one outage. They were travellers' groups left 10 km behind: on time at 24 ms, and late at the heir.
+The planner had priced that risk rightly, but expected only the calls of the 40 s for which a newcomer to a cell may stay. Its next cell is no nearer to the old owner, though.
+It now expects five minutes' calls. Three metros side by side, `--players 11000 --rate 1650 --duration 300s`, data in memory; late calls of 503,000, and moves:
+
+| a lone caller's calls are expected for | seed 11 | seed 12 |
+| --- | --- | --- |
+| 40 s, or as long again as it has stayed | 573; 6,164 moves | 1,051; 7,010 |
+| 120 s | 513; 7,216 | |
+| **300 s** | | **675; 10,729** |
+| 300 s, and idle groups move from 14 ms, not 15.5 | 447; 9,669 | 778; 11,001 |
+
+The CPU a call was the same within 1%. The last row was our first choice, until seed 12 showed more calls late at an heir; we didn't find out why.
+In four overloaded metros on one disk, "wrong place" and "owner out" fell from 821 calls to 388, for 2% more CPU. Expecting more of idle groups, or a longer overhead, gained a tenth of that and moved more.
+The model's figures elsewhere on this page predate the change.
+
 ## What an owner remembers
 
 The last 18 entries, not a decaying histogram: a traveller's histogram is a smear along its route, while the order of samples shows
