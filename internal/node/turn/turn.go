@@ -125,11 +125,11 @@ func (t *Turns) Hurry(mark Mark) { t.wanted = t.wanted || mark > t.issued }
 
 // Grace is how long a sync is put off when its caller has so much time to spare, in the hope of sharing it with another's.
 func Grace(spare time.Duration) time.Duration {
-	const least, most = time.Millisecond, 5 * time.Millisecond
-	if grace := spare * 2 / 3; grace >= least {
-		return min(grace, most)
+	const least, most = 1500 * time.Microsecond, 5 * time.Millisecond
+	if spare < least {
+		return 0
 	}
-	return 0
+	return min(spare, most)
 }
 
 // HurrySparing is Hurry for a caller who must wait so much longer for some other node in any case.
