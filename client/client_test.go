@@ -553,3 +553,33 @@ func TestLogsFollowAFunctionAcrossNodes(t *testing.T) {
 		t.Errorf("got %q, %v", lines, err)
 	}
 }
+
+func TestPlainCallsToAStalledEntryTakeABoundedNumberOfConnections(t *testing.T) {
+	const calls, most = 300, 128
+	var arrived atomic.Int32
+	release := make(chan struct{})
+	entry := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		arrived.Add(1)
+		<-release
+	}))
+	defer entry.Close()
+	pool := client.NewPool(client.Config{HTTP: true, Token: "t"})
+	defer pool.Close()
+	p, ended := pool.NewClient(client.Options{Entries: []client.Entry{{URL: entry.URL}}}), make(chan error, calls)
+	for range calls {
+		p.Go(put("1"), func(_ client.Reply, err error) { ended <- err })
+	}
+	apitest.Await(t, "the entry has its share", func() bool { return arrived.Load() >= most })
+	brief := put("2")
+	brief.Timeout = 50 * time.Millisecond
+	reply, _ := p.Call(t.Context(), brief)
+	if got := arrived.Load(); got != most || reply.Err == nil {
+		t.Errorf("%d calls are at the entry, and one that had to wait got %v", got, reply.Err)
+	}
+	close(release)
+	for range calls {
+		if err := <-ended; err != nil {
+			t.Fatal(err)
+		}
+	}
+}

@@ -26,6 +26,7 @@ type Config struct {
 	Token       string
 	TokenSource func(context.Context) (string, error)
 	// HTTP makes each attempt a plain request. Such a client hears no notices, so it learns of an outage only by waiting.
+	// A Pool has 128 calls under way at each entry at most, besides watches. Others wait their turn.
 	HTTP bool
 	TLS  *tls.Config
 }

@@ -16,6 +16,8 @@ import (
 const (
 	maxPending     = 1 << 17
 	maxUnsentBytes = 64 << 20
+	// Over plain HTTP each call under way takes a connection. Unbounded, one stall would use up the process's files for good.
+	maxPosts = 128
 )
 
 const toldAtOnce = 384
@@ -28,6 +30,7 @@ type link struct {
 	pool  *Pool
 	alive context.Context
 	stop  context.CancelFunc
+	posts chan struct{} // holds one for each plain call under way
 
 	mu       sync.Mutex
 	news     *news
@@ -56,7 +59,7 @@ type news struct {
 
 func newLink(p *Pool, at address) *link {
 	l := &link{
-		address: at, pool: p, news: &news{node: at.name}, needed: time.Now(),
+		address: at, pool: p, news: &news{node: at.name}, needed: time.Now(), posts: make(chan struct{}, maxPosts),
 		clients: map[*Client]struct{}{}, pending: map[uint64]*attempt{}, wake: make(chan struct{}, 1),
 	}
 	l.alive, l.stop = context.WithCancel(p.alive)
@@ -123,7 +126,7 @@ func (l *link) send(a *attempt) {
 	case l.alive.Err() != nil || a.needs != nil && a.needs != l.news.connection:
 		refusal = call.Errorf(Unavailable, "the connection to %s was closed", l.label())
 	case len(l.pending) >= maxPending || l.bytes >= maxUnsentBytes:
-		refusal = call.Errorf(Overloaded, "too many calls are waiting for %s", l.label())
+		refusal = l.crowded()
 	default:
 		l.lastTag++
 		a.tag, l.pending[l.lastTag] = l.lastTag, a
@@ -141,6 +144,10 @@ func (l *link) send(a *attempt) {
 	if refusal != nil {
 		a.answer(call.Reply{Err: refusal}, nil)
 	}
+}
+
+func (l *link) crowded() *Error {
+	return call.Errorf(Overloaded, "too many calls are waiting for %s", l.label())
 }
 
 // cancel ends a watch.
@@ -173,6 +180,19 @@ func (l *link) deliver(tag uint64, reply call.Reply, from *connection) (more boo
 // post is an attempt over plain HTTP. A watch is a chain of them.
 func (l *link) post(ctx context.Context, a *attempt, req call.Request) {
 	defer a.abort()
+	if !a.watching {
+		patient, cancel := context.WithTimeout(ctx, req.Timeout)
+		defer cancel()
+		select {
+		case l.posts <- struct{}{}:
+			defer func() { <-l.posts }()
+		case <-patient.Done():
+			l.deliver(a.tag, call.Reply{Err: l.crowded()}, nil)
+			return
+		}
+		deadline, _ := patient.Deadline()
+		req.Timeout = max(time.Until(deadline), time.Millisecond)
+	}
 	for {
 		reply := l.pool.web.call(ctx, l.url, &req)
 		if !l.deliver(a.tag, reply, nil) {

@@ -29,7 +29,7 @@ type web struct {
 func newWeb(cfg Config) *web {
 	transport := &http.Transport{
 		Proxy: http.ProxyFromEnvironment, TLSClientConfig: cfg.TLS, DisableCompression: true,
-		MaxIdleConnsPerHost: 256, IdleConnTimeout: 30 * time.Second, TLSHandshakeTimeout: connectWithin,
+		MaxIdleConnsPerHost: maxPosts, IdleConnTimeout: 30 * time.Second, TLSHandshakeTimeout: connectWithin,
 	}
 	w := &web{http: &http.Client{Transport: transport}}
 	w.tokens.source, w.tokens.current = cfg.TokenSource, cfg.Token
