@@ -16,6 +16,8 @@ interface UnsavedWrite {
   /** The tokens of its `local` answers. Sent with it, they let the new answer stand in for those in the session. */
   readonly receipts: string[];
   readonly heldBy: WeakSet<Connection>;
+  /** Which gave the `local` answer that the session rests on. */
+  lastAt?: Connection;
 }
 
 interface Caller {
@@ -83,7 +85,7 @@ export class Past {
     this.#strict = answer.consistency === "strict";
     let kept = answer.saved === "local" ? this.unsaved.find((write) => write.request.id === request.id) : undefined;
     // A write that is still where it was shows the player nothing, but its new token covers what others have written there since.
-    if (answer.session && !kept?.heldBy.has(connection)) {
+    if (answer.session && kept?.lastAt !== connection) {
       // A strict group's token is only a route.
       this.session = this.#strict ? answer.session : advance(this.session, request.session, answer.session);
     }
@@ -98,6 +100,7 @@ export class Past {
       }
       if (!kept.heldBy.has(connection) && kept.receipts.length < maxReceipts) kept.receipts.push(`~${answer.session}`);
       kept.heldBy.add(connection);
+      kept.lastAt = connection;
     }
   }
 
