@@ -139,7 +139,7 @@ func (e *errand) onAnswer(a *Answer) {
 		}
 		// The other attempt may yet succeed, so this refusal couldn't say that nothing was applied.
 		if a.Err != nil && e.doubled && e.unanswered > 0 {
-			e.doubled = false
+			e.doubled, e.lastError = false, a.Err
 			return
 		}
 		e.finish(a)
