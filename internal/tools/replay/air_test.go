@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"tagalong/internal/tools/replay/report"
 )
 
 func TestAPhoneHearsNothingBeforeItsTime(t *testing.T) {
@@ -11,6 +13,9 @@ func TestAPhoneHearsNothingBeforeItsTime(t *testing.T) {
 	a, err := newAir(time.Now().Add(-time.Second), 12*ms) // so the phones are a second behind
 	if err != nil {
 		t.Fatal(err)
+	}
+	if a.mostBehind < report.Deadline {
+		t.Errorf("a phone that is %v behind, and could still be on time, hears answers early", a.mostBehind)
 	}
 	a.mostBehind = time.Hour
 	p, never := &phone{}, func() bool { return false }
