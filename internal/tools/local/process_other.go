@@ -2,8 +2,13 @@
 
 package local
 
-import "syscall"
+import (
+	"os/exec"
+	"syscall"
+)
 
 // childAttributes keep the terminal's signals from a node. When we end, a running node sees its standard input
 // close, and a paused one is in an orphaned process group, to which the kernel sends SIGHUP and SIGCONT.
 func childAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+
+func startOffDiskCore(cmd *exec.Cmd) error { return cmd.Start() }
