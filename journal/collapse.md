@@ -38,6 +38,18 @@ The town at full load on 32 cores, with the generator stopped for 7 s; and 9,000
 
 **We never reproduced a collapse that lasted**, so this is the cause by its signs, and not by proof. A host that leaves less CPU than the load needs still makes every call late.
 
+## Plain HTTP had one of its own
+
+A town run with `--http` then collapsed too, with 58% answered. That one we could reproduce: after a stop of 2 s the generator held all of its 20,000 files, and stayed so. Each waiting call had opened a connection,
+idle ones to some entries kept the files that others needed, and every failed dial was retried. Any server that used a `Pool` so could have met it. A Pool now has 128 calls under way at an entry at most.
+
+| after a stop of 2 s, at 15,000 calls/s | open files | on time |
+| --- | --- | --- |
+| unbounded | 20,000 | under 6% until the run ended, 35 s later |
+| **128 for each entry** | 10,800 | 99% again after 14 s |
+
+`MaxConnsPerHost` would have been one line, but watches hold connections too, and could have shut calls out.
+
 ## What else it showed
 
 The starved run's history took the checker over eight minutes, and [now takes ten seconds](checker.md).

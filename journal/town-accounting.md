@@ -45,7 +45,7 @@ With the last two, a run of five minutes went from 99.25 to 99.48%, at 1,069 and
   | overloaded, at 21,000 calls/s | 3.3 | 3.6 | 3.1 | 4.6 |
 
   No column wins in every row, and one setting's rounds differ tenfold. Leaving the disk's core may save a fifth on a slow day, but only where a hundred nodes
-  share a disk. Neither is in the product.
+  share a disk. [A closer look](shared-syncs.md#the-disks-core) later found that it saves half.
 - **Five edges and no regional** would end the misses of two edges out: see [the replica menu](replica-menu.md#five-edges-and-no-regional).
 - **`dither` loses calls.** At the town's full load 337 calls timed out with no fault, all sent in the last 30 ms. The generator's goroutine that moves the players was seconds behind,
   and nobody read answers while it caught up. It now stops with the clock, and the report shows its lag.
