@@ -110,3 +110,10 @@ Fourteen outages of 3 to 4 s, with calm between, left 183 of 120,700 calls late 
 So it is [the verdict](failure-detection.md) that costs now. All of these together are what 150 ms of each outage would be, or 0.036% when 2% of edges are
 out for 8.5 s. With two of the 32 edges always out, `commute` was 98.6% on time. Its largest causes were cells that had lost two of their four
 near seats, both buddies, or entry and standby together. A given pair is out a ninth as often in the town.
+
+## A promise that comes after the bid is lost
+
+One simulator seed in some 35,000 stayed stuck. An owner that was cut off from both followers kept offering the group to a learner. Each of the learner's bids was refused by two seats at once, and
+accepted by a third, whose promise needed a sync and so came last. By then the learner had concluded that it had disturbed nobody, and asked no one to take over, while the third seat refused the working owner for its sake.
+
+Treating every unanswered seat as disturbed would have had a lost bid start needless takeovers. The late promise now does what an early one would have: the loser passes the group to a seat that is ahead.

@@ -128,7 +128,11 @@ func (t *Table) onPrepare(from mesh.Sender, p *prepare) {
 
 func (t *Table) onPromise(from mesh.Sender, p *promise) {
 	r := t.resident.get(p.Group)
-	if r == nil || r.campaign == nil || r.campaign.ballot != p.Ballot || p.Seat.Node != from.ID {
+	if r == nil || p.Seat.Node != from.ID {
+		return
+	}
+	if r.campaign == nil || r.campaign.ballot != p.Ballot {
+		r.onLatePromise(p)
 		return
 	}
 	if _, answered := r.campaign.answer(p.Seat); !answered {
@@ -140,6 +144,17 @@ func (t *Table) onPromise(from mesh.Sender, p *promise) {
 			r.Campaign()
 		}
 		r.tally()
+	}
+}
+
+// onLatePromise makes up for a bid that was lost before it knew that it had disturbed the owner: refusals need no sync, so they come first.
+// The other seats now wait for this one, which must pass the group on.
+func (r *Replica) onLatePromise(p *promise) {
+	if p.Verdict != holds || r.Changing() || r.Owns() || !r.Leader().Less(p.Ballot) || mutant.On("late promise is ignored") {
+		return
+	}
+	if ahead := r.liveSeat(r.deferred.to); ahead.Node != 0 && ahead != r.ID {
+		r.passTo(ahead, p.Ballot)
 	}
 }
 

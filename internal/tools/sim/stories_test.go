@@ -355,6 +355,29 @@ var stories = []story{
 		s.stranger().must(s.put(), s.owner, 8*time.Second)
 	}, []string{"candidate awaits its own answer"}},
 
+	{"a learner that is behind loses its bid, and only then hears that it has taken a promise", strict, func(s *stage) {
+		s.drop(s.c, s.owner, wire.Ack)
+		s.seat(s.g, s.owner, s.c, s.b)
+		s.pass(500 * ms)
+		s.drop(anyone, s.c, wire.Update)
+		s.drop(anyone, s.b, wire.Update)
+		s.drop(s.a, s.b, wire.Prepare)
+		s.a.campaign(s.g)
+		s.do(s.a, s.put())
+		unheard := s.drop(s.c, s.b, wire.Prepare)
+		s.c.campaign(s.g) // so that its next ballot is above the owner's
+		s.pass(400 * ms)
+		unheard()
+		promised, nudges := s.hold(s.b, s.c, wire.Promise), link(s.c, anyone, true, []wire.Kind{wire.Nudge})
+		s.once(s.sever(nudges))
+		s.c.campaign(s.g)
+		s.pass(20 * ms)
+		promised()
+		if s.pass(50 * ms); len(nudges.held) == 0 {
+			s.failf("stuck: %s waits for the learner, which has asked no other seat to take over", s.b.Name)
+		}
+	}, []string{"late promise is ignored"}},
+
 	{"a learner takes over, and then a voter's disk goes back", strict, func(s *stage) {
 		s.drop(s.c, s.owner, wire.Ack)
 		s.seat(s.g, s.owner, s.c, s.b)
