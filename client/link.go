@@ -126,7 +126,7 @@ func (l *link) send(a *attempt) {
 	case l.alive.Err() != nil || a.needs != nil && a.needs != l.news.connection:
 		refusal = call.Errorf(Unavailable, "the connection to %s was closed", l.label())
 	case len(l.pending) >= maxPending || l.bytes >= maxUnsentBytes:
-		refusal = l.crowded()
+		refusal = call.Errorf(Overloaded, "too many calls are waiting for %s", l.label())
 	default:
 		l.lastTag++
 		a.tag, l.pending[l.lastTag] = l.lastTag, a
@@ -144,10 +144,6 @@ func (l *link) send(a *attempt) {
 	if refusal != nil {
 		a.answer(call.Reply{Err: refusal}, nil)
 	}
-}
-
-func (l *link) crowded() *Error {
-	return call.Errorf(Overloaded, "too many calls are waiting for %s", l.label())
 }
 
 // cancel ends a watch.
@@ -187,7 +183,7 @@ func (l *link) post(ctx context.Context, a *attempt, req call.Request) {
 		case l.posts <- struct{}{}:
 			defer func() { <-l.posts }()
 		case <-patient.Done():
-			l.deliver(a.tag, call.Reply{Err: l.crowded()}, nil)
+			l.deliver(a.tag, call.Reply{Err: call.Errorf(Unavailable, "%s has yet to answer %d earlier calls", l.label(), maxPosts)}, nil)
 			return
 		}
 		deadline, _ := patient.Deadline()
