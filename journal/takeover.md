@@ -113,7 +113,7 @@ near seats, both buddies, or entry and standby together. A given pair is out a n
 
 ## A promise that comes after the bid is lost
 
-One simulator seed in some 35,000 stayed stuck. An owner that was cut off from both followers kept offering the group to a learner. Each of the learner's bids was refused by two seats at once, and
+One simulator seed, after tens of thousands that passed, stayed stuck. An owner that was cut off from both followers kept offering the group to a learner. Each of the learner's bids was refused by two seats at once, and
 accepted by a third, whose promise needed a sync and so came last. By then the learner had concluded that it had disturbed nobody, and asked no one to take over, while the third seat refused the working owner for its sake.
 
 Treating every unanswered seat as disturbed would have had a lost bid start needless takeovers. The late promise now does what an early one would have: the loser passes the group to a seat that is ahead.
