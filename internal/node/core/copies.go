@@ -40,6 +40,17 @@ func (r *Replica) Copies() (nodes []member.ID) {
 	return nodes
 }
 
+// leaveCopies brings a large group's copies up to date before a handoff. A next owner that joined by a snapshot
+// has none of the steps before it, and would have to send each of them a snapshot too.
+func (r *Replica) leaveCopies() {
+	l := r.lead
+	for _, k := range l.links {
+		if k.isCopy() && r.large() && k.transfer == nil && k.sentSeq < l.committed.Stamp.Seq && r.table.Up(k.seat.Node) {
+			r.send(k, l.committed, false)
+		}
+	}
+}
+
 // feedCopies sends the copies what is due, and reports whether any is still behind.
 func (r *Replica) feedCopies() (behind bool) {
 	t, l, now := r.table, r.lead, r.table.Now()

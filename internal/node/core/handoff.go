@@ -26,6 +26,7 @@ func (r *Replica) handOff(k *link, c *change) {
 			if r.lead == l {
 				l.parting = false
 				r.feed(true)
+				r.leaveCopies()
 				message.Note = t.Tenant.Parting(r, k.seat.Node) // only now, as it tells a caller where to go
 				t.Send(k.seat.Node, message)
 				r.endChange(l)

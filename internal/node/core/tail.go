@@ -113,11 +113,10 @@ func (r *Replica) ageTail() (more bool) {
 			keep = 0
 		}
 	}
-	n, size, now := 0, r.tail.size, r.table.Now()
-	limit := int(max(tailBytes, min(r.Header.SnapshotBytes()/4, r.table.budget/8, maxTailBytes)))
+	n, size, limit, now := 0, r.tail.size, r.tailLimit(), r.table.Now()
 	for ; n < len(r.tail.steps) && r.tail.steps[n].To.Seq <= committed; n++ {
 		s := &r.tail.steps[n]
-		if size <= limit && r.table.roomForTails() && (s.To.Seq > everywhere || now-s.at < keep) {
+		if size <= limit && (s.To.Seq > everywhere || now-s.at < keep) {
 			more = s.To.Seq <= everywhere
 			break
 		}
@@ -127,5 +126,12 @@ func (r *Replica) ageTail() (more bool) {
 	return more
 }
 
-// roomForTails leaves half the budget to the groups themselves, which a flood of large writes would otherwise evict.
-func (t *Table) roomForTails() bool { return !t.OverBudget() && t.inTails <= t.budget/2 }
+// tailLimit is the most that a tail may keep of what has committed.
+//
+// Tails outrank idle groups, since a full node is always at its budget and a lost step costs each copy a snapshot.
+// But they leave half the budget to the groups, which a flood of large writes would otherwise evict.
+func (r *Replica) tailLimit() int {
+	t := r.table
+	room := t.budget/2 - t.inTails + int64(r.tail.size)
+	return int(min(room, max(tailBytes, min(r.Header.SnapshotBytes()/4, t.budget/8, maxTailBytes))))
+}

@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"tagalong/internal/call"
+)
+
+const largeGroupBytes = 160 << 10
+
+// enlarge makes the group one whose snapshot takes several pieces, and lets every replica catch up.
+func (s *stage) enlarge() {
+	const writes = 8
+	for range writes {
+		write := s.put()
+		write.arg.Value = new(strings.Repeat("x", largeGroupBytes/writes))
+		s.stranger().must(write, s.owner, time.Second)
+		s.pass(time.Second)
+	}
+	s.pass(10 * time.Second)
+}
+
+// keepWriting writes at a site for a while, and doesn't wait.
+func (s *stage) keepWriting(site *machine, d time.Duration) {
+	for at := time.Duration(0); at < d; at += 50 * ms {
+		s.after(at, func() { s.begin(site, s.put()) })
+	}
+}
+
+// snapshots counts those of the enlarged group that the nodes have sent.
+func (s *stage) snapshots() int {
+	var bytes uint64
+	for _, m := range s.machines {
+		bytes += m.status().Counters.BytesCopied
+	}
+	return int(bytes / largeGroupBytes)
+}
+
+func TestAFullOwnerFeedsItsSitesByChanges(t *testing.T) {
+	atTwoSites(t, func(s *stage) {
+		s.memoryBytes = 32 << 10
+		s.restart(s.owner)
+		s.settleOn(s.owner, s.a, s.b)
+		s.enlarge()
+		before := s.snapshots()
+		s.keepWriting(s.c, 2*time.Second)
+		for range 200 {
+			r := s.put()
+			r.group = s.addGroup("kv", call.Strict)
+			s.begin(s.owner, r)
+			s.pass(10 * ms)
+		}
+		s.pass(time.Second)
+		if s.owner.status().Counters.Evictions == 0 {
+			s.failf("the owner was never full")
+		}
+		if sent := s.snapshots() - before; sent > 0 {
+			s.failf("%d snapshots went to replicas that were following", sent)
+		}
+	})
+}
+
+func TestAMoveSendsALargeGroupOnlyToItsNewSeat(t *testing.T) {
+	atTwoSites(t, func(s *stage) {
+		s.enlarge()
+		before := s.snapshots()
+		s.keepWriting(s.c, 10*time.Second)
+		s.pass(time.Second + s.upTo(time.Second))
+		s.settleOn(s.d, s.a, s.b)
+		s.pass(10 * time.Second)
+		if sent := s.snapshots() - before; sent != 1 {
+			s.failf("the move took %d snapshots", sent)
+		}
+	})
+}
