@@ -41,7 +41,7 @@ const (
 
 // keepToBudget sets the process's cores, and steers the garbage collector once a second.
 func keepToBudget(self member.Profile) (stop func()) {
-	runtime.GOMAXPROCS(min(self.Cores, runtime.GOMAXPROCS(0)))
+	runtime.GOMAXPROCS(threadsFor(self.Cores, runtime.NumCPU(), runtime.GOMAXPROCS(0)))
 	g := &governor{total: int64(self.MemoryMiB) << 20, store: shareOut(self).store}
 	ctx, stop := context.WithCancel(context.Background())
 	go func() {
@@ -50,6 +50,15 @@ func keepToBudget(self member.Profile) (stop func()) {
 		}
 	}()
 	return stop
+}
+
+// threadsFor gives a node on a single core two threads. Go would let a compaction, the collector or a slow system call
+// keep its only one for 10 ms, where the kernel soon lets a waking thread in.
+func threadsFor(budget, cores, usual int) int {
+	if cores == 1 {
+		return 2
+	}
+	return min(budget, usual)
 }
 
 type governor struct {

@@ -44,7 +44,7 @@ func spawn(executable string, launch Launch, logPath string, lock *os.File) (*pr
 		// Linux ties a child's death signal to the thread that started it, so this thread must last as long.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		err := startOffDiskCore(cmd)
+		err := startOnItsCores(cmd, launch.Self.Cores)
 		p.handle = cmd.Process
 		started <- err
 		if err == nil {

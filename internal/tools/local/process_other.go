@@ -11,4 +11,4 @@ import (
 // close, and a paused one is in an orphaned process group, to which the kernel sends SIGHUP and SIGCONT.
 func childAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
-func startOffDiskCore(cmd *exec.Cmd) error { return cmd.Start() }
+func startOnItsCores(cmd *exec.Cmd, _ int) error { return cmd.Start() }
