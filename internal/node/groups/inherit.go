@@ -19,6 +19,7 @@ const (
 	busiestSeats    = 4096 // are looked at before the scan
 	electionsAtOnce = 128  // more would delay calls, here and on the other seats' nodes
 	returnsPerTick  = 256
+	invitesAtOnce   = 32 // more would only queue, ahead of calls, at the node that is back
 	mostOwed        = 100_000
 	unawareFor      = 5 * time.Second // a node that is back may not have been told of every election that it missed
 	returnedReason  = "its owner is back"
@@ -30,7 +31,14 @@ type heir struct {
 	owed         map[member.ID][]state.Group // whose change of owner a node has missed
 	allowance    int                         // of returns, until the next tick
 	returning    []state.Group
+	invited      []invitation
 	unawareUntil map[member.ID]time.Duration // of the nodes that have been away
+}
+
+// invitation is a group whose rightful owner has been asked to stand, and has yet to.
+type invitation struct {
+	group state.Group
+	until time.Duration
 }
 
 func (s *Server) down(node member.ID) bool { return node != 0 && !s.Up(node) }
@@ -142,7 +150,12 @@ func (s *Server) welcomeBack(node member.ID) {
 // returnSome does a slice of this tick's share, and reports whether more could be done at once.
 func (s *Server) returnSome() (more bool) {
 	const snapshotCost = 16 << 10 // bytes that count as one more return
-	for until := max(s.allowance-startsPerSlice, 0); s.allowance > until && len(s.returning) > 0; s.returning = s.returning[1:] {
+	s.invited = slices.DeleteFunc(s.invited, func(i invitation) bool {
+		r := s.table.Resident(i.group)
+		return r == nil || !r.Elected() || s.Now() > i.until
+	})
+	due := func() bool { return s.allowance > 0 && len(s.returning) > 0 && len(s.invited) < invitesAtOnce }
+	for until := s.allowance - startsPerSlice; s.allowance > until && due(); s.returning = s.returning[1:] {
 		s.allowance--
 		switch r := s.table.Resident(s.returning[0]); {
 		case r == nil:
@@ -153,11 +166,12 @@ func (s *Server) returnSome() (more bool) {
 			r.Remind()
 		case r.Elected():
 			r.Invite(r.Rightful())
+			s.invited = append(s.invited, invitation{r.Group, s.Now() + 2*s.Patience(r.Rightful())})
 		case s.down(r.Leader().Owner):
 			r.Invite(s.table.Heir(&r.Header.Config, 0))
 		}
 	}
-	return s.allowance > 0 && len(s.returning) > 0
+	return due()
 }
 
 // handBack returns a group to the owner that it was placed at, once that is back and its callers are too.

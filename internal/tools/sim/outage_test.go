@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"tagalong/internal/call"
 	"tagalong/internal/node"
+	"tagalong/internal/node/turn"
 	"tagalong/internal/node/wire"
 	"tagalong/internal/service"
 )
@@ -43,6 +45,31 @@ func TestAnOutageWritesToNoIdleGroup(t *testing.T) {
 		s.mustServe(s.owner, s.owner)
 		if after, _ := s.inspect(s.owner, s.g); after.Moves != before.Moves {
 			s.failf("the group has moved: %v", after.RecentMoves)
+		}
+	}}.takeAll(t)
+}
+
+func TestANodeThatIsBackGetsItsGroupsNoFasterThanItTakesThem(t *testing.T) {
+	const groups = 300
+	story{kind: strict, play: func(s *stage) {
+		for range groups {
+			write := s.put()
+			write.group = s.addGroup("kv", call.Strict)
+			s.begin(s.owner, write)
+		}
+		s.pass(3 * time.Second)
+		back := s.isolate(s.owner)
+		s.pass(2 * time.Second)
+		invited := func() uint64 { return s.owner.status().Messages["nudge"] }
+		before, takeThem := invited(), s.hold(s.owner, anyone, wire.Prepare)
+		back()
+		s.within(time.Second, func() bool { return invited() > before })
+		if s.pass(turn.Tick); invited()-before > groups/3 {
+			s.failf("it was asked to stand for %d groups at once", invited()-before)
+		}
+		takeThem()
+		if s.pass(time.Second); invited()-before < groups {
+			s.failf("it was asked to stand for only %d groups", invited()-before)
 		}
 	}}.takeAll(t)
 }
