@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -16,6 +18,8 @@ type files struct {
 	vfs.FS
 	real  bool
 	check func(error) // stops the store, unless the error is nil
+
+	hurried atomic.Bool // compactions take no rests
 
 	mu     sync.RWMutex
 	frozen bool
@@ -53,6 +57,9 @@ func (f *files) Create(name string, category vfs.DiskWriteCategory) (vfs.File, e
 	leave()
 	if err == nil && f.real {
 		_ = unix.Fchmod(int(file.Fd()), 0o600) // the folder is private in any case
+	}
+	if err == nil && category == compactionWrites {
+		file = &pacedFile{file, &f.hurried, time.Now()}
 	}
 	return f.guard(name, file, err)
 }

@@ -194,7 +194,7 @@ func (s *Store) retire(flush bool) {
 		if s.check(s.commit(old.layer, mark)); flush {
 			s.check(s.db.Flush())
 		}
-		if tooSmall {
+		if s.setPace(); tooSmall {
 			s.check(file.grow())
 		}
 		close(retired)
@@ -223,6 +223,7 @@ func (s *Store) Close() error {
 	s.startWrite()
 	s.endWrite(true)
 	s.endRetirement(true)
+	s.files.hurried.Store(true)
 	for open := range s.snapshots.Range {
 		open.(*snapshot).Close()
 	}

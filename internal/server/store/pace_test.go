@@ -1,0 +1,58 @@
+package store
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestOnlyACompactionThatIsInNoHurryRests(t *testing.T) {
+	const work = time.Second
+	for _, c := range []struct {
+		category vfs.DiskWriteCategory
+		hurried  bool
+		want     time.Duration
+	}{{compactionWrites, false, 5 * work}, {compactionWrites, true, work}, {vfs.WriteCategoryUnspecified, false, work}} {
+		synctest.Test(t, func(t *testing.T) {
+			files, began := newFiles(vfs.NewMem()), time.Now()
+			files.hurried.Store(c.hurried)
+			table, err := files.Create("1.sst", c.category)
+			for range work / time.Millisecond {
+				if time.Sleep(time.Millisecond); err == nil {
+					_, err = table.Write([]byte("block"))
+				}
+			}
+			if took := time.Since(began); err != nil || took != c.want {
+				t.Errorf("%+v took %v: %v", c, took, err)
+			}
+		})
+	}
+}
+
+type compactionCounter struct {
+	vfs.FS
+	tables atomic.Int64
+}
+
+func (c *compactionCounter) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == compactionWrites {
+		c.tables.Add(1)
+	}
+	return c.FS.Create(name, category)
+}
+
+// Pebble doesn't export the name that it gives those writes.
+func TestCompactionsAreKnownByTheirWrites(t *testing.T) {
+	files := &compactionCounter{FS: vfs.Default}
+	s := newRig(t, files, t.TempDir())
+	defer s.mustClose(t)
+	fill(s)
+	fill(s)
+	if err := s.db.Compact(context.Background(), []byte("a"), []byte("z"), false); err != nil || files.tables.Load() == 0 {
+		t.Errorf("%d tables were seen to be compacted: %v", files.tables.Load(), err)
+	}
+}
