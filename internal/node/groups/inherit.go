@@ -11,7 +11,7 @@ import (
 )
 
 // A call can't afford the two rounds of a takeover, so a failed node's heir gets itself elected to all of its groups
-// before they are called. When the node is back it gets the idle ones again at once, and the others at their next use there.
+// before they are called. When the node is back it gets the idle ones again unasked, and the others at their next use there.
 //
 // Only the heir stands, and only for an owner that it knows of. So a seat that misses an election is told when it is back,
 // and if the winner fails before it could do so, the other seats tell it.
