@@ -25,7 +25,8 @@ That is harsher than a real box, since the town's other nodes use that core too.
 
 One small owner sent 246 snapshots of a single neighbourhood, each with thousands of request records. Tails were kept only while the node was within its memory budget.
 But a node with more groups than memory is always at its budget, so a turn that added anything lost every committed step, and the next feed of each site was a snapshot. At full size that is every node.
-Tails now displace idle groups, up to half the budget, and lose only their excess. In the even town too, a move to a seat that had joined by a snapshot cost each site one more; the old owner now updates them first.
+Tails now displace idle groups, up to half the budget, and lose only their excess. A review found the same storm when thousands of small groups keep steps for a silent seat (37 snapshots in
+the simulator's test), so those stop at a third. In the even town too, a move to a seat that had joined by a snapshot cost each site one more; the old owner now updates them first.
 
 With these and the second thread, and no outage near, one mixed metro beside the old build had 1,545 late calls on its small edges against 2,739, and 4,099 on the others against 4,791.
 

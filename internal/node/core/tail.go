@@ -131,7 +131,10 @@ func (r *Replica) ageTail() (more bool) {
 // Tails outrank idle groups, since a full node is always at its budget and a lost step costs each copy a snapshot.
 // But they leave half the budget to the groups, which a flood of large writes would otherwise evict.
 func (r *Replica) tailLimit() int {
-	t := r.table
-	room := t.budget/2 - t.inTails + int64(r.tail.size)
+	t, share := r.table, r.table.budget/2
+	if !r.large() {
+		share = t.budget / 3 // what thousands keep for a silent seat mustn't crowd out those whose snapshots cost most
+	}
+	room := share - t.inTails + int64(r.tail.size)
 	return int(min(room, max(tailBytes, min(r.Header.SnapshotBytes()/4, t.budget/8, maxTailBytes))))
 }

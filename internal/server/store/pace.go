@@ -32,5 +32,5 @@ func (f *pacedFile) Write(data []byte) (int, error) {
 	return f.File.Write(data)
 }
 
-// setPace follows each layer that Pebble is given.
+// setPace follows the opening, and each layer that Pebble is given.
 func (e *engine) setPace() { e.files.hurried.Store(e.db.Metrics().Levels[0].Sublevels >= hurriedDepth) }

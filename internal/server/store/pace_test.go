@@ -56,3 +56,35 @@ func TestCompactionsAreKnownByTheirWrites(t *testing.T) {
 		t.Errorf("%d tables were seen to be compacted: %v", files.tables.Load(), err)
 	}
 }
+
+// stuckCompactions holds them up until it is released.
+type stuckCompactions struct {
+	vfs.FS
+	released chan struct{}
+}
+
+func (s stuckCompactions) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == compactionWrites {
+		<-s.released
+	}
+	return s.FS.Create(name, category)
+}
+
+func TestAStoreHurriesOnlyOnceItIsBehind(t *testing.T) {
+	files := stuckCompactions{vfs.Default, make(chan struct{})}
+	s := newRig(t, files, t.TempDir())
+	defer s.mustClose(t)
+	defer close(files.released)
+	layers := 0
+	for ; !s.files.hurried.Load() && layers < 3*hurriedDepth; layers++ {
+		s.Set([]byte("d"), make([]byte, s.layerBytes+1))
+		s.sync()
+		s.endRetirement(true)
+		if err := s.db.Flush(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if layers < hurriedDepth || !s.files.hurried.Load() {
+		t.Errorf("after %d layers, hurried is %v", layers, s.files.hurried.Load())
+	}
+}

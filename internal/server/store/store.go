@@ -70,6 +70,7 @@ func Open(opts Options) (*Store, error) {
 	}
 	s.view = e.newView(newLayer().live())
 	s.ceilings = ceilings{}
+	s.setPace()
 	return s, nil
 }
 

@@ -75,3 +75,32 @@ func TestAMoveSendsALargeGroupOnlyToItsNewSeat(t *testing.T) {
 		}
 	})
 }
+
+func TestStepsKeptForASilentSeatLeaveRoomForALargeGroups(t *testing.T) {
+	atTwoSites(t, func(s *stage) {
+		s.memoryBytes = 512 << 10
+		s.restart(s.owner)
+		s.settleOn(s.owner, s.a, s.b)
+		s.enlarge()
+		writeAll := func(groups []*group, value string) {
+			for _, g := range groups {
+				write := s.put()
+				write.group, write.arg.Value = g, &value
+				s.stranger().must(write, s.owner, progressWithin)
+			}
+		}
+		var small []*group
+		for range 100 {
+			small = append(small, s.addGroup("kv", call.Strict))
+		}
+		writeAll(small, "born")
+		s.isolate(s.a)
+		before := s.snapshots()
+		s.keepWriting(s.c, 5*time.Second)
+		writeAll(small, strings.Repeat("y", 4000))
+		s.pass(5 * time.Second)
+		if sent := s.snapshots() - before; sent > 0 {
+			s.failf("%d snapshots went to replicas that were following", sent)
+		}
+	})
+}
