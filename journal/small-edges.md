@@ -45,6 +45,16 @@ it fell seconds behind, and it was found down three more times. A profile of tho
 The window alone only spread the queue out. The two good runs also cost 6% less CPU a call, and we can't say how much of that was the host's mood.
 A low thread priority for compactions was the other option. We didn't build it, since such a thread would hold up every stop of the world, and Pebble's lock.
 
+## All together
+
+The whole mixed town on fresh seeds, old and new in turn on another machine. The host took 0.1% of its time, except in the old build's first run (1.6%) and last (0.4%).
+
+| seed | on time, before | after | copied before, MB | after | `counter/skewed/socket` before, thousand calls/s | after |
+| --- | --- | --- | --- | --- | --- | --- |
+| 902 | 98.67% | 99.63% | 1,425 | 854 | 67 | 88 |
+| 903 | 98.91% | 99.71% | 1,161 | 897 | 97 | 89 |
+| 904 | 98.56% | 99.76% | 3,022 | 859 | 89 | 92 |
+
 ## What didn't help
 
 When a cell is out, its groups' heir is often another twin than the clients' standby, and those calls took 26.9 ms against 23.2. We charged such a hop 1.5 ms more in the planner
