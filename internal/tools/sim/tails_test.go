@@ -22,6 +22,12 @@ func (s *stage) enlarge() {
 	s.pass(10 * time.Second)
 }
 
+func (s *stage) limitOwner(memoryBytes int64) {
+	s.memoryBytes = memoryBytes
+	s.restart(s.owner)
+	s.settleOn(s.owner, s.a, s.b)
+}
+
 // keepWriting writes at a site for a while, and doesn't wait.
 func (s *stage) keepWriting(site *machine, d time.Duration) {
 	for at := time.Duration(0); at < d; at += 50 * ms {
@@ -40,9 +46,7 @@ func (s *stage) snapshots() int {
 
 func TestAFullOwnerFeedsItsSitesByChanges(t *testing.T) {
 	atTwoSites(t, func(s *stage) {
-		s.memoryBytes = 32 << 10
-		s.restart(s.owner)
-		s.settleOn(s.owner, s.a, s.b)
+		s.limitOwner(32 << 10)
 		s.enlarge()
 		before := s.snapshots()
 		s.keepWriting(s.c, 2*time.Second)
@@ -76,11 +80,9 @@ func TestAMoveSendsALargeGroupOnlyToItsNewSeat(t *testing.T) {
 	})
 }
 
-func TestStepsKeptForASilentSeatLeaveRoomForALargeGroups(t *testing.T) {
+func TestStepsKeptForASilentSeatLeaveRoomForALargeGroup(t *testing.T) {
 	atTwoSites(t, func(s *stage) {
-		s.memoryBytes = 512 << 10
-		s.restart(s.owner)
-		s.settleOn(s.owner, s.a, s.b)
+		s.limitOwner(512 << 10)
 		s.enlarge()
 		writeAll := func(groups []*group, value string) {
 			for _, g := range groups {
