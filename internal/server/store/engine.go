@@ -97,7 +97,7 @@ func (e *engine) pebbleOptions(memory int64) *pebble.Options {
 		// Stopping writes would in the end stop the node's turns, so compaction may fall far behind first.
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       100,
-		L0CompactionThreshold:       16, // every layer touches every slot, so each compaction rewrites the whole next level
+		L0CompactionThreshold:       hurriedDepth, // a compaction begins at half of it
 		MaxOpenFiles:                500,
 		BytesPerSync:                bulkBytes,
 		WALBytesPerSync:             bulkBytes,

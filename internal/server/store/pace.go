@@ -14,7 +14,7 @@ const (
 	compactionSlice  = 500 * time.Microsecond
 	restPerWork      = 4
 	longestRest      = 20 * time.Millisecond
-	hurriedDepth     = 16 // of level 0, which is twice that at which a compaction begins
+	hurriedDepth     = 16 // of level 0, and no less: every layer touches every slot, so each compaction rewrites the whole next level
 )
 
 // pacedFile is a table that a compaction is writing.

@@ -33,48 +33,36 @@ func TestOnlyACompactionThatIsInNoHurryRests(t *testing.T) {
 	}
 }
 
-type compactionCounter struct {
+// watchedCompactions calls onTable before a compaction makes each table.
+type watchedCompactions struct {
 	vfs.FS
-	tables atomic.Int64
+	onTable func()
 }
 
-func (c *compactionCounter) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (w watchedCompactions) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if category == compactionWrites {
-		c.tables.Add(1)
+		w.onTable()
 	}
-	return c.FS.Create(name, category)
+	return w.FS.Create(name, category)
 }
 
 // Pebble doesn't export the name that it gives those writes.
 func TestCompactionsAreKnownByTheirWrites(t *testing.T) {
-	files := &compactionCounter{FS: vfs.Default}
-	s := newRig(t, files, t.TempDir())
+	var tables atomic.Int64
+	s := newRig(t, watchedCompactions{vfs.Default, func() { tables.Add(1) }}, t.TempDir())
 	defer s.mustClose(t)
 	fill(s)
 	fill(s)
-	if err := s.db.Compact(context.Background(), []byte("a"), []byte("z"), false); err != nil || files.tables.Load() == 0 {
-		t.Errorf("%d tables were seen to be compacted: %v", files.tables.Load(), err)
+	if err := s.db.Compact(context.Background(), []byte("a"), []byte("z"), false); err != nil || tables.Load() == 0 {
+		t.Errorf("%d tables were seen to be compacted: %v", tables.Load(), err)
 	}
-}
-
-// stuckCompactions holds them up until it is released.
-type stuckCompactions struct {
-	vfs.FS
-	released chan struct{}
-}
-
-func (s stuckCompactions) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category == compactionWrites {
-		<-s.released
-	}
-	return s.FS.Create(name, category)
 }
 
 func TestAStoreHurriesOnlyOnceItIsBehind(t *testing.T) {
-	files := stuckCompactions{vfs.Default, make(chan struct{})}
-	s := newRig(t, files, t.TempDir())
+	released := make(chan struct{})
+	s := newRig(t, watchedCompactions{vfs.Default, func() { <-released }}, t.TempDir())
 	defer s.mustClose(t)
-	defer close(files.released)
+	defer close(released)
 	layers := 0
 	for ; !s.files.hurried.Load() && layers < 3*hurriedDepth; layers++ {
 		s.Set([]byte("d"), make([]byte, s.layerBytes+1))

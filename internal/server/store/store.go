@@ -195,7 +195,8 @@ func (s *Store) retire(flush bool) {
 		if s.check(s.commit(old.layer, mark)); flush {
 			s.check(s.db.Flush())
 		}
-		if s.setPace(); tooSmall {
+		s.setPace()
+		if tooSmall {
 			s.check(file.grow())
 		}
 		close(retired)
