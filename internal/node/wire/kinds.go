@@ -31,6 +31,8 @@ const (
 	Hint
 	Offer
 	Vote // from core
+	Consultation
+	Consulted
 
 	// locate
 	Sightings
