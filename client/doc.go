@@ -44,6 +44,8 @@ type Request struct {
 	Once    bool          // make a single attempt
 	// Unordered lets a write overtake, and be overtaken by, the Client's others to its group. One that is held up then delays no other.
 	Unordered bool
+	// Bulk is for loading many groups. A birth then takes a third of a second, and costs the regionals far less. Keep many in flight.
+	Bulk bool
 }
 
 func (r *Request) group() call.Group { return call.Group{Function: r.Function, Name: r.Group} }

@@ -146,7 +146,7 @@ func (op *operation) send(r *route, session string) {
 	c, req, now := op.client, &op.request, time.Now()
 	a := &attempt{op: op, link: r.link, sent: now, watching: op.push != nil, session: session, passes: op.group.passes, request: call.Request{
 		Group: req.group(), Method: req.Method, Argument: req.Argument, ID: req.ID, FreshID: op.mintedAt != 0, Session: session,
-		Sent: c.pool.web.clock.now(), Resumed: op.resumed,
+		Sent: c.pool.web.clock.now(), Resumed: op.resumed, Bulk: req.Bulk,
 	}}
 	a.request.Order, _ = op.order()
 	if !a.watching {

@@ -138,6 +138,9 @@ func (w *web) call(ctx context.Context, base string, req *call.Request) (reply c
 	if req.FreshID {
 		header.Set(schema.FreshID, "1")
 	}
+	if req.Bulk {
+		header.Set(schema.Bulk, "1")
+	}
 	if req.Session != "" {
 		header.Set(schema.Session, req.Session)
 	}

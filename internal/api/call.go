@@ -78,6 +78,7 @@ func (x *exchange) readCall(req *call.Request) (err *call.Error) {
 		ID:        x.header(schema.RequestID),
 		FreshID:   x.header(schema.FreshID) == "1",
 		Session:   strings.Join(x.Header[schema.Session], ","),
+		Bulk:      x.header(schema.Bulk) == "1",
 		NoStandby: true,
 	}
 	if req.Timeout, err = x.timeout(); err != nil {

@@ -22,6 +22,7 @@ paths:
         - $ref: "#/components/parameters/group"
         - {name: method, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
         - {name: Idempotency-Key, in: header, schema: {type: string, maxLength: 8192}, description: "The request ID: a repeat returns the first result. Players must use a UUIDv7."}
+        - {name: Tagalong-Bulk, in: header, schema: {type: integer, enum: [1]}, description: "No player waits for the call, so a birth shares its trip to the directory with others."}
         - {name: Tagalong-Fresh-Key, in: header, schema: {type: integer, enum: [1]}, description: "The request ID was made for this call alone, so a bounded group's copy may answer a read."}
         - {name: Tagalong-Session, in: header, schema: {type: string}, description: "The last token received for this group, or several joined by commas."}
         - {name: Tagalong-Timeout-Ms, in: header, schema: {type: integer, minimum: 0}, description: "How long the entry may keep trying; 5000 by default, 60000 at most."}

@@ -105,6 +105,8 @@ type Request struct {
 	ReadOnly bool
 	// NoStandby says that the caller won't hear if this entry is cut off, and has no second one ready.
 	NoStandby bool
+	// Bulk says that no player waits for the call. If it needs the directory, it shares the trip with others.
+	Bulk bool
 }
 
 // WatchWindow is the longest that a watching read is held back. Its Timeout must be longer.

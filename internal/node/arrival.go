@@ -68,6 +68,9 @@ func (n *Node) Call(req call.Request, done func(call.Reply)) {
 	if req.Caller.Kind == call.Player {
 		a.job.Player = req.Caller.ID
 	}
+	if req.Bulk && !n.door.Full() { // it goes behind players' calls, and a queue of its kind is no overload
+		a.job.Source = intake.Letter
+	}
 	if group := n.coldGroup(req.Group); group != "" {
 		n.table.Prefetch(group, func() { n.intake.Add(&a.job) })
 	} else {
@@ -134,7 +137,7 @@ func (a *arrival) Start() {
 }
 
 func (a *arrival) reply(reply call.Reply) {
-	if !a.request.Watch {
+	if !a.request.Watch && !a.request.Bulk {
 		a.door.node.intake.Answered(a.door.Now() - a.began)
 	}
 	done := a.done

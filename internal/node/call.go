@@ -76,7 +76,7 @@ func (n *Node) dispatch(req *call.Request, token session.Token, resend *session.
 	}
 	p := passage{
 		node: n, group: c.Group, done: done, deadline: began + req.Timeout, watch: req.Watch, noStandby: req.NoStandby, resend: resend,
-		options: route.Options{Timeout: max(began+req.Timeout-n.mesh.Now(), 1), Route: token.Route, Writes: writes, ReadOnly: readOnly},
+		options: route.Options{Timeout: max(began+req.Timeout-n.mesh.Now(), 1), Route: token.Route, Writes: writes, ReadOnly: readOnly, Bulk: req.Bulk},
 		usedID:  req.ID != "" && !req.FreshID || req.Resumed,
 	}
 	if !req.NoCreate {

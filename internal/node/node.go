@@ -127,7 +127,7 @@ func (n *Node) EndTurn() (wakeAt time.Duration) {
 	verdictAt := n.mesh.Judge()
 	n.table.Hedge()
 	n.copies.Hedge()
-	sweeping, checking := n.groups.Sweep(), n.table.Check()
+	sweeping, checking, resuming := n.groups.Sweep(), n.table.Check(), n.router.Resume()
 	n.settle()
 	if n.table.OverBudget() {
 		n.table.Evict()
@@ -135,7 +135,7 @@ func (n *Node) EndTurn() (wakeAt time.Duration) {
 	n.table.Store.Save()
 	n.mesh.Save()
 	n.mesh.Sync()
-	if n.intake.EndTurn() || sweeping || checking {
+	if n.intake.EndTurn() || sweeping || checking || resuming {
 		return now
 	}
 	wakeAt = n.nextTick()
@@ -262,6 +262,8 @@ func (p places) Guess(group state.Group) []member.ID {
 	}
 	return nodes
 }
+
+func (p places) MetroRegionals() []member.ID { return p.planner.MetroRegionals() }
 
 func (p places) KeepsCopies() bool       { return p.planner.KeepsCopies() }
 func (p places) Buddies() []state.SeatID { return p.seats(p.planner.Buddies()) }

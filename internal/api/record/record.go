@@ -72,15 +72,18 @@ func (r *Record) fields(c *codec) {
 		c.span(&request.Timeout)
 		c.text(&request.Group.Function, &request.Group.Name, &request.Method, &request.ID, &request.Session)
 		c.bytes(&request.Argument)
-		// A record may end before either of these parts, which are then zero.
-		dated, ordered := !request.Sent.IsZero(), request.Order.Nonce != 0
-		if c.continues(request.FreshID || dated || request.Resumed || ordered) {
+		// A record may end before any of these parts, which are then zero.
+		long := !request.Sent.IsZero() || request.Resumed || request.Order.Nonce != 0 || request.Bulk
+		if c.continues(request.FreshID || long) {
 			c.flag(&request.FreshID)
 		}
-		if c.continues(dated || request.Resumed || ordered) {
+		if c.continues(long) {
 			c.time(&request.Sent)
 			c.flag(&request.Resumed)
 			c.order(&request.Order)
+		}
+		if c.continues(request.Bulk) {
+			c.flag(&request.Bulk)
 		}
 	case Cancel, Ping:
 		number(c, &r.Tag)

@@ -22,6 +22,7 @@ const (
 	SentMs          = "Tagalong-Sent-Ms"
 	After           = "Tagalong-After"
 	Order           = "Tagalong-Order"
+	Bulk            = "Tagalong-Bulk"
 	Node            = "Tagalong-Node"
 	Epoch           = "Tagalong-Epoch"
 	Version         = "Tagalong-Version"

@@ -37,8 +37,11 @@ func Parent(g state.Group) state.Group {
 	if g == Root || g.Public().Function == ShardFunction {
 		return Root
 	}
-	return Shard(int(Hash(g) % Shards))
+	return Shard(int(ShardOf(g)))
 }
+
+// ShardOf numbers the shard that records g, unless g is the root or a shard.
+func ShardOf(g state.Group) uint32 { return uint32(Hash(g) % Shards) }
 
 // Entry is the directory's record of a group.
 type Entry struct {
@@ -126,27 +129,34 @@ const (
 
 // Run runs a method. All of them can be repeated.
 func Run(inv *function.Invocation) function.Outcome {
+	if inv.Method == Batch {
+		return runBatch(inv)
+	}
 	var req Request
 	if err := wire.Decode(inv.Argument, &req); err != nil {
 		return function.Outcome{Err: call.Errorf(call.BadRequest, "directory request: %v", err)}
 	}
+	return run(inv.State, inv.Method, &req)
+}
+
+func run(keys function.State, method string, req *Request) function.Outcome {
 	key := entryKeys + string(req.Group)
-	switch inv.Method {
+	switch method {
 	case List:
-		return list(inv.State, entryKeys, &req, req.lists)
+		return list(keys, entryKeys, req, req.lists)
 	case ListDeleted:
-		return list(inv.State, remainsKeys, &req, func([]byte) bool { return true })
+		return list(keys, remainsKeys, req, func([]byte) bool { return true })
 	}
 	var entry Entry
-	stored, exists := inv.State.Get(key)
+	stored, exists := keys.Get(key)
 	if exists && wire.Decode(stored, &entry) != nil {
 		return function.Outcome{Err: call.Errorf(call.FunctionError, "the directory's entry for %q is damaged", req.Group)}
 	}
-	if inv.Method == Remains && exists {
-		return remains(inv.State, req.Group, &entry)
+	if method == Remains && exists {
+		return remains(keys, req.Group, &entry)
 	}
-	if inv.Method == Birth && (!exists || mutant.On("birth replaces an entry")) ||
-		inv.Method == Publish && mutant.Zero("directory takes an older config", entry.Config.Number) < req.Entry.Config.Number {
+	if method == Birth && (!exists || mutant.On("birth replaces an entry")) ||
+		method == Publish && mutant.Zero("directory takes an older config", entry.Config.Number) < req.Entry.Config.Number {
 		value := wire.Encode(&req.Entry)
 		effects := []function.Effect{{Op: function.Put, Key: key, Value: value}}
 		if len(req.Remains) > 0 {

@@ -15,14 +15,17 @@ func (r *Router) Consult(method string, request *directory.Request, timeout time
 		options.Create = call.Strict
 	}
 	r.Send(c, options, func(a *Answer) {
-		entry := new(directory.Entry)
-		switch {
-		case a.Err != nil && a.Err.Code != call.NotFound: // a shard that isn't born has no entries
+		if a.Err != nil && a.Err.Code != call.NotFound { // a shard that isn't born has no entries
 			done(nil, a.Err)
-		case wire.Decode(a.Result, entry) != nil:
-			done(nil, nil)
-		default:
-			done(entry, nil)
+		} else {
+			done(entryIn(a.Result), nil)
 		}
 	})
+}
+
+func entryIn(result []byte) *directory.Entry {
+	if entry := new(directory.Entry); wire.Decode(result, entry) == nil {
+		return entry
+	}
+	return nil
 }

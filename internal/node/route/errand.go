@@ -246,7 +246,7 @@ func (e *errand) lookUp() {
 		e.route, e.lookAt = session.Route{Seats: r.Places.Guess(group)}, now+spacing
 		return
 	}
-	if e.lookAt == 0 && !group.System() {
+	if e.lookAt == 0 && !group.System() && !e.options.Bulk {
 		neighbours := r.Geography.Neighbours()
 		for _, node := range neighbours[:min(len(neighbours), neighboursAsked)] {
 			// In a flood of births they will know nothing, and these would be half of all frames.
@@ -255,9 +255,13 @@ func (e *errand) lookUp() {
 	}
 	method, request, unsure := e.question()
 	e.looking, e.lookAt = true, now+spacing
-	r.lookups++
-	r.Consult(method, &request, e.began+e.options.Timeout-now, func(entry *directory.Entry, err *call.Error) {
-		r.lookups--
+	consult, doubts := r.Consult, 1
+	if e.options.Bulk {
+		consult, doubts = r.ConsultAtLeisure, 0
+	}
+	r.lookups += doubts
+	consult(method, &request, e.began+e.options.Timeout-now, func(entry *directory.Entry, err *call.Error) {
+		r.lookups -= doubts
 		if entry != nil && entry.Born == request.Entry.Born && !state.BornMinted(entry.Born) {
 			e.created = true
 			r.Births++

@@ -37,6 +37,8 @@ type Places interface {
 	Guess(group state.Group) []member.ID
 	// Owner gives the node that any other group was last seen at, or zero.
 	Owner(group state.Group) member.ID
+	// MetroRegionals lists the regionals of this node's metro, its own first.
+	MetroRegionals() []member.ID
 }
 
 // Router is a node's entry.
@@ -56,6 +58,7 @@ type Router struct {
 	routes       cache
 	repeats      repeatBudget
 	outgoing     Call // scratch
+	relay        relay
 }
 
 // New makes a router that remembers about the given number of routes. The caller sets Groups and Places before the turn ends.
@@ -86,6 +89,7 @@ func New(m *mesh.Mesh, routes int) *Router {
 	mesh.Handle(m, r.onHint)
 	mesh.Handle(m, r.onOffer)
 	m.OnGap = r.onGap
+	r.openRelay()
 	return r
 }
 
@@ -97,6 +101,7 @@ type Options struct {
 	Seats    []state.SeatID // to be born on, if not those that suit this node
 	Writes   bool           // the call may change state, so an unanswered attempt leaves its outcome unknown
 	ReadOnly bool           // it is refused if the owner takes it for a write
+	Bulk     bool           // the directory is asked at leisure
 }
 
 // Send gets a final answer to a call. Done is called later, exactly once.
@@ -263,6 +268,7 @@ func (r *Router) OnArrival(group state.Group, from member.ID) {
 // Tick repeats and times out calls.
 func (r *Router) Tick() {
 	now := r.Now()
+	r.tickRelay(now)
 	turn.Visit(&r.inOrder, func(number uint64) bool {
 		e := r.errands[number]
 		if e != nil {

@@ -37,6 +37,7 @@ type client struct {
 	versions map[*group]uint64
 	unsaved  []*request // answered "local"
 	last     *request   // write
+	bulk     bool
 }
 
 // request is what a client asks for, perhaps many times.
@@ -94,6 +95,7 @@ func (c *client) play() {
 	if c.now >= c.nemesis.until {
 		return
 	}
+	c.bulk = c.id%3 == 0
 	if c.chance(c.roam) {
 		c.moveTo(pick(c.rand, c.machines...))
 	}
@@ -219,7 +221,7 @@ func (c *client) forgery(g *group) string {
 
 // attempt sends a request once, records what came of it, and passes that on.
 func (c *client) attempt(r *request, entry *machine, timeout time.Duration, then func(call.Reply)) *history.Op {
-	req := call.Request{Group: r.Group, Method: r.method, Argument: encode(r.arg), ID: r.id, Session: c.tokens[r.group], Timeout: timeout, NoStandby: r.noStandby}
+	req := call.Request{Group: r.Group, Method: r.method, Argument: encode(r.arg), ID: r.id, Session: c.tokens[r.group], Timeout: timeout, NoStandby: r.noStandby, Bulk: c.bulk}
 	// A call begins just after whatever ended in the same instant.
 	op := &history.Op{Group: r.String(), Client: c.id, ID: r.id, Method: r.method, Argument: req.Argument, Start: history.Time(c.now) + 1, Entry: entry.Name}
 	if r.tellsTime {

@@ -1,0 +1,82 @@
+package route
+
+import (
+	"cmp"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/turn"
+	"tagalong/internal/node/wire"
+)
+
+const (
+	gatherFor = 2 * turn.Tick
+	fullBatch = 256
+)
+
+// gatherer collects relayed requests by shard, so that they share a run, a write and its updates.
+type gatherer struct {
+	batches map[uint32]*batch
+	byAge   []*batch
+}
+
+type batch struct {
+	shard  uint32
+	dueAt  time.Duration
+	steps  directory.Steps
+	askers []returnAddress
+	writes bool
+}
+
+type returnAddress struct {
+	asker, via member.ID
+	number     uint64
+}
+
+func (r *Router) gather(shard uint32, c *consultation) {
+	b := r.relay.batches[shard]
+	if b == nil || len(b.steps) == fullBatch {
+		b = &batch{shard: shard, dueAt: r.Now() + gatherFor}
+		r.relay.batches[shard], r.relay.byAge = b, append(r.relay.byAge, b)
+	}
+	b.steps, b.askers = append(b.steps, c.Step), append(b.askers, returnAddress{c.Asker, c.Via, c.Number})
+	b.writes = b.writes || c.Method != directory.Get
+}
+
+func (r *Router) sendBatches(now time.Duration) {
+	turn.Visit(&r.relay.byAge, func(b *batch) bool {
+		if now < b.dueAt {
+			return true
+		}
+		if r.relay.batches[b.shard] == b {
+			delete(r.relay.batches, b.shard)
+		}
+		var options Options
+		if b.writes {
+			options.Create = call.Strict
+		}
+		c := &Call{Group: directory.Shard(int(b.shard)), Method: directory.Batch, Argument: wire.Encode(&b.steps), Lazy: true}
+		r.Send(c, options, func(a *Answer) { r.answerBatch(b, a) })
+		return false
+	})
+}
+
+func (r *Router) answerBatch(b *batch, a *Answer) {
+	results, failed := make(directory.Results, len(b.askers)), false
+	if !a.Absent { // a shard that isn't born has no entries
+		failed = a.Err != nil || wire.Decode(a.Result, &results) != nil || len(results) != len(b.askers)
+	}
+	for i, to := range b.askers {
+		reply := &consulted{Asker: to.asker, Number: to.number, Shard: b.shard, Owner: a.Node, Failed: failed}
+		if !failed {
+			reply.Entry = results[i]
+		}
+		if via := cmp.Or(to.via, r.Self); via == r.Self {
+			r.passBack(reply)
+		} else {
+			r.Post(via, reply, true)
+		}
+	}
+}

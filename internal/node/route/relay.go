@@ -1,0 +1,191 @@
+package route
+
+import (
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/turn"
+	"tagalong/internal/node/wire"
+)
+
+// A directory request that no player waits for goes from its edge to that edge's own regional, and from there to the owner of its shard.
+// Each hop is lazy, so a regional's frames grow with its peers and not with the requests. The owner gathers a shard's requests into
+// one write (gather.go). Only the asker keeps a request until it is answered, and every method can be repeated, so any of it may be lost.
+
+// resumedPerTurn is few enough to keep no beat waiting: each answer may start a birth, and a frame may bring a thousand.
+const resumedPerTurn = 32
+
+// consultation is a request on its way.
+type consultation struct {
+	Asker, Via member.ID
+	Number     uint64
+	Gather     bool // the receiver is to see it through, whoever owns the shard
+	directory.Step
+}
+
+func (*consultation) Kind() wire.Kind { return wire.Consultation }
+func (m *consultation) Code(c *wire.Coder) {
+	wire.Fixed32(c, &m.Asker)
+	wire.Uint(c, &m.Via)
+	wire.Fixed64(c, &m.Number)
+	wire.Flags(c, &m.Gather)
+	m.Step.Code(c)
+}
+
+// consulted is its answer.
+type consulted struct {
+	Asker, Owner member.ID
+	Number       uint64
+	Shard        uint32
+	Failed       bool
+	Entry        []byte
+}
+
+func (*consulted) Kind() wire.Kind { return wire.Consulted }
+func (m *consulted) Code(c *wire.Coder) {
+	wire.Fixed32(c, &m.Asker)
+	wire.Fixed32(c, &m.Owner)
+	wire.Fixed64(c, &m.Number)
+	wire.Uint(c, &m.Shard)
+	wire.Flags(c, &m.Failed)
+	wire.Bytes(c, &m.Entry)
+}
+
+// asking is a request at its asker.
+type asking struct {
+	directory.Step
+	done              func(*directory.Entry, *call.Error)
+	via               member.ID
+	tries             int
+	retryAt, deadline time.Duration
+	entry             *directory.Entry
+}
+
+// relay is a node's part in all three roles.
+type relay struct {
+	asked     map[uint64]*asking
+	askOrder  []uint64 // numbers, some of which have ended
+	answered  []*asking
+	regionals []member.ID // of this metro, as of this tick; nil until needed
+	owners    [directory.Shards]member.ID
+	gatherer
+}
+
+func (r *Router) openRelay() {
+	r.relay.asked, r.relay.batches = map[uint64]*asking{}, map[uint32]*batch{}
+	mesh.HandleInPlace(r.Mesh, func(_ mesh.Sender, c *consultation) { r.pass(c) })
+	mesh.HandleInPlace(r.Mesh, func(_ mesh.Sender, c *consulted) { r.passBack(c) })
+}
+
+// ConsultAtLeisure is Consult for work that no player waits for. It takes a third of a second, and costs the regionals far less.
+func (r *Router) ConsultAtLeisure(method string, request *directory.Request, timeout time.Duration, done func(*directory.Entry, *call.Error)) {
+	if timeout <= 0 {
+		timeout = call.DefaultTimeout
+	}
+	if request.Group.System() {
+		r.Consult(method, request, timeout, done)
+		return
+	}
+	r.number++
+	a := &asking{Step: directory.Step{Method: method, Request: *request}, done: done, deadline: r.Now() + timeout}
+	r.relay.asked[r.number], r.relay.askOrder = a, append(r.relay.askOrder, r.number)
+	r.ask(r.number, a)
+}
+
+// ask tries the cheapest way first, then has a regional see the request through, and last asks the shard itself.
+func (r *Router) ask(number uint64, a *asking) {
+	left := a.deadline - r.Now()
+	if a.via = r.hub(a.tries); a.via == 0 || a.tries > 1 {
+		delete(r.relay.asked, number)
+		r.Consult(a.Method, &a.Request, max(left, 1), a.done)
+		return
+	}
+	c := &consultation{Asker: r.Self, Number: number, Gather: a.tries > 0, Step: a.Step}
+	a.tries, a.retryAt = a.tries+1, r.Now()+left/4
+	if a.via == r.Self {
+		r.pass(c)
+	} else {
+		r.Post(a.via, c, true)
+	}
+}
+
+// hub gives the regional for a try, or zero if this metro has too few in reach.
+func (r *Router) hub(try int) member.ID {
+	if r.Regional {
+		return r.Self
+	}
+	if r.relay.regionals == nil {
+		r.relay.regionals = r.Places.MetroRegionals()
+	}
+	for _, node := range r.relay.regionals {
+		if !r.Up(node) {
+			continue
+		}
+		if try--; try < 0 {
+			return node
+		}
+	}
+	return 0
+}
+
+func (r *Router) pass(c *consultation) {
+	shard := directory.ShardOf(c.Group)
+	if owner := r.shardOwner(shard); c.Gather || owner == 0 || owner == r.Self || !r.Up(owner) {
+		r.gather(shard, c)
+	} else {
+		c.Gather, c.Via = true, r.Self
+		r.Post(owner, c, true)
+	}
+}
+
+// shardOwner is a hint, which each answer puts right.
+func (r *Router) shardOwner(shard uint32) member.ID {
+	if r.relay.owners[shard] == 0 {
+		if seats := r.Places.Guess(directory.Shard(int(shard))); len(seats) > 0 {
+			r.relay.owners[shard] = seats[0]
+		}
+	}
+	return r.relay.owners[shard]
+}
+
+func (r *Router) passBack(c *consulted) {
+	if r.Name(c.Owner) != "" && c.Shard < directory.Shards {
+		r.relay.owners[c.Shard] = c.Owner
+	}
+	if c.Asker != r.Self {
+		r.Post(c.Asker, c, true)
+	} else if a := r.relay.asked[c.Number]; a != nil && c.Failed {
+		a.retryAt = 0
+	} else if a != nil {
+		delete(r.relay.asked, c.Number)
+		a.entry, r.relay.answered = entryIn(c.Entry), append(r.relay.answered, a)
+	}
+}
+
+// Resume goes on with some of the work that the directory has answered, and reports whether more is left for the next turn.
+func (r *Router) Resume() (more bool) {
+	due := r.relay.answered[:min(len(r.relay.answered), resumedPerTurn)]
+	if r.relay.answered = r.relay.answered[len(due):]; len(due) == 0 {
+		r.relay.answered = nil
+	}
+	for i, a := range due {
+		due[i] = nil
+		a.done(a.entry, nil)
+	}
+	return len(r.relay.answered) > 0
+}
+
+func (r *Router) tickRelay(now time.Duration) {
+	r.relay.regionals = nil
+	turn.Visit(&r.relay.askOrder, func(number uint64) bool {
+		a := r.relay.asked[number]
+		if a != nil && (now >= a.retryAt || !r.Up(a.via)) {
+			r.ask(number, a)
+		}
+		return a != nil
+	})
+	r.sendBatches(now)
+}

@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"strconv"
+	"testing"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/node"
+	"tagalong/internal/node/wire"
+	"tagalong/internal/tools/city"
+)
+
+func (w *world) loader() *client {
+	c := w.stranger()
+	c.bulk = true
+	return c
+}
+
+// loadAt has several entries bear one new group at once, in bulk. Each then reads what it finds.
+func (s *stage) loadAt(entries ...*machine) {
+	s.g = s.addGroup(s.g.Function, s.g.level)
+	for _, entry := range entries {
+		s.loader().attempt(s.put(), entry, 10*time.Second, func(call.Reply) {})
+	}
+	s.pass(2 * time.Second)
+	for _, entry := range entries {
+		s.do(entry, s.dump())
+	}
+}
+
+var _ = tell(story{"several entries bear one group in one batch", strict, func(s *stage) {
+	for range 4 {
+		s.loadAt(s.owner, s.a, s.c, s.d)
+	}
+}, []string{"batch overlooks its own writes"}},
+
+	story{"the regionals restart in turn under a bulk load", strict, func(s *stage) {
+		for _, name := range []string{"r1", "r2", "r3"} {
+			s.after(s.upTo(400*ms), func() { s.restart(s.byName[name]) })
+			s.loadAt(s.owner, s.c)
+			s.await(progressWithin, s.weakness)
+		}
+	}, nil},
+
+	story{"no relayed request arrives, and then no answer", strict, func(s *stage) {
+		for _, kind := range []wire.Kind{wire.Consultation, wire.Consulted} {
+			lift := s.drop(anyone, anyone, kind)
+			s.g = s.addGroup(s.g.Function, s.g.level)
+			s.loader().must(s.put(), s.c, progressWithin)
+			lift()
+		}
+	}, nil})
+
+// framesForBirths has each edge bear a group every 5 ms, and counts the frames and syncs at the regionals for each.
+func framesForBirths(t *testing.T, bulk bool) (frames, syncs float64) {
+	const each = 250
+	w := newWorld(calm(smallCity(city.Far, 3, 12, 12, 1)), rand.New(rand.NewPCG(1, 1)), nil)
+	count := func() (frames, syncs uint64) {
+		for _, m := range w.machines {
+			if m.Kind == member.Regional {
+				counters := ask(m.process, (*node.Node).Status).Counters
+				frames, syncs = frames+counters.Frames, syncs+counters.Syncs
+			}
+		}
+		return frames, syncs
+	}
+	load := func(round string) (born int) {
+		sent := 0
+		for range each {
+			for _, m := range w.machines {
+				if m.Kind != member.Edge {
+					continue
+				}
+				sent++
+				put := encode(argument{Key: "k", Value: new("v")})
+				req := call.Request{Group: call.Group{Function: "kv", Name: round + strconv.Itoa(sent)}, Method: "put", Argument: put, Bulk: bulk}
+				w.stranger().send(m, req, func(reply call.Reply) {
+					if born++; reply.Err != nil || !reply.Created || reply.Node != m.Name {
+						w.failf("%s, called at %s: %+v", req.Group, m.Name, reply)
+					}
+				})
+			}
+			w.pass(5 * ms)
+		}
+		if !w.within(5*time.Second, func() bool { return born == sent }) {
+			w.failf("%d births of %d were answered", born, sent)
+		}
+		return born
+	}
+	if failure := w.try(func() {
+		w.found()
+		w.addGroup("kv", call.Strict)
+		load("shards") // which are born with their first groups
+		framesBefore, syncsBefore := count()
+		born := float64(load("counted"))
+		framesAfter, syncsAfter := count()
+		frames, syncs = float64(framesAfter-framesBefore)/born, float64(syncsAfter-syncsBefore)/born
+	}); failure != "" {
+		t.Fatal(failure)
+	}
+	return frames, syncs
+}
+
+func TestBulkBirthsShareTheRegionalsFrames(t *testing.T) {
+	frames, syncs := framesForBirths(t, false)
+	bulkFrames, bulkSyncs := framesForBirths(t, true)
+	t.Logf("a birth costs the regionals %.2f frames and %.2f syncs, and in bulk %.2f and %.2f", frames, syncs, bulkFrames, bulkSyncs)
+	if bulkFrames > frames/2 || bulkSyncs > syncs/2 {
+		t.Error("that is not half")
+	}
+}
