@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"tagalong/client"
 	"tagalong/internal/call"
+	"tagalong/internal/tools/bulk"
 	"tagalong/internal/tools/history"
 )
 
@@ -21,6 +23,7 @@ const (
 	// Without a bound for each cell, the whole window gathers at the slowest.
 	windowPerCell = 384
 	seedTries     = 4
+	seedPatience  = 30 * time.Second // with a busy node, before those tries
 )
 
 // pacer runs untimed calls as fast as the cluster takes them.
@@ -60,21 +63,43 @@ func (p *pacer) start(ctx context.Context, at int, call func()) bool {
 	return true
 }
 
+// startIn is start for a call of a bulk load, which has a window of its own.
+func (p *pacer) startIn(ctx context.Context, window *bulk.Window, call func()) bool {
+	if window.Enter(ctx, 1) != nil {
+		return false
+	}
+	p.calls.Go(func() {
+		began := time.Now()
+		call()
+		window.Leave(1, time.Since(began))
+	})
+	return true
+}
+
+// newBulkWindow gives this part its players' share of what the regionals can take, so that all parts end together.
+func (r *run) newBulkWindow() *bulk.Window {
+	widest := bulk.PerRegional * (len(r.net.nodes) - len(r.net.edges))
+	if r.game != nil {
+		widest = widest * len(r.game.numbers) / r.game.world.Players
+	}
+	return bulk.NewWindow(widest)
+}
+
 func (p *pacer) wait() { p.calls.Wait() }
 
 // seed makes the calls of one stage of the setup. The first that fails for good ends the run.
 func (r *run) seed(stage iter.Seq[*step]) error {
 	ctx, fail := context.WithCancelCause(r.ctx)
 	defer fail(nil)
-	calls, progress := r.newPacer(), r.newMeter("seeding")
+	calls, births, progress := r.newPacer(), r.newBulkWindow(), r.newMeter("seeding")
 	for s := range stage {
-		started := calls.start(ctx, int(s.phone.cell.Load()), func() {
+		seed := func() {
 			if err := r.seedOne(ctx, s); err != nil {
 				fail(fmt.Errorf("seed %s with %s: %w", s.group, s.method, err))
 			}
 			progress.tick()
-		})
-		if !started {
+		}
+		if s.bulk && !calls.startIn(ctx, births, seed) || !s.bulk && !calls.start(ctx, int(s.phone.cell.Load()), seed) {
 			break
 		}
 	}
@@ -93,6 +118,11 @@ func (r *run) seedOne(ctx context.Context, s *step) error {
 	// A closed loop is slow by design. A hedge would double its work, and might bear the group in the wrong cell.
 	req.Timeout, req.Once = call.MaxTimeout/4, true
 	reply, err := s.caller().Call(ctx, req)
+	for began := time.Now(); client.CodeOf(err) == client.Overloaded && time.Since(began) < seedPatience && ctx.Err() == nil; {
+		time.Sleep(rand.N(time.Second))
+		req.ID = reply.ID
+		reply, err = s.caller().Call(ctx, req)
+	}
 	for try := 1; err != nil && try < seedTries && ctx.Err() == nil; try++ {
 		// An ID may expire in a minute. The parts of a run play the game, whose seeding can be done twice.
 		if req.Timeout, req.Once, req.ID = call.MaxTimeout, false, reply.ID; try > 1 && r.Part.Of > 1 {

@@ -224,7 +224,7 @@ func (l *lanternfield) playBefore(yield func(*step) bool) {
 			steps = append(steps, l.run.fill(p.phone, l.run.personal("kv", "traded", p.number)))
 		}
 		for _, s := range steps {
-			if !yield(s) {
+			if s.bulk = true; !yield(s) {
 				return
 			}
 		}

@@ -24,6 +24,7 @@ type step struct {
 	argument []byte
 	id       string // empty for a new one
 	once     bool   // the client makes no second attempt
+	bulk     bool   // it seeds one of very many groups
 
 	change    int64    // to the group's counter, if the call is applied
 	personal  bool     // no other player uses the group
@@ -43,7 +44,7 @@ func newStep(p *phone, group call.Group, method, argument string, values ...any)
 func (s *step) caller() *client.Client { return s.phone.app.Load().caller(s.group, s.method) }
 
 func (s *step) request() client.Request {
-	return client.Request{Function: s.group.Function, Group: s.group.Name, Method: s.method, Argument: s.argument, ID: s.id, Once: s.once}
+	return client.Request{Function: s.group.Function, Group: s.group.Name, Method: s.method, Argument: s.argument, ID: s.id, Once: s.once, Bulk: s.bulk}
 }
 
 func (s *step) consistency() call.Level {
