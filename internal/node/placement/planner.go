@@ -113,12 +113,6 @@ func (p *Planner) atlas() *atlas {
 	return p.indexed
 }
 
-// KeepsCopies reports whether this node may hold bounded copies and causal sites.
-func (p *Planner) KeepsCopies() bool {
-	self := p.atlas().self
-	return self != nil && self.active && (p.policy != Regional || !self.edge) && !p.health.Full(self.id)
-}
-
 // birthBias keeps a new group at its entry unless another owner is clearly better.
 const birthBias = 7.5
 

@@ -46,3 +46,9 @@ func (p *Planner) usualStrain() time.Duration {
 	}
 	return time.Duration(medianOf(a.partnersOf(a.self), func(n *node) float64 { return float64(p.health.Strain(n.id)) }))
 }
+
+// KeepsCopies reports whether this node may hold bounded copies and causal sites.
+func (p *Planner) KeepsCopies() bool {
+	self := p.atlas().self
+	return self != nil && self.active && (p.policy != Regional || !self.edge) && !p.health.Full(self.id)
+}
