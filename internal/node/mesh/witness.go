@@ -207,6 +207,10 @@ func (m *Mesh) Admits(from Sender) bool {
 	if from.ID == m.Self {
 		return true
 	}
+	// A removed node may live on, and know of a group under a name that has since been born elsewhere.
+	if from.header.incarnation > 0 && m.Retired(from.ID, from.header.incarnation) && !mutant.On("retired disk is heard") {
+		return false
+	}
 	t := m.current(from)
 	if t == nil || mutant.Zero("vote of an earlier run counts late", t.pass) > 0 && (t.pass != from.header.pass || t.passRun != from.Run) {
 		m.testify(from)
