@@ -17,7 +17,7 @@ func faultCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "fault",
 		GroupID: groupTest,
-		Short:   "Kill, pause, wipe or cut off nodes of a local cluster",
+		Short:   "Kill, pause, stall, wipe or cut off nodes of a local cluster",
 		Long:    "Inject a fault into a cluster that \"tagalong up\" runs. Each command returns once its fault is in force.",
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) > 0 {
@@ -51,6 +51,12 @@ func faultCommand() *cobra.Command {
 	add("heal", "Undo the last partition or cut", operands(0, 0), func(c *local.Cluster, ctx context.Context, _ ...string) error {
 		return c.Heal(ctx)
 	})
+
+	var share float64
+	add("stall NODE...", "Stop nodes for a few milliseconds at a time, as a busy host does", some,
+		func(c *local.Cluster, ctx context.Context, nodes ...string) error {
+			return c.Stall(ctx, share, nodes...)
+		}).Flags().Float64Var(&share, "share", 0.1, "the `share` of their time that they lose; 0 ends it")
 
 	var oneWay bool
 	add("partition A,B,C [D,E ...]", "Cut each set off from all other nodes, in place of the last partition or cut", some,

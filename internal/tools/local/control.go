@@ -42,14 +42,16 @@ func (s *Supervisor) faultHandler() http.Handler {
 }
 
 func (s *Supervisor) inject(ctx context.Context, action string, o order) error {
+	fault := nodeFaults[action]
 	switch action {
 	case "cut":
 		return s.setCuts(o.Cuts)
 	case "token":
 		return s.adoptToken(o.Token)
+	case "stall":
+		fault = func(n *node, _ context.Context) error { return n.stall(o.Share) }
 	}
-	fault, ok := nodeFaults[action]
-	if !ok {
+	if fault == nil {
 		return fmt.Errorf("unknown fault %q", action)
 	}
 	for _, name := range o.Nodes {

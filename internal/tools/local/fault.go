@@ -91,16 +91,23 @@ type order struct {
 	Nodes []string `json:"nodes,omitempty"`
 	Cuts  []Cut    `json:"cuts,omitempty"`
 	Token string   `json:"token,omitempty"`
+	Share float64  `json:"share,omitempty"`
 }
 
 func (c *Cluster) onNodes(ctx context.Context, action string, names []string) error {
+	return c.orderNodes(ctx, action, order{}, names)
+}
+
+// orderNodes gives each supervisor an order for those of the nodes that it runs.
+func (c *Cluster) orderNodes(ctx context.Context, action string, o order, names []string) error {
 	orders := map[string]order{}
 	for _, name := range names {
 		n, err := c.Node(name)
 		if err != nil {
 			return err
 		}
-		orders[n.Supervisor] = order{Nodes: append(orders[n.Supervisor].Nodes, name)}
+		o.Nodes = append(orders[n.Supervisor].Nodes, name)
+		orders[n.Supervisor] = o
 	}
 	return c.send(ctx, action, orders)
 }

@@ -24,6 +24,8 @@ type node struct {
 	mu      sync.Mutex // held for the length of a fault
 	process *process   // the latest
 	state   State
+
+	stallOrders int // only the latest stands
 }
 
 func (n *node) name() string    { return n.supervisor.slots[n.index].Name }
