@@ -18,19 +18,24 @@ type buddy struct {
 }
 
 // sendToBuddy sends pending writes to the nearest buddy that isn't overdue, and reports whether there is one.
-// Those that are overdue get them too, since only an answer clears them.
-func (r *replica) sendToBuddy() bool {
+// Those that are overdue get them too, since only an answer clears them. So does a spare, if that buddy is slow.
+func (r *replica) sendToBuddy() (answering bool) {
 	k, buddies := r.keeper, r.site.buddies
 	slices.SortStableFunc(buddies, func(a, b buddy) int { return cmp.Compare(k.RoundTrip(a.seat.Node), k.RoundTrip(b.seat.Node)) })
 	for i := range buddies {
-		if node := buddies[i].seat.Node; k.Up(node) {
-			since, owes := k.silentSince[node]
-			if r.sendTo(&buddies[i]); !owes || k.Now()-since < k.RoundTrip(node)+k.HedgeGrace() {
+		node := buddies[i].seat.Node
+		if !k.Up(node) || answering && !k.Spare(node) {
+			continue
+		}
+		since, owes := k.silentSince[node]
+		if r.sendTo(&buddies[i]); !owes || k.Now()-since < k.RoundTrip(node)+k.HedgeGrace() {
+			if answering || !k.Slow(node) {
 				return true
 			}
+			answering = true
 		}
 	}
-	return false
+	return answering
 }
 
 // Hedge takes the writes whose buddy has fallen overdue to the next, without waiting for a tick.
@@ -127,7 +132,10 @@ func (k *Keeper) onHold(from mesh.Sender, h *hold) {
 }
 
 func (k *Keeper) onHeld(from mesh.Sender, h *held) {
-	delete(k.silentSince, from.ID)
+	if since, owes := k.silentSince[from.ID]; owes {
+		k.NoteAnswer(from.ID, k.Now()-since)
+		delete(k.silentSince, from.ID)
+	}
 	sp := k.spools[h.streamID]
 	if sp == nil || sp.site == nil {
 		return

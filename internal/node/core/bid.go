@@ -177,7 +177,7 @@ func (r *Replica) hedgeBid(before time.Duration) (waits bool) {
 	late := false
 	for _, seat := range c.bid.among {
 		if !promisedBy(seat, c.bid.promises, r.Header.Stamp) && c.began+t.RoundTrip(seat.Node) < before {
-			t.hedges.slow[seat.Node], late = t.Now()+slowFor, true
+			t.hedges.slow[seat.Node], late = t.Now()+overdueFor, true
 		}
 	}
 	if late {

@@ -7,9 +7,10 @@ import (
 	"tagalong/internal/node/turn"
 )
 
-// A call asks only the nearest quorum, since each further seat would cost it two frames and a sync. The rest are asked if one
-// of those is late, and the calls that follow go round that node from the start. No timer is set for this: a node that has calls has turns.
-const slowFor = 4 * turn.Tick
+// A call asks only the nearest quorum, since each further seat would cost it two frames and a sync. A spare is asked too while one
+// of those is slow (mesh/slow.go). The rest are asked if one is late, and the calls that follow go round that node from the start.
+// No timer is set for this: a node that has calls has turns.
+const overdueFor = 4 * turn.Tick
 
 type hedges struct {
 	waiting []*Replica // with a call that waits for the nearest quorum alone
@@ -17,8 +18,32 @@ type hedges struct {
 	slow    map[member.ID]time.Duration // until
 }
 
-// slow reports whether a node has kept a call waiting lately.
+// slow reports whether a node has just kept a call waiting.
 func (t *Table) slow(node member.ID) bool { return t.Now() < t.hedges.slow[node] }
+
+// quorumAsked counts the seats that a call asks at once, from the nearest on.
+type quorumAsked struct{ needed, answering, quick int }
+
+// wants reports whether the next seat is needed for the quorum, or as a spare for one that is slow.
+func (q *quorumAsked) wants(t *Table, k *link) bool {
+	return q.answering < q.needed || q.quick < q.needed && t.Spare(k.seat.Node)
+}
+
+// count leaves out a seat that is overdue or catching up.
+func (q *quorumAsked) count(t *Table, k *link) {
+	if k.transfer == nil && k.resends == 0 && !t.slow(k.seat.Node) && !k.doubtful() {
+		if q.answering++; !t.Slow(k.seat.Node) {
+			q.quick++
+		}
+	}
+}
+
+// timeAnswer notes how long a seat took, unless it was at leisure or had a snapshot to take.
+func (t *Table) timeAnswer(k *link) {
+	if !k.lazy && !k.isCopy() && k.transfer == nil {
+		t.NoteAnswer(k.seat.Node, t.Now()-k.askedAt)
+	}
+}
 
 func (r *Replica) mayHedge() {
 	if h := &r.table.hedges; !r.hedging {
@@ -53,7 +78,7 @@ func (r *Replica) hedge(before time.Duration) (waits bool) {
 			continue
 		}
 		if trip := t.RoundTrip(k.seat.Node); max(k.askedAt, w.since)+trip+turn.Grace(quorumTrip-trip) < before {
-			t.hedges.slow[k.seat.Node], late = t.Now()+slowFor, true
+			t.hedges.slow[k.seat.Node], late = t.Now()+overdueFor, true
 		}
 	}
 	if late && l.synced != nil && r.mayVote() {

@@ -47,7 +47,8 @@ type liveness struct {
 	heard, spokenAt, restsUntil time.Duration
 	probedAt, pingedAt, judgeAt time.Duration
 	changedAt, settledAt        time.Duration
-	nextFrame, answer           deadline      // by its pulse, and of a check
+	nextFrame, answer           deadline // by its pulse, and of a check
+	tail                        tail
 	caution                     time.Duration // as of changedAt; grows with each short outage, so that a peer can't flap
 
 	probed, down, settling     bool
@@ -143,10 +144,10 @@ func (m *Mesh) Patience(id member.ID) time.Duration {
 func (m *Mesh) Slack() time.Duration { return m.slack + m.caution }
 
 // HedgeGrace is how long beyond its round trip a peer may keep a caller waiting before others are asked too.
-// Lateness that all nodes share is no reason to add to their load. A peer may have to wait out one sync before it starts another.
+// A node whose own work queues would only add to its load by asking. A peer may have to wait out one sync before it starts another.
 // Its disk is taken to be like this node's, since one that is slower is worth going round.
 func (m *Mesh) HedgeGrace() time.Duration {
-	return max(1500*time.Microsecond+2*m.SyncTime, 2500*time.Microsecond) + m.Pace + m.Slack()/2
+	return max(1500*time.Microsecond+2*m.SyncTime, 2500*time.Microsecond) + m.Pace + 2*m.OwnStrain
 }
 
 func (p *peer) cautionAt(now time.Duration) time.Duration {

@@ -6,9 +6,8 @@ import "time"
 // So while packets are being lost, each prompt frame also goes by the bulk lane, which is another connection, and the first to arrive counts.
 // A network that loses nothing pays for one question to the kernel in lossSample frames (journal/lost-packets.md).
 const (
-	lossSample    = 32       // frames to one peer
-	doubledBytes  = 16 << 10 // a longer frame may be what fills the link
-	doubledStrain = 10 * time.Millisecond
+	lossSample   = 32       // frames to one peer
+	doubledBytes = 16 << 10 // a longer frame may be what fills the link
 )
 
 // lossRate follows the share of samples in which a packet was lost.
@@ -40,5 +39,10 @@ func (m *Mesh) sampleLoss(p *peer) {
 
 // doubles reports whether a frame to a peer should go both ways. That takes half as much processor again, which a strained node can't spare.
 func (m *Mesh) doubles(p *peer, bytes int) bool {
-	return (m.loss.high || p.loss.high) && bytes <= doubledBytes && p.run != 0 && !p.down && max(m.OwnStrain, m.Strain(p.id)) < doubledStrain
+	return (m.loss.high || p.loss.high) && bytes <= doubledBytes && p.run != 0 && !p.down && !m.strained(p)
+}
+
+// strained reports whether this node or a peer is so short of time that more work would make calls later, whatever it was for.
+func (m *Mesh) strained(p *peer) bool {
+	return max(m.OwnStrain, m.Strain(p.id)) >= 10*time.Millisecond
 }

@@ -27,6 +27,8 @@ type machine struct {
 	cpu         *cpu          // nil if work takes no time
 	oldDisk     bool          // the disk is an old copy, which the node may condemn
 
+	onHealth func(peer string, up bool) // if set, hears what the node tells its clients
+
 	framesSent, bytesSent int64
 	sentTo                map[*machine]bool // if not nil
 }
@@ -282,7 +284,11 @@ func (p *process) Condemn(reason string) {
 }
 
 // Health is part of env.Host.
-func (p *process) Health(peer string, up bool) { p.tracef(p.Name, "finds %s up: %v", peer, up) }
+func (p *process) Health(peer string, up bool) {
+	if p.tracef(p.Name, "finds %s up: %v", peer, up); p.onHealth != nil {
+		p.onHealth(peer, up)
+	}
+}
 
 // Answer is part of env.Host.
 func (p *process) Answer(_ string, question []byte) []byte { return question }

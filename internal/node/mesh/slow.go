@@ -1,0 +1,43 @@
+package mesh
+
+import (
+	"time"
+
+	"tagalong/internal/member"
+)
+
+// A peer on a busy host is up, and usually quick, but now and then keeps an answer for longer than a call can wait. By the time that
+// is known it is too late to ask another. So each peer's worst lateness is remembered, and while a call could not bear it, a spare
+// is asked at once. The measure is of whole answers, since a peer can't see its own network stall (journal/slow-peers.md).
+const (
+	// commitTime is what a call can give to its peers: a player's 30 ms, less the radio and the work at its entry.
+	commitTime = 15 * time.Millisecond
+	leastSpare = 5 * time.Millisecond // that even a far peer may be late by
+	worstTail  = 30 * time.Millisecond
+	// The worst is forgotten by a factor of e in so many answers, or in so long.
+	tailAnswers, tailLasts = 1024, 30 * time.Second
+)
+
+// tail is the longest that a peer has lately taken to answer a call's message, beyond its round trip.
+type tail struct{ late, at time.Duration }
+
+func (t tail) now(now time.Duration) time.Duration {
+	return t.late - time.Duration(float64(t.late)*min(float64(now-t.at)/float64(tailLasts), 1))
+}
+
+// NoteAnswer hears how long a peer has kept a call waiting.
+func (m *Mesh) NoteAnswer(id member.ID, took time.Duration) {
+	p, now := m.peer(id), m.Now()
+	late := p.tail.now(now)
+	p.tail = tail{max(late-late/tailAnswers, min(took-m.RoundTrip(id), worstTail)), now}
+}
+
+// Slow reports whether a peer has lately been so late that a call shouldn't rest on it alone.
+func (m *Mesh) Slow(id member.ID) bool {
+	return m.peer(id).tail.now(m.Now()) > max(commitTime-m.RoundTrip(id), leastSpare)
+}
+
+// Spare reports whether a peer is worth asking beside a slow one: it could answer in time, and the work would overload neither node.
+func (m *Mesh) Spare(id member.ID) bool {
+	return m.RoundTrip(id) < commitTime && !m.strained(m.peer(id))
+}
