@@ -27,7 +27,7 @@ func (r *Replica) feed(all bool) {
 	header := r.sendable()
 	// A read that saw a write which can't be sent yet rides on that write's update.
 	asking := l.wantAsk > l.confirmed && header.Stamp == r.Header.Stamp
-	rank, heir := 0, t.Heir(config, t.Self)
+	asks, heir := quorumAsked{needed: needed}, t.Heir(config, t.Self)
 	for _, k := range l.links {
 		if k.isCopy() || k.gone || !r.mayFeed(k.seat) {
 			continue
@@ -42,17 +42,14 @@ func (r *Replica) feed(all bool) {
 			r.sendPiece(k)
 			continue
 		}
-		chosen := all || rank < needed
+		chosen := all || asks.wants(t, k)
 		prompt := urgent && (chosen || k.seat.Node == heir) // which can take over only if it lacks nothing
 		asked := asking && chosen && k.asked < l.wantAsk || l.change.mustAsk(k)
 		dawdling := urgent && chosen && k.lazy && k.answered < k.asked && header.Stamp == r.Header.Stamp
 		if asked || dawdling || k.sentSeq < header.Stamp.Seq {
 			r.send(k, header, !prompt)
 		}
-		// A seat that is slow or catching up doesn't use up a place.
-		if k.transfer == nil && k.resends == 0 && !t.slow(k.seat.Node) && !k.doubtful() {
-			rank++
-		}
+		asks.count(t, k)
 	}
 	if !all {
 		r.mayHedge()
@@ -161,6 +158,7 @@ func (t *Table) onAck(from mesh.Sender, a *ack) {
 		a.Ask = k.asked
 	}
 	if a.Ask > k.answered {
+		t.timeAnswer(k)
 		k.answered, k.askedAt, k.resends, k.run, k.heldBase = a.Ask, t.Now(), 0, from.Run, a.Base
 		if k.answered < k.asked && k.lazy {
 			k.askedAt += lazyAllowance
