@@ -64,6 +64,7 @@ type piece struct {
 	Transfer, Number uint64
 	Last, ValuesOnly bool
 	Changes          []state.Change
+	PatchOf          *state.Stamp // the base that it changes in place (patch.go), or nil
 }
 
 func (p *piece) Code(c *wire.Coder) {
@@ -71,6 +72,7 @@ func (p *piece) Code(c *wire.Coder) {
 	wire.Uint(c, &p.Number)
 	wire.Flags(c, &p.Last, &p.ValuesOnly)
 	wire.Slice(c, &p.Changes)
+	wire.Optional(c, &p.PatchOf)
 }
 
 type verdict uint8

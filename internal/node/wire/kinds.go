@@ -75,6 +75,7 @@ const (
 	Enlisted
 	Release
 	Released
+	LastSteps
 	Note // from mesh
 
 	Kinds
