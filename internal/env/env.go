@@ -113,6 +113,8 @@ type Host interface {
 	// Condemn says that the disk is an old copy or was retired. The node has stopped;
 	// the host sets the disk aside and starts a new node on an empty one.
 	Condemn(reason string)
+	// DiskBirth identifies the files that the disk is kept in. A copy of them has another, unless it is of their whole volume.
+	DiskBirth() uint64
 	// Health reports a change in the verdict on a peer or, under the node's own name, on whether it hears any peer.
 	Health(node string, up bool)
 	// Backlog is how long the oldest event has waited for its turn.

@@ -90,7 +90,7 @@ func (k *Catalog) tickMembership() {
 	case !k.Joined():
 		k.join()
 	case !k.RestartPublished():
-		if k.Introduced() {
+		if k.Introduced() || k.Canvassed() {
 			k.tellRoot(settingMethod, k.restartSetting(), "can't publish the restart yet")
 		}
 	case k.Title != nil:

@@ -13,7 +13,7 @@ import (
 const restartSettings = "restart/"
 
 func (k *Catalog) restartSetting() settingRequest {
-	return settingRequest{restartSettings + k.self.Name, wire.Encode(&mesh.Restart{Incarnation: k.Incarnation, Run: k.Run})}
+	return settingRequest{restartSettings + k.self.Name, wire.Encode(new(k.Restart()))}
 }
 
 func (k *Catalog) addRestart(e entry) {
@@ -23,6 +23,9 @@ func (k *Catalog) addRestart(e entry) {
 	case !ok || wire.Decode(e.Value, &latest) != nil:
 	case node == k.self.Name:
 		k.restartKnown, k.restartVersion = latest.Run == k.Run, e.Version // an earlier run's request may come late
+		if k.restartKnown {
+			k.Published()
+		}
 	default:
 		k.Restarted(member.IDOf(node), latest)
 	}

@@ -10,7 +10,8 @@ import (
 )
 
 // A restarted seat that lacks the word of a node that is down may still vote, in doubt. Such votes count only in a quorum with a voter
-// to spare: one disk at a time is bad, so that quorum holds a majority of good ones.
+// to spare: one disk at a time is bad, so that quorum holds a majority of good ones. Lest two have gone back together, the seat first
+// waits for its node's hearing, and a copied folder never votes in doubt.
 //
 // A good disk can forget too, and many at once: an early promise to a bid isn't synced, and its only claim may be on the absent node.
 // So rounds are cut into eras. A seat promises early only within the era that its disk holds, and leaves that era before it votes in doubt.
@@ -57,6 +58,10 @@ func (r *Replica) doubt(shown *state.Config, leader member.ID) bool {
 	live := func(seat state.SeatID) uint64 { return oneIf(t.Live(seat)) }
 	useful := !r.Header.Config.Has(r.ID) || agreedToSpare(&r.Header.Config, live) > 0
 	if !useful || !slices.ContainsFunc(held.Voters(), t.silent) && !slices.ContainsFunc(shown.Voters(), t.silent) || !r.Sound() {
+		return false
+	}
+	unheard := func(seat state.SeatID) bool { return t.Live(seat) && !t.Heard(seat.Node) }
+	if t.Copied() || slices.ContainsFunc(held.Voters(), unheard) || slices.ContainsFunc(shown.Voters(), unheard) {
 		return false
 	}
 	t.doubts.groups[r.Group] = true

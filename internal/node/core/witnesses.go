@@ -67,11 +67,12 @@ func (r *Replica) vouchedUnder(h *state.Header) bool {
 	return r.vouched() && r.table.vouchedBy(witnesses(h))
 }
 
-// standAside is for a seat that is damaged. Calls would keep coming to it, though the others may be a quorum.
+// standAside is for a seat that is damaged, or can't vote for lack of an absent node's word. Calls would keep coming to it, though the others may be a quorum.
 func (r *Replica) standAside() {
 	t, config := r.table, &r.Header.Config
 	able := func(seat state.SeatID) bool { return seat != r.ID && t.Live(seat) }
-	if r.damaged() && r.Header.Exists() && !r.Changing() && !r.Owns() && t.Now() >= r.deferredUntil && config.Quorum(able) {
+	mute := slices.ContainsFunc(witnesses(&r.Header).Voters(), t.silent) && !r.mayVote() && !mutant.On("seat that can't vote holds on")
+	if (mute || r.damaged()) && r.Header.Exists() && !r.Changing() && !r.Owns() && t.Now() >= r.deferredUntil && config.Quorum(able) {
 		r.passToAny(config.Voters())
 	}
 }

@@ -15,11 +15,13 @@ type Space byte
 
 // The spaces, and what follows the first byte.
 const (
+	Birth     Space = 'b'
 	Copy      Space = 'c'           // group
 	Data      Space = env.SlotSpace // slot, key
 	Effect    Space = 'e'           // group, stream, position
 	Floors    Space = 'f'           // group
 	Seat      Space = 'g'           // group
+	Sightings Space = 'h'           // peer
 	Identity  Space = 'i'
 	Catalog   Space = 'k' // name
 	Claims    Space = 'l' // peer, batch

@@ -18,8 +18,14 @@ import (
 type farewell struct{ peers []attendance }
 
 type attendance struct {
-	peer member.ID
-	disk uint32 // the incarnation that answered the roll call, or zero if the peer was away
+	peer     member.ID
+	presence // zero if the peer was away
+}
+
+// presence is the disk that has answered, and its run. A peer that is still in that run has not been put back since.
+type presence struct {
+	disk uint32
+	run  uint64
 }
 
 func (f *farewell) Code(c *wire.Coder) { wire.Slice(c, &f.peers) }
@@ -27,6 +33,7 @@ func (f *farewell) Code(c *wire.Coder) { wire.Slice(c, &f.peers) }
 func (a *attendance) Code(c *wire.Coder) {
 	wire.Fixed32(c, &a.peer)
 	wire.Uint(c, &a.disk)
+	wire.Fixed64(c, &a.run)
 }
 
 // note asks a peer that has vouched for this run to store testimony of it, or says that it has.
@@ -53,7 +60,7 @@ func (m *Mesh) openFarewell() {
 	wire.MustDecode(value, &last)
 	for _, a := range last.peers {
 		p := m.peer(a.peer)
-		p.excused, p.presentAs = a.disk == 0, a.disk
+		p.excused, p.presentAs = a.disk == 0 && (!m.copied || mutant.On("copied farewell excuses")), a.presence
 	}
 	if !mutant.On("farewell outlasts its run") {
 		m.Disk.Delete(keyspace.Farewell.Start())
@@ -66,7 +73,10 @@ func (m *Mesh) onNote(from Sender, n *note) {
 	}
 	if n.stored {
 		p := m.peer(from.ID)
-		p.noted, p.notedBy, p.heardAs = true, from.header.incarnation, from.header.incarnation
+		p.heardAs = presence{from.header.incarnation, from.Run}
+		if !p.noted || p.notedBy.disk != p.heardAs.disk {
+			p.noted, p.notedBy = true, p.heardAs
+		}
 		return
 	}
 	m.Await(m.witnessed, func() { m.Send(from.ID, &note{stored: true}) })
@@ -85,14 +95,19 @@ func (m *Mesh) Excused(id member.ID) bool { return m.peer(id).excused }
 // Attests reports whether a seat's disk was present at the last farewell, and has seen no run since but this one.
 func (m *Mesh) Attests(seat state.SeatID) bool {
 	p := m.peer(seat.Node)
-	return p.noted && p.notedBy == seat.Incarnation && (p.presentAs == seat.Incarnation || mutant.On("new disk attests"))
+	return p.noted && p.notedBy.disk == seat.Incarnation && (p.presentAs.disk == seat.Incarnation && p.credible() || mutant.On("new disk attests"))
+}
+
+// credible is false, until the hearing is over, of a peer that has restarted since the roll call: its disk may have gone back with this one.
+func (s *standing) credible() bool {
+	return s.notedBy.run == s.presentAs.run || s.cleared || mutant.On("restarted peer attests at once")
 }
 
 // CallRoll has every fellow voter store testimony of this run, ahead of Stop. Any that does then exposes a disk which has never met it.
 func (m *Mesh) CallRoll() {
 	m.Leaving = true
 	for _, p := range m.known {
-		if p.heardAs = 0; p.met && !p.diskless {
+		if p.heardAs = (presence{}); p.met && !p.diskless {
 			m.Probe(p.id)
 			m.Await(m.witnessed, func() { m.Send(p.id, &note{}) })
 		}
@@ -102,7 +117,7 @@ func (m *Mesh) CallRoll() {
 // RollCalled reports whether every fellow voter has answered, or is thought to be down.
 func (m *Mesh) RollCalled() bool {
 	for _, p := range m.known {
-		if p.met && p.heardAs == 0 && !p.diskless && m.Up(p.id) {
+		if p.met && p.heardAs.disk == 0 && !p.diskless && m.Up(p.id) {
 			return false
 		}
 	}
@@ -113,12 +128,13 @@ func (m *Mesh) RollCalled() bool {
 func (m *Mesh) Stop(done func()) {
 	for _, p := range m.known {
 		if p.down {
-			p.heardAs = 0 // its last frame may have crossed the roll call
+			p.heardAs = presence{} // its last frame may have crossed the roll call
 		} else if p.run != 0 {
 			m.Send(p.id, &goodbye{})
 		}
 	}
 	m.Flush()
+	m.saveSightings()
 	m.firstMark = math.MaxUint64
 	m.Disk.Set(keyspace.Farewell.Start(), wire.Encode(m.farewell()))
 	m.Await(m.Dirty(), done)
@@ -126,14 +142,18 @@ func (m *Mesh) Stop(done func()) {
 
 func (m *Mesh) farewell() *farewell {
 	// An excuse may be passed on to the next run, but only with the disks that could attest to it in this one.
-	passedOn := slices.ContainsFunc(m.known, func(p *peer) bool { return p.excused && p.owes() && p.heardAs == 0 && !p.diskless })
+	passedOn := slices.ContainsFunc(m.known, func(p *peer) bool { return p.excused && p.owes() && p.heardAs.disk == 0 && !p.diskless })
 	f := new(farewell)
 	for _, p := range m.known {
 		// A peer whose word this run lacks may know of a later disk than the one that it began with.
 		cleared := m.Fresh || !p.owes() || p.excused && passedOn || mutant.On("farewell excuses a peer that never vouched")
-		attests := !passedOn || p.heardAs == p.presentAs || mutant.On("excuse is passed on with new disks")
-		if p.met && (p.heardAs == 0 && cleared || p.heardAs != 0 && attests) {
-			f.peers = append(f.peers, attendance{p.id, p.heardAs})
+		attests := !passedOn || p.heardAs.disk == p.presentAs.disk || mutant.On("excuse is passed on with new disks")
+		answer := p.heardAs
+		if passedOn && !p.credible() && !mutant.On("second restart spares the hearing") {
+			answer.run = 0
+		}
+		if p.met && (answer.disk == 0 && cleared || answer.disk != 0 && attests) {
+			f.peers = append(f.peers, attendance{p.id, answer})
 		}
 	}
 	return f

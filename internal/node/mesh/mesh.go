@@ -55,21 +55,26 @@ type Mesh struct {
 	Verdicts uint64
 	Frames   uint64 // received
 
-	firstMark    turn.Mark
-	peers        map[member.ID]*peer
-	known        []*peer // in a fixed order, for replayable runs
-	queued       []*peer
-	awaited      []*peer // asked to vouch
-	unsaved      []*peer // whose testimony or claims this turn has changed
-	introducedAt time.Duration
-	handlers     [wire.Kinds]func(Sender, []byte) ([]byte, error)
-	handled      [wire.Kinds]tally
-	frame, key   []byte // scratch
-	coder        wire.Coder
-	tracing      bool
-	Leaving      bool // it has called the roll, and will stop
-	witnessed    turn.Mark
-	loss         lossRate
+	from, firstMark turn.Mark // the last of earlier runs, and the first of this one
+	peers           map[member.ID]*peer
+	known           []*peer // in a fixed order, for replayable runs
+	queued          []*peer
+	awaited         []*peer // asked to vouch
+	unsaved         []*peer // whose testimony or claims this turn has changed
+	introducedAt    time.Duration
+	handlers        [wire.Kinds]func(Sender, []byte) ([]byte, error)
+	handled         [wire.Kinds]tally
+	frame, key      []byte // scratch
+	coder           wire.Coder
+	tracing         bool
+	Leaving         bool // it has called the roll, and will stop
+	witnessed       turn.Mark
+	loss            lossRate
+
+	Blind           bool // to peers' sightings of this disk, in the simulator
+	hearing         hearing
+	copied          bool
+	saveSightingsAt time.Duration
 	health
 	clock
 	recent [256]*peer // by the last byte of their IDs
@@ -141,13 +146,15 @@ func (h *header) Code(c *wire.Coder) {
 
 // New makes the mesh of the named node. The caller sets its Geography and callbacks before the turn ends.
 func New(t *turn.Turns, name string) *Mesh {
-	m := &Mesh{Turns: t, Self: member.IDOf(name), peers: map[member.ID]*peer{}, firstMark: t.Dirty()}
+	m := &Mesh{Turns: t, Self: member.IDOf(name), peers: map[member.ID]*peer{}, from: t.Synced(), firstMark: t.Dirty()}
 	m.peer(m.Self).name = name
 	m.tracing = t.Log.Enabled(context.Background(), LevelTrace)
 	m.startHealth()
 	m.openClock()
 	m.startWitness()
 	m.openClaims()
+	m.openSightings()
+	m.openBirth()
 	m.openFarewell()
 	return m
 }
@@ -378,6 +385,7 @@ func (m *Mesh) Receive(from string, frame []byte) {
 		return
 	}
 	p.pressed, p.strain = h.pressed, h.strain
+	p.sight(&h)
 	m.heardFrom(p)
 	m.notePromise(p, h.promise)
 	if h.catalog > m.CatalogVersion {
@@ -407,6 +415,9 @@ func (m *Mesh) Tick() {
 	m.tickHealth()
 	m.tickClock()
 	m.tickWitness()
+	m.tickHearing()
+	m.tickBirth()
+	m.tickSightings()
 	if m.ticks%uint64(turn.Leisure/turn.Tick) == 0 || m.Resting() {
 		m.EndLeisure()
 		for _, p := range m.queued {

@@ -3,6 +3,7 @@ package mesh
 import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/turn"
 	"tagalong/internal/node/wire"
 )
 
@@ -13,19 +14,28 @@ import (
 type Restart struct {
 	Incarnation uint32
 	Run         uint64
+	From        turn.Mark // that the disk had reached
 }
 
 // Code implements wire.Value.
 func (r *Restart) Code(c *wire.Coder) {
 	wire.Uint(c, &r.Incarnation)
 	wire.Fixed64(c, &r.Run)
+	wire.Uint(c, &r.From)
 }
+
+// Restart names this run.
+func (m *Mesh) Restart() Restart { return Restart{m.Incarnation, m.Run, m.from} }
 
 // Restarted hears of a peer's latest restart.
 func (m *Mesh) Restarted(id member.ID, latest Restart) {
 	p := m.peer(id)
 	p.summons = Restart{}
-	if t := &p.testimony; t.mark > 0 && t.incarnation == latest.Incarnation && t.passRun != latest.Run && !mutant.On("forgotten peer stays silent") {
+	t, seen := &p.testimony, &p.sighting
+	relied := t.mark > 0 && t.incarnation == latest.Incarnation
+	// In time every node has sighted every other, so a sighting is worth a connection only if it is ahead.
+	ahead := seen.incarnation == latest.Incarnation && seen.run != latest.Run && seen.mark > latest.From && !mutant.On("stranger keeps its sighting to itself")
+	if (relied || ahead) && t.passRun != latest.Run && !mutant.On("forgotten peer stays silent") {
 		p.summons = latest
 		m.await(p)
 	}

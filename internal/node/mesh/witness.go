@@ -50,17 +50,21 @@ type standing struct {
 	diskless  bool    // it has been removed
 	listed    bool    // among the awaited
 
+	sighting, savedSighting sighting
+
 	vouched, asked    bool // the peer, for us
 	askedAt, neededAt time.Duration
 	pass              uint64
 	held              []byte
+	vouchedAt         time.Duration
+	cleared           bool // it has vouched, and the hearing since is over
 
-	familiar  bool   // an earlier run had met it, so a farewell may name it
-	noted     bool   // it has stored testimony of this run (farewell.go)
-	notedBy   uint32 // on this incarnation
-	excused   bool   // it was away at the last run's farewell
-	presentAs uint32 // or else had this incarnation
-	heardAs   uint32 // its incarnation, if it has answered the roll call
+	familiar  bool // an earlier run had met it, so a farewell may name it
+	noted     bool // it has stored testimony of this run (farewell.go)
+	notedBy   presence
+	excused   bool     // it was away at the last run's farewell
+	presentAs presence // or else answered so
+	heardAs   presence // in this run's roll call
 }
 
 // owes reports whether the peer has yet to vouch for this run or, if it is familiar, to store testimony of it.
@@ -73,12 +77,14 @@ func (*introduce) Code(*wire.Coder) {}
 
 type vouch struct {
 	testimony
-	claims []Claim
+	sighting sighting
+	claims   []Claim
 }
 
 func (*vouch) Kind() wire.Kind { return wire.Vouch }
 func (v *vouch) Code(c *wire.Coder) {
 	v.testimony.Code(c)
+	v.sighting.Code(c)
 	wire.Slice(c, &v.claims)
 }
 
@@ -225,7 +231,7 @@ func (m *Mesh) testify(from Sender) {
 		m.saveLater(m.peer(from.ID))
 	}
 	p := m.peer(from.ID)
-	reply := &vouch{p.testimony, append(m.claimsOn(p), m.Pledges(p.id)...)}
+	reply := &vouch{p.testimony, p.sighting, append(m.claimsOn(p), m.Pledges(p.id)...)}
 	reply.passRun = from.Run
 	m.Await(m.witnessed, func() { m.Send(from.ID, reply) })
 }
@@ -236,10 +242,8 @@ func (m *Mesh) onVouch(from Sender, v *vouch) {
 		return
 	}
 	m.answersSummons(from)
-	reached, known := m.Reached(v.run)
 	replaced := v.incarnation > m.Incarnation && m.Incarnation > 0
-	behind := mutant.Zero("old disk goes unnoticed", v.mark) > 0 && (!known || reached < v.mark)
-	if replaced || v.incarnation == m.Incarnation && behind {
+	if replaced || m.exposedBy(sighting{v.incarnation, v.run, v.mark}) || !m.Blind && m.exposedBy(mutant.Zero("sighting exposes nothing", v.sighting)) {
 		m.OnOldDisk(fmt.Sprintf("%s has seen a later state of this node's disk", m.Name(from.ID)))
 		return
 	}
@@ -247,6 +251,9 @@ func (m *Mesh) onVouch(from Sender, v *vouch) {
 	// The peer drops its claims once it has testimony of this run, so they must be on disk first.
 	m.Await(m.OnClaims(state.SeatID{Node: from.ID, Incarnation: from.header.incarnation}, v.claims), func() {
 		p := m.peer(from.ID)
+		if !p.vouched && !m.Fresh {
+			p.vouchedAt, m.hearing.answered = m.Now(), append(m.hearing.answered, p)
+		}
 		p.vouched, p.pass = true, v.pass
 		p.outbox, p.held = append(p.outbox, p.held...), nil
 		m.enqueue(p, true)

@@ -56,8 +56,9 @@ func (r *reader) Close() { r.keys = nil }
 type disk struct {
 	reader
 	undo     []overwrite
-	turnEnds []int // in undo
-	durable  int   // how many overwrites have left undo
+	turnEnds []int  // in undo
+	birth    uint64 // the same for a snapshot of the volume, and another for a copy of the folder
+	durable  int    // how many overwrites have left undo
 }
 
 type overwrite struct {
@@ -127,5 +128,8 @@ func (d *disk) afterCrash(turns int) *disk {
 			keys.Delete(o.key)
 		}
 	}
-	return &disk{reader: reader{keys: keys}}
+	return &disk{reader: reader{keys: keys}, birth: d.birth}
 }
+
+// DiskBirth is part of env.Host.
+func (d *disk) DiskBirth() uint64 { return d.birth }

@@ -24,6 +24,7 @@ type plan struct {
 	slowCalls   float64       // the chance that Try gives up
 	slowTime    time.Duration // the longest that such a call then runs
 	maxSteps    uint64
+	blind       bool // nodes ignore sightings, which would hide a fault in the rules for one old disk
 
 	kinds      []groupKind
 	players    int
@@ -109,6 +110,7 @@ func drawPlan(rng *rand.Rand) plan {
 	if p.players%2 == 0 {
 		p.readTime = p.syncTime
 	}
+	p.blind = p.keys%2 == 1
 	return p
 }
 

@@ -187,7 +187,7 @@ var _ = tell(
 		s.leaveOnly(s.a, s.b)
 		s.putBack(s.a, copied)
 		s.restartCleanly(s.a)
-		s.pass(2 * time.Second)
+		s.pass(5 * time.Second) // for its hearing
 		s.do(s.b, s.put())
 	}, []string{"new disk attests", "farewell needs nobody's word", "excuse is passed on with new disks"}},
 
@@ -199,6 +199,7 @@ var _ = tell(
 		s.leaveOnly(s.a, s.d, s.c, s.b)
 		s.drop(s.d, anyone, wire.Promise, wire.Ack, wire.Prepare)
 		s.putBack(s.a, copied)
+		s.pass(4 * time.Second) // for its hearing
 		s.standAndRead(s.a)
 		s.standAndRead(s.c)
 	}, []string{"vote in doubt needs no spare", "doubtful seat is sure of itself"}},
@@ -217,7 +218,7 @@ var _ = tell(
 		s.pass(time.Second)
 		out, mute := s.drop(s.owner, s.a), s.drop(s.a, anyone, wire.Prepare, wire.Nudge)
 		s.restart(s.a)
-		s.pass(time.Second)
+		s.pass(4500 * ms) // for its hearing
 		s.a.campaign(s.g) // in doubt, so a alone is in the next era
 		s.pass(1500 * ms)
 		out()
@@ -237,7 +238,7 @@ var _ = tell(
 		s.pass(time.Second)
 		out, mute := s.drop(s.b, s.a), s.drop(s.a, anyone, wire.Prepare, wire.Nudge, wire.Ack)
 		s.restart(s.a)
-		s.pass(time.Second)
+		s.pass(4500 * ms)
 		s.do(s.owner, s.put()) // which has a leave its era
 		s.pass(time.Second)
 		out()

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package store
+
+func fileBirth(path string) uint64 { return inode(path) }

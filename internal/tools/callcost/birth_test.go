@@ -1,0 +1,3 @@
+package callcost
+
+func (m *machine) DiskBirth() uint64 { return 0 }

@@ -1,0 +1,176 @@
+package sim
+
+import (
+	"time"
+
+	"tagalong/internal/node/wire"
+)
+
+// In these stories the voters are owner, a, d, c and b. A write is on the first three, and then a and d both go back to before it.
+
+type pairOfCopies struct{ a, d *disk }
+
+// setApart leaves the first three voters with no company but the given nodes.
+func (s *stage) setApart(company ...*machine) {
+	s.settleOn(s.owner, s.a, s.d, s.c, s.b)
+	s.pass(2 * time.Second)
+	s.isolate(append(company, s.owner, s.a, s.d)...)
+	s.pass(time.Second)
+}
+
+func (s *stage) copyBoth() pairOfCopies {
+	return pairOfCopies{s.a.disk.afterCrash(0), s.d.disk.afterCrash(0)}
+}
+
+// writeAndGoBack ends with the owner out, all others in reach, and the old disks about to start.
+func (s *stage) writeAndGoBack(entry *machine, copies pairOfCopies) {
+	s.mustWriteAt(entry, failOverWithin)
+	s.pass(5 * time.Second)
+	s.blind = false
+	s.a.replaceDisk(copies.a)
+	s.d.replaceDisk(copies.d)
+	s.leaveOnly(s.owner)
+}
+
+// startAndPress keeps urging the four to go on without the write.
+func (s *stage) startAndPress(d time.Duration) {
+	s.a.start()
+	s.d.start()
+	for end := s.now + d; s.now < end; s.pass(100 * ms) {
+		s.c.campaign(s.g)
+		s.begin(s.c, s.dump())
+	}
+}
+
+// farewellsTogether stops a and d at once, so that each attests to the other's farewell, which excuses the other voters.
+func (s *stage) farewellsTogether() pairOfCopies {
+	back, stopped := s.isolate(s.owner), 0
+	s.pass(time.Second)
+	s.a.stop(func() { stopped++ })
+	s.d.stop(func() { stopped++ })
+	s.within(3*time.Second, func() bool { return stopped == 2 })
+	copies := s.copyBoth()
+	back()
+	s.a.start()
+	s.d.start()
+	return copies
+}
+
+func copyOfFolder(d *disk) *disk {
+	copied := d.afterCrash(0)
+	copied.birth++
+	return copied
+}
+
+var _ = tell(
+	story{"two disks go back, and the third that holds a write is out", strict, func(s *stage) {
+		s.settleOn(s.owner, s.a, s.d, s.c, s.b)
+		s.pass(2 * time.Second)
+		s.drop(anyone, s.c, wire.Update)
+		s.drop(anyone, s.b, wire.Update)
+		s.writeAndGoBack(s.owner, s.copyBoth())
+		s.startAndPress(3 * time.Second)
+	}, []string{"sighting exposes nothing"}},
+
+	story{"two disks go back, and the only node that can tell is slow to be asked", strict, func(s *stage) {
+		bystander := s.byName["r1"]
+		s.setApart(bystander)
+		s.writeAndGoBack(s.owner, s.copyBoth())
+		asked := s.drop(anyone, bystander, wire.Introduce)
+		s.startAndPress(3500 * ms)
+		asked()
+		s.startAndPress(3 * time.Second)
+	}, []string{"no hearing is held", "hearing awaits no answer", "new run wipes a sighting"}},
+
+	story{"two disks go back, and the only node that can tell has restarted", strict, func(s *stage) {
+		bystander := s.byName["r1"]
+		s.setApart(bystander)
+		s.writeAndGoBack(s.owner, s.copyBoth())
+		s.restartCleanly(bystander)
+		s.startAndPress(3 * time.Second)
+	}, []string{"sighting isn't stored"}},
+
+	story{"two disks go back, and the only node that can tell is a stranger", strict, func(s *stage) {
+		stranger, ours, theirs := s.annex("far-"), s.g, s.addGroup(strict.function, strict.level)
+		callStranger := func() {
+			s.g = theirs
+			s.do(s.a, s.dump())
+			s.do(s.d, s.dump())
+			s.g = ours
+		}
+		s.g = theirs
+		s.mustWriteAt(stranger, failOverWithin)
+		s.settleOn(stranger, s.byName["r1"], s.byName["r2"])
+		callStranger()
+		s.setApart(stranger)
+		copies := s.copyBoth()
+		s.mustWriteAt(s.owner, failOverWithin)
+		callStranger()
+		s.writeAndGoBack(s.owner, copies)
+		for i := range 30 { // at work, it soon hears of changes to the catalog
+			s.after(time.Duration(i)*100*ms, func() { s.begin(stranger, &request{group: theirs, method: "dump"}) })
+		}
+		for _, m := range []*machine{s.a, s.d} {
+			s.after(1500*ms, s.hold(m, anyone, wire.Call))
+		}
+		s.startAndPress(3 * time.Second)
+	}, []string{"stranger keeps its sighting to itself", "hearing awaits no summons"}},
+
+	story{"two folders go back, and no node in reach can tell", strict, func(s *stage) {
+		s.setApart()
+		s.writeAndGoBack(s.owner, pairOfCopies{copyOfFolder(s.a.disk), copyOfFolder(s.d.disk)})
+		s.startAndPress(5 * time.Second)
+		s.restart(s.a)
+		s.restart(s.d)
+		s.startAndPress(5 * time.Second)
+	}, []string{"copied folder passes for its original", "restart makes a copy an original"}},
+
+	story{"two folders go back to a clean stop, and no node in reach can tell", strict, func(s *stage) {
+		s.setApart()
+		copies := s.farewellsTogether()
+		s.writeAndGoBack(s.owner, pairOfCopies{copyOfFolder(copies.a), copyOfFolder(copies.d)})
+		s.startAndPress(5 * time.Second)
+	}, []string{"copied farewell excuses"}},
+
+	story{"two disks go back to a clean stop, and attest to each other", strict, func(s *stage) {
+		bystander := s.byName["r1"]
+		s.setApart(bystander)
+		s.writeAndGoBack(s.owner, s.farewellsTogether())
+		s.drop(anyone, bystander, wire.Introduce)
+		s.startAndPress(300 * ms)
+		s.stopCleanly(s.a)
+		s.startAndPress(2 * time.Second)
+	}, []string{"restarted peer attests at once", "second restart spares the hearing"}},
+
+	story{"an owner's folder is moved while one of five voters is gone for good", strict, func(s *stage) {
+		s.settleOn(s.owner, s.a, s.b, s.c, s.d)
+		s.d.crash()
+		s.owner.crash()
+		s.owner.disk.birth++
+		s.owner.start()
+		s.mustWriteAt(s.a, failOverWithin)
+	}, []string{"seat that can't vote holds on"}},
+
+	story{"two folders are moved and vouched for, and later their nodes crash beside an outage", strict, func(s *stage) {
+		s.settleOn(s.owner, s.a, s.d, s.c, s.b)
+		for _, m := range []*machine{s.a, s.d} {
+			m.crash()
+			m.disk.birth++
+			m.start()
+		}
+		s.pass(3 * time.Second)
+		s.isolate(s.owner)
+		s.restart(s.a)
+		s.restart(s.d)
+		s.mustWriteAt(s.c, failOverWithin)
+	}, []string{"copy never becomes an original"}},
+
+	story{"the power is cut, and one of five voters doesn't return", strict, func(s *stage) {
+		s.settleOn(s.owner, s.a, s.d, s.c, s.b)
+		s.isolate(pick(s.rand, s.owner, s.a, s.d))
+		for _, m := range s.machines {
+			s.restart(m)
+		}
+		s.mustWriteAt(s.c, failOverWithin)
+	}, nil},
+)
