@@ -79,6 +79,9 @@ func (m *machine) boot(found bool) {
 	if p.node, err = node.New(config, e); err != nil {
 		m.failf("%s doesn't start: %v", m.Name, err)
 	}
+	if m.blind {
+		p.node.IgnoreSightings()
+	}
 	p.inTurn = false
 	p.turn()
 }
