@@ -15,6 +15,8 @@ import (
 const (
 	spreadEvery      = 2 * time.Second
 	spreadsAtOnce    = 8
+	returnsAtOnce    = 32
+	returnEvery      = 200 * time.Millisecond // while any shard is away
 	mostSystemGroups = 4 * directory.Shards
 	strainMargin     = 5 * time.Millisecond
 )
@@ -22,22 +24,21 @@ const (
 // spreader moves system groups into more metros. The root and the first shards are born on the first three regionals
 // to join, which are likely to fail together.
 type spreader struct {
-	spread   bool // no group was found that could be wider
-	spreadAt time.Duration
+	spread             bool // no group was found that could be wider
+	spreadAt, returnAt time.Duration
 }
 
 // RegionalJoined has the node look at its system groups again.
 func (s *Server) RegionalJoined() { s.spread = false }
 
 func (s *Server) tickSpread() {
-	if !s.Regional || s.Now() < s.spreadAt {
+	if s.Regional && s.Now() >= s.returnAt {
+		s.returnShards()
+	}
+	if !s.Regional || s.spread || s.Now() < s.spreadAt {
 		return
 	}
-	s.spreadAt = s.Now() + spreadEvery
-	if s.returnShards(); s.spread {
-		return
-	}
-	s.spread = true
+	s.spread, s.spreadAt = true, s.Now()+spreadEvery
 	var narrow []state.Group
 	s.table.Scan("$", mostSystemGroups, func(name state.Group, seat *core.Seat) {
 		if name.System() && seat.Header.Exists() && s.planner.Spread(state.Nodes(seat.Header.Config.Seats)) != nil {
@@ -66,16 +67,18 @@ func (s *Server) widen(name state.Group) {
 // returnShards hands some shards in use back to their own regionals. An heir takes all of a regional's shards at once,
 // so a few outages would otherwise leave some regionals with three times their share of the births, and others with none.
 func (s *Server) returnShards() {
-	for n, left := 0, spreadsAtOnce; n < directory.Shards && left > 0 && !s.crowded(); n++ {
+	s.returnAt = s.Now() + spreadEvery
+	for n, left := 0, returnsAtOnce; n < directory.Shards && left > 0; n++ {
 		r := s.table.Resident(directory.Shard(n))
 		if r == nil || !r.Owns() || r.Reseating() || !r.Header.Config.Has(r.ID) {
 			continue
 		}
 		home, seats := s.planner.SystemSeats(directory.Hash(r.Group)), r.Header.Config.Seats
-		if home == nil || home[0] == s.Self || !s.Steady(home[0]) || s.Strain(home[0]) > s.OwnStrain+strainMargin {
+		if home == nil || home[0] == s.Self || !s.Up(home[0]) ||
+			slices.ContainsFunc(seats, func(seat state.SeatID) bool { return r.Gone(seat) || !slices.Contains(home, seat.Node) }) {
 			continue
 		}
-		if !slices.ContainsFunc(seats, func(seat state.SeatID) bool { return r.Gone(seat) || !slices.Contains(home, seat.Node) }) {
+		if s.returnAt = s.Now() + returnEvery; s.Steady(home[0]) && s.Strain(home[0]) <= s.OwnStrain+strainMargin && !s.crowded() {
 			r.Reseat(home, returnedReason, true, func(bool) {})
 			left--
 		}

@@ -13,13 +13,15 @@ import (
 
 const (
 	gatherFor = 2 * turn.Tick
-	fullBatch = 256
+	// falseAlarm outlasts most wrong verdicts on a regional. A request sent before then would have its shard taken over.
+	falseAlarm = 500 * time.Millisecond
+	fullBatch  = 256
 )
 
 // gatherer collects relayed requests by shard, so that they share a run, a write and its updates.
 type gatherer struct {
 	batches map[uint32]*batch
-	byAge   []*batch
+	waiting []*batch
 }
 
 type batch struct {
@@ -35,18 +37,18 @@ type returnAddress struct {
 	number     uint64
 }
 
-func (r *Router) gather(shard uint32, c *consultation) {
+func (r *Router) gather(shard uint32, c *consultation, wait time.Duration) {
 	b := r.relay.batches[shard]
 	if b == nil || len(b.steps) == fullBatch {
-		b = &batch{shard: shard, dueAt: r.Now() + gatherFor}
-		r.relay.batches[shard], r.relay.byAge = b, append(r.relay.byAge, b)
+		b = &batch{shard: shard, dueAt: r.Now() + wait}
+		r.relay.batches[shard], r.relay.waiting = b, append(r.relay.waiting, b)
 	}
 	b.steps, b.askers = append(b.steps, c.Step), append(b.askers, returnAddress{c.Asker, c.Via, c.Number})
 	b.writes = b.writes || c.Method != directory.Get
 }
 
 func (r *Router) sendBatches(now time.Duration) {
-	turn.Visit(&r.relay.byAge, func(b *batch) bool {
+	turn.Visit(&r.relay.waiting, func(b *batch) bool {
 		if now < b.dueAt {
 			return true
 		}

@@ -133,9 +133,12 @@ func (r *Router) hub(try int) member.ID {
 
 func (r *Router) pass(c *consultation) {
 	shard := directory.ShardOf(c.Group)
-	if owner := r.shardOwner(shard); c.Gather || owner == 0 || owner == r.Self || !r.Up(owner) {
-		r.gather(shard, c)
-	} else {
+	switch owner := r.shardOwner(shard); {
+	case c.Gather || owner == 0 || owner == r.Self:
+		r.gather(shard, c, gatherFor)
+	case !r.Up(owner):
+		r.gather(shard, c, falseAlarm)
+	default:
 		c.Gather, c.Via = true, r.Self
 		r.Post(owner, c, true)
 	}
