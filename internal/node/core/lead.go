@@ -115,6 +115,7 @@ func (r *Replica) roleChanged() {
 func (r *Replica) stepDown() {
 	l := r.lead
 	r.seal()
+	r.renewTail()
 	r.lead = nil
 	if r.OwnedRun != 0 {
 		r.OwnedRun = 0

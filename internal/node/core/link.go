@@ -27,6 +27,7 @@ type link struct {
 	resends                  uint8
 	lazy                     bool // its last update
 	provisional              bool // it was sent a bid that no voter is yet known to hold
+	patched                  bool
 	gone, skipped            bool // for good; while its node was down
 
 	transfer *transfer

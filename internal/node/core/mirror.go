@@ -71,6 +71,9 @@ func (m *Mirror) take(store *state.Store, u *update) (v verdict, applied []step,
 
 func (m *Mirror) takePiece(store *state.Store, u *update) verdict {
 	p, in := u.Piece, m.intake
+	if p.PatchOf != nil {
+		return m.takePatch(store, u)
+	}
 	if in == nil || in.ballot != u.Ballot || in.transfer != p.Transfer {
 		if p.Number > 0 {
 			return mismatch

@@ -116,6 +116,7 @@ func NewTable(m *mesh.Mesh, memoryBytes int64) *Table {
 	mesh.Handle(m, t.onPrepare)
 	mesh.Handle(m, t.onPromise)
 	mesh.Handle(m, t.onNudge)
+	mesh.Handle(m, t.onLastSteps)
 	mesh.Handle(m, t.onHandoff)
 	mesh.Handle(m, t.onEnlist)
 	mesh.Handle(m, t.onEnlisted)

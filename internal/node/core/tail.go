@@ -85,6 +85,15 @@ func (r *Replica) extendTail(s step) {
 	r.atNextTick()
 }
 
+// renewTail keeps a deposed owner's uncommitted steps for a patch, however long it has been cut off.
+func (r *Replica) renewTail() {
+	for i := 0; r.tail != nil && i < len(r.tail.steps); i++ {
+		if s := &r.tail.steps[i]; s.To.Seq > r.lead.committed.Stamp.Seq {
+			s.at = r.table.Now()
+		}
+	}
+}
+
 func (r *Replica) dropTail() {
 	if r.tail != nil {
 		r.trimTail(len(r.tail.steps))

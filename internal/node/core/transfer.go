@@ -50,12 +50,12 @@ func (tr *transfer) allowance() time.Duration {
 
 func (r *Replica) startTransfer(k *link) {
 	r.seal()
-	if r.large() {
-		r.table.Log.Info("copying a large group", "group", string(r.Group), "to", r.table.Name(k.seat.Node), "copy", k.isCopy(),
-			"bytes", r.Header.Bytes, "records", r.Header.Requests.Count)
+	k.transfer = &transfer{piece: &piece{Transfer: r.table.ask()}, header: r.Header}
+	if r.mayPatch(k) {
+		r.atNextTick()
+	} else {
+		r.cutPiece(k, k.transfer.piece)
 	}
-	k.transfer = &transfer{}
-	r.cutPiece(k, &piece{Transfer: r.table.ask()})
 }
 
 func (r *Replica) nextPiece(k *link) {
@@ -66,6 +66,10 @@ func (r *Replica) nextPiece(k *link) {
 
 func (r *Replica) cutPiece(k *link, p *piece) {
 	tr, size := k.transfer, 0
+	if r.large() && tr.cursor == "" {
+		r.table.Log.Info("copying a large group", "group", string(r.Group), "to", r.table.Name(k.seat.Node), "copy", k.isCopy(),
+			"bytes", r.Header.Bytes, "records", r.Header.Requests.Count)
+	}
 	p.Changes, p.Last, p.ValuesOnly = tr.missed.Values(), true, k.valuesOnly
 	r.Keys().Scan(tr.cursor, k.below(), func(key, value []byte) bool {
 		if size >= pieceBytes {
