@@ -20,6 +20,7 @@ const (
 	Resting
 	Suspect
 	Follow
+	Appraisal
 	Introduce
 	Vouch
 	Goodbye
