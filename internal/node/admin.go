@@ -164,26 +164,11 @@ func (n *Node) Deploy(name string, code function.Code, manifest function.Manifes
 	}
 	manifest.Level = max(manifest.Level, call.Strict)
 	next := function.Deployment{Name: name, Code: code, Manifest: manifest}
-	n.catalog.Deploy(next, false, func(deployed function.Deployment, err *call.Error) {
+	n.catalog.Deploy(next, nil, func(deployed function.Deployment, err *call.Error) {
 		if err != nil && err.Code == call.Conflict {
 			n.changeLevel(next, err, done)
 		} else {
 			done(deployed, err)
-		}
-	})
-}
-
-// changeLevel deploys a version at a new level, unless a group would be left at another: the code would count on a promise that it doesn't keep.
-func (n *Node) changeLevel(next function.Deployment, change *call.Error, done func(function.Deployment, *call.Error)) {
-	n.findAtOtherLevel(next.Name, next.Manifest.Level, "", func(group string, err *call.Error) {
-		switch {
-		case err != nil:
-			done(function.Deployment{}, err)
-		case group != "":
-			done(function.Deployment{}, call.Errorf(call.Conflict, "%s, but a group keeps its level for life, and %q is not %s: deploy it under another name",
-				change.Detail, next.Name+"/"+group, next.Manifest.Level))
-		default:
-			n.catalog.Deploy(next, true, done)
 		}
 	})
 }

@@ -80,7 +80,7 @@ func (n *Node) dispatch(req *call.Request, token session.Token, resend *session.
 		usedID:  req.ID != "" && !req.FreshID || req.Resumed,
 	}
 	if !req.NoCreate {
-		p.options.Create = d.Manifest.Level
+		p.options.Create, p.options.AtDefault = d.Manifest.Level, true
 	}
 	if req.Watch {
 		n.watch(&p, &c, req, d.Manifest.Level)

@@ -1,12 +1,15 @@
 package node
 
 import (
+	"cmp"
 	"encoding/base64"
 	"strconv"
 	"strings"
 
 	"tagalong/internal/call"
+	"tagalong/internal/member"
 	"tagalong/internal/node/directory"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/wire"
@@ -14,63 +17,66 @@ import (
 
 const shardsPerPage = 64
 
-// List implements service.Node. A cursor is a shard's number and the group to go on from in it.
-func (n *Node) List(function, cursor string, deleted bool, done func([]string, string, *call.Error)) {
+// List implements service.Node. If a group may be missing, it gives all that it knows of, and then an error in place of the end.
+func (n *Node) List(function, after string, deleted bool, done func([]string, string, *call.Error)) {
+	at, ok := parseCursor(after)
+	if !ok {
+		done(nil, "", call.Errorf(call.BadRequest, "%q is not a cursor that a list gave", after))
+		return
+	}
+	if at.shard == directory.Shards {
+		done(nil, "", call.Errorf(call.NoQuorum, "the list may lack groups that were just born on nodes that are out of reach (%s): bring them back or remove them", at.hiding))
+		return
+	}
 	method := directory.List
 	if deleted {
 		method = directory.ListDeleted
 	}
-	n.list(method, function, 0, cursor, done)
-}
-
-// findAtOtherLevel gives one of a function's groups that is not at a level, or nothing.
-func (n *Node) findAtOtherLevel(function string, level call.Level, cursor string, done func(string, *call.Error)) {
-	n.list(directory.List, function, level, cursor, func(names []string, next string, err *call.Error) {
-		switch {
-		case len(names) > 0:
-			done(names[0], nil)
-		case next == "":
-			done("", err)
-		default:
-			n.findAtOtherLevel(function, level, next, done)
-		}
-	})
-}
-
-func (n *Node) list(method, function string, except call.Level, cursor string, done func([]string, string, *call.Error)) {
-	first, from, ok := parseCursor(cursor)
-	if !ok {
-		done(nil, "", call.Errorf(call.BadRequest, "%q is not a cursor that a list gave", cursor))
-		return
-	}
-	readPage := func(err *call.Error) {
+	read := func(hiding []member.Member, err *call.Error) {
 		if err != nil {
 			done(nil, "", err)
 			return
 		}
-		answers := make([]*route.Answer, min(shardsPerPage, directory.Shards-first))
-		awaited := len(answers)
-		for i := range answers {
-			request := directory.Request{Group: state.Group(function + "/"), Entry: directory.Entry{Level: except}}
-			if i == 0 {
-				request.From = from
-			}
-			c := &route.Call{Group: directory.Shard(first + i), Method: method, Argument: wire.Encode(&request)}
-			n.router.Send(c, route.Options{}, func(a *route.Answer) {
-				answers[i] = a
-				if awaited--; awaited == 0 {
-					done(joinPages(first, answers))
-				}
-			})
-		}
+		n.readPage(method, function, 0, at, func(names []string, next cursor, err *call.Error) {
+			next.hiding = cmp.Or(at.hiding, namesOf(hiding))
+			done(names, next.String(), err)
+		})
 	}
 	n.invoker.Resolve(call.Group{Function: function, Name: function}, "", call.Caller{}, call.DefaultTimeout, func(err *call.Error) {
-		if err == nil && cursor == "" && method == directory.List {
-			n.rollCall(function, readPage)
-		} else {
-			readPage(err)
+		if err != nil || after != "" || deleted {
+			read(nil, err)
+			return
 		}
+		n.catalog.Refresh(func(unread *call.Error) { // for the key, and for nodes that have just joined
+			switch {
+			case n.catalog.Mints() && !mutant.On("list has no roll call"):
+				n.enterAll(function, read)
+			case unread != nil:
+				read(nil, call.Errorf(call.NoQuorum, "the root is out of reach: %s", unread.Detail))
+			default:
+				read(nil, nil)
+			}
+		})
 	})
+}
+
+// readPage reads some shards, and leaves out the groups at one level.
+func (n *Node) readPage(method, function string, except call.Level, at cursor, done func([]string, cursor, *call.Error)) {
+	answers := make([]*route.Answer, min(shardsPerPage, directory.Shards-at.shard))
+	awaited := len(answers)
+	for i := range answers {
+		request := directory.Request{Group: state.Group(function + "/"), Entry: directory.Entry{Level: except}}
+		if i == 0 {
+			request.From = at.from
+		}
+		c := &route.Call{Group: directory.Shard(at.shard + i), Method: method, Argument: wire.Encode(&request)}
+		n.router.Send(c, route.Options{}, func(a *route.Answer) {
+			answers[i] = a
+			if awaited--; awaited == 0 {
+				done(joinPages(at.shard, answers))
+			}
+		})
+	}
 }
 
 // Remains implements service.Node.
@@ -85,38 +91,51 @@ func (n *Node) Remains(group call.Group, done func([]byte, *call.Error)) {
 	})
 }
 
-func joinPages(first int, answers []*route.Answer) (names []string, next string, err *call.Error) {
+func joinPages(first int, answers []*route.Answer) (names []string, next cursor, err *call.Error) {
 	for i, a := range answers {
 		var page directory.Page
 		if a.Absent {
 			continue
 		}
 		if a.Err != nil || wire.Decode(a.Result, &page) != nil {
-			return nil, "", call.Errorf(call.NoQuorum, "shard %d of the directory is out of reach", first+i)
+			return nil, cursor{shard: directory.Shards}, call.Errorf(call.NoQuorum, "shard %d of the directory is out of reach", first+i)
 		}
 		for _, group := range page.Groups {
 			names = append(names, group.Public().Name)
 		}
 		if page.Next != "" {
-			return names, formatCursor(first+i, page.Next), nil
+			return names, cursor{shard: first + i, from: page.Next}, nil
 		}
 	}
-	if end := first + len(answers); end < directory.Shards {
-		next = formatCursor(end, "")
-	}
-	return names, next, nil
+	return names, cursor{shard: first + len(answers)}, nil
 }
 
-func formatCursor(shard int, from state.Group) string {
-	return strconv.Itoa(shard) + "." + base64.RawURLEncoding.EncodeToString([]byte(from))
+// cursor is where a list goes on.
+type cursor struct {
+	shard  int
+	from   state.Group
+	hiding string // the nodes that may hold groups which the list lacks
 }
 
-func parseCursor(cursor string) (shard int, from state.Group, ok bool) {
-	if cursor == "" {
-		return 0, "", true
+var cursorAlphabet = base64.RawURLEncoding
+
+// String is empty at the end of a whole list.
+func (c cursor) String() string {
+	if c.shard == directory.Shards && c.hiding == "" {
+		return ""
 	}
-	number, encoded, _ := strings.Cut(cursor, ".")
+	return strconv.Itoa(c.shard) + "." + cursorAlphabet.EncodeToString([]byte(c.from)) + "." + cursorAlphabet.EncodeToString([]byte(c.hiding))
+}
+
+func parseCursor(text string) (_ cursor, ok bool) {
+	if text == "" {
+		return cursor{}, true
+	}
+	number, rest, _ := strings.Cut(text, ".")
+	first, second, _ := strings.Cut(rest, ".")
 	shard, badNumber := strconv.Atoi(number)
-	name, badName := base64.RawURLEncoding.DecodeString(encoded)
-	return shard, state.Group(name), badNumber == nil && badName == nil && shard >= 0 && shard < directory.Shards
+	from, badFrom := cursorAlphabet.DecodeString(first)
+	hiding, badHiding := cursorAlphabet.DecodeString(second)
+	c := cursor{shard, state.Group(from), string(hiding)}
+	return c, cmp.Or(badNumber, badFrom, badHiding) == nil && shard >= 0 && shard <= directory.Shards && c.String() != ""
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"tagalong/internal/call"
+	"tagalong/internal/node/catalog"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/minted"
 	"tagalong/internal/node/state"
@@ -30,11 +31,13 @@ func (n *Node) Mint(function, prefix string, count int, caller call.Caller, done
 				done(nil, cmp.Or(err, call.Errorf(call.NoQuorum, "a new group needs three regionals in reach")))
 				return
 			}
-			names := make([]string, count)
-			for i := range names {
-				names[i] = n.catalog.Mint(function, prefix, seats).Public().Name
-			}
-			done(names, nil)
+			n.catalog.AddBirthplace(catalog.Birthplace{Function: function, Seats: seats}, func(err *call.Error) {
+				var names []string
+				for err == nil && len(names) < count {
+					names = append(names, n.catalog.Mint(function, prefix, seats).Public().Name)
+				}
+				done(names, err)
+			})
 		})
 	})
 }

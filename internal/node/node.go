@@ -44,6 +44,7 @@ type Node struct {
 	intake  *intake.Queue
 	door    *door
 	queries queries
+	lapses  lapses
 	tokens  session.Codec
 	trips   reuse.Stack[trip]
 	rooms   route.Rooms // for approaches
@@ -70,7 +71,7 @@ func New(config Config, e env.Env) (*Node, error) {
 	n.catalog.OnMember = n.onMember
 	n.planner.SetMembers(n.catalog.Members())
 	n.invoker = &invoke.Invoker{Catalog: n.catalog, Natives: map[string]invoke.Native{
-		directory.Root.Public().Function: catalog.RunRoot, directory.ShardFunction: directory.Run, blobFunction: runBlob,
+		directory.Root.Public().Function: catalog.RunRoot, directory.ShardFunction: directory.Admit(n.catalog.Admit).Run, blobFunction: runBlob,
 	}}
 	n.table = core.NewTable(m, config.residentBytes())
 	n.table.Prefetcher, _ = e.Disk.(env.Prefetcher)
@@ -81,6 +82,7 @@ func New(config Config, e env.Env) (*Node, error) {
 	n.table.Copies, n.router.Places, n.rooms.Router = n.copies, places{n}, n.router
 	n.openDoor()
 	n.startQueries()
+	n.lapses = lapses{bearing: map[state.Group]bool{}, tidyDue: true}
 	return n, nil
 }
 
@@ -182,6 +184,7 @@ func (n *Node) tick(now time.Duration) {
 	n.groups.Tick()
 	n.copies.Tick()
 	n.tickQueries(now)
+	n.tidyBirthplaces(now)
 	n.mesh.Tick()
 }
 
@@ -204,7 +207,7 @@ func (n *Node) onVerdict(peer member.ID, up bool) {
 }
 
 func (n *Node) onMember(was, is *member.Member) {
-	n.membersChanged = true
+	n.membersChanged, n.lapses.tidyDue = true, n.lapses.tidyDue || is.Incarnation > 1
 	if is.Kind == member.Regional {
 		n.groups.RegionalJoined()
 	}

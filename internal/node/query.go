@@ -14,8 +14,9 @@ const queryTimeout = 2 * time.Second
 
 // queries carries the hosts' own questions to each other, such as for status and logs, and roll calls.
 type queries struct {
-	open    map[uint64]*openQuery
-	inOrder []*openQuery
+	open      map[uint64]*openQuery
+	inOrder   []*openQuery
+	rollCalls []*heldRollCall
 }
 
 type openQuery struct {
@@ -28,7 +29,7 @@ type openQuery struct {
 type query struct {
 	Number   uint64
 	Body     []byte
-	RollCall bool // it is for the node, and Body names a function
+	RollCall bool // it is for the node, and Body is a rollCall
 }
 
 func (*query) Kind() wire.Kind { return wire.Query }
@@ -46,17 +47,11 @@ func (n *Node) startQueries() {
 	n.queries.open = map[uint64]*openQuery{}
 	mesh.Handle(n.mesh, func(from mesh.Sender, q *query) {
 		answer := func(body []byte) { n.mesh.Send(from.ID, &queryAnswer{query{Number: q.Number, Body: body}}) }
-		if !q.RollCall {
+		if q.RollCall {
+			n.onRollCall(q.Body, answer)
+		} else {
 			answer(n.mesh.Host.Answer(n.mesh.Name(from.ID), q.Body))
-			return
 		}
-		n.enter(n.table.Unlisted(string(q.Body)), func(err *call.Error) {
-			if err != nil {
-				answer([]byte(err.Code))
-			} else {
-				answer(nil)
-			}
-		})
 	})
 	mesh.Handle(n.mesh, func(from mesh.Sender, a *queryAnswer) {
 		if q := n.queries.open[a.Number]; q != nil && member.IDOf(q.node) == from.ID {
@@ -85,6 +80,7 @@ func (n *Node) ask(node string, question *query, done func([]byte, *call.Error))
 }
 
 func (n *Node) tickQueries(now time.Duration) {
+	n.tickRollCalls()
 	turn.Visit(&n.queries.inOrder, func(q *openQuery) bool {
 		// A node that is known to be down gets only a moment.
 		hopeless := !n.mesh.Up(member.IDOf(q.node)) && now > q.deadline-queryTimeout*7/8

@@ -2,56 +2,131 @@ package node
 
 import (
 	"cmp"
+	"slices"
+	"strings"
+	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/member"
+	"tagalong/internal/node/catalog"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/minted"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
+	"tagalong/internal/node/wire"
 )
 
-// A group with a minted name answers calls before the directory has heard of it. So a list begins with a roll call, in which
+// A group with a minted name answers calls before the directory has heard of it. Whoever must know of all groups calls the roll, in which
 // each node enters the unlisted groups that it has seats of. Any seat may, quorum or none, since the entry follows from the name.
 const (
 	rollCallTries = 3
 	enteredAtOnce = 128
 )
 
-// rollCall does without the nodes that are down. A group that has answered a call is on most of its seats.
-func (n *Node) rollCall(function string, done func(*call.Error)) {
-	n.catalog.Refresh(func(unread *call.Error) { // for the key, and for nodes that have just joined
-		switch {
-		case n.catalog.Mints() && !mutant.On("list has no roll call"):
-			members := n.catalog.Members()
-			each := all(len(members), done)
-			for _, m := range members {
-				n.askToEnter(m, function, rollCallTries, each)
-			}
-		case unread != nil:
-			done(call.Errorf(call.NoQuorum, "the root is out of reach: %s", unread.Detail))
-		default:
-			done(nil)
+// rollCall asks a node to enter a function's unlisted groups, once it has a version of the catalog and could vote among the seats.
+type rollCall struct {
+	Function string
+	Catalog  uint64
+	Seats    []state.SeatID // may be none
+}
+
+func (r *rollCall) Code(c *wire.Coder) {
+	wire.String(c, &r.Function)
+	wire.Uint(c, &r.Catalog)
+	wire.Slice(c, &r.Seats)
+}
+
+// callRoll asks every member. It gives those that didn't answer, and the function's birthplaces that have seats on them.
+func (n *Node) callRoll(function string, done func(silent []member.Member, _ []catalog.Birthplace, _ *call.Error)) {
+	members := slices.DeleteFunc(slices.Clone(n.catalog.Members()), func(m member.Member) bool { return m.Standing == member.Removed })
+	n.canvass(function, nil, disksOf(members), func(answered func(state.SeatID) bool) {
+		silent := slices.DeleteFunc(members, func(m member.Member) bool { return answered(diskOf(m)) })
+		n.catalog.Birthplaces(function, disksOf(silent), func(places []catalog.Birthplace, err *call.Error) { done(silent, places, err) })
+	})
+}
+
+// enterAll has the directory told of a function's groups. It gives the nodes out of reach that may hold one which has answered a call, and is yet to be entered.
+func (n *Node) enterAll(function string, done func(hiding []member.Member, _ *call.Error)) {
+	n.callRoll(function, func(silent []member.Member, places []catalog.Birthplace, err *call.Error) {
+		if len(places) == 0 || mutant.On("list does without a quorum of first seats") {
+			done(nil, err)
+			return
+		}
+		// Such a group is on most of its first seats, but an answer from an old disk doesn't count.
+		var unheard []catalog.Birthplace
+		each := all(len(places), func(*call.Error) {
+			done(slices.DeleteFunc(silent, func(m member.Member) bool { return !seatedAt(unheard, m) }), nil)
+		})
+		for _, place := range places {
+			asked := slices.DeleteFunc(n.survivors(place), func(seat state.SeatID) bool { return slices.Contains(disksOf(silent), seat) })
+			n.canvass(function, place.Seats, asked, func(answered func(state.SeatID) bool) {
+				if first := (state.Config{Seats: place.Seats}); !first.Quorum(answered) {
+					unheard = append(unheard, place)
+				}
+				each(nil)
+			})
 		}
 	})
 }
 
-func (n *Node) askToEnter(m member.Member, function string, tries int, done func(*call.Error)) {
-	if m.Standing == member.Removed {
-		done(nil)
-		return
+// canvass calls the roll of some disks.
+func (n *Node) canvass(function string, among, disks []state.SeatID, done func(answered func(state.SeatID) bool)) {
+	question, answered := wire.Encode(&rollCall{function, n.mesh.CatalogVersion, among}), map[state.SeatID]bool{}
+	each := all(len(disks)+1, func(*call.Error) { done(func(seat state.SeatID) bool { return answered[seat] }) })
+	var ask func(disk state.SeatID, tries int)
+	ask = func(disk state.SeatID, tries int) {
+		n.mesh.Probe(disk.Node)
+		n.ask(n.mesh.Name(disk.Node), &query{Body: question, RollCall: true}, func(answer []byte, _ *call.Error) {
+			var speaker state.SeatID
+			if answered[disk] = wire.Decode(answer, &speaker) == nil && speaker == disk; !answered[disk] && tries > 1 && n.mesh.Up(disk.Node) {
+				ask(disk, tries-1)
+			} else {
+				each(nil)
+			}
+		})
 	}
-	n.mesh.Probe(m.ID)
-	n.ask(m.Name, &query{Body: []byte(function), RollCall: true}, func(failure []byte, silence *call.Error) {
-		switch {
-		case silence == nil && len(failure) == 0, silence != nil && !n.mesh.Up(m.ID):
-			done(nil)
-		case tries > 1:
-			n.askToEnter(m, function, tries-1, done)
-		default:
-			done(call.Errorf(call.NoQuorum, "%s may have new groups that the directory has yet to hear of", m.Name))
+	for _, disk := range disks {
+		ask(disk, rollCallTries)
+	}
+	each(nil)
+}
+
+// heldRollCall waits until this node can answer it.
+type heldRollCall struct {
+	rollCall
+	until  time.Duration
+	answer func([]byte)
+}
+
+// onRollCall answers with this node's disk, or with nothing if it can't speak for that.
+func (n *Node) onRollCall(question []byte, answer func([]byte)) {
+	r := &heldRollCall{until: n.mesh.Now() + queryTimeout/2, answer: answer}
+	if wire.Decode(question, &r.rollCall) == nil && !n.answerRollCall(r) {
+		n.queries.rollCalls = append(n.queries.rollCalls, r)
+	}
+}
+
+func (n *Node) tickRollCalls() {
+	turn.Visit(&n.queries.rollCalls, func(r *heldRollCall) bool { return !n.answerRollCall(r) })
+}
+
+func (n *Node) answerRollCall(r *heldRollCall) (done bool) {
+	current := n.mesh.CatalogVersion >= r.Catalog && n.catalog.Durable() || mutant.On("roll call is answered by an old catalog")
+	if !current || !n.table.MayVoteAmong(r.Seats) && !mutant.On("old disk answers a roll call") {
+		if done = n.mesh.Now() > r.until; done {
+			r.answer(nil)
+		}
+		return done
+	}
+	n.enter(n.table.Unlisted(r.Function), func(err *call.Error) {
+		if err != nil {
+			r.answer(nil)
+		} else {
+			r.answer(wire.Encode(&state.SeatID{Node: n.mesh.Self, Incarnation: n.mesh.Incarnation, Serial: state.BirthSerial}))
 		}
 	})
+	return true
 }
 
 // enter puts groups with minted names in the directory, unless they are there.
@@ -73,6 +148,35 @@ func (n *Node) enter(groups []state.Group, done func(*call.Error)) {
 		request := &directory.Request{Group: group, Entry: *birth.Entry(group)}
 		n.router.Consult(directory.Birth, request, queryTimeout*3/4, func(_ *directory.Entry, err *call.Error) { each(err) })
 	}
+}
+
+// diskOf gives the seat that a member has of a group that is born on it.
+func diskOf(m member.Member) state.SeatID {
+	return state.SeatID{Node: m.ID, Incarnation: m.Incarnation, Serial: state.BirthSerial}
+}
+
+func disksOf(members []member.Member) (disks []state.SeatID) {
+	for _, m := range members {
+		disks = append(disks, diskOf(m))
+	}
+	return disks
+}
+
+func seatedAt(places []catalog.Birthplace, m member.Member) bool {
+	return slices.ContainsFunc(places, func(p catalog.Birthplace) bool { return slices.Contains(p.Seats, diskOf(m)) })
+}
+
+// namesOf names the first few.
+func namesOf(members []member.Member) string {
+	const few = 8
+	var names []string
+	for _, m := range members[:min(len(members), few)] {
+		names = append(names, m.Name)
+	}
+	if len(members) > few {
+		names = append(names, "and more")
+	}
+	return strings.Join(names, ", ")
 }
 
 // all gives a function whose nth call tells done of the first error.

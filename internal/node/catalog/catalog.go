@@ -70,6 +70,7 @@ type Catalog struct {
 	functions map[string][]function.Deployment
 	names     []string // of functions, sorted
 	settings  map[string][]byte
+	versions  map[string]uint64 // of the entries, by name
 
 	written        turn.Mark
 	pullAt, pollAt time.Duration
@@ -79,6 +80,8 @@ type Catalog struct {
 	restartVersion uint64 // of the entry that records this node's last restart
 	seekingKey     bool
 	awaitingKey    []func(*call.Error)
+	birthplaces    map[string][]func(*call.Error) // who waits for the root to record each; nil once it has
+	withdrawing    map[string]bool                // notices
 	membership
 	loader
 }
@@ -88,6 +91,7 @@ func Open(router *route.Router, self member.Profile, seeds []member.Profile) (*C
 	k := &Catalog{
 		Mesh: router.Mesh, router: router, self: self, seeds: seeds, OnMember: func(_, _ *member.Member) {},
 		members: map[member.ID]*member.Member{}, functions: map[string][]function.Deployment{}, settings: map[string][]byte{},
+		versions: map[string]uint64{}, birthplaces: map[string][]func(*call.Error){}, withdrawing: map[string]bool{},
 	}
 	if err := k.openIdentity(); err != nil {
 		return nil, err
@@ -140,9 +144,8 @@ func (k *Catalog) apply(m *changes) {
 
 func (k *Catalog) add(news []entry) {
 	slices.SortFunc(news, func(a, b entry) int { return cmp.Compare(a.Version, b.Version) })
-	replaced := make(map[string]bool, len(news))
 	for _, e := range news {
-		replaced[e.Name], k.CatalogVersion = true, e.Version
+		k.versions[e.Name], k.CatalogVersion = e.Version, e.Version
 		switch e.Name[:min(1, len(e.Name))] {
 		case memberNames:
 			k.addMember(e.Value)
@@ -153,7 +156,7 @@ func (k *Catalog) add(news []entry) {
 			k.addRestart(e)
 		}
 	}
-	k.entries = append(slices.DeleteFunc(k.entries, func(e entry) bool { return replaced[e.Name] }), news...)
+	k.entries = append(slices.DeleteFunc(k.entries, func(e entry) bool { return k.versions[e.Name] != e.Version }), news...)
 }
 
 func (k *Catalog) addMember(value []byte) {

@@ -32,10 +32,10 @@ func (k *Catalog) edit(method string, argument any, done func(result []byte, err
 }
 
 // Deploy has the nodes load the code first and only then makes it current, so that no call waits for a compiler.
-// A change of the function's level is a Conflict unless it is allowed.
-func (k *Catalog) Deploy(next function.Deployment, mayChangeLevel bool, done func(function.Deployment, *call.Error)) {
+// A change of the function's level is a Conflict unless its notice still stands.
+func (k *Catalog) Deploy(next function.Deployment, notice []byte, done func(function.Deployment, *call.Error)) {
 	k.spread(next.Code.Module, func() {
-		k.edit(deployMethod, deployRequest{next, mayChangeLevel}, func(result []byte, err *call.Error) {
+		k.edit(deployMethod, deployRequest{next, notice}, func(result []byte, err *call.Error) {
 			var deployed function.Deployment
 			if err == nil && json.Unmarshal(result, &deployed) != nil {
 				err = &call.Error{Code: call.Timeout, Detail: "the root's answer was unreadable", MaybeApplied: true}

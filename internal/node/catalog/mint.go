@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"tagalong/internal/call"
 	"tagalong/internal/member"
@@ -74,14 +75,40 @@ func (k *Catalog) FirstEntry(group state.Group) (first *directory.Entry, at int6
 	case !minted.Signed(k.settings[mintKeySetting], group) && !mutant.On("any name passes for minted"):
 		return nil, 0, nil
 	}
-	first = b.Entry(group)
-	switch d := k.Current(group.Public().Function); {
-	case !k.outlastsALoss(b.Seats) && !mutant.On("minted name is born with no disk to spare"), !first.Config.Quorum(k.stays):
-		return nil, 0, call.Errorf(call.NoQuorum, "disks that %q was minted for are gone or leaving: if it is unused, mint another name", group)
-	case d != nil && d.Manifest.Level != b.Level:
-		return nil, 0, call.Errorf(call.NoQuorum, "%q was minted when its function was %s: if it is unused, mint another name", group, b.Level)
+	if k.lapsed(group.Public().Function, b) {
+		return nil, 0, call.Errorf(call.NoQuorum, "%q can't be born where it was minted for, and not all of those nodes have said that it is unused", group)
 	}
-	return first, b.At, nil
+	return b.Entry(group), b.At, nil
+}
+
+// lapsed reports whether a name's group must not be born on its first seats, or at its level.
+func (k *Catalog) lapsed(function string, b *minted.Birth) bool {
+	d, first := k.Current(function), state.Config{Seats: b.Seats}
+	return !k.outlastsALoss(b.Seats) && !mutant.On("minted name is born with no disk to spare") || !first.Quorum(k.stays) || d != nil && d.Manifest.Level != b.Level
+}
+
+// Lapsed gives the birthplace of a name that this cluster minted, if the name has lapsed.
+func (k *Catalog) Lapsed(group state.Group) (_ Birthplace, lapsed bool) {
+	function := group.Public().Function
+	b, shaped := minted.Parse(group)
+	if !shaped || !k.Mints() || !minted.Signed(k.settings[mintKeySetting], group) || k.Current(function) == nil {
+		return Birthplace{}, false
+	}
+	return Birthplace{function, b.Seats}, k.lapsed(function, b)
+}
+
+// MayBearUnlisted reports whether this node may begin a name's group with no word from the directory: only if nothing that could make
+// the name lapse has happened since its minting. So a node that has once had cause to refuse always will, in later runs too.
+func (k *Catalog) MayBearUnlisted(group state.Group) bool {
+	b, shaped := minted.Parse(group)
+	if !shaped || k.CatalogVersion < b.Catalog || k.MintedBeforeThisRun(group) {
+		return false
+	}
+	function := group.Public().Function
+	changed := func(seat state.SeatID) bool {
+		return k.versions[memberEntry(seat.Node)] > b.Catalog || k.Retired(seat.Node, seat.Incarnation)
+	}
+	return !slices.ContainsFunc(b.Seats, changed) && !k.noticedSince(function, b.Catalog) && !k.lapsed(function, b)
 }
 
 // outlastsALoss reports whether the seats would keep a quorum if one more disk were lost. No repair has covered an unused name.

@@ -51,7 +51,7 @@ type standingRequest struct {
 
 type deployRequest struct {
 	function.Deployment
-	MayChangeLevel bool
+	Notice []byte // of a change of level
 }
 
 type settingRequest struct {
@@ -71,12 +71,18 @@ func RunRoot(inv *function.Invocation) function.Outcome {
 		return with(inv, r.deploy)
 	case standingMethod:
 		return with(inv, r.setStanding)
+	case addBirthplaceMethod:
+		return with(inv, r.addBirthplace)
+	case dropBirthplaceMethod:
+		return with(inv, r.dropBirthplace)
+	case birthplacesMethod:
+		return with(inv, r.birthplaces)
 	case swapMethod:
 		return with(inv, r.swap)
 	case settingMethod:
 		return with(inv, func(s settingRequest) function.Outcome { return r.put(settingNames+s.Name, s.Value) })
 	}
-	return directory.Run(inv)
+	return directory.Admit(nil).Run(inv) // shards have no function, and so no default level
 }
 
 func with[T any](inv *function.Invocation, method func(T) function.Outcome) function.Outcome {
@@ -98,6 +104,8 @@ func toJSON(v any) []byte {
 	}
 	return data
 }
+
+func fromJSON(data []byte, v any) bool { return json.Unmarshal(data, v) == nil }
 
 type root struct{ function.State }
 
@@ -144,7 +152,9 @@ func damagedRoot() function.Outcome {
 	return refuse(call.FunctionError, "an entry in the cluster's root is damaged")
 }
 
-func memberName(node string) string { return fmt.Sprintf("%s%08x", memberNames, member.IDOf(node)) }
+func memberName(node string) string { return memberEntry(member.IDOf(node)) }
+
+func memberEntry(node member.ID) string { return fmt.Sprintf("%s%08x", memberNames, node) }
 
 func (r root) member(node string) (m member.Member, known bool) {
 	stored, known := r.Get(entryKeys + memberName(node))
@@ -206,8 +216,14 @@ func (r root) deploy(req deployRequest) function.Outcome {
 	if stored != nil && current.Code == next.Code {
 		return function.Outcome{Result: toJSON(current)}
 	}
-	if current.Version > 0 && current.Manifest.Level != next.Manifest.Level && !req.MayChangeLevel {
-		return refuse(call.Conflict, "%q is %s, and this version is %s", next.Name, current.Manifest.Level, next.Manifest.Level)
+	if current.Version > 0 && current.Manifest.Level != next.Manifest.Level {
+		if req.Notice == nil {
+			return refuse(call.Conflict, "%q is %s, and this version is %s", next.Name, current.Manifest.Level, next.Manifest.Level)
+		}
+		notice, _ := r.Get(entryKeys + settingNames + levelNotices + next.Name)
+		if !bytes.Equal(decodeEntry(notice).Value, req.Notice) && !mutant.On("level changes after its notice is withdrawn") {
+			return refuse(call.Conflict, "%q is still %s: a new group, or another deploy, came while its level was being changed", next.Name, current.Manifest.Level)
+		}
 	}
 	next.Version = current.Version + 1
 	return r.put(fmt.Sprintf("%s%020d", prefix, next.Version), toJSON(next))

@@ -1,9 +1,12 @@
 package core
 
 import (
+	"maps"
+	"slices"
 	"strings"
 
 	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/minted"
 	"tagalong/internal/node/state"
 )
 
@@ -23,5 +26,18 @@ func (t *Table) Unlisted(function string) (groups []state.Group) {
 			groups = append(groups, group)
 		}
 	}
+	// An old disk may know of one only by a claim.
+	for _, group := range slices.Sorted(maps.Keys(t.floors.of)) {
+		if _, shaped := minted.Parse(group); shaped && strings.HasPrefix(string(group), prefix) {
+			if r := t.Get(group); r != nil && r.belowFloor(state.Stamp{}) {
+				groups = append(groups, group)
+			}
+		}
+	}
 	return groups
+}
+
+// MayVoteAmong reports whether the disks that could know this one to be old have vouched for it, as they must before it votes among them.
+func (t *Table) MayVoteAmong(seats []state.SeatID) bool {
+	return t.vouchedBy(&state.Config{Seats: seats})
 }

@@ -99,6 +99,7 @@ type Request struct {
 	Group, From state.Group
 	Entry       Entry
 	Remains     []byte // of a deleted group: see state.Remains
+	AtDefault   bool   // a Birth is meant to be at its function's level, and the shard must Admit it
 }
 
 // Code implements wire.Value.
@@ -107,6 +108,7 @@ func (r *Request) Code(c *wire.Coder) {
 	wire.String(c, &r.From)
 	r.Entry.Code(c)
 	wire.Bytes(c, &r.Remains)
+	wire.Flags(c, &r.AtDefault)
 }
 
 // Page is some of a shard's groups. Next is empty after the last.
@@ -127,19 +129,22 @@ const (
 	pageSize    = 1000
 )
 
+// Admit reports whether a group may be born just now, and may correct its level.
+type Admit func(state.Group, *Entry) bool
+
 // Run runs a method. All of them can be repeated.
-func Run(inv *function.Invocation) function.Outcome {
+func (admit Admit) Run(inv *function.Invocation) function.Outcome {
 	if inv.Method == Batch {
-		return runBatch(inv)
+		return admit.runBatch(inv)
 	}
 	var req Request
 	if err := wire.Decode(inv.Argument, &req); err != nil {
 		return function.Outcome{Err: call.Errorf(call.BadRequest, "directory request: %v", err)}
 	}
-	return run(inv.State, inv.Method, &req)
+	return admit.run(inv.State, inv.Method, &req)
 }
 
-func run(keys function.State, method string, req *Request) function.Outcome {
+func (admit Admit) run(keys function.State, method string, req *Request) function.Outcome {
 	key := entryKeys + string(req.Group)
 	switch method {
 	case List:
@@ -154,6 +159,9 @@ func run(keys function.State, method string, req *Request) function.Outcome {
 	}
 	if method == Remains && exists {
 		return remains(keys, req.Group, &entry)
+	}
+	if method == Birth && !exists && req.AtDefault && !admit(req.Group, &req.Entry) {
+		return function.Outcome{}
 	}
 	if method == Birth && (!exists || mutant.On("birth replaces an entry")) ||
 		method == Publish && mutant.Zero("directory takes an older config", entry.Config.Number) < req.Entry.Config.Number {

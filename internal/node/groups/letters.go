@@ -105,7 +105,7 @@ func (s *Server) post(from state.Group, a *state.Attempt, done func(bounce *stat
 	if a.Passes && !mutant.On("letter passes those that a deploy has mended") {
 		c.FunctionVersion, c.OnlyThatVersion = min(a.Version, d.Version), true
 	}
-	s.router.Send(c, route.Options{Create: d.Manifest.Level}, func(answer *route.Answer) {
+	s.router.Send(c, route.Options{Create: d.Manifest.Level, AtDefault: true}, func(answer *route.Answer) {
 		switch {
 		case answer.Deleted:
 			done(&state.Bounce{Cause: answer.Err.Detail + ", perhaps after it took this message", Version: d.Version}, true)

@@ -4,12 +4,17 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/directory"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 )
 
 // MintedBeforeThisRun implements core.Tenant.
 func (s *Server) MintedBeforeThisRun(name state.Group) bool {
 	return s.catalog.MintedBeforeThisRun(name)
+}
+
+func (s *Server) mayBearUnlisted(name state.Group) bool {
+	return s.catalog.MayBearUnlisted(name) || mutant.On("seat takes the entry's word for a minted name")
 }
 
 // Vet implements core.Tenant. It shares the audit's turn, since both ask whether the seat is wanted.

@@ -80,7 +80,8 @@ func (s *Server) tickRepair() {
 	s.sweeps = append(s.sweeps, &sweep{
 		atOnce: repairsAtOnce,
 		pick: func(_ state.Group, seat *core.Seat) bool {
-			if !slices.ContainsFunc(seat.Header.Config.Voters(), s.weak) {
+			// A group that the directory has never heard of can be found only through its first seats, so it may lose no more of them.
+			if h := &seat.Header; !slices.ContainsFunc(h.Config.Voters(), s.weak) && (h.Published > 0 || h.Config.Number <= 1 || !state.BornMinted(h.Born)) {
 				return false
 			}
 			if found++; s.responsible(seat) {

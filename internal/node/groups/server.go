@@ -119,7 +119,7 @@ func routeOf(r *core.Replica) session.Route {
 // Serve implements route.Groups.
 func (s *Server) Serve(c *route.Call) {
 	var r *core.Replica
-	if c.Birth != nil && s.Incarnation > 0 {
+	if c.Birth != nil && s.Incarnation > 0 && (!c.Presumed || s.mayBearUnlisted(c.Group)) {
 		r = s.table.Birth(c.Group, c.Birth.FirstHeader())
 	} else {
 		r = s.table.Get(c.Group)

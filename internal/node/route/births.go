@@ -13,6 +13,8 @@ import (
 // youth is how long a minted name's group is likelier than not to be on its first seats. Clients drop spare names before then.
 const youth = 15 * time.Minute
 
+var errPutOff = call.Errorf(call.NoQuorum, "the directory has put off the group's birth, since its function's level or its nodes are changing")
+
 // presumeNewborn sends a call with no route to the seats that its group's name was lately minted for, and reports whether it did.
 // They bring the group into being if need be. If it has left them they say so, and the directory knows.
 func (e *errand) presumeNewborn() bool {
@@ -24,7 +26,7 @@ func (e *errand) presumeNewborn() bool {
 		return false
 	}
 	if e.route = (session.Route{Seats: first.Nodes()}); e.call.Op != Approach {
-		e.call.Birth = first
+		e.call.Birth, e.call.Presumed = first, true
 	}
 	e.target = e.choose()
 	return e.target != 0
@@ -39,8 +41,8 @@ func (e *errand) question() (method string, _ directory.Request, unsure *call.Er
 	case unsure != nil || e.call.Op == Approach:
 	case first != nil && !mutant.On("directory's miss makes another group of a minted name"):
 		// It may be alive and unlisted, so this is the only entry that it may get, and even a reader can't take it for absent.
-		request.Entry = *first
-		return directory.Birth, request, nil
+		request.Entry, request.AtDefault = *first, true
+		return directory.Birth, request, errPutOff
 	case e.options.Create != 0:
 		request.Entry = directory.Entry{Born: state.NewBorn(request.Group, r.Rand), Level: e.options.Create}
 		seats := e.options.Seats
@@ -49,7 +51,8 @@ func (e *errand) question() (method string, _ directory.Request, unsure *call.Er
 		}
 		if seats != nil {
 			request.Entry.Config = state.Config{Number: 1, Seats: seats}
-			return directory.Birth, request, nil
+			request.AtDefault = e.options.AtDefault
+			return directory.Birth, request, errPutOff
 		}
 	}
 	return directory.Get, request, unsure

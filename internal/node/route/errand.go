@@ -282,7 +282,9 @@ func (e *errand) onEntry(entry *directory.Entry, err, unsure *call.Error) {
 			e.lastError = call.Errorf(call.NoQuorum, "the directory is out of reach: %s", err.Detail)
 		}
 	case entry == nil && unsure != nil:
-		e.lastError = unsure
+		if e.lastError = unsure; e.call.Op != Approach {
+			e.router.Places.Missing(e.call.Group)
+		}
 	case entry == nil && e.options.Create != 0:
 		e.lastError = call.Errorf(call.NoQuorum, "a new group needs three regionals in reach")
 	case entry == nil:
@@ -291,7 +293,7 @@ func (e *errand) onEntry(entry *directory.Entry, err, unsure *call.Error) {
 		e.finish(Ended(e.call.Group))
 	default:
 		seats := entry.Nodes()
-		if e.call.Birth = nil; entry.Newborn() {
+		if e.call.Birth, e.call.Presumed = nil, false; entry.Newborn() {
 			e.call.Birth = entry
 		}
 		if !slices.Equal(e.route.Seats, seats) || e.target == 0 {

@@ -57,6 +57,7 @@ type Call struct {
 	Number   uint64
 	Patience time.Duration    // how long the entry will wait
 	Birth    *directory.Entry // of a group whose seats may not have heard of it
+	Presumed bool             // Birth is from the group's name, and the directory may not hold it
 	Via      member.ID        // the answer goes back through this node
 	Gone     member.ID        // this node has said that it has no seat, or no quorum
 	Assent   state.Assent     // of the entry's seat, to a read
@@ -99,7 +100,7 @@ func (m *Call) Code(c *wire.Coder) {
 	m.Assent.Code(c)
 	wire.Uint(c, &m.Hops)
 	m.Ballot.Code(c)
-	wire.Flags(c, &m.Lazy, &m.MayWrite, &m.Elect, &m.Tainted, &m.OnlyThatVersion)
+	wire.Flags(c, &m.Lazy, &m.MayWrite, &m.Elect, &m.Tainted, &m.OnlyThatVersion, &m.Presumed)
 	wire.Uint(c, &m.Path)
 }
 

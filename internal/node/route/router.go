@@ -33,6 +33,8 @@ type Places interface {
 	FirstSeats(group state.Group) []state.SeatID
 	// FirstEntry gives what a minted name says of its birth, and nil for a chosen one. After an error the group must not be born.
 	FirstEntry(group state.Group) (first *directory.Entry, mintedAt int64, err *call.Error)
+	// Missing is told that the directory lacks a group which FirstEntry forbids to be born, or that it has put off a birth.
+	Missing(group state.Group)
 	// Guess gives the nodes on which a system group probably is.
 	Guess(group state.Group) []member.ID
 	// Owner gives the node that any other group was last seen at, or zero.
@@ -95,13 +97,14 @@ func New(m *mesh.Mesh, routes int) *Router {
 
 // Options say how to send a call.
 type Options struct {
-	Timeout  time.Duration  // zero means call.DefaultTimeout
-	Route    session.Route  // from the client, so not to be trusted for others
-	Create   call.Level     // of the group, if it is absent; zero makes that NotFound
-	Seats    []state.SeatID // to be born on, if not those that suit this node
-	Writes   bool           // the call may change state, so an unanswered attempt leaves its outcome unknown
-	ReadOnly bool           // it is refused if the owner takes it for a write
-	Bulk     bool           // the directory is asked at leisure
+	Timeout   time.Duration  // zero means call.DefaultTimeout
+	Route     session.Route  // from the client, so not to be trusted for others
+	Create    call.Level     // of the group, if it is absent; zero makes that NotFound
+	AtDefault bool           // Create is only the function's level as this node knows it
+	Seats     []state.SeatID // to be born on, if not those that suit this node
+	Writes    bool           // the call may change state, so an unanswered attempt leaves its outcome unknown
+	ReadOnly  bool           // it is refused if the owner takes it for a write
+	Bulk      bool           // the directory is asked at leisure
 }
 
 // Send gets a final answer to a call. Done is called later, exactly once.

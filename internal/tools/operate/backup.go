@@ -48,11 +48,7 @@ func (c *Cluster) Backup(ctx context.Context, w io.Writer) (Summary, error) {
 		for _, f := range Latest(functions) {
 			// In this order, a group that is deleted meanwhile is in one list or the other.
 			for _, list := range []lister{(*client.Admin).List, (*client.Admin).ListDeleted} {
-				err := c.eachListed(ctx, list, f.Name, func(name string) error {
-					save(call.Group{Function: f.Name, Name: name})
-					return ctx.Err()
-				})
-				if err != nil {
+				if err := c.saveListed(ctx, list, f.Name, &groups.failures, save); err != nil {
 					return err
 				}
 			}

@@ -28,8 +28,9 @@ func (s *stage) spare(at *machine) (seats []*machine) {
 }
 
 // spareOnThree is spare as if the planner had chosen the stage's owner, a and b.
-func (s *stage) spareOnThree() []*machine {
-	seats := []*machine{s.owner, s.a, s.b}
+func (s *stage) spareOnThree() []*machine { return s.spareOn(s.owner, s.a, s.b) }
+
+func (s *stage) spareOn(seats ...*machine) []*machine {
 	birth, _ := minted.Parse(state.Group("kv/" + s.mint(s.owner, "kv")))
 	birth.Seats = nil
 	for _, m := range seats {
@@ -62,7 +63,7 @@ func (s *stage) list(at *machine) (names []string, err *call.Error) {
 // forgetEveryWitness has a group born on two seats and moved, with the third out of reach throughout. The first then loses its disk,
 // which had the only testimony about the second and the only news for the third. The second goes back to before the birth.
 func forgetEveryWitness(s *stage, secondStays bool) {
-	seats := s.spareOnThree()
+	seats := s.spareOn(s.owner, s.a, s.d)
 	first, second, third := seats[0], seats[1], seats[2]
 	s.pass(time.Second)
 	before, back := second.disk.afterCrash(0), s.isolate(third)
@@ -70,7 +71,7 @@ func forgetEveryWitness(s *stage, secondStays bool) {
 		return from == second && to != first || to == second && from != first
 	}}))
 	s.stranger().must(s.put(), first, progressWithin)
-	next := []*machine{s.c, s.d, s.byName["r1"]}
+	next := []*machine{s.c, s.b, s.byName["r1"]}
 	if secondStays {
 		next[1] = second
 	}
@@ -93,11 +94,12 @@ func forgetEveryWitness(s *stage, secondStays bool) {
 	apart := s.once(s.sever(&cut{blocks: func(from, to *machine) bool {
 		return slices.Contains(seats[1:], from) && to == next[0] || slices.Contains(seats[1:], to) && from == next[0]
 	}}))
-	s.drop(anyone, third, wire.Release, wire.Changes, wire.Answer, wire.Offer) // or it would know that the name has lapsed
+	s.drop(anyone, third, wire.Release, wire.Changes, wire.Answer, wire.Offer, wire.Hint, wire.Owners) // or it would know better
 	second.replaceDisk(before)
 	second.start()
 	back()
 	s.pass(time.Second)
+	first.crash()
 	for _, entry := range []*machine{third, second, third} {
 		s.do(entry, s.dump())
 	}
@@ -161,19 +163,14 @@ var _ = tell(story{"a minted name is called where the directory has yet to hear 
 	}, []string{"vetted seat joins an earlier config"}},
 
 	story{"a name is first used when two of its nodes have been drained", strict, func(s *stage) {
-		kept := s.groups
 		seats := s.spareOnThree()
-		s.groups = kept
-		setStanding := func(standing member.Standing) {
-			for _, m := range seats[:2] {
-				s.demand("a change of standing", func(at *node.Node, done func(*call.Error)) { at.SetStanding(m.Name, standing, done) })
-			}
-		}
-		setStanding(member.Draining)
-		if reply := s.callAt(s.c, invoking(s.g.Group, "dump", "{}", "")); reply.Err == nil {
+		s.setStanding(member.Draining, seats[:2]...)
+		s.await(repairWithin, s.weakness)
+		s.stranger().must(s.put(), s.c, progressWithin)
+		if seats[0].disk.seatOf(s.g.Group) != nil || seats[1].disk.seatOf(s.g.Group) != nil {
 			s.failf("the group was born on nodes that may be removed together")
 		}
-		setStanding(member.Active)
+		s.setStanding(member.Active, seats[:2]...)
 	}, []string{"minted name is born on drained nodes"}},
 
 	story{"a name is first used when one of its nodes has been drained", strict, func(s *stage) {
@@ -192,9 +189,7 @@ var _ = tell(story{"a minted name is called where the directory has yet to hear 
 	}, nil},
 
 	story{"a name is first used between the losses of two of its disks", strict, func(s *stage) {
-		kept := s.groups
 		seats := s.spareOnThree()
-		s.groups = kept
 		for _, m := range seats[1:] {
 			m.replaceDisk(newDisk())
 			m.start()
@@ -248,7 +243,6 @@ func bearAmidFaults(s *stage) {
 		s.pass(s.upTo(gap))
 	}
 	s.nemesis.heal()
-	s.dropLapsedNames()
 }
 
 func TestADeletedMintedNameStaysDeleted(t *testing.T) {

@@ -54,7 +54,7 @@ func Run(seed uint64, trace io.Writer) Result {
 			if seed%3 == 0 {
 				release = carefulRelease
 			}
-			w.addGroupAt(release, seed%4 == 1 && w.mayMint(kind), kind.function, kind.level)
+			w.addGroupAt(release, seed%4 == 1, kind.function, kind.level)
 		}
 		w.nemesis.begin(w)
 		for range w.players {
@@ -62,7 +62,6 @@ func Run(seed uint64, trace io.Writer) Result {
 		}
 		w.within(time.Hour, func() bool { return w.now >= w.nemesis.until })
 		w.nemesis.heal()
-		w.dropLapsedNames()
 		for _, name := range w.outages {
 			w.serveThrough(name, pick(rng, w.machines...))
 		}

@@ -1,0 +1,224 @@
+package sim
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/member"
+	"tagalong/internal/node"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/wire"
+	"tagalong/internal/tools/history"
+)
+
+func (s *stage) setStanding(standing member.Standing, machines ...*machine) {
+	for _, m := range machines {
+		s.await(progressWithin, func() string {
+			if err := s.command(s.byName["r1"], func(at *node.Node, done func(*call.Error)) { at.SetStanding(m.Name, standing, done) }); err != nil {
+				return err.Error()
+			}
+			return ""
+		})
+	}
+}
+
+// loseInTurn wipes disks one at a time, as the assumptions allow.
+func (s *stage) loseInTurn(machines ...*machine) {
+	for _, m := range machines {
+		m.replaceDisk(newDisk())
+		m.start()
+		s.pass(time.Second)
+		s.await(repairWithin, s.weakness)
+	}
+}
+
+// keepInTheDark lets a machine hear nothing of the catalog, or of where groups are.
+func (s *stage) keepInTheDark(m *machine) (lift func()) {
+	return s.drop(anyone, m, wire.Changes, wire.Owners, wire.Hint)
+}
+
+// bearUnlisted has the stage's group born on most of its first seats, unknown to the others and to the directory. It gives those seats.
+func (s *stage) bearUnlisted(seats []*machine) (holders []*machine) {
+	edgesFirst := slices.DeleteFunc(slices.Clone(seats), func(m *machine) bool { return m.Kind == member.Regional })
+	holders = edgesFirst[:len(seats)/2+1]
+	s.isolate(holders...)
+	s.stranger().must(s.put(), holders[0], progressWithin)
+	return holders
+}
+
+func (s *stage) mustNotListAsWhole(entry *machine) {
+	for range 2 { // before the holders are known to be down, and after
+		if names, err := s.list(entry); err == nil && !slices.Contains(names, s.g.Name) {
+			s.failf("the list claims to be whole: %q", names)
+		} else if !slices.Contains(names, s.groups[0].Name) {
+			s.failf("the list leaves out what is known: %q, %v", names, err)
+		}
+	}
+}
+
+// The function "fickle" is kv at whichever level it is deployed.
+func deployFickle(level call.Level) func(*node.Node, func(*call.Error)) {
+	return func(at *node.Node, done func(*call.Error)) {
+		manifest := functions["kv"].manifest()
+		manifest.Level = level
+		at.Deploy("fickle", function.Code{Module: "release" + level.String(), Export: "kv"}, manifest, func(_ function.Deployment, err *call.Error) { done(err) })
+	}
+}
+
+// mustHaveItsFunctionsLevel calls a group of fickle, first at one entry, and then heals.
+func (s *stage) mustHaveItsFunctionsLevel(entry *machine, name string) {
+	request := invoking(call.Group{Function: "fickle", Name: name}, "dump", "{}", "")
+	s.callAt(entry, request)
+	s.heal()
+	s.await(progressWithin, s.weakness)
+	deployed := ask(s.d.process, (*node.Node).Functions)
+	deployed = slices.DeleteFunc(slices.Clone(deployed), func(d function.Deployment) bool { return d.Name != "fickle" })
+	if reply, want := s.callAt(s.d, request), deployed[len(deployed)-1].Manifest.Level; reply.Level != want {
+		s.failf("the function is %s, and its group gives %s: %v", want, reply.Level, reply.Err)
+	}
+}
+
+var _ = tell(
+	story{"a message is sent to a name whose disks were lost while it was unused", posting, func(s *stage) {
+		sender := s.g
+		seats := s.spare(s.c)
+		to := s.g
+		s.g = sender
+		s.loseInTurn(seats[:1+s.rand.IntN(len(seats))]...)
+		s.mail(to, argument{})
+		s.await(progressWithin, func() string {
+			if !s.post.ran[to.Name+" got/"+sender.Name] {
+				return "the message doesn't arrive"
+			}
+			return ""
+		})
+	}, []string{"lapsed name is never born"}},
+
+	story{"a name lapses while the only holder of its group is out", strict, func(s *stage) {
+		holders := s.bearUnlisted(s.spareOnThree())
+		holders[1].crash()
+		holders[0].replaceDisk(newDisk())
+		s.undo[len(s.undo)-1]()
+		holders[0].start()
+		s.pass(3 * time.Second)
+		for range 3 {
+			s.do(s.c, s.dump())
+		}
+	}, []string{"lapsed name is born again beside a silent seat"}},
+
+	story{"an entry hasn't heard that a name has lapsed, and been born elsewhere", strict, func(s *stage) {
+		seats := s.spareOnThree()
+		s.keepInTheDark(s.d)
+		s.setStanding(member.Draining, seats[:2]...)
+		apart := s.isolate(s.d) // so that it gets no seat
+		s.stranger().must(s.put(), s.byName["r1"], progressWithin)
+		apart()
+		s.pass(time.Second)
+		s.do(s.d, s.dump())
+		s.setStanding(member.Active, seats[:2]...)
+	}, []string{"seat takes the entry's word for a minted name"}},
+
+	story{"a removed node lives on, and bears a name that has been born elsewhere", strict, func(s *stage) {
+		s.spareOnThree()
+		back := s.isolate(s.owner)
+		s.records = append(s.records, history.Record{DiskLoss: &history.DiskLoss{Node: s.owner.Name, Start: history.Time(s.now), End: history.Time(time.Hour)}})
+		s.owner.oldDisk = true // so it may give it up
+		s.setStanding(member.Removed, s.owner)
+		s.stranger().must(s.put(), s.c, progressWithin)
+		s.drop(anyone, s.owner, wire.Changes, wire.Owners, wire.Hint, wire.Answer, wire.Offer)
+		back()
+		for range 3 {
+			s.do(s.owner, s.dump())
+		}
+		s.setStanding(member.Active, s.owner)
+	}, []string{"retired disk is heard"}},
+
+	story{"a list is made while all that hold a newborn group are out", strict, func(s *stage) {
+		s.bearUnlisted(s.spare(s.c))
+		s.mustNotListAsWhole(s.byName["r1"])
+	}, []string{"list does without a quorum of first seats"}},
+
+	story{"a list is made while one holder of a newborn group is out, and the other has gone back", strict, func(s *stage) {
+		seats := s.spare(s.c)
+		s.pass(time.Second)
+		before := map[*machine]*disk{}
+		for _, m := range seats {
+			before[m] = m.disk.afterCrash(0)
+		}
+		holders := s.bearUnlisted(seats)
+		s.undo[len(s.undo)-1]()
+		for _, m := range holders {
+			m.crash()
+		}
+		holders[1].replaceDisk(before[holders[1]])
+		holders[1].start()
+		s.pass(3 * time.Second)
+		s.mustNotListAsWhole(s.byName["r1"])
+	}, []string{"old disk answers a roll call"}},
+
+	story{"a list is made while one node is out, long after its neighbour lost a disk", strict, func(s *stage) {
+		seats := s.spare(s.c)
+		s.loseInTurn(seats[:len(seats)/2]...)
+		s.pass(5 * time.Second)
+		seats[len(seats)/2].crash()
+		if names, err := s.list(seats[0]); err != nil {
+			s.failf("the list is %q: %v", names, err)
+		}
+	}, []string{"birthplace outlasts its disks"}},
+
+	story{"an entry hasn't heard that a function's level has changed", strict, func(s *stage) {
+		s.demand("deploy", deployFickle(call.Causal))
+		s.keepInTheDark(s.c)
+		if err := s.command(s.a, deployFickle(call.Strict)); err != nil {
+			s.failf("the deploy fails: %v", err)
+		}
+		s.mustHaveItsFunctionsLevel(s.c, "g")
+	}, []string{"shard takes the entry's word for a level"}},
+
+	story{"a group is born while its function's level changes", strict, func(s *stage) {
+		early := call.Group{Function: "fickle", Name: "g"} // in the list
+		for directory.Parent(state.GroupOf(early)) != directory.Shard(0) {
+			early.Name = strconv.Itoa(s.unique())
+		}
+		s.demand("deploy", deployFickle(call.Causal))
+		s.a.process.post(func() { deployFickle(call.Strict)(s.a.process.node, func(*call.Error) {}) })
+		s.pass(s.upTo(1200 * ms))
+		s.callAt(s.c, invoking(early, "dump", "{}", ""))
+		s.pass(2 * time.Second)
+		s.mustHaveItsFunctionsLevel(s.c, early.Name)
+	}, []string{"birth ignores a notice", "level changes after its notice is withdrawn"}},
+
+	story{"a function's level is changed while the first seats of a name hear nothing", strict, func(s *stage) {
+		s.demand("deploy", deployFickle(call.Causal))
+		name := s.mint(s.c, "fickle")
+		s.pass(time.Second)
+		for _, m := range []*machine{s.owner, s.a, s.c, s.d} {
+			s.drop(anyone, m, wire.Changes, wire.Answer, wire.Offer)
+		}
+		s.command(s.b, deployFickle(call.Strict))
+		s.mustHaveItsFunctionsLevel(s.c, name)
+	}, []string{"level changes though a node has had no notice", "roll call is answered by an old catalog"}},
+
+	story{"a name is first used after its function's level has changed", strict, func(s *stage) {
+		s.demand("deploy", deployFickle(call.Causal))
+		name := s.mint(s.c, "fickle")
+		s.demand("deploy", deployFickle(call.Strict))
+		s.mustHaveItsFunctionsLevel(s.c, name)
+	}, nil},
+
+	story{"the node that is changing a function's level dies", strict, func(s *stage) {
+		s.demand("deploy", deployFickle(call.Causal))
+		s.c.process.post(func() { deployFickle(call.Strict)(s.c.process.node, func(*call.Error) {}) })
+		s.pass(s.upTo(300 * ms))
+		s.c.crash()
+		s.pass(time.Second)
+		if reply := s.callAt(s.a, invoking(call.Group{Function: "fickle", Name: "g"}, "dump", "{}", "")); reply.Err != nil {
+			s.failf("a birth fails: %v", reply.Err)
+		}
+		s.mustHaveItsFunctionsLevel(s.a, "g")
+	}, nil},
+)
