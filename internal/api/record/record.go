@@ -39,6 +39,7 @@ const (
 	Error                     // Tag, Reply with Err
 	Health                    // Node, Up
 	Pong                      // Tag, Time, RestMs
+	Divert                    // Diverted
 )
 
 // Record is one statement in either direction.
@@ -49,6 +50,7 @@ type Record struct {
 	Arriving, Up  bool
 	Time, Expires int64 // Unix milliseconds
 	RestMs        int64 // the silence that a client with only watches open should bear before it pings
+	Diverted      call.Diversion
 	Request       call.Request
 	Reply         call.Reply
 }
@@ -123,6 +125,9 @@ func (r *Record) fields(c *codec) {
 	case Health:
 		c.text(&r.Node)
 		c.flag(&r.Up)
+	case Divert:
+		number(c, &r.Diverted.Own)
+		number(c, &r.Diverted.Guests)
 	case Pong:
 		number(c, &r.Tag)
 		if number(c, &r.Time); c.continues(r.RestMs != 0) {
