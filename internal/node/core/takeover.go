@@ -317,7 +317,10 @@ func (r *Replica) liveSeat(node member.ID) state.SeatID {
 
 // GiveWay has a seat that can't win, because the directory holds a later config than its own, ask a seat of that config to stand.
 func (r *Replica) GiveWay(directory state.Config) {
-	if r.Owns() || directory.Number <= r.Header.Config.Number {
+	// A joint config can end either way, under one number, and the directory has the end that committed.
+	own := &r.Header.Config
+	astray := directory.Number == own.Number && !sameSeats(directory.Seats, own.Seats) && !mutant.On("dead branch of a move holds on")
+	if r.Owns() || directory.Number <= own.Number && !astray {
 		return
 	}
 	// No owner brings such a seat up to date, so it would bid for ever, and each bid can depose one through a seat that lags.
