@@ -75,6 +75,9 @@ func (r *Replica) accept(from mesh.Sender, u *update) verdict {
 	r.assert(soundKeys, r.Sound())
 	r.unshareHeader()
 	v, applied, advanced := r.take(r.table.Store, u)
+	if v == tookPiece {
+		r.tellLastSteps(from, u)
+	}
 	if !advanced {
 		return v
 	}
