@@ -72,11 +72,19 @@ type Flush struct {
 	ToSite       bool
 	Ended        bool // the site has said that it will write no more
 	Urgent       bool // a call waits
+	Renew        bool // for the site to say what it has Seen
 }
 
 // NewFlush addresses a stream's i-th holder.
 func NewFlush(group state.Group, s *state.Stream, i int, urgent bool) *Flush {
-	return &Flush{streamID{group, s.ID, s.Nonce}, s.Holders[0], s.Holders[i], i == 0, s.Drained&1 != 0, urgent}
+	return &Flush{streamID{group, s.ID, s.Nonce}, s.Holders[0], s.Holders[i], i == 0, s.Drained&1 != 0, urgent, false}
+}
+
+// NewRenewal asks a stream's site to renew its copy now.
+func NewRenewal(group state.Group, s *state.Stream) *Flush {
+	f := NewFlush(group, s, 0, true)
+	f.Renew = true
+	return f
 }
 
 // Kind implements wire.Message.
@@ -87,7 +95,7 @@ func (f *Flush) Code(c *wire.Coder) {
 	f.streamID.Code(c)
 	f.Site.Code(c)
 	f.Holder.Code(c)
-	wire.Flags(c, &f.ToSite, &f.Ended, &f.Urgent)
+	wire.Flags(c, &f.ToSite, &f.Ended, &f.Urgent, &f.Renew)
 }
 
 // hold gives a buddy some writes to keep, and lets it drop those that have committed.

@@ -50,6 +50,7 @@ type Call struct {
 	Count           uint64        // for a watch, the version to exceed
 	Watch           time.Duration // how long it may still be held back
 	Sent            int64         // of a read: Unix milliseconds that some clock had reached when it was made
+	Latest          bool          // of a read: its caller may have seen or made a later owner's write, so no bounded answer will do
 	Lazy            bool          // no player waits for it
 	MayWrite        bool          // the entry allows for a write, whatever its version of the function says
 
@@ -100,7 +101,7 @@ func (m *Call) Code(c *wire.Coder) {
 	m.Assent.Code(c)
 	wire.Uint(c, &m.Hops)
 	m.Ballot.Code(c)
-	wire.Flags(c, &m.Lazy, &m.MayWrite, &m.Elect, &m.Tainted, &m.OnlyThatVersion, &m.Presumed)
+	wire.Flags(c, &m.Lazy, &m.MayWrite, &m.Elect, &m.Tainted, &m.OnlyThatVersion, &m.Presumed, &m.Latest)
 	wire.Uint(c, &m.Path)
 }
 
