@@ -4,7 +4,7 @@ import "time"
 
 func (n *Node) feelPressure(now time.Duration) {
 	m, seats := n.mesh, n.table.Store.Seats
-	strain, pressed := n.planner.Feel(m.Host.Backlog()+n.intake.Wait()+m.Stalled(), now)
+	strain, pressed := n.planner.Feel(m.Host.Backlog()+n.intake.Wait(), m.Stalled(), now)
 	if pressed = (pressed || seats > n.config.seats()) && !m.Regional; pressed != m.Pressed {
 		m.Log.Info("pressure has changed", "shedding", pressed, "strain", strain, "seats", seats)
 	}

@@ -48,7 +48,7 @@ func (s *Server) noteCall(g *group, c *route.Call) {
 	if c.Path&call.ColdRoute != 0 && g.Header.Version > 1 { // its entry had to ask the way
 		s.announce(g.Group)
 	}
-	news := s.Pressed || now < s.troubledUntil || c.Entry != s.Self && (c.Entry != g.lastEntry || g.Header.Level == call.Causal)
+	news := s.Pressed && s.planner.Sheds(&g.tally, now) || now < s.troubledUntil || c.Entry != s.Self && (c.Entry != g.lastEntry || g.Header.Level == call.Causal)
 	if g.lastEntry = c.Entry; now >= g.planAt && (news || s.planner.HasNews(&g.tally, g.Header.Level, now)) {
 		if g.Header.Level != call.Causal || c.Op != route.Invoke || !g.Owns() {
 			s.placeFor(g, turnedUp)

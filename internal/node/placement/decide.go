@@ -5,9 +5,6 @@ import (
 	"time"
 )
 
-// shedHeat is more than one call. Shedding a group that isn't called again only adds work.
-const shedHeat = 1.5
-
 // Decide says where a group that this node owns should go, or false if it should stay.
 // It records a planned move in the group's tally.
 func (p *Planner) Decide(g Group, now time.Duration) (Plan, bool) {
@@ -28,11 +25,11 @@ func (p *Planner) Decide(g Group, now time.Duration) (Plan, bool) {
 		s.expect(t, t.read(g.Level))
 		to, reason = s.repair(len(g.Seats)), ReasonRepair
 	case g.System || p.policy == Static || t.isPinned(now) || p.Spent(now):
-	case p.health.Full(self.id):
-		if now >= t.held && t.heat >= shedHeat {
-			s.expect(t, t.read(g.Level))
-			to, reason = s.anywhere().layout, ReasonShed
-		}
+	case p.Sheds(t, now):
+		p.pressure.noteShed()
+		s.expect(t, t.read(g.Level))
+		to, reason = s.anywhere().layout, ReasonShed
+	case p.health.Full(self.id) && (t.entries[0] == self.id || !p.pressure.busy): // a busy node still lets groups go after their callers
 	case p.policy == Greedy:
 		to, reason = s.chase(t), ReasonChase
 	case p.model.measured:

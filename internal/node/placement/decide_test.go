@@ -357,7 +357,7 @@ func TestNothingFollowsWhileAllAreStrained(t *testing.T) {
 	g := w.born(home, call.Strict)
 	for _, w.strain = range []time.Duration{100 * time.Millisecond, 0} {
 		for range 20 {
-			w.planner(g.owner()).Feel(w.strain, w.now)
+			w.planner(g.owner()).Feel(w.strain, 0, w.now)
 			g.call(w.edgesFrom(home)[20], time.Second)
 		}
 		if (g.moves == 0) != (w.strain > 0) {
@@ -387,7 +387,7 @@ func TestOnlyALastingAndLonelyStrainIsPressure(t *testing.T) {
 		var pressed, ever bool
 		for range 40 * step.seconds {
 			w.now += 25 * ms
-			_, pressed = w.planner(home).Feel(step.own, w.now)
+			_, pressed = w.planner(home).Feel(step.own, 0, w.now)
 			ever = ever || pressed
 		}
 		if pressed != step.pressed || ever && i < 5 {

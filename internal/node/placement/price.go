@@ -21,7 +21,7 @@ const (
 )
 
 // stake sets how many of the calls to come a move could help. Few of a causal group's reach its owner,
-// and where all nodes are strained, calls are late wherever the group is.
+// and where nodes are strained, calls are late wherever the group is, and later for each move.
 func (s *search) stake(calls float64) {
 	if s.causal {
 		calls *= causalShare
