@@ -157,7 +157,9 @@ func (k *Keeper) onFlush(_ mesh.Sender, f *Flush) {
 	ended := f.Ended || k.retired(f.Site) && k.invoker.Catalog.Durable()
 	if f.ToSite {
 		r := k.copies[f.Group]
-		ended = r == nil || r.site == nil || r.site.nonce != f.Nonce
+		if ended = r == nil || r.site == nil || r.site.nonce != f.Nonce; !ended && f.Renew {
+			r.renew(false)
+		}
 	}
 	if ended || k.spools[f.streamID] != nil {
 		sp := k.spool(f.streamID)
