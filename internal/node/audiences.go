@@ -100,7 +100,7 @@ func (n *Node) readFor(r request, watchers []*watcher) {
 	h, options := &heldRead{call: first.call, first: first, until: watchers[len(watchers)-1].until}, first.options
 	h.call.Watch, options.Timeout = max(h.until-now, 0), max(first.deadline-now, 1)
 	for _, w := range watchers {
-		h.call.Sent = max(h.call.Sent, w.call.Sent)
+		h.call.Sent, h.call.Latest = max(h.call.Sent, w.call.Sent), h.call.Latest || w.call.Latest
 	}
 	h.done = func(a *route.Answer, bySite bool) {
 		n.audiences.note(&r, a, len(watchers))

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"math"
 	"time"
 
 	"tagalong/internal/call"
@@ -61,9 +60,8 @@ func (n *Node) dispatch(req *call.Request, token session.Token, resend *session.
 	} else {
 		c.ID = state.NewRequestID(n.Time().UnixMilli(), n.mesh.Rand)
 	}
-	if req.Resumed {
-		c.Sent = math.MaxInt64 // so no earlier proof will do: the caller may have seen a later owner's writes
-	} else if !writes {
+	// A later version of the function may have run a read's ID as a write.
+	if c.Latest = req.Resumed || req.ID != "" && !req.FreshID; !writes {
 		c.Sent = max(req.Sent.UnixMilli(), n.Time().UnixMilli())
 	}
 	readOnly := req.Watch || req.ReadOnly
@@ -77,7 +75,7 @@ func (n *Node) dispatch(req *call.Request, token session.Token, resend *session.
 	p := passage{
 		node: n, group: c.Group, done: done, deadline: began + req.Timeout, watch: req.Watch, noStandby: req.NoStandby, resend: resend,
 		options: route.Options{Timeout: max(began+req.Timeout-n.mesh.Now(), 1), Route: token.Route, Writes: writes, ReadOnly: readOnly, Bulk: req.Bulk},
-		usedID:  req.ID != "" && !req.FreshID || req.Resumed,
+		usedID:  c.Latest,
 	}
 	if !req.NoCreate {
 		p.options.Create, p.options.AtDefault = d.Manifest.Level, true

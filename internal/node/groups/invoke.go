@@ -192,18 +192,13 @@ func (s *Server) concludeRead(g *group, c *route.Call, job *invoke.Job, outcome 
 	freshness := core.Linearizable
 	if g.Header.Level == call.Causal || g.ConfirmedBy(&c.Assent) || mutant.On("bounded owner reads unconfirmed") && g.Header.Level == call.Bounded && !job.Write {
 		freshness = core.Committed
-	} else if g.Header.Level == call.Bounded && !job.Write && !mayRefuseARepeat(c, outcome) {
+	} else if g.Header.Level == call.Bounded && !job.Write && (!c.Latest || mutant.On("a deposed owner refuses a repeat")) {
 		freshness = core.Freshness(s.MaxAge(job.Bound, c.Sent))
 	}
 	s.replyAfterRead(g, c, freshness, a)
 	if outcome.Err == nil {
 		s.noteCall(g, c)
 	}
-}
-
-// mayRefuseARepeat is true of a read that fails under its caller's ID: a later owner may have run it as a write, in a later version.
-func mayRefuseARepeat(c *route.Call, outcome function.Outcome) bool {
-	return outcome.Err != nil && !c.ID.Minted() && !mutant.On("a deposed owner refuses a repeat")
 }
 
 // conclude commits a run's effects, or answers without.
