@@ -66,6 +66,7 @@ export type Incoming =
   | { type: "welcome"; node: string; time: number; expires: number }
   | { type: "answer"; tag: number; answer: Answer }
   | { type: "health"; node: string; up: boolean }
+  | { type: "divert"; own: number; guests: number }
   | { type: "pong"; tag: number; time: number; restMs: number };
 
 export const utf8 = new TextEncoder();
@@ -207,6 +208,7 @@ export function parse(message: Uint8Array): Incoming[] {
     if (type === 130) records.push({ type: "answer", tag: r.number(), answer: readResult(r) });
     if (type === 131) records.push({ type: "answer", tag: r.number(), answer: readError(r) });
     if (type === 132) records.push({ type: "health", node: r.text(), up: r.number() !== 0 });
+    if (type === 134) records.push({ type: "divert", own: r.number(), guests: r.number() });
     if (type === 133)
       records.push({ type: "pong", tag: r.number(), time: r.number(), restMs: r.done ? 0 : r.number() });
   }
