@@ -92,6 +92,7 @@ type Server struct {
 	watchCount  atomic.Int64
 	outbox      outbox
 	silent      sync.Map // names of the nodes that are held to be down
+	diverted    atomic.Pointer[call.Diversion]
 	approaches  recentGroups
 	arrivals    arrivals
 	meter       *meter
