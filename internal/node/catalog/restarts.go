@@ -4,7 +4,7 @@ import (
 	"strings"
 
 	"tagalong/internal/member"
-	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/rollback"
 	"tagalong/internal/node/wire"
 )
 
@@ -17,7 +17,7 @@ func (k *Catalog) restartSetting() settingRequest {
 }
 
 func (k *Catalog) addRestart(e entry) {
-	var latest mesh.Restart
+	var latest rollback.Restart
 	node, ok := strings.CutPrefix(e.Name, settingNames+restartSettings)
 	switch {
 	case !ok || wire.Decode(e.Value, &latest) != nil:

@@ -9,6 +9,7 @@ import (
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/mesh"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/rollback"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/node/wire"
@@ -67,7 +68,7 @@ func (t *Table) openFloors() {
 	for _, w := range t.flights.stored {
 		for _, seat := range w.Seats {
 			if seat.Node != t.Self && !mutant.On("owner makes no claim") {
-				t.Claim(&mesh.Claim{Group: w.Group, Seat: seat, Stamp: w.Stamp}, mesh.UnknownMark)
+				t.Claim(&rollback.Claim{Group: w.Group, Seat: seat, Stamp: w.Stamp}, rollback.UnknownMark)
 			}
 		}
 	}
@@ -112,14 +113,14 @@ func (r *Replica) claimOwner(from mesh.Sender, u *update) {
 	}
 	for _, seat := range u.Header.Config.Voters() {
 		if seat.Node == from.ID {
-			r.table.claim = mesh.Claim{Group: r.Group, Seat: seat, Stamp: u.Header.Stamp}
+			r.table.claim = rollback.Claim{Group: r.Group, Seat: seat, Stamp: u.Header.Stamp}
 			r.table.Claim(&r.table.claim, u.Durable)
 		}
 	}
 }
 
 // onClaims gives the mark that covers the floors that it has set.
-func (t *Table) onClaims(claimant state.SeatID, claims []mesh.Claim) (written turn.Mark) {
+func (t *Table) onClaims(claimant state.SeatID, claims []rollback.Claim) (written turn.Mark) {
 	for _, claim := range claims {
 		r := t.seat(claim.Group, claim.Seat)
 		if r == nil || !r.Header.Stamp.Less(claim.Stamp) {

@@ -3,8 +3,8 @@ package core
 import (
 	"slices"
 
-	"tagalong/internal/node/mesh"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/rollback"
 	"tagalong/internal/node/state"
 )
 
@@ -19,7 +19,7 @@ func witnesses(h *state.Header) *state.Config {
 	}
 	all := &state.Config{Number: h.Config.Number, Seats: slices.Clone(h.Config.Seats), Next: h.Config.Next}
 	for _, node := range h.Former {
-		all.Seats = append(all.Seats, state.SeatID{Node: node, Incarnation: mesh.AnyDisk})
+		all.Seats = append(all.Seats, state.SeatID{Node: node, Incarnation: rollback.AnyDisk})
 	}
 	return all
 }

@@ -4,14 +4,14 @@ package mesh
 
 import (
 	"context"
-	"reflect"
-	"strings"
+	"slices"
 	"time"
 
 	"tagalong/internal/env"
 	"tagalong/internal/member"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
-	"tagalong/internal/node/state"
+	"tagalong/internal/node/rollback"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/node/wire"
 )
@@ -34,10 +34,11 @@ type Geography interface {
 // Mesh connects one node to the others.
 type Mesh struct {
 	*turn.Turns
-	Self        member.ID
-	Incarnation uint32 // zero until the node has joined
-	Regional    bool
-	Geography   Geography
+	*rollback.Guard
+	frames.Inbox
+	Self      member.ID
+	Regional  bool
+	Geography Geography
 
 	// Every frame tells its receiver these.
 	CatalogVersion uint64
@@ -47,48 +48,29 @@ type Mesh struct {
 	OnCatalog func(peer member.ID, version uint64)
 	OnVerdict func(peer member.ID, up bool)
 	OnGap     func(peer member.ID) // a frame has come before an earlier one, which is probably lost
-	OnOldDisk func(reason string)
-	// OnClaims honours a peer's claims on this disk, and gives the mark that covers what it wrote.
-	OnClaims func(claimant state.SeatID, claims []Claim) turn.Mark
-	// Pledges gives the claims on a peer that the mesh doesn't keep.
-	Pledges  func(peer member.ID) []Claim
-	Verdicts uint64
-	Frames   uint64 // received
+	Verdicts  uint64
+	Frames    uint64 // received
 
-	from, firstMark turn.Mark // the last of earlier runs, and the first of this one
-	peers           map[member.ID]*peer
-	known           []*peer // in a fixed order, for replayable runs
-	queued          []*peer
-	awaited         []*peer // asked to vouch
-	unsaved         []*peer // whose testimony or claims this turn has changed
-	introducedAt    time.Duration
-	handlers        [wire.Kinds]func(Sender, []byte) ([]byte, error)
-	handled         [wire.Kinds]tally
-	frame, key      []byte // scratch
-	coder           wire.Coder
-	tracing         bool
-	Leaving         bool // it has called the roll, and will stop
-	witnessed       turn.Mark
-	loss            lossRate
+	firstMark turn.Mark
+	peers     map[member.ID]*peer
+	known     []*peer // in a fixed order, for replayable runs
+	queued    []*peer
+	frame     []byte // scratch
+	coder     wire.Coder
+	tracing   bool
+	loss      lossRate
 
-	Blind           bool // to peers' sightings of this disk, in the simulator
-	hearing         hearing
-	copied          bool
-	saveSightingsAt time.Duration
 	health
 	clock
 	recent [256]*peer // by the last byte of their IDs
-}
-
-type tally struct {
-	name  string
-	count uint64
 }
 
 type peer struct {
 	id              member.ID
 	name            string
 	outbox          []byte
+	held            []byte // until it has vouched
+	pass            uint64 // that it then gave
 	queued, urgent  bool
 	framesSent      uint64
 	run             uint64 // as of its last frame
@@ -96,23 +78,16 @@ type peer struct {
 	trip, tripUntil time.Duration
 	seen            repeats
 	pressed         bool
-	strain          uint8  // ms
-	firstLive       uint32 // incarnations below this are retired
+	strain          uint8 // ms
 	liveness
 	following
-	standing
 }
 
-// Sender is where a message came from.
-type Sender struct {
-	ID       member.ID
-	Run      uint64
-	Repeated bool   // the frame may have been delivered before
-	header   header // zero in this node's own messages
-}
-
-// Mark is how far the sender's disk was synced when the frame left.
-func (s Sender) Mark() turn.Mark { return s.header.mark }
+// Names from the mesh's parts.
+type (
+	Sender = frames.Sender
+	Claim  = rollback.Claim
+)
 
 type header struct {
 	version     uint8
@@ -146,57 +121,25 @@ func (h *header) Code(c *wire.Coder) {
 
 // New makes the mesh of the named node. The caller sets its Geography and callbacks before the turn ends.
 func New(t *turn.Turns, name string) *Mesh {
-	m := &Mesh{Turns: t, Self: member.IDOf(name), peers: map[member.ID]*peer{}, from: t.Synced(), firstMark: t.Dirty()}
+	m := &Mesh{Turns: t, Self: member.IDOf(name), peers: map[member.ID]*peer{}, firstMark: t.Dirty()}
 	m.peer(m.Self).name = name
 	m.tracing = t.Log.Enabled(context.Background(), LevelTrace)
 	m.startHealth()
 	m.openClock()
-	m.startWitness()
-	m.openClaims()
-	m.openSightings()
-	m.openBirth()
-	m.openFarewell()
+	m.Guard = rollback.New(t, m.Self, m, &m.Inbox)
+	Handle(m, m.onGoodbye)
+	if m.tracing {
+		m.Trace = func(from member.ID, msg wire.Message) { m.trace("<-", from, msg) }
+	}
 	return m
 }
 
-// message is a *M that is a Message.
-type message[M any] interface {
-	*M
-	wire.Message
-}
-
 // Handle routes one kind of message to f.
-func Handle[M any, P message[M]](m *Mesh, f func(Sender, P)) {
-	HandleInPlace(m, func(from Sender, msg P) { f(from, new(*msg)) })
-}
+func Handle[M any, P frames.Message[M]](m *Mesh, f func(Sender, P)) { frames.Handle(&m.Inbox, f) }
 
 // HandleInPlace is Handle for an f that doesn't keep the message, though it may keep the slices in it.
-func HandleInPlace[M any, P message[M]](m *Mesh, f func(Sender, P)) {
-	msg := P(new(M))
-	kind := msg.Kind()
-	m.handled[kind].name = strings.ToLower(reflect.TypeFor[M]().Name())
-	m.handlers[kind] = func(from Sender, buf []byte) ([]byte, error) {
-		m.handled[kind].count++
-		rest, err := m.coder.Next(buf, msg)
-		if err == nil && (!kind.Guarded() || m.Admits(from)) {
-			m.trace("<-", from.ID, msg)
-			f(from, msg)
-		}
-		var blank M
-		*msg = blank
-		return rest, err
-	}
-}
-
-// Messages counts the messages that this run has received, by kind.
-func (m *Mesh) Messages() map[string]uint64 {
-	counts := map[string]uint64{}
-	for _, kind := range m.handled {
-		if kind.count > 0 {
-			counts[kind.name] = kind.count
-		}
-	}
-	return counts
+func HandleInPlace[M any, P frames.Message[M]](m *Mesh, f func(Sender, P)) {
+	frames.HandleInPlace(&m.Inbox, f)
 }
 
 // peer is asked some fifty times a call, for the same few nodes.
@@ -220,12 +163,16 @@ func (m *Mesh) Learn(name, address string) {
 	m.Network.Learn(name, address)
 }
 
-// Retire records that a node's disks before the given incarnation will never count again.
-func (m *Mesh) Retire(id member.ID, before uint32) { m.peer(id).firstLive = before }
+// Near implements rollback.Network.
+func (m *Mesh) Near() []member.ID {
+	return slices.Concat(m.Geography.Watchers(m.Self), m.Geography.Neighbours())
+}
 
-// Retired reports whether a node's disk has been replaced or removed.
-func (m *Mesh) Retired(id member.ID, incarnation uint32) bool {
-	return incarnation < m.peer(id).firstLive
+// Release implements rollback.Network.
+func (m *Mesh) Release(to member.ID, pass uint64) {
+	p := m.peer(to)
+	p.pass, p.outbox, p.held = pass, append(p.outbox, p.held...), nil
+	m.enqueue(p, true)
 }
 
 // Name gives a peer's name, or "" if it isn't known.
@@ -256,7 +203,7 @@ func (m *Mesh) Send(to member.ID, msg wire.Message) { m.Post(to, msg, false) }
 // Post is Send, but a lazy message may wait for turn.Leisure, to share a frame and a wake-up with others.
 func (m *Mesh) Post(to member.ID, msg wire.Message, lazy bool) {
 	p := m.peer(to)
-	if msg.Kind().Guarded() && !m.VouchedBy(to) {
+	if p.pass == 0 && msg.Kind().Guarded() && !m.VouchedBy(to) {
 		if len(p.held) < heldBytes {
 			p.held = m.appendMessage(p.held, msg)
 		}
@@ -385,7 +332,8 @@ func (m *Mesh) Receive(from string, frame []byte) {
 		return
 	}
 	p.pressed, p.strain = h.pressed, h.strain
-	p.sight(&h)
+	sender := Sender{ID: p.id, Incarnation: h.incarnation, Run: h.run, Pass: h.pass, Synced: h.mark, Repeated: repeated}
+	m.Sight(sender)
 	m.heardFrom(p)
 	m.notePromise(p, h.promise)
 	if h.catalog > m.CatalogVersion {
@@ -394,19 +342,12 @@ func (m *Mesh) Receive(from string, frame []byte) {
 	if m.OnGap != nil && skips {
 		m.OnGap(p.id)
 	}
-	m.dispatch(Sender{p.id, h.run, repeated, h}, messages)
+	m.dispatch(sender, messages)
 }
 
 func (m *Mesh) dispatch(from Sender, messages []byte) {
-	for len(messages) > 0 {
-		kind, err := wire.Kind(messages[0]), wire.ErrMalformed
-		if kind < wire.Kinds && m.handlers[kind] != nil {
-			messages, err = m.handlers[kind](from, messages[1:])
-		}
-		if err != nil {
-			m.Log.Warn("ignoring a malformed message", "peer", m.Name(from.ID), "kind", kind)
-			return
-		}
+	if err := m.Dispatch(from, messages); err != nil {
+		m.Log.Warn("ignoring a malformed message", "peer", m.Name(from.ID), "cause", err)
 	}
 }
 
@@ -414,10 +355,7 @@ func (m *Mesh) dispatch(from Sender, messages []byte) {
 func (m *Mesh) Tick() {
 	m.tickHealth()
 	m.tickClock()
-	m.tickWitness()
-	m.tickHearing()
-	m.tickBirth()
-	m.tickSightings()
+	m.Guard.Tick()
 	if m.ticks%uint64(turn.Leisure/turn.Tick) == 0 || m.Resting() {
 		m.EndLeisure()
 		for _, p := range m.queued {

@@ -1,4 +1,4 @@
-package mesh
+package rollback
 
 import (
 	"fmt"
@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tagalong/internal/member"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
@@ -41,7 +42,10 @@ func (t *testimony) Code(c *wire.Coder) {
 	wire.Fixed64(c, &t.passRun)
 }
 
-type standing struct {
+type peer struct {
+	id        member.ID
+	firstLive uint32 // incarnations below this are retired
+
 	testimony testimony // ours, about the peer
 	met       bool      // the testimony is on disk, even if it is empty
 	claims    []claims
@@ -54,8 +58,6 @@ type standing struct {
 
 	vouched, asked    bool // the peer, for us
 	askedAt, neededAt time.Duration
-	pass              uint64
-	held              []byte
 	vouchedAt         time.Duration
 	cleared           bool // it has vouched, and the hearing since is over
 
@@ -68,7 +70,7 @@ type standing struct {
 }
 
 // owes reports whether the peer has yet to vouch for this run or, if it is familiar, to store testimony of it.
-func (s *standing) owes() bool { return !s.vouched || s.familiar && !s.noted }
+func (p *peer) owes() bool { return !p.vouched || p.familiar && !p.noted }
 
 type introduce struct{}
 
@@ -88,40 +90,37 @@ func (v *vouch) Code(c *wire.Coder) {
 	wire.Slice(c, &v.claims)
 }
 
-func (m *Mesh) startWitness() {
-	m.Disk.Scan(keyspace.Witness.Start(), keyspace.Witness.End(), func(key, value []byte) bool {
-		id, _ := keyspace.Split(key)
-		p := m.peer(member.ID(id))
+func (g *Guard) openTestimony() {
+	g.eachStored(keyspace.Witness, func(p *peer, record []byte) {
 		p.met, p.familiar = true, true
-		wire.MustDecode(value, &p.testimony)
-		return true
+		wire.MustDecode(record, &p.testimony)
 	})
-	Handle(m, func(from Sender, _ *introduce) {
-		m.answersSummons(from)
-		m.testify(from)
-	})
-	Handle(m, m.onVouch)
-	m.introducedAt = m.Now() + introduceWithin
+	g.introducedAt = g.turns.Now() + introduceWithin
 	// Ask now all whose word may be needed: by the time that it is, they may be out of reach.
-	m.Await(m.firstMark, func() {
-		for _, p := range m.known {
+	g.turns.Await(g.from+1, func() {
+		for _, p := range g.peers.All {
 			if p.met {
-				m.VouchedBy(p.id)
+				g.VouchedBy(p.id)
 			}
 		}
 	})
 }
 
+func (g *Guard) onIntroduce(from frames.Sender, _ *introduce) {
+	g.answersSummons(from)
+	g.testify(from)
+}
+
 // Introduced reports whether the peers of earlier runs have vouched for this one, or have had their time.
 // Until then, stopping the next node of a rolling restart would leave the groups that the two share without either vote.
-func (m *Mesh) Introduced() bool {
-	if m.Fresh || m.Now() >= m.introducedAt {
+func (g *Guard) Introduced() bool {
+	if g.turns.Fresh || g.turns.Now() >= g.introducedAt {
 		return true
 	}
-	if slices.ContainsFunc(m.known, func(p *peer) bool { return p.met && p.owes() && !p.excused && p.id != m.Self }) {
+	if slices.ContainsFunc(g.peers.All, func(p *peer) bool { return p.met && p.owes() && !p.excused && p.id != g.self }) {
 		return false
 	}
-	m.introducedAt = 0 // a peer that is met later takes nothing back
+	g.introducedAt = 0 // a peer that is met later takes nothing back
 	return true
 }
 
@@ -129,173 +128,167 @@ func (m *Mesh) Introduced() bool {
 const AnyDisk = math.MaxUint32
 
 // SetDiskless records whether a node has been removed, and so has no disk whose word could come.
-func (m *Mesh) SetDiskless(id member.ID, diskless bool) { m.peer(id).diskless = diskless }
+func (g *Guard) SetDiskless(id member.ID, diskless bool) { g.peer(id).diskless = diskless }
 
 // Meet remembers, for later runs, that a peer votes in a group with this node, and reports whether it has vouched or been retired.
-func (m *Mesh) Meet(id member.ID, incarnation uint32) bool {
-	p := m.peer(id)
-	if !p.met && id != m.Self {
+func (g *Guard) Meet(id member.ID, incarnation uint32) bool {
+	p := g.peer(id)
+	if !p.met && id != g.self {
 		p.met = true
-		m.saveLater(p)
+		g.saveLater(p)
 	}
-	return m.Retired(id, incarnation) || incarnation == AnyDisk && p.diskless || m.Fresh || id == m.Self || m.ask(p)
+	return g.Retired(id, incarnation) || incarnation == AnyDisk && p.diskless || g.turns.Fresh || id == g.self || g.ask(p)
 }
 
 // SharesWith reports whether this node has ever relied on the peer's disk.
-func (m *Mesh) SharesWith(id member.ID) bool { return m.peer(id).testimony.mark > 0 }
+func (g *Guard) SharesWith(id member.ID) bool { return g.peer(id).testimony.mark > 0 }
 
 // VouchedBy reports whether the peer has found nothing wrong with this disk, and asks it if it has yet to.
-func (m *Mesh) VouchedBy(id member.ID) bool {
-	if m.Fresh || id == m.Self {
+func (g *Guard) VouchedBy(id member.ID) bool {
+	if g.turns.Fresh || id == g.self {
 		return true
 	}
-	p := m.peer(id)
-	return p.vouched || m.ask(p)
+	p := g.peer(id)
+	return p.vouched || g.ask(p)
 }
 
 // ask reports whether the peer owes nothing, and otherwise sees that it is asked.
-func (m *Mesh) ask(p *peer) bool {
+func (g *Guard) ask(p *peer) bool {
 	if !p.owes() {
 		return true
 	}
-	if p.neededAt = m.Now(); !p.asked {
+	if p.neededAt = g.turns.Now(); !p.asked {
 		p.asked = true
-		m.await(p)
-		m.introduceTo(p)
+		g.await(p)
+		g.introduceTo(p)
 	}
 	return false
 }
 
-func (m *Mesh) introduceTo(p *peer) {
-	p.askedAt = m.Now()
-	m.Send(p.id, &introduce{})
+func (g *Guard) introduceTo(p *peer) {
+	p.askedAt = g.turns.Now()
+	g.net.Send(p.id, &introduce{})
 }
 
-func (m *Mesh) await(p *peer) {
+func (g *Guard) await(p *peer) {
 	if !p.listed {
 		p.listed = true
-		m.awaited = append(m.awaited, p)
+		g.awaited = append(g.awaited, p)
 	}
 }
 
-// tickWitness asks again, for as long as a peer's word has been needed lately, or it is summoned.
-func (m *Mesh) tickWitness() {
-	now := m.Now()
-	turn.Visit(&m.awaited, func(p *peer) bool {
+// tickAwaited asks again, for as long as a peer's word has been needed lately, or it is summoned.
+func (g *Guard) tickAwaited() {
+	now := g.turns.Now()
+	turn.Visit(&g.awaited, func(p *peer) bool {
 		p.asked = p.asked && p.owes() && now-p.neededAt < time.Minute
-		if p.listed = p.asked || m.summoned(p); p.listed && now-p.askedAt > introduceEvery && m.Up(p.id) {
-			m.Probe(p.id)
-			m.introduceTo(p)
+		if p.listed = p.asked || g.summoned(p); p.listed && now-p.askedAt > introduceEvery && g.net.Up(p.id) {
+			g.net.Probe(p.id)
+			g.introduceTo(p)
 		}
 		return p.listed
 	})
 }
 
 // Awaited lists the peers whose word was needed lately, and hasn't come.
-func (m *Mesh) Awaited() []string {
-	return m.names(func(p *peer) bool { return p.asked && p.owes() })
+func (g *Guard) Awaited() []string {
+	return g.names(func(p *peer) bool { return p.asked && p.owes() })
 }
 
 // current gives the testimony about the sender's incarnation, or nil if that has been replaced.
-func (m *Mesh) current(from Sender) *testimony {
-	t := &m.peer(from.ID).testimony
-	if from.header.incarnation < t.incarnation {
+func (g *Guard) current(from frames.Sender) *testimony {
+	t := &g.peer(from.ID).testimony
+	if from.Incarnation < t.incarnation {
 		return nil
 	}
-	if from.header.incarnation > t.incarnation {
-		*t = testimony{incarnation: from.header.incarnation}
+	if from.Incarnation > t.incarnation {
+		*t = testimony{incarnation: from.Incarnation}
 	}
 	return t
 }
 
 // Admits reports whether a sender's votes count.
-func (m *Mesh) Admits(from Sender) bool {
-	if from.ID == m.Self {
+func (g *Guard) Admits(from frames.Sender) bool {
+	if from.ID == g.self {
 		return true
 	}
 	// A removed node may live on, and know of a group under a name that has since been born elsewhere.
-	if from.header.incarnation > 0 && m.Retired(from.ID, from.header.incarnation) && !mutant.On("retired disk is heard") {
+	if from.Incarnation > 0 && g.Retired(from.ID, from.Incarnation) && !mutant.On("retired disk is heard") {
 		return false
 	}
-	t := m.current(from)
-	if t == nil || mutant.Zero("vote of an earlier run counts late", t.pass) > 0 && (t.pass != from.header.pass || t.passRun != from.Run) {
-		m.testify(from)
+	t := g.current(from)
+	if t == nil || mutant.Zero("vote of an earlier run counts late", t.pass) > 0 && (t.pass != from.Pass || t.passRun != from.Run) {
+		g.testify(from)
 		return false
 	}
-	return m.Incarnation > 0
+	return g.Incarnation > 0
 }
 
-func (m *Mesh) testify(from Sender) {
-	if t := m.current(from); t != nil && t.passRun != from.Run {
+func (g *Guard) testify(from frames.Sender) {
+	if t := g.current(from); t != nil && t.passRun != from.Run {
 		t.pass, t.passRun = t.pass+1, from.Run
-		m.saveLater(m.peer(from.ID))
+		g.saveLater(g.peer(from.ID))
 	}
-	p := m.peer(from.ID)
-	reply := &vouch{p.testimony, p.sighting, append(m.claimsOn(p), m.Pledges(p.id)...)}
+	p := g.peer(from.ID)
+	reply := &vouch{p.testimony, p.sighting, append(g.claimsOn(p), g.Pledges(p.id)...)}
 	reply.passRun = from.Run
-	m.Await(m.witnessed, func() { m.Send(from.ID, reply) })
+	g.turns.Await(g.witnessed, func() { g.net.Send(from.ID, reply) })
 }
 
-func (m *Mesh) onVouch(from Sender, v *vouch) {
+func (g *Guard) onVouch(from frames.Sender, v *vouch) {
 	// A disk that has yet to learn its incarnation can't tell whether the testimony is about it, and asks again.
-	if v.passRun != m.Run || m.Incarnation == 0 && !m.Fresh {
+	if v.passRun != g.turns.Run || g.Incarnation == 0 && !g.turns.Fresh {
 		return
 	}
-	m.answersSummons(from)
-	replaced := v.incarnation > m.Incarnation && m.Incarnation > 0
-	if replaced || m.exposedBy(sighting{v.incarnation, v.run, v.mark}) || !m.Blind && m.exposedBy(mutant.Zero("sighting exposes nothing", v.sighting)) {
-		m.OnOldDisk(fmt.Sprintf("%s has seen a later state of this node's disk", m.Name(from.ID)))
+	g.answersSummons(from)
+	replaced := v.incarnation > g.Incarnation && g.Incarnation > 0
+	if replaced || g.exposedBy(sighting{v.incarnation, v.run, v.mark}) || !g.Blind && g.exposedBy(mutant.Zero("sighting exposes nothing", v.sighting)) {
+		g.OnOldDisk(fmt.Sprintf("%s has seen a later state of this node's disk", g.net.Name(from.ID)))
 		return
 	}
-	m.dateClaims(from)
+	g.dateClaims(from)
 	// The peer drops its claims once it has testimony of this run, so they must be on disk first.
-	m.Await(m.OnClaims(state.SeatID{Node: from.ID, Incarnation: from.header.incarnation}, v.claims), func() {
-		p := m.peer(from.ID)
-		if !p.vouched && !m.Fresh {
-			p.vouchedAt, m.hearing.answered = m.Now(), append(m.hearing.answered, p)
+	g.turns.Await(g.OnClaims(state.SeatID{Node: from.ID, Incarnation: from.Incarnation}, v.claims), func() {
+		p := g.peer(from.ID)
+		if !p.vouched && !g.turns.Fresh {
+			p.vouchedAt, g.hearing.answered = g.turns.Now(), append(g.hearing.answered, p)
 		}
-		p.vouched, p.pass = true, v.pass
-		p.outbox, p.held = append(p.outbox, p.held...), nil
-		m.enqueue(p, true)
+		p.vouched = true
+		g.net.Release(p.id, v.pass)
 		// A disk that has yet to join takes no note, and never Attests.
-		if p.noted = p.noted || from.header.incarnation == 0; p.owes() {
-			m.Send(p.id, &note{})
+		if p.noted = p.noted || from.Incarnation == 0; p.owes() {
+			g.net.Send(p.id, &note{})
 		}
 	})
 }
 
 // Witness stores how far the sender's disk had got. Whatever relies on its message must await Witnessed.
-func (m *Mesh) Witness(from Sender) {
-	if from.ID == m.Self {
+func (g *Guard) Witness(from frames.Sender) {
+	if from.ID == g.self {
 		return
 	}
-	if t := m.current(from); t != nil && from.header.mark > t.mark {
-		t.run, t.mark = from.Run, from.header.mark
-		m.saveLater(m.peer(from.ID))
+	if t := g.current(from); t != nil && from.Synced > t.mark {
+		t.run, t.mark = from.Run, from.Synced
+		g.saveLater(g.peer(from.ID))
 	}
 }
 
 // Witnessed is the mark that covers all testimony.
-func (m *Mesh) Witnessed() turn.Mark { return m.witnessed }
+func (g *Guard) Witnessed() turn.Mark { return g.witnessed }
 
-func (m *Mesh) saveLater(p *peer) {
-	if m.witnessed = m.Unsynced(); !p.unsaved {
+func (g *Guard) saveLater(p *peer) {
+	if g.witnessed = g.turns.Unsynced(); !p.unsaved {
 		p.unsaved = true
-		m.unsaved = append(m.unsaved, p)
+		g.unsaved = append(g.unsaved, p)
 	}
 }
 
 // Save stores the testimony and the claims that this turn has changed. It ends each turn.
-func (m *Mesh) Save() {
-	for _, p := range m.unsaved {
+func (g *Guard) Save() {
+	for _, p := range g.unsaved {
 		p.unsaved = false
-		m.set(keyspace.Witness, uint64(p.id), &p.testimony)
-		m.saveClaims(p)
+		g.set(keyspace.Witness, uint64(p.id), &p.testimony)
+		g.saveClaims(p)
 	}
-	m.unsaved = m.unsaved[:0]
-}
-
-func (m *Mesh) set(space keyspace.Space, n uint64, record wire.Value) {
-	m.key, m.frame = space.AppendNumbered(m.key[:0], n, ""), m.coder.Append(m.frame[:0], record)
-	m.Disk.Set(m.key, m.frame)
+	g.unsaved = g.unsaved[:0]
 }

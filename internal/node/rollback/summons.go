@@ -1,7 +1,8 @@
-package mesh
+package rollback
 
 import (
 	"tagalong/internal/member"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/node/wire"
@@ -25,11 +26,11 @@ func (r *Restart) Code(c *wire.Coder) {
 }
 
 // Restart names this run.
-func (m *Mesh) Restart() Restart { return Restart{m.Incarnation, m.Run, m.from} }
+func (g *Guard) Restart() Restart { return Restart{g.Incarnation, g.turns.Run, g.from} }
 
 // Restarted hears of a peer's latest restart.
-func (m *Mesh) Restarted(id member.ID, latest Restart) {
-	p := m.peer(id)
+func (g *Guard) Restarted(id member.ID, latest Restart) {
+	p := g.peer(id)
 	p.summons = Restart{}
 	t, seen := &p.testimony, &p.sighting
 	relied := t.mark > 0 && t.incarnation == latest.Incarnation
@@ -37,20 +38,20 @@ func (m *Mesh) Restarted(id member.ID, latest Restart) {
 	ahead := seen.incarnation == latest.Incarnation && seen.run != latest.Run && seen.mark > latest.From && !mutant.On("stranger keeps its sighting to itself")
 	if (relied || ahead) && t.passRun != latest.Run && !mutant.On("forgotten peer stays silent") {
 		p.summons = latest
-		m.await(p)
+		g.await(p)
 	}
 }
 
 // answersSummons is for a message that shows that its sender has heard from this node, and so awaits its word or has it.
-func (m *Mesh) answersSummons(from Sender) {
-	if p := m.peer(from.ID); p.summons.Run == from.Run {
+func (g *Guard) answersSummons(from frames.Sender) {
+	if p := g.peer(from.ID); p.summons.Run == from.Run {
 		p.summons = Restart{}
 	}
 }
 
-func (m *Mesh) summoned(p *peer) bool {
-	return p.summons != (Restart{}) && !m.Retired(p.id, p.summons.Incarnation)
+func (g *Guard) summoned(p *peer) bool {
+	return p.summons != (Restart{}) && !g.Retired(p.id, p.summons.Incarnation)
 }
 
 // Summoned lists the restarted peers that have yet to ask for this node's word.
-func (m *Mesh) Summoned() []string { return m.names(m.summoned) }
+func (g *Guard) Summoned() []string { return g.names(g.summoned) }

@@ -1,4 +1,4 @@
-package mesh
+package rollback
 
 import (
 	"slices"
@@ -27,54 +27,54 @@ type hearing struct {
 }
 
 // Heard reports whether a peer has vouched, and every node that came into reach with it has had its say.
-func (m *Mesh) Heard(id member.ID) bool {
-	return id == m.Self || m.VouchedBy(id) && (m.peer(id).cleared || mutant.On("no hearing is held"))
+func (g *Guard) Heard(id member.ID) bool {
+	return id == g.self || g.VouchedBy(id) && (g.peer(id).cleared || mutant.On("no hearing is held"))
 }
 
 // Canvassed reports whether all who were asked have answered or are down, so that it is time to summon the rest.
-func (m *Mesh) Canvassed() bool { return m.hearing.canvassed }
+func (g *Guard) Canvassed() bool { return g.hearing.canvassed }
 
 // Published says that the root has recorded this restart, so that the summons is on its way.
-func (m *Mesh) Published() {
-	if h := &m.hearing; !h.published {
-		h.published, h.publishedAt = true, m.Now()
+func (g *Guard) Published() {
+	if h := &g.hearing; !h.published {
+		h.published, h.publishedAt = true, g.turns.Now()
 	}
 }
 
-func (m *Mesh) beginHearing() {
-	near := slices.Concat(m.Geography.Watchers(m.Self), m.Geography.Neighbours())
+func (g *Guard) beginHearing() {
+	near := g.net.Near()
 	for _, id := range near {
-		m.peer(id)
+		g.peer(id)
 	}
-	for _, p := range m.known {
+	for _, p := range g.peers.All {
 		if p.met || slices.Contains(near, p.id) {
-			m.hearing.unheard = append(m.hearing.unheard, p)
-			m.VouchedBy(p.id)
+			g.hearing.unheard = append(g.hearing.unheard, p)
+			g.VouchedBy(p.id)
 		}
 	}
-	m.hearing.begun = true
+	g.hearing.begun = true
 }
 
-func (m *Mesh) tickHearing() {
-	if m.Fresh || !m.Started() {
+func (g *Guard) tickHearing() {
+	if g.turns.Fresh || g.turns.Synced() == g.from {
 		return
 	}
-	if !m.hearing.begun {
-		m.beginHearing()
+	if !g.hearing.begun {
+		g.beginHearing()
 	}
-	awaited := m.isolated
-	turn.Visit(&m.hearing.unheard, func(p *peer) bool {
-		awaited = m.Up(p.id) && !p.diskless && !m.VouchedBy(p.id) || awaited
-		return !p.vouched && p.id != m.Self
+	awaited := g.net.Isolated()
+	turn.Visit(&g.hearing.unheard, func(p *peer) bool {
+		awaited = g.net.Up(p.id) && !p.diskless && !g.VouchedBy(p.id) || awaited
+		return !p.vouched && p.id != g.self
 	})
-	h, now := &m.hearing, m.Now()
+	h, now := &g.hearing, g.turns.Now()
 	h.canvassed = !awaited
 	summoned := h.published && now-h.publishedAt >= leastHearing || mutant.On("hearing awaits no summons")
 	lasts := mostHearing
 	if summoned && (h.canvassed || mutant.On("hearing awaits no answer")) {
 		lasts = leastHearing
 	}
-	turn.Visit(&m.hearing.answered, func(p *peer) bool {
+	turn.Visit(&g.hearing.answered, func(p *peer) bool {
 		p.cleared = now-p.vouchedAt >= lasts
 		return !p.cleared
 	})

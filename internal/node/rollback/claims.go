@@ -1,10 +1,11 @@
-package mesh
+package rollback
 
 import (
 	"math"
 	"slices"
 
 	"tagalong/internal/member"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
@@ -53,10 +54,10 @@ func (b *claims) lapsed(t *testimony) bool {
 	return b.incarnation < t.incarnation || b.incarnation == t.incarnation && b.until <= t.mark
 }
 
-func (m *Mesh) openClaims() {
-	m.Disk.Scan(keyspace.Claims.Start(), keyspace.Claims.End(), func(key, value []byte) bool {
+func (g *Guard) openClaims() {
+	g.turns.Disk.Scan(keyspace.Claims.Start(), keyspace.Claims.End(), func(key, value []byte) bool {
 		place, _ := keyspace.Split(key)
-		p := m.peer(member.ID(place >> 32))
+		p := g.peer(member.ID(place >> 32))
 		p.claims = append(p.claims, claims{})
 		wire.MustDecode(slices.Clone(value), &p.claims[len(p.claims)-1])
 		return true
@@ -64,8 +65,8 @@ func (m *Mesh) openClaims() {
 }
 
 // Claim keeps a claim, with this turn's writes, until there is testimony that the seat's disk has reached a mark.
-func (m *Mesh) Claim(claim *Claim, until turn.Mark) {
-	p := m.peer(claim.Seat.Node)
+func (g *Guard) Claim(claim *Claim, until turn.Mark) {
+	p := g.peer(claim.Seat.Node)
 	i := slices.IndexFunc(p.claims, func(b claims) bool {
 		return b.until == until && b.incarnation == claim.Seat.Incarnation && (b.unsaved || len(b.encoded) < batchBytes)
 	})
@@ -76,37 +77,37 @@ func (m *Mesh) Claim(claim *Claim, until turn.Mark) {
 		p.claims[i] = claims{claim.Seat.Incarnation, until, p.claims[i].encoded[:0], false}
 	}
 	b := &p.claims[i]
-	b.encoded, b.unsaved = m.coder.Append(b.encoded, claim), true
-	m.saveLater(p)
+	b.encoded, b.unsaved = g.coder.Append(b.encoded, claim), true
+	g.saveLater(p)
 }
 
 // claimsOn gives the claims that a restarted peer must honour.
-func (m *Mesh) claimsOn(p *peer) (all []Claim) {
+func (g *Guard) claimsOn(p *peer) (all []Claim) {
 	for _, b := range p.claims {
 		for rest := b.encoded; len(rest) > 0 && !b.lapsed(&p.testimony); {
 			all = append(all, Claim{})
-			rest, _ = m.coder.Next(rest, &all[len(all)-1]) // this node's own encoding
+			rest, _ = g.coder.Next(rest, &all[len(all)-1]) // this node's own encoding
 		}
 	}
 	return all
 }
 
 // dateClaims is for a frame that was made after this run began, whose mark therefore covers all that the peer told earlier runs.
-func (m *Mesh) dateClaims(from Sender) {
-	p := m.peer(from.ID)
+func (g *Guard) dateClaims(from frames.Sender) {
+	p := g.peer(from.ID)
 	for i := range p.claims {
-		if b := &p.claims[i]; b.until == UnknownMark && b.incarnation == from.header.incarnation {
-			b.until, b.unsaved = mutant.Zero("claims lapse without testimony", from.header.mark), true
-			m.saveLater(p)
+		if b := &p.claims[i]; b.until == UnknownMark && b.incarnation == from.Incarnation {
+			b.until, b.unsaved = mutant.Zero("claims lapse without testimony", from.Synced), true
+			g.saveLater(p)
 		}
 	}
 }
 
-func (m *Mesh) saveClaims(p *peer) {
+func (g *Guard) saveClaims(p *peer) {
 	for i := range p.claims {
 		if b := &p.claims[i]; b.unsaved {
 			b.unsaved = false
-			m.set(keyspace.Claims, uint64(p.id)<<32|uint64(i), b)
+			g.set(keyspace.Claims, uint64(p.id)<<32|uint64(i), b)
 		}
 	}
 }

@@ -1,0 +1,98 @@
+// Package frames carries messages between nodes, many to a frame.
+package frames
+
+import (
+	"fmt"
+	"reflect"
+	"strings"
+
+	"tagalong/internal/member"
+	"tagalong/internal/node/turn"
+	"tagalong/internal/node/wire"
+)
+
+// Sender is where a message came from. Of a node's own messages, only ID and Run are known.
+type Sender struct {
+	ID          member.ID
+	Incarnation uint32
+	Run         uint64
+	Pass        uint64 // that the receiver gave to that run
+	Synced      turn.Mark
+	Repeated    bool // the frame may have been delivered before
+}
+
+// Mark is how far the sender's disk was synced when the frame left.
+func (s Sender) Mark() turn.Mark { return s.Synced }
+
+// Inbox hands each message to the handler of its kind.
+type Inbox struct {
+	// Admit says whether a sender's guarded messages count.
+	Admit func(Sender) bool
+	// Trace may be nil.
+	Trace func(from member.ID, msg wire.Message)
+
+	handlers [wire.Kinds]func(Sender, []byte) ([]byte, error)
+	handled  [wire.Kinds]tally
+	coder    wire.Coder
+}
+
+type tally struct {
+	name  string
+	count uint64
+}
+
+// Message is a *M that is a wire.Message.
+type Message[M any] interface {
+	*M
+	wire.Message
+}
+
+// Handle routes one kind of message to f.
+func Handle[M any, P Message[M]](in *Inbox, f func(Sender, P)) {
+	HandleInPlace(in, func(from Sender, msg P) { f(from, new(*msg)) })
+}
+
+// HandleInPlace is Handle for an f that doesn't keep the message, though it may keep the slices in it.
+func HandleInPlace[M any, P Message[M]](in *Inbox, f func(Sender, P)) {
+	msg := P(new(M))
+	kind := msg.Kind()
+	in.handled[kind].name = strings.ToLower(reflect.TypeFor[M]().Name())
+	in.handlers[kind] = func(from Sender, buf []byte) ([]byte, error) {
+		in.handled[kind].count++
+		rest, err := in.coder.Next(buf, msg)
+		if err == nil && (!kind.Guarded() || in.Admit(from)) {
+			if in.Trace != nil {
+				in.Trace(from.ID, msg)
+			}
+			f(from, msg)
+		}
+		var blank M
+		*msg = blank
+		return rest, err
+	}
+}
+
+// Dispatch handles a frame's messages, up to the first that is malformed.
+func (in *Inbox) Dispatch(from Sender, messages []byte) error {
+	for len(messages) > 0 {
+		kind, err := wire.Kind(messages[0]), wire.ErrMalformed
+		if kind < wire.Kinds && in.handlers[kind] != nil {
+			messages, err = in.handlers[kind](from, messages[1:])
+		}
+		if err != nil {
+			return fmt.Errorf("a message of kind %d: %w", kind, err)
+		}
+	}
+	return nil
+}
+
+// Messages counts the messages that this run has received, by kind.
+func (in *Inbox) Messages() map[string]uint64 {
+	counts := map[string]uint64{}
+	for _, kind := range in.handled {
+		if kind.count > 0 {
+			counts[kind.name] = kind.count
+		}
+	}
+	return counts
+}

@@ -1,0 +1,40 @@
+package rollback
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/mutant"
+)
+
+// A folder that is copied back has other files than those that it was written in, and so can tell by itself that it may be old.
+// It then does without nobody's word, which is safe however many disks go back. Only a snapshot of a whole volume escapes this.
+
+// Copied reports whether the disk's files aren't those that its fellow voters last vouched for.
+func (g *Guard) Copied() bool { return g.copied }
+
+func (g *Guard) openBirth() {
+	var stored uint64
+	if value, ok := g.turns.Disk.Get(keyspace.Birth.Start()); ok && len(value) == 8 {
+		stored = binary.BigEndian.Uint64(value)
+	}
+	g.copied = !g.turns.Fresh && stored != g.turns.Host.DiskBirth() && !mutant.On("copied folder passes for its original")
+	if g.turns.Fresh || mutant.On("restart makes a copy an original") {
+		g.saveBirth()
+	}
+}
+
+// tickBirth makes a copy the original, once every fellow voter has vouched for it.
+func (g *Guard) tickBirth() {
+	awaited := func(p *peer) bool { return p.met && !p.diskless && !p.cleared && p.id != g.self }
+	if g.copied && !slices.ContainsFunc(g.peers.All, awaited) && !mutant.On("copy never becomes an original") {
+		g.copied = false
+		g.saveBirth()
+		g.turns.DirtyAtLeisure()
+	}
+}
+
+func (g *Guard) saveBirth() {
+	g.turns.Disk.Set(keyspace.Birth.Start(), binary.BigEndian.AppendUint64(nil, g.turns.Host.DiskBirth()))
+}

@@ -1,0 +1,117 @@
+// Package rollback keeps an old copy of a disk from taking back its votes.
+//
+// A node that starts from one can't tell, so its peers do. Whoever relies on a vote first stores how far the voter's disk was
+// synced (testimony.go), or a claim in its place (claims.go), and a restarted node votes only once they have vouched for it.
+// Those that it has forgotten are summoned (summons.go). One that is away may be excused (farewell.go). That much is safe while
+// one disk at a time goes back; sightings.go, hearing.go and copied.go are for more. docs/protocol.md has the argument.
+package rollback
+
+import (
+	"time"
+
+	"tagalong/internal/member"
+	"tagalong/internal/node/frames"
+	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
+	"tagalong/internal/node/wire"
+)
+
+// Network is what a Guard needs of its node's links.
+type Network interface {
+	Send(to member.ID, msg wire.Message)
+	// Release lets guarded messages go to a peer that has vouched for this run, in frames that carry its pass.
+	Release(to member.ID, pass uint64)
+	Name(member.ID) string
+	Up(member.ID) bool
+	Isolated() bool
+	Probe(member.ID)
+	// Near lists the peers that hear from this node even if they share no group.
+	Near() []member.ID
+}
+
+// Guard is one run's knowledge of its own disk and of its peers'.
+type Guard struct {
+	Incarnation uint32 // zero until the node has joined
+	Leaving     bool   // it has called the roll, and will stop
+	Blind       bool   // to peers' sightings of this disk, in the simulator
+
+	OnOldDisk func(reason string)
+	// OnClaims honours a peer's claims on this disk, and gives the mark that covers what it wrote.
+	OnClaims func(claimant state.SeatID, claims []Claim) turn.Mark
+	// Pledges gives the claims on a peer that the guard doesn't keep.
+	Pledges func(peer member.ID) []Claim
+
+	turns     *turn.Turns
+	net       Network
+	self      member.ID
+	from      turn.Mark // the last of earlier runs
+	witnessed turn.Mark
+	awaited   []*peer // asked to vouch
+	unsaved   []*peer // whose testimony or claims this turn has changed
+	hearing   hearing
+	copied    bool
+
+	introducedAt, saveSightingsAt time.Duration
+
+	key, record []byte // scratch
+	coder       wire.Coder
+	peers       frames.Peers[peer]
+}
+
+// New reads what earlier runs have stored. The caller sets the callbacks before the turn ends.
+func New(t *turn.Turns, self member.ID, net Network, inbox *frames.Inbox) *Guard {
+	g := &Guard{turns: t, net: net, self: self, from: t.Synced()}
+	g.peers.New = func(id member.ID) *peer { return &peer{id: id} }
+	inbox.Admit = g.Admits
+	frames.Handle(inbox, g.onIntroduce)
+	frames.Handle(inbox, g.onVouch)
+	frames.Handle(inbox, g.onNote)
+	g.openTestimony()
+	g.openClaims()
+	g.openSightings()
+	g.openBirth()
+	g.openFarewell()
+	return g
+}
+
+// Tick does the guard's timed work.
+func (g *Guard) Tick() {
+	g.tickAwaited()
+	g.tickHearing()
+	g.tickBirth()
+	g.tickSightings()
+}
+
+// Retire records that a node's disks before the given incarnation will never count again.
+func (g *Guard) Retire(id member.ID, before uint32) { g.peer(id).firstLive = before }
+
+// Retired reports whether a node's disk has been replaced or removed.
+func (g *Guard) Retired(id member.ID, incarnation uint32) bool {
+	return incarnation < g.peer(id).firstLive
+}
+
+func (g *Guard) peer(id member.ID) *peer { return g.peers.Get(id) }
+
+func (g *Guard) names(of func(*peer) bool) (names []string) {
+	for _, p := range g.peers.All {
+		if name := g.net.Name(p.id); name != "" && of(p) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// eachStored visits the records of a space that is numbered by peer.
+func (g *Guard) eachStored(space keyspace.Space, visit func(p *peer, record []byte)) {
+	g.turns.Disk.Scan(space.Start(), space.End(), func(key, value []byte) bool {
+		id, _ := keyspace.Split(key)
+		visit(g.peer(member.ID(id)), value)
+		return true
+	})
+}
+
+func (g *Guard) set(space keyspace.Space, n uint64, record wire.Value) {
+	g.key, g.record = space.AppendNumbered(g.key[:0], n, ""), g.coder.Append(g.record[:0], record)
+	g.turns.Disk.Set(g.key, g.record)
+}

@@ -1,0 +1,75 @@
+package rollback
+
+import (
+	"time"
+
+	"tagalong/internal/node/frames"
+	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/turn"
+	"tagalong/internal/node/wire"
+)
+
+// Testimony is kept only by those who rely on a vote, and they may all be out, or put back themselves. But every frame says
+// how far its sender's disk is synced, so any node that has heard from a disk can expose an older copy of it.
+// No vote waits for a sighting to be stored: it is written now and then, and rides on some other sync.
+
+const saveSightingsEvery = time.Second
+
+// sighting is the latest state of a peer's disk that any frame has shown.
+type sighting struct {
+	incarnation uint32
+	run         uint64
+	mark        turn.Mark
+}
+
+func (s *sighting) Code(c *wire.Coder) {
+	wire.Uint(c, &s.incarnation)
+	wire.Fixed64(c, &s.run)
+	wire.Uint(c, &s.mark)
+}
+
+func (g *Guard) openSightings() {
+	g.eachStored(keyspace.Sightings, func(p *peer, record []byte) {
+		wire.MustDecode(record, &p.sighting)
+		p.savedSighting = p.sighting
+	})
+}
+
+// Sight notes what a frame shows. It lets a new run replace what an earlier one has shown only once that has been put to it, as its pass proves.
+func (g *Guard) Sight(from frames.Sender) {
+	p := g.peer(from.ID)
+	seen, t := &p.sighting, &p.testimony
+	switch {
+	case from.Incarnation == seen.incarnation && from.Run == seen.run:
+		seen.mark = max(seen.mark, from.Synced)
+	case from.Incarnation < seen.incarnation:
+	case from.Incarnation > seen.incarnation, from.Run == t.passRun && from.Pass == t.pass, mutant.On("new run wipes a sighting"):
+		*seen = sighting{from.Incarnation, from.Run, from.Synced}
+	}
+}
+
+func (g *Guard) tickSightings() {
+	if now := g.turns.Now(); now >= g.saveSightingsAt {
+		g.saveSightingsAt = now + saveSightingsEvery
+		g.saveSightings()
+	}
+}
+
+func (g *Guard) saveSightings() {
+	for _, p := range g.peers.All {
+		if p.sighting != p.savedSighting && !mutant.On("sighting isn't stored") {
+			p.savedSighting = p.sighting
+			g.set(keyspace.Sightings, uint64(p.id), &p.sighting)
+		}
+	}
+}
+
+// exposedBy reports whether a peer has seen a state of this disk that the disk doesn't hold.
+func (g *Guard) exposedBy(seen sighting) bool {
+	if seen.incarnation != g.Incarnation || g.Incarnation == 0 || seen.mark == 0 || mutant.On("old disk goes unnoticed") {
+		return false
+	}
+	reached, known := g.turns.Reached(seen.run)
+	return !known || reached < seen.mark
+}
