@@ -86,6 +86,7 @@ const (
 	Forbidden            = call.Forbidden
 	NotFound             = call.NotFound
 	Conflict             = call.Conflict
+	OutOfTurn            = call.OutOfTurn
 	RequestExpired       = call.RequestExpired
 	SessionLost          = call.SessionLost
 	TooLarge             = call.TooLarge

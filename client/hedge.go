@@ -30,7 +30,7 @@ func (op *operation) hedge() {
 				c.suspect(r)
 			}
 		}
-		if next, its := c.pick(op); next != nil && (its <= connecting || its == silent && c.allAccused(mute)) {
+		if next, its := c.pick(op.group, op.failedAt, op.waitsOn); next != nil && (its <= connecting || its == silent && c.allAccused(mute)) {
 			if !op.hedged {
 				op.hedged = true
 				c.budget.spend()

@@ -125,7 +125,7 @@ func (op *operation) waitsOn(l *link) bool {
 // try makes the next attempt, at the best entry that hasn't one open.
 func (op *operation) try() {
 	op.retryDue = false
-	if r, _ := op.client.pick(op); r != nil {
+	if r, _ := op.client.pick(op.group, op.failedAt, op.waitsOn); r != nil {
 		op.tryAt(r)
 	} else if op.push != nil {
 		op.setback(nil, call.Errorf(Unavailable, "the client has no entry"))
@@ -145,7 +145,7 @@ func (op *operation) tryAt(r *route) {
 func (op *operation) send(r *route, session string) {
 	c, req, now := op.client, &op.request, time.Now()
 	a := &attempt{op: op, link: r.link, sent: now, watching: op.push != nil, session: session, passes: op.group.passes, request: call.Request{
-		Group: req.group(), Method: req.Method, Argument: req.Argument, ID: req.ID, FreshID: op.mintedAt != 0, Session: session,
+		Group: req.group(), Method: req.Method, Argument: req.Argument, ID: req.ID, FreshID: op.fresh(), Session: session,
 		Sent: c.pool.web.clock.now(), Resumed: op.resumed, Bulk: req.Bulk,
 	}}
 	a.request.Order, _ = op.order()
@@ -245,7 +245,7 @@ func (op *operation) reconsider() {
 	}
 	if op.resend != nil {
 		op.fail(call.Errorf(Unavailable, "%s went silent", op.open[0].link.label()))
-	} else if next, its := c.pick(op); next != nil && its < state && !op.request.Once {
+	} else if next, its := c.pick(op.group, op.failedAt, op.waitsOn); next != nil && its < state && !op.request.Once {
 		op.retryDue = false
 		op.tryAt(next)
 	}
@@ -318,7 +318,9 @@ func (op *operation) refused(a *attempt, reply *Reply) {
 		op.maybe = op.maybe || err.MaybeApplied || err.Code == RequestExpired
 	}
 	switch {
-	case err.Code == call.OutOfTurn:
+	case err.Code == OutOfTurn && op.asRead:
+		op.rejoin()
+	case err.Code == OutOfTurn:
 		op.park(a)
 	case err.Code == SessionLost && op.recoverSession(a, reply.Session):
 		op.try()

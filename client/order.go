@@ -30,6 +30,7 @@ type line struct {
 	allowed   uint64       // the last attempt that a parked call may make; zero for no limit
 	held      *operation   // the first to wait although the call before it was under way
 	lastError *Error       // of any in the line
+	latest    uint64       // the serial of the last to join
 }
 
 // A place is an operation's in its line.
@@ -39,15 +40,18 @@ type place struct {
 	sending        uint64 // of its last attempt
 	parked         bool
 	givenUp        bool
+	asRead         bool // it has none, and so must not run as a write
 }
 
 // join puts a call that may write at the end of its line.
-func (op *operation) join() {
+func (op *operation) join() { op.takePlace(op.client.pool.methods.writes(&op.request)) }
+
+func (op *operation) takePlace(writes, known bool) {
 	l := &op.group.line
-	writes, known := op.client.pool.methods.writes(&op.request)
-	if op.request.Unordered || known && !writes {
+	if op.asRead = known && !writes; op.asRead || op.request.Unordered {
 		return
 	}
+	l.latest = op.serial
 	if op.nonce = 1; op.mintedAt == 0 {
 		op.nonce += rand.Uint64N(1 << 48)
 		// It may repeat a call whose outcome is still unknown.
@@ -66,7 +70,7 @@ func (op *operation) join() {
 // order gives what the next attempt says of its place. A call with its caller's ID may be a repeat, whose record says
 // nothing of the calls before it, so those are named too.
 func (op *operation) order() (order call.Order, complete bool) {
-	order = call.Order{Nonce: op.nonce, GivenUp: op.givenUp, Firm: op.givenUp || op.before != nil || op.behind != nil}
+	order = call.Order{Read: op.asRead, Nonce: op.nonce, GivenUp: op.givenUp, Firm: op.givenUp || op.before != nil || op.behind != nil}
 	for earlier := op.before; earlier != nil; earlier = earlier.before {
 		if len(order.After) == call.MaxAfter {
 			return order, false
@@ -118,6 +122,22 @@ func (op *operation) release() {
 	if op != nil && op.parked && !op.finished && !op.client.closing && !op.awaitsTurn() {
 		op.try()
 	}
+}
+
+// rejoin takes in that a deploy has turned the call into a write. None of its attempts can run.
+func (op *operation) rejoin() {
+	op.client.pool.methods.learn(&op.request, true)
+	if op.open, op.maybe = nil, false; op.group.line.latest > op.serial && !op.request.Unordered {
+		op.fail(call.Errorf(OutOfTurn, "a deploy has turned %q into a write, and a later write has been started meanwhile", op.request.Method))
+		return
+	}
+	op.takePlace(true, true)
+	op.try()
+}
+
+// fresh reports whether no write can have the call's ID, so that a copy may answer it as a read.
+func (op *operation) fresh() bool {
+	return op.mintedAt != 0 && (op.asRead || !op.maybe && len(op.open) == 0)
 }
 
 // park takes in that an attempt was out of turn.

@@ -261,22 +261,22 @@ func (c *Client) routeTo(l *link) *route {
 	return nil
 }
 
-// pick chooses the entry for an operation's next attempt, or nil if each has one already.
-func (c *Client) pick(op *operation) (best *route, its condition) {
+// pick chooses the entry for a group's next attempt, or nil if it must skip them all. FailedAt and skip may be nil.
+func (c *Client) pick(g *group, failedAt *link, skip func(*link) bool) (best *route, its condition) {
 	const away, justFailed, suspect = 1, 2, 4
 	now, lowest := c.elapsed(), condition(0)
 	for _, r := range c.routes {
-		if r.link == nil || op.waitsOn(r.link) {
+		if r.link == nil || skip != nil && skip(r.link) {
 			continue
 		}
 		state := c.condition(r)
 		cost := state
-		if r.link == op.group.site && op.group.tied && state <= cutOff {
+		if r.link == g.site && g.tied && state <= cutOff {
 			cost = -away // it alone holds what this client has seen
 		} else if r != c.home {
 			cost += away
 		}
-		if r.link == op.failedAt {
+		if r.link == failedAt {
 			cost += justFailed
 		}
 		if now < r.suspectUntil {

@@ -105,14 +105,13 @@ func (c *Client) resendUnasked(g *group) {
 
 // pickForPass usually leaves unsaved writes at their site. In a flush it takes the entries in turn, since another may save them.
 func (c *Client) pickForPass(g *group) *route {
-	op, u := &operation{group: g}, g.unsaved
-	if u.urgent {
-		op.open = []*attempt{{link: cmp.Or(u.triedAt, u.writes[0].link)}}
-		if other, _ := c.pick(op); other != nil {
+	if u := g.unsaved; u.urgent {
+		tried := cmp.Or(u.triedAt, u.writes[0].link)
+		if other, _ := c.pick(g, nil, func(l *link) bool { return l == tried }); other != nil {
 			return other
 		}
 	}
-	usual, _ := c.pick(&operation{group: g})
+	usual, _ := c.pick(g, nil, nil)
 	return usual
 }
 

@@ -45,7 +45,7 @@ func (c *Client) Watch(ctx context.Context, req Request) iter.Seq2[Reply, error]
 
 // followHome moves a watch to where a new one would go.
 func (op *operation) followHome() {
-	if best, _ := op.client.pick(&operation{group: op.group}); best != nil && best.link != op.open[0].link {
+	if best, _ := op.client.pick(op.group, nil, nil); best != nil && best.link != op.open[0].link {
 		op.unsubscribe()
 		op.failedAt = nil
 		op.try()

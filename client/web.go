@@ -145,7 +145,7 @@ func (w *web) call(ctx context.Context, base string, req *call.Request) (reply c
 		header.Set(schema.Session, req.Session)
 	}
 	header.Set(schema.SentMs, strconv.FormatInt(w.clock.now().UnixMilli(), 10))
-	if req.Order.Nonce != 0 {
+	if req.Order.Nonce != 0 || req.Order.Read {
 		header.Set(schema.Order, record.FormatOrder(req.Order))
 	}
 	if req.Watch {

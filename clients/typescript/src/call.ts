@@ -51,6 +51,8 @@ export class Call<T> extends Operation implements Holder {
   #mintedAtOffset: number | undefined;
   #attempts = 0;
   #hedged = false;
+  /** It has no place, and so must not run as a write. */
+  #asRead = false;
   /** Attempts that may have changed state, or yet may. */
   #doubtful = 0;
 
@@ -85,18 +87,33 @@ export class Call<T> extends Operation implements Holder {
   }
 
   override start(): void {
-    const { line, pausedUntil } = this.past;
+    const { pausedUntil } = this.past;
     const writes = this.context.writes.get(this.#kind);
     // Even a refusal is work for the node.
     if (!this.#place && this.#began < pausedUntil) {
       const detail = "the call was not sent, since the group's node has more calls than it can run";
       this.lastError = new TagalongError("overloaded", detail, "no", undefined, Math.ceil(pausedUntil - this.#began));
       this.deadline = this.retryAt = this.#began + heldBackMs;
-    } else if (!this.#place && !this.#unordered && writes !== false) {
-      if (!this.fresh && line.doubts(this.#id)) this.#doubtful++;
-      this.#place = line.join(this, !writes);
-    }
+    } else if (!this.#place) this.#join(writes);
     super.start();
+  }
+
+  #join(writes: boolean | undefined): void {
+    const { line } = this.past;
+    this.#asRead = writes === false;
+    if (this.#asRead || this.#unordered) return;
+    if (!this.fresh && line.doubts(this.#id)) this.#doubtful++;
+    this.#place = line.join(this, this.#serial, !writes);
+  }
+
+  /** Takes in that a deploy has turned the call into a write. */
+  #rejoin(): TagalongError | typeof again {
+    if (this.past.line.latest > this.#serial && !this.#unordered) {
+      const detail = `a deploy has turned "${this.method}" into a write, and a later write has been started meanwhile`;
+      return new TagalongError("out_of_turn", detail);
+    }
+    this.#join(true);
+    return again;
   }
 
   step(): void {
@@ -198,8 +215,9 @@ export class Call<T> extends Operation implements Holder {
       method: this.method,
       argument: this.argument,
       id: this.id,
-      freshId: this.fresh,
-      order: sending?.order,
+      // A copy may answer a read only if no write can have its ID.
+      freshId: this.fresh && (this.#asRead || (this.#doubtful === 0 && !this.#place?.givenUp)),
+      order: this.#asRead ? ("read" as const) : sending?.order,
       session: this.past.session,
       timeoutMs: Math.ceil(Math.min(Math.max(this.deadline - performance.now(), 1), longestAttemptMs)),
     };
@@ -212,6 +230,7 @@ export class Call<T> extends Operation implements Holder {
     if (this.#changedNothing(answer)) this.#doubtful--;
     if (answer.code === "out_of_turn") {
       this.context.writes.set(this.#kind, true);
+      if (this.#asRead) return this.#rejoin();
       sending?.park();
       return again;
     }

@@ -38,11 +38,14 @@ export class Line {
   allowed = Infinity;
   /** Those that wait although the call before them is under way. */
   readonly held = new Set<Place>();
+  /** The serial of the last call to join. */
+  latest = 0;
   /** Of any call in the line. */
   lastError: TagalongError | undefined;
 
   /** A call that may be a read doesn't wait at first: writes may be out of service while it is not. */
-  join(holder: Holder, mayRead: boolean): Place {
+  join(holder: Holder, serial: number, mayRead: boolean): Place {
+    this.latest = serial;
     this.last = new Place(this, holder, !mayRead || this.givenUp.size >= maxGivenUp);
     this.wanted++;
     this.settle();

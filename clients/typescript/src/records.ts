@@ -40,7 +40,8 @@ export interface Request extends GroupName {
   readonly sentMs?: number;
   /** Has the owner give a watch's first result, since a copy may be behind what the watch has shown. */
   readonly resumed?: boolean;
-  readonly order?: Order | undefined;
+  /** "read" has the call refused if a deploy has turned it into a write. */
+  readonly order?: Order | "read" | undefined;
 }
 
 export interface Result {
@@ -101,8 +102,8 @@ export function record(type: number, ...fields: Field[]): Uint8Array {
   return whole;
 }
 
-function orderFields(order: Order | undefined): Field[] {
-  if (!order) return [0];
+function orderFields(order: Request["order"]): Field[] {
+  if (!order || order === "read") return [0, order ? 1 : 0];
   const { nonce, firm, givenUp, after } = order;
   return [nonce, Number(firm), Number(givenUp), after.length, ...after.flatMap(({ id, nonce }) => [id, nonce])];
 }

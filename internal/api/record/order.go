@@ -8,6 +8,7 @@ import (
 
 func (c *codec) order(o *call.Order) {
 	if number(c, &o.Nonce); o.Nonce == 0 {
+		c.flag(&o.Read)
 		return
 	}
 	c.flag(&o.Firm)

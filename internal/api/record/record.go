@@ -75,7 +75,7 @@ func (r *Record) fields(c *codec) {
 		c.text(&request.Group.Function, &request.Group.Name, &request.Method, &request.ID, &request.Session)
 		c.bytes(&request.Argument)
 		// A record may end before any of these parts, which are then zero.
-		long := !request.Sent.IsZero() || request.Resumed || request.Order.Nonce != 0 || request.Bulk
+		long := !request.Sent.IsZero() || request.Resumed || request.Order.Nonce != 0 || request.Order.Read || request.Bulk
 		if c.continues(request.FreshID || long) {
 			c.flag(&request.FreshID)
 		}

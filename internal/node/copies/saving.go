@@ -23,7 +23,10 @@ type unsaved struct {
 
 // show answers a call that changed nothing, once what it saw is as safe as the function asks.
 func (r *replica) show(q *Request, a *route.Answer) {
-	if sp := r.site.spool; !q.Writes || len(sp.writes) == 0 {
+	// Another site may have run an earlier attempt, and only the owner can call that off.
+	if a.Err != nil && a.Err.Code != call.OutOfTurn && q.Call.Order.GivenUp && !mutant.On("site refuses a given-up write by itself") {
+		q.Forward("")
+	} else if sp := r.site.spool; !q.Writes || len(sp.writes) == 0 {
 		q.Done(a)
 	} else {
 		r.save(unsaved{sp.last, q, a, false})

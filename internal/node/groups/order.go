@@ -2,8 +2,10 @@ package groups
 
 import (
 	"tagalong/internal/call"
+	"tagalong/internal/node/copies"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/route"
+	"tagalong/internal/node/turn"
 )
 
 // answerUnlessInTurn answers a write that its client's order forbids to run, and reports whether it did.
@@ -11,6 +13,7 @@ func (s *Server) answerUnlessInTurn(g *group, c *route.Call) bool {
 	switch err := g.Header.Requests.CheckOrder(g.Keys(), c.ID, &c.Order); {
 	case err != nil && err.Code == call.OutOfTurn:
 		s.router.Answer(c, &route.Answer{Err: err})
+	case err != nil && c.Order.GivenUp && !s.heardFromSites(g, c):
 	case err != nil:
 		a := s.answer(g)
 		a.Err = refusalOf(c, err)
@@ -29,7 +32,35 @@ func (s *Server) fence(g *group, c *route.Call, err *call.Error) {
 	d := g.Draft()
 	d.Forget(s.Time().UnixMilli())
 	d.Fence(c.ID, &c.Order, err)
+	if c.Order.GivenUp && g.Header.Level == call.Causal {
+		g.Write(d.Header, d.Changes(), nil)
+		s.answerUnlessInTurn(g, c)
+		return
+	}
 	s.commit(g, c, d, func(a *route.Answer) { a.Err = refusalOf(c, err) })
+}
+
+// heardFromSites reports whether every site has seen a call's fence, and brought what it ran before that. If not, the call waits.
+func (s *Server) heardFromSites(g *group, c *route.Call) bool {
+	streams, age := g.Header.Requests.Unheard(g.Keys(), c.ID, &c.Order)
+	if len(streams) == 0 {
+		return true
+	}
+	g.mustBeSeen = max(g.mustBeSeen, age)
+	if g.Header.Requests.Age < age { // no site can have seen that yet
+		if d := g.Draft(); d.Header.Requests.Age >= age {
+			g.Write(d.Header, nil, nil)
+		}
+	} else if now := s.Now(); now >= g.flushAt {
+		g.flushAt = now + 4*turn.Tick
+		for i := range streams {
+			s.flush(g, &streams[i], true)
+			s.Send(streams[i].Holders[0].Node, copies.NewRenewal(g.Group, &streams[i]))
+		}
+	}
+	s.hold(c, maxWait)
+	s.wait(g, c, call.SessionBehind, "its site at "+s.Name(streams[0].Holders[0].Node)+", which may have run an earlier write of this client")
+	return false
 }
 
 // refusalOf is nil for a call that was given up: the fence is what it came for.

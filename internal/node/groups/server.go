@@ -77,6 +77,7 @@ type group struct {
 	afterRun             []func()    // see betweenRuns
 	slowReads            []*slowRead
 	flushAt, tidyAt      time.Duration
+	mustBeSeen           int64 // a call waits for the streams to have Seen this Age
 }
 
 // New makes the server, and makes it the table's tenant and the router's groups.

@@ -55,7 +55,7 @@ func (s *Server) noteStream(g *group, theirs *state.Stream) {
 		if len(theirs.Holders) > 0 && !slices.ContainsFunc(state.Streams(d), func(open state.Stream) bool { return open.Nonce == theirs.Nonce }) {
 			d.SetStream(&state.Stream{ID: g.Header.Stamp.Seq + 1, Nonce: theirs.Nonce, Holders: theirs.Holders})
 		}
-	} else if stream, open := state.StreamByID(d, theirs.ID); open && theirs.Seen > stream.Seen+seenStep {
+	} else if stream, open := state.StreamByID(d, theirs.ID); open && (theirs.Seen > stream.Seen+seenStep || stream.Seen < g.mustBeSeen && theirs.Seen >= g.mustBeSeen) {
 		stream.Seen = theirs.Seen
 		d.SetStream(&stream)
 		d.ForgetFormer()

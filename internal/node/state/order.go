@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -16,9 +17,9 @@ import (
 // if others wait behind it. A fence is a request record under a key of its own, so it moves and is forgotten like any other,
 // and stops only the attempts of one call: the request ID stays free for a repeat.
 type Order struct {
-	Nonce         uint64
-	After         []Earlier
-	Firm, GivenUp bool
+	Nonce               uint64
+	After               []Earlier
+	Firm, GivenUp, Read bool
 }
 
 // Earlier names a call.
@@ -29,7 +30,7 @@ type Earlier struct {
 
 // ParseOrder reads a client's Order.
 func ParseOrder(given *call.Order) Order {
-	order := Order{Nonce: given.Nonce, Firm: given.Firm, GivenUp: given.GivenUp}
+	order := Order{Nonce: given.Nonce, Firm: given.Firm, GivenUp: given.GivenUp, Read: given.Read}
 	for _, earlier := range given.After {
 		order.After = append(order.After, Earlier{ParseRequestID(earlier.ID), earlier.Nonce})
 	}
@@ -40,8 +41,8 @@ func ParseOrder(given *call.Order) Order {
 func (o *Order) Code(c *wire.Coder) {
 	if wire.Uint(c, &o.Nonce); o.Nonce != 0 {
 		wire.Slice(c, &o.After)
-		wire.Flags(c, &o.Firm, &o.GivenUp)
 	}
+	wire.Flags(c, &o.Firm, &o.GivenUp, &o.Read)
 }
 
 // Code implements wire.Value.
@@ -61,6 +62,9 @@ func (e Earlier) fence() RequestID {
 
 // CheckOrder gives the error of a write that is fenced off or out of turn.
 func (r *Requests) CheckOrder(keys Keys, id RequestID, order *Order) *call.Error {
+	if order.Read && !mutant.On("write runs though its client takes it for a read") {
+		return call.Errorf(call.OutOfTurn, "a deploy has turned this read into a write")
+	}
 	if order.Nonce == 0 {
 		return nil
 	}
@@ -79,14 +83,30 @@ func (r *Requests) CheckOrder(keys Keys, id RequestID, order *Order) *call.Error
 }
 
 func (r *Requests) ended(keys Keys, earlier Earlier) bool {
-	_, ended := r.find(keys, earlier.ID)
-	if !ended {
-		_, ended = r.find(keys, earlier.fence())
+	if _, ran := r.find(keys, earlier.ID); ran {
+		return true
 	}
-	return ended
+	fence, fenced := r.find(keys, earlier.fence())
+	return fenced && fence.Digest != behindSites
+}
+
+// behindSites is the Digest of a causal group's fence. A site may have run the call before it saw the fence, so that lets no later write run.
+const behindSites = 1
+
+// Unheard gives the streams that may yet bring a run of a call that is fenced off, and the Age that they must have Seen to bring none.
+func (r *Requests) Unheard(keys Keys, id RequestID, order *Order) (streams []Stream, age int64) {
+	fence, fenced := r.find(keys, Earlier{id, order.Nonce}.fence())
+	if !fenced || mutant.On("causal write is called off unknown to the sites") {
+		return nil, 0
+	}
+	return slices.DeleteFunc(Streams(keys), func(s Stream) bool { return s.Seen > fence.Age }), fence.Age + 1
 }
 
 // Fence has every later attempt of a call refused with the error.
 func (d *Draft) Fence(id RequestID, order *Order, err *call.Error) {
-	d.Record(Earlier{id, order.Nonce}.fence(), Record{Result: []byte(string(err.Code) + " " + err.Detail)})
+	fence := Record{Result: []byte(string(err.Code) + " " + err.Detail)}
+	if d.Header.Level == call.Causal && !mutant.On("causal fence lets the next write run") {
+		fence.Digest = behindSites
+	}
+	d.Record(Earlier{id, order.Nonce}.fence(), fence)
 }
