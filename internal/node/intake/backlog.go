@@ -9,6 +9,7 @@ import (
 // A Backlog applies the Queue's rule to calls that have started, and then wait for one function's long runs.
 type Backlog struct {
 	waiting int
+	longest time.Duration // of the waits that Refusal was told of since the last Note
 	trend   trend
 	pause   pause
 }
@@ -19,7 +20,8 @@ func (b *Backlog) Note(now time.Duration, waiting int) {
 		b.trend.begin(now)
 	}
 	b.waiting = waiting
-	b.trend.note(now, waiting, fewCalls/4) // each takes so much longer
+	b.trend.note(now, waiting, 2*b.longest) // the newest will wait longer
+	b.longest = 0
 }
 
 // Idle reports whether the Backlog may be forgotten.
@@ -27,7 +29,7 @@ func (b *Backlog) Idle(now time.Duration) bool { return b.waiting == 0 && !b.tre
 
 // Refusal gives the answer to a call that has waited so long, or nil if it should go on waiting.
 func (b *Backlog) Refusal(now, waited time.Duration, function string) *call.Error {
-	if waited <= interval || !b.trend.overloaded(now) {
+	if b.longest = max(b.longest, waited); waited <= interval || !b.trend.overloaded(now) {
 		return nil
 	}
 	b.trend.noteRefusal(now)

@@ -10,8 +10,11 @@ const (
 	inTime = 15 * time.Millisecond
 	// Shares of calls that are late, beyond the usual: pacing begins at the first, and slackens at the second.
 	mostlyLate, oftenLate = 0.5, 0.25
-	// slowestPace is a share of the fastest. Lateness that outlasts it has another cause.
-	slowestPace = 0.4
+	// lateToPace is how many samples in a row must be mostly late. A stall spoils one or two.
+	lateToPace = 3
+	// slowestPace is a share of the fastest. Lateness that outlasts it has another cause, such as a host that is short of time.
+	// Pacing would then only add refusals, so it isn't tried again for a while.
+	slowestPace, inVainFor = 0.4, 5 * time.Second
 	// lease is how long pacing lasts before the need for it must be shown again, or it could refuse for good a load that the node can take.
 	// It ends on the cluster's clock, so that nodes which share a bottleneck try doing without together.
 	lease = 2 * time.Second
@@ -22,20 +25,28 @@ const (
 // pace keeps a pressed entry's calls in time. Its queue alone would keep every processor and disk on their way fully busy,
 // and each would then wait at every step. So it starts no more of them than have lately been answered as soon as usual.
 type pace struct {
-	until         time.Duration
-	rate, fastest float64 // calls a second
-	tokens        float64
-	filledAt      time.Duration
-	usualLate     float64 // a share, which is high where calls go far
+	until, notBefore time.Duration
+	lateInARow       int     // samples
+	rate, fastest    float64 // calls a second
+	tokens           float64
+	filledAt         time.Duration
+	usualLate        float64 // a share, which is high where calls go far
 
 	// The sample:
 	since                     time.Duration
 	started, ended, endedLate int
 }
 
+func (p *pace) on(now time.Duration) bool { return now < p.until }
+
+// congested reports whether the node has shown that it can't have all of its calls in time.
+func (p *pace) congested(now time.Duration, t *trend) bool {
+	return t.overloaded(now) || p.rate > 0 && t.pressed(now)
+}
+
 func (p *pace) allows(now time.Duration) bool {
 	const burst = 4 * time.Millisecond
-	if now >= p.until {
+	if !p.on(now) {
 		return true
 	}
 	p.tokens, p.filledAt = min(p.tokens+p.rate*(now-p.filledAt).Seconds(), 3+p.rate*burst.Seconds()), now
@@ -57,15 +68,20 @@ func (p *pace) adjust(node Node, t *trend) {
 	}
 	excess, rate := float64(p.endedLate)/float64(p.ended)-p.usualLate, float64(p.started)/(now-p.since).Seconds()
 	p.since, p.started, p.ended, p.endedLate = now, 0, 0, 0
+	if p.lateInARow++; excess <= mostlyLate {
+		p.lateInARow = 0
+	}
 	switch {
 	case !t.strained(now):
 		p.until, p.rate, p.fastest = 0, 0, 0
 		p.usualLate += min(excess/8, 0.004) // slowly upwards, since overload begins before it is seen
 		return
-	case now >= p.until && t.pressed(now) && excess > mostlyLate:
+	case !p.on(now) && t.pressed(now) && (p.congested(now, t) && p.lateInARow > 0 || now >= p.notBefore && p.lateInARow >= lateToPace):
 		p.until = now + lease - time.Duration(node.Time().UnixNano())%lease
 		p.rate = min(cmp.Or(p.rate, rate), rate*(1-excess/4))
-	case now >= p.until:
+	case !p.on(now):
+	case p.lateInARow > lateToPace && p.rate <= slowestPace*p.fastest && !t.overloaded(now):
+		p.until, p.notBefore, p.rate = 0, now+inVainFor, 0
 	case t.pressed(now) && excess > oftenLate:
 		p.rate *= 1 - excess/4
 	case excess < oftenLate/5:

@@ -1,7 +1,7 @@
 // Package intake decides which calls a node starts next, and which it refuses. It holds the node's one rule for overload.
 //
 // Whatever else a turn brings (beats, votes, syncs) is done first. Calls are then started for a slice of time, and those left over
-// wait in lanes: the modest ahead of the greedy (shares.go). Only a queue that keeps growing is overload (trend.go). Until then
+// wait in lanes: the modest ahead of the greedy (shares.go). Only a long queue that keeps growing is overload (trend.go). Until then
 // nothing is refused; from then on, a lane that stands serves its newest calls and refuses its oldest (lane.go),
 // refused callers are told to stay away (pause.go), and calls start no faster than they can be in time (pace.go).
 // journal/overload.md has the designs that lost.
@@ -16,7 +16,8 @@ import (
 const (
 	// slice is how long one turn goes on starting calls, and so how long they can keep a beat or a vote waiting.
 	slice = 2 * time.Millisecond
-	// shortSlice gives up some batching when every turn is full, since a call then waits a whole turn at each of its steps.
+	// shortSlice is for congestion, when every turn is full and a call waits a whole one at each of its steps.
+	// It gives up batching, so any sooner it would make an overload of a load that the node can just take.
 	shortSlice = 250 * time.Microsecond
 	// A dearCall ends the slice: a turn costs little beside it.
 	dearCall = 500 * time.Microsecond
@@ -108,7 +109,7 @@ func (q *Queue) Serve() bool {
 	}
 	q.node.Settle()
 	worked, slice := len(q.fresh) > 0, slice
-	if q.trend.strained(q.node.Now()) {
+	if q.pace.congested(q.node.Now(), &q.trend) {
 		slice = shortSlice
 	}
 	q.pace.adjust(q.node, &q.trend)
@@ -252,7 +253,7 @@ func (q *Queue) nextLane() *lane {
 func (q *Queue) shed() bool {
 	now, before := q.node.Now(), q.waiting
 	if q.trend.started > 0 { // a queue that nothing leaves is held up by a stall
-		q.trend.note(now, q.calls(), fewCalls)
+		q.trend.note(now, q.calls(), q.trend.timeFor(q.calls(), now))
 	}
 	for i := len(q.lanes) - 1; i >= 0; i-- {
 		for l := &q.lanes[i]; l.jobs.Len() > 0 && q.mayShed > 0; q.mayShed-- {

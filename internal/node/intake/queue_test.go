@@ -67,6 +67,7 @@ func TestABacklogRefusesOnlyOnceItHasGrown(t *testing.T) {
 		now := time.Hour
 		for _, waiting := range c.waiting {
 			now += interval
+			_ = b.Refusal(now, time.Duration(waiting)*time.Millisecond, "f")
 			b.Note(now, waiting)
 		}
 		if err := b.Refusal(now, time.Second, "f"); (err != nil) != c.refuses || err != nil && err.RetryAfter <= 0 {

@@ -1,6 +1,9 @@
 package intake
 
-import "time"
+import (
+	"hash/fnv"
+	"time"
+)
 
 // A job's rank is the sum of these. Lower ranks go first, and as their use grows they rank lower in turn, so none starves.
 const (
@@ -22,21 +25,19 @@ type accounts struct{ function, group, player uint16 }
 const nobody = buckets
 
 func accountsOf(j *Job) accounts {
-	const basis = 2166136261
-	function := hash(basis, j.Group.Function)
-	a := accounts{uint16(function % buckets), uint16(hash(function, j.Group.Name) % buckets), nobody}
+	a := accounts{bucket(j.Group.Function, ""), bucket(j.Group.Function, j.Group.Name), nobody}
 	if j.Player != "" {
-		a.player = uint16(hash(basis, j.Player) % buckets)
+		a.player = bucket("", j.Player)
 	}
 	return a
 }
 
-// hash is FNV-1a, which unlike Go's own is the same in every run.
-func hash(h uint32, text string) uint32 {
-	for i := range len(text) {
-		h = (h ^ uint32(text[i])) * 16777619
-	}
-	return h ^ h>>16
+// bucket is the same in every run, which a simulation needs.
+func bucket(kind, name string) uint16 {
+	h := fnv.New32a()
+	_, _ = h.Write([]byte(kind))
+	_, _ = h.Write([]byte(name))
+	return uint16(h.Sum32() % buckets)
 }
 
 // shares is who has lately had the node's time while others waited. It halves every interval.

@@ -3,9 +3,9 @@ package intake
 import "time"
 
 const (
-	// fewCalls can wait without being overload: callers who each wait for an answer make such a queue, and slow down by themselves.
-	// Nor can as many as start in fewIntervals.
-	fewCalls, fewIntervals = 2048, 2
+	// bearable is how much work can wait without being overload. Callers who each wait for an answer make a queue that grows
+	// while they arrive, and they slow down by themselves. So does a node that is just short, as its turns come to carry more.
+	bearable = time.Second
 	// risesToOverload is how many intervals in a row a queue must grow. After a stall it grows once, and then shrinks.
 	risesToOverload = 3
 	// overloadLasts outlasts the longest pause, so that callers who come back together find the node ready.
@@ -19,7 +19,7 @@ const (
 type trend struct {
 	overloadedUntil, pressedUntil, provenUntil, excusedUntil time.Duration
 
-	noteAt           time.Duration
+	notedAt          time.Duration
 	highest, rises   int
 	started, refused int // since the last note
 }
@@ -27,12 +27,13 @@ type trend struct {
 // begin follows an empty queue.
 func (t *trend) begin(now time.Duration) {
 	if t.highest, t.rises = 0, 0; !t.overloaded(now) {
-		t.noteAt, t.started, t.refused = now+interval, 0, 0
+		t.notedAt, t.started, t.refused = now, 0, 0
 	}
 }
 
-func (t *trend) note(now time.Duration, waiting, few int) {
-	if now < t.noteAt {
+// note takes in how many calls wait, and how long they would take.
+func (t *trend) note(now time.Duration, waiting int, work time.Duration) {
+	if now < t.notedAt+interval {
 		return
 	}
 	if waiting > t.highest+t.started/32 && now >= t.excusedUntil {
@@ -44,10 +45,15 @@ func (t *trend) note(now time.Duration, waiting, few int) {
 	if t.rises >= risesToOverload || t.refused > t.started/3 {
 		t.pressedUntil = now + pressureLasts
 	}
-	if t.rises >= risesToOverload && waiting > max(few, fewIntervals*t.started) {
+	if t.rises >= risesToOverload && work > bearable {
 		t.overloadedUntil, t.provenUntil = now+overloadLasts, now+proofLasts
 	}
-	t.noteAt, t.highest, t.started, t.refused = now+interval, max(t.highest, waiting), 0, 0
+	t.notedAt, t.highest, t.started, t.refused = now, max(t.highest, waiting), 0, 0
+}
+
+// timeFor is how long so many calls would take to start, at the latest rate.
+func (t *trend) timeFor(calls int, now time.Duration) time.Duration {
+	return (now - t.notedAt) * time.Duration(calls) / time.Duration(t.started)
 }
 
 // excuse takes in that a call has found the node stopped since some time. All that was sent meanwhile now comes faster than it can run.
