@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/locate"
+	"tagalong/internal/node/placement"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 )
@@ -25,7 +26,8 @@ const (
 // arrivals is what a node needs to have its groups found, and to send them after a player who turns up elsewhere.
 type arrivals struct {
 	locator     *locate.Locator
-	listed      bool // this run has announced the groups that it began with
+	traces      placement.Traces // nil until needed
+	listed      bool             // this run has announced the groups that it began with
 	listFrom    state.Group
 	functions   []string
 	functionsAt uint64                      // a version of the catalog

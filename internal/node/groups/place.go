@@ -7,6 +7,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node/core"
+	"tagalong/internal/node/directory"
 	"tagalong/internal/node/placement"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
@@ -22,6 +23,7 @@ const (
 	troubleLasts    = time.Minute // after a verdict
 	maxPutOff       = 1 << 16     // groups in each queue
 	reviewedSeats   = 1 << 15     // the most lately used
+	mostTraceBytes  = 8 << 20
 	reviewsPerTick  = 256
 	forcedReason    = "asked for"
 	hurriedMark     = 1 // begins a handoff's note
@@ -42,7 +44,7 @@ func (s *Server) noteCall(g *group, c *route.Call) {
 	if byOwnPlayer(c) {
 		g.tally.Attend()
 	}
-	if g.tally.Note(c.Entry, now); c.Entry != s.Self && c.Op == route.Invoke && now >= g.planAt {
+	if s.tally(g, c.Entry); c.Entry != s.Self && c.Op == route.Invoke && now >= g.planAt {
 		s.planner.NoteFar(&g.tally, now)
 	}
 	if c.Path&call.ColdRoute != 0 && g.Header.Version > 1 { // its entry had to ask the way
@@ -58,6 +60,21 @@ func (s *Server) noteCall(g *group, c *route.Call) {
 		g.planAt = now + planEvery
 		g.Read(core.Committed, func(bool) { s.place(g) })
 	}
+}
+
+// tally counts a call. One from elsewhere leaves a trace, once the node has had to drop groups from memory.
+func (s *Server) tally(g *group, entry member.ID) {
+	if entry == s.Self || s.table.Evictions == 0 {
+		g.tally.Note(entry, s.Now())
+		return
+	}
+	if s.traces == nil {
+		s.traces = make(placement.Traces, min(s.maxWaitingBytes/2, mostTraceBytes)/placement.TraceBytes)
+	}
+	hash := directory.Hash(g.Group)
+	s.traces.Recall(hash, &g.tally, entry)
+	g.tally.Note(entry, s.Now())
+	s.traces.Leave(hash, &g.tally)
 }
 
 func (s *Server) approach(g *group, c *route.Call) {
