@@ -33,6 +33,7 @@ type Turns struct {
 	// BeforeSync may write what each sync must hold. It may be nil.
 	BeforeSync func()
 
+	slowDisk         slowDisk
 	now              time.Duration
 	timed            bool
 	later            []task
@@ -228,6 +229,7 @@ func (t *Turns) durable() {
 	} else {
 		t.SyncTime = max(t.SyncTime-step, 0)
 	}
+	t.slowDisk.note(t.Stalled())
 	t.synced, t.bytes.synced, t.inFlight = t.issued, t.bytes.issued, false
 	for _, f := range t.current {
 		t.Later(f)
