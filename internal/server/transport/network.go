@@ -89,6 +89,8 @@ type link struct {
 	out      []byte // frames of this turn or, during a dial, of earlier ones too
 	dialing  bool
 	redialAt time.Duration
+
+	narrowDials int // in a row, that only small segments got through
 }
 
 // New makes a network that dials on demand. The caller listens, and hands connections to Accept.
