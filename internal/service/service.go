@@ -112,8 +112,9 @@ type Status struct {
 	UnderStrength int64    `json:"under_strength"` // groups that it must still repair
 	Failed        int64    `json:"failed"`         // messages and timers, in the groups that it owns
 	InFlight      int64    `json:"in_flight"`
-	SyncMicros    int64    `json:"sync_us"`      // about the median of its last few dozen syncs
-	RecentMoves   []Move   `json:"recent_moves"` // the last few to this node; of takeovers, a sample
+	SyncMicros    int64    `json:"sync_us"`          // about the median of its last few dozen syncs
+	Narrow        []string `json:"narrow,omitempty"` // peers whose paths drop full-size packets
+	RecentMoves   []Move   `json:"recent_moves"`     // the last few to this node; of takeovers, a sample
 	Counters      Counters `json:"counters"`
 
 	Messages map[string]uint64 `json:"-"` // received, by kind
