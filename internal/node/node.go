@@ -236,7 +236,7 @@ func (p places) seats(nodes []member.ID) (seats []state.SeatID) {
 
 func (p places) FirstSeats(group state.Group) []state.SeatID {
 	if group.System() {
-		return p.seats(p.planner.SystemSeats(directory.Hash(group)))
+		return p.seats(p.planner.SystemBirth(directory.Hash(group)))
 	}
 	return p.seats(p.planner.Birth())
 }

@@ -24,14 +24,15 @@ const (
 // spreader moves system groups into more metros. The root and the first shards are born on the first three regionals
 // to join, which are likely to fail together.
 type spreader struct {
-	spread             bool // no group was found that could be wider
-	spreadAt, returnAt time.Duration
+	spread                          bool // no group was found that could be wider
+	spreadAt, returnAt, stepAsideAt time.Duration
 }
 
 // RegionalJoined has the node look at its system groups again.
 func (s *Server) RegionalJoined() { s.spread = false }
 
 func (s *Server) tickSpread() {
+	s.stepAside()
 	if s.Regional && s.Now() >= s.returnAt {
 		s.returnShards()
 	}
@@ -78,7 +79,7 @@ func (s *Server) returnShards() {
 			slices.ContainsFunc(seats, func(seat state.SeatID) bool { return r.Gone(seat) || !slices.Contains(home, seat.Node) }) {
 			continue
 		}
-		if s.returnAt = s.Now() + returnEvery; s.Steady(home[0]) && s.Strain(home[0]) <= s.OwnStrain+strainMargin && !s.crowded() {
+		if s.returnAt = s.Now() + returnEvery; s.Steady(home[0]) && !s.Full(home[0]) && s.Strain(home[0]) <= s.OwnStrain+strainMargin && !s.crowded() {
 			r.Reseat(home, returnedReason, true, func(bool) {})
 			left--
 		}

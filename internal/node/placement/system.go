@@ -22,6 +22,15 @@ func (p *Planner) SystemSeats(key uint64) []member.ID {
 	return nil
 }
 
+// SystemBirth is SystemSeats, led by one that isn't under pressure.
+func (p *Planner) SystemBirth(key uint64) []member.ID {
+	seats := p.SystemSeats(key)
+	if i := slices.IndexFunc(seats, func(id member.ID) bool { return p.health.Up(id) && !p.health.Full(id) }); i > 0 && p.health.Full(seats[0]) {
+		seats[0], seats[i] = seats[i], seats[0]
+	}
+	return seats
+}
+
 // withPartners seats a regional with those of like rank in other metros. All its system groups thus have the same seats,
 // and their writes share frames and syncs however many regionals there are.
 func (p *Planner) withPartners(first *node) (l layout) {

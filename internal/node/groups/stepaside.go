@@ -1,0 +1,48 @@
+package groups
+
+import (
+	"slices"
+	"time"
+
+	"tagalong/internal/member"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/placement"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+)
+
+// Every write waits for its owner's disk, and every birth for its shard's. So a regional whose disk is slow hands the system groups
+// that it owns to their other seats. It keeps its own seats, which a quorum can do without, and returnShards brings them back.
+const stepAsideEvery = time.Second
+
+func (s *Server) stepAside() {
+	if !s.Regional || !s.Pressed || s.Now() < s.stepAsideAt {
+		return
+	}
+	s.stepAsideAt = s.Now() + stepAsideEvery
+	var owned []state.Group
+	s.table.Scan("$", mostSystemGroups, func(name state.Group, seat *core.Seat) {
+		if name.System() && seat.Header.Exists() && seat.Promised.Owner == s.Self && s.soundFellow(&seat.Header.Config) >= 0 {
+			owned = append(owned, name)
+		}
+	})
+	for _, name := range owned[:min(len(owned), maxChanges)] {
+		r := s.table.Get(name)
+		switch {
+		case r == nil:
+		case !r.Owns(): // an earlier run did
+			s.router.Send(&route.Call{Group: name, Op: route.Touch}, route.Options{}, func(*route.Answer) {})
+		case !r.Reseating() && r.Header.Config.Has(r.ID) && len(s.deadSeats(s.group(r))) == 0:
+			seats, next := state.Nodes(r.Header.Config.Seats), s.soundFellow(&r.Header.Config)
+			if next >= 0 {
+				seats[0], seats[next] = seats[next], seats[0]
+				r.Reseat(seats, placement.ReasonShed, true, func(bool) {})
+			}
+		}
+	}
+}
+
+// soundFellow gives the place of a seat that could lead better than this node, or -1.
+func (s *Server) soundFellow(config *state.Config) int {
+	return slices.IndexFunc(state.Nodes(config.Seats), func(node member.ID) bool { return s.Steady(node) && !s.Full(node) })
+}
