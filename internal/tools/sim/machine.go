@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"tagalong/internal/call"
 	"tagalong/internal/env"
 	"tagalong/internal/member"
 	"tagalong/internal/node"
@@ -27,7 +28,9 @@ type machine struct {
 	cpu         *cpu          // nil if work takes no time
 	oldDisk     bool          // the disk is an old copy, which the node may condemn
 
-	onHealth func(peer string, up bool) // if set, hears what the node tells its clients
+	// If set, these hear what the node tells its clients.
+	onHealth func(peer string, up bool)
+	onDivert func(call.Diversion)
 
 	framesSent, bytesSent int64
 	sentTo                map[*machine]bool // if not nil
@@ -290,6 +293,13 @@ func (p *process) Condemn(reason string) {
 func (p *process) Health(peer string, up bool) {
 	if p.tracef(p.Name, "finds %s up: %v", peer, up); p.onHealth != nil {
 		p.onHealth(peer, up)
+	}
+}
+
+// Divert implements mesh.Diverter.
+func (p *process) Divert(d call.Diversion) {
+	if p.tracef(p.Name, "diverts %+v", d); p.onDivert != nil {
+		p.onDivert(d)
 	}
 }
 
