@@ -42,7 +42,7 @@ func (a *Archive) Contents(now time.Time) Contents {
 		switch ch.Key[:1] {
 		case valueKeys:
 			if it, _ := decodeItem(ch.Value); !it.Ended(now.UnixMilli()) {
-				c.Keys = append(c.Keys, showKey(ch.Key[1:], it.Entry))
+				c.Keys = append(c.Keys, showKey(ch.Key[1:], it.shown()))
 			}
 		case timerKeys:
 			var t Timer

@@ -158,7 +158,7 @@ func carry(key string, was, is, live Keys, now int64) []function.Effect {
 	from, counted := count(was)
 	to, counts := count(is)
 	if e, _ := (Values{live, now}).Entry(key); counted && counts && e.Kind == entry.Counter && entry.Binary(e.Bytes) != from {
-		return []function.Effect{{Op: function.Add, Key: key, N: to - from, At: e.Expires, Seen: function.Seen{Now: now}}}
+		return adds(function.Effect{Op: function.Add, Key: key, At: e.Expires, Seen: function.Seen{Now: now}}, from, to)
 	}
 	return effects
 }

@@ -25,14 +25,15 @@ const (
 type tally struct {
 	shares []share
 	echoes []echo
+	excess wide // by which the count lies beyond its eight bytes
 }
 
 // share is one stream's adds. Stream zero is the owner.
 type share struct {
 	stream    uint64
 	cut, last uint64 // the adds up to cut have been taken
-	total     int64  // of all its adds; it may wrap
-	taken     int64  // the total at cut
+	total     wide   // of all its adds
+	taken     wide   // the total at cut
 	age       int64  // at the last add
 }
 
@@ -41,7 +42,7 @@ type share struct {
 type echo struct {
 	stream      uint64
 	first, last uint64
-	n           int64
+	n           wide
 	seenBy      []uint64
 	taken       bool // ahead of its share's cut
 	age         int64
@@ -53,19 +54,37 @@ func (t *tally) Code(c *wire.Coder) {
 		wire.Uint(c, &s.stream)
 		wire.Uint(c, &s.cut)
 		wire.Uint(c, &s.last)
-		wire.Int(c, &s.total)
-		wire.Int(c, &s.taken)
+		wire.Int(c, &s.total.n)
+		wire.Int(c, &s.taken.n)
 		wire.Int(c, &s.age)
 	})
 	wire.Each(c, &t.echoes, func(c *wire.Coder, e *echo) {
 		wire.Uint(c, &e.stream)
 		wire.Uint(c, &e.first)
 		wire.Uint(c, &e.last)
-		wire.Int(c, &e.n)
+		wire.Int(c, &e.n.n)
 		wire.Each(c, &e.seenBy, wire.Uint)
 		wire.Flags(c, &e.taken)
 		wire.Int(c, &e.age)
 	})
+	narrow := true
+	t.eachRare(func(n *int64) { narrow = narrow && *n == 0 })
+	if wire.More(c, !narrow) {
+		t.eachRare(func(n *int64) { wire.Int(c, n) })
+	}
+}
+
+// eachRare visits the numbers that are zero unless a sum has passed 64 bits.
+func (t *tally) eachRare(visit func(*int64)) {
+	visit(&t.excess.n)
+	visit(&t.excess.carry)
+	for i := range t.shares {
+		visit(&t.shares[i].total.carry)
+		visit(&t.shares[i].taken.carry)
+	}
+	for i := range t.echoes {
+		visit(&t.echoes[i].n.carry)
+	}
 }
 
 func decodeTally(stored []byte) *tally {
@@ -90,20 +109,20 @@ func (t *tally) holds(stream, version uint64) bool {
 }
 
 // left is what no delete has taken of a share, and whether its last add is part of that.
-func (t *tally) left(s share) (n int64, open bool) {
-	n, open = s.total-s.taken, s.cut < s.last
+func (t *tally) left(s share) (n wide, open bool) {
+	n, open = s.total.minus(s.taken), s.cut < s.last
 	for _, e := range t.echoes {
 		if e.stream == s.stream && e.taken {
-			n, open = n-e.n, open && e.last != s.last
+			n, open = n.minus(e.n), open && e.last != s.last
 		}
 	}
 	return n, open
 }
 
-func (t *tally) sum() (sum int64) {
+func (t *tally) sum() (sum wide) {
 	for _, s := range t.shares {
 		n, _ := t.left(s)
-		sum = saturated(sum, n)
+		sum = sum.plus(n)
 	}
 	return sum
 }
@@ -132,21 +151,21 @@ func (t *tally) without(seen function.Seen) *tally {
 	}
 	t.dropShares(func(s share) bool {
 		n, open := t.left(s)
-		return n == 0 && !open
+		return n == wide{} && !open
 	})
 	return t
 }
 
 // tallied gives a counter's tally with one more add, by the write that the draft is about to make.
-func (d *Draft) tallied(stored []byte, stream uint64, n int64) []byte {
+func (d *Draft) tallied(stored []byte, stream uint64, n int64) *tally {
 	t := decodeTally(stored)
 	if t.shareOf(stream) == nil {
 		t.shares = append(t.shares, share{stream: stream, cut: d.Header.Version})
 	}
 	s := t.shareOf(stream)
-	s.last, s.total, s.age = d.Header.Version+1, s.total+n, d.Header.Requests.Age
+	s.last, s.total, s.age = d.Header.Version+1, s.total.plus(wide{n: n}), d.Header.Requests.Age
 	d.settle(t)
-	return wire.Encode(t)
+	return t
 }
 
 // settle drops from a tally what every write still to come has seen.
@@ -195,12 +214,12 @@ func (d *Draft) noteRepeat(effects []function.Effect, counted Origin, now int64)
 		return // the run that counts did something else
 	}
 	var keys []string
-	sums := map[string]int64{}
+	sums := map[string]wide{}
 	for i := range effects {
 		switch e := &effects[i]; {
 		case isAdd(e) && !outlived(e, now):
 			keys = append(keys, e.Key)
-			sums[e.Key] += e.N
+			sums[e.Key] = sums[e.Key].plus(wide{n: e.N})
 		case e.Op == function.Put, e.Op == function.Delete:
 			delete(sums, e.Key)
 		}
@@ -229,7 +248,7 @@ func (t *tally) echo(next echo) {
 	default:
 		e := &t.echoes[len(t.echoes)-1]
 		if e.stream == next.stream && e.last < next.first && !e.taken && slices.Equal(e.seenBy, next.seenBy) {
-			e.last, e.n, e.age = next.last, e.n+next.n, next.age
+			e.last, e.n, e.age = next.last, e.n.plus(next.n), next.age
 		}
 	}
 }

@@ -51,6 +51,41 @@ func (it item) encode() []byte {
 	return append(append(binary.AppendVarint(stored, it.Expires), it.Bytes...), it.tally...)
 }
 
+// counter gives the item that holds a count. The tally is nil outside a causal group, whose calls see every overflow coming.
+func counter(count wide, expires int64, t *tally) item {
+	it := item{Entry: entry.Entry{Kind: entry.Counter, Bytes: entry.AppendBinary(make([]byte, 0, 8), count.clamped()), Expires: expires}}
+	if t != nil {
+		t.excess = count.minus(wide{n: count.clamped()})
+		it.tally = wire.Encode(t)
+	}
+	return it
+}
+
+// excess is by how much a counter lies beyond its eight bytes.
+func (it item) excess() wide {
+	if len(it.tally) == 0 {
+		return wide{}
+	}
+	if n := entry.Binary(it.Bytes); n != math.MaxInt64 && n != math.MinInt64 {
+		return wide{}
+	}
+	return decodeTally(it.tally).excess
+}
+
+func (it item) count() (wide, error) {
+	n, err := it.Count()
+	return it.excess().plus(wide{n: n}), err
+}
+
+// shown is the entry that calls see. A count that has passed 64 bits is a value, so a get gives it whole, and counting it fails.
+func (it item) shown() entry.Entry {
+	if it.excess() == (wide{}) {
+		return it.Entry
+	}
+	count, _ := it.count()
+	return entry.Entry{Kind: entry.Value, Bytes: count.decimal(), Expires: it.Expires}
+}
+
 func wellFormedValue(stored []byte) bool {
 	it, ok := decodeItem(stored)
 	return ok && (len(it.tally) == 0 || wire.Decode(it.tally, new(tally)) == nil)
@@ -66,7 +101,7 @@ func (v Values) live(stored []byte) (entry.Entry, bool) {
 	if it.Ended(v.Now) && !mutant.On("call sees an expired key") {
 		return entry.Entry{}, false
 	}
-	return it.Entry, true
+	return it.shown(), true
 }
 
 // Entry implements function.State.
@@ -177,8 +212,8 @@ func (d *Draft) overwrite(old held, e *function.Effect, now int64) {
 	}
 	if len(old.tally) > 0 && !old.Ended(now) && counts(next.Entry) {
 		if unseen := decodeTally(old.tally).without(e.Seen); len(unseen.shares) > 0 {
-			start, _ := next.Count()
-			next, removes = item{entry.OfCount(saturated(start, unseen.sum()), next.Expires), wire.Encode(unseen)}, false
+			start, _ := next.count()
+			next, removes = counter(start.plus(unseen.sum()), next.Expires, unseen), false
 		}
 	}
 	if removes {
@@ -201,19 +236,19 @@ func (d *Draft) add(old held, e *function.Effect, now int64) {
 	if old.Ended(at) {
 		next = item{}
 	}
-	count, err := next.Count()
+	count, err := next.count()
 	if err != nil && !mutant.On("add garbles a concurrent put") {
 		return // the put wins, as if it had come second
 	}
 	if next.Expires == 0 && (next.Bytes == nil || e.Op == function.AddFor) {
 		next.Expires = mutant.Zero("late add makes a counter permanent", e.At)
 	}
-	sum := saturated(count, e.N)
+	var t *tally
 	if d.Header.Level == call.Causal {
 		old.stored = bytes.Clone(old.stored) // a tally may read other keys
-		next.tally = d.tallied(next.tally, e.Seen.Stream, sum-count)
+		t = d.tallied(next.tally, e.Seen.Stream, e.N)
 	}
-	d.save(old, item{entry.Entry{Kind: entry.Counter, Bytes: entry.AppendBinary(make([]byte, 0, 8), sum), Expires: next.Expires}, next.tally})
+	d.save(old, counter(count.plus(wide{n: e.N}), next.Expires, t))
 }
 
 // outlived reports whether an add comes after the end of its counter.
@@ -221,22 +256,10 @@ func outlived(add *function.Effect, now int64) bool {
 	return entry.Entry{Expires: add.At}.Ended(now) && !mutant.On("add outlives its counter")
 }
 
-// saturated adds, and stops at the largest or smallest integer.
-func saturated(a, b int64) int64 {
-	switch sum := a + b; {
-	case b > 0 && sum < a:
-		return math.MaxInt64
-	case b < 0 && sum > a:
-		return math.MinInt64
-	default:
-		return sum
-	}
-}
-
 // importValue stores a value from an archive. Its tally names another group's streams, and every later delete has seen it all.
 func (d *Draft) importValue(key string, stored []byte) {
 	it, _ := decodeItem(stored)
-	d.save(d.open(key), item{Entry: it.Entry})
+	d.save(d.open(key), item{Entry: it.shown()})
 }
 
 // Difference gives the effects that turn a function's key, as one state has it, into what another has.
@@ -254,10 +277,18 @@ func Difference(key string, before, after Keys, now int64) []function.Effect {
 	}
 	add := function.Effect{Op: function.AddFor, Key: key, N: entry.Binary(next.Bytes), At: next.Expires, Seen: function.Seen{Now: now}}
 	if count, err := old.Count(); err == nil && (old.Expires == 0 || old.Expires == next.Expires) {
-		add.N -= count
-		return []function.Effect{add}
+		return adds(add, count, add.N)
 	}
 	return []function.Effect{{Op: function.Delete, Key: key}, add}
+}
+
+// adds gives effects like one that take a counter from a count to another. It takes several if the two are far apart.
+func adds(like function.Effect, from, to int64) (effects []function.Effect) {
+	for left := (wide{n: to}).minus(wide{n: from}); effects == nil || left != (wide{}); left = left.minus(wide{n: like.N}) {
+		like.N = left.clamped()
+		effects = append(effects, like)
+	}
+	return effects
 }
 
 // replace, store and remove keep count of the group's size.
