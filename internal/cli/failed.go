@@ -26,7 +26,7 @@ type keptBy struct {
 func failedCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "failed [FUNCTION[/GROUP]]", GroupID: groupOperate, Short: "List the messages and timers that have failed", Args: operands(0, 1),
-		Long: "List the messages and timers that have failed, by the group that sent or set them.\n" +
+		Long: "List the messages and timers that have failed, by the group that sent or set them, and the causal writes that a migration fails on.\n" +
 			"They are kept, and tried again with backoff and after each deploy. --json shows them whole.",
 	}
 	asJSON := jsonFlag(cmd)
@@ -56,8 +56,11 @@ func printFailed(cmd *cobra.Command, all []keptBy) error {
 	rows := [][]any{{"GROUP", "ID", "WHAT", "METHOD", "ARGUMENT", "SINCE", "ATTEMPTS", "CAUSE"}}
 	for _, f := range all {
 		what, argument := "message to "+f.To.String(), f.Argument
-		if f.Kind == "timer" {
+		switch f.Kind {
+		case "timer":
 			what = "timer " + f.Timer
+		case "writes":
+			what = "a site's writes of earlier code"
 		}
 		if f.ArgumentBase64 != nil {
 			argument = fmt.Sprintf("(%d bytes)", len(f.ArgumentBase64))

@@ -45,7 +45,7 @@ type Reviewed struct {
 // Failed is a message or a timer that has failed.
 type Failed struct {
 	ID             string     `json:"id"`
-	Kind           string     `json:"kind"` // "message" or "timer"
+	Kind           string     `json:"kind"` // "message", "timer", or "writes" of a causal site that the migration fails on
 	To             call.Group `json:"to"`
 	Timer          string     `json:"timer,omitempty"`
 	Method         string     `json:"method"`

@@ -96,6 +96,10 @@ func (s *Server) review(g *group, c *route.Call) {
 	case service.RetryOutdated:
 		done.Count = d.Retry(s.outdated(g.Group), now)
 	case service.DiscardFailed:
+		if stalled(g, review.IDs) {
+			s.router.Answer(c, route.Refusal(call.Conflict, "a site's writes have been acknowledged, and can't be discarded: deploy a migration that takes them"))
+			return
+		}
 		var open bool
 		if done.IDs, open = d.Discard(review.IDs, now); len(done.IDs) == 0 && open {
 			s.router.Answer(c, route.NotNow(call.Conflict, "that message is being sent again, and its receiver has yet to answer"))
@@ -115,6 +119,18 @@ func (s *Server) review(g *group, c *route.Call) {
 	}
 	s.commit(g, c, d, func(a *route.Answer) { a.Result = result })
 	s.deliver(g)
+}
+
+// stalled reports whether the IDs name only streams.
+func stalled(g *group, ids []string) bool {
+	streams := 0
+	state.ScanFailed(g.Keys(), "", func(f state.Failed) bool {
+		if f.Stall != nil && slices.Contains(ids, f.ID) {
+			streams++
+		}
+		return true
+	})
+	return streams > 0 && streams == len(ids)
 }
 
 // outdated picks what has failed under an earlier version than the present.
@@ -153,9 +169,12 @@ func describeFailed(group state.Group, f state.Failed) service.Failed {
 	const latest = 253_402_300_799_000 // that JSON can hold
 	item := service.Failed{ID: f.ID, Cause: f.Cause, Version: f.Version, Attempts: f.Attempts, Since: time.UnixMilli(min(max(f.Since, 0), latest)).UTC()}
 	var argument []byte
-	if f.Letter != nil {
+	switch {
+	case f.Stall != nil:
+		item.Kind, item.To, item.Method = "writes", group.Public(), function.MigrateMethod
+	case f.Letter != nil:
 		item.Kind, item.To, item.Method, argument = "message", f.Letter.To.Public(), f.Letter.Method, f.Letter.Argument
-	} else {
+	default:
 		item.Kind, item.To, item.Method, argument = "timer", group.Public(), f.Timer.Method, f.Timer.Argument
 		item.Timer = strings.ToValidUTF8(f.Timer.Name, "\uFFFD")
 	}

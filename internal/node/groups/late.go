@@ -1,10 +1,12 @@
 package groups
 
 import (
+	"cmp"
 	"slices"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 )
@@ -21,13 +23,18 @@ func (s *Server) mergeLate(g *group, c *route.Call, id uint64, writes []state.Wr
 		s.migrate(g, c)
 		return
 	}
+	version := s.versionOf(g.Group)
+	if stall, resting := state.Resting(g.Keys(), id, version, s.Time().UnixMilli()); resting {
+		s.router.Answer(c, route.Refusal(call.FunctionError, "%s", stall.Cause))
+		return
+	}
 	late := state.NewLate(g.Draft(), writes, s.Time().UnixMilli())
 	s.hold(c, maxWait)
 	g.Pins++
 	s.invoker.Translate(job, late, func(before, after []function.Effect, err *call.Error) {
 		g.Pins--
 		if err != nil { // the writes stay with their holders, which push them again
-			s.Log.Warn("the migration fails on a causal site's writes of an earlier version", "group", string(g.Group), "cause", err.Detail)
+			s.betweenRuns(g, func() { s.stall(g, id, late, version, err) })
 			s.router.Answer(c, &route.Answer{Err: err})
 			return
 		}
@@ -43,6 +50,19 @@ func (s *Server) mergeLate(g *group, c *route.Call, id uint64, writes []state.Wr
 		}
 		s.Serve(c)
 	})
+}
+
+// stall lists a stream among the group's failures, unless the cause is the node's or has passed.
+func (s *Server) stall(g *group, id uint64, late *state.Late, version uint64, err *call.Error) {
+	if !g.Owns() || err.Code == call.Overloaded || mutant.On("stalled stream goes unlisted") {
+		return
+	}
+	d := g.Draft()
+	if stream, open := state.StreamByID(d, id); open && late.Fits(d, &stream) {
+		what := "the migration of earlier code's writes at " + s.Name(stream.Holders[0].Node)
+		s.logFailure(g.Group, function.MigrateMethod, what, d.Stall(&stream, cmp.Or(err.Detail, string(err.Code)), version, s.Time().UnixMilli()))
+		g.Write(d.Header, d.Changes(), nil)
+	}
 }
 
 func sends(w state.Write) bool { return slices.ContainsFunc(w.Effects, isSend) }

@@ -6,6 +6,7 @@ import "tagalong/internal/node/wire"
 const (
 	openKeys      = streamKeys + "\x00" // the rest of a stream's ID, whose first byte is zero
 	endKeys       = streamKeys + "e"    // a stream's ID
+	stallKeys     = streamKeys + "f"    // the same
 	lineageKey    = streamKeys + "l"
 	migrationKeys = streamKeys + "m" // a function's version
 	formerKeys    = streamKeys + "v" // the same, and then a value's key
@@ -20,6 +21,9 @@ func wellFormedCausal(key string, value []byte) bool {
 	case endKeys:
 		var end Position
 		return wire.Decode(value, &end) == nil && key == endKeys+bigEndian(end.Stream)
+	case stallKeys:
+		var s Stall
+		return wire.Decode(value, &s) == nil && key == stallKey(s.Stream) && s.Attempts > 0
 	case lineageKey:
 		return wire.Decode(value, new(restored)) == nil
 	case migrationKeys:

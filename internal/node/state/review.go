@@ -10,12 +10,13 @@ import (
 	"tagalong/internal/node/wire"
 )
 
-// Failed is a letter or a timer that has failed.
+// Failed is a letter, a timer or a stream that has failed.
 type Failed struct {
 	ID     string // for operators
 	Key    string // orders them
 	Letter *Letter
 	Timer  *Timer
+	Stall  *Stall
 	*Failure
 }
 
@@ -28,7 +29,7 @@ func ScanFailed(keys Keys, from string, visit func(Failed) bool) {
 
 func scanFailed(keys Keys, from string, visit func(Failed) bool) {
 	going := true
-	for _, kind := range []string{failedKeys, outboxKeys, timerKeys} {
+	for _, kind := range []string{failedKeys, outboxKeys, timerKeys, stallKeys} {
 		if !going {
 			return
 		}
@@ -43,11 +44,16 @@ func scanFailed(keys Keys, from string, visit func(Failed) bool) {
 
 func decodeFailed(key string, value []byte) Failed {
 	f := Failed{Key: key}
-	if key[:1] == timerKeys {
+	switch key[:1] {
+	case streamKeys:
+		f.Stall = new(Stall)
+		wire.MustDecode(value, f.Stall)
+		f.Failure = &f.Stall.Failure
+	case timerKeys:
 		f.Timer = new(Timer)
 		wire.MustDecode(value, f.Timer)
 		f.Failure = f.Timer.Failure
-	} else {
+	default:
 		f.Letter = new(Letter)
 		wire.MustDecode(value, f.Letter)
 		f.Failure = f.Letter.Failure
@@ -62,6 +68,7 @@ func decodeFailed(key string, value []byte) Failed {
 // It gives how many it chose, which is all if RetriesArePutOff.
 func (d *Draft) Retry(pick func(Failed) bool, now int64) (chosen int) {
 	var timers []Timer
+	var stalls []*Stall
 	var receivers []Group
 	l, all := ledgerOf(d), RetriesArePutOff(d, now)
 	if all {
@@ -74,6 +81,8 @@ func (d *Draft) Retry(pick func(Failed) bool, now int64) (chosen int) {
 			return true
 		case f.Timer != nil:
 			timers = append(timers, *f.Timer)
+		case f.Stall != nil:
+			stalls = append(stalls, f.Stall)
 		case len(receivers) == 0 || receivers[len(receivers)-1] != f.Letter.To:
 			receivers = append(receivers, f.Letter.To)
 		}
@@ -83,6 +92,10 @@ func (d *Draft) Retry(pick func(Failed) bool, now int64) (chosen int) {
 	for _, t := range timers {
 		t.RetryAt = now
 		d.setTimer(t)
+	}
+	for _, s := range stalls {
+		s.RetryAt = now
+		d.set(stallKey(s.Stream), wire.Encode(s))
 	}
 	for _, to := range receivers {
 		ch, _ := channelTo(d, to)
@@ -98,7 +111,7 @@ func (d *Draft) Retry(pick func(Failed) bool, now int64) (chosen int) {
 func (d *Draft) Discard(ids []string, now int64) (discarded []string, open bool) {
 	var chosen []Failed
 	ScanFailed(d, "", func(f Failed) bool {
-		if slices.Contains(ids, f.ID) {
+		if f.Stall == nil && slices.Contains(ids, f.ID) {
 			chosen = append(chosen, f)
 		}
 		return true

@@ -52,11 +52,15 @@ func decodeStream(value []byte) (s Stream, ok bool) {
 func Streams(keys Keys) []Stream { return loadAll[Stream](keys, openKeys, math.MaxInt) }
 
 // SetStream opens or updates a stream.
-func (d *Draft) SetStream(s *Stream) { d.set(streamKeys+bigEndian(s.ID), wire.Encode(s)) }
+func (d *Draft) SetStream(s *Stream) {
+	d.set(streamKeys+bigEndian(s.ID), wire.Encode(s))
+	d.endStall(Position{s.ID, s.Position})
+}
 
 // Seal ends a stream, all of whose writes have committed.
 func (d *Draft) Seal(id uint64) {
 	d.delete(streamKeys + bigEndian(id))
+	d.endStall(Position{id, whole})
 	d.ForgetFormer()
 }
 
