@@ -103,8 +103,10 @@ func (s *Conn) Open(o Options) {
 // ReadWith has Read call await whenever it has run dry. That returns once the socket may be readable, or false to give up.
 func (s *Conn) ReadWith(await func() bool) { s.await = await }
 
-// StampArrivals has the kernel note when data comes, if it can. No Read may be under way.
-func (s *Conn) StampArrivals() { _ = s.Control(func(fd uintptr) { s.stamped = stampArrivals(fd) }) }
+// StampArrivals has the kernel note when data comes, and reports whether it can. No Read may be under way.
+func (s *Conn) StampArrivals() bool {
+	return s.Control(func(fd uintptr) { s.stamped = stampArrivals(fd) }) == nil && s.stamped
+}
 
 // Waited is how long before now the newest data that has been read reached this machine, or zero if that isn't known.
 func (s *Conn) Waited(now time.Time) time.Duration {

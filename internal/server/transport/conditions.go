@@ -21,6 +21,8 @@ type Conditions struct {
 	LinkMbit float64
 	// Switchboard is the path of the file that says which links are cut.
 	Switchboard string
+
+	apart bool // every peer is taken to be on another machine
 }
 
 func (c *Conditions) slows() bool { return c.RoundTrip != nil || c.Jitter > 0 || c.LinkMbit > 0 }
@@ -32,13 +34,14 @@ func (c *Conditions) roundTrip(peer string) time.Duration {
 	return c.RoundTrip(peer)
 }
 
-// path times the frames of one connection. They cross the real socket at once and wait at the receiver, counting from
-// when they were sent: so the machine's own latency is inside the delay, and frames from many peers share a wake-up.
+// path times the frames of one connection. They cross the real socket at once and wait at the receiver, counting from when they
+// were sent or, between machines, from when they reached its kernel. So a frame needs no wake-up before it is due, as on a real link.
 type path struct {
 	lane      env.Lane
 	oneWay    time.Duration
 	beat      beat
 	sameClock bool
+	stamped   bool // the kernel says when data came
 	socket    *eager.Conn
 	downlink  *pipe
 	last      time.Duration
@@ -71,13 +74,21 @@ func (n *Network) pathFrom(c *conn) *path {
 		lane:      c.lane,
 		oneWay:    conditions.roundTrip(c.holder.Name) / 2,
 		beat:      n.beat,
-		sameClock: remote.IsLoopback() || remote.Equal(local),
+		sameClock: !conditions.apart && (remote.IsLoopback() || remote.Equal(local)),
 		downlink:  n.downlink,
 	}
 	if !p.sameClock {
-		c.socket.StampArrivals()
+		p.stamped = c.socket.StampArrivals()
 	}
 	return p
+}
+
+// patience is how long a frame can lie in the socket without being late.
+func (p *path) patience() time.Duration {
+	if p == nil || !p.sameClock && !p.stamped {
+		return 0
+	}
+	return p.oneWay
 }
 
 // arrival says when a frame is due, or that the capped link dropped it. Frames keep their order, as on TCP.
@@ -86,7 +97,7 @@ func (p *path) arrival(h header) (at time.Duration, arrives bool) {
 	if p.sameClock && h.sentAt > 0 {
 		at = min(at, h.sentAt)
 	} else {
-		at -= p.socket.Waited(time.Now()) // or it would wait for the loop's pace twice
+		at -= p.socket.Waited(time.Now()) // of the newest frame that has been read, so none comes early
 	}
 	queued, arrives := p.downlink.pass(at, p.lane, h.length)
 	if !arrives {
