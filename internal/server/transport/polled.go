@@ -3,7 +3,6 @@ package transport
 import (
 	"iter"
 	"sync"
-	"time"
 
 	"tagalong/internal/env"
 )
@@ -22,14 +21,6 @@ func (c *conn) detach() bool {
 	return c.lane == env.Prompt && c.socket.Detach() == nil
 }
 
-// patience is how long a frame can lie in the socket without being late.
-func (c *conn) patience() time.Duration {
-	if c.path == nil || !c.path.sameClock {
-		return 0
-	}
-	return c.path.oneWay
-}
-
 // poll reads a detached connection bit by bit as its data comes. It is called in a turn.
 func (n *Network) poll(c *conn) {
 	r, forget := c.polled, func() {}
@@ -43,7 +34,7 @@ func (n *Network) poll(c *conn) {
 	})
 	watching := false
 	_ = c.socket.Control(func(fd uintptr) {
-		if unwatch, err := n.cfg.Loop.Watch(int(fd), c.patience(), r.step); err == nil {
+		if unwatch, err := n.cfg.Loop.Watch(int(fd), c.path.patience(), r.step); err == nil {
 			forget, watching = unwatch, true
 		}
 	})
