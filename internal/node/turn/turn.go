@@ -32,6 +32,8 @@ type Turns struct {
 	MaxUnsynced int64
 	// BeforeSync may write what each sync must hold. It may be nil.
 	BeforeSync func()
+	// AfterSync is called before anything relies on a sync. It may be nil.
+	AfterSync func()
 
 	slowDisk         slowDisk
 	now              time.Duration
@@ -231,6 +233,9 @@ func (t *Turns) durable() {
 	}
 	t.slowDisk.note(t.Stalled())
 	t.synced, t.bytes.synced, t.inFlight = t.issued, t.bytes.issued, false
+	if t.AfterSync != nil {
+		t.AfterSync()
+	}
 	for _, f := range t.current {
 		t.Later(f)
 	}
