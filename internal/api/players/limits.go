@@ -28,6 +28,7 @@ type Allowance struct {
 	Held atomic.Int64
 
 	calls, births *rate.Limiter
+	refusals      Streak
 	mayCreate     atomic.Int64 // calls in flight that could each give birth to a group
 }
 
@@ -55,7 +56,7 @@ func (l *Limits) Of(player string) *Allowance {
 // Spend takes one call from the allowance. The admin's is nil, and has no end.
 func (a *Allowance) Spend(now time.Time) *call.Error {
 	if a != nil && !a.calls.AllowN(now, 1) {
-		return call.Errorf(call.Overloaded, "a player may make %g calls a second", float64(a.calls.Limit()))
+		return a.refusals.Refuse(call.Errorf(call.Overloaded, "a player may make %g calls a second", float64(a.calls.Limit())), now, call.DefaultTimeout)
 	}
 	return nil
 }
