@@ -114,23 +114,34 @@ func (n *Node) export(group call.Group, after []byte, done func([]byte, *call.Er
 
 // Import implements service.Node.
 func (n *Node) Import(group call.Group, data []byte, done func(*call.Error)) {
+	part, err := parsePart(group, data)
+	if err != nil {
+		done(err)
+		return
+	}
+	n.importPart(group, data, part, route.Options{Timeout: adminTimeout, Create: part.Level, Seats: n.seatsAtHome(part), Writes: true}, done)
+}
+
+func parsePart(group call.Group, data []byte) (*state.Archive, *call.Error) {
 	part, err := state.ParsePart(data)
 	if err != nil {
-		done(call.Errorf(call.BadRequest, "%v", err))
-		return
+		return nil, call.Errorf(call.BadRequest, "%v", err)
 	}
 	if part.Function != "" && part.Function != group.Function {
-		done(call.Errorf(call.Conflict, "the archive holds state of the function %q, not of %q", part.Function, group.Function))
-		return
+		return nil, call.Errorf(call.Conflict, "the archive holds state of the function %q, not of %q", part.Function, group.Function)
 	}
+	return part, nil
+}
+
+func (n *Node) importPart(group call.Group, data []byte, part *state.Archive, options route.Options, done func(*call.Error)) {
 	writer := func() uint64 { return part.WriterAmong(n.catalog.Versions(group.Function)) }
 	send := func(unread *call.Error) {
 		if unread != nil {
 			done(unread)
 			return
 		}
-		c := &route.Call{Op: route.Import, Argument: data, FunctionVersion: writer(), ID: state.NewRequestID(n.Time().UnixMilli(), n.mesh.Rand)}
-		n.manage(group, c, route.Options{Timeout: adminTimeout, Create: part.Level, Seats: n.seatsAtHome(part), Writes: true}, func(a *route.Answer) {
+		c := &route.Call{Op: route.Import, Argument: data, FunctionVersion: writer(), ID: state.NewRequestID(n.Time().UnixMilli(), n.mesh.Rand), Lazy: options.Bulk}
+		n.manage(group, c, options, func(a *route.Answer) {
 			if a.Err != nil || len(a.Result) == 0 {
 				done(a.Err)
 				return
@@ -148,8 +159,12 @@ func (n *Node) Import(group call.Group, data []byte, done func(*call.Error)) {
 
 // HoldMessages implements service.Node.
 func (n *Node) HoldMessages(group call.Group, d time.Duration, done func(*call.Error)) {
-	c := &route.Call{Op: route.Hold, Count: uint64(d.Milliseconds()), ID: state.NewRequestID(n.Time().UnixMilli(), n.mesh.Rand)}
-	n.manage(group, c, route.Options{Writes: true}, func(a *route.Answer) { done(a.Err) })
+	n.hold(group, d, route.Options{Writes: true}, done)
+}
+
+func (n *Node) hold(group call.Group, d time.Duration, options route.Options, done func(*call.Error)) {
+	c := &route.Call{Op: route.Hold, Count: uint64(d.Milliseconds()), ID: state.NewRequestID(n.Time().UnixMilli(), n.mesh.Rand), Lazy: options.Bulk}
+	n.manage(group, c, options, func(a *route.Answer) { done(a.Err) })
 }
 
 // Deploy implements service.Node.

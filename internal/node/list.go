@@ -65,10 +65,7 @@ func (n *Node) readPage(method, function string, except call.Level, at cursor, d
 	answers := make([]*route.Answer, min(shardsPerPage, directory.Shards-at.shard))
 	awaited := len(answers)
 	for i := range answers {
-		request := directory.Request{Group: state.Group(function + "/"), Entry: directory.Entry{Level: except}}
-		if i == 0 {
-			request.From = at.from
-		}
+		request := directory.Request{Group: state.Group(function + "/"), From: at.from, Entry: directory.Entry{Level: except}}
 		c := &route.Call{Group: directory.Shard(at.shard + i), Method: method, Argument: wire.Encode(&request)}
 		n.router.Send(c, route.Options{}, func(a *route.Answer) {
 			answers[i] = a
@@ -91,23 +88,30 @@ func (n *Node) Remains(group call.Group, done func([]byte, *call.Error)) {
 	})
 }
 
+// joinPages keeps the names before the first that any shard has left unread, so one name says where they all go on.
+// Names are spread evenly over the shards, so few are read twice.
 func joinPages(first int, answers []*route.Answer) (names []string, next cursor, err *call.Error) {
+	pages, next := make([]directory.Page, len(answers)), cursor{shard: first + len(answers)}
 	for i, a := range answers {
-		var page directory.Page
+		page := &pages[i]
 		if a.Absent {
 			continue
 		}
-		if a.Err != nil || wire.Decode(a.Result, &page) != nil {
+		if a.Err != nil || wire.Decode(a.Result, page) != nil {
 			return nil, cursor{shard: directory.Shards}, call.Errorf(call.NoQuorum, "shard %d of the directory is out of reach", first+i)
 		}
-		for _, group := range page.Groups {
-			names = append(names, group.Public().Name)
-		}
-		if page.Next != "" {
-			return names, cursor{shard: first + i, from: page.Next}, nil
+		if page.Next != "" && (next.from == "" || page.Next < next.from) {
+			next = cursor{shard: first, from: page.Next}
 		}
 	}
-	return names, cursor{shard: first + len(answers)}, nil
+	for _, page := range pages {
+		for _, group := range page.Groups {
+			if next.from == "" || group < next.from {
+				names = append(names, group.Public().Name)
+			}
+		}
+	}
+	return names, next, nil
 }
 
 // cursor is where a list goes on.

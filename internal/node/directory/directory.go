@@ -126,7 +126,7 @@ func (p *Page) Code(c *wire.Coder) {
 const (
 	entryKeys   = "g"
 	remainsKeys = "r"
-	pageSize    = 1000
+	pageSize    = 256 // of one shard; a list reads 64 at once
 )
 
 // Admit reports whether a group may be born just now, and may correct its level.
