@@ -1,0 +1,12 @@
+package node
+
+import (
+	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/wire"
+)
+
+// The versions of what a node sends to others, and of what it keeps on its disk.
+const (
+	WireVersion = wire.Version
+	DiskFormat  = keyspace.Format
+)
