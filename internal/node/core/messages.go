@@ -2,6 +2,7 @@ package core
 
 import (
 	"math"
+	"time"
 
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
@@ -29,7 +30,8 @@ type update struct {
 	address
 	Ask        uint64
 	Lazy, Bare bool
-	Durable    turn.Mark // of the owner's disk, from which it holds Header
+	Spare      time.Duration // how long the seat may put off its answer, and its sync unless that is lazy
+	Durable    turn.Mark     // of the owner's disk, from which it holds Header
 	Header     state.Header
 	Steps      []step
 	Piece      *piece
@@ -46,6 +48,7 @@ func (*update) Kind() wire.Kind { return wire.Update }
 func (u *update) Code(c *wire.Coder) {
 	u.address.Code(c)
 	wire.Uint(c, &u.Ask)
+	wire.Rough(c, &u.Spare)
 	wire.Slice(c, &u.Errands)
 	if wire.Flags(c, &u.Lazy, &u.Bare); u.Bare {
 		return

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 	"unsafe"
 
 	"tagalong/internal/env"
@@ -118,6 +119,14 @@ func Uint[T ~uint8 | ~uint32 | ~uint64](c *Coder, p *T) {
 func Int[T ~int64](c *Coder, p *T) {
 	if v := c.uvarint(uint64(*p<<1) ^ uint64(*p>>63)); c.reading {
 		*p = T(v>>1) ^ -T(v&1)
+	}
+}
+
+// Rough codes a time that isn't negative, rounded down to 64 µs. Up to 8 ms it takes one byte.
+func Rough(c *Coder, p *time.Duration) {
+	const unit = 64 * time.Microsecond
+	if v := c.uvarint(uint64(*p / unit)); c.reading {
+		*p = time.Duration(uint32(v)) * unit
 	}
 }
 

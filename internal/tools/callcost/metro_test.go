@@ -122,7 +122,7 @@ func (m *machine) endTurn() {
 	if len(m.posted) > 0 {
 		(<-m.posted)()
 	}
-	if at := max(m.node.EndTurn(), m.now+time.Microsecond); m.wakeAt == 0 || at < m.wakeAt {
+	if at := max(m.node.EndTurn(), m.now+time.Microsecond); at != m.wakeAt {
 		m.wakeAt = at
 		m.schedule(event{at: at, to: m})
 	}

@@ -1,0 +1,10 @@
+package turn
+
+import "time"
+
+// NearlyDue reports whether work that must be done by a time should be done in this turn. Left any longer it would probably
+// need a wake-up of its own, which costs more than the work. Zero is no time.
+func (t *Turns) NearlyDue(at time.Duration) bool {
+	const betweenTurns = 500 * time.Microsecond // of a busy edge
+	return at != 0 && t.Now() >= at-max(betweenTurns, t.Pace)
+}
