@@ -208,7 +208,7 @@ func (t *Turns) Reached(run uint64) (Mark, bool) {
 
 // Sync ends a turn: it starts a sync if one is wanted and none is in flight.
 func (t *Turns) Sync() {
-	if due := t.wanted || t.wantedAt != 0 && t.Now() >= t.wantedAt; !due || t.inFlight {
+	if due := t.wanted || t.NearlyDue(t.wantedAt); !due || t.inFlight {
 		return
 	}
 	if t.BeforeSync != nil {
