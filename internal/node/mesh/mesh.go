@@ -72,6 +72,7 @@ type peer struct {
 	held            []byte // until it has vouched
 	pass            uint64 // that it then gave
 	queued, urgent  bool
+	flushAt         time.Duration // see PostBy
 	framesSent      uint64
 	run             uint64 // as of its last frame
 	loss            lossRate
@@ -243,7 +244,7 @@ func (m *Mesh) enqueue(p *peer, urgent bool) {
 func (m *Mesh) Flush() {
 	kept := m.queued[:0]
 	for _, p := range m.queued {
-		if p.urgent {
+		if p.urgent || m.NearlyDue(p.flushAt) {
 			m.flush(p)
 			p.queued, p.urgent = false, false
 		} else {
@@ -255,6 +256,7 @@ func (m *Mesh) Flush() {
 
 func (m *Mesh) flush(p *peer) {
 	messages := p.outbox
+	p.flushAt = 0
 	if p.id == m.Self {
 		p.outbox = nil
 		m.Later(func() { m.dispatch(Sender{ID: m.Self, Run: m.Run}, messages) })
