@@ -1,6 +1,8 @@
 package core
 
 import (
+	"time"
+
 	"tagalong/internal/member"
 	"tagalong/internal/node/mesh"
 	"tagalong/internal/node/mutant"
@@ -44,6 +46,9 @@ func (t *Table) onUpdate(from mesh.Sender, u *update) {
 	if mutant.On("report an unsynced stamp") && !r.unsaved {
 		written = 0
 	}
+	if u.Spare > 0 {
+		reply.by = t.Now() + u.Spare
+	}
 	if !u.Lazy {
 		t.HurrySparing(written, r.followerSpares(u))
 	}
@@ -55,6 +60,7 @@ type dueAck struct {
 	ack
 	to   member.ID
 	lazy bool
+	by   time.Duration // until which it may wait for a frame, or zero
 	post func()
 }
 
@@ -62,8 +68,8 @@ func (t *Table) newAck() *dueAck {
 	a := t.spareAcks.Take()
 	if a.post == nil {
 		a.post = func() {
-			t.Post(a.to, &a.ack, a.lazy)
-			a.Group = "" // which is part of a frame
+			t.PostBy(a.to, &a.ack, a.lazy, a.by)
+			a.by, a.Group = 0, "" // which is part of a frame
 			t.spareAcks.Put(a)
 		}
 	}
