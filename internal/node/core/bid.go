@@ -154,7 +154,7 @@ func (r *Replica) firstUpdate(to state.SeatID) *update {
 // promiseEarly tells some seats of a promise that the disk may not hold yet.
 func (r *Replica) promiseEarly(b state.Ballot, seats []state.SeatID) {
 	p := &promise{r.report(address{r.Group, r.ID, b}, holds), max(r.dirty, 1)}
-	r.table.Await(r.table.doubts.eraBegun, func() {
+	r.tellEarly(func() {
 		for _, seat := range seats {
 			if seat != p.Seat {
 				r.table.Send(seat.Node, p)

@@ -32,6 +32,11 @@ func (r *Replica) noteEra(b state.Ballot) {
 	}
 }
 
+// tellEarly calls tell once others may hear of the seat's promise, which is usually before its sync.
+func (r *Replica) tellEarly(tell func()) {
+	r.table.Await(r.table.doubts.eraBegun, tell)
+}
+
 // joinEra stores a ballot that has deposed this seat from a later era. Were it only heard, an eviction would forget it,
 // and the seat would climb to it one election at a time.
 func (r *Replica) joinEra(b state.Ballot) {
