@@ -15,7 +15,7 @@ const (
 	batchEvery     = 500 * time.Millisecond
 	askAgain       = 10 * time.Second // an ask waits at its regional until there is news, so this is only for one that was lost
 	pageBytes      = 4096 * sightingBytes
-	workPerTick    = 4096 // about half a millisecond
+	readPerTick    = 512 // sightings: about half a millisecond
 	mostUnreported = 4 * pageBytes
 	logBytes       = 128 * pageBytes // about a minute of a large metro. An edge that is further behind copies the table
 )
@@ -48,10 +48,11 @@ type ask struct{ cursor }
 
 func (*ask) Kind() wire.Kind { return wire.AskOwners }
 
-// news answers an ask.
+// news answers an ask, with some of the log or some of the table.
 type news struct {
 	From, To  cursor
 	Sightings []byte
+	Page      page
 }
 
 func (*news) Kind() wire.Kind { return wire.Owners }
@@ -59,6 +60,8 @@ func (m *news) Code(c *wire.Coder) {
 	m.From.Code(c)
 	m.To.Code(c)
 	wire.Bytes(c, &m.Sightings)
+	wire.Bytes(c, &m.Page.Nodes)
+	wire.Bytes(c, &m.Page.Buckets)
 }
 
 // follower is a node's place in its regional's feed. A regional follows another only until it has copied its table.
@@ -161,14 +164,14 @@ func (l *Locator) answer(w waiter) bool {
 	switch unseen := l.latest[n.To.Offset-l.dropped:]; {
 	// The log goes first once a page of it is due, or it could run out during a long copy.
 	case n.To.Bucket < buckets && len(unseen) < pageBytes:
-		n.Sightings, n.To.Bucket = l.table.page(n.To.Bucket)
+		n.Page, n.To.Bucket = l.table.page(n.To.Bucket)
 	case len(unseen) > 0:
 		n.Sightings = unseen[:min(len(unseen), pageBytes)]
 		n.To.Offset += uint64(len(n.Sightings))
 	default:
 		return false
 	}
-	if len(n.Sightings) >= pageBytes/4 {
+	if len(n.Sightings)+len(n.Page.Buckets) >= pageBytes/4 {
 		l.SendBulk(w.node, &n)
 	} else {
 		l.Post(w.node, &n, true)
@@ -182,14 +185,15 @@ func (l *Locator) onNews(from mesh.Sender, n *news) {
 	}
 	l.unread = append(l.unread, n.Sightings[:len(n.Sightings)/sightingBytes*sightingBytes]...)
 	l.has, l.askAt, l.behind = n.To, 0, len(n.Sightings) >= pageBytes
+	l.table.install(n.Page)
+	// An edge may have copied this regional's table before it was whole. Skipping the log makes it start again.
+	if l.Regional && l.has.Bucket == buckets && len(n.Page.Buckets) > 0 {
+		l.dropped, l.latest = l.end()+sightingBytes, nil
+	}
 }
 
 func (l *Locator) readSome() {
-	if l.unread = l.table.absorb(l.unread, workPerTick); len(l.unread) > 0 {
-		return
-	}
-	// An edge may have copied this regional's table before it was whole. Skipping the log makes it start again.
-	if l.unread = nil; l.Regional && l.has.Bucket == buckets {
-		l.dropped, l.latest = l.end()+sightingBytes, nil
+	if l.unread = l.table.absorb(l.unread, readPerTick); len(l.unread) == 0 {
+		l.unread = nil
 	}
 }

@@ -2,6 +2,7 @@ package locate
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -21,6 +22,8 @@ const (
 
 	// A player's groups follow it only as far as each needs to, so they may be in several places.
 	placesOfPlayer = 3
+
+	growth = 8 // slots that a bucket gains at a time; append would double it
 )
 
 func groupKey(group string) key   { return key(xxhash.Sum64String(group)>>28) &^ 1 }
@@ -45,8 +48,10 @@ type table struct {
 }
 
 func newTable(bytes int64) table {
-	return table{buckets: map[uint16][]slot{}, depth: max(int(bytes/buckets/slotBytes), 2), numbers: map[member.ID]int{}}
+	return table{buckets: map[uint16][]slot{}, depth: int(min(max(bytes/buckets/slotBytes, 2), math.MaxUint16)), numbers: map[member.ID]int{}}
 }
+
+func (t *table) budget() int64 { return int64(t.depth) * buckets * slotBytes }
 
 // places appends the nodes at which a key was seen, latest first.
 func (t *table) places(nodes []member.ID, k key) []member.ID {
@@ -61,7 +66,6 @@ func (t *table) places(nodes []member.ID, k key) []member.ID {
 func (t *table) mayHaveDropped(k key) bool { return len(t.buckets[k.bucket()]) == t.depth }
 
 func (t *table) put(k key, node member.ID) {
-	const growth = 8 // append would double
 	fresh := slot(k.print()<<nodeBits) | slot(t.number(node))
 	b := t.buckets[k.bucket()]
 	if i := t.displaced(b, fresh); i >= 0 {
@@ -77,13 +81,16 @@ func (t *table) put(k key, node member.ID) {
 
 // displaced gives the slot that must make way for a fresh one, or -1.
 func (t *table) displaced(b []slot, fresh slot) int {
-	oldest, seen, players := -1, 0, 0
-	for i, s := range slices.Backward(b) {
+	oldest, seen := -1, 0
+	for i, s := range b {
+		if (s^fresh)>>nodeBits != 0 {
+			continue
+		}
 		if s == fresh {
 			return i
 		}
-		if players += int(s.print() & 1); s.print() == fresh.print() {
-			oldest, seen = i, seen+1
+		if seen++; seen == 1 {
+			oldest = i
 		}
 	}
 	switch {
@@ -91,18 +98,28 @@ func (t *table) displaced(b []slot, fresh slot) int {
 		return oldest
 	case len(b) < t.depth:
 		return -1
-	case players > len(b)*3/4:
+	}
+	if playersIn(b) > mostPlayers(len(b)) {
 		return 0
 	}
 	// A player's slot leads to all of its groups, so it outlasts a flood of short-lived ones.
 	return slices.IndexFunc(b, slot.ofGroup)
 }
 
+func mostPlayers(slots int) int { return slots * 3 / 4 }
+
+func playersIn(b []slot) (players int) {
+	for _, s := range b {
+		players += int(s.print() & 1)
+	}
+	return players
+}
+
 func (t *table) number(node member.ID) int {
 	n, ok := t.numbers[node]
 	if !ok {
 		if len(t.nodes) == 1<<nodeBits {
-			*t = newTable(int64(t.depth) * buckets * slotBytes)
+			*t = newTable(t.budget())
 		}
 		n = len(t.nodes)
 		t.nodes, t.numbers[node] = append(t.nodes, node), n
@@ -119,28 +136,10 @@ func (s sightings) add(k key, node member.ID) sightings {
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(append(s, byte(k>>32)), uint32(k)), uint32(node))
 }
 
-// absorb takes in sightings until some work is spent, and gives the rest. One that shares the last one's bucket is a unit of work.
-func (t *table) absorb(s sightings, work int) (rest sightings) {
-	const coldBucket = 8
-	for last := key(0); len(s) >= sightingBytes && work > 0; s, work = s[sightingBytes:], work-1 {
-		k := key(s[0])<<32 | key(binary.BigEndian.Uint32(s[1:]))
-		if t.put(k, member.ID(binary.BigEndian.Uint32(s[5:]))); k.bucket() != last.bucket() {
-			work -= coldBucket - 1
-		}
-		last = k
+// absorb takes in up to so many sightings, and gives the rest.
+func (t *table) absorb(s sightings, most int) (rest sightings) {
+	for ; len(s) >= sightingBytes && most > 0; s, most = s[sightingBytes:], most-1 {
+		t.put(key(s[0])<<32|key(binary.BigEndian.Uint32(s[1:])), member.ID(binary.BigEndian.Uint32(s[5:])))
 	}
 	return s
-}
-
-// page gives about a page of whole buckets from one on, and the bucket to go on from.
-func (t *table) page(from uint32) (s sightings, next uint32) {
-	if len(t.buckets) == 0 {
-		return nil, buckets
-	}
-	for next = from; next < buckets && len(s) < pageBytes; next++ {
-		for _, held := range t.buckets[uint16(next)] {
-			s = s.add(key(next)<<printBits|key(held.print()), t.nodes[held.node()])
-		}
-	}
-	return s, next
 }

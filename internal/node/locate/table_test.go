@@ -59,11 +59,9 @@ func TestACopyByPagesHoldsTheSame(t *testing.T) {
 		}
 	}
 	for next := uint32(0); next < buckets; {
-		var page sightings
-		page, next = from.page(next)
-		for len(page) > 0 {
-			page = to.absorb(page, workPerTick)
-		}
+		var p page
+		p, next = from.page(next)
+		to.install(p)
 	}
 	for _, k := range keys {
 		if want, got := from.places(nil, k), to.places(nil, k); len(want) == 0 || !slices.Equal(want, got) {
@@ -72,13 +70,52 @@ func TestACopyByPagesHoldsTheSame(t *testing.T) {
 	}
 }
 
+func TestAPageOverrulesOnlyItsOwnKeysAndKeepsToTheBudget(t *testing.T) {
+	const budget, players = 8 * buckets * slotBytes, 10_000
+	from, to := newTable(8*budget), newTable(budget)
+	copyAll := func() {
+		for next := uint32(0); next < buckets; {
+			var p page
+			p, next = from.page(next)
+			to.install(p)
+		}
+	}
+	moved, kept := key(2), key(4) // of one bucket
+	to.put(moved, 1)
+	to.put(kept, 1)
+	from.put(moved, 2)
+	if copyAll(); !slices.Equal(to.places(to.places(nil, moved), kept), []member.ID{2, 1}) {
+		t.Errorf("they are at %v and %v", to.places(nil, moved), to.places(nil, kept))
+	}
+	for i := range players {
+		from.put(playerKey(strconv.Itoa(i)), 3)
+	}
+	for i := range 16 * buckets {
+		from.put(groupKey("trade/"+strconv.Itoa(i)), 4)
+	}
+	if copyAll(); to.bytes() > budget {
+		t.Errorf("it holds %d bytes", to.bytes())
+	}
+	for i := range players {
+		if !slices.Contains(to.places(nil, playerKey(strconv.Itoa(i))), 3) {
+			t.Fatalf("player %d is forgotten", i)
+		}
+	}
+}
+
 func FuzzAbsorb(f *testing.F) {
 	f.Add([]byte(sightings{}.add(playerKey("ana"), 7).add(groupKey("ana"), 0)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		table := newTable(0)
-		table.absorb(data, workPerTick)
-		if page, _ := table.page(0); len(page) > len(data) {
-			t.Errorf("%d bytes became %d", len(data), len(page))
+		table.absorb(data, readPerTick)
+		if p, _ := table.page(0); len(p.Buckets) > len(data) {
+			t.Errorf("%d bytes became %d", len(data), len(p.Buckets))
+		}
+		table.install(page{Nodes: data[:len(data)/3], Buckets: data[len(data)/3:]})
+		for number, b := range table.buckets {
+			if len(b) > table.depth || slices.ContainsFunc(b, func(s slot) bool { return s.node() >= len(table.nodes) }) {
+				t.Errorf("bucket %d holds %x", number, b)
+			}
 		}
 	})
 }
@@ -104,4 +141,26 @@ func BenchmarkFullMetro(b *testing.B) {
 	b.ReportMetric(float64(table.bytes())/1e6, "MB")
 	b.ReportMetric(100*found/samples, "%found")
 	b.ReportMetric(100*mistaken/samples, "%mistaken")
+}
+
+// BenchmarkCopyOfAMetro times a sighting of a page, as an edge that starts takes them in.
+func BenchmarkCopyOfAMetro(b *testing.B) {
+	const keys = 8_000_000
+	from, random := newTable(2<<30/50), rand.New(rand.NewPCG(1, 1))
+	for range keys {
+		from.put(key(random.Uint64()>>28), member.ID(1+random.IntN(400)))
+	}
+	var all []page
+	for next := uint32(0); next < buckets; {
+		var p page
+		p, next = from.page(next)
+		all = append(all, p)
+	}
+	for b.Loop() {
+		to := newTable(2 << 30 / 50)
+		for _, p := range all {
+			to.install(p)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/keys, "ns/sighting")
 }
