@@ -27,6 +27,7 @@ type node struct {
 	nearby, partners []*node
 	watchers         []member.ID
 	ideal            ideal
+	detour           detour
 }
 
 // point is a place in kilometres from the Earth's centre. Within a metro a chord is as good as an arc, and far cheaper.

@@ -233,9 +233,14 @@ func TestAFullNodeShedsWithinItsBudget(t *testing.T) {
 }
 
 func BenchmarkBirth(b *testing.B) {
-	p := newWorld(b, city.Far, 1200, placement.Follow).planner(member.IDOf("n-e200"))
-	for b.Loop() {
-		p.Birth()
+	w, home := newWorld(b, city.Far, 1200, placement.Follow), member.IDOf("n-e200")
+	for _, name := range []string{"well", "full"} {
+		b.Run(name, func(b *testing.B) {
+			p := w.planner(home)
+			for w.full[home] = name == "full"; b.Loop(); {
+				p.Birth()
+			}
+		})
 	}
 }
 

@@ -299,10 +299,32 @@ func (p *Planner) idealFor(entry *node) ideal {
 	return entry.ideal
 }
 
+// detour stands in for an ideal whose owner is full or down. A node that is overloaded needs it for every birth
+// and every group that it sheds, and a search for each would keep it overloaded.
+type detour struct {
+	layout
+	until time.Duration // when the pressure is next judged
+}
+
+// bestFor gives the ideal for one entry, or the detour.
+func (s *search) bestFor(entry *node) layout {
+	usable := func(l layout) bool { return l.size > 0 && s.mayOwn(l.owner()) }
+	if l := s.idealFor(entry).layout; usable(l) || s.desperate {
+		return l
+	}
+	if !usable(entry.detour.layout) || entry.detour.until != s.pressure.judgeAt {
+		fresh := search{Planner: s.Planner, demand: demandAt(entry), regionalsOnly: s.policy == Regional}
+		var best choice
+		fresh.offerNear(&best)
+		entry.detour = detour{best.layout, s.pressure.judgeAt}
+	}
+	return entry.detour.layout
+}
+
 // offerAll offers every layout worth a look.
 func (s *search) offerAll(best *choice) {
 	if s.demand.size == 1 {
-		l := s.idealFor(s.demand.list[0].entry).layout
+		l := s.bestFor(s.demand.list[0].entry)
 		if owner := l.owner(); owner != nil && s.mayOwn(owner) {
 			if slices.ContainsFunc(l.nodes(), func(n *node) bool { return !s.mayOwn(n) }) {
 				s.offerMenu(best, owner)
