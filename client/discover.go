@@ -60,7 +60,15 @@ func (c *Client) search(ctx context.Context, urls []string, query string) error 
 	return err
 }
 
-func (c *Client) knownURLs() (urls []string) {
+func (c *Client) knownURLs() []string {
+	if c.finder == nil {
+		return c.entryURLs()
+	}
+	return append(c.entryURLs(), c.finder.seeds...)
+}
+
+// entryURLs puts home first.
+func (c *Client) entryURLs() (urls []string) {
 	if c.home != nil {
 		urls = append(urls, c.home.url)
 	}
@@ -68,9 +76,6 @@ func (c *Client) knownURLs() (urls []string) {
 		if r != c.home {
 			urls = append(urls, r.url)
 		}
-	}
-	if c.finder != nil {
-		urls = append(urls, c.finder.seeds...)
 	}
 	return urls
 }

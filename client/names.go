@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 
 	"tagalong/internal/api/schema"
@@ -13,7 +14,8 @@ import (
 const (
 	spareNames  = 2
 	spareLasts  = 10 * time.Minute // after a quarter of an hour, a name's first call goes by the directory
-	restockIn   = 2 * time.Second  // at most: all of a cell's players change entries at once when it goes out
+	restockIn   = 2 * time.Second  // at most, after a leap: a whole crowd may make it at once
+	restockNear = 30 * time.Second // at most, and half of it at least, after a step to a nearby entry: many soon step back
 	restockRest = 30 * time.Second // after a failure
 )
 
@@ -25,8 +27,11 @@ type Names struct {
 
 	// Under the Client's lock:
 	spare    []string
-	from     string        // the URL of the entry that was last asked, or is about to be
+	from     []string      // the URLs of the entries at hand when it last asked, the one that it asked first
+	settled  bool          // no restock is under way, or about to be
+	away     bool          // from that entry
 	mintedAt time.Duration // on the Pool's monotonic clock
+	due      time.Duration // when they must be renewed even there
 	timer    *time.Timer
 }
 
@@ -41,9 +46,7 @@ func (c *Client) Names(function, prefix string) *Names {
 		}
 	}
 	n := &Names{client: c, function: function, prefix: prefix}
-	if n.timer = time.AfterFunc(0, n.restock); c.home != nil {
-		n.from = c.home.url
-	}
+	n.timer = time.AfterFunc(0, n.restock)
 	c.names = append(c.names, n)
 	return n
 }
@@ -56,7 +59,7 @@ func (n *Names) Spare() (name string, ok bool) {
 		return "", false
 	}
 	if name, n.spare = n.spare[0], n.spare[1:]; len(n.spare) == 0 {
-		n.timer.Reset(0)
+		n.restockAfter(0)
 	}
 	return name, true
 }
@@ -95,29 +98,51 @@ func (n *Names) mint(ctx context.Context, count int) (names []string, err error)
 
 func (n *Names) restock() {
 	c := n.client
+	c.mu.Lock()
+	n.from, n.settled = c.entryURLs(), false
+	c.unlock()
 	names, err := n.mint(c.pool.alive, spareNames)
 	c.mu.Lock()
 	defer c.unlock()
 	switch {
 	case c.closed:
 	case err != nil:
-		n.timer.Reset(restockRest)
+		n.restockAfter(restockRest)
 	default:
-		n.spare, n.mintedAt = names, c.elapsed()
-		// A restock that was asked for meanwhile stays due.
-		if n.timer.Reset(spareLasts - rand.N(spareLasts/2)) {
-			n.timer.Reset(rand.N(restockIn))
-		}
+		n.spare, n.mintedAt, n.settled, n.away = names, c.elapsed(), true, false
+		n.restockAfter(spareLasts - rand.N(spareLasts/2))
+		n.follow()
 	}
 }
 
-// renewNames has the spare names follow the Client to its present entry.
+func (n *Names) restockAfter(wait time.Duration) {
+	n.due = n.client.elapsed() + wait
+	n.timer.Reset(wait)
+}
+
+// follow has the spare names follow the Client to its present entry. Those of a neighbour are nearly as good, and
+// a phone between two cells changes entry every few seconds.
+func (n *Names) follow() {
+	c := n.client
+	if c.home == nil || !n.settled {
+		return
+	}
+	wait, away := n.due-c.elapsed(), slices.Index(n.from, c.home.url) != 0
+	switch {
+	case !slices.ContainsFunc(c.routes, func(r *route) bool { return !r.leaving && slices.Contains(n.from, r.url) }):
+		n.settled = false
+		n.timer.Reset(min(wait, rand.N(restockIn)))
+	case away && !n.away:
+		n.timer.Reset(min(wait, restockNear-rand.N(restockNear/2)))
+	case n.away && !away:
+		n.timer.Reset(wait)
+	}
+	n.away = away
+}
+
 func (c *Client) renewNames() {
 	for _, n := range c.names {
-		if c.home != nil && n.from != c.home.url {
-			n.from = c.home.url
-			n.timer.Reset(rand.N(restockIn))
-		}
+		n.follow()
 	}
 }
 

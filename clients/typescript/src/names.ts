@@ -11,12 +11,14 @@ export interface Names {
 
 const spareNames = 2;
 const spareLastsMs = 10 * 60_000; // after a quarter of an hour, a name's first call goes by the directory
+const nearbyLastsMs = 20_000; // a phone between two cells changes entry every few seconds, and a neighbour's names are nearly as good
 const restAfterFailureMs = 30_000;
 const answerWithinMs = 5000;
 
 export class SpareNames implements Names {
   #spare: string[] = [];
   #from: string | undefined;
+  #thereAt = 0;
   #mintedAt = 0;
   #restUntil = 0;
 
@@ -33,10 +35,13 @@ export class SpareNames implements Names {
     return name;
   }
 
-  /** Renews the spare names if they are used up, old, or from another entry. */
+  /** Renews the spare names if they are used up, old, or from an entry that the player has left. */
   tend(): void {
     const home = this.context.routes.home?.url;
-    const good = this.#spare.length > 0 && this.#from === home && Date.now() - this.#mintedAt < spareLastsMs / 2;
+    if (this.#from === home) this.#thereAt = Date.now();
+    const nearby = [...this.context.routes.links].some(({ url }) => url === this.#from);
+    const near = this.#from === home || (nearby && Date.now() - this.#thereAt < nearbyLastsMs);
+    const good = this.#spare.length > 0 && near && Date.now() - this.#mintedAt < spareLastsMs / 2;
     if (good || performance.now() < this.#restUntil) return;
     this.#restUntil = performance.now() + restAfterFailureMs;
     this.#mint(spareNames).then(
