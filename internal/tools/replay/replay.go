@@ -14,10 +14,13 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tagalong/client"
 	"tagalong/internal/tools/check"
@@ -109,11 +112,13 @@ func Merge(ctx context.Context, reports, histories []string) (*report.Report, er
 		return nil, fmt.Errorf("each part has a report and a history, but there are %d reports and %d histories", len(reports), len(histories))
 	}
 	parts := make([]*report.Tally, len(reports))
+	var loading errgroup.Group
+	loading.SetLimit(runtime.GOMAXPROCS(0))
 	for i, path := range reports {
-		var err error
-		if parts[i], err = report.LoadPart(path); err != nil {
-			return nil, err
-		}
+		loading.Go(func() (err error) { parts[i], err = report.LoadPart(path); return err })
+	}
+	if err := loading.Wait(); err != nil {
+		return nil, err
 	}
 	tally, err := report.Merge(parts)
 	if err != nil {

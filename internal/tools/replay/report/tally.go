@@ -3,6 +3,7 @@ package report
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -196,6 +197,7 @@ func Merge(parts []*Tally) (*Tally, error) {
 		}
 		sum.merge(part)
 	}
+	slices.SortFunc(sum.Generators, func(a, b Generator) int { return a.Part - b.Part })
 	for _, d := range sum.Drafts {
 		sum.Problems = append(sum.Problems, fmt.Sprintf("part %d died after %.0f s, so its groups and the shared ones are checked only until a minute before that", d.Part, d.Seconds))
 	}
