@@ -70,7 +70,11 @@ func TestTheFirstReleasesFolderOpensWhole(t *testing.T) {
 func TestTheFirstReleasesBackupIsRestoredWhole(t *testing.T) {
 	c := up(t)
 	dir, clients := unpackRelease(t)
-	c.Must("restore", filepath.Join(dir, "backup"))
+	// Only letters wrote the inboxes, so the backup can't show that they need no migration.
+	restored := c.Run("restore", filepath.Join(dir, "backup"), "--json")
+	if restored.Code != 0 || !strings.Contains(restored.Stderr, "had been migrated") || !strings.Contains(restored.Stdout, "inbox") {
+		t.Fatalf("the restore doesn't name the groups that may be migrated again: %v", restored)
+	}
 	for _, level := range levels {
 		saved := clients[level].BeforeBackup
 		inParallel(len(saved), 16, func(i int) { c.Insist("e2", "book/"+level, "note", saved[i], "Idempotency-Key", saved[i]) })

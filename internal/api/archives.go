@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"net/http"
 
-	"tagalong/client"
+	"tagalong/internal/archives"
 	"tagalong/internal/call"
 	"tagalong/internal/service"
 )
@@ -59,7 +59,7 @@ func (s *Server) importGroup(x *exchange, group call.Group) *call.Error {
 	}
 	x.held += room
 	x.limitReading(room)
-	for part, err := range client.ArchiveParts(x.Body) {
+	for part, err := range archives.Parts(x.Body) {
 		if err = cmp.Or(err, s.lapsed(&x.who.grant)); err == nil {
 			err = s.Order(x.Context(), func(n service.Node, done func(*call.Error)) { n.Import(group, part, done) })
 		}

@@ -498,7 +498,7 @@ components:
             required: [id, kind, to, method, argument, cause, version, attempts, since]
             properties:
               id: {type: string}
-              kind: {type: string, enum: [message, timer]}
+              kind: {type: string, enum: [message, timer, writes]}
               to: {type: object, required: [function, group], properties: {function: {type: string}, group: {type: string}}}
               timer: {type: string}
               method: {type: string}

@@ -2,14 +2,13 @@ package cli
 
 import (
 	"cmp"
-	"context"
-	"errors"
 	"io"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"tagalong/client"
+	"tagalong/internal/archives"
 	"tagalong/internal/call"
 	"tagalong/internal/tools/operate"
 )
@@ -44,32 +43,16 @@ func importCommand() *cobra.Command {
 		if err == nil {
 			state, err = handOver(state, cmp.Or(*from, g.Function), g.Function)
 		}
-		if err == nil && *from != "" {
-			err = checkLevel(cmd.Context(), cluster, g, state)
-		}
 		if err != nil {
 			return err
+		}
+		if archives.NamesNoWriter(state) {
+			cmd.PrintErrln("This export is from the first release, and doesn't say which code wrote it. If the function has a migration, that may run on the group again.")
 		}
 		// Once only: a second import would undo the writes that followed the first.
 		return cluster.ChangeOnce(cmd.Context(), func(a *client.Admin) error { return a.Import(cmd.Context(), g.Function, g.Name, state) })
 	})
 	return cmd
-}
-
-// checkLevel keeps another function's archive from creating a group at a level that this one doesn't expect.
-func checkLevel(ctx context.Context, cluster *operate.Cluster, g call.Group, state []byte) error {
-	archive, _ := client.ParseArchive(state) // handOver has
-	all, err := cluster.Functions(ctx)
-	for _, d := range operate.Latest(all) {
-		if d.Name != g.Function || d.Manifest.Level == archive.Level {
-			continue
-		}
-		_, err = operate.Get(ctx, cluster, func(a *client.Admin) (client.GroupInfo, error) { return a.Inspect(ctx, g.Function, g.Name) })
-		if refusal, ok := errors.AsType[*call.Error](err); ok && refusal.Code == call.NotFound {
-			return call.Errorf(call.Conflict, "the archive is of a %s group, and %q is %s: `tagalong create` the group first if you mean it", archive.Level, g.Function, d.Manifest.Level)
-		}
-	}
-	return err
 }
 
 func dumpCommand() *cobra.Command {
@@ -86,7 +69,7 @@ func dumpCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		archive, err := client.ParseArchive(state)
+		archive, err := archives.Parse(state)
 		if err != nil {
 			return err
 		}
@@ -97,7 +80,7 @@ func dumpCommand() *cobra.Command {
 
 // handOver checks all of one function's archive, and makes it another's if they differ.
 func handOver(state []byte, from, to string) ([]byte, error) {
-	archive, err := client.ParseArchive(state)
+	archive, err := archives.Parse(state)
 	if err != nil {
 		return nil, call.Errorf(call.BadRequest, "%v", err)
 	}
@@ -107,6 +90,6 @@ func handOver(state []byte, from, to string) ([]byte, error) {
 	if from == to {
 		return state, nil
 	}
-	archive.Function = to
+	archive.Function, archive.HandedOver = to, true
 	return archive.Bytes(), nil
 }

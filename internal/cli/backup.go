@@ -96,6 +96,10 @@ If some groups can't be restored, it restores the rest, names them, and exits 1.
 		if result.Emptied+result.Kept > 0 && !*asJSON {
 			printf(cmd, "Emptied %d newer groups, and kept %d of functions that the backup lacks.\n", result.Emptied, result.Kept)
 		}
+		if n := len(result.MayMigrateAgain); n > 0 {
+			cmd.PrintErrf("This backup is from the first release, and doesn't say whether %d groups, such as %s, had been migrated. Each is migrated when next used: "+
+				"if that isn't safe to do twice, check them before you let players in. --json names them all.\n", n, printable(result.MayMigrateAgain[0].String()))
+		}
 		if err != nil || len(result.Failed) == 0 {
 			return err
 		}

@@ -141,7 +141,14 @@ func (n *Node) importPart(group call.Group, data []byte, part *state.Archive, op
 			return
 		}
 		c := &route.Call{Op: route.Import, Argument: data, FunctionVersion: writer(), ID: state.NewRequestID(n.Time().UnixMilli(), n.mesh.Rand), Lazy: options.Bulk}
+		d := n.catalog.Current(group.Function)
+		if part.HandedOver && d != nil && d.Manifest.Level != part.Level {
+			options.Create = 0
+		}
 		n.manage(group, c, options, func(a *route.Answer) {
+			if a.Absent && options.Create == 0 {
+				a.Err = call.Errorf(call.Conflict, "the archive is of a %s group, and %q is %s: `tagalong create` the group first if you mean it", part.Level, d.Name, d.Manifest.Level)
+			}
 			if a.Err != nil || len(a.Result) == 0 {
 				done(a.Err)
 				return
@@ -150,7 +157,7 @@ func (n *Node) importPart(group call.Group, data []byte, part *state.Archive, op
 			n.manage(group, &route.Call{Op: route.Touch}, route.Options{Timeout: installTimeout}, func(*route.Answer) { done(nil) })
 		})
 	}
-	if part.WriterVersion != 0 && writer() == 0 { // this node may have yet to hear of that code
+	if part.HandedOver || part.WriterVersion != 0 && writer() == 0 { // this node may have yet to hear of that level, or that code
 		n.catalog.Refresh(send)
 	} else {
 		send(nil)

@@ -25,7 +25,9 @@ type Archive struct {
 	// Exact has an import replace the group's mail and request records too, and not add to them.
 	// That is right only if every group that it has dealt with is turned back with it.
 	Exact bool
-	Keys  []Change
+	// HandedOver says that the state is another function's, whose level need not suit this one.
+	HandedOver bool
+	Keys       []Change
 }
 
 // Span places a part in its archive. From is empty in the first part, and Next in the last.
@@ -59,7 +61,7 @@ func (a *Archive) Code(c *wire.Coder) {
 	wire.Int(c, &a.Horizon)
 	a.Lineage.Code(c)
 	wire.Optional(c, &a.Home)
-	wire.Flags(c, &a.Exact)
+	wire.Flags(c, &a.Exact, &a.HandedOver)
 	wire.Slice(c, &a.Keys)
 	c.Require(a.importable)
 }

@@ -33,6 +33,9 @@ func (a *archive1) Code(c *wire.Coder) {
 	c.Require((*Archive)(a).importable)
 }
 
+// OfFirstFormat reports whether an archive is of format 1.
+func OfFirstFormat(data []byte) bool { return bytes.HasPrefix(data, []byte(archiveMagic1)) }
+
 // Bytes encodes the archive, in as many parts as it takes.
 func (a *Archive) Bytes() (data []byte) {
 	part, keys := *a, a.Keys
@@ -104,7 +107,7 @@ func ParsePart(data []byte) (*Archive, error) {
 	length, more := partHead(data)
 	start, value := partHeadBytes, wire.Value(a)
 	switch {
-	case bytes.HasPrefix(data, []byte(archiveMagic1)):
+	case OfFirstFormat(data):
 		start, value = len(archiveMagic1), (*archive1)(a)
 	case !bytes.HasPrefix(data, []byte(archiveMagic)):
 		return nil, fmt.Errorf("not a group archive of format 1 or 2: it begins with %.20q", data)

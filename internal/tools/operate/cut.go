@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tagalong/client"
+	"tagalong/internal/archives"
 	"tagalong/internal/call"
 )
 
@@ -40,7 +40,7 @@ type cut struct {
 
 // saved describes a group's last entry. Its mail stood so at a time no later than since, and at one no earlier than until.
 type saved struct {
-	client.Mail
+	archives.Mail
 	bytes        int
 	since, until int64
 	deleted      bool
@@ -60,8 +60,8 @@ func (c *cut) save(ctx context.Context, g call.Group, hold time.Duration) error 
 	now := &saved{until: c.clock.Add(1)}
 	state, deleted, err := c.export(ctx, g, hold)
 	if now.since, now.bytes = c.clock.Add(1), len(state); err == nil && state != nil {
-		var info client.ArchiveInfo
-		info, err = client.DescribeArchive(state)
+		var info archives.Info
+		info, err = archives.Describe(state)
 		now.Mail = info.Mail
 	}
 	if stop := c.note(ctx, g, err); err != nil {

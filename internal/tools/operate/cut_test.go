@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"tagalong/client"
+	"tagalong/internal/archives"
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/state"
@@ -102,12 +102,12 @@ func TestSavedGroupsAgreeOnTheirMessages(t *testing.T) {
 			}
 			return nil
 		}), c.settle(t.Context()), w.putJSON(summaryEntry, c.summary), w.close())
-		mail := map[call.Group]client.Mail{}
+		mail := map[call.Group]archives.Mail{}
 		note := func(_ int, g call.Group, archive []byte) error {
 			if len(archive) == 0 {
 				return nil
 			}
-			info, err := client.DescribeArchive(archive)
+			info, err := archives.Describe(archive)
 			mail[g] = info.Mail
 			return err
 		}

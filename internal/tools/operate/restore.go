@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tagalong/client"
+	"tagalong/internal/archives"
 	"tagalong/internal/call"
 )
 
@@ -23,6 +24,8 @@ type Restored struct {
 	Summary
 	Emptied int `json:"emptied"` // groups that are newer than the backup
 	Kept    int `json:"kept"`    // groups of other functions, which have had nothing to do with the backup's
+	// MayMigrateAgain are groups from the first release that will be migrated, and may have been before.
+	MayMigrateAgain []call.Group `json:"may_migrate_again,omitempty"`
 }
 
 // Restore puts a backup into the cluster, whatever its nodes. It checks the whole file before it changes anything.
@@ -174,7 +177,7 @@ func (r *restore) emptyNewer(ctx context.Context) error {
 	err = r.each(ctx, newer, func(ctx context.Context, a *client.Admin, g call.Group) error {
 		info, err := a.Inspect(ctx, g.Function, g.Name)
 		if err == nil {
-			err = a.Import(ctx, g.Function, g.Name, (&client.Archive{Function: g.Function, Level: info.Consistency, Exact: true}).Bytes())
+			err = a.Import(ctx, g.Function, g.Name, (&archives.Archive{Function: g.Function, Level: info.Consistency, Exact: true}).Bytes())
 		}
 		return unlessGone(err)
 	})
@@ -191,7 +194,7 @@ func (r *restore) involved(ctx context.Context, others []call.Group) (found []ca
 		if err != nil {
 			return unlessGone(err)
 		}
-		info, err := client.DescribeArchive(state)
+		info, err := archives.Describe(state)
 		lock.Lock()
 		defer lock.Unlock()
 		for peer := range info.Mail {
@@ -214,10 +217,13 @@ func (r *restore) importAll(ctx context.Context, file io.Reader) error {
 	const bytesAtOnce = 12 << 20 // the smallest node has 16 MiB for requests
 	room := semaphore.NewWeighted(bytesAtOnce)
 	return r.batch(ctx, func(ctx context.Context, start func(call.Group, step)) error {
-		put := func(g call.Group, state []byte, how func(*client.Archive) step) error {
+		put := func(g call.Group, state []byte, how func(*archives.Archive) step) error {
 			archive, err := r.backup.prepare(g, state)
 			if err != nil {
 				return r.note(ctx, g, err)
+			}
+			if r.backup.mayMigrateAgain(g, state) {
+				r.result.MayMigrateAgain = append(r.result.MayMigrateAgain, g)
 			}
 			weight, take := min(int64(len(state)), bytesAtOnce), how(archive)
 			start(g, func(ctx context.Context, a *client.Admin, g call.Group) error {
@@ -233,7 +239,7 @@ func (r *restore) importAll(ctx context.Context, file io.Reader) error {
 			if r.backup.groups[g] != entry {
 				return nil
 			}
-			return put(g, state, func(archive *client.Archive) step {
+			return put(g, state, func(archive *archives.Archive) step {
 				busy := archive.Info().Busy && !r.held[g]
 				if busy {
 					r.held[g] = true
@@ -251,8 +257,8 @@ func (r *restore) importAll(ctx context.Context, file io.Reader) error {
 }
 
 // prepare makes a saved group's archive fit for a restore.
-func (c *contents) prepare(g call.Group, state []byte) (*client.Archive, error) {
-	archive, err := client.ParseArchive(state)
+func (c *contents) prepare(g call.Group, state []byte) (*archives.Archive, error) {
+	archive, err := archives.Parse(state)
 	if err != nil {
 		return nil, err
 	}
@@ -267,7 +273,7 @@ func (c *contents) prepare(g call.Group, state []byte) (*client.Archive, error) 
 }
 
 // revive imports a group, after a hold if need be.
-func revive(archive *client.Archive, hold bool) step {
+func revive(archive *archives.Archive, hold bool) step {
 	return func(ctx context.Context, a *client.Admin, g call.Group) error {
 		if hold {
 			if err := a.Create(ctx, g.Function, g.Name, archive.Level); err != nil {
@@ -282,7 +288,7 @@ func revive(archive *client.Archive, hold bool) step {
 }
 
 // bury restores a group as deleted. A new one of its name would be sent its letters again, and have its own taken for repeats.
-func bury(remains *client.Archive) step {
+func bury(remains *archives.Archive) step {
 	return func(ctx context.Context, a *client.Admin, g call.Group) error {
 		if err := unlessGone(a.Import(ctx, g.Function, g.Name, remains.Bytes())); err != nil {
 			return err

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"tagalong/client"
+	"tagalong/internal/archives"
 	"tagalong/internal/call"
 	"tagalong/internal/node/state"
 )
@@ -22,7 +22,7 @@ func TestARestoreFitsTheSmallestNodesMemory(t *testing.T) {
 	var file bytes.Buffer
 	w, _ := newArchiveWriter(&file)
 	err := w.putJSON(manifestEntry, manifest{Format: backupFormat})
-	large := client.Archive{Level: call.Strict, Keys: []state.Change{{Key: "ak", Value: make([]byte, 2<<20)}}}
+	large := archives.Archive{Level: call.Strict, Keys: []state.Change{{Key: "ak", Value: make([]byte, 2<<20)}}}
 	for i := range groups {
 		err = errors.Join(err, w.putGroup(groupsPrefix, call.Group{Function: "f", Name: fmt.Sprint(i)}, large.Bytes()))
 	}

@@ -1,0 +1,36 @@
+// Package archives is the format of an exported group, for those outside a node.
+package archives
+
+import (
+	"io"
+	"iter"
+
+	"tagalong/internal/call"
+	"tagalong/internal/node/state"
+)
+
+// What an archive holds, and what it says of its group's messages.
+type (
+	Archive = state.Archive
+	Info    = state.ArchiveInfo
+	Mail    = state.Mail
+	Counts  = state.Counts
+)
+
+// Parse checks and decodes an export. Its Bytes are what an import takes.
+func Parse(archive []byte) (*Archive, error) { return state.ParseArchive(archive) }
+
+// Describe checks an export, and describes it.
+func Describe(archive []byte) (Info, error) {
+	a, err := state.ParseArchive(archive)
+	if err != nil {
+		return Info{}, err
+	}
+	return a.Info(), nil
+}
+
+// NamesNoWriter reports whether an export is of format 1, which doesn't say what code wrote its group.
+func NamesNoWriter(archive []byte) bool { return state.OfFirstFormat(archive) }
+
+// Parts splits an archive as it arrives, so that none need hold all of it.
+func Parts(archive io.Reader) iter.Seq2[[]byte, *call.Error] { return state.Parts(archive) }
