@@ -664,6 +664,7 @@ components:
                 failed: {$ref: "#/components/schemas/Count"}
                 in_flight: {$ref: "#/components/schemas/Count"}
                 sync_us: {$ref: "#/components/schemas/Count"}
+                narrow: {type: array, items: {type: string}}
                 recent_moves: {$ref: "#/components/schemas/Moves"}
                 counters: {$ref: "#/components/schemas/Tally"}
     Overview:
