@@ -141,7 +141,7 @@ func (n *Node) EndTurn() (wakeAt time.Duration) {
 		return now
 	}
 	wakeAt = n.nextTick()
-	for _, at := range [...]time.Duration{verdictAt, n.mesh.SyncAt()} {
+	for _, at := range [...]time.Duration{verdictAt, n.mesh.SyncAt(), n.mesh.FlushAt()} {
 		if at != 0 {
 			wakeAt = min(wakeAt, at)
 		}
