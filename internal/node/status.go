@@ -41,11 +41,19 @@ func (n *Node) Status() service.Status {
 		Down: slices.DeleteFunc(n.mesh.Down(), n.removed), Awaiting: slices.DeleteFunc(slices.Compact(awaiting), n.removed),
 		Seats: n.table.Store.Seats, Owned: n.table.Store.Owned, Resident: int64(n.table.Residents()), Copies: int64(n.copies.Count()),
 		Catalog: n.CatalogVersion(), UnderStrength: underStrength, Failed: n.groups.FailedCount(), InFlight: int64(n.router.InFlight()),
-		SyncMicros: n.mesh.SyncTime.Microseconds(), RecentMoves: slices.Clone(n.groups.RecentMoves), Counters: counters, Messages: n.mesh.Messages(),
+		SyncMicros: max(n.mesh.SyncTime, n.mesh.SlowSync()).Microseconds(), Narrow: n.narrow(),
+		RecentMoves: slices.Clone(n.groups.RecentMoves), Counters: counters, Messages: n.mesh.Messages(),
 	}
 }
 
 func (n *Node) removed(name string) bool {
 	m := n.catalog.Member(member.IDOf(name))
 	return m != nil && m.Standing == member.Removed
+}
+
+func (n *Node) narrow() []string {
+	if network, measures := n.mesh.Network.(interface{ Narrow() []string }); measures {
+		return network.Narrow()
+	}
+	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -61,8 +62,8 @@ func (r *resolver) resolve(ctx context.Context, host string) ([]netip.Addr, erro
 	return nil, err
 }
 
-// connect dials all of a host's addresses at once, and keeps the first that answers.
-func connect(ctx context.Context, address string) (tcp net.Conn, _ error) {
+// connect dials all of a host's addresses at once, and keeps the first that answers. Control may be nil.
+func connect(ctx context.Context, address string, control func(network, address string, c syscall.RawConn) error) (tcp net.Conn, _ error) {
 	host, port, err := net.SplitHostPort(address)
 	if err != nil {
 		return nil, err
@@ -79,7 +80,7 @@ func connect(ctx context.Context, address string) (tcp net.Conn, _ error) {
 	for i, ip := range ips {
 		dials.Go(func() {
 			var conn net.Conn
-			if conn, failures[i] = new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(ip.Unmap().String(), port)); conn == nil {
+			if conn, failures[i] = (&net.Dialer{Control: control}).DialContext(ctx, "tcp", net.JoinHostPort(ip.Unmap().String(), port)); conn == nil {
 				return
 			}
 			if first.Do(func() { tcp = conn; cancel() }); tcp != conn {

@@ -55,11 +55,11 @@ func tlsConfig(id pki.Identity, protocols []string, check func(pki.Holder) error
 	}
 }
 
-// shake authenticates a connection. It gives nil for a joiner or a roll call, once that has been served.
-func (n *Network) shake(tcp net.Conn, dialed *link) (*conn, error) {
-	ctx, cancel := context.WithTimeout(n.ctx, handshakeTimeout)
+// shake authenticates a connection. It gives nil for a joiner or a roll call, once that has been served, and then closes it.
+func (n *Network) shake(ctx context.Context, tcp net.Conn, dialed *link) (*conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	defer context.AfterFunc(ctx, func() { _ = tcp.Close() })()
+	keep := context.AfterFunc(ctx, func() { _ = tcp.Close() })
 	socket, err := eager.New(tcp.(*net.TCPConn), unacknowledgedFor)
 	if err != nil {
 		return nil, err
@@ -89,7 +89,9 @@ func (n *Network) shake(tcp net.Conn, dialed *link) (*conn, error) {
 	if lane < 0 {
 		return nil, nil
 	}
-	c.lane = env.Lane(lane)
+	if c.lane = env.Lane(lane); !keep() {
+		return nil, net.ErrClosed
+	}
 	return c, nil
 }
 
@@ -117,13 +119,12 @@ func (n *Network) Accept(tcp net.Conn) {
 		return
 	}
 	go func() {
-		c, err := n.shake(tcp, nil)
+		c, err := n.shake(n.ctx, tcp, nil)
 		<-n.handshakes
 		if c != nil {
 			n.serve(c, func() {})
 			return
 		}
-		_ = tcp.Close()
 		if isRefusal(err) && !errors.Is(err, errOwnCall) && n.complaints.allow() {
 			n.cfg.Log.Warn("refused a connection", "from", tcp.RemoteAddr().String(), "cause", err)
 		}
@@ -133,15 +134,9 @@ func (n *Network) Accept(tcp net.Conn) {
 func (n *Network) dial(l *link, address string, notBefore time.Duration) {
 	time.Sleep(notBefore - loop.Now())
 	began := loop.Now()
-	var c *conn
-	tcp, err := connect(n.ctx, address)
-	if err == nil {
-		if c, err = n.shake(tcp, l); err != nil {
-			_ = tcp.Close()
-		}
-	}
-	pause := redialAfter
-	if _, unnamed := errors.AsType[*net.DNSError](err); unnamed || tcp != nil && isRefusal(err) {
+	a := n.reach(l, address)
+	c, err, pause := a.conn, a.err, redialAfter
+	if _, unnamed := errors.AsType[*net.DNSError](err); unnamed || a.reached && isRefusal(err) {
 		pause = redialAfterNo
 		if n.complaints.allow() {
 			n.cfg.Log.Warn("can't connect to a peer", "peer", l.peer.name, "address", address, "cause", err)
@@ -153,7 +148,9 @@ func (n *Network) dial(l *link, address string, notBefore time.Duration) {
 	}
 	ended := func() {
 		l.dialing, l.redialAt = false, loop.Now()+pause
-		if c == nil && l.conn == nil {
+		if c != nil {
+			n.noteWidth(l, a)
+		} else if l.narrowDials = 0; l.conn == nil {
 			n.empty(l)
 		}
 	}
@@ -191,7 +188,7 @@ func (c *complaints) allow() bool {
 // DialSeed connects, without a certificate, to a regional of the cluster whose root has the fingerprint.
 // No edge can pass for one, so it is safe to tell it a join token. Nothing but a join is served on the connection.
 func DialSeed(ctx context.Context, address string, fingerprint [32]byte) (c net.Conn, seed string, err error) {
-	tcp, err := connect(ctx, address)
+	tcp, err := connect(ctx, address, nil)
 	if err != nil {
 		return nil, "", err
 	}

@@ -26,7 +26,7 @@ var errOwnCall = errors.New("the roll call is this node's own")
 func (n *Network) HasNamesakeAt(address string) bool {
 	ctx, cancel := context.WithTimeout(n.ctx, lookupTimeout+rollCallTimeout)
 	defer cancel()
-	tcp, err := connect(ctx, address)
+	tcp, err := connect(ctx, address, nil)
 	if err != nil {
 		return false
 	}

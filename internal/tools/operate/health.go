@@ -134,6 +134,7 @@ func Diagnose(status client.ClusterStatus, remedy Remedy) Health {
 		h.note(fmt.Sprintf("%d messages or timers have failed, and are kept", h.Failed), "they are tried again, and at once after a deploy; see why: tagalong failed")
 	}
 	h.noteSlowDisks()
+	h.noteNarrowPaths()
 	h.noteCertificates()
 	return h
 }
@@ -182,6 +183,16 @@ func (h *Health) noteSlowDisks() {
 		if n.Status != nil && n.Status.SyncMicros > slow.Microseconds() {
 			h.note(fmt.Sprintf("slow disk: a sync takes about %d ms, and writes that need it wait", n.Status.SyncMicros/1000),
 				"check the disk and what else uses it; meanwhile: tagalong drain "+n.Name, n.Name)
+		}
+	}
+}
+
+// noteNarrowPaths leaves the cluster Healthy too.
+func (h *Health) noteNarrowPaths() {
+	for _, n := range h.Nodes {
+		if n.Status != nil && len(n.Status.Narrow) > 0 {
+			h.note("the path to "+strings.Join(n.Status.Narrow, ", ")+" drops full-size packets, so smaller ones are used",
+				"check the MTU of the links and tunnels between them, and that ICMP is let through", n.Name)
 		}
 	}
 }
