@@ -2,6 +2,7 @@ package api
 
 import (
 	"sync/atomic"
+	"time"
 
 	"tagalong/internal/api/players"
 	"tagalong/internal/call"
@@ -12,6 +13,8 @@ const (
 	httpCallBytes   = 12 << 10 // with its connection's buffers
 	socketCallBytes = 2 << 10
 	socketBytes     = 16 << 10
+
+	smallCallBytes = 2 * httpCallBytes
 )
 
 // One player may hold this much of a node, so that none can crowd the others out.
@@ -24,8 +27,9 @@ const (
 
 // A budget bounds bytes in use.
 type budget struct {
-	limit int64
-	used  atomic.Int64
+	limit    int64
+	used     atomic.Int64
+	refusals players.Streak
 }
 
 // take reserves n bytes. One request may exceed an empty budget, or a small node could never take a large one.
@@ -51,7 +55,11 @@ func (a account) take(n int) *call.Error {
 	}
 	if !a.node.take(n) {
 		a.giveShare(n)
-		return call.Errorf(call.Overloaded, "requests in flight fill the %d MiB that this node has for them", a.node.limit>>20)
+		err := call.Errorf(call.Overloaded, "requests in flight fill the %d MiB that this node has for them", a.node.limit>>20)
+		if n > smallCallBytes { // a few callers can fill it with such calls, and then take turns
+			return err
+		}
+		return a.node.refusals.Refuse(err, time.Now(), time.Second)
 	}
 	return nil
 }

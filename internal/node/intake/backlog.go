@@ -20,7 +20,7 @@ func (b *Backlog) Note(now time.Duration, waiting int) {
 		b.trend.begin(now)
 	}
 	b.waiting = waiting
-	b.trend.note(now, waiting, 2*b.longest) // the newest will wait longer
+	b.trend.note(now, waiting, b.longest > bearable/2) // the newest will wait longer
 	b.longest = 0
 }
 

@@ -31,8 +31,8 @@ func (t *trend) begin(now time.Duration) {
 	}
 }
 
-// note takes in how many calls wait, and how long they would take.
-func (t *trend) note(now time.Duration, waiting int, work time.Duration) {
+// note takes in how many calls wait, and whether they would take too long or fill too much memory.
+func (t *trend) note(now time.Duration, waiting int, long bool) {
 	if now < t.notedAt+interval {
 		return
 	}
@@ -45,7 +45,7 @@ func (t *trend) note(now time.Duration, waiting int, work time.Duration) {
 	if t.rises >= risesToOverload || t.refused > t.started/3 {
 		t.pressedUntil = now + pressureLasts
 	}
-	if t.rises >= risesToOverload && work > bearable {
+	if t.rises >= risesToOverload && long {
 		t.overloadedUntil, t.provenUntil = now+overloadLasts, now+proofLasts
 	}
 	t.notedAt, t.highest, t.started, t.refused = now, max(t.highest, waiting), 0, 0
