@@ -1,0 +1,154 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"tagalong/internal/env"
+)
+
+// BenchmarkHours plays hours of the game's writes in a minute or two. It reports what the store writes besides its log, and how its size goes.
+//
+//	go test ./internal/server/store -run '^$' -bench Hours/edge -benchtime 1x -v
+func BenchmarkHours(b *testing.B) {
+	for _, p := range []play{
+		{name: "edge", memoryMiB: 248, seats: 67_000, writes: 1000, syncs: 315, lasts: 4 * time.Hour},
+		{name: "regional", memoryMiB: 2040, seats: 1_500_000, writes: 7500, syncs: 130, lasts: 30 * time.Minute},
+	} {
+		b.Run(p.name, p.run)
+	}
+}
+
+// play is a node's load. A fifth of its seats are in use, and their request records are forgotten after ten minutes.
+type play struct {
+	name                            string
+	memoryMiB, seats, writes, syncs int // the last two each second
+	lasts                           time.Duration
+
+	*Store
+	random  *rand.ChaCha8
+	records [][]time.Duration // by seat
+	posted  chan func()
+}
+
+func (p play) run(b *testing.B) {
+	p.random, p.records, p.posted = rand.NewChaCha8([32]byte{}), make([][]time.Duration, p.seats/5), make(chan func(), 16)
+	var err error
+	p.Store, err = Open(Options{
+		Dir: b.TempDir(), MemoryBytes: int64(p.memoryMiB) << 20, Post: func(f func()) { p.posted <- f },
+		Fail: func(err error) { panic(err) }, Log: slog.New(slog.DiscardHandler),
+	})
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer p.Close()
+
+	before := p.spent(b)
+	for seat := range p.seats {
+		p.Set(p.key(seat, 'a', 1), p.noise(1700))
+		if p.Set(p.seatKey(seat), p.noise(140)); seat%100 == 0 {
+			p.EndTurn()
+			p.settle()
+		}
+	}
+	seeded := p.spent(b)
+	b.Logf("seeded: %s", seeded.since(before, 1))
+
+	last, period := seeded, p.lasts/8
+	for now := time.Second; now <= p.lasts; now += time.Second {
+		for i := range p.writes {
+			p.write(int(p.random.Uint64()%uint64(len(p.records))), now+time.Duration(i)*time.Microsecond)
+		}
+		p.syncSecond()
+		if now%period == 0 {
+			spent := p.spent(b)
+			b.Logf("%8v: %s", now, spent.since(last, period.Seconds()))
+			last = spent
+		}
+	}
+	b.ReportMetric((last.written-seeded.written)/p.lasts.Seconds(), "MB-written/s")
+	b.ReportMetric((last.cpu-seeded.cpu)/p.lasts.Seconds()/float64(p.writes)*1e6, "µs/write")
+}
+
+func (p *play) write(user int, now time.Duration) {
+	const keep = 10 * time.Minute
+	seat, records := 5*user, p.records[user]
+	if len(records) > 0 && now-records[0] > keep+keep/8 {
+		for len(records) > 0 && now-records[0] > keep {
+			p.Delete(p.key(seat, 'u', records[0]))
+			records = records[1:]
+		}
+	}
+	p.records[user] = append(records, now)
+	p.Set(p.key(seat, 'u', now), append(p.noise(12), "player-000000 {}"...))
+	p.Set(p.key(seat, 'a', 0), p.noise(8))
+	p.Set(p.seatKey(seat), append(p.noise(40), make([]byte, 100)...))
+}
+
+// syncSecond logs a second's writes as one record, and has the log fill as if each sync had padded its own.
+func (p *play) syncSecond() {
+	p.Sync(func() {})
+	p.EndTurn()
+	p.settle()
+	p.log.offset += int64(p.syncs) * blockBytes * 3 / 4
+}
+
+// settle waits for all that would have been over, had time passed.
+func (p *play) settle() {
+	for p.writing {
+		(<-p.posted)()
+	}
+	if p.retired == nil {
+		return
+	}
+	p.endRetirement(true)
+	p.files.hurried.Store(true)
+	for m := p.db.Metrics(); m.Compact.NumInProgress+m.Flush.NumInProgress > 0; m = p.db.Metrics() {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func (p *play) key(seat int, kind byte, at time.Duration) []byte {
+	key := append(binary.BigEndian.AppendUint64([]byte{env.SlotSpace}, uint64(seat)), kind)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, uint64(at)), uint64(at)*0x9e3779b97f4a7c15)
+}
+
+func (p *play) seatKey(seat int) []byte { return fmt.Appendf(nil, "ginventory/p%d/5f3a9c", seat) }
+
+func (p *play) noise(size int) []byte {
+	noise := make([]byte, size)
+	_, _ = p.random.Read(noise)
+	return noise
+}
+
+type spent struct {
+	written, stored, cpu float64
+	levels               string
+}
+
+func (p *play) spent(b *testing.B) spent {
+	self, err := procfs.Self()
+	if err != nil {
+		b.Skip(err)
+	}
+	stat, _ := self.Stat()
+	m := p.db.Metrics()
+	s := spent{written: float64(m.WAL.BytesWritten) / 1e6, stored: float64(m.DiskSpaceUsage()) / 1e6, cpu: stat.CPUTime()}
+	for i, level := range m.Levels {
+		s.written += float64(level.TableBytesIngested+level.TableBytesFlushed+level.TableBytesCompacted) / 1e6
+		if level.TablesSize > 0 {
+			s.levels += fmt.Sprintf(" L%d %d/%dMB", i, level.TablesCount, level.TablesSize/1e6)
+		}
+	}
+	return s
+}
+
+func (s spent) since(before spent, seconds float64) string {
+	return fmt.Sprintf("%.2f MB written, %.1f ms of CPU; %.0f MB stored:%s", (s.written-before.written)/seconds, (s.cpu-before.cpu)/seconds*1e3, s.stored, s.levels)
+}
