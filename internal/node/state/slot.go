@@ -174,17 +174,8 @@ func (s *Store) apply(slot Slot, ch Change) {
 	}
 }
 
-// Drop deletes a slot's keys: one by one if they are few, since range deletions slow down all later reads.
+// Drop deletes a slot's keys.
 func (s *Store) Drop(slot Slot) {
-	const few = 512
-	var deletions []Change
-	slot.In(s.disk).Scan("", EndOfKeys, func(key, _ []byte) bool {
-		deletions = append(deletions, Change{Key: string(key), Deleted: true})
-		return len(deletions) <= few
-	})
-	if len(deletions) > few {
-		s.disk.DeleteRange(slot.appendKey(nil, ""), slot.appendKey(nil, EndOfKeys))
-		return
-	}
-	s.Apply(slot, deletions)
+	s.key, s.end = slot.appendKey(s.key[:0], ""), slot.appendKey(s.end[:0], EndOfKeys)
+	s.disk.DeleteRange(s.key, s.end)
 }

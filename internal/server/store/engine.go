@@ -127,33 +127,6 @@ func (e *engine) pebbleOptions(memory int64) *pebble.Options {
 	return options
 }
 
-// commit puts a layer in Pebble, and with it the mark from which the log holds what came later.
-func (e *engine) commit(l *layer, from mark) error {
-	if len(l.gaps) == 0 && uint64(l.bytes) > e.options.MemTableSize/2 {
-		return e.ingest(l, from)
-	}
-	batch := e.db.NewBatchWithSize(l.bytes - l.keys*(keyOverheadBytes+cellHeaderBytes) + 128)
-	// A batch without an index fails only in Commit.
-	for _, gap := range l.gaps {
-		_ = batch.DeleteRange(gap.from, gap.to, nil)
-	}
-	_ = from.writeTo(pebbleWriter{
-		set:   func(key, value []byte) error { return batch.Set(key, value, nil) },
-		merge: func(key, value []byte) error { return batch.Merge(key, value, nil) },
-	})
-	for key, value := range l.all {
-		if value == nil {
-			_ = batch.Delete(key, nil)
-		} else {
-			_ = batch.Set(key, value, nil)
-		}
-	}
-	if err := batch.Commit(pebble.Sync); err != nil {
-		return err
-	}
-	return batch.Close()
-}
-
 func (e *engine) check(err error) {
 	if err != nil {
 		e.stop(err)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"hash/maphash"
 	"math"
-	"slices"
 	"sync"
 )
 
@@ -20,7 +19,7 @@ type layer struct {
 	keys     int
 	families map[family]chain
 	sorted   map[family]*run
-	gaps     []gap   // older than any key in them
+	gaps     gaps
 	sealed   address // a snapshot may see the values below this, so they aren't rewritten in place
 	snapped  bool    // a snapshot has been taken, so others may be reading
 	bytes    int
@@ -31,26 +30,22 @@ type indexed struct {
 	key  address
 }
 
-type gap struct{ from, to []byte }
-
 // What a layer takes besides its arena.
 const (
 	keyOverheadBytes    = 32
 	familyOverheadBytes = 64
-	// gapBytes overstates a gap, to keep their number small: each read looks at all of them.
-	gapBytes = 64 << 10
 )
 
 func newLayer() *layer {
 	return &layer{
 		index: make([]indexed, 1<<10), seed: maphash.MakeSeed(),
-		families: map[family]chain{}, sorted: map[family]*run{},
+		families: map[family]chain{}, sorted: map[family]*run{}, gaps: gaps{narrow: map[family]gap{}},
 	}
 }
 
 func (l *layer) apply(op op, key, value []byte) {
 	if op == opDeleteRange {
-		l.deleteRange(gap{bytes.Clone(key), bytes.Clone(value)})
+		l.deleteRange(key, value)
 		return
 	}
 	// A lock would make each write wait for the last one's cache misses.
@@ -129,28 +124,19 @@ func (l *layer) valueCell(key address, size int) cell {
 	return v
 }
 
-func (l *layer) deleteRange(g gap) {
-	var c cursor
-	for c.start(l.live(), g.from, g.to); c.key != nil; c.next() {
-		l.apply(opDelete, c.key, nil)
-	}
-	l.gaps = append(l.gaps, g)
-	l.bytes += gapBytes
-}
-
 // moment is a layer as it was at some time, or as it is.
 type moment struct {
 	*layer
-	end    address
-	hidden *[]gap
+	end     address
+	lastGap int
 }
 
-func (l *layer) live() moment { return moment{l, math.MaxUint32, &l.gaps} }
+func (l *layer) live() moment { return moment{l, math.MaxUint32, math.MaxInt} }
 
 // seal gives the layer as it is now, for good, in constant time.
 func (l *layer) seal() moment {
 	l.sealed, l.snapped = l.end(), true
-	return moment{l, l.sealed, new(slices.Clip(l.gaps))}
+	return moment{l, l.sealed, l.gaps.count}
 }
 
 // get gives a nil value for a deletion.
@@ -172,16 +158,4 @@ func (m moment) valueOf(key address) (value []byte, ok bool) {
 		return nil, false
 	}
 	return m.cell(at).bytes(), true
-}
-
-// gapAt gives the end of a gap, in any of the layers, that the key is in.
-func gapAt(layers []moment, key []byte) (to []byte, found bool) {
-	for _, l := range layers {
-		for _, g := range *l.hidden {
-			if string(g.from) <= string(key) && string(key) < string(g.to) {
-				return g.to, true
-			}
-		}
-	}
-	return nil, false
 }

@@ -33,18 +33,15 @@ type progress struct {
 	Layers uint64
 }
 
-// pebbleWriter is a batch or a table.
-type pebbleWriter struct{ set, merge func(key, value []byte) error }
-
 func (m mark) writeTo(w pebbleWriter) error {
-	count := w.merge
+	count := w.Merge
 	if m.Layers == 1 {
-		count = w.set
+		count = w.Set
 	}
 	progress, _ := binary.Append(nil, binary.LittleEndian, m.progress) // its size is fixed
 	return errors.Join(
-		w.set(placeKey, binary.LittleEndian.AppendUint64([]byte{byte(m.file)}, m.hash)),
-		w.set(progressKey, progress),
+		w.Set(placeKey, binary.LittleEndian.AppendUint64([]byte{byte(m.file)}, m.hash)),
+		w.Set(progressKey, progress),
 		count(tallyKey, binary.LittleEndian.AppendUint64(nil, 1)),
 	)
 }

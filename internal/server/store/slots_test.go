@@ -67,11 +67,14 @@ func (m ordered) write(r *rand.Rand, names int, s *Store) {
 			s.Set([]byte(key), value)
 			m.Set(key, pair[1])
 		}
-	case n < 3999:
+	case n < 3990:
 		s.Delete([]byte(key))
 		m.Delete(key)
 	default:
 		from, to := nodeRange(r, names)
+		if n < 3999 && len(from) > prefixBytes { // as a node drops a slot
+			from, to = from[:prefixBytes], from[:prefixBytes]+"u5"
+		}
 		s.DeleteRange([]byte(from), []byte(to))
 		for _, pair := range m.between(from, to, m.Len()) {
 			m.Delete(pair[0])

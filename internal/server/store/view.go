@@ -59,11 +59,11 @@ func afterMark(from []byte) []byte {
 
 // Get reads one key.
 func (v *view) Get(key []byte) ([]byte, bool) {
-	for i, l := range v.layers {
+	for _, l := range v.layers {
 		if value, ok := l.get(key); ok {
 			return value, value != nil
 		}
-		if _, gone := gapAt(v.layers[i:i+1], key); gone {
+		if _, gone := l.gapAt(key); gone {
 			return nil, false
 		}
 	}
