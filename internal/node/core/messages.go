@@ -57,8 +57,10 @@ func (u *update) Code(c *wire.Coder) {
 		u.Steps, u.Header.Config.Seats = u.room.steps[:0], u.room.seats[:0]
 	}
 	wire.Uint(c, &u.Durable)
-	u.Header.Code(c)
-	wire.Slice(c, &u.Steps)
+	u.Header.CodeUnder(c, &u.Ballot)
+	for i := range wire.Length(c, &u.Steps, leastStepBytes) {
+		u.Steps[i].codeUnder(c, &u.Ballot)
+	}
 	wire.Optional(c, &u.Piece)
 	c.Require(func() bool { return !u.Ballot.Less(u.Header.Stamp.Ballot) })
 }

@@ -33,9 +33,11 @@ type step struct {
 // size is about how much memory the step takes.
 func (s *step) size() int { return 128 + len(s.Changes) }
 
-func (s *step) Code(c *wire.Coder) {
-	s.From.Code(c)
-	s.To.Code(c)
+const leastStepBytes = 5
+
+func (s *step) codeUnder(c *wire.Coder, named *state.Ballot) {
+	s.From.CodeUnder(c, named)
+	s.To.CodeUnder(c, named)
 	s.Changes.Code(c)
 }
 

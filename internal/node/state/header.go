@@ -41,6 +41,17 @@ type Header struct {
 func (h *Header) Code(c *wire.Coder) {
 	h.Stamp.Code(c)
 	h.Base.Code(c)
+	h.codeAfterStamps(c)
+}
+
+// CodeUnder is Code in a message that has named a ballot.
+func (h *Header) CodeUnder(c *wire.Coder, named *Ballot) {
+	h.Stamp.CodeUnder(c, named)
+	h.Base.CodeUnder(c, named)
+	h.codeAfterStamps(c)
+}
+
+func (h *Header) codeAfterStamps(c *wire.Coder) {
 	h.Config.Code(c)
 	wire.Uint(c, &h.Published)
 	wire.Each(c, &h.Former, wire.Fixed32)

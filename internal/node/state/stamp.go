@@ -80,6 +80,17 @@ func (s *Stamp) Code(c *wire.Coder) {
 	wire.Uint(c, &s.Seq)
 }
 
+// CodeUnder is Code in a message that has named a ballot, which is nearly always the stamp's own.
+func (s *Stamp) CodeUnder(c *wire.Coder, named *Ballot) {
+	foreign := s.Ballot != *named
+	if wire.Flags(c, &foreign); foreign {
+		s.Ballot.Code(c)
+	} else if c.Reads() {
+		s.Ballot = *named
+	}
+	wire.Uint(c, &s.Seq)
+}
+
 // SeatID names one replica. Once a seat is deleted, its ID never votes again.
 type SeatID struct {
 	Node        member.ID
