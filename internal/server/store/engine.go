@@ -43,6 +43,7 @@ const bulkBytes = 256 << 10
 type engine struct {
 	db      *pebble.DB
 	dir     string
+	limits  limits
 	options *pebble.Options
 	files   *files
 	fail    func(error)
@@ -50,8 +51,8 @@ type engine struct {
 }
 
 // openEngine also gives the format that it found, or zero for a new store.
-func openEngine(opts Options, memory int64) (e *engine, version int, err error) {
-	e = &engine{dir: opts.Dir, files: newFiles(opts.FS), fail: opts.Fail, logger: opts.Log}
+func openEngine(opts Options, limits limits) (e *engine, version int, err error) {
+	e = &engine{dir: opts.Dir, limits: limits, files: newFiles(opts.FS), fail: opts.Fail, logger: opts.Log}
 	e.files.check = e.check
 	if version, err = readFormat(e.files, opts.Dir); err != nil {
 		return nil, 0, err
@@ -67,7 +68,7 @@ func openEngine(opts Options, memory int64) (e *engine, version int, err error) 
 			return nil, 0, err
 		}
 	}
-	options := e.pebbleOptions(memory)
+	options := e.pebbleOptions()
 	options.EnsureDefaults()
 	e.options, options.ErrorIfNotExists = options, version > 0
 	if e.db, err = pebble.Open(opts.Dir, options); err == nil {
@@ -94,7 +95,8 @@ func isDamage(err error) bool {
 	return err != nil && (errors.Is(err, fs.ErrNotExist) || !errors.As(err, &errno))
 }
 
-func (e *engine) pebbleOptions(memory int64) *pebble.Options {
+func (e *engine) pebbleOptions() *pebble.Options {
+	memory := e.limits.pebble
 	options := &pebble.Options{
 		FS:                 e.files,
 		Logger:             e,
@@ -106,7 +108,8 @@ func (e *engine) pebbleOptions(memory int64) *pebble.Options {
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       100,
 		L0CompactionThreshold:       hurriedDepth, // a compaction begins at half of it
-		MaxOpenFiles:                500,
+		MaxOpenFiles:                e.limits.openFiles,
+		LBaseMaxBytes:               e.limits.baseLevel,
 		BytesPerSync:                bulkBytes,
 		WALBytesPerSync:             bulkBytes,
 		EventListener: &pebble.EventListener{

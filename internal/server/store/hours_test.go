@@ -60,18 +60,21 @@ func (p play) run(b *testing.B) {
 	seeded := p.spent(b)
 	b.Logf("seeded: %s", seeded.since(before, 1))
 
+	var scanning time.Duration
 	last, period := seeded, p.lasts/8
 	for now := time.Second; now <= p.lasts; now += time.Second {
 		for i := range p.writes {
 			p.write(int(p.random.Uint64()%uint64(len(p.records))), now+time.Duration(i)*time.Microsecond)
 		}
 		p.syncSecond()
+		scanning += p.scanSome()
 		if now%period == 0 {
 			spent := p.spent(b)
 			b.Logf("%8v: %s", now, spent.since(last, period.Seconds()))
 			last = spent
 		}
 	}
+	b.ReportMetric(float64(scanning.Microseconds())/p.lasts.Seconds(), "µs/scan")
 	b.ReportMetric((last.written-seeded.written)/p.lasts.Seconds(), "MB-written/s")
 	b.ReportMetric((last.cpu-seeded.cpu)/p.lasts.Seconds()/float64(p.writes)*1e6, "µs/write")
 }
@@ -89,6 +92,17 @@ func (p *play) write(user int, now time.Duration) {
 	p.Set(p.key(seat, 'u', now), append(p.noise(12), "player-000000 {}"...))
 	p.Set(p.key(seat, 'a', 0), p.noise(8))
 	p.Set(p.seatKey(seat), append(p.noise(40), make([]byte, 100)...))
+}
+
+// scanSome reads a few whole seats, as moves do, and gives the mean time.
+func (p *play) scanSome() time.Duration {
+	const scans = 10
+	began := time.Now()
+	for range scans {
+		seat := 5 * int(p.random.Uint64()%uint64(len(p.records)))
+		p.Scan(p.key(seat, 'a', 0), p.key(seat, 'v', 0), func(_, _ []byte) bool { return true })
+	}
+	return time.Since(began) / scans
 }
 
 // syncSecond logs a second's writes as one record, and has the log fill as if each sync had padded its own.
@@ -151,4 +165,18 @@ func (p *play) spent(b *testing.B) spent {
 
 func (s spent) since(before spent, seconds float64) string {
 	return fmt.Sprintf("%.2f MB written, %.1f ms of CPU; %.0f MB stored:%s", (s.written-before.written)/seconds, (s.cpu-before.cpu)/seconds*1e3, s.stored, s.levels)
+}
+
+func TestLimitsGrowWithMemoryAndKeepToIt(t *testing.T) {
+	var last limits
+	for memory := int64(8 << 20); memory < 64<<30; memory *= 2 {
+		l := limitsFor(memory)
+		if l.pebble < memory/4 || l.pebble+int64(4*l.layer+l.cache) > memory || l.log < int64(l.layer) {
+			t.Errorf("%d bytes are shared out as %+v", memory, l)
+		}
+		if memory >= 512<<20 && memory <= 1<<30 && (l.layer <= last.layer || l.log <= last.log || l.baseLevel <= last.baseLevel || l.openFiles <= last.openFiles) {
+			t.Errorf("%d bytes give %+v, and half as many %+v", memory, l, last)
+		}
+		last = l
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"hash/maphash"
 	"math"
+	"math/bits"
 	"sync"
 )
 
@@ -36,10 +37,13 @@ const (
 	familyOverheadBytes = 64
 )
 
-func newLayer() *layer {
+func newLayer() *layer { return newLayerFor(0, 0) }
+
+// newLayerFor has room for so many keys and families, since to grow its index holds up a turn.
+func newLayerFor(keys, families int) *layer {
 	return &layer{
-		index: make([]indexed, 1<<10), seed: maphash.MakeSeed(),
-		families: map[family]chain{}, sorted: map[family]*run{}, gaps: gaps{narrow: map[family]gap{}},
+		index: make([]indexed, 1<<max(bits.Len(uint(2*keys)), 10)), seed: maphash.MakeSeed(),
+		families: make(map[family]chain, families), sorted: map[family]*run{}, gaps: gaps{narrow: map[family]gap{}},
 	}
 }
 

@@ -17,7 +17,6 @@ const (
 	labelAt           = 12
 	recordHeaderBytes = labelAt + labelBytes
 	minLogBytes       = 1 << 20
-	maxLogBytes       = 32 << 20 // bounds the time that a restart takes
 	keptBufferBytes   = 512 << 10
 )
 
@@ -62,7 +61,7 @@ func openLogFile(files *files, path string, exists bool) (f *logFile, err error)
 		if f.File, err = files.Create(path, vfs.WriteCategoryUnspecified); err != nil {
 			return nil, err
 		}
-		return f, f.grow()
+		return f, f.grow(minLogBytes)
 	}
 	info, err := files.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() < minLogBytes {
@@ -78,10 +77,10 @@ func openLogFile(files *files, path string, exists bool) (f *logFile, err error)
 	return f, f.SyncData() // labels will state its size, which a run that was killed may have left unsynced
 }
 
-// grow doubles an idle file. It writes zeros, since the first write to space that is only reserved changes metadata.
-func (f *logFile) grow() error {
+// grow doubles an idle file, up to a limit. It writes zeros, since the first write to space that is only reserved changes metadata.
+func (f *logFile) grow(limit int64) error {
 	zeros := make([]byte, bulkBytes)
-	for size := min(max(2*f.size, minLogBytes), maxLogBytes); f.size < size; f.size += int64(len(zeros)) {
+	for size := min(max(2*f.size, minLogBytes), limit); f.size < size; f.size += int64(len(zeros)) {
 		if _, err := f.WriteAt(zeros, f.size); err != nil {
 			return err
 		}

@@ -193,7 +193,7 @@ func TestAQuietStoreLetsGoOfALargeLayer(t *testing.T) {
 	defer s.mustClose(t)
 	s.layerBytes = 10 * largeLayerBytes
 	for range 3 {
-		if err := s.log.files[s.log.file].grow(); err != nil {
+		if err := s.log.files[s.log.file].grow(s.limits.log); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -22,7 +22,7 @@ const (
 	// overrun is how many times its share a layer may take, while the disk is behind, before turns wait for the disk.
 	overrun = 3
 	// minLogLife is how long a log file should last. One that fills sooner is made larger.
-	minLogLife = 5 * time.Second
+	minLogLife = 30 * time.Second
 	// After largeLayerBytes, the layer is retired once under quietBytes are written in quietAfter.
 	// That must outlast a lull, or the calls that end it would find the disk busy.
 	largeLayerBytes, quietBytes, quietAfter = 2 << 20, 64 << 10, 4 * time.Second
@@ -50,13 +50,15 @@ type Store struct {
 	written   int           // bytes since then
 	unflushed int           // bytes of retired layers, which Pebble may still have in memory
 	retired   chan struct{} // closed when the older layer is in Pebble; nil if there is none
+	next      *layer        // empty, and made by then
 }
 
 // Open opens the store in opts.Dir, or makes an empty one. See ErrDamaged.
 func Open(opts Options) (*Store, error) {
-	s := &Store{post: opts.Post, onWrite: opts.OnWrite, layerBytes: int(min(max(opts.MemoryBytes/10, 256<<10), 32<<20)), layerBorn: time.Now()}
-	s.cache = newCache(&s.view, int(opts.MemoryBytes/5))
-	e, version, err := openEngine(opts, opts.MemoryBytes-int64(4*s.layerBytes+s.cache.budget))
+	limits := limitsFor(opts.MemoryBytes)
+	s := &Store{post: opts.Post, onWrite: opts.OnWrite, layerBytes: limits.layer, layerBorn: time.Now()}
+	s.cache = newCache(&s.view, limits.cache)
+	e, version, err := openEngine(opts, limits)
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +71,7 @@ func Open(opts Options) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.log.close(), e.db.Close())
 	}
-	s.view = e.newView(newLayer().live())
+	s.view, s.next = e.newView(newLayer().live()), newLayer()
 	s.ceilings, s.seeks, s.prefetches.places = ceilings{}, new(seeks), make(chan struct{}, prefetchers)
 	s.setPace()
 	return s, nil
@@ -111,7 +113,7 @@ func (s *Store) Sync(done func()) { s.wanted = done }
 
 // Swamped reports whether the store holds as much as it may. The turn should then end, since only EndTurn makes room.
 func (s *Store) Swamped() bool {
-	return max(s.layers[0].bytes, len(s.unlogged)) > overrun*s.layerBytes || s.log.offset > 2*maxLogBytes
+	return max(s.layers[0].bytes, len(s.unlogged)) > overrun*s.layerBytes || s.log.offset > 2*s.limits.log
 }
 
 // EndTurn starts the writing that is due. It waits only if the disk has fallen far behind.
@@ -188,17 +190,20 @@ func (s *Store) retire(flush bool) {
 	old, tooSmall := s.layers[0], s.log.isFull(0) && time.Since(s.layerBorn) < minLogLife
 	file := s.log.switchFiles()
 	mark, retired := s.log.mark, make(chan struct{})
-	s.layers, s.layerBorn, s.retired = []moment{newLayer().live(), old}, time.Now(), retired
 	if s.unflushed += old.bytes; flush {
-		s.unflushed = 0
+		s.unflushed, s.next = 0, newLayer()
 	}
+	s.layers, s.layerBorn, s.retired = []moment{s.next.live(), old}, time.Now(), retired
 	go func() {
 		if s.check(s.commit(old.layer, mark)); flush {
 			s.check(s.db.Flush())
 		}
+		if s.next = newLayer(); !flush {
+			s.next = newLayerFor(old.keys, len(old.families))
+		}
 		s.setPace()
 		if tooSmall {
-			s.check(file.grow())
+			s.check(file.grow(s.limits.log))
 		}
 		close(retired)
 	}()
