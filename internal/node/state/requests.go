@@ -22,6 +22,7 @@ const (
 	manyRecords = 50_000    // a group with more keeps them for the least time
 	MaxRecords  = 4_000_000 // past which a group takes only IDs that it can forget, up to as many again
 	forgetBatch = 256
+	fewRecords  = 128 // a group with fewer forgets seldom, since each look is a read of the disk that costs as much as a call
 	// A hot group forgets steadily, and a backlog at a bounded rate: seconds' worth at once would stall its owner and overrun its tail.
 	forgetAgain = 50
 	forgetPace  = 2
@@ -271,5 +272,7 @@ func (d *Draft) Forget(now int64) {
 		r.ForgetAt = r.Age + forgetPace
 	} else if r.Count > manyRecords && passed < forgetBatch {
 		r.ForgetAt = r.Age + forgetAgain
+	} else if r.Count < fewRecords {
+		r.ForgetAt = r.Age + keep/2
 	}
 }
