@@ -16,15 +16,16 @@ type layer struct{ name, packages, uses string }
 
 // The last layer takes every package that is not listed, so a new one starts under the node's rules.
 var layers = []layer{
-	{"command", "cmd cli", "tools launcher process client build model contracts"},
+	{"command", "cmd cli", "tools launcher process client archives build model contracts"},
 	{"tests", "audit e2e tools/localtest tools/webtest", ""},
-	{"tools", "tools/operate tools/replay tools/bench examples", "launcher client build model guest contracts"},
+	{"tools", "tools/operate tools/replay tools/bench tools/bulk examples", "launcher client archives build model guest contracts"},
 	{"launcher", "tools/local", "process client model guest policy contracts"},
 	{"simulator", "tools/sim cmd/simulate", "model node formats policy sandbox guest contracts entries"},
 	{"process", "server server/store server/transport server/loop server/pki", "api node policy sandbox guest sockets contracts"},
-	{"api", "api api/console", "client sockets contracts"},
+	{"api", "api api/console", "client archives sockets contracts"},
 	{"sockets", "eager", ""},
 	{"client", "client api/schema api/record", "formats contracts"},
+	{"archives", "archives", "formats contracts"},
 	{"model", "tools/city tools/trace tools/history tools/check", "contracts"},
 	{"build", "tools/project samples/internal/recipe samples/internal/generate", "sandbox guest"},
 	{"sandbox", "sandbox sandbox/wasm sandbox/quickjs", "contracts entries"},

@@ -15,7 +15,14 @@ const scanPageBytes = 32 << 10
 // form appends an entry as one of the ABI's imports shows it.
 type form func(to []byte, e entry.Entry) ([]byte, error)
 
-func asBytes(to []byte, e entry.Entry) ([]byte, error) { return append(to, e.Bytes...), nil }
+// asBytes refuses a count that has passed 64 bits, which a module of the first release would take for zero.
+func asBytes(to []byte, e entry.Entry) ([]byte, error) {
+	if e.Kind == entry.Value && len(e.Bytes) > 8 {
+		return to, entry.ErrOverflow
+	}
+	return append(to, e.Bytes...), nil
+}
+
 func asValue(to []byte, e entry.Entry) ([]byte, error) { return e.AppendValue(to), nil }
 
 func asCount(to []byte, e entry.Entry) ([]byte, error) {
@@ -25,8 +32,12 @@ func asCount(to []byte, e entry.Entry) ([]byte, error) {
 
 func (show form) get(in *instance, a []uint64) {
 	in.charge(stateFuel)
-	e, ok := in.state.get(in.key(a[0], a[1]))
-	in.pending, _ = show(in.pending[:0], e) // only a count can fail, and that has its own import
+	key := in.key(a[0], a[1])
+	e, ok := in.state.get(key)
+	var err error
+	if in.pending, err = show(in.pending[:0], e); err != nil {
+		in.fail("can't count %.100q: %v", key, err)
+	}
 	if in.offer(a); !ok {
 		a[0] = math.MaxUint32
 	}

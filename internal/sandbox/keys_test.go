@@ -1,6 +1,10 @@
 package sandbox
 
-import "testing"
+import (
+	"testing"
+
+	"tagalong/guest/entry"
+)
 
 func TestRawImportsStartACounterWithALifetime(t *testing.T) {
 	t.Parallel()
@@ -18,4 +22,12 @@ func TestRawImportsStartACounterWithALifetime(t *testing.T) {
 	}
 	r.wantFailure(r.invocation(hash, "raw.start", "12345678"), `can't add 1 to "k"`, "eight bytes of text")
 	r.wantFailure(r.invocation(hash, "raw.start", "lantern"), `can't add 1 to "k"`, "not a 64-bit integer")
+}
+
+func TestRawImportsRefuseACountPast64Bits(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Config{})
+	hash := r.load(build(t, "testdata/raw"))
+	r.state.values["k"] = entry.Entry{Kind: entry.Value, Bytes: []byte("18446744073709551614")}
+	r.wantFailure(r.invocation(hash, "raw.size", ""), `can't count "k"`, "overflow")
 }

@@ -26,6 +26,6 @@ var _ = guest.Define("raw", guest.Strict).Write("start", guest.NoPlayers, func(c
 	value := make([]byte, get("k"))
 	take(unsafe.Pointer(&value[0]))
 	return strconv.AppendQuote(nil, string(value)), nil
-})
+}).Read("size", guest.NoPlayers, func(*guest.Call) ([]byte, error) { return strconv.AppendInt(nil, int64(get("k")), 10), nil })
 
 func main() {}
