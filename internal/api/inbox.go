@@ -3,7 +3,6 @@ package api
 import (
 	"sync"
 
-	"tagalong/internal/eager"
 	"tagalong/internal/service"
 )
 
@@ -20,34 +19,6 @@ type inbox struct {
 type batch struct {
 	work []func(service.Node)
 	run  func(service.Node)
-}
-
-// watchClients has the host's loop read clients' connections, if it can.
-func (s *Server) watchClients() {
-	poller, err := eager.NewPoller()
-	if err != nil {
-		return
-	}
-	var ready []eager.Ready
-	read := s.readClients
-	err = s.cfg.Host.WatchClients(poller.Descriptor(), func() {
-		ready = poller.Poll(ready[:0])
-		spread(s, ready, read)
-	})
-	if err != nil {
-		poller.Close()
-		return
-	}
-	s.poller = poller
-}
-
-func (s *Server) readClients(ready []eager.Ready, onLoop bool) {
-	for _, r := range ready {
-		r.Tell()
-	}
-	if !onLoop {
-		s.cfg.Host.Flush()
-	}
 }
 
 // post queues work for a turn. Off the loop, the host's Flush must follow.

@@ -153,7 +153,7 @@ func (k *keptConn) awaitAnswer() bool {
 	return true
 }
 
-// answer queues the node's reply, within a turn.
+// answer queues the node's reply.
 func (k *keptConn) answer(_ uint64, reply call.Reply) {
 	if k.atNode.Swap(false) {
 		k.reply = reply

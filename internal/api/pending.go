@@ -8,7 +8,7 @@ import (
 	"tagalong/internal/service"
 )
 
-// An answerer is a connection to which the node's turn gives replies.
+// An answerer is a connection that takes replies. It must not block.
 type answerer interface {
 	answer(tag uint64, reply call.Reply)
 }
@@ -21,6 +21,7 @@ type pendingCall struct {
 	tag    uint64
 	start  func(service.Node)
 	done   func(call.Reply)
+	reply  call.Reply // until it is delivered
 
 	older, newer *pendingCall // see punctuality
 }
@@ -31,7 +32,7 @@ func (s *Server) newCall(req *call.Request, arrived time.Time) *pendingCall {
 	c, _ := pendingCalls.Get().(*pendingCall)
 	if c == nil {
 		c = new(pendingCall)
-		c.start, c.done = c.begin, c.answer
+		c.start, c.done = c.begin, c.answered
 	}
 	c.server, c.Request, c.arrived = s, *req, arrived
 	return c
@@ -45,10 +46,16 @@ func (c *pendingCall) begin(n service.Node) {
 	c.server.start(n, &c.Request, c.done)
 }
 
-func (c *pendingCall) answer(reply call.Reply) {
+// answered does no more than a turn must. The reply is delivered at the turn's end, perhaps on another core.
+func (c *pendingCall) answered(reply call.Reply) {
 	if c.newer != nil {
 		c.server.punctuality.ended(c, time.Since(c.arrived))
 	}
+	c.reply = reply
+	c.server.outbox.keep(c)
+}
+
+func (c *pendingCall) answer(reply call.Reply) {
 	client, tag := c.client, c.tag
 	c.end(&reply)
 	client.answer(tag, reply)
@@ -57,6 +64,6 @@ func (c *pendingCall) answer(reply call.Reply) {
 // end counts the outcome, and gives the pendingCall back.
 func (c *pendingCall) end(reply *call.Reply) {
 	c.server.finish(&c.ticket, reply)
-	c.ticket, c.server, c.client = ticket{}, nil, nil
+	c.ticket, c.server, c.client, c.reply = ticket{}, nil, nil, call.Reply{}
 	pendingCalls.Put(c)
 }

@@ -16,6 +16,7 @@ import (
 
 	"tagalong/internal/api/players"
 	"tagalong/internal/call"
+	"tagalong/internal/crew"
 	"tagalong/internal/eager"
 	"tagalong/internal/function"
 	"tagalong/internal/member"
@@ -30,6 +31,8 @@ type Host interface {
 	Queue(f func(service.Node))
 	// Flush starts a turn for what is queued, as Do would.
 	Flush()
+	// Wake is Flush, except that the turn never runs on this goroutine.
+	Wake()
 	// WatchClients has the loop call ready between turns while a descriptor is readable, if it can.
 	WatchClients(fd int, ready func()) error
 	// Backlog is how long the oldest event has waited for its turn.
@@ -59,6 +62,7 @@ type Host interface {
 type Config struct {
 	Self    member.Profile
 	Host    Host
+	Crew    *crew.Crew
 	Log     *slog.Logger
 	Version string
 	Console http.Handler          // if not nil, served to anyone under /console/

@@ -8,6 +8,9 @@ func (l *life) Queue(f func(service.Node)) { l.loop.Queue(func() { f(l.node) }) 
 // Flush starts a turn for what is queued.
 func (l *life) Flush() { l.loop.Flush() }
 
+// Wake starts one on another goroutine.
+func (l *life) Wake() { l.loop.Wake() }
+
 // WatchClients has the loop read clients' connections.
 func (l *life) WatchClients(fd int, ready func()) error {
 	_, err := l.loop.Watch(fd, 0, ready)

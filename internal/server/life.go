@@ -69,7 +69,7 @@ func (p *process) newLife() (_ *life, err error) {
 	waits := newWaits()
 	l.loop.OnTurn, l.loop.Handles = waits.turned, l.failsOnRecord
 	l.api = api.New(api.Config{
-		Self: p.cfg.Self, Host: l, Log: p.cfg.Log, Version: version.String(), Console: console.Handler(),
+		Self: p.cfg.Self, Host: l, Crew: &l.loop.Crew, Log: p.cfg.Log, Version: version.String(), Console: console.Handler(),
 		Metrics: waits.all, Usage: func() function.Usage { return l.runner.Usage() },
 	})
 	if err := l.openStore(shares.store, waits.synced); err != nil {
@@ -184,6 +184,7 @@ func (l *life) start(seeds []member.Profile) error {
 		l.loop.Full = l.store.Swamped
 		l.loop.Start(l.endTurn)
 		l.current.Store(l)
+		go l.followCores()
 		go l.followTrust()
 		go l.becomeReady()
 		for _, seed := range l.cfg.Seeds {

@@ -17,6 +17,7 @@ import (
 	"tagalong/internal/api"
 	"tagalong/internal/api/schema"
 	"tagalong/internal/call"
+	"tagalong/internal/crew"
 	"tagalong/internal/function"
 	"tagalong/internal/member"
 	"tagalong/internal/service"
@@ -55,6 +56,7 @@ type Node struct {
 	API       *api.Server
 	HTTP      *httptest.Server
 	Behind    atomic.Int64 // the backlog, in nanoseconds
+	Crew      crew.Crew
 
 	intake intake
 
@@ -80,7 +82,7 @@ func Start(t testing.TB, names ...string) *Cluster {
 		n := &Node{Cluster: c, Name: name, HTTP: httptest.NewUnstartedServer(nil)}
 		n.URL = "http://" + n.HTTP.Listener.Addr().String()
 		self := member.Profile{Name: name, Kind: member.Edge, Domain: "hub-" + name, Lat: float64(i), MemoryMiB: 128, URL: n.URL}
-		n.API = api.New(api.Config{Self: self, Host: n, Log: slog.New(slog.DiscardHandler), Version: "test"})
+		n.API = api.New(api.Config{Self: self, Host: n, Crew: &n.Crew, Log: slog.New(slog.DiscardHandler), Version: "test"})
 		n.HTTP.Config.Handler, n.HTTP.Listener = n.API, api.Listener(n.HTTP.Listener, self.MemoryMiB)
 		c.Nodes, c.members = append(c.Nodes, n), append(c.members, member.Member{Profile: self, Standing: member.Active})
 	}

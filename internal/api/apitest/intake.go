@@ -36,6 +36,9 @@ func (n *Node) Flush() {
 	})
 }
 
+// Wake implements api.Host.
+func (n *Node) Wake() { go n.Flush() }
+
 // WatchClients implements api.Host.
 func (n *Node) WatchClients(fd int, ready func()) error {
 	const lookForStopMs = 50

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"tagalong/internal/crew"
 )
 
 // Never is a time that doesn't come.
@@ -36,6 +38,8 @@ type Loop struct {
 	Full func() bool
 	// Handles, if set before Start, may deal with a turn's panic, so that the process goes on. That turn never ends.
 	Handles func(cause any) bool
+	// Crew is told when the loop is busy, and helped when it is behind.
+	Crew crew.Crew
 
 	poller *poller
 	// waitingSince is when the oldest event that has not run was queued, or zero.
@@ -55,6 +59,7 @@ type Loop struct {
 
 	polledAt  time.Duration
 	pacer     pacer
+	load      load
 	deafUntil time.Duration
 	spare     []func()
 	endTurn   func() (wakeAt time.Duration)
@@ -117,6 +122,16 @@ func (l *Loop) queueIn(events *timedEvents, at time.Duration, event func()) {
 func (l *Loop) Flush() {
 	l.mu.Lock()
 	l.runUnlessBusy()
+}
+
+// Wake is Flush for a caller that has other work, and so mustn't be lent to the loop.
+func (l *Loop) Wake() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.running {
+		l.running = true
+		go l.drainAlone()
+	}
 }
 
 // Backlog is how long the oldest event that has not run has waited.
@@ -195,7 +210,7 @@ func (l *Loop) drain(keep time.Duration) {
 			l.unpolled = true
 		}
 		if now-began > keep {
-			go func() { l.mu.Lock(); l.drain(Never) }()
+			go l.drainAlone()
 			l.mu.Unlock()
 			return
 		}
@@ -209,6 +224,11 @@ func (l *Loop) drain(keep time.Duration) {
 	l.running = false
 	l.idle.Broadcast()
 	l.mu.Unlock()
+}
+
+func (l *Loop) drainAlone() {
+	l.mu.Lock()
+	l.drain(Never)
 }
 
 // dozes reports whether the loop has gone to sleep with its sockets unread.
@@ -249,13 +269,19 @@ func (l *Loop) runTurns(now time.Duration) {
 	for i, event := range events {
 		if i > 0 && (i%maxTurnEvents == 0 || l.Full != nil && l.Full()) {
 			l.endTurn()
+			l.Crew.Help()
 		}
 		events[i] = nil // it may hold a large frame
 		event()
 	}
 	wakeAt := l.endTurn()
+	l.Crew.Help()
+	ended := Now()
 	if l.OnTurn != nil {
-		l.OnTurn(max(now-dueAt, 0), Now()-now)
+		l.OnTurn(max(now-dueAt, 0), ended-now)
+	}
+	if l.load.add(now, ended) {
+		l.Crew.SetBusy(l.load.busy)
 	}
 	l.spare = events[:0]
 

@@ -29,6 +29,8 @@ type conn struct {
 	polled   *polledReader // nil if a goroutine reads it
 	unwatch  func() bool   // stops waiting for the network to close
 
+	handed handed
+
 	// Turns own these.
 	link    *link
 	used    bool

@@ -71,6 +71,7 @@ type Network struct {
 	peers   map[string]*peer
 	conns   map[*conn]struct{}
 	dirty   []*link
+	handing []*conn // to the crew, at the end of this turn
 }
 
 type peer struct {
@@ -151,7 +152,7 @@ func (n *Network) Send(name string, lane env.Lane, frame []byte) {
 func (n *Network) hasRoom(l *link) bool {
 	waiting := int64(len(l.out))
 	if l.conn != nil {
-		waiting += l.conn.socket.Waiting()
+		waiting += l.conn.handed.bytes.Load() + l.conn.socket.Waiting()
 	}
 	return waiting < keptBufferBytes || waiting < n.cfg.QueueBytes/2 && n.unsent[l.lane].Load() < n.cfg.QueueBytes
 }
@@ -163,11 +164,7 @@ func (n *Network) EndTurn() {
 		case len(l.out) == 0:
 		case l.conn != nil:
 			l.conn.used = true
-			// A failed write closes the socket, and a reader that the loop polls never hears of that.
-			if _, err := l.conn.tls.Write(l.out); err != nil {
-				n.drop(l.conn)
-			}
-			n.empty(l)
+			n.write(l)
 		case l.peer.address == "":
 			n.empty(l)
 		case !l.dialing:
@@ -176,6 +173,7 @@ func (n *Network) EndTurn() {
 		}
 	}
 	n.dirty = n.dirty[:0]
+	n.handOver()
 }
 
 func (n *Network) empty(l *link) {

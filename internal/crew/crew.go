@@ -1,0 +1,125 @@
+// Package crew runs, on a node's other cores, the work that its loop needn't do itself: reading and writing sockets, with their TLS and coding.
+//
+// A hand-over costs a wake-up, which is more than a quiet node's whole turn spends on such work. So a crew is Needed only while
+// the loop is busy, and otherwise has no goroutine. journal/all-cores.md has the figures, and the designs that lost.
+package crew
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gammazero/deque"
+)
+
+const (
+	// Share is how many connections a task serves: about a quarter of a millisecond's work, for which a hurried task may have to wait.
+	Share = 16
+	// patience is how long a task waits for a worker before the loop takes it back, and how long the loop then helps for.
+	patience = time.Millisecond
+)
+
+// A Crew runs tasks, which must not block, in no fixed order. The zero Crew has no core to spare, and is never Needed.
+type Crew struct {
+	cores  atomic.Int32
+	busy   atomic.Bool
+	queued atomic.Bool // spares a quiet loop the lock
+
+	mu      sync.Mutex
+	tasks   deque.Deque[task]
+	workers int
+}
+
+type task struct {
+	run   func()
+	since time.Time
+}
+
+// SetCores says how many cores there are beside the loop's.
+func (c *Crew) SetCores(n int) { c.cores.Store(int32(n)) }
+
+// HasCores reports whether a task can run while the loop does.
+func (c *Crew) HasCores() bool { return c.cores.Load() > 0 }
+
+// SetBusy says whether calls are likely to be waiting for the loop.
+func (c *Crew) SetBusy(busy bool) { c.busy.Store(busy) }
+
+// Needed reports whether even a little work is better handed over.
+func (c *Crew) Needed() bool { return c.busy.Load() && c.HasCores() }
+
+// Add queues a task.
+func (c *Crew) Add(run func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.tasks.PushBack(task{run, time.Now()})
+	c.queued.Store(true)
+	if c.tasks.Len() > c.workers { // any fewer are soon taken by those who are awake
+		c.recruit()
+	}
+}
+
+// Hurry queues a task ahead of all others.
+func (c *Crew) Hurry(run func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	since := time.Now()
+	if c.tasks.Len() > 0 {
+		since = c.tasks.Front().since // or it would hide from Help those that it passes
+	}
+	c.tasks.PushFront(task{run, since})
+	c.queued.Store(true)
+	c.recruit()
+}
+
+// Spread gives add a task for each Share of the items, which it copies.
+func Spread[T any](add func(func()), items []T, serve func([]T)) {
+	for share := range slices.Chunk(slices.Clone(items), Share) {
+		add(func() { serve(share) })
+	}
+}
+
+// Help runs overdue tasks for a moment. The loop calls it after each turn, since Go has no priorities: while guests
+// or the collector have the other cores, a worker may wait 10 ms to start.
+func (c *Crew) Help() {
+	if !c.queued.Load() {
+		return
+	}
+	for began := time.Now(); time.Since(began) < patience; {
+		c.mu.Lock()
+		var run func()
+		if c.tasks.Len() > 0 && began.Sub(c.tasks.Front().since) > patience {
+			run = c.take()
+		}
+		c.mu.Unlock()
+		if run == nil {
+			return
+		}
+		run()
+	}
+}
+
+func (c *Crew) recruit() {
+	if c.workers < max(int(c.cores.Load()), 1) {
+		c.workers++
+		go c.work()
+	}
+}
+
+func (c *Crew) work() {
+	c.mu.Lock()
+	for c.tasks.Len() > 0 {
+		run := c.take()
+		c.mu.Unlock()
+		run()
+		c.mu.Lock()
+	}
+	c.workers--
+	c.mu.Unlock()
+}
+
+func (c *Crew) take() func() {
+	next := c.tasks.PopFront()
+	c.queued.Store(c.tasks.Len() > 0)
+	return next.run
+}

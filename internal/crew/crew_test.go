@@ -1,0 +1,95 @@
+package crew
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// occupied gives a crew whose one worker waits until release.
+func occupied() (c *Crew, release func()) {
+	c = new(Crew)
+	begun, released := make(chan struct{}), make(chan struct{})
+	c.Add(func() { close(begun); <-released })
+	<-begun
+	return c, sync.OnceFunc(func() { close(released) })
+}
+
+func TestEachItemIsServedOnceOnNoMoreCoresThanThereAre(t *testing.T) {
+	const cores, posters, each = 3, 4, 1000
+	var c Crew
+	c.SetCores(cores)
+	var served [posters * each]atomic.Int32
+	var running atomic.Int32
+	var all sync.WaitGroup
+	all.Add(len(served))
+	serve := func(share []int) {
+		if n := running.Add(1); n > cores || len(share) > Share {
+			t.Errorf("%d tasks run at once, one with %d items", n, len(share))
+		}
+		for _, i := range share {
+			served[i].Add(1)
+		}
+		running.Add(-1)
+		all.Add(-len(share))
+	}
+	for p := range posters {
+		go func() {
+			items := make([]int, 50)
+			for first := p * each; first < (p+1)*each; first += len(items) {
+				for i := range items {
+					items[i] = first + i
+				}
+				Spread([]func(func()){c.Add, c.Hurry}[p%2], items, serve)
+			}
+		}()
+	}
+	all.Wait()
+	for i := range served {
+		if n := served[i].Load(); n != 1 {
+			t.Fatalf("item %d was served %d times", i, n)
+		}
+	}
+}
+
+func TestAHurriedTaskGoesFirst(t *testing.T) {
+	c, release := occupied()
+	order := make(chan string, 3)
+	c.Add(func() { order <- "a" })
+	c.Add(func() { order <- "b" })
+	c.Hurry(func() { order <- "hurried" })
+	release()
+	if got, want := []string{<-order, <-order, <-order}, []string{"hurried", "a", "b"}; !slices.Equal(got, want) {
+		t.Fatalf("got %v, want %v", got, want)
+	}
+}
+
+func TestTheLoopTakesBackWhatNoWorkerGetsTo(t *testing.T) {
+	c, release := occupied()
+	defer release()
+	var ranAfter time.Duration
+	queued := time.Now()
+	c.Add(func() { ranAfter = time.Since(queued) })
+	for ranAfter == 0 {
+		c.Hurry(func() {}) // which must not hide the older task
+		c.Help()
+	}
+	if ranAfter < patience {
+		t.Fatalf("the loop took a task back after only %v", ranAfter)
+	}
+}
+
+func TestACrewIsNeededOnlyByABusyLoopWithCoresToSpare(t *testing.T) {
+	for _, c := range []struct {
+		cores      int
+		busy, want bool
+	}{{0, true, false}, {3, false, false}, {1, true, true}} {
+		var crew Crew
+		crew.SetCores(c.cores)
+		if crew.SetBusy(c.busy); crew.Needed() != c.want {
+			t.Errorf("%+v: needed is %v", c, !c.want)
+		}
+	}
+}
