@@ -90,7 +90,9 @@ func (r *replica) serveCausal(q *Request) {
 			q.Forward("")
 			return
 		}
-		r.finish(q, job, a, age, outcome)
+		if r.finish(q, job, a, age, outcome); job.Write && r.site == s {
+			r.serveQueued()
+		}
 	})
 }
 

@@ -112,12 +112,16 @@ func (r *replica) tickSite() (more bool) {
 	if s == nil || s.spool == nil { // the site that was busy has been closed
 		return false
 	}
-	turn.Visit(&s.queued, func(q *Request) bool {
-		r.serveCausal(q)
-		return false
-	})
+	r.serveQueued()
 	r.pressBuddies()
 	r.acknowledge()
 	s.listed = s.occupied()
 	return s.listed
+}
+
+func (r *replica) serveQueued() {
+	turn.Visit(&r.site.queued, func(q *Request) bool {
+		r.serveCausal(q)
+		return false
+	})
 }
