@@ -87,7 +87,16 @@ type Invocation struct {
 	SkippedTicks int64 // of the repeating timer that calls: those that fell due since its last call, besides this one
 
 	Patience time.Duration // of its caller, or zero if none waits. The method can't see it
+
+	// MayStepAside lets Try leave a call to Run although it fits a turn, to spare a busy node's loop.
+	MayStepAside bool
+	StateBytes   int64 // on which the cost of that depends
+	// Aside is set by a Try that does so, to the time that the run should take. Run must follow at once, and keeps the Invocation.
+	Aside time.Duration
 }
+
+// MostCopiedBytes is the largest state that is copied for a call that steps aside. A larger one takes a snapshot of the disk.
+const MostCopiedBytes = 64 << 10
 
 // Op is the kind of an Effect.
 type Op uint8

@@ -17,6 +17,8 @@ func (r chargedRunner) Run(inv *function.Invocation, done func(function.Outcome)
 	if inv.Caller.Kind == call.Player {
 		job.Player = inv.Caller.ID
 	}
-	r.intake.ChargeLongRun(&job)
+	if inv.Aside == 0 {
+		r.intake.ChargeLongRun(&job)
+	}
 	r.Runner.Run(inv, done)
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/crew"
 	"tagalong/internal/function"
 )
 
@@ -33,6 +34,8 @@ type Config struct {
 	MemoryBytes, ModuleBytes int64
 	// Workers is how many calls may compute beside the node at once. Zero leaves one processor free.
 	Workers int
+	// Crew, unless nil, runs calls that would fit a turn while it is Needed. The host must then call EndTurn.
+	Crew *crew.Crew
 	// Log, unless nil, is given what guests log. It is called within a turn.
 	Log func(LogLine)
 }
@@ -54,6 +57,7 @@ type Runner struct {
 	methods  map[methodName]*method
 	forecast forecast
 	medium   ration
+	aside    aside
 
 	// These are shared with other goroutines.
 	queue         queue
@@ -112,6 +116,9 @@ func (r *Runner) Try(inv *function.Invocation) (function.Outcome, bool) {
 	}
 	r.warm(module)
 	m, start := r.method(inv), monotonic()
+	if r.setsAside(inv, m, start) {
+		return function.Outcome{}, false
+	}
 	bearable, fuel, limit := medium, int64(tryFuel), tryTime
 	if r.medium.debt(start) > mediumCredit {
 		bearable, fuel, limit = light, lightFuel, lightTime
@@ -146,6 +153,7 @@ func (r *Runner) Try(inv *function.Invocation) (function.Outcome, bool) {
 // conclude learns from a run that has an outcome.
 func (r *Runner) conclude(m *method, inv *function.Invocation, done report, took time.Duration) {
 	m.Runs++
+	m.noteTime(took)
 	m.Fuel += uint64(done.fuel)
 	r.forecast.note(m, inv.Group.Name, weigh(done, took))
 	r.log(inv, done)
@@ -153,6 +161,10 @@ func (r *Runner) conclude(m *method, inv *function.Invocation, done report, took
 
 // Run queues a call for a worker.
 func (r *Runner) Run(inv *function.Invocation, done func(function.Outcome)) {
+	if inv.Aside > 0 {
+		r.runAside(inv, done)
+		return
+	}
 	j := &job{inv: new(*inv), done: done, room: usualMemoryBytes, queued: monotonic()}
 	if r.use(inv.Code.Module) == nil {
 		r.Load(inv.Code.Module, func(error) { r.enqueue(j) }) // so that it holds no memory meanwhile; start deals with a failure

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 
 	"tagalong/internal/function"
 )
@@ -15,8 +16,9 @@ type methodName struct{ function, method string }
 type method struct {
 	function.Cost
 	habit
-	salt     uint64 // for the forecast
-	overruns ration
+	salt      uint64 // for the forecast
+	overruns  ration
+	usualTime time.Duration
 }
 
 func (r *Runner) method(inv *function.Invocation) *method {

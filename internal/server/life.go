@@ -86,7 +86,7 @@ func (p *process) newLife() (_ *life, err error) {
 		return nil, err
 	}
 	l.runner, err = sandbox.New(sandbox.Config{
-		Post: l.loop.Do, CacheDir: p.cfg.CacheDir, MemoryBytes: shares.sandbox, ModuleBytes: shares.modules,
+		Post: l.loop.Do, Crew: &l.loop.Crew, CacheDir: p.cfg.CacheDir, MemoryBytes: shares.sandbox, ModuleBytes: shares.modules,
 		Log: func(line sandbox.LogLine) { l.api.FunctionLog(line.Group, line.Method, line.Text) },
 		Fetch: func(ctx context.Context, hash string) ([]byte, error) {
 			module, failure := l.Module(ctx, hash)
@@ -211,6 +211,7 @@ func (l *life) endTurn() (wakeAt time.Duration) {
 	}
 	l.network.EndTurn()
 	l.store.EndTurn()
+	l.runner.EndTurn()
 	l.api.EndTurn()
 	l.pace()
 	return wakeAt

@@ -112,7 +112,9 @@ func (s *Server) runSlowly(g *group, c *route.Call, job *invoke.Job) {
 		g.slowReads = append(g.slowReads, run)
 	}
 	g.Pins++
-	s.hold(c, min(c.Patience, call.DefaultTimeout))
+	if job.Aside == 0 { // or it is back before its entry would ask again
+		s.hold(c, min(c.Patience, call.DefaultTimeout))
+	}
 	s.invoker.Run(job, g.Draft(), g.Slot, func(outcome function.Outcome) {
 		g.Pins--
 		g.running = g.running && !writes

@@ -119,7 +119,8 @@ func (iv *Invoker) Prepare(c *route.Call, header *state.Header) (*Job, *route.An
 	if method.Write && c.Op == route.Invoke && !c.MayWrite && !mutant.On("a write runs for an entry that expects a read") {
 		return nil, &route.Answer{Outcome: route.Writes}
 	}
-	job.Write = method.Write
+	job.Write, job.StateBytes = method.Write, header.Bytes
+	job.MayStepAside = c.Op == route.Invoke && c.Watch == 0 && c.Path&call.Failover == 0 // a bid needs its outcome within the turn
 	return job, nil
 }
 
@@ -152,13 +153,24 @@ func (iv *Invoker) Try(job *Job, keys state.Keys) (function.Outcome, bool) {
 
 // Run runs a job that Try gave up on beside the node, on the draft as it is now. The draft is of the given slot.
 func (iv *Invoker) Run(job *Job, d *state.Draft, slot state.Slot, done func(function.Outcome)) {
-	snapshot := iv.Catalog.Disk.Snapshot()
-	job.values.Keys = d.Fork(slot.In(snapshot))
+	keys, frozen := iv.freeze(job, slot)
+	job.values.Keys = d.Fork(keys)
 	iv.Catalog.Runner.Run(&job.Invocation, func(outcome function.Outcome) {
 		job.values.Witness(outcome.Effects, job.Stream)
-		snapshot.Close()
+		frozen.Close()
 		done(outcome)
 	})
+}
+
+// freeze gives a slot's values as they are now. Only a call that won't have to queue may hold a copy.
+func (iv *Invoker) freeze(job *Job, slot state.Slot) (state.Keys, interface{ Close() }) {
+	if job.Aside > 0 && job.StateBytes <= function.MostCopiedBytes {
+		if excerpt := state.ExcerptOf(slot.In(iv.Catalog.Disk), function.MostCopiedBytes); excerpt != nil {
+			return excerpt, excerpt
+		}
+	}
+	snapshot := iv.Catalog.Disk.Snapshot()
+	return slot.In(snapshot), snapshot
 }
 
 // CheckSize refuses a write that grows a group past the limit.

@@ -39,6 +39,9 @@ func (r *runner) Load(module string, done func(error)) {
 func (r *runner) Try(inv *function.Invocation) (function.Outcome, bool) {
 	r.mustBeInTurn()
 	if r.chance(r.slowCalls) {
+		if inv.MayStepAside && inv.Seed%2 == 0 {
+			inv.Aside = r.slowTime
+		}
 		return function.Outcome{}, false
 	}
 	r.work(r.cpu.costOf(inv))

@@ -1,0 +1,127 @@
+package sandbox
+
+import (
+	"hash/maphash"
+	"sync/atomic"
+	"time"
+
+	"tagalong/internal/function"
+)
+
+// While the node's loop is busy, calls that would fit a turn run aside: in batches, on its crew, under a turn's limits.
+// That needs none of the memory and the fair shares that workers have, and so costs the loop far less. journal/all-cores.md
+const (
+	// A call steps aside if it takes about three times what that costs the loop: so much, and more for each KiB of state that is copied.
+	leastAside, leastPerKiB = 12 * time.Microsecond, 1500 * time.Nanosecond
+	// batchTime is worth a wake-up, and keeps the crew from its sockets no longer than they keep it from each other.
+	batchTime = 200 * time.Microsecond
+	// mostAside is how far behind the crew may be. Beyond it the loop runs calls itself, and so its intake sees any overload.
+	mostAside = 3 * time.Millisecond
+	// A write holds back its group's next until it has come back. So none goes aside from a group that had another within hotFor.
+	hotFor = 20 * time.Millisecond
+)
+
+type aside struct {
+	batch     []asideCall
+	expected  time.Duration // of the batch
+	behind    atomic.Int64  // the expected time of all that has yet to run
+	writtenAt [1 << 12]time.Duration
+}
+
+type asideCall struct {
+	inv    *function.Invocation
+	done   func(function.Outcome)
+	module *module
+	image  *image
+	report report
+	took   time.Duration
+}
+
+// noteTime follows a method's usual time. It rises slowly, since any one run may have lost its core.
+func (m *method) noteTime(took time.Duration) {
+	m.usualTime += (min(took, 2*m.usualTime+leastAside) - m.usualTime) / 8
+}
+
+// setsAside reports whether a call is better run aside, and then marks it so.
+func (r *Runner) setsAside(inv *function.Invocation, m *method, now time.Duration) bool {
+	if m.usualTime < leastAside || r.cfg.Crew == nil || !r.cfg.Crew.Needed() {
+		return false
+	}
+	hot := inv.Write && r.noteWrite(inv, now) < hotFor
+	pays := m.usualTime > leastAside+leastPerKiB*time.Duration(min(inv.StateBytes, function.MostCopiedBytes)>>10)
+	if hot || !pays || !inv.MayStepAside || r.forecast.expect(m, inv.Group.Name) == heavy || m.barred(now) || r.aside.behind.Load() > int64(mostAside) {
+		return false
+	}
+	inv.Aside = m.usualTime
+	return true
+}
+
+// noteWrite says how long ago a group, or one that shares its hash, was last written.
+func (r *Runner) noteWrite(inv *function.Invocation, now time.Duration) (since time.Duration) {
+	last := &r.aside.writtenAt[maphash.Comparable(r.forecast.seed, inv.Group)%uint64(len(r.aside.writtenAt))]
+	since, *last = now-*last, now
+	return since
+}
+
+func (r *Runner) runAside(inv *function.Invocation, done func(function.Outcome)) {
+	a, module := &r.aside, r.modules[inv.Code.Module]
+	module.running++
+	a.batch = append(a.batch, asideCall{inv: inv, done: done, module: module, image: module.image})
+	a.behind.Add(int64(inv.Aside))
+	if a.expected += inv.Aside; a.expected >= batchTime {
+		r.EndTurn()
+	}
+}
+
+// EndTurn starts the calls that the turn has set aside.
+func (r *Runner) EndTurn() {
+	batch := r.aside.batch
+	if len(batch) == 0 {
+		return
+	}
+	r.aside.batch, r.aside.expected = make([]asideCall, 0, len(batch)), 0
+	r.background.Add(1)
+	r.cfg.Crew.Add(func() {
+		defer r.background.Done()
+		for i := range batch {
+			c, began := &batch[i], monotonic()
+			c.report = c.image.tryAside(c.inv)
+			c.took = monotonic() - began
+			r.aside.behind.Add(-int64(c.inv.Aside))
+		}
+		r.later(func() {
+			for i := range batch {
+				r.cameBack(&batch[i])
+			}
+		})
+	})
+}
+
+func (im *image) tryAside(inv *function.Invocation) report {
+	spares := &im.shelf.spares
+	done, in := im.attempt(spares.take(im), run{inv: inv, turnFuel: tryFuel}, min(keptInlineBytes, spares.room))
+	if in != nil {
+		spares.give(im, in)
+	}
+	return done
+}
+
+func (r *Runner) cameBack(c *asideCall) {
+	if c.module.running--; c.module.retired {
+		r.trim()
+	}
+	m, now := r.method(c.inv), monotonic()
+	if m.CPU += c.took; c.took > tryTime {
+		m.overran(now, c.took)
+	}
+	if c.inv.Write {
+		r.noteWrite(c.inv, now)
+	}
+	if c.inv.Aside = 0; c.report.outgrown {
+		m.Restarts++
+		r.Run(c.inv, c.done)
+		return
+	}
+	r.conclude(m, c.inv, c.report, c.took)
+	c.done(c.report.Outcome)
+}
