@@ -52,6 +52,7 @@ var abi = map[string]hostFunction{
 	"log":           {"ii", "", func(in *instance, a []uint64) { in.print(in.bytes(a[0], a[1])); in.print([]byte{'\n'}) }},
 	"result":        {"ii", "", (*instance).setResult},
 	"fail":          {"ii", "", (*instance).refuse},
+	"crash":         {"iiii", "", (*instance).crash},
 }
 
 func (in *instance) input(a []uint64) {
@@ -125,10 +126,15 @@ func (in *instance) refuse(a []uint64) {
 	in.refusal = &call.Error{Code: call.FunctionError, Detail: clip(string(in.bytes(a[0], a[1])))}
 }
 
+// crash is refuse for a fault of the function's own, whose trace is not for its caller.
+func (in *instance) crash(a []uint64) {
+	in.refusal = crash(string(in.bytes(a[0], a[1])), string(in.bytes(a[2], a[3])))
+}
+
 // bytes gives a view of the guest's memory, and charges for its length.
 func (in *instance) bytes(address, length uint64) []byte {
 	from, to := uint64(uint32(address)), uint64(uint32(address))+uint64(uint32(length))
-	if to > uint64(in.size) {
+	if to > uint64(len(in.memory.Bytes())) {
 		in.fail("the function passed the host bytes %d to %d, which lie outside its memory", from, to)
 	}
 	in.charge(int(to - from))

@@ -5,8 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -36,13 +34,16 @@ func buildImage(binary []byte, dir string) error {
 		return err
 	}
 	defer in.close()
-	in.growTo(start.size)
+	if err := in.memory.Grow(start.size); err != nil {
+		return err
+	}
+	in.machine.Resize(start.size)
 	for _, segment := range start.data {
 		copy(in.memory.Bytes()[segment.Offset:], segment.Bytes)
 	}
 	var manifests []byte
 	for _, name := range []string{startExport, initializeExport, manifestExport} {
-		if in.enter(name) {
+		if in.machine.enter(name) {
 			// Fixed inputs give every machine the same snapshot.
 			done := in.execute(run{inv: &function.Invocation{Method: name, Now: time.Unix(0, 0), State: noState{}}, ticks: in.ticks})
 			if done.Err != nil {
@@ -59,8 +60,7 @@ func buildImage(binary []byte, dir string) error {
 		m.Globals = append(m.Globals, global.Get())
 	}
 	text, err := json.Marshal(m)
-	return errors.Join(err, os.WriteFile(filepath.Join(dir, metaFile), text, 0o600),
-		memory.Save(filepath.Join(dir, snapshotFile), in.memory.Bytes()[:in.size]), seal(dir))
+	return errors.Join(err, save(dir, metaFile, text), save(dir, snapshotFile, in.memory.Bytes()), seal(dir))
 }
 
 // startingMemory is a module's memory before any of its code has run.
@@ -82,6 +82,9 @@ func prepare(binary []byte) (_ *wasm.Module, start startingMemory, err error) {
 	for _, each := range m.Imports {
 		if each.Module != abiModule && each.Module != wasiModule {
 			return nil, start, fmt.Errorf("it imports %.100q from %.100q, and this platform offers %s and %s", each.Name, each.Module, abiModule, wasiModule)
+		}
+		if _, err := resolve(each.Module, each.Name, m.Types[each.Type]); err != nil {
+			return nil, start, err
 		}
 	}
 	exports := []wasm.Export{{Name: "memory", Kind: wasm.MemoryExport}}
@@ -105,12 +108,11 @@ func prepare(binary []byte) (_ *wasm.Module, start startingMemory, err error) {
 	return m, start, nil
 }
 
-// instrument makes a module safe to run.
-func instrument(m *wasm.Module) []byte {
+// instrument makes a module safe to run, and says which global counts its fuel.
+func instrument(m *wasm.Module) (fuel uint32) {
 	m.ShortenJumps()
 	m.SimplifyComparisons()
-	meter.Instrument(m)
-	return m.Encode()
+	return meter.Instrument(m)
 }
 
 func parseManifests(text []byte) (functions map[string]function.Manifest, err error) {

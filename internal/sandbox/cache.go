@@ -44,11 +44,9 @@ func Validate(ctx context.Context, cacheDir string, binary []byte) (Module, erro
 	}
 	module := Module{Hash: hashOf(binary)}
 	describe := func(dir string) error {
-		_, errImage := verify(dir)
-		_, errNative := verify(filepath.Join(dir, nativeDir))
 		m, err := readMeta(dir)
 		module.Functions = m.Functions
-		return errors.Join(errImage, errNative, err)
+		return errors.Join(verify(dir), verify(filepath.Join(dir, nativeDir)), err)
 	}
 	err := cache(cacheDir).open(ctx, module.Hash, func() ([]byte, error) { return binary, nil }, describe)
 	return module, err
@@ -98,15 +96,16 @@ func (c cache) open(ctx context.Context, hash string, fetch func() ([]byte, erro
 	if got := hashOf(binary); got != hash {
 		return fmt.Errorf("the bytes fetched for module %s have the hash %s", hash, got)
 	}
-	if err := c.build(ctx, binary, dir, damaged); err != nil {
+	if err := c.build(ctx, binary, hash, damaged); err != nil {
 		return err
 	}
 	return read(dir)
 }
 
 // build makes an image, unless another process has done so while this one waited for the lock.
-func (c cache) build(ctx context.Context, binary []byte, dir string, damaged os.FileInfo) error {
-	unlock, err := c.lock(ctx)
+func (c cache) build(ctx context.Context, binary []byte, hash string, damaged os.FileInfo) error {
+	dir, bay := c.dir(hash), hash[:1]
+	unlock, err := c.lock(ctx, bay)
 	if err != nil {
 		return err
 	}
@@ -115,7 +114,7 @@ func (c cache) build(ctx context.Context, binary []byte, dir string, damaged os.
 		return nil
 	}
 	defer c.prune()
-	draft := filepath.Join(string(c), "draft")
+	draft := filepath.Join(string(c), "draft-"+bay)
 	defer func() { _ = os.RemoveAll(draft) }()
 	if err := errors.Join(os.RemoveAll(draft), os.Mkdir(draft, 0o700)); err != nil {
 		return err
@@ -126,12 +125,12 @@ func (c cache) build(ctx context.Context, binary []byte, dir string, damaged os.
 	return errors.Join(os.RemoveAll(dir), os.Rename(draft, dir))
 }
 
-// lock allows one build at a time, which also bounds what compilers take from the machine.
-func (c cache) lock(ctx context.Context) (unlock func(), err error) {
+// lock allows one build at a time in each of sixteen bays. A module's hash says which is its own.
+func (c cache) lock(ctx context.Context, bay string) (unlock func(), err error) {
 	if err := os.MkdirAll(string(c), 0o700); err != nil {
 		return nil, err
 	}
-	file, err := os.OpenFile(filepath.Join(string(c), "lock"), os.O_CREATE|os.O_RDWR, 0o600)
+	file, err := os.OpenFile(filepath.Join(string(c), "lock-"+bay), os.O_CREATE|os.O_RDWR, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +144,7 @@ func (c cache) lock(ctx context.Context) (unlock func(), err error) {
 			unlock()
 			return nil, fmt.Errorf("locking %s: %w", file.Name(), errors.Join(ctx.Err(), err))
 		}
-		time.Sleep(20 * time.Millisecond)
+		time.Sleep(5 * time.Millisecond)
 	}
 }
 

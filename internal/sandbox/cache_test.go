@@ -52,7 +52,7 @@ func TestADamagedImageIsRebuilt(t *testing.T) {
 	}
 	var files []string
 	_ = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, _ error) error {
-		if entry.Type().IsRegular() && entry.Name() != "lock" {
+		if entry.Type().IsRegular() && !strings.HasPrefix(entry.Name(), "lock") {
 			files = append(files, path)
 		}
 		return nil
@@ -77,6 +77,34 @@ func TestADamagedImageIsRebuilt(t *testing.T) {
 				t.Errorf("%s was used though damaged", file)
 			}
 		}
+	}
+}
+
+func TestChangingTheCacheDoesNotReachALoadedModule(t *testing.T) {
+	t.Parallel()
+	for _, change := range []func(path string, size int64) error{
+		func(path string, size int64) error {
+			return os.WriteFile(path, bytes.Repeat([]byte{0xcc}, int(size)), 0o600)
+		},
+		func(path string, _ int64) error { return os.Truncate(path, 0) },
+	} {
+		r := newRig(t, Config{CacheDir: t.TempDir()})
+		inv := r.invocation(r.load(numbered(6)), "f.m", "")
+		r.want(inv, "6")
+		err := filepath.Walk(r.cfg.CacheDir, func(path string, info fs.FileInfo, err error) error {
+			if err != nil || info.IsDir() {
+				return err
+			}
+			return errors.Join(os.Chmod(path, 0o600), change(path, info.Size()))
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		r.want(inv, "6")
+		r.cool(r.modules[inv.Code.Module])
+		r.want(inv, "6")
+		r.unload(r.modules[inv.Code.Module])
+		r.want(inv, "6")
 	}
 }
 

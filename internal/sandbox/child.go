@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"syscall"
@@ -30,6 +29,7 @@ const (
 func init() {
 	if dir := os.Getenv(childVariable); dir != "" {
 		runInBackground()
+		debug.SetGCPercent(chosenCompiler.traits().gcPercent)
 		go watchLimits()
 		go func() {
 			_, _ = io.Copy(io.Discard, os.Stdin) // ends when the parent does
@@ -71,6 +71,12 @@ func watchLimits() {
 	}
 }
 
+// buildsAtOnce is how many children a node has cores and memory for.
+func buildsAtOnce(cfg Config) int {
+	const usualBuildBytes = 64 << 20
+	return max(1, min(cfg.Workers/chosenCompiler.traits().cores, int(cfg.MemoryBytes/usualBuildBytes)))
+}
+
 // buildInChild is buildImage behind a process boundary. It gives a *call.Error if the fault is the module's.
 func buildInChild(ctx context.Context, binary []byte, dir string) error {
 	upload := filepath.Join(dir, uploadFile)
@@ -79,8 +85,7 @@ func buildInChild(ctx context.Context, binary []byte, dir string) error {
 		return err
 	}
 	child := exec.CommandContext(ctx, self)
-	cores := min(max(1, runtime.GOMAXPROCS(0)-1), 4) // one is left to the node, and more gain little
-	child.Env = []string{fmt.Sprint("GOMAXPROCS=", cores), childVariable + "=" + dir, "GORACE=atexit_sleep_ms=0", "GOCOVERDIR=" + filepath.Dir(dir)}
+	child.Env = []string{fmt.Sprint("GOMAXPROCS=", chosenCompiler.traits().cores), childVariable + "=" + dir, "GORACE=atexit_sleep_ms=0", "GOCOVERDIR=" + filepath.Dir(dir)}
 	if _, err := child.StdinPipe(); err != nil {
 		return err
 	}

@@ -9,12 +9,8 @@ import (
 
 // failure explains why the guest refused its call or ended with err. The ending is for the function's log, even if the guest has filled that.
 func (r *run) failure(err error) (_ *call.Error, ending string) {
-	if refusal := r.refusal; refusal != nil {
-		// A script reports an exception as it does a refusal, but with its stack.
-		if message, _, stack := strings.Cut(refusal.Detail, "\n    at "); stack {
-			return crash(message, refusal.Detail), clip(refusal.Detail)
-		}
-		return refusal, ""
+	if r.refusal != nil {
+		return r.refusal, r.refusal.Trace
 	}
 	if limit, ok := r.stopped.(*call.Error); ok {
 		return limit, clip(limit.Detail)

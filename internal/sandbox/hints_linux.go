@@ -22,5 +22,16 @@ func runInBackground() {
 	}
 }
 
-// keepPagesSmall turns off reading ahead, which caches a file in large pages. See memory.Save.
-func keepPagesSmall(file *os.File) { _ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM) }
+// fileInMemory is for a node whose disk has no room for a copy.
+func fileInMemory() (*os.File, error) {
+	fd, err := unix.MemfdCreate("image", unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(fd), "image"), nil
+}
+
+// namelessFile makes a file on a folder's disk that no path has ever led to.
+func namelessFile(dir string) (*os.File, error) {
+	return os.OpenFile(dir, os.O_RDWR|os.O_EXCL|unix.O_TMPFILE, 0o400)
+}

@@ -2,8 +2,6 @@ package sandbox
 
 import (
 	"context"
-	"encoding/json"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -15,11 +13,13 @@ import (
 
 // An image is a folder that holds a module ready to run: metered, compiled and initialized.
 const (
-	imageFormat  = "v6" // changes with the meter, and with the files in an image
 	snapshotFile = "memory"
 	metaFile     = "meta.json"
 	nativeDir    = "native"
 )
+
+// imageFormat changes with the meter, with a compiler's code, and with the files in an image.
+var imageFormat = "v7" + chosenCompiler.traits().name
 
 func isCurrentImage(name string) bool { return strings.HasPrefix(name, imageFormat+"-") }
 
@@ -30,17 +30,12 @@ type meta struct {
 	Native    string // the hash of the module without its data
 }
 
-func readMeta(dir string) (m meta, err error) {
-	err = readJSON(filepath.Join(dir, metaFile), &m)
-	return m, err
-}
-
-func readJSON(path string, into any) error {
-	text, err := os.ReadFile(path)
+func readMeta(dir string) (m meta, _ error) {
+	folder, err := openSealed(dir)
 	if err != nil {
-		return err
+		return m, err
 	}
-	return json.Unmarshal(text, into)
+	return m, folder.decode(metaFile, &m)
 }
 
 // shelf holds what a node's open images share. It is safe on any goroutine.
@@ -62,31 +57,32 @@ type image struct {
 	shelf    *shelf
 	engine   *engine
 	snapshot *memory.Snapshot
-	verified bool      // all of its files have been, which those of a shared engine need not
 	inline   *instance // turns have one to themselves, so that they never wait for a new one
 }
 
-// open reads all of an image to verify it, unless this process has done so before.
-func (s *shelf) open(ctx context.Context, dir string, verified bool) (_ *image, err error) {
-	if !verified {
-		if _, err := verify(dir); err != nil {
-			return nil, err
-		}
-	}
-	im := &image{shelf: s, verified: verified}
-	if im.meta, err = readMeta(dir); err != nil {
+// open takes its own copy of an image, so that nothing which happens to the cache afterwards can reach a call.
+func (s *shelf) open(ctx context.Context, dir string) (*image, error) {
+	im := &image{shelf: s}
+	folder, err := openSealed(dir)
+	if err != nil {
 		return nil, err
 	}
-	if im.snapshot, err = memory.Open(filepath.Join(dir, snapshotFile)); err != nil {
+	if err := folder.decode(metaFile, &im.meta); err != nil {
+		return nil, err
+	}
+	file, err := folder.copy(snapshotFile)
+	if err != nil {
+		return nil, err
+	}
+	if im.snapshot, err = memory.Map(file); err != nil {
 		return nil, err
 	}
 	if im.engine = s.share(im.Native, nil); im.engine == nil {
-		opened, err := openNative(ctx, filepath.Join(dir, nativeDir), verified)
+		opened, err := openNative(ctx, filepath.Join(dir, nativeDir))
 		if err != nil {
 			im.snapshot.Close()
 			return nil, err
 		}
-		im.verified = true
 		if im.engine = s.share(im.Native, opened); im.engine != opened {
 			opened.close()
 		}

@@ -25,9 +25,8 @@ type module struct {
 	loadTime time.Duration
 
 	// A load owns these until it ends. Close frees them, since the turn that would end it may never come.
-	opened   *image
-	pinned   *os.File // the folder of its image
-	verified bool     // that folder has been
+	opened *image
+	pinned *os.File // the folder of its image
 }
 
 // SetDeployed tells the Runner the present version of each function. It loads those ahead of their first call, and frees the rest.
@@ -118,26 +117,18 @@ func (r *Runner) open(hash string, m *module) error {
 	err := cache(r.cfg.CacheDir).open(r.ctx, hash, fetch, func(dir string) (err error) {
 		before := m.pinned
 		m.pinned = pin(dir)
-		verified := m.verified && sameFile(before, m.pinned)
 		_ = before.Close()
 		r.opens.enter(m)
 		defer r.opens.leave()
 		if err = r.ctx.Err(); err == nil {
-			m.opened, err = r.shelf.open(r.ctx, dir, verified)
+			m.opened, err = r.shelf.open(r.ctx, dir)
 		}
-		m.verified = err == nil && m.opened.verified
 		return err
 	})
 	if building {
 		r.builds.leave()
 	}
 	return err
-}
-
-func sameFile(a, b *os.File) bool {
-	first, errFirst := a.Stat()
-	second, errSecond := b.Stat()
-	return errFirst == nil && errSecond == nil && os.SameFile(first, second)
 }
 
 func (r *Runner) unload(m *module) {

@@ -83,6 +83,9 @@ func TestADeployedModuleThatWasPutOutStillTakesCalls(t *testing.T) {
 }
 
 func TestCodeForAnotherEngineIsCompiledAgain(t *testing.T) {
+	if chosenCompiler != (wazeroCompiler{}) {
+		t.Skip("our own compiler's code is the same for every processor, and its version is in the image's name")
+	}
 	t.Parallel()
 	dir := t.TempDir()
 	module, err := Validate(t.Context(), dir, numbered(5))
@@ -95,7 +98,7 @@ func TestCodeForAnotherEngineIsCompiledAgain(t *testing.T) {
 	code := filepath.Join(native, codeFile)
 	for _, err := range []error{
 		os.Rename(outlines[0], outlines[0]+"0"), os.Remove(code), os.WriteFile(code, make([]byte, 4096), 0o600),
-		os.Remove(filepath.Join(native, sumFile)), seal(native),
+		os.Remove(filepath.Join(native, sumsFile)), seal(native),
 	} {
 		if err != nil {
 			t.Fatal(err)
@@ -108,6 +111,7 @@ func TestCodeForAnotherEngineIsCompiledAgain(t *testing.T) {
 func TestTheModuleThatIsAskedForIsBuiltFirst(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, Config{CacheDir: t.TempDir()})
+	r.builds.free = 1
 	r.builds.enter(new(module))
 	var order []int
 	for n := range 4 {

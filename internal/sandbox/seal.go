@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -9,46 +10,111 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"tagalong/internal/sandbox/memory"
 )
 
-const sumFile = "checksum"
+const sumsFile = "checksums"
 
-// seal adds a checksum to a folder. Its files become read-only, since a write to one would reach every process that has mapped it.
-func seal(dir string) error {
-	const readOnly = 0o400
-	sum, files, err := checksum(dir)
-	for _, name := range files {
-		err = errors.Join(err, os.Chmod(filepath.Join(dir, name), readOnly))
-	}
-	return errors.Join(err, os.WriteFile(filepath.Join(dir, sumFile), sum, readOnly))
+// sealed is a folder with a checksum for each file. Whatever is read from it is checked as it is read, since it may change at any time.
+type sealed struct {
+	dir  string
+	sums map[string]uint32
 }
 
-// verify checks a sealed folder, and names its files.
-func verify(dir string) (files []string, _ error) {
-	stored, err := os.ReadFile(filepath.Join(dir, sumFile))
+func save(dir, name string, contents []byte) error {
+	file, err := os.OpenFile(filepath.Join(dir, name), os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o400)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	sum, files, err := checksum(dir)
-	if err != nil || !bytes.Equal(sum, stored) {
-		return nil, errors.Join(fmt.Errorf("the files in %s are damaged", dir), err)
-	}
-	return files, nil
+	return errors.Join(memory.Save(file, bytes.NewReader(contents)), file.Close())
 }
 
-func checksum(dir string) (_ []byte, files []string, _ error) {
+func seal(dir string) error {
 	files, err := sealedFiles(dir)
-	sum, buffer := crc32.NewIEEE(), make([]byte, 256<<10)
+	sums := map[string]uint32{}
 	for _, name := range files {
-		file, failure := os.Open(filepath.Join(dir, name))
-		if failure != nil {
-			return nil, nil, failure
-		}
-		keepPagesSmall(file)
-		_, failure = io.CopyBuffer(sum, struct{ io.Reader }{file}, buffer) // a bare File would bring its own
-		err = errors.Join(err, failure, file.Close())
+		sum, failure := checksum(filepath.Join(dir, name), discard)
+		sums[name], err = sum, errors.Join(err, failure)
 	}
-	return sum.Sum(nil), files, err
+	text, failure := json.Marshal(sums)
+	return errors.Join(err, failure, save(dir, sumsFile, text))
+}
+
+func openSealed(dir string) (sealed, error) {
+	folder := sealed{dir: dir}
+	text, err := os.ReadFile(filepath.Join(dir, sumsFile))
+	if err != nil {
+		return folder, err
+	}
+	return folder, json.Unmarshal(text, &folder.sums)
+}
+
+// verify checks all of a sealed folder.
+func verify(dir string) error {
+	folder, err := openSealed(dir)
+	for name := range folder.sums {
+		err = errors.Join(err, folder.read(name, discard))
+	}
+	return err
+}
+
+// read fails if what it gave was not the file's whole contents as they were sealed.
+func (s sealed) read(name string, take func(io.Reader) error) error {
+	path := filepath.Join(s.dir, name)
+	sum, err := checksum(path, take)
+	if want, listed := s.sums[name]; err == nil && (!listed || sum != want) {
+		return fmt.Errorf("%s is damaged", path)
+	}
+	return err
+}
+
+func (s sealed) bytes(name string) (contents []byte, _ error) {
+	err := s.read(name, func(r io.Reader) (err error) {
+		contents, err = io.ReadAll(r)
+		return err
+	})
+	return contents, err
+}
+
+func (s sealed) decode(name string, into any) error {
+	text, err := s.bytes(name)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, into)
+}
+
+// copy gives a file's contents in one that has no name, so that nobody can change it. Unlike memory, the system can take its pages back.
+func (s sealed) copy(name string) (*os.File, error) {
+	onDisk := func() (*os.File, error) { return namelessFile(s.dir) }
+	var failures error
+	for _, create := range []func() (*os.File, error){onDisk, fileInMemory} {
+		file, err := create()
+		if err == nil {
+			if err = s.read(name, func(r io.Reader) error { return memory.Save(file, r) }); err == nil {
+				return file, nil
+			}
+			_ = file.Close()
+		}
+		failures = errors.Join(failures, err)
+	}
+	return nil, failures
+}
+
+func checksum(path string, take func(io.Reader) error) (uint32, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	sum := crc32.NewIEEE()
+	err = take(io.TeeReader(file, sum))
+	return sum.Sum32(), errors.Join(err, file.Close())
+}
+
+func discard(r io.Reader) error {
+	_, err := io.CopyBuffer(struct{ io.Writer }{io.Discard}, r, make([]byte, 128<<10)) // Discard would bring a small one
+	return err
 }
 
 // sealedFiles leaves out an image's native folder, which has a seal of its own.
@@ -57,7 +123,7 @@ func sealedFiles(dir string) (files []string, err error) {
 		switch {
 		case name == nativeDir:
 			return fs.SkipDir
-		case err == nil && !entry.IsDir() && name != sumFile:
+		case err == nil && !entry.IsDir() && name != sumsFile:
 			files = append(files, name)
 		}
 		return err

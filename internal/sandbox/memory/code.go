@@ -18,13 +18,9 @@ type Code struct {
 	mapped bool
 }
 
-// MapCode maps a file of native code. Only the pages in use take memory, and one copy serves all processes.
+// MapCode maps a file of native code, which it closes, and which nothing may change. Only the pages in use take memory.
 // Where files may not be run, as on macOS or under the mount option noexec, it reads a private copy.
-func MapCode(path string) (Code, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return Code{}, err
-	}
+func MapCode(file *os.File) (Code, error) {
 	defer func() { _ = file.Close() }()
 	info, err := file.Stat()
 	if err != nil {

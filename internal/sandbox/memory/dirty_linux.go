@@ -27,7 +27,7 @@ var pagemap = sync.OnceValue(func() *os.File {
 	page, err := unix.Mmap(-1, 0, os.Getpagesize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err == nil {
 		probe := Memory{space: page, extent: len(page)}
-		defer probe.Close()
+		defer func() { _ = unix.Munmap(page) }()
 		if threadFaults(func() { page[0] = 1 }) && probe.readPagemap(file) && len(probe.private) == 1 {
 			return file
 		}

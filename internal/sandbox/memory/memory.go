@@ -1,6 +1,6 @@
 // Package memory gives guests linear memory that starts as a snapshot, and returns to it cheaply.
 //
-// A Memory is a private mapping of the snapshot's file, so all instances in all processes share the pages
+// A Memory is a private mapping of the snapshot's file, so all instances share the pages
 // that they haven't written. A written page becomes private and stays so; Reset copies the snapshot over just those.
 package memory
 
@@ -8,7 +8,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -32,12 +34,8 @@ type Snapshot struct {
 	bytes []byte
 }
 
-// Open maps a snapshot's file.
-func Open(path string) (*Snapshot, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
+// Map makes a snapshot of a file, which it takes over, and which nothing may change.
+func Map(file *os.File) (*Snapshot, error) {
 	s := &Snapshot{file: file}
 	info, err := file.Stat()
 	if err == nil && info.Size() > 0 {
@@ -45,26 +43,33 @@ func Open(path string) (*Snapshot, error) {
 	}
 	if err != nil {
 		s.Close()
-		return nil, fmt.Errorf("mapping %s: %w", path, err)
+		return nil, fmt.Errorf("mapping a snapshot: %w", err)
 	}
 	_ = unix.Madvise(s.bytes, unix.MADV_RANDOM) // no reading ahead, which also makes large pages
 	return s, nil
 }
 
-// Save writes a file that will be mapped. Zeros take no room on the disk. It writes small pieces, since Linux
+// Save fills an empty file that will be mapped. Zeros take no room on the disk. It writes small pieces, since Linux
 // caches a large write in large pages, and makes all of one resident when a byte of it is touched.
-func Save(path string, contents []byte) error {
-	file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
-	if err != nil {
-		return err
-	}
-	zeros := make([]byte, 16<<10)
-	for at := 0; at < len(contents) && err == nil; at += len(zeros) {
-		if piece := contents[at:min(at+len(zeros), len(contents))]; !bytes.Equal(piece, zeros) {
-			_, err = file.WriteAt(piece, int64(at))
+func Save(file *os.File, contents io.Reader) error {
+	const pieceBytes = 16 << 10
+	zeros, buffer := make([]byte, pieceBytes), make([]byte, 8*pieceBytes)
+	for at := int64(0); ; {
+		n, err := io.ReadFull(contents, buffer)
+		for piece := range slices.Chunk(buffer[:n], pieceBytes) {
+			if !bytes.Equal(piece, zeros) {
+				if _, err := file.WriteAt(piece, at); err != nil {
+					return err
+				}
+			}
+			at += int64(len(piece))
+		}
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return file.Truncate(at)
+		} else if err != nil {
+			return err
 		}
 	}
-	return errors.Join(err, file.Truncate(int64(len(contents))), file.Close())
 }
 
 // Size is the snapshot's length in bytes.
@@ -80,6 +85,7 @@ func (s *Snapshot) Close() {
 type Memory struct {
 	snapshot *Snapshot
 	space    []byte
+	size     int
 	extent   int // nothing past it has been written
 	private  []span
 	stale    bool // private may lack some pages
@@ -89,28 +95,38 @@ type Memory struct {
 
 type span struct{ from, to int }
 
-// New reserves limit bytes, of which the first show the snapshot.
-func New(snapshot *Snapshot, limit int) (*Memory, error) {
-	space, err := unix.Mmap(-1, 0, max(limit, snapshot.Size()), writable, blank)
-	if err != nil {
-		return nil, fmt.Errorf("reserving a guest's memory: %w", err)
+// Reserve gives addresses that are not yet accessible, for an engine that has none of its own.
+func Reserve(size int) (space []byte, free func(), err error) {
+	if space, err = unix.Mmap(-1, 0, size, unix.PROT_NONE, blank); err != nil {
+		return nil, nil, fmt.Errorf("reserving a guest's memory: %w", err)
 	}
-	m := &Memory{snapshot: snapshot, space: space}
-	if err := m.remap(); err != nil {
-		m.Close()
-		return nil, err
-	}
-	return m, nil
+	return space, func() { _ = unix.Munmap(space) }, nil
 }
 
-// Bytes is the whole space. Only the snapshot's part may be written, and what Extend has added.
-func (m *Memory) Bytes() []byte { return m.space }
+// New shows a snapshot at the start of some reserved addresses.
+func New(snapshot *Snapshot, space []byte) (*Memory, error) {
+	m := &Memory{snapshot: snapshot, space: space, size: snapshot.Size()}
+	return m, m.remap()
+}
 
-// Extend allows writes to the first size bytes, until the next Reset.
-func (m *Memory) Extend(size int) { m.extent = max(m.extent, size) }
+// Bytes is the accessible part. A touch of the rest faults.
+func (m *Memory) Bytes() []byte { return m.space[:m.size:m.size] }
 
-// Close frees the memory.
-func (m *Memory) Close() { _ = unix.Munmap(m.space) }
+// Grow makes the first size bytes accessible, until the next Reset.
+func (m *Memory) Grow(size int) error {
+	if err := m.protect(span{m.size, size}, writable); err != nil {
+		return err
+	}
+	m.size, m.extent = size, max(m.extent, size)
+	return nil
+}
+
+func (m *Memory) protect(s span, access int) error {
+	if s.to <= s.from {
+		return nil
+	}
+	return os.NewSyscallError("mprotect", unix.Mprotect(m.space[s.from:s.to], access))
+}
 
 // Use runs the only code that may write to the memory. It keeps to one thread, which makes most Resets quicker.
 func (m *Memory) Use(write func()) {
@@ -133,7 +149,7 @@ func (m *Memory) Held() (size int) {
 	return size
 }
 
-// Reset undoes every write. It keeps the written pages for the next call, unless they are more than keep bytes.
+// Reset undoes every write, and all growth. It keeps the written pages for the next call, unless they are more than keep bytes.
 func (m *Memory) Reset(keep int) error {
 	end := m.snapshot.Size()
 	if m.stale && !m.findPrivate() {
@@ -148,10 +164,12 @@ func (m *Memory) Reset(keep int) error {
 		return m.remap()
 	}
 	for _, s := range m.private {
-		pages := m.space[s.from:s.to]
+		pages := m.space[min(s.from, m.size):min(s.to, m.size)] // the call couldn't reach the others
 		clear(pages[copy(pages, m.snapshot.bytes[min(s.from, end):]):])
 	}
-	return nil
+	grown := span{end, m.size}
+	m.size = end
+	return m.protect(grown, unix.PROT_NONE)
 }
 
 // Cool gives back all the pages of a memory that has been reset, and those of its snapshot. They return when they are touched.
@@ -166,22 +184,21 @@ func (m *Memory) remap() error {
 	if err := m.retract(); err != nil || m.snapshot.Size() == 0 {
 		return err
 	}
-	return m.cover(span{0, m.snapshot.Size()}, int(m.snapshot.file.Fd()), unix.MAP_PRIVATE)
+	err := m.cover(span{0, m.snapshot.Size()}, int(m.snapshot.file.Fd()), writable, unix.MAP_PRIVATE)
+	_ = unix.Madvise(m.Bytes(), unix.MADV_RANDOM)
+	return err
 }
 
 // retract gives back the pages past the snapshot.
 func (m *Memory) retract() error {
 	grown := span{m.snapshot.Size(), m.extent}
-	if m.extent = grown.from; grown.to <= grown.from {
+	if m.size, m.extent = grown.from, grown.from; grown.to <= grown.from {
 		return nil
 	}
-	return m.cover(grown, -1, blank)
+	return m.cover(grown, -1, unix.PROT_NONE, blank)
 }
 
-func (m *Memory) cover(s span, fd, flags int) error {
-	_, err := unix.MmapPtr(fd, 0, unsafe.Pointer(&m.space[s.from]), uintptr(s.to-s.from), writable, flags|unix.MAP_FIXED)
-	if fd >= 0 {
-		_ = unix.Madvise(m.space[s.from:s.to], unix.MADV_RANDOM)
-	}
+func (m *Memory) cover(s span, fd, access, flags int) error {
+	_, err := unix.MmapPtr(fd, 0, unsafe.Pointer(&m.space[s.from]), uintptr(s.to-s.from), access, flags|unix.MAP_FIXED)
 	return os.NewSyscallError("mmap", err)
 }

@@ -9,23 +9,29 @@ import (
 	"testing"
 )
 
+func saved(t testing.TB, contents []byte) *os.File {
+	file, err := os.Create(filepath.Join(t.TempDir(), "saved"))
+	if err != nil || Save(file, bytes.NewReader(contents)) != nil {
+		t.Fatal("can't save a file:", err)
+	}
+	return file
+}
+
 func open(t testing.TB, size int) (*Memory, []byte) {
-	contents, path := make([]byte, size), filepath.Join(t.TempDir(), "snapshot")
+	contents := make([]byte, size)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(contents)
 	clear(contents[size/2:][:size/4])
-	if err := Save(path, contents); err != nil {
-		t.Fatal(err)
-	}
-	snapshot, err := Open(path)
-	if err != nil {
-		t.Fatal(err)
+	snapshot, errMap := Map(saved(t, contents))
+	space, free, errReserve := Reserve(2 * size)
+	if errMap != nil || errReserve != nil {
+		t.Fatal(errMap, errReserve)
 	}
 	t.Cleanup(snapshot.Close)
-	m, err := New(snapshot, 2*size)
+	t.Cleanup(free)
+	m, err := New(snapshot, space)
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(m.Close)
 	return m, contents
 }
 
@@ -47,7 +53,9 @@ func TestResetUndoesEveryWrite(t *testing.T) {
 			}
 			if round%15 == 0 {
 				span += 64 << 10 * random.IntN(65)
-				m.Extend(span)
+				if err := m.Grow(span); err != nil || !bytes.Equal(m.Bytes(), want[:span]) {
+					t.Fatalf("round %d grew into an earlier one's writes: %v", round, err)
+				}
 			}
 			if round%400 == 0 {
 				writes = 2000
@@ -60,18 +68,15 @@ func TestResetUndoesEveryWrite(t *testing.T) {
 		if err := m.Reset(2 << 20); err != nil {
 			t.Fatal(err)
 		}
-		if !bytes.Equal(m.Bytes()[:m.extent], want[:m.extent]) || round%100 == 0 && !bytes.Equal(m.Bytes(), want) {
+		if !bytes.Equal(m.Bytes(), want[:size]) {
 			t.Fatalf("round %d left a trace", round)
 		}
 	}
 }
 
 func TestCodeIsTheSameMappedOrRead(t *testing.T) {
-	want, path := bytes.Repeat([]byte("code"), 3000), filepath.Join(t.TempDir(), "code")
-	if err := os.WriteFile(path, want, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	mapped, errMapped := MapCode(path)
+	want := bytes.Repeat([]byte("code"), 3000)
+	mapped, errMapped := MapCode(saved(t, want))
 	read, errRead := readCode(bytes.NewReader(want), len(want))
 	mapped.Cool()
 	read.Cool()

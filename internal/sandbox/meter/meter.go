@@ -37,8 +37,8 @@ const (
 	refundedBytes = 1 << 10
 )
 
-// Instrument meters m, and exports its mutable globals so that the host can restore them.
-func Instrument(m *wasm.Module) {
+// Instrument meters m, and exports its mutable globals so that the host can restore them. It gives the index of Fuel.
+func Instrument(m *wasm.Module) (fuel uint32) {
 	mutable := 0
 	export := func(name string, index uint32) uint32 {
 		m.Exports = append(m.Exports, wasm.Export{Name: name, Kind: wasm.GlobalExport, Index: index})
@@ -61,6 +61,7 @@ func Instrument(m *wasm.Module) {
 	for i := range m.Functions {
 		p.meter(i, 0)
 	}
+	return p.fuel
 }
 
 type program struct {
@@ -104,7 +105,7 @@ func (p *program) meter(index, depth int) {
 		}
 		mayRecur = mayRecur || in.Op == wasm.CallIndirect
 	}
-	r := rewriter{program: p, out: make(wasm.Code, 0, len(f.Body)*5/4), blocks: []block{{}}}
+	r := rewriter{program: p, in: f.Body, out: make(wasm.Code, 0, len(f.Body)*11/8+64), blocks: []block{{}}}
 	checks := mayRecur || size+below > maxSmallSize
 	if frame := 64 + 8*locals + size/4; size > maxSmallSize {
 		r.enterLarge(f, frame)
@@ -112,7 +113,7 @@ func (p *program) meter(index, depth int) {
 		r.check(checkCost)
 	}
 	r.grow(locals / 8)
-	r.body(f.Body)
+	r.body()
 	if f.Body, s.done = r.out, true; !checks {
 		s.arrears, s.size = r.arrears, size+below
 	}
@@ -122,8 +123,8 @@ func (p *program) meter(index, depth int) {
 type rewriter struct {
 	*program
 	arrears
-	out    wasm.Code
-	blocks []block
+	in, out wasm.Code
+	blocks  []block
 
 	// If there is a refund, the body is inside a block of its own. It is added to what the count was, so that refunds can't pile up.
 	refund    int64
@@ -148,18 +149,21 @@ func (r *rewriter) enterLarge(f *wasm.Function, frame int64) {
 	}
 }
 
-func (r *rewriter) body(code wasm.Code) {
-	var previous wasm.Instruction
-	for in := range code.Instructions() {
-		r.instruction(in, previous)
-		previous = in
+func (r *rewriter) body() {
+	constant := int64(-1)
+	for in := range r.in.Instructions() {
+		r.instruction(in, constant)
+		if constant = -1; in.Op == wasm.I32Const {
+			constant = in.Value
+		}
 	}
 	if r.refund > 0 {
 		r.out = r.out.Op(wasm.LocalGet, r.stackLeft).I64(r.refund).Op(wasm.I64Add).Op(wasm.GlobalSet, r.stack).Op(wasm.End)
 	}
 }
 
-func (r *rewriter) instruction(in, previous wasm.Instruction) {
+// instruction is told the value of the one before, if that was a constant, or else -1.
+func (r *rewriter) instruction(in *wasm.Instruction, constant int64) {
 	if r.unchecked >= maxUnchecked {
 		r.check(r.debt)
 	} else if r.debt >= maxDebt || in.Op == wasm.Loop && r.debt > checkCost { // else each round would pay for the way in
@@ -169,10 +173,14 @@ func (r *rewriter) instruction(in, previous wasm.Instruction) {
 	if in.Op != wasm.Block && in.Op != wasm.Loop && in.Op != wasm.End { // no code: a switch opens hundreds
 		r.grow(1)
 	}
-	for _, label := range in.Labels {
-		r.leave(label)
-	}
+	encoded := r.in.Bytes(in)
 	switch outermost := uint32(len(r.blocks) - 1); in.Op {
+	case wasm.Br, wasm.BrIf:
+		r.leave(in.Index)
+	case wasm.BrTable:
+		for _, label := range r.in.Labels(in) {
+			r.leave(label)
+		}
 	case wasm.Block, wasm.Loop:
 		r.blocks = append(r.blocks, block{loop: in.Op == wasm.Loop})
 	case wasm.If:
@@ -187,7 +195,7 @@ func (r *rewriter) instruction(in, previous wasm.Instruction) {
 		r.blocks = r.blocks[:outermost]
 	case wasm.Return:
 		if r.leave(outermost); r.refund > 0 {
-			in.Bytes = wasm.Code{}.Op(wasm.Br, outermost)
+			encoded = wasm.Code{}.Op(wasm.Br, outermost)
 		}
 	case wasm.Call:
 		r.grow(callCost)
@@ -199,13 +207,13 @@ func (r *rewriter) instruction(in, previous wasm.Instruction) {
 	case wasm.MemoryGrow:
 		r.check(r.debt + checkCost)
 	case wasm.MemoryCopy, wasm.MemoryFill:
-		if previous.Op == wasm.I32Const && previous.Value >= 0 && previous.Value <= 4*maxDebt {
-			r.grow(callCost + previous.Value/4)
+		if constant >= 0 && constant <= 4*maxDebt {
+			r.grow(callCost + constant/4)
 		} else {
 			r.chargeLength()
 		}
 	}
-	r.out = append(r.out, in.Bytes...)
+	r.out = append(r.out, encoded...)
 	switch in.Op {
 	case wasm.Loop:
 		r.check(checkCost)

@@ -192,6 +192,7 @@ interface Host {
   log(line: string): void;
   result(value: unknown): void;
   fail(message: string): void;
+  crash(message: string, trace: string): void;
 }
 
 // prettier-ignore
@@ -308,7 +309,8 @@ platform.__tagalong_call = () => {
     if (result instanceof Promise) throw new Refusal("a handler can't be async: there is nothing to wait for");
     host.result(result);
   } catch (error) {
-    host.fail(explain(error));
+    if (error instanceof Error && !(error instanceof Refusal)) host.crash(String(error), explain(error));
+    else host.fail(explain(error));
   }
 };
 

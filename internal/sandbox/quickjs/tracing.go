@@ -16,15 +16,15 @@ func dropTracing(m *wasm.Module) {
 			continue
 		}
 		var out wasm.Code
-		rest, tracing := f.Body, false
+		tracing := false
 		for in := range f.Body.Instructions() {
-			switch rest = rest[len(in.Bytes):]; {
+			switch rest := f.Body[in.To:]; {
 			case tracing:
 				tracing = in.Op != wasm.End // it has no blocks of its own
 			case in.Op == wasm.I32Load && bytes.HasPrefix(rest, traceTest):
 				out, tracing = out.Op(wasm.Drop), true
 			default:
-				out = append(out, in.Bytes...)
+				out = append(out, f.Body.Bytes(in)...)
 			}
 		}
 		m.Functions[i].Body = out

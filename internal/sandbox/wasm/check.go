@@ -3,6 +3,7 @@ package wasm
 import (
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // check bounds sizes and indexes. An index just past the end must be refused here: after an edit
@@ -26,6 +27,11 @@ func (m *Module) check() error {
 	}
 	if m.Start != nil {
 		r.within(*m.Start, functions, "function")
+	}
+	for _, global := range m.Globals {
+		if Op(global.Init[0]).Type().Results[0] != global.Type {
+			return errors.New("a global's initial value has another type")
+		}
 	}
 	filled := 0
 	for _, element := range m.Elements {
@@ -51,7 +57,7 @@ func (m *Module) check() error {
 }
 
 func (m *Module) checkFunction(f Function) error {
-	r := reader{rest: f.Body}
+	var r reader
 	if r.within(f.Type, len(m.Types), "type"); r.err != nil {
 		return r.err
 	}
@@ -59,8 +65,11 @@ func (m *Module) checkFunction(f Function) error {
 	if locals > maxLocals {
 		return fmt.Errorf("it has %d locals, and the limit is %d", locals, maxLocals)
 	}
+	var in Instruction
 	for depth := 1; depth > 0 && r.err == nil; {
-		in := r.instruction()
+		if err := f.Body.read(in.To, &in); err != nil {
+			return err
+		}
 		switch in.Op {
 		case Block, Loop, If:
 			depth++
@@ -77,12 +86,13 @@ func (m *Module) checkFunction(f Function) error {
 			r.within(in.Index, locals, "local")
 		case GlobalGet, GlobalSet:
 			r.within(in.Index, len(m.Globals), "global")
-		}
-		for _, label := range in.Labels {
-			r.within(label, depth, "label")
+		case Br, BrIf:
+			r.within(in.Index, depth, "label")
+		case BrTable:
+			r.within(slices.Max(f.Body.Labels(&in)), depth, "label")
 		}
 	}
-	if len(r.rest) > 0 {
+	if int(in.To) < len(f.Body) {
 		r.fail("code follows its end")
 	}
 	return r.err

@@ -2,7 +2,7 @@ package wasm
 
 // Encode writes the module in the binary format. It always has one table and one memory.
 func (m *Module) Encode() []byte {
-	out := []byte(header)
+	out := append(make([]byte, 0, m.CodeBytes()*5/4), header...)
 	section := func(id byte, contents []byte) { out = appendBytes(append(out, id), contents) }
 
 	section(typeSection, appendVector(nil, m.Types, func(b []byte, t Type) []byte {
@@ -24,7 +24,7 @@ func (m *Module) Encode() []byte {
 	section(elementSection, appendVector(nil, m.Elements, func(b []byte, e Element) []byte {
 		return appendVector(appendOffset(b, e.Offset), e.Functions, appendU32)
 	}))
-	section(codeSection, appendVector(nil, m.Functions, appendBody))
+	section(codeSection, appendVector(make([]byte, 0, m.CodeBytes()*9/8), m.Functions, appendBody))
 	section(dataSection, appendVector(nil, m.Data, func(b []byte, d Data) []byte {
 		return appendBytes(appendOffset(b, d.Offset), d.Bytes)
 	}))
@@ -37,6 +37,14 @@ func (m *Module) Encode() []byte {
 	return out
 }
 
+// CodeBytes is the size of the functions' bodies.
+func (m *Module) CodeBytes() (size int) {
+	for _, f := range m.Functions {
+		size += len(f.Body)
+	}
+	return size
+}
+
 func appendGlobal(out []byte, g Global) []byte {
 	var mutable byte
 	if g.Mutable {
@@ -47,7 +55,7 @@ func appendGlobal(out []byte, g Global) []byte {
 
 func appendBody(out []byte, f Function) []byte {
 	locals := appendVector(nil, f.Locals, func(b []byte, l Locals) []byte { return append(appendU32(b, l.Count), l.Type) })
-	return appendBytes(out, append(locals, f.Body...))
+	return append(append(appendU32(out, uint32(len(locals)+len(f.Body))), locals...), f.Body...)
 }
 
 func appendOffset(out []byte, offset uint32) []byte {

@@ -38,17 +38,14 @@ func (e *expander) copy(body Code, firstLocal uint32, inlined bool) {
 		case in.Op == End:
 			depth--
 		}
-		e.out = append(e.out, in.Bytes...)
+		e.out = append(e.out, body.Bytes(in)...)
 	}
 }
 
 func (e *expander) expand(index uint32) {
 	callee := e.Functions[int(index)-len(e.Imports)]
 	signature := e.Types[callee.Type]
-	locals := slices.Clone(signature.Params)
-	for _, run := range callee.Locals {
-		locals = append(locals, slices.Repeat([]byte{run.Type}, int(run.Count))...)
-	}
+	locals := e.LocalTypes(callee)
 	first, known := e.frames[index]
 	if !known {
 		first = uint32(e.LocalCount(e.caller))

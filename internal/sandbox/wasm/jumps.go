@@ -7,19 +7,26 @@ package wasm
 // A jump forwards can leave for its block at once, and a loop that no jump then goes round is only a block.
 func (m *Module) ShortenJumps() {
 	for i, f := range m.Functions {
-		s := shortener{out: make(Code, 0, len(f.Body)+8), nesting: []*scope{{}}}
+		s := shortener{in: f.Body, out: make(Code, 0, len(f.Body)+32), nesting: []*scope{{}}}
 		for in := range f.Body.Instructions() {
 			s.instruction(in)
-			s.last = [2]Instruction{s.last[1], in}
+			s.last = [2]past{s.last[1], {in.Op, in.Index, in.Value}}
 		}
 		m.Functions[i].Body = s.out
 	}
 }
 
 type shortener struct {
-	out     Code
+	in, out Code
 	nesting []*scope
-	last    [2]Instruction // the latest is the second
+	last    [2]past // the latest is the second
+}
+
+// past is what is remembered of an instruction.
+type past struct {
+	Op    Op
+	Index uint32
+	Value int64
 }
 
 // A scope is a block, loop or if.
@@ -39,7 +46,7 @@ func (s *shortener) label(label uint32) *scope { return s.nesting[len(s.nesting)
 
 func (s *shortener) labelOf(target *scope) uint32 { return uint32(len(s.nesting) - 1 - target.depth) }
 
-func (s *shortener) instruction(in Instruction) {
+func (s *shortener) instruction(in *Instruction) {
 	switch in.Op {
 	case Block, Loop, If:
 		opened := &scope{depth: len(s.nesting)}
@@ -55,23 +62,27 @@ func (s *shortener) instruction(in Instruction) {
 			s.out[ended.opcodeAt] = byte(Block)
 		}
 		s.nesting = s.nesting[:ended.depth]
+	case BrIf:
+		s.label(in.Index).repeated = true
 	case BrTable:
+		labels := s.in.Labels(in)
+		for _, label := range labels {
+			s.label(label).repeated = true
+		}
 		if loop := s.label(0).loop; loop != nil && opens(s.last[0]) && s.last[1].Op == LocalGet {
-			s.dispatch(loop, s.last[1].Index, in.Labels)
+			s.dispatch(loop, s.last[1].Index, labels)
 		}
 	case Br:
-		if target := s.shortcut(s.label(in.Labels[0])); target != nil {
+		if target := s.shortcut(s.label(in.Index)); target != nil {
 			s.out = s.out.Op(Br, s.labelOf(target))
 			return
 		}
+		s.label(in.Index).repeated = true
 	}
-	for _, label := range in.Labels {
-		s.label(label).repeated = true
-	}
-	s.out = append(s.out, in.Bytes...)
+	s.out = append(s.out, s.in.Bytes(in)...)
 }
 
-func opens(in Instruction) bool { return in.Op == Block || in.Op == Loop }
+func opens(in past) bool { return in.Op == Block || in.Op == Loop }
 
 // dispatch notes a dispatcher's table, and lets a function that is entered at its start skip it.
 func (s *shortener) dispatch(loop *scope, local uint32, labels []uint32) {

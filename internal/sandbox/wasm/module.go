@@ -181,15 +181,13 @@ func (m *Module) Supply(imported int) int {
 // renumber rewrites every reference to a function.
 func (m *Module) renumber(to func(uint32) uint32) {
 	for i, f := range m.Functions {
-		body := make(Code, 0, len(f.Body)+8)
+		body, copied := make(Code, 0, len(f.Body)+8), int32(0)
 		for in := range f.Body.Instructions() {
 			if in.Op == Call {
-				body = body.Op(Call, to(in.Index))
-			} else {
-				body = append(body, in.Bytes...)
+				body, copied = append(body, f.Body[copied:in.From]...).Op(Call, to(in.Index)), in.To
 			}
 		}
-		m.Functions[i].Body = body
+		m.Functions[i].Body = append(body, f.Body[copied:]...)
 	}
 	for i, export := range m.Exports {
 		if export.Kind == FunctionExport {

@@ -61,6 +61,9 @@ func result(json, jsonBytes uint32)
 //wasm:import tagalong_v1 fail
 func fail(message, messageBytes uint32)
 
+//wasm:import tagalong_v1 crash
+func crash(message, messageBytes, trace, traceBytes uint32)
+
 //wasm:import tagalong_v1 top_counts
 func topCounts(prefix, prefixBytes uint32, limit int32) uint32
 

@@ -34,6 +34,7 @@ func newHost() value {
 	offer(host, cString("log"), 1, functionPointer(hostLog))
 	offer(host, cString("result"), 1, functionPointer(hostResult))
 	offer(host, cString("fail"), 1, functionPointer(hostFail))
+	offer(host, cString("crash"), 2, functionPointer(hostCrash))
 	return host
 }
 
@@ -222,5 +223,12 @@ func hostResult(_ *realm, _ value, _ uint32, a *values) value {
 
 func hostFail(_ *realm, _ value, _ uint32, a *values) value {
 	fail(borrow(a[0]))
+	return undefined
+}
+
+func hostCrash(_ *realm, _ value, _ uint32, a *values) value {
+	message, messageBytes := borrow(a[0])
+	trace, traceBytes := borrow(a[1])
+	crash(message, messageBytes, trace, traceBytes)
 	return undefined
 }
