@@ -118,7 +118,7 @@ func (in *instance) cancelTimer(a []uint64) {
 }
 
 func (in *instance) setResult(a []uint64) {
-	in.result = in.copyOf(a[0], a[1], call.MaxResultBytes, "the result")
+	in.result = append(in.result[:0], in.bounded(a[0], a[1], call.MaxResultBytes, "the result")...)
 }
 
 // refuse lets the guest return by itself, which is much cheaper than unwinding it.

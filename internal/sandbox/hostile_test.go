@@ -130,7 +130,7 @@ func TestTheStackLimitHoldsWhateverTheFramesSize(t *testing.T) {
 	r := newRig(t, Config{})
 	for _, name := range []string{"endless recursion", "wide frames"} {
 		hash := r.load(hostileCalls()[name].module)
-		in := r.modules[hash].image.inline
+		in := r.modules[hash].image.inline.common
 		stack := &watchedStack{machine: in.machine}
 		in.machine = stack
 		done := in.execute(run{inv: r.invocation(hash, "f.m", "")})

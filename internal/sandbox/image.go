@@ -57,7 +57,7 @@ type image struct {
 	shelf    *shelf
 	engine   *engine
 	snapshot *memory.Snapshot
-	inline   *instance // turns have one to themselves, so that they never wait for a new one
+	inline   inlineInstances
 }
 
 // open takes its own copy of an image, so that nothing which happens to the cache afterwards can reach a call.
@@ -87,7 +87,7 @@ func (s *shelf) open(ctx context.Context, dir string) (*image, error) {
 			opened.close()
 		}
 	}
-	if im.inline, err = im.engine.instantiate(im.snapshot); err != nil {
+	if im.inline.common, err = im.engine.instantiate(im.snapshot); err != nil {
 		im.close()
 		return nil, err
 	}
@@ -119,21 +119,10 @@ func (s *shelf) unshare(hash string) {
 
 // close must follow the last call.
 func (im *image) close() {
-	if im.inline != nil {
-		im.inline.close()
-	}
+	im.inline.close()
 	im.shelf.spares.drop(im)
 	im.shelf.unshare(im.Native)
 	im.snapshot.Close()
-}
-
-// keptInlineBytes of written pages may stay with the instance of the turns, each of which resets them all.
-const keptInlineBytes = 2 << 20
-
-// try makes an attempt at a call within a turn.
-func (im *image) try(inv *function.Invocation, fuel int64) (done report) {
-	done, im.inline = im.attempt(im.inline, run{inv: inv, turnFuel: fuel}, keptInlineBytes)
-	return done
 }
 
 // work makes an attempt at a call on a worker.
@@ -166,7 +155,7 @@ func (im *image) attempt(in *instance, r run, keep int) (report, *instance) {
 	}
 	r.methods, r.ticks = manifest.Methods, im.Ticks
 	done := in.execute(r)
-	if in.reset(keep) != nil {
+	if in.reset(done.fuel, keep) != nil {
 		in.close()
 		return done, nil
 	}

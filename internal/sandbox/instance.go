@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"errors"
+	"sync"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
@@ -17,13 +18,12 @@ type instance struct {
 	fuel, stack global
 	globals     []global
 
-	memory *memory.Memory
-	usual  int // the size at which each call begins
+	usual int // the size at which each call begins
+	wear  wear
 }
 
 func (e *engine) instantiate(snapshot *memory.Snapshot) (_ *instance, err error) {
 	in := &instance{usual: snapshot.Size()}
-	in.state.written = changes{}
 	if in.machine, err = e.program.newMachine(in); err != nil {
 		return nil, err
 	}
@@ -40,14 +40,40 @@ func (e *engine) instantiate(snapshot *memory.Snapshot) (_ *instance, err error)
 	return in, nil
 }
 
-func (in *instance) close() { in.machine.Close() }
+func (in *instance) close() {
+	if in != nil {
+		in.machine.Close()
+	}
+}
 
-// reset undoes a call, and keeps so many bytes of the pages that it wrote for the next.
-func (in *instance) reset(keep int) error {
+// reset undoes a call that took so much fuel, and keeps up to so many bytes of the pages that it wrote for the next.
+func (in *instance) reset(fuel int64, keep int) error {
 	if len(in.memory.Bytes()) > in.usual {
 		in.machine.Resize(in.usual)
 	}
+	if in.wear.note(fuel, in.memory.Held()) {
+		keep = 0
+	}
 	return in.memory.Reset(keep)
+}
+
+// wear notices when small calls keep restoring the pages that a large one wrote long ago.
+type wear struct {
+	mostFuel int64
+	inVain   int // resets in a row
+}
+
+// note reports whether the pages should be given back. Faulting one in again costs as much as restoring it some tens of times.
+func (w *wear) note(fuel int64, held int) bool {
+	const fewBytes, patience = 32 << 10, 32
+	if w.mostFuel, w.inVain = max(w.mostFuel, fuel), w.inVain+1; held <= fewBytes || 4*fuel > w.mostFuel {
+		w.inVain = 0
+	}
+	if w.inVain <= patience {
+		return false
+	}
+	*w = wear{}
+	return true
 }
 
 // grow serves a guest that asks for more memory. It ends the call if that can't be had.
@@ -90,16 +116,13 @@ type report struct {
 
 // execute runs the entry under the limits. It leaves the guest's memory as the guest did.
 func (in *instance) execute(r run) report {
-	r.state, r.pending = overlay{r.inv.State, in.state.written}, in.pending[:0]
+	spare := scratches.Get().(*scratch)
+	r.memory, r.state, r.pending, r.result = in.memory, overlay{r.inv.State, spare.written}, spare.pending[:0], spare.result[:0]
 	in.run = r
 	in.fuel.Set(sliceFuel)
 	in.stack.Set(sliceStackBytes)
 	var err error
-	if enter := func() { err = in.machine.run() }; r.inline() {
-		in.memory.Use(enter)
-	} else {
-		in.memory.UseLong(enter)
-	}
+	in.memory.Use(func() { err = in.machine.run() })
 
 	done := report{output: string(in.output), large: in.large, outgrown: errors.Is(in.stopped, errOutgrown)}
 	done.fuel = in.spent + in.hostFuel + sliceFuel - int64(in.fuel.Get())
@@ -108,24 +131,30 @@ func (in *instance) execute(r run) report {
 	case in.refusal != nil || err != nil:
 		done.Err, done.ending = in.failure(err)
 	default:
-		done.Result, done.Effects, done.Shareable = in.result, in.effects, !in.personal
+		done.Result, done.Effects, done.Shareable = append([]byte(nil), in.result...), in.effects, !in.personal
 	}
-	if in.forget(); done.large || in.machine.StackUsed() > tryStackBytes {
+	if in.forget(spare); done.large || in.machine.StackUsed() > tryStackBytes {
 		in.machine.ShrinkStack(tryStackBytes)
 	}
 	return done
 }
 
-// forget drops the last call, and keeps its scratch space if that is small.
-func (in *instance) forget() {
-	written, pending := in.state.written, in.pending
-	if len(written) > 8 {
-		written = changes{}
+// scratch is space that calls pass on. Besides saving garbage, it spares a call the page faults of new memory, which would pass for the guest's.
+type scratch struct {
+	written         changes
+	pending, result []byte
+}
+
+var scratches = sync.Pool{New: func() any { return &scratch{written: changes{}} }}
+
+// forget drops the last call, and passes on its scratch space if that is small.
+func (in *instance) forget(spare *scratch) {
+	const mostBytes, mostKeys = 512 << 10, 8
+	if spare.pending, spare.result = in.pending, in.result; cap(in.pending)+cap(in.result) <= mostBytes && len(spare.written) <= mostKeys {
+		clear(spare.written)
+		scratches.Put(spare)
 	}
-	if clear(written); cap(pending) > 2*scanPageBytes {
-		pending = nil
-	}
-	in.run = run{state: overlay{written: written}, pending: pending, ticks: in.ticks}
+	in.run = run{memory: in.memory, ticks: in.ticks}
 }
 
 func failed(code call.Code, format string, args ...any) report {

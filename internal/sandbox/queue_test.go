@@ -121,11 +121,11 @@ func TestAnInstanceThatGrewIsKeptAndHoldsNothingOfTheCall(t *testing.T) {
 			I32(out).I32(last).Op(wasm.I32Load, 0, 0).Op(wasm.I32Store, 0, 4).I32(last).I32(-1).Op(wasm.I32Store, 0, 0).
 			I32(out).I32(8).Op(wasm.Call, resultImport), nil))
 		inv, im := r.invocation(hash, "f.m", ""), r.modules[hash].image
-		first := im.inline
+		first := im.inline.common
 		for range 20 {
 			r.want(inv, "\x01\x00\x00\x00\x00\x00\x00\x00")
 		}
-		if cost := r.method(inv).Cost; im.inline != first || grow > 4 && (cost.Restarts != 1 || cost.Queued != 20) {
+		if cost := r.method(inv).Cost; im.inline.common != first || grow > 4 && (cost.Restarts != 1 || cost.Queued != 20) {
 			t.Errorf("growing by %d pages cost %+v", grow, cost)
 		}
 	}

@@ -51,10 +51,7 @@ func (r *Runner) warm(called *module) {
 
 func (r *Runner) cool(m *module) {
 	m.warm = false
-	if in := m.image.inline; in != nil && in.memory.Cool() != nil {
-		in.close()
-		m.image.inline = nil
-	}
+	m.image.inline.cool()
 	for _, other := range r.modules {
 		if other.warm && other.image.engine == m.image.engine {
 			return

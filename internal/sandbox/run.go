@@ -8,6 +8,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
+	"tagalong/internal/sandbox/memory"
 )
 
 // errOutgrown stops an attempt that has used what it was given. The call starts again with more.
@@ -16,6 +17,7 @@ var errOutgrown = errors.New("the call has outgrown this attempt")
 // run is the host's side of one call.
 type run struct {
 	inv     *function.Invocation
+	memory  *memory.Memory
 	methods map[string]function.Method
 	// An attempt within a turn has turnFuel, and one on a worker has a shift. A module that is being built has neither.
 	turnFuel int64
@@ -88,7 +90,8 @@ func (r *run) checkpoint(guestFuel int64) {
 	case r.inline() && (r.spent > r.turnFuel || r.elapsed > tryTime):
 		r.stop(errOutgrown)
 	case r.shift != nil && now > r.shift.until:
-		if !r.shift.yield(now) {
+		var goOn bool
+		if r.memory.Pause(func() { goOn = r.shift.yield(now) }); !goOn {
 			r.stop(call.Errorf(call.Overloaded, "the node is stopping"))
 		}
 		r.sliceStart = monotonic()

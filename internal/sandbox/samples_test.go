@@ -86,7 +86,7 @@ func TestNearbyCostsWhatItReturns(t *testing.T) {
 	r := newRig(t, Config{})
 	r.fill("p/player-%06d", 20_000, position)
 	hash := r.load(samples.Module())
-	outcome, _ := r.modules[hash].image.attempt(r.modules[hash].image.inline, run{inv: r.invocation(hash, "presence.nearby", `{"limit":20}`)}, 0)
+	outcome, _ := r.modules[hash].image.attempt(r.modules[hash].image.inline.common, run{inv: r.invocation(hash, "presence.nearby", `{"limit":20}`)}, 0)
 	if strings.Count(string(outcome.Result), "lat") != 20 || r.state.visited != 20 {
 		t.Fatalf("it visited %d keys for %s", r.state.visited, outcome.Result)
 	}

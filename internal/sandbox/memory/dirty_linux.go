@@ -26,9 +26,11 @@ var pagemap = sync.OnceValue(func() *os.File {
 	}
 	page, err := unix.Mmap(-1, 0, os.Getpagesize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err == nil {
-		probe := Memory{space: page, extent: len(page)}
 		defer func() { _ = unix.Munmap(page) }()
-		if threadFaults(func() { page[0] = 1 }) && probe.readPagemap(file) && len(probe.private) == 1 {
+		probe := Memory{snapshot: &Snapshot{}, space: page, extent: len(page)}
+		probe.faults.begin()
+		page[0] = 1
+		if probe.faults.any() && probe.readPagemap(file) && len(probe.private) == 1 {
 			return file
 		}
 	}
@@ -36,18 +38,28 @@ var pagemap = sync.OnceValue(func() *os.File {
 	return nil
 })
 
-// faults runs write, and reports whether it may have made a page private. That takes a page fault,
+// A faultCount tells whether some code may have made a page private. That takes a page fault,
 // and the thread's count of faults is far cheaper to read than the page map.
-func faults(write func()) bool { return threadFaults(write) || pagemap() == nil }
+type faultCount struct{ before int64 }
 
-func threadFaults(write func()) bool {
+func (c *faultCount) begin() {
 	runtime.LockOSThread()
+	c.before = threadFaults()
+}
+
+func (c *faultCount) end() bool { return c.any() || pagemap() == nil }
+
+func (c *faultCount) any() bool {
 	defer runtime.UnlockOSThread()
-	var before, after unix.Rusage
-	errBefore := unix.Getrusage(unix.RUSAGE_THREAD, &before)
-	write()
-	errAfter := unix.Getrusage(unix.RUSAGE_THREAD, &after)
-	return errBefore != nil || errAfter != nil || after.Minflt != before.Minflt || after.Majflt != before.Majflt
+	return c.before < 0 || threadFaults() != c.before
+}
+
+func threadFaults() int64 {
+	var usage unix.Rusage
+	if unix.Getrusage(unix.RUSAGE_THREAD, &usage) != nil {
+		return -1
+	}
+	return usage.Minflt + usage.Majflt
 }
 
 func (m *Memory) findPrivate() bool { return pagemap() != nil && m.readPagemap(pagemap()) }
@@ -59,16 +71,11 @@ func (m *Memory) readPagemap(file *os.File) bool {
 	if _, err := file.ReadAt(m.entries, int64(uintptr(unsafe.Pointer(&m.space[0])))/int64(size)*8); err != nil {
 		return false
 	}
-	m.private = m.private[:0]
+	m.private, m.held = m.private[:0], 0
 	for page := range pages {
 		entry := binary.NativeEndian.Uint64(m.entries[8*page:])
-		if entry&(present|swapped) == 0 || entry&fileBacked != 0 {
-			continue
-		}
-		if last := len(m.private) - 1; last >= 0 && m.private[last].to == page*size {
-			m.private[last].to += size
-		} else {
-			m.private = append(m.private, span{page * size, (page + 1) * size})
+		if entry&(present|swapped) != 0 && entry&fileBacked == 0 {
+			m.notePrivate(span{page * size, (page + 1) * size})
 		}
 	}
 	return true

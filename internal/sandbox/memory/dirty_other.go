@@ -4,9 +4,9 @@ package memory
 
 // Only Linux tells which pages are private. Elsewhere every Reset copies the whole snapshot.
 
-func faults(write func()) bool {
-	write()
-	return true
-}
+type faultCount struct{}
+
+func (faultCount) begin()    {}
+func (faultCount) end() bool { return true }
 
 func (m *Memory) findPrivate() bool { return false }

@@ -16,13 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Private pages that a call didn't write are copied in vain, but giving them back costs system calls and fresh faults.
-const (
-	usualBytes     = 32 << 10 // what small calls write between them
-	maxWastedBytes = 64 << 20 // copying this much costs many times what giving back does
-	minResets      = 64       // and so does copying any pages this often
-)
-
 const (
 	writable = unix.PROT_READ | unix.PROT_WRITE
 	blank    = unix.MAP_PRIVATE | unix.MAP_ANON | unix.MAP_NORESERVE
@@ -87,13 +80,31 @@ type Memory struct {
 	space    []byte
 	size     int
 	extent   int // nothing past it has been written
-	private  []span
+	private  []stretch
+	held     int  // their bytes
 	stale    bool // private may lack some pages
-	wasted   int
+	faults   faultCount
 	entries  []byte // scratch for findPrivate
 }
 
 type span struct{ from, to int }
+
+// A stretch is some private pages. Those that are blank in the snapshot, as a free heap is, are restored without reading it.
+type stretch struct {
+	span
+	blank bool
+}
+
+func (m *Memory) notePrivate(page span) {
+	original := m.snapshot.bytes[min(page.from, m.snapshot.Size()):min(page.to, m.snapshot.Size())]
+	blank := len(original) == 0 || original[0] == 0 && bytes.Equal(original[1:], original[:len(original)-1])
+	m.held += page.to - page.from
+	if last := len(m.private) - 1; last >= 0 && m.private[last].to == page.from && m.private[last].blank == blank {
+		m.private[last].to = page.to
+	} else {
+		m.private = append(m.private, stretch{page, blank})
+	}
+}
 
 // Reserve gives addresses that are not yet accessible, for an engine that has none of its own.
 func Reserve(size int) (space []byte, free func(), err error) {
@@ -130,42 +141,43 @@ func (m *Memory) protect(s span, access int) error {
 
 // Use runs the only code that may write to the memory. It keeps to one thread, which makes most Resets quicker.
 func (m *Memory) Use(write func()) {
-	if faults(write) {
-		m.stale = true
-	}
-}
-
-// UseLong is Use for code that may pause, for which a thread of its own would cost more than it saves.
-func (m *Memory) UseLong(write func()) {
-	m.stale = true
+	m.faults.begin()
+	defer m.endCount()
 	write()
 }
 
-// Held is how many private bytes the last Reset kept.
-func (m *Memory) Held() (size int) {
-	for _, s := range m.private {
-		size += s.to - s.from
-	}
-	return size
+// Pause lets the code within Use wait, during which a thread of its own would cost more than it saves.
+func (m *Memory) Pause(wait func()) {
+	m.endCount()
+	defer m.faults.begin()
+	wait()
 }
+
+func (m *Memory) endCount() { m.stale = m.faults.end() || m.stale }
+
+// Held is how many private bytes the last Reset kept.
+func (m *Memory) Held() int { return m.held }
+
+// Tracked reports whether the last Reset knew which pages had been written. If not, it held them all.
+func (m *Memory) Tracked() bool { return !m.stale }
 
 // Reset undoes every write, and all growth. It keeps the written pages for the next call, unless they are more than keep bytes.
 func (m *Memory) Reset(keep int) error {
 	end := m.snapshot.Size()
 	if m.stale && !m.findPrivate() {
 		copy(m.space, m.snapshot.bytes)
-		m.private = append(m.private[:0], span{0, end})
+		m.held = end
 		return m.retract()
 	}
-	m.stale = false
-	size := m.Held()
-	m.wasted += max(0, size-usualBytes)
-	if size > keep || m.wasted > max(maxWastedBytes, minResets*size) {
+	if m.stale = false; m.Held() > keep {
 		return m.remap()
 	}
 	for _, s := range m.private {
-		pages := m.space[min(s.from, m.size):min(s.to, m.size)] // the call couldn't reach the others
-		clear(pages[copy(pages, m.snapshot.bytes[min(s.from, end):]):])
+		if s.blank {
+			clear(m.space[min(s.from, m.size):min(s.to, m.size)]) // the call couldn't reach the others
+		} else {
+			copy(m.space[s.from:s.to], m.snapshot.bytes[s.from:])
+		}
 	}
 	grown := span{end, m.size}
 	m.size = end
@@ -180,7 +192,7 @@ func (m *Memory) Cool() error {
 
 // remap gives back the private pages.
 func (m *Memory) remap() error {
-	m.private, m.wasted = m.private[:0], 0
+	m.private, m.held = m.private[:0], 0
 	if err := m.retract(); err != nil || m.snapshot.Size() == 0 {
 		return err
 	}

@@ -41,11 +41,7 @@ func TestResetUndoesEveryWrite(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	want = append(want, make([]byte, size)...)
 	for round := range 1500 {
-		use := m.Use
-		if round%7 == 0 {
-			use = m.UseLong
-		}
-		use(func() {
+		m.Use(func() {
 			// Mostly the same few pages, now and then new ones, and rarely so many that they are given back.
 			span, writes := 64<<10, 4
 			if round%5 == 0 {
@@ -62,7 +58,9 @@ func TestResetUndoesEveryWrite(t *testing.T) {
 			}
 			for range writes {
 				m.Bytes()[random.IntN(span)]++
-				runtime.Gosched()
+				if runtime.Gosched(); round%7 == 0 {
+					m.Pause(runtime.Gosched)
+				}
 			}
 		})
 		if err := m.Reset(2 << 20); err != nil {

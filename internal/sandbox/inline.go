@@ -1,0 +1,67 @@
+package sandbox
+
+import (
+	"slices"
+	"strings"
+
+	"tagalong/internal/function"
+)
+
+// inlineInstances are those that the turns have to themselves.
+//
+// A reset restores every page that any call has written in its instance. So a method that writes many takes the common instance for its own.
+type inlineInstances struct {
+	common *instance // nil until it is next needed
+	own    []ownInstance
+}
+
+type ownInstance struct {
+	export, method string
+	*instance
+}
+
+const (
+	keptInlineBytes = 2 << 20 // of written pages, in all of an image's
+	commonBytes     = 48 << 10
+	maxOwnInstances = 8
+)
+
+// try makes an attempt at a call within a turn.
+func (im *image) try(inv *function.Invocation, fuel int64) (done report) {
+	all, keep := &im.inline, keptInlineBytes
+	place := &all.common
+	for i := range all.own {
+		if own := &all.own[i]; own.method == inv.Method && own.export == inv.Code.Export {
+			place = &own.instance
+		} else if own.instance != nil {
+			keep -= own.memory.Held()
+		}
+	}
+	done, *place = im.attempt(*place, run{inv: inv, turnFuel: fuel}, max(keep, commonBytes))
+	if place == &all.common && all.common != nil && all.common.memory.Tracked() && all.common.memory.Held() > commonBytes && len(all.own) < maxOwnInstances {
+		all.own, all.common = append(all.own, ownInstance{strings.Clone(inv.Code.Export), strings.Clone(inv.Method), all.common}), nil
+	}
+	return done
+}
+
+// cool gives back all the pages that it can.
+func (all *inlineInstances) cool() {
+	for _, own := range all.own {
+		if all.common == nil {
+			all.common = own.instance
+		} else {
+			own.close()
+		}
+	}
+	if all.own = slices.Delete(all.own, 0, len(all.own)); all.common != nil && all.common.memory.Cool() != nil {
+		all.close()
+	}
+}
+
+func (all *inlineInstances) close() {
+	for _, own := range all.own {
+		own.close()
+	}
+	all.common.close()
+	*all = inlineInstances{}
+}
