@@ -18,8 +18,8 @@ func routines() (leave, finish, onFault, copy, fill uintptr)
 
 var (
 	// guestMark is in xmm15 while a guest runs, where Go keeps zero. No guest can read or write that register.
-	guestMark = rand.Uint64() | 1
-	goHandler uintptr
+	guestMark = rand.Uint64() | 1 //nolint:unused // the assembly reads it
+	goHandler uintptr             //nolint:unused // likewise
 )
 
 // Available reports whether this machine can run the code. The first call puts a handler of faults in front of Go's.
