@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -13,7 +14,7 @@ import (
 func TestRestartsBesideAnOutage(t *testing.T) {
 	stories(t, up(t),
 		story{"a rolling restart goes on while an edge is out", rollBesideAnEdge},
-		story{"groups are born while one regional is dead and another has restarted", birthsAfterRestart},
+		story{"groups are born while one regional is dead and the others restart, cleanly or not", birthsAfterRestart},
 	)
 }
 
@@ -60,6 +61,11 @@ func birthsAfterRestart(t *testing.T, c *localtest.Cluster) {
 	c.Fault("kill", "r1")
 	restartCleanly(t, c, "r2")
 	for i := range 20 {
+		if i == 10 && runtime.GOOS == "linux" { // whose watermark outlasts the process
+			c.Fault("kill", "r3")
+			c.Fault("start", "r3")
+			c.AwaitReady("r3")
+		}
 		c.MustCall("e1", fmt.Sprint("kv/born", i), "add", `{"key":"k","n":1}`)
 	}
 	c.Fault("start", "r1")

@@ -108,6 +108,9 @@ type Title interface {
 	Hold(incarnation uint32)
 }
 
+// Watermark is how far a run has relied on its disk. A crash may come between the writes of two fields.
+type Watermark struct{ Run, Synced, Promised uint64 }
+
 // Host is the program around the node.
 type Host interface {
 	// Condemn says that the disk is an old copy or was retired. The node has stopped;
@@ -115,6 +118,8 @@ type Host interface {
 	Condemn(reason string)
 	// DiskBirth identifies the files that the disk is kept in. A copy of them has another, unless it is of their whole volume.
 	DiskBirth() uint64
+	// Watermark gives memory that outlasts the process, and is never copied with the disk, or nil. It is zero at first, and after a boot.
+	Watermark() *Watermark
 	// Health reports a change in the verdict on a peer or, under the node's own name, on whether it hears any peer.
 	Health(node string, up bool)
 	// Backlog is how long the oldest event has waited for its turn.

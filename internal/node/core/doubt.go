@@ -34,6 +34,7 @@ func (r *Replica) noteEra(b state.Ballot) {
 
 // tellEarly calls tell once others may hear of the seat's promise, which is usually before its sync.
 func (r *Replica) tellEarly(tell func()) {
+	r.table.PromiseEarly(r.dirty)
 	r.table.Await(r.table.doubts.eraBegun, tell)
 }
 

@@ -25,6 +25,14 @@ func (g *Guard) openBirth() {
 	}
 }
 
+// markCopied is for a disk that is behind its watermark, and so was put back within its own files.
+func (g *Guard) markCopied() {
+	if !mutant.On("disk behind its watermark passes for its original") {
+		g.copied = true
+		g.turns.Disk.Set(keyspace.Birth.Start(), binary.BigEndian.AppendUint64(nil, ^g.turns.Host.DiskBirth()))
+	}
+}
+
 // tickBirth makes a copy the original, once every fellow voter has vouched for it.
 func (g *Guard) tickBirth() {
 	awaited := func(p *peer) bool { return p.met && !p.diskless && !p.cleared && p.id != g.self }

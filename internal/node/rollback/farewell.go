@@ -15,11 +15,16 @@ import (
 // they can have seen, so the next run needs no word from them. But a copy has the farewell too, and another run may have used it.
 // So no run votes until the voters that were present have stored testimony of it, and any one of them then exposes the copy.
 
-type farewell struct{ peers []attendance }
+type farewell struct {
+	peers []attendance
+	needs uint64 // the run whose watermark the disk must have reached, or zero after a clean stop
+}
 
 type attendance struct {
 	peer     member.ID
-	presence // zero if the peer was away
+	cleared  bool // it knew of no later disk than the run began with
+	away     bool
+	presence // zero if it can't attest
 }
 
 // presence is the disk that has answered, and its run. A peer that is still in that run has not been put back since.
@@ -28,10 +33,14 @@ type presence struct {
 	run  uint64
 }
 
-func (f *farewell) Code(c *wire.Coder) { wire.Slice(c, &f.peers) }
+func (f *farewell) Code(c *wire.Coder) {
+	wire.Slice(c, &f.peers)
+	wire.Fixed64(c, &f.needs)
+}
 
 func (a *attendance) Code(c *wire.Coder) {
 	wire.Fixed32(c, &a.peer)
+	wire.Flags(c, &a.cleared, &a.away)
 	wire.Uint(c, &a.disk)
 	wire.Fixed64(c, &a.run)
 }
@@ -44,15 +53,22 @@ func (n *note) Code(c *wire.Coder) { wire.Flags(c, &n.stored) }
 
 // openFarewell uses the farewell up. No frame leaves before that is durable.
 func (g *Guard) openFarewell() {
+	whole := g.openWatermark()
 	value, ok := g.turns.Disk.Get(keyspace.Farewell.Start())
 	if !ok {
 		return
 	}
 	var last farewell
 	wire.MustDecode(value, &last)
-	for _, a := range last.peers {
-		p := g.peer(a.peer)
-		p.excused, p.presentAs = a.disk == 0 && (!g.copied || mutant.On("copied farewell excuses")), a.presence
+	if mutant.On("crash needs no watermark") {
+		whole = last.needs
+	}
+	usable := last.needs == 0 || last.needs == whole
+	if usable && (!g.copied || mutant.On("copied farewell excuses")) {
+		for _, a := range last.peers {
+			p := g.peer(a.peer)
+			p.excused, p.presentAs = a.cleared && (a.away || whole != 0 && !mutant.On("watermark excuses nobody")), a.presence
+		}
 	}
 	if !mutant.On("farewell outlasts its run") {
 		g.turns.Disk.Delete(keyspace.Farewell.Start())
@@ -67,14 +83,14 @@ func (g *Guard) onNote(from frames.Sender, n *note) {
 		p := g.peer(from.ID)
 		p.heardAs = presence{from.Incarnation, from.Run}
 		if !p.noted || p.notedBy.disk != p.heardAs.disk {
-			p.noted, p.notedBy = true, p.heardAs
+			p.noted, p.notedBy, g.farewellStale = true, p.heardAs, true
 		}
 		return
 	}
 	g.turns.Await(g.witnessed, func() { g.net.Send(from.ID, &note{stored: true}) })
 }
 
-// Excused reports whether a peer was away when the last run stopped cleanly. That stands in for its word only beside a seat that Attests.
+// Excused reports whether a peer can have seen nothing that the disk lacks, by the last run's farewell. That stands in for its word only beside a seat that Attests.
 func (g *Guard) Excused(id member.ID) bool { return g.peer(id).excused }
 
 // Attests reports whether a seat's disk was present at the last farewell, and has seen no run since but this one.
@@ -117,25 +133,29 @@ func (g *Guard) Farewell(done func()) {
 		}
 	}
 	g.saveSightings()
-	g.turns.Disk.Set(keyspace.Farewell.Start(), wire.Encode(g.farewell()))
+	g.stopped = true
+	g.turns.Disk.Set(keyspace.Farewell.Start(), wire.Encode(g.farewell(func(p *peer) presence { return p.heardAs })))
 	g.turns.Await(g.turns.Dirty(), done)
 }
 
-func (g *Guard) farewell() *farewell {
+func (g *Guard) farewell(answer func(*peer) presence) *farewell {
 	// An excuse may be passed on to the next run, but only with the disks that could attest to it in this one.
-	passedOn := slices.ContainsFunc(g.peers.All, func(p *peer) bool { return p.excused && p.owes() && p.heardAs.disk == 0 && !p.diskless })
+	passedOn := slices.ContainsFunc(g.peers.All, func(p *peer) bool { return p.excused && p.owes() && !p.diskless })
 	f := new(farewell)
 	for _, p := range g.peers.All {
+		if !p.met {
+			continue
+		}
 		// A peer whose word this run lacks may know of a later disk than the one that it began with.
 		cleared := g.turns.Fresh || !p.owes() || p.excused && passedOn || mutant.On("farewell excuses a peer that never vouched")
-		attests := !passedOn || p.heardAs.disk == p.presentAs.disk || mutant.On("excuse is passed on with new disks")
-		answer := p.heardAs
-		if passedOn && !p.credible() && !mutant.On("second restart spares the hearing") {
-			answer.run = 0
+		a := attendance{peer: p.id, cleared: cleared, presence: answer(p)}
+		a.away = a.disk == 0
+		if !cleared || passedOn && a.disk != p.presentAs.disk && !mutant.On("excuse is passed on with new disks") {
+			a.presence = presence{}
+		} else if passedOn && !p.credible() && !mutant.On("second restart spares the hearing") {
+			a.run = 0
 		}
-		if p.met && (answer.disk == 0 && cleared || answer.disk != 0 && attests) {
-			f.peers = append(f.peers, attendance{p.id, answer})
-		}
+		f.peers = append(f.peers, a)
 	}
 	return f
 }

@@ -2,13 +2,14 @@
 //
 // A node that starts from one can't tell, so its peers do. Whoever relies on a vote first stores how far the voter's disk was
 // synced (testimony.go), or a claim in its place (claims.go), and a restarted node votes only once they have vouched for it.
-// Those that it has forgotten are summoned (summons.go). One that is away may be excused (farewell.go). That much is safe while
+// Those that it has forgotten are summoned (summons.go). One that is away may be excused (farewell.go, watermark.go). That much is safe while
 // one disk at a time goes back; sightings.go, hearing.go and copied.go are for more. docs/protocol.md has the argument.
 package rollback
 
 import (
 	"time"
 
+	"tagalong/internal/env"
 	"tagalong/internal/member"
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/keyspace"
@@ -52,6 +53,11 @@ type Guard struct {
 	hearing   hearing
 	copied    bool
 
+	watermark              *env.Watermark // may be nil
+	promised               turn.Mark      // covers this run's early promises
+	ready                  *farewell      // as stored for a crash
+	farewellStale, stopped bool
+
 	introducedAt, saveSightingsAt time.Duration
 
 	key, record []byte // scratch
@@ -72,6 +78,8 @@ func New(t *turn.Turns, self member.ID, net Network, inbox *frames.Inbox) *Guard
 	g.openSightings()
 	g.openBirth()
 	g.openFarewell()
+	g.farewellStale = true
+	g.tickWatermark()
 	return g
 }
 
@@ -81,6 +89,7 @@ func (g *Guard) Tick() {
 	g.tickHearing()
 	g.tickBirth()
 	g.tickSightings()
+	g.tickWatermark()
 }
 
 // Retire records that a node's disks before the given incarnation will never count again.

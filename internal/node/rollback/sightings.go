@@ -52,6 +52,7 @@ func (g *Guard) Sight(from frames.Sender) {
 func (g *Guard) tickSightings() {
 	if now := g.turns.Now(); now >= g.saveSightingsAt {
 		g.saveSightingsAt = now + saveSightingsEvery
+		g.farewellStale = true // a peer may have restarted
 		g.saveSightings()
 	}
 }

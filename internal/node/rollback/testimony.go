@@ -48,6 +48,7 @@ type peer struct {
 
 	testimony testimony // ours, about the peer
 	met       bool      // the testimony is on disk, even if it is empty
+	metAs     uint32    // the incarnation of its seat then, if that was in this run
 	claims    []claims
 	unsaved   bool
 	summons   Restart // that has yet to ask for the testimony, or zero
@@ -64,8 +65,8 @@ type peer struct {
 	familiar  bool // an earlier run had met it, so a farewell may name it
 	noted     bool // it has stored testimony of this run (farewell.go)
 	notedBy   presence
-	excused   bool     // it was away at the last run's farewell
-	presentAs presence // or else answered so
+	excused   bool     // by the last run's farewell
+	presentAs presence // in that farewell
 	heardAs   presence // in this run's roll call
 }
 
@@ -117,7 +118,9 @@ func (g *Guard) Introduced() bool {
 	if g.turns.Fresh || g.turns.Now() >= g.introducedAt {
 		return true
 	}
-	if slices.ContainsFunc(g.peers.All, func(p *peer) bool { return p.met && p.owes() && !p.excused && p.id != g.self }) {
+	if slices.ContainsFunc(g.peers.All, func(p *peer) bool {
+		return p.met && p.owes() && (!p.excused || p.presentAs.disk != 0) && p.id != g.self
+	}) {
 		return false
 	}
 	g.introducedAt = 0 // a peer that is met later takes nothing back
@@ -134,7 +137,10 @@ func (g *Guard) SetDiskless(id member.ID, diskless bool) { g.peer(id).diskless =
 func (g *Guard) Meet(id member.ID, incarnation uint32) bool {
 	p := g.peer(id)
 	if !p.met && id != g.self {
-		p.met = true
+		p.met, g.farewellStale = true, true
+		if incarnation != AnyDisk {
+			p.metAs = incarnation
+		}
 		g.saveLater(p)
 	}
 	return g.Retired(id, incarnation) || incarnation == AnyDisk && p.diskless || g.turns.Fresh || id == g.self || g.ask(p)
@@ -253,7 +259,7 @@ func (g *Guard) onVouch(from frames.Sender, v *vouch) {
 		if !p.vouched && !g.turns.Fresh {
 			p.vouchedAt, g.hearing.answered = g.turns.Now(), append(g.hearing.answered, p)
 		}
-		p.vouched = true
+		p.vouched, g.farewellStale = true, true
 		g.net.Release(p.id, v.pass)
 		// A disk that has yet to join takes no note, and never Attests.
 		if p.noted = p.noted || from.Incarnation == 0; p.owes() {

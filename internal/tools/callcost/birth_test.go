@@ -1,3 +1,6 @@
 package callcost
 
-func (m *machine) DiskBirth() uint64 { return 0 }
+import "tagalong/internal/env"
+
+func (m *machine) Watermark() *env.Watermark { return new(env.Watermark) }
+func (m *machine) DiskBirth() uint64         { return 0 }

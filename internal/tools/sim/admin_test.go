@@ -80,6 +80,7 @@ var _ = tell(
 	story{"a regional is removed while the root awaits its word", strict, func(s *stage) {
 		r1, r2, r3 := s.byName["r1"], s.byName["r2"], s.byName["r3"]
 		s.destroy(r3)
+		s.keepsMemory = false // r2's machine is booted
 		s.restart(r2)
 		s.pass(time.Second)
 		s.mustNotRemove(r1, r3)

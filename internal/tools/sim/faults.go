@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/env"
 	"tagalong/internal/member"
 	"tagalong/internal/node"
 	"tagalong/internal/node/wire"
@@ -63,6 +64,7 @@ var faults = map[string]fault{
 	"power cut": func(n *nemesis, _ *machine) func() {
 		for _, m := range n.machines {
 			m.crashKeeping(0)
+			m.watermark = env.Watermark{}
 		}
 		return func() {
 			for _, m := range n.machines {

@@ -26,7 +26,8 @@ type machine struct {
 	stalls      int           // faults that keep its syncs from ending
 	stalledSync func()        // the sync that they hold up
 	cpu         *cpu          // nil if work takes no time
-	oldDisk     bool          // the disk is an old copy, which the node may condemn
+	watermark   env.Watermark
+	oldDisk     bool // the disk is an old copy, which the node may condemn
 
 	// If set, these hear what the node tells its clients.
 	onHealth func(peer string, up bool)
@@ -68,6 +69,9 @@ func (m *machine) boot(found bool) {
 		return
 	}
 	m.tracef(m.Name, "STARTS")
+	if !m.keepsMemory {
+		m.watermark = env.Watermark{}
+	}
 	p := &process{machine: m, disk: m.disk, bootedAt: m.upTo(time.Hour), known: map[string]bool{}, queued: map[string]kinds{}}
 	m.process = p
 	config := node.Config{Self: m.Profile, Seeds: m.seeds, Policy: m.policy, MemoryBytes: m.memoryBytes}
@@ -288,6 +292,9 @@ func (p *process) Condemn(reason string) {
 	m.replaceDisk(newDisk())
 	p.after(p.upTo(50*time.Millisecond), m.start)
 }
+
+// Watermark is part of env.Host.
+func (p *process) Watermark() *env.Watermark { return &p.watermark }
 
 // Health is part of env.Host.
 func (p *process) Health(peer string, up bool) {

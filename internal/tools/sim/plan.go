@@ -24,6 +24,7 @@ type plan struct {
 	slowCalls   float64       // the chance that Try gives up
 	slowTime    time.Duration // the longest that such a call then runs
 	maxSteps    uint64
+	keepsMemory bool // a crash ends only the process, unless the power is cut
 	blind       bool // nodes ignore sightings, which would hide a fault in the rules for one old disk
 
 	kinds      []groupKind
@@ -111,6 +112,7 @@ func drawPlan(rng *rand.Rand) plan {
 		p.readTime = p.syncTime
 	}
 	p.blind = p.keys%2 == 1
+	p.keepsMemory = len(p.faults)%2 == 1
 	return p
 }
 

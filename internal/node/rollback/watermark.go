@@ -1,0 +1,67 @@
+package rollback
+
+import (
+	"slices"
+
+	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/turn"
+	"tagalong/internal/node/wire"
+)
+
+// Nothing on a disk can show that it is the latest. But most crashes end only the process, and the machine's memory is no part of
+// any copy. So each sync is noted there too. A disk that has reached its watermark holds all that its last run has said to anyone,
+// and every peer whose word that run had can be excused. The run keeps a farewell ready for that, which counts only beside the watermark.
+
+// openWatermark gives the last run, if the disk holds all that it has said, or zero.
+func (g *Guard) openWatermark() (whole uint64) {
+	if g.watermark = g.turns.Host.Watermark(); g.watermark == nil {
+		return 0
+	}
+	g.turns.AfterSync = func() {
+		g.watermark.Run, g.watermark.Synced = g.turns.Run, uint64(mutant.Zero("watermark stands still", g.turns.Synced()))
+		g.watermark.Promised = uint64(g.promised)
+	}
+	last := *g.watermark
+	if last.Run == 0 || g.turns.Fresh {
+		return 0
+	}
+	reached, known := g.turns.Reached(last.Run)
+	if !known || uint64(reached) < last.Synced {
+		g.markCopied()
+		return 0
+	}
+	if uint64(reached) < last.Promised && !mutant.On("watermark ignores an early promise") {
+		return 0
+	}
+	return last.Run
+}
+
+// PromiseEarly comes before the node tells of a promise that its disk will hold only from a mark.
+func (g *Guard) PromiseEarly(mark turn.Mark) {
+	if g.promised = max(g.promised, mark); g.watermark != nil {
+		g.watermark.Promised = max(g.watermark.Promised, uint64(mark))
+	}
+}
+
+// tickWatermark keeps the farewell for a crash up to date. One that lags only excuses fewer peers.
+func (g *Guard) tickWatermark() {
+	if g.watermark == nil || !g.farewellStale || g.stopped || mutant.On("farewell outlasts its run") {
+		return
+	}
+	g.farewellStale = false
+	f := g.farewell((*peer).lastKnown)
+	if f.needs = g.turns.Run; g.ready == nil || !slices.Equal(f.peers, g.ready.peers) {
+		g.ready = f
+		g.turns.Disk.Set(keyspace.Farewell.Start(), wire.Encode(f))
+		g.turns.DirtyAtLeisure()
+	}
+}
+
+// lastKnown stands in for a roll call. Any disk of the peer's that existed before the crash will know of each run since.
+func (p *peer) lastKnown() presence {
+	if p.sighting.incarnation < p.metAs {
+		return presence{disk: p.metAs}
+	}
+	return presence{p.sighting.incarnation, p.sighting.run}
+}

@@ -1,0 +1,89 @@
+package server
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"tagalong/internal/env"
+)
+
+const (
+	sharedMemory    = "/dev/shm"
+	watermarkPrefix = "tagalong-watermark-"
+	watermarkBytes  = int(unsafe.Sizeof(env.Watermark{})) // and then the path of its folder
+)
+
+// Watermark is part of env.Host.
+func (l *life) Watermark() *env.Watermark {
+	memory, err := mapWatermark(sharedMemory, l.folder.dir, l.cfg.Self.Name)
+	if err != nil {
+		l.cfg.Log.Info("no watermark is kept, so a crash will count as a power cut", "cause", err)
+		return nil
+	}
+	runtime.AddCleanup(l, func(memory []byte) { _ = unix.Munmap(memory) }, memory)
+	return (*env.Watermark)(unsafe.Pointer(&memory[0]))
+}
+
+func mapWatermark(dir, folder, node string) ([]byte, error) {
+	// On a disk it could go back together with the folder.
+	var volume unix.Statfs_t
+	if unix.Statfs(dir, &volume) != nil || volume.Type != unix.TMPFS_MAGIC {
+		return nil, fmt.Errorf("%s is not in memory", dir)
+	}
+	folder, err := filepath.Abs(folder)
+	if err != nil {
+		return nil, err
+	}
+	pruneWatermarks(dir)
+	name := sha256.Sum256([]byte(node + "\x00" + folder))
+	file, err := openOwn(filepath.Join(dir, fmt.Sprintf("%s%x", watermarkPrefix, name[:16])), os.O_RDWR|os.O_CREATE)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if _, err := file.WriteAt([]byte(folder), int64(watermarkBytes)); err != nil {
+		return nil, err
+	}
+	return unix.Mmap(int(file.Fd()), 0, watermarkBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+}
+
+// openOwn refuses a file that another user may have put there.
+func openOwn(path string, flags int) (*os.File, error) {
+	file, err := os.OpenFile(path, flags|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err == nil {
+		if stat := info.Sys().(*syscall.Stat_t); info.Mode() == 0o600 && int(stat.Uid) == os.Geteuid() && stat.Nlink == 1 {
+			return file, nil
+		}
+	}
+	return nil, errors.Join(fmt.Errorf("%s is not this user's alone", path), file.Close())
+}
+
+// pruneWatermarks removes those whose folders are gone. To remove one wrongly is safe.
+func pruneWatermarks(dir string) {
+	paths, _ := filepath.Glob(filepath.Join(dir, watermarkPrefix+"*"))
+	for _, path := range paths {
+		file, err := openOwn(path, os.O_RDONLY)
+		if err != nil {
+			continue
+		}
+		folder := make([]byte, unix.PathMax)
+		n, _ := file.ReadAt(folder, int64(watermarkBytes))
+		_ = file.Close()
+		if _, err := os.Stat(string(folder[:n])); n > 0 && errors.Is(err, fs.ErrNotExist) {
+			_ = os.Remove(path)
+		}
+	}
+}

@@ -1,0 +1,31 @@
+package server
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestAWatermarkLastsAsLongAsItsFolder(t *testing.T) {
+	dir, err := os.MkdirTemp(sharedMemory, "test")
+	if err != nil {
+		t.Skip(err)
+	}
+	defer os.RemoveAll(dir)
+	folder := t.TempDir()
+	files := func() []string { return must(filepath.Glob(filepath.Join(dir, "*"))) }
+
+	must(mapWatermark(dir, folder, "e1"))[0] = 7
+	if must(mapWatermark(dir, folder, "e1"))[0] != 7 {
+		t.Error("the next run doesn't find it")
+	}
+	must(0, os.Chmod(files()[0], 0o666))
+	if _, err := mapWatermark(dir, folder, "e1"); err == nil {
+		t.Error("it is trusted though anyone could have written it")
+	}
+	must(0, os.Chmod(files()[0], 0o600))
+	must(0, os.Remove(folder))
+	if must(mapWatermark(dir, t.TempDir(), "e1"))[0] != 0 || len(files()) != 1 {
+		t.Errorf("another folder shares it, or it outlasts its own: %v", files())
+	}
+}

@@ -1,0 +1,101 @@
+package sim
+
+import (
+	"time"
+
+	"tagalong/internal/env"
+	"tagalong/internal/node/wire"
+)
+
+// remember makes crashes end only the process, from now on.
+func (s *stage) remember() {
+	s.keepsMemory = true
+	s.pass(time.Second)
+}
+
+// goBackBesideOwner has a's disk go back to before a write that only the owner shares, and leaves it with b.
+func (s *stage) goBackBesideOwner(meanwhile func()) {
+	copied := s.a.disk.afterCrash(0)
+	s.writeWithout(s.b)
+	s.leaveOnly(s.a, s.b)
+	s.a.crash()
+	meanwhile()
+	s.blind = true
+	s.putBack(s.a, copied)
+}
+
+var _ = tell(
+	story{"one of three voters is dead, and the others' processes are killed, twice", strict, func(s *stage) {
+		s.remember()
+		s.owner.crash()
+		s.mustWriteAt(s.c, 2*time.Second)
+		for _, m := range []*machine{s.a, s.b, s.a, s.b} {
+			s.pass(300 * ms)
+			s.restart(m)
+			s.mustWriteAt(s.c, failOverWithin)
+		}
+	}, []string{"watermark excuses nobody"}},
+
+	story{"one of three voters goes out while another is stopped", strict, func(s *stage) {
+		s.remember()
+		s.stopCleanly(s.a)
+		s.owner.crash()
+		s.a.start()
+		s.mustWriteAt(s.c, 2*time.Second)
+	}, nil},
+
+	story{"a disk goes back beneath its watermark", strict, func(s *stage) {
+		s.remember()
+		s.goBackBesideOwner(func() {})
+		s.standAndRead(s.b)
+	}, []string{"watermark stands still"}},
+
+	story{"a disk goes back, and its machine is booted", strict, func(s *stage) {
+		s.remember()
+		s.goBackBesideOwner(func() { s.a.watermark = env.Watermark{} })
+		s.standAndRead(s.b)
+		s.restart(s.a) // with a watermark, of a run that the owner never vouched for
+		s.standAndRead(s.b)
+	}, []string{"crash needs no watermark"}},
+
+	story{"a killed node's volume runs on another machine, and then the first starts again", strict, func(s *stage) {
+		s.remember()
+		s.a.crash()
+		left, memory := s.a.disk.afterCrash(0), s.a.watermark
+		s.a.watermark = env.Watermark{}
+		s.a.start()
+		s.pass(time.Second)
+		s.writeWithout(s.b)
+		s.leaveOnly(s.a, s.b)
+		s.a.crash()
+		s.a.watermark = memory
+		s.putBack(s.a, left)
+		s.standAndRead(s.b)
+	}, nil},
+
+	story{"the other voter of a bid among three is killed before its sync", strict, func(s *stage) {
+		s.remember()
+		s.cutFromOwner()
+		s.drop(s.owner, s.b)
+		free := s.once(s.b.stallDisk())
+		s.drop(s.a, s.b, wire.Update)
+		s.bidWith(s.put())
+		s.pass(200 * ms)
+		s.b.crashKeeping(0)
+		s.leaveOnly(s.owner, s.b)
+		free()
+		s.b.start()
+		s.pass(2 * time.Second)
+		for range 3 {
+			s.do(s.owner, s.put())
+		}
+		s.leaveTo(s.a, s.owner)
+	}, []string{"watermark ignores an early promise"}},
+
+	story{"two disks go back beneath their watermarks, and no node in reach can tell", strict, func(s *stage) {
+		s.setApart()
+		s.remember()
+		s.writeAndGoBack(s.owner, s.copyBoth())
+		s.startAndPress(5 * time.Second)
+	}, []string{"disk behind its watermark passes for its original"}},
+)
