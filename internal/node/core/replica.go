@@ -6,6 +6,7 @@ import (
 
 	"tagalong/internal/member"
 	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/node/wire"
@@ -166,7 +167,9 @@ func (r *Replica) flush() {
 	t.key, t.record = keyspace.Seat.AppendKey(t.key[:0], string(r.Group)), t.coder.Append(t.record[:0], &r.Seat)
 	t.Disk.Set(t.key, t.record)
 	r.rehash(state.Hash(t.key, t.record))
-	t.Tenant.Stored(r)
+	if r.Sound() || mutant.On("damaged keys are read") {
+		t.Tenant.Stored(r)
+	}
 }
 
 func (r *Replica) countOwned(owned bool) {
