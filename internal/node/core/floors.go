@@ -43,7 +43,17 @@ func (w *inFlight) Code(c *wire.Coder) {
 	wire.Slice(c, &w.Seats)
 }
 
-// flights is the owner's claims. Each sync stores them afresh, and only a restart hands them to the mesh.
+// claimsOn gives the claims that the write makes on some of its seats.
+func (w *inFlight) claimsOn(wanted func(member.ID) bool) (claims []rollback.Claim) {
+	for _, seat := range w.Seats {
+		if wanted(seat.Node) {
+			claims = append(claims, rollback.Claim{Group: w.Group, Seat: seat, Stamp: w.Stamp})
+		}
+	}
+	return claims
+}
+
+// flights is the owner's claims. Each sync stores them afresh, and only a restart hands them to the guard.
 type flights struct {
 	listed []flight
 	stored []inFlight
@@ -66,10 +76,8 @@ func (t *Table) openFloors() {
 		wire.MustDecode(value, &t.flights)
 	}
 	for _, w := range t.flights.stored {
-		for _, seat := range w.Seats {
-			if seat.Node != t.Self && !mutant.On("owner makes no claim") {
-				t.Claim(&rollback.Claim{Group: w.Group, Seat: seat, Stamp: w.Stamp}, rollback.UnknownMark)
-			}
+		for _, claim := range w.claimsOn(func(node member.ID) bool { return node != t.Self && !mutant.On("owner makes no claim") }) {
+			t.Claim(&claim, rollback.UnknownMark)
 		}
 	}
 	t.OnClaims, t.BeforeSync = t.onClaims, t.storeFlights

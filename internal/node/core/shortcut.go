@@ -7,8 +7,8 @@ import (
 
 	"tagalong/internal/member"
 	"tagalong/internal/node/keyspace"
-	"tagalong/internal/node/mesh"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/rollback"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/node/wire"
@@ -131,16 +131,12 @@ func (r *Replica) redeem() {
 	}
 }
 
-func (t *Table) pledgesOn(peer member.ID) (claims []mesh.Claim) {
+func (t *Table) pledgesOn(peer member.ID) (claims []rollback.Claim) {
 	for _, held := range t.pledges.of {
 		for _, w := range held {
-			for _, seat := range w.Seats {
-				if seat.Node == peer && !mutant.On("owner makes no pledge") {
-					claims = append(claims, mesh.Claim{Group: w.Group, Seat: seat, Stamp: w.Stamp})
-				}
-			}
+			claims = append(claims, w.claimsOn(func(node member.ID) bool { return node == peer && !mutant.On("owner makes no pledge") })...)
 		}
 	}
-	slices.SortStableFunc(claims, func(a, b mesh.Claim) int { return cmp.Compare(a.Group, b.Group) }) // for replayable runs
+	slices.SortStableFunc(claims, func(a, b rollback.Claim) int { return cmp.Compare(a.Group, b.Group) }) // for replayable runs
 	return claims
 }
