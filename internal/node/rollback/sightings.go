@@ -42,10 +42,22 @@ func (g *Guard) Sight(from frames.Sender) {
 	seen, t := &p.sighting, &p.testimony
 	switch {
 	case from.Incarnation == seen.incarnation && from.Run == seen.run:
+		if from.Synced < seen.mark {
+			g.challenge(p)
+		}
 		seen.mark = max(seen.mark, from.Synced)
 	case from.Incarnation < seen.incarnation:
 	case from.Incarnation > seen.incarnation, from.Run == t.passRun && from.Pass == t.pass, mutant.On("new run wipes a sighting"):
 		*seen = sighting{from.Incarnation, from.Run, from.Synced}
+	}
+}
+
+// challenge answers a frame that is behind an earlier one of its run. Mostly it was only overtaken. But a machine that is put back
+// together with its memory goes on in the same run, and so asks nobody.
+func (g *Guard) challenge(p *peer) {
+	if now := g.turns.Now(); now >= p.challengeAt {
+		p.challengeAt = now + introduceEvery
+		g.net.Send(p.id, &vouch{sighting: p.sighting})
 	}
 }
 

@@ -56,6 +56,7 @@ type peer struct {
 	listed    bool    // among the awaited
 
 	sighting, savedSighting sighting
+	challengeAt             time.Duration
 
 	vouched, asked    bool // the peer, for us
 	askedAt, neededAt time.Duration
@@ -78,6 +79,7 @@ type introduce struct{}
 func (*introduce) Kind() wire.Kind  { return wire.Introduce }
 func (*introduce) Code(*wire.Coder) {}
 
+// vouch answers a run, which it names. One that names none only shows a sighting.
 type vouch struct {
 	testimony
 	sighting sighting
@@ -242,6 +244,10 @@ func (g *Guard) testify(from frames.Sender) {
 }
 
 func (g *Guard) onVouch(from frames.Sender, v *vouch) {
+	if v.sighting.run == g.turns.Run && g.exposedBy(v.sighting) {
+		g.OnOldDisk(fmt.Sprintf("%s has seen a later state of this run", g.net.Name(from.ID)))
+		return
+	}
 	// A disk that has yet to learn its incarnation can't tell whether the testimony is about it, and asks again.
 	if v.passRun != g.turns.Run || g.Incarnation == 0 && !g.turns.Fresh {
 		return
