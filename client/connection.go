@@ -194,6 +194,8 @@ func (l *link) hear(r *record.Record, c *connection) {
 				n.back = time.Now()
 			}
 		})
+	case record.Divert:
+		l.publish(l.node(), func(n *news) { n.diverted = r.Diverted })
 	case record.Welcome, record.Pong:
 		l.restFor(r.RestMs)
 		if web.clock.set(r.Time); r.Expires != 0 {
@@ -209,7 +211,7 @@ func (l *link) fail(failure *Error) (wasDead bool) {
 	l.publish("", func(n *news) {
 		ended.MaybeApplied = n.connection != nil // nothing is written before the welcome
 		wasDead, l.lifeline.asked = n.connection != nil && n.connection.dead.Load(), time.Time{}
-		n.connection, n.failure, n.silent = nil, failure, nil
+		n.connection, n.failure, n.silent, n.diverted = nil, failure, nil, call.Diversion{}
 		orphans, l.pending, l.unsent, l.bytes = l.pending, map[uint64]*attempt{}, nil, 0
 	})
 	for _, a := range orphans {

@@ -57,6 +57,7 @@ type news struct {
 	failure    *Error
 	silent     map[string]time.Time // the nodes that the entry can't hear, and when it said so; itself, if it is cut off
 	back       time.Time            // when it last said that it was no longer cut off
+	diverted   call.Diversion
 }
 
 func newLink(p *Pool, at address) *link {
@@ -72,6 +73,12 @@ func newLink(p *Pool, at address) *link {
 }
 
 func (l *link) label() string { return cmp.Or(l.name, l.url) }
+
+func (l *link) node() string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.news.node
+}
 
 func (l *link) detach(c *Client) {
 	l.mu.Lock()

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -15,6 +16,7 @@ type route struct {
 	address
 	link    *link // nil unless attached
 	news    *news // nil until the first arrives
+	lot     uint8 // from 0 to 99: the entry diverts the lowest first
 	leaving bool  // no longer listed, and kept only while needed
 	// On the Pool's monotonic clock:
 	heard, suspectUntil time.Duration
@@ -26,6 +28,7 @@ type condition int
 
 const (
 	fit        condition = 0
+	diverting  condition = 3 // is slow, and would have this Client use another
 	connecting condition = 6
 	cutOff     condition = 8 // still serves causal groups
 	silent     condition = 12
@@ -81,6 +84,8 @@ func (c *Client) condition(r *route) condition {
 		return silent
 	case r.connection() == nil && !c.pool.plain && r != c.home && c.home != nil:
 		return connecting
+	case r.news != nil && (r.lot < r.news.diverted.Guests || r == c.routes[0] && r.lot < r.news.diverted.Own):
+		return diverting
 	}
 	return fit
 }
@@ -108,7 +113,7 @@ func (c *Client) setEntries(entries []Entry, chosen bool) {
 			c.routes = append(c.routes, old[i])
 			old = slices.Delete(old, i, i+1)
 		} else if !slices.ContainsFunc(c.routes, same) {
-			c.routes = append(c.routes, &route{address: at})
+			c.routes = append(c.routes, &route{address: at, lot: rand.N[uint8](100)})
 		}
 	}
 	for _, r := range old {
@@ -184,18 +189,19 @@ func (c *Client) steer() {
 	c.searchIfLost()
 }
 
-// attachEnough holds a link to each entry, in order, until two are not known to be out; three, if either is suspect.
+// attachEnough holds a link to each entry, in order, until two are not known to be out; three, if either is suspect or both are diverting.
 func (c *Client) attachEnough() {
-	usable, trusted, attached := 0, 0, false
+	usable, trusted, willing, attached := 0, 0, false, false
 	for _, r := range c.routes {
-		if (trusted >= 2 || usable >= 3) && !c.needs(r) {
+		if (trusted >= 2 && willing || usable >= 3) && !c.needs(r) {
 			c.detach(r)
 			continue
 		}
 		if r.link == nil {
 			r.link, attached = c.pool.attach(c, &r.address), true
 		}
-		if c.condition(r) <= connecting {
+		if state := c.condition(r); state <= connecting {
+			willing = willing || state != diverting
 			if usable++; c.elapsed() >= r.suspectUntil {
 				trusted++
 			}

@@ -15,16 +15,36 @@ func (s *Server) Health(node string, up bool) {
 	} else {
 		s.silent.Store(node, true)
 	}
-	go func() {
-		for _, k := range s.sockets.list() {
-			k.mu.Lock()
-			if k.who != nil && (node == s.cfg.Self.Name || slices.Contains(k.observed, node)) {
-				k.tell(node)
-			}
-			k.mu.Unlock()
-			k.flush()
+	go s.notify(func(k *socket) {
+		if node == s.cfg.Self.Name || slices.Contains(k.observed, node) {
+			k.tell(node)
 		}
-	}()
+	})
+}
+
+// Divert asks a share of the clients to use their next entry. It is called within a turn.
+func (s *Server) Divert(d call.Diversion) {
+	s.diverted.Store(&d)
+	go s.notify((*socket).tellDiversion)
+}
+
+// notify calls tell under the lock of each socket that has been welcomed.
+func (s *Server) notify(tell func(*socket)) {
+	for _, k := range s.sockets.list() {
+		k.mu.Lock()
+		if k.who != nil {
+			tell(k)
+		}
+		k.mu.Unlock()
+		k.flush()
+	}
+}
+
+// tellDiversion needs the socket's lock.
+func (k *socket) tellDiversion() {
+	if d := k.server.diverted.Load(); d != nil {
+		k.sendLocked(&record.Record{Type: record.Divert, Diverted: *d})
+	}
 }
 
 func (k *socket) observe(node string) {

@@ -71,6 +71,9 @@ func (k *socket) welcome(who identity) *call.Error {
 			k.tellIfSilent(node)
 		}
 	}
+	if first || k.unnotified {
+		k.tellDiversion()
+	}
 	k.unnotified = false
 	return nil
 }

@@ -40,6 +40,8 @@ export class Connection {
   readonly silent = new Map<string, number>();
   /** When it last said that it was no longer cut off. */
   backAt = -1;
+  /** The percent of its clients that a slow entry asks to use their next one. */
+  diverted = { own: 0, guests: 0 };
   heardAt = performance.now();
   ended: TagalongError | undefined;
   /** It ended though its entry answers. */
@@ -232,6 +234,10 @@ export class Connection {
         if (record.up) this.silent.delete(record.node);
         else this.silent.set(record.node, performance.now());
         if (record.up && record.node === this.node) this.backAt = performance.now();
+        this.changed("notice");
+        break;
+      case "divert":
+        this.diverted = record;
         this.changed("notice");
         break;
       case "answer": {

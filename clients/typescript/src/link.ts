@@ -23,6 +23,8 @@ export class Link {
   /** Calls that wait for an answer here. They keep the link open after the player has left its cell. */
   attempts = 0;
   attached = false;
+  /** The entry diverts the clients with the lowest lots first. */
+  readonly lot = Math.floor(100 * Math.random());
 
   #connection: Connection | undefined;
   #dialling = false;

@@ -3,7 +3,7 @@ import type { TagalongError } from "./error.js";
 import { type Entry, Link } from "./link.js";
 
 /** How fit an entry is for calls, best first. One that is cut off still serves causal groups. */
-export const Condition = { fit: 0, connecting: 6, cutOff: 8, silent: 12, unreached: 16 } as const;
+export const Condition = { fit: 0, diverting: 3, connecting: 6, cutOff: 8, silent: 12, unreached: 16 } as const;
 
 /** What a choice of entry should take into account beside their conditions. */
 export interface Leanings {
@@ -93,7 +93,9 @@ export class Routes {
     if (link.failure || !link.attached) return Condition.unreached;
     if (connection?.silent.has(link.name)) return Condition.cutOff;
     if (this.links.some((witness) => accuses(witness, link))) return Condition.silent;
-    return connection ? Condition.fit : Condition.connecting;
+    if (!connection) return Condition.connecting;
+    const { own, guests } = connection.diverted;
+    return link.lot < (link === this.#listed[0] ? own : guests) ? Condition.diverting : Condition.fit;
   }
 
   /** Chooses the entry for an attempt. It may have no connection yet. */
@@ -135,16 +137,17 @@ export class Routes {
     this.changed();
   }
 
-  /** Holds each entry in order, until two are not known to be out; three, if either is suspect. */
+  /** Holds each entry in order, until two are not known to be out; three, if either is suspect or both are diverting. */
   #attachEnough(): Link[] {
     const wanted = [];
-    let [usable, trusted] = [0, 0];
+    let [usable, trusted, willing] = [0, 0, false];
     for (const link of this.#listed) {
       link.attach();
       wanted.push(link);
       if (this.condition(link) > Condition.connecting) continue;
       if (performance.now() >= link.suspectUntil) trusted++;
-      if (++usable === 3 || trusted === 2) break;
+      willing ||= this.condition(link) !== Condition.diverting;
+      if (++usable === 3 || (trusted === 2 && willing)) break;
     }
     return wanted;
   }

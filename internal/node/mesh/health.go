@@ -26,6 +26,7 @@ const (
 type health struct {
 	rest
 	pulse
+	diversion
 	lastHeard  time.Duration
 	isolatedAt time.Duration
 	lastLate   struct {
@@ -49,7 +50,8 @@ type liveness struct {
 	changedAt, settledAt        time.Duration
 	nextFrame, answer           deadline // by its pulse, and of a check
 	tail                        tail
-	caution                     time.Duration // as of changedAt; grows with each short outage, so that a peer can't flap
+	appraised
+	caution time.Duration // as of changedAt; grows with each short outage, so that a peer can't flap
 
 	probed, down, settling     bool
 	seconded                   bool // another node finds it silent too, so this one isn't the one cut off
@@ -90,6 +92,7 @@ func (m *Mesh) startHealth() {
 	Handle(m, m.onPong)
 	Handle(m, m.onSuspect)
 	Handle(m, m.onFollow)
+	HandleInPlace(m, m.onAppraisal)
 }
 
 // Up reports whether a node is believed to be in reach.
@@ -109,8 +112,13 @@ func (m *Mesh) Lost(id member.ID) bool {
 	return p.down && !m.isolated && m.Now()-p.changedAt > lostAfter
 }
 
-// Full reports whether a node is under pressure.
-func (m *Mesh) Full(id member.ID) bool { return id == m.Self && m.Pressed || m.peer(id).pressed }
+// Full reports whether a node is under pressure, or is a peer that is too slow to be given groups.
+func (m *Mesh) Full(id member.ID) bool {
+	if id == m.Self {
+		return m.Pressed
+	}
+	return m.peer(id).pressed || m.Shunned(id)
+}
 
 // Isolated reports whether this node hears from no other.
 func (m *Mesh) Isolated() bool { return m.isolated }
@@ -299,6 +307,7 @@ func (m *Mesh) tickHealth() {
 	m.watch(now)
 	m.measure()
 	m.judgeAll(now)
+	m.tellDiversion()
 }
 
 func (m *Mesh) judgeAll(now time.Duration) {

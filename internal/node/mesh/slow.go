@@ -28,13 +28,19 @@ func (t tail) now(now time.Duration) time.Duration {
 // NoteAnswer hears how long a peer has kept a call waiting.
 func (m *Mesh) NoteAnswer(id member.ID, took time.Duration) {
 	p, now := m.peer(id), m.Now()
-	late := p.tail.now(now)
-	p.tail = tail{max(late-late/tailAnswers, min(took-m.RoundTrip(id), worstTail)), now}
+	late, worst := took-m.RoundTrip(id), p.tail.now(now)
+	p.tail = tail{max(worst-worst/tailAnswers, min(late, worstTail)), now}
+	p.noteAnswer(late > m.bearable(id))
 }
 
 // Slow reports whether a peer has lately been so late that a call shouldn't rest on it alone.
 func (m *Mesh) Slow(id member.ID) bool {
-	return m.peer(id).tail.now(m.Now()) > max(commitTime-m.RoundTrip(id), leastSpare)
+	return m.peer(id).tail.now(m.Now()) > m.bearable(id)
+}
+
+// bearable is how late a peer's answer can be without making its call late.
+func (m *Mesh) bearable(id member.ID) time.Duration {
+	return max(commitTime-m.RoundTrip(id), leastSpare)
 }
 
 // Spare reports whether a peer is worth asking beside a slow one: it could answer in time, and the work would overload neither node.

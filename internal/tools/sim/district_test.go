@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -17,10 +18,11 @@ import (
 // district plays the game's mix of calls, with phones that turn to their standby when they are told to.
 type district struct {
 	*loaded
-	cells   []*cell
-	callers *rand.Rand // apart from the world's, so that two builds meet the same calls and faults
-	hosts   *rand.Rand
-	score   map[string]*share
+	cells    []*cell
+	callers  *rand.Rand // apart from the world's, so that two builds meet the same calls and faults
+	hosts    *rand.Rand
+	score    map[string]*share
+	diverted map[*machine]call.Diversion
 }
 
 type cell struct {
@@ -32,7 +34,8 @@ type cell struct {
 	outSince      time.Duration
 	accused       bool // as the phones have heard
 	cutOff        bool
-	waiting       map[int]func() // sends a call again, to the entry of the moment
+	third         *machine
+	waiting       map[int]func() // sends a call again, if its entry is out
 }
 
 type share struct{ calls, late int }
@@ -43,7 +46,7 @@ func (s share) percent() float64 { return 100 - 100*float64(s.late)/float64(max(
 const restOfRadio = 11 * ms
 
 func newDistrict(name string, seed uint64) *district {
-	return &district{loaded: newLoaded(name, seed), callers: rand.New(rand.NewPCG(seed, 3)), hosts: rand.New(rand.NewPCG(seed, 4)), score: map[string]*share{}}
+	return &district{loaded: newLoaded(name, seed), callers: rand.New(rand.NewPCG(seed, 3)), hosts: rand.New(rand.NewPCG(seed, 4)), score: map[string]*share{}, diverted: map[*machine]call.Diversion{}}
 }
 
 func (d *district) settle(groups int) {
@@ -53,6 +56,7 @@ func (d *district) settle(groups int) {
 	for _, edge := range d.edges {
 		c := &cell{edge: edge, standby: d.standby(edge), busy: 1, waiting: map[int]func(){}}
 		d.cells = append(d.cells, c)
+		c.third = d.nearest(edge, d.edges)
 		for i := range groups {
 			c.personal = append(c.personal, &player{group: named("kv", edge.Name+strconv.Itoa(i))})
 			d.call(c.personal[i], edge, "add", func(time.Duration) {})
@@ -65,6 +69,7 @@ func (d *district) settle(groups int) {
 		c.hood = &player{group: named("presence", edge.Name)}
 	}
 	for _, m := range d.edges {
+		m.onDivert = func(to call.Diversion) { d.after(restOfRadio/2, func() { d.diverted[m] = to }) }
 		m.onHealth = func(peer string, up bool) { d.after(restOfRadio/2, func() { d.notice(m, d.byName[peer], up) }) }
 	}
 	d.pass(3 * time.Second)
@@ -92,25 +97,43 @@ func (d *district) only(c *cell) *cell {
 
 func (d *district) notice(from, about *machine, up bool) {
 	for _, c := range d.cells {
-		was := c.entry()
+		was := c.out()
 		if about == c.edge && from == c.standby {
 			c.accused = !up
 		} else if about == c.edge && from == c.edge {
 			c.cutOff = !up
 		}
 		for _, serial := range slices.Sorted(maps.Keys(c.waiting)) {
-			if c.entry() != was {
+			if c.out() && !was {
 				c.waiting[serial]()
 			}
 		}
 	}
 }
 
-func (c *cell) entry() *machine {
-	if c.accused || c.cutOff {
-		return c.standby
+func (c *cell) out() bool { return c.accused || c.cutOff }
+
+// entry chooses as a client does that has drawn the given lots.
+func (d *district) entry(c *cell, lots int) *machine {
+	switch first, second := uint8(lots%100), uint8(lots/7%100); {
+	case !c.out() && first >= d.diverted[c.edge].Own:
+		return c.edge
+	case d.cellOf(c.standby).out() && !c.out():
+		return c.edge
+	case d.cellOf(c.standby).out(), second < d.diverted[c.standby].Guests:
+		return c.third
 	}
-	return c.edge
+	return c.standby
+}
+
+func (d *district) cellOf(edge *machine) *cell { return d.cells[slices.Index(d.edges, edge)] }
+
+// nearest gives the nearest of some machines that is in another domain than m.
+func (d *district) nearest(m *machine, among []*machine) *machine {
+	others := slices.DeleteFunc(slices.Clone(among), func(other *machine) bool { return other.Domain == m.Domain })
+	return slices.MinFunc(others, func(a, b *machine) int {
+		return cmp.Compare(d.city.RoundTrip(m.Profile, a.Profile), d.city.RoundTrip(m.Profile, b.Profile))
+	})
 }
 
 // draw picks a call as Lanternfield's players do: a few of them make most calls, and half of a team is in other cells.
@@ -148,12 +171,20 @@ func (d *district) makeCall(c *cell) {
 		}
 	}
 	req := call.Request{Group: p.group, Method: method, Argument: []byte(`{"key":"n","n":1,"player":"p"}`), Session: p.session, ID: d.timedID(0)}
-	score := d.score
+	score, lots := d.score, d.callers.IntN(700)
+	if p.group.Function == "kv" {
+		lots = int(crc32.ChecksumIEEE([]byte(p.group.Name)))
+	}
+	var entry *machine
 	c.waiting[serial] = func() {
-		entry := c.entry()
+		if entry == d.entry(c, lots) {
+			return
+		}
+		entry = d.entry(c, lots)
+		tried := entry
 		way := (restOfRadio + d.city.RoundTrip(c.edge.Profile, entry.Profile)) / 2
 		answered := func(reply call.Reply) {
-			if c.waiting[serial] == nil || reply.Err != nil && entry != c.entry() {
+			if c.waiting[serial] == nil || reply.Err != nil && tried != entry {
 				return
 			}
 			delete(c.waiting, serial)
@@ -165,7 +196,7 @@ func (d *district) makeCall(c *cell) {
 				}
 			}
 		}
-		d.after(way, func() { d.send(entry, req, func(reply call.Reply) { d.after(way, func() { answered(reply) }) }) })
+		d.after(way, func() { d.send(tried, req, func(reply call.Reply) { d.after(way, func() { answered(reply) }) }) })
 	}
 	c.waiting[serial]()
 }
@@ -194,22 +225,28 @@ func (d *district) playGame(perSecond float64, length time.Duration, faults func
 
 // steal has a host take a share of a machine's time: from its node, its disk and its network, each at other moments.
 // Most stalls are of a few milliseconds, and one in forty is of up to 50.
-func (d *district) steal(m *machine, share float64) {
+func (d *district) steal(m *machine, share float64) (end func()) {
 	const meanStall = 5 * ms
+	ended := false
 	r := rand.New(rand.NewPCG(d.hosts.Uint64(), 5))
-	for _, stall := range []func() (end func()){m.pause, m.stallDisk, m.stallNetwork, m.stallNetwork} {
+	for _, stall := range []func() (free func()){m.pause, m.stallDisk, m.stallNetwork, m.stallNetwork} {
 		var next func()
 		next = func() {
 			d.after(time.Duration(r.ExpFloat64()*float64(meanStall)*4/share), func() {
-				length, end := between(r, ms, 12*ms), stall()
+				length, free := between(r, ms, 12*ms), stall()
 				if r.IntN(40) == 0 {
 					length = between(r, 12*ms, 50*ms)
 				}
-				d.after(length, func() { end(); next() })
+				d.after(length, func() {
+					if free(); !ended {
+						next()
+					}
+				})
 			})
 		}
 		next()
 	}
+	return func() { ended = true }
 }
 
 // stallNetwork holds a machine's frames, both ways, and keeps their order.
@@ -235,16 +272,38 @@ func (d *district) noisyHosts() {
 	}
 }
 
-// putOut has cells go out for 3 s, one after another, each at four times the usual rate.
-func (d *district) putOut(cells int) {
+// starvedHosts stalls two edges for over half of the time.
+func (d *district) starvedHosts() {
+	for _, i := range d.hosts.Perm(len(d.edges))[:2] {
+		d.steal(d.edges[i], 1.2)
+	}
+}
+
+// heat gives a cell more calls than its edge can take.
+func (d *district) heat() {
+	c := pick(d.hosts, d.cells...)
+	d.slowProcessors()
+	c.busy = 14
+}
+
+// slowProcessors has an edge saturate at about 3,000 calls a second.
+func (d *district) slowProcessors() {
+	for _, m := range d.edges {
+		m.cpu.slowness = 5
+	}
+}
+
+// putOut has cells go out for 3 s, one after another, while they and their standbys have so many times the usual rate.
+func (d *district) putOut(cells int, busy, standbyBusy float64) {
 	for i, at := range d.hosts.Perm(len(d.cells))[:cells] {
 		c, from := d.cells[at], time.Duration(i)*5*time.Second
-		d.after(from, func() { c.busy = 4 })
+		standby := d.cellOf(c.standby)
+		d.after(from, func() { c.busy, standby.busy = busy, standbyBusy })
 		d.after(from+time.Second+time.Duration(d.hosts.IntN(100_000))*time.Microsecond, func() {
 			back := cutOff(d.town, c.edge)
 			c.outSince = d.now
 			d.after(3*time.Second, func() { back(); c.outSince = 0 })
-			d.after(4*time.Second, func() { c.busy = 1 })
+			d.after(4*time.Second, func() { c.busy, standby.busy = 1, 1 })
 		})
 	}
 }
@@ -252,7 +311,7 @@ func (d *district) putOut(cells int) {
 // BenchmarkDistrict adds up six seeds of 20 s. All its times are simulated.
 func BenchmarkDistrict(b *testing.B) {
 	calm := func(*district) {}
-	outages := func(d *district) { d.putOut(4) }
+	outages := func(d *district) { d.putOut(4, 4, 1) }
 	for _, run := range []struct {
 		name          string
 		hosts, faults func(*district)
@@ -260,6 +319,9 @@ func BenchmarkDistrict(b *testing.B) {
 		{"calm", calm, calm},
 		{"noisy", (*district).noisyHosts, calm},
 		{"lossy", func(d *district) { d.noisyHosts(); d.losePackets(0.01) }, calm},
+		{"starved", (*district).starvedHosts, calm},
+		{"hot", calm, (*district).heat},
+		{"hot-outages", (*district).slowProcessors, func(d *district) { d.putOut(4, 7, 7) }},
 		{"outages", calm, outages},
 		{"noisy-outages", (*district).noisyHosts, outages},
 	} {

@@ -1,0 +1,116 @@
+package mesh
+
+import (
+	"slices"
+	"time"
+
+	"tagalong/internal/member"
+	"tagalong/internal/node/wire"
+)
+
+// A node can't see that its own network stalls, and one that has sent its clients away has no calls of its own to judge by.
+// Its peers can, from its answers as their voter or buddy. So each tells it, and it believes the kindest, who is least to blame.
+const (
+	appraiseEvery   = time.Second
+	appraisalLasts  = 3*appraiseEvery + appraiseEvery/2
+	answersAveraged = 512
+	fewestAnswers   = 100
+	leastTardiness  = 0.01 // that is worth a message
+)
+
+type appraisal struct {
+	yours, mine uint32 // tardiness, in thousandths
+	diverted    uint8  // percent of the sender's own clients
+}
+
+func (*appraisal) Kind() wire.Kind { return wire.Appraisal }
+func (a *appraisal) Code(c *wire.Coder) {
+	wire.Uint(c, &a.yours)
+	wire.Uint(c, &a.mine)
+	wire.Uint(c, &a.diverted)
+}
+
+const unappraised = 1001
+
+// appraised is what this node and a peer think of each other.
+type appraised struct {
+	lateShare      float32 // of its recent answers
+	answers, fresh uint32  // in all, and since it was last told
+	toTell         bool
+
+	said               appraisal
+	saidAt, divertedAt time.Duration
+}
+
+func (a *appraised) noteAnswer(late bool) {
+	a.answers, a.fresh = min(a.answers+1, answersAveraged), a.fresh+1
+	if a.lateShare -= a.lateShare / float32(a.answers); late {
+		a.lateShare += 1 / float32(a.answers)
+	}
+}
+
+// tardiness is the peer's, if it has answered lately and often enough to tell.
+func (a *appraised) tardiness() uint32 {
+	if a.fresh == 0 || a.answers < fewestAnswers {
+		return unappraised
+	}
+	return uint32(a.lateShare * 1000)
+}
+
+// saying is the peer's last appraisal, unless that is old.
+func (a *appraised) saying(now time.Duration) appraisal {
+	if a.saidAt == 0 || now-a.saidAt > appraisalLasts {
+		return appraisal{yours: unappraised}
+	}
+	return a.said
+}
+
+func (m *Mesh) onAppraisal(from Sender, a *appraisal) {
+	p := m.peer(from.ID)
+	if p.said, p.saidAt = *a, m.Now(); a.diverted > 0 {
+		p.divertedAt = m.Now()
+	}
+}
+
+// ownTardiness is what the kindest peer says or, if that is more, what most of this node's own peers seem to share.
+func (m *Mesh) ownTardiness(now time.Duration) uint32 {
+	said, seen := uint32(unappraised), make([]uint32, 0, 16)
+	for _, p := range m.known {
+		// To a node that is tardy itself, every peer seems so.
+		if a := p.saying(now); a.yours > timesWorse*a.mine || a.yours < 1000*stallsUntil {
+			said = min(said, a.yours)
+		}
+		if p.tardiness() != unappraised {
+			seen = append(seen, p.tardiness())
+		}
+	}
+	if said == unappraised {
+		said = 0
+	}
+	if len(seen) < 3 {
+		return said
+	}
+	slices.Sort(seen)
+	return max(said, seen[(len(seen)-1)/2])
+}
+
+// appraise works out this node's tardiness, and tells each peer its own. One that diverts also tells all who might send it groups.
+func (m *Mesh) appraise(now time.Duration) {
+	var told []member.ID
+	if m.measured().Own > 0 {
+		told = m.Geography.Audience(m.Self)
+	} else if near := m.Geography.Neighbours(); m.tardiness >= leastTardiness {
+		told = near[:min(len(near), peersCompared)]
+	}
+	for _, id := range told {
+		m.peer(id).toTell = true
+	}
+	m.tardiness = float64(m.ownTardiness(now)) / 1000
+	for _, p := range m.known {
+		a := appraisal{p.tardiness(), uint32(m.tardiness * 1000), m.measured().Own}
+		if (a.yours != unappraised || p.toTell) && !p.down {
+			m.Post(p.id, &a, true)
+		}
+		p.answers, p.fresh, p.toTell = p.answers*7/8, 0, false // so that old answers fade even if few come
+	}
+}

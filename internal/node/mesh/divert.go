@@ -1,0 +1,155 @@
+package mesh
+
+import (
+	"slices"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+)
+
+// No spare helps a call whose own entry is slow. So an edge that is much slower than its neighbours asks a share of its clients to use
+// their next entry, and their groups follow. The share rises quickly and falls slowly, so that it can't flap (journal/diverting.md).
+const (
+	timesWorse    = 3 // than the neighbours: where all are slow, moving clients only adds work
+	peersCompared = 5
+
+	// A node that stalls is as bad for a few calls as for many, so all its own clients go. Its guests have nowhere better.
+	stallsFrom, stallsUntil = 0.06, 0.02 // tardiness
+	stallSeconds            = 2          // in a row
+	stallRise, stallFall    = 34, 5      // percent, each second
+
+	// A node whose calls queue needs to lose only some.
+	queueEvery            = 200 * time.Millisecond
+	queueFrom, queueUntil = 5 * time.Millisecond, 2 * time.Millisecond // mean waits
+	queueRise, queueFall  = 10, 0.25                                   // percent, each period
+	mostForQueue          = 80
+
+	divertedLately = 5 * time.Minute
+)
+
+// Diverter is a Host that can pass a Diversion on to the node's clients.
+type Diverter interface{ Divert(call.Diversion) }
+
+type diversion struct {
+	// Unready sends every client away, as before a stop or after a start. The node still serves those that come.
+	Unready bool
+
+	tardiness           float64 // the share of this node's answers that its peers find late
+	forStalls, forQueue float64 // percent
+	tardySeconds        int
+	waited              time.Duration // the sum of samples
+	samples             int
+	recentWait          time.Duration
+	queueAt, appraiseAt time.Duration
+	divertedAt          time.Duration
+	told                call.Diversion
+}
+
+// measured leaves out Unready.
+func (d *diversion) measured() call.Diversion {
+	return call.Diversion{Own: uint8(max(d.forStalls, d.forQueue)), Guests: uint8(d.forQueue)}
+}
+
+// Shunned reports whether a node is so slow that it has sent all its own clients away.
+func (m *Mesh) Shunned(id member.ID) bool {
+	if id == m.Self {
+		return m.measured().Own == 100
+	}
+	return m.peer(id).saying(m.Now()).diverted == 100
+}
+
+// Diverting reports whether a peer is sending more of its clients away than this node is.
+func (m *Mesh) Diverting(id member.ID) bool {
+	return m.peer(id).saying(m.Now()).diverted > m.measured().Own
+}
+
+// DivertedLately reports whether a node's clients may be leaving it, or coming back.
+func (m *Mesh) DivertedLately(id member.ID) bool {
+	at := m.divertedAt
+	if id != m.Self {
+		at = m.peer(id).divertedAt
+	}
+	return at != 0 && m.Now()-at < divertedLately
+}
+
+// ConsiderDiverting takes a sample, each tick, of how long work is waiting for this node.
+func (m *Mesh) ConsiderDiverting(wait time.Duration) {
+	now := m.Now()
+	m.waited, m.samples = m.waited+min(wait, 4*queueFrom), m.samples+1
+	if now >= m.queueAt {
+		m.judgeQueue(m.waited / time.Duration(m.samples))
+		m.queueAt, m.waited, m.samples = now+queueEvery, 0, 0
+	}
+	if now >= m.appraiseAt || m.measured().Own > 0 && m.told.Own == 0 {
+		m.appraiseAt = now + appraiseEvery
+		m.judgeStalls(now)
+		m.appraise(now)
+	}
+	if m.measured().Own > 0 {
+		m.divertedAt = now
+	}
+}
+
+// alternatives are the nearest edges that are up, the standby first.
+func (m *Mesh) alternatives() (near []*peer) {
+	for _, id := range m.Geography.Neighbours() {
+		if len(near) < peersCompared && m.Up(id) && m.RoundTrip(id) < commitTime/2 {
+			near = append(near, m.peer(id))
+		}
+	}
+	return near
+}
+
+// RecentWait is the mean of the last period's samples. Peers must hear of a queue as soon as this node acts on one.
+func (m *Mesh) RecentWait() time.Duration { return m.recentWait }
+
+// judgeQueue goes by the lesser of two periods, so that neighbours have had time to say if they have a queue too.
+func (m *Mesh) judgeQueue(mean time.Duration) {
+	wait := min(mean, m.recentWait)
+	switch m.recentWait = mean; {
+	case wait >= queueFrom && m.roomNearby(wait/timesWorse):
+		m.forQueue = min(m.forQueue+queueRise, mostForQueue)
+	case wait >= queueFrom || mean < queueUntil:
+		m.forQueue = max(m.forQueue-queueFall, 0)
+	}
+}
+
+// roomNearby reports whether the standby, and most other alternatives, have less than some strain.
+func (m *Mesh) roomNearby(strain time.Duration) bool {
+	near := m.alternatives()
+	calm := slices.DeleteFunc(slices.Clone(near), func(p *peer) bool { return m.Strain(p.id) >= strain })
+	return 2*len(calm) > len(near) && calm[0] == near[0]
+}
+
+func (m *Mesh) judgeStalls(now time.Duration) {
+	standby := 1.0
+	if m.tardiness >= stallsUntil {
+		if near := m.alternatives(); len(near) > 0 && !m.strained(near[0]) {
+			standby = float64(near[0].saying(now).mine) / 1000
+		}
+	}
+	if m.tardySeconds++; m.tardiness < max(stallsFrom, timesWorse*standby) {
+		m.tardySeconds = 0
+	}
+	if m.tardySeconds >= stallSeconds {
+		m.forStalls = min(m.forStalls+stallRise, 100)
+	} else if m.tardiness < max(stallsUntil, standby) {
+		m.forStalls = max(m.forStalls-stallFall, 0)
+	}
+}
+
+// tellDiversion rounds the shares up to tenths, since each change is a write to every socket.
+func (m *Mesh) tellDiversion() {
+	d := m.measured()
+	if d = (call.Diversion{Own: (d.Own + 9) / 10 * 10, Guests: (d.Guests + 9) / 10 * 10}); m.Unready {
+		d = call.Diversion{Own: 100, Guests: 100}
+	}
+	if host, can := m.Host.(Diverter); can && d != m.told {
+		if d.Own == 0 || m.told.Own == 0 {
+			m.Log.Info("the diverting of clients has changed", "percent", d.Own, "tardiness", m.tardiness)
+		}
+		m.told = d
+		host.Divert(d)
+	}
+}

@@ -1,0 +1,15 @@
+package placement
+
+import "time"
+
+// Follows reports whether groups go where their callers do.
+func (p *Planner) Follows() bool { return p.policy == Follow }
+
+// AllowHandoff reports whether a group may pass to another of its voters now, and if so counts that against the budget.
+func (p *Planner) AllowHandoff(t *Tally, now time.Duration) bool {
+	if !p.Follows() || t.isPinned(now) || p.Spent(now) {
+		return false
+	}
+	p.budget.spend(0, now)
+	return true
+}

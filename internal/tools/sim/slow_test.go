@@ -1,0 +1,29 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// A cell's own machine is calm, but each of its neighbours in turn is not.
+func TestANeighbourThatStallsMakesNoCallLate(t *testing.T) {
+	t.Parallel()
+	for _, role := range []string{"standby", "voter"} {
+		d := newDistrict("far-9", 1)
+		d.must(t, func() {
+			c := d.only(d.cells[4])
+			noisy := c.standby
+			if info, _ := d.inspect(c.edge, &group{Group: c.personal[0].group}); role == "voter" {
+				noisy = d.nearest(c.edge, slices.DeleteFunc(slices.Clone(d.edges), func(m *machine) bool { return !slices.Contains(info.Replicas, m.Name) }))
+			}
+			d.steal(noisy, 0.3)
+			score, _ := d.playGame(400, 8*time.Second, func() {})
+			for _, kind := range []string{"strict-write", "strict-read", "causal-write"} {
+				if s := score[kind]; s.late > 0 {
+					d.failf("with its %s stalling, %d of %d calls of kind %s were late", role, s.late, s.calls, kind)
+				}
+			}
+		})
+	}
+}
