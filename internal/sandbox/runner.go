@@ -89,7 +89,7 @@ func New(cfg Config) (*Runner, error) {
 		queue:    queue{room: max(int(cfg.MemoryBytes*3/4), 2*usualMemoryBytes), idle: cfg.Workers},
 		shelf:    shelf{spares: spares{room: int(cfg.MemoryBytes / 4)}, engines: map[string]*sharedEngine{}},
 		opens:    gate{free: cfg.Workers},
-		builds:   gate{free: 1},
+		builds:   gate{free: buildsAtOnce(cfg)},
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	return r, nil
