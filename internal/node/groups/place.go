@@ -50,6 +50,7 @@ func (s *Server) noteCall(g *group, c *route.Call) {
 	if c.Path&call.ColdRoute != 0 && g.Header.Version > 1 { // its entry had to ask the way
 		s.announce(g.Group)
 	}
+	s.followDiverted(g, c)
 	news := s.Pressed && s.planner.Sheds(&g.tally, now) || now < s.troubledUntil || c.Entry != s.Self && (c.Entry != g.lastEntry || g.Header.Level == call.Causal)
 	if g.lastEntry = c.Entry; now >= g.planAt && (news || s.planner.HasNews(&g.tally, g.Header.Level, now)) {
 		if g.Header.Level != call.Causal || c.Op != route.Invoke || !g.Owns() {
