@@ -20,7 +20,10 @@ const (
 )
 
 // briefing lists an edge's sites for its standby.
-type briefing struct{ Sites []briefedSite }
+type briefing struct {
+	Sites   []briefedSite
+	Leaving bool // its players are about to come
+}
 
 type briefedSite struct {
 	Group state.Group
@@ -28,8 +31,11 @@ type briefedSite struct {
 	Seats []member.ID
 }
 
-func (*briefing) Kind() wire.Kind      { return wire.Briefing }
-func (b *briefing) Code(c *wire.Coder) { wire.Slice(c, &b.Sites) }
+func (*briefing) Kind() wire.Kind { return wire.Briefing }
+func (b *briefing) Code(c *wire.Coder) {
+	wire.Slice(c, &b.Sites)
+	wire.Flags(c, &b.Leaving)
+}
 
 func (s *briefedSite) Code(c *wire.Coder) {
 	wire.String(c, &s.Group)
@@ -38,8 +44,9 @@ func (s *briefedSite) Code(c *wire.Coder) {
 }
 
 type standby struct {
-	briefAt   time.Duration
-	briefings map[member.ID]briefed
+	briefAt     time.Duration
+	saidLeaving bool
+	briefings   map[member.ID]briefed
 }
 
 type briefed struct {
@@ -51,15 +58,18 @@ func (k *Keeper) startStandby() {
 	k.briefings = map[member.ID]briefed{}
 	mesh.Handle(k.Mesh, func(from mesh.Sender, b *briefing) {
 		k.briefings[from.ID] = briefed{b.Sites[:min(len(b.Sites), mostBriefed)], k.Now() + 3*briefEvery}
+		if b.Leaving {
+			k.OnDown(from.ID)
+		}
 	})
 }
 
 func (k *Keeper) briefStandby(now time.Duration) {
-	if now < k.briefAt || k.Regional {
+	if now < k.briefAt && k.Leaving == k.saidLeaving || k.Regional {
 		return
 	}
-	k.briefAt = now + briefEvery
-	var b briefing
+	k.briefAt, k.saidLeaving = now+briefEvery, k.Leaving
+	b := briefing{Leaving: k.Leaving}
 	for _, r := range k.inOrder {
 		inUse := r.wantedUntil-keepUnused > now-2*briefEvery
 		if r.site != nil && inUse && r.Header.Exists() && len(b.Sites) < mostBriefed {
@@ -67,7 +77,7 @@ func (k *Keeper) briefStandby(now time.Duration) {
 		}
 	}
 	if neighbours := k.Geography.Neighbours(); len(b.Sites) > 0 && len(neighbours) > 0 {
-		k.Post(neighbours[0], &b, true)
+		k.Post(neighbours[0], &b, !b.Leaving)
 	}
 }
 

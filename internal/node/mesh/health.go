@@ -27,6 +27,8 @@ type health struct {
 	rest
 	pulse
 	diversion
+	// Cold keeps a node that has just started down at the peers that have found it so, until it could serve a call at once.
+	Cold       bool
 	lastHeard  time.Duration
 	isolatedAt time.Duration
 	lastLate   struct {
@@ -68,12 +70,14 @@ func (p *ping) Code(c *wire.Coder) { wire.Int(c, &p.sent) }
 type pong struct {
 	sent time.Duration
 	wall int64 // zero from an edge
+	cold bool  // see Mesh.Cold
 }
 
 func (*pong) Kind() wire.Kind { return wire.Pong }
 func (p *pong) Code(c *wire.Coder) {
 	wire.Int(c, &p.sent)
 	wire.Int(c, &p.wall)
+	wire.Flags(c, &p.cold)
 }
 
 func (m *Mesh) startHealth() {
@@ -82,7 +86,7 @@ func (m *Mesh) startHealth() {
 	m.backAt = m.Now() - settling
 	Handle(m, func(from Sender, p *ping) {
 		if m.Stalled() < diskStall {
-			reply := &pong{sent: p.sent}
+			reply := &pong{sent: p.sent, cold: m.Cold}
 			if m.Regional {
 				reply.wall = m.Clock.Wall().UnixMilli()
 			}
@@ -248,7 +252,7 @@ func (m *Mesh) onPong(from Sender, reply *pong) {
 		}
 	}
 	p.probed = false
-	if p.down {
+	if p.down && !reply.cold {
 		out := now - p.changedAt
 		if out < falseAlarm {
 			m.caution = min(m.caution*5/4+turn.Tick/2, maxCaution)
