@@ -11,6 +11,7 @@ import (
 	"tagalong/internal/api/apitest"
 	"tagalong/internal/api/record"
 	"tagalong/internal/call"
+	"tagalong/internal/crew"
 )
 
 func TestEachCallGetsItsOwnAnswerWhoeverReadsAndWritesIt(t *testing.T) {
@@ -20,7 +21,7 @@ func TestEachCallGetsItsOwnAnswerWhoeverReadsAndWritesIt(t *testing.T) {
 	calls := 0
 	n.Script(func(req call.Request, done func(call.Reply)) {
 		calls++
-		n.Crew.SetBusy(calls%200 < 150)
+		n.Crew.SetLoad(crew.Load(calls / 50 % 3))
 		done(call.Reply{Result: req.Argument})
 	})
 	var sockets []*socket

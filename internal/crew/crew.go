@@ -23,7 +23,7 @@ const (
 // A Crew runs tasks, which must not block, in no fixed order. The zero Crew has no core to spare, and is never Needed.
 type Crew struct {
 	cores  atomic.Int32
-	busy   atomic.Bool
+	load   atomic.Int32
 	queued atomic.Bool // spares a quiet loop the lock
 
 	mu      sync.Mutex
@@ -42,11 +42,21 @@ func (c *Crew) SetCores(n int) { c.cores.Store(int32(n)) }
 // HasCores reports whether a task can run while the loop does.
 func (c *Crew) HasCores() bool { return c.cores.Load() > 0 }
 
-// SetBusy says whether calls are likely to be waiting for the loop.
-func (c *Crew) SetBusy(busy bool) { c.busy.Store(busy) }
+// Load is how much a loop has to do.
+type Load int32
 
-// Needed reports whether even a little work is better handed over.
-func (c *Crew) Needed() bool { return c.busy.Load() && c.HasCores() }
+// At each of these, more kinds of work are worth a hand-over.
+const (
+	Calm    Load = iota // only many connections at once
+	Busy                // any write to a socket, which no call has to come back from
+	Pressed             // guests too
+)
+
+// SetLoad tells the crew of its loop's.
+func (c *Crew) SetLoad(load Load) { c.load.Store(int32(load)) }
+
+// Needed reports whether the loop has at least that load, and cores to share it with.
+func (c *Crew) Needed(from Load) bool { return Load(c.load.Load()) >= from && c.HasCores() }
 
 // Add queues a task.
 func (c *Crew) Add(run func()) {

@@ -83,12 +83,13 @@ func TestTheLoopTakesBackWhatNoWorkerGetsTo(t *testing.T) {
 
 func TestACrewIsNeededOnlyByABusyLoopWithCoresToSpare(t *testing.T) {
 	for _, c := range []struct {
-		cores      int
-		busy, want bool
-	}{{0, true, false}, {3, false, false}, {1, true, true}} {
+		cores int
+		load  Load
+		want  bool
+	}{{0, Pressed, false}, {3, Calm, false}, {1, Busy, true}, {1, Pressed, true}} {
 		var crew Crew
 		crew.SetCores(c.cores)
-		if crew.SetBusy(c.busy); crew.Needed() != c.want {
+		if crew.SetLoad(c.load); crew.Needed(Busy) != c.want {
 			t.Errorf("%+v: needed is %v", c, !c.want)
 		}
 	}

@@ -5,10 +5,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tagalong/internal/crew"
 	"tagalong/internal/function"
 )
 
-// While the node's loop is busy, calls that would fit a turn run aside: in batches, on its crew, under a turn's limits.
+// While the node's loop is pressed, calls that would fit a turn run aside: in batches, on its crew, under a turn's limits.
 // That needs none of the memory and the fair shares that workers have, and so costs the loop far less. journal/all-cores.md
 const (
 	// A call steps aside if it takes about three times what that costs the loop: so much, and more for each KiB of state that is copied.
@@ -44,7 +45,7 @@ func (m *method) noteTime(took time.Duration) {
 
 // setsAside reports whether a call is better run aside, and then marks it so.
 func (r *Runner) setsAside(inv *function.Invocation, m *method, now time.Duration) bool {
-	if m.usualTime < leastAside || r.cfg.Crew == nil || !r.cfg.Crew.Needed() {
+	if m.usualTime < leastAside || r.cfg.Crew == nil || !r.cfg.Crew.Needed(crew.Pressed) {
 		return false
 	}
 	hot := inv.Write && r.noteWrite(inv, now) < hotFor

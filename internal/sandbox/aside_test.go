@@ -13,7 +13,7 @@ import (
 func newBusyRig(t *testing.T) *rig {
 	c := new(crew.Crew)
 	c.SetCores(3)
-	c.SetBusy(true)
+	c.SetLoad(crew.Pressed)
 	return newRig(t, Config{Crew: c})
 }
 
@@ -75,13 +75,13 @@ func TestACallStaysInTheTurnUnlessLeavingPays(t *testing.T) {
 		edit  func(*function.Invocation)
 		aside bool
 	}{
-		{"a dear call on a busy node", func(*function.Invocation) {}, true},
+		{"a dear call on a pressed node", func(*function.Invocation) {}, true},
 		{"a cheap call", func(inv *function.Invocation) { r.dear(inv, leastAside/2) }, false},
 		{"a call that the node needs at once", func(inv *function.Invocation) { inv.MayStepAside = false }, false},
 		{"a call whose state is dearer to copy", func(inv *function.Invocation) { inv.StateBytes = function.MostCopiedBytes }, false},
 		{"a write to a hot group", func(inv *function.Invocation) { r.noteWrite(inv, monotonic()+time.Hour) }, false},
 		{"a call while the crew is behind", func(*function.Invocation) { r.aside.behind.Store(2 * int64(mostAside)) }, false},
-		{"a call on a quiet node", func(*function.Invocation) { r.cfg.Crew.SetBusy(false) }, false},
+		{"a call on a node that is only busy", func(*function.Invocation) { r.cfg.Crew.SetLoad(crew.Busy) }, false},
 	} {
 		r.aside = aside{}
 		inv := r.dear(r.invocation(hash, "inventory.grant", `{"item":"lamp","n":1}`), 4*leastAside)

@@ -3,6 +3,8 @@ package loop
 import (
 	"testing"
 	"time"
+
+	"tagalong/internal/crew"
 )
 
 func TestALoopIsBusyOnlyWhileItsTurnsLastinglyTakeMuchOfItsTime(t *testing.T) {
@@ -11,23 +13,26 @@ func TestALoopIsBusyOnlyWhileItsTurnsLastinglyTakeMuchOfItsTime(t *testing.T) {
 	for _, step := range []struct {
 		what         string
 		lasts, turns time.Duration // of each millisecond
-		busy         bool
+		level        crew.Load
 	}{
-		{"a usual edge", time.Second, 200 * time.Microsecond, false},
-		{"a burst", 10 * time.Millisecond, time.Millisecond, false},
-		{"a little more than usual", time.Second, 300 * time.Microsecond, false},
-		{"a busy cell", 2 * loadPeriod, 600 * time.Microsecond, true},
-		{"the same, with half handed over", time.Second, 300 * time.Microsecond, true},
-		{"its end", 2 * loadPeriod, 100 * time.Microsecond, false},
+		{"a usual edge", time.Second, 200 * time.Microsecond, crew.Calm},
+		{"a burst", 10 * time.Millisecond, time.Millisecond, crew.Calm},
+		{"a little more than usual", time.Second, 300 * time.Microsecond, crew.Calm},
+		{"a busy cell", 2 * loadPeriod, 600 * time.Microsecond, crew.Busy},
+		{"the same, with half handed over", time.Second, 300 * time.Microsecond, crew.Busy},
+		{"a hot cell", time.Second, 800 * time.Microsecond, crew.Pressed},
+		{"the same, with its guests handed over", time.Second, 400 * time.Microsecond, crew.Pressed},
+		{"a busy cell again", time.Second, 300 * time.Microsecond, crew.Busy},
+		{"its end", 3 * loadPeriod, 100 * time.Microsecond, crew.Calm},
 	} {
-		changes, was := 0, l.busy
+		changes, was := 0, l.level
 		for end := now + step.lasts; now < end; now += time.Millisecond {
 			if l.add(now, now+step.turns) {
 				changes++
 			}
 		}
-		if l.busy != step.busy || changes > 1 || (changes == 1) != (was != step.busy) {
-			t.Fatalf("%s: busy is %v, after %d changes", step.what, l.busy, changes)
+		if l.level != step.level || changes > 1 || (changes == 1) != (was != step.level) {
+			t.Fatalf("%s: the load is %v, after %d changes", step.what, l.level, changes)
 		}
 	}
 }

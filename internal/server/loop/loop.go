@@ -281,7 +281,7 @@ func (l *Loop) runTurns(now time.Duration) {
 		l.OnTurn(max(now-dueAt, 0), ended-now)
 	}
 	if l.load.add(now, ended) {
-		l.Crew.SetBusy(l.load.busy)
+		l.Crew.SetLoad(l.load.level)
 	}
 	l.spare = events[:0]
 

@@ -20,7 +20,7 @@ type handed struct {
 // write sends a link's frames: at once, unless the loop is busy or they would overtake some that it has handed over.
 func (n *Network) write(l *link) {
 	c := l.conn
-	if h := &c.handed; n.cfg.Loop.Crew.Needed() || h.bytes.Load() > 0 {
+	if h := &c.handed; n.cfg.Loop.Crew.Needed(crew.Busy) || h.bytes.Load() > 0 {
 		h.bytes.Add(int64(len(l.out)))
 		h.mu.Lock()
 		defer h.mu.Unlock()

@@ -6,14 +6,15 @@ import (
 	"strings"
 	"testing"
 
+	"tagalong/internal/crew"
 	"tagalong/internal/env"
 )
 
-// sayVia sends a frame in a turn whose end finds the loop busy, or not.
-func (s *station) sayVia(crew bool, to, frame string) {
+// sayVia sends a frame in a turn whose end finds the loop with that load.
+func (s *station) sayVia(load crew.Load, to, frame string) {
 	s.inTurn(func() {
 		s.cfg.Loop.Crew.SetCores(2)
-		s.cfg.Loop.Crew.SetBusy(crew)
+		s.cfg.Loop.Crew.SetLoad(load)
 		s.Send(to, env.Prompt, []byte(frame))
 	})
 }
@@ -25,7 +26,7 @@ func TestFramesKeepTheirOrderWhoeverWritesThem(t *testing.T) {
 		var frames []string
 		for i := range 20 {
 			frames = append(frames, fmt.Sprint(round, " ", i, strings.Repeat(".", r.IntN(2)*r.IntN(keptBufferBytes))))
-			a.sayVia(r.IntN(2) == 0, "b", frames[i])
+			a.sayVia(crew.Load(r.IntN(2)), "b", frames[i])
 		}
 		for _, frame := range frames {
 			b.expect("a", frame)
@@ -43,9 +44,9 @@ func TestAWriteThatFailsBesideTheLoopEndsItsConnection(t *testing.T) {
 		broken = a.peer("b").links[env.Prompt].conn
 		broken.socket.Abort()
 	})
-	a.sayVia(true, "b", "lost")
+	a.sayVia(crew.Busy, "b", "lost")
 	a.until("the connection is given up", func() bool { return a.peer("b").links[env.Prompt].conn != broken })
-	a.sayVia(true, "b", "again")
+	a.sayVia(crew.Busy, "b", "again")
 	for b.next().frame != "again" {
 	}
 }
