@@ -196,7 +196,7 @@ func (s *Server) redirect(g *group, c *route.Call) {
 		owner = g.Header.Config.Seats[0].Node // who may only be slow; the group was placed for it to lead
 	}
 	c.Ballot = leader
-	if owner != 0 && owner != s.Self && owner != c.Gone && s.Up(owner) && !g.RetiredOn(owner) {
+	if owner != 0 && owner != s.Self && owner != c.Gone && s.Up(owner) && !g.RetiredOn(owner) && !s.relieves(g, c, owner) {
 		if c.Via != 0 || c.Elect {
 			s.Probe(owner)
 		}

@@ -101,11 +101,11 @@ func (e *errand) attempt() {
 // choose picks the owner or the next in succession, and after each failure another seat.
 func (e *errand) choose() member.ID {
 	r := e.router
-	if owner := e.route.Owner; owner != 0 && e.attempts == 0 && r.Steady(owner) && r.Name(owner) != "" {
+	if owner := e.route.Owner; owner != 0 && e.attempts == 0 && r.Steady(owner) && !r.Diverting(owner) && r.Name(owner) != "" {
 		return owner
 	}
 	// An edge that has a seat takes the group itself, so a cell's groups spread over its neighbours as its callers do.
-	if owner := e.route.Owner; owner != 0 && !r.Up(owner) && e.failures == 0 && !r.Regional && !slices.Contains(e.missed, r.Self) {
+	if owner := e.route.Owner; owner != 0 && (!r.Up(owner) || r.Diverting(owner)) && e.failures == 0 && !r.Regional && !slices.Contains(e.missed, r.Self) {
 		if own, seated := r.Groups.Where(e.call.Group); seated && slices.Contains(own.Seats, r.Self) {
 			return r.Self
 		}
