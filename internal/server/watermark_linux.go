@@ -2,6 +2,7 @@ package server
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -19,12 +21,16 @@ import (
 const (
 	sharedMemory    = "/dev/shm"
 	watermarkPrefix = "tagalong-watermark-"
-	watermarkBytes  = int(unsafe.Sizeof(env.Watermark{})) // and then the path of its folder
+	watermarkBytes  = int(unsafe.Sizeof(env.Watermark{}))
+	// The file goes on with the time of the machine's boot, and the path of the folder.
+	folderAt = watermarkBytes + 8
+	// A machine that is put back with its memory seems to have booted later, once its clock is set.
+	bootDrift = 2 * time.Second
 )
 
 // Watermark is part of env.Host.
 func (l *life) Watermark() *env.Watermark {
-	memory, err := mapWatermark(sharedMemory, l.folder.dir, l.cfg.Self.Name)
+	memory, err := mapWatermark(sharedMemory, l.folder.dir, l.cfg.Self.Name, bootTime())
 	if err != nil {
 		l.cfg.Log.Info("no watermark is kept, so a crash will count as a power cut", "cause", err)
 		return nil
@@ -33,7 +39,7 @@ func (l *life) Watermark() *env.Watermark {
 	return (*env.Watermark)(unsafe.Pointer(&memory[0]))
 }
 
-func mapWatermark(dir, folder, node string) ([]byte, error) {
+func mapWatermark(dir, folder, node string, booted time.Time) ([]byte, error) {
 	// On a disk it could go back together with the folder.
 	var volume unix.Statfs_t
 	if unix.Statfs(dir, &volume) != nil || volume.Type != unix.TMPFS_MAGIC {
@@ -50,10 +56,22 @@ func mapWatermark(dir, folder, node string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	if _, err := file.WriteAt([]byte(folder), int64(watermarkBytes)); err != nil {
+	content := make([]byte, folderAt)
+	_, _ = file.ReadAt(content, 0) // a new file is all zeros
+	if then := time.UnixMilli(int64(binary.BigEndian.Uint64(content[watermarkBytes:]))); booted.Sub(then).Abs() > bootDrift {
+		clear(content)
+	}
+	binary.BigEndian.PutUint64(content[watermarkBytes:], uint64(booted.UnixMilli()))
+	if _, err := file.WriteAt(append(content, folder...), 0); err != nil {
 		return nil, err
 	}
 	return unix.Mmap(int(file.Fd()), 0, watermarkBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+}
+
+func bootTime() time.Time {
+	var up unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &up) // never fails
+	return time.Now().Round(0).Add(-time.Duration(up.Nano()))
 }
 
 // openOwn refuses a file that another user may have put there.
@@ -80,7 +98,7 @@ func pruneWatermarks(dir string) {
 			continue
 		}
 		folder := make([]byte, unix.PathMax)
-		n, _ := file.ReadAt(folder, int64(watermarkBytes))
+		n, _ := file.ReadAt(folder, int64(folderAt))
 		_ = file.Close()
 		if _, err := os.Stat(string(folder[:n])); n > 0 && errors.Is(err, fs.ErrNotExist) {
 			_ = os.Remove(path)

@@ -32,16 +32,17 @@ func (t *Table) vouchedBy(config *state.Config) bool {
 	if mutant.On("vote without the other voters' word") {
 		return true
 	}
-	all, excusable := true, true
+	all, weakest := true, rollback.WasAway
 	for _, seat := range config.Voters() {
 		if !t.Meet(seat.Node, seat.Incarnation) {
-			all, excusable = false, excusable && t.Excused(seat.Node)
+			all, weakest = false, min(weakest, t.Excuse(seat.Node))
 		}
 	}
+	attests := func(seat state.SeatID) bool { return t.Attests(seat, weakest) }
 	attested := func(seats []state.SeatID) bool {
-		return len(seats) == 0 || slices.ContainsFunc(seats, t.Attests) || mutant.On("farewell needs nobody's word")
+		return len(seats) == 0 || slices.ContainsFunc(seats, attests) || mutant.On("farewell needs nobody's word")
 	}
-	return all || excusable && attested(config.Seats) && attested(config.Next)
+	return all || weakest != rollback.NoExcuse && attested(config.Seats) && attested(config.Next)
 }
 
 // silent reports whether a seat's word is lacking, and won't come soon.

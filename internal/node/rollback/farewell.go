@@ -1,8 +1,6 @@
 package rollback
 
 import (
-	"slices"
-
 	"tagalong/internal/member"
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/keyspace"
@@ -67,7 +65,14 @@ func (g *Guard) openFarewell() {
 	if usable && (!g.copied || mutant.On("copied farewell excuses")) {
 		for _, a := range last.peers {
 			p := g.peer(a.peer)
-			p.excused, p.presentAs = a.cleared && (a.away || whole != 0 && !mutant.On("watermark excuses nobody")), a.presence
+			p.presentAs = a.presence
+			switch {
+			case !a.cleared:
+			case a.away && last.needs == 0:
+				p.excuse = WasAway
+			case whole != 0 && !mutant.On("watermark excuses nobody"):
+				p.excuse = ByWatermark
+			}
 		}
 	}
 	if !mutant.On("farewell outlasts its run") {
@@ -90,18 +95,29 @@ func (g *Guard) onNote(from frames.Sender, n *note) {
 	g.turns.Await(g.witnessed, func() { g.net.Send(from.ID, &note{stored: true}) })
 }
 
-// Excused reports whether a peer can have seen nothing that the disk lacks, by the last run's farewell. That stands in for its word only beside a seat that Attests.
-func (g *Guard) Excused(id member.ID) bool { return g.peer(id).excused }
+// Excuse is why a peer can have seen nothing that the disk lacks. It stands in for its word only beside a seat that Attests.
+type Excuse uint8
+
+// The excuses, from the weakest.
+const (
+	NoExcuse    Excuse = iota
+	ByWatermark        // which counts only after the hearing, since a machine may be put back with its memory
+	WasAway            // at a clean stop
+)
+
+// Excuse gives a peer's.
+func (g *Guard) Excuse(id member.ID) Excuse { return g.peer(id).excuse }
 
 // Attests reports whether a seat's disk was present at the last farewell, and has seen no run since but this one.
-func (g *Guard) Attests(seat state.SeatID) bool {
+func (g *Guard) Attests(seat state.SeatID, weakest Excuse) bool {
 	p := g.peer(seat.Node)
-	return p.noted && p.notedBy.disk == seat.Incarnation && (p.presentAs.disk == seat.Incarnation && p.credible() || mutant.On("new disk attests"))
+	return p.noted && p.notedBy.disk == seat.Incarnation && (p.presentAs.disk == seat.Incarnation && p.credible(weakest) || mutant.On("new disk attests"))
 }
 
 // credible is false, until the hearing is over, of a peer that has restarted since the roll call: its disk may have gone back with this one.
-func (p *peer) credible() bool {
-	return p.notedBy.run == p.presentAs.run || p.cleared || mutant.On("restarted peer attests at once")
+func (p *peer) credible(weakest Excuse) bool {
+	sameRun := p.notedBy.run == p.presentAs.run || mutant.On("restarted peer attests at once")
+	return p.cleared || sameRun && (weakest == WasAway || mutant.On("watermark spares the hearing"))
 }
 
 // CallRoll has every fellow voter store testimony of this run, ahead of the Farewell. Any that does then exposes a disk which has never met it.
@@ -140,19 +156,24 @@ func (g *Guard) Farewell(done func()) {
 
 func (g *Guard) farewell(answer func(*peer) presence) *farewell {
 	// An excuse may be passed on to the next run, but only with the disks that could attest to it in this one.
-	passedOn := slices.ContainsFunc(g.peers.All, func(p *peer) bool { return p.excused && p.owes() && !p.diskless })
+	passedOn, weakest := false, WasAway
+	for _, p := range g.peers.All {
+		if p.excuse != NoExcuse && p.owes() && !p.diskless {
+			passedOn, weakest = true, min(weakest, p.excuse)
+		}
+	}
 	f := new(farewell)
 	for _, p := range g.peers.All {
 		if !p.met {
 			continue
 		}
 		// A peer whose word this run lacks may know of a later disk than the one that it began with.
-		cleared := g.turns.Fresh || !p.owes() || p.excused && passedOn || mutant.On("farewell excuses a peer that never vouched")
+		cleared := g.turns.Fresh || !p.owes() || p.excuse != NoExcuse && passedOn || mutant.On("farewell excuses a peer that never vouched")
 		a := attendance{peer: p.id, cleared: cleared, presence: answer(p)}
 		a.away = a.disk == 0
 		if !cleared || passedOn && a.disk != p.presentAs.disk && !mutant.On("excuse is passed on with new disks") {
 			a.presence = presence{}
-		} else if passedOn && !p.credible() && !mutant.On("second restart spares the hearing") {
+		} else if passedOn && !p.credible(weakest) && !mutant.On("second restart spares the hearing") {
 			a.run = 0
 		}
 		f.peers = append(f.peers, a)

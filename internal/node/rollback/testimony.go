@@ -66,7 +66,7 @@ type peer struct {
 	familiar  bool // an earlier run had met it, so a farewell may name it
 	noted     bool // it has stored testimony of this run (farewell.go)
 	notedBy   presence
-	excused   bool     // by the last run's farewell
+	excuse    Excuse   // by the last run's farewell
 	presentAs presence // in that farewell
 	heardAs   presence // in this run's roll call
 }
@@ -121,7 +121,7 @@ func (g *Guard) Introduced() bool {
 		return true
 	}
 	if slices.ContainsFunc(g.peers.All, func(p *peer) bool {
-		return p.met && p.owes() && (!p.excused || p.presentAs.disk != 0) && p.id != g.self
+		return p.met && p.owes() && p.excuse != WasAway && p.id != g.self
 	}) {
 		return false
 	}

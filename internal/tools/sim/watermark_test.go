@@ -22,6 +22,7 @@ func (s *stage) goBackBesideOwner(meanwhile func()) {
 	meanwhile()
 	s.blind = true
 	s.putBack(s.a, copied)
+	s.pass(4 * time.Second) // for its hearing
 }
 
 var _ = tell(
@@ -41,7 +42,7 @@ var _ = tell(
 		s.stopCleanly(s.a)
 		s.owner.crash()
 		s.a.start()
-		s.mustWriteAt(s.c, 2*time.Second)
+		s.mustWriteAt(s.c, 3*time.Second)
 	}, nil},
 
 	story{"a disk goes back beneath its watermark", strict, func(s *stage) {
@@ -55,6 +56,7 @@ var _ = tell(
 		s.goBackBesideOwner(func() { s.a.watermark = env.Watermark{} })
 		s.standAndRead(s.b)
 		s.restart(s.a) // with a watermark, of a run that the owner never vouched for
+		s.pass(5 * time.Second)
 		s.standAndRead(s.b)
 	}, []string{"crash needs no watermark"}},
 
@@ -70,8 +72,30 @@ var _ = tell(
 		s.a.crash()
 		s.a.watermark = memory
 		s.putBack(s.a, left)
+		s.pass(4 * time.Second)
 		s.standAndRead(s.b)
 	}, nil},
+
+	story{"a stopped node's machine is put back with its memory", strict, func(s *stage) {
+		s.remember()
+		copied := s.stopCleanly(s.a)
+		memory := s.a.watermark
+		s.isolate(s.b)
+		s.a.start()
+		s.mustWriteAt(s.owner, failOverWithin)
+		s.pass(time.Second)
+		s.a.crash()
+		s.leaveOnly(s.owner)
+		s.a.watermark, s.blind = memory, false
+		s.a.replaceDisk(copied)
+		for _, m := range s.machines {
+			if m != s.b {
+				s.after(2*time.Second, s.drop(s.a, m, wire.Introduce))
+			}
+		}
+		s.a.start()
+		s.standAndRead(s.b)
+	}, []string{"watermark spares the hearing"}},
 
 	story{"the other voter of a bid among three is killed before its sync", strict, func(s *stage) {
 		s.remember()
