@@ -2,6 +2,7 @@ package core
 
 import (
 	"slices"
+	"time"
 
 	"tagalong/internal/node/mesh"
 	"tagalong/internal/node/mutant"
@@ -12,7 +13,7 @@ import (
 const maxResends = 6 // for a seat that nothing waits on; the group's next call tries again
 
 // feed sends each seat what it lacks. The nearest quorum gets it at once and the rest lazily, unless all is set.
-// A read asks only those that would get a write at once.
+// A read asks only the nearest quorum.
 func (r *Replica) feed(all bool) {
 	t, l, config := r.table, r.lead, &r.Header.Config
 	if l.provisional() {
@@ -23,7 +24,7 @@ func (r *Replica) feed(all bool) {
 		needed++ // the seats that are nearest to a far entry may be others
 	}
 	urgent := l.urgent()
-	all = all || !urgent || config.Joint() || l.change != nil || !config.Has(r.ID) || r.doubtful()
+	all = all || config.Joint() || l.change != nil || !config.Has(r.ID) || r.doubtful()
 	header := r.sendable()
 	// A read that saw a write which can't be sent yet rides on that write's update.
 	asking := l.wantAsk > l.confirmed && header.Stamp == r.Header.Stamp
@@ -51,7 +52,7 @@ func (r *Replica) feed(all bool) {
 		}
 		asks.count(t, k)
 	}
-	if !all {
+	if urgent && !all {
 		r.mayHedge()
 	}
 }
@@ -83,7 +84,12 @@ func (r *Replica) send(k *link, header *state.Header, lazy bool) {
 	if !lazy {
 		u.Errands = r.lead.errands
 	}
-	r.table.Post(k.seat.Node, r.ask(k, u), lazy)
+	var sendBy time.Duration
+	if u.Spare = r.seatSpares(k, u); u.Bare && u.Spare > 0 { // a write leaves all the time to the seat's sync
+		u.Spare /= 2
+		sendBy = r.table.Now() + u.Spare
+	}
+	r.table.PostBy(k.seat.Node, r.ask(k, u), lazy, sendBy)
 	u.Steps = nil
 }
 
@@ -242,6 +248,7 @@ func (r *Replica) resend() (awaited bool) {
 		switch {
 		case k.isCopy() && k.transfer == nil, k.gone, k.answered >= k.asked && k.transfer == nil && (!needed || !k.doubtful()):
 		case !t.Live(k.seat) || k.resends >= maxResends && (!needed || k.isCopy()):
+			late = late || needed && k.owes() // so another is asked in its place
 			k.base, k.sentSeq, k.asked, k.transfer = k.heldBase, 0, k.answered, nil
 			r.skip(k)
 		case now-k.askedAt > k.transfer.allowance()+t.Patience(k.seat.Node)<<min(k.resends, 3):

@@ -1,12 +1,13 @@
 package core
 
 import (
-	"slices"
 	"time"
+
+	"tagalong/internal/node/turn"
 )
 
 // A commit waits for the farthest seat of the nearest quorum. The owner and the nearer seats have time to spare,
-// in which other calls may come and share their syncs. A wrong estimate costs only a few milliseconds.
+// in which other calls may come and share their syncs and their frames. A wrong estimate costs only a few milliseconds.
 
 // ownerSpares is zero unless the latest write is an ordinary one, which leaves before it is synced.
 func (r *Replica) ownerSpares() time.Duration {
@@ -17,19 +18,17 @@ func (r *Replica) ownerSpares() time.Duration {
 	return r.quorumTrip(len(r.Header.Config.Seats) / 2)
 }
 
-// followerSpares is how much longer than this seat's answer the owner's quorum will take.
-func (r *Replica) followerSpares(u *update) time.Duration {
-	t, config, owner := r.table, &u.Header.Config, u.Ballot.Owner
-	needed := len(config.Seats) / 2
-	if needed < 2 || len(u.Errands) > 0 || u.Piece != nil || !u.Header.Settled() {
+// seatSpares is how much longer than a seat's answer to an update the owner's quorum will take.
+// A read that no caller waits for can spare enough to ride on other frames, but less than leisure, since a copy's proof ages meanwhile.
+func (r *Replica) seatSpares(k *link, u *update) time.Duration {
+	l, needed := r.lead, len(r.Header.Config.Seats)/2
+	switch {
+	case u.Lazy && u.Bare:
+		return 2 * turn.Tick
+	case u.Lazy, needed < 2, len(u.Errands) > 0, l.handed, l.change != nil, !r.Header.Settled():
 		return 0
 	}
-	trips := make([]time.Duration, 0, 4)
-	for _, seat := range config.Seats {
-		if seat.Node != owner {
-			trips = append(trips, t.Geography.RoundTrip(owner, seat.Node))
-		}
-	}
-	slices.Sort(trips)
-	return trips[needed-1] - t.RoundTrip(owner)
+	return turn.Grace(r.quorumTrip(needed) - r.table.RoundTrip(k.seat.Node))
 }
+
+func (r *Replica) followerSpares(u *update) time.Duration { return u.Spare }
