@@ -36,7 +36,7 @@ func (s *Server) subscribe(g *group, c *route.Call) {
 		sub.Freshness = s.MaxAge(sub.Freshness, c.Sent)
 	}
 	read := g.Read
-	if c.Lazy && g.Header.Level == call.Causal {
+	if c.Lazy {
 		read = g.ReadAtLeisure
 	}
 	read(core.Freshness(max(sub.Freshness, 1)), func(ok bool) {
