@@ -50,7 +50,7 @@ func (t *Table) onUpdate(from mesh.Sender, u *update) {
 		reply.by = t.Now() + u.Spare
 	}
 	if !u.Lazy {
-		t.HurrySparing(written, r.followerSpares(u))
+		t.HurrySparing(written, u.Spare)
 	}
 	t.AwaitAtLeisure(written, reply.post)
 }

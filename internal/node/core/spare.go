@@ -30,5 +30,3 @@ func (r *Replica) seatSpares(k *link, u *update) time.Duration {
 	}
 	return turn.Grace(r.quorumTrip(needed) - r.table.RoundTrip(k.seat.Node))
 }
-
-func (r *Replica) followerSpares(u *update) time.Duration { return u.Spare }
