@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"tagalong/internal/call"
-	"tagalong/internal/node/catalog"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/minted"
 	"tagalong/internal/node/state"
@@ -31,7 +30,7 @@ func (n *Node) Mint(function, prefix string, count int, caller call.Caller, done
 				done(nil, cmp.Or(err, call.Errorf(call.NoQuorum, "a new group needs three regionals in reach")))
 				return
 			}
-			n.catalog.AddBirthplace(catalog.Birthplace{Function: function, Seats: seats}, func(err *call.Error) {
+			n.catalog.ChooseBirthplace(function, seats, func(seats []state.SeatID, err *call.Error) {
 				var names []string
 				for err == nil && len(names) < count {
 					names = append(names, n.catalog.Mint(function, prefix, seats).Public().Name)

@@ -26,7 +26,7 @@ const (
 
 // rollCall asks a node to enter a function's unlisted groups, once it has a version of the catalog and could vote among the seats.
 type rollCall struct {
-	Function string
+	Function string // empty for all
 	Catalog  uint64
 	Seats    []state.SeatID // may be none
 }
@@ -42,7 +42,7 @@ func (n *Node) callRoll(function string, done func(silent []member.Member, _ []c
 	members := slices.DeleteFunc(slices.Clone(n.catalog.Members()), func(m member.Member) bool { return m.Standing == member.Removed })
 	n.canvass(function, nil, disksOf(members), func(answered func(state.SeatID) bool) {
 		silent := slices.DeleteFunc(members, func(m member.Member) bool { return answered(diskOf(m)) })
-		n.catalog.Birthplaces(function, disksOf(silent), func(places []catalog.Birthplace, err *call.Error) { done(silent, places, err) })
+		n.catalog.BirthplacesOn(function, disksOf(silent), func(places []catalog.Birthplace, err *call.Error) { done(silent, places, err) })
 	})
 }
 
@@ -59,7 +59,7 @@ func (n *Node) enterAll(function string, done func(hiding []member.Member, _ *ca
 			done(slices.DeleteFunc(silent, func(m member.Member) bool { return !seatedAt(unheard, m) }), nil)
 		})
 		for _, place := range places {
-			asked := slices.DeleteFunc(n.survivors(place), func(seat state.SeatID) bool { return slices.Contains(disksOf(silent), seat) })
+			asked := slices.DeleteFunc(n.survivors(place.Seats), func(seat state.SeatID) bool { return slices.Contains(disksOf(silent), seat) })
 			n.canvass(function, place.Seats, asked, func(answered func(state.SeatID) bool) {
 				if first := (state.Config{Seats: place.Seats}); !first.Quorum(answered) {
 					unheard = append(unheard, place)

@@ -80,8 +80,9 @@ type Catalog struct {
 	restartVersion uint64 // of the entry that records this node's last restart
 	seekingKey     bool
 	awaitingKey    []func(*call.Error)
-	birthplaces    map[string][]func(*call.Error) // who waits for the root to record each; nil once it has
-	withdrawing    map[string]bool                // notices
+	era            era
+	mintings       []*minting
+	withdrawing    map[string]bool // notices
 	membership
 	loader
 }
@@ -91,7 +92,7 @@ func Open(router *route.Router, self member.Profile, seeds []member.Profile) (*C
 	k := &Catalog{
 		Mesh: router.Mesh, router: router, self: self, seeds: seeds, OnMember: func(_, _ *member.Member) {},
 		members: map[member.ID]*member.Member{}, functions: map[string][]function.Deployment{}, settings: map[string][]byte{},
-		versions: map[string]uint64{}, birthplaces: map[string][]func(*call.Error){}, withdrawing: map[string]bool{},
+		versions: map[string]uint64{}, withdrawing: map[string]bool{},
 	}
 	if err := k.openIdentity(); err != nil {
 		return nil, err
@@ -154,6 +155,7 @@ func (k *Catalog) add(news []entry) {
 		case settingNames:
 			k.settings[e.Name[1:]] = e.Value
 			k.addRestart(e)
+			k.addEra(e)
 		}
 	}
 	k.entries = append(slices.DeleteFunc(k.entries, func(e entry) bool { return k.versions[e.Name] != e.Version }), news...)

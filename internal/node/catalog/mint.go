@@ -87,21 +87,22 @@ func (k *Catalog) lapsed(function string, b *minted.Birth) bool {
 	return !k.outlastsALoss(b.Seats) && !mutant.On("minted name is born with no disk to spare") || !first.Quorum(k.stays) || d != nil && d.Manifest.Level != b.Level
 }
 
-// Lapsed gives the birthplace of a name that this cluster minted, if the name has lapsed.
-func (k *Catalog) Lapsed(group state.Group) (_ Birthplace, lapsed bool) {
+// Lapsed gives the first seats of a name that this cluster minted, if the name has lapsed.
+func (k *Catalog) Lapsed(group state.Group) (seats []state.SeatID, lapsed bool) {
 	function := group.Public().Function
 	b, shaped := minted.Parse(group)
 	if !shaped || !k.Mints() || !minted.Signed(k.settings[mintKeySetting], group) || k.Current(function) == nil {
-		return Birthplace{}, false
+		return nil, false
 	}
-	return Birthplace{function, b.Seats}, k.lapsed(function, b)
+	return b.Seats, k.lapsed(function, b)
 }
 
 // MayBearUnlisted reports whether this node may begin a name's group with no word from the directory: only if nothing that could make
-// the name lapse has happened since its minting. So a node that has once had cause to refuse always will, in later runs too.
+// the name lapse has happened since its minting, and its era is recent.
+// So a node that has once had cause to refuse always will, in later runs too.
 func (k *Catalog) MayBearUnlisted(group state.Group) bool {
 	b, shaped := minted.Parse(group)
-	if !shaped || k.CatalogVersion < b.Catalog || k.MintedBeforeThisRun(group) {
+	if !shaped || k.CatalogVersion < b.Catalog || k.MintedBeforeThisRun(group) || b.Catalog < mutant.Zero("name of a past era is born unlisted", k.era.Floor) {
 		return false
 	}
 	function := group.Public().Function

@@ -57,6 +57,10 @@ func (r *Replica) Reseat(nodes []member.ID, reason string, urgent bool, done fun
 func (r *Replica) enlist() {
 	c := r.lead.change
 	c.enlistedAt = r.table.Now()
+	// Until the first seats hold it, a minted name may yet be born elsewhere, and a seat made now would be in that group's way.
+	if h := &r.Header; h.Config.Number == 1 && h.Published == 0 && !r.ConfigCommitted() && !mutant.On("unborn group enlists seats") {
+		return
+	}
 	for i, node := range c.nodes {
 		if c.seats[i].Node == 0 {
 			r.table.Post(node, &enlist{address{r.Group, r.seatOn(node), r.lead.ballot}, c.under, i == 0, !c.urgent}, !c.urgent)

@@ -3,9 +3,11 @@ package sim
 import (
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/env"
 	"tagalong/internal/function"
 	"tagalong/internal/member"
 	"tagalong/internal/node"
@@ -58,6 +60,17 @@ func (s *stage) mustNotListAsWhole(entry *machine) {
 			s.failf("the list leaves out what is known: %q, %v", names, err)
 		}
 	}
+}
+
+// birthplaces counts those on the disk of a regional.
+func (w *world) birthplaces() (n int) {
+	w.machines[0].disk.keys.Scan(func(key string, _ []byte) bool {
+		if key[0] == env.SlotSpace && strings.HasPrefix(key[env.SlotPrefixBytes:], "ap") {
+			n++
+		}
+		return true
+	})
+	return n
 }
 
 // The function "fickle" is kv at whichever level it is deployed.
@@ -136,6 +149,40 @@ var _ = tell(
 		}
 		s.setStanding(member.Active, s.owner)
 	}, []string{"retired disk is heard"}},
+
+	story{"a name's first owner sets out to move it before any write has committed, and is lost", strict, func(s *stage) {
+		s.spareOnThree()
+		for _, m := range []*machine{s.a, s.b} {
+			s.drop(s.owner, m)
+		}
+		s.hush(s.owner)
+		s.begin(s.owner, s.put())
+		s.pass(10 * ms)
+		s.seat(s.g, s.owner, s.c, s.d, s.byName["r1"], s.byName["r2"])
+		s.pass(time.Second)
+		s.owner.replaceDisk(newDisk())
+		s.heal()
+		s.pass(3 * time.Second)
+		s.stranger().must(s.put(), s.c, progressWithin)
+	}, []string{"unborn group enlists seats"}},
+
+	story{"a name is first used, by cut-off nodes, after its birthplace has been forgotten", strict, func(s *stage) {
+		seats := s.spare(s.c)
+		for _, skew := range []time.Duration{2 * time.Hour, 4 * time.Hour, 0} { // so eras pass, and the name is young
+			for _, m := range s.machines {
+				m.skew = skew
+			}
+			s.pass(10 * time.Second)
+		}
+		if n := s.birthplaces(); n > 0 {
+			s.failf("the root still has %d birthplaces", n)
+		}
+		holders := slices.DeleteFunc(seats, func(m *machine) bool { return m.Kind == member.Regional })
+		s.isolate(holders...)
+		if reply := s.replyTo(holders[0], s.put()); reply.Err == nil {
+			s.mustNotListAsWhole(s.byName["r1"])
+		}
+	}, []string{"name of a past era is born unlisted"}},
 
 	story{"a list is made while all that hold a newborn group are out", strict, func(s *stage) {
 		s.bearUnlisted(s.spare(s.c))

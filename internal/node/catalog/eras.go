@@ -1,0 +1,123 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+)
+
+// Minting goes by eras, so that the root can forget birthplaces. A name is born without the directory only in the era
+// of its minting or the next, and a node mints for only a few birthplaces in each. An era is known by its setting's version.
+const (
+	eraSetting   = "mint-era"
+	eraLasts     = time.Hour
+	placesPerEra = 4
+)
+
+type era struct {
+	Floor uint64 // the era before this
+	Began int64  // Unix seconds. A wrong clock only makes some births slower
+}
+
+func (k *Catalog) eraNumber() uint64 { return k.versions[settingNames+eraSetting] }
+
+func (k *Catalog) addEra(e entry) {
+	if e.Name == settingNames+eraSetting {
+		fromJSON(e.Value, &k.era)
+	}
+}
+
+// EraIsOver reports whether the next should begin.
+func (k *Catalog) EraIsOver() bool { return k.Time().Sub(time.Unix(k.era.Began, 0)).Abs() > eraLasts }
+
+// BeginEra ends the one that this copy knows, unless another node has.
+func (k *Catalog) BeginEra(done func(*call.Error)) {
+	k.SwapSetting(eraSetting, k.settings[eraSetting], toJSON(era{k.eraNumber(), k.Time().Unix()}), done)
+}
+
+// minting is a birthplace of this node's, for one function.
+type minting struct {
+	birthplaceRequest
+	recorded bool
+	awaiting []func(*call.Error)
+}
+
+// ChooseBirthplace gives seats to mint for, perhaps at once: the best if the root has recorded them, and meanwhile others that it has.
+// The copy is then no older than that record.
+func (k *Catalog) ChooseBirthplace(function string, best []state.SeatID, done func([]state.SeatID, *call.Error)) {
+	k.mintings = slices.DeleteFunc(k.mintings, func(m *minting) bool {
+		leaving := slices.ContainsFunc(m.Seats, func(seat state.SeatID) bool { return !k.stays(seat) })
+		return m.recorded && (m.Era != k.eraNumber() || leaving && !slices.Equal(m.Seats, best))
+	})
+	var wanted, fallback *minting
+	var places [][]state.SeatID
+	for _, m := range k.mintings {
+		if !slices.ContainsFunc(places, func(seats []state.SeatID) bool { return slices.Equal(seats, m.Seats) }) {
+			places = append(places, m.Seats)
+		}
+		switch {
+		case m.Function != function:
+		case slices.Equal(m.Seats, best):
+			wanted = m
+		case m.recorded && k.serves(m.Seats) && (fallback == nil || k.down(m.Seats) < k.down(fallback.Seats)):
+			fallback = m
+		}
+	}
+	known := slices.ContainsFunc(places, func(seats []state.SeatID) bool { return slices.Equal(seats, best) })
+	if wanted == nil && (known || len(places) < placesPerEra || fallback == nil) {
+		wanted = k.record(function, best)
+	}
+	switch {
+	case wanted != nil && wanted.recorded:
+		done(best, nil)
+	case fallback != nil && !mutant.On("minting waits for the root"):
+		done(fallback.Seats, nil)
+	default:
+		wanted.awaiting = append(wanted.awaiting, func(err *call.Error) {
+			if err != nil {
+				done(nil, call.Errorf(call.NoQuorum, "the root is out of reach: %s", err.Detail))
+			} else {
+				k.ChooseBirthplace(function, best, done) // since another era may have begun
+			}
+		})
+	}
+}
+
+func (k *Catalog) down(seats []state.SeatID) (n int) {
+	for _, seat := range seats {
+		if !k.Up(seat.Node) {
+			n++
+		}
+	}
+	return n
+}
+
+func (k *Catalog) serves(seats []state.SeatID) bool {
+	return k.Up(seats[0].Node) && 2*k.down(seats) < len(seats)
+}
+
+func (k *Catalog) record(function string, seats []state.SeatID) *minting {
+	m := &minting{birthplaceRequest: birthplaceRequest{Birthplace{k.eraNumber(), seats}, function}}
+	k.mintings = append(k.mintings, m)
+	finish := func(err *call.Error) {
+		if m.recorded = err == nil; !m.recorded {
+			k.mintings = slices.DeleteFunc(k.mintings, func(other *minting) bool { return other == m })
+		}
+		for _, done := range m.awaiting {
+			done(err)
+		}
+		m.awaiting = nil
+	}
+	k.askRoot(addBirthplaceMethod, m.birthplaceRequest, func(a *route.Answer) {
+		if a.Err != nil {
+			finish(a.Err)
+		} else {
+			k.Refresh(finish)
+		}
+	})
+	return m
+}
