@@ -38,7 +38,7 @@ was minted during its node's present run. The catalog's version in the name show
 
 **A name could be born with a quorum and no more.** An audit of a real cluster wiped one of a spare name's three disks, waited for health, used the name with a second node out, and wiped that one.
 The cluster was unhealthy for good. Repair can't cover a name that no disk knows of, so an unused name now lapses once its seats could not outlast another loss. The simulator had missed it because its names were
-used at once. The price is that a lost disk fails the first calls of the spare names that it is in, until clients renew them.
+used at once. The price is that a lost disk fails the first calls of the spare names that it is in, until clients renew them. ([A lapsed name is now born elsewhere.](lapsed-names.md))
 
 ## On real processes
 
