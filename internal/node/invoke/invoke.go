@@ -22,7 +22,8 @@ type Invoker struct {
 	Runs       uint64
 	NativeRuns uint64 // among those
 
-	spare *Job
+	spare    *Job
+	excerpts []*state.Excerpt // spare
 }
 
 // Job is a call bound to a version of its function.
@@ -153,24 +154,13 @@ func (iv *Invoker) Try(job *Job, keys state.Keys) (function.Outcome, bool) {
 
 // Run runs a job that Try gave up on beside the node, on the draft as it is now. The draft is of the given slot.
 func (iv *Invoker) Run(job *Job, d *state.Draft, slot state.Slot, done func(function.Outcome)) {
-	keys, frozen := iv.freeze(job, slot)
+	keys, thaw := iv.freeze(job, slot)
 	job.values.Keys = d.Fork(keys)
 	iv.Catalog.Runner.Run(&job.Invocation, func(outcome function.Outcome) {
 		job.values.Witness(outcome.Effects, job.Stream)
-		frozen.Close()
+		thaw()
 		done(outcome)
 	})
-}
-
-// freeze gives a slot's values as they are now. Only a call that won't have to queue may hold a copy.
-func (iv *Invoker) freeze(job *Job, slot state.Slot) (state.Keys, interface{ Close() }) {
-	if job.Aside > 0 && job.StateBytes <= function.MostCopiedBytes {
-		if excerpt := state.ExcerptOf(slot.In(iv.Catalog.Disk), function.MostCopiedBytes); excerpt != nil {
-			return excerpt, excerpt
-		}
-	}
-	snapshot := iv.Catalog.Disk.Snapshot()
-	return slot.In(snapshot), snapshot
 }
 
 // CheckSize refuses a write that grows a group past the limit.

@@ -1,9 +1,6 @@
 package state
 
-import (
-	"sort"
-	"sync"
-)
+import "sort"
 
 // An Excerpt is a copy of a group's values, which is all that a function can read. Another goroutine may use it.
 // For a small group it is far cheaper than a snapshot of the disk, to make, to read and to close.
@@ -12,13 +9,9 @@ type Excerpt struct {
 	ends []int32 // of each key, and then its value, after a zero
 }
 
-var excerpts = sync.Pool{New: func() any { return new(Excerpt) }}
-
-// ExcerptOf gives nil if the values, with their keys, take more than so many bytes.
-func ExcerptOf(keys Keys, most int) *Excerpt {
-	e := excerpts.Get().(*Excerpt)
-	e.data, e.ends = e.data[:0], append(e.ends[:0], 0)
-	fits := true
+// Copy replaces the excerpt's values, and reports whether they fit, with their keys, in so many bytes.
+func (e *Excerpt) Copy(keys Keys, most int) (fits bool) {
+	e.data, e.ends, fits = e.data[:0], append(e.ends[:0], 0), true
 	keys.Scan(valueKeys, after(valueKeys), func(key, value []byte) bool {
 		if fits = len(e.data)+len(key)+len(value) <= most; fits {
 			e.ends = append(e.ends, int32(len(e.data)+len(key)), int32(len(e.data)+len(key)+len(value)))
@@ -26,15 +19,8 @@ func ExcerptOf(keys Keys, most int) *Excerpt {
 		}
 		return fits
 	})
-	if !fits {
-		e.Close()
-		return nil
-	}
-	return e
+	return fits
 }
-
-// Close lets another Excerpt have the memory.
-func (e *Excerpt) Close() { excerpts.Put(e) }
 
 func (e *Excerpt) len() int { return len(e.ends) / 2 }
 

@@ -12,11 +12,11 @@ func TestAnExcerptKeepsTheValuesAsTheyWere(t *testing.T) {
 	for seed := range uint64(20) {
 		r, group, model := rand.New(rand.NewPCG(seed, 0)), newReplica(), map[string]string{}
 		group.apply(0, function.Effect{Op: function.SetTimer, Key: "no value", Method: "m", At: 1})
+		excerpt := new(Excerpt)
 		for range 40 {
-			excerpt, frozen := ExcerptOf(group.keys, 1<<20), maps.Clone(model)
-			size := len(excerpt.data)
-			if short := ExcerptOf(group.keys, size-1); short != nil && size > 0 {
-				t.Fatalf("seed %d: %d bytes fit in one fewer", seed, size)
+			fits, frozen := excerpt.Copy(group.keys, 1<<20), maps.Clone(model)
+			if size := len(excerpt.data); !fits || size > 0 && new(Excerpt).Copy(group.keys, size-1) {
+				t.Fatalf("seed %d: %d bytes don't fit, or fit in one fewer", seed, size)
 			}
 			key, value := randomKey(r), randomKey(r)
 			model[key] = value
@@ -24,7 +24,6 @@ func TestAnExcerptKeepsTheValuesAsTheyWere(t *testing.T) {
 			for range 20 {
 				probe(t, r, Values{Keys: excerpt}, frozen)
 			}
-			excerpt.Close()
 		}
 	}
 }
