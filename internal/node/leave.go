@@ -2,23 +2,44 @@ package node
 
 import "time"
 
-// Clients need a moment to hear that their entry is leaving. One that can't go elsewhere mustn't keep it for long.
-const leastNotice, mostNotice = 100 * time.Millisecond, 500 * time.Millisecond
+// A step of a clean stop lasts until it is done, within bounds. One client that can't go elsewhere mustn't keep the node for long.
+type step struct {
+	least, most time.Duration
+	begin       func()
+	done        func() bool
+}
 
-// Leave begins a clean stop: it sends the node's clients to other entries, and finds out which peers are away.
-// The function that it returns says, in later turns, whether the time has come to Stop.
+// Leave begins a clean stop. The function that it returns says, in later turns, whether the time has come to Stop.
 func (n *Node) Leave() (ready func() bool) {
-	n.mesh.Arrive()
-	began := n.mesh.Now()
-	n.mesh.CallRoll()
-	n.mesh.Host.Health(n.config.Self.Name, false)
+	const ms = time.Millisecond
+	m, handing := n.mesh, 0
+	m.Arrive()
+	quiet := func() bool { return n.router.InFlight() == 0 && m.RollCalled() }
+	steps := []step{
+		// Other voters take its shared groups, while the standby opens its causal sites.
+		{250 * ms, 500 * ms, func() { handing = n.groups.HandOver(func() { handing-- }) }, func() bool { return handing == 0 }},
+		// Its clients go, each once it has a connection to its next entry.
+		{250 * ms, 250 * ms, func() { m.Unready = true }, quiet},
+		{100 * ms, 400 * ms, func() { m.Host.Health(n.config.Self.Name, false) }, quiet},
+	}
+	if m.Resting() {
+		steps = steps[2:]
+	}
+	m.CallRoll()
+	steps[0].begin()
+	began := m.Now()
 	return func() bool {
-		n.mesh.Arrive()
-		waited := n.mesh.Now() - began
-		return waited >= mostNotice || waited >= leastNotice && n.router.InFlight() == 0 && n.mesh.RollCalled()
+		m.Arrive()
+		s, waited := steps[0], m.Now()-began
+		over := waited >= s.most || waited >= s.least && s.done()
+		if over && len(steps) > 1 {
+			steps, began, over = steps[1:], m.Now(), false
+			steps[0].begin()
+		}
+		return over
 	}
 }
 
-// Stop tells the peers that the node has gone, so that its groups are taken over with their next calls.
+// Stop tells the peers that the node has gone, so that the rest of its groups are taken over with their next calls.
 // Done is called once the disk holds what spares the next run the word of absent peers.
 func (n *Node) Stop(done func()) { n.mesh.Stop(done) }

@@ -120,7 +120,7 @@ func (s *Server) placeFor(g *group, turnedUp bool) {
 	if !g.Owns() || g.Reseating() || g.Header.Deleted || !g.Header.Config.Has(g.ID) || !g.QuorumInReach() {
 		return
 	}
-	if s.crowded() {
+	if s.crowded() || s.Leaving {
 		s.putOff(g)
 		return
 	}
@@ -248,7 +248,7 @@ func (s *Server) Welcome(name state.Group) (willing, ready bool) {
 			ready, _ = s.catalog.Loaded(d.Code.Module)
 		}
 	}
-	return !s.Pressed || name.System(), ready
+	return !s.Pressed || name.System(), ready && !s.Leaving
 }
 
 // Parting implements core.Tenant.

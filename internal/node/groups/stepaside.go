@@ -1,10 +1,8 @@
 package groups
 
 import (
-	"slices"
 	"time"
 
-	"tagalong/internal/member"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/placement"
 	"tagalong/internal/node/route"
@@ -22,7 +20,7 @@ func (s *Server) stepAside() {
 	s.stepAsideAt = s.Now() + stepAsideEvery
 	var owned []state.Group
 	s.table.Scan("$", mostSystemGroups, func(name state.Group, seat *core.Seat) {
-		if name.System() && seat.Header.Exists() && seat.Promised.Owner == s.Self && s.soundFellow(&seat.Header.Config) >= 0 {
+		if name.System() && seat.Header.Exists() && seat.Promised.Owner == s.Self && s.successor(&seat.Header.Config) >= 0 {
 			owned = append(owned, name)
 		}
 	})
@@ -32,17 +30,8 @@ func (s *Server) stepAside() {
 		case r == nil:
 		case !r.Owns(): // an earlier run did
 			s.router.Send(&route.Call{Group: name, Op: route.Touch}, route.Options{}, func(*route.Answer) {})
-		case !r.Reseating() && r.Header.Config.Has(r.ID) && len(s.deadSeats(s.group(r))) == 0:
-			seats, next := state.Nodes(r.Header.Config.Seats), s.soundFellow(&r.Header.Config)
-			if next >= 0 {
-				seats[0], seats[next] = seats[next], seats[0]
-				r.Reseat(seats, placement.ReasonShed, true, func(bool) {})
-			}
+		default:
+			s.handTo(s.group(r), s.successor(&r.Header.Config), placement.ReasonShed, func() {})
 		}
 	}
-}
-
-// soundFellow gives the place of a seat that could lead better than this node, or -1.
-func (s *Server) soundFellow(config *state.Config) int {
-	return slices.IndexFunc(state.Nodes(config.Seats), func(node member.ID) bool { return s.Steady(node) && !s.Full(node) })
 }

@@ -1,0 +1,48 @@
+package groups
+
+import (
+	"slices"
+
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/state"
+)
+
+const leavingReason = "its owner is stopping"
+
+// HandOver gives other voters the groups that would be slow to take over, and calls done for each. A player's own group isn't one:
+// its next call wins it by a bid, as quickly as any write. But a crowd's calls would bid against each other, and the other kinds have no bids.
+func (s *Server) HandOver(done func()) (groups int) {
+	var shared []*group
+	s.table.Recent(reviewedSeats, func(r *core.Replica) {
+		g, _ := r.Tenant.(*group)
+		if g != nil && r.Owns() && len(shared) < maxChanges*2 && (r.Group.System() || r.Header.Level != call.Strict || g.tally.Busy(s.Now()) && !s.personal(r.Group)) {
+			shared = append(shared, g)
+		}
+	})
+	for _, g := range shared {
+		if s.handTo(g, s.successor(&g.Header.Config), leavingReason, done) {
+			groups++
+		}
+	}
+	return groups
+}
+
+// successor gives the place of the first other seat that is fit to lead, or -1.
+func (s *Server) successor(config *state.Config) int {
+	return slices.IndexFunc(state.Nodes(config.Seats), func(node member.ID) bool {
+		return node != s.Self && s.Steady(node) && !s.Full(node)
+	})
+}
+
+// handTo passes a group to the voter in a place of its config, and reports whether that is under way. Its seats stay the same.
+func (s *Server) handTo(g *group, place int, reason string, done func()) bool {
+	if place < 0 || !g.Owns() || g.Reseating() || g.Header.Deleted || !g.Header.Config.Has(g.ID) || !g.QuorumInReach() || len(s.deadSeats(g)) > 0 {
+		return false
+	}
+	seats := state.Nodes(g.Header.Config.Seats)
+	seats[0], seats[place] = seats[place], seats[0]
+	g.Reseat(seats, reason, true, func(bool) { done() })
+	return true
+}
