@@ -52,6 +52,7 @@ type Node struct {
 	audiences      audiences
 	membersChanged bool
 	calls          uint64
+	startedAt      time.Duration
 	condemned      bool
 }
 
@@ -63,7 +64,7 @@ func New(config Config, e env.Env) (*Node, error) {
 	n := &Node{config: config, mesh: m, planner: placement.NewPlanner(config.Policy, m.Self, m), router: route.New(m, config.routes())}
 	m.MaxUnsynced = config.unsyncedBytes()
 	m.Geography, m.OnVerdict, m.OnOldDisk = n.planner, n.onVerdict, n.condemn
-	m.Regional = config.Self.Kind == member.Regional
+	m.Regional, m.Cold, n.startedAt = config.Self.Kind == member.Regional, !m.Fresh, m.Now()
 	var err error
 	if n.catalog, err = catalog.Open(n.router, config.Self, config.Seeds); err != nil {
 		return nil, err
@@ -173,6 +174,7 @@ func (n *Node) tick(now time.Duration) {
 		n.planner.SetMembers(n.catalog.Members())
 	}
 	n.feelPressure(now)
+	n.warmUp(now)
 	if !n.mesh.TimeKnown() {
 		n.askTheTime()
 	}
