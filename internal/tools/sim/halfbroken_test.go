@@ -9,6 +9,15 @@ import (
 	"tagalong/internal/member"
 )
 
+// unborn gives players whose groups have yet to be called.
+func (t *town) unborn(n int) (players []*player) {
+	for range n {
+		t.born++
+		players = append(players, &player{group: named("kv", strconv.Itoa(t.born))})
+	}
+	return players
+}
+
 func TestBirthsGoRoundARegionalWhoseDiskIsSlow(t *testing.T) {
 	for slow := range 3 {
 		w := newTown(6, 1)
@@ -16,12 +25,7 @@ func TestBirthsGoRoundARegionalWhoseDiskIsSlow(t *testing.T) {
 			w.open()
 			edge := w.machines[len(w.machines)-1]
 			births := func(n int) (ninthDecile time.Duration) {
-				var players []*player
-				for range n {
-					w.born++
-					players = append(players, &player{group: named("kv", strconv.Itoa(w.born))})
-				}
-				took := w.callEach(players, edge, "add", 5*time.Second)
+				took := w.callEach(w.unborn(n), edge, "add", 5*time.Second)
 				slices.Sort(took)
 				return took[n*9/10]
 			}
