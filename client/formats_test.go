@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"tagalong/internal/node/session"
-	"tagalong/internal/node/state"
 	"tagalong/internal/node/wire"
 )
 
@@ -19,7 +18,7 @@ func (t *firstFormat) Code(c *wire.Coder) {
 
 func TestAClusterGetsTokensInItsOwnFormat(t *testing.T) {
 	token := func(seq uint64) string {
-		return base64.RawURLEncoding.EncodeToString(new(wire.Coder).Append([]byte{1}, &firstFormat{session.Token{Past: state.Past{Born: 7, Seq: seq}}}))
+		return base64.RawURLEncoding.EncodeToString(new(wire.Coder).Append([]byte{1}, &firstFormat{session.Token{Past: session.Past{Born: 7, Seq: seq}}}))
 	}
 	if _, err := session.Parse(token(1)); err != nil {
 		t.Fatal(err)

@@ -5,7 +5,6 @@ import (
 
 	"tagalong/internal/member"
 	"tagalong/internal/node/session"
-	"tagalong/internal/node/state"
 )
 
 // A thousand calls are in flight at all times, and the player reaches a new site every two thousand.
@@ -15,7 +14,7 @@ func TestASessionStaysSmallHoweverCallsOverlap(t *testing.T) {
 	for i := range uint64(calls) {
 		got := session.Token{
 			Route: session.Route{Seats: []member.ID{1, 2, 3}},
-			Past:  state.Past{Born: 7, Seq: i, Pending: []state.Position{{Stream: i / (2 * inFlight), At: i}}},
+			Past:  session.Past{Born: 7, Seq: i, Pending: []session.Position{{Stream: i / (2 * inFlight), At: i}}},
 		}
 		held = advance(held, carried[i%inFlight], got.String())
 		if carried[i%inFlight] = held; len(held) > 100 {

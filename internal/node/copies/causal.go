@@ -103,7 +103,7 @@ func (r *replica) holdsLateWrites() bool {
 
 // meets reports whether the site holds all of a past. Only the owner says that one is lost.
 func (r *replica) meets(past *state.Past, shown state.Position) bool {
-	standing, _ := past.Within(r.group, &r.Header, r, shown)
+	standing, _ := r.Header.Judge(past, r.group, r, shown)
 	return standing == state.Met
 }
 

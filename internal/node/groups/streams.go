@@ -173,13 +173,13 @@ func (s *Server) flush(g *group, stream *state.Stream, urgent bool) {
 
 // meetsPast reports whether the owner holds all that a causal call's client has seen. If not, the call waits for it, or is told that it is gone.
 func (s *Server) meetsPast(g *group, c *route.Call) bool {
-	standing, lagging := c.Past.Within(g.Group, &g.Header, g.Keys(), state.Position{})
+	standing, lagging := g.Header.Judge(&c.Past, g.Group, g.Keys(), state.Position{})
 	if standing == state.Met {
 		return true
 	}
 	if standing == state.Lost {
 		a := s.answer(g)
-		a.Token.Past = c.Past.Surviving(&g.Header, g.Keys())
+		a.Token.Past = g.Header.Surviving(&c.Past, g.Keys())
 		a.Err = call.Errorf(call.SessionLost, "this session has made or seen a write to %q that was lost with a disk, or undone by a restore; "+
 			"go on with the token of this reply, and send the writes that were saved only locally again", g.Group)
 		s.replyAfterRead(g, c, core.Linearizable, a)

@@ -5,13 +5,12 @@ import (
 	"testing"
 
 	"tagalong/internal/member"
-	"tagalong/internal/node/state"
 )
 
 func TestTokensOfEveryFormatAreRead(t *testing.T) {
 	want := Token{
 		Route: Route{Epoch: 3, Owner: 1, Seats: []member.ID{1}},
-		Past:  state.Past{Born: 7, Seq: 9, Pending: []state.Position{{Stream: 4, At: 2}}},
+		Past:  Past{Born: 7, Seq: 9, Pending: []Position{{Stream: 4, At: 2}}},
 	}
 	for text, nextVersion := range map[string]uint64{"AQMAAAABAQAAAAEAAAAAAAAABwkBBAIAAAA": 0, "AgMAAAABAQAAAAEAAAAAAAAABwkBBAIABgAA": 6} {
 		want.Past.NextVersion = nextVersion

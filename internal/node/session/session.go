@@ -11,7 +11,6 @@ import (
 	"strings"
 
 	"tagalong/internal/member"
-	"tagalong/internal/node/state"
 	"tagalong/internal/node/wire"
 )
 
@@ -51,8 +50,8 @@ func (r *Route) Code(c *wire.Coder) {
 // Token is a session token. The zero Token is that of a new client.
 type Token struct {
 	Route Route
-	Past  state.Past
-	Wrote state.Position // of a write that was saved only locally
+	Past  Past
+	Wrote Position // of a write that was saved only locally
 }
 
 // Code implements wire.Value.
@@ -165,8 +164,8 @@ func (t *Token) merge(later Token) {
 // Resend is what a call adds to its answer's token if it repeats a write that sites had saved only locally.
 type Resend struct {
 	born   uint64
-	reruns []state.Rerun
-	wrote  []state.Position
+	reruns []Rerun
+	wrote  []Position
 }
 
 // Complete notes in the token of a successful answer that it stands in for those sites' runs of the write.
@@ -174,14 +173,14 @@ func (r *Resend) Complete(t *Token) {
 	if r == nil || r.born != t.Past.Born {
 		return
 	}
-	var in state.Position
+	var in Position
 	if len(t.Past.Pending) > 0 { // an answer names one stream at most
 		in = t.Past.Pending[0]
 	}
 	t.Past.AddReruns(r.reruns...)
 	for _, w := range r.wrote {
 		if w.Stream != in.Stream {
-			t.Past.AddReruns(state.Rerun{Stream: w.Stream, From: w.At, To: w.At, In: in})
+			t.Past.AddReruns(Rerun{Stream: w.Stream, From: w.At, To: w.At, In: in})
 		}
 	}
 }
@@ -189,14 +188,14 @@ func (r *Resend) Complete(t *Token) {
 // Advance gives the token that a client should hold after a reply. The reply's token covers the one that its call carried,
 // but not what the client has got since from calls that ran beside it.
 func Advance(held, carried, got Token) Token {
-	held.Past.Pending = slices.DeleteFunc(slices.Clone(held.Past.Pending), func(p state.Position) bool {
-		covers := func(q state.Position) bool { return q.Stream == p.Stream && q.At >= p.At }
+	held.Past.Pending = slices.DeleteFunc(slices.Clone(held.Past.Pending), func(p Position) bool {
+		covers := func(q Position) bool { return q.Stream == p.Stream && q.At >= p.At }
 		return carried.Past.Born == held.Past.Born && slices.ContainsFunc(carried.Past.Pending, covers)
 	})
 	// Reruns go with the positions that they stand in for.
 	if carried.Past.Born == held.Past.Born && len(carried.Past.Reruns) > 0 {
-		held.Past.Reruns = slices.DeleteFunc(slices.Clone(held.Past.Reruns), func(r state.Rerun) bool {
-			return !slices.ContainsFunc(held.Past.Pending, func(p state.Position) bool { return p.Stream == r.Stream })
+		held.Past.Reruns = slices.DeleteFunc(slices.Clone(held.Past.Reruns), func(r Rerun) bool {
+			return !slices.ContainsFunc(held.Past.Pending, func(p Position) bool { return p.Stream == r.Stream })
 		})
 	}
 	held.merge(got)

@@ -8,22 +8,21 @@ import (
 	"testing"
 
 	"tagalong/internal/member"
-	"tagalong/internal/node/state"
 )
 
 func randomToken(r *rand.Rand) Token {
 	t := Token{
 		Route: Route{Epoch: r.Uint64N(9), Owner: member.ID(r.Uint32()), Seats: []member.ID{member.ID(r.Uint32())}},
-		Past:  state.Past{Born: 7, Seq: r.Uint64N(1000)},
+		Past:  Past{Born: 7, Seq: r.Uint64N(1000)},
 	}
 	for _, stream := range r.Perm(6)[:r.IntN(4)] {
-		t.Past.Pending = append(t.Past.Pending, state.Position{Stream: uint64(stream), At: r.Uint64N(1000)})
+		t.Past.Pending = append(t.Past.Pending, Position{Stream: uint64(stream), At: r.Uint64N(1000)})
 	}
 	return t
 }
 
-func names(t Token, p state.Position) bool {
-	return slices.ContainsFunc(t.Past.Pending, func(q state.Position) bool { return q.Stream == p.Stream && q.At >= p.At })
+func names(t Token, p Position) bool {
+	return slices.ContainsFunc(t.Past.Pending, func(q Position) bool { return q.Stream == p.Stream && q.At >= p.At })
 }
 
 func TestJoinedTokensCoverEachOfThem(t *testing.T) {
@@ -40,7 +39,7 @@ func TestJoinedTokensCoverEachOfThem(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, token := range tokens {
-			lacks := func(p state.Position) bool { return !names(merged, p) }
+			lacks := func(p Position) bool { return !names(merged, p) }
 			if merged.Past.Seq < token.Past.Seq || merged.Route.Epoch < token.Route.Epoch || slices.ContainsFunc(token.Past.Pending, lacks) {
 				t.Fatalf("%+v doesn't cover %+v", merged, token)
 			}
@@ -53,8 +52,8 @@ func TestAdvanceDropsOnlyWhatTheCallCarried(t *testing.T) {
 	for range 2000 {
 		held, carried, got := randomToken(r), randomToken(r), randomToken(r)
 		next := Advance(held, carried, got)
-		lost := slices.ContainsFunc(held.Past.Pending, func(p state.Position) bool { return !names(next, p) && !names(carried, p) }) ||
-			slices.ContainsFunc(got.Past.Pending, func(p state.Position) bool { return !names(next, p) })
+		lost := slices.ContainsFunc(held.Past.Pending, func(p Position) bool { return !names(next, p) && !names(carried, p) }) ||
+			slices.ContainsFunc(got.Past.Pending, func(p Position) bool { return !names(next, p) })
 		if lost || next.Past.Seq != max(held.Past.Seq, got.Past.Seq) {
 			t.Fatalf("held %+v, carried %+v and got %+v give %+v", held, carried, got, next)
 		}
@@ -63,9 +62,9 @@ func TestAdvanceDropsOnlyWhatTheCallCarried(t *testing.T) {
 
 func TestTokensThatWouldKeepANodeBusyAreRefused(t *testing.T) {
 	wide := func(from, count int) string {
-		token := Token{Past: state.Past{Born: 7}}
+		token := Token{Past: Past{Born: 7}}
 		for i := range count {
-			token.Past.Pending = append(token.Past.Pending, state.Position{Stream: uint64(from + i)})
+			token.Past.Pending = append(token.Past.Pending, Position{Stream: uint64(from + i)})
 		}
 		return token.String()
 	}

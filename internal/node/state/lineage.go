@@ -42,7 +42,7 @@ func (k *cut) reach(stream uint64) uint64 {
 
 func (k *cut) holds(p *Past) bool {
 	return (p.Seq <= k.Seq || p.NextVersion != 0 && p.NextVersion-1 <= k.Version) &&
-		!slices.ContainsFunc(p.Pending, func(seen Position) bool { return !p.holds(seen, Position{}, k.reach) })
+		!slices.ContainsFunc(p.Pending, func(seen Position) bool { return !holds(p, seen, Position{}, k.reach) })
 }
 
 // Lineage is the archives that a causal group's state descends from.
@@ -71,7 +71,7 @@ func LineageOf(header *Header, keys Keys) Lineage {
 	load(keys, lineageKey, &r)
 	now := cut{header.Born, header.Stamp.Seq, header.Version, loadAll[Position](keys, endKeys, math.MaxInt), forever}
 	for _, s := range Streams(keys) {
-		now.Streams = append(now.Streams, Position{s.ID, s.Position})
+		now.Streams = append(now.Streams, Position{Stream: s.ID, At: s.Position})
 	}
 	return Lineage{append(r.cuts, now)}
 }
@@ -92,7 +92,7 @@ func (d *Draft) Descend(from Lineage) {
 	var spared []Position
 	for _, s := range Streams(d) {
 		if s.Position <= own.reach(s.ID) {
-			spared = append(spared, Position{s.ID, whole})
+			spared = append(spared, Position{Stream: s.ID, At: whole})
 		}
 	}
 	own.Streams, own.Until, h.Restored = append(spared, own.Streams...), r.Seq, true
@@ -100,7 +100,7 @@ func (d *Draft) Descend(from Lineage) {
 }
 
 // undone reports whether the past has writes that a restore took back, or that an earlier group of this name took with it.
-func (p *Past) undone(group Group, header *Header, keys Keys) bool {
+func undone(p *Past, group Group, header *Header, keys Keys) bool {
 	same := p.Born == header.Born
 	if same && !header.Restored || !same && !bornAs(group, p.Born) || mutant.On("a restore keeps every session") {
 		return false

@@ -36,7 +36,7 @@ func (l life) open() *Stream {
 
 func (l life) pending(s *Stream, at uint64) Past {
 	p := l.Header.Past()
-	p.Pending = []Position{{s.ID, at}}
+	p.Pending = []Position{{Stream: s.ID, At: at}}
 	return p
 }
 
@@ -59,10 +59,10 @@ func (l life) restore(from Lineage) Past {
 func (l life) want(t *testing.T, want Standing, pasts map[string]Past) {
 	t.Helper()
 	for name, p := range pasts {
-		if got, _ := p.Within(storyGroup, &l.Header, l, Position{}); got != want {
+		if got, _ := l.Header.Judge(&p, storyGroup, l, Position{}); got != want {
 			t.Errorf("%s: the standing is %d, want %d", name, got, want)
 		}
-		if got, _ := new(p.Surviving(&l.Header, l)).Within(storyGroup, &l.Header, l, Position{}); got == Lost {
+		if got, _ := l.Header.Judge(new(l.Header.Surviving(&p, l)), storyGroup, l, Position{}); got == Lost {
 			t.Errorf("%s: what survives is lost too", name)
 		}
 	}
@@ -77,14 +77,14 @@ func TestASessionIsLostOnlyPastTheEndOfAStream(t *testing.T) {
 	l.Seal(whole.ID)
 	resent := func(in Position) Past {
 		p := l.pending(short, 2)
-		p.AddReruns(Rerun{short.ID, 2, 2, in})
+		p.AddReruns(Rerun{Stream: short.ID, From: 2, To: 2, In: in})
 		return p
 	}
 	both := l.pending(short, 2)
 	both.Join(l.pending(other, 1))
 	l.want(t, Met, map[string]Past{"committed": l.pending(short, 1), "sealed whole": l.pending(whole, 1), "sent again": resent(Position{})})
-	l.want(t, Lost, map[string]Past{"past the end": l.pending(short, 2), "beside a pending write": both, "lost twice": resent(Position{short.ID, 3})})
-	l.want(t, Behind, map[string]Past{"sent again to a slow site": resent(Position{other.ID, 1}), "what survives": both.Surviving(&l.Header, l)})
+	l.want(t, Lost, map[string]Past{"past the end": l.pending(short, 2), "beside a pending write": both, "lost twice": resent(Position{Stream: short.ID, At: 3})})
+	l.want(t, Behind, map[string]Past{"sent again to a slow site": resent(Position{Stream: other.ID, At: 1}), "what survives": l.Header.Surviving(&both, l)})
 }
 
 func TestASessionOutlivesARestoreIfItsWritesDo(t *testing.T) {

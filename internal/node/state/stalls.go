@@ -34,7 +34,7 @@ func (d *Draft) Stall(stream *Stream, cause string, version uint64, now int64) *
 		d.countFailed(1)
 	}
 	failure := earlier.again(cause, version, now)
-	d.set(stallKey(stream.ID), wire.Encode(&Stall{Position{stream.ID, stream.Position}, *failure, now + failure.backoff()}))
+	d.set(stallKey(stream.ID), wire.Encode(&Stall{Position{Stream: stream.ID, At: stream.Position}, *failure, now + failure.backoff()}))
 	return failure
 }
 

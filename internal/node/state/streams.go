@@ -54,13 +54,13 @@ func Streams(keys Keys) []Stream { return loadAll[Stream](keys, openKeys, math.M
 // SetStream opens or updates a stream.
 func (d *Draft) SetStream(s *Stream) {
 	d.set(streamKeys+bigEndian(s.ID), wire.Encode(s))
-	d.endStall(Position{s.ID, s.Position})
+	d.endStall(Position{Stream: s.ID, At: s.Position})
 }
 
 // Seal ends a stream, all of whose writes have committed.
 func (d *Draft) Seal(id uint64) {
 	d.delete(streamKeys + bigEndian(id))
-	d.endStall(Position{id, whole})
+	d.endStall(Position{Stream: id, At: whole})
 	d.ForgetFormer()
 }
 
@@ -69,7 +69,7 @@ func (d *Draft) Seal(id uint64) {
 func (d *Draft) SealShort(s *Stream) {
 	d.Seal(s.ID)
 	if !mutant.On("a sealed stream is taken for whole") {
-		d.set(endKeys+bigEndian(s.ID), wire.Encode(&Position{s.ID, s.Position}))
+		d.set(endKeys+bigEndian(s.ID), wire.Encode(&Position{Stream: s.ID, At: s.Position}))
 	}
 }
 

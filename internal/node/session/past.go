@@ -1,0 +1,92 @@
+package session
+
+import (
+	"cmp"
+	"slices"
+
+	"tagalong/internal/node/wire"
+)
+
+// maxReruns bounds a past. Dropping a rerun can only have its bearer refused.
+const maxReruns = 64
+
+// Position is a point in a stream.
+type Position struct{ Stream, At uint64 }
+
+// Code implements wire.Value.
+func (p *Position) Code(c *wire.Coder) {
+	wire.Uint(c, &p.Stream)
+	wire.Uint(c, &p.At)
+}
+
+// Rerun says that a client has sent the writes From to To of a stream again, and that a state which holds In holds them all.
+// In is zero if they had committed.
+type Rerun struct {
+	Stream, From, To uint64
+	In               Position
+}
+
+// Code implements wire.Value.
+func (r *Rerun) Code(c *wire.Coder) {
+	wire.Uint(c, &r.Stream)
+	wire.Uint(c, &r.From)
+	wire.Uint(c, &r.To)
+	r.In.Code(c)
+}
+
+// Past is all that a client has seen of a causal group: a committed state, and sites' writes that were pending then.
+type Past struct {
+	Born, Seq uint64
+	Pending   []Position
+	Reruns    []Rerun // by stream and From
+	// NextVersion is one more than that state's version, or zero if unknown. Seq also rises with what no client can see.
+	NextVersion uint64
+}
+
+// Code implements wire.Value.
+func (p *Past) Code(c *wire.Coder) {
+	p.CodeUnversioned(c)
+	wire.Uint(c, &p.NextVersion)
+}
+
+// CodeUnversioned codes the past as session tokens of format 1 hold it.
+func (p *Past) CodeUnversioned(c *wire.Coder) {
+	wire.Fixed64(c, &p.Born)
+	wire.Uint(c, &p.Seq)
+	wire.Slice(c, &p.Pending)
+	wire.Slice(c, &p.Reruns)
+}
+
+// Join adds another past of the same group.
+func (p *Past) Join(other Past) {
+	if other.Seq > p.Seq || other.Seq == p.Seq && other.NextVersion > p.NextVersion {
+		p.Seq, p.NextVersion = other.Seq, other.NextVersion
+	}
+	for _, seen := range other.Pending {
+		if i := slices.IndexFunc(p.Pending, func(q Position) bool { return q.Stream == seen.Stream }); i >= 0 {
+			p.Pending[i].At = max(p.Pending[i].At, seen.At)
+		} else {
+			p.Pending = append(p.Pending, seen)
+		}
+	}
+	p.AddReruns(other.Reruns...)
+}
+
+// AddReruns adds reruns, and makes one of those that adjoin.
+func (p *Past) AddReruns(more ...Rerun) {
+	if len(p.Reruns)+len(more) == 0 {
+		return
+	}
+	all := slices.Concat(p.Reruns, more)
+	slices.SortStableFunc(all, func(a, b Rerun) int { return cmp.Or(cmp.Compare(a.Stream, b.Stream), cmp.Compare(a.From, b.From)) })
+	p.Reruns = nil
+	for _, r := range all {
+		i := slices.IndexFunc(p.Reruns, func(q Rerun) bool { return q.Stream == r.Stream && q.In.Stream == r.In.Stream && r.From <= q.To+1 })
+		if i >= 0 {
+			q := &p.Reruns[i]
+			q.To, q.In.At = max(q.To, r.To), max(q.In.At, r.In.At)
+		} else if len(p.Reruns) < maxReruns {
+			p.Reruns = append(p.Reruns, r)
+		}
+	}
+}
