@@ -1,11 +1,14 @@
 package e2e
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"tagalong/internal/api/schema"
 	"tagalong/internal/call"
 	"tagalong/internal/tools/history"
 	"tagalong/internal/tools/localtest"
@@ -189,10 +193,21 @@ func (b *bazaar) audit(t *testing.T, c *localtest.Cluster) {
 }
 
 // slowForInventories delays their imports, as a large backup would, so that trades are in place long before them.
+// It takes them out of their batches, and they are then imported singly.
 func slowForInventories(t *testing.T, node string) string {
-	return slowDown(t, node, func(path string) bool {
-		return strings.HasPrefix(path, "/v1/groups/inventory/p") && strings.HasSuffix(path, "/archive")
-	}, 3*time.Second)
+	return inFrontOf(t, node, func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == "/v1/bulk/import" {
+			body, _ := io.ReadAll(r.Body)
+			items, _ := schema.ParseBulk(body)
+			body = schema.AppendBulk(nil, slices.DeleteFunc(items, func(item schema.BulkItem) bool {
+				return strings.HasPrefix(item.Group.String(), "inventory/p")
+			}))
+			r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+		} else if strings.HasPrefix(r.URL.Path, "/v1/groups/inventory/p") && strings.HasSuffix(r.URL.Path, "/archive") {
+			time.Sleep(3 * time.Second)
+		}
+		return false
+	})
 }
 
 // slowDown gives a way to a node that delays some requests.

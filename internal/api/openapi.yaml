@@ -231,6 +231,37 @@ paths:
       responses:
         "200": {description: A page., content: {application/json: {schema: {$ref: "#/components/schemas/FailingGroups"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/bulk/export:
+    post:
+      operationId: bulkExport
+      tags: [admin]
+      summary: Export many groups of up to 16 KiB.
+      requestBody: {required: true, description: "Up to 256 groups. Each is a function, a name and an archive, and each of those follows its length as a varint.", content: {application/octet-stream: {schema: {$ref: "#/components/schemas/Bytes"}}}}
+      responses:
+        "200": {description: "The groups that were done, in the same form.", content: {application/octet-stream: {schema: {$ref: "#/components/schemas/Bytes"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/bulk/import:
+    post:
+      operationId: bulkImport
+      tags: [admin]
+      summary: Import many groups, after a hold if one is asked for.
+      parameters:
+        - {name: hold_ms, in: query, schema: {type: integer, minimum: 0}, description: "For how long each group's messages are held."}
+      requestBody: {required: true, description: "Up to 256 groups. Each is a function, a name and an archive, and each of those follows its length as a varint.", content: {application/octet-stream: {schema: {$ref: "#/components/schemas/Bytes"}}}}
+      responses:
+        "200": {description: "The groups that were done, in the same form.", content: {application/octet-stream: {schema: {$ref: "#/components/schemas/Bytes"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/bulk/hold:
+    post:
+      operationId: bulkHold
+      tags: [admin]
+      summary: Hold many groups' messages.
+      parameters:
+        - {name: hold_ms, in: query, schema: {type: integer, minimum: 0}, description: "For how long each group's messages are held."}
+      requestBody: {required: true, description: "Up to 256 groups. Each is a function, a name and an archive, and each of those follows its length as a varint.", content: {application/octet-stream: {schema: {$ref: "#/components/schemas/Bytes"}}}}
+      responses:
+        "200": {description: "The groups that were done, in the same form.", content: {application/octet-stream: {schema: {$ref: "#/components/schemas/Bytes"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/keep-counts:
     post:
       operationId: keepCounts

@@ -61,6 +61,9 @@ func (s *Server) endpoints() []route {
 		at("GET /v1/groups/{function}/{group}/failed", adminOnly, s.review(service.ListFailed)),
 		at("POST /v1/groups/{function}/{group}/failed/retry", adminOnly, s.review(service.RetryFailed)),
 		at("POST /v1/groups/{function}/{group}/failed/discard", adminOnly, s.review(service.DiscardFailed)),
+		at("POST /v1/bulk/export", adminOnly, s.inBulk(bulkExport, service.MaxBulkGroupBytes)),
+		at("POST /v1/bulk/import", adminOnly, s.inBulk(bulkImport, 0)),
+		at("POST /v1/bulk/hold", adminOnly, s.inBulk(bulkHold, 0)),
 		at("GET /v1/failed", adminOnly, s.listFailing),
 		at("POST /v1/keep-counts", adminOnly, s.keepCounts),
 

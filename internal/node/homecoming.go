@@ -1,25 +1,75 @@
 package node
 
 import (
+	"math"
+	"time"
+
 	"tagalong/internal/member"
 	"tagalong/internal/node/placement"
 	"tagalong/internal/node/state"
 )
 
-// homeKm keeps the backup of another city from piling up on the one node that lies nearest to it.
-const homeKm = 5
+const (
+	// homeKm keeps the backup of another city from piling up on the one node that lies nearest to it.
+	homeKm      = 5
+	kmPerDegree = 110 // of latitude, at the least
+	// homesLast is how long a search for seats serves the groups of one old owner.
+	homesLast = 5 * time.Second
+)
+
+// homes remembers the first seats that were found for restored groups.
+type homes struct {
+	seats map[state.Home][]state.SeatID
+	until time.Duration
+}
 
 // seatsAtHome gives first seats for a restored group, led by the node that is nearest to its old owner, or nil if none is near.
 func (n *Node) seatsAtHome(archive *state.Archive) []state.SeatID {
-	if !archive.Exact || archive.Home == nil || n.config.Policy == placement.Regional {
+	if !archive.Exact || archive.Home == nil {
 		return nil
 	}
-	nearest, least := member.ID(0), float64(homeKm)
-	lat, lon := archive.Home.Degrees()
+	return n.seatsNear(archive.Home)
+}
+
+func (n *Node) seatsNear(home *state.Home) []state.SeatID {
+	if n.config.Policy == placement.Regional {
+		return nil
+	}
+	if now := n.mesh.Now(); now >= n.homes.until {
+		n.homes = homes{map[state.Home][]state.SeatID{}, now + homesLast}
+	}
+	seats, known := n.homes.seats[*home]
+	if !known {
+		seats = places{n}.seats(n.planner.BirthAt(n.nearest(home)))
+		n.homes.seats[*home] = seats
+	}
+	return seats
+}
+
+// nearest counts a node that is only out for a moment, since a group will have an heir for that long.
+func (n *Node) nearest(home *state.Home) (nearest member.ID) {
+	least := float64(homeKm)
+	lat, lon := home.Degrees()
 	for _, m := range n.catalog.Members() {
-		if km := member.Kilometres(lat, lon, m.Lat, m.Lon); km < least && m.Standing == member.Active && n.mesh.Up(m.ID) {
+		if math.Abs(lat-m.Lat)*kmPerDegree > least {
+			continue
+		}
+		if km := member.Kilometres(lat, lon, m.Lat, m.Lon); km < least && m.Standing == member.Active && !n.mesh.Lost(m.ID) {
 			nearest, least = m.ID, km
 		}
 	}
-	return places{n}.seats(n.planner.Seat(nearest, placement.Group{Level: archive.Level, Tally: new(placement.Tally)}))
+	return nearest
+}
+
+// seatsInBulk spreads the groups that have no home here over the regionals. They will follow their callers.
+func (n *Node) seatsInBulk(archive *state.Archive) []state.SeatID {
+	if seats := n.seatsAtHome(archive); seats != nil {
+		return seats
+	}
+	regionals := n.planner.SystemSeats(n.mesh.Rand.Uint64())
+	if regionals == nil {
+		return nil
+	}
+	drawn := n.catalog.Member(regionals[0])
+	return n.seatsNear(state.HomeAt(drawn.Lat, drawn.Lon))
 }

@@ -50,6 +50,7 @@ type Node struct {
 	rooms   route.Rooms // for approaches
 
 	audiences      audiences
+	homes          homes
 	membersChanged bool
 	calls          uint64
 	startedAt      time.Duration

@@ -12,6 +12,7 @@ import (
 // Node may be used only within a turn. Each done is called exactly once, within this turn or a later one, and must not block.
 type Node interface {
 	Failures
+	Bulk
 
 	// Call runs a method. It checks names, sizes and access.
 	Call(req call.Request, done func(call.Reply))

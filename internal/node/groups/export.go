@@ -39,12 +39,20 @@ func (open *exports) expire(now time.Duration) {
 }
 
 // export answers with the first part of the group's archive, or with the one after the span in the argument.
+// The call's Count, unless it is zero, bounds the archive.
 func (s *Server) export(g *group, c *route.Call) {
 	if len(c.Argument) > 0 {
 		s.continueExport(g, c)
 		return
 	}
-	if !s.gathered(g, c) {
+	tooLarge := func(bytes int64) bool {
+		if c.Count > 0 && bytes > int64(c.Count) {
+			s.router.Answer(c, route.Refusal(call.TooLarge, "%q must be exported by itself", g.Group))
+			return true
+		}
+		return false
+	}
+	if tooLarge(g.Header.SnapshotBytes()) || !s.gathered(g, c) {
 		return
 	}
 	archive := state.NewArchive(&g.Header)
@@ -61,7 +69,7 @@ func (s *Server) export(g *group, c *route.Call) {
 	}
 	part := archive.Part(g.Keys(), "")
 	v := verification{want: g.Header.Checksum}
-	if !s.verify(g, c, &v, g.Keys(), part) {
+	if tooLarge(int64(state.Size(part.Keys))) || !s.verify(g, c, &v, g.Keys(), part) {
 		return
 	}
 	if part.Next != "" {

@@ -121,8 +121,11 @@ func ParsePart(data []byte) (*Archive, error) {
 	return a, nil
 }
 
-// ParseArchive decodes all of an archive's parts as one.
+// ParseArchive decodes all of an archive's parts as one, which may share the data's memory.
 func ParseArchive(data []byte) (whole *Archive, _ error) {
+	if only, err := ParsePart(data); err == nil && only.From == "" && only.Next == "" && len(data) <= call.MaxArchiveBytes {
+		return only, nil
+	}
 	for data, unread := range Parts(bytes.NewReader(data)) {
 		if unread != nil {
 			return nil, errors.New(unread.Detail)

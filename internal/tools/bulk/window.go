@@ -10,8 +10,8 @@ import (
 const (
 	// PerRegional is how many groups a whole load may have in flight for each regional. That is about 6,000 a second.
 	PerRegional = 2048
-	// slow is twice what a bulk birth takes in an idle cluster. The rest has been spent in queues.
-	slow = 700 * time.Millisecond
+	// Slow is twice what a bulk birth takes in an idle cluster. The rest has been spent in queues.
+	Slow = 700 * time.Millisecond
 
 	narrowest, first = 32, 512
 )
@@ -22,13 +22,14 @@ type Window struct {
 	mu            sync.Mutex
 	width, widest float64
 	inFlight      int
+	slow          time.Duration
 	room          chan struct{}
 }
 
-// NewWindow makes a window that grows no wider than so many groups.
-func NewWindow(widest int) *Window {
+// NewWindow makes a window that grows no wider than so many groups, and takes one for slow after so long.
+func NewWindow(widest int, slow time.Duration) *Window {
 	widest = max(widest, narrowest)
-	return &Window{width: float64(min(first, widest)), widest: float64(widest), room: make(chan struct{}, 1)}
+	return &Window{width: float64(min(first, widest)), widest: float64(widest), slow: slow, room: make(chan struct{}, 1)}
 }
 
 // Enter waits until the window isn't full, and puts so many groups in it.
@@ -58,7 +59,7 @@ func (w *Window) Leave(groups int, took time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	step := 0.25
-	if took > slow {
+	if took > w.slow {
 		step = -0.5
 	}
 	w.inFlight, w.width = w.inFlight-groups, min(max(w.width+step*float64(groups), narrowest), w.widest)

@@ -2,11 +2,13 @@ package operate
 
 import (
 	"archive/tar"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/url"
+	"runtime"
 	"strings"
 
 	"github.com/klauspost/compress/zstd"
@@ -28,6 +30,9 @@ const (
 	deletedPrefix = "deleted/"
 )
 
+// compressors keep up with a 10 Gbit/s link. Each takes tens of megabytes.
+const compressors = 8
+
 type manifest struct {
 	Format    int                 `json:"tagalong_backup"`
 	Functions []client.Deployment `json:"functions"`
@@ -40,7 +45,7 @@ type archiveWriter struct {
 }
 
 func newArchiveWriter(w io.Writer) (*archiveWriter, error) {
-	compressed, err := zstd.NewWriter(w)
+	compressed, err := zstd.NewWriter(w, zstd.WithConcurrentBlocks(true), zstd.WithEncoderConcurrency(min(runtime.GOMAXPROCS(0), compressors)))
 	if err != nil {
 		return nil, err
 	}
@@ -129,8 +134,10 @@ func nextEntry(entries *tar.Reader) (name string, data []byte, err error) {
 	if err != nil {
 		return "", nil, err
 	}
-	data, err = io.ReadAll(entries)
-	return header.Name, data, err
+	const trusted = 1 << 20 // a damaged size must not be able to take memory
+	buffer := bytes.NewBuffer(make([]byte, 0, min(header.Size, trusted)+bytes.MinRead))
+	_, err = buffer.ReadFrom(entries)
+	return header.Name, buffer.Bytes(), err
 }
 
 func (c *contents) take(name string, data []byte) error {

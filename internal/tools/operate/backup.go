@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,18 +43,26 @@ func (c *Cluster) Backup(ctx context.Context, w io.Writer) (Summary, error) {
 	}
 	defer func() { _ = endKeeping() }()
 
+	regionals, err := c.countRegionals(ctx)
+	if err != nil {
+		return summary, err
+	}
 	summary.Functions = len(Latest(functions))
 	groups := &cut{export: c.export, archive: archive, saved: map[call.Group]*saved{}, summary: &summary}
 	err = groups.round(ctx, 0, func(ctx context.Context, save func(call.Group)) error {
+		var err error
+		living := c.newBatches(ctx, regionals, groups.inBulk(ctx, save))
+		add := func(g call.Group) { _ = living.add(client.BulkItem{Group: g}) } // an error ends its context
 		for _, f := range Latest(functions) {
 			// In this order, a group that is deleted meanwhile is in one list or the other.
-			for _, list := range []lister{(*client.Admin).List, (*client.Admin).ListDeleted} {
-				if err := c.saveListed(ctx, list, f.Name, &groups.failures, save); err != nil {
-					return err
-				}
+			if err = c.saveListed(living.ctx, (*client.Admin).List, f.Name, &groups.failures, add); err == nil {
+				err = c.saveListed(living.ctx, (*client.Admin).ListDeleted, f.Name, &groups.failures, save)
+			}
+			if err != nil {
+				break
 			}
 		}
-		return nil
+		return cmp.Or(living.finish(), err)
 	})
 	if err != nil {
 		return summary, err

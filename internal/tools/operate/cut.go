@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tagalong/client"
 	"tagalong/internal/archives"
 	"tagalong/internal/call"
 )
@@ -57,8 +58,26 @@ func (c *cut) round(ctx context.Context, hold time.Duration, list func(context.C
 }
 
 func (c *cut) save(ctx context.Context, g call.Group, hold time.Duration) error {
-	now := &saved{until: c.clock.Add(1)}
+	began := c.clock.Add(1)
 	state, deleted, err := c.export(ctx, g, hold)
+	return c.keep(ctx, g, began, state, deleted, err)
+}
+
+// inBulk saves groups in batches, and passes on those that must be saved singly.
+func (c *cut) inBulk(ctx context.Context, single func(call.Group)) bulkJob {
+	return bulkJob{
+		request: (*client.Admin).BulkExport,
+		begin: func() func(client.BulkItem) error {
+			began := c.clock.Add(1)
+			return func(item client.BulkItem) error { return c.keep(ctx, item.Group, began, item.Archive, false, nil) }
+		},
+		single: func(item client.BulkItem) { single(item.Group) },
+	}
+}
+
+// keep takes the outcome of an export that began at a time on the cut's clock.
+func (c *cut) keep(ctx context.Context, g call.Group, began int64, state []byte, deleted bool, err error) error {
+	now := &saved{until: began}
 	if now.since, now.bytes = c.clock.Add(1), len(state); err == nil && state != nil {
 		var info archives.Info
 		info, err = archives.Describe(state)

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"tagalong/client"
 	"tagalong/internal/archives"
@@ -41,11 +40,15 @@ func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, overwrite boo
 	if err := c.restoreCatalog(ctx, backup, overwrite); err != nil {
 		return Restored{}, err
 	}
+	regionals, err := c.countRegionals(ctx)
+	if err != nil {
+		return Restored{}, err
+	}
 	endKeeping, err := c.keepCounts(ctx)
 	if err != nil {
 		return Restored{}, err
 	}
-	r := &restore{Cluster: c, backup: backup, held: map[call.Group]bool{}, result: Restored{Summary: backup.summary}}
+	r := &restore{Cluster: c, backup: backup, regionals: regionals, held: map[call.Group]bool{}, result: Restored{Summary: backup.summary}}
 	if err := cmp.Or(r.run(ctx, file, overwrite), endKeeping()); err != nil {
 		return Restored{}, fmt.Errorf("%w; the restore is unfinished, so run it again with --overwrite", err)
 	}
@@ -60,9 +63,10 @@ func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, overwrite boo
 type restore struct {
 	*Cluster
 	failures
-	backup *contents
-	held   map[call.Group]bool
-	result Restored
+	backup    *contents
+	regionals int
+	held      map[call.Group]bool
+	result    Restored
 }
 
 func (r *restore) run(ctx context.Context, file io.Reader, overwrite bool) error {
@@ -89,9 +93,7 @@ func (r *restore) run(ctx context.Context, file io.Reader, overwrite bool) error
 	for time.Now().Before(quiet) && pause(ctx) {
 	}
 	// A group that failed stays held: its mail no longer agrees with its peers'.
-	return r.each(ctx, slices.DeleteFunc(slices.Collect(maps.Keys(r.held)), r.has), func(ctx context.Context, a *client.Admin, g call.Group) error {
-		return unlessGone(a.HoldMessages(ctx, g.Function, g.Name, 0))
-	})
+	return r.holdEach(ctx, slices.DeleteFunc(slices.Collect(maps.Keys(r.held)), r.has), 0)
 }
 
 type step func(context.Context, *client.Admin, call.Group) error
@@ -112,6 +114,33 @@ func (r *restore) each(ctx context.Context, groups []call.Group, take step) erro
 			start(groups[i], take)
 		}
 		return ctx.Err()
+	})
+}
+
+// inBulk is newBatches for a job that has no results.
+func (r *restore) inBulk(ctx context.Context, job bulkJob) *batches {
+	job.begin = func() func(client.BulkItem) error {
+		return func(item client.BulkItem) error { return r.note(ctx, item.Group, nil) }
+	}
+	return r.newBatches(ctx, r.regionals, job)
+}
+
+// holdEach holds the groups' messages for a time, or releases them.
+func (r *restore) holdEach(ctx context.Context, groups []call.Group, d time.Duration) error {
+	return r.batch(ctx, func(ctx context.Context, start func(call.Group, step)) error {
+		holds := r.inBulk(ctx, bulkJob{
+			request: func(a *client.Admin, ctx context.Context, items []client.BulkItem) ([]client.BulkItem, error) {
+				return a.BulkHold(ctx, items, d)
+			},
+			single: func(item client.BulkItem) {
+				start(item.Group, func(ctx context.Context, a *client.Admin, g call.Group) error {
+					return unlessGone(a.HoldMessages(ctx, g.Function, g.Name, d))
+				})
+			},
+		})
+		for i := 0; i < len(groups) && holds.add(client.BulkItem{Group: groups[i]}) == nil; i++ {
+		}
+		return holds.finish()
 	})
 }
 
@@ -142,10 +171,7 @@ func (r *restore) holdAll(ctx context.Context) error {
 				return err
 			}
 		}
-		err := r.each(ctx, found, func(ctx context.Context, a *client.Admin, g call.Group) error {
-			return unlessGone(a.HoldMessages(ctx, g.Function, g.Name, call.MaxHold))
-		})
-		if err != nil || len(found) == 0 {
+		if err := r.holdEach(ctx, found, call.MaxHold); err != nil || len(found) == 0 {
 			return err
 		}
 	}
@@ -211,88 +237,4 @@ func (r *restore) involved(ctx context.Context, others []call.Group) (found []ca
 		}
 	}
 	return found, err
-}
-
-func (r *restore) importAll(ctx context.Context, file io.Reader) error {
-	const bytesAtOnce = 12 << 20 // the smallest node has 16 MiB for requests
-	room := semaphore.NewWeighted(bytesAtOnce)
-	return r.batch(ctx, func(ctx context.Context, start func(call.Group, step)) error {
-		put := func(g call.Group, state []byte, how func(*archives.Archive) step) error {
-			archive, err := r.backup.prepare(g, state)
-			if err != nil {
-				return r.note(ctx, g, err)
-			}
-			if r.backup.mayMigrateAgain(g, state) {
-				r.result.MayMigrateAgain = append(r.result.MayMigrateAgain, g)
-			}
-			weight, take := min(int64(len(state)), bytesAtOnce), how(archive)
-			start(g, func(ctx context.Context, a *client.Admin, g call.Group) error {
-				if err := room.Acquire(ctx, weight); err != nil {
-					return err
-				}
-				defer room.Release(weight)
-				return take(ctx, a, g)
-			})
-			return ctx.Err()
-		}
-		_, err := readArchive(file, func(entry int, g call.Group, state []byte) error {
-			if r.backup.groups[g] != entry {
-				return nil
-			}
-			return put(g, state, func(archive *archives.Archive) step {
-				busy := archive.Info().Busy && !r.held[g]
-				if busy {
-					r.held[g] = true
-				}
-				return revive(archive, busy)
-			})
-		})
-		for g, remains := range r.backup.deleted {
-			if err == nil {
-				err = put(g, remains, bury)
-			}
-		}
-		return err
-	})
-}
-
-// prepare makes a saved group's archive fit for a restore.
-func (c *contents) prepare(g call.Group, state []byte) (*archives.Archive, error) {
-	archive, err := archives.Parse(state)
-	if err != nil {
-		return nil, err
-	}
-	if archive.Function == "" { // format 1 names no writer, but the backup has the versions that its records name
-		versions, recorded := versionsOf(c.Functions, g.Function), archive.LastRecordedVersion()
-		if i := slices.IndexFunc(versions, func(d client.Deployment) bool { return d.Version == recorded }); i >= 0 {
-			archive.Writer, archive.WriterVersion = versions[i].Code, versions[i].Version
-		}
-	}
-	archive.Function, archive.Exact = g.Function, true
-	return archive, nil
-}
-
-// revive imports a group, after a hold if need be.
-func revive(archive *archives.Archive, hold bool) step {
-	return func(ctx context.Context, a *client.Admin, g call.Group) error {
-		if hold {
-			if err := a.Create(ctx, g.Function, g.Name, archive.Level); err != nil {
-				return err
-			}
-			if err := a.HoldMessages(ctx, g.Function, g.Name, call.MaxHold); err != nil {
-				return err
-			}
-		}
-		return a.Import(ctx, g.Function, g.Name, archive.Bytes())
-	}
-}
-
-// bury restores a group as deleted. A new one of its name would be sent its letters again, and have its own taken for repeats.
-func bury(remains *archives.Archive) step {
-	return func(ctx context.Context, a *client.Admin, g call.Group) error {
-		if err := unlessGone(a.Import(ctx, g.Function, g.Name, remains.Bytes())); err != nil {
-			return err
-		}
-		return a.Delete(ctx, g.Function, g.Name)
-	}
 }

@@ -82,7 +82,7 @@ func (r *run) newBulkWindow() *bulk.Window {
 	if r.game != nil {
 		widest = widest * len(r.game.numbers) / r.game.world.Players
 	}
-	return bulk.NewWindow(widest)
+	return bulk.NewWindow(widest, bulk.Slow)
 }
 
 func (p *pacer) wait() { p.calls.Wait() }

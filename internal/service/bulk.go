@@ -1,0 +1,20 @@
+package service
+
+import (
+	"time"
+
+	"tagalong/internal/call"
+)
+
+// MaxBulkGroupBytes bounds the groups that Bulk exports, so that an entry can have tens of thousands in flight.
+const MaxBulkGroupBytes = 16 << 10
+
+// Bulk is what a node offers for work on very many small groups. Each operation shares its trip to the directory with others.
+type Bulk interface {
+	// BulkExport gives a whole archive, or TooLarge.
+	BulkExport(group call.Group, done func(archive []byte, err *call.Error))
+	// BulkImport takes an archive of one part. Unless hold is zero, the group's messages are first held for so long.
+	BulkImport(group call.Group, archive []byte, hold time.Duration, done func(*call.Error))
+	// BulkHold is HoldMessages.
+	BulkHold(group call.Group, d time.Duration, done func(*call.Error))
+}

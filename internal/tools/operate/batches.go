@@ -1,0 +1,144 @@
+package operate
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tagalong/client"
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/tools/bulk"
+)
+
+const (
+	groupsInBatch, bytesInBatch = 128, 1 << 20
+	// A batch is as slow as its slowest group, and so takes twice as long as a bulk call.
+	slowBatch     = 2 * bulk.Slow
+	batchPatience = 45 * time.Second
+	busyPatience  = 30 * time.Second // with a node that has no room for a request
+)
+
+// bulkJob is work on very many small groups.
+type bulkJob struct {
+	request func(*client.Admin, context.Context, []client.BulkItem) (done []client.BulkItem, _ error)
+	// begin, which may be nil, is called before each request. What it gives takes the groups that the request has done.
+	begin func() func(client.BulkItem) error
+	// single starts the work on a group that no batch has done.
+	single func(client.BulkItem)
+}
+
+// batches sends a job's groups in bulk requests, as fast as the cluster takes them. One goroutine may use it.
+type batches struct {
+	bulkJob
+	cluster   *Cluster
+	ctx       context.Context
+	running   *errgroup.Group
+	window    *bulk.Window
+	regionals int
+	sent      int
+	open      []client.BulkItem
+	bytes     int
+}
+
+func (c *Cluster) countRegionals(ctx context.Context) (regionals int, _ error) {
+	members, err := Get(ctx, c, func(a *client.Admin) ([]client.Member, error) { return a.Members(ctx) })
+	for _, m := range members {
+		if m.Kind == member.Regional && m.Standing == member.Active {
+			regionals++
+		}
+	}
+	return max(regionals, 1), err
+}
+
+func (c *Cluster) newBatches(ctx context.Context, regionals int, job bulkJob) *batches {
+	b := &batches{bulkJob: job, cluster: c, regionals: regionals, window: bulk.NewWindow(2*bulk.PerRegional*regionals, slowBatch)}
+	b.running, b.ctx = errgroup.WithContext(ctx)
+	return b
+}
+
+// add may wait for room. After an error, finish gives the cause.
+func (b *batches) add(item client.BulkItem) error {
+	if b.open, b.bytes = append(b.open, item), b.bytes+len(item.Archive); len(b.open) == groupsInBatch || b.bytes >= bytesInBatch {
+		b.send()
+	}
+	return context.Cause(b.ctx)
+}
+
+// finish waits until each group is done, or has been started by itself.
+func (b *batches) finish() error {
+	b.send()
+	cause := context.Cause(b.ctx)
+	return cmp.Or(b.running.Wait(), cause)
+}
+
+func (b *batches) send() {
+	items := b.open
+	// Room is counted in groups of the usual size, so that larger ones don't fill the memory.
+	weight := max(len(items), b.bytes>>12)
+	if b.open, b.bytes = nil, 0; len(items) == 0 || b.window.Enter(b.ctx, weight) != nil {
+		return
+	}
+	// The entries take turns. A local cluster's regionals come first.
+	entry := b.cluster.at(int64(b.sent % b.regionals))
+	b.sent++
+	b.running.Go(func() error {
+		began, take := time.Now(), func(client.BulkItem) error { return nil }
+		if b.begin != nil {
+			take = b.begin()
+		}
+		done, refused := b.try(entry, items)
+		took, left := time.Since(began), make(map[call.Group]bool, len(items))
+		if refused {
+			took = max(took, 2*slowBatch)
+		}
+		defer b.window.Leave(weight, took)
+		for _, item := range items {
+			left[item.Group] = true
+		}
+		for _, item := range done {
+			if !left[item.Group] {
+				continue
+			}
+			delete(left, item.Group)
+			if err := take(item); err != nil {
+				return err
+			}
+		}
+		for _, item := range items {
+			if left[item.Group] && b.ctx.Err() == nil {
+				b.single(item)
+			}
+		}
+		return b.ctx.Err()
+	})
+}
+
+// try gives up on no group: if the request fails, they all go singly, and so each gets an error of its own.
+func (b *batches) try(entry *client.Admin, items []client.BulkItem) (done []client.BulkItem, refused bool) {
+	at := func(a *client.Admin) error {
+		return whenThereIsRoom(b.ctx, func() (err error) {
+			ctx, cancel := context.WithTimeout(b.ctx, batchPatience)
+			defer cancel()
+			done, err = b.request(a, ctx, items)
+			refused = refused || client.CodeOf(err) == client.Overloaded
+			return err
+		})
+	}
+	if transient(at(entry)) {
+		_ = b.cluster.Do(b.ctx, at)
+	}
+	return done, refused
+}
+
+// whenThereIsRoom repeats a request for a while, if a busy node refuses it.
+func whenThereIsRoom(ctx context.Context, request func() error) error {
+	for began := time.Now(); ; time.Sleep(rand.N(pollEvery)) {
+		if err := request(); client.CodeOf(err) != client.Overloaded || time.Since(began) > busyPatience || !pause(ctx) {
+			return err
+		}
+	}
+}

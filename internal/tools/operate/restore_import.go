@@ -1,0 +1,141 @@
+package operate
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"tagalong/client"
+	"tagalong/internal/archives"
+	"tagalong/internal/call"
+)
+
+const (
+	bytesAtOnce   = 12 << 20 // of single imports: the smallest node has 16 MiB for requests
+	largestInBulk = 64 << 10
+)
+
+// importer puts a backup's groups in place: the small ones in bulk, and the rest singly.
+type importer struct {
+	*restore
+	start       func(call.Group, step)
+	room        *semaphore.Weighted
+	quiet, busy *batches // the busy have letters or timers, and are held first
+}
+
+func (r *restore) importAll(ctx context.Context, file io.Reader) error {
+	return r.batch(ctx, func(ctx context.Context, start func(call.Group, step)) error {
+		im := &importer{restore: r, start: start, room: semaphore.NewWeighted(bytesAtOnce)}
+		im.quiet, im.busy = im.imports(ctx, 0), im.imports(ctx, call.MaxHold)
+		_, err := readArchive(file, func(entry int, g call.Group, state []byte) error {
+			if r.backup.groups[g] != entry {
+				return nil
+			}
+			return im.put(ctx, g, state)
+		})
+		for g, state := range r.backup.deleted {
+			if err == nil {
+				err = im.putDeleted(ctx, g, state)
+			}
+		}
+		return cmp.Or(im.quiet.finish(), im.busy.finish(), err)
+	})
+}
+
+func (im *importer) imports(ctx context.Context, hold time.Duration) *batches {
+	return im.inBulk(ctx, bulkJob{
+		request: func(a *client.Admin, ctx context.Context, items []client.BulkItem) ([]client.BulkItem, error) {
+			return a.BulkImport(ctx, items, hold)
+		},
+		single: func(item client.BulkItem) { im.singly(item, revive(item.Archive, hold > 0)) },
+	})
+}
+
+func (im *importer) put(ctx context.Context, g call.Group, state []byte) error {
+	archive, err := im.backup.prepare(g, state)
+	if err != nil {
+		return im.note(ctx, g, err)
+	}
+	if im.backup.mayMigrateAgain(g, state) {
+		im.result.MayMigrateAgain = append(im.result.MayMigrateAgain, g)
+	}
+	item, way := client.BulkItem{Group: g, Archive: archive.Bytes()}, im.quiet
+	if archive.Info().Busy && !im.held[g] {
+		im.held[g], way = true, im.busy
+	}
+	if len(item.Archive) > largestInBulk {
+		way.single(item)
+		return ctx.Err()
+	}
+	return way.add(item)
+}
+
+func (im *importer) putDeleted(ctx context.Context, g call.Group, state []byte) error {
+	remains, err := im.backup.prepare(g, state)
+	if err != nil {
+		return im.note(ctx, g, err)
+	}
+	item := client.BulkItem{Group: g, Archive: remains.Bytes()}
+	im.singly(item, bury(item.Archive))
+	return ctx.Err()
+}
+
+func (im *importer) singly(item client.BulkItem, take step) {
+	weight := min(int64(len(item.Archive)), bytesAtOnce)
+	im.start(item.Group, func(ctx context.Context, a *client.Admin, g call.Group) error {
+		if err := im.room.Acquire(ctx, weight); err != nil {
+			return err
+		}
+		defer im.room.Release(weight)
+		return whenThereIsRoom(ctx, func() error { return take(ctx, a, g) })
+	})
+}
+
+// prepare makes a saved group's archive fit for a restore.
+func (c *contents) prepare(g call.Group, state []byte) (*archives.Archive, error) {
+	archive, err := archives.Parse(state)
+	if err != nil {
+		return nil, err
+	}
+	if archive.Function == "" { // format 1 names no writer, but the backup has the versions that its records name
+		versions, recorded := versionsOf(c.Functions, g.Function), archive.LastRecordedVersion()
+		if i := slices.IndexFunc(versions, func(d client.Deployment) bool { return d.Version == recorded }); i >= 0 {
+			archive.Writer, archive.WriterVersion = versions[i].Code, versions[i].Version
+		}
+	}
+	archive.Function, archive.Exact = g.Function, true
+	return archive, nil
+}
+
+// revive imports a group, after a hold if need be.
+func revive(archive []byte, hold bool) step {
+	return func(ctx context.Context, a *client.Admin, g call.Group) error {
+		if hold {
+			parsed, err := archives.Parse(archive)
+			if err != nil {
+				return err
+			}
+			if err := a.Create(ctx, g.Function, g.Name, parsed.Level); err != nil {
+				return err
+			}
+			if err := a.HoldMessages(ctx, g.Function, g.Name, call.MaxHold); err != nil {
+				return err
+			}
+		}
+		return a.Import(ctx, g.Function, g.Name, archive)
+	}
+}
+
+// bury restores a group as deleted. A new one of its name would be sent its letters again, and have its own taken for repeats.
+func bury(remains []byte) step {
+	return func(ctx context.Context, a *client.Admin, g call.Group) error {
+		if err := unlessGone(a.Import(ctx, g.Function, g.Name, remains)); err != nil {
+			return err
+		}
+		return a.Delete(ctx, g.Function, g.Name)
+	}
+}
