@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -9,6 +10,8 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/state"
 	"tagalong/internal/node/wire"
 	"tagalong/internal/tools/city"
 )
@@ -110,5 +113,27 @@ func TestBulkBirthsShareTheRegionalsFrames(t *testing.T) {
 	t.Logf("a birth costs the regionals %.2f frames and %.2f syncs, and in bulk %.2f and %.2f", frames, syncs, bulkFrames, bulkSyncs)
 	if bulkFrames > frames/2 || bulkSyncs > syncs/2 {
 		t.Error("that is not half")
+	}
+}
+
+func TestAListOfLongShardsNamesEachGroupOnce(t *testing.T) {
+	s := story{kind: strict, play: func(s *stage) {
+		room, want := map[uint32]int{0: 600, 1: 300, 2: 5, 64: 257}, []string{s.g.Name}
+		for n := 0; len(want) < 1163; n++ {
+			g := named("kv", strconv.Itoa(n))
+			if shard := directory.ShardOf(state.GroupOf(g)); room[shard] > 0 {
+				room[shard]--
+				want = append(want, g.Name)
+				s.loader().send(s.c, call.Request{Group: g, Method: "dump", Argument: encode(argument{}), Bulk: true}, func(call.Reply) {})
+			}
+		}
+		s.pass(3 * time.Second)
+		got, err := s.list(s.d)
+		if slices.Sort(got); err != nil || !slices.Equal(got, slices.Sorted(slices.Values(want))) {
+			s.failf("%d groups are listed, of %d: %v", len(got), len(want), err)
+		}
+	}}
+	if failure := s.take(1); failure != "" {
+		t.Fatal(failure)
 	}
 }
