@@ -13,7 +13,8 @@ import (
 const (
 	wakesPerTick = 256
 	// maxConsults bounds the node's audits and publications in flight. What doesn't fit is done at its seat's next wake.
-	maxConsults = 128
+	maxConsults = 256
+	maxAudits   = 64
 )
 
 // wake sees to a seat whose work is due. Other seats than the owner's only make sure that there is an owner.
@@ -41,7 +42,7 @@ func (s *Server) audit(g *group, done func()) {
 	if !sweeping {
 		done = func() {}
 	}
-	if g.auditing || g.Dropped() || s.consults >= s.throttled(maxConsults)/2 && !sweeping {
+	if g.auditing || g.Dropped() || s.consults >= s.throttled(maxAudits) && !sweeping {
 		s.Later(done)
 		return
 	}

@@ -35,7 +35,11 @@ func (s *Server) publish(g *group, done func(ok bool)) {
 			finish(false)
 			return
 		}
-		s.router.Consult(directory.Publish, &directory.Request{Group: g.Group, Entry: entry, Remains: remains}, 0, func(stored *directory.Entry, _ *call.Error) {
+		consult := s.router.ConsultAtLeisure
+		if header.Deleted { // which an operator waits for
+			consult = s.router.Consult
+		}
+		consult(directory.Publish, &directory.Request{Group: g.Group, Entry: entry, Remains: remains}, 0, func(stored *directory.Entry, _ *call.Error) {
 			if finish(stored != nil); stored != nil {
 				s.published(g, &header, &entry)
 			}
