@@ -54,3 +54,12 @@ Bulk calls now wait with letters, behind players' calls, and the loader's own wi
 A frame can bring a thousand answers from the directory, and each starts a birth. An edge takes 32 in a turn, so that its beats go on.
 
 The window is 2,048 for each regional. A generator gets its players' share of that, so a busy cell's ends with the rest.
+
+## Moves
+
+A move tells the directory of its new seats by the same relay. That gains far less, since a regional has about 125 moves a second where it has 4,200 births, and most of a move's
+frames are for the group's own seat there. With 12 regionals at that rate, a move costs them 5.6 frames and 2.3 syncs, from 6.9 and 2.5
+(`go test ./internal/tools/sim -run NONE -bench WhatAMove`). At 15 moves a second for each regional, on real processes, the two ways could not be told apart. Old seats go a quarter of a second later.
+It is kept because an edge then speaks to one regional for its moves, and not to forty.
+
+A lookup that a player waits for still goes straight to the shard. A relay would cost it a hop and its short cut.

@@ -57,19 +57,21 @@ var _ = tell(story{"several entries bear one group in one batch", strict, func(s
 		}
 	}, nil})
 
+// atRegionals counts the frames that they have received, and their syncs.
+func (w *world) atRegionals() (frames, syncs uint64) {
+	for _, m := range w.machines {
+		if m.Kind == member.Regional {
+			counters := ask(m.process, (*node.Node).Status).Counters
+			frames, syncs = frames+counters.Frames, syncs+counters.Syncs
+		}
+	}
+	return frames, syncs
+}
+
 // framesForBirths has each edge bear a group every 5 ms, and counts the frames and syncs at the regionals for each.
 func framesForBirths(t *testing.T, bulk bool) (frames, syncs float64) {
 	const each = 250
 	w := newWorld(calm(smallCity(city.Far, 3, 12, 12, 1)), rand.New(rand.NewPCG(1, 1)), nil)
-	count := func() (frames, syncs uint64) {
-		for _, m := range w.machines {
-			if m.Kind == member.Regional {
-				counters := ask(m.process, (*node.Node).Status).Counters
-				frames, syncs = frames+counters.Frames, syncs+counters.Syncs
-			}
-		}
-		return frames, syncs
-	}
 	load := func(round string) (born int) {
 		sent := 0
 		for range each {
@@ -97,9 +99,9 @@ func framesForBirths(t *testing.T, bulk bool) (frames, syncs float64) {
 		w.found()
 		w.addGroup("kv", call.Strict)
 		load("shards") // which are born with their first groups
-		framesBefore, syncsBefore := count()
+		framesBefore, syncsBefore := w.atRegionals()
 		born := float64(load("counted"))
-		framesAfter, syncsAfter := count()
+		framesAfter, syncsAfter := w.atRegionals()
 		frames, syncs = float64(framesAfter-framesBefore)/born, float64(syncsAfter-syncsBefore)/born
 	}); failure != "" {
 		t.Fatal(failure)
