@@ -200,7 +200,7 @@ func slowForInventories(t *testing.T, node string) string {
 			body, _ := io.ReadAll(r.Body)
 			items, _ := schema.ParseBulk(body)
 			body = schema.AppendBulk(nil, slices.DeleteFunc(items, func(item schema.BulkItem) bool {
-				return strings.HasPrefix(item.Group.String(), "inventory/p")
+				return strings.HasPrefix(item.String(), "inventory/p")
 			}))
 			r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 		} else if strings.HasPrefix(r.URL.Path, "/v1/groups/inventory/p") && strings.HasSuffix(r.URL.Path, "/archive") {
