@@ -11,11 +11,10 @@ import (
 // A node can't see that its own network stalls, and one that has sent its clients away has no calls of its own to judge by.
 // Its peers can, from its answers as their voter or buddy. So each tells it, and it believes the kindest, who is least to blame.
 const (
-	appraiseEvery   = time.Second
-	appraisalLasts  = 3*appraiseEvery + appraiseEvery/2
-	answersAveraged = 512
-	fewestAnswers   = 100
-	leastTardiness  = 0.01 // that is worth a message
+	appraiseEvery  = time.Second
+	appraisalLasts = 2*appraiseEvery + appraiseEvery/2
+	fewestAnswers  = 40
+	leastTardiness = 0.01 // that is worth a message
 )
 
 type appraisal struct {
@@ -34,27 +33,25 @@ const unappraised = 1001
 
 // appraised is what this node and a peer think of each other.
 type appraised struct {
-	lateShare      float32 // of its recent answers
-	answers, fresh uint32  // in all, and since it was last told
-	toTell         bool
+	answers, late float32 // each counts half as much a second later
+	toTell        bool
 
 	said               appraisal
 	saidAt, divertedAt time.Duration
 }
 
 func (a *appraised) noteAnswer(late bool) {
-	a.answers, a.fresh = min(a.answers+1, answersAveraged), a.fresh+1
-	if a.lateShare -= a.lateShare / float32(a.answers); late {
-		a.lateShare += 1 / float32(a.answers)
+	if a.answers++; late {
+		a.late++
 	}
 }
 
-// tardiness is the peer's, if it has answered lately and often enough to tell.
+// tardiness is the peer's, if it has lately answered often enough to tell.
 func (a *appraised) tardiness() uint32 {
-	if a.fresh == 0 || a.answers < fewestAnswers {
+	if a.answers < fewestAnswers {
 		return unappraised
 	}
-	return uint32(a.lateShare * 1000)
+	return uint32(1000 * a.late / a.answers)
 }
 
 // saying is the peer's last appraisal, unless that is old.
@@ -111,6 +108,6 @@ func (m *Mesh) appraise(now time.Duration) {
 		if (a.yours != unappraised || p.toTell) && !p.down {
 			m.Post(p.id, &a, true)
 		}
-		p.answers, p.fresh, p.toTell = p.answers*7/8, 0, false // so that old answers fade even if few come
+		p.answers, p.late, p.toTell = p.answers/2, p.late/2, false
 	}
 }

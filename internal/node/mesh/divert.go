@@ -16,8 +16,8 @@ const (
 
 	// A node that stalls is as bad for a few calls as for many, so all its own clients go. Its guests have nowhere better.
 	stallsFrom, stallsUntil = 0.06, 0.02 // tardiness
-	stallSeconds            = 2          // in a row
-	stallRise, stallFall    = 34, 5      // percent, each second
+	stallSeconds            = 3          // in a row
+	stallRise, stallFall    = 50, 10     // percent, each second
 
 	// A node whose calls queue needs to lose only some.
 	queueEvery            = 200 * time.Millisecond
@@ -35,15 +35,16 @@ type diversion struct {
 	// Unready sends every client away, as before a stop or after a start. The node still serves those that come.
 	Unready bool
 
-	tardiness           float64 // the share of this node's answers that its peers find late
-	forStalls, forQueue float64 // percent
-	tardySeconds        int
-	waited              time.Duration // the sum of samples
-	samples             int
-	recentWait          time.Duration
-	queueAt, appraiseAt time.Duration
-	divertedAt          time.Duration
-	told                call.Diversion
+	tardiness                 float64 // the share of this node's answers that its peers find late
+	forStalls, forQueue       float64 // percent
+	tardySeconds, wellSeconds int
+	waited                    time.Duration // the sum of samples
+	fullWork                  uint64        // recentWork, when calls last queued
+	samples                   int
+	recentWait                time.Duration
+	queueAt, appraiseAt       time.Duration
+	divertedAt                time.Duration
+	told                      call.Diversion
 }
 
 // measured leaves out Unready.
@@ -109,7 +110,9 @@ func (m *Mesh) judgeQueue(mean time.Duration) {
 	wait := min(mean, m.recentWait)
 	switch m.recentWait = mean; {
 	case wait >= queueFrom && m.roomNearby(wait/timesWorse):
-		m.forQueue = min(m.forQueue+queueRise, mostForQueue)
+		m.forQueue, m.fullWork = min(m.forQueue+queueRise, mostForQueue), m.recentWork
+	case mean < queueUntil && m.recentWork <= m.fullWork*2/3: // the rush is over
+		m.forQueue = max(m.forQueue-queueRise/2, 0)
 	case wait >= queueFrom || mean < queueUntil:
 		m.forQueue = max(m.forQueue-queueFall, 0)
 	}
@@ -129,14 +132,20 @@ func (m *Mesh) judgeStalls(now time.Duration) {
 			standby = float64(near[0].saying(now).mine) / 1000
 		}
 	}
-	if m.tardySeconds++; m.tardiness < max(stallsFrom, timesWorse*standby) {
-		m.tardySeconds = 0
-	}
+	m.tardySeconds = inARow(m.tardySeconds, m.tardiness >= max(stallsFrom, timesWorse*standby))
+	m.wellSeconds = inARow(m.wellSeconds, m.tardiness < max(stallsUntil, standby))
 	if m.tardySeconds >= stallSeconds {
 		m.forStalls = min(m.forStalls+stallRise, 100)
-	} else if m.tardiness < max(stallsUntil, standby) {
+	} else if m.wellSeconds >= stallSeconds {
 		m.forStalls = max(m.forStalls-stallFall, 0)
 	}
+}
+
+func inARow(before int, again bool) int {
+	if again {
+		return before + 1
+	}
+	return 0
 }
 
 // tellDiversion rounds the shares up to tenths, since each change is a write to every socket.
