@@ -246,7 +246,7 @@ var _ = tell(
 		for _, m := range []*machine{s.owner, s.a, s.c, s.d} {
 			s.drop(anyone, m, wire.Changes, wire.Answer, wire.Offer)
 		}
-		s.command(s.b, deployFickle(call.Strict))
+		_ = s.command(s.b, deployFickle(call.Strict)) // it may be refused
 		s.mustHaveItsFunctionsLevel(s.c, name)
 	}, []string{"level changes though a node has had no notice", "roll call is answered by an old catalog"}},
 
