@@ -73,3 +73,12 @@ func (n *Node) seatsInBulk(archive *state.Archive) []state.SeatID {
 	drawn := n.catalog.Member(regionals[0])
 	return n.seatsNear(state.HomeAt(drawn.Lat, drawn.Lon))
 }
+
+// seatsForLoad keeps a bulk call's new group at its entry, however busy the load makes that: its players will be there.
+// It gives nil if the entry has no room, or may own nothing.
+func (n *Node) seatsForLoad() []state.SeatID {
+	if n.config.Policy == placement.Regional || n.table.Store.Seats > n.config.seats() {
+		return nil
+	}
+	return places{n}.seats(n.planner.BirthAt(n.mesh.Self))
+}
