@@ -38,7 +38,7 @@ func TestARestartedEdgeIsSentNoCallUntilItsFunctionsAreLoaded(t *testing.T) {
 			players, standby := w.populate(cell, 200), w.standby(cell)
 			outcome(w.world, func(done func(bool)) { cell.stop(func() { done(true) }) })
 			w.pass(100 * ms)
-			w.loadTime = 2500 * ms
+			w.loadTime = time.Hour
 			cell.start()
 			if slowest := slices.Max(w.callEach(players, standby, "add", 2*time.Second)); slowest > 30*ms {
 				w.failf("a call took %v", slowest)

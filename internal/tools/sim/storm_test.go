@@ -24,7 +24,10 @@ func TestQuietPlayersOutlastAStormOfMessages(t *testing.T) {
 	t.Parallel()
 	newCrush(t, 1, 2, 0, func(c *crush) {
 		c.demand("deploy", deployment("storm", 0))
+		usual := c.others
+		c.others = 1 << 30 // the storm must rage at the quiet players' edge
 		c.place(new(toll), &caller{player: player{group: named("storm", "0")}}, "breed", func() {})
+		c.others = usual
 		verdicts, _, _ := c.upheavals()
 		c.pass(700 * ms)
 		before := c.edges[0].status().Counters.Runs
