@@ -50,8 +50,9 @@ type queue struct {
 	lines      []*line
 	lead       time.Duration // the most that a line has been served
 
-	idle  int // workers
-	ready []*shift
+	idle          int // workers
+	takesLastCore bool
+	ready         []*shift
 }
 
 // line holds one function's jobs.

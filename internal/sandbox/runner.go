@@ -32,7 +32,7 @@ type Config struct {
 	// MemoryBytes is for the calls on workers. ModuleBytes is for the pages of modules in use, and half as much again for their tables.
 	// Zero means 256 MiB.
 	MemoryBytes, ModuleBytes int64
-	// Workers is how many calls may compute beside the node at once. Zero leaves one processor free.
+	// Workers is how many calls may compute beside the node at once. Zero means as many as it has cores for.
 	Workers int
 	// Crew, unless nil, runs calls that would fit a turn while it is Needed. The host must then call EndTurn.
 	Crew *crew.Crew
@@ -79,14 +79,17 @@ func New(cfg Config) (*Runner, error) {
 		return nil, err
 	}
 	cfg.MemoryBytes, cfg.ModuleBytes = cmp.Or(cfg.MemoryBytes, 256<<20), cmp.Or(cfg.ModuleBytes, 256<<20)
-	cfg.Workers = cmp.Or(cfg.Workers, max(1, runtime.GOMAXPROCS(0)-1))
+	var takeLastCore bool
+	if cfg.Workers == 0 {
+		cfg.Workers, takeLastCore = usualWorkers()
+	}
 	r := &Runner{
 		cfg:      cfg,
 		deployed: map[string]function.Deployment{},
 		modules:  map[string]*module{},
 		methods:  map[methodName]*method{},
 		forecast: forecast{seed: maphash.MakeSeed()},
-		queue:    queue{room: max(int(cfg.MemoryBytes*3/4), 2*usualMemoryBytes), idle: cfg.Workers},
+		queue:    queue{room: max(int(cfg.MemoryBytes*3/4), 2*usualMemoryBytes), idle: cfg.Workers, takesLastCore: takeLastCore},
 		shelf:    shelf{spares: spares{room: int(cfg.MemoryBytes / 4)}, engines: map[string]*sharedEngine{}},
 		opens:    gate{free: cfg.Workers},
 		builds:   gate{free: buildsAtOnce(cfg)},
@@ -120,7 +123,7 @@ func (r *Runner) Try(inv *function.Invocation) (function.Outcome, bool) {
 		return function.Outcome{}, false
 	}
 	bearable, fuel, limit := medium, int64(tryFuel), tryTime
-	if r.medium.debt(start) > mediumCredit {
+	if r.medium.spent(start) {
 		bearable, fuel, limit = light, lightFuel, lightTime
 	}
 	if r.forecast.expect(m, inv.Group.Name) > bearable || m.barred(start) {
@@ -140,7 +143,7 @@ func (r *Runner) Try(inv *function.Invocation) (function.Outcome, bool) {
 		m.overran(start, took)
 	}
 	if done.outgrown || done.fuel > lightFuel || took > lightTime {
-		r.medium.spend(start, mediumPrice*min(took, tryTime))
+		r.medium.spend(start, mediumPrice(took))
 	}
 	if done.outgrown {
 		m.Restarts++

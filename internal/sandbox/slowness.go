@@ -87,11 +87,16 @@ func (r *ration) spend(now, price time.Duration) { *r = ration(max(time.Duration
 
 func (r ration) debt(now time.Duration) time.Duration { return time.Duration(r) - now }
 
-// Calls that are more than light, in fuel or in time, may have a third of the turns' time between them, and 3 ms of it at a stretch.
-const (
-	mediumPrice  = 3
-	mediumCredit = 6 * time.Millisecond
-)
+// mediumPrice is for calls that are more than light, in fuel or in time. What they make others wait goes by the square of their length,
+// so calls of 0.2 ms may have half of the turns' time between them, and those of 1 ms a tenth.
+func mediumPrice(took time.Duration) time.Duration {
+	const unit = 100 * time.Microsecond
+	took = min(took, tryTime)
+	return max(2*took, took*took/unit)
+}
+
+// spent reports whether the medium calls have had their share.
+func (r ration) spent(now time.Duration) bool { return r.debt(now) > 6*time.Millisecond }
 
 // A method that is slow for its fuel may overrun turns for a twentieth of the node's time. It starts with credit
 // for one long overrun, since any call seems to overrun if the process is descheduled during it.

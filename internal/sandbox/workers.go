@@ -30,10 +30,15 @@ func (q *queue) begin(ctx context.Context, j *job) *shift {
 	q.mu.Lock()
 	q.ready = append(q.ready, s)
 	q.assign()
-	q.mu.Unlock()
+	crowded := q.crowded()
+	if q.mu.Unlock(); crowded {
+		needExtraProcessor()
+	}
 	s.await()
 	return s
 }
+
+func (q *queue) crowded() bool { return q.takesLastCore && q.idle == 0 }
 
 func (s *shift) await() {
 	<-s.wake
@@ -71,7 +76,10 @@ func (s *shift) yield(now time.Duration) bool {
 		q.assign()
 		q.ready = append(q.ready, s)
 	}
-	q.mu.Unlock()
+	crowded := q.crowded()
+	if q.mu.Unlock(); crowded {
+		needExtraProcessor()
+	}
 	if overtaken {
 		s.await()
 	} else {
