@@ -77,6 +77,9 @@ func (n *Node) dispatch(req *call.Request, token session.Token, resend *session.
 		options: route.Options{Timeout: max(began+req.Timeout-n.mesh.Now(), 1), Route: token.Route, Writes: writes, ReadOnly: readOnly, Bulk: req.Bulk},
 		usedID:  c.Latest,
 	}
+	if req.Bulk {
+		p.options.Seats = n.seatsForLoad()
+	}
 	if !req.NoCreate {
 		p.options.Create, p.options.AtDefault = d.Manifest.Level, true
 	}
