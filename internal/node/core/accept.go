@@ -27,9 +27,9 @@ func (t *Table) onUpdate(from mesh.Sender, u *update) {
 		return
 	}
 	r.follows = true
-	v := outranked
-	if !u.Ballot.Less(r.Promised) || mutant.On("accept below the promise") || u.Piece != nil && mutant.On("snapshot below the promise") {
-		r.promise(mutant.Zero("accept raises no promise", u.Ballot))
+	v, voter := outranked, r.voter()
+	if voter.Accept(u.Ballot) || u.Piece != nil && mutant.On("snapshot below the promise") {
+		r.promise(voter.Promised)
 		v = r.accept(from, u)
 	}
 	if r.unsaved {

@@ -5,6 +5,7 @@ import (
 
 	"tagalong/internal/member"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/paxos"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 )
@@ -61,8 +62,7 @@ func (r *Replica) doubt(shown *state.Config, leader member.ID) bool {
 	if r.doubted() {
 		return r.Sound()
 	}
-	live := func(seat state.SeatID) uint64 { return oneIf(t.Live(seat)) }
-	useful := !r.Header.Config.Has(r.ID) || agreedToSpare(&r.Header.Config, live) > 0
+	useful := !r.Header.Config.Has(r.ID) || paxos.OneToSpare(r.Header.Config.Seats, t.Live)
 	if !useful || !slices.ContainsFunc(held.Voters(), t.silent) && !slices.ContainsFunc(shown.Voters(), t.silent) || !r.Sound() {
 		return false
 	}
@@ -75,100 +75,4 @@ func (r *Replica) doubt(shown *state.Config, leader member.ID) bool {
 		r.promise(state.Ballot{Round: (era(r.Promised) + 1) * eraRounds, Owner: leader})
 	}
 	return true
-}
-
-// agreed is the highest value that a quorum has reached. A vote gives a seat's value, and that of its votes that weren't in doubt.
-func agreed(config *state.Config, vote func(state.SeatID) (value, sure uint64)) uint64 {
-	if config.Joint() {
-		return min(agreed(&state.Config{Seats: config.Seats}, vote), agreed(&state.Config{Seats: config.Next}, vote))
-	}
-	doubts := false
-	reached := config.Agreed(func(seat state.SeatID) uint64 {
-		value, sure := vote(seat)
-		doubts = doubts || sure < value
-		return sure
-	})
-	if !doubts {
-		return reached
-	}
-	return max(reached, agreedToSpare(config, func(seat state.SeatID) uint64 {
-		value, _ := vote(seat)
-		return value
-	}))
-}
-
-// agreedToSpare is the highest value that one seat more than a majority of the config's Seats has reached.
-func agreedToSpare(config *state.Config, value func(state.SeatID) uint64) uint64 {
-	values := make([]uint64, 0, 8)
-	for _, seat := range config.Seats {
-		values = append(values, value(seat))
-	}
-	needed := len(values)/2 + 1 + mutant.Zero("vote in doubt needs no spare", 1)
-	if needed > len(values) {
-		return 0
-	}
-	slices.Sort(values)
-	return values[len(values)-needed]
-}
-
-func oneIf(yes bool) uint64 {
-	if yes {
-		return 1
-	}
-	return 0
-}
-
-// ownVote is the vote of the seat that counts.
-func (r *Replica) ownVote(value uint64) (_, sure uint64) {
-	if r.doubtful() && !mutant.On("doubtful seat is sure of itself") {
-		return value, 0
-	}
-	return value, value
-}
-
-// elected reports whether the seats that have promised are a quorum.
-func (r *Replica) elected(config *state.Config, promised func(state.SeatID) bool) bool {
-	return agreed(config, func(seat state.SeatID) (value, sure uint64) {
-		if value = oneIf(promised(seat)); seat == r.ID {
-			return r.ownVote(value)
-		}
-		a, answered := r.campaign.answer(seat)
-		return value, oneIf(value > 0 && answered && !a.Doubtful)
-	}) > 0
-}
-
-// held is the highest Seq of the owner's ballot that a quorum holds.
-func (r *Replica) held(config *state.Config) uint64 {
-	return agreed(config, func(seat state.SeatID) (value, sure uint64) {
-		if seat == r.ID {
-			return r.ownVote(r.lead.synced.Stamp.Seq)
-		}
-		k := r.lead.link(seat)
-		return k.match, k.sure().match
-	})
-}
-
-// doubtful reports whether the link's last answer was in doubt. The next may not be.
-func (k *link) doubtful() bool { return k.beforeDoubt != nil }
-
-type progress struct{ match, answered uint64 }
-
-// sure is what the link's answers show, leaving out those in doubt.
-func (k *link) sure() progress {
-	if k.doubtful() {
-		return *k.beforeDoubt
-	}
-	return progress{k.match, k.answered}
-}
-
-// noteDoubt comes before an answer is counted, and reports whether that ends a doubt, by repeating all that was said in it.
-func (k *link) noteDoubt(a *ack) (ended bool) {
-	if a.Doubtful && !k.doubtful() {
-		k.beforeDoubt = new(k.sure())
-	}
-	holdsAll := k.match == 0 || a.Stamp.Ballot == a.Ballot && a.Stamp.Seq >= k.match
-	if ended = k.doubtful() && !a.Doubtful && a.Ask >= k.answered && holdsAll; ended {
-		k.beforeDoubt = nil
-	}
-	return ended
 }

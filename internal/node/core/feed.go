@@ -6,6 +6,7 @@ import (
 
 	"tagalong/internal/node/mesh"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/paxos"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 )
@@ -46,7 +47,7 @@ func (r *Replica) feed(all bool) {
 		chosen := all || asks.wants(t, k)
 		prompt := urgent && (chosen || k.seat.Node == heir) // which can take over only if it lacks nothing
 		asked := asking && chosen && k.asked < l.wantAsk || l.change.mustAsk(k)
-		dawdling := urgent && chosen && k.lazy && k.answered < k.asked && header.Stamp == r.Header.Stamp
+		dawdling := urgent && chosen && k.lazy && k.owes() && header.Stamp == r.Header.Stamp
 		if asked || dawdling || k.sentSeq < header.Stamp.Seq {
 			r.send(k, header, !prompt)
 		}
@@ -80,7 +81,7 @@ func (r *Replica) send(k *link, header *state.Header, lazy bool) {
 	if header.Stamp.Seq > r.lead.synced.Stamp.Seq {
 		u.Durable = r.dirty
 	}
-	u.Bare = k.match == header.Stamp.Seq && !k.isCopy() && k.heldBase == header.Base
+	u.Bare = k.Match == header.Stamp.Seq && !k.isCopy() && k.heldBase == header.Base
 	if !lazy {
 		u.Errands = r.lead.errands
 	}
@@ -96,7 +97,7 @@ func (r *Replica) send(k *link, header *state.Header, lazy bool) {
 // ask addresses and numbers an update.
 func (r *Replica) ask(k *link, u *update) *update {
 	u.address, u.Ask = address{r.Group, k.seat, r.lead.ballot}, r.table.ask()
-	if k.answered >= k.asked {
+	if !k.owes() {
 		k.askedAt = r.table.Now()
 		if u.Lazy {
 			k.askedAt += lazyAllowance
@@ -150,23 +151,20 @@ func (t *Table) onAck(from mesh.Sender, a *ack) {
 			return
 		}
 	}
-	if k.noteDoubt(a) {
-		t.Witness(from)
-	}
-	if (a.Stamp.Ballot == l.ballot || mutant.On("count another ballot's stamp")) && a.Stamp.Seq > k.match {
-		k.match = a.Stamp.Seq
-		t.Witness(from)
-		if k.provisional {
-			r.confirmWin()
-		}
-	}
 	if mutant.On("late answer confirms a later read") {
 		a.Ask = k.asked
 	}
-	if a.Ask > k.answered {
+	news := k.Step(l.ballot, paxos.Ack{Stamp: a.Stamp, Ask: a.Ask, Doubtful: a.Doubtful})
+	if news.Holds || news.EndsDoubt {
+		t.Witness(from)
+	}
+	if news.Holds && k.provisional {
+		r.confirmWin()
+	}
+	if news.Answers {
 		t.timeAnswer(k)
-		k.answered, k.askedAt, k.resends, k.run, k.heldBase = a.Ask, t.Now(), 0, from.Run, a.Base
-		if k.answered < k.asked && k.lazy {
+		k.askedAt, k.resends, k.run, k.heldBase = t.Now(), 0, from.Run, a.Base
+		if k.owes() && k.lazy {
 			k.askedAt += lazyAllowance
 		}
 	}
@@ -246,10 +244,10 @@ func (r *Replica) resend() (awaited bool) {
 	late := false
 	for _, k := range l.links {
 		switch {
-		case k.isCopy() && k.transfer == nil, k.gone, k.answered >= k.asked && k.transfer == nil && (!needed || !k.doubtful()):
+		case k.isCopy() && k.transfer == nil, k.gone, !k.owes() && k.transfer == nil && (!needed || !k.Doubtful()):
 		case !t.Live(k.seat) || k.resends >= maxResends && (!needed || k.isCopy()):
 			late = late || needed && k.owes() // so another is asked in its place
-			k.base, k.sentSeq, k.asked, k.transfer = k.heldBase, 0, k.answered, nil
+			k.base, k.sentSeq, k.asked, k.transfer = k.heldBase, 0, k.Answered, nil
 			r.skip(k)
 		case now-k.askedAt > k.transfer.allowance()+t.Patience(k.seat.Node)<<min(k.resends, 3):
 			t.Probe(k.seat.Node)
@@ -276,7 +274,7 @@ func (r *Replica) resend() (awaited bool) {
 // Refresh makes the owner bring every seat in reach up to date, even one that nothing waits for.
 func (r *Replica) Refresh() {
 	for _, k := range r.lead.links {
-		if !k.isCopy() && k.match < r.Header.Stamp.Seq && k.answered >= k.asked {
+		if !k.isCopy() && k.Match < r.Header.Stamp.Seq && !k.owes() {
 			k.sentSeq = 0
 		}
 	}

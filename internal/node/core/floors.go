@@ -149,11 +149,6 @@ func (t *Table) onClaims(claimant state.SeatID, claims []rollback.Claim) (writte
 	return written
 }
 
-// belowFloor reports whether a stamp lacks a write that this seat may have been counted as holding.
-func (r *Replica) belowFloor(stamp state.Stamp) bool {
-	return slices.ContainsFunc(r.table.floors.of[r.Group], func(f floor) bool { return r.table.binds(f, stamp) })
-}
-
 // binds is false once the claimant's disk is lost, since no candidate might ever reach the floor.
 func (t *Table) binds(f floor, stamp state.Stamp) bool {
 	return stamp.Less(f.Stamp) && !t.Retired(f.Claimant)
@@ -192,3 +187,6 @@ func (r *Replica) setFloors(f []floor) { r.table.floors.set(r.table.Disk, r.Grou
 
 // Floored counts the seats that have yet to catch up with a claim.
 func (t *Table) Floored() int { return len(t.floors.of) }
+
+// belowFloor reports whether a stamp lacks a write that this seat may have been counted as holding.
+func (r *Replica) belowFloor(stamp state.Stamp) bool { return stamp.Less(r.elector().Floor) }

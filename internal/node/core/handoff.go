@@ -40,10 +40,10 @@ func (r *Replica) handOff(k *link, c *change) {
 func (t *Table) onHandoff(from mesh.Sender, h *handoff) {
 	r := t.Get(h.Group)
 	// An earlier run may have used this ballot and forgotten.
-	if r == nil || r.ID != h.Seat || !r.mayVote() ||
-		h.Run != t.Run ||
-		r.Header.Stamp != h.Stamp && !mutant.On("handoff to any stamp") ||
-		!r.Promised.Less(h.Ballot) && !mutant.On("handoff below the promise") {
+	if r == nil || r.ID != h.Seat || !r.mayVote() || h.Run != t.Run {
+		return
+	}
+	if voter := r.voter(); !voter.Inherit(h.Ballot, h.Stamp) {
 		return
 	}
 	t.Witness(from)

@@ -31,7 +31,7 @@ func (q *quorumAsked) wants(t *Table, k *link) bool {
 
 // count leaves out a seat that is overdue or catching up.
 func (q *quorumAsked) count(t *Table, k *link) {
-	if k.transfer == nil && k.resends == 0 && !t.slow(k.seat.Node) && !k.doubtful() {
+	if k.transfer == nil && k.resends == 0 && !t.slow(k.seat.Node) && !k.Doubtful() {
 		if q.answering++; !t.Slow(k.seat.Node) {
 			q.quick++
 		}
@@ -74,7 +74,7 @@ func (r *Replica) hedge(before time.Duration) (waits bool) {
 	}
 	quorumTrip := r.quorumTrip(len(r.Header.Config.Seats) / 2)
 	for _, k := range l.links {
-		if k.isCopy() || k.lazy || !k.owes() || k.match >= w.seq && k.answered >= w.ask {
+		if k.isCopy() || k.lazy || !k.owes() || k.Match >= w.seq && k.Answered >= w.ask {
 			continue
 		}
 		if trip := t.RoundTrip(k.seat.Node); max(k.askedAt, w.since)+trip+turn.Grace(quorumTrip-trip) < before {

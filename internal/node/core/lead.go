@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/paxos"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 )
@@ -318,11 +319,10 @@ func (r *Replica) count() {
 	if l.handed {
 		config = &l.sealed[len(l.sealed)-1].Config // the seat may already hold its successor's state
 	}
-	l.confirmed = max(l.confirmed, agreed(config, func(seat state.SeatID) (value, sure uint64) {
+	l.confirmed = max(l.confirmed, paxos.Agreed(config, func(seat state.SeatID) paxos.Vote {
 		switch {
 		case seat != r.ID:
-			k := l.link(seat)
-			return k.answered, k.sure().answered
+			return l.link(seat).Confirmed()
 		case len(config.Seats) == 1:
 			return r.ownVote(t.ask()) // and no later ask, or reads would stop prompting its learners
 		}
@@ -331,7 +331,7 @@ func (r *Replica) count() {
 	held := r.held(config)
 	if mutant.On("learner counts as a voter") && l.change != nil {
 		for _, seat := range l.change.seats {
-			held = max(held, l.link(seat).match)
+			held = max(held, l.link(seat).Match)
 		}
 	}
 	held = min(held, l.synced.Stamp.Seq)

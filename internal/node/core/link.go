@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tagalong/internal/node/paxos"
 	"tagalong/internal/node/state"
 )
 
@@ -18,17 +19,15 @@ type link struct {
 	base     state.Stamp // of the last update sent
 	sentSeq  uint64
 	heldBase state.Stamp // as last reported
-	match    uint64      // the highest Seq of this ballot that it holds
+	paxos.Progress
 
-	beforeDoubt *progress // while its answers are in doubt, what the others showed
-
-	asked, answered, rewound uint64
-	askedAt                  time.Duration // of the oldest update that is unanswered
-	resends                  uint8
-	lazy                     bool // its last update
-	provisional              bool // it was sent a bid that no voter is yet known to hold
-	patched                  bool
-	gone, skipped            bool // for good; while its node was down
+	asked, rewound uint64
+	askedAt        time.Duration // of the oldest update that is unanswered
+	resends        uint8
+	lazy           bool // its last update
+	provisional    bool // it was sent a bid that no voter is yet known to hold
+	patched        bool
+	gone, skipped  bool // for good; while its node was down
 
 	transfer *transfer
 	until    time.Duration // the end of a copy's lease
@@ -101,7 +100,7 @@ func (l *leadership) heldEverywhere(now time.Duration) uint64 {
 		if k.isCopy() && k.until > now {
 			seq = min(seq, k.sentSeq)
 		} else if !k.isCopy() && !k.gone {
-			seq = min(seq, k.match)
+			seq = min(seq, k.Match)
 		}
 	}
 	return seq

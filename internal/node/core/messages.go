@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"tagalong/internal/node/paxos"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/node/wire"
@@ -80,16 +81,11 @@ func (p *piece) Code(c *wire.Coder) {
 	wire.Optional(c, &p.PatchOf)
 }
 
-type verdict uint8
+type verdict = paxos.Verdict
 
 const (
-	holds     verdict = iota // the replica is at the update's stamp or later; of a prepare: promised
-	tookPiece                // and awaits the next
-	mismatch                 // the update doesn't start from what the replica holds; of a prepare: the seat is ahead
-	outranked                // the seat has promised a higher ballot
-	unknown                  // the node has no such seat, which is never a vote
-	unsure                   // of a prepare: the candidate is below the seat's floor
-	garbled                  // the pieces of a snapshot don't add up to its header's checksum
+	holds, tookPiece, mismatch          = paxos.Holds, paxos.TookPiece, paxos.Mismatch
+	outranked, unknown, unsure, garbled = paxos.Outranked, paxos.Unknown, paxos.Unsure, paxos.Garbled
 )
 
 // report is a replica's state at the moment it answered.

@@ -146,7 +146,7 @@ func (r *Replica) Settle() { r.ReadAtLeisure(Committed, func(bool) { r.advanceCh
 // caughtUp reports whether a seat is following the owner's writes.
 func (r *Replica) caughtUp(seat state.SeatID) bool {
 	k := r.lead.link(seat)
-	following := k.transfer == nil && k.match > 0 && k.answered > max(r.lead.change.since, k.rewound)
+	following := k.transfer == nil && k.Match > 0 && k.Answered > max(r.lead.change.since, k.rewound)
 	return seat == r.ID || following && r.table.Live(seat)
 }
 

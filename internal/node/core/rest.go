@@ -37,7 +37,7 @@ func (r *Replica) calm() bool {
 }
 
 // owes reports whether an update is unanswered.
-func (k *link) owes() bool { return k.answered < k.asked }
+func (k *link) owes() bool { return k.Answered < k.asked }
 
 // ticksToSpare counts the ticks before an answer could be overdue, or a copy due its update.
 func (r *Replica) ticksToSpare() uint8 {

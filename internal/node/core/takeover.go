@@ -7,6 +7,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/mesh"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/paxos"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 )
@@ -97,20 +98,16 @@ func (t *Table) onPrepare(from mesh.Sender, p *prepare) {
 	if !r.mayJoin(p.Config.Number) || !sure && !r.doubt(&p.Config, from.ID) || mutant.On("ignore a candidate outside the config") && !slices.Contains(state.Nodes(r.Header.Config.Voters()), from.ID) {
 		return
 	}
-	v := holds
-	switch {
-	case p.Stamp.Less(mutant.Zero("candidate may be behind", r.Header.Stamp)):
-		v = mismatch
-	case p.Ballot.Less(r.Promised):
-		v = outranked
-	case r.belowFloor(p.Stamp) && !mutant.On("seat promises below its floor"):
-		v = unsure
+	voter := r.elector()
+	v := voter.Prepare(p.Ballot, p.Stamp)
+	switch v {
+	case unsure:
 		r.questionFloors(from.ID)
-	default:
+	case holds:
 		if r.campaign != nil && r.campaign.ballot.Less(p.Ballot) {
 			r.deferTo(from.ID)
 		}
-		if r.promise(p.Ballot); p.First != nil && sure {
+		if r.promise(voter.Promised); p.First != nil && sure {
 			r.holdBid(from, p)
 			return
 		}
@@ -164,28 +161,10 @@ func (r *Replica) onLatePromise(p *promise) {
 }
 
 func (r *Replica) tally() {
-	t, c, config := r.table, r.campaign, &r.Header.Config
-	promised := func(seat state.SeatID) bool {
-		a, answered := c.answer(seat)
-		if seat == r.ID {
-			return !r.belowFloor(r.Header.Stamp) || mutant.On("candidate below its floor counts itself")
-		}
-		return answered && a.Verdict == holds && !r.Header.Stamp.Less(mutant.Zero("candidate may be behind", a.Stamp))
-	}
-	if mutant.On("takeover ignores the next seats") {
-		config = &state.Config{Seats: config.Seats}
-	}
-	if r.elected(config, promised) {
+	switch r.outcome() {
+	case paxos.Won:
 		r.win()
-		return
-	}
-	awaited := func(seat state.SeatID) bool {
-		_, answered := c.answer(seat)
-		return seat != r.ID && !answered && t.Live(seat)
-	}
-	// A candidate below its floor may yet count, but only if an answer lowers that.
-	hopeful := slices.ContainsFunc(config.Voters(), awaited) || mutant.On("candidate awaits its own answer")
-	if !hopeful || !config.Quorum(func(seat state.SeatID) bool { return seat == r.ID || promised(seat) || awaited(seat) }) {
+	case paxos.Lost:
 		r.lose()
 	}
 }

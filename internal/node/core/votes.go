@@ -1,0 +1,52 @@
+package core
+
+import (
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/paxos"
+	"tagalong/internal/node/state"
+)
+
+// Package paxos decides, on values that the replica makes for it here.
+
+// voter leaves out the floor, which only elections need.
+func (r *Replica) voter() paxos.Voter {
+	return paxos.Voter{Promised: r.Promised, Stamp: r.Header.Stamp}
+}
+
+func (r *Replica) elector() paxos.Voter {
+	v := r.voter()
+	for _, f := range r.table.floors.of[r.Group] {
+		if r.table.binds(f, v.Floor) {
+			v.Floor = f.Stamp
+		}
+	}
+	return v
+}
+
+// outcome tallies the seat's campaign.
+func (r *Replica) outcome() paxos.Outcome {
+	c := paxos.Candidate{Voter: r.elector(), Seat: r.ID, Doubtful: r.countsInDoubt()}
+	return c.Tally(&r.Header.Config, func(seat state.SeatID) (paxos.Promise, bool) {
+		if a, answered := r.campaign.answer(seat); answered {
+			return paxos.Promise{Verdict: a.Verdict, Stamp: a.Stamp, Doubtful: a.Doubtful}, true
+		}
+		return paxos.Promise{}, false
+	}, r.table.Live)
+}
+
+func (r *Replica) countsInDoubt() bool {
+	return r.doubtful() && !mutant.On("doubtful seat is sure of itself")
+}
+
+// ownVote is the vote of the seat that counts.
+func (r *Replica) ownVote(value uint64) paxos.Vote { return paxos.Cast(value, r.countsInDoubt()) }
+
+// held is the highest Seq of the owner's ballot that a quorum holds.
+func (r *Replica) held(config *state.Config) uint64 {
+	return paxos.Agreed(config, func(seat state.SeatID) paxos.Vote {
+		if seat == r.ID {
+			return r.ownVote(r.lead.synced.Stamp.Seq)
+		}
+		return r.lead.link(seat).Held()
+	})
+}

@@ -1,0 +1,59 @@
+package paxos
+
+import (
+	"slices"
+
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
+)
+
+// Promise is a voter's answer to a prepare.
+type Promise struct {
+	Verdict  Verdict
+	Stamp    state.Stamp
+	Doubtful bool
+}
+
+// Candidate is a seat that stands for its group.
+type Candidate struct {
+	Voter
+	Seat     state.SeatID
+	Doubtful bool
+}
+
+// Outcome is how an election stands.
+type Outcome uint8
+
+// The outcomes.
+const (
+	Undecided Outcome = iota
+	Won
+	Lost
+)
+
+// Tally counts the answers so far. Live says who may yet answer, and decides only when to give up.
+func (c *Candidate) Tally(config *state.Config, answer func(state.SeatID) (Promise, bool), live func(state.SeatID) bool) Outcome {
+	if mutant.On("takeover ignores the next seats") {
+		config = &state.Config{Seats: config.Seats}
+	}
+	vote := func(seat state.SeatID) Vote {
+		if seat == c.Seat {
+			return Cast(oneIf(!c.Stamp.Less(c.Floor) || mutant.On("candidate below its floor counts itself")), c.Doubtful)
+		}
+		p, answered := answer(seat)
+		return Cast(oneIf(answered && p.Verdict == Holds && !c.Stamp.Less(mutant.Zero("candidate may be behind", p.Stamp))), p.Doubtful)
+	}
+	if Agreed(config, vote) > 0 {
+		return Won
+	}
+	awaited := func(seat state.SeatID) bool {
+		_, answered := answer(seat)
+		return seat != c.Seat && !answered && live(seat)
+	}
+	// A candidate below its floor may yet count, but only if an answer lowers that.
+	hopeful := slices.ContainsFunc(config.Voters(), awaited) || mutant.On("candidate awaits its own answer")
+	if hopeful && config.Quorum(func(seat state.SeatID) bool { return seat == c.Seat || vote(seat).Value > 0 || awaited(seat) }) {
+		return Undecided
+	}
+	return Lost
+}

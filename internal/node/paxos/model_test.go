@@ -1,0 +1,178 @@
+package paxos
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"tagalong/internal/member"
+	"tagalong/internal/node/state"
+)
+
+// The model joins the step functions by a network that delivers any message at any time, or never, or again.
+// A state is the list of all its writes, so a committed one that is lost shows at once.
+
+type seat struct {
+	Voter
+	id       state.SeatID
+	writes   []int
+	doubtful bool
+
+	ballot   state.Ballot // that it stands for, or leads
+	promises map[state.SeatID]Promise
+	progress map[state.SeatID]*Progress // nil unless it leads
+	written  map[uint64][]int           // by Seq
+}
+
+type model struct {
+	rand      *rand.Rand
+	config    state.Config
+	seats     []*seat
+	inFlight  []func()
+	serial    int
+	committed []int
+	commits   int
+	failure   string
+}
+
+func newModel(seed uint64) *model {
+	m := &model{rand: rand.New(rand.NewPCG(seed, 0))}
+	var ids []state.SeatID
+	for i := range 3 + 2*m.rand.IntN(2) {
+		ids = append(ids, state.SeatID{Node: member.ID(i + 1)})
+		m.seats = append(m.seats, &seat{id: ids[i]})
+	}
+	m.config.Seats = ids
+	return m
+}
+
+func (m *model) send(deliver func()) { m.inFlight = append(m.inFlight, deliver) }
+
+func (m *model) others(s *seat, f func(*seat)) {
+	for _, other := range m.seats {
+		if other != s {
+			m.send(func() { f(other) })
+		}
+	}
+}
+
+func (m *model) stand(s *seat) {
+	m.serial++
+	ballot, stamp := state.Ballot{Round: s.Promised.Round + 1, Run: m.rand.Uint64(), Owner: s.id.Node}, s.Stamp
+	s.ballot, s.promises, s.progress = ballot, map[state.SeatID]Promise{}, nil
+	m.others(s, func(voter *seat) {
+		promise := Promise{voter.Prepare(ballot, stamp), voter.Stamp, voter.doubtful}
+		m.send(func() {
+			if s.ballot != ballot || s.promises == nil || ballot.Less(s.Promised) {
+				return
+			}
+			s.promises[voter.id] = promise
+			c := Candidate{s.Voter, s.id, s.doubtful}
+			answer := func(id state.SeatID) (Promise, bool) { p, ok := s.promises[id]; return p, ok }
+			if c.Tally(&m.config, answer, func(state.SeatID) bool { return true }) == Won {
+				m.lead(s, ballot)
+			}
+		})
+	})
+}
+
+func (m *model) lead(s *seat, ballot state.Ballot) {
+	s.Promised, s.ballot, s.promises = ballot, ballot, nil
+	s.progress, s.written = map[state.SeatID]*Progress{}, map[uint64][]int{}
+	for _, other := range m.seats {
+		s.progress[other.id] = new(Progress)
+	}
+	m.write(s)
+}
+
+func (s *seat) leads() bool { return s.progress != nil && s.Promised == s.ballot }
+
+func (m *model) write(s *seat) {
+	m.serial++
+	s.writes, s.Stamp = append(slices.Clip(s.writes), m.serial), state.Stamp{Ballot: s.ballot, Seq: s.Stamp.Seq + 1}
+	ballot, stamp, writes, ask := s.ballot, s.Stamp, s.writes, uint64(m.serial)
+	s.written[stamp.Seq] = writes
+	m.others(s, func(voter *seat) {
+		if !voter.Accept(ballot) {
+			return
+		}
+		if voter.Stamp.Less(stamp) {
+			voter.Stamp, voter.writes = stamp, writes
+		}
+		ack := Ack{voter.Stamp, ask, voter.doubtful}
+		m.send(func() {
+			if s.leads() && s.ballot == ballot {
+				s.progress[voter.id].Step(ballot, ack)
+				m.count(s)
+			}
+		})
+	})
+}
+
+func (m *model) count(s *seat) {
+	state, held := s.written[Agreed(&m.config, func(id state.SeatID) Vote {
+		if id == s.id {
+			return Cast(s.Stamp.Seq, s.doubtful)
+		}
+		return s.progress[id].Held()
+	})]
+	if shared := min(len(state), len(m.committed)); !slices.Equal(state[:shared], m.committed[:shared]) {
+		m.failure = fmt.Sprintf("%v commits after %v", state, m.committed)
+	} else if held && len(state) > len(m.committed) {
+		m.committed, m.commits = state, m.commits+1
+	}
+}
+
+func (m *model) handOff(s, to *seat) {
+	next, last := s.ballot, s.Stamp
+	next.Hop, next.Owner = next.Hop+1, to.id.Node
+	s.Promised, s.progress = next, nil
+	m.send(func() {
+		if !to.doubtful && to.Inherit(next, last) {
+			m.lead(to, next)
+		}
+	})
+}
+
+// run gives a model after its steps. With forgets, one of five seats loses all that it has, and votes in doubt from then on.
+func run(seed uint64, forgets bool) *model {
+	m := newModel(seed)
+	forgetAt := m.rand.IntN(300)
+	for step := 0; step < 400 && m.failure == ""; step++ {
+		s, other := m.seats[m.rand.IntN(len(m.seats))], m.seats[m.rand.IntN(len(m.seats))]
+		switch action := m.rand.IntN(24); {
+		case step == forgetAt && forgets && len(m.seats) == 5:
+			*s = seat{id: s.id, doubtful: true}
+		case action == 0:
+			m.stand(s)
+		case action < 4 && s.leads():
+			m.write(s)
+		case action == 4 && s.leads() && other != s:
+			m.handOff(s, other)
+		case len(m.inFlight) > 0:
+			// Mostly a recent message, so that ballots get somewhere.
+			i := len(m.inFlight) - 1 - m.rand.IntN(min(len(m.inFlight), []int{4, 8, 64}[m.rand.IntN(3)]))
+			deliver := m.inFlight[i]
+			if m.rand.IntN(8) > 0 {
+				m.inFlight = slices.Delete(m.inFlight, i, i+1)
+			}
+			deliver()
+		}
+	}
+	return m
+}
+
+func TestNoCommittedWriteIsLost(t *testing.T) {
+	const seeds = 10000
+	commits := 0
+	for seed := range uint64(seeds) {
+		m := run(seed, seed%2 == 0)
+		if commits += m.commits; m.failure != "" {
+			t.Fatalf("seed %d: %s", seed, m.failure)
+		}
+	}
+	if commits < 2*seeds {
+		t.Errorf("only %d commits", commits)
+	}
+}
