@@ -53,6 +53,10 @@ Bulk calls now wait with letters, behind players' calls, and the loader's own wi
 
 A frame can bring a thousand answers from the directory, and each starts a birth. An edge takes 32 in a turn, so that its beats go on.
 
+A load pressed the two busiest edges, which then bore about a tenth of their groups at their neighbours. A bulk call's group now stays at its entry, unless that has no room.
+
+With one regional killed for 7 s and another paused for 3, the load went on at 9,600 to 11,500 births a second, and its check passed.
+
 The window is 2,048 for each regional. A generator gets its players' share of that, so a busy cell's ends with the rest.
 
 ## Moves

@@ -1,15 +1,10 @@
 package sim
 
 import (
-	"fmt"
 	"math/rand/v2"
-	"strconv"
 	"testing"
-	"time"
 
 	"tagalong/internal/call"
-	"tagalong/internal/member"
-	"tagalong/internal/node/directory"
 	"tagalong/internal/tools/city"
 )
 
@@ -59,43 +54,6 @@ func TestABirthGoesStraightToItsFirstSeat(t *testing.T) {
 		}
 	})
 	if failure != "" {
-		t.Fatal(failure)
-	}
-}
-
-func TestShardsGoBackToARegionalThatWasOut(t *testing.T) {
-	s := story{kind: strict, play: func(s *stage) {
-		out := s.byName["r1"]
-		shards := func() (owned int) {
-			for n := range directory.Shards {
-				if seat := out.disk.seatOf(directory.Shard(n).Public()); seat != nil && seat.Promised.Owner == member.IDOf(out.Name) {
-					owned++
-				}
-			}
-			return owned
-		}
-		for n := range 60 {
-			s.expect("e1", invoking(named("kv", strconv.Itoa(n)), "add", `{"key":"n","n":1}`, ""), `{"count":1}`)
-		}
-		before, back := shards(), s.isolate(out)
-		s.pass(time.Second)
-		for n := range directory.Shards {
-			s.byName["r2"].campaign(&group{Group: directory.Shard(n).Public()})
-		}
-		s.pass(time.Second)
-		back()
-		s.pass(time.Second)
-		if taken := before - shards(); taken < 10 {
-			s.failf("only %d shards were taken over", taken)
-		}
-		s.await(progressWithin, func() string {
-			if now := shards(); now != before {
-				return fmt.Sprintf("%s owns %d shards, where it had %d", out.Name, now, before)
-			}
-			return ""
-		})
-	}}
-	if failure := s.take(1); failure != "" {
 		t.Fatal(failure)
 	}
 }

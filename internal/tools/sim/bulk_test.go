@@ -139,3 +139,21 @@ func TestAListOfLongShardsNamesEachGroupOnce(t *testing.T) {
 		t.Fatal(failure)
 	}
 }
+
+func TestAPressedEdgeKeepsWhatIsLoadedThere(t *testing.T) {
+	story{kind: strict, play: func(s *stage) {
+		bear := func(name string, bulk bool) (owner string) {
+			req := call.Request{Group: named("kv", name), Method: "put", Argument: encode(argument{Key: "k", Value: new("v")}), Bulk: bulk}
+			return outcome(s.world, func(then func(call.Reply)) { s.stranger().send(s.c, req, then) }).Node
+		}
+		s.c.diskLag = 60 * ms
+		for n := range 300 {
+			s.stranger().send(s.c, call.Request{Group: named("kv", "busy"+strconv.Itoa(n)), Method: "dump", Argument: encode(argument{}), Bulk: true}, func(call.Reply) {})
+			s.pass(20 * ms)
+		}
+		if played, loaded := bear("played", false), bear("loaded", true); played == s.c.Name || loaded != s.c.Name {
+			s.failf("at %s, a player's group is born at %q, and a loaded one at %q", s.c.Name, played, loaded)
+		}
+		s.c.diskLag = 0
+	}}.takeAll(t)
+}
