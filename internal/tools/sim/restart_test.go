@@ -137,6 +137,15 @@ var _ = tell(
 		}
 	}, nil},
 
+	story{"a disk goes back, meets its witness, and is then left with the voter that lacks a write", strict, func(s *stage) {
+		copied := s.a.disk.afterCrash(0)
+		s.writeWithout(s.b, s.c, s.d)
+		s.drop(s.owner, anyone, wire.Update, wire.Enlist)
+		s.putBack(s.a, copied)
+		s.leaveOnly(s.a, s.b)
+		s.standAndRead(s.b)
+	}, []string{"old disk goes unnoticed"}},
+
 	story{"a copy from a clean stop is put back", strict, func(s *stage) {
 		copied := s.farewellWithoutOwner()
 		s.writeWithout(s.b)

@@ -312,7 +312,7 @@ var stories = []story{
 		s.owner.start()
 		s.pass(time.Second)
 		loseOwner(s)
-	}, []string{"vote without the other voters' word", "old disk goes unnoticed", "wiped seat votes"}},
+	}, []string{"vote without the other voters' word", "wiped seat votes"}},
 
 	{"a voter restarts while another is gone for good, and the group moves on without that one", strict, func(s *stage) {
 		s.settleOn(s.owner, s.a, s.b, s.c, s.d)
