@@ -62,7 +62,8 @@ func (r *Replica) doubt(shown *state.Config, leader member.ID) bool {
 	if r.doubted() {
 		return r.Sound()
 	}
-	useful := !r.Header.Config.Has(r.ID) || paxos.OneToSpare(r.Header.Config.Seats, t.Live)
+	useful := !r.Header.Config.Has(r.ID) || paxos.OneToSpare(r.Header.Config.Seats, t.Live) ||
+		shown.Number > held.Number && paxos.OneToSpare(shown.Seats, t.Live) && !mutant.On("doubt is judged by an old config")
 	if !useful || !slices.ContainsFunc(held.Voters(), t.silent) && !slices.ContainsFunc(shown.Voters(), t.silent) || !r.Sound() {
 		return false
 	}

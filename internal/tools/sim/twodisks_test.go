@@ -165,6 +165,23 @@ var _ = tell(
 		s.mustWriteAt(s.c, failOverWithin)
 	}, []string{"copy never becomes an original"}},
 
+	story{"one of five voters is out, and two crash, of which one has missed the end of a move", strict, func(s *stage) {
+		unheard := s.drop(s.b, s.owner, wire.Ack) // so that the joint config needs a new seat
+		s.seat(s.g, s.owner, s.a, s.d, s.c, s.b)
+		s.within(3*time.Second, func() bool {
+			seat := s.c.disk.seatOf(s.g.Group)
+			return seat != nil && seat.Header.Config.Joint()
+		})
+		behind := s.drop(anyone, s.c, wire.Update)
+		unheard()
+		s.pass(2 * time.Second)
+		s.isolate(s.a)
+		s.restart(s.c)
+		s.restart(s.d)
+		behind()
+		s.mustWriteAt(s.owner, failOverWithin)
+	}, []string{"doubt is judged by an old config"}},
+
 	story{"the power is cut, and one of five voters doesn't return", strict, func(s *stage) {
 		s.settleOn(s.owner, s.a, s.d, s.c, s.b)
 		s.isolate(pick(s.rand, s.owner, s.a, s.d))
