@@ -43,7 +43,7 @@ func (s *stage) spareOn(seats ...*machine) []*machine {
 
 // hush loses the calls of some machines, and so keeps the directory from hearing what they know.
 func (s *stage) hush(machines ...*machine) (lift func()) {
-	return s.once(s.sever(&cut{only: kindsOf(wire.Call), blocks: func(from, to *machine) bool {
+	return s.once(s.sever(&cut{only: kindsOf(wire.Call, wire.Consultation), blocks: func(from, to *machine) bool {
 		return slices.Contains(machines, from) && to.Kind == member.Regional
 	}}))
 }
