@@ -34,16 +34,13 @@ func buildImage(binary []byte, dir string) error {
 		return err
 	}
 	defer in.close()
-	if err := in.memory.Grow(start.size); err != nil {
-		return err
-	}
-	in.machine.Resize(start.size)
+	in.growTo(start.size)
 	for _, segment := range start.data {
 		copy(in.memory.Bytes()[segment.Offset:], segment.Bytes)
 	}
 	var manifests []byte
 	for _, name := range []string{startExport, initializeExport, manifestExport} {
-		if in.machine.enter(name) {
+		if in.enter(name) {
 			// Fixed inputs give every machine the same snapshot.
 			done := in.execute(run{inv: &function.Invocation{Method: name, Now: time.Unix(0, 0), State: noState{}}, ticks: in.ticks})
 			if done.Err != nil {
@@ -83,9 +80,6 @@ func prepare(binary []byte) (_ *wasm.Module, start startingMemory, err error) {
 		if each.Module != abiModule && each.Module != wasiModule {
 			return nil, start, fmt.Errorf("it imports %.100q from %.100q, and this platform offers %s and %s", each.Name, each.Module, abiModule, wasiModule)
 		}
-		if _, err := resolve(each.Module, each.Name, m.Types[each.Type]); err != nil {
-			return nil, start, err
-		}
 	}
 	exports := []wasm.Export{{Name: "memory", Kind: wasm.MemoryExport}}
 	for _, name := range []string{initializeExport, manifestExport, callExport} {
@@ -108,11 +102,12 @@ func prepare(binary []byte) (_ *wasm.Module, start startingMemory, err error) {
 	return m, start, nil
 }
 
-// instrument makes a module safe to run, and says which global counts its fuel.
-func instrument(m *wasm.Module) (fuel uint32) {
+// instrument makes a module safe to run.
+func instrument(m *wasm.Module) []byte {
 	m.ShortenJumps()
 	m.SimplifyComparisons()
-	return meter.Instrument(m)
+	meter.Instrument(m)
+	return m.Encode()
 }
 
 func parseManifests(text []byte) (functions map[string]function.Manifest, err error) {

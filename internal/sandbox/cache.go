@@ -48,7 +48,8 @@ func Validate(ctx context.Context, cacheDir string, binary []byte) (Module, erro
 		module.Functions = m.Functions
 		return errors.Join(verify(dir), verify(filepath.Join(dir, nativeDir)), err)
 	}
-	err := cache(cacheDir).open(ctx, module.Hash, func() ([]byte, error) { return binary, nil }, describe)
+	haste := min(max(1, cores()-1), 4) // a core is left to the node, and more gain little
+	err := cache(cacheDir).open(ctx, module.Hash, haste, func() ([]byte, error) { return binary, nil }, describe)
 	return module, err
 }
 
@@ -78,8 +79,8 @@ func lockFolder(dir string, how int) *os.File {
 // pin keeps an image from being pruned until the file is closed.
 func pin(dir string) *os.File { return lockFolder(dir, syscall.LOCK_SH) }
 
-// open calls read on a module's image. If that fails, the image is absent or damaged, so it builds one and calls read again.
-func (c cache) open(ctx context.Context, hash string, fetch func() ([]byte, error), read func(dir string) error) error {
+// open calls read on a module's image. If that fails, the image is absent or damaged, so it builds one, on so many cores, and calls read again.
+func (c cache) open(ctx context.Context, hash string, cores int, fetch func() ([]byte, error), read func(dir string) error) error {
 	if sum, err := hex.DecodeString(hash); err != nil || len(sum) != sha256.Size {
 		return fmt.Errorf("%q is not a module's hash", hash)
 	}
@@ -96,14 +97,14 @@ func (c cache) open(ctx context.Context, hash string, fetch func() ([]byte, erro
 	if got := hashOf(binary); got != hash {
 		return fmt.Errorf("the bytes fetched for module %s have the hash %s", hash, got)
 	}
-	if err := c.build(ctx, binary, hash, damaged); err != nil {
+	if err := c.build(ctx, binary, hash, cores, damaged); err != nil {
 		return err
 	}
 	return read(dir)
 }
 
 // build makes an image, unless another process has done so while this one waited for the lock.
-func (c cache) build(ctx context.Context, binary []byte, hash string, damaged os.FileInfo) error {
+func (c cache) build(ctx context.Context, binary []byte, hash string, cores int, damaged os.FileInfo) error {
 	dir, bay := c.dir(hash), hash[:1]
 	unlock, err := c.lock(ctx, bay)
 	if err != nil {
@@ -119,7 +120,7 @@ func (c cache) build(ctx context.Context, binary []byte, hash string, damaged os
 	if err := errors.Join(os.RemoveAll(draft), os.Mkdir(draft, 0o700)); err != nil {
 		return err
 	}
-	if err := buildInChild(ctx, binary, draft); err != nil {
+	if err := buildInChild(ctx, binary, draft, cores); err != nil {
 		return err
 	}
 	return errors.Join(os.RemoveAll(dir), os.Rename(draft, dir))

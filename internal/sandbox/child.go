@@ -29,7 +29,6 @@ const (
 func init() {
 	if dir := os.Getenv(childVariable); dir != "" {
 		runInBackground()
-		debug.SetGCPercent(chosenCompiler.traits().gcPercent)
 		go watchLimits()
 		go func() {
 			_, _ = io.Copy(io.Discard, os.Stdin) // ends when the parent does
@@ -71,21 +70,21 @@ func watchLimits() {
 	}
 }
 
-// buildsAtOnce is how many children a node has cores and memory for.
+// buildsAtOnce is how many children a node has room for. Each has one core, which gets more done in all than sharing the cores of one.
 func buildsAtOnce(cfg Config) int {
-	const usualBuildBytes = 64 << 20
-	return max(1, min(cfg.Workers/chosenCompiler.traits().cores, int(cfg.MemoryBytes/usualBuildBytes)))
+	const perBuildBytes = 64 << 20 // of the sandbox's eighth of the memory
+	return max(1, min(cfg.Workers, int(cfg.MemoryBytes/perBuildBytes)))
 }
 
 // buildInChild is buildImage behind a process boundary. It gives a *call.Error if the fault is the module's.
-func buildInChild(ctx context.Context, binary []byte, dir string) error {
+func buildInChild(ctx context.Context, binary []byte, dir string, cores int) error {
 	upload := filepath.Join(dir, uploadFile)
 	self, err := executable()
 	if err = errors.Join(err, os.WriteFile(upload, binary, 0o600)); err != nil {
 		return err
 	}
 	child := exec.CommandContext(ctx, self)
-	child.Env = []string{fmt.Sprint("GOMAXPROCS=", chosenCompiler.traits().cores), childVariable + "=" + dir, "GORACE=atexit_sleep_ms=0", "GOCOVERDIR=" + filepath.Dir(dir)}
+	child.Env = []string{fmt.Sprint("GOMAXPROCS=", cores), childVariable + "=" + dir, "GORACE=atexit_sleep_ms=0", "GOCOVERDIR=" + filepath.Dir(dir)}
 	if _, err := child.StdinPipe(); err != nil {
 		return err
 	}

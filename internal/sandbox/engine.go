@@ -2,69 +2,91 @@ package sandbox
 
 import (
 	"context"
+	"errors"
 
-	"tagalong/internal/sandbox/amd64"
+	"github.com/tetratelabs/wazero"
+	"github.com/tetratelabs/wazero/api"
+	"github.com/tetratelabs/wazero/imports/wasi_snapshot_preview1"
+
 	"tagalong/internal/sandbox/memory"
+	"tagalong/internal/sandbox/meter"
 	"tagalong/internal/sandbox/wasm"
 )
 
-// A compiler makes machine code. Ours is the quicker, and wazero serves every machine that ours doesn't (journal/own-compiler.md).
-type compiler interface {
-	traits() traits
-	// compile meters a module and gives its code. It saves in dir whatever else open needs.
-	compile(ctx context.Context, m *wasm.Module, dir string) (code []byte, _ error)
-	open(ctx context.Context, folder sealed, code []byte) (program, error)
-}
-
-type traits struct {
-	name      string // in those of its images
-	cores     int    // that a build uses
-	gcPercent int    // of a build
-}
-
-var chosenCompiler = func() compiler {
-	if amd64.Available() {
-		return ownCompiler{}
-	}
-	return wazeroCompiler{}
-}()
-
-// A program is a module's code, linked to the host's functions.
-type program interface {
-	newMachine(*instance) (machine, error)
-	// tableBytes is about how much of the heap it takes.
-	tableBytes() int
-	close()
-}
-
-// A machine runs a program for one instance.
-type machine interface {
-	// Memory is the addresses that it has reserved for the guest.
-	Memory() []byte
-	// Resize tells it the memory's size, between calls.
-	Resize(size int)
-	// global gives nil if there is no such export.
-	global(name string) global
-	// enter chooses the export that run calls. It reports whether there is one.
-	enter(name string) bool
-	run() error
-	StackUsed() int
-	ShrinkStack(keep int)
-	Close()
-}
-
-type global interface {
-	Get() uint64
-	Set(uint64)
-}
-
-// engine is a program with the code that it runs.
+// engine is one module as native code, linked to the host's functions.
 type engine struct {
-	program program
-	code    memory.Code
+	cache    wazero.CompilationCache
+	runtime  wazero.Runtime
+	compiled wazero.CompiledModule
+
+	// Once it has adopted a file's code:
+	unmap     func()
+	code      memory.Code
+	functions int
+}
+
+// newEngine compiles a module. Given a folder, it keeps the result there, or finds it there.
+func newEngine(ctx context.Context, dir string, module []byte) (_ *engine, err error) {
+	e := &engine{cache: wazero.NewCompilationCache()}
+	if dir != "" {
+		if e.cache, err = wazero.NewCompilationCacheWithDir(dir); err != nil {
+			return nil, err
+		}
+	}
+	e.runtime = wazero.NewRuntimeWithConfig(ctx, wazero.NewRuntimeConfig().WithCompilationCache(e.cache))
+	if err = e.link(ctx); err == nil {
+		e.compiled, err = e.runtime.CompileModule(ctx, module)
+	}
+	if err != nil {
+		e.close()
+		return nil, err
+	}
+	return e, nil
 }
 
 func (e *engine) close() {
-	e.program.close()
-	e.code.Close()
+	if e.unmap != nil {
+		e.unmap()
+	}
+	_ = e.runtime.Close(context.Background())
+	_ = e.cache.Close(context.Background())
+}
+
+func (e *engine) link(ctx context.Context) error {
+	// The stock WASI module lends its signatures, never its code, which is neither metered nor replayable.
+	stock, err := wasi_snapshot_preview1.NewBuilder(e.runtime).Compile(ctx)
+	if err != nil {
+		return err
+	}
+	system := e.runtime.NewHostModuleBuilder(wasiModule)
+	for name, definition := range stock.ExportedFunctions() {
+		implementation, ok := wasi[name]
+		if !ok {
+			implementation = func(*instance, []uint64) uint64 { return errnoNotSupported }
+		}
+		export(system, name, definition.ParamTypes(), definition.ResultTypes(), func(in *instance, a []uint64) {
+			a[0] = implementation(in, a)
+		})
+	}
+	platform := e.runtime.NewHostModuleBuilder(abiModule)
+	for name, f := range abi {
+		signature := wasm.Signature(f.params, f.results)
+		export(platform, name, signature.Params, signature.Results, f.call)
+	}
+	metering := e.runtime.NewHostModuleBuilder(meter.HostModule)
+	export(metering, meter.Checkpoint, nil, nil, (*instance).refuel)
+
+	for _, module := range []wazero.HostModuleBuilder{system, platform, metering} {
+		_, failure := module.Instantiate(ctx)
+		err = errors.Join(err, failure)
+	}
+	return err
+}
+
+func export(module wazero.HostModuleBuilder, name string, params, results []api.ValueType, call func(*instance, []uint64)) {
+	module.NewFunctionBuilder().WithGoFunction(api.GoFunc(func(ctx context.Context, args []uint64) {
+		in := ctx.Value(instanceKey{}).(*instance)
+		in.charge(hostCallFuel)
+		call(in, args)
+	}), params, results).Export(name)
 }

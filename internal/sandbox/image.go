@@ -13,13 +13,11 @@ import (
 
 // An image is a folder that holds a module ready to run: metered, compiled and initialized.
 const (
+	imageFormat  = "v8" // changes with the meter, and with the files in an image
 	snapshotFile = "memory"
 	metaFile     = "meta.json"
 	nativeDir    = "native"
 )
-
-// imageFormat changes with the meter, with a compiler's code, and with the files in an image.
-var imageFormat = "v7" + chosenCompiler.traits().name
 
 func isCurrentImage(name string) bool { return strings.HasPrefix(name, imageFormat+"-") }
 

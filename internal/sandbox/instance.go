@@ -1,55 +1,98 @@
 package sandbox
 
 import (
+	"context"
 	"errors"
+	"reflect"
 	"sync"
+
+	"github.com/tetratelabs/wazero"
+	"github.com/tetratelabs/wazero/api"
+	"github.com/tetratelabs/wazero/experimental"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/sandbox/memory"
 	"tagalong/internal/sandbox/meter"
+	"tagalong/internal/sandbox/wasm"
 )
 
 // instance is a module with memory of its own, which runs one call at a time.
 type instance struct {
 	run
 
-	machine     machine
-	fuel, stack global
-	globals     []global
+	ctx         context.Context // leads host functions back here
+	module      api.Module
+	entry       entryPoint
+	fuel, stack api.MutableGlobal
+	globals     []api.MutableGlobal
 
 	usual int // the size at which each call begins
 	wear  wear
 }
 
-func (e *engine) instantiate(snapshot *memory.Snapshot) (_ *instance, err error) {
-	in := &instance{usual: snapshot.Size()}
-	if in.machine, err = e.program.newMachine(in); err != nil {
+// entryPoint is an export, with the native stack on which it runs.
+type entryPoint struct {
+	api.Function
+	// The engine's own limit is too high, and only it knows how large frames are, so this reads its private field.
+	stack reflect.Value
+}
+
+// enter chooses the export that execute runs, with a fresh stack. It reports whether there is one.
+func (in *instance) enter(name string) bool {
+	export := in.module.ExportedFunction(name)
+	if export != nil {
+		in.entry = entryPoint{export, reflect.ValueOf(export).Elem().FieldByName("stack")}
+	}
+	return export != nil
+}
+
+type instanceKey struct{}
+
+func (e *engine) instantiate(snapshot *memory.Snapshot) (*instance, error) {
+	space, err := memory.New(snapshot, maxMemoryBytes)
+	if err != nil {
 		return nil, err
 	}
-	if in.memory, err = memory.New(snapshot, in.machine.Memory()); err != nil {
-		in.close()
+	in := &instance{run: run{memory: space}, usual: snapshot.Size()}
+	in.ctx = context.WithValue(context.Background(), instanceKey{}, in)
+	ctx := experimental.WithMemoryAllocator(in.ctx, experimental.MemoryAllocatorFunc(func(_, _ uint64) experimental.LinearMemory { return in }))
+	in.module, err = e.runtime.InstantiateModule(ctx, e.compiled, wazero.NewModuleConfig().WithName("").WithStartFunctions())
+	if err != nil {
+		space.Close()
 		return nil, err
 	}
-	in.machine.Resize(in.usual)
-	in.machine.enter(callExport)
-	in.fuel, in.stack = in.machine.global(meter.Fuel), in.machine.global(meter.Stack)
-	for g := in.machine.global(meter.GlobalName(0)); g != nil; g = in.machine.global(meter.GlobalName(len(in.globals))) {
-		in.globals = append(in.globals, g)
+	in.growTo(in.usual)
+	in.enter(callExport)
+	in.fuel, in.stack = in.global(meter.Fuel), in.global(meter.Stack)
+	for global := in.global(meter.GlobalName(0)); global != nil; global = in.global(meter.GlobalName(len(in.globals))) {
+		in.globals = append(in.globals, global)
 	}
 	return in, nil
 }
 
+func (in *instance) global(name string) api.MutableGlobal {
+	global, _ := in.module.ExportedGlobal(name).(api.MutableGlobal)
+	return global
+}
+
 func (in *instance) close() {
 	if in != nil {
-		in.machine.Close()
+		_ = in.module.Close(context.Background())
+		in.memory.Close()
 	}
+}
+
+func (in *instance) growTo(size int) {
+	in.module.Memory().Grow((uint32(size) - in.module.Memory().Size()) / wasm.PageBytes)
 }
 
 // reset undoes a call that took so much fuel, and keeps up to so many bytes of the pages that it wrote for the next.
 func (in *instance) reset(fuel int64, keep int) error {
 	if len(in.memory.Bytes()) > in.usual {
-		in.machine.Resize(in.usual)
+		// The engine can't shrink a memory, but tells the native code of the length whenever one grows.
+		reflect.ValueOf(in.module.Memory()).Elem().FieldByName("Buffer").SetLen(in.usual - wasm.PageBytes)
+		in.growTo(in.usual)
 	}
 	if in.wear.note(fuel, in.memory.Held()) {
 		keep = 0
@@ -76,25 +119,29 @@ func (w *wear) note(fuel int64, held int) bool {
 	return true
 }
 
-// grow serves a guest that asks for more memory. It ends the call if that can't be had.
-func (in *instance) grow(size int) {
-	if size > maxMemoryBytes {
-		in.fail("the function asked for more than its %d MiB of memory", maxMemoryBytes>>20)
+// Reallocate serves the engine when the memory grows.
+func (in *instance) Reallocate(size uint64) []byte {
+	if running := in.inv != nil; running {
+		if size > maxMemoryBytes {
+			in.fail("the function asked for more than its %d MiB of memory", maxMemoryBytes>>20)
+		}
+		if int(size) > in.usual+tryGrowthBytes {
+			in.outgrowTurn()
+		}
+		if !in.makeRoom(int(size)) {
+			in.stop(errOutgrown)
+		}
 	}
-	if size > in.usual+tryGrowthBytes {
-		in.outgrowTurn()
-	}
-	if !in.makeRoom(size) {
-		in.stop(errOutgrown)
-	}
-	if err := in.memory.Grow(size); err != nil {
-		in.stop(call.Errorf(call.Overloaded, "no room to run the function: %v", err))
-	}
+	in.memory.Grow(int(size))
+	return in.memory.Bytes()[:size:size]
 }
+
+// Free leaves the memory to close.
+func (in *instance) Free() {}
 
 // refuel is the checkpoint that metered code calls.
 func (in *instance) refuel([]uint64) {
-	if size := in.machine.StackUsed(); size > tryStackBytes {
+	if size := in.entry.stack.Len(); size > tryStackBytes {
 		if in.outgrowTurn(); size > maxStackBytes {
 			in.fail("the function's calls nest too deeply: its stack may use %d MiB", maxStackBytes>>20)
 		}
@@ -122,7 +169,7 @@ func (in *instance) execute(r run) report {
 	in.fuel.Set(sliceFuel)
 	in.stack.Set(sliceStackBytes)
 	var err error
-	in.memory.Use(func() { err = in.machine.run() })
+	in.memory.Use(func() { err = in.entry.CallWithStack(in.ctx, nil) })
 
 	done := report{output: string(in.output), large: in.large, outgrown: errors.Is(in.stopped, errOutgrown)}
 	done.fuel = in.spent + in.hostFuel + sliceFuel - int64(in.fuel.Get())
@@ -133,8 +180,8 @@ func (in *instance) execute(r run) report {
 	default:
 		done.Result, done.Effects, done.Shareable = append([]byte(nil), in.result...), in.effects, !in.personal
 	}
-	if in.forget(spare); done.large || in.machine.StackUsed() > tryStackBytes {
-		in.machine.ShrinkStack(tryStackBytes)
+	if in.forget(spare); in.entry.stack.Len() > tryStackBytes {
+		in.enter(callExport)
 	}
 	return done
 }

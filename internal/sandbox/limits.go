@@ -31,7 +31,7 @@ const (
 
 // What a call may use within a node's turn.
 const (
-	tryFuel        = 10_000_000
+	tryFuel        = 4_000_000
 	tryTime        = 2 * time.Millisecond // more than that fuel takes with cold caches, so that few attempts are given up for it
 	tryStackBytes  = 512 << 10
 	tryGrowthBytes = 2 << 20
@@ -39,7 +39,7 @@ const (
 
 // What a light call may use. Its fuel takes about as long as handing a call to a worker and back.
 const (
-	lightFuel = 1_000_000
+	lightFuel = 500_000
 	lightTime = 250 * time.Microsecond
 )
 

@@ -83,9 +83,6 @@ func TestADeployedModuleThatWasPutOutStillTakesCalls(t *testing.T) {
 }
 
 func TestCodeForAnotherEngineIsCompiledAgain(t *testing.T) {
-	if chosenCompiler != (wazeroCompiler{}) {
-		t.Skip("our own compiler's code is the same for every processor, and its version is in the image's name")
-	}
 	t.Parallel()
 	dir := t.TempDir()
 	module, err := Validate(t.Context(), dir, numbered(5))

@@ -11,7 +11,7 @@ const (
 // An estimate says what an image holds by itself, and what it shares with those of the same code. journal/many-modules.md
 type estimate func(*image) (own, shared int)
 
-func openBytes(im *image) (own, shared int) { return instanceBytes, im.engine.program.tableBytes() }
+func openBytes(im *image) (own, shared int) { return instanceBytes, 330 * im.engine.functions }
 
 func residentBytes(im *image) (own, shared int) {
 	return im.snapshot.Size() / 4, len(im.engine.code.Bytes) / 3

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"tagalong/internal/sandbox/memory"
 )
@@ -53,8 +54,15 @@ func openSealed(dir string) (sealed, error) {
 // verify checks all of a sealed folder.
 func verify(dir string) error {
 	folder, err := openSealed(dir)
-	for name := range folder.sums {
-		err = errors.Join(err, folder.read(name, discard))
+	return errors.Join(err, folder.verify(""))
+}
+
+// verify checks the files whose names have a prefix.
+func (s sealed) verify(prefix string) (err error) {
+	for name := range s.sums {
+		if strings.HasPrefix(name, prefix) {
+			err = errors.Join(err, s.read(name, discard))
+		}
 	}
 	return err
 }

@@ -30,33 +30,10 @@ var wasi = map[string]func(in *instance, a []uint64) uint64{
 		in.fillRandom(in.bytes(a[0], a[1]))
 		return errnoSuccess
 	},
-}
-
-// wasiParams has the parameters of all of WASI's functions. Each but proc_exit gives an i32.
-var wasiParams = map[string]string{
-	"args_get": "ii", "args_sizes_get": "ii", "environ_get": "ii", "environ_sizes_get": "ii", "clock_res_get": "ii", "clock_time_get": "iIi",
-	"fd_advise": "iIIi", "fd_allocate": "iII", "fd_close": "i", "fd_datasync": "i", "fd_fdstat_get": "ii", "fd_fdstat_set_flags": "ii",
-	"fd_fdstat_set_rights": "iII", "fd_filestat_get": "ii", "fd_filestat_set_size": "iI", "fd_filestat_set_times": "iIIi", "fd_pread": "iiiIi",
-	"fd_prestat_get": "ii", "fd_prestat_dir_name": "iii", "fd_pwrite": "iiiIi", "fd_read": "iiii", "fd_readdir": "iiiIi", "fd_renumber": "ii",
-	"fd_seek": "iIii", "fd_sync": "i", "fd_tell": "ii", "fd_write": "iiii", "path_create_directory": "iii", "path_filestat_get": "iiiii",
-	"path_filestat_set_times": "iiiiIIi", "path_link": "iiiiiii", "path_open": "iiiiiIIii", "path_readlink": "iiiiii", "path_remove_directory": "iii",
-	"path_rename": "iiiiii", "path_symlink": "iiiii", "path_unlink_file": "iii", "poll_oneoff": "iiii", "proc_exit": "i", "proc_raise": "i",
-	"random_get": "ii", "sched_yield": "", "sock_accept": "iii", "sock_recv": "iiiiii", "sock_send": "iiiii", "sock_shutdown": "ii",
-}
-
-// wasiFunction has no call if WASI has no such function.
-func wasiFunction(name string) hostFunction {
-	params, known := wasiParams[name]
-	switch implementation := wasi[name]; {
-	case !known:
-		return hostFunction{}
-	case name == "proc_exit":
-		return hostFunction{params, "", func(in *instance, a []uint64) { in.stop(fmt.Errorf("it exited with status %d", uint32(a[0]))) }}
-	case implementation == nil:
-		return hostFunction{params, "i", func(_ *instance, a []uint64) { a[0] = errnoNotSupported }}
-	default:
-		return hostFunction{params, "i", func(in *instance, a []uint64) { a[0] = implementation(in, a) }}
-	}
+	"proc_exit": func(in *instance, a []uint64) uint64 {
+		in.stop(fmt.Errorf("it exited with status %d", uint32(a[0])))
+		return errnoSuccess
+	},
 }
 
 func succeed(*instance, []uint64) uint64 { return errnoSuccess }

@@ -106,38 +106,28 @@ func (m *Memory) notePrivate(page span) {
 	}
 }
 
-// Reserve gives addresses that are not yet accessible, for an engine that has none of its own.
-func Reserve(size int) (space []byte, free func(), err error) {
-	if space, err = unix.Mmap(-1, 0, size, unix.PROT_NONE, blank); err != nil {
-		return nil, nil, fmt.Errorf("reserving a guest's memory: %w", err)
+// New reserves limit bytes, of which the first show the snapshot.
+func New(snapshot *Snapshot, limit int) (*Memory, error) {
+	space, err := unix.Mmap(-1, 0, max(limit, snapshot.Size()), writable, blank)
+	if err != nil {
+		return nil, fmt.Errorf("reserving a guest's memory: %w", err)
 	}
-	return space, func() { _ = unix.Munmap(space) }, nil
+	m := &Memory{snapshot: snapshot, space: space}
+	if err := m.remap(); err != nil {
+		m.Close()
+		return nil, err
+	}
+	return m, nil
 }
 
-// New shows a snapshot at the start of some reserved addresses.
-func New(snapshot *Snapshot, space []byte) (*Memory, error) {
-	m := &Memory{snapshot: snapshot, space: space, size: snapshot.Size()}
-	return m, m.remap()
-}
-
-// Bytes is the accessible part. A touch of the rest faults.
+// Bytes is the part that may be written: the snapshot's, and what Grow has added.
 func (m *Memory) Bytes() []byte { return m.space[:m.size:m.size] }
 
-// Grow makes the first size bytes accessible, until the next Reset.
-func (m *Memory) Grow(size int) error {
-	if err := m.protect(span{m.size, size}, writable); err != nil {
-		return err
-	}
-	m.size, m.extent = size, max(m.extent, size)
-	return nil
-}
+// Grow allows writes to the first size bytes, until the next Reset.
+func (m *Memory) Grow(size int) { m.size, m.extent = max(m.size, size), max(m.extent, size) }
 
-func (m *Memory) protect(s span, access int) error {
-	if s.to <= s.from {
-		return nil
-	}
-	return os.NewSyscallError("mprotect", unix.Mprotect(m.space[s.from:s.to], access))
-}
+// Close frees the memory.
+func (m *Memory) Close() { _ = unix.Munmap(m.space) }
 
 // Use runs the only code that may write to the memory. It keeps to one thread, which makes most Resets quicker.
 func (m *Memory) Use(write func()) {
@@ -179,9 +169,8 @@ func (m *Memory) Reset(keep int) error {
 			copy(m.space[s.from:s.to], m.snapshot.bytes[s.from:])
 		}
 	}
-	grown := span{end, m.size}
 	m.size = end
-	return m.protect(grown, unix.PROT_NONE)
+	return nil
 }
 
 // Cool gives back all the pages of a memory that has been reset, and those of its snapshot. They return when they are touched.
@@ -196,7 +185,7 @@ func (m *Memory) remap() error {
 	if err := m.retract(); err != nil || m.snapshot.Size() == 0 {
 		return err
 	}
-	err := m.cover(span{0, m.snapshot.Size()}, int(m.snapshot.file.Fd()), writable, unix.MAP_PRIVATE)
+	err := m.cover(span{0, m.snapshot.Size()}, int(m.snapshot.file.Fd()), unix.MAP_PRIVATE)
 	_ = unix.Madvise(m.Bytes(), unix.MADV_RANDOM)
 	return err
 }
@@ -207,10 +196,10 @@ func (m *Memory) retract() error {
 	if m.size, m.extent = grown.from, grown.from; grown.to <= grown.from {
 		return nil
 	}
-	return m.cover(grown, -1, unix.PROT_NONE, blank)
+	return m.cover(grown, -1, blank)
 }
 
-func (m *Memory) cover(s span, fd, access, flags int) error {
-	_, err := unix.MmapPtr(fd, 0, unsafe.Pointer(&m.space[s.from]), uintptr(s.to-s.from), access, flags|unix.MAP_FIXED)
+func (m *Memory) cover(s span, fd, flags int) error {
+	_, err := unix.MmapPtr(fd, 0, unsafe.Pointer(&m.space[s.from]), uintptr(s.to-s.from), writable, flags|unix.MAP_FIXED)
 	return os.NewSyscallError("mmap", err)
 }

@@ -21,17 +21,16 @@ func open(t testing.TB, size int) (*Memory, []byte) {
 	contents := make([]byte, size)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(contents)
 	clear(contents[size/2:][:size/4])
-	snapshot, errMap := Map(saved(t, contents))
-	space, free, errReserve := Reserve(2 * size)
-	if errMap != nil || errReserve != nil {
-		t.Fatal(errMap, errReserve)
-	}
-	t.Cleanup(snapshot.Close)
-	t.Cleanup(free)
-	m, err := New(snapshot, space)
+	snapshot, err := Map(saved(t, contents))
 	if err != nil {
 		t.Fatal(err)
 	}
+	t.Cleanup(snapshot.Close)
+	m, err := New(snapshot, 2*size)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(m.Close)
 	return m, contents
 }
 
@@ -49,8 +48,8 @@ func TestResetUndoesEveryWrite(t *testing.T) {
 			}
 			if round%15 == 0 {
 				span += 64 << 10 * random.IntN(65)
-				if err := m.Grow(span); err != nil || !bytes.Equal(m.Bytes(), want[:span]) {
-					t.Fatalf("round %d grew into an earlier one's writes: %v", round, err)
+				if m.Grow(span); !bytes.Equal(m.Bytes(), want[:span]) {
+					t.Fatalf("round %d grew into an earlier one's writes", round)
 				}
 			}
 			if round%400 == 0 {
@@ -66,7 +65,7 @@ func TestResetUndoesEveryWrite(t *testing.T) {
 		if err := m.Reset(2 << 20); err != nil {
 			t.Fatal(err)
 		}
-		if !bytes.Equal(m.Bytes(), want[:size]) {
+		if !bytes.Equal(m.space[:m.extent], want[:m.extent]) || round%100 == 0 && !bytes.Equal(m.space, want) {
 			t.Fatalf("round %d left a trace", round)
 		}
 	}

@@ -37,8 +37,8 @@ const (
 	refundedBytes = 1 << 10
 )
 
-// Instrument meters m, and exports its mutable globals so that the host can restore them. It gives the index of Fuel.
-func Instrument(m *wasm.Module) (fuel uint32) {
+// Instrument meters m, and exports its mutable globals so that the host can restore them.
+func Instrument(m *wasm.Module) {
 	mutable := 0
 	export := func(name string, index uint32) uint32 {
 		m.Exports = append(m.Exports, wasm.Export{Name: name, Kind: wasm.GlobalExport, Index: index})
@@ -61,7 +61,6 @@ func Instrument(m *wasm.Module) (fuel uint32) {
 	for i := range m.Functions {
 		p.meter(i, 0)
 	}
-	return p.fuel
 }
 
 type program struct {

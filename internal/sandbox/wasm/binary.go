@@ -30,19 +30,10 @@ func (r *reader) take(n uint32) []byte {
 }
 
 func (r *reader) byte() byte {
-	if len(r.rest) == 0 {
-		r.take(1)
-		return 0
+	if b := r.take(1); b != nil {
+		return b[0]
 	}
-	b := r.rest[0]
-	r.rest = r.rest[1:]
-	return b
-}
-
-func (r *reader) fixed(bytes uint32) int64 {
-	var word [8]byte
-	copy(word[:], r.take(bytes))
-	return int64(binary.LittleEndian.Uint64(word[:]))
+	return 0
 }
 
 func (r *reader) u32() uint32 {

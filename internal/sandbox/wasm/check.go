@@ -28,11 +28,6 @@ func (m *Module) check() error {
 	if m.Start != nil {
 		r.within(*m.Start, functions, "function")
 	}
-	for _, global := range m.Globals {
-		if Op(global.Init[0]).Type().Results[0] != global.Type {
-			return errors.New("a global's initial value has another type")
-		}
-	}
 	filled := 0
 	for _, element := range m.Elements {
 		filled += len(element.Functions)

@@ -7,84 +7,62 @@ type Op uint16
 
 // The opcodes that Tagalong reads or writes by name.
 const (
-	Unreachable       Op = 0x00
-	Nop               Op = 0x01
-	Block             Op = 0x02
-	Loop              Op = 0x03
-	If                Op = 0x04
-	Else              Op = 0x05
-	End               Op = 0x0b
-	Br                Op = 0x0c
-	BrIf              Op = 0x0d
-	BrTable           Op = 0x0e
-	Return            Op = 0x0f
-	Call              Op = 0x10
-	CallIndirect      Op = 0x11
-	Drop              Op = 0x1a
-	Select            Op = 0x1b
-	SelectTyped       Op = 0x1c
-	LocalGet          Op = 0x20
-	LocalSet          Op = 0x21
-	LocalTee          Op = 0x22
-	GlobalGet         Op = 0x23
-	GlobalSet         Op = 0x24
-	I32Load           Op = 0x28
-	I64Load           Op = 0x29
-	I32Load8U         Op = 0x2d
-	I32Store          Op = 0x36
-	I64Store          Op = 0x37
-	I64Store32        Op = 0x3e
-	MemorySize        Op = 0x3f
-	MemoryGrow        Op = 0x40
-	I32Const          Op = 0x41
-	I64Const          Op = 0x42
-	F32Const          Op = 0x43
-	F64Const          Op = 0x44
-	I32Eqz            Op = 0x45
-	I32Eq             Op = 0x46
-	I64Eqz            Op = 0x50
-	I64Eq             Op = 0x51
-	I64LtS            Op = 0x53
-	F32Eq             Op = 0x5b
-	F64Eq             Op = 0x61
-	I32Clz            Op = 0x67
-	I32Add            Op = 0x6a
-	I32And            Op = 0x71
-	I64Clz            Op = 0x79
-	I64Add            Op = 0x7c
-	I64Sub            Op = 0x7d
-	I64Or             Op = 0x84
-	F32Abs            Op = 0x8b
-	F64Abs            Op = 0x99
-	I32WrapI64        Op = 0xa7
-	I32TruncF32S      Op = 0xa8
-	I32TruncF64U      Op = 0xab
-	I64ExtendI32S     Op = 0xac
-	I64ExtendI32U     Op = 0xad
-	I64TruncF32S      Op = 0xae
-	I64TruncF64U      Op = 0xb1
-	F32ConvertI32S    Op = 0xb2
-	F32ConvertI64U    Op = 0xb5
-	F32DemoteF64      Op = 0xb6
-	F64ConvertI32S    Op = 0xb7
-	F64ConvertI64S    Op = 0xb9
-	F64ConvertI64U    Op = 0xba
-	F64PromoteF32     Op = 0xbb
-	I32ReinterpretF32 Op = 0xbc
-	F64ReinterpretI64 Op = 0xbf
-	I32Extend8S       Op = 0xc0
-	I32Extend16S      Op = 0xc1
-	I64Extend8S       Op = 0xc2
-	I64Extend16S      Op = 0xc3
-	I64Extend32S      Op = 0xc4
-	I32TruncSatF32S   Op = 0xfc00
-	I32TruncSatF64S   Op = 0xfc02
-	I64TruncSatF64S   Op = 0xfc06
-	I64TruncSatF64U   Op = 0xfc07
-	MemoryCopy        Op = 0xfc0a
-	MemoryFill        Op = 0xfc0b
+	Unreachable     Op = 0x00
+	Nop             Op = 0x01
+	Block           Op = 0x02
+	Loop            Op = 0x03
+	If              Op = 0x04
+	Else            Op = 0x05
+	End             Op = 0x0b
+	Br              Op = 0x0c
+	BrIf            Op = 0x0d
+	BrTable         Op = 0x0e
+	Return          Op = 0x0f
+	Call            Op = 0x10
+	CallIndirect    Op = 0x11
+	Drop            Op = 0x1a
+	Select          Op = 0x1b
+	SelectTyped     Op = 0x1c
+	LocalGet        Op = 0x20
+	LocalSet        Op = 0x21
+	LocalTee        Op = 0x22
+	GlobalGet       Op = 0x23
+	GlobalSet       Op = 0x24
+	I32Load         Op = 0x28
+	I64Load         Op = 0x29
+	I32Load8U       Op = 0x2d
+	I32Store        Op = 0x36
+	I64Store        Op = 0x37
+	I64Store32      Op = 0x3e
+	MemorySize      Op = 0x3f
+	MemoryGrow      Op = 0x40
+	I32Const        Op = 0x41
+	I64Const        Op = 0x42
+	F32Const        Op = 0x43
+	F64Const        Op = 0x44
+	I32Eqz          Op = 0x45
+	I32Eq           Op = 0x46
+	I64Eqz          Op = 0x50
+	I64Eq           Op = 0x51
+	I64LtS          Op = 0x53
+	I32Add          Op = 0x6a
+	I32And          Op = 0x71
+	I64Add          Op = 0x7c
+	I64Sub          Op = 0x7d
+	I64Or           Op = 0x84
+	I32WrapI64      Op = 0xa7
+	I64ExtendI32U   Op = 0xad
+	F64ConvertI32S  Op = 0xb7
+	F64ConvertI64S  Op = 0xb9
+	I64Extend32S    Op = 0xc4
+	I32TruncSatF64S Op = 0xfc02
+	I64TruncSatF64S Op = 0xfc06
+	MemoryCopy      Op = 0xfc0a
+	MemoryFill      Op = 0xfc0b
 
-	prefix Op = 0xfc
+	prefix        Op = 0xfc
+	firstTruncSat Op = 0xfc00
+	lastTruncSat  Op = 0xfc07
 )
 
 // Void is the type of a block with no parameters and no results.
@@ -117,8 +95,8 @@ func (c Code) I64(value int64) Code { return appendSigned(c.Op(I64Const), value)
 // Instruction is one decoded instruction. It holds no pointer, since a module's million are decoded several times over.
 type Instruction struct {
 	Op       Op
-	Index    uint32 // of a function, type, local, global or label; or the offset of a load or a store
-	Value    int64  // a constant's bits, a block's type, or the logarithm of an alignment
+	Index    uint32 // of a function, type, local, global or label
+	Value    int64  // an integer constant, or a block's type
 	From, To int32  // where it lies in its code
 }
 
@@ -142,15 +120,6 @@ func (c Code) Instructions() iter.Seq[*Instruction] {
 		for int(in.To) < len(c) && c.read(in.To, &in) == nil && yield(&in) {
 		}
 	}
-}
-
-// AppendTo appends the instructions of well-formed code to a list.
-func (c Code) AppendTo(list []Instruction) []Instruction {
-	for at := int32(0); int(at) < len(c); at = list[len(list)-1].To {
-		list = append(list, Instruction{})
-		_ = c.read(at, &list[len(list)-1])
-	}
-	return list
 }
 
 // A form says what follows an opcode.
@@ -195,7 +164,7 @@ func (c Code) read(at int32, in *Instruction) error {
 			in.Op, in.Index, in.Value, in.From, in.To = op, 0, int64(int8(b[1]<<1)>>1), at, at+2
 			return nil
 		case form == accessForm && b[1]|b[2] < more:
-			in.Op, in.Index, in.Value, in.From, in.To = op, uint32(b[2]), int64(b[1]), at, at+3
+			in.Op, in.Index, in.Value, in.From, in.To = op, 0, 0, at, at+3
 			return nil
 		}
 	}
@@ -212,7 +181,7 @@ func (r *reader) instruction(in *Instruction) {
 		in.Op = prefix<<8 | Op(min(r.u32(), 0xff))
 	}
 	switch op, form := in.Op, forms[first]; {
-	case form == bareForm, op >= I32TruncSatF32S && op <= I64TruncSatF64U:
+	case form == bareForm, op >= firstTruncSat && op <= lastTruncSat:
 	case form == indexForm:
 		in.Index = r.u32()
 	case op == I32Const:
@@ -220,7 +189,8 @@ func (r *reader) instruction(in *Instruction) {
 	case form == signedForm:
 		in.Value = r.signed()
 	case form == accessForm:
-		in.Value, in.Index = int64(r.u32()), r.u32()
+		r.u32()
+		r.u32()
 	case op == BrTable:
 		for labels := uint64(r.u32()) + 1; labels > 0 && r.err == nil; labels-- {
 			r.u32()
@@ -231,16 +201,16 @@ func (r *reader) instruction(in *Instruction) {
 		}
 	case op == SelectTyped:
 		r.expect(1, "a select of several types")
-		in.Value = int64(r.valueType())
+		r.valueType()
 	case op == MemorySize, op == MemoryGrow, op == MemoryFill:
 		r.expect(0, "a second memory")
 	case op == MemoryCopy:
 		r.expect(0, "a second memory")
 		r.expect(0, "a second memory")
 	case op == F32Const:
-		in.Value = r.fixed(4)
+		r.take(4)
 	case op == F64Const:
-		in.Value = r.fixed(8)
+		r.take(8)
 	default:
 		r.fail("instruction %#x is not allowed: there are no SIMD, thread, exception, tail-call, reference, table or passive-segment instructions", uint16(op))
 	}

@@ -84,7 +84,11 @@ func (m *Module) readSection(id byte, r *reader) {
 		r.expect(1, "more than one memory")
 		m.Pages = r.minimum()
 	case globalSection:
-		m.Globals = vector(r, func() Global { return Global{r.valueType(), r.byte() == 1, r.constant()} })
+		m.Globals = vector(r, func() Global {
+			t, mutable := r.valueType(), r.byte() == 1
+			init, _ := r.constant()
+			return Global{t, mutable, init}
+		})
 	case exportSection:
 		m.Exports = vector(r, func() Export { return Export{string(r.bytes()), r.byte(), r.u32()} })
 	case startSection:
@@ -166,24 +170,18 @@ func (r *reader) minimum() uint32 {
 	return minimum
 }
 
-func (r *reader) constant() Code {
+func (r *reader) constant() (_ Code, value int64) {
 	var in Instruction
 	code := r.rest
 	r.instruction(&in)
 	if code = code[:len(code)-len(r.rest)]; in.Op < I32Const || in.Op > F64Const || Op(r.byte()) != End {
 		r.fail("an initial value must be one constant")
 	}
-	if r.err != nil {
-		return Code{}.I32(0)
-	}
-	return code
+	return code, in.Value
 }
 
 func (r *reader) offset() uint32 {
 	r.expect(0, "a passive or declared segment")
-	at := r.constant().AppendTo(nil)[0]
-	if at.Op != I32Const {
-		r.fail("a segment's offset must be an i32")
-	}
-	return uint32(at.Value)
+	_, at := r.constant()
+	return uint32(at)
 }

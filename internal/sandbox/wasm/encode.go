@@ -2,7 +2,7 @@ package wasm
 
 // Encode writes the module in the binary format. It always has one table and one memory.
 func (m *Module) Encode() []byte {
-	out := append(make([]byte, 0, m.CodeBytes()*5/4), header...)
+	out := append(make([]byte, 0, m.codeBytes()*5/4), header...)
 	section := func(id byte, contents []byte) { out = appendBytes(append(out, id), contents) }
 
 	section(typeSection, appendVector(nil, m.Types, func(b []byte, t Type) []byte {
@@ -24,7 +24,7 @@ func (m *Module) Encode() []byte {
 	section(elementSection, appendVector(nil, m.Elements, func(b []byte, e Element) []byte {
 		return appendVector(appendOffset(b, e.Offset), e.Functions, appendU32)
 	}))
-	section(codeSection, appendVector(make([]byte, 0, m.CodeBytes()*9/8), m.Functions, appendBody))
+	section(codeSection, appendVector(make([]byte, 0, m.codeBytes()*9/8), m.Functions, appendBody))
 	section(dataSection, appendVector(nil, m.Data, func(b []byte, d Data) []byte {
 		return appendBytes(appendOffset(b, d.Offset), d.Bytes)
 	}))
@@ -37,8 +37,7 @@ func (m *Module) Encode() []byte {
 	return out
 }
 
-// CodeBytes is the size of the functions' bodies.
-func (m *Module) CodeBytes() (size int) {
+func (m *Module) codeBytes() (size int) {
 	for _, f := range m.Functions {
 		size += len(f.Body)
 	}
