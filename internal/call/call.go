@@ -133,6 +133,7 @@ type Reply struct {
 	FunctionVersion uint64
 	Created         bool // this call gave birth to the group
 	Path            Path
+	Allowance       time.Duration // for being on time, at the entry; zero stands for UsualAllowance
 }
 
 // Path records what slowed a call down, so that every late answer can be given a cause.
