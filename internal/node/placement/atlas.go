@@ -26,7 +26,7 @@ type node struct {
 	// Filled on first use, since one planner looks at few of a large cluster's nodes.
 	nearby, partners []*node
 	watchers         []member.ID
-	ideal            ideal
+	ideals           []ideal // one for each deadline
 	detour           detour
 }
 

@@ -53,6 +53,8 @@ type Group struct {
 	Dead   []member.ID // seats lost with their disk; their nodes may be used again
 	Bytes  int64
 	Tally  *Tally // nil for a group whose callers are not known
+
+	Deadline time.Duration // its function's; zero is the default
 }
 
 // Plan is where a group should live. A node named both here and in Group.Dead needs a new seat.
@@ -74,9 +76,10 @@ const (
 
 // Planner places the groups of one node.
 type Planner struct {
-	policy Policy
-	selfID member.ID
-	health Health
+	policy     Policy
+	selfID     member.ID
+	health     Health
+	conditions call.Conditions
 
 	members  []member.Member
 	indexed  *atlas // of members; nil until needed
@@ -93,7 +96,7 @@ func NewPlanner(policy Policy, self member.ID, health Health) *Planner {
 	if policy == "" {
 		policy = Follow
 	}
-	return &Planner{policy: policy, selfID: self, health: health, gauges: map[member.ID]*gauge{}, model: prior}
+	return &Planner{policy: policy, selfID: self, health: health, conditions: call.UsualConditions, gauges: map[member.ID]*gauge{}, model: prior}
 }
 
 // SetMembers replaces the list of nodes.
@@ -118,13 +121,16 @@ const birthBias = 7.5
 
 // Birth gives the first seats of a group that was first called here, owner first.
 // It gives nil if the cluster cannot seat a group yet.
-func (p *Planner) Birth() []member.ID {
+func (p *Planner) Birth() []member.ID { return p.BirthFor(0) }
+
+// BirthFor is Birth for a function that states a deadline.
+func (p *Planner) BirthFor(deadline time.Duration) []member.ID {
 	self := p.atlas().self
 	if self == nil {
 		// A node that is removed, or has yet to join, still passes calls on. The group will follow its callers.
 		return p.SystemSeats(uint64(p.selfID))
 	}
-	s := search{Planner: p, demand: demandAt(self), regionalsOnly: p.policy == Regional}
+	s := search{Planner: p, demand: demandAt(self), deadline: deadline, regionalsOnly: p.policy == Regional}
 	for _, s.desperate = range []bool{false, true} {
 		var best choice
 		if s.mayOwn(self) {

@@ -31,7 +31,8 @@ type search struct {
 	demand        demand
 	held          layout // the seats that the group may keep
 	bytes         int64
-	calls         float64 // that a move must pay for itself in; zero if it needn't
+	deadline      time.Duration // zero is the default
+	calls         float64       // that a move must pay for itself in; zero if it needn't
 	regionalsOnly bool
 	spreadMetros  bool
 	causal        bool
@@ -41,7 +42,7 @@ type search struct {
 // begin fits the search to a group.
 func (s *search) begin(g Group) {
 	s.regionalsOnly, s.spreadMetros = g.System || s.policy == Regional, g.System
-	s.bytes, s.causal = g.Bytes, g.Level == call.Causal
+	s.bytes, s.causal, s.deadline = g.Bytes, g.Level == call.Causal, g.Deadline
 	a := s.atlas()
 	if a.self != nil && a.self.active {
 		s.held.add(a.self)
@@ -276,8 +277,9 @@ func (s *search) anywhere() choice {
 // so remembering it saves nearly every search.
 type ideal struct {
 	layout
-	cost float64
-	fits int // of the model that it rests on
+	cost     float64
+	fits     int // of the model that it rests on
+	deadline time.Duration
 }
 
 type allWell struct{}
@@ -287,16 +289,20 @@ func (allWell) Lost(member.ID) bool            { return false }
 func (allWell) Full(member.ID) bool            { return false }
 func (allWell) Strain(member.ID) time.Duration { return 0 }
 
-func (p *Planner) idealFor(entry *node) ideal {
-	if entry.ideal.size == 0 || entry.ideal.fits != p.fits {
-		well := *p
-		well.health = allWell{}
-		s := search{Planner: &well, demand: demandAt(entry), regionalsOnly: p.policy == Regional}
-		var best choice
-		s.offerNear(&best)
-		entry.ideal = ideal{best.layout, best.cost - leastCopyCost*float64(best.size), p.fits}
+func (s *search) idealFor(entry *node) ideal {
+	i := slices.IndexFunc(entry.ideals, func(known ideal) bool { return known.deadline == s.deadline })
+	if i < 0 {
+		i, entry.ideals = len(entry.ideals), append(entry.ideals, ideal{})
 	}
-	return entry.ideal
+	if known := &entry.ideals[i]; known.size == 0 || known.fits != s.fits {
+		well := *s.Planner
+		well.health = allWell{}
+		fresh := search{Planner: &well, demand: demandAt(entry), deadline: s.deadline, regionalsOnly: s.policy == Regional}
+		var best choice
+		fresh.offerNear(&best)
+		*known = ideal{best.layout, best.cost - leastCopyCost*float64(best.size), s.fits, s.deadline}
+	}
+	return entry.ideals[i]
 }
 
 // detour stands in for an ideal whose owner is full or down. A node that is overloaded needs it for every birth
