@@ -51,8 +51,8 @@ func (r *Replica) leaveCopies() {
 	}
 }
 
-// feedCopies sends the copies what is due, and reports whether any is still behind.
-func (r *Replica) feedCopies() (behind bool) {
+// feedCopies sends the copies what is due.
+func (r *Replica) feedCopies() {
 	t, l, now := r.table, r.lead, r.table.Now()
 	l.links = slices.DeleteFunc(l.links, func(k *link) bool { return k.isCopy() && k.until <= now })
 	for _, k := range l.links {
@@ -66,9 +66,8 @@ func (r *Replica) feedCopies() (behind bool) {
 			k.feedAt = 0
 			r.send(k, l.committed, true)
 		default:
-			k.feedAt, behind = now-now%feedEvery+feedEvery, true
+			k.feedAt = now - now%feedEvery + feedEvery
 			r.atNextTick()
 		}
 	}
-	return behind
 }

@@ -234,31 +234,28 @@ func (r *Replica) Gone(seat state.SeatID) bool {
 	return r.lead.link(seat).gone || r.table.Retired(seat)
 }
 
-// resend repeats what has gone unanswered for too long, and reports whether anything is still awaited.
-func (r *Replica) resend() (awaited bool) {
+// resend repeats what has gone unanswered for too long.
+func (r *Replica) resend() {
 	t, l, now := r.table, r.lead, r.table.Now()
 	if l.synced == nil {
-		return true
+		return
 	}
-	needed := len(l.waiters) > 0 || l.change != nil || l.committed.Stamp.Seq < r.Header.Stamp.Seq && r.QuorumInReach()
-	late := false
+	needed, late := r.needsAnswers(), false
 	for _, k := range l.links {
 		switch {
-		case k.isCopy() && k.transfer == nil, k.gone, !k.owes() && k.transfer == nil && (!needed || !k.Doubtful()):
+		case !k.awaited(needed):
 		case !t.Live(k.seat) || k.resends >= maxResends && (!needed || k.isCopy()):
 			late = late || needed && k.owes() // so another is asked in its place
 			k.base, k.sentSeq, k.asked, k.transfer = k.heldBase, 0, k.Answered, nil
 			r.skip(k)
 		case now-k.askedAt > k.transfer.allowance()+t.Patience(k.seat.Node)<<min(k.resends, 3):
 			t.Probe(k.seat.Node)
-			k.askedAt, k.resends, late, awaited = now, min(k.resends+1, maxResends), true, true
+			k.askedAt, k.resends, late = now, min(k.resends+1, maxResends), true
 			if k.transfer != nil {
 				k.transfer.sent = false
 			} else {
 				k.sentSeq = 0
 			}
-		default:
-			awaited = true
 		}
 	}
 	w := l.awaited()
@@ -268,7 +265,6 @@ func (r *Replica) resend() (awaited bool) {
 		r.feedCopies()
 		r.count()
 	}
-	return awaited
 }
 
 // Refresh makes the owner bring every seat in reach up to date, even one that nothing waits for.

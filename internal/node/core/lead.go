@@ -413,18 +413,18 @@ func (r *Replica) ConfigCommitted() bool { return r.lead.committed.Stamp.Seq >= 
 // claimsSuffice reports whether claims can stand in for testimony: the config is known to be committed, if only under an earlier ballot.
 func (r *Replica) claimsSuffice() bool { return r.ConfigCommitted() || r.Header.Settled() }
 
-func (r *Replica) tickLead() (more bool) {
+func (r *Replica) tickLead() {
 	l, now := r.lead, r.table.Now()
 	if l.handed {
 		// The last replies are given a moment to commit under the old ballot; after that the new owner answers them.
 		if !l.parting && (len(l.waiters) == 0 || now-l.handedAt > 4*turn.Tick) {
 			r.stepDown()
 		}
-		return true
+		return
 	}
 	if l.provisional() {
 		r.tickProvisional()
-		return true
+		return
 	}
 	overdue := 0
 	for overdue < len(l.waiters) && now-l.waiters[overdue].since > quorumPatience {
@@ -435,8 +435,7 @@ func (r *Replica) tickLead() (more bool) {
 		r.Yield()
 	}
 	r.fail(l, overdue)
-	more = r.resend()
-	more = r.feedCopies() || more
+	r.resend()
+	r.feedCopies()
 	r.tickChange()
-	return more || len(l.waiters) > 0 || l.change != nil || l.handed
 }

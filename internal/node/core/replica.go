@@ -193,11 +193,10 @@ func (r *Replica) tick() (more bool) {
 		r.tickCampaign()
 	}
 	if r.lead != nil {
-		more = r.tickLead()
+		r.tickLead()
 	}
-	aging := r.ageTail()
-	r.idleTicks = r.ticksToSpare()
-	return aging || more || r.campaign != nil
+	r.planTicks()
+	return r.idleTicks != idleForGood
 }
 
 // busy is false only if the replica can be loaded again as it is, all of it synced.

@@ -16,17 +16,47 @@ const (
 
 // rest does now, while the replica is in the processor's cache, all that its next tick would: usually little is left of a call.
 func (r *Replica) rest() {
-	if r.lead == nil || !r.calm() {
-		return
+	if r.lead != nil && r.calm() && !slices.ContainsFunc(r.lead.links, (*link).isCopy) { // copies are fed later in this turn
+		r.planTicks()
 	}
-	aging := r.ageTail()
-	switch {
-	case slices.ContainsFunc(r.lead.links, (*link).isCopy): // they are fed later in this turn
-	case aging || slices.ContainsFunc(r.lead.links, (*link).owes):
+}
+
+// planTicks decides when the replica next needs a tick.
+func (r *Replica) planTicks() {
+	if aging := r.ageTail(); aging || r.waits() {
 		r.idleTicks = r.ticksToSpare()
-	default:
+	} else {
 		r.idleTicks = idleForGood
 	}
+}
+
+// waits reports whether a tick may have something to repeat, or to give up.
+func (r *Replica) waits() bool {
+	l := r.lead
+	if r.campaign != nil || l == nil {
+		return r.campaign != nil
+	}
+	if l.handed || l.change != nil || len(l.waiters) > 0 || l.synced == nil {
+		return true
+	}
+	needed := r.needsAnswers()
+	return slices.ContainsFunc(l.links, func(k *link) bool {
+		if k.isCopy() {
+			return r.table.Up(k.seat.Node) && (k.feedAt != 0 || k.transfer != nil)
+		}
+		return k.provisional || k.awaited(needed) && (k.owes() || r.table.Live(k.seat))
+	})
+}
+
+// needsAnswers reports whether the owner can't leave its seats' answers to the group's next call.
+func (r *Replica) needsAnswers() bool {
+	l := r.lead
+	return len(l.waiters) > 0 || l.change != nil || l.committed.Stamp.Seq < r.Header.Stamp.Seq && r.QuorumInReach()
+}
+
+// awaited reports whether a link is to be asked again if it stays silent.
+func (k *link) awaited(needed bool) bool {
+	return !k.gone && (k.transfer != nil || !k.isCopy() && (k.owes() || needed && k.Doubtful()))
 }
 
 // calm reports whether no call, election, move or snapshot is under way.
