@@ -45,7 +45,11 @@ func (m *method) noteTime(took time.Duration) {
 
 // setsAside reports whether a call is better run aside, and then marks it so.
 func (r *Runner) setsAside(inv *function.Invocation, m *method, now time.Duration) bool {
-	if m.usualTime < leastAside || r.cfg.Crew == nil || !r.cfg.Crew.Needed(crew.Pressed) {
+	if m.usualTime < leastAside || r.cfg.Crew == nil {
+		return false
+	}
+	rationed := r.medium.spent(now) && r.cfg.Crew.HasCores() && r.forecast.expect(m, inv.Group.Name) == medium // else it would go to a worker
+	if !rationed && !r.cfg.Crew.Needed(crew.Pressed) {
 		return false
 	}
 	hot := inv.Write && r.noteWrite(inv, now) < hotFor

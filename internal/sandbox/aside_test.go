@@ -92,6 +92,21 @@ func TestACallStaysInTheTurnUnlessLeavingPays(t *testing.T) {
 	}
 }
 
+func TestAMediumCallStepsAsideOnceTheTurnsShareIsSpent(t *testing.T) {
+	t.Parallel()
+	r := newBusyRig(t)
+	r.cfg.Crew.SetLoad(crew.Calm)
+	inv := r.loop(r.load(looper()), "g", 2*lightFuel)
+	inv.Write = false
+	for _, debt := range []time.Duration{0, time.Hour} {
+		r.dear(inv, 4*leastAside)
+		r.forecast.note(r.method(inv), "g", medium)
+		if r.medium.spend(monotonic(), debt); r.stepsAside(inv) != (debt > 0) {
+			t.Errorf("with a debt of %v, stepping aside is %v", debt, debt == 0)
+		}
+	}
+}
+
 func TestACallThatOutgrowsATurnAsideEndsOnAWorker(t *testing.T) {
 	t.Parallel()
 	r := newBusyRig(t)
