@@ -41,3 +41,15 @@ Only the last two are exact. The clients say it with `Tagalong-Fresh-Key`, or a 
 A prompt renewal may overtake a lazy one. That never let a read past its bound: each keeps its own time of asking, and answers are matched by number.
 A mutant now pairs an answer with the later time, and a story catches it. But the older answer, coming last, replaced the newer proof and sent reads
 to the owner for nothing. It is now ignored.
+
+## The farthest first
+
+On a whole metro of real machines, a call made 0.96 calls between nodes, and the median edge had some 175 copies. An edge's players are in over a thousand teams, by my estimate, so the 128 copies
+for distance went to whichever came first, and most far reads went to their owners anyway. Each such copy is renewed some 45 times for each read of a lone member.
+The other teams were asked about whenever a player's reminder came, each time to no effect.
+
+A read that goes 8 ms is late only if something else is, and one that goes 12 often is. So owners beyond 11 ms now have 96 of the copies to themselves, and those from 7.5 ms share the other 32.
+A group that an approach brings no copy of is not asked about again for five minutes. Its route may grow that old, which costs a hop if it has moved.
+
+`replay commute`, 16 edges, 20,000 players, 800 calls/s for 52 s, one run each on starved cores: calls between nodes fell from 70,500 to 60,100, and all messages by a tenth. Frames didn't fall,
+presumably since with 16 edges each owner has other copies to renew. **The share on time is not shown**: bounded reads were 82% before and 87% after, which is the machine's noise.
