@@ -34,6 +34,8 @@ type Geography interface {
 // Mesh connects one node to the others.
 type Mesh struct {
 	*turn.Turns
+	// Allowance is the time that the most urgent function's calls have. Zero stands for the usual.
+	Allowance time.Duration
 	*rollback.Guard
 	frames.Inbox
 	Self      member.ID
