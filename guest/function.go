@@ -45,11 +45,12 @@ type Handler func(c *Call) (result []byte, err error)
 
 // Function is a named set of methods.
 type Function struct {
-	name    string
-	level   Level
-	bound   time.Duration
-	local   bool
-	methods []method
+	name     string
+	level    Level
+	bound    time.Duration
+	deadline time.Duration
+	local    bool
+	methods  []method
 }
 
 type method struct {
@@ -85,6 +86,12 @@ func find(name string) *Function {
 // Bound sets how far the reads of a bounded group may lag. The default is two seconds.
 func (f *Function) Bound(lag time.Duration) *Function {
 	f.bound = lag
+	return f
+}
+
+// Deadline says how soon a player should have an answer. The default is 30 ms. It guides where groups are kept, and fails no call.
+func (f *Function) Deadline(within time.Duration) *Function {
+	f.deadline = within
 	return f
 }
 

@@ -10,7 +10,11 @@ func (f *Function) Name() string { return f.name }
 // Manifest is what the function declares about itself, in the ABI's JSON.
 func (f *Function) Manifest() []byte {
 	text := `{"consistency":` + quote(string(f.level)) + `,"bound_ns":` + strconv.FormatInt(int64(f.bound), 10) +
-		`,"local_writes":` + strconv.FormatBool(f.local) + `,"methods":{`
+		`,"local_writes":` + strconv.FormatBool(f.local)
+	if f.deadline != 0 {
+		text += `,"deadline_ns":` + strconv.FormatInt(int64(f.deadline), 10)
+	}
+	text += `,"methods":{`
 	for i, m := range f.methods {
 		if i > 0 {
 			text += ","

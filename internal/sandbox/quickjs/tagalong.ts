@@ -23,6 +23,8 @@ export interface Definition {
   consistency: "strict" | "bounded" | "causal";
   /** How far the reads of a bounded group may lag. The default is 2000. */
   boundMs?: number;
+  /** How soon a player should have an answer. The default is 30. It guides where groups are kept, and fails no call. */
+  deadlineMs?: number;
   /** Lets a causal site that is cut off take writes, which then rest on its one disk until it is back. */
   localWrites?: boolean;
   methods: Record<string, Method>;
@@ -46,7 +48,7 @@ export function write<Argument>(players: Access, handle: (call: Call, argument: 
 /** Declares a function. */
 export function define(name: string, definition: Definition): void {
   if (functions.has(name)) throw new Error(`function ${name} is defined twice`);
-  const settings = ["consistency", "boundMs", "localWrites", "methods", "migrate"];
+  const settings = ["consistency", "boundMs", "deadlineMs", "localWrites", "methods", "migrate"];
   const stray = Object.keys(definition).find((key) => !settings.includes(key));
   if (stray) throw new Error(`function ${name} has the unknown setting ${stray}: use ${settings.join(", ")}`);
   if ("migrate" in definition && typeof definition.migrate !== "function") throw new Error(`${name}'s migrate must be a function`);
@@ -325,6 +327,7 @@ platform.__tagalong_manifest = () => {
     {
       consistency: definition.consistency,
       bound_ns: Math.round((definition.boundMs ?? 0) * 1e6),
+      deadline_ns: Math.round((definition.deadlineMs ?? 0) * 1e6),
       local_writes: definition.localWrites,
       methods: Object.fromEntries([...methods].map(declare)),
     },
