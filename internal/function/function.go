@@ -45,6 +45,8 @@ type Manifest struct {
 	Methods map[string]Method `json:"methods"`
 	// LocalWrites lets a causal site that is cut off acknowledge writes that only its own disk holds.
 	LocalWrites bool `json:"local_writes,omitempty"`
+	// Deadline is how soon a player should have an answer. Zero means call.DefaultDeadline.
+	Deadline time.Duration `json:"deadline_ns,omitempty"`
 }
 
 // Code locates a function's code. One module may hold several functions.
