@@ -116,6 +116,11 @@ func (s *Server) retryOutdated(name state.Group) {
 	if f.counts[name] == 0 {
 		return
 	}
+	if !r.Sound() && !mutant.On("damaged keys are searched") {
+		f.checkAt = s.Now() + time.Second/4
+		f.check(name)
+		return
+	}
 	found, outdated := false, s.outdated(name)
 	state.ScanFailed(r.Keys(), "", func(failed state.Failed) bool {
 		found = outdated(failed)

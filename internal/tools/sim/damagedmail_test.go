@@ -1,5 +1,11 @@
 package sim
 
+import (
+	"time"
+
+	"tagalong/internal/node/wire"
+)
+
 var _ = tell(
 	story{"an owner's count of failed messages is damaged, and a claim makes it store its seat", posting, func(s *stage) {
 		s.write(s.g.Group, "send", argument{Player: early.Function, Key: early.Name})
@@ -16,4 +22,22 @@ var _ = tell(
 		s.deployLater()
 		s.awaitGot(early, 1, progressWithin)
 	}, []string{"damaged keys are read"}},
+
+	story{"an owner's failed message is damaged, and it looks for what a deploy may have mended", posting, func(s *stage) {
+		s.write(s.g.Group, "send", argument{Player: early.Function, Key: early.Name})
+		s.awaitFailed(1)
+		s.pass(time.Second)
+		s.owner.crash()
+		for _, key := range s.owner.disk.keysUnder(slotPrefix(s.owner.disk.seatOf(s.g.Group).Slot)) {
+			s.owner.disk.keys.Set(key, []byte{0xff})
+		}
+		s.owner.oldDisk = true
+		unasked := s.drop(s.owner, anyone, wire.Inquiry)
+		s.owner.start()
+		s.pass(3 * time.Second)
+		unasked()
+		s.awaitCondemned(1)
+		s.deployLater()
+		s.awaitGot(early, 1, progressWithin)
+	}, []string{"damaged keys are searched"}},
 )
