@@ -122,7 +122,7 @@ func (r *Replica) waitInBid(b *bid, done func(bool)) {
 func (r *Replica) sendBid() {
 	t, c, b := r.table, r.campaign, r.campaign.bid
 	distance := func(seat state.SeatID) time.Duration {
-		if t.slow(seat.Node) || t.Diverting(seat.Node) {
+		if t.overdue(seat.Node) || t.Diverting(seat.Node) {
 			return t.RoundTrip(seat.Node) + 2*t.HedgeGrace() // which is no reason to wait for a far seat in its place
 		}
 		return t.RoundTrip(seat.Node)

@@ -10,7 +10,10 @@ import (
 // A call asks only the nearest quorum, since each further seat would cost it two frames and a sync. A spare is asked too while one
 // of those is slow (mesh/slow.go). The rest are asked if one is late, and the calls that follow go round that node from the start.
 // No timer is set for this: a node that has calls has turns.
-const overdueFor = 4 * turn.Tick
+const (
+	overdueFor = 2 * turn.Tick
+	lateAfter  = 20 * time.Millisecond // a call is late by now, and any seat is better than none
+)
 
 type hedges struct {
 	waiting []*Replica // with a call that waits for the nearest quorum alone
@@ -18,20 +21,24 @@ type hedges struct {
 	slow    map[member.ID]time.Duration // until
 }
 
-// slow reports whether a node has just kept a call waiting.
-func (t *Table) slow(node member.ID) bool { return t.Now() < t.hedges.slow[node] }
+// overdue reports whether a node has just kept a call waiting.
+func (t *Table) overdue(node member.ID) bool { return t.Now() < t.hedges.slow[node] }
 
-// quorumAsked counts the seats that a call asks at once, from the nearest on.
-type quorumAsked struct{ needed, answering, quick int }
+// quorumAsked counts the seats that a call asks at once, from the nearest on. Those that are able include the answering, and those the quick.
+type quorumAsked struct{ needed, able, answering, quick int }
 
-// wants reports whether the next seat is needed for the quorum, or as a spare for one that is slow.
+// wants reports whether the next seat is needed for the quorum, or as a spare for one that is overdue or slow.
+// A far seat is no spare: the call would be late with it too.
 func (q *quorumAsked) wants(t *Table, k *link) bool {
-	return q.answering < q.needed || q.quick < q.needed && t.Spare(k.seat.Node)
+	return q.able < q.needed || q.answering < q.needed && t.Timely(k.seat.Node) || q.quick < q.needed && t.Spare(k.seat.Node)
 }
 
-// count leaves out a seat that is overdue or catching up.
+// count leaves out a seat that is catching up.
 func (q *quorumAsked) count(t *Table, k *link) {
-	if k.transfer == nil && k.resends == 0 && !t.slow(k.seat.Node) && !k.Doubtful() {
+	if k.transfer != nil || k.resends != 0 || k.Doubtful() {
+		return
+	}
+	if q.able++; !t.overdue(k.seat.Node) {
 		if q.answering++; !t.Slow(k.seat.Node) {
 			q.quick++
 		}
@@ -82,7 +89,9 @@ func (r *Replica) hedge(before time.Duration) (waits bool) {
 		}
 	}
 	if late && l.synced != nil && r.mayVote() {
-		r.feed(true)
+		all := t.Now()-w.since > lateAfter
+		r.feed(all)
+		return !all
 	}
 	return !late
 }
