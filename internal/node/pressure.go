@@ -6,7 +6,7 @@ func (n *Node) feelPressure(now time.Duration) {
 	m, seats := n.mesh, n.table.Store.Seats
 	wait := m.Host.Backlog() + n.intake.Wait()
 	if n.planner.Follows() && !m.Regional { // or its clients' calls would only come back by a longer way
-		m.ConsiderDiverting(wait)
+		m.ConsiderDiverting(wait, n.intake.Overloaded())
 	}
 	strain, pressed := n.planner.Feel(wait, m.Stalled(), now)
 	if pressed = pressed || seats > n.config.seats(); m.Regional {

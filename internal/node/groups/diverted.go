@@ -39,7 +39,7 @@ func (s *Server) followDiverted(g *group, c *route.Call) {
 	}
 	seats := state.Nodes(g.Header.Config.Seats)
 	to := slices.IndexFunc(seats, func(node member.ID) bool {
-		return (leaving || node == c.Entry) && node != s.Self && s.Steady(node) && !s.Full(node) && s.Spare(node)
+		return (leaving || node == c.Entry) && node != s.Self && s.Steady(node) && !s.Full(node) && s.Timely(node)
 	})
 	if to >= 0 && s.planner.AllowHandoff(&g.tally, s.Now()) {
 		seats[0], seats[to] = seats[to], seats[0]

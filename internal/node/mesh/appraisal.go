@@ -36,8 +36,9 @@ type appraised struct {
 	answers, late float32 // each counts half as much a second later
 	toTell        bool
 
-	said               appraisal
-	saidAt, divertedAt time.Duration
+	said                       appraisal
+	saidAt                     time.Duration
+	divertingSince, divertedAt time.Duration
 }
 
 func (a *appraised) noteAnswer(late bool) {
@@ -64,6 +65,9 @@ func (a *appraised) saying(now time.Duration) appraisal {
 
 func (m *Mesh) onAppraisal(from Sender, a *appraisal) {
 	p := m.peer(from.ID)
+	if p.saying(m.Now()).diverted == 0 {
+		p.divertingSince = m.Now()
+	}
 	if p.said, p.saidAt = *a, m.Now(); a.diverted > 0 {
 		p.divertedAt = m.Now()
 	}
@@ -94,7 +98,7 @@ func (m *Mesh) ownTardiness(now time.Duration) uint32 {
 // appraise works out this node's tardiness, and tells each peer its own. One that diverts also tells all who might send it groups.
 func (m *Mesh) appraise(now time.Duration) {
 	var told []member.ID
-	if m.measured().Own > 0 {
+	if m.measured().Own > 0 || now-m.divertedAt < appraisalLasts && m.divertedAt != 0 {
 		told = m.Geography.Audience(m.Self)
 	} else if near := m.Geography.Neighbours(); m.tardiness >= leastTardiness {
 		told = near[:min(len(near), peersCompared)]

@@ -15,7 +15,7 @@ const (
 	peersCompared = 5
 
 	// A node that stalls is as bad for a few calls as for many, so all its own clients go. Its guests have nowhere better.
-	stallsFrom, stallsUntil = 0.06, 0.02 // tardiness
+	stallsFrom, stallsUntil = 0.08, 0.02 // tardiness
 	stallSeconds            = 3          // in a row
 	stallRise, stallFall    = 50, 10     // percent, each second
 
@@ -25,6 +25,7 @@ const (
 	queueRise, queueFall  = 10, 0.25                                   // percent, each period
 	mostForQueue          = 80
 
+	briefDiversion = 1500 * time.Millisecond // which no group is worth moving for
 	divertedLately = 5 * time.Minute
 )
 
@@ -43,6 +44,7 @@ type diversion struct {
 	samples                   int
 	recentWait                time.Duration
 	queueAt, appraiseAt       time.Duration
+	bulkAt, fullAt            time.Duration
 	divertedAt                time.Duration
 	told                      call.Diversion
 }
@@ -60,9 +62,10 @@ func (m *Mesh) Shunned(id member.ID) bool {
 	return m.peer(id).saying(m.Now()).diverted == 100
 }
 
-// Diverting reports whether a peer is sending more of its clients away than this node is.
+// Diverting reports whether a peer has for some time been sending more of its clients away than this node is, and this one has room.
 func (m *Mesh) Diverting(id member.ID) bool {
-	return m.peer(id).saying(m.Now()).diverted > m.measured().Own
+	p := m.peer(id)
+	return p.saying(m.Now()).diverted > m.measured().Own && m.Now()-p.divertingSince > briefDiversion && m.OwnStrain < queueFrom
 }
 
 // DivertedLately reports whether a node's clients may be leaving it, or coming back.
@@ -75,8 +78,11 @@ func (m *Mesh) DivertedLately(id member.ID) bool {
 }
 
 // ConsiderDiverting takes a sample, each tick, of how long work is waiting for this node.
-func (m *Mesh) ConsiderDiverting(wait time.Duration) {
+func (m *Mesh) ConsiderDiverting(wait time.Duration, overloaded bool) {
 	now := m.Now()
+	if overloaded {
+		m.fullAt = now
+	}
 	m.waited, m.samples = m.waited+min(wait, 4*queueFrom), m.samples+1
 	if now >= m.queueAt {
 		m.judgeQueue(m.waited / time.Duration(m.samples))
@@ -90,6 +96,14 @@ func (m *Mesh) ConsiderDiverting(wait time.Duration) {
 	if m.measured().Own > 0 {
 		m.divertedAt = now
 	}
+}
+
+// NoteBulk hears of a call that is part of a bulk load.
+func (m *Mesh) NoteBulk() { m.bulkAt = m.Now() }
+
+// servesPlayers is false during a bulk load, which keeps a node as busy as it can, and whose groups belong where they are sent.
+func (m *Mesh) servesPlayers() bool {
+	return m.recentWork > 0 && (m.bulkAt == 0 || m.Now()-m.bulkAt > appraisalLasts)
 }
 
 // alternatives are the nearest edges that are up, the standby first.
@@ -109,7 +123,7 @@ func (m *Mesh) RecentWait() time.Duration { return m.recentWait }
 func (m *Mesh) judgeQueue(mean time.Duration) {
 	wait := min(mean, m.recentWait)
 	switch m.recentWait = mean; {
-	case wait >= queueFrom && m.roomNearby(wait/timesWorse):
+	case wait >= queueFrom && m.servesPlayers() && m.roomNearby(wait/timesWorse):
 		m.forQueue, m.fullWork = min(m.forQueue+queueRise, mostForQueue), m.recentWork
 	case mean < queueUntil && m.recentWork <= m.fullWork*2/3: // the rush is over
 		m.forQueue = max(m.forQueue-queueRise/2, 0)
@@ -127,12 +141,12 @@ func (m *Mesh) roomNearby(strain time.Duration) bool {
 
 func (m *Mesh) judgeStalls(now time.Duration) {
 	standby := 1.0
-	if m.tardiness >= stallsUntil {
-		if near := m.alternatives(); len(near) > 0 && !m.strained(near[0]) {
-			standby = float64(near[0].saying(now).mine) / 1000
-		}
+	if m.tardiness >= stallsUntil && m.roomNearby(queueFrom) {
+		standby = float64(m.alternatives()[0].saying(now).mine) / 1000
 	}
-	m.tardySeconds = inARow(m.tardySeconds, m.tardiness >= max(stallsFrom, timesWorse*standby))
+	// A node whose turns are full is tardy too, but then its queue says how many must go.
+	stalls := m.tardiness >= max(stallsFrom, timesWorse*standby) && m.servesPlayers() && (m.fullAt == 0 || now-m.fullAt > appraisalLasts)
+	m.tardySeconds = inARow(m.tardySeconds, stalls)
 	m.wellSeconds = inARow(m.wellSeconds, m.tardiness < max(stallsUntil, standby))
 	if m.tardySeconds >= stallSeconds {
 		m.forStalls = min(m.forStalls+stallRise, 100)

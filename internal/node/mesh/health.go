@@ -49,6 +49,7 @@ type health struct {
 type liveness struct {
 	heard, spokenAt, restsUntil time.Duration
 	probedAt, pingedAt, judgeAt time.Duration
+	warnedAt                    time.Duration // by another node
 	changedAt, settledAt        time.Duration
 	nextFrame, answer           deadline // by its pulse, and of a check
 	tail                        tail
@@ -58,6 +59,7 @@ type liveness struct {
 	probed, down, settling     bool
 	seconded                   bool // another node finds it silent too, so this one isn't the one cut off
 	denounced                  bool // this node has warned the neighbours, and owes them its verdict
+	promised                   bool // its last frame did another
 	watched, warned            bool
 	troubled, pulsing, checked bool // it is in the list of that name
 }
@@ -198,6 +200,9 @@ func (m *Mesh) check(p *peer) {
 		m.ping(p)
 	}
 	p.answer.at = now + m.RoundTrip(p.id)*3/2 + checkGrace + (m.Slack()+m.leeway(p))/2
+	if p.promised { // and so has allowed for its own stalls. Other peers' false alarms say nothing of it
+		p.answer.at -= m.caution / 2
+	}
 	if !p.checked {
 		p.checked, m.checked = true, append(m.checked, p)
 	}
@@ -348,6 +353,9 @@ func (m *Mesh) judge(p *peer, now time.Duration) {
 			m.ping(p)
 		}
 	case p.probed && now < p.judgeAt:
+		if p.seconded && p.heard < p.warnedAt && p.spokenAt > p.pingedAt {
+			m.check(p) // this node was a bystander, and now has business there
+		}
 		if now-p.pingedAt > (now-p.probedAt)/4 {
 			m.ping(p)
 		}

@@ -106,7 +106,7 @@ func (m *Mesh) keepPulse(now time.Duration) time.Duration {
 }
 
 func (m *Mesh) notePromise(p *peer, ms uint8) {
-	if p.nextFrame = (deadline{}); ms == 0 {
+	if p.nextFrame, p.promised = (deadline{}), ms != 0; ms == 0 {
 		return
 	}
 	p.nextFrame.at = m.Now() + time.Duration(ms)*time.Millisecond + pulseGrace + m.leeway(p)

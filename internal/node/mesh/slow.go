@@ -43,7 +43,12 @@ func (m *Mesh) bearable(id member.ID) time.Duration {
 	return max(commitTime-m.RoundTrip(id), leastSpare)
 }
 
-// Spare reports whether a peer is worth asking beside a slow one: it could answer in time, and the work would overload neither node.
+// Timely reports whether a peer could answer a call's message in time.
+func (m *Mesh) Timely(id member.ID) bool { return m.RoundTrip(id) < commitTime }
+
+// Spare reports whether a peer is worth asking at once, beside a slow one. That costs a quarter more frames and syncs, so it isn't
+// if the work would overload either node, or if there is time to ask it when the other is late. The hedge then needs a turn to notice.
 func (m *Mesh) Spare(id member.ID) bool {
-	return m.RoundTrip(id) < commitTime && !m.strained(m.peer(id))
+	hedged := 2*m.RoundTrip(id) + m.HedgeGrace() + m.SyncTime + m.pulseEvery/workPerPulse
+	return m.Timely(id) && hedged > commitTime && !m.strained(m.peer(id))
 }

@@ -71,9 +71,20 @@ func (m *Mesh) onSuspect(from Sender, s *suspect) {
 	if s.down {
 		return
 	}
-	m.check(p)
-	p.seconded = true
+	if m.bystander(p) {
+		m.Probe(p.id)
+	} else {
+		m.check(p)
+	}
+	p.seconded, p.warnedAt = true, now
 	m.enqueue(m.peer(from.ID), true) // shows the watcher that it isn't the one cut off
+}
+
+// bystander reports whether nothing here waits on a peer, so that its verdict can outwait a stall. Most of a node's audience are such.
+func (m *Mesh) bystander(p *peer) bool {
+	const quiet = 250 * time.Millisecond
+	now := m.Now()
+	return now-p.spokenAt > quiet && now > p.followAt && len(p.followers) == 0 && !m.isClose(p)
 }
 
 // measure probes neighbours and partners in rotation: quickly at first, then four a second whatever the cluster's size.

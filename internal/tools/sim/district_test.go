@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -38,7 +39,10 @@ type cell struct {
 	waiting       map[int]func() // sends a call again, if its entry is out
 }
 
-type share struct{ calls, late int }
+type share struct {
+	calls, late int
+	time        time.Duration // of all together
+}
 
 func (s share) percent() float64 { return 100 - 100*float64(s.late)/float64(max(s.calls, 1)) }
 
@@ -165,9 +169,8 @@ func (d *district) makeCall(c *cell) {
 	kind, p, method := d.draw(c)
 	serial, began, kinds := d.unique(), d.now, []string{"all", kind}
 	if c.outSince != 0 {
-		kinds = []string{"all", "out"}
-		if d.now-c.outSince > 100*ms {
-			kinds = append(kinds, "out-after-100ms")
+		if kinds = []string{"all", "out", "out-blind"}; d.now-c.outSince > 100*ms {
+			kinds[2] = "out-" + kind
 		}
 	}
 	req := call.Request{Group: p.group, Method: method, Argument: []byte(`{"key":"n","n":1,"player":"p"}`), Session: p.session, ID: d.timedID(0)}
@@ -189,9 +192,12 @@ func (d *district) makeCall(c *cell) {
 			}
 			delete(c.waiting, serial)
 			p.session = cmp.Or(reply.Session, p.session)
+			if reply.Path&call.Failover != 0 && strings.HasPrefix(kinds[len(kinds)-1], "out-strict") {
+				kinds[2] += "-first"
+			}
 			for _, kind := range kinds {
 				s := cmp.Or(score[kind], &share{})
-				if score[kind], s.calls = s, s.calls+1; reply.Err != nil || d.now-began > 30*ms {
+				if score[kind], s.calls, s.time = s, s.calls+1, s.time+d.now-began; reply.Err != nil || d.now-began > 30*ms {
 					s.late++
 				}
 			}
@@ -325,7 +331,7 @@ func BenchmarkDistrict(b *testing.B) {
 		{"outages", calm, outages},
 		{"noisy-outages", (*district).noisyHosts, outages},
 	} {
-		for _, name := range []string{"far-18", "far-18-dense-2ms"} {
+		for _, name := range []string{"far-18", "far-18-dense", "far-18-dense-2ms"} {
 			b.Run(fmt.Sprintf("%s/%s", run.name, name), func(b *testing.B) {
 				var mu sync.Mutex
 				var seeds sync.WaitGroup
@@ -341,7 +347,7 @@ func BenchmarkDistrict(b *testing.B) {
 							mu.Lock()
 							defer mu.Unlock()
 							for kind, s := range score {
-								scores[kind] = share{scores[kind].calls + s.calls, scores[kind].late + s.late}
+								scores[kind] = share{scores[kind].calls + s.calls, scores[kind].late + s.late, scores[kind].time + s.time}
 							}
 							sum = tally{sum.calls + t.calls, sum.late + t.late, sum.verdicts + t.verdicts, sum.takeovers + t.takeovers, sum.minus(work{}.minus(t.work))}
 						}); failure != "" {
@@ -352,8 +358,9 @@ func BenchmarkDistrict(b *testing.B) {
 				seeds.Wait()
 				delete(scores, "all")
 				sum.report(b)
-				for kind, s := range scores {
-					b.ReportMetric(100-s.percent(), "%-late-"+kind)
+				for _, kind := range slices.Sorted(maps.Keys(scores)) {
+					s := scores[kind]
+					fmt.Printf("%-24s %7d calls %6d late %6.2f%%  mean %.1f ms\n", kind, s.calls, s.late, 100-s.percent(), s.time.Seconds()*1000/float64(s.calls))
 				}
 			})
 		}

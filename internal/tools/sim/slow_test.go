@@ -27,3 +27,15 @@ func TestANeighbourThatStallsMakesNoCallLate(t *testing.T) {
 		})
 	}
 }
+
+func TestAStallBringsVerdictsOnlyFromThoseWhoWaitOnTheNode(t *testing.T) {
+	t.Parallel()
+	d := newDistrict("far-18-dense", 1)
+	d.must(t, func() {
+		c := d.only(d.cells[0])
+		_, got := d.playGame(500, time.Second, func() { d.after(60*ms, c.edge.pause()) })
+		if got.verdicts == 0 || got.verdicts > 10 {
+			d.failf("%d of the other 20 nodes gave a verdict", got.verdicts)
+		}
+	})
+}
