@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/function"
 	"tagalong/internal/node/catalog"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/reuse"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 )
@@ -23,7 +24,7 @@ type Invoker struct {
 	NativeRuns uint64 // among those
 
 	spare    *Job
-	excerpts []*state.Excerpt // spare
+	excerpts reuse.Stack[state.Excerpt]
 }
 
 // Job is a call bound to a version of its function.
