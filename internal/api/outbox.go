@@ -59,7 +59,7 @@ func (s *Server) EndTurn() {
 	switch {
 	case connections == 0:
 		return
-	case s.fewEnough(connections, fewWrites) && int64(o.resultBytes)+o.bytes.Load() <= bytesPerTurn:
+	case s.fewEnough(connections, crew.FewWrites) && int64(o.resultBytes)+o.bytes.Load() <= bytesPerTurn:
 		deliver(o.answered)
 		writers := o.take(o.spare)
 		writeAll(writers)

@@ -68,8 +68,8 @@ func tellAll(ready []eager.Ready) {
 }
 
 const (
-	// fewReads take less time than a hand-over adds to their calls, however busy the loop is. A write takes several times as long as a read.
-	fewReads, fewWrites = 4, 0
+	// fewReads take less time than a hand-over adds to their calls, however busy the loop is.
+	fewReads = 4
 	// manyConnections would keep the loop from its turns for milliseconds, so even a node with one core leaves them to a goroutine.
 	manyConnections = 256
 )

@@ -16,6 +16,8 @@ import (
 const (
 	// Share is how many connections a task serves: about a quarter of a millisecond's work, for which a hurried task may have to wait.
 	Share = 16
+	// FewWrites to sockets cost even a busy loop little more than waking a worker for them.
+	FewWrites = 2
 	// patience is how long a task waits for a worker before the loop takes it back, and how long the loop then helps for.
 	patience = time.Millisecond
 )
@@ -24,7 +26,8 @@ const (
 type Crew struct {
 	cores  atomic.Int32
 	load   atomic.Int32
-	queued atomic.Bool // spares a quiet loop the lock
+	worked atomic.Int64 // by workers, since Worked
+	queued atomic.Bool  // spares a quiet loop the lock
 
 	mu      sync.Mutex
 	tasks   deque.Deque[task]
@@ -48,7 +51,7 @@ type Load int32
 // At each of these, more kinds of work are worth a hand-over.
 const (
 	Calm    Load = iota // only many connections at once
-	Busy                // any write to a socket, which no call has to come back from
+	Busy                // a few writes to sockets, which no call has to come back from
 	Pressed             // guests too
 )
 
@@ -57,6 +60,9 @@ func (c *Crew) SetLoad(load Load) { c.load.Store(int32(load)) }
 
 // Needed reports whether the loop has at least that load, and cores to share it with.
 func (c *Crew) Needed(from Load) bool { return Load(c.load.Load()) >= from && c.HasCores() }
+
+// Worked is how long workers have spent on tasks since it was last asked.
+func (c *Crew) Worked() time.Duration { return time.Duration(c.worked.Swap(0)) }
 
 // Add queues a task.
 func (c *Crew) Add(run func()) {
@@ -121,7 +127,9 @@ func (c *Crew) work() {
 	for c.tasks.Len() > 0 {
 		run := c.take()
 		c.mu.Unlock()
+		began := time.Now()
 		run()
+		c.worked.Add(int64(time.Since(began)))
 		c.mu.Lock()
 	}
 	c.workers--

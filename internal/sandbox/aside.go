@@ -12,8 +12,8 @@ import (
 // While the node's loop is pressed, calls that would fit a turn run aside: in batches, on its crew, under a turn's limits.
 // That needs none of the memory and the fair shares that workers have, and so costs the loop far less. journal/all-cores.md
 const (
-	// A call steps aside if it takes about three times what that costs the loop: so much, and more for each KiB of state that is copied.
-	leastAside, leastPerKiB = 12 * time.Microsecond, 1500 * time.Nanosecond
+	// A call steps aside if it takes several times what that costs the loop: so much, and more for each KiB of state that is copied.
+	leastAside, leastPerKiB = 20 * time.Microsecond, 1500 * time.Nanosecond
 	// batchTime is worth a wake-up, and keeps the crew from its sockets no longer than they keep it from each other.
 	batchTime = 200 * time.Microsecond
 	// mostAside is how far behind the crew may be. Beyond it the loop runs calls itself, and so its intake sees any overload.

@@ -6,32 +6,35 @@ import (
 	"tagalong/internal/crew"
 )
 
-// loadPeriod is long enough that a burst, or one slow call, doesn't make a quiet loop look busy.
-const loadPeriod = 50 * time.Millisecond
+const (
+	// Each loadPeriod counts for a quarter of the load, so that a burst or a stall doesn't make a usual loop look busy.
+	loadPeriod, newestShare = 50 * time.Millisecond, 0.25
+	// A loop is busy, and then pressed, from these shares of a core. At the first, most events would have to wait for a turn.
+	// An edge at its usual load takes up to 0.35 on a slow machine, where hand-overs would add an eighth to its CPU.
+	busyShare, pressedShare = 0.55, 0.9
+)
 
-// loadShares are the shares of its time in turns from which a loop has each load. At the first, about every other event
-// has to wait for a turn. Each load hands up to half of the work over, so it ends only at half of its share.
-var loadShares = [...]float64{crew.Busy: 0.45, crew.Pressed: 0.65}
-
-// load follows the share of its time that a loop spends in turns.
+// load is the share of a core that a loop would take without its crew.
 type load struct {
 	since, worked time.Duration
-	level         crew.Load
+	share         float64
 }
 
-// add counts a turn, and reports whether that has changed the level.
-func (l *load) add(began, ended time.Duration) (changed bool) {
+// add counts a turn, and reports whether it is time to judge.
+func (l *load) add(began, ended time.Duration) bool {
 	l.worked += ended - began
-	period := ended - l.since
-	if period < loadPeriod {
-		return false
+	return ended-l.since >= loadPeriod
+}
+
+// judge ends a period, in which the crew has worked for so long.
+func (l *load) judge(now, handedOver time.Duration) crew.Load {
+	share := float64(l.worked+handedOver) / float64(now-l.since)
+	*l = load{since: now, share: l.share + (share-l.share)*newestShare}
+	switch {
+	case l.share > pressedShare:
+		return crew.Pressed
+	case l.share > busyShare:
+		return crew.Busy
 	}
-	share, was := float64(l.worked)/float64(period), l.level
-	*l = load{since: ended}
-	for level := crew.Busy; level <= crew.Pressed; level++ {
-		if share > loadShares[level] || was >= level && share > loadShares[level]/2 {
-			l.level = level
-		}
-	}
-	return l.level != was
+	return crew.Calm
 }

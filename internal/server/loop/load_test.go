@@ -7,32 +7,35 @@ import (
 	"tagalong/internal/crew"
 )
 
-func TestALoopIsBusyOnlyWhileItsTurnsLastinglyTakeMuchOfItsTime(t *testing.T) {
+func TestALoopIsBusyOnlyWhileItsWorkLastinglyTakesMuchOfACore(t *testing.T) {
+	const µs = time.Microsecond
 	var l load
-	var now time.Duration
+	var now, handedOver time.Duration
 	for _, step := range []struct {
-		what         string
-		lasts, turns time.Duration // of each millisecond
-		level        crew.Load
+		what          string
+		lasts         time.Duration
+		turns, beside time.Duration // of each millisecond
+		last, most    crew.Load
 	}{
-		{"a usual edge", time.Second, 200 * time.Microsecond, crew.Calm},
-		{"a burst", 10 * time.Millisecond, time.Millisecond, crew.Calm},
-		{"a little more than usual", time.Second, 300 * time.Microsecond, crew.Calm},
-		{"a busy cell", 2 * loadPeriod, 600 * time.Microsecond, crew.Busy},
-		{"the same, with half handed over", time.Second, 300 * time.Microsecond, crew.Busy},
-		{"a hot cell", time.Second, 800 * time.Microsecond, crew.Pressed},
-		{"the same, with its guests handed over", time.Second, 400 * time.Microsecond, crew.Pressed},
-		{"a busy cell again", time.Second, 300 * time.Microsecond, crew.Busy},
-		{"its end", 3 * loadPeriod, 100 * time.Microsecond, crew.Calm},
+		{"a usual edge on a slow machine", time.Second, 350 * µs, 0, crew.Calm, crew.Calm},
+		{"a stall", loadPeriod, 1000 * µs, 0, crew.Calm, crew.Calm},
+		{"the usual again", time.Second, 350 * µs, 0, crew.Calm, crew.Calm},
+		{"a neighbour's cell too", 3 * loadPeriod, 900 * µs, 0, crew.Busy, crew.Busy},
+		{"the same, with half handed over", time.Second, 400 * µs, 400 * µs, crew.Busy, crew.Busy},
+		{"a hot cell", time.Second, 500 * µs, 700 * µs, crew.Pressed, crew.Pressed},
+		{"the usual, still with help", time.Second / 2, 250 * µs, 150 * µs, crew.Calm, crew.Pressed},
 	} {
-		changes, was := 0, l.level
+		var level crew.Load
 		for end := now + step.lasts; now < end; now += time.Millisecond {
-			if l.add(now, now+step.turns) {
-				changes++
+			if handedOver += step.beside; l.add(now, now+step.turns) {
+				level, handedOver = l.judge(now+step.turns, handedOver), 0
+			}
+			if level > step.most {
+				t.Fatalf("%s: the load is %v", step.what, level)
 			}
 		}
-		if l.level != step.level || changes > 1 || (changes == 1) != (was != step.level) {
-			t.Fatalf("%s: the load is %v, after %d changes", step.what, l.level, changes)
+		if level != step.last {
+			t.Fatalf("%s: the load ends as %v", step.what, level)
 		}
 	}
 }

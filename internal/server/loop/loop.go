@@ -281,7 +281,7 @@ func (l *Loop) runTurns(now time.Duration) {
 		l.OnTurn(max(now-dueAt, 0), ended-now)
 	}
 	if l.load.add(now, ended) {
-		l.Crew.SetLoad(l.load.level)
+		l.Crew.SetLoad(l.load.judge(ended, l.Crew.Worked()))
 	}
 	l.spare = events[:0]
 

@@ -7,6 +7,9 @@ import (
 	"tagalong/internal/crew"
 )
 
+// fewBytes take about as long to encrypt and copy as a write takes in any case.
+const fewBytes = 8 << 10
+
 // handed is the frames of one connection that turns have left for the crew to encrypt and send.
 type handed struct {
 	bytes atomic.Int64 // waiting, or being written
@@ -17,10 +20,11 @@ type handed struct {
 	spare   []byte
 }
 
-// write sends a link's frames: at once, unless the loop is busy or they would overtake some that it has handed over.
+// write sends a link's frames: at once, unless the loop is busy and has much to send, or they would overtake some that it has handed over.
 func (n *Network) write(l *link) {
 	c := l.conn
-	if h := &c.handed; n.cfg.Loop.Crew.Needed(crew.Busy) || h.bytes.Load() > 0 {
+	much := len(n.dirty) > crew.FewWrites || len(l.out) > fewBytes
+	if h := &c.handed; much && n.cfg.Loop.Crew.Needed(crew.Busy) || h.bytes.Load() > 0 {
 		h.bytes.Add(int64(len(l.out)))
 		h.mu.Lock()
 		defer h.mu.Unlock()

@@ -44,7 +44,7 @@ func TestAWriteThatFailsBesideTheLoopEndsItsConnection(t *testing.T) {
 		broken = a.peer("b").links[env.Prompt].conn
 		broken.socket.Abort()
 	})
-	a.sayVia(crew.Busy, "b", "lost")
+	a.sayVia(crew.Busy, "b", strings.Repeat("lost", fewBytes))
 	a.until("the connection is given up", func() bool { return a.peer("b").links[env.Prompt].conn != broken })
 	a.sayVia(crew.Busy, "b", "again")
 	for b.next().frame != "again" {
