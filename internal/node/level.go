@@ -35,7 +35,7 @@ func (n *Node) changeLevel(next function.Deployment, change *call.Error, done fu
 
 // checkLevel gives an error if a group of the function is at another level, or could be born at one unseen.
 func (n *Node) checkLevel(function string, level call.Level, done func(*call.Error)) {
-	n.callRoll(function, func(silent []member.Member, places []catalog.Birthplace, err *call.Error) {
+	n.callRoll(function, n.roll(), func(silent []member.Member, places []catalog.Birthplace, err *call.Error) {
 		if err != nil {
 			done(err)
 			return

@@ -19,6 +19,10 @@ const shardsPerPage = 64
 
 // List implements service.Node. If a group may be missing, it gives all that it knows of, and then an error in place of the end.
 func (n *Node) List(function, after string, deleted bool, done func([]string, string, *call.Error)) {
+	waiting := parseRecall(after)
+	if waiting != nil {
+		after = ""
+	}
 	at, ok := parseCursor(after)
 	if !ok {
 		done(nil, "", call.Errorf(call.BadRequest, "%q is not a cursor that a list gave", after))
@@ -37,6 +41,10 @@ func (n *Node) List(function, after string, deleted bool, done func([]string, st
 			done(nil, "", err)
 			return
 		}
+		if next := n.nextRecall(waiting, hiding); next != nil {
+			done(nil, next.String(), nil)
+			return
+		}
 		n.readPage(method, function, 0, at, func(names []string, next cursor, err *call.Error) {
 			next.hiding = cmp.Or(at.hiding, namesOf(hiding))
 			done(names, next.String(), err)
@@ -50,7 +58,7 @@ func (n *Node) List(function, after string, deleted bool, done func([]string, st
 		n.catalog.Refresh(func(unread *call.Error) { // for the key, and for nodes that have just joined
 			switch {
 			case n.catalog.Mints() && !mutant.On("list has no roll call"):
-				n.enterAll(function, read)
+				n.enterAll(function, n.awaited(waiting), read)
 			case unread != nil:
 				read(nil, call.Errorf(call.NoQuorum, "the root is out of reach: %s", unread.Detail))
 			default:

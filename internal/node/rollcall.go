@@ -37,18 +37,21 @@ func (r *rollCall) Code(c *wire.Coder) {
 	wire.Slice(c, &r.Seats)
 }
 
-// callRoll asks every member. It gives those that didn't answer, and the function's birthplaces that have seats on them.
-func (n *Node) callRoll(function string, done func(silent []member.Member, _ []catalog.Birthplace, _ *call.Error)) {
-	members := slices.DeleteFunc(slices.Clone(n.catalog.Members()), func(m member.Member) bool { return m.Standing == member.Removed })
+func (n *Node) roll() []member.Member {
+	return slices.DeleteFunc(slices.Clone(n.catalog.Members()), func(m member.Member) bool { return m.Standing == member.Removed })
+}
+
+// callRoll asks some members. It gives those that didn't answer, and the function's birthplaces that have seats on them.
+func (n *Node) callRoll(function string, members []member.Member, done func(silent []member.Member, _ []catalog.Birthplace, _ *call.Error)) {
 	n.canvass(function, nil, disksOf(members), func(answered func(state.SeatID) bool) {
 		silent := slices.DeleteFunc(members, func(m member.Member) bool { return answered(diskOf(m)) })
 		n.catalog.BirthplacesOn(function, disksOf(silent), func(places []catalog.Birthplace, err *call.Error) { done(silent, places, err) })
 	})
 }
 
-// enterAll has the directory told of a function's groups. It gives the nodes out of reach that may hold one which has answered a call, and is yet to be entered.
-func (n *Node) enterAll(function string, done func(hiding []member.Member, _ *call.Error)) {
-	n.callRoll(function, func(silent []member.Member, places []catalog.Birthplace, err *call.Error) {
+// enterAll has the directory told of a function's groups on some members. It gives the nodes out of reach that may hold one which has answered a call, and is yet to be entered.
+func (n *Node) enterAll(function string, members []member.Member, done func(hiding []member.Member, _ *call.Error)) {
+	n.callRoll(function, members, func(silent []member.Member, places []catalog.Birthplace, err *call.Error) {
 		if len(places) == 0 || mutant.On("list does without a quorum of first seats") {
 			done(nil, err)
 			return
