@@ -14,9 +14,6 @@ import (
 	"tagalong/internal/service"
 )
 
-// entryBudget is what is left of a player's 30 ms after 12 ms of radio.
-const entryBudget = 18 * time.Millisecond
-
 // A meter counts the calls that enter here. No label holds a user's text, so the number of series is fixed.
 type meter struct {
 	registry *prometheus.Registry
@@ -37,12 +34,12 @@ func newMeter() *meter {
 			Name: "tagalong_calls_total", Help: "Calls that entered here, by outcome: ok or an error's code.",
 		}, []string{"code"}),
 		onTime: prometheus.NewCounter(prometheus.CounterOpts{
-			Name: "tagalong_calls_on_time_total", Help: "Calls whose function's result or refusal left this entry within 18 ms.",
+			Name: "tagalong_calls_on_time_total", Help: "Calls whose function's result or refusal left this entry in time for its deadline.",
 		}),
 	}
 	duration := prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "tagalong_call_duration_seconds", Help: "Time at this entry of the calls that succeeded.",
-		Buckets: []float64{.001, .002, .004, .008, .012, entryBudget.Seconds(), .03, .05, .1, .25, 1, 5},
+		Buckets: []float64{.001, .002, .004, .008, .012, call.UsualAllowance.Seconds(), .03, .05, .1, .25, 1, 5},
 	}, []string{"level", "kind"})
 	m.ok = m.calls.WithLabelValues("ok")
 	for level := range m.durations {
@@ -65,7 +62,7 @@ func (m *meter) count(reply *call.Reply, took time.Duration, now time.Time) {
 		m.ok.Inc()
 		m.durations[reply.Level][min(reply.Saved, 1)]().Observe(took.Seconds())
 	}
-	if took <= entryBudget && (reply.Err == nil || reply.Err.Code == call.FunctionError) {
+	if took <= cmp.Or(reply.Allowance, call.UsualAllowance) && (reply.Err == nil || reply.Err.Code == call.FunctionError) {
 		second.OnTime = 1
 		m.onTime.Inc()
 	}

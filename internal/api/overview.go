@@ -82,6 +82,10 @@ func (s *Server) showOverview(x *exchange) *call.Error {
 	if err != nil {
 		return err
 	}
+	conditions, err := s.setting(x, service.ConditionsSetting)
+	if err != nil {
+		return err
+	}
 	o := &s.overview
 	o.mu.Lock()
 	if time.Since(o.taken) >= overviewLasts {
@@ -89,7 +93,7 @@ func (s *Server) showOverview(x *exchange) *call.Error {
 	}
 	now := s.now()
 	shown := schema.Overview{
-		Time: now.UTC(), BudgetMs: float64(entryBudget.Milliseconds()),
+		Time: now.UTC(), BudgetMs: float64(service.ReadConditions(conditions).Allowance(0).Milliseconds()),
 		Nodes: o.nodes, Seconds: orEmpty(o.seconds.between(since-1, now.Unix())), Moves: orEmpty(slices.Clone(o.moves)),
 	}
 	o.mu.Unlock()

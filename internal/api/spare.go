@@ -1,10 +1,14 @@
 package api
 
-import "time"
+import (
+	"cmp"
+	"time"
 
-// A player's call is due in 30 ms, of which the radio takes about 12. These times run from a call's arrival.
+	"tagalong/internal/call"
+)
+
+// These times run from a call's arrival.
 const (
-	callDue = 18 * time.Millisecond
 	// hurryAfter leaves a call time for one more round among edges.
 	hurryAfter = 10 * time.Millisecond
 	// narrowMiss is as much as paced turns add to a call. One that is later still would have been late without them.
@@ -29,7 +33,8 @@ func (p *punctuality) began(c *pendingCall) {
 func (p *punctuality) ended(c *pendingCall, took time.Duration) {
 	c.older.newer, c.newer.older = c.newer, c.older
 	c.older, c.newer = nil, nil
-	if p.toProve = max(p.toProve-1, 0); took > callDue && took < callDue+narrowMiss {
+	due := cmp.Or(c.reply.Allowance, call.UsualAllowance)
+	if p.toProve = max(p.toProve-1, 0); took > due && took < due+narrowMiss {
 		p.toProve = callsPerMiss
 	}
 }

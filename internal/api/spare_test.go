@@ -3,6 +3,8 @@ package api
 import (
 	"testing"
 	"time"
+
+	"tagalong/internal/call"
 )
 
 func TestTheOldestCallDecidesHowMuchTimeIsSpare(t *testing.T) {
@@ -22,10 +24,11 @@ func TestTheOldestCallDecidesHowMuchTimeIsSpare(t *testing.T) {
 }
 
 func TestOnlyANarrowMissEndsTheTimeToSpareAndOnlyForAWhile(t *testing.T) {
+	const callDue = 40 * time.Millisecond
 	s := &Server{}
 	s.punctuality.init()
 	punctualAfter := func(took time.Duration) bool {
-		c := &pendingCall{}
+		c := &pendingCall{reply: call.Reply{Allowance: callDue}}
 		s.punctuality.began(c)
 		s.punctuality.ended(c, took)
 		_, punctual := s.TimeToSpare()

@@ -174,6 +174,8 @@ func (n *Node) tick(now time.Duration) {
 		n.membersChanged = false
 		n.planner.SetMembers(n.catalog.Members())
 	}
+	n.planner.SetConditions(n.catalog.Conditions())
+	n.mesh.Allowance = n.catalog.LeastAllowance()
 	n.feelPressure(now)
 	n.warmUp(now)
 	if !n.mesh.TimeKnown() {
@@ -241,7 +243,7 @@ func (p places) FirstSeats(group state.Group) []state.SeatID {
 	if group.System() {
 		return p.seats(p.planner.SystemBirth(directory.Hash(group)))
 	}
-	return p.seats(p.planner.Birth())
+	return p.seats(p.planner.BirthFor(p.catalog.Deadline(group.Public().Function)))
 }
 
 func (p places) Guess(group state.Group) []member.ID {

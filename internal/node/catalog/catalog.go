@@ -19,6 +19,7 @@ import (
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/node/wire"
+	"tagalong/internal/service"
 )
 
 const (
@@ -64,13 +65,15 @@ type Catalog struct {
 	self   member.Profile
 	seeds  []member.Profile
 
-	entries   []entry // by version
-	members   map[member.ID]*member.Member
-	sorted    []member.Member // nil when out of date
-	functions map[string][]function.Deployment
-	names     []string // of functions, sorted
-	settings  map[string][]byte
-	versions  map[string]uint64 // of the entries, by name
+	entries        []entry // by version
+	members        map[member.ID]*member.Member
+	sorted         []member.Member // nil when out of date
+	functions      map[string][]function.Deployment
+	names          []string // of functions, sorted
+	settings       map[string][]byte
+	conditions     call.Conditions
+	leastAllowance time.Duration
+	versions       map[string]uint64 // of the entries, by name
 
 	written        turn.Mark
 	pullAt, pollAt time.Duration
@@ -92,7 +95,7 @@ func Open(router *route.Router, self member.Profile, seeds []member.Profile) (*C
 	k := &Catalog{
 		Mesh: router.Mesh, router: router, self: self, seeds: seeds, OnMember: func(_, _ *member.Member) {},
 		members: map[member.ID]*member.Member{}, functions: map[string][]function.Deployment{}, settings: map[string][]byte{},
-		versions: map[string]uint64{}, withdrawing: map[string]bool{},
+		versions: map[string]uint64{}, withdrawing: map[string]bool{}, conditions: call.UsualConditions,
 	}
 	if err := k.openIdentity(); err != nil {
 		return nil, err
@@ -156,9 +159,13 @@ func (k *Catalog) add(news []entry) {
 			k.settings[e.Name[1:]] = e.Value
 			k.addRestart(e)
 			k.addEra(e)
+			if e.Name[1:] == service.ConditionsSetting {
+				k.conditions = service.ReadConditions(e.Value)
+			}
 		}
 	}
 	k.entries = append(slices.DeleteFunc(k.entries, func(e entry) bool { return k.versions[e.Name] != e.Version }), news...)
+	k.findLeastAllowance()
 }
 
 func (k *Catalog) addMember(value []byte) {

@@ -108,7 +108,7 @@ func (s *Server) situation(g *group) placement.Group {
 	h := &g.Header
 	return placement.Group{
 		Level: h.Level, System: g.Group.System(), Seats: state.Nodes(h.Config.Seats), Dead: s.deadSeats(g),
-		Bytes: h.SnapshotBytes(), Tally: &g.tally,
+		Bytes: h.SnapshotBytes(), Tally: &g.tally, Deadline: s.catalog.Deadline(g.Group.Public().Function),
 	}
 }
 

@@ -7,14 +7,12 @@ import (
 
 // A layout's cost is the mean delay of its calls in milliseconds, plus missCost for each call that is late.
 const (
-	deadline     = 18.0 // what the radio leaves of a player's 30 ms
 	overhead     = 2.3  // of a call: syncs, and the jitter that a gauge leaves out
 	shortcutFrom = 10.0 // of two round trips in a row, followers answer the entry itself
 	jitter       = 0.4  // what a gauge leaves out of a round trip
-	tail         = 2.0  // a call this much further inside the deadline is e times less likely to be late
+	tail         = 2.0  // a call this much further inside its allowance is e times less likely to be late
 	missCost     = 1000 // one call in a thousand late is as bad as all being 1 ms slower
 	overdueCost  = 10   // of each millisecond that a call is late by
-	outageRate   = 0.02 // the share of time that an edge is out
 	forwardCost  = 5    // of a call that enters elsewhere: it queues at one more node, twice
 	seatCost     = 0.6  // the messages and syncs of one more voter
 	regionalCost = 0.6  // of a seat on a regional, which thirty edges share
@@ -22,8 +20,8 @@ const (
 	smallCost    = 1.0  // of an owner with no capacity to speak of
 )
 
-func callCost(ms float64) float64 {
-	return ms + missCost*math.Exp(min(0, ms-deadline)/tail) + overdueCost*max(0, ms-deadline)
+func callCost(ms, allowance float64) float64 {
+	return ms + missCost*math.Exp(min(0, ms-allowance)/tail) + overdueCost*max(0, ms-allowance)
 }
 
 // trips are the round trips from one node to each seat of a layout.
@@ -113,24 +111,24 @@ func (p *Planner) delay(l *layout, d *demand) (ms float64) {
 }
 
 // cost is the expected cost of a call, over all being well, each edge among the seats being out, and the caller's own cell being out.
-func (p *Planner) cost(l *layout, d *demand) float64 {
-	owner := l.owner()
+func (s *search) cost(l *layout, d *demand) float64 {
+	owner, allowance, outageShare := l.owner(), s.allowance(), s.conditions.OutageShare
 	total := seatCost*float64(l.size) + smallCost*owner.smallness
 	for _, n := range l.nodes() {
 		if total += twinCost * float64(l.inDomainOf(n)-1); !n.edge {
 			total += regionalCost
 		}
 	}
-	well, ownerless := p.quorumOf(l, 0, nobody), p.quorumOf(l, 1, 0)
+	well, ownerless := s.quorumOf(l, 0, nobody), s.quorumOf(l, 1, 0)
 	for _, c := range d.callers() {
-		from := p.tripsFrom(c.entry, l)
-		usual := callCost(well.delay(&from))
+		from := s.tripsFrom(c.entry, l)
+		usual := callCost(well.delay(&from), allowance)
 		cost := usual
 		if c.entry != owner {
 			cost += forwardCost
 		}
 		if c.entry.edge && !l.has(c.entry) {
-			cost += outageRate * (callCost(p.detour(c.entry, l, &well)) - usual)
+			cost += outageShare * (callCost(s.detour(c.entry, l, &well), allowance) - usual)
 		}
 		for out, n := range l.nodes() {
 			q := well
@@ -138,9 +136,9 @@ func (p *Planner) cost(l *layout, d *demand) float64 {
 				q = ownerless
 			}
 			if n.edge && n == c.entry {
-				cost += outageRate * (callCost(p.detour(n, l, &q)) - usual)
+				cost += outageShare * (callCost(s.detour(n, l, &q), allowance) - usual)
 			} else if n.edge {
-				cost += outageRate * (callCost(q.delay(&from)) - usual)
+				cost += outageShare * (callCost(q.delay(&from), allowance) - usual)
 			}
 		}
 		total += c.share * cost

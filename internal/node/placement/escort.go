@@ -30,7 +30,7 @@ func (p *Planner) Escort(g Group, now time.Duration) (Plan, bool) {
 	}
 	s := search{Planner: p, demand: demandAt(entry)}
 	s.begin(g)
-	if s.held.size != len(g.Seats) || !s.mayOwn(entry) || s.standsIn(entry) || g.Level != call.Causal && s.delay(&s.held, &s.demand) <= late {
+	if s.held.size != len(g.Seats) || !s.mayOwn(entry) || s.standsIn(entry) || g.Level != call.Causal && s.delay(&s.held, &s.demand) <= s.late() {
 		return Plan{}, false
 	}
 	to := s.around(entry).layout

@@ -10,9 +10,8 @@ import (
 
 // What a move must show, whatever it saves.
 const (
-	leastGain  = 1.0  // ms
-	gainDoubts = 3    // and this many times the gauges' doubt
-	late       = 15.5 // ms
+	leastGain  = 1.0 // ms
+	gainDoubts = 3   // and this many times the gauges' doubt
 
 	// A caller that goes back and forth is believed once it has stayed, and for a group that is really called.
 	settleTime  = 40 * time.Second
@@ -78,13 +77,13 @@ func (s *search) followOne(t *Tally, r reading, stayed time.Duration) (layout, s
 	delay := s.delay(&s.held, &s.demand)
 	ideal := s.idealFor(s.demand.list[0].entry)
 	unproven := r.streakCalls < settleCalls && float64(t.heat)-float64(r.streakCalls) < settleHeat
-	if ideal.size > 0 && !s.clearlyNearer(&ideal.layout) || t.wavers > 0 && (unproven || delay <= late && stayed < settleTime) {
+	if ideal.size > 0 && !s.clearlyNearer(&ideal.layout) || t.wavers > 0 && (unproven || delay <= s.late() && stayed < settleTime) {
 		return layout{}, ""
 	}
 	// A traveller doesn't come back, so a move gains for as long as the tally looks back, even if another follows it.
 	// One call, such as the one that bore the group, says nothing of how often it is called.
 	calls := max(float64(t.heat)-1, 0)
-	if delay > late {
+	if delay > s.late() {
 		calls += idleCalls
 	}
 	s.stake(calls)
@@ -96,7 +95,7 @@ func (s *search) followOne(t *Tally, r reading, stayed time.Duration) (layout, s
 	switch {
 	case !s.pays(&to, cost) || !s.clearlyNearer(&to.layout):
 		return layout{}, ""
-	case delay > late:
+	case delay > s.late():
 		return to.layout, ReasonLate
 	}
 	return to.layout, ReasonCloser
@@ -114,7 +113,7 @@ func (s *search) followCrowd(r reading, calls float64) layout {
 	}
 	var mean, square float64
 	for _, c := range s.demand.callers() {
-		gain := callCost(s.delayFrom(c.entry, &s.held)) - callCost(s.delayFrom(c.entry, &to.layout))
+		gain := callCost(s.delayFrom(c.entry, &s.held), s.allowance()) - callCost(s.delayFrom(c.entry, &to.layout), s.allowance())
 		mean += c.share * gain
 		square += c.share * gain * gain
 	}

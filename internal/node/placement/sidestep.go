@@ -4,8 +4,8 @@ import (
 	"tagalong/internal/call"
 )
 
-// lateOutage is the predicted delay of a call, in milliseconds, beyond which seats that are down are replaced.
-const lateOutage = 17.0
+// outageMargin is how near its allowance a call must come, in milliseconds, for seats that are down to be replaced.
+const outageMargin = 1.0
 
 // sidestep replaces seats that are down, without waiting for them to be lost, if calls are late meanwhile.
 // That happens when a commit needs a far regional, or when callers come by way of a standby.
@@ -24,7 +24,7 @@ func (s *search) sidestep(t *Tally, level call.Level) layout {
 		return layout{}
 	}
 	s.expect(t, r)
-	before := s.delayNow(&whole, &whole)
+	before, lateOutage := s.delayNow(&whole, &whole), s.allowance()-outageMargin
 	if before <= lateOutage {
 		return layout{}
 	}

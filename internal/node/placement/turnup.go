@@ -32,10 +32,10 @@ func (t *Tally) TurnUp(entry member.ID, personal bool, now time.Duration) bool {
 // NoteFar brings a crowd's next review forward if two of its last three calls came from out of reach. A move costs a tenth of one late call.
 func (p *Planner) NoteFar(t *Tally, now time.Duration) {
 	const soonest = uint32((crowdReview - time.Second) / time.Second)
-	a := p.atlas()
+	a, s := p.atlas(), search{Planner: p}
 	far := func(sample int) bool {
 		entry := a.byID[t.entries[sample]]
-		return entry != nil && entry.edge && p.roundTrip(a.self, entry)+overhead > late
+		return entry != nil && entry.edge && p.roundTrip(a.self, entry)+overhead > s.late()
 	}
 	if a.self != nil && t.unseen > 0 && t.entries[crowdSamples-1] != 0 && uint32(now/time.Second)+soonest >= t.reviewAt && far(0) && (far(1) || far(2)) {
 		t.unseen, t.reviewAt = max(t.unseen, crowdSamples), 0

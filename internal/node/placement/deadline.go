@@ -1,0 +1,26 @@
+package placement
+
+import (
+	"time"
+
+	"tagalong/internal/call"
+)
+
+// lateMargin is how far inside its allowance a call counts as about to be late.
+const lateMargin = 2.5 // ms
+
+// SetConditions tells the planner what the radio takes, and how often an edge is out.
+func (p *Planner) SetConditions(c call.Conditions) {
+	if c != p.conditions {
+		p.conditions = c
+		p.fits++
+	}
+}
+
+// allowance is the time that a call has, in milliseconds.
+func (s *search) allowance() float64 {
+	return float64(s.conditions.Allowance(s.deadline)) / float64(time.Millisecond)
+}
+
+// late is the delay beyond which a call is about to be late.
+func (s *search) late() float64 { return s.allowance() - lateMargin }
