@@ -24,6 +24,8 @@ type change struct {
 	amongVoters bool   // the seats stay the same
 	since       uint64 // an ask: only answers to later ones count
 
+	snapshot wholeSnapshot
+
 	enlistedAt, progressAt time.Duration
 	done                   func(ok bool)
 }

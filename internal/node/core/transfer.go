@@ -65,24 +65,50 @@ func (r *Replica) nextPiece(k *link) {
 }
 
 func (r *Replica) cutPiece(k *link, p *piece) {
-	tr, size := k.transfer, 0
+	tr := k.transfer
 	if r.large() && tr.cursor == "" {
 		r.table.Log.Info("copying a large group", "group", string(r.Group), "to", r.table.Name(k.seat.Node), "copy", k.isCopy(),
 			"bytes", r.Header.Bytes, "records", r.Header.Requests.Count)
 	}
-	p.Changes, p.Last, p.ValuesOnly = tr.missed.Values(), true, k.valuesOnly
-	r.Keys().Scan(tr.cursor, k.below(), func(key, value []byte) bool {
+	p.Last, p.ValuesOnly = true, k.valuesOnly
+	c := r.lead.change
+	shares := c != nil && tr.cursor == "" && !k.valuesOnly
+	if shares && c.snapshot.keys != nil && c.snapshot.base == r.Header.Base {
+		p.Changes = c.snapshot.keys
+	} else {
+		tr.read(r.Keys(), k.below(), p)
+	}
+	if shares && p.Last {
+		c.snapshot = wholeSnapshot{r.Header.Base, p.Changes}
+	}
+	*tr = transfer{piece: p, header: r.Header, cursor: tr.cursor}
+	for _, ch := range p.Changes {
+		r.table.BytesCopied += uint64(copiedBytes(ch))
+	}
+	r.atNextTick()
+}
+
+// wholeSnapshot is a state that fits one piece. A move sends it to up to four seats, and reads the disk once.
+type wholeSnapshot struct {
+	base state.Stamp
+	keys []state.Change
+}
+
+func copiedBytes(ch state.Change) int { return 16 + len(ch.Key) + len(ch.Value) }
+
+// read fills a piece with the changes that were missed, and the next keys.
+func (tr *transfer) read(keys state.Keys, below string, p *piece) {
+	p.Changes = tr.missed.Values()
+	size := 0
+	keys.Scan(tr.cursor, below, func(key, value []byte) bool {
 		if size >= pieceBytes {
 			tr.cursor, p.Last = string(key), false
 			return false
 		}
-		p.Changes = append(p.Changes, state.Change{Key: string(key), Value: bytes.Clone(value)})
-		size += 16 + len(key) + len(value)
+		ch := state.Change{Key: string(key), Value: bytes.Clone(value)}
+		p.Changes, size = append(p.Changes, ch), size+copiedBytes(ch)
 		return true
 	})
-	*tr = transfer{piece: p, header: r.Header, cursor: tr.cursor}
-	r.table.BytesCopied += uint64(size)
-	r.atNextTick()
 }
 
 // sendPiece sends the present piece if it is due. The last one installs a state, so it waits until that state may be shown.
