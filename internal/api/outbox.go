@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -18,6 +17,7 @@ type outbox struct {
 	writers []writer
 	listed  atomic.Int64 // of those
 	bytes   atomic.Int64 // that they have queued
+	handed  crew.Line[*pendingCall]
 
 	// Turns own these.
 	answered    []*pendingCall
@@ -59,23 +59,22 @@ func (s *Server) EndTurn() {
 	switch {
 	case connections == 0:
 		return
-	case s.fewEnough(connections, crew.FewWrites) && int64(o.resultBytes)+o.bytes.Load() <= bytesPerTurn:
+	case o.handed.Len() == 0 && s.fewEnough(connections, crew.FewWrites) && int64(o.resultBytes)+o.bytes.Load() <= bytesPerTurn:
 		deliver(o.answered)
 		writers := o.take(o.spare)
 		writeAll(writers)
 		clear(writers)
 		o.spare = writers[:0]
-	default:
-		answered := slices.Clone(o.answered)
-		s.cfg.Crew.Add(func() { s.writeBeside(answered) })
+	case o.handed.Join(o.answered):
+		s.cfg.Crew.Add(s.writeBeside)
 	}
 	clear(o.answered)
 	o.answered, o.resultBytes = o.answered[:0], 0
 }
 
-func (s *Server) writeBeside(answered []*pendingCall) {
-	deliver(answered)
-	writers := s.outbox.take(make([]writer, 0, len(answered)))
+func (s *Server) writeBeside() {
+	s.outbox.handed.Serve(deliver)
+	writers := s.outbox.take(make([]writer, 0, s.outbox.listed.Load()))
 	own := min(len(writers), crew.Share)
 	crew.Spread(s.cfg.Crew.Add, writers[own:], writeAll)
 	writeAll(writers[:own])

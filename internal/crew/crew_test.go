@@ -94,3 +94,29 @@ func TestACrewIsNeededOnlyByABusyLoopWithCoresToSpare(t *testing.T) {
 		}
 	}
 }
+
+func TestALineKeepsItsOrderWhoeverServesIt(t *testing.T) {
+	const items = 50_000
+	var c Crew
+	c.SetCores(3)
+	var line Line[int]
+	next, done := 0, make(chan struct{})
+	serve := func(some []int) {
+		for _, item := range some {
+			if item != next {
+				t.Errorf("item %d came in place of %d", item, next)
+			}
+			if next++; next == items {
+				close(done)
+			}
+		}
+	}
+	for i := 0; i < items; i += 2 {
+		if pair := []int{i, i + 1}; i%6 == 0 && line.Len() == 0 {
+			serve(pair)
+		} else if line.Join(pair) {
+			c.Add(func() { line.Serve(serve) })
+		}
+	}
+	<-done
+}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"time"
 
+	"tagalong/internal/crew"
 	"tagalong/internal/eager"
 	"tagalong/internal/env"
 	"tagalong/internal/server/loop"
@@ -29,7 +30,7 @@ type conn struct {
 	polled   *polledReader // nil if a goroutine reads it
 	unwatch  func() bool   // stops waiting for the network to close
 
-	handed handed
+	handed crew.Line[byte] // frames that turns have left for the crew to send
 
 	// Turns own these.
 	link    *link

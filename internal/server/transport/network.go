@@ -152,7 +152,7 @@ func (n *Network) Send(name string, lane env.Lane, frame []byte) {
 func (n *Network) hasRoom(l *link) bool {
 	waiting := int64(len(l.out))
 	if l.conn != nil {
-		waiting += l.conn.handed.bytes.Load() + l.conn.socket.Waiting()
+		waiting += int64(l.conn.handed.Len()) + l.conn.socket.Waiting()
 	}
 	return waiting < keptBufferBytes || waiting < n.cfg.QueueBytes/2 && n.unsent[l.lane].Load() < n.cfg.QueueBytes
 }

@@ -33,7 +33,7 @@ func TestFramesKeepTheirOrderWhoeverWritesThem(t *testing.T) {
 		}
 	}
 	a.until("no bytes count as unsent", func() bool {
-		return a.unsent[env.Prompt].Load() == 0 && a.peer("b").links[env.Prompt].conn.handed.bytes.Load() == 0
+		return a.unsent[env.Prompt].Load() == 0 && a.peer("b").links[env.Prompt].conn.handed.Len() == 0
 	})
 }
 
