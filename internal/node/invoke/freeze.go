@@ -5,11 +5,18 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// freeze gives a slot's values as they are now, until thaw. Only a call that won't have to queue may hold a copy, so few do at once.
+// queuedExcerpts bounds the memory that calls hold while they wait for a worker: 4 MiB if each had the largest state.
+const queuedExcerpts = 64
+
+// freeze gives a slot's values as they are now, until thaw. A copy comes from the store's cache, which a snapshot's reads pass by.
 func (iv *Invoker) freeze(job *Job, slot state.Slot) (_ state.Keys, thaw func()) {
-	if job.Aside > 0 && job.StateBytes <= function.MostCopiedBytes {
+	if (job.Aside > 0 || job.MayStepAside && iv.lent < queuedExcerpts) && job.StateBytes <= function.MostCopiedBytes {
 		if excerpt := iv.excerpts.Take(); excerpt.Copy(slot.In(iv.Catalog.Disk), function.MostCopiedBytes) {
-			return excerpt, func() { iv.excerpts.Put(excerpt) }
+			iv.lent++
+			return excerpt, func() {
+				iv.lent--
+				iv.excerpts.Put(excerpt)
+			}
 		}
 	}
 	snapshot := iv.Catalog.Disk.Snapshot()

@@ -25,6 +25,7 @@ type Invoker struct {
 
 	spare    *Job
 	excerpts reuse.Stack[state.Excerpt]
+	lent     int // excerpts that calls hold
 }
 
 // Job is a call bound to a version of its function.
