@@ -49,7 +49,7 @@ type health struct {
 type liveness struct {
 	heard, spokenAt, restsUntil time.Duration
 	probedAt, pingedAt, judgeAt time.Duration
-	warnedAt                    time.Duration // by another node
+	pingFrame                   uint64 // the number of the frame with the last ping
 	changedAt, settledAt        time.Duration
 	nextFrame, answer           deadline // by its pulse, and of a check
 	tail                        tail
@@ -60,6 +60,7 @@ type liveness struct {
 	seconded                   bool // another node finds it silent too, so this one isn't the one cut off
 	denounced                  bool // this node has warned the neighbours, and owes them its verdict
 	promised                   bool // its last frame did another
+	unhurried                  bool // this node has been warned of it, as a bystander
 	watched, warned            bool
 	troubled, pulsing, checked bool // it is in the list of that name
 }
@@ -229,13 +230,13 @@ func (m *Mesh) Judge() time.Duration {
 }
 
 func (m *Mesh) ping(p *peer) {
-	p.pingedAt = m.Now()
+	p.pingedAt, p.pingFrame = m.Now(), p.framesSent+1
 	m.Send(p.id, &ping{p.pingedAt})
 }
 
 func (m *Mesh) heardFrom(p *peer) {
 	now := m.Now()
-	p.heard, p.warned, p.answer, m.lastHeard = now, false, deadline{}, now
+	p.heard, p.warned, p.unhurried, p.answer, m.lastHeard = now, false, false, deadline{}, now
 	m.VouchedBy(p.id) // it may be a fellow voter one day, or be one that an old disk has forgotten
 	if m.isolated {
 		m.isolated = false
@@ -353,7 +354,7 @@ func (m *Mesh) judge(p *peer, now time.Duration) {
 			m.ping(p)
 		}
 	case p.probed && now < p.judgeAt:
-		if p.seconded && p.heard < p.warnedAt && p.spokenAt > p.pingedAt {
+		if p.unhurried && p.framesSent > p.pingFrame {
 			m.check(p) // this node was a bystander, and now has business there
 		}
 		if now-p.pingedAt > (now-p.probedAt)/4 {

@@ -71,12 +71,12 @@ func (m *Mesh) onSuspect(from Sender, s *suspect) {
 	if s.down {
 		return
 	}
-	if m.bystander(p) {
+	if p.unhurried = p.unhurried || m.bystander(p); p.unhurried {
 		m.Probe(p.id)
 	} else {
 		m.check(p)
 	}
-	p.seconded, p.warnedAt = true, now
+	p.seconded = true
 	m.enqueue(m.peer(from.ID), true) // shows the watcher that it isn't the one cut off
 }
 
