@@ -109,7 +109,7 @@ func (m *Mesh) servesPlayers() bool {
 // alternatives are the nearest edges that are up, the standby first.
 func (m *Mesh) alternatives() (near []*peer) {
 	for _, id := range m.Geography.Neighbours() {
-		if len(near) < peersCompared && m.Up(id) && m.RoundTrip(id) < commitTime/2 {
+		if len(near) < peersCompared && m.Up(id) && m.RoundTrip(id) < (call.UsualAllowance-entryWork)/2 {
 			near = append(near, m.peer(id))
 		}
 	}

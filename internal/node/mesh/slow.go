@@ -1,8 +1,10 @@
 package mesh
 
 import (
+	"cmp"
 	"time"
 
+	"tagalong/internal/call"
 	"tagalong/internal/member"
 )
 
@@ -10,8 +12,7 @@ import (
 // is known it is too late to ask another. So each peer's worst lateness is remembered, and while a call could not bear it, a spare
 // is asked at once. The measure is of whole answers, since a peer can't see its own network stall (journal/slow-peers.md).
 const (
-	// commitTime is what a call can give to its peers: a player's 30 ms, less the radio and the work at its entry.
-	commitTime = 15 * time.Millisecond
+	entryWork  = 3 * time.Millisecond
 	leastSpare = 5 * time.Millisecond // that even a far peer may be late by
 	worstTail  = 30 * time.Millisecond
 	// The worst is forgotten by a factor of e in so many answers, or in so long.
@@ -38,17 +39,22 @@ func (m *Mesh) Slow(id member.ID) bool {
 	return m.peer(id).tail.now(m.Now()) > m.bearable(id)
 }
 
+// commitTime is what a call can give to its peers.
+func (m *Mesh) commitTime() time.Duration {
+	return cmp.Or(m.Allowance, call.UsualAllowance) - entryWork
+}
+
 // bearable is how late a peer's answer can be without making its call late.
 func (m *Mesh) bearable(id member.ID) time.Duration {
-	return max(commitTime-m.RoundTrip(id), leastSpare)
+	return max(m.commitTime()-m.RoundTrip(id), leastSpare)
 }
 
 // Timely reports whether a peer could answer a call's message in time.
-func (m *Mesh) Timely(id member.ID) bool { return m.RoundTrip(id) < commitTime }
+func (m *Mesh) Timely(id member.ID) bool { return m.RoundTrip(id) < m.commitTime() }
 
 // Spare reports whether a peer is worth asking at once, beside a slow one. That costs a quarter more frames and syncs, so it isn't
 // if the work would overload either node, or if there is time to ask it when the other is late. The hedge then needs a turn to notice.
 func (m *Mesh) Spare(id member.ID) bool {
 	hedged := 2*m.RoundTrip(id) + m.HedgeGrace() + m.SyncTime + m.pulseEvery/workPerPulse
-	return m.Timely(id) && hedged > commitTime && !m.strained(m.peer(id))
+	return m.Timely(id) && hedged > m.commitTime() && !m.strained(m.peer(id))
 }
