@@ -374,6 +374,22 @@ paths:
       responses:
         "200": {description: The overview., content: {application/json: {schema: {$ref: "#/components/schemas/Overview"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/conditions:
+    get:
+      operationId: getConditions
+      tags: [admin]
+      summary: Say what radio and what share of outages placement plans for.
+      responses:
+        "200": {description: The conditions., content: {application/json: {schema: {$ref: "#/components/schemas/Conditions"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: setConditions
+      tags: [admin]
+      summary: Change the conditions that the body names, on every node.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Conditions"}}}}
+      responses:
+        "200": {description: All the conditions., content: {application/json: {schema: {$ref: "#/components/schemas/Conditions"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/players:
     get:
       operationId: getPlayerSettings
@@ -514,6 +530,11 @@ components:
         entries: {type: array, items: {$ref: "#/components/schemas/Entry"}}
     GroupLevel: {type: object, required: [consistency], properties: {consistency: {$ref: "#/components/schemas/Level"}}}
     Destination: {type: object, required: [to], properties: {to: {type: string}}}
+    Conditions:
+      type: object
+      properties:
+        radio_ms: {type: number, minimum: 0, maximum: 1000}
+        outage_share: {type: number, minimum: 0, maximum: 0.2}
     Hold: {type: object, required: [for_ms], properties: {for_ms: {type: integer, minimum: 0, maximum: 86400000}}}
     Reviewed:
       type: object

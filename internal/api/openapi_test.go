@@ -97,6 +97,11 @@ func TestOpenAPIDescribesTheServer(t *testing.T) {
 	check(retried == 1, err)
 	discarded, err := admin.DiscardFailed(ctx, "f", "h", "1")
 	check(len(discarded) == 1, err)
+	radio := 16.5
+	_, err = admin.ChangeConditions(ctx, client.ConditionsChange{RadioMs: &radio})
+	check(true, err)
+	conditions, err := admin.Conditions(ctx)
+	check(conditions == client.Conditions{RadioMs: radio, OutageShare: 0.02}, err)
 	kept, err := admin.KeepCounts(ctx)
 	check(kept > time.Minute, err)
 	check(true, admin.Delete(ctx, "f", "g"))

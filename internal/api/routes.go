@@ -79,6 +79,8 @@ func (s *Server) endpoints() []route {
 		at("GET /v1/status", adminOnly, s.status),
 		at("GET /v1/overview", adminOnly, s.showOverview),
 
+		at("GET /v1/conditions", adminOnly, s.conditions),
+		at("PUT /v1/conditions", adminOnly, s.setConditions),
 		at("GET /v1/players", adminOnly, s.playerSettings),
 		at("PUT /v1/players", adminOnly, s.setPlayerSettings),
 		at("POST /v1/tokens", adminOnly, s.mintToken),
