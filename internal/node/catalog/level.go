@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"encoding/binary"
 
 	"tagalong/internal/call"
@@ -48,5 +50,7 @@ func (k *Catalog) Admit(group state.Group, first *directory.Entry) bool {
 		return !k.lapsed(d.Name, b)
 	}
 	first.Level = d.Manifest.Level
-	return true
+	// The search for unborn groups with a lost seat may be over. The entry asks again, with seats that it then knows to be whole.
+	retired := func(seat state.SeatID) bool { return k.Retired(seat.Node, seat.Incarnation) }
+	return !slices.ContainsFunc(first.Config.Seats, retired) || mutant.On("late birth names a lost disk")
 }

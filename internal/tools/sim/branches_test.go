@@ -1,6 +1,14 @@
 package sim
 
-import "time"
+import (
+	"strconv"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/wire"
+)
 
 var _ = tell(
 	story{"a voter is left with the end of a move that the group has since turned back from", strict, func(s *stage) {
@@ -24,4 +32,29 @@ var _ = tell(
 		s.pass(time.Second)
 		s.mustWriteAt(s.a, failOverWithin)
 	}, []string{"dead branch of a move holds on"}},
+
+	story{"a birth is held up until one of its disks has been lost and repaired", strict, func(s *stage) {
+		s.g = s.addGroup(strict.function, strict.level)
+		// Its shard must exist, and the entry know the way there.
+		sibling := s.g.Group
+		for i := 0; i == 0 || directory.Parent(state.GroupOf(sibling)) != directory.Parent(state.GroupOf(s.g.Group)); i++ {
+			sibling.Name = strconv.Itoa(i)
+		}
+		s.callAt(s.c, call.Request{Group: sibling, Method: "put", Argument: encode(s.put().arg), ID: s.timedID(0)})
+		birth := link(s.c, anyone, true, []wire.Kind{wire.Consultation, wire.Call})
+		late := s.once(s.sever(birth))
+		s.begin(s.c, s.put())
+		s.pass(200 * ms)
+		birth.blocks = func(_, _ *machine) bool { return false }
+		s.restart(s.c)
+		s.d.replaceDisk(newDisk())
+		s.d.start()
+		s.pass(time.Second)
+		s.await(repairWithin, s.weakness)
+		late()
+		s.pass(time.Second)
+		s.await(repairWithin, s.weakness)
+		s.isolate(s.c, s.a) // two of its five
+		s.mustWriteAt(s.b, failOverWithin)
+	}, []string{"late birth names a lost disk"}},
 )
