@@ -119,6 +119,7 @@ func (n *Node) readFor(r request, watchers []*watcher) {
 	}
 	if r.past != "" || n.copies.Has(r.group) {
 		n.audiences.causal = append(n.audiences.causal, h)
+		n.copies.Watched(r.group)
 	}
 	n.router.SendIn(&h.room, &h.call, options, func(a *route.Answer) { h.end(a, false) })
 }
