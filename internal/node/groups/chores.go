@@ -12,9 +12,9 @@ import (
 
 const (
 	wakesPerTick = 256
-	// maxConsults bounds the node's audits and publications in flight. What doesn't fit is done at its seat's next wake.
-	maxConsults = 256
-	maxAudits   = 64
+	// These bound what the node has in flight. What doesn't fit is done at its seat's next wake, which costs all its seats an audit.
+	maxPublications = 1024
+	maxAudits       = 64
 )
 
 // wake sees to a seat whose work is due. Other seats than the owner's only make sure that there is an owner.
@@ -42,15 +42,15 @@ func (s *Server) audit(g *group, done func()) {
 	if !sweeping {
 		done = func() {}
 	}
-	if g.auditing || g.Dropped() || s.consults >= s.throttled(maxAudits) && !sweeping {
+	if g.auditing || g.Dropped() || s.audits >= s.throttled(maxAudits) && !sweeping {
 		s.Later(done)
 		return
 	}
 	g.auditing = true
 	g.Pins++
-	s.consults++
+	s.audits++
 	finish := func() {
-		s.consults--
+		s.audits--
 		done()
 	}
 	s.router.Consult(directory.Get, &directory.Request{Group: g.Group}, 0, func(entry *directory.Entry, _ *call.Error) {

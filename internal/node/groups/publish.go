@@ -15,18 +15,18 @@ func (s *Server) publish(g *group, done func(ok bool)) {
 	header := g.Header
 	if done == nil {
 		news := header.Deleted || !header.Settled() && !header.Config.Joint()
-		if !news || g.publishing || s.consults >= s.throttled(maxConsults) {
+		if !news || g.publishing || s.publications >= s.throttled(maxPublications) {
 			return
 		}
 		done = func(bool) {}
 	}
 	entry, remains := directory.EntryOf(&header), state.Remains(&header, g.Keys())
 	g.publishing = true
-	s.consults++
+	s.publications++
 	g.Pins++
 	finish := func(ok bool) {
 		g.publishing = false
-		s.consults--
+		s.publications--
 		g.Pins--
 		done(ok)
 	}

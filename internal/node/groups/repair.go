@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tagalong/internal/env"
 	"tagalong/internal/member"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/directory"
@@ -13,9 +14,10 @@ import (
 )
 
 const (
-	repairsAtOnce  = 64
-	repairPause    = time.Second
-	maxRepairPause = 30 * time.Second
+	repairsAtOnce     = 64
+	afterSystemGroups = "$" + "\xff"
+	repairPause       = time.Second
+	maxRepairPause    = 30 * time.Second
 )
 
 // repairer makes passes over the node's seats for as long as any is in a group with a seat to replace.
@@ -78,10 +80,9 @@ func (s *Server) tickRepair() {
 	s.due, s.passing = false, true
 	var found, mine int64
 	s.sweeps = append(s.sweeps, &sweep{
-		atOnce: repairsAtOnce,
+		atOnce: repairsAtOnce, sieve: s.mayNeedRepair,
 		pick: func(_ state.Group, seat *core.Seat) bool {
-			// A group that the directory has never heard of can be found only through its first seats, so it may lose no more of them.
-			if h := &seat.Header; !slices.ContainsFunc(h.Config.Voters(), s.weak) && (h.Published > 0 || h.Config.Number <= 1 || !state.BornMinted(h.Born)) {
+			if h := &seat.Header; !slices.ContainsFunc(h.Config.Voters(), s.weak) && !movedUnlisted(h) {
 				return false
 			}
 			if found++; s.responsible(seat) {
@@ -115,8 +116,9 @@ func (s *Server) tickRepair() {
 // it is on no disk but the directory's, and would otherwise lose one seat after another unseen.
 func (s *Server) repairUnborn() {
 	s.unborn, s.passing = false, true
+	var weak []state.Group // of several shards, if each has few
 	s.sweeps = append(s.sweeps, &sweep{
-		atOnce: 1,
+		atOnce: 1, below: afterSystemGroups,
 		pick: func(name state.Group, seat *core.Seat) bool {
 			return (name == directory.Root || name.Public().Function == directory.ShardFunction) &&
 				(s.responsible(seat) || s.table.Heir(&seat.Header.Config, 0) == s.Self)
@@ -127,16 +129,28 @@ func (s *Server) repairUnborn() {
 				s.Later(done)
 				return
 			}
-			var weak []state.Group
-			directory.Newborns(state.Values{Keys: g.Keys()}, func(name state.Group, entry *directory.Entry) {
-				if slices.ContainsFunc(entry.Config.Seats, s.table.Retired) {
-					weak = append(weak, name)
+			s.findWeakNewborns(g.Slot, func(found []state.Group) {
+				var due []state.Group
+				if weak = append(weak, found...); len(weak) >= repairsAtOnce {
+					due, weak = weak, nil
 				}
+				s.touchEach(due, done)
 			})
-			s.touchEach(weak, done)
 		},
-		end: func() { s.passing = false },
+		end: func() { s.touchEach(weak, func() { s.passing = false }) },
 	})
+}
+
+func (s *Server) findWeakNewborns(shard state.Slot, done func([]state.Group)) {
+	var weak []state.Group
+	retired := s.frozen(s.table.Retired)
+	s.table.ReadAside(func(disk env.Reader) {
+		directory.Newborns(state.Values{Keys: shard.In(disk)}, func(name state.Group, entry *directory.Entry) {
+			if slices.ContainsFunc(entry.Config.Seats, retired) {
+				weak = append(weak, name)
+			}
+		})
+	}, func() { done(weak) })
 }
 
 // touchEach goes a batch at a time: a shard may have a thousand such groups, and the node counts as repairing until the last.
@@ -145,10 +159,11 @@ func (s *Server) touchEach(groups []state.Group, done func()) {
 		s.Later(done)
 		return
 	}
-	batch := groups[:min(len(groups), s.throttled(repairsAtOnce))]
+	batch := groups[:min(len(groups), s.throttled(repairsAtOnce/2))]
 	left := len(batch)
 	for _, name := range batch {
-		s.router.Send(&route.Call{Group: name, Op: route.Touch}, route.Options{}, func(a *route.Answer) {
+		// Most are alive, and their owners are repairing them already.
+		s.router.Send(&route.Call{Group: name, Op: route.Touch, Lazy: true}, route.Options{Bulk: true}, func(a *route.Answer) {
 			if a.Err != nil && !a.Deleted {
 				s.due, s.unborn = true, true
 			}

@@ -11,51 +11,56 @@ import (
 
 const (
 	scrubPause = time.Second
-	scrubBurst = 64 // seats that a pass looks at without a pause
+	scrubLasts = 4 * time.Hour // or less, on a node with few seats
+	scrubBurst = 64            // seats that a pass begins with
 )
 
 // scrub slowly asks the directory about each of the node's seats. A needless seat is told so, but that news can be lost
 // with the teller's disk, or with this one's recent past. So a pass follows each start of the node and each lost disk.
 type scrub struct {
 	passed, wantedAgain bool
-	asking              bool
+	asking              int
 	cursor              state.Group
-	seen                int
 	at                  time.Duration
 }
 
 // again asks for a whole pass from now on. The one under way goes on first, or frequent losses would keep it from its end.
-func (c *scrub) again() { c.passed, c.wantedAgain = false, c.cursor != "" || c.asking }
+func (c *scrub) again() { c.passed, c.wantedAgain = false, c.cursor != "" || c.asking > 0 }
 
 func (s *Server) tickScrub() {
 	c := &s.scrub
-	if c.passed || c.asking || s.Now() < c.at || s.Isolated() {
+	if c.passed || c.asking > 0 || s.Now() < c.at || s.Isolated() {
 		return
 	}
-	var name state.Group
-	var id state.SeatID
-	next := s.table.Scan(c.cursor, 1, func(group state.Group, seat *core.Seat) { name, id = group, seat.ID })
-	advance := func() {
-		if c.cursor, c.seen = next, c.seen+1; next == "" {
-			*c = scrub{passed: !c.wantedAgain}
-		} else if c.seen < scrubBurst {
-			c.at = 0
-		}
+	batch := 1 + int(s.table.Store.Seats/int64(scrubLasts/scrubPause))
+	if c.cursor == "" {
+		batch = max(batch, scrubBurst)
 	}
-	if name == "" {
-		advance()
-		return
-	}
-	c.asking = true
-	s.router.Consult(directory.Get, &directory.Request{Group: name}, 0, func(entry *directory.Entry, err *call.Error) {
-		if c.asking, c.at = false, s.Now()+scrubPause; err != nil {
+	var names []state.Group
+	next, failed := s.table.Scan(c.cursor, batch, func(name state.Group, _ *core.Seat) { names = append(names, name) }), false
+	finish := func(ok bool) {
+		failed = failed || !ok
+		if c.asking--; c.asking > 0 || failed {
 			return
 		}
-		if entry != nil && !entry.Config.Has(id) {
-			if r := s.table.Get(name); r != nil {
-				r.Obey(entry.Config)
-			}
+		if c.cursor = next; next == "" {
+			*c = scrub{passed: !c.wantedAgain}
 		}
-		advance()
+	}
+	c.asking, c.at = len(names)+1, s.Now()+scrubPause
+	for _, name := range names {
+		s.scrubSeat(name, finish)
+	}
+	finish(true)
+}
+
+func (s *Server) scrubSeat(name state.Group, done func(ok bool)) {
+	s.router.ConsultAtLeisure(directory.Get, &directory.Request{Group: name}, 0, func(entry *directory.Entry, err *call.Error) {
+		needless := false
+		s.table.Peek(name, func(seat *core.Seat) { needless = entry != nil && !entry.Config.Has(seat.ID) })
+		if needless {
+			s.table.Get(name).Obey(entry.Config)
+		}
+		done(err == nil)
 	})
 }

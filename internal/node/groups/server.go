@@ -33,18 +33,18 @@ type Server struct {
 	invoker *invoke.Invoker
 	planner *placement.Planner
 
-	attended                      []*group // with calls waiting
-	waitingBytes, maxWaitingBytes int
-	sampleAt                      time.Duration // of the next takeover to note
-	consults, deliveries          int
-	unplaced                      [2][]state.Group // see putOff
-	reviewed                      uint64           // Verdicts, as of the last review
-	troubledUntil                 time.Duration    // until when any call may show that its group needs other seats
-	exports                       exports
-	backlogs                      backlogs
-	failing                       failing
-	rootFreshUntil                time.Duration // see rootIsFresh
-	readingRoot                   bool
+	attended                         []*group // with calls waiting
+	waitingBytes, maxWaitingBytes    int
+	sampleAt                         time.Duration // of the next takeover to note
+	audits, publications, deliveries int
+	unplaced                         [2][]state.Group // see putOff
+	reviewed                         uint64           // Verdicts, as of the last review
+	troubledUntil                    time.Duration    // until when any call may show that its group needs other seats
+	exports                          exports
+	backlogs                         backlogs
+	failing                          failing
+	rootFreshUntil                   time.Duration // see rootIsFresh
+	readingRoot                      bool
 	sweeper
 	failover
 }

@@ -13,9 +13,10 @@ import (
 )
 
 // Work on idle groups begins with a scan of the node's seats, a slice at a time. No index by peer is kept:
-// it would cost every move several writes on every seat, to save a scan of a few milliseconds for each lost disk.
+// it would cost every move several writes on every seat. A lost disk has every node search its seats, and that is done beside its turns.
 const (
 	seatsPerSlice  = 1024
+	foundPerSlice  = 256
 	startsPerSlice = 32
 	auditsAtOnce   = 16
 )
@@ -26,14 +27,17 @@ type sweep struct {
 	start  func(g *group, done func())
 	atOnce int
 	end    func() // may be nil
+	// sieve, if set, gives a test for core.Search that all seats worth picking pass.
+	sieve func() func(*core.Seat) bool
+	below state.Group // if set, the pass may end there
 
-	queue   []state.Group
-	cursor  state.Group
-	scanned bool
-	running int
+	queue              []state.Group
+	cursor             state.Group
+	scanned, searching bool
+	running            int
 }
 
-func (w *sweep) mayScan() bool { return !w.scanned && len(w.queue) < w.atOnce }
+func (w *sweep) mayScan() bool { return !w.scanned && !w.searching && len(w.queue) < w.atOnce }
 
 type sweeper struct {
 	sweeps    []*sweep
@@ -62,12 +66,7 @@ func (s *Server) startSweeper() {
 func (s *Server) Sweep() (more bool) {
 	turn.Visit(&s.sweeps, func(w *sweep) bool {
 		if w.mayScan() {
-			w.cursor = s.table.Scan(w.cursor, seatsPerSlice, func(name state.Group, seat *core.Seat) {
-				if w.pick(name, seat) {
-					w.queue = append(w.queue, name)
-				}
-			})
-			w.scanned = w.cursor == ""
+			s.scanSlice(w)
 		}
 		room := func() bool {
 			return w.running < s.throttled(w.atOnce) && s.table.Changes() < maxChanges/2
@@ -89,6 +88,27 @@ func (s *Server) Sweep() (more bool) {
 		return true
 	})
 	return s.returnSome() || more
+}
+
+func (s *Server) scanSlice(w *sweep) {
+	offer := func(name state.Group, seat *core.Seat) {
+		if w.pick(name, seat) {
+			w.queue = append(w.queue, name)
+		}
+	}
+	advance := func(next state.Group) { w.cursor, w.scanned = next, next == "" || w.below != "" && next >= w.below }
+	if w.sieve == nil {
+		advance(s.table.Scan(w.cursor, seatsPerSlice, offer))
+		return
+	}
+	w.searching = true
+	s.table.Search(w.cursor, foundPerSlice, w.sieve(), func(found []state.Group, next state.Group) {
+		for _, name := range found {
+			s.table.Peek(name, func(seat *core.Seat) { offer(name, seat) })
+		}
+		w.searching = false
+		advance(next)
+	})
 }
 
 // throttled scales background work down as nodes grow late, so that it never turns a busy moment into an outage.

@@ -1,0 +1,56 @@
+package core
+
+import (
+	"tagalong/internal/env"
+	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/wire"
+)
+
+// seatsPerSearch keeps a snapshot open for some tens of milliseconds.
+const seatsPerSearch = 16 << 10
+
+// Search is Scan for a pass that wants few of the seats. It reads them beside the node, and gives done the names of
+// up to limit, and the group to go on from. Wanted is called on another goroutine, so it may share nothing with the node.
+func (t *Table) Search(from state.Group, limit int, wanted func(*Seat) bool, done func(found []state.Group, next state.Group)) {
+	var found []state.Group
+	var next state.Group
+	left := seatsPerSearch
+	t.ReadAside(func(disk env.Reader) {
+		disk.Scan(keyspace.Seat.Key(string(from)), keyspace.Seat.End(), func(key, value []byte) bool {
+			if left--; left < 0 || len(found) == limit {
+				next = state.Group(key[1:])
+				return false
+			}
+			// A damaged record is for the node itself to meet.
+			if seat := new(Seat); wire.Decode(value, seat) != nil || wanted(seat) {
+				found = append(found, state.Group(key[1:]))
+			}
+			return true
+		})
+	}, func() { done(found, next) })
+}
+
+// ReadAside has another goroutine read the disk as it is now, and calls done later.
+func (t *Table) ReadAside(read func(env.Reader), done func()) {
+	snapshot := t.Disk.Snapshot()
+	finish := func() {
+		snapshot.Close()
+		done()
+	}
+	if t.Prefetcher == nil {
+		read(snapshot)
+		t.Later(finish)
+	} else {
+		t.Prefetcher.Prefetch(func(env.Reader) { read(snapshot) }, finish)
+	}
+}
+
+// Peek visits a group's stored seat, if it has one, without loading it. Visit must not use the table.
+func (t *Table) Peek(group state.Group, visit func(*Seat)) {
+	if value, ok := t.Disk.Get(keyspace.Seat.Key(string(group))); ok {
+		var seat Seat
+		wire.MustDecode(value, &seat)
+		visit(&seat)
+	}
+}

@@ -1,0 +1,36 @@
+package groups
+
+import (
+	"math"
+	"slices"
+
+	"tagalong/internal/member"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/state"
+)
+
+// frozen gives a test of seats as it stands now, for another goroutine. The test must fail every disk that has been replaced, and all
+// or none of the others of a node.
+func (s *Server) frozen(fails func(state.SeatID) bool) func(state.SeatID) bool {
+	firstSound := map[member.ID]uint32{} // of each node's incarnations
+	for _, m := range s.catalog.Members() {
+		if firstSound[m.ID] = m.Incarnation; fails(state.SeatID{Node: m.ID, Incarnation: m.Incarnation}) {
+			firstSound[m.ID] = math.MaxUint32
+		}
+	}
+	return func(seat state.SeatID) bool { return seat.Incarnation < firstSound[seat.Node] }
+}
+
+// mayNeedRepair gives a test for core.Search that passes every seat which repair would pick just now.
+func (s *Server) mayNeedRepair() func(*core.Seat) bool {
+	suspect := s.frozen(s.weak)
+	return func(seat *core.Seat) bool {
+		config := &seat.Header.Config
+		return slices.ContainsFunc(config.Seats, suspect) || slices.ContainsFunc(config.Next, suspect) || movedUnlisted(&seat.Header)
+	}
+}
+
+// movedUnlisted is true of a group that can be found only through first seats which it is leaving, so it may lose no more of them.
+func movedUnlisted(h *state.Header) bool {
+	return h.Published == 0 && h.Config.Number > 1 && state.BornMinted(h.Born)
+}
