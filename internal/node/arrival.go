@@ -68,6 +68,9 @@ func (n *Node) Call(req call.Request, done func(call.Reply)) {
 	if req.Caller.Kind == call.Player {
 		a.job.Player = req.Caller.ID
 	}
+	if req.Bulk {
+		n.mesh.NoteBulk()
+	}
 	if req.Bulk && !n.door.Full() { // it goes behind players' calls, and a queue of its kind is no overload
 		a.job.Source = intake.Letter
 	}
