@@ -140,8 +140,9 @@ func (a *arrival) Start() {
 }
 
 func (a *arrival) reply(reply call.Reply) {
-	if !a.request.Watch && !a.request.Bulk {
-		a.door.node.intake.Answered(a.door.Now() - a.began)
+	if n := a.door.node; !a.request.Watch && !a.request.Bulk {
+		reply.Allowance = n.catalog.Allowance(a.request.Group.Function)
+		n.intake.Answered(a.door.Now() - a.began - (reply.Allowance - call.UsualAllowance)) // the intake judges all by the usual
 	}
 	done := a.done
 	a.release()
