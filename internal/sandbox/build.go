@@ -136,6 +136,8 @@ func checkManifest(m function.Manifest) error {
 		return errors.New("it declares no consistency")
 	case m.Bound != 0 && (m.Bound < minBound || m.Bound > maxBound):
 		return fmt.Errorf("its bound must be from %v to %v", minBound, maxBound)
+	case m.Deadline != 0 && (m.Deadline < call.MinDeadline || m.Deadline > call.MaxDeadline):
+		return fmt.Errorf("its deadline must be from %v to %v", call.MinDeadline, call.MaxDeadline)
 	case len(m.Methods) == 0:
 		return errors.New("it has no methods")
 	}
