@@ -43,6 +43,10 @@ const (
 	lightTime = 250 * time.Microsecond
 )
 
+// longTime is what a call that is more than light may usually take in a turn. A longer one holds up the votes of others,
+// and with cold caches often passes tryTime, and so runs twice.
+const longTime = 600 * time.Microsecond
+
 // Prices in fuel of the host's work, besides one unit for each byte copied.
 const (
 	hostCallFuel = 200

@@ -17,7 +17,7 @@ const (
 // weigh goes by fuel where it can, since any call takes long if its caches are cold or the machine is busy.
 func weigh(done report, took time.Duration) weight {
 	switch {
-	case done.large, done.fuel > tryFuel, done.fuel > lightFuel && took > tryTime:
+	case done.large, done.fuel > tryFuel, done.fuel > lightFuel && took > longTime:
 		return heavy
 	case done.fuel > lightFuel:
 		return medium

@@ -89,6 +89,13 @@ func TestMediumCallsLeaveTheTurnsToOthersOnceTheirShareIsSpent(t *testing.T) {
 	}
 }
 
+func TestACallThatIsSlowForItsFuelIsHeavy(t *testing.T) {
+	list := report{fuel: tryFuel / 2} // most of a list's time is the host's, and its caches'
+	if weigh(list, time.Millisecond) != heavy || weigh(list, lightTime) != medium || weigh(report{fuel: 100}, time.Second) != light {
+		t.Error("only a call that is more than light, and also long, should go to a worker")
+	}
+}
+
 func TestOverrunsGetATwentiethOfTheTime(t *testing.T) {
 	var paused, slow method
 	if paused.overran(0, time.Hour); paused.barred(0) {
