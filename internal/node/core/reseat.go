@@ -268,6 +268,17 @@ func (r *Replica) endChange(l *leadership) {
 	}
 }
 
+// enlistsInVain reports whether the change waits for a node that is down. An owner far away finds that out only by asking.
+func (r *Replica) enlistsInVain() bool {
+	c := r.lead.change
+	for i, node := range c.nodes {
+		if c.seats[i].Node == 0 && !r.table.Up(node) {
+			return true
+		}
+	}
+	return false
+}
+
 func (r *Replica) tickChange() {
 	t, l, c := r.table, r.lead, r.lead.change
 	if c == nil {
@@ -278,7 +289,7 @@ func (r *Replica) tickChange() {
 			c.progressAt = t.Now()
 		}
 	}
-	if t.Now()-c.progressAt > changePatience || !t.Up(c.nodes[0]) {
+	if t.Now()-c.progressAt > changePatience || !t.Up(c.nodes[0]) || r.enlistsInVain() {
 		r.endChange(l)
 		// Either side of a committed joint config is safe to go on with.
 		if config := r.Header.Config; config.Joint() && r.ConfigCommitted() && slices.Contains(config.Seats, r.ID) {
