@@ -25,6 +25,8 @@ const (
 	queueRise, queueFall  = 10, 0.25                                   // percent, each period
 	mostForQueue          = 80
 
+	leastWork      = 8 // of recentWork: some 20 calls a second
+	loadLingers    = 10 * time.Second
 	briefDiversion = 1500 * time.Millisecond // which no group is worth moving for
 	divertedLately = 5 * time.Minute
 )
@@ -44,6 +46,7 @@ type diversion struct {
 	samples                   int
 	recentWait                time.Duration
 	queueAt, appraiseAt       time.Duration
+	bulkCalls                 uint64 // in this period
 	bulkAt, fullAt            time.Duration
 	divertedAt                time.Duration
 	told                      call.Diversion
@@ -85,6 +88,10 @@ func (m *Mesh) ConsiderDiverting(wait time.Duration, overloaded bool) {
 	}
 	m.waited, m.samples = m.waited+min(wait, 4*queueFrom), m.samples+1
 	if now >= m.queueAt {
+		if 4*m.bulkCalls > m.recentWork { // each is also a run
+			m.bulkAt = now
+		}
+		m.bulkCalls = 0
 		m.judgeQueue(m.waited / time.Duration(m.samples))
 		m.queueAt, m.waited, m.samples = now+queueEvery, 0, 0
 	}
@@ -99,12 +106,13 @@ func (m *Mesh) ConsiderDiverting(wait time.Duration, overloaded bool) {
 }
 
 // NoteBulk hears of a call that is part of a bulk load.
-func (m *Mesh) NoteBulk() { m.bulkAt = m.Now() }
+func (m *Mesh) NoteBulk() { m.bulkCalls++ }
 
-// servesPlayers is false during a bulk load, which keeps a node as busy as it can, and whose groups belong where they are sent.
-func (m *Mesh) servesPlayers() bool {
-	return m.recentWork > 0 && (m.bulkAt == 0 || m.Now()-m.bulkAt > appraisalLasts)
-}
+// Loading reports whether most of the node's calls have lately been a bulk load. That keeps it, and its voters, as busy as they can be.
+func (m *Mesh) Loading() bool { return m.bulkAt != 0 && m.Now()-m.bulkAt < loadLingers }
+
+// servesPlayers is false during a bulk load, whose groups belong where they are sent.
+func (m *Mesh) servesPlayers() bool { return m.recentWork >= leastWork && !m.Loading() }
 
 // alternatives are the nearest edges that are up, the standby first.
 func (m *Mesh) alternatives() (near []*peer) {
