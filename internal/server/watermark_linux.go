@@ -55,7 +55,7 @@ func mapWatermark(dir, folder, node string, booted time.Time) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
+	defer func() { _ = file.Close() }()
 	content := make([]byte, folderAt)
 	_, _ = file.ReadAt(content, 0) // a new file is all zeros
 	if then := time.UnixMilli(int64(binary.BigEndian.Uint64(content[watermarkBytes:]))); booted.Sub(then).Abs() > bootDrift {

@@ -12,7 +12,7 @@ func TestAWatermarkLastsAsLongAsItsFolder(t *testing.T) {
 	if err != nil {
 		t.Skip(err)
 	}
-	defer os.RemoveAll(dir)
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
 	folder, booted := t.TempDir(), bootTime()
 	files := func() []string { return must(filepath.Glob(filepath.Join(dir, "*"))) }
 

@@ -1,4 +1,3 @@
-// Package frames carries messages between nodes, many to a frame.
 package frames
 
 import (

@@ -92,6 +92,9 @@ func (g *Guard) Tick() {
 	g.tickWatermark()
 }
 
+// OwnIncarnation implements frames.Gate.
+func (g *Guard) OwnIncarnation() uint32 { return g.Incarnation }
+
 // Retire records that a node's disks before the given incarnation will never count again.
 func (g *Guard) Retire(id member.ID, before uint32) { g.peer(id).firstLive = before }
 

@@ -39,6 +39,9 @@ func (g *Guard) openSightings() {
 // Sight notes what a frame shows. It lets a new run replace what an earlier one has shown only once that has been put to it, as its pass proves.
 func (g *Guard) Sight(from frames.Sender) {
 	p := g.peer(from.ID)
+	if !p.vouched {
+		g.VouchedBy(p.id) // it may be a fellow voter one day, or be one that an old disk has forgotten
+	}
 	seen, t := &p.sighting, &p.testimony
 	switch {
 	case from.Incarnation == seen.incarnation && from.Run == seen.run:

@@ -1,4 +1,4 @@
-package mesh
+package liveness
 
 import (
 	"time"
@@ -22,9 +22,9 @@ type pauses struct {
 }
 
 // watchClocks reads the clocks, and notes whether a wall clock has stepped forward since the last time.
-func (m *Mesh) watchClocks() (corrected time.Time, now time.Duration) {
-	p, wall := &m.pauses, m.Clock.Wall()
-	corrected, now = wall.Add(m.offset(wall)), m.Now()
+func (d *Detector) watchClocks() (corrected time.Time, now time.Duration) {
+	p, wall := &d.pauses, d.turns.Clock.Wall()
+	corrected, now = wall.Add(d.offset(wall)), d.turns.Now()
 	last := *p
 	p.own, p.corrected = wall.UnixNano()-int64(now), corrected.UnixNano()-int64(now)
 	if last.own != 0 && max(p.own-last.own, p.corrected-last.corrected) > int64(leastPause) {
@@ -35,14 +35,14 @@ func (m *Mesh) watchClocks() (corrected time.Time, now time.Duration) {
 
 // MaxAge says how old a proof may be by Now, if it must be no older in truth than bound.
 // Sent is a time, in Unix milliseconds, that another clock has already reached; or zero.
-func (m *Mesh) MaxAge(bound time.Duration, sent int64) time.Duration {
-	date, now := m.watchClocks()
+func (d *Detector) MaxAge(bound time.Duration, sent int64) time.Duration {
+	date, now := d.watchClocks()
 	age := bound - mutant.Zero("no margin for a slewed clock", bound/slowBy)
 	if here := date.UnixMilli(); sent > here && !mutant.On("a call's time is no sign of a pause") {
 		age -= time.Duration(min(sent-here, bound.Milliseconds())) * time.Millisecond
 	}
-	if m.pauses.lastAt != 0 {
-		age = min(age, now-m.pauses.lastAt)
+	if d.pauses.lastAt != 0 {
+		age = min(age, now-d.pauses.lastAt)
 	}
 	return max(age, 0)
 }

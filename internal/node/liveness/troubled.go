@@ -1,4 +1,4 @@
-package mesh
+package liveness
 
 import (
 	"slices"
@@ -14,14 +14,14 @@ const (
 
 // Troubled reports whether a peer is suspect or has just gone or come back. For a close one that lasts while its groups are finding new places.
 // In a large cluster some peer is always out, and a routine probe is nearly always under way.
-func (m *Mesh) Troubled() bool {
-	return slices.ContainsFunc(m.troubled, func(p *peer) bool {
-		since := m.Now() - p.changedAt
-		return p.checked || p.changedAt != 0 && (since < farTrouble || since < lostAfter && m.isClose(p))
+func (d *Detector) Troubled() bool {
+	return slices.ContainsFunc(d.troubled, func(p *peer) bool {
+		since := d.turns.Now() - p.changedAt
+		return p.checked || p.changedAt != 0 && (since < farTrouble || since < lostAfter && d.isClose(p))
 	})
 }
 
-func (m *Mesh) isClose(p *peer) bool {
-	near := m.Geography.Neighbours()
+func (d *Detector) isClose(p *peer) bool {
+	near := d.Geography.Neighbours()
 	return slices.Contains(near[:min(len(near), closeNeighbours)], p.id)
 }

@@ -1,6 +1,10 @@
-package mesh
+package frames
 
-import "time"
+import (
+	"time"
+
+	"tagalong/internal/member"
+)
 
 // TCP takes two round trips to mend a lost packet, or 200 ms if no other follows it, and holds up all that comes behind. No call has that long.
 // So while packets are being lost, each prompt frame also goes by the bulk lane, which is another connection, and the first to arrive counts.
@@ -26,23 +30,23 @@ func (l *lossRate) note(lost bool) {
 }
 
 // sampleLoss judges the node's links as a whole too, since most carry too few frames to tell in time.
-func (m *Mesh) sampleLoss(p *peer) {
-	lost, was := m.Network.LostPackets(p.name), m.loss.high
-	if p.down {
+func (l *Links) sampleLoss(p *peer) {
+	lost, was := l.turns.Network.LostPackets(p.name), l.loss.high
+	if !l.watcher.Up(p.id) {
 		return
 	}
 	p.loss.note(lost)
-	if m.loss.note(lost); m.loss.high != was {
-		m.Log.Info("the loss of packets has changed", "doubling", m.loss.high)
+	if l.loss.note(lost); l.loss.high != was {
+		l.turns.Log.Info("the loss of packets has changed", "doubling", l.loss.high)
 	}
 }
 
 // doubles reports whether a frame to a peer should go both ways. That takes half as much processor again, which a strained node can't spare.
-func (m *Mesh) doubles(p *peer, bytes int) bool {
-	return (m.loss.high || p.loss.high) && bytes <= doubledBytes && p.run != 0 && !p.down && !m.strained(p)
+func (l *Links) doubles(p *peer, bytes int) bool {
+	return (l.loss.high || p.loss.high) && bytes <= doubledBytes && p.run != 0 && l.watcher.Up(p.id) && !l.Strained(p.id)
 }
 
-// strained reports whether this node or a peer is so short of time that more work would make calls later, whatever it was for.
-func (m *Mesh) strained(p *peer) bool {
-	return max(m.OwnStrain, m.Strain(p.id)) >= 10*time.Millisecond
+// Strained reports whether this node or a peer is so short of time that more work would make calls later, whatever it was for.
+func (l *Links) Strained(id member.ID) bool {
+	return max(l.OwnStrain, l.Strain(id)) >= 10*time.Millisecond
 }

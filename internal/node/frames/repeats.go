@@ -1,4 +1,4 @@
-package mesh
+package frames
 
 // repeats remembers which frames of a peer's latest runs have arrived.
 type repeats []window

@@ -1,8 +1,9 @@
-package mesh
+package liveness
 
 import (
 	"time"
 
+	"tagalong/internal/member"
 	"tagalong/internal/node/turn"
 )
 
@@ -44,85 +45,77 @@ func (d *deadline) missed(now time.Duration) bool {
 	return true
 }
 
-// sooner gives the earlier of two times, of which zero is none.
-func sooner(a, b time.Duration) time.Duration {
-	if a == 0 || b != 0 && b < a {
-		return b
-	}
-	return a
-}
-
 // noteHiccup leaves out a real outage, which says nothing of how the node runs once it is back.
-func (m *Mesh) noteHiccup(late time.Duration) {
+func (d *Detector) noteHiccup(late time.Duration) {
 	if late < lateLimit {
-		m.hiccup = max(m.hiccup, late)
+		d.hiccup = max(d.hiccup, late)
 	}
 }
 
 // tickPulse fits the pulse to the node's work.
-func (m *Mesh) tickPulse(late time.Duration) {
-	m.hiccup -= m.hiccup / 128
-	m.noteHiccup(late)
-	m.pulseEvery = max(workPerPulse*workTicks*turn.Tick/time.Duration(m.recentWork+1), quickestPulse)
-	m.recentWork = m.recentWork * (workTicks - 1) / workTicks
-	was := m.pulseTo
-	if m.pulseTo = m.pulseTaker(); was != nil && was != m.pulseTo {
-		m.enqueue(was, true) // a frame without a promise
+func (d *Detector) tickPulse(late time.Duration) {
+	d.hiccup -= d.hiccup / 128
+	d.noteHiccup(late)
+	d.pulseEvery = max(workPerPulse*workTicks*turn.Tick/time.Duration(d.recentWork+1), quickestPulse)
+	d.recentWork = d.recentWork * (workTicks - 1) / workTicks
+	was := d.pulseTo
+	if d.pulseTo = d.pulseTaker(); was != nil && was != d.pulseTo {
+		d.links.Beat(was.id) // a frame without a promise
 	}
 }
 
-func (m *Mesh) pulseTaker() *peer {
-	if m.Regional || m.pulseEvery > turn.Tick || m.pulseEvery+m.hiccup > silence {
+func (d *Detector) pulseTaker() *peer {
+	if d.Regional || d.pulseEvery > turn.Tick || d.pulseEvery+d.hiccup > silence {
 		return nil
 	}
-	near := m.Geography.Neighbours()
+	near := d.Geography.Neighbours()
 	for _, id := range near[:min(len(near), pulseTakers)] {
-		if m.Up(id) {
-			return m.peer(id)
+		if d.Up(id) {
+			return d.peer(id)
 		}
 	}
 	return nil
 }
 
-// promiseTo says in how many milliseconds at most a peer will be sent another frame, or zero.
-func (m *Mesh) promiseTo(p *peer) uint8 {
-	if p != m.pulseTo {
+// PromiseTo says in how many milliseconds at most a peer will be sent another frame, or zero.
+func (d *Detector) PromiseTo(id member.ID) uint8 {
+	if d.pulseTo == nil || d.pulseTo.id != id {
 		return 0
 	}
-	return uint8(min((m.pulseEvery + m.hiccup).Milliseconds(), 255))
+	return uint8(min((d.pulseEvery + d.hiccup).Milliseconds(), 255))
 }
 
 // keepPulse sends a frame if one is due, and says when the next will be.
-func (m *Mesh) keepPulse(now time.Duration) time.Duration {
-	p := m.pulseTo
-	if p == nil || m.Stalled() >= diskStall {
+func (d *Detector) keepPulse(now time.Duration) time.Duration {
+	p := d.pulseTo
+	if p == nil || d.turns.Stalled() >= diskStall {
 		return 0
 	}
-	if due := p.spokenAt + m.pulseEvery; now < due {
+	if due := d.links.SpokenAt(p.id) + d.pulseEvery; now < due {
 		return due
 	}
-	m.flush(p)
-	return now + m.pulseEvery
+	d.links.BeatNow(p.id)
+	return now + d.pulseEvery
 }
 
-func (m *Mesh) notePromise(p *peer, ms uint8) {
+func (d *Detector) notePromise(p *peer, ms uint8) {
 	if p.nextFrame, p.promised = (deadline{}), ms != 0; ms == 0 {
 		return
 	}
-	p.nextFrame.at = m.Now() + time.Duration(ms)*time.Millisecond + pulseGrace + m.leeway(p)
+	p.nextFrame.at = d.turns.Now() + time.Duration(ms)*time.Millisecond + pulseGrace + d.leeway(p)
 	if !p.pulsing {
-		p.pulsing, m.pulsing = true, append(m.pulsing, p)
+		p.pulsing, d.pulsing = true, append(d.pulsing, p)
 	}
 }
 
 // feelPulses warns of the peers that have broken their promise, and says when the next could.
-func (m *Mesh) feelPulses(now time.Duration) (next time.Duration) {
-	turn.Visit(&m.pulsing, func(p *peer) bool {
+func (d *Detector) feelPulses(now time.Duration) (next time.Duration) {
+	turn.Visit(&d.pulsing, func(p *peer) bool {
 		if p.nextFrame.missed(now) {
 			p.nextFrame = deadline{}
-			m.warn(p)
+			d.warn(p)
 		}
-		next, p.pulsing = sooner(next, p.nextFrame.at), p.nextFrame.at != 0
+		next, p.pulsing = turn.Sooner(next, p.nextFrame.at), p.nextFrame.at != 0
 		return p.pulsing
 	})
 	return next

@@ -1,10 +1,11 @@
-package mesh
+package liveness
 
 import (
 	"slices"
 	"time"
 
 	"tagalong/internal/member"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/wire"
 )
 
@@ -30,31 +31,31 @@ type follower struct {
 }
 
 // Follow has this node warned if a peer falls silent in the next few seconds. It is cheap to repeat.
-func (m *Mesh) Follow(id member.ID) {
-	p := m.peer(id)
-	if id == m.Self || m.Now() < p.followAt {
+func (d *Detector) Follow(id member.ID) {
+	p := d.peer(id)
+	if id == d.self || d.turns.Now() < p.followAt {
 		return
 	}
-	p.followAt = m.Now() + followEvery
-	for _, watcher := range m.Geography.Watchers(id) {
-		if watcher != m.Self {
-			m.Send(watcher, &follow{id})
+	p.followAt = d.turns.Now() + followEvery
+	for _, watcher := range d.Geography.Watchers(id) {
+		if watcher != d.self {
+			d.links.Send(watcher, &follow{id})
 		}
 	}
 }
 
-func (m *Mesh) onFollow(from Sender, f *follow) {
-	p, now := m.peer(f.node), m.Now()
+func (d *Detector) onFollow(from frames.Sender, f *follow) {
+	p, now := d.peer(f.node), d.turns.Now()
 	p.followers = slices.DeleteFunc(p.followers, func(old follower) bool { return old.id == from.ID || old.until < now })
 	if p.followers = append(p.followers, follower{from.ID, now + followLasts}); p.down {
-		m.Send(from.ID, &suspect{node: p.id})
+		d.links.Send(from.ID, &suspect{node: p.id})
 	}
 }
 
-func (m *Mesh) warnFollowers(p *peer) {
+func (d *Detector) warnFollowers(p *peer) {
 	for _, f := range p.followers {
-		if m.Now() <= f.until {
-			m.Send(f.id, &suspect{node: p.id})
+		if d.turns.Now() <= f.until {
+			d.links.Send(f.id, &suspect{node: p.id})
 		}
 	}
 }

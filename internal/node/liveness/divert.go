@@ -1,4 +1,4 @@
-package mesh
+package liveness
 
 import (
 	"slices"
@@ -58,108 +58,108 @@ func (d *diversion) measured() call.Diversion {
 }
 
 // Shunned reports whether a node is so slow that it has sent all its own clients away.
-func (m *Mesh) Shunned(id member.ID) bool {
-	if id == m.Self {
-		return m.measured().Own == 100
+func (d *Detector) Shunned(id member.ID) bool {
+	if id == d.self {
+		return d.measured().Own == 100
 	}
-	return m.peer(id).saying(m.Now()).diverted == 100
+	return d.peer(id).saying(d.turns.Now()).diverted == 100
 }
 
 // Diverting reports whether a peer has for some time been sending more of its clients away than this node is, and this one has room.
-func (m *Mesh) Diverting(id member.ID) bool {
-	p := m.peer(id)
-	return p.saying(m.Now()).diverted > m.measured().Own && m.Now()-p.divertingSince > briefDiversion && m.OwnStrain < queueFrom
+func (d *Detector) Diverting(id member.ID) bool {
+	p := d.peer(id)
+	return p.saying(d.turns.Now()).diverted > d.measured().Own && d.turns.Now()-p.divertingSince > briefDiversion && d.links.OwnStrain < queueFrom
 }
 
 // DivertedLately reports whether a node's clients may be leaving it, or coming back.
-func (m *Mesh) DivertedLately(id member.ID) bool {
-	at := m.divertedAt
-	if id != m.Self {
-		at = m.peer(id).divertedAt
+func (d *Detector) DivertedLately(id member.ID) bool {
+	at := d.divertedAt
+	if id != d.self {
+		at = d.peer(id).divertedAt
 	}
-	return at != 0 && m.Now()-at < divertedLately
+	return at != 0 && d.turns.Now()-at < divertedLately
 }
 
 // ConsiderDiverting takes a sample, each tick, of how long work is waiting for this node.
-func (m *Mesh) ConsiderDiverting(wait time.Duration, overloaded bool) {
-	now := m.Now()
+func (d *Detector) ConsiderDiverting(wait time.Duration, overloaded bool) {
+	now := d.turns.Now()
 	if overloaded {
-		m.fullAt = now
+		d.fullAt = now
 	}
-	m.waited, m.samples = m.waited+min(wait, 4*queueFrom), m.samples+1
-	if now >= m.queueAt {
-		if 4*m.bulkCalls > m.recentWork { // each is also a run
-			m.bulkAt = now
+	d.waited, d.samples = d.waited+min(wait, 4*queueFrom), d.samples+1
+	if now >= d.queueAt {
+		if 4*d.bulkCalls > d.recentWork { // each is also a run
+			d.bulkAt = now
 		}
-		m.bulkCalls = 0
-		m.judgeQueue(m.waited / time.Duration(m.samples))
-		m.queueAt, m.waited, m.samples = now+queueEvery, 0, 0
+		d.bulkCalls = 0
+		d.judgeQueue(d.waited / time.Duration(d.samples))
+		d.queueAt, d.waited, d.samples = now+queueEvery, 0, 0
 	}
-	if now >= m.appraiseAt || m.measured().Own > 0 && m.told.Own == 0 {
-		m.appraiseAt = now + appraiseEvery
-		m.judgeStalls(now)
-		m.appraise(now)
+	if now >= d.appraiseAt || d.measured().Own > 0 && d.told.Own == 0 {
+		d.appraiseAt = now + appraiseEvery
+		d.judgeStalls(now)
+		d.appraise(now)
 	}
-	if m.measured().Own > 0 {
-		m.divertedAt = now
+	if d.measured().Own > 0 {
+		d.divertedAt = now
 	}
 }
 
 // NoteBulk hears of a call that is part of a bulk load.
-func (m *Mesh) NoteBulk() { m.bulkCalls++ }
+func (d *Detector) NoteBulk() { d.bulkCalls++ }
 
 // Loading reports whether most of the node's calls have lately been a bulk load. That keeps it, and its voters, as busy as they can be.
-func (m *Mesh) Loading() bool { return m.bulkAt != 0 && m.Now()-m.bulkAt < loadLingers }
+func (d *Detector) Loading() bool { return d.bulkAt != 0 && d.turns.Now()-d.bulkAt < loadLingers }
 
 // servesPlayers is false during a bulk load, whose groups belong where they are sent.
-func (m *Mesh) servesPlayers() bool { return m.recentWork >= leastWork && !m.Loading() }
+func (d *Detector) servesPlayers() bool { return d.recentWork >= leastWork && !d.Loading() }
 
 // alternatives are the nearest edges that are up, the standby first.
-func (m *Mesh) alternatives() (near []*peer) {
-	for _, id := range m.Geography.Neighbours() {
-		if len(near) < peersCompared && m.Up(id) && m.RoundTrip(id) < (call.UsualAllowance-entryWork)/2 {
-			near = append(near, m.peer(id))
+func (d *Detector) alternatives() (near []*peer) {
+	for _, id := range d.Geography.Neighbours() {
+		if len(near) < peersCompared && d.Up(id) && d.RoundTrip(id) < (call.UsualAllowance-entryWork)/2 {
+			near = append(near, d.peer(id))
 		}
 	}
 	return near
 }
 
 // RecentWait is the mean of the last period's samples. Peers must hear of a queue as soon as this node acts on one.
-func (m *Mesh) RecentWait() time.Duration { return m.recentWait }
+func (d *Detector) RecentWait() time.Duration { return d.recentWait }
 
 // judgeQueue goes by the lesser of two periods, so that neighbours have had time to say if they have a queue too.
-func (m *Mesh) judgeQueue(mean time.Duration) {
-	wait := min(mean, m.recentWait)
-	switch m.recentWait = mean; {
-	case wait >= queueFrom && m.servesPlayers() && m.roomNearby(wait/timesWorse):
-		m.forQueue, m.fullWork = min(m.forQueue+queueRise, mostForQueue), m.recentWork
-	case mean < queueUntil && m.recentWork <= m.fullWork*2/3: // the rush is over
-		m.forQueue = max(m.forQueue-queueRise/2, 0)
+func (d *Detector) judgeQueue(mean time.Duration) {
+	wait := min(mean, d.recentWait)
+	switch d.recentWait = mean; {
+	case wait >= queueFrom && d.servesPlayers() && d.roomNearby(wait/timesWorse):
+		d.forQueue, d.fullWork = min(d.forQueue+queueRise, mostForQueue), d.recentWork
+	case mean < queueUntil && d.recentWork <= d.fullWork*2/3: // the rush is over
+		d.forQueue = max(d.forQueue-queueRise/2, 0)
 	case wait >= queueFrom || mean < queueUntil:
-		m.forQueue = max(m.forQueue-queueFall, 0)
+		d.forQueue = max(d.forQueue-queueFall, 0)
 	}
 }
 
 // roomNearby reports whether the standby, and most other alternatives, have less than some strain.
-func (m *Mesh) roomNearby(strain time.Duration) bool {
-	near := m.alternatives()
-	calm := slices.DeleteFunc(slices.Clone(near), func(p *peer) bool { return m.Strain(p.id) >= strain })
+func (d *Detector) roomNearby(strain time.Duration) bool {
+	near := d.alternatives()
+	calm := slices.DeleteFunc(slices.Clone(near), func(p *peer) bool { return d.links.Strain(p.id) >= strain })
 	return 2*len(calm) > len(near) && calm[0] == near[0]
 }
 
-func (m *Mesh) judgeStalls(now time.Duration) {
+func (d *Detector) judgeStalls(now time.Duration) {
 	standby := 1.0
-	if m.tardiness >= stallsUntil && m.roomNearby(queueFrom) {
-		standby = float64(m.alternatives()[0].saying(now).mine) / 1000
+	if d.tardiness >= stallsUntil && d.roomNearby(queueFrom) {
+		standby = float64(d.alternatives()[0].saying(now).mine) / 1000
 	}
 	// A node whose turns are full is tardy too, but then its queue says how many must go.
-	stalls := m.tardiness >= max(stallsFrom, timesWorse*standby) && m.servesPlayers() && (m.fullAt == 0 || now-m.fullAt > appraisalLasts)
-	m.tardySeconds = inARow(m.tardySeconds, stalls)
-	m.wellSeconds = inARow(m.wellSeconds, m.tardiness < max(stallsUntil, standby))
-	if m.tardySeconds >= stallSeconds {
-		m.forStalls = min(m.forStalls+stallRise, 100)
-	} else if m.wellSeconds >= stallSeconds {
-		m.forStalls = max(m.forStalls-stallFall, 0)
+	stalls := d.tardiness >= max(stallsFrom, timesWorse*standby) && d.servesPlayers() && (d.fullAt == 0 || now-d.fullAt > appraisalLasts)
+	d.tardySeconds = inARow(d.tardySeconds, stalls)
+	d.wellSeconds = inARow(d.wellSeconds, d.tardiness < max(stallsUntil, standby))
+	if d.tardySeconds >= stallSeconds {
+		d.forStalls = min(d.forStalls+stallRise, 100)
+	} else if d.wellSeconds >= stallSeconds {
+		d.forStalls = max(d.forStalls-stallFall, 0)
 	}
 }
 
@@ -171,16 +171,16 @@ func inARow(before int, again bool) int {
 }
 
 // tellDiversion rounds the shares up to tenths, since each change is a write to every socket.
-func (m *Mesh) tellDiversion() {
-	d := m.measured()
-	if d = (call.Diversion{Own: (d.Own + 9) / 10 * 10, Guests: (d.Guests + 9) / 10 * 10}); m.Unready {
-		d = call.Diversion{Own: 100, Guests: 100}
+func (d *Detector) tellDiversion() {
+	shares := d.measured()
+	if shares = (call.Diversion{Own: (shares.Own + 9) / 10 * 10, Guests: (shares.Guests + 9) / 10 * 10}); d.Unready {
+		shares = call.Diversion{Own: 100, Guests: 100}
 	}
-	if host, can := m.Host.(Diverter); can && d != m.told {
-		if d.Own == 0 || m.told.Own == 0 {
-			m.Log.Info("the diverting of clients has changed", "percent", d.Own, "tardiness", m.tardiness)
+	if host, can := d.turns.Host.(Diverter); can && shares != d.told {
+		if shares.Own == 0 || d.told.Own == 0 {
+			d.turns.Log.Info("the diverting of clients has changed", "percent", shares.Own, "tardiness", d.tardiness)
 		}
-		m.told = d
-		host.Divert(d)
+		d.told = shares
+		host.Divert(shares)
 	}
 }

@@ -1,10 +1,11 @@
-package mesh
+package liveness
 
 import (
 	"slices"
 	"time"
 
 	"tagalong/internal/member"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/wire"
 )
 
@@ -63,20 +64,20 @@ func (a *appraised) saying(now time.Duration) appraisal {
 	return a.said
 }
 
-func (m *Mesh) onAppraisal(from Sender, a *appraisal) {
-	p := m.peer(from.ID)
-	if p.saying(m.Now()).diverted == 0 {
-		p.divertingSince = m.Now()
+func (d *Detector) onAppraisal(from frames.Sender, a *appraisal) {
+	p := d.peer(from.ID)
+	if p.saying(d.turns.Now()).diverted == 0 {
+		p.divertingSince = d.turns.Now()
 	}
-	if p.said, p.saidAt = *a, m.Now(); a.diverted > 0 {
-		p.divertedAt = m.Now()
+	if p.said, p.saidAt = *a, d.turns.Now(); a.diverted > 0 {
+		p.divertedAt = d.turns.Now()
 	}
 }
 
 // ownTardiness is what the kindest peer says or, if that is more, what most of this node's own peers seem to share.
-func (m *Mesh) ownTardiness(now time.Duration) uint32 {
+func (d *Detector) ownTardiness(now time.Duration) uint32 {
 	said, seen := uint32(unappraised), make([]uint32, 0, 16)
-	for _, p := range m.known {
+	for p := range d.all {
 		// To a node that is tardy itself, every peer seems so.
 		if a := p.saying(now); a.yours > timesWorse*a.mine || a.yours < 1000*stallsUntil {
 			said = min(said, a.yours)
@@ -96,21 +97,21 @@ func (m *Mesh) ownTardiness(now time.Duration) uint32 {
 }
 
 // appraise works out this node's tardiness, and tells each peer its own. One that diverts also tells all who might send it groups.
-func (m *Mesh) appraise(now time.Duration) {
+func (d *Detector) appraise(now time.Duration) {
 	var told []member.ID
-	if m.measured().Own > 0 || now-m.divertedAt < appraisalLasts && m.divertedAt != 0 {
-		told = m.Geography.Audience(m.Self)
-	} else if near := m.Geography.Neighbours(); m.tardiness >= leastTardiness {
+	if d.measured().Own > 0 || now-d.divertedAt < appraisalLasts && d.divertedAt != 0 {
+		told = d.Geography.Audience(d.self)
+	} else if near := d.Geography.Neighbours(); d.tardiness >= leastTardiness {
 		told = near[:min(len(near), peersCompared)]
 	}
 	for _, id := range told {
-		m.peer(id).toTell = true
+		d.peer(id).toTell = true
 	}
-	m.tardiness = float64(m.ownTardiness(now)) / 1000
-	for _, p := range m.known {
-		a := appraisal{p.tardiness(), uint32(m.tardiness * 1000), m.measured().Own}
+	d.tardiness = float64(d.ownTardiness(now)) / 1000
+	for p := range d.all {
+		a := appraisal{p.tardiness(), uint32(d.tardiness * 1000), d.measured().Own}
 		if (a.yours != unappraised || p.toTell) && !p.down {
-			m.Post(p.id, &a, true)
+			d.links.Post(p.id, &a, true)
 		}
 		p.answers, p.late, p.toTell = p.answers/2, p.late/2, false
 	}

@@ -1,4 +1,4 @@
-package mesh
+package liveness
 
 import (
 	"cmp"
@@ -27,34 +27,34 @@ func (t tail) now(now time.Duration) time.Duration {
 }
 
 // NoteAnswer hears how long a peer has kept a call waiting.
-func (m *Mesh) NoteAnswer(id member.ID, took time.Duration) {
-	p, now := m.peer(id), m.Now()
-	late, worst := took-m.RoundTrip(id), p.tail.now(now)
+func (d *Detector) NoteAnswer(id member.ID, took time.Duration) {
+	p, now := d.peer(id), d.turns.Now()
+	late, worst := took-d.RoundTrip(id), p.tail.now(now)
 	p.tail = tail{max(worst-worst/tailAnswers, min(late, worstTail)), now}
-	p.noteAnswer(late > m.bearable(id))
+	p.noteAnswer(late > d.bearable(id))
 }
 
 // Slow reports whether a peer has lately been so late that a call shouldn't rest on it alone.
-func (m *Mesh) Slow(id member.ID) bool {
-	return m.peer(id).tail.now(m.Now()) > m.bearable(id)
+func (d *Detector) Slow(id member.ID) bool {
+	return d.peer(id).tail.now(d.turns.Now()) > d.bearable(id)
 }
 
 // commitTime is what a call can give to its peers.
-func (m *Mesh) commitTime() time.Duration {
-	return cmp.Or(m.Allowance, call.UsualAllowance) - entryWork
+func (d *Detector) commitTime() time.Duration {
+	return cmp.Or(d.Allowance, call.UsualAllowance) - entryWork
 }
 
 // bearable is how late a peer's answer can be without making its call late.
-func (m *Mesh) bearable(id member.ID) time.Duration {
-	return max(m.commitTime()-m.RoundTrip(id), leastSpare)
+func (d *Detector) bearable(id member.ID) time.Duration {
+	return max(d.commitTime()-d.RoundTrip(id), leastSpare)
 }
 
 // Timely reports whether a peer could answer a call's message in time.
-func (m *Mesh) Timely(id member.ID) bool { return m.RoundTrip(id) < m.commitTime() }
+func (d *Detector) Timely(id member.ID) bool { return d.RoundTrip(id) < d.commitTime() }
 
 // Spare reports whether a peer is worth asking at once, beside a slow one. That costs a quarter more frames and syncs, so it isn't
 // if the work would overload either node, or if there is time to ask it when the other is late. The hedge then needs a turn to notice.
-func (m *Mesh) Spare(id member.ID) bool {
-	hedged := 2*m.RoundTrip(id) + m.HedgeGrace() + m.SyncTime + m.pulseEvery/workPerPulse
-	return m.Timely(id) && hedged > m.commitTime() && !m.strained(m.peer(id))
+func (d *Detector) Spare(id member.ID) bool {
+	hedged := 2*d.RoundTrip(id) + d.HedgeGrace() + d.turns.SyncTime + d.pulseEvery/workPerPulse
+	return d.Timely(id) && hedged > d.commitTime() && !d.links.Strained(id)
 }

@@ -1,4 +1,4 @@
-package mesh
+package frames
 
 import (
 	"context"
@@ -11,8 +11,8 @@ import (
 // LevelTrace is the log level at which a node records every message.
 const LevelTrace = slog.LevelDebug - 4
 
-func (m *Mesh) trace(what string, peer member.ID, msg wire.Message) {
-	if m.tracing {
-		m.Log.Log(context.Background(), LevelTrace, what, "peer", m.Name(peer), "message", msg)
+func (l *Links) trace(what string, peer member.ID, msg wire.Message) {
+	if l.tracing {
+		l.turns.Log.Log(context.Background(), LevelTrace, what, "peer", l.Name(peer), "message", msg)
 	}
 }

@@ -1,9 +1,10 @@
-package mesh
+package liveness
 
 import (
 	"time"
 
 	"tagalong/internal/member"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/node/wire"
 )
@@ -47,7 +48,7 @@ type health struct {
 }
 
 type liveness struct {
-	heard, spokenAt, restsUntil time.Duration
+	heard, restsUntil           time.Duration
 	probedAt, pingedAt, judgeAt time.Duration
 	pingFrame                   uint64 // the number of the frame with the last ping
 	changedAt, settledAt        time.Duration
@@ -61,7 +62,7 @@ type liveness struct {
 	denounced                  bool // this node has warned the neighbours, and owes them its verdict
 	promised                   bool // its last frame did another
 	unhurried                  bool // this node has been warned of it, as a bystander
-	watched, warned            bool
+	met, watched, warned       bool
 	troubled, pulsing, checked bool // it is in the list of that name
 }
 
@@ -83,86 +84,84 @@ func (p *pong) Code(c *wire.Coder) {
 	wire.Flags(c, &p.cold)
 }
 
-func (m *Mesh) startHealth() {
-	m.startRest()
-	m.lastHeard, m.announced = m.Now(), true
-	m.backAt = m.Now() - settling
-	Handle(m, func(from Sender, p *ping) {
-		if m.Stalled() < diskStall {
-			reply := &pong{sent: p.sent, cold: m.Cold}
-			if m.Regional {
-				reply.wall = m.Clock.Wall().UnixMilli()
+func (d *Detector) startHealth() {
+	d.startRest()
+	d.lastHeard, d.announced = d.turns.Now(), true
+	d.backAt = d.turns.Now() - settling
+	frames.Handle(&d.links.Inbox, func(from frames.Sender, p *ping) {
+		if d.turns.Stalled() < diskStall {
+			reply := &pong{sent: p.sent, cold: d.Cold}
+			if d.Regional {
+				reply.wall = d.turns.Clock.Wall().UnixMilli()
 			}
-			m.Send(from.ID, reply)
+			d.links.Send(from.ID, reply)
 		}
 	})
-	Handle(m, m.onPong)
-	Handle(m, m.onSuspect)
-	Handle(m, m.onFollow)
-	HandleInPlace(m, m.onAppraisal)
+	frames.Handle(&d.links.Inbox, d.onPong)
+	frames.Handle(&d.links.Inbox, d.onSuspect)
+	frames.Handle(&d.links.Inbox, d.onFollow)
+	frames.HandleInPlace(&d.links.Inbox, d.onAppraisal)
 }
 
 // Up reports whether a node is believed to be in reach.
-func (m *Mesh) Up(id member.ID) bool { return id == m.Self || !m.isolated && !m.peer(id).down }
+func (d *Detector) Up(id member.ID) bool { return id == d.self || !d.isolated && !d.peer(id).down }
 
 // Steady is Up, for long enough that the node knows which groups it still owns.
-func (m *Mesh) Steady(id member.ID) bool {
-	if id == m.Self {
-		return m.announced
+func (d *Detector) Steady(id member.ID) bool {
+	if id == d.self {
+		return d.announced
 	}
-	return m.Up(id) && !m.peer(id).settling
+	return d.Up(id) && !d.peer(id).settling
 }
 
 // Lost reports whether a node has been down for so long that its seats should be replaced.
-func (m *Mesh) Lost(id member.ID) bool {
-	p := m.peer(id)
-	return p.down && !m.isolated && m.Now()-p.changedAt > lostAfter
+func (d *Detector) Lost(id member.ID) bool {
+	p := d.peer(id)
+	return p.down && !d.isolated && d.turns.Now()-p.changedAt > lostAfter
 }
 
 // Full reports whether a node is under pressure, or is a peer that is too slow to be given groups.
-func (m *Mesh) Full(id member.ID) bool {
-	if id == m.Self {
-		return m.Pressed
+func (d *Detector) Full(id member.ID) bool {
+	if id == d.self {
+		return d.links.Pressed
 	}
-	return m.peer(id).pressed || m.Shunned(id)
+	return d.links.SaysPressed(id) || d.Shunned(id)
 }
 
 // Isolated reports whether this node hears from no other.
-func (m *Mesh) Isolated() bool { return m.isolated }
+func (d *Detector) Isolated() bool { return d.isolated }
 
 // IsolatedFor is how long it has been so.
-func (m *Mesh) IsolatedFor() time.Duration {
-	if !m.isolated {
+func (d *Detector) IsolatedFor() time.Duration {
+	if !d.isolated {
 		return 0
 	}
-	return m.Now() - m.isolatedAt
+	return d.turns.Now() - d.isolatedAt
 }
 
 // Down lists the peers that are out of reach.
-func (m *Mesh) Down() []string { return m.names(func(p *peer) bool { return p.down }) }
-
-func (m *Mesh) names(of func(*peer) bool) (names []string) {
-	for _, p := range m.known {
-		if of(p) && p.name != "" {
-			names = append(names, p.name)
+func (d *Detector) Down() (names []string) {
+	for p := range d.all {
+		if p.down && d.links.Name(p.id) != "" {
+			names = append(names, d.links.Name(p.id))
 		}
 	}
 	return names
 }
 
 // Patience is how long a peer's answer may take before something is probably wrong.
-func (m *Mesh) Patience(id member.ID) time.Duration {
-	return m.RoundTrip(id)*3/2 + probeGrace + m.Slack()
+func (d *Detector) Patience(id member.ID) time.Duration {
+	return d.RoundTrip(id)*3/2 + probeGrace + d.Slack()
 }
 
 // Slack is how much lateness must be put down to busy machines just now.
-func (m *Mesh) Slack() time.Duration { return m.slack + m.caution }
+func (d *Detector) Slack() time.Duration { return d.slack + d.caution }
 
 // HedgeGrace is how long beyond its round trip a peer may keep a caller waiting before others are asked too.
 // A node whose own work queues would only add to its load by asking. A peer may have to wait out one sync before it starts another.
 // Its disk is taken to be like this node's, since one that is slower is worth going round.
-func (m *Mesh) HedgeGrace() time.Duration {
-	return max(1500*time.Microsecond+2*m.SyncTime, 2500*time.Microsecond) + m.Pace + 2*m.OwnStrain
+func (d *Detector) HedgeGrace() time.Duration {
+	return max(1500*time.Microsecond+2*d.turns.SyncTime, 2500*time.Microsecond) + d.turns.Pace + 2*d.links.OwnStrain
 }
 
 func (p *peer) cautionAt(now time.Duration) time.Duration {
@@ -171,209 +170,208 @@ func (p *peer) cautionAt(now time.Duration) time.Duration {
 }
 
 // leeway is the patience that one peer has earned, by flapping or by saying that it is busy. Its longest turns are several times its mean wait.
-func (m *Mesh) leeway(p *peer) time.Duration {
+func (d *Detector) leeway(p *peer) time.Duration {
 	const usualStrain = 2 * time.Millisecond
-	return p.cautionAt(m.Now()) + 4*max(m.Strain(p.id)-usualStrain, 0)
+	return p.cautionAt(d.turns.Now()) + 4*max(d.links.Strain(p.id)-usualStrain, 0)
 }
 
 // Probe starts to find out whether a peer is up. It bears as long a silence as a watcher would, or any long turn that it met would be an outage.
-func (m *Mesh) Probe(id member.ID) {
-	p := m.peer(id)
-	if id == m.Self || p.probed || p.down {
+func (d *Detector) Probe(id member.ID) {
+	p := d.peer(id)
+	if id == d.self || p.probed || p.down {
 		return
 	}
-	p.probed, p.probedAt, p.seconded, p.denounced = true, m.Now(), false, false
-	p.judgeAt = p.probedAt + silence + m.Patience(id) + m.leeway(p)
-	m.ping(p)
+	p.probed, p.probedAt, p.seconded, p.denounced = true, d.turns.Now(), false, false
+	p.judgeAt = p.probedAt + silence + d.Patience(id) + d.leeway(p)
+	d.ping(p)
 	if !p.troubled {
 		p.troubled = true
-		m.troubled = append(m.troubled, p)
+		d.troubled = append(d.troubled, p)
 	}
 }
 
 // check is Probe for a peer that has already been silent for long. Any frame from it makes this an ordinary probe again.
-func (m *Mesh) check(p *peer) {
-	if m.Probe(p.id); !p.probed || p.answer.at != 0 {
+func (d *Detector) check(p *peer) {
+	if d.Probe(p.id); !p.probed || p.answer.at != 0 {
 		return
 	}
-	now := m.Now()
+	now := d.turns.Now()
 	if p.pingedAt < now {
-		m.ping(p)
+		d.ping(p)
 	}
-	p.answer.at = now + m.RoundTrip(p.id)*3/2 + checkGrace + (m.Slack()+m.leeway(p))/2
+	p.answer.at = now + d.RoundTrip(p.id)*3/2 + checkGrace + (d.Slack()+d.leeway(p))/2
 	if p.promised { // and so has allowed for its own stalls. Other peers' false alarms say nothing of it
-		p.answer.at -= m.caution / 2
+		p.answer.at -= d.caution / 2
 	}
 	if !p.checked {
-		p.checked, m.checked = true, append(m.checked, p)
+		p.checked, d.checked = true, append(d.checked, p)
 	}
-	m.warnFollowers(p)
+	d.warnFollowers(p)
 }
 
 // Judge does what can't wait for a tick: pulses, warnings and verdicts. It returns when it is next needed, or zero.
-func (m *Mesh) Judge() time.Duration {
-	now := m.Now()
-	if m.wakeAt != 0 {
-		m.noteHiccup(now - m.wakeAt)
+func (d *Detector) Judge() time.Duration {
+	now := d.turns.Now()
+	if d.wakeAt != 0 {
+		d.noteHiccup(now - d.wakeAt)
 	}
-	m.wakeAt = sooner(m.keepPulse(now), m.feelPulses(now))
-	turn.Visit(&m.checked, func(p *peer) bool {
+	d.wakeAt = turn.Sooner(d.keepPulse(now), d.feelPulses(now))
+	turn.Visit(&d.checked, func(p *peer) bool {
 		if p.answer.missed(now) {
 			if p.answer, p.judgeAt = (deadline{}), now; p.probed {
-				m.judge(p, now)
+				d.judge(p, now)
 			}
 		}
-		m.wakeAt, p.checked = sooner(m.wakeAt, p.answer.at), p.answer.at != 0
+		d.wakeAt, p.checked = turn.Sooner(d.wakeAt, p.answer.at), p.answer.at != 0
 		return p.checked
 	})
-	return m.wakeAt
+	return d.wakeAt
 }
 
-func (m *Mesh) ping(p *peer) {
-	p.pingedAt, p.pingFrame = m.Now(), p.framesSent+1
-	m.Send(p.id, &ping{p.pingedAt})
+func (d *Detector) ping(p *peer) {
+	p.pingedAt, p.pingFrame = d.turns.Now(), d.links.FramesSent(p.id)+1
+	d.links.Send(p.id, &ping{p.pingedAt})
 }
 
-func (m *Mesh) heardFrom(p *peer) {
-	now := m.Now()
-	p.heard, p.warned, p.unhurried, p.answer, m.lastHeard = now, false, false, deadline{}, now
-	m.VouchedBy(p.id) // it may be a fellow voter one day, or be one that an old disk has forgotten
-	if m.isolated {
-		m.isolated = false
-		m.cameBack(now)
+func (d *Detector) heardFrom(p *peer) {
+	now := d.turns.Now()
+	p.heard, p.warned, p.unhurried, p.answer, d.lastHeard = now, false, false, deadline{}, now
+	if d.isolated {
+		d.isolated = false
+		d.cameBack(now)
 	}
 	// Only an answer proves that the link works both ways.
 	if p.down && now-p.pingedAt > turn.Tick {
-		m.ping(p)
+		d.ping(p)
 	}
 }
 
-func (m *Mesh) onPong(from Sender, reply *pong) {
-	p, now := m.peer(from.ID), m.Now()
-	if took := now - reply.sent; took >= 0 && took < lateLimit && reply.sent >= max(m.backAt, p.changedAt) && !p.down {
-		m.noteLateness(p.id, took-m.RoundTrip(p.id))
-		m.Geography.Observe(p.id, took)
+func (d *Detector) onPong(from frames.Sender, reply *pong) {
+	p, now := d.peer(from.ID), d.turns.Now()
+	if took := now - reply.sent; took >= 0 && took < lateLimit && reply.sent >= max(d.backAt, p.changedAt) && !p.down {
+		d.noteLateness(p.id, took-d.RoundTrip(p.id))
+		d.Geography.Observe(p.id, took)
 		if reply.wall != 0 {
-			m.compareClocks(p.id, time.UnixMilli(reply.wall).Add(took/2))
+			d.compareClocks(p.id, time.UnixMilli(reply.wall).Add(took/2))
 		}
 	}
 	p.probed = false
 	if p.down && !reply.cold {
 		out := now - p.changedAt
 		if out < falseAlarm {
-			m.caution = min(m.caution*5/4+turn.Tick/2, maxCaution)
+			d.caution = min(d.caution*5/4+turn.Tick/2, maxCaution)
 		}
 		if p.caution = p.cautionAt(now); out < settling {
 			p.caution = min(2*p.caution+turn.Tick/2, maxCaution)
 		}
 		// A short outage leaves little to learn, and that is what makes a false verdict cheap.
 		p.down, p.settling, p.changedAt, p.settledAt = false, true, now, now+min(out, settling)
-		m.Log.Info("peer is back", "peer", p.name)
-		m.OnVerdict(p.id, true)
+		d.turns.Log.Info("peer is back", "peer", d.links.Name(p.id))
+		d.OnVerdict(p.id, true)
 	}
 }
 
 // noteLateness raises the slack only for what two peers in a row show: one alone may be failing.
-func (m *Mesh) noteLateness(id member.ID, late time.Duration) {
-	if id != m.lastLate.peer {
-		m.slack = max(m.slack, min(late, m.lastLate.by))
+func (d *Detector) noteLateness(id member.ID, late time.Duration) {
+	if id != d.lastLate.peer {
+		d.slack = max(d.slack, min(late, d.lastLate.by))
 	}
-	m.lastLate.peer, m.lastLate.by = id, late
+	d.lastLate.peer, d.lastLate.by = id, late
 }
 
 // cameBack discounts the silence that this node itself caused, and tells its neighbours.
-func (m *Mesh) cameBack(now time.Duration) {
-	m.backAt, m.lastHeard = now, now
-	for _, p := range m.known {
-		p.heard, p.warned, p.probedAt, p.judgeAt = now, false, now, now+m.Patience(m.Self)+lateLimit/4
+func (d *Detector) cameBack(now time.Duration) {
+	d.backAt, d.lastHeard = now, now
+	for p := range d.all {
+		p.heard, p.warned, p.probedAt, p.judgeAt = now, false, now, now+d.Patience(d.self)+lateLimit/4
 		p.nextFrame, p.answer = deadline{}, deadline{}
 	}
-	for _, id := range m.Geography.Audience(m.Self) {
-		m.enqueue(m.peer(id), true)
+	for _, id := range d.Geography.Audience(d.self) {
+		d.links.Beat(id)
 	}
 }
 
-func (m *Mesh) tickHealth() {
-	now := m.Now()
-	late := now - m.tickAt
+func (d *Detector) tickHealth() {
+	now := d.turns.Now()
+	late := now - d.tickAt
 	if late > lateLimit {
-		m.announce(false)
-		m.cameBack(now)
+		d.announce(false)
+		d.cameBack(now)
 	} else {
-		m.slack = max(m.slack-m.slack/32, late)
-		for _, p := range m.troubled {
+		d.slack = max(d.slack-d.slack/32, late)
+		for _, p := range d.troubled {
 			p.judgeAt += max(late-turn.Tick/5, 0) // its answer may be waiting to be read
 		}
 	}
-	m.caution -= m.caution / 256
-	m.ticks++
-	if !m.isolated && now-m.backAt >= settling {
-		m.announce(true)
+	d.caution -= d.caution / 256
+	d.ticks++
+	if !d.isolated && now-d.backAt >= settling {
+		d.announce(true)
 	}
-	if m.tickRest(now); !m.Resting() {
-		m.beat(now)
+	if d.tickRest(now); !d.Resting() {
+		d.beat(now)
 	}
-	m.tickPulse(late)
-	m.watch(now)
-	m.measure()
-	m.judgeAll(now)
-	m.tellDiversion()
+	d.tickPulse(late)
+	d.watch(now)
+	d.measure()
+	d.judgeAll(now)
+	d.tellDiversion()
 }
 
-func (m *Mesh) judgeAll(now time.Duration) {
-	turn.Visit(&m.troubled, func(p *peer) bool {
-		m.judge(p, now)
+func (d *Detector) judgeAll(now time.Duration) {
+	turn.Visit(&d.troubled, func(p *peer) bool {
+		d.judge(p, now)
 		p.troubled = p.probed || p.down || p.settling
 		return p.troubled
 	})
 }
 
-func (m *Mesh) announce(up bool) {
-	if m.announced != up {
-		m.announced = up
-		m.Host.Health(m.Name(m.Self), up)
+func (d *Detector) announce(up bool) {
+	if d.announced != up {
+		d.announced = up
+		d.turns.Host.Health(d.links.Name(d.self), up)
 	}
 }
 
-func (m *Mesh) findDown(p *peer, now time.Duration) {
+func (d *Detector) findDown(p *peer, now time.Duration) {
 	p.caution = p.cautionAt(now)
 	p.probed, p.settling, p.down, p.changedAt = false, false, true, now
-	m.Verdicts++
-	m.Log.Info("peer is out of reach", "peer", p.name, "silent", now-p.heard, "asked", now-p.probedAt, "slack", m.Slack())
+	d.Verdicts++
+	d.turns.Log.Info("peer is out of reach", "peer", d.links.Name(p.id), "silent", now-p.heard, "asked", now-p.probedAt, "slack", d.Slack())
 	if p.denounced {
-		m.tell(&suspect{p.id, true})
+		d.tell(&suspect{p.id, true})
 	}
-	m.Host.Health(p.name, false)
-	m.OnVerdict(p.id, false)
+	d.turns.Host.Health(d.links.Name(p.id), false)
+	d.OnVerdict(p.id, false)
 }
 
-func (m *Mesh) judge(p *peer, now time.Duration) {
+func (d *Detector) judge(p *peer, now time.Duration) {
 	switch {
 	case p.down:
 		if now-p.pingedAt > recheckEvery {
-			m.ping(p)
+			d.ping(p)
 		}
 	case p.probed && now < p.judgeAt:
-		if p.unhurried && p.framesSent > p.pingFrame {
-			m.check(p) // this node was a bystander, and now has business there
+		if p.unhurried && d.links.FramesSent(p.id) > p.pingFrame {
+			d.check(p) // this node was a bystander, and now has business there
 		}
 		if now-p.pingedAt > (now-p.probedAt)/4 {
-			m.ping(p)
+			d.ping(p)
 		}
-	case p.probed && (m.lastHeard > p.probedAt || p.seconded):
-		m.findDown(p, now)
+	case p.probed && (d.lastHeard > p.probedAt || p.seconded):
+		d.findDown(p, now)
 	case p.probed: // nobody at all has spoken since
-		if m.stir(); now-max(m.lastHeard, m.wokeAt) > silence+m.Patience(p.id) && !m.isolated {
-			m.isolated, m.isolatedAt = true, now
-			m.Log.Warn("no peer is in reach")
-			m.announce(false)
+		if d.stir(); now-max(d.lastHeard, d.wokeAt) > silence+d.Patience(p.id) && !d.isolated {
+			d.isolated, d.isolatedAt = true, now
+			d.turns.Log.Warn("no peer is in reach")
+			d.announce(false)
 		}
 		if now-p.pingedAt > 3*turn.Tick {
-			m.ping(p)
+			d.ping(p)
 		}
 	}
 	if p.settling && now >= p.settledAt {
 		p.settling = false
-		m.Host.Health(p.name, true)
+		d.turns.Host.Health(d.links.Name(p.id), true)
 	}
 }

@@ -1,0 +1,36 @@
+package frames
+
+import (
+	"tagalong/internal/node/turn"
+	"tagalong/internal/node/wire"
+)
+
+type header struct {
+	version     uint8
+	incarnation uint32
+	run         uint64
+	number      uint64 // among the prompt frames of this run to this peer
+	mark        turn.Mark
+	pass        uint64
+	catalog     uint64
+	pressed     bool
+	strain      uint8
+	doubled     bool   // the frame goes by both lanes
+	onlyFor     uint64 // the run that may take it then, or a call could run once on each side of a restart
+	promise     uint8  // ms within which another frame will follow, or zero
+}
+
+func (h *header) Code(c *wire.Coder) {
+	wire.Uint(c, &h.version)
+	wire.Uint(c, &h.incarnation)
+	wire.Fixed64(c, &h.run)
+	wire.Uint(c, &h.number)
+	wire.Uint(c, &h.mark)
+	wire.Uint(c, &h.pass)
+	wire.Uint(c, &h.catalog)
+	if wire.Flags(c, &h.pressed, &h.doubled); h.doubled {
+		wire.Fixed64(c, &h.onlyFor)
+	}
+	wire.Uint(c, &h.strain)
+	wire.Uint(c, &h.promise)
+}

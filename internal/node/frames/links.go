@@ -1,0 +1,139 @@
+// Package frames carries messages between nodes, many to a frame.
+package frames
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"tagalong/internal/member"
+	"tagalong/internal/node/turn"
+	"tagalong/internal/node/wire"
+)
+
+const (
+	frameBytes = 256 << 10 // a fuller outbox is sent without waiting for the turn's end
+	heldBytes  = 1 << 20   // of messages kept for a peer that has yet to vouch
+)
+
+// Gate keeps an old copy of a disk from speaking, or being heard.
+type Gate interface {
+	OwnIncarnation() uint32
+	// Sight hears of every frame.
+	Sight(Sender)
+	// Admits and VouchedBy say whether guarded messages may come from a peer, and go to it.
+	Admits(Sender) bool
+	VouchedBy(member.ID) bool
+}
+
+// Watcher judges who is up.
+type Watcher interface {
+	// HeardFrom hears of every frame, and in how many milliseconds it promises the next. PromiseTo gives this node's.
+	HeardFrom(peer member.ID, promise uint8)
+	PromiseTo(member.ID) uint8
+	Up(member.ID) bool
+}
+
+// Links connects one node to the others.
+type Links struct {
+	Inbox
+	Self member.ID
+
+	// Every frame tells its receiver these.
+	CatalogVersion uint64
+	Pressed        bool
+	OwnStrain      time.Duration
+
+	OnCatalog func(peer member.ID, version uint64)
+	OnGap     func(peer member.ID) // a frame has come before an earlier one, which is probably lost
+	Frames    uint64               // received
+
+	turns     *turn.Turns
+	gate      Gate
+	watcher   Watcher
+	firstMark turn.Mark
+	known     []member.ID
+	queued    []*peer
+	frame     []byte // scratch
+	coder     wire.Coder
+	tracing   bool
+	loss      lossRate
+	peers     Peers[peer]
+}
+
+type peer struct {
+	id             member.ID
+	name           string
+	outbox         []byte
+	held           []byte // until it has vouched
+	pass           uint64 // that it then gave
+	queued, urgent bool
+	flushAt        time.Duration // see PostBy
+	spokenAt       time.Duration
+	framesSent     uint64
+	run            uint64 // as of its last frame
+	loss           lossRate
+	seen           repeats
+	pressed        bool
+	strain         uint8 // ms
+}
+
+// New makes the links of the named node. The caller connects them, and sets their callbacks, before the turn ends.
+func New(t *turn.Turns, name string) *Links {
+	l := &Links{Self: member.IDOf(name), turns: t, firstMark: t.Dirty(), tracing: t.Log.Enabled(context.Background(), LevelTrace)}
+	l.peers.New = func(id member.ID) *peer {
+		l.known = append(l.known, id)
+		return &peer{id: id}
+	}
+	l.peer(l.Self).name = name
+	if l.tracing {
+		l.Trace = func(from member.ID, msg wire.Message) { l.trace("<-", from, msg) }
+	}
+	return l
+}
+
+// Connect names the two that see every frame.
+func (l *Links) Connect(gate Gate, watcher Watcher) {
+	l.gate, l.watcher, l.Admit = gate, watcher, gate.Admits
+}
+
+// Close ends the run: it sends what is urgent, and then hears and says no more.
+func (l *Links) Close() {
+	l.Flush()
+	l.firstMark = math.MaxUint64
+}
+
+func (l *Links) stopped() bool { return l.firstMark == math.MaxUint64 }
+
+func (l *Links) peer(id member.ID) *peer { return l.peers.Get(id) }
+
+// Learn makes a peer reachable.
+func (l *Links) Learn(name, address string) {
+	l.peer(member.IDOf(name)).name = name
+	l.turns.Network.Learn(name, address)
+}
+
+// Name gives a peer's name, or "" if it isn't known.
+func (l *Links) Name(id member.ID) string {
+	if p := l.peers.Find(id); p != nil {
+		return p.name
+	}
+	return ""
+}
+
+// Known lists all the nodes that are known, in a fixed order. The caller must not change it.
+func (l *Links) Known() []member.ID { return l.known }
+
+// SpokenAt is when a peer was last sent a prompt frame.
+func (l *Links) SpokenAt(id member.ID) time.Duration { return l.peer(id).spokenAt }
+
+// FramesSent counts the prompt frames of this run to a peer.
+func (l *Links) FramesSent(id member.ID) uint64 { return l.peer(id).framesSent }
+
+// SaysPressed reports whether a peer's last frame said that it is under pressure.
+func (l *Links) SaysPressed(id member.ID) bool { return l.peer(id).pressed }
+
+// Strain is how long work lately waited at a peer, as of its last frame.
+func (l *Links) Strain(id member.ID) time.Duration {
+	return time.Duration(l.peer(id).strain) * time.Millisecond
+}

@@ -1,0 +1,57 @@
+package frames
+
+import (
+	"tagalong/internal/member"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/wire"
+)
+
+// Receive handles a frame from an authenticated peer.
+func (l *Links) Receive(from string, frame []byte) {
+	var h header
+	c := wire.Reading(frame)
+	h.Code(&c)
+	messages, ok := c.Rest()
+	if !ok || h.version != wire.Version {
+		l.turns.Log.Warn("ignoring a frame of an unknown format", "peer", from)
+		return
+	}
+	p := l.peer(member.IDOf(from))
+	if p.name == "" {
+		p.name = from
+	}
+	if p.name != from || p.id == l.Self {
+		l.turns.Log.Error("two nodes have the same name or ID: rename one", "peer", from, "other", p.name)
+		return
+	}
+	if l.stopped() {
+		return
+	}
+	l.Frames++
+	if p.run = h.run; h.doubled && h.onlyFor != l.turns.Run && !mutant.On("doubled frame reaches two runs") {
+		l.enqueue(p, true) // which names this run
+		return
+	}
+	skips := p.seen.skips(h.run, h.number)
+	repeated := h.number > 0 && p.seen.repeated(h.run, h.number)
+	if repeated && h.doubled {
+		return
+	}
+	p.pressed, p.strain = h.pressed, h.strain
+	sender := Sender{ID: p.id, Incarnation: h.incarnation, Run: h.run, Pass: h.pass, Synced: h.mark, Repeated: repeated}
+	l.gate.Sight(sender)
+	l.watcher.HeardFrom(p.id, h.promise)
+	if h.catalog > l.CatalogVersion {
+		l.OnCatalog(p.id, h.catalog)
+	}
+	if l.OnGap != nil && skips {
+		l.OnGap(p.id)
+	}
+	l.dispatch(sender, messages)
+}
+
+func (l *Links) dispatch(from Sender, messages []byte) {
+	if err := l.Dispatch(from, messages); err != nil {
+		l.turns.Log.Warn("ignoring a malformed message", "peer", l.Name(from.ID), "cause", err)
+	}
+}

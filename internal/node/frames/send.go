@@ -1,0 +1,132 @@
+package frames
+
+import (
+	"tagalong/internal/env"
+	"tagalong/internal/member"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/wire"
+)
+
+// Send sends a message at the end of this turn. A node may send to itself.
+func (l *Links) Send(to member.ID, msg wire.Message) { l.Post(to, msg, false) }
+
+// Post is Send, but a lazy message may wait for turn.Leisure, to share a frame and a wake-up with others.
+func (l *Links) Post(to member.ID, msg wire.Message, lazy bool) {
+	p := l.peer(to)
+	if p.pass == 0 && msg.Kind().Guarded() && !l.gate.VouchedBy(to) {
+		if len(p.held) < heldBytes {
+			p.held = l.appendMessage(p.held, msg)
+		}
+		return
+	}
+	l.trace("->", to, msg)
+	p.outbox = l.appendMessage(p.outbox, msg)
+	l.enqueue(p, !lazy || to == l.Self)
+	if len(p.outbox) > frameBytes {
+		l.flush(p)
+	}
+}
+
+// SendBulk sends a large message in a frame of its own, which yields to all others.
+func (l *Links) SendBulk(to member.ID, msg wire.Message) {
+	if to == l.Self || !l.gate.VouchedBy(to) {
+		l.Send(to, msg)
+		return
+	}
+	l.trace("=>", to, msg)
+	l.transmit(l.peer(to), env.Bulk, l.appendMessage(nil, msg))
+}
+
+// Release lets guarded messages go to a peer that has vouched for this run.
+func (l *Links) Release(to member.ID, pass uint64) {
+	p := l.peer(to)
+	p.pass, p.outbox, p.held = pass, append(p.outbox, p.held...), nil
+	l.enqueue(p, true)
+}
+
+// Beat has a frame go to a peer in this turn, even an empty one.
+func (l *Links) Beat(to member.ID) { l.enqueue(l.peer(to), true) }
+
+// BeatNow sends it at once.
+func (l *Links) BeatNow(to member.ID) { l.flush(l.peer(to)) }
+
+// Urge makes the lazy messages due.
+func (l *Links) Urge() {
+	for _, p := range l.queued {
+		p.urgent = p.urgent || len(p.outbox) > 0
+	}
+}
+
+func (l *Links) appendMessage(buf []byte, msg wire.Message) []byte {
+	return l.coder.Append(append(buf, byte(msg.Kind())), msg)
+}
+
+func (l *Links) enqueue(p *peer, urgent bool) {
+	p.urgent = p.urgent || urgent
+	if !p.queued {
+		p.queued = true
+		l.queued = append(l.queued, p)
+	}
+}
+
+// Flush sends the urgent outboxes.
+func (l *Links) Flush() {
+	kept := l.queued[:0]
+	for _, p := range l.queued {
+		if p.urgent || l.turns.NearlyDue(p.flushAt) {
+			l.flush(p)
+			p.queued, p.urgent = false, false
+		} else {
+			kept = append(kept, p)
+		}
+	}
+	l.queued = kept
+}
+
+func (l *Links) flush(p *peer) {
+	messages := p.outbox
+	p.flushAt = 0
+	if p.id == l.Self {
+		p.outbox = nil
+		l.turns.Later(func() { l.dispatch(Sender{ID: l.Self, Run: l.turns.Run}, messages) })
+		return
+	}
+	l.transmit(p, env.Prompt, messages)
+	if p.outbox = messages[:0]; cap(messages) > 64<<10 {
+		p.outbox = nil
+	}
+}
+
+// Started reports whether the disk knows of this run. No frame leaves before, or a peer could later name a run that the disk never saw.
+func (l *Links) Started() bool { return l.turns.Synced() >= l.firstMark }
+
+func (l *Links) transmit(p *peer, lane env.Lane, messages []byte) {
+	if p.name == "" || !l.Started() {
+		return
+	}
+	h := header{
+		version: wire.Version, incarnation: l.gate.OwnIncarnation(), run: l.turns.Run, mark: l.turns.Synced(), pass: p.pass, catalog: l.CatalogVersion,
+		pressed: l.Pressed, strain: uint8(min(l.OwnStrain.Milliseconds(), 255)), promise: l.watcher.PromiseTo(p.id),
+	}
+	if mutant.On("announce an unsynced mark") {
+		h.mark = l.turns.Unsynced()
+	}
+	if lane == env.Prompt {
+		p.framesSent++
+		h.number, p.spokenAt = p.framesSent, l.turns.Now()
+		if p.framesSent%lossSample == 0 {
+			l.sampleLoss(p)
+		}
+		h.doubled, h.onlyFor = l.doubles(p, len(messages)), p.run
+	}
+	c := wire.Writing(l.frame[:0])
+	h.Code(&c)
+	l.frame = append(c.Written(), messages...)
+	l.turns.Network.Send(p.name, lane, l.frame)
+	if h.doubled {
+		l.turns.Network.Send(p.name, env.Bulk, l.frame)
+	}
+	if cap(l.frame) > 2*frameBytes {
+		l.frame = nil
+	}
+}

@@ -1,0 +1,97 @@
+// Package liveness judges which peers are up, how slow they are, and what time it is.
+// Its verdicts only steer, and may be wrong.
+package liveness
+
+import (
+	"slices"
+	"time"
+
+	"tagalong/internal/member"
+	"tagalong/internal/node/frames"
+	"tagalong/internal/node/turn"
+)
+
+// Geography says whom to watch and measure. The placement planner is one.
+type Geography interface {
+	Observe(peer member.ID, roundTrip time.Duration)
+	RoundTrip(a, b member.ID) time.Duration
+	Neighbours() []member.ID
+	Watchers(of member.ID) []member.ID
+	Watched() []member.ID
+	Audience(of member.ID) []member.ID
+}
+
+// Detector is one node's view of its peers' health, and of its own.
+type Detector struct {
+	Regional  bool
+	Geography Geography
+	OnVerdict func(peer member.ID, up bool)
+	// Partner reports whether a peer is worth measuring though it is no neighbour.
+	Partner func(member.ID) bool
+	// Allowance is the time that the most urgent function's calls have. Zero stands for the usual.
+	Allowance time.Duration
+	Verdicts  uint64
+
+	turns *turn.Turns
+	links *frames.Links
+	self  member.ID
+	health
+	clock
+	peers frames.Peers[peer]
+}
+
+type peer struct {
+	id              member.ID
+	trip, tripUntil time.Duration
+	liveness
+	following
+}
+
+// New starts to watch. The caller sets the Geography and the callbacks before the turn ends.
+func New(t *turn.Turns, links *frames.Links) *Detector {
+	d := &Detector{turns: t, links: links, self: links.Self}
+	d.peers.New = func(id member.ID) *peer { return &peer{id: id} }
+	d.startHealth()
+	d.openClock()
+	frames.Handle(&d.links.Inbox, d.onGoodbye)
+	return d
+}
+
+// Tick does the timed work, and reports whether what waits at leisure is now due.
+func (d *Detector) Tick() (leisureEnds bool) {
+	d.tickHealth()
+	d.tickClock()
+	return d.ticks%uint64(turn.Leisure/turn.Tick) == 0 || d.Resting()
+}
+
+// HeardFrom implements frames.Watcher.
+func (d *Detector) HeardFrom(id member.ID, promise uint8) {
+	p := d.peer(id)
+	p.met = true
+	d.heardFrom(p)
+	d.notePromise(p, promise)
+}
+
+// Near lists the peers that hear from this node even if they share no group.
+func (d *Detector) Near() []member.ID {
+	return slices.Concat(d.Geography.Watchers(d.self), d.Geography.Neighbours())
+}
+
+// RoundTrip is the expected round trip to a peer. A call asks a dozen times, so it is worked out once a tick.
+func (d *Detector) RoundTrip(to member.ID) time.Duration {
+	p := d.peer(to)
+	if now := d.turns.Now(); now >= p.tripUntil {
+		p.trip, p.tripUntil = d.Geography.RoundTrip(d.self, to), now+turn.Tick
+	}
+	return p.trip
+}
+
+func (d *Detector) peer(id member.ID) *peer { return d.peers.Get(id) }
+
+func (d *Detector) all(yield func(*peer) bool) {
+	for _, id := range d.links.Known() {
+		if !yield(d.peer(id)) {
+			return
+		}
+	}
+}
