@@ -62,6 +62,7 @@ type group struct {
 	putOff         [2]bool
 	lastEntry      member.ID
 	cameFrom       member.ID
+	cameAlone      bool // from far away, and its player's other groups may still be there
 	cameAt, planAt time.Duration
 
 	migration   *call.Error // why the last one failed
