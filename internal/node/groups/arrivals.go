@@ -92,6 +92,17 @@ func (s *Server) believeLeap(g *group, c *route.Call) bool {
 	return true
 }
 
+// fetchOthers sends for a player's other groups once one has come from far away, and a server calls it here. No leap was
+// believed if the server's first call was a read, and a player's own word brings only the groups that it may call.
+func (s *Server) fetchOthers(g *group, c *route.Call) {
+	if !g.cameAlone || c.Op != route.Invoke || c.Entry != s.Self || c.Caller.Kind == call.Player {
+		return
+	}
+	if g.cameAlone = false; s.personal(g.Group) {
+		s.locator.SummonFrom(g.cameFrom, locate.Player(g.Group), c.Caller)
+	}
+}
+
 func byOwnPlayer(c *route.Call) bool {
 	return c.Caller.Kind == call.Player && c.Caller.ID == locate.Player(c.Group)
 }

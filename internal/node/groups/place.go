@@ -45,12 +45,13 @@ func (s *Server) noteCall(g *group, c *route.Call) {
 		g.tally.Attend()
 	}
 	if s.tally(g, c.Entry); c.Entry != s.Self && c.Op == route.Invoke && now >= g.planAt {
-		s.planner.NoteFar(&g.tally, now)
+		s.planner.NoteFar(&g.tally, g.Header.Level, s.deadline(g), now)
 	}
 	if c.Path&call.ColdRoute != 0 && g.Header.Version > 1 { // its entry had to ask the way
 		s.announce(g.Group)
 	}
 	s.followDiverted(g, c)
+	s.fetchOthers(g, c)
 	news := s.Pressed && s.planner.Sheds(&g.tally, now) || now < s.troubledUntil || c.Entry != s.Self && (c.Entry != g.lastEntry || g.Header.Level == call.Causal)
 	if g.lastEntry = c.Entry; now >= g.planAt && (news || s.planner.HasNews(&g.tally, g.Header.Level, now)) {
 		if g.Header.Level != call.Causal || c.Op != route.Invoke || !g.Owns() {
@@ -104,11 +105,15 @@ func (s *Server) deadSeats(g *group) (dead []member.ID) {
 	return dead
 }
 
+func (s *Server) deadline(g *group) time.Duration {
+	return s.catalog.Deadline(g.Group.Public().Function)
+}
+
 func (s *Server) situation(g *group) placement.Group {
 	h := &g.Header
 	return placement.Group{
 		Level: h.Level, System: g.Group.System(), Seats: state.Nodes(h.Config.Seats), Dead: s.deadSeats(g),
-		Bytes: h.SnapshotBytes(), Tally: &g.tally, Deadline: s.catalog.Deadline(g.Group.Public().Function),
+		Bytes: h.SnapshotBytes(), Tally: &g.tally, Deadline: s.deadline(g),
 	}
 }
 
@@ -140,13 +145,28 @@ func (s *Server) placeFor(g *group, turnedUp bool) {
 	// A move ahead of a traveller can share the calls' frames and syncs. But it then takes a second, in which calls have no short cut.
 	urgent := plan.Reason == placement.ReasonRepair || plan.Reason == placement.ReasonShed || g.tally.Hot() || turnedUp ||
 		g.tally.Called() && s.RoundTrip(plan.Seats[0]) > leap
+	wereDown := s.countDown(plan.Seats)
 	g.Reseat(plan.Seats, plan.Reason, urgent, func(ok bool) {
-		if ok && plan.Reason == placement.ReasonRepair {
+		switch {
+		case ok && plan.Reason == placement.ReasonRepair:
 			s.Counters.Repairs++
-		} else if !ok {
+		case ok:
+		case plan.Reason == placement.ReasonLate && s.countDown(plan.Seats) > wereDown: // the next plan will do without it
+			g.tally.CallOff(s.Now())
+			s.placeFor(g, urgent)
+		default:
 			g.planAt = s.Now() + time.Second
 		}
 	})
+}
+
+func (s *Server) countDown(nodes []member.ID) (down int) {
+	for _, node := range nodes {
+		if !s.Up(node) {
+			down++
+		}
+	}
+	return down
 }
 
 func (s *Server) crowded() bool { return s.table.Changes() >= s.throttled(maxChanges) }
@@ -274,6 +294,7 @@ func (s *Server) Parting(r *core.Replica, to member.ID) []byte {
 func (s *Server) Arrived(r *core.Replica, move state.Move, note []byte) {
 	g, hurried := s.group(r), len(note) > 0 && note[0] == hurriedMark
 	g.tally, g.cameFrom, g.cameAt = placement.ReadTally(note[min(len(note), 1):], s.Now()), move.From, s.Now()
+	g.cameAlone = move.Reason == placement.ReasonLate && s.RoundTrip(move.From) > leap
 	// Until its joint config has committed, calls wait for the seats that the group has left.
 	if hurried && r.Header.Config.Joint() {
 		g.Read(core.Committed, func(bool) {})

@@ -27,6 +27,7 @@ const (
 	longestStay  = 10 * time.Minute
 	hastyWithin  = 5 * time.Second // of the end of the last stay
 	mostRestless = 10
+	lateCallWear = crowdStay / 3 // less for a restless group, or a crowd that is late anywhere would never rest
 )
 
 // Tally is what an owner remembers of where one group is used from. The zero value is empty.

@@ -3,6 +3,7 @@ package placement
 import (
 	"time"
 
+	"tagalong/internal/call"
 	"tagalong/internal/member"
 )
 
@@ -29,15 +30,39 @@ func (t *Tally) TurnUp(entry member.ID, personal bool, now time.Duration) bool {
 	return true
 }
 
-// NoteFar brings a crowd's next review forward if two of its last three calls came from out of reach. A move costs a tenth of one late call.
-func (p *Planner) NoteFar(t *Tally, now time.Duration) {
+// NoteFar hears that a group's last call came from another node. A move costs a tenth of one late call, so calls from out of reach
+// wear a crowd's stay down, and two of the last three bring its next review forward.
+func (p *Planner) NoteFar(t *Tally, level call.Level, deadline, now time.Duration) {
 	const soonest = uint32((crowdReview - time.Second) / time.Second)
-	a, s := p.atlas(), search{Planner: p}
-	far := func(sample int) bool {
-		entry := a.byID[t.entries[sample]]
-		return entry != nil && entry.edge && p.roundTrip(a.self, entry)+overhead > s.late()
+	s := search{Planner: p, deadline: deadline}
+	if p.policy != Follow || t.unseen == 0 || t.entries[crowdSamples-1] == 0 || t.isPinned(now) || !s.outOfReach(t.entries[0], level) {
+		return
 	}
-	if a.self != nil && t.unseen > 0 && t.entries[crowdSamples-1] != 0 && uint32(now/time.Second)+soonest >= t.reviewAt && far(0) && (far(1) || far(2)) {
+	if now < t.held && level != call.Causal && !t.read(level).lone {
+		t.held = max(t.held-lateCallWear>>(t.restless/2), now)
+	}
+	if uint32(now/time.Second)+soonest >= t.reviewAt && (s.outOfReach(t.entries[1], level) || s.outOfReach(t.entries[2], level)) {
 		t.unseen, t.reviewAt = max(t.unseen, crowdSamples), 0
 	}
+}
+
+// outOfReach reports whether a call from an edge is about to be late at a group that has this node's usual partners.
+// Few of a causal group's calls wait for a commit.
+func (s *search) outOfReach(id member.ID, level call.Level) bool {
+	a := s.atlas()
+	entry := a.byID[id]
+	if a.self == nil || entry == nil || !entry.edge {
+		return false
+	}
+	hop := s.roundTrip(a.self, entry) + overhead
+	if hop > s.late() || hop < s.late()/2 || level == call.Causal {
+		return hop > s.late()
+	}
+	usual := s.idealFor(a.self).layout
+	return usual.size > 0 && s.delayFrom(entry, &usual) > s.late()
+}
+
+// CallOff takes back a move that was planned and could not be made, so that the next plan needn't wait.
+func (t *Tally) CallOff(now time.Duration) {
+	t.left, t.held, t.unseen, t.reviewAt = 0, now, crowdSamples, 0
 }
