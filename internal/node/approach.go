@@ -46,7 +46,7 @@ func (n *Node) summon(player string, caller call.Caller) {
 	}
 }
 
-func (p places) Owner(group state.Group) member.ID { return p.locator.Owner(group) }
+func (p places) Owner(group state.Group) member.ID { return p.planner.StandIn(p.locator.Owner(group)) }
 
 // A full table has a slot for 5,000 groups and players for each MiB of the budget.
 func (c *Config) locatorBytes() int64 { return int64(c.mebibytes()) << 20 / 50 }

@@ -1,0 +1,15 @@
+package placement
+
+import "tagalong/internal/member"
+
+// StandIn gives a node itself or, while it is down, its standby, which is the heir of most of its groups.
+func (p *Planner) StandIn(id member.ID) member.ID {
+	if id == 0 || id == p.selfID || p.health.Up(id) {
+		return id
+	}
+	a := p.atlas()
+	if n := a.byID[id]; n != nil && n.edge && a.standbyOf(n) != nil {
+		return a.standbyOf(n).id
+	}
+	return id
+}
