@@ -9,7 +9,8 @@ func (n *Node) feelPressure(now time.Duration) {
 		m.ConsiderDiverting(wait, n.intake.Overloaded())
 	}
 	strain, pressed := n.planner.Feel(wait, m.Stalled(), now)
-	if pressed = pressed || seats > n.config.seats(); m.Regional {
+	// A load passes, but the groups that were born without a seat here would lack their standby for good.
+	if pressed = pressed && !m.Loading() || seats > n.config.seats(); m.Regional {
 		pressed = m.SlowSync() > 0
 	}
 	if pressed != m.Pressed {
