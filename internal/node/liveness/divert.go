@@ -15,7 +15,7 @@ const (
 	peersCompared = 5
 
 	// A node that stalls is as bad for a few calls as for many, so all its own clients go. Its guests have nowhere better.
-	stallsFrom, stallsUntil = 0.08, 0.02 // tardiness
+	stallsFrom, stallsUntil = 0.10, 0.02 // tardiness. The standby must be under the second, or the detour gains too little
 	stallSeconds            = 3          // in a row
 	stallRise, stallFall    = 50, 10     // percent, each second
 
@@ -25,10 +25,11 @@ const (
 	queueRise, queueFall  = 10, 0.25                                   // percent, each period
 	mostForQueue          = 80
 
-	leastWork      = 8 // of recentWork: some 20 calls a second
-	loadLingers    = 10 * time.Second
-	briefDiversion = 1500 * time.Millisecond // which no group is worth moving for
-	divertedLately = 5 * time.Minute
+	leastWork       = 8 // of recentWork: some 20 calls a second
+	loadLingers     = 10 * time.Second
+	briefDiversion  = 1500 * time.Millisecond // which no group is worth moving for
+	slightDiversion = 25                      // percent; the same
+	divertedLately  = 5 * time.Minute
 )
 
 // Diverter is a Host that can pass a Diversion on to the node's clients.
@@ -68,7 +69,7 @@ func (d *Detector) Shunned(id member.ID) bool {
 // Diverting reports whether a peer has for some time been sending more of its clients away than this node is, and this one has room.
 func (d *Detector) Diverting(id member.ID) bool {
 	p := d.peer(id)
-	return p.saying(d.turns.Now()).diverted > d.measured().Own && d.turns.Now()-p.divertingSince > briefDiversion && d.links.OwnStrain < queueFrom
+	return p.saying(d.turns.Now()).diverted > max(d.measured().Own, slightDiversion) && d.turns.Now()-p.divertingSince > briefDiversion && d.links.OwnStrain < queueFrom
 }
 
 // DivertedLately reports whether a node's clients may be leaving it, or coming back.
@@ -153,7 +154,7 @@ func (d *Detector) judgeStalls(now time.Duration) {
 		standby = float64(d.alternatives()[0].saying(now).mine) / 1000
 	}
 	// A node whose turns are full is tardy too, but then its queue says how many must go.
-	stalls := d.tardiness >= max(stallsFrom, timesWorse*standby) && d.servesPlayers() && (d.fullAt == 0 || now-d.fullAt > appraisalLasts)
+	stalls := d.tardiness >= stallsFrom && standby < stallsUntil && d.servesPlayers() && (d.fullAt == 0 || now-d.fullAt > appraisalLasts)
 	d.tardySeconds = inARow(d.tardySeconds, stalls)
 	d.wellSeconds = inARow(d.wellSeconds, d.tardiness < max(stallsUntil, standby))
 	if d.tardySeconds >= stallSeconds {
