@@ -47,7 +47,7 @@ func (p play) run(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	defer p.Close()
+	defer func() { _ = p.Close() }()
 
 	before := p.spent(b)
 	for seat := range p.seats {
