@@ -42,14 +42,15 @@ A prompt renewal may overtake a lazy one. That never let a read past its bound: 
 A mutant now pairs an answer with the later time, and a story catches it. But the older answer, coming last, replaced the newer proof and sent reads
 to the owner for nothing. It is now ignored.
 
-## The farthest first
+## The farthest first, and back
 
 On a whole metro of real machines, a call made 0.96 calls between nodes, and the median edge had some 175 copies. An edge's players are in over a thousand teams, by my estimate, so the 128 copies
 for distance went to whichever came first, and most far reads went to their owners anyway. Each such copy is renewed some 45 times for each read of a lone member.
 The other teams were asked about whenever a player's reminder came, each time to no effect.
 
-A read that goes 8 ms is late only if something else is, and one that goes 12 often is. So owners beyond 11 ms now have 96 of the copies to themselves, and those from 7.5 ms share the other 32.
-A group that an approach brings no copy of is not asked about again for five minutes. Its route may grow that old, which costs a hop if it has moved.
+A read that goes 8 ms is late only if something else is, and one that goes 12 often is. So I gave owners beyond 11 ms 96 of the copies, and those from 7.5 ms the other 32.
+A group that an approach brought no copy of was not asked about again for five minutes (`experiments/farthest-copies`). With 16 edges on one machine, calls between nodes fell by 15%, and frames not at all.
 
-`replay commute`, 16 edges, 20,000 players, 800 calls/s for 52 s, one run each on starved cores: calls between nodes fell from 70,500 to 60,100, and all messages by a tenth. Frames didn't fall,
-presumably since with 16 edges each owner has other copies to renew. **The share on time is not shown**: bounded reads were 82% before and 87% after, which is the machine's noise.
+On the metro they didn't fall: 17.8 million, against 17.9. Edges had 196 copies where they had had 171, and the bounded calls that were late for a cold route rose from 13,000 to 64,000.
+That run had many other changes and noisier hosts, so it doesn't show that this one did the harm. But it shows no gain, and the change is taken back.
+My guess is that round trips on such hosts measure so long that most owners count as farthest.

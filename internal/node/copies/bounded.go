@@ -12,46 +12,30 @@ import (
 
 // A copy costs a renewal every second. It pays where reads are frequent, or where a trip to the owner would be late.
 const (
+	farRoundTrip = 7500 * time.Microsecond
 	frequentRead = 4 * time.Second
 	// keepRead is how long a copy outlasts its last read, wherever its owner is.
 	keepRead = 10 * time.Second
-	// passOverFor is how long a group that was given no copy is not asked about again.
-	passOverFor = 5 * time.Minute
+	// maxUnread bounds the copies that are kept only because their owners are far, and so the renewals that no read pays for.
+	maxUnread = 128
 )
-
-// reaches bound the copies that are kept only because their owners are far, and so the renewals that no read pays for.
-// A read that goes beyond the first is likely to be late. One that goes beyond the second is late only if something else is too.
-var reaches = [...]struct {
-	roundTrip time.Duration
-	copies    int
-}{{11 * time.Millisecond, 96}, {7500 * time.Microsecond, 32}}
 
 // roomForFar reports whether a copy is worth having for its owner's distance alone, and counts it if so.
 func (k *Keeper) roomForFar(owner member.ID) bool {
-	if owner == 0 {
-		return false
+	room := k.unread < maxUnread && owner != 0 && k.RoundTrip(owner) > farRoundTrip
+	if room {
+		k.unread++
 	}
-	for i, reach := range reaches {
-		if k.RoundTrip(owner) > reach.roundTrip && k.unread[i] < reach.copies {
-			k.unread[i]++
-			return true
-		}
-	}
-	return false
-}
-
-// note gives a group a time, in a map that is emptied when it is full.
-func (k *Keeper) note(times map[state.Group]time.Duration, group state.Group, at time.Duration) {
-	if len(times) >= k.limits.Copies {
-		clear(times)
-	}
-	times[group] = at
+	return room
 }
 
 // readAgain notes a read that went to another node, and reports whether the group's last was recent.
 func (k *Keeper) readAgain(group state.Group) bool {
 	last, seen := k.lastReads[group]
-	k.note(k.lastReads, group, k.Now())
+	if len(k.lastReads) >= k.limits.Copies {
+		clear(k.lastReads)
+	}
+	k.lastReads[group] = k.Now()
 	return seen && k.Now()-last < frequentRead
 }
 

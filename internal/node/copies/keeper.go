@@ -55,9 +55,8 @@ type Keeper struct {
 	spooling        []*spool
 	spoolBytes      int
 	lastReads       map[state.Group]time.Duration // of bounded groups with no copy
-	passedOver      map[state.Group]time.Duration // the same, until when an approach would change nothing
 	silentSince     map[member.ID]time.Duration   // of each buddy that owes an answer
-	unread          [len(reaches)]int             // bounded copies that are kept for their distance alone
+	unread          int                           // bounded copies that are kept for their distance alone
 	renewAt, pushAt time.Duration
 	hedgeAt         time.Duration
 
@@ -103,7 +102,7 @@ func New(router *route.Router, store *state.Store, invoker *invoke.Invoker, plac
 	k := &Keeper{
 		Mesh: router.Mesh, store: store, router: router, rooms: route.Rooms{Router: router}, invoker: invoker, places: places, limits: limits,
 		copies: map[state.Group]*replica{}, spools: map[streamID]*spool{}, lastReads: map[state.Group]time.Duration{},
-		passedOver: map[state.Group]time.Duration{}, silentSince: map[member.ID]time.Duration{},
+		silentSince: map[member.ID]time.Duration{},
 	}
 	k.Disk.Scan(keyspace.Copy.Start(), keyspace.Copy.End(), func(key, value []byte) bool {
 		r := k.add(state.Group(key[1:]))
@@ -186,11 +185,11 @@ func (k *Keeper) Serve(q *Request) {
 	}
 }
 
-// Approached keeps a copy for a caller that is attached here, and reports whether that is all there is to do.
+// Approached keeps a copy for a caller that is attached here, and reports whether there is one.
 func (k *Keeper) Approached(group state.Group, past state.Past) bool {
 	r := k.copies[group]
 	if r == nil {
-		return k.Now() < k.passedOver[group]
+		return false
 	}
 	r.wantedUntil = k.Now() + keepUnused
 	r.catchUp(past)
@@ -212,9 +211,6 @@ func (k *Keeper) Consider(group state.Group, a *route.Answer, approach bool) {
 	if a.Level == call.Bounded && !approach && owner != k.Self && k.readAgain(group) {
 		readUntil = k.Now() + keepRead
 	} else if a.Level == call.Bounded && !k.roomForFar(owner) {
-		if approach {
-			k.note(k.passedOver, group, k.Now()+passOverFor)
-		}
 		return
 	}
 	r := k.add(group)
@@ -287,7 +283,7 @@ func (k *Keeper) Tick() {
 	k.renewAt = now + 3*turn.Tick
 	k.briefStandby(now)
 	wall, keeps := k.Time().UnixNano(), k.places.KeepsCopies()
-	clear(k.unread[:])
+	k.unread = 0
 	turn.Visit(&k.inOrder, func(r *replica) bool {
 		if !r.dropped && (now > r.wantedUntil || !keeps || r.level == call.Bounded && !r.pays()) && !r.site.occupied() {
 			r.drop()

@@ -103,7 +103,7 @@ func TestAnExportHasTheWritesThatSitesKeptForLater(t *testing.T) {
 }
 
 func TestFarGroupsThatAreSeldomReadGetABoundedNumberOfCopies(t *testing.T) {
-	const groups, most = 200, 32 // their owner is within 11 ms
+	const groups, most = 200, 128
 	s := story{kind: bounded, play: func(s *stage) {
 		far, reader := s.byName["r1"], s.stranger()
 		for range groups {
