@@ -86,12 +86,21 @@ func (r *Replica) send(k *link, header *state.Header, lazy bool) {
 		u.Errands = r.lead.errands
 	}
 	var sendBy time.Duration
-	if u.Spare = r.seatSpares(k, u); u.Bare && u.Spare > 0 { // a write leaves all the time to the seat's sync
+	if u.Spare = r.seatSpares(k, u); u.Bare { // a write leaves all the time to the seat's sync
 		u.Spare /= 2
-		sendBy = r.table.Now() + u.Spare
+		sendBy = r.table.frameBy(u)
 	}
 	r.table.PostBy(k.seat.Node, r.ask(k, u), lazy, sendBy)
 	u.Steps = nil
+}
+
+// frameBy is the time until which an update or its answer may wait for a frame, or zero. A wait may end in a wake-up of its own,
+// and on busy machines any wake-up may be late. So a caller's messages wait only while lateness is small beside their spare time.
+func (t *Table) frameBy(u *update) time.Duration {
+	if u.Spare == 0 || !u.Lazy && u.Spare <= t.Slack() {
+		return 0
+	}
+	return t.Now() + u.Spare
 }
 
 // ask addresses and numbers an update.
