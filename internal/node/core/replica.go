@@ -201,8 +201,13 @@ func (r *Replica) tick() (more bool) {
 
 // busy is false only if the replica can be loaded again as it is, all of it synced.
 func (r *Replica) busy() bool {
-	return r.Pins > 0 || r.pending || r.active || r.dirty > r.table.Synced() ||
+	return r.Pins > 0 || r.pending || r.active || r.dirty > r.table.Synced() || r.deferredLately() ||
 		r.intake != nil && r.table.Now()-r.used < transferPatience
+}
+
+// deferredLately is true while the seat must remember whom it has asked to stand, so as to ask another if that was in vain.
+func (r *Replica) deferredLately() bool {
+	return r.deferredTo != 0 && r.table.Now() < r.deferredUntil+5*campaignPatience && !mutant.On("evicted seat always asks the nearest")
 }
 
 // promise raises the seat's promise, which ends any lower leadership of its own.

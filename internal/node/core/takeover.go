@@ -228,7 +228,8 @@ func (r *Replica) lose() {
 		}
 	}
 	leaderless := func(b state.Ballot) bool { return b.Owner == t.Self || !t.Up(b.Owner) || r.RetiredOn(b.Owner) }
-	// The owner that a seat ahead knows of may be fine, unless this campaign has taken promises from it.
+	// The owner that a seat ahead knows of may be fine, unless this campaign has taken promises from it, or this seat has promised higher.
+	disturbed = disturbed || ahead != nil && ahead.Promised.Less(r.Promised) && !mutant.On("seat waits for a ballot below its own")
 	if ahead != nil && !c.canvassed {
 		r.pointTo(ahead.Seat, c.ballot) // which bids with the call that follows
 	} else if ahead != nil && (disturbed || leaderless(ahead.Promised) || leaderless(r.Leader()) || ahead.Promised == r.Promised) {

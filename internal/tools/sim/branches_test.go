@@ -33,6 +33,24 @@ var _ = tell(
 		s.mustWriteAt(s.a, failOverWithin)
 	}, []string{"dead branch of a move holds on"}},
 
+	story{"a seat that is behind keeps being evicted, and the nearest that is ahead reaches no quorum", strict, func(s *stage) {
+		s.settleOn(s.owner, s.a, s.d, s.c, s.b)
+		s.memoryBytes = 1
+		s.restart(s.a)
+		s.pass(2 * time.Second)
+		behind := s.drop(s.owner, s.a, wire.Update)
+		s.do(s.owner, s.put())
+		s.pass(time.Second)
+		s.isolate(s.owner)
+		behind()
+		for _, m := range []*machine{s.c, s.b} {
+			s.drop(s.d, m)
+			s.drop(m, s.d)
+		}
+		s.pass(time.Second)
+		s.mustWriteAt(s.a, failOverWithin)
+	}, []string{"evicted seat always asks the nearest", "seat waits for a ballot below its own"}},
+
 	story{"a birth is held up until one of its disks has been lost and repaired", strict, func(s *stage) {
 		s.g = s.addGroup(strict.function, strict.level)
 		// Its shard must exist, and the entry know the way there.
