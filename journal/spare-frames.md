@@ -39,6 +39,10 @@ four seats at leisure if it was causal. Both now ask the nearest quorum, and may
 
 In a cell that was out, 0.86% were late before and 0.89% after.
 
+The next run of a metro on real machines had strict reads 15% late and causal writes 10%, where both had been 8%. Its hosts were noisier and much else had changed, so I can't say that this did it.
+But a wait can end in a wake-up of its own, a host that steals time can delay any wake-up, and the simulator has no such cost. So a caller's messages now wait only while
+the lateness that the node sees is less than their spare time. On such hosts that gives the saving up.
+
 ## A wake-up that only tests paid
 
 Across machines, edges took 3,000 turns a second for 500 calls. Injected delay holds a frame at its receiver, and there a frame woke the node twice: to be read, and when it was due.
@@ -53,6 +57,7 @@ Four edges at 500 calls/s on one machine, built to take each other for other mac
 | left until due | 505, 549 | 3.3, 3.3 | 99.95, 99.81 |
 
 The better runs were also paced for longer, which is part of their gain. A deployment injects no delay, and never paid this.
+On real machines it wasn't measured by itself.
 
 ## Fewer bytes
 

@@ -46,7 +46,9 @@ A longer log costs disk, and a restart reads all of it. I didn't time that.
 | Compacting level 0 at half the depth | Scans of 84 µs against 99, for 60% more writes |
 | No table statistics, which take each record's tombstone to hide an average value | 0.32 MB/s, and 240 MB stored |
 
-REAL
+**The goal of 2 MB/s is still missed.** Four real edges at 500 calls/s each, from minute 11 to 24, wrote 1.8, 2.4, 2.2 and 2.2 MB/s (`tagalong replay steady --size lanternfield --players 13333 --rate 2000`).
+Other work shared their cores, only 87% of calls were on time, and hedges add syncs. About 1.6 of that is the log, which only fewer syncs would cut. Their stores were 350 to 360 MB
+at minute 19 and 362 to 369 at minute 24, with 100 of log. That run is too short to show them level.
 
 ## Scans within a turn
 

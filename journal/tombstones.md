@@ -29,3 +29,5 @@ Off. Ordinary compactions drop the same tombstones a little later. The cost is a
 with the setting or without. The game goes on creating trades, which explains part of that.
 
 The goal was 2 MB/s, and the floor is 1.5. What is left is mostly the log, which writes a whole 4 KiB block for each sync. Only fewer syncs would cut it.
+
+[A later look](store-limits.md) found what grows, and where it stops.
