@@ -25,12 +25,12 @@ const (
 // pace keeps a pressed entry's calls in time. Its queue alone would keep every processor and disk on their way fully busy,
 // and each would then wait at every step. So it starts no more of them than have lately been answered as soon as usual.
 type pace struct {
-	until, notBefore time.Duration
-	lateInARow       int     // samples
-	rate, fastest    float64 // calls a second
-	tokens           float64
-	filledAt         time.Duration
-	usualLate        float64 // a share, which is high where calls go far
+	until, notBefore    time.Duration
+	lateInARow          int     // samples
+	rate, mean, fastest float64 // calls a second
+	tokens              float64
+	filledAt            time.Duration
+	usualLate           float64 // a share, which is high where calls go far
 
 	// The sample:
 	since                     time.Duration
@@ -73,7 +73,7 @@ func (p *pace) adjust(node Node, t *trend) {
 	}
 	switch {
 	case !t.strained(now):
-		p.until, p.rate, p.fastest = 0, 0, 0
+		p.until, p.rate, p.mean, p.fastest = 0, 0, rate, 0
 		p.usualLate += min(excess/8, 0.004) // slowly upwards, since overload begins before it is seen
 		return
 	case !p.on(now) && t.pressed(now) && (p.congested(now, t) && p.lateInARow > 0 || now >= p.notBefore && p.lateInARow >= lateToPace):
@@ -83,13 +83,14 @@ func (p *pace) adjust(node Node, t *trend) {
 	case p.lateInARow > lateToPace && p.rate <= slowestPace*p.fastest && !t.overloaded(now):
 		p.until, p.notBefore, p.rate = 0, now+inVainFor, 0
 	case t.pressed(now) && excess > oftenLate:
-		p.rate *= 1 - excess/4
+		p.rate = min(p.rate, rate) * (1 - excess/4)
 	case excess < oftenLate/5:
 		p.rate *= 1.2
 	default:
 		p.rate *= 1.08
 	}
-	if p.fastest = max(p.fastest, rate); p.rate > 0 {
+	p.mean += (rate - p.mean) / 4 // one sample after a stall may have several times the rate that the node can keep up
+	if p.fastest = max(p.fastest, p.mean); p.rate > 0 {
 		p.rate = max(p.rate, slowestPace*p.fastest)
 	}
 }
