@@ -45,7 +45,9 @@ func (t *trend) note(now time.Duration, waiting int, long bool) {
 	if t.rises >= risesToOverload || t.refused > t.started/3 {
 		t.pressedUntil = now + pressureLasts
 	}
-	if t.rises >= risesToOverload && long {
+	// When refusals end, those who were being refused fill the queue again. Only growth that outlasts that is fresh proof.
+	refilling := t.provenUntil > 0 && now >= t.provenUntil && now < t.provenUntil+overloadLasts
+	if long && (t.rises >= 2*risesToOverload || t.rises >= risesToOverload && !refilling) {
 		t.overloadedUntil, t.provenUntil = now+overloadLasts, now+proofLasts
 	}
 	t.notedAt, t.highest, t.started, t.refused = now, max(t.highest, waiting), 0, 0

@@ -281,15 +281,9 @@ func TestNeitherAStallNorAClosedLoopIsOverload(t *testing.T) {
 			}
 			return c.play(slowCapacity, 3*time.Second)
 		},
-		"500 callers of a dear method": func(c *crush) *toll { return c.loop(500, "get", 3*time.Second) },
-		"1,000 callers of a cheap one": func(c *crush) *toll { return c.loop(1000, "count", 2*time.Second) },
-		"500 callers who were there through an overload": func(c *crush) *toll {
-			c.manners = heedless
-			c.flood(c.callers[:300], 3000, time.Second, "get")
-			c.loop(500, "get", 6*time.Second)
-			c.pass(600 * ms) // for their last calls
-			return c.loop(500, "get", time.Second)
-		},
+		"500 callers of a dear method":                   func(c *crush) *toll { return c.loop(500, "get", 3*time.Second) },
+		"1,000 callers of a cheap one":                   func(c *crush) *toll { return c.loop(1000, "count", 2*time.Second) },
+		"500 callers who were there through an overload": (*crush).loopThroughOverload,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -350,4 +344,28 @@ func TestACallWhoseTimeHasRunOutIsNotRun(t *testing.T) {
 			c.failf("it ended with %v, and left %s", reply.Err, shown.Result)
 		}
 	})
+}
+
+// With these seeds, the callers' return took three intervals, and passed for a new overload.
+func TestCallersWhoRefillTheQueueProveNothing(t *testing.T) {
+	for _, seed := range []uint64{6, 12} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			newCrush(t, seed, 4, 0, func(c *crush) {
+				toll := c.loopThroughOverload()
+				if c.pass(2 * time.Second); toll.refused > 0 {
+					c.failf("%d were refused, of %v", toll.refused, toll)
+				}
+			})
+		})
+	}
+}
+
+// loopThroughOverload gives the toll of a closed loop that follows one which met an overload.
+func (c *crush) loopThroughOverload() *toll {
+	c.manners = heedless
+	c.flood(c.callers[:300], 3000, time.Second, "get")
+	c.loop(500, "get", 6*time.Second)
+	c.pass(600 * ms) // for their last calls
+	return c.loop(500, "get", time.Second)
 }
