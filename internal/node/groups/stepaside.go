@@ -11,10 +11,16 @@ import (
 
 // Every write waits for its owner's disk, and every birth for its shard's. So a regional whose disk is slow hands the system groups
 // that it owns to their other seats. It keeps its own seats, which a quorum can do without, and returnShards brings them back.
-const stepAsideEvery = time.Second
+const (
+	stepAsideEvery = time.Second
+	stepAsideAfter = 2500 * time.Millisecond // a bulk load makes syncs as slow, for a second or two
+)
 
 func (s *Server) stepAside() {
-	if !s.Regional || !s.Pressed || s.Now() < s.stepAsideAt {
+	if !s.Pressed {
+		s.stepAsideAt = s.Now() + stepAsideAfter
+	}
+	if !s.Regional || s.Now() < s.stepAsideAt {
 		return
 	}
 	s.stepAsideAt = s.Now() + stepAsideEvery
