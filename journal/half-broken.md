@@ -13,8 +13,8 @@ Every birth waits for its shard's owner, and an owner for its own disk. A third 
 | Judge by strain, as edges do | A regional that has given its shards away has little strain, so they would come back. Not built |
 | **Four slow syncs in a row put it under pressure, and it hands its system groups to their other voters** | Chosen. It keeps its seats, so it goes on syncing and knows when the disk is well |
 
-`go test ./internal/tools/sim -run GoRoundARegional -v` gives a birth's ninth decile: 96 ms before the fault, 330 to 670 ms in its first five seconds, and 96 ms from then on.
-In those first seconds the handoffs themselves wait for the slow disk. New shards are born under another owner, and all go back afterwards. `status` used to need some sixty syncs to name the disk, and now needs four.
+`go test ./internal/tools/sim -run GoRoundARegional -v` gives a birth's ninth decile: 96 ms before the fault, 0.4 to 1.2 s in its first five seconds, and 96 ms from then on.
+It first waits 2.5 s, which we added after a bulk load on real machines had put regionals under pressure 13 times, mostly for about a second. Then the handoffs themselves wait for the slow disk. New shards are born under another owner, and all go back afterwards. `status` used to need some sixty syncs to name the disk, and now needs four.
 
 ## A path that drops full-size packets
 
@@ -30,6 +30,8 @@ TCP connects, and then sticks at its first long write, with every small frame be
 A peer that was only paused lets either win. So full size is tried again after 2 s, and `status` names the path only if that loses too. It is then tried each minute, which is how the warning ends.
 
 A connection that was open when the fault began still sticks once, for 3 s, and its peer is taken for down meanwhile.
+We had the kernel drop every packet over 1,400 bytes of a running cluster (`tc qdisc add dev lo root tbf rate 100mbit burst 1400 limit 10000000`, in a network namespace), and put 5 KB at an edge.
+Small calls there were back after 4 s, and `status` named the paths. Before, none was answered in the 22 s that we waited.
 
 ## An edge with more groups than fit in memory
 

@@ -33,7 +33,16 @@ A call's cost isn't fixed. The same nine edges spent 410 µs on one at 4,000 cal
 | pair 4, the same | 65.3; 100 | 80.2; 100 |
 
 The goal of 75% is met in one run of four. Moves were 871 to 1,708 a run, against 875 to 1,533.
-In the simulator, calls in time at 2x and 5x stayed within 1% of what they were (`BenchmarkOverload`); in the first two seconds of 2x they fell by about a seventh.
+
+Calls in time against capacity, in the simulator (`BenchmarkOverload`, one seed):
+
+| | own processors: 2x | 5x | shared: 2x | 5x |
+| --- | --- | --- | --- | --- |
+| `0ae75c0` | 86% | 69% | 95% | 75% |
+| now | 97% | 63% | 106% | 76% |
+
+The gain at 2x came from setting the pace's floor by a mean rate. On real nodes one sample after a stall had put the floor above the load, so the pace never held. That cure gained nothing there: 13 and 15% on time at three times capacity, against 16 and 16.
+With nine real nodes on two cores, `replay overload` has 69% of its peak in time at 2x and 30% at 5x, and is back to normal within a second. Most calls are answered, late.
 
 ## What failed
 
@@ -41,9 +50,12 @@ In the simulator, calls in time at 2x and 5x stayed within 1% of what they were 
 - **Slices of 20 ms** were worse in the one pair that tried them alone: 50% against 76.
 - **Reading sockets only every 2 ms** showed nothing beyond the noise.
 - **A steeper price for moves under strain**, e for each 2 ms. With no moves of choice at all, two pairs had gained 14 and 12 points. The price gave 46 and 51% against 53 and 60.
+- **A harder pace**, with a floor of 0.3 and no need for a growing queue, gave 75 and 94% at 5x in the simulator. Real nodes had 20 and 17% on time against 17 and 16, and answered 48 and 71% against 78 and 75.
+- **A second of work was no proof just after an overload.** Callers in a closed loop refilled the queue as refusals ended, and at the paced rate it looked long, for 5 seeds of 24. Growth must then last twice as long.
 - **Longer pauses for refused callers** moved the simulator's four figures both ways.
 
 ## What remains
 
 Overload that begins suddenly on a shared core still brings false verdicts: 71, with 231 takeovers, in 350,000 calls of `replay overload`. They come in its first tenths of a second, when a node is stopped for 35 to 130 ms and its judges
 have yet to be late themselves. That can't be told from an outage in the time allowed. Caution then ends them.
+Since edges have begun to divert their clients, the same replay on two cores has 6 verdicts, but 3,268 takeovers, by which groups follow those clients.
