@@ -46,9 +46,7 @@ func (t *Table) onUpdate(from mesh.Sender, u *update) {
 	if mutant.On("report an unsynced stamp") && !r.unsaved {
 		written = 0
 	}
-	if u.Spare > 0 {
-		reply.by = t.Now() + u.Spare
-	}
+	reply.by = t.frameBy(u)
 	if !u.Lazy {
 		t.HurrySparing(written, u.Spare)
 	}
