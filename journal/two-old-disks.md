@@ -3,7 +3,7 @@
 ## The problem
 
 [Votes in doubt and the farewell](restarts.md) rest on one bad disk at a time. Take voters O, A, B, C and D, and a write on the first three. Put A and B back to before it, and take O out. A and B vote in doubt, the four are a quorum
-with a voter to spare, and the write is lost. The first release stopped instead. An operator who restores two machines from one night's snapshots does just this. A story lost the write at its first take.
+with a voter to spare, and the write is lost. The first release stopped instead. An operator who restores two machines from one night's snapshots does just this. A story lost the write at its first take, and so did real processes.
 
 We had listed it as outside the assumption. But doubt is only ever *needed* when two voters have restarted: with one, the other three are a majority by themselves. So the rule did its work in exactly the case that it didn't cover.
 
