@@ -24,10 +24,11 @@ const (
 
 // A Crew runs tasks, which must not block, in no fixed order. The zero Crew has no core to spare, and is never Needed.
 type Crew struct {
-	cores  atomic.Int32
-	load   atomic.Int32
-	worked atomic.Int64 // by workers, since Worked
-	queued atomic.Bool  // spares a quiet loop the lock
+	cores   atomic.Int32
+	load    atomic.Int32
+	crowded atomic.Bool
+	worked  atomic.Int64 // by workers
+	queued  atomic.Bool  // spares a quiet loop the lock
 
 	mu      sync.Mutex
 	tasks   deque.Deque[task]
@@ -58,11 +59,19 @@ const (
 // SetLoad tells the crew of its loop's.
 func (c *Crew) SetLoad(load Load) { c.load.Store(int32(load)) }
 
-// Needed reports whether the loop has at least that load, and cores to share it with.
-func (c *Crew) Needed(from Load) bool { return Load(c.load.Load()) >= from && c.HasCores() }
+// SetSpare says how many of the cores other work leaves idle, or to the crew. Without any, a hand-over only adds to the machine's queue.
+func (c *Crew) SetSpare(cores float64) {
+	const enough, shareOfFew = 1.25, 0.6
+	c.crowded.Store(cores < min(enough, shareOfFew*float64(c.cores.Load())))
+}
 
-// Worked is how long workers have spent on tasks since it was last asked.
-func (c *Crew) Worked() time.Duration { return time.Duration(c.worked.Swap(0)) }
+// Needed reports whether the loop has at least that load, and cores to share it with.
+func (c *Crew) Needed(from Load) bool {
+	return Load(c.load.Load()) >= from && c.HasCores() && !c.crowded.Load()
+}
+
+// Worked is how long workers have spent on tasks, in all.
+func (c *Crew) Worked() time.Duration { return time.Duration(c.worked.Load()) }
 
 // Add queues a task.
 func (c *Crew) Add(run func()) {

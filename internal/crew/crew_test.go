@@ -84,11 +84,13 @@ func TestTheLoopTakesBackWhatNoWorkerGetsTo(t *testing.T) {
 func TestACrewIsNeededOnlyByABusyLoopWithCoresToSpare(t *testing.T) {
 	for _, c := range []struct {
 		cores int
+		spare float64
 		load  Load
 		want  bool
-	}{{0, Pressed, false}, {3, Calm, false}, {1, Busy, true}, {1, Pressed, true}} {
+	}{{0, 0, Pressed, false}, {3, 3, Calm, false}, {1, 0.8, Busy, true}, {1, 0.3, Busy, false}, {3, 2, Pressed, true}, {3, 0.9, Pressed, false}} {
 		var crew Crew
 		crew.SetCores(c.cores)
+		crew.SetSpare(c.spare)
 		if crew.SetLoad(c.load); crew.Needed(Busy) != c.want {
 			t.Errorf("%+v: needed is %v", c, !c.want)
 		}

@@ -5,9 +5,24 @@ import (
 	"time"
 )
 
-// followCores keeps the crew to the cores that the process has, which a container's manager may change at any time.
+// sparePeriod is many of the 10 ms in which the system counts idle time.
+const sparePeriod = 300 * time.Millisecond
+
+// followCores tells a busy loop's crew how many cores it has, and how much of them is spare. Both may change at any time.
 func (l *life) followCores() {
-	for going := true; going; going = sleep(l.ctx, 5*time.Second) {
-		l.loop.Crew.SetCores(min(runtime.GOMAXPROCS(0), allowedCores()) - 1)
+	crew := &l.loop.Crew
+	for {
+		crew.SetCores(min(runtime.GOMAXPROCS(0), allowedCores()) - 1)
+		select {
+		case <-l.ctx.Done():
+			return
+		case <-l.loop.Busy():
+		}
+		began, worked := time.Now(), crew.Worked()
+		if before, known := idleTime(); known && sleep(l.ctx, sparePeriod) {
+			if after, known := idleTime(); known {
+				crew.SetSpare(float64(after-before+crew.Worked()-worked) / float64(time.Since(began)))
+			}
+		}
 	}
 }

@@ -2,7 +2,9 @@ package server
 
 import (
 	"runtime"
+	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -13,4 +15,20 @@ func allowedCores() int {
 		return runtime.NumCPU()
 	}
 	return allowed.Count()
+}
+
+// idleTime is how long those cores have had nothing to run, in all.
+func idleTime() (idle time.Duration, known bool) {
+	var allowed unix.CPUSet
+	system, err := procfs.NewDefaultFS()
+	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
+		return 0, false
+	}
+	stat, err := system.Stat()
+	for core, times := range stat.CPU {
+		if allowed.IsSet(int(core)) {
+			idle += time.Duration((times.Idle + times.Iowait) * float64(time.Second))
+		}
+	}
+	return idle, err == nil && idle > 0 // some sandboxes give zeros
 }

@@ -2,6 +2,11 @@
 
 package server
 
-import "runtime"
+import (
+	"runtime"
+	"time"
+)
 
 func allowedCores() int { return runtime.NumCPU() }
+
+func idleTime() (idle time.Duration, known bool) { return 0, false }

@@ -17,6 +17,7 @@ const (
 // load is the share of a core that a loop would take without its crew.
 type load struct {
 	since, worked time.Duration
+	handedOver    time.Duration // in all, until since
 	share         float64
 }
 
@@ -26,10 +27,10 @@ func (l *load) add(began, ended time.Duration) bool {
 	return ended-l.since >= loadPeriod
 }
 
-// judge ends a period, in which the crew has worked for so long.
+// judge ends a period. The crew has worked for so long in all.
 func (l *load) judge(now, handedOver time.Duration) crew.Load {
-	share := float64(l.worked+handedOver) / float64(now-l.since)
-	*l = load{since: now, share: l.share + (share-l.share)*newestShare}
+	share := float64(l.worked+handedOver-l.handedOver) / float64(now-l.since)
+	*l = load{since: now, handedOver: handedOver, share: l.share + (share-l.share)*newestShare}
 	switch {
 	case l.share > pressedShare:
 		return crew.Pressed

@@ -28,7 +28,7 @@ func TestALoopIsBusyOnlyWhileItsWorkLastinglyTakesMuchOfACore(t *testing.T) {
 		var level crew.Load
 		for end := now + step.lasts; now < end; now += time.Millisecond {
 			if handedOver += step.beside; l.add(now, now+step.turns) {
-				level, handedOver = l.judge(now+step.turns, handedOver), 0
+				level = l.judge(now+step.turns, handedOver)
 			}
 			if level > step.most {
 				t.Fatalf("%s: the load is %v", step.what, level)

@@ -42,6 +42,7 @@ type Loop struct {
 	Crew crew.Crew
 
 	poller *poller
+	busy   chan struct{}
 	// waitingSince is when the oldest event that has not run was queued, or zero.
 	waitingSince atomic.Int64
 
@@ -74,7 +75,7 @@ func (l *Loop) Watch(fd int, patience time.Duration, ready func()) (forget func(
 
 // New makes a loop that holds events until Start.
 func New() (*Loop, error) {
-	l := &Loop{running: true, wakeAt: Never}
+	l := &Loop{running: true, wakeAt: Never, busy: make(chan struct{})}
 	l.idle.L = &l.mu
 	var err error
 	l.poller, err = newPoller(l.ring)
@@ -133,6 +134,9 @@ func (l *Loop) Wake() {
 		go l.drainAlone()
 	}
 }
+
+// Busy gives a receiver word every 50 ms or so, while the loop is busy.
+func (l *Loop) Busy() <-chan struct{} { return l.busy }
 
 // Backlog is how long the oldest event that has not run has waited.
 func (l *Loop) Backlog() time.Duration {
@@ -281,7 +285,13 @@ func (l *Loop) runTurns(now time.Duration) {
 		l.OnTurn(max(now-dueAt, 0), ended-now)
 	}
 	if l.load.add(now, ended) {
-		l.Crew.SetLoad(l.load.judge(ended, l.Crew.Worked()))
+		level := l.load.judge(ended, l.Crew.Worked())
+		if l.Crew.SetLoad(level); level >= crew.Busy {
+			select {
+			case l.busy <- struct{}{}:
+			default:
+			}
+		}
 	}
 	l.spare = events[:0]
 
