@@ -48,4 +48,6 @@ I kept wazero:
 - The meter would carry over, being a rewrite of the module. The reset would need an engine that lets us map its memory.
 - A one-pass compiler of our own would be a new boundary to defend, and V8's is slower than what we have.
 
+[A compiler of our own](own-compiler.md) has since been built, and measured.
+
 A quarter of guest time is now about a twentieth of what the nodes spend on a call of that game.

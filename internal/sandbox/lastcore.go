@@ -8,7 +8,7 @@ import (
 
 // Go polls the network only from an idle processor, so with a guest on each, a call could wait 10 ms to be read.
 // A node therefore takes one more processor while guests have them all, and the kernel shares the cores.
-// Under a quota it leaves a core to its loop instead, since using more would stop the whole process until the next period. journal/long-calls.md
+// Under a quota it leaves a core to its loop instead, since using more would stop the whole process until the next period. journal/late-lists.md
 var (
 	quota = runtime.GOMAXPROCS(0) // as the process starts, Go sets it to the quota, or else to the machine's cores
 	cores = sync.OnceValue(func() int { return runtime.GOMAXPROCS(0) })
