@@ -79,16 +79,69 @@ func TestAPlayersOtherGroupsFollowTheOneThatMoved(t *testing.T) {
 			a := w.newApp()
 			w.newApp().write(from, inventory, nil)
 			w.newApp().write(from, quests, nil)
-			w.after(3*time.Second, func() {
-				to.process.post(func() {
-					to.process.node.Call(call.Request{Group: inventory, Method: "list", Argument: encode(argument{})}, func(call.Reply) {})
-				})
-			})
+			w.after(3*time.Second, func() { w.read(to, inventory) })
 			w.after(4*time.Second, func() { a.write(to, inventory, nil) })
 			w.after(5*time.Second, func() { a.write(to, inventory, nil) })
 			w.after(7*time.Second, func() { a.write(to, quests, &other) })
 		}
 		w.pass(8 * time.Second)
 		other.mustBeOnTime(t, "another group's first write", 0.98)
+	})
+}
+
+// The players' home edge is out when they turn up at one of its neighbours.
+func TestAFirstCallGoesToTheHeirOfAnOwnerThatIsOut(t *testing.T) {
+	inMetro(t, 96, func(w *metro) {
+		var plain, announced row
+		for i := range 20 {
+			home := pick(w.rand, w.edges...)
+			to := w.nearest(home)[8]
+			first, second := named("inventory", fmt.Sprint("a", i)), named("inventory", fmt.Sprint("b", i))
+			w.newApp().write(home, first, nil)
+			w.newApp().write(home, second, nil)
+			w.pass(3 * time.Second)
+			wake := home.pause()
+			w.pass(2 * time.Second)
+			to.process.post(func() { to.process.node.Approach(call.Group{Name: second.Name}, "", call.Caller{}) })
+			w.pass(300 * ms)
+			w.newApp().write(to, first, &plain)
+			w.newApp().write(to, second, &announced)
+			w.pass(time.Second)
+			wake()
+			w.pass(2 * time.Second)
+		}
+		plain.mustBeOnTime(t, "with no word", 0.5)
+		announced.mustBeOnTime(t, "after the player's word", 0.75)
+	})
+}
+
+// A visitor's first call is a server's read. Its next come close behind, or while a voter at home is out.
+func TestAGroupComesFromAbroadAfterARead(t *testing.T) {
+	inMetro(t, 36, func(w *metro) {
+		for _, gap := range []time.Duration{50 * ms, 3 * time.Second} {
+			var later row
+			for i := range 12 {
+				from, to := pick(w.rand, w.abroad...), pick(w.rand, w.edges...)
+				g, a := &group{Group: named("inventory", fmt.Sprint("visitor", gap, i))}, w.newApp()
+				w.newApp().write(from, g.Group, nil)
+				w.pass(3 * time.Second)
+				info, _ := w.inspect(from, g)
+				w.read(to, g.Group)
+				wake := w.byName[info.Replicas[1+i%3]].pause()
+				w.pass(gap)
+				a.write(to, g.Group, nil)
+				w.pass(time.Second)
+				a.write(to, g.Group, &later)
+				w.pass(time.Second)
+				wake()
+			}
+			later.mustBeOnTime(t, fmt.Sprint("a second after a write that came ", gap, " after"), 1)
+		}
+	})
+}
+
+func (w *metro) read(at *machine, inventory call.Group) {
+	at.process.post(func() {
+		at.process.node.Call(call.Request{Group: inventory, Method: "list", Argument: encode(argument{})}, func(call.Reply) {})
 	})
 }
