@@ -61,6 +61,8 @@ func (s *Server) noteCall(g *group, c *route.Call) {
 		// The entry's site opens with this commit, and a handoff could get ahead of that.
 		g.planAt = now + planEvery
 		g.Read(core.Committed, func(bool) { s.place(g) })
+	} else if now < g.planAt && c.Entry != s.Self && g.tally.JustSettled(g.Header.Level) && s.RoundTrip(c.Entry) > leap {
+		s.putOff(g) // its next call may be long in coming
 	}
 }
 
@@ -294,7 +296,7 @@ func (s *Server) Parting(r *core.Replica, to member.ID) []byte {
 func (s *Server) Arrived(r *core.Replica, move state.Move, note []byte) {
 	g, hurried := s.group(r), len(note) > 0 && note[0] == hurriedMark
 	g.tally, g.cameFrom, g.cameAt = placement.ReadTally(note[min(len(note), 1):], s.Now()), move.From, s.Now()
-	g.cameAlone = move.Reason == placement.ReasonLate && s.RoundTrip(move.From) > leap
+	g.cameAlone = move.Reason == placement.ReasonLate && s.RoundTrip(move.From) > leap && !g.tally.Wavering()
 	// Until its joint config has committed, calls wait for the seats that the group has left.
 	if hurried && r.Header.Config.Joint() {
 		g.Read(core.Committed, func(bool) {})

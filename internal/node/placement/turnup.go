@@ -66,3 +66,12 @@ func (s *search) outOfReach(id member.ID, level call.Level) bool {
 func (t *Tally) CallOff(now time.Duration) {
 	t.left, t.held, t.unseen, t.reviewAt = 0, now, crowdSamples, 0
 }
+
+// JustSettled reports whether a lone caller has made its first few calls from a new entry.
+func (t *Tally) JustSettled(level call.Level) bool {
+	r := t.read(level)
+	return r.lone && r.streakCalls <= settleCalls
+}
+
+// Wavering reports whether the group's caller has lately gone back and forth.
+func (t *Tally) Wavering() bool { return t.wavers > 0 }
