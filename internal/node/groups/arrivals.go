@@ -17,6 +17,7 @@ const (
 	leap          = 7500 * time.Microsecond // a round trip that no traveller covers between two cells
 	mostSummoned  = 32                      // groups, at one node
 	listedPerTick = 32
+	hedgedWithin  = 300 * time.Millisecond
 
 	// A server's writes may be a job that goes through every player, and not players who have come to its entry.
 	hearsayEvery = 10 * time.Second
@@ -69,6 +70,13 @@ func (s *Server) announceOld() {
 func (s *Server) leapt(g *group, entry member.ID) bool {
 	return entry != g.lastEntry && entry != s.Self && s.RoundTrip(entry) > leap &&
 		(g.lastEntry == 0 || s.Geography.RoundTrip(g.lastEntry, entry) > leap)
+}
+
+// hedged reports whether a call from far away seems to be the last one again, by way of its cell's standby.
+// Counted, it would make the player look like one who goes back and forth.
+func (s *Server) hedged(g *group, entry member.ID) bool {
+	return entry != g.lastEntry && entry != s.Self && g.lastEntry != 0 && g.tally.SinceSample(s.Now()) < hedgedWithin &&
+		s.RoundTrip(entry) > 2*leap && s.Geography.RoundTrip(g.lastEntry, entry) <= leap && s.personal(g.Group)
 }
 
 // believeLeap takes a first call from far away as word that the group's player is there, as plain HTTP gives no other.

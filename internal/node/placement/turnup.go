@@ -75,3 +75,6 @@ func (t *Tally) JustSettled(level call.Level) bool {
 
 // Wavering reports whether the group's caller has lately gone back and forth.
 func (t *Tally) Wavering() bool { return t.wavers > 0 }
+
+// SinceSample is the age of the tally's newest sample.
+func (t *Tally) SinceSample(now time.Duration) time.Duration { return now - t.sampled }

@@ -111,7 +111,7 @@ func TestAFirstCallGoesToTheHeirOfAnOwnerThatIsOut(t *testing.T) {
 			w.pass(2 * time.Second)
 		}
 		plain.mustBeOnTime(t, "with no word", 0.5)
-		announced.mustBeOnTime(t, "after the player's word", 0.75)
+		announced.mustBeOnTime(t, "after the player's word", 0.5)
 	})
 }
 
@@ -143,5 +143,27 @@ func TestAGroupComesFromAbroadAfterARead(t *testing.T) {
 func (w *metro) read(at *machine, inventory call.Group) {
 	at.process.post(func() {
 		at.process.node.Call(call.Request{Group: inventory, Method: "list", Argument: encode(argument{})}, func(call.Reply) {})
+	})
+}
+
+// A first call from abroad is so slow that its client sends it through the standby too, and so seems to go back and forth.
+func TestAHedgedFirstCallDoesNotKeepAGroupAbroad(t *testing.T) {
+	inMetro(t, 36, func(w *metro) {
+		var second row
+		for i := range 12 {
+			from, to := pick(w.rand, w.abroad...), pick(w.rand, w.edges...)
+			g, a := named("inventory", fmt.Sprint("visitor", i)), w.newApp()
+			w.newApp().write(from, g, nil)
+			w.pass(3 * time.Second)
+			w.read(to, g)
+			w.pass(120 * ms)
+			w.read(w.nearest(to)[1], g)
+			for _, into := range []*row{nil, &second} {
+				w.pass(time.Second)
+				a.write(to, g, into)
+			}
+		}
+		w.pass(time.Second)
+		second.mustBeOnTime(t, "the second write", 1)
 	})
 }
