@@ -31,8 +31,9 @@ A call's cost isn't fixed. The same nine edges spent 410 µs on one at 4,000 cal
 | pair 2 | 46.6; 90.0 | 71.1; 100 |
 | pair 3, with other changes too | 39.6; 92.3 | 65.0; 98.0 |
 | pair 4, the same | 65.3; 100 | 80.2; 100 |
+| pair 5, at 760cccd, with 5% of the host's time stolen | 16.3; 80.5 | 32.4; 81.8 |
 
-The goal of 75% is met in one run of four. Moves were 871 to 1,708 a run, against 875 to 1,533.
+The goal of 75% is met in one run of five, and two more without a partner of `0ae75c0` had 53 and 60%. Moves were 871 to 1,708 a run, against 615 to 1,533. We did not calibrate this load to exactly a fifth short.
 
 Calls in time against capacity, in the simulator (`BenchmarkOverload`, one seed):
 
