@@ -13,12 +13,14 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// Map says which regionals there are.
+// Map says which nodes to turn to.
 type Map interface {
 	// MetroRegionals lists the others in this node's metro, in an order of its own.
 	MetroRegionals() []member.ID
 	// ForeignRegionals gives one that is up in each of the nearest other metros.
 	ForeignRegionals() []member.ID
+	// StandIn gives a node itself or, while it is down, the heir of most of its groups.
+	StandIn(member.ID) member.ID
 }
 
 // Locator is one node's table, and its part in keeping the others'.

@@ -40,7 +40,7 @@ func (l *Locator) Summon(player string, entry member.ID, caller call.Caller) {
 func (l *Locator) tellPlaces(s Summons) (told bool) {
 	for _, node := range l.table.places(nil, playerKey(s.Player)) {
 		if l.Name(node) != "" {
-			l.Send(node, &s)
+			l.Send(l.regionals.StandIn(node), &s)
 			told, s.latest = true, false
 		}
 	}
