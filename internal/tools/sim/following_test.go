@@ -111,7 +111,7 @@ func TestAFirstCallGoesToTheHeirOfAnOwnerThatIsOut(t *testing.T) {
 			w.pass(2 * time.Second)
 		}
 		plain.mustBeOnTime(t, "with no word", 0.5)
-		announced.mustBeOnTime(t, "after the player's word", 0.5)
+		announced.mustBeOnTime(t, "after the player's word", 0.75)
 	})
 }
 
