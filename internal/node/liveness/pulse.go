@@ -20,6 +20,7 @@ const (
 
 type pulse struct {
 	pulseTo    *peer // nil while the node has little work
+	released   *peer // the pulseTo of a tick ago, if that has changed
 	pulseEvery time.Duration
 	recentWork uint64        // in about workTicks
 	hiccup     time.Duration // the longest that this node has lately kept a due turn waiting
@@ -59,7 +60,11 @@ func (d *Detector) tickPulse(late time.Duration) {
 	d.pulseEvery = max(workPerPulse*workTicks*turn.Tick/time.Duration(d.recentWork+1), quickestPulse)
 	d.recentWork = d.recentWork * (workTicks - 1) / workTicks
 	was := d.pulseTo
-	if d.pulseTo = d.pulseTaker(); was != nil && was != d.pulseTo {
+	if d.pulseTo = d.pulseTaker(); d.released != nil {
+		d.links.Beat(d.released.id) // once more, in case it overtook the last promise
+	}
+	if d.released = nil; was != nil && was != d.pulseTo {
+		d.released = was
 		d.links.Beat(was.id) // a frame without a promise
 	}
 }
