@@ -74,10 +74,10 @@ This found a fault. At a causal site, writes behind a slow one waited for the ne
 
 ## Results
 
-On a 32-core virtual machine that ran two or three of these at once, on separate cores. Builds took turns, in three rounds. *Before* is `0ae75c0`; *after* has other changes too, among them a quicker guest compiler.
+On a 32-core virtual machine that ran two or three of these at once, on separate cores. Builds took turns, in three rounds. *Before* is `0ae75c0`; *after* has other changes too.
 The generator is that of [the skeleton](district-runs.md#against-the-floor), which is not part of this project, and doesn't check answers. A studio's functions are Lanternfield's in Go, with 30 items to an inventory.
 
-| one edge's peak, thousand calls/s | before | after, with the first marks | after, at `8f880c1` |
+| one edge's peak, thousand calls/s | before | after, with a quicker guest compiler that was not kept | after, at `8f880c1` |
 | --- | --- | --- | --- |
 | the skeleton, on one core | | 30.9, 40.5, 31.1 | 41.0, 39.1, 39.0 |
 | samples, one core | 17.4, 17.0, 14.9 | 15.8, 21.4, 15.8 | 16.8, 13.7, 17.5 |
@@ -85,8 +85,8 @@ The generator is that of [the skeleton](district-runs.md#against-the-floor), whi
 | a studio's functions, four cores | 8.9, 10.7, 8.1; 10.4, 11.7, 10.9 | 28.7, 30.8, 26.5 | 33.6, 23.5, 27.4 |
 | the same with every guest in the turn | | 14.7, 16.1, 13.0 | |
 
-A studio's functions now use 3.0 to 3.5 cores, where they used 1.3, and stepping aside alone doubles their peak. **The samples still use under two.** They reach 0.7 to 1.05 times the skeleton, and the goal of 2.1 is missed; so is 0.65 on one core.
-Why the last build gained less than the earlier one is not traced.
+A studio's functions now use 3.0 to 3.5 cores, where they used 1.3, and serve 2.0 to 3.2 times the calls. Stepping aside alone doubles their peak. **The samples still use under two.** They gain about a tenth, and reach 0.64 to 0.74 times the skeleton, so the goal of 2.1 is missed. On one core they reach 0.35 to 0.45, against a goal of 0.65.
+The loop now holds little but the node's logic, the store and small guests: 2.2 µs of 26 are anything else. Only cheaper logic, or lanes, would raise that peak.
 
 | an edge's calls/s | CPU a call, µs: before | after | p99, ms: before | after |
 | --- | --- | --- | --- | --- |
@@ -98,7 +98,7 @@ So a busy edge pays a quarter more CPU for its shorter queue. On this machine 5,
 
 ## Three nodes on four cores
 
-Thousand calls/s of `tagalong bench counter/skewed/socket counter/uniform/socket --duration 3s --groups 20000`, and a write's p99 in ms. Each is the mean of three rounds of both cases, which vary by a tenth.
+Thousand calls/s of `tagalong bench counter/skewed/socket counter/uniform/socket --duration 3s --groups 20000`, and a write's p99 in ms. Each is the mean of three rounds of both cases, and single rounds differ from it by up to a fifth.
 
 | | calls/s | p99 |
 | --- | --- | --- |
@@ -111,7 +111,8 @@ Thousand calls/s of `tagalong bench counter/skewed/socket counter/uniform/socket
 | with neither | 63.6 | 44 |
 
 A hand-over loses where no core is idle. So a busy node now reads its cores' idle time, and does without the crew unless 1.25 cores are spare (less, if it has few).
-The p99 that had grown since the first release comes from [the intake](overload.md): its slices make a queue of a closed loop, which it then serves out of order. They are what keeps beats on time in an overload, so they stay.
+The loss of rate since the first release, which [earlier runs](district-runs.md#saturated) had shown, did not appear. The longer p99 did, and goes with [the intake's](overload.md) slices, which make a queue of a closed loop.
+We didn't find which of its rules for that queue is the cause. The slices keep beats on time in an overload, so they stay.
 
 Over HTTP (`experiments/peers/run.sh`, skewed and uniform) we then had 39 to 48 thousand calls/s, against 40 to 51 before and etcd 3.7.5's 28 to 35: 1.3 to 1.6 times, where the goal is three.
 Of 91 µs in one profile, the sockets' system calls took 21, and parsing and encoding HTTP about 6. The nodes' logic, store and guests took 45, which is all that three times etcd allows. HTTP itself has little left to give.
@@ -129,7 +130,7 @@ We forced collections back to back, about eight a second, on an edge with a heap
 | with two of Go's processors held asleep, so that two cores stay free | 0.65, 0.32, 1.03; 0.42, 0.36, 0.46 |
 | both of those | 0.35, 0.44, 0.33; 0.31, 0.17, 0.05 |
 
-In 51 marks, the kernel took the loop's thread off its core 23 to 35 times, for 4 to 5 ms each, mostly for another process: the mark had left no core free. Go's own scheduler delayed it a third as often at most, and assists hardly ever.
+In 51 marks, the kernel took the loop's thread off its core 23 to 35 times, for 4 to 5 ms each, mostly for another process: the mark had left no core free. Go's own scheduler delayed it about half as often at most, and assists hardly ever.
 Holding processors asleep lengthens each mark, so its row has fewer collections too. With short slices it may halve the harm, but it depends on the runtime's insides, and our first version hung the process.
 **Nothing was changed, and a second with a collection is still worse.** The rig is `experiments/parked-processors/park.patch`.
 
