@@ -173,7 +173,7 @@ func (d *district) makeCall(c *cell) {
 			kinds[2] = "out-" + kind
 		}
 	}
-	req := call.Request{Group: p.group, Method: method, Argument: []byte(`{"key":"n","n":1,"player":"p"}`), Session: p.session, ID: d.timedID(0)}
+	req := call.Request{Group: p.group, Method: method, Argument: []byte(`{"key":"n","n":1,"player":"p"}`), Session: p.session, ID: d.timedID(0), FreshID: true}
 	score, lots := d.score, d.callers.IntN(700)
 	if p.group.Function == "kv" {
 		lots = int(crc32.ChecksumIEEE([]byte(p.group.Name)))
