@@ -11,6 +11,7 @@ one with 13% stolen had every causal read on time, and a calm one beside a noisy
 
 `BenchmarkDistrict` in the simulator plays the game's mix on 18 edges, with phones that heed notices. Its hosts stall each node, disk and network at separate moments, for 1 to 12 ms and one time in forty up to 50.
 Half of the machines lose under 1% of their time, and the worst a quarter. We fitted those shares to the real run, so the agreement of the first two rows below proves nothing.
+In the runs below its calls didn't mark their IDs as fresh, so bounded reads went to the owner. That has since been mended, and a calm call takes 2.8 frames.
 `tagalong fault stall` does the same to a real process, but not to its disk or network.
 
     go test ./internal/tools/sim -run none -bench 'District/^noisy$/far-18$' -benchtime 1x
@@ -39,7 +40,7 @@ What is still late is mostly at an entry that stalls itself, which [no spare can
 ## The price
 
 The first real run had 27% more frames and 29% more syncs, on machines that were half busy, and showed no gain outside its hottest cell. It was at Lanternfield's spacing, where we had not tried the spare.
-There a hedge is in time, and the simulator agreed that a spare adds little. These rows are of a later commit, whose calm runs have more frames too:
+There a hedge is in time, and the simulator agreed that a spare adds little. These rows are of a later commit, at which those bounded reads also asked a quorum:
 
 | `far-18-dense`, noisy | on time | frames a call | syncs |
 | --- | --- | --- | --- |
@@ -59,6 +60,7 @@ On real processes (`experiments/slow-peers`), three of nine edges lost 8 to 15% 
 | 31, whose busiest edge stalls; a simulation took the newer build's cores meanwhile | 98.63% | 98.15% | 726, 936 | 0.85, 1.18 |
 
 **No gain has been shown on real machines.** A metro there was 87.1% on time against 91.9% before, on hosts that took 5.7% of its time against 2.3%, and with [faults in diverting](diverting.md#what-failed) that were mended afterwards.
+On 20 machines at Lanternfield's spacing, where few spares are now asked, it was 94.8% with them and 94.5% without, on hosts that took more time. That is within the noise.
 
 ## Wrong guesses
 
