@@ -37,6 +37,6 @@ The parts now share one order, and the weakness was the intake's.
 | once in about | fault | rule now |
 | --- | --- | --- |
 | 100,000 | A damaged replica's failed messages were decoded, in two places, and the node stopped | Only a sound replica's keys are read. An assertion in 2,500 seeds found no third place |
-| 600,000 | One owner finished a move and the next turned it back, under one number. Calls went for good to the voter with the losing end | It gives way to the directory's config of the same number |
+| 35,000 | One owner finished a move and the next turned it back, under one number. Calls went for good to the voter with the losing end | It gives way to the directory's config of the same number |
 | 500,000 | A birth that named a lost disk arrived after the search for such groups | The shard puts it off. One at a level of the caller's choice is not checked |
 | 500,000 | A voter that was behind asked the same cut-off seat to stand for ever | It stays in memory while it defers, and asks a seat whose ballot is below its own promise |
