@@ -110,3 +110,37 @@ In the benchmark's last profile: writes into the store's layer 18%, coding 13%, 
 
 - That the checksums' hashing was what the day's work had cost. It is 77 ns a write. Storing the census, with three allocations each time, cost more.
 - That halving allocations would go far. `mallocgc` was 7% of the benchmark and 4.4% of a real edge.
+
+## A second count
+
+After [waiting frames](spare-frames.md) and [fewer scans](store-limits.md), a call of the game in the budget's test is 2.88 frames where it was 3.19, 730 bytes where it was 830, and 5.0 turns where it was 5.3.
+**Its CPU beside the skeleton did not fall.** Four edges on two cores of a machine whose load was 30 to 40; designs take turns; median (range) of three rounds, in µs.
+"Before" is 0ae75c0, and "after" holds all other work since then too.
+
+| calls/s an edge | skeleton | before | after | wake-ups; frames, before and after |
+| --- | --- | --- | --- | --- |
+| 500, at d9b9977 | 193 (184-229) | 556 (479-559), 2.9 times | 566 (412-585), 2.9 times | 3.1, 2.4; 2.98, 2.64 |
+| the same, paced in spite of misses | | | 503 (396-545), 2.6 times | 1.9; 2.40 |
+| 500, at a369d8d | 237 (191-243) | 536 (494-590), 2.3 times | 577 (541-600), 2.4 times | 2.8, 2.8; 2.61, 2.55 |
+| 2,000, at d9b9977, which saturates those cores | 95 (84-99) | 218 (210-218), 2.3 times | 220 (217-237), 2.3 times | 0.6, 0.7; 0.74, 0.63 |
+
+In the skeleton's city a twin has under 2 ms to spare, and no run lasts long enough to forget a record or move many groups. So little of that work could show there, and rounds differ by more than I expected of it.
+
+The budget at a369d8d. Shares are from one profile of `replay steady`, scaled to the 577 µs. The floor is the [earlier estimate](paced-turns.md#the-budget-of-a-call).
+
+| | share, % | µs | floor, µs | what would close the gap |
+| --- | --- | --- | --- | --- |
+| the node's logic | 24 | 140 | 0 | No part is over 4%. It is cache misses on replicas, links and code |
+| sleeping, waking and polling | 21 | 120 | 55 | Pacing, which costs calls their spare time |
+| frames: sending 10, receiving 7 | 17 | 95 | 30 | The same; or a smaller quorum, which weakens a promise |
+| the sandbox | 16 | 90 | 90 | It was 11% at 0ae75c0. I didn't trace that |
+| starting and ending syncs | 9 | 52 | 45 | |
+| clients | 8 | 46 | 30 | |
+| the store's layers and reads | 4 | 25 | 0 | |
+| compaction and collection | 2 | 10 | 0 | |
+
+The lines that the skeleton has too come to 1.7 times its whole cost. So **1.5 times is out of reach without pacing even if the node's logic were free**, and pacing is off wherever one call in a thousand misses narrowly.
+It was also off whenever any peer had lately been out, which in a large cluster is always. Now a distant peer's outage counts for 2 s.
+
+Left alone: the 28 allocations, since all of `mallocgc` is under 4% and no site is a tenth of it; and profile-guided optimisation, which [gave 0 to 5%](one-poller.md) for three minutes of each build.
+Making huge pages a piece at a time didn't shorten a test loop's worst turn: 4 to 8 ms, against 2 to 5 for 256 MB at once.
