@@ -142,5 +142,5 @@ The budget at a369d8d. Shares are from one profile of `replay steady`, scaled to
 The lines that the skeleton has too come to 1.7 times its whole cost. So **1.5 times is out of reach without pacing even if the node's logic were free**, and pacing is off wherever one call in a thousand misses narrowly.
 It was also off whenever any peer had lately been out, which in a large cluster is always. Now a distant peer's outage counts for 2 s.
 
-Left alone: the 28 allocations, since all of `mallocgc` is under 4% and no site is a tenth of it; and profile-guided optimisation, which [gave 0 to 5%](one-poller.md) for three minutes of each build.
+Left alone: the 28 allocations, since all of `mallocgc` is under 4% and no site makes over an eighth of them; and profile-guided optimisation, which [gave 0 to 5%](one-poller.md) for three minutes of each build.
 Making huge pages a piece at a time didn't shorten a test loop's worst turn: 4 to 8 ms, against 2 to 5 for 256 MB at once.
