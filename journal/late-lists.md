@@ -31,6 +31,13 @@ With the first two, on another such machine, two runs each:
 | TypeScript | 99.56, 98.90 | 104, 639 | 1,209, 1,402 | 0, 1.1 |
 
 Go still queued more than it had with everything on workers. A call that steps aside has a turn's 2 ms too, so I added the third change, which sends those lists where the one-line test sent them. **That game has not been run with it.**
+A smaller one has, once each: `far-6-dense` with 1,000 players and calls a second for 15 s, all on four cores of a busy machine.
+
+| | on time, % | late by queueing | CPU a call, µs |
+| --- | --- | --- | --- |
+| Go, `0ae75c0` | 95.85 | 380 | 1,588 |
+| Go, all three changes, with the rest of that day's | 98.47 | 140 | 1,582 |
+| the samples, likewise | 99.25 | 48 | 1,125 |
 
 ## What is left
 Both goals are missed: the samples are some tenths of a point ahead, and the CPU is 2.5 to 3 times theirs.
@@ -42,8 +49,8 @@ Workers had all cores but one, since Go polls the network only from an idle proc
 Under a CPU quota they still leave one, since passing it stops the whole process.
 
 `tagalong bench go/long ts/long`, with the load and three other nodes on the same four cores of a busy machine, used 3.3, 3.4, 3.4 and 3.2 cores, where it had used 3.0 to 3.1.
-Ordinary calls beside them were 100, 99.96, 100 and 96.8% in time; other programs took those cores during the last.
+Old and new by turns, on a busier one, used 2.8 and 2.6 against 3.1 and 3.2. Ordinary calls beside them were 100, 99.96, 100 and 96.8% in time; other programs took those cores during the last.
 
 ## One hot group
 A group of 0.2 ms writes took 2,315 to 2,337 a second in three runs of `beside-medium`, against 2,000 on an earlier day, and 2,950 when it could have the whole loop and its neighbours were 15% in time.
-Old and new by turns, on a much busier machine, were level: 1,335 and 1,199 against 1,372 and 1,173. So I can't show that the larger share gained anything.
+Old and new by turns, on a much busier machine, were level in four pairs, at 1,170 to 1,570. So the larger share gained nothing that I can show.
