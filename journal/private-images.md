@@ -18,6 +18,7 @@ Each file has its own checksum, taken of the very bytes that are copied or decod
 ## The price
 - Loading the samples takes 18 to 21 ms on a busy machine. A module that was closed for lack of room takes as long, where it took 5 to 9.
 - A Go module takes 16 MB of disk in each node that has it open, besides the cache's. The nodes of one machine no longer share its pages.
+  So they no longer warm the processor's cache for each other. With several nodes on a machine, the samples' own code was 9.9% of the nodes' CPU, against 6.3% before. That is one profile of each, at different times, and the cause is my guess.
 - A disk that changes a block under the copy is not noticed, just as for the program's own file.
 
 ## A script's exceptions
