@@ -49,6 +49,19 @@ Those gains include [the spare's](slow-peers.md). On real machines a hot cell th
   Now only a group that was taken from an edge goes back to it, and a diversion of a quarter or less moves none.
 - **A standby that is only three times better.** Where the median machine is 7% late, 145 of 400 edges diverted for stalls at some time. The standby must now be well.
 
+## With and without, on real machines
+
+Twenty machines, 100 dense edges and 50,000 calls a second, for 40 s. Each figure is one run, and "without" is the same build with diverting switched off.
+
+| build | on time: with | without | moves | takeovers | CPU a call, µs |
+| --- | --- | --- | --- | --- | --- |
+| 97c7b90, before the last two mendings above | 91.6% | **94.8%** | 35,000 and 18,000 | 41,000 and 27,000 | 752 and 702 |
+| ef7bc86, after them | **94.4%** | 93.5% | alike | | alike |
+
+In the first round the four machines around the hot cell fell from 90, 95, 53 and 96% to 76, 80, 63 and 83, and a starved one from 92 to 71. We were ready to take it out.
+In the second, 12 of 16 machines' players did better with it, and we kept it. That margin is no larger than the difference between the two runs without it, so the gain is likely and not proven.
+A machine that lost 45% of its time was 29 to 30% on time either way.
+
 ## What is left
 
 Plain HTTP callers hear no notice. A generator that shares a starved machine with its edge is still late. A starved edge keeps its seats, though it gets no new ones, and a spare is asked beside it.
