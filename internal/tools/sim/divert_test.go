@@ -61,3 +61,23 @@ func TestAnEdgeWithTooManyCallsDivertsAShare(t *testing.T) {
 		}
 	})
 }
+
+func TestABulkLoadNeitherPressesAnEdgeNorDivertsItsClients(t *testing.T) {
+	t.Parallel()
+	for _, bulk := range []bool{true, false} {
+		d := newDistrict("far-6-dense", 1)
+		d.must(t, func() {
+			c := d.cells[1]
+			c.edge.diskLag = 60 * ms
+			for i := range 3000 {
+				req := invoking(c.personal[i%len(c.personal)].group, "add", `{"key":"n","n":1}`, "")
+				req.Bulk = bulk
+				d.send(c.edge, req, func(call.Reply) {})
+				d.pass(2 * ms)
+			}
+			if left := d.owned(c) < 10 || d.diverted[c.edge].Own > 0; left == bulk {
+				d.failf("with calls in bulk: %v, the edge owns %d of 10 groups, and diverts %+v", bulk, d.owned(c), d.diverted[c.edge])
+			}
+		})
+	}
+}
