@@ -28,7 +28,7 @@ collector may run in a large call, and must know which words are pointers.
 now branches to the target's block. This helps every Go guest, and runs before the meter, so a fault in it can't lose a check.
 
 **Native code from a file.** wazero reads its cache into private memory: 9 MB a node for the samples. The image now holds the same bytes
-in a file of their own, which is mapped over that copy. Three idle nodes went from 199 MiB to about 165, with the other changes of that day.
+in a file of their own, which is mapped over that copy. Three idle nodes went from 199 MiB to about 165, with other changes too.
 
 ## Not built
 

@@ -36,7 +36,7 @@ A smaller one has, once each: `far-6-dense` with 1,000 players and calls a secon
 | | on time, % | late by queueing | CPU a call, µs |
 | --- | --- | --- | --- |
 | Go, `0ae75c0` | 95.85 | 380 | 1,588 |
-| Go, all three changes, with the rest of that day's | 98.47 | 140 | 1,582 |
+| Go, all three changes, with other changes too | 98.47 | 140 | 1,582 |
 | the samples, likewise | 99.25 | 48 | 1,125 |
 
 ## What is left
@@ -52,5 +52,5 @@ Under a CPU quota they still leave one, since passing it stops the whole process
 Old and new by turns, on a busier one, used 2.8 and 2.6 against 3.1 and 3.2. Ordinary calls beside them were 100, 99.96, 100 and 96.8% in time; other programs took those cores during the last.
 
 ## One hot group
-A group of 0.2 ms writes took 2,315 to 2,337 a second in three runs of `beside-medium`, against 2,000 on an earlier day, and 2,950 when it could have the whole loop and its neighbours were 15% in time.
+A group of 0.2 ms writes took 2,315 to 2,337 a second in three runs of `beside-medium`, against 2,000 in an earlier run, and 2,950 when it could have the whole loop and its neighbours were 15% in time.
 Old and new by turns, on a much busier machine, were level in four pairs, at 1,170 to 1,570. So the larger share gained nothing that I can show.

@@ -20,7 +20,7 @@ Cost on an idle `far-town` (105 nodes, 32 cores at a load average of about 30), 
 | kill | 5 | 69 ms | 79 ms |
 | start, until it answers HTTP | 5 | 20 ms | 20 ms |
 
-In the same session `up` took 4.0 s on a new folder and 0.9 s to resume.
+In the same runs `up` took 4.0 s on a new folder and 0.9 s to resume.
 
 ## Ending a paused node
 A throwaway script forked a parent and a child, stopped the child, killed the parent with SIGKILL, and looked 200 ms later. Linux, ten trials each:

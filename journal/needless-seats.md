@@ -11,3 +11,5 @@ back to a time before it heard. The seat then stays, voting in nothing. One simu
 
 Only the last was built, and the simulator now demands tidy disks in every run. My first story for it passed without the fix: the teller was among the
 stale seat's voters, so its loss began a repair, which found the seat. The teller must be a node that the seat never heard of.
+
+The scrub has since been [sized to end within about four hours](repair-at-size.md).

@@ -81,7 +81,7 @@ Of the 1,208 more late calls, 464 queued and 389 found their owner out. A domain
 
 ## What still stops
 
-- Three voters, one absent and one *crashed*. The third can't tell this from an old copy whose only witness is absent, so no rule that is asked after the crash can help. The root and the directory are such groups where there are three regionals.
+- Three voters, one absent and one *crashed*. The third can't tell this from an old copy whose only witness is absent, so no rule that is asked after the crash can help. ([A watermark](watermark.md) now helps where only the process has ended.) The root and the directory are such groups where there are three regionals.
 - Three voters, when the peer goes out between the stop and the start.
 - A group with two voters in the restarting domain and a third that is out has no majority until that domain is back.
 

@@ -131,3 +131,20 @@ a token or on TLS, so the gain would be for plain text alone.
 `tagalong bench idle/resident` gave 1,187. Groups on the same nodes now share their list of seats, and a store that has gone quiet has Pebble flush, which had kept
 up to 8 MB of batches: 1,105. Then a replica's hint and tail went behind pointers, as few groups have either, which took it into the next smaller size class: 1,019.
 What is left, for each replica, is 512 of its own, a third of an owner's 640 and of its tenant's 320, and about 40 each for the table and for cached routes.
+
+## Later rounds
+
+`tagalong bench` with `--duration 3s`, `315ce39` and the first release taking turns three times. A write's p99 in ms, median (range); [the rates](district-runs.md#saturated) are elsewhere.
+
+| `counter/…` | `315ce39` | `da3cb78` |
+| --- | --- | --- |
+| `skewed/socket` | 65 (44-151) | 38 (36-43) |
+| `uniform/socket` | 64 (43-187) | 48 (46-65) |
+
+Each round of `experiments/peers/run.sh`, with Tagalong at `3809a04`. [The rounds against etcd 3.7.5](all-cores.md#three-nodes-on-four-cores) came later.
+
+| | Tagalong | etcd 3.4.16 | NATS KV 2.15.3 |
+| --- | --- | --- | --- |
+| thousand calls/s, skewed | 42, 48, 44 | 15, 15, 17 | 62, 61 |
+| uniform | 45, 43, 48 | 15, 16, 14 | 48 |
+| p99, skewed, ms | 75, 65, 67 | 140, 144, 131 | 47, 50 |
