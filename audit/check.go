@@ -33,6 +33,7 @@ const (
 	expires       promise = "a key lasts until its end, and no longer"
 	migrates      promise = "a call sees only migrated state"
 	watches       promise = "a watch follows its group"
+	backedUp      promise = "a complete backup has every write acknowledged before it"
 	asWritten     promise = "the interface is as written"
 
 	bound = 2 * time.Second
@@ -87,12 +88,15 @@ func check(r *record) findings {
 			h.checkCausal(found)
 		}
 	}
+	for _, read := range r.Restored {
+		newHistory(byGroup[read.Group], r.Faults).checkRestored(read, found)
+	}
 	return found
 }
 
 func checkReply(c *call, faults []fault, found findings) {
 	stopped := slices.ContainsFunc(faults, func(f fault) bool {
-		return f.Kind != "partition" && f.Kind != "oneway" && slices.Contains(f.Nodes, c.Entry) && f.From < c.End && c.Start < f.To
+		return f.Kind != "partition" && f.Kind != "oneway" && f.Kind != "stall" && slices.Contains(f.Nodes, c.Entry) && f.From < c.End && c.Start < f.To
 	})
 	switch {
 	case c.Malformed != "":

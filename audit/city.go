@@ -11,7 +11,7 @@ type city struct {
 	edgeToRegional, perKm    float64 // with neither, there are no delays at all
 	lastMiB                  int     // the last edge's memory, if not the default
 	quiet                    bool    // only the faults' own calls are made
-	crowd                    int     // more groups than an edge can keep in memory
+	crowd                    int     // groups that are called without pause, and backed up meanwhile
 	faults                   string  // the kinds to draw from, if not all
 	books                    bool    // ledgers pay each other, and the product's clients write to them
 	oneCore                  bool    // all its nodes share one
@@ -22,8 +22,10 @@ var cities = map[string]city{
 	"far":       {metros: 3, regionals: 1, edges: 6, edgeToRegional: 20, perKm: 0.5},
 	"memory128": {metros: 1, regionals: 3, edges: 2, edgeToRegional: 10, perKm: 0.25, lastMiB: 128},
 	"memory256": {metros: 1, regionals: 3, edges: 2, edgeToRegional: 10, perKm: 0.25, lastMiB: 256},
-	"quiet":     {metros: 1, regionals: 3, edges: 6, edgeToRegional: 20, perKm: 0.5, quiet: true},
+	"quiet":     {metros: 1, regionals: 3, edges: 6, edgeToRegional: 20, perKm: 0.5, quiet: true, faults: "rewind"},
 	"crowded":   {metros: 1, regionals: 3, edges: 1, edgeToRegional: 2, lastMiB: 128, crowd: 12000},
+	"twice":     {metros: 1, regionals: 3, edges: 10, edgeToRegional: 20, perKm: 0.5, quiet: true, faults: "rewind2"},
+	"busy":      {metros: 1, regionals: 3, edges: 1, edgeToRegional: 2, crowd: 4000, faults: "stall,stall,stutter,beside,pause,isolate,wipe"},
 	"damage":    {metros: 1, regionals: 3, edges: 2, edgeToRegional: 2, faults: "damage"},
 	"restarts":  {metros: 1, regionals: 3, edges: 6, edgeToRegional: 10, perKm: 0.25, faults: "beside,beside,stopped,rolling"},
 	"books": {metros: 1, regionals: 3, edges: 4, edgeToRegional: 10, perKm: 0.25, books: true,

@@ -81,7 +81,7 @@ func (c *client) create(g group) call {
 
 // do sends the call once, at the client's entry.
 func (c *client) do(request call, timeout time.Duration) *call {
-	request.Socket = c.socket && !request.isAdmin()
+	request.Socket, request.Bulk = c.socket && !request.isAdmin(), !c.socket && c.number%3 == 0
 	done, session := c.exchange(request, c.entry, c.sessions[request.Group], timeout)
 	if session != "" {
 		c.sessions[request.Group] = session
@@ -107,7 +107,7 @@ func (r *run) exchange(c call, entry, session string, timeout time.Duration) (*c
 		got = r.cluster.sendBySocket(patience, &c, session, body)
 	} else {
 		got = r.cluster.send(patience, entry, verb, path, body, "Idempotency-Key", c.ID, "Tagalong-Fresh-Key", map[bool]string{true: "1"}[c.Fresh],
-			"Tagalong-Session", session, "Tagalong-Timeout-Ms", fmt.Sprint(timeout.Milliseconds()))
+			"Tagalong-Bulk", map[bool]string{true: "1"}[c.Bulk], "Tagalong-Session", session, "Tagalong-Timeout-Ms", fmt.Sprint(timeout.Milliseconds()))
 	}
 	c.End, c.Status, c.Hung = r.now(), got.status, got.hung
 	switch {

@@ -34,7 +34,9 @@ var episodes = map[string]func(*run) error{
 	"damage":  (*run).damage,
 	"beside":  (*run).restartBesideOutage,
 	"stopped": (*run).restoreStopped,
-	"rewind":  (*run).rewind,
+	"rewind":  func(r *run) error { return r.rewind(1) },
+	"rewind2": func(r *run) error { return r.rewind(2) },
+	"stall":   (*run).stall,
 	"stutter": (*run).stutter,
 	"killall": func(r *run) error { return r.during("kill", r.everyone, r.linger(time.Second)) },
 	"crash":   func(r *run) error { return r.upAgain(syscall.SIGKILL) },
@@ -44,9 +46,8 @@ var episodes = map[string]func(*run) error{
 // strike deals episodes from a shuffled deck, so each kind comes once before any comes twice.
 func (r *run) strike(length time.Duration) error {
 	deck := slices.Sorted(maps.Keys(episodes))
-	if cities[r.name].quiet {
-		deck = []string{"rewind"}
-	} else if *only != "" {
+	deck = slices.DeleteFunc(deck, func(name string) bool { return name == "rewind2" }) // busy groups might lose both their disks
+	if *only != "" && !cities[r.name].quiet {
 		deck = strings.Split(*only, ",")
 	} else if own := cities[r.name].faults; own != "" {
 		deck = strings.Split(own, ",")
@@ -100,6 +101,8 @@ func (r *run) during(kind string, nodes []string, meanwhile func() error) error 
 	switch kind {
 	case "pause":
 		undo[1] = "resume"
+	case "stall":
+		do, undo = append(do, "--share", pick(r.random, []string{"0.1", "0.3", "0.6"})), append(slices.Clone(do), "--share", "0")
 	case "partition":
 		do, undo = []string{"fault", kind, strings.Join(nodes, ",")}, []string{"fault", "heal"}
 	case "oneway":
@@ -328,6 +331,21 @@ func (r *run) stutter() error {
 		}
 	}
 	return nil
+}
+
+// stall starves some nodes of their time, for long enough that they may send clients and groups away. Every node must go on answering.
+func (r *run) stall() error {
+	if err := r.settle(); err != nil {
+		return err
+	}
+	nodes := slices.Compact([]string{r.victim(), pick(r.random, r.everyone)})
+	return r.during("stall", nodes, func() error {
+		for range 2 {
+			_ = r.linger(6 * time.Second)()
+			r.mustWork(majorityWorks, r.idle, r.everyone, fmt.Sprint("during stalls of ", nodes))
+		}
+		return nil
+	})
 }
 
 // wipe empties a node. Sometimes that is the first regional, and a second `up` starts it.

@@ -21,7 +21,7 @@ import (
 var (
 	seconds = flag.Int("seconds", 130, "how long faults go on")
 	seed    = flag.Uint64("seed", 1, "chooses the faults and the calls")
-	parts   = flag.String("parts", "interface,memory128,memory256,default,minimal,far,instant,quiet,crowded,damage,restarts,books,overload,go,typescript", "what to run, side by side: the interface, and cities")
+	parts   = flag.String("parts", "interface,memory128,memory256,default,minimal,far,instant,quiet,twice,crowded,busy,damage,restarts,books,overload,go,typescript", "what to run, side by side: the interface, and cities")
 	only    = flag.String("faults", "", "the kinds of fault to draw from, joined by commas (default: all)")
 	program = flag.String("binary", "", "the tagalong binary (default: build ./cmd/tagalong)")
 )
@@ -86,5 +86,6 @@ func auditPart(name, dir string) error {
 		text, _ := json.Marshal(&r.record)
 		err = errors.Join(err, os.WriteFile(filepath.Join(dir, "record.json"), text, 0o600))
 	}
+	err = errors.Join(err, c.checkLogs(found))
 	return errors.Join(err, found.err())
 }

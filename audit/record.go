@@ -17,6 +17,8 @@ type record struct {
 	Calls  []*call
 	Faults []fault
 	Trials []trial
+	// Restored has a read of each group of marks in a restored backup.
+	Restored []*call
 	// Reached counts what the nodes say that they did. No verdict rests on it.
 	Reached map[string]int
 }
@@ -31,6 +33,7 @@ type call struct {
 	ID           string // empty if the write is sent only once
 	Misused      bool   // it has an acknowledged write's ID, and another method or argument
 	Fresh        bool   // it says that its ID is its own
+	Bulk         bool   // it says that it is in no hurry
 	Socket       bool   // it goes by WebSocket
 	Final        bool   // it has no session, and the replicas have had their time to converge
 	Entry        string

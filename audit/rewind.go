@@ -3,12 +3,13 @@ package main
 import (
 	"errors"
 	"slices"
+	"strings"
 	"time"
 )
 
-// rewind puts a disk back to just before a few writes that a bare majority holds, and then asks the majority that has only that disk in common with it.
+// rewind puts disks back to just before a few writes that a bare majority holds, and then asks the majority that has only those disks in common with it.
 // In a busy cluster the peers know enough to expose the copy. In a quiet one they may not, and the group must refuse.
-func (r *run) rewind() error {
+func (r *run) rewind(disks int) error {
 	if err := r.settle(); err != nil {
 		return err
 	}
@@ -25,24 +26,32 @@ func (r *run) rewind() error {
 	followers := slices.DeleteFunc(l.Replicas, func(name string) bool { return name == l.Owner })
 	r.random.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
 	behind, holders := followers[:len(followers)/2], append([]string{l.Owner}, followers[len(followers)/2:]...)
-	name := holders[r.random.IntN(2)]
-	others := slices.DeleteFunc(slices.Clone(holders), func(holder string) bool { return holder == name })
+	if len(holders) <= disks {
+		return nil // the writes would be on no disk
+	}
+	names := holders[r.random.IntN(2):][:disks]
+	others := slices.DeleteFunc(slices.Clone(holders), func(holder string) bool { return slices.Contains(names, holder) })
 	if c.entry = l.Owner; r.random.IntN(2) == 0 { // a far entry counts the votes itself
 		c.entry = pick(r.random, r.except(behind))
 	}
 	c.use(g)
 	err := r.during("partition", behind, func() error {
 		time.Sleep(time.Second) // for the syncs that the verdicts cause
-		if err := r.copyFolder(name); err != nil {
-			return err
+		for _, name := range names {
+			if err := r.copyFolder(name); err != nil {
+				return err
+			}
 		}
 		for range pick(r.random, []int{1, 1, 1, 3}) {
 			c.do(c.write(g), time.Second)
 		}
 		// The others lose what they had yet to store about the writes.
-		return r.during("kill", holders, func() error {
-			r.noteLoss("restore", name)
-			return r.putBack(name)
+		return r.during("kill", holders, func() (err error) {
+			for _, name := range names {
+				r.noteLoss("restore", name)
+				err = errors.Join(err, r.putBack(name))
+			}
+			return err
 		})
 	})
 	if err != nil {
@@ -50,13 +59,14 @@ func (r *run) rewind() error {
 	}
 	err = r.during("partition", others, func() error {
 		time.Sleep(bound)
-		each(append([]string{name}, behind...), func(entry string) {
+		each(slices.Concat(names, behind), func(entry string) {
 			c := r.newClient(entry)
 			c.do(c.read(g), time.Second)
 			c.do(c.write(g), time.Second)
 		})
 		return nil
 	})
+	name := strings.Join(names, " and ")
 	if err := errors.Join(err, r.awaitStrength("restore", name)); err != nil {
 		return err
 	}

@@ -101,6 +101,11 @@ func (r *run) play(length time.Duration) error {
 	if load.Go(r.followPaths); !cities[r.name].quiet {
 		r.startClients(&load)
 	}
+	saved := &backup{run: r}
+	crowded := cities[r.name].crowd > 0
+	if crowded {
+		load.Go(saved.repeat)
+	}
 	err := r.strike(length)
 	healed := r.now()
 	r.over.Store(true)
@@ -108,6 +113,9 @@ func (r *run) play(length time.Duration) error {
 	if err == nil {
 		r.readFinally(healed)
 		r.weighBallast(large)
+	}
+	if err == nil && crowded {
+		err = saved.verify()
 	}
 	if err == nil && b != nil {
 		err = b.close()
