@@ -101,6 +101,12 @@ func TestCheckerRejectsEachKindOfBrokenRecord(t *testing.T) {
 			read := s.read(2, 0, "get", result{})
 			return func() { read.Start, read.End = read.Start+bound, read.End+bound }
 		}},
+		"a backup that lacks a write": {bounded, backedUp, func(s *script) func() {
+			s.write(1, 1, "add", "x")
+			s.Restored = []*call{s.dump(2, 1, 1, 0)}
+			s.Calls = s.Calls[:1]
+			return func() { s.Restored[0].Result.Counts["x"] = 0 }
+		}},
 		"a client's own write missing": {causal, causalOrder, func(s *script) func() {
 			s.write(1, 1, "add", "x")
 			read := s.dump(2, 0, 0, 0)

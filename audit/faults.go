@@ -97,12 +97,21 @@ func (r *run) linger(upTo time.Duration) func() error {
 
 // during keeps a fault in force for as long as meanwhile takes.
 func (r *run) during(kind string, nodes []string, meanwhile func() error) error {
+	end, err := r.begin(kind, nodes)
+	if err != nil {
+		return err
+	}
+	failure := meanwhile()
+	return errors.Join(failure, end())
+}
+
+func (r *run) begin(kind string, nodes []string) (end func() error, _ error) {
 	do, undo := append([]string{"fault", kind}, nodes...), append([]string{"fault", "start"}, nodes...)
 	switch kind {
 	case "pause":
 		undo[1] = "resume"
 	case "stall":
-		do, undo = append(do, "--share", pick(r.random, []string{"0.1", "0.3", "0.6"})), append(slices.Clone(do), "--share", "0")
+		do, undo = append(do, "--share", pick(r.random, []string{"0.1", "0.3", "0.5"})), append(slices.Clone(do), "--share", "0")
 	case "partition":
 		do, undo = []string{"fault", kind, strings.Join(nodes, ",")}, []string{"fault", "heal"}
 	case "oneway":
@@ -110,15 +119,16 @@ func (r *run) during(kind string, nodes []string, meanwhile func() error) error 
 	}
 	f := fault{Kind: kind, Nodes: nodes, From: r.now()}
 	if _, err := r.cluster.command(do...); err != nil {
-		return err
+		return nil, err
 	}
 	f.Sure = r.now()
-	failure := meanwhile()
-	f.Until = r.now()
-	_, err := r.cluster.command(undo...)
-	f.To = r.now()
-	r.record.Faults = append(r.record.Faults, f)
-	return errors.Join(failure, err)
+	return func() error {
+		f.Until = r.now()
+		_, err := r.cluster.command(undo...)
+		f.To = r.now()
+		r.record.Faults = append(r.record.Faults, f)
+		return err
+	}, nil
 }
 
 // settle waits until every node is ready, so that the next fault is the only one.

@@ -35,6 +35,7 @@ func (r *run) rewind(disks int) error {
 		c.entry = pick(r.random, r.except(behind))
 	}
 	c.use(g)
+	revive := func() error { return nil }
 	err := r.during("partition", behind, func() error {
 		time.Sleep(time.Second) // for the syncs that the verdicts cause
 		for _, name := range names {
@@ -45,8 +46,16 @@ func (r *run) rewind(disks int) error {
 		for range pick(r.random, []int{1, 1, 1, 3}) {
 			c.do(c.write(g), time.Second)
 		}
-		// The others lose what they had yet to store about the writes.
-		return r.during("kill", holders, func() (err error) {
+		// The others lose what they had yet to store about the writes. Beside two old disks they stay dead, and so expose neither.
+		killed := holders
+		if disks > 1 {
+			var err error
+			if revive, err = r.begin("kill", others); err != nil {
+				return err
+			}
+			killed = names
+		}
+		return r.during("kill", killed, func() (err error) {
 			for _, name := range names {
 				r.noteLoss("restore", name)
 				err = errors.Join(err, r.putBack(name))
@@ -58,7 +67,7 @@ func (r *run) rewind(disks int) error {
 		return err
 	}
 	err = r.during("partition", others, func() error {
-		time.Sleep(bound)
+		time.Sleep(bound + time.Duration(disks-1)*4*time.Second) // the longest that a restarted node waits for others to speak
 		each(slices.Concat(names, behind), func(entry string) {
 			c := r.newClient(entry)
 			c.do(c.read(g), time.Second)
@@ -67,7 +76,7 @@ func (r *run) rewind(disks int) error {
 		return nil
 	})
 	name := strings.Join(names, " and ")
-	if err := errors.Join(err, r.awaitStrength("restore", name)); err != nil {
+	if err := errors.Join(err, revive(), r.awaitStrength("restore", name)); err != nil {
 		return err
 	}
 	r.mustWork(majorityWorks, []group{g}, r.everyone, "after the rewind of "+name)
