@@ -34,8 +34,7 @@ var episodes = map[string]func(*run) error{
 	"damage":  (*run).damage,
 	"beside":  (*run).restartBesideOutage,
 	"stopped": (*run).restoreStopped,
-	"rewind":  func(r *run) error { return r.rewind(1) },
-	"rewind2": func(r *run) error { return r.rewind(2) },
+	"rewind":  func(r *run) error { return r.rewind(1, false) },
 	"stall":   (*run).stall,
 	"stutter": (*run).stutter,
 	"killall": func(r *run) error { return r.during("kill", r.everyone, r.linger(time.Second)) },
@@ -43,10 +42,15 @@ var episodes = map[string]func(*run) error{
 	"stop":    func(r *run) error { return r.upAgain(syscall.SIGTERM) },
 }
 
+// doubles put two disks back at once. Only quiet cities get them, since a busy group could lose both copies of a write.
+var doubles = map[string]func(*run) error{
+	"twice":  func(r *run) error { return r.rewind(2, true) },
+	"sudden": func(r *run) error { return r.rewind(2, false) },
+}
+
 // strike deals episodes from a shuffled deck, so each kind comes once before any comes twice.
 func (r *run) strike(length time.Duration) error {
 	deck := slices.Sorted(maps.Keys(episodes))
-	deck = slices.DeleteFunc(deck, func(name string) bool { return name == "rewind2" }) // busy groups might lose both their disks
 	if *only != "" && !cities[r.name].quiet {
 		deck = strings.Split(*only, ",")
 	} else if own := cities[r.name].faults; own != "" {
@@ -64,10 +68,14 @@ func (r *run) strike(length time.Duration) error {
 			if r.now() > length {
 				return r.noneCrashed()
 			}
-			if episodes[name] == nil {
+			episode := episodes[name]
+			if episode == nil && cities[r.name].quiet {
+				episode = doubles[name]
+			}
+			if episode == nil {
 				return fmt.Errorf("no such fault: %s", name)
 			}
-			if err := errors.Join(episodes[name](r), r.noneCrashed()); err != nil {
+			if err := errors.Join(episode(r), r.noneCrashed()); err != nil {
 				return fmt.Errorf("%s at %.1f s: %w", name, r.now().Seconds(), err)
 			}
 			time.Sleep(time.Duration(1000+r.random.IntN(4000)) * time.Millisecond)

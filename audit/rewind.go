@@ -9,7 +9,7 @@ import (
 
 // rewind puts disks back to just before a few writes that a bare majority holds, and then asks the majority that has only those disks in common with it.
 // In a busy cluster the peers know enough to expose the copy. In a quiet one they may not, and the group must refuse.
-func (r *run) rewind(disks int) error {
+func (r *run) rewind(disks int, othersStayDead bool) error {
 	if err := r.settle(); err != nil {
 		return err
 	}
@@ -46,9 +46,9 @@ func (r *run) rewind(disks int) error {
 		for range pick(r.random, []int{1, 1, 1, 3}) {
 			c.do(c.write(g), time.Second)
 		}
-		// The others lose what they had yet to store about the writes. Beside two old disks they stay dead, and so expose neither.
+		// The others lose what they had yet to store about the writes.
 		killed := holders
-		if disks > 1 {
+		if othersStayDead {
 			var err error
 			if revive, err = r.begin("kill", others); err != nil {
 				return err
@@ -67,7 +67,9 @@ func (r *run) rewind(disks int) error {
 		return err
 	}
 	err = r.during("partition", others, func() error {
-		time.Sleep(bound + time.Duration(disks-1)*4*time.Second) // the longest that a restarted node waits for others to speak
+		if time.Sleep(bound); othersStayDead {
+			time.Sleep(4 * time.Second) // the longest that a restarted node waits for others to speak
+		}
 		each(slices.Concat(names, behind), func(entry string) {
 			c := r.newClient(entry)
 			c.do(c.read(g), time.Second)
