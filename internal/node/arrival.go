@@ -69,7 +69,7 @@ func (n *Node) Call(req call.Request, done func(call.Reply)) {
 		a.job.Player = req.Caller.ID
 	}
 	if req.Bulk {
-		n.mesh.NoteBulk()
+		n.mesh.Health.NoteBulk()
 	}
 	if req.Bulk && !n.door.Full() { // it goes behind players' calls, and a queue of its kind is no overload
 		a.job.Source = intake.Letter

@@ -54,7 +54,7 @@ func (n *Node) nearest(home *state.Home) (nearest member.ID) {
 		if math.Abs(lat-m.Lat)*kmPerDegree > least {
 			continue
 		}
-		if km := member.Kilometres(lat, lon, m.Lat, m.Lon); km < least && m.Standing == member.Active && !n.mesh.Lost(m.ID) {
+		if km := member.Kilometres(lat, lon, m.Lat, m.Lon); km < least && m.Standing == member.Active && !n.mesh.Health.Lost(m.ID) {
 			nearest, least = m.ID, km
 		}
 	}

@@ -66,7 +66,7 @@ func (n *Node) tidyBirthplaces(now time.Duration) {
 		return
 	}
 	l.tidyAt = now + soon
-	over := n.catalog.EraIsOver() && n.mesh.TimeKnown()
+	over := n.catalog.EraIsOver() && n.mesh.Health.TimeKnown()
 	if !over && !l.tidyDue {
 		return
 	}

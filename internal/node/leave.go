@@ -14,18 +14,18 @@ func (n *Node) Leave() (ready func() bool) {
 	const ms = time.Millisecond
 	m, handing := n.mesh, 0
 	m.Arrive()
-	quiet := func() bool { return n.router.InFlight() == 0 && m.RollCalled() }
+	quiet := func() bool { return n.router.InFlight() == 0 && m.Guard.RollCalled() }
 	steps := []step{
 		// Other voters take its shared groups, while the standby opens its causal sites.
 		{250 * ms, 500 * ms, func() { handing = n.groups.HandOver(func() { handing-- }) }, func() bool { return handing == 0 }},
 		// Its clients go, each once it has a connection to its next entry.
-		{250 * ms, 250 * ms, func() { m.Unready = true }, quiet},
+		{250 * ms, 250 * ms, func() { m.Health.Unready = true }, quiet},
 		{100 * ms, 400 * ms, func() { m.Host.Health(n.config.Self.Name, false) }, quiet},
 	}
-	if m.Resting() {
+	if m.Health.Resting() {
 		steps = steps[2:]
 	}
-	m.CallRoll()
+	m.Guard.CallRoll()
 	steps[0].begin()
 	began := m.Now()
 	return func() bool {

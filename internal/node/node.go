@@ -62,10 +62,10 @@ var _ service.Node = (*Node)(nil)
 // New starts a node on its disk. One with an empty disk joins through its seeds.
 func New(config Config, e env.Env) (*Node, error) {
 	m := mesh.New(turn.New(e), config.Self.Name)
-	n := &Node{config: config, mesh: m, planner: placement.NewPlanner(config.Policy, m.Self, m), router: route.New(m, config.routes())}
+	n := &Node{config: config, mesh: m, planner: placement.NewPlanner(config.Policy, m.Self, mesh.Network{Links: m.Links, Detector: m.Health}), router: route.New(m, config.routes())}
 	m.MaxUnsynced = config.unsyncedBytes()
-	m.Geography, m.OnVerdict, m.OnOldDisk = n.planner, n.onVerdict, n.condemn
-	m.Regional, m.Cold, n.startedAt = config.Self.Kind == member.Regional, !m.Fresh, m.Now()
+	m.Health.Geography, m.Health.OnVerdict, m.Guard.OnOldDisk = n.planner, n.onVerdict, n.condemn
+	m.Health.Regional, m.Health.Cold, n.startedAt = config.Self.Kind == member.Regional, !m.Fresh, m.Now()
 	var err error
 	if n.catalog, err = catalog.Open(n.router, config.Self, config.Seeds); err != nil {
 		return nil, err
@@ -96,7 +96,7 @@ func Found(config Config, e env.Env) {
 		panic("founding on a disk that isn't empty: " + err.Error())
 	}
 	n.catalog.Found()
-	seat := state.SeatID{Node: n.mesh.Self, Incarnation: n.mesh.Incarnation}
+	seat := state.SeatID{Node: n.mesh.Self, Incarnation: n.mesh.Guard.Incarnation}
 	n.table.Birth(directory.Root, state.Header{Level: call.Strict, Config: state.Config{Number: 1, Seats: []state.SeatID{seat}}})
 	n.table.Flush()
 	n.table.Store.Save()
@@ -112,7 +112,7 @@ func (unsynced) Sync(func()) {}
 func (n *Node) Receive(from string, frame []byte) {
 	if !n.condemned {
 		n.mesh.Arrive()
-		n.mesh.Receive(from, frame)
+		n.mesh.Links.Receive(from, frame)
 	}
 }
 
@@ -128,7 +128,7 @@ func (n *Node) EndTurn() (wakeAt time.Duration) {
 	if now >= n.nextTick() {
 		n.tick(now)
 	}
-	verdictAt := n.mesh.Judge()
+	verdictAt := n.mesh.Health.Judge()
 	n.table.Hedge()
 	n.copies.Hedge()
 	sweeping, checking, resuming := n.groups.Sweep(), n.table.Check(), n.router.Resume()
@@ -137,13 +137,13 @@ func (n *Node) EndTurn() (wakeAt time.Duration) {
 		n.table.Evict()
 	}
 	n.table.Store.Save()
-	n.mesh.Save()
+	n.mesh.Guard.Save()
 	n.mesh.Sync()
 	if n.intake.EndTurn() || sweeping || checking || resuming {
 		return now
 	}
 	wakeAt = n.nextTick()
-	for _, at := range [...]time.Duration{verdictAt, n.mesh.SyncAt(), n.mesh.FlushAt()} {
+	for _, at := range [...]time.Duration{verdictAt, n.mesh.SyncAt(), n.mesh.Links.FlushAt()} {
 		if at != 0 {
 			wakeAt = min(wakeAt, at)
 		}
@@ -152,7 +152,7 @@ func (n *Node) EndTurn() (wakeAt time.Duration) {
 }
 
 func (n *Node) nextTick() time.Duration {
-	return n.mesh.NextTick(n.calls + n.invoker.Runs - n.invoker.NativeRuns)
+	return n.mesh.Health.NextTick(n.calls + n.invoker.Runs - n.invoker.NativeRuns)
 }
 
 // settle runs the turn's deferred work until none is left. Frames leave last, so that they carry as much as they can.
@@ -163,7 +163,7 @@ func (n *Node) settle() {
 		if n.condemned {
 			return
 		}
-		if n.mesh.Flush(); !n.mesh.Drain() {
+		if n.mesh.Links.Flush(); !n.mesh.Drain() {
 			return
 		}
 	}
@@ -175,10 +175,10 @@ func (n *Node) tick(now time.Duration) {
 		n.planner.SetMembers(n.catalog.Members())
 	}
 	n.planner.SetConditions(n.catalog.Conditions())
-	n.mesh.Allowance = n.catalog.LeastAllowance()
+	n.mesh.Health.Allowance = n.catalog.LeastAllowance()
 	n.feelPressure(now)
 	n.warmUp(now)
-	if !n.mesh.TimeKnown() {
+	if !n.mesh.Health.TimeKnown() {
 		n.askTheTime()
 	}
 	n.table.Tick()
@@ -196,7 +196,7 @@ func (n *Node) tick(now time.Duration) {
 func (n *Node) askTheTime() {
 	for _, id := range n.planner.Neighbours() {
 		if n.catalog.Member(id).Kind == member.Regional {
-			n.mesh.Probe(id)
+			n.mesh.Health.Probe(id)
 		}
 	}
 }

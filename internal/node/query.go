@@ -5,7 +5,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/member"
-	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/node/wire"
 )
@@ -45,15 +45,15 @@ func (*queryAnswer) Kind() wire.Kind { return wire.QueryAnswer }
 
 func (n *Node) startQueries() {
 	n.queries.open = map[uint64]*openQuery{}
-	mesh.Handle(n.mesh, func(from mesh.Sender, q *query) {
-		answer := func(body []byte) { n.mesh.Send(from.ID, &queryAnswer{query{Number: q.Number, Body: body}}) }
+	frames.Handle(n.mesh.Links.Inbox, func(from frames.Sender, q *query) {
+		answer := func(body []byte) { n.mesh.Links.Send(from.ID, &queryAnswer{query{Number: q.Number, Body: body}}) }
 		if q.RollCall {
 			n.onRollCall(q.Body, answer)
 		} else {
-			answer(n.mesh.Host.Answer(n.mesh.Name(from.ID), q.Body))
+			answer(n.mesh.Host.Answer(n.mesh.Links.Name(from.ID), q.Body))
 		}
 	})
-	mesh.Handle(n.mesh, func(from mesh.Sender, a *queryAnswer) {
+	frames.Handle(n.mesh.Links.Inbox, func(from frames.Sender, a *queryAnswer) {
 		if q := n.queries.open[a.Number]; q != nil && member.IDOf(q.node) == from.ID {
 			delete(n.queries.open, a.Number)
 			q.done(a.Body, nil)
@@ -68,7 +68,7 @@ func (n *Node) Query(node string, question []byte, done func([]byte, *call.Error
 
 func (n *Node) ask(node string, question *query, done func([]byte, *call.Error)) {
 	id := member.IDOf(node)
-	if n.mesh.Name(id) != node {
+	if n.mesh.Links.Name(id) != node {
 		done(nil, call.Errorf(call.NotFound, "there is no node %q", node))
 		return
 	}
@@ -76,14 +76,14 @@ func (n *Node) ask(node string, question *query, done func([]byte, *call.Error))
 	n.queries.open[q.number] = q
 	n.queries.inOrder = append(n.queries.inOrder, q)
 	question.Number = q.number
-	n.mesh.Send(id, question)
+	n.mesh.Links.Send(id, question)
 }
 
 func (n *Node) tickQueries(now time.Duration) {
 	n.tickRollCalls()
 	turn.Visit(&n.queries.inOrder, func(q *openQuery) bool {
 		// A node that is known to be down gets only a moment.
-		hopeless := !n.mesh.Up(member.IDOf(q.node)) && now > q.deadline-queryTimeout*7/8
+		hopeless := !n.mesh.Health.Up(member.IDOf(q.node)) && now > q.deadline-queryTimeout*7/8
 		if n.queries.open[q.number] == q && (now > q.deadline || hopeless) {
 			delete(n.queries.open, q.number)
 			q.done(nil, call.Errorf(call.Timeout, "%s did not answer", q.node))

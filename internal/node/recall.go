@@ -55,7 +55,7 @@ func (n *Node) nextRecall(last *recall, hiding []member.Member) *recall {
 	}
 	hopeful := false
 	for _, m := range hiding {
-		next.nodes, hopeful = append(next.nodes, m.ID), hopeful || !n.mesh.Lost(m.ID)
+		next.nodes, hopeful = append(next.nodes, m.ID), hopeful || !n.mesh.Health.Lost(m.ID)
 	}
 	if !hopeful || now.Unix() >= next.until || len(hiding)*everydayOneIn > len(n.roll()) {
 		return nil

@@ -75,14 +75,14 @@ func (n *Node) enterAll(function string, members []member.Member, done func(hidi
 
 // canvass calls the roll of some disks.
 func (n *Node) canvass(function string, among, disks []state.SeatID, done func(answered func(state.SeatID) bool)) {
-	question, answered := wire.Encode(&rollCall{function, n.mesh.CatalogVersion, among}), map[state.SeatID]bool{}
+	question, answered := wire.Encode(&rollCall{function, n.mesh.Links.CatalogVersion, among}), map[state.SeatID]bool{}
 	each := all(len(disks)+1, func(*call.Error) { done(func(seat state.SeatID) bool { return answered[seat] }) })
 	var ask func(disk state.SeatID, tries int)
 	ask = func(disk state.SeatID, tries int) {
-		n.mesh.Probe(disk.Node)
-		n.ask(n.mesh.Name(disk.Node), &query{Body: question, RollCall: true}, func(answer []byte, _ *call.Error) {
+		n.mesh.Health.Probe(disk.Node)
+		n.ask(n.mesh.Links.Name(disk.Node), &query{Body: question, RollCall: true}, func(answer []byte, _ *call.Error) {
 			var speaker state.SeatID
-			if answered[disk] = wire.Decode(answer, &speaker) == nil && speaker == disk; !answered[disk] && tries > 1 && n.mesh.Up(disk.Node) {
+			if answered[disk] = wire.Decode(answer, &speaker) == nil && speaker == disk; !answered[disk] && tries > 1 && n.mesh.Health.Up(disk.Node) {
 				ask(disk, tries-1)
 			} else {
 				each(nil)
@@ -115,7 +115,7 @@ func (n *Node) tickRollCalls() {
 }
 
 func (n *Node) answerRollCall(r *heldRollCall) (done bool) {
-	current := n.mesh.CatalogVersion >= r.Catalog && n.catalog.Durable() || mutant.On("roll call is answered by an old catalog")
+	current := n.mesh.Links.CatalogVersion >= r.Catalog && n.catalog.Durable() || mutant.On("roll call is answered by an old catalog")
 	if !current || !n.table.MayVoteAmong(r.Seats) && !mutant.On("old disk answers a roll call") {
 		if done = n.mesh.Now() > r.until; done {
 			r.answer(nil)
@@ -126,7 +126,7 @@ func (n *Node) answerRollCall(r *heldRollCall) (done bool) {
 		if err != nil {
 			r.answer(nil)
 		} else {
-			r.answer(wire.Encode(&state.SeatID{Node: n.mesh.Self, Incarnation: n.mesh.Incarnation, Serial: state.BirthSerial}))
+			r.answer(wire.Encode(&state.SeatID{Node: n.mesh.Self, Incarnation: n.mesh.Guard.Incarnation, Serial: state.BirthSerial}))
 		}
 	})
 	return true

@@ -10,7 +10,7 @@ import (
 )
 
 // CatalogVersion implements service.Node.
-func (n *Node) CatalogVersion() uint64 { return n.mesh.CatalogVersion }
+func (n *Node) CatalogVersion() uint64 { return n.mesh.Links.CatalogVersion }
 
 // Members implements service.Node.
 func (n *Node) Members() []member.Member { return n.catalog.Members() }
@@ -22,7 +22,7 @@ func (n *Node) Functions() []function.Deployment { return n.catalog.Functions() 
 func (n *Node) Setting(name string) []byte { return n.catalog.Setting(name) }
 
 // Time implements service.Node.
-func (n *Node) Time() time.Time { return n.mesh.Time() }
+func (n *Node) Time() time.Time { return n.mesh.Health.Time() }
 
 // Status implements service.Node.
 func (n *Node) Status() service.Status {
@@ -30,19 +30,19 @@ func (n *Node) Status() service.Status {
 	counters.Calls, counters.Runs, counters.Births = n.calls, n.invoker.Runs, n.router.Births
 	counters.Moves, counters.Takeovers = n.table.Handoffs, n.table.Takeovers
 	counters.Evictions, counters.BytesCopied = n.table.Evictions, n.table.BytesCopied
-	counters.Syncs, counters.Verdicts, counters.Frames = n.mesh.Syncs, n.mesh.Verdicts, n.mesh.Frames
-	awaiting, underStrength := append(n.mesh.Awaited(), n.mesh.Summoned()...), n.groups.UnderStrength()+int64(n.table.Floored()+n.copies.AtRisk())
+	counters.Syncs, counters.Verdicts, counters.Frames = n.mesh.Syncs, n.mesh.Health.Verdicts, n.mesh.Links.Frames
+	awaiting, underStrength := append(n.mesh.Guard.Awaited(), n.mesh.Guard.Summoned()...), n.groups.UnderStrength()+int64(n.table.Floored()+n.copies.AtRisk())
 	slices.Sort(awaiting)
 	if !n.catalog.RestartPublished() { // any of its seats may yet prove to be lost
 		underStrength = max(underStrength, 1)
 	}
 	return service.Status{
-		Name: n.config.Self.Name, Ready: n.catalog.Ready() && n.mesh.Started() && n.mesh.Introduced() && !n.mesh.Leaving && !n.condemned && !n.membersChanged, Isolated: n.mesh.Isolated(),
-		Down: slices.DeleteFunc(n.mesh.Down(), n.removed), Awaiting: slices.DeleteFunc(slices.Compact(awaiting), n.removed),
+		Name: n.config.Self.Name, Ready: n.catalog.Ready() && n.mesh.Links.Started() && n.mesh.Guard.Introduced() && !n.mesh.Guard.Leaving && !n.condemned && !n.membersChanged, Isolated: n.mesh.Health.Isolated(),
+		Down: slices.DeleteFunc(n.mesh.Health.Down(), n.removed), Awaiting: slices.DeleteFunc(slices.Compact(awaiting), n.removed),
 		Seats: n.table.Store.Seats, Owned: n.table.Store.Owned, Resident: int64(n.table.Residents()), Copies: int64(n.copies.Count()),
 		Catalog: n.CatalogVersion(), UnderStrength: underStrength, Failed: n.groups.FailedCount(), InFlight: int64(n.router.InFlight()),
 		SyncMicros: max(n.mesh.SyncTime, n.mesh.SlowSync()).Microseconds(), Narrow: n.narrow(),
-		RecentMoves: slices.Clone(n.groups.RecentMoves), Counters: counters, Messages: n.mesh.Messages(),
+		RecentMoves: slices.Clone(n.groups.RecentMoves), Counters: counters, Messages: n.mesh.Links.Messages(),
 	}
 }
 

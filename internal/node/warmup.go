@@ -7,7 +7,7 @@ import "time"
 const longestLoad, longestIntroduction = 3 * time.Second, 500 * time.Millisecond
 
 func (n *Node) warmUp(now time.Duration) {
-	if m, age := n.mesh, now-n.startedAt; m.Cold {
-		m.Cold = age < longestLoad && !n.catalog.Ready() || age < longestIntroduction && !m.Introduced()
+	if m, age := n.mesh, now-n.startedAt; m.Health.Cold {
+		m.Health.Cold = age < longestLoad && !n.catalog.Ready() || age < longestIntroduction && !m.Guard.Introduced()
 	}
 }

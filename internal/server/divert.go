@@ -2,10 +2,10 @@ package server
 
 import (
 	"tagalong/internal/call"
-	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/liveness"
 )
 
-var _ mesh.Diverter = (*life)(nil)
+var _ liveness.Diverter = (*life)(nil)
 
-// Divert implements mesh.Diverter.
+// Divert implements liveness.Diverter.
 func (l *life) Divert(d call.Diversion) { l.api.Divert(d) }

@@ -14,8 +14,10 @@ import (
 	"tagalong/internal/function"
 	"tagalong/internal/member"
 	"tagalong/internal/node/directory"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/keyspace"
-	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/liveness"
+	"tagalong/internal/node/rollback"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/node/wire"
@@ -57,7 +59,12 @@ func (m *changes) Code(c *wire.Coder) {
 
 // Catalog is one node's copy.
 type Catalog struct {
-	*mesh.Mesh
+	*turn.Turns
+	Self   member.ID
+	Links  *frames.Links
+	Health *liveness.Detector
+	Guard  *rollback.Guard
+
 	// OnMember is told of each change to a member, with what was known before.
 	OnMember func(was, is *member.Member)
 
@@ -93,7 +100,8 @@ type Catalog struct {
 // Open reads a node's copy from its disk.
 func Open(router *route.Router, self member.Profile, seeds []member.Profile) (*Catalog, error) {
 	k := &Catalog{
-		Mesh: router.Mesh, router: router, self: self, seeds: seeds, OnMember: func(_, _ *member.Member) {},
+		Turns: router.Turns, Self: router.Self, Links: router.Links, Health: router.Health, Guard: router.Guard,
+		router: router, self: self, seeds: seeds, OnMember: func(_, _ *member.Member) {},
 		members: map[member.ID]*member.Member{}, functions: map[string][]function.Deployment{}, settings: map[string][]byte{},
 		versions: map[string]uint64{}, withdrawing: map[string]bool{}, conditions: call.UsualConditions,
 	}
@@ -101,7 +109,7 @@ func Open(router *route.Router, self member.Profile, seeds []member.Profile) (*C
 		return nil, err
 	}
 	for _, seed := range seeds {
-		k.Learn(seed.Name, seed.Address)
+		k.Links.Learn(seed.Name, seed.Address)
 	}
 	var stored []entry
 	k.Disk.Scan(keyspace.Catalog.Start(), keyspace.Catalog.End(), func(_, value []byte) bool {
@@ -110,30 +118,30 @@ func Open(router *route.Router, self member.Profile, seeds []member.Profile) (*C
 		return true
 	})
 	k.add(stored)
-	k.OnCatalog = k.pullFrom
-	mesh.Handle(k.Mesh, k.onPull)
-	mesh.Handle(k.Mesh, func(_ mesh.Sender, m *changes) { k.apply(m) })
+	k.Links.OnCatalog = k.pullFrom
+	frames.Handle(k.Links.Inbox, k.onPull)
+	frames.Handle(k.Links.Inbox, func(_ frames.Sender, m *changes) { k.apply(m) })
 	k.openLoader()
 	return k, nil
 }
 
 func (k *Catalog) pullFrom(peer member.ID, _ uint64) {
-	if now := k.Now(); now >= k.pullAt && k.Started() {
+	if now := k.Now(); now >= k.pullAt && k.Links.Started() {
 		k.pullAt = now + pullEvery
-		k.Send(peer, &pull{k.CatalogVersion})
+		k.Links.Send(peer, &pull{k.Links.CatalogVersion})
 	}
 }
 
-func (k *Catalog) onPull(from mesh.Sender, p *pull) {
+func (k *Catalog) onPull(from frames.Sender, p *pull) {
 	first, _ := slices.BinarySearchFunc(k.entries, p.Since+1, func(e entry, v uint64) int { return cmp.Compare(e.Version, v) })
-	k.Send(from.ID, &changes{p.Since, k.entries[first:]})
+	k.Links.Send(from.ID, &changes{p.Since, k.entries[first:]})
 }
 
 func (k *Catalog) apply(m *changes) {
-	if m.Since > k.CatalogVersion {
+	if m.Since > k.Links.CatalogVersion {
 		return
 	}
-	news := slices.DeleteFunc(m.Entries, func(e entry) bool { return e.Version <= k.CatalogVersion })
+	news := slices.DeleteFunc(m.Entries, func(e entry) bool { return e.Version <= k.Links.CatalogVersion })
 	if len(news) == 0 {
 		return
 	}
@@ -149,7 +157,7 @@ func (k *Catalog) apply(m *changes) {
 func (k *Catalog) add(news []entry) {
 	slices.SortFunc(news, func(a, b entry) int { return cmp.Compare(a.Version, b.Version) })
 	for _, e := range news {
-		k.versions[e.Name], k.CatalogVersion = e.Version, e.Version
+		k.versions[e.Name], k.Links.CatalogVersion = e.Version, e.Version
 		switch e.Name[:min(1, len(e.Name))] {
 		case memberNames:
 			k.addMember(e.Value)
@@ -175,10 +183,10 @@ func (k *Catalog) addMember(value []byte) {
 	}
 	was := k.members[m.ID]
 	k.members[m.ID], k.sorted = m, nil
-	k.Retire(m.ID, m.Incarnation)
-	k.SetDiskless(m.ID, m.DiskID == 0)
+	k.Guard.Retire(m.ID, m.Incarnation)
+	k.Guard.SetDiskless(m.ID, m.DiskID == 0)
 	if m.ID != k.Self && !slices.ContainsFunc(k.seeds, func(seed member.Profile) bool { return seed.Name == m.Name && was == nil }) {
-		k.Learn(m.Name, m.Address)
+		k.Links.Learn(m.Name, m.Address)
 	}
 	k.OnMember(was, m)
 }
@@ -215,7 +223,7 @@ func (k *Catalog) RefreshWithin(timeout time.Duration, done func(*call.Error)) {
 	}
 	k.refreshing = true
 	k.refreshes++
-	c := &route.Call{Group: directory.Root, Method: sinceMethod, Argument: toJSON(k.CatalogVersion)}
+	c := &route.Call{Group: directory.Root, Method: sinceMethod, Argument: toJSON(k.Links.CatalogVersion)}
 	k.router.Send(c, route.Options{Timeout: 2 * time.Second}, func(a *route.Answer) {
 		if m := new(changes); a.Err == nil && wire.Decode(a.Result, m) == nil {
 			k.apply(m)

@@ -32,11 +32,13 @@ func (k *Catalog) addEra(e entry) {
 }
 
 // EraIsOver reports whether the next should begin.
-func (k *Catalog) EraIsOver() bool { return k.Time().Sub(time.Unix(k.era.Began, 0)).Abs() > eraLasts }
+func (k *Catalog) EraIsOver() bool {
+	return k.Health.Time().Sub(time.Unix(k.era.Began, 0)).Abs() > eraLasts
+}
 
 // BeginEra ends the one that this copy knows, unless another node has.
 func (k *Catalog) BeginEra(done func(*call.Error)) {
-	k.SwapSetting(eraSetting, k.settings[eraSetting], toJSON(era{k.eraNumber(), k.Time().Unix()}), done)
+	k.SwapSetting(eraSetting, k.settings[eraSetting], toJSON(era{k.eraNumber(), k.Health.Time().Unix()}), done)
 }
 
 // minting is a birthplace of this node's, for one function.
@@ -89,7 +91,7 @@ func (k *Catalog) ChooseBirthplace(function string, best []state.SeatID, done fu
 
 func (k *Catalog) down(seats []state.SeatID) (n int) {
 	for _, seat := range seats {
-		if !k.Up(seat.Node) {
+		if !k.Health.Up(seat.Node) {
 			n++
 		}
 	}
@@ -97,7 +99,7 @@ func (k *Catalog) down(seats []state.SeatID) (n int) {
 }
 
 func (k *Catalog) serves(seats []state.SeatID) bool {
-	return k.Up(seats[0].Node) && 2*k.down(seats) < len(seats)
+	return k.Health.Up(seats[0].Node) && 2*k.down(seats) < len(seats)
 }
 
 func (k *Catalog) record(function string, seats []state.SeatID) *minting {

@@ -6,8 +6,8 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/node/directory"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/keyspace"
-	"tagalong/internal/node/mesh"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/wire"
 )
@@ -36,7 +36,7 @@ type membership struct {
 }
 
 func (k *Catalog) openIdentity() error {
-	mesh.Handle(k.Mesh, k.onWhereabouts)
+	frames.Handle(k.Links.Inbox, k.onWhereabouts)
 	stored, ok := k.Disk.Get(keyspace.Identity.Start())
 	if !ok {
 		k.identity = identity{keyspace.Format, k.self.Name, k.Rand.Uint64() | 1, 0}
@@ -50,9 +50,9 @@ func (k *Catalog) openIdentity() error {
 		return fmt.Errorf("the data belongs to node %q, not %q", k.identity.name, k.self.Name)
 	}
 	// An earlier release would overlook what this one adds, so it must refuse the disk from now on.
-	if k.Incarnation = k.identity.incarnation; k.identity.format < keyspace.Format {
+	if k.Guard.Incarnation = k.identity.incarnation; k.identity.format < keyspace.Format {
 		k.identity.format = keyspace.Format
-		k.setIncarnation(k.Incarnation)
+		k.setIncarnation(k.Guard.Incarnation)
 	}
 	return nil
 }
@@ -61,7 +61,7 @@ func (k *Catalog) openIdentity() error {
 func (k *Catalog) Found() { k.setIncarnation(1) }
 
 func (k *Catalog) setIncarnation(incarnation uint32) {
-	k.identity.incarnation, k.Incarnation = incarnation, incarnation
+	k.identity.incarnation, k.Guard.Incarnation = incarnation, incarnation
 	k.Disk.Set(keyspace.Identity.Start(), wire.Encode(&k.identity))
 	k.Dirty()
 }
@@ -69,10 +69,10 @@ func (k *Catalog) setIncarnation(incarnation uint32) {
 func (k *Catalog) checkMembership() {
 	switch m := k.members[k.Self]; {
 	case m == nil || m.Name != k.self.Name:
-	case k.Incarnation == 0 && m.DiskID == k.identity.diskID:
+	case k.Guard.Incarnation == 0 && m.DiskID == k.identity.diskID:
 		k.setIncarnation(m.Incarnation)
-	case k.Incarnation > 0 && m.Incarnation > k.Incarnation:
-		k.OnOldDisk("the cluster has retired this node's disk")
+	case k.Guard.Incarnation > 0 && m.Incarnation > k.Guard.Incarnation:
+		k.Guard.OnOldDisk("the cluster has retired this node's disk")
 	}
 }
 
@@ -86,21 +86,21 @@ func (k *Catalog) Joined() bool {
 func (k *Catalog) tickMembership() {
 	k.tickWhereabouts()
 	switch {
-	case k.telling || k.Now() < k.tellAt || !k.Started():
+	case k.telling || k.Now() < k.tellAt || !k.Links.Started():
 	case !k.Joined():
 		k.join()
 	case !k.RestartPublished():
-		if k.Introduced() || k.Canvassed() {
+		if k.Guard.Introduced() || k.Guard.Canvassed() {
 			k.tellRoot(settingMethod, k.restartSetting(), "can't publish the restart yet")
 		}
 	case k.Title != nil:
-		k.Title.Hold(k.Incarnation)
+		k.Title.Hold(k.Guard.Incarnation)
 	}
 }
 
 func (k *Catalog) join() {
 	holder, request := k.members[k.Self], joinRequest{Profile: k.self, DiskID: k.identity.diskID}
-	if holder != nil && k.Incarnation == 0 {
+	if holder != nil && k.Guard.Incarnation == 0 {
 		request.Replaces = holder.Incarnation
 	}
 	tell := func() { k.tellRoot(joinMethod, request, "can't join the cluster yet") }

@@ -51,6 +51,6 @@ func (k *Catalog) Admit(group state.Group, first *directory.Entry) bool {
 	}
 	first.Level = d.Manifest.Level
 	// The search for unborn groups with a lost seat may be over. The entry asks again, with seats that it then knows to be whole.
-	retired := func(seat state.SeatID) bool { return k.Retired(seat.Node, seat.Incarnation) }
+	retired := func(seat state.SeatID) bool { return k.Guard.Retired(seat.Node, seat.Incarnation) }
 	return !slices.ContainsFunc(first.Config.Seats, retired) || mutant.On("late birth names a lost disk")
 }

@@ -58,7 +58,7 @@ func (k *Catalog) lacksMintKey() *call.Error {
 
 // Mint gives a name whose group will be born on the seats, at its function's level. The copy must have the key and the function.
 func (k *Catalog) Mint(function, prefix string, seats []state.SeatID) state.Group {
-	b := minted.Birth{Nonce: k.Rand.Uint64(), Level: k.Current(function).Manifest.Level, Seats: seats, Catalog: k.CatalogVersion, At: k.Time().Unix()}
+	b := minted.Birth{Nonce: k.Rand.Uint64(), Level: k.Current(function).Manifest.Level, Seats: seats, Catalog: k.Links.CatalogVersion, At: k.Health.Time().Unix()}
 	return b.Name(k.settings[mintKeySetting], function, prefix)
 }
 
@@ -102,12 +102,12 @@ func (k *Catalog) Lapsed(group state.Group) (seats []state.SeatID, lapsed bool) 
 // So a node that has once had cause to refuse always will, in later runs too.
 func (k *Catalog) MayBearUnlisted(group state.Group) bool {
 	b, shaped := minted.Parse(group)
-	if !shaped || k.CatalogVersion < b.Catalog || k.MintedBeforeThisRun(group) || b.Catalog < mutant.Zero("name of a past era is born unlisted", k.era.Floor) {
+	if !shaped || k.Links.CatalogVersion < b.Catalog || k.MintedBeforeThisRun(group) || b.Catalog < mutant.Zero("name of a past era is born unlisted", k.era.Floor) {
 		return false
 	}
 	function := group.Public().Function
 	changed := func(seat state.SeatID) bool {
-		return k.versions[memberEntry(seat.Node)] > b.Catalog || k.Retired(seat.Node, seat.Incarnation)
+		return k.versions[memberEntry(seat.Node)] > b.Catalog || k.Guard.Retired(seat.Node, seat.Incarnation)
 	}
 	return !slices.ContainsFunc(b.Seats, changed) && !k.noticedSince(function, b.Catalog) && !k.lapsed(function, b)
 }
@@ -116,7 +116,7 @@ func (k *Catalog) MayBearUnlisted(group state.Group) bool {
 func (k *Catalog) outlastsALoss(seats []state.SeatID) bool {
 	left := len(seats) - 1
 	for _, seat := range seats {
-		if k.Retired(seat.Node, seat.Incarnation) {
+		if k.Guard.Retired(seat.Node, seat.Incarnation) {
 			left--
 		}
 	}
@@ -126,7 +126,7 @@ func (k *Catalog) outlastsALoss(seats []state.SeatID) bool {
 // stays is false of a draining node too: an operator who has seen it empty may remove it at any moment.
 func (k *Catalog) stays(seat state.SeatID) bool {
 	m := k.Member(seat.Node)
-	return !k.Retired(seat.Node, seat.Incarnation) && (m == nil || m.Standing == member.Active || mutant.On("minted name is born on drained nodes"))
+	return !k.Guard.Retired(seat.Node, seat.Incarnation) && (m == nil || m.Standing == member.Active || mutant.On("minted name is born on drained nodes"))
 }
 
 // MintedBeforeThisRun reports whether a name may have been minted before the node last started on a disk with a past.

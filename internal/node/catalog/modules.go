@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tagalong/internal/member"
-	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/node/wire"
 )
@@ -58,12 +58,12 @@ type broadcast struct {
 
 func (k *Catalog) openLoader() {
 	k.loads = map[string]*load{}
-	mesh.Handle(k.Mesh, func(from mesh.Sender, p *preload) {
-		if (p.Module == "" || k.settled(p.Module)) && k.CatalogVersion >= p.Version {
-			k.Send(from.ID, &preloaded{p.Number})
+	frames.Handle(k.Links.Inbox, func(from frames.Sender, p *preload) {
+		if (p.Module == "" || k.settled(p.Module)) && k.Links.CatalogVersion >= p.Version {
+			k.Links.Send(from.ID, &preloaded{p.Number})
 		}
 	})
-	mesh.Handle(k.Mesh, func(from mesh.Sender, p *preloaded) {
+	frames.Handle(k.Links.Inbox, func(from frames.Sender, p *preloaded) {
 		for _, b := range k.broadcasts {
 			if b.Number == p.Number {
 				delete(b.awaited, from.ID)
@@ -101,11 +101,13 @@ func (k *Catalog) settled(module string) bool {
 }
 
 // Ready reports whether the node is a member and has had time to load its functions.
-func (k *Catalog) Ready() bool { return k.Incarnation > 0 && k.members[k.Self] != nil && k.loadedAll }
+func (k *Catalog) Ready() bool {
+	return k.Guard.Incarnation > 0 && k.members[k.Self] != nil && k.loadedAll
+}
 
 // spread calls done once every member in reach has this node's version of the catalog, and the module if one is named.
 func (k *Catalog) spread(module string, done func()) {
-	b := &broadcast{preload{k.Rand.Uint64(), k.CatalogVersion, module}, map[member.ID]bool{}, 0, k.Now() + preloadTimeout, done}
+	b := &broadcast{preload{k.Rand.Uint64(), k.Links.CatalogVersion, module}, map[member.ID]bool{}, 0, k.Now() + preloadTimeout, done}
 	for _, m := range k.Members() {
 		if m.Standing != member.Removed {
 			b.awaited[m.ID] = true
@@ -140,11 +142,11 @@ func (k *Catalog) tickLoader() {
 		}
 		b.sendAt = now + preloadEvery
 		for _, m := range k.Members() {
-			if !k.Up(m.ID) {
+			if !k.Health.Up(m.ID) {
 				delete(b.awaited, m.ID)
 			} else if b.awaited[m.ID] {
-				k.Probe(m.ID)
-				k.Send(m.ID, &b.preload)
+				k.Health.Probe(m.ID)
+				k.Links.Send(m.ID, &b.preload)
 			}
 		}
 		return true

@@ -13,7 +13,7 @@ import (
 const restartSettings = "restart/"
 
 func (k *Catalog) restartSetting() settingRequest {
-	return settingRequest{restartSettings + k.self.Name, wire.Encode(new(k.Restart()))}
+	return settingRequest{restartSettings + k.self.Name, wire.Encode(new(k.Guard.Restart()))}
 }
 
 func (k *Catalog) addRestart(e entry) {
@@ -24,10 +24,10 @@ func (k *Catalog) addRestart(e entry) {
 	case node == k.self.Name:
 		k.restartKnown, k.restartVersion = latest.Run == k.Run, e.Version // an earlier run's request may come late
 		if k.restartKnown {
-			k.Published()
+			k.Guard.Published()
 		}
 	default:
-		k.Restarted(member.IDOf(node), latest)
+		k.Guard.Restarted(member.IDOf(node), latest)
 	}
 }
 

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tagalong/internal/member"
-	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/node/wire"
 )
@@ -53,22 +53,22 @@ func (k *Catalog) tickWhereabouts() {
 	k.note(relocation{m.Name, m.Address, k.self.Address, k.Synced()})
 	for _, other := range k.Members() {
 		if other.Kind == member.Regional && other.ID != k.Self && other.Standing != member.Removed {
-			k.Send(other.ID, &whereabouts{Moved: k.rumours.moved})
+			k.Links.Send(other.ID, &whereabouts{Moved: k.rumours.moved})
 		}
 	}
 }
 
-func (k *Catalog) onWhereabouts(from mesh.Sender, w *whereabouts) {
+func (k *Catalog) onWhereabouts(from frames.Sender, w *whereabouts) {
 	if m := k.members[from.ID]; m == nil || m.Kind != member.Regional {
 		return
 	}
 	for _, r := range w.Moved {
 		if r.Node != k.self.Name && k.note(r) {
-			k.Learn(r.Node, r.To)
+			k.Links.Learn(r.Node, r.To)
 		}
 	}
 	if !w.Reply {
-		k.Send(from.ID, &whereabouts{true, k.rumours.moved})
+		k.Links.Send(from.ID, &whereabouts{true, k.rumours.moved})
 	}
 }
 

@@ -22,7 +22,7 @@ const (
 
 // roomForFar reports whether a copy is worth having for its owner's distance alone, and counts it if so.
 func (k *Keeper) roomForFar(owner member.ID) bool {
-	room := k.unread < maxUnread && owner != 0 && k.RoundTrip(owner) > farRoundTrip
+	room := k.unread < maxUnread && owner != 0 && k.Health.RoundTrip(owner) > farRoundTrip
 	if room {
 		k.unread++
 	}
@@ -49,9 +49,9 @@ func (r *replica) serveBounded(q *Request) {
 	k := r.keeper
 	r.readUntil, r.wantedUntil = k.Now()+keepRead, k.Now()+keepUnused
 	job, _ := k.invoker.Prepare(q.Call, &r.Header)
-	if job == nil || job.Doubtful || job.Write || !r.fresh(k.MaxAge(job.Bound, q.Call.Sent)) && (!r.proved.valid || !mutant.On("proof never runs out")) {
+	if job == nil || job.Doubtful || job.Write || !r.fresh(k.Health.MaxAge(job.Bound, q.Call.Sent)) && (!r.proved.valid || !mutant.On("proof never runs out")) {
 		// No renewal would satisfy a caller whose own clock is far ahead.
-		if !r.fresh(k.MaxAge(r.lifetime(), 0)) || job == nil || job.Doubtful {
+		if !r.fresh(k.Health.MaxAge(r.lifetime(), 0)) || job == nil || job.Doubtful {
 			r.renew(false)
 		}
 		q.Forward(call.Stale)

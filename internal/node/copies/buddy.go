@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 )
@@ -21,15 +21,17 @@ type buddy struct {
 // Those that are overdue get them too, since only an answer clears them. So does a spare, if that buddy is slow.
 func (r *replica) sendToBuddy() (answering bool) {
 	k, buddies := r.keeper, r.site.buddies
-	slices.SortStableFunc(buddies, func(a, b buddy) int { return cmp.Compare(k.RoundTrip(a.seat.Node), k.RoundTrip(b.seat.Node)) })
+	slices.SortStableFunc(buddies, func(a, b buddy) int {
+		return cmp.Compare(k.Health.RoundTrip(a.seat.Node), k.Health.RoundTrip(b.seat.Node))
+	})
 	for i := range buddies {
 		node := buddies[i].seat.Node
-		if !k.Up(node) || answering && !k.Spare(node) {
+		if !k.Health.Up(node) || answering && !k.Health.Spare(node) {
 			continue
 		}
 		since, owes := k.silentSince[node]
-		if r.sendTo(&buddies[i]); !owes || k.Now()-since < k.RoundTrip(node)+k.HedgeGrace() {
-			if answering || !k.Slow(node) {
+		if r.sendTo(&buddies[i]); !owes || k.Now()-since < k.Health.RoundTrip(node)+k.Health.HedgeGrace() {
+			if answering || !k.Health.Slow(node) {
 				return true
 			}
 			answering = true
@@ -43,7 +45,7 @@ func (k *Keeper) Hedge() {
 	if len(k.silentSince) == 0 || k.Now() < k.hedgeAt {
 		return
 	}
-	k.hedgeAt = k.Now() + k.HedgeGrace()/4
+	k.hedgeAt = k.Now() + k.Health.HedgeGrace()/4
 	for _, r := range k.busy {
 		if r.site != nil && len(r.site.unsaved) > 0 {
 			r.sendToBuddy()
@@ -56,7 +58,7 @@ func (r *replica) buddyTrip() time.Duration {
 	if len(r.site.buddies) == 0 {
 		return 0
 	}
-	return r.keeper.RoundTrip(r.site.buddies[0].seat.Node)
+	return r.keeper.Health.RoundTrip(r.site.buddies[0].seat.Node)
 }
 
 func (r *replica) sendTo(b *buddy) {
@@ -69,7 +71,7 @@ func (r *replica) sendTo(b *buddy) {
 	if _, owes := k.silentSince[b.seat.Node]; !owes {
 		k.silentSince[b.seat.Node] = b.sentAt
 	}
-	k.Send(b.seat.Node, &hold{s.spool.streamID, s.holders[0], b.seat, s.spool.committed, writes})
+	k.Links.Send(b.seat.Node, &hold{s.spool.streamID, s.holders[0], b.seat, s.spool.committed, writes})
 }
 
 // pressBuddies tries every buddy, and the owner, for writes that have waited too long or were answered from one disk.
@@ -79,16 +81,16 @@ func (r *replica) pressBuddies() {
 	for _, b := range s.buddies {
 		safe = max(safe, b.held)
 	}
-	if safe >= s.spool.synced || len(s.unsaved) > 0 && k.Now()-s.unsaved[0].request.arrived < k.Patience(k.Self) {
+	if safe >= s.spool.synced || len(s.unsaved) > 0 && k.Now()-s.unsaved[0].request.arrived < k.Health.Patience(k.Self) {
 		return
 	}
 	for i := range s.buddies {
 		b := &s.buddies[i]
-		if b.sent > b.held && k.Now()-b.sentAt > k.Patience(b.seat.Node) {
+		if b.sent > b.held && k.Now()-b.sentAt > k.Health.Patience(b.seat.Node) {
 			b.sent = b.held
-			k.Probe(b.seat.Node)
+			k.Health.Probe(b.seat.Node)
 		}
-		if k.Up(b.seat.Node) {
+		if k.Health.Up(b.seat.Node) {
 			r.sendTo(b)
 		}
 	}
@@ -100,18 +102,20 @@ func (r *replica) releaseBuddies() {
 	s := r.site
 	for _, b := range s.buddies {
 		if len(s.spool.writes) > 0 && b.sent >= s.spool.writes[0].Position {
-			r.keeper.Post(b.seat.Node, &hold{s.spool.streamID, s.holders[0], b.seat, s.spool.committed, nil}, true)
+			r.keeper.Links.Post(b.seat.Node, &hold{s.spool.streamID, s.holders[0], b.seat, s.spool.committed, nil}, true)
 		}
 	}
 }
 
-func (k *Keeper) retired(holder state.SeatID) bool { return k.Retired(holder.Node, holder.Incarnation) }
-
-func (k *Keeper) isSelf(holder state.SeatID) bool {
-	return holder.Node == k.Self && holder.Incarnation == k.Incarnation
+func (k *Keeper) retired(holder state.SeatID) bool {
+	return k.Guard.Retired(holder.Node, holder.Incarnation)
 }
 
-func (k *Keeper) onHold(from mesh.Sender, h *hold) {
+func (k *Keeper) isSelf(holder state.SeatID) bool {
+	return holder.Node == k.Self && holder.Incarnation == k.Guard.Incarnation
+}
+
+func (k *Keeper) onHold(from frames.Sender, h *hold) {
 	// A site that has been removed may still be running, and its stream sealed on this buddy's word.
 	if k.retired(h.Site) && !mutant.On("buddy holds for a retired site") || !k.isSelf(h.Buddy) || len(h.Writes) == 0 && k.spools[h.streamID] == nil {
 		return
@@ -127,13 +131,13 @@ func (k *Keeper) onHold(from mesh.Sender, h *hold) {
 	}
 	if len(h.Writes) > 0 {
 		site, reply := from.ID, &held{sp.streamID, sp.last}
-		k.Await(mutant.Zero("buddy answers before its sync", sp.written), func() { k.Send(site, reply) })
+		k.Await(mutant.Zero("buddy answers before its sync", sp.written), func() { k.Links.Send(site, reply) })
 	}
 }
 
-func (k *Keeper) onHeld(from mesh.Sender, h *held) {
+func (k *Keeper) onHeld(from frames.Sender, h *held) {
 	if since, owes := k.silentSince[from.ID]; owes {
-		k.NoteAnswer(from.ID, k.Now()-since)
+		k.Health.NoteAnswer(from.ID, k.Now()-since)
 		delete(k.silentSince, from.ID)
 	}
 	sp := k.spools[h.streamID]
@@ -149,7 +153,7 @@ func (k *Keeper) onHeld(from mesh.Sender, h *held) {
 	sp.site.acknowledge()
 }
 
-func (k *Keeper) onFlush(_ mesh.Sender, f *Flush) {
+func (k *Keeper) onFlush(_ frames.Sender, f *Flush) {
 	if !k.isSelf(f.Holder) {
 		return
 	}

@@ -44,7 +44,7 @@ func (r *replica) serveCausal(q *Request) {
 		q.Forward("")
 		return
 	}
-	awaitsOwner := !r.fresh(siteTrust) && !r.unreachable && !k.Isolated()
+	awaitsOwner := !r.fresh(siteTrust) && !r.unreachable && !k.Health.Isolated()
 	if awaitsOwner || q.Writes && (s.running || k.Swamped()) {
 		r.enqueue(q)
 		return

@@ -12,10 +12,12 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node/core"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/keyspace"
-	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/liveness"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/rollback"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/session"
 	"tagalong/internal/node/state"
@@ -38,7 +40,12 @@ type Limits struct{ Copies, SpoolBytes int }
 
 // Keeper holds one node's copies.
 type Keeper struct {
-	*mesh.Mesh
+	*turn.Turns
+	Self   member.ID
+	Links  *frames.Links
+	Health *liveness.Detector
+	Guard  *rollback.Guard
+
 	store   *state.Store
 	router  *route.Router
 	rooms   route.Rooms
@@ -100,7 +107,8 @@ type replica struct {
 // New opens a node's copies.
 func New(router *route.Router, store *state.Store, invoker *invoke.Invoker, places Places, limits Limits) *Keeper {
 	k := &Keeper{
-		Mesh: router.Mesh, store: store, router: router, rooms: route.Rooms{Router: router}, invoker: invoker, places: places, limits: limits,
+		Turns: router.Turns, Self: router.Self, Links: router.Links, Health: router.Health, Guard: router.Guard,
+		store: store, router: router, rooms: route.Rooms{Router: router}, invoker: invoker, places: places, limits: limits,
 		copies: map[state.Group]*replica{}, spools: map[streamID]*spool{}, lastReads: map[state.Group]time.Duration{},
 		silentSince: map[member.ID]time.Duration{},
 	}
@@ -117,9 +125,9 @@ func New(router *route.Router, store *state.Store, invoker *invoke.Invoker, plac
 	}
 	k.openSpools()
 	k.startStandby()
-	mesh.HandleInPlace(k.Mesh, k.onHold)
-	mesh.HandleInPlace(k.Mesh, k.onHeld)
-	mesh.Handle(k.Mesh, k.onFlush)
+	frames.HandleInPlace(k.Links.Inbox, k.onHold)
+	frames.HandleInPlace(k.Links.Inbox, k.onHeld)
+	frames.Handle(k.Links.Inbox, k.onFlush)
 	return k
 }
 
@@ -204,7 +212,7 @@ func (k *Keeper) Consider(group state.Group, a *route.Answer, approach bool) {
 		r.catchUp(a.Token.Past) // or the caller's next call would be forwarded too
 	}
 	if a.Level != call.Bounded && a.Level != call.Causal || a.Deleted || k.copies[group] != nil ||
-		k.Incarnation == 0 || len(k.copies) >= k.limits.Copies || !k.places.KeepsCopies() {
+		k.Guard.Incarnation == 0 || len(k.copies) >= k.limits.Copies || !k.places.KeepsCopies() {
 		return
 	}
 	owner, readUntil := a.Token.Route.Owner, time.Duration(0)
@@ -282,7 +290,7 @@ func (k *Keeper) Tick() {
 	}
 	k.renewAt = now + 3*turn.Tick
 	k.briefStandby(now)
-	wall, keeps := k.Time().UnixNano(), k.places.KeepsCopies()
+	wall, keeps := k.Health.Time().UnixNano(), k.places.KeepsCopies()
 	k.unread = 0
 	turn.Visit(&k.inOrder, func(r *replica) bool {
 		if !r.dropped && (now > r.wantedUntil || !keeps || r.level == call.Bounded && !r.pays()) && !r.site.occupied() {

@@ -59,7 +59,7 @@ func (r *replica) renew(lazy bool) {
 	if r.level == call.Causal {
 		s.Stream, s.Freshness = r.stream(), r.renewEvery()
 	}
-	asked, date := k.Now(), k.Time()
+	asked, date := k.Now(), k.Health.Time()
 	r.every = r.renewEvery()
 	r.askedAt, r.renewing, r.hurried, r.period = asked, true, !lazy, r.periodAt(date.UnixNano())
 	c := &route.Call{Group: r.group, Op: route.Subscribe, Argument: k.encode(&s), Lazy: lazy, Sent: date.UnixMilli()}

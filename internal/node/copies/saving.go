@@ -90,11 +90,13 @@ func (r *replica) readable() uint64 {
 }
 
 func (r *replica) buddyInReach() bool {
-	return slices.ContainsFunc(r.site.buddies, func(b buddy) bool { return r.keeper.Up(b.seat.Node) })
+	return slices.ContainsFunc(r.site.buddies, func(b buddy) bool { return r.keeper.Health.Up(b.seat.Node) })
 }
 
 // cutOff reports whether a write plainly has no way to a second disk.
-func (r *replica) cutOff() bool { return (r.unreachable || r.keeper.Isolated()) && !r.buddyInReach() }
+func (r *replica) cutOff() bool {
+	return (r.unreachable || r.keeper.Health.Isolated()) && !r.buddyInReach()
+}
 
 // refuseAlone refuses a write that couldn't be saved, unless the cut ends soon. It hasn't run, so its caller knows where it stands.
 func (r *replica) refuseAlone(q *Request) {
@@ -103,7 +105,7 @@ func (r *replica) refuseAlone(q *Request) {
 		r.enqueue(q)
 		return
 	}
-	q.Done(route.Refusal(call.NoQuorum, "%s is cut off from every other disk that could hold a write to %q", k.Name(k.Self), r.group))
+	q.Done(route.Refusal(call.NoQuorum, "%s is cut off from every other disk that could hold a write to %q", k.Links.Name(k.Self), r.group))
 }
 
 func (r *replica) acknowledge() {
@@ -115,7 +117,7 @@ func (r *replica) acknowledge() {
 	turn.Visit(&s.unsaved, func(u unsaved) bool {
 		waited, synced := now-u.request.arrived, u.position <= s.spool.synced
 		// At first a write is left to the client, which may have a better way round.
-		alone := k.IsolatedFor() > aloneAfter || waited > min(aloneAfter, u.request.Timeout/2) || !inReach && waited > 12*turn.Tick
+		alone := k.Health.IsolatedFor() > aloneAfter || waited > min(aloneAfter, u.request.Timeout/2) || !inReach && waited > 12*turn.Tick
 		switch {
 		case !u.wrote && (u.position <= safe || synced && r.savesLocally()):
 		case u.position <= safe, mutant.On("one disk counts as saved") && synced:
@@ -125,7 +127,7 @@ func (r *replica) acknowledge() {
 		case waited <= u.request.Timeout:
 			return true
 		case synced:
-			u.answer = route.Refusal(call.NoQuorum, "no second disk has taken the writes to %q at %s", r.group, k.Name(k.Self))
+			u.answer = route.Refusal(call.NoQuorum, "no second disk has taken the writes to %q at %s", r.group, k.Links.Name(k.Self))
 			u.answer.Err.MaybeApplied = u.wrote
 		default:
 			u.answer = &route.Answer{Err: &call.Error{Code: call.Timeout, Detail: "this node's disk is not answering", MaybeApplied: u.wrote}}

@@ -41,7 +41,7 @@ func (r *replica) stream() *state.Stream {
 		r.closeSite()
 	}
 	if r.site == nil {
-		self := state.SeatID{Node: k.Self, Incarnation: k.Incarnation}
+		self := state.SeatID{Node: k.Self, Incarnation: k.Guard.Incarnation}
 		r.site = &site{nonce: k.Rand.Uint64(), holders: append([]state.SeatID{self}, k.places.Buddies()...)}
 		for _, seat := range r.site.holders[1:] {
 			r.site.buddies = append(r.site.buddies, buddy{seat: seat})

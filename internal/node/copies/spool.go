@@ -265,13 +265,13 @@ func (sp *spool) pressing() bool { return sp.final || sp.awaited > sp.committed 
 // abandoned reports whether a buddy should push in its site's stead.
 func (sp *spool) abandoned() bool {
 	k := sp.keeper
-	return len(sp.writes) > 0 && (sp.source == 0 || !k.Up(sp.source) || k.Now()-sp.writes[0].at > forwardAfter)
+	return len(sp.writes) > 0 && (sp.source == 0 || !k.Health.Up(sp.source) || k.Now()-sp.writes[0].at > forwardAfter)
 }
 
 // expose follows each change of the catalog, which is how a node hears that another's disk was lost or may have gone back.
 func (k *Keeper) expose() {
-	if k.exposedAt != k.CatalogVersion && !mutant.On("pending writes hide a lost disk") {
-		k.exposedAt = k.CatalogVersion
+	if k.exposedAt != k.Links.CatalogVersion && !mutant.On("pending writes hide a lost disk") {
+		k.exposedAt = k.Links.CatalogVersion
 		for _, sp := range k.spooling {
 			sp.exposed = sp.last
 		}

@@ -5,7 +5,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/member"
-	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/session"
 	"tagalong/internal/node/state"
@@ -56,7 +56,7 @@ type briefed struct {
 
 func (k *Keeper) startStandby() {
 	k.briefings = map[member.ID]briefed{}
-	mesh.Handle(k.Mesh, func(from mesh.Sender, b *briefing) {
+	frames.Handle(k.Links.Inbox, func(from frames.Sender, b *briefing) {
 		k.briefings[from.ID] = briefed{b.Sites[:min(len(b.Sites), mostBriefed)], k.Now() + 3*briefEvery}
 		if b.Leaving {
 			k.OnDown(from.ID)
@@ -65,19 +65,19 @@ func (k *Keeper) startStandby() {
 }
 
 func (k *Keeper) briefStandby(now time.Duration) {
-	if now < k.briefAt && k.Leaving == k.saidLeaving || k.Regional {
+	if now < k.briefAt && k.Guard.Leaving == k.saidLeaving || k.Health.Regional {
 		return
 	}
-	k.briefAt, k.saidLeaving = now+briefEvery, k.Leaving
-	b := briefing{Leaving: k.Leaving}
+	k.briefAt, k.saidLeaving = now+briefEvery, k.Guard.Leaving
+	b := briefing{Leaving: k.Guard.Leaving}
 	for _, r := range k.inOrder {
 		inUse := r.wantedUntil-keepUnused > now-2*briefEvery
 		if r.site != nil && inUse && r.Header.Exists() && len(b.Sites) < mostBriefed {
 			b.Sites = append(b.Sites, briefedSite{r.group, r.Header.Stamp.Ballot.Owner, state.Nodes(r.Header.Config.Voters())})
 		}
 	}
-	if neighbours := k.Geography.Neighbours(); len(b.Sites) > 0 && len(neighbours) > 0 {
-		k.Post(neighbours[0], &b, !b.Leaving)
+	if neighbours := k.Health.Geography.Neighbours(); len(b.Sites) > 0 && len(neighbours) > 0 {
+		k.Links.Post(neighbours[0], &b, !b.Leaving)
 	}
 }
 

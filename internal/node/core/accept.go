@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"tagalong/internal/member"
-	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
 )
 
@@ -12,14 +12,14 @@ func (r *Replica) report(to address, v verdict) report {
 	return report{to, v, r.Promised, r.Header.Stamp, r.Header.Base, false}
 }
 
-func (t *Table) onUpdate(from mesh.Sender, u *update) {
+func (t *Table) onUpdate(from frames.Sender, u *update) {
 	if u.Seat.Serial == copySerial {
 		t.updateCopy(from, u)
 		return
 	}
 	r := t.seat(u.Group, u.Seat)
 	if r == nil {
-		t.Send(from.ID, &ack{report{address: u.address, Verdict: unknown}, u.Ask})
+		t.Links.Send(from.ID, &ack{report{address: u.address, Verdict: unknown}, u.Ask})
 		return
 	}
 	may, sure := r.mayAccept(u)
@@ -33,7 +33,7 @@ func (t *Table) onUpdate(from mesh.Sender, u *update) {
 		v = r.accept(from, u)
 	}
 	if r.unsaved {
-		t.Witness(from)
+		t.Guard.Witness(from)
 	}
 	if len(u.Errands) > 0 && sure && v == holds && r.Header.Stamp.Ballot == u.Ballot {
 		r.vote(u)
@@ -66,7 +66,7 @@ func (t *Table) newAck() *dueAck {
 	a := t.spareAcks.Take()
 	if a.post == nil {
 		a.post = func() {
-			t.PostBy(a.to, &a.ack, a.lazy, a.by)
+			t.Links.PostBy(a.to, &a.ack, a.lazy, a.by)
 			a.by, a.Group = 0, "" // which is part of a frame
 			t.spareAcks.Put(a)
 		}
@@ -74,7 +74,7 @@ func (t *Table) newAck() *dueAck {
 	return a
 }
 
-func (r *Replica) accept(from mesh.Sender, u *update) verdict {
+func (r *Replica) accept(from frames.Sender, u *update) verdict {
 	r.assert(promiseCovers, u.Ballot.Compare(r.Promised) == 0)
 	r.assert(soundKeys, r.Sound())
 	r.unshareHeader()
@@ -104,7 +104,7 @@ func (r *Replica) accept(from mesh.Sender, u *update) verdict {
 	return v
 }
 
-func (t *Table) updateCopy(from mesh.Sender, u *update) {
+func (t *Table) updateCopy(from frames.Sender, u *update) {
 	reply := ack{report{address: u.address, Verdict: unknown}, u.Ask}
 	if m := t.Copies.Mirror(u.Group); m != nil {
 		var advanced bool

@@ -16,7 +16,7 @@ func (t *Table) Assent(group state.Group) state.Assent {
 		return state.Assent{}
 	}
 	ballot, config := r.Header.Stamp.Ballot, &r.Header.Config
-	if r.Promised != ballot || config.Joint() || !config.Has(r.ID) || !t.VouchedBy(ballot.Owner) ||
+	if r.Promised != ballot || config.Joint() || !config.Has(r.ID) || !t.Guard.VouchedBy(ballot.Owner) ||
 		!mutant.On("old disk assents") && !r.vouched() {
 		return state.Assent{}
 	}

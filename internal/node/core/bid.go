@@ -5,8 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/rollback"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 )
@@ -42,14 +43,14 @@ type bid struct {
 
 // earlyAck has overtaken another voter's promise.
 type earlyAck struct {
-	from mesh.Sender
+	from frames.Sender
 	ack  ack
 }
 
 // heldBid is what a voter has seen of one bid, in any order. It is never stored.
 type heldBid struct {
 	ballot   state.Ballot
-	from     mesh.Sender
+	from     frames.Sender
 	prepare  *prepare
 	promises []report
 }
@@ -122,10 +123,10 @@ func (r *Replica) waitInBid(b *bid, done func(bool)) {
 func (r *Replica) sendBid() {
 	t, c, b := r.table, r.campaign, r.campaign.bid
 	distance := func(seat state.SeatID) time.Duration {
-		if t.overdue(seat.Node) || t.Diverting(seat.Node) {
-			return t.RoundTrip(seat.Node) + 2*t.HedgeGrace() // which is no reason to wait for a far seat in its place
+		if t.overdue(seat.Node) || t.Health.Diverting(seat.Node) {
+			return t.Health.RoundTrip(seat.Node) + 2*t.Health.HedgeGrace() // which is no reason to wait for a far seat in its place
 		}
-		return t.RoundTrip(seat.Node)
+		return t.Health.RoundTrip(seat.Node)
 	}
 	others := r.liveOthers(r.Header.Config.Seats)
 	slices.SortStableFunc(others, func(a, b state.SeatID) int { return cmp.Compare(distance(a), distance(b)) })
@@ -135,7 +136,7 @@ func (r *Replica) sendBid() {
 	for _, seat := range b.among {
 		p := r.prepare(seat, c.ballot)
 		p.First, p.Among = r.firstUpdate(seat), append(slices.Clip(b.among), r.ID)
-		t.Send(seat.Node, p)
+		t.Links.Send(seat.Node, p)
 	}
 	r.promiseEarly(c.ballot, b.among)
 	r.mayHedge()
@@ -157,7 +158,7 @@ func (r *Replica) promiseEarly(b state.Ballot, seats []state.SeatID) {
 	r.tellEarly(func() {
 		for _, seat := range seats {
 			if seat != p.Seat {
-				r.table.Send(seat.Node, p)
+				r.table.Links.Send(seat.Node, p)
 			}
 		}
 	})
@@ -176,7 +177,7 @@ func (r *Replica) hedgeBid(before time.Duration) (waits bool) {
 	}
 	late := false
 	for _, seat := range c.bid.among {
-		if !promisedBy(seat, c.bid.promises, r.Header.Stamp) && c.began+t.RoundTrip(seat.Node) < before {
+		if !promisedBy(seat, c.bid.promises, r.Header.Stamp) && c.began+t.Health.RoundTrip(seat.Node) < before {
 			t.hedges.slow[seat.Node], late = t.Now()+overdueFor, true
 		}
 	}
@@ -187,7 +188,7 @@ func (r *Replica) hedgeBid(before time.Duration) (waits bool) {
 }
 
 // holdBid follows this seat's promise to a prepare that carries an update.
-func (r *Replica) holdBid(from mesh.Sender, p *prepare) {
+func (r *Replica) holdBid(from frames.Sender, p *prepare) {
 	r.promiseEarly(p.Ballot, p.Among)
 	// A seat that lacks the base is left to the winner.
 	if r.Header.Base != p.First.Header.Base && stepFrom(p.First.Steps, r.Header.Base) < 0 {
@@ -199,7 +200,7 @@ func (r *Replica) holdBid(from mesh.Sender, p *prepare) {
 	}
 }
 
-func (t *Table) onEarlyPromise(from mesh.Sender, p *promise) {
+func (t *Table) onEarlyPromise(from frames.Sender, p *promise) {
 	r := t.Get(p.Group)
 	if r == nil || p.Verdict != holds {
 		return
@@ -234,9 +235,9 @@ func (r *Replica) tallyBid() {
 }
 
 // claimPromise can't wait until the promise is counted: by then its seat may have restarted, and been vouched for.
-func (r *Replica) claimPromise(from mesh.Sender, p *promise) {
-	r.table.Witness(from) // which lets earlier claims lapse
-	r.table.Claim(&mesh.Claim{Group: r.Group, Seat: p.Seat, Stamp: state.Stamp{Ballot: p.Ballot}}, p.Durable)
+func (r *Replica) claimPromise(from frames.Sender, p *promise) {
+	r.table.Guard.Witness(from) // which lets earlier claims lapse
+	r.table.Guard.Claim(&rollback.Claim{Group: r.Group, Seat: p.Seat, Stamp: state.Stamp{Ballot: p.Ballot}}, p.Durable)
 }
 
 // heldBid gives what the seat has seen of a ballot's bid, or nil if it has no more use for that.
@@ -271,10 +272,10 @@ func (r *Replica) acceptBid(held *heldBid) {
 }
 
 // keepEarlyAck stores the testimony now: by the win, the voter may have restarted and been vouched for.
-func (r *Replica) keepEarlyAck(from mesh.Sender, a *ack) {
+func (r *Replica) keepEarlyAck(from frames.Sender, a *ack) {
 	if b := r.campaign.bid; b != nil && a.Ballot == r.campaign.ballot && len(b.early) < len(b.among) {
 		if !mutant.On("early answer leaves no testimony") {
-			r.table.Witness(from)
+			r.table.Guard.Witness(from)
 		}
 		b.early = append(b.early, earlyAck{from, *a})
 	}
@@ -328,7 +329,7 @@ func (r *Replica) confirmWin() {
 // tickProvisional gives up a win that no voter has confirmed in time, for a plain election.
 func (r *Replica) tickProvisional() {
 	t := r.table
-	if !slices.ContainsFunc(r.lead.links, func(k *link) bool { return k.provisional && t.Now()-k.askedAt < t.Patience(k.seat.Node) }) {
+	if !slices.ContainsFunc(r.lead.links, func(k *link) bool { return k.provisional && t.Now()-k.askedAt < t.Health.Patience(k.seat.Node) }) {
 		r.stepDown()
 		r.Campaign()
 	}

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"tagalong/internal/member"
-	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 )
@@ -34,8 +34,8 @@ type check struct {
 func (t *Table) openChecks() {
 	t.checkCensus()
 	t.checks.patrolling = t.Store.Seats > 0 && !mutant.On("idle replica isn't checked")
-	mesh.Handle(t.Mesh, t.onInquiry)
-	mesh.Handle(t.Mesh, t.onFinding)
+	frames.Handle(t.Links.Inbox, t.onInquiry)
+	frames.Handle(t.Links.Inbox, t.onFinding)
 }
 
 // Sound reports whether the replica's keys are known to be those that its header names.
@@ -98,7 +98,7 @@ func (c *check) conclude() {
 		r.judge(c.Sum)
 	}
 	for _, asker := range c.askers {
-		r.table.Send(asker, &finding{Group: r.Group, Holds: true, Stamp: r.Header.Stamp, Error: r.checksumError()})
+		r.table.Links.Send(asker, &finding{Group: r.Group, Holds: true, Stamp: r.Header.Stamp, Error: r.checksumError()})
 	}
 }
 

@@ -23,7 +23,7 @@ func (r *Replica) Subscribe(node member.ID, stamp, base state.Stamp, valuesOnly 
 	if k == noLink {
 		k = r.addLink(seat, base)
 		k.sentSeq, k.valuesOnly = stamp.Seq, valuesOnly
-	} else if k.transfer == nil && stamp.Seq < k.sentSeq && r.table.Now()-time.Duration(k.asked) > 4*r.table.Patience(node)+lazyAllowance {
+	} else if k.transfer == nil && stamp.Seq < k.sentSeq && r.table.Now()-time.Duration(k.asked) > 4*r.table.Health.Patience(node)+lazyAllowance {
 		k.base, k.sentSeq = base, stamp.Seq // the last update was lost
 	}
 	k.until, k.feedAt, k.resends, k.heldBase = r.table.Now()+CopyLease, r.table.Now(), 0, base
@@ -45,7 +45,7 @@ func (r *Replica) Copies() (nodes []member.ID) {
 func (r *Replica) leaveCopies() {
 	l := r.lead
 	for _, k := range l.links {
-		if k.isCopy() && r.large() && k.transfer == nil && k.sentSeq < l.committed.Stamp.Seq && r.table.Up(k.seat.Node) {
+		if k.isCopy() && r.large() && k.transfer == nil && k.sentSeq < l.committed.Stamp.Seq && r.table.Health.Up(k.seat.Node) {
 			r.send(k, l.committed, false)
 		}
 	}
@@ -57,7 +57,7 @@ func (r *Replica) feedCopies() {
 	l.links = slices.DeleteFunc(l.links, func(k *link) bool { return k.isCopy() && k.until <= now })
 	for _, k := range l.links {
 		switch {
-		case !k.isCopy() || !t.Up(k.seat.Node):
+		case !k.isCopy() || !t.Health.Up(k.seat.Node):
 		case k.transfer != nil:
 			r.sendPiece(k)
 		case k.sentSeq >= l.committed.Stamp.Seq:

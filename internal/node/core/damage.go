@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
@@ -75,26 +75,26 @@ func (r *Replica) quarantine(by state.Checksum) {
 
 func (d *damage) inquire() {
 	t := d.replica.table
-	if t.Now() < d.askAt || !t.Started() {
+	if t.Now() < d.askAt || !t.Links.Started() {
 		return
 	}
 	d.askAt = t.Now() + inquireEvery
 	for _, seat := range d.awaited {
-		if t.Up(seat.Node) {
-			t.Send(seat.Node, &inquiry{d.replica.Group})
+		if t.Health.Up(seat.Node) {
+			t.Links.Send(seat.Node, &inquiry{d.replica.Group})
 		}
 	}
 }
 
-func (t *Table) onInquiry(from mesh.Sender, q *inquiry) {
+func (t *Table) onInquiry(from frames.Sender, q *inquiry) {
 	if r := t.Get(q.Group); r != nil && r.Header.Exists() {
 		r.check(from.ID)
 	} else {
-		t.Send(from.ID, &finding{Group: q.Group})
+		t.Links.Send(from.ID, &finding{Group: q.Group})
 	}
 }
 
-func (t *Table) onFinding(from mesh.Sender, f *finding) {
+func (t *Table) onFinding(from frames.Sender, f *finding) {
 	sender := func(seat state.SeatID) bool { return seat.Node == from.ID }
 	for _, d := range t.checks.failed {
 		if d.replica.Group != f.Group || !slices.ContainsFunc(d.awaited, sender) {
@@ -102,14 +102,14 @@ func (t *Table) onFinding(from mesh.Sender, f *finding) {
 		}
 		if f.Error == d.error && !mutant.On("shared fault condemns every disk") {
 			t.Log.Error("a group has the same fault on other nodes, so no disk is to blame: restore it from a backup under another name",
-				"group", string(f.Group), "other", t.Name(from.ID))
+				"group", string(f.Group), "other", t.Links.Name(from.ID))
 			d.awaited = nil
 			continue
 		}
 		// A sound replica that lags may only have missed the faulty write.
 		d.awaited = slices.DeleteFunc(d.awaited, func(seat state.SeatID) bool { return sender(seat) || t.Retired(seat) })
 		if sound := f.Holds && f.Error == (state.Checksum{}); sound && !f.Stamp.Less(d.replica.Header.Stamp) || len(d.awaited) == 0 {
-			t.OnOldDisk(fmt.Sprintf("this node's replica of %q is damaged", f.Group))
+			t.Guard.OnOldDisk(fmt.Sprintf("this node's replica of %q is damaged", f.Group))
 		}
 	}
 }

@@ -35,7 +35,7 @@ func (r *Replica) noteEra(b state.Ballot) {
 
 // tellEarly calls tell once others may hear of the seat's promise, which is usually before its sync.
 func (r *Replica) tellEarly(tell func()) {
-	r.table.PromiseEarly(r.dirty)
+	r.table.Guard.PromiseEarly(r.dirty)
 	r.table.Await(r.table.doubts.eraBegun, tell)
 }
 
@@ -67,8 +67,8 @@ func (r *Replica) doubt(shown *state.Config, leader member.ID) bool {
 	if !useful || !slices.ContainsFunc(held.Voters(), t.silent) && !slices.ContainsFunc(shown.Voters(), t.silent) || !r.Sound() {
 		return false
 	}
-	unheard := func(seat state.SeatID) bool { return t.Live(seat) && !t.Heard(seat.Node) }
-	if t.Copied() || slices.ContainsFunc(held.Voters(), unheard) || slices.ContainsFunc(shown.Voters(), unheard) {
+	unheard := func(seat state.SeatID) bool { return t.Live(seat) && !t.Guard.Heard(seat.Node) }
+	if t.Guard.Copied() || slices.ContainsFunc(held.Voters(), unheard) || slices.ContainsFunc(shown.Voters(), unheard) {
 		return false
 	}
 	t.doubts.groups[r.Group] = true

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/paxos"
 	"tagalong/internal/node/state"
@@ -90,14 +90,14 @@ func (r *Replica) send(k *link, header *state.Header, lazy bool) {
 		u.Spare /= 2
 		sendBy = r.table.frameBy(u)
 	}
-	r.table.PostBy(k.seat.Node, r.ask(k, u), lazy, sendBy)
+	r.table.Links.PostBy(k.seat.Node, r.ask(k, u), lazy, sendBy)
 	u.Steps = nil
 }
 
 // frameBy is the time until which an update or its answer may wait for a frame, or zero. A wait may end in a wake-up of its own,
 // and on busy machines any wake-up may be late. So a caller's messages wait only while lateness is small beside their spare time.
 func (t *Table) frameBy(u *update) time.Duration {
-	if u.Spare == 0 || !u.Lazy && u.Spare <= t.Slack() {
+	if u.Spare == 0 || !u.Lazy && u.Spare <= t.Health.Slack() {
 		return 0
 	}
 	return t.Now() + u.Spare
@@ -123,7 +123,7 @@ func (r *Replica) ask(k *link, u *update) *update {
 // lazyAllowance covers the waits of a lazy update, its sync and its answer.
 const lazyAllowance = 3*turn.Leisure + turn.Tick
 
-func (t *Table) onAck(from mesh.Sender, a *ack) {
+func (t *Table) onAck(from frames.Sender, a *ack) {
 	r := t.resident.get(a.Group)
 	if r != nil && r.campaign != nil {
 		r.keepEarlyAck(from, a)
@@ -140,9 +140,9 @@ func (t *Table) onAck(from mesh.Sender, a *ack) {
 		r.Hear(a.Promised)
 		// An owner that it can't reach has reached this seat. Taking the group straight back would leave neither the time to commit,
 		// so a call that waits goes to this seat, which reaches both.
-		if !t.Up(a.Promised.Owner) && l.awaited() != nil && r.Header.Config.Has(k.seat) {
+		if !t.Health.Up(a.Promised.Owner) && l.awaited() != nil && r.Header.Config.Has(k.seat) {
 			r.passTo(k.seat, a.Promised)
-		} else if !t.Up(a.Promised.Owner) {
+		} else if !t.Health.Up(a.Promised.Owner) {
 			r.deferTo(from.ID)
 		}
 		if !l.parting {
@@ -165,7 +165,7 @@ func (t *Table) onAck(from mesh.Sender, a *ack) {
 	}
 	news := k.Step(l.ballot, paxos.Ack{Stamp: a.Stamp, Ask: a.Ask, Doubtful: a.Doubtful})
 	if news.Holds || news.EndsDoubt {
-		t.Witness(from)
+		t.Guard.Witness(from)
 	}
 	if news.Holds && k.provisional {
 		r.confirmWin()
@@ -257,8 +257,8 @@ func (r *Replica) resend() {
 			late = late || needed && k.owes() // so another is asked in its place
 			k.base, k.sentSeq, k.asked, k.transfer = k.heldBase, 0, k.Answered, nil
 			r.skip(k)
-		case now-k.askedAt > k.transfer.allowance()+t.Patience(k.seat.Node)<<min(k.resends, 3):
-			t.Probe(k.seat.Node)
+		case now-k.askedAt > k.transfer.allowance()+t.Health.Patience(k.seat.Node)<<min(k.resends, 3):
+			t.Health.Probe(k.seat.Node)
 			k.askedAt, k.resends, late = now, min(k.resends+1, maxResends), true
 			if k.transfer != nil {
 				k.transfer.sent = false
@@ -268,7 +268,7 @@ func (r *Replica) resend() {
 		}
 	}
 	w := l.awaited()
-	keptWaiting := w != nil && now-w.since > max(turn.Tick/2, t.Slack())
+	keptWaiting := w != nil && now-w.since > max(turn.Tick/2, t.Health.Slack())
 	if (late || keptWaiting) && r.mayVote() {
 		r.feed(true)
 		r.feedCopies()
@@ -289,7 +289,7 @@ func (r *Replica) Refresh() {
 // skip notes a seat to bring up to date when its node is back. Any that isn't noted catches up at the group's next call.
 func (r *Replica) skip(k *link) {
 	const most = 100_000
-	if groups := r.table.skipped[k.seat.Node]; !k.skipped && !k.isCopy() && len(groups) < most && !r.table.Up(k.seat.Node) {
+	if groups := r.table.skipped[k.seat.Node]; !k.skipped && !k.isCopy() && len(groups) < most && !r.table.Health.Up(k.seat.Node) {
 		k.skipped, r.table.skipped[k.seat.Node] = true, append(groups, r.Group)
 	}
 }

@@ -6,8 +6,8 @@ import (
 
 	"tagalong/internal/member"
 	"tagalong/internal/node/directory"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/keyspace"
-	"tagalong/internal/node/mesh"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/rollback"
 	"tagalong/internal/node/state"
@@ -77,10 +77,10 @@ func (t *Table) openFloors() {
 	}
 	for _, w := range t.flights.stored {
 		for _, claim := range w.claimsOn(func(node member.ID) bool { return node != t.Self && !mutant.On("owner makes no claim") }) {
-			t.Claim(&claim, rollback.UnknownMark)
+			t.Guard.Claim(&claim, rollback.UnknownMark)
 		}
 	}
-	t.OnClaims, t.BeforeSync = t.onClaims, t.storeFlights
+	t.Guard.OnClaims, t.BeforeSync = t.onClaims, t.storeFlights
 }
 
 // claims is false of the root. A floor outlasts its claimant's disk until that is retired, and retiring it is a write to the root.
@@ -115,14 +115,14 @@ func (t *Table) storeFlights() {
 
 // claimOwner is for an update that left before its owner had synced it. A learner makes no claim:
 // it isn't counted, and no candidate would ask it for the state that it claimed.
-func (r *Replica) claimOwner(from mesh.Sender, u *update) {
+func (r *Replica) claimOwner(from frames.Sender, u *update) {
 	if u.Durable <= from.Mark() || !u.Header.Config.Has(r.ID) || mutant.On("follower makes no claim") {
 		return
 	}
 	for _, seat := range u.Header.Config.Voters() {
 		if seat.Node == from.ID {
 			r.table.claim = rollback.Claim{Group: r.Group, Seat: seat, Stamp: u.Header.Stamp}
-			r.table.Claim(&r.table.claim, u.Durable)
+			r.table.Guard.Claim(&r.table.claim, u.Durable)
 		}
 	}
 }

@@ -1,7 +1,7 @@
 package core
 
 import (
-	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 )
@@ -28,7 +28,7 @@ func (r *Replica) handOff(k *link, c *change) {
 				r.feed(true)
 				r.leaveCopies()
 				message.Note = t.Tenant.Parting(r, k.seat.Node) // only now, as it tells a caller where to go
-				t.Send(k.seat.Node, message)
+				t.Links.Send(k.seat.Node, message)
 				r.endChange(l)
 				l.handed = !mutant.On("sender resumes after a handoff")
 				r.roleChanged()
@@ -37,7 +37,7 @@ func (r *Replica) handOff(k *link, c *change) {
 	})
 }
 
-func (t *Table) onHandoff(from mesh.Sender, h *handoff) {
+func (t *Table) onHandoff(from frames.Sender, h *handoff) {
 	r := t.Get(h.Group)
 	// An earlier run may have used this ballot and forgotten.
 	if r == nil || r.ID != h.Seat || !r.mayVote() || h.Run != t.Run {
@@ -46,12 +46,12 @@ func (t *Table) onHandoff(from mesh.Sender, h *handoff) {
 	if voter := r.voter(); !voter.Inherit(h.Ballot, h.Stamp) {
 		return
 	}
-	t.Witness(from)
+	t.Guard.Witness(from)
 	if r.campaign != nil {
 		r.endCampaign()
 	}
 	d := state.NewDraft(r.Header, r.Keys())
-	move := state.Move{At: t.Time().UnixMilli(), From: from.ID, To: t.Self, Reason: h.Reason}
+	move := state.Move{At: t.Health.Time().UnixMilli(), From: from.ID, To: t.Self, Reason: h.Reason}
 	d.LogMove(move)
 	reorder(&d.Header.Config, h.Order)
 	r.takeLead(h.Ballot, d.Header, d.Changes())

@@ -30,7 +30,7 @@ type quorumAsked struct{ needed, able, answering, quick int }
 // wants reports whether the next seat is needed for the quorum, or as a spare for one that is overdue or slow.
 // A far seat is no spare: the call would be late with it too.
 func (q *quorumAsked) wants(t *Table, k *link) bool {
-	return q.able < q.needed || q.answering < q.needed && t.Timely(k.seat.Node) || q.quick < q.needed && t.Spare(k.seat.Node)
+	return q.able < q.needed || q.answering < q.needed && t.Health.Timely(k.seat.Node) || q.quick < q.needed && t.Health.Spare(k.seat.Node)
 }
 
 // count leaves out a seat that is catching up.
@@ -39,7 +39,7 @@ func (q *quorumAsked) count(t *Table, k *link) {
 		return
 	}
 	if q.able++; !t.overdue(k.seat.Node) {
-		if q.answering++; !t.Slow(k.seat.Node) {
+		if q.answering++; !t.Health.Slow(k.seat.Node) {
 			q.quick++
 		}
 	}
@@ -48,7 +48,7 @@ func (q *quorumAsked) count(t *Table, k *link) {
 // timeAnswer notes how long a seat took, unless it was at leisure or had a snapshot to take.
 func (t *Table) timeAnswer(k *link) {
 	if !k.lazy && !k.isCopy() && k.transfer == nil {
-		t.NoteAnswer(k.seat.Node, t.Now()-k.askedAt)
+		t.Health.NoteAnswer(k.seat.Node, t.Now()-k.askedAt)
 	}
 }
 
@@ -64,7 +64,7 @@ func (t *Table) Hedge() {
 	if now < h.dueAt {
 		return
 	}
-	grace := t.HedgeGrace()
+	grace := t.Health.HedgeGrace()
 	h.dueAt = now + grace/4
 	turn.Visit(&h.waiting, func(r *Replica) bool {
 		r.hedging = r.Owns() && r.hedge(now-grace) || r.campaign != nil && r.hedgeBid(now-grace)
@@ -84,7 +84,7 @@ func (r *Replica) hedge(before time.Duration) (waits bool) {
 		if k.isCopy() || k.lazy || !k.owes() || k.Match >= w.seq && k.Answered >= w.ask {
 			continue
 		}
-		if trip := t.RoundTrip(k.seat.Node); max(k.askedAt, w.since)+trip+turn.Grace(quorumTrip-trip) < before {
+		if trip := t.Health.RoundTrip(k.seat.Node); max(k.askedAt, w.since)+trip+turn.Grace(quorumTrip-trip) < before {
 			t.hedges.slow[k.seat.Node], late = t.Now()+overdueFor, true
 		}
 	}

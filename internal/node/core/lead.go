@@ -341,11 +341,11 @@ func (r *Replica) count() {
 		if claimed || mutant.On("commit before testimony is stored") || mutant.On("owner counts its unsynced copy") {
 			r.commit(l, held)
 		} else {
-			t.AwaitAtLeisure(t.Witnessed(), func() { r.commit(l, held) })
+			t.AwaitAtLeisure(t.Guard.Witnessed(), func() { r.commit(l, held) })
 		}
 	}
 	if l.counted > l.committed.Stamp.Seq && l.urgent() {
-		t.Hurry(t.Witnessed())
+		t.Hurry(t.Guard.Witnessed())
 	}
 	r.anchor()
 	r.release(l)

@@ -87,9 +87,9 @@ func (r *Replica) relink() {
 	heir := t.Heir(config, t.Self)
 	distance := func(k *link) time.Duration {
 		if k.seat.Node == heir {
-			return t.RoundTrip(heir) - time.Millisecond/2
+			return t.Health.RoundTrip(heir) - time.Millisecond/2
 		}
-		return t.RoundTrip(k.seat.Node)
+		return t.Health.RoundTrip(k.seat.Node)
 	}
 	slices.SortStableFunc(l.links, func(a, b *link) int { return cmp.Compare(distance(a), distance(b)) })
 }

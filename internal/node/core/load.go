@@ -5,8 +5,8 @@ import (
 	"strings"
 
 	"tagalong/internal/env"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/keyspace"
-	"tagalong/internal/node/mesh"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/wire"
 )
@@ -61,7 +61,7 @@ func readSeat(disk env.Reader, group state.Group) {
 }
 
 // receiveUpdate is onUpdate, after a prefetch if the seat is cold.
-func (t *Table) receiveUpdate(from mesh.Sender, u *update) {
+func (t *Table) receiveUpdate(from frames.Sender, u *update) {
 	if u.Seat.Serial == copySerial || !t.Cold(u.Group) {
 		t.onUpdate(from, u)
 		return
@@ -69,7 +69,7 @@ func (t *Table) receiveUpdate(from mesh.Sender, u *update) {
 	kept, sender := *u, from
 	kept.Steps, kept.Header.Config.Seats = slices.Clone(u.Steps), slices.Clone(u.Header.Config.Seats)
 	t.Prefetch(u.Group, func() {
-		if t.Admits(sender) { // it may have restarted meanwhile
+		if t.Guard.Admits(sender) { // it may have restarted meanwhile
 			t.onUpdate(sender, &kept)
 		}
 	})

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/wire"
@@ -50,7 +50,7 @@ func (r *Replica) mayPatch(k *link) bool {
 func (p *piece) asksForSteps() bool { return p.Number == 0 && !p.Last && len(p.Changes) == 0 }
 
 // tellLastSteps follows a piece that the seat has taken. It goes ahead of the ack.
-func (r *Replica) tellLastSteps(from mesh.Sender, u *update) {
+func (r *Replica) tellLastSteps(from frames.Sender, u *update) {
 	if !u.Piece.asksForSteps() || r.tail == nil {
 		return
 	}
@@ -65,10 +65,10 @@ func (r *Replica) tellLastSteps(from mesh.Sender, u *update) {
 		}
 		m.Steps, end = append(m.Steps, touched{s.From, keys}), s.From
 	}
-	r.table.Send(from.ID, m)
+	r.table.Links.Send(from.ID, m)
 }
 
-func (t *Table) onLastSteps(from mesh.Sender, m *lastSteps) {
+func (t *Table) onLastSteps(from frames.Sender, m *lastSteps) {
 	r := t.resident.get(m.Group)
 	if r == nil || !r.Owns() || r.lead.ballot != m.Ballot || m.Seat.Node != from.ID {
 		return

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"tagalong/internal/member"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/keyspace"
-	"tagalong/internal/node/mesh"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/wire"
@@ -29,7 +29,7 @@ func (t *Table) Release(group state.Group, config state.Config, nodes []member.I
 		if owed := t.owed(node, group); owed == nil || owed.Config.Number < config.Number {
 			t.Disk.Set(releaseKey(node, group), wire.Encode(message))
 		}
-		t.Post(node, message, true)
+		t.Links.Post(node, message, true)
 	}
 }
 
@@ -59,30 +59,30 @@ func (t *Table) tickReleases() {
 			}
 			node, owed = to, append(owed, new(release))
 			wire.MustDecode(value, owed[len(owed)-1])
-			return len(owed) < releasesAtOnce && t.Up(member.ID(node))
+			return len(owed) < releasesAtOnce && t.Health.Up(member.ID(node))
 		})
 		if node == 0 {
 			return
 		}
-		if from = node + 1; t.Up(member.ID(node)) {
-			t.Probe(member.ID(node))
+		if from = node + 1; t.Health.Up(member.ID(node)) {
+			t.Health.Probe(member.ID(node))
 			for _, message := range owed {
-				t.Post(member.ID(node), message, true)
+				t.Links.Post(member.ID(node), message, true)
 			}
 		}
 	}
 }
 
-func (t *Table) onRelease(from mesh.Sender, m *release) {
+func (t *Table) onRelease(from frames.Sender, m *release) {
 	if r := t.Get(m.Group); r != nil {
 		r.Obey(m.Config)
-	} else if !m.Config.Has(state.SeatID{Node: t.Self, Incarnation: t.Incarnation, Serial: state.BirthSerial}) {
+	} else if !m.Config.Has(state.SeatID{Node: t.Self, Incarnation: t.Guard.Incarnation, Serial: state.BirthSerial}) {
 		t.bury(m.Group) // a birth seat that was never used must not come into being now
 	}
-	t.Await(t.Unsynced(), func() { t.Post(from.ID, &released{m.Group, m.Config.Number}, true) })
+	t.Await(t.Unsynced(), func() { t.Links.Post(from.ID, &released{m.Group, m.Config.Number}, true) })
 }
 
-func (t *Table) onReleased(from mesh.Sender, m *released) {
+func (t *Table) onReleased(from frames.Sender, m *released) {
 	if owed := t.owed(from.ID, m.Group); owed != nil && owed.Config.Number <= m.Number {
 		t.Disk.Delete(releaseKey(from.ID, m.Group))
 	}

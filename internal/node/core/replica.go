@@ -123,7 +123,7 @@ func (r *Replica) Hear(b state.Ballot) {
 }
 
 // Live reports whether a seat is believed able to answer.
-func (t *Table) Live(seat state.SeatID) bool { return t.Up(seat.Node) && !t.Retired(seat) }
+func (t *Table) Live(seat state.SeatID) bool { return t.Health.Up(seat.Node) && !t.Retired(seat) }
 
 // QuorumInReach reports whether enough seats are believed able to answer.
 func (r *Replica) QuorumInReach() bool { return r.Header.Config.Quorum(r.table.Live) }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tagalong/internal/member"
-	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 )
@@ -65,7 +65,7 @@ func (r *Replica) enlist() {
 	}
 	for i, node := range c.nodes {
 		if c.seats[i].Node == 0 {
-			r.table.Post(node, &enlist{address{r.Group, r.seatOn(node), r.lead.ballot}, c.under, i == 0, !c.urgent}, !c.urgent)
+			r.table.Links.Post(node, &enlist{address{r.Group, r.seatOn(node), r.lead.ballot}, c.under, i == 0, !c.urgent}, !c.urgent)
 		}
 	}
 }
@@ -80,13 +80,13 @@ func (r *Replica) seatOn(node member.ID) state.SeatID {
 	return state.SeatID{}
 }
 
-func (t *Table) onEnlist(from mesh.Sender, e *enlist) {
+func (t *Table) onEnlist(from frames.Sender, e *enlist) {
 	// A birth seat must come into being before another takes its place, or its group would lose a voter.
 	t.seat(e.Group, e.Seat)
 	r := t.Get(e.Group)
 	willing, ready := t.Tenant.Welcome(e.Group)
 	if r == nil && !willing {
-		t.Send(from.ID, &enlisted{report{address: e.address, Verdict: unknown}, e.Under})
+		t.Links.Send(from.ID, &enlisted{report{address: e.address, Verdict: unknown}, e.Under})
 		return
 	}
 	if r == nil {
@@ -103,11 +103,11 @@ func (t *Table) onEnlist(from mesh.Sender, e *enlist) {
 		if !e.Lazy {
 			t.Hurry(r.dirty)
 		}
-		t.AwaitAtLeisure(r.dirty, func() { t.Post(from.ID, reply, e.Lazy) })
+		t.AwaitAtLeisure(r.dirty, func() { t.Links.Post(from.ID, reply, e.Lazy) })
 	}
 }
 
-func (t *Table) onEnlisted(from mesh.Sender, e *enlisted) {
+func (t *Table) onEnlisted(from frames.Sender, e *enlisted) {
 	r := t.resident.get(e.Group)
 	if r == nil || !r.Owns() || r.lead.ballot != e.Ballot || r.lead.change == nil || r.lead.change.under != e.Under {
 		return
@@ -121,7 +121,7 @@ func (t *Table) onEnlisted(from mesh.Sender, e *enlisted) {
 		r.endChange(l)
 		return
 	}
-	t.Witness(from)
+	t.Guard.Witness(from)
 	c.seats[i], c.progressAt = e.Seat, t.Now()
 	if l.link(e.Seat) == noLink {
 		r.addLink(e.Seat, e.Base)
@@ -184,7 +184,7 @@ func (r *Replica) advanceChange() {
 
 // leave has an owner that isn't among its group's next seats hand off to one that is.
 func (r *Replica) leave(seats []state.SeatID) {
-	live := slices.DeleteFunc(slices.Clone(seats), func(seat state.SeatID) bool { return r.Gone(seat) || !r.table.Up(seat.Node) })
+	live := slices.DeleteFunc(slices.Clone(seats), func(seat state.SeatID) bool { return r.Gone(seat) || !r.table.Health.Up(seat.Node) })
 	if len(live) > 0 {
 		// The first in line may reach no quorum, and be why this node took over.
 		live = live[r.table.Rand.IntN(len(live)):]
@@ -272,7 +272,7 @@ func (r *Replica) endChange(l *leadership) {
 func (r *Replica) enlistsInVain() bool {
 	c := r.lead.change
 	for i, node := range c.nodes {
-		if c.seats[i].Node == 0 && !r.table.Up(node) {
+		if c.seats[i].Node == 0 && !r.table.Health.Up(node) {
 			return true
 		}
 	}
@@ -289,7 +289,7 @@ func (r *Replica) tickChange() {
 			c.progressAt = t.Now()
 		}
 	}
-	if t.Now()-c.progressAt > changePatience || !t.Up(c.nodes[0]) || r.enlistsInVain() {
+	if t.Now()-c.progressAt > changePatience || !t.Health.Up(c.nodes[0]) || r.enlistsInVain() {
 		r.endChange(l)
 		// Either side of a committed joint config is safe to go on with.
 		if config := r.Header.Config; config.Joint() && r.ConfigCommitted() && slices.Contains(config.Seats, r.ID) {
@@ -297,10 +297,10 @@ func (r *Replica) tickChange() {
 		}
 		return
 	}
-	if t.Now()-c.enlistedAt > 2*t.Patience(c.nodes[0])+lazyAllowance {
+	if t.Now()-c.enlistedAt > 2*t.Health.Patience(c.nodes[0])+lazyAllowance {
 		for i, node := range c.nodes {
 			if c.seats[i].Node == 0 {
-				t.Probe(node)
+				t.Health.Probe(node)
 			}
 		}
 		r.enlist()

@@ -42,7 +42,7 @@ func (r *Replica) waits() bool {
 	needed := r.needsAnswers()
 	return slices.ContainsFunc(l.links, func(k *link) bool {
 		if k.isCopy() {
-			return r.table.Up(k.seat.Node) && (k.feedAt != 0 || k.transfer != nil)
+			return r.table.Health.Up(k.seat.Node) && (k.feedAt != 0 || k.transfer != nil)
 		}
 		return k.provisional || k.awaited(needed) && (k.owes() || r.table.Live(k.seat))
 	})

@@ -69,7 +69,7 @@ func (r *Replica) Shortcut(e Errand) *Shortcut {
 	}
 	needed, asks := len(config.Seats)/2, l.unsealed || l.wantAsk > l.confirmed
 	if !asks || needed == 0 || config.Joint() || !r.claimsSuffice() || !config.Has(r.ID) || !r.claims() || r.doubtful() ||
-		t.RoundTrip(e.Entry)+r.quorumTrip(needed) < longWay-3*t.Pace {
+		t.Health.RoundTrip(e.Entry)+r.quorumTrip(needed) < longWay-3*t.Pace {
 		return nil
 	}
 	followers := slices.DeleteFunc(slices.Clone(config.Seats), func(seat state.SeatID) bool { return seat == r.ID })
@@ -86,7 +86,7 @@ func (r *Replica) Shortcut(e Errand) *Shortcut {
 func (r *Replica) quorumTrip(needed int) (trip time.Duration) {
 	for _, k := range r.lead.links {
 		if needed > 0 && !k.isCopy() && r.table.Live(k.seat) {
-			needed, trip = needed-1, r.table.RoundTrip(k.seat.Node)
+			needed, trip = needed-1, r.table.Health.RoundTrip(k.seat.Node)
 		}
 	}
 	return trip
@@ -102,7 +102,7 @@ func (r *Replica) vote(u *update) {
 				e.seq = max(e.seq, stamp.Seq)
 			}
 			if e.seq <= stamp.Seq {
-				t.Send(e.Entry, &Vote{e.Number, seat, state.Stamp{Ballot: stamp.Ballot, Seq: e.seq}})
+				t.Links.Send(e.Entry, &Vote{e.Number, seat, state.Stamp{Ballot: stamp.Ballot, Seq: e.seq}})
 			}
 		}
 	})
@@ -110,7 +110,7 @@ func (r *Replica) vote(u *update) {
 
 func (t *Table) openPledges() {
 	t.pledges.open(t.Disk, keyspace.Pledges)
-	t.Pledges = t.pledgesOn
+	t.Guard.Pledges = t.pledgesOn
 }
 
 // pledge replaces the pledge of the same ballot, which it covers. Those of earlier ballots may name other seats.

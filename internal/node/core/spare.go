@@ -28,5 +28,5 @@ func (r *Replica) seatSpares(k *link, u *update) time.Duration {
 	case u.Lazy, needed < 2, len(u.Errands) > 0, l.handed, l.change != nil, !r.Header.Settled():
 		return 0
 	}
-	return turn.Grace(r.quorumTrip(needed) - r.table.RoundTrip(k.seat.Node))
+	return turn.Grace(r.quorumTrip(needed) - r.table.Health.RoundTrip(k.seat.Node))
 }

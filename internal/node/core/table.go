@@ -12,10 +12,13 @@ import (
 
 	"tagalong/internal/env"
 	"tagalong/internal/member"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/liveness"
 	"tagalong/internal/node/mesh"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/reuse"
+	"tagalong/internal/node/rollback"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/node/wire"
@@ -64,7 +67,12 @@ type Counters struct{ Handoffs, Takeovers, Evictions, BytesCopied uint64 }
 
 // Table is a node's seats. Those in use are resident; the rest cost only disk.
 type Table struct {
-	*mesh.Mesh
+	*turn.Turns
+	Self   member.ID
+	Links  *frames.Links
+	Health *liveness.Detector
+	Guard  *rollback.Guard
+
 	Store      *state.Store
 	Tenant     Tenant
 	Copies     Copies
@@ -95,7 +103,7 @@ type Table struct {
 	// Every write would otherwise allocate these.
 	coder        wire.Coder
 	outgoing     update
-	claim        mesh.Claim
+	claim        rollback.Claim
 	key, record  []byte
 	spareHeaders reuse.Stack[state.Header]
 	spareDrafts  reuse.Stack[state.Draft]
@@ -104,24 +112,27 @@ type Table struct {
 
 // NewTable opens a node's seats. The caller sets Tenant and Copies before the turn ends.
 func NewTable(m *mesh.Mesh, memoryBytes int64) *Table {
-	t := &Table{Mesh: m, Store: state.OpenStore(m.Disk), skipped: map[member.ID][]state.Group{}, budget: memoryBytes, tickedAt: m.Now(), lastWake: math.MaxInt64}
+	t := &Table{
+		Turns: m.Turns, Self: m.Self, Links: m.Links, Health: m.Health, Guard: m.Guard,
+		Store: state.OpenStore(m.Disk), skipped: map[member.ID][]state.Group{}, budget: memoryBytes, tickedAt: m.Now(), lastWake: math.MaxInt64,
+	}
 	t.hedges.slow = map[member.ID]time.Duration{}
 	t.vetted = map[state.Group]uint64{}
 	t.doubts.groups = map[state.Group]bool{}
 	t.openChecks()
 	t.openFloors()
 	t.openPledges()
-	mesh.HandleInPlace(m, t.receiveUpdate)
-	mesh.HandleInPlace(m, t.onAck)
-	mesh.Handle(m, t.onPrepare)
-	mesh.Handle(m, t.onPromise)
-	mesh.Handle(m, t.onNudge)
-	mesh.Handle(m, t.onLastSteps)
-	mesh.Handle(m, t.onHandoff)
-	mesh.Handle(m, t.onEnlist)
-	mesh.Handle(m, t.onEnlisted)
-	mesh.Handle(m, t.onRelease)
-	mesh.Handle(m, t.onReleased)
+	frames.HandleInPlace(m.Links.Inbox, t.receiveUpdate)
+	frames.HandleInPlace(m.Links.Inbox, t.onAck)
+	frames.Handle(m.Links.Inbox, t.onPrepare)
+	frames.Handle(m.Links.Inbox, t.onPromise)
+	frames.Handle(m.Links.Inbox, t.onNudge)
+	frames.Handle(m.Links.Inbox, t.onLastSteps)
+	frames.Handle(m.Links.Inbox, t.onHandoff)
+	frames.Handle(m.Links.Inbox, t.onEnlist)
+	frames.Handle(m.Links.Inbox, t.onEnlisted)
+	frames.Handle(m.Links.Inbox, t.onRelease)
+	frames.Handle(m.Links.Inbox, t.onReleased)
 	return t
 }
 
@@ -171,7 +182,7 @@ func (t *Table) admit(r *Replica) {
 
 func (t *Table) create(group state.Group, serial uint32, mintedUnder uint64) *Replica {
 	r := t.newReplica(group)
-	r.ID = state.SeatID{Node: t.Self, Incarnation: t.Incarnation, Serial: serial}
+	r.ID = state.SeatID{Node: t.Self, Incarnation: t.Guard.Incarnation, Serial: serial}
 	r.MintedUnder, r.Slot = mintedUnder, t.Store.NewSlot()
 	t.Store.Seats++
 	t.admit(r)
@@ -187,12 +198,12 @@ func (t *Table) seat(group state.Group, id state.SeatID) *Replica {
 		}
 		return r
 	}
-	if mutant.On("wiped seat votes") && id.Node == t.Self && id.Incarnation < t.Incarnation {
+	if mutant.On("wiped seat votes") && id.Node == t.Self && id.Incarnation < t.Guard.Incarnation {
 		r := t.create(group, id.Serial, 1)
 		r.ID = id
 		return r
 	}
-	if id != (state.SeatID{Node: t.Self, Incarnation: t.Incarnation, Serial: state.BirthSerial}) {
+	if id != (state.SeatID{Node: t.Self, Incarnation: t.Guard.Incarnation, Serial: state.BirthSerial}) {
 		return nil
 	}
 	if t.buried(group) && !mutant.On("late birth recreates a seat") {
@@ -206,7 +217,7 @@ func (t *Table) Birth(group state.Group, first state.Header) *Replica {
 	if r := t.Get(group); r != nil && r.Header.Exists() {
 		return r
 	}
-	id := state.SeatID{Node: t.Self, Incarnation: t.Incarnation, Serial: state.BirthSerial}
+	id := state.SeatID{Node: t.Self, Incarnation: t.Guard.Incarnation, Serial: state.BirthSerial}
 	if !first.Config.Has(id) {
 		return nil
 	}
@@ -231,7 +242,7 @@ func (t *Table) ask() uint64 {
 
 // Retired reports whether the seat's disk has been replaced or removed. A copy is tied to no disk.
 func (t *Table) Retired(seat state.SeatID) bool {
-	return seat.Serial != copySerial && t.Mesh.Retired(seat.Node, seat.Incarnation)
+	return seat.Serial != copySerial && t.Guard.Retired(seat.Node, seat.Incarnation)
 }
 
 // Flush stores and sends what this turn has changed, and reports whether there was anything.
@@ -260,7 +271,7 @@ func (t *Table) Tick() {
 // Evict drops replicas from memory while they are too many or long unused. An evicted owner is still the owner.
 func (t *Table) Evict() {
 	residence := residenceAtWork
-	if t.Resting() {
+	if t.Health.Resting() {
 		residence = idleResidence
 	}
 	for tries := t.resident.count; tries > 0; tries-- {

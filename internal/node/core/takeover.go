@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tagalong/internal/member"
-	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/paxos"
 	"tagalong/internal/node/state"
@@ -29,7 +29,7 @@ type campaign struct {
 
 // deferTo has a limit, since false alarms make a node patient for seconds, and two seats may each be deferring to the other.
 func (r *Replica) deferTo(node member.ID) {
-	wait := 6 * r.table.Patience(node)
+	wait := 6 * r.table.Health.Patience(node)
 	if !mutant.On("seat defers without a limit") {
 		wait = min(wait, quorumPatience)
 	}
@@ -58,7 +58,7 @@ func (r *Replica) Campaign() bool {
 func (r *Replica) stand() bool {
 	t := r.table
 	if r.Changing() || r.Owns() || !r.Header.Exists() || !r.QuorumInReach() || !r.mayJoin(r.Header.Config.Number) ||
-		r.heard != nil && r.Header.Config.Number < r.heard.leftOutOf || t.Now() < r.deferredUntil && t.Up(r.deferredTo) ||
+		r.heard != nil && r.Header.Config.Number < r.heard.leftOutOf || t.Now() < r.deferredUntil && t.Health.Up(r.deferredTo) ||
 		!r.vouched() && !r.doubt(&r.Header.Config, t.Self) {
 		return false
 	}
@@ -74,7 +74,7 @@ func (r *Replica) canvass() {
 	c.lastSent, c.canvassed = r.table.Now(), true
 	for _, seat := range r.liveOthers(r.Header.Config.Voters()) {
 		if _, answered := c.answer(seat); !answered {
-			r.table.Send(seat.Node, r.prepare(seat, c.ballot))
+			r.table.Links.Send(seat.Node, r.prepare(seat, c.ballot))
 		}
 	}
 }
@@ -87,11 +87,11 @@ func (r *Replica) prepare(seat state.SeatID, ballot state.Ballot) *prepare {
 	return &prepare{address: address{r.Group, seat, ballot}, Stamp: r.Header.Stamp, Config: *named}
 }
 
-func (t *Table) onPrepare(from mesh.Sender, p *prepare) {
+func (t *Table) onPrepare(from frames.Sender, p *prepare) {
 	// A seat answers even a candidate that isn't in its config, which may be the older of the two.
 	r := t.seat(p.Group, p.Seat)
 	if r == nil {
-		t.Send(from.ID, &promise{report: report{address: p.address, Verdict: unknown}})
+		t.Links.Send(from.ID, &promise{report: report{address: p.address, Verdict: unknown}})
 		return
 	}
 	sure := r.vouched() && t.vouchedBy(&p.Config)
@@ -114,10 +114,10 @@ func (t *Table) onPrepare(from mesh.Sender, p *prepare) {
 	}
 	reply := &promise{report: r.report(p.address, v)}
 	reply.Doubtful = !sure
-	t.Await(mutant.Zero("promise before sync", r.dirty), func() { t.Send(from.ID, reply) })
+	t.Await(mutant.Zero("promise before sync", r.dirty), func() { t.Links.Send(from.ID, reply) })
 }
 
-func (t *Table) onPromise(from mesh.Sender, p *promise) {
+func (t *Table) onPromise(from frames.Sender, p *promise) {
 	if p.Seat.Node != from.ID {
 		return
 	}
@@ -134,7 +134,7 @@ func (t *Table) onPromise(from mesh.Sender, p *promise) {
 		return
 	}
 	if _, answered := r.campaign.answer(p.Seat); !answered {
-		t.Witness(from)
+		t.Guard.Witness(from)
 		r.reviseFloors(&p.report)
 		r.campaign.answers = append(r.campaign.answers, p.report)
 		// A bid that is behind is better made by the seat that is ahead than won with a far seat's promise.
@@ -206,7 +206,7 @@ func (r *Replica) inherited() state.Header {
 	t, header := r.table, r.Header
 	if last := header.Stamp.Ballot.Owner; last != t.Self && last != 0 {
 		header.Moves++
-		header.TakenFrom, header.TakenAt = last, t.Time().UnixMilli()
+		header.TakenFrom, header.TakenAt = last, t.Health.Time().UnixMilli()
 	}
 	return header
 }
@@ -227,7 +227,7 @@ func (r *Replica) lose() {
 			r.Hear(a.Promised)
 		}
 	}
-	leaderless := func(b state.Ballot) bool { return b.Owner == t.Self || !t.Up(b.Owner) || r.RetiredOn(b.Owner) }
+	leaderless := func(b state.Ballot) bool { return b.Owner == t.Self || !t.Health.Up(b.Owner) || r.RetiredOn(b.Owner) }
 	// The owner that a seat ahead knows of may be fine, unless this campaign has taken promises from it, or this seat has promised higher.
 	disturbed = disturbed || ahead != nil && ahead.Promised.Less(r.Promised) && !mutant.On("seat waits for a ballot below its own")
 	if ahead != nil && !c.canvassed {
@@ -263,7 +263,7 @@ func (r *Replica) RetiredOn(node member.ID) bool {
 // passTo asks another seat to take over above a ballot, and sends calls there meanwhile.
 func (r *Replica) passTo(seat state.SeatID, above state.Ballot) {
 	r.pointTo(seat, above)
-	r.table.Send(seat.Node, &nudge{address{r.Group, seat, r.Leader()}})
+	r.table.Links.Send(seat.Node, &nudge{address{r.Group, seat, r.Leader()}})
 }
 
 func (r *Replica) pointTo(seat state.SeatID, above state.Ballot) {
@@ -313,11 +313,11 @@ func (r *Replica) GiveWay(directory state.Config) {
 // Yield offers the group to a seat that may reach a quorum where its owner can't.
 func (r *Replica) Yield() {
 	if others := r.liveOthers(r.Header.Config.Voters()); len(others) > 0 {
-		r.table.Send(others[0].Node, &nudge{address{r.Group, others[0], r.Promised}})
+		r.table.Links.Send(others[0].Node, &nudge{address{r.Group, others[0], r.Promised}})
 	}
 }
 
-func (t *Table) onNudge(_ mesh.Sender, n *nudge) {
+func (t *Table) onNudge(_ frames.Sender, n *nudge) {
 	r := t.Get(n.Group)
 	if r == nil || r.ID != n.Seat || n.Ballot.Less(r.Promised) {
 		return
@@ -342,7 +342,7 @@ func (r *Replica) tickCampaign() {
 	var farthest time.Duration
 	for _, seat := range r.Header.Config.Voters() {
 		if _, answered := c.answer(seat); !answered && t.Live(seat) {
-			farthest = max(farthest, t.Patience(seat.Node))
+			farthest = max(farthest, t.Health.Patience(seat.Node))
 		}
 	}
 	if t.Now()-c.began > campaignPatience+farthest {
@@ -351,7 +351,7 @@ func (r *Replica) tickCampaign() {
 	}
 	if t.Now()-c.lastSent > farthest {
 		for _, seat := range r.Header.Config.Voters() {
-			t.Probe(seat.Node)
+			t.Health.Probe(seat.Node)
 		}
 		r.canvass()
 	}

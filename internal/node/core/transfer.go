@@ -67,7 +67,7 @@ func (r *Replica) nextPiece(k *link) {
 func (r *Replica) cutPiece(k *link, p *piece) {
 	tr := k.transfer
 	if r.large() && tr.cursor == "" {
-		r.table.Log.Info("copying a large group", "group", string(r.Group), "to", r.table.Name(k.seat.Node), "copy", k.isCopy(),
+		r.table.Log.Info("copying a large group", "group", string(r.Group), "to", r.table.Links.Name(k.seat.Node), "copy", k.isCopy(),
 			"bytes", r.Header.Bytes, "records", r.Header.Requests.Count)
 	}
 	p.Last, p.ValuesOnly = true, k.valuesOnly
@@ -126,8 +126,8 @@ func (r *Replica) sendPiece(k *link) {
 	}
 	// A small snapshot is no heavier than a write, and a call may be waiting for it.
 	if tr.piece.Number == 0 && tr.piece.Last && r.Header.Bytes < pieceBytes/8 && (len(r.lead.waiters) > 0 || r.lead.change != nil || k.isCopy() && !k.valuesOnly) {
-		r.table.Send(k.seat.Node, u)
+		r.table.Links.Send(k.seat.Node, u)
 	} else {
-		r.table.SendBulk(k.seat.Node, u)
+		r.table.Links.SendBulk(k.seat.Node, u)
 	}
 }

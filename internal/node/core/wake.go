@@ -38,7 +38,7 @@ func (r *Replica) indexWake() {
 	if r.Header.Wake == 0 && (!r.Unsettled() || mutant.On("unsettled seat sleeps")) || mutant.On("only the owner wakes") && !r.Owns() {
 		return
 	}
-	now := r.table.Time().UnixMilli()
+	now := r.table.Health.Time().UnixMilli()
 	r.table.lastWake = max(r.table.lastWake, now)
 	at := r.wanted(now)
 	soon := r.Header.Busy || r.Unsettled() || at <= now
@@ -88,7 +88,7 @@ func (r *Replica) setWake(at int64) {
 
 // Wake visits up to limit seats whose work is due. Each is woken again later for as long as it has work.
 func (t *Table) Wake(limit int, visit func(*Replica)) {
-	now := t.Time().UnixMilli()
+	now := t.Health.Time().UnixMilli()
 	// The clock may also have gone back since the last run, so lastWake starts at the end of time.
 	if now < t.lastWake-ownerGrace {
 		t.rewindWakes(now)
@@ -126,7 +126,7 @@ func (t *Table) Wake(limit int, visit func(*Replica)) {
 
 // Lookahead visits, once each, up to limit seats whose wake would come only after the owner's grace.
 func (t *Table) Lookahead(limit int, visit func(*Replica)) {
-	now := uint64(t.Time().UnixMilli())
+	now := uint64(t.Health.Time().UnixMilli())
 	from, to := keyspace.Wake.Numbered(now, ""), keyspace.Wake.Numbered(now+ownerGrace, "")
 	if bytes.Compare(from, t.lookahead) < 0 {
 		from = t.lookahead

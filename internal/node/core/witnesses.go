@@ -34,11 +34,11 @@ func (t *Table) vouchedBy(config *state.Config) bool {
 	}
 	all, weakest := true, rollback.WasAway
 	for _, seat := range config.Voters() {
-		if !t.Meet(seat.Node, seat.Incarnation) {
-			all, weakest = false, min(weakest, t.Excuse(seat.Node))
+		if !t.Guard.Meet(seat.Node, seat.Incarnation) {
+			all, weakest = false, min(weakest, t.Guard.Excuse(seat.Node))
 		}
 	}
-	attests := func(seat state.SeatID) bool { return t.Attests(seat, weakest) }
+	attests := func(seat state.SeatID) bool { return t.Guard.Attests(seat, weakest) }
 	attested := func(seats []state.SeatID) bool {
 		return len(seats) == 0 || slices.ContainsFunc(seats, attests) || mutant.On("farewell needs nobody's word")
 	}
@@ -47,7 +47,7 @@ func (t *Table) vouchedBy(config *state.Config) bool {
 
 // silent reports whether a seat's word is lacking, and won't come soon.
 func (t *Table) silent(seat state.SeatID) bool {
-	return !t.Up(seat.Node) && !t.Meet(seat.Node, seat.Incarnation)
+	return !t.Health.Up(seat.Node) && !t.Guard.Meet(seat.Node, seat.Incarnation)
 }
 
 // mayAccept reports whether the seat may vote on an owner's update, and whether it may be sure.
@@ -102,11 +102,11 @@ func (r *Replica) anchor() {
 		return
 	}
 	if l.urgent() {
-		t.Hurry(t.Witnessed())
+		t.Hurry(t.Guard.Witnessed())
 	}
 	if l.anchoring != seq {
 		l.anchoring = seq
-		t.AwaitAtLeisure(t.Witnessed(), func() {
+		t.AwaitAtLeisure(t.Guard.Witnessed(), func() {
 			if l.anchored = max(l.anchored, seq); r.lead == l {
 				r.atEndOfTurn()
 			}

@@ -36,7 +36,7 @@ type Watcher interface {
 
 // Links connects one node to the others.
 type Links struct {
-	Inbox
+	*Inbox
 	Self member.ID
 
 	// Every frame tells its receiver these.
@@ -80,7 +80,7 @@ type peer struct {
 
 // New makes the links of the named node. The caller connects them, and sets their callbacks, before the turn ends.
 func New(t *turn.Turns, name string) *Links {
-	l := &Links{Self: member.IDOf(name), turns: t, firstMark: t.Dirty(), tracing: t.Log.Enabled(context.Background(), LevelTrace)}
+	l := &Links{Inbox: new(Inbox), Self: member.IDOf(name), turns: t, firstMark: t.Dirty(), tracing: t.Log.Enabled(context.Background(), LevelTrace)}
 	l.peers.New = func(id member.ID) *peer {
 		l.known = append(l.known, id)
 		return &peer{id: id}

@@ -16,7 +16,7 @@ import (
 func (s *Server) inspect(g *group, c *route.Call) {
 	h := &g.Header
 	info := service.GroupInfo{
-		Consistency: h.Level, Owner: s.Name(s.Self), Moves: h.Moves, Bytes: h.Bytes,
+		Consistency: h.Level, Owner: s.Links.Name(s.Self), Moves: h.Moves, Bytes: h.Bytes,
 		Epoch: h.Epoch, Version: h.Version, Records: h.Requests.Count, RecentMoves: []service.Move{},
 	}
 	voters := h.Config.Voters()
@@ -39,7 +39,7 @@ func (s *Server) inspect(g *group, c *route.Call) {
 func (s *Server) names(nodes []member.ID) []string {
 	names := make([]string, len(nodes))
 	for i, node := range nodes {
-		names[i] = s.Name(node)
+		names[i] = s.Links.Name(node)
 	}
 	return names
 }
@@ -68,7 +68,7 @@ func (s *Server) holdLetters(g *group, c *route.Call) {
 	if c.Count == 0 {
 		d.HoldLetters(0)
 	} else {
-		d.HoldLetters(s.Time().UnixMilli() + int64(c.Count))
+		d.HoldLetters(s.Health.Time().UnixMilli() + int64(c.Count))
 	}
 	// Recorded, or a late copy of this call could undo the release that followed it.
 	d.Record(c.ID, state.Record{Digest: state.Digest("", nil)})

@@ -21,10 +21,10 @@ func (s *Server) answerNow(g *group) route.Answer {
 }
 
 func (s *Server) noQuorum(g *group) *route.Answer {
-	if awaited := s.Awaited(); g.QuorumInReach() && len(awaited) > 0 {
-		return route.NotNow(call.NoQuorum, "%s has restarted, and can't vote for %q until it hears from %v", s.Name(s.Self), g.Group, awaited)
+	if awaited := s.Guard.Awaited(); g.QuorumInReach() && len(awaited) > 0 {
+		return route.NotNow(call.NoQuorum, "%s has restarted, and can't vote for %q until it hears from %v", s.Links.Name(s.Self), g.Group, awaited)
 	}
-	a := route.NotNow(call.NoQuorum, "a majority of the replicas of %q is out of reach of %s", g.Group, s.Name(s.Self))
+	a := route.NotNow(call.NoQuorum, "a majority of the replicas of %q is out of reach of %s", g.Group, s.Links.Name(s.Self))
 	if !g.QuorumInReach() {
 		a.Node = s.Self
 	}
@@ -78,7 +78,7 @@ func (s *Server) shortcut(g *group, c *route.Call, a *route.Answer) {
 		offer := &route.Offer{Answer: *a, Stamp: cut.Stamp, Followers: cut.Followers, Needed: uint8(cut.Needed)}
 		offer.Answer.Number, offer.Answer.Path = c.Number, c.Path
 		entry := c.Entry
-		s.Await(cut.Written, func() { s.Send(entry, offer) })
+		s.Await(cut.Written, func() { s.Links.Send(entry, offer) })
 	}
 }
 

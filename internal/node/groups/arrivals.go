@@ -68,15 +68,15 @@ func (s *Server) announceOld() {
 
 // leapt reports whether an entry is far from the group and from its last caller: somebody has turned up there, not travelled.
 func (s *Server) leapt(g *group, entry member.ID) bool {
-	return entry != g.lastEntry && entry != s.Self && s.RoundTrip(entry) > leap &&
-		(g.lastEntry == 0 || s.Geography.RoundTrip(g.lastEntry, entry) > leap)
+	return entry != g.lastEntry && entry != s.Self && s.Health.RoundTrip(entry) > leap &&
+		(g.lastEntry == 0 || s.Health.Geography.RoundTrip(g.lastEntry, entry) > leap)
 }
 
 // hedged reports whether a call from far away seems to be the last one again, by way of its cell's standby.
 // Counted, it would make the player look like one who goes back and forth.
 func (s *Server) hedged(g *group, entry member.ID) bool {
 	return entry != g.lastEntry && entry != s.Self && g.lastEntry != 0 && g.tally.SinceSample(s.Now()) < hedgedWithin &&
-		s.RoundTrip(entry) > 2*leap && s.Geography.RoundTrip(g.lastEntry, entry) <= leap && s.personal(g.Group)
+		s.Health.RoundTrip(entry) > 2*leap && s.Health.Geography.RoundTrip(g.lastEntry, entry) <= leap && s.personal(g.Group)
 }
 
 // believeLeap takes a first call from far away as word that the group's player is there, as plain HTTP gives no other.
@@ -140,8 +140,8 @@ func (s *Server) onSummons(m *locate.Summons) (found bool) {
 }
 
 func (s *Server) functionNames() []string {
-	if s.functionsAt != s.CatalogVersion {
-		s.functions, s.functionsAt = s.functions[:0], s.CatalogVersion
+	if s.functionsAt != s.Links.CatalogVersion {
+		s.functions, s.functionsAt = s.functions[:0], s.Links.CatalogVersion
 		for _, d := range s.catalog.Functions() {
 			if current := s.catalog.Current(d.Name); current != nil && current.Version == d.Version {
 				s.functions = append(s.functions, d.Name)

@@ -30,7 +30,7 @@ func (s *Server) wake(r *core.Replica) {
 
 // Doubt implements core.Tenant.
 func (s *Server) Doubt(r *core.Replica) {
-	if g := s.group(r); s.Now() >= g.planAt && !s.Isolated() {
+	if g := s.group(r); s.Now() >= g.planAt && !s.Health.Isolated() {
 		g.planAt, g.doubted = s.Now()+maxWait, true
 		s.audit(g, nil)
 	}
@@ -115,7 +115,7 @@ func (s *Server) tend(g *group) {
 		g.Settle()
 		s.publish(g, nil)
 	}
-	if now := s.Time().UnixMilli(); g.Header.Due(now) <= now {
+	if now := s.Health.Time().UnixMilli(); g.Header.Due(now) <= now {
 		s.runDue(g)
 	}
 }
@@ -126,13 +126,13 @@ func (s *Server) runDue(g *group) {
 		s.install(g)
 		return
 	}
-	if g.Header.Wake == 0 || g.Header.Deleted || g.Congested() || !s.TimeKnown() {
+	if g.Header.Wake == 0 || g.Header.Deleted || g.Congested() || !s.Health.TimeKnown() {
 		return
 	}
 	if g.overdue = g.running; g.overdue {
 		return
 	}
-	now, d := s.Time().UnixMilli(), g.Draft()
+	now, d := s.Health.Time().UnixMilli(), g.Draft()
 	timers := d.Expire(now)
 	if d.Header.Bytes != g.Header.Bytes {
 		d.Header.Version++

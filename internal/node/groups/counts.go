@@ -22,7 +22,7 @@ const (
 
 // tidy does one step of a pass that forgets a group's idle counts. The group's next wake goes on with a pass that stops.
 func (s *Server) tidy(g *group) {
-	now := s.Time().UnixMilli()
+	now := s.Health.Time().UnixMilli()
 	if g.tidying || !state.TidyIsDue(g.Keys(), now) || !s.rootIsFresh() {
 		return
 	}
@@ -62,7 +62,7 @@ func (s *Server) tidy(g *group) {
 
 func (s *Server) concludeTidying(g *group, step *state.Tidying) {
 	d := g.Draft()
-	d.Tidy(step, s.Time().UnixMilli())
+	d.Tidy(step, s.Health.Time().UnixMilli())
 	g.Write(d.Header, d.Changes(), func(ok bool) {
 		if ok && g.Owns() && !g.running && !g.Header.Importing && !g.Header.Deleted {
 			s.tidy(g)

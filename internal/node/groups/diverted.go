@@ -24,23 +24,23 @@ func followsCallers(g *group, c *route.Call) bool {
 
 // relieves reports whether a call should take its group from an owner that is up. A bid needs nothing of the slow node, as a handoff would.
 func (s *Server) relieves(g *group, c *route.Call, owner member.ID) bool {
-	wanted := s.Diverting(owner) && (g.Header.Level == call.Strict || s.Shunned(owner))
+	wanted := s.Health.Diverting(owner) && (g.Header.Level == call.Strict || s.Health.Shunned(owner))
 	firstTry := c.Entry == s.Self && c.Path&call.Failover == 0
-	return wanted && firstTry && followsCallers(g, c) && !g.Unsettled() && !s.Regional &&
-		s.Time().Sub(time.UnixMilli(g.Header.TakenAt)) > divertedStay // or callers at two entries could pull it to and fro
+	return wanted && firstTry && followsCallers(g, c) && !g.Unsettled() && !s.Health.Regional &&
+		s.Health.Time().Sub(time.UnixMilli(g.Header.TakenAt)) > divertedStay // or callers at two entries could pull it to and fro
 }
 
 // followDiverted hands a group back to the voter that it was taken from, or a shared one away from this node if all its clients have left.
 func (s *Server) followDiverted(g *group, c *route.Call) {
 	// Any other group whose caller flickers between two cells is left to the planner, which has brakes for that.
-	back := c.Entry == g.Header.TakenFrom && c.Entry != s.Self && c.Entry == g.lastEntry && g.Header.Level == call.Strict && s.DivertedLately(c.Entry)
-	leaving := c.Entry != s.Self && g.Header.Level == call.Bounded && s.Shunned(s.Self)
+	back := c.Entry == g.Header.TakenFrom && c.Entry != s.Self && c.Entry == g.lastEntry && g.Header.Level == call.Strict && s.Health.DivertedLately(c.Entry)
+	leaving := c.Entry != s.Self && g.Header.Level == call.Bounded && s.Health.Shunned(s.Self)
 	if !back && !leaving || !followsCallers(g, c) || !s.mayHandOff(g) {
 		return
 	}
 	seats := state.Nodes(g.Header.Config.Seats)
 	to := slices.IndexFunc(seats, func(node member.ID) bool {
-		return (leaving || node == c.Entry) && node != s.Self && s.Steady(node) && !s.Full(node) && s.Timely(node)
+		return (leaving || node == c.Entry) && node != s.Self && s.Health.Steady(node) && !s.Health.Full(node) && s.Health.Timely(node)
 	})
 	if to >= 0 && s.planner.AllowHandoff(&g.tally, s.Now()) {
 		seats[0], seats[to] = seats[to], seats[0]

@@ -74,7 +74,7 @@ func (s *Server) export(g *group, c *route.Call) {
 	}
 	if part.Next != "" {
 		if len(s.exports) >= maxExports {
-			s.router.Answer(c, route.NotNow(call.Overloaded, "%s is exporting as many large groups as it may", s.Name(s.Self)))
+			s.router.Answer(c, route.NotNow(call.Overloaded, "%s is exporting as many large groups as it may", s.Links.Name(s.Self)))
 			return
 		}
 		archive.ID = s.Rand.Uint64()

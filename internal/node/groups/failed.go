@@ -28,7 +28,7 @@ func (s *Server) fail(g *group, c *route.Call, version uint64, err *call.Error) 
 	}
 	d := g.Draft()
 	timer, _ := state.TimerNamed(d, c.Caller.ID)
-	failure := d.FailTimer(timer, cause, version, s.Time().UnixMilli())
+	failure := d.FailTimer(timer, cause, version, s.Health.Time().UnixMilli())
 	s.logFailure(g.Group, timer.Method, fmt.Sprintf("the timer %q", timer.Name), failure)
 	if s.commit(g, c, d, nil); version < s.versionOf(g.Group) {
 		s.failing.check(g.Group)
@@ -88,7 +88,7 @@ func (s *Server) review(g *group, c *route.Call) {
 		return
 	}
 	named := func(f state.Failed) bool { return len(review.IDs) == 0 || slices.Contains(review.IDs, f.ID) }
-	d, now := g.Draft(), s.Time().UnixMilli()
+	d, now := g.Draft(), s.Health.Time().UnixMilli()
 	var done service.Reviewed
 	switch review.Action {
 	case service.RetryFailed:

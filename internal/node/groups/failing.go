@@ -87,12 +87,12 @@ func (s *Server) FailingGroups(from string, limit int) (groups []service.Failing
 func (s *Server) tickFailing() {
 	const checksAtOnce = 64
 	f := &s.failing
-	if f.total == 0 || !s.TimeKnown() || s.Now() < f.checkAt || mutant.On("deploy retries nothing") {
+	if f.total == 0 || !s.Health.TimeKnown() || s.Now() < f.checkAt || mutant.On("deploy retries nothing") {
 		return
 	}
-	now, deployments := s.Time().UnixMilli(), f.deployments
-	if f.catalog != s.CatalogVersion {
-		f.catalog, deployments = s.CatalogVersion, len(s.catalog.Functions())
+	now, deployments := s.Health.Time().UnixMilli(), f.deployments
+	if f.catalog != s.Links.CatalogVersion {
+		f.catalog, deployments = s.Links.CatalogVersion, len(s.catalog.Functions())
 	}
 	if f.latest = max(f.latest, now); deployments != f.deployments || now < f.latest-state.ClockSlack && !mutant.On("retry waits for a clock that was ahead") {
 		f.deployments, f.latest, f.unchecked = deployments, now, nil
@@ -126,7 +126,7 @@ func (s *Server) retryOutdated(name state.Group) {
 		found = outdated(failed)
 		return !found
 	})
-	if !found && !state.RetriesArePutOff(r.Keys(), s.Time().UnixMilli()) {
+	if !found && !state.RetriesArePutOff(r.Keys(), s.Health.Time().UnixMilli()) {
 		return
 	}
 	f.checks++

@@ -24,7 +24,7 @@ type failover struct {
 	allowance int           // of those, until the next tick
 }
 
-func (s *Server) down(node member.ID) bool { return node != 0 && !s.Up(node) }
+func (s *Server) down(node member.ID) bool { return node != 0 && !s.Health.Up(node) }
 
 // takeOver has this node's seat stand for a call, and reports whether that is under way.
 func (s *Server) takeOver(g *group, c *route.Call) bool {
@@ -55,7 +55,7 @@ func (s *Server) OnDown(member.ID) {
 
 // takeOverDue stands for the groups whose timers and letters would otherwise wait for this seat's own wake.
 func (s *Server) takeOverDue() {
-	if s.absent == 0 || s.Isolated() {
+	if s.absent == 0 || s.Health.Isolated() {
 		return
 	}
 	s.table.Lookahead(s.throttled(wakesPerTick), func(r *core.Replica) {
@@ -97,11 +97,11 @@ func (s *Server) returnSome() (more bool) {
 // handBack returns a group to the owner that it was placed at, once that is back and its callers are too.
 // It tries once for each outage: an owner that is in reach may still reach no quorum.
 func (s *Server) handBack(g *group, c *route.Call) {
-	if c.Entry != g.lender || !g.Owns() || g.Reseating() || !s.Steady(g.lender) || s.crowded() {
+	if c.Entry != g.lender || !g.Owns() || g.Reseating() || !s.Health.Steady(g.lender) || s.crowded() {
 		return
 	}
 	seats := state.Nodes(g.Header.Config.Seats)
-	if g.lender = 0; seats[0] == c.Entry && g.Header.Config.Has(g.ID) && !s.Full(c.Entry) && len(s.deadSeats(g)) == 0 {
+	if g.lender = 0; seats[0] == c.Entry && g.Header.Config.Has(g.ID) && !s.Health.Full(c.Entry) && len(s.deadSeats(g)) == 0 {
 		g.Reseat(seats, returnedReason, false, func(bool) {})
 	}
 }

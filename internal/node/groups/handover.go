@@ -32,7 +32,7 @@ func (s *Server) HandOver(done func()) (groups int) {
 // successor gives the place of the first other seat that is fit to lead, or -1.
 func (s *Server) successor(config *state.Config) int {
 	return slices.IndexFunc(state.Nodes(config.Seats), func(node member.ID) bool {
-		return node != s.Self && s.Steady(node) && !s.Full(node)
+		return node != s.Self && s.Health.Steady(node) && !s.Health.Full(node)
 	})
 }
 

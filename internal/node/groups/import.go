@@ -25,7 +25,7 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 		return
 	}
 	d := g.Draft()
-	if err := d.Import(part, c.FunctionVersion, s.Time().UnixMilli()); err != nil {
+	if err := d.Import(part, c.FunctionVersion, s.Health.Time().UnixMilli()); err != nil {
 		s.replyAfterRead(g, c, core.Linearizable, route.Refusal(call.Conflict, "%v", err))
 		return
 	}
@@ -54,7 +54,7 @@ func (s *Server) install(g *group) {
 		return
 	}
 	d := g.Draft()
-	d.Install(s.Time().UnixMilli())
+	d.Install(s.Health.Time().UnixMilli())
 	g.Write(d.Header, d.Changes(), func(ok bool) {
 		if ok && g.Owns() {
 			s.install(g)

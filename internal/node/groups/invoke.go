@@ -20,7 +20,7 @@ func (s *Server) invoke(g *group, c *route.Call) {
 	var skippedTicks int64
 	if c.Op == route.Fire {
 		timer, ok := state.TimerNamed(g.Keys(), c.Caller.ID)
-		now := s.Time().UnixMilli()
+		now := s.Health.Time().UnixMilli()
 		if !ok || timer.Due() > now || g.running {
 			return
 		}
@@ -34,7 +34,7 @@ func (s *Server) invoke(g *group, c *route.Call) {
 		s.wait(g, c, call.NoQuorum, "three regionals to hold it")
 		return
 	}
-	if c.Op == route.Deliver && state.LettersHeld(g.Keys(), s.Time().UnixMilli()) {
+	if c.Op == route.Deliver && state.LettersHeld(g.Keys(), s.Health.Time().UnixMilli()) {
 		s.router.Answer(c, route.Refusal(call.Overloaded, "the messages of %q are held", g.Group)) // the sender's next wake sends it again
 		return
 	}
@@ -195,7 +195,7 @@ func (s *Server) concludeRead(g *group, c *route.Call, job *invoke.Job, outcome 
 	if g.Header.Level == call.Causal || g.ConfirmedBy(&c.Assent) || mutant.On("bounded owner reads unconfirmed") && g.Header.Level == call.Bounded && !job.Write {
 		freshness = core.Committed
 	} else if g.Header.Level == call.Bounded && !job.Write && (!c.Latest || mutant.On("a deposed owner refuses a repeat")) {
-		freshness = core.Freshness(s.MaxAge(job.Bound, c.Sent))
+		freshness = core.Freshness(s.Health.MaxAge(job.Bound, c.Sent))
 	}
 	s.replyAfterRead(g, c, freshness, a)
 	if outcome.Err == nil {
@@ -222,7 +222,7 @@ func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome func
 		s.concludeRead(g, c, job, outcome, s.answer(g))
 		return
 	}
-	now := s.Time().UnixMilli()
+	now := s.Health.Time().UnixMilli()
 	d := s.draftFor(g, c, job)
 	d.Apply(outcome.Effects, now)
 	if err := cmp.Or(invoke.CheckSize(g.Group, &g.Header, &d.Header), checkSends(g, outcome.Effects)); err != nil {
@@ -265,7 +265,7 @@ func (s *Server) draftFor(g *group, c *route.Call, job *invoke.Job) *state.Draft
 	}
 	switch c.Op {
 	case route.Deliver:
-		d.FixOutcome(state.Group(c.Caller.ID), c.Count, false, s.Time().UnixMilli())
+		d.FixOutcome(state.Group(c.Caller.ID), c.Count, false, s.Health.Time().UnixMilli())
 	case route.Fire:
 		timer, _ := state.TimerNamed(d, c.Caller.ID)
 		if timer.Skipped -= job.SkippedTicks; !mutant.On("timer outlives its firing") {

@@ -24,11 +24,11 @@ func (s *Server) mergeLate(g *group, c *route.Call, id uint64, writes []state.Wr
 		return
 	}
 	version := s.versionOf(g.Group)
-	if stall, resting := state.Resting(g.Keys(), id, version, s.Time().UnixMilli()); resting {
+	if stall, resting := state.Resting(g.Keys(), id, version, s.Health.Time().UnixMilli()); resting {
 		s.router.Answer(c, route.Refusal(call.FunctionError, "%s", stall.Cause))
 		return
 	}
-	late := state.NewLate(g.Draft(), writes, s.Time().UnixMilli())
+	late := state.NewLate(g.Draft(), writes, s.Health.Time().UnixMilli())
 	s.hold(c, maxWait)
 	g.Pins++
 	s.invoker.Translate(job, late, func(before, after []function.Effect, err *call.Error) {
@@ -41,7 +41,7 @@ func (s *Server) mergeLate(g *group, c *route.Call, id uint64, writes []state.Wr
 		if g.Owns() {
 			d := g.Draft()
 			if stream, open := state.StreamByID(d, id); open && late.Fits(d, &stream) {
-				late.Merge(d, &stream, before, after, s.Time().UnixMilli())
+				late.Merge(d, &stream, before, after, s.Health.Time().UnixMilli())
 				g.Write(d.Header, d.Changes(), nil)
 				if slices.ContainsFunc(after, isSend) || slices.ContainsFunc(writes, sends) {
 					s.deliver(g)
@@ -59,8 +59,8 @@ func (s *Server) stall(g *group, id uint64, late *state.Late, version uint64, er
 	}
 	d := g.Draft()
 	if stream, open := state.StreamByID(d, id); open && late.Fits(d, &stream) {
-		what := "the migration of earlier code's writes at " + s.Name(stream.Holders[0].Node)
-		s.logFailure(g.Group, function.MigrateMethod, what, d.Stall(&stream, cmp.Or(err.Detail, string(err.Code)), version, s.Time().UnixMilli()))
+		what := "the migration of earlier code's writes at " + s.Links.Name(stream.Holders[0].Node)
+		s.logFailure(g.Group, function.MigrateMethod, what, d.Stall(&stream, cmp.Or(err.Detail, string(err.Code)), version, s.Health.Time().UnixMilli()))
 		g.Write(d.Header, d.Changes(), nil)
 	}
 }

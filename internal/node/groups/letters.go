@@ -39,7 +39,7 @@ func (s *Server) deliver(g *group) {
 		if to == "" {
 			g.lastReceiver = ""
 		}
-		if to == first || looks == 0 && state.LettersHeld(g.Keys(), s.Time().UnixMilli()) {
+		if to == first || looks == 0 && state.LettersHeld(g.Keys(), s.Health.Time().UnixMilli()) {
 			return
 		}
 		if g.lastReceiver = to; looks == 0 {
@@ -119,7 +119,7 @@ func (s *Server) post(from state.Group, a *state.Attempt, done func(bounce *stat
 }
 
 func (s *Server) concludeAttempt(g *group, a *state.Attempt, bounce *state.Bounce) {
-	d, now := g.Draft(), s.Time().UnixMilli()
+	d, now := g.Draft(), s.Health.Time().UnixMilli()
 	if failure := d.Conclude(a, bounce, now); failure != nil {
 		s.logFailedLetter(g, a.Letter, failure)
 		if failure.Version < s.versionOf(a.Letter.To) { // a deploy has overtaken the answer
@@ -151,7 +151,7 @@ func (s *Server) answerOldAttempt(g *group, c *route.Call, version uint64) bool 
 func (s *Server) bounce(g *group, c *route.Call, bounce *state.Bounce) {
 	d := g.Draft()
 	if !mutant.On("bounce is not recorded") {
-		d.FixOutcome(state.Group(c.Caller.ID), c.Count, true, s.Time().UnixMilli())
+		d.FixOutcome(state.Group(c.Caller.ID), c.Count, true, s.Health.Time().UnixMilli())
 	}
 	s.commit(g, c, d, func(a *route.Answer) { a.Result = wire.Encode(bounce) })
 }

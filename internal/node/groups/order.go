@@ -30,7 +30,7 @@ func (s *Server) answerUnlessInTurn(g *group, c *route.Call) bool {
 // fence refuses a call for good, so that the next of its client can run.
 func (s *Server) fence(g *group, c *route.Call, err *call.Error) {
 	d := g.Draft()
-	d.Forget(s.Time().UnixMilli())
+	d.Forget(s.Health.Time().UnixMilli())
 	d.Fence(c.ID, &c.Order, err)
 	if c.Order.GivenUp && g.Header.Level == call.Causal {
 		g.Write(d.Header, d.Changes(), nil)
@@ -55,11 +55,11 @@ func (s *Server) heardFromSites(g *group, c *route.Call) bool {
 		g.flushAt = now + 4*turn.Tick
 		for i := range streams {
 			s.flush(g, &streams[i], true)
-			s.Send(streams[i].Holders[0].Node, copies.NewRenewal(g.Group, &streams[i]))
+			s.Links.Send(streams[i].Holders[0].Node, copies.NewRenewal(g.Group, &streams[i]))
 		}
 	}
 	s.hold(c, maxWait)
-	s.wait(g, c, call.SessionBehind, "its site at "+s.Name(streams[0].Holders[0].Node)+", which may have run an earlier write of this client")
+	s.wait(g, c, call.SessionBehind, "its site at "+s.Links.Name(streams[0].Holders[0].Node)+", which may have run an earlier write of this client")
 	return false
 }
 

@@ -52,7 +52,7 @@ func (s *Server) noteCall(g *group, c *route.Call) {
 	}
 	s.followDiverted(g, c)
 	s.fetchOthers(g, c)
-	news := s.Pressed && s.planner.Sheds(&g.tally, now) || now < s.troubledUntil || c.Entry != s.Self && (c.Entry != g.lastEntry || g.Header.Level == call.Causal)
+	news := s.Links.Pressed && s.planner.Sheds(&g.tally, now) || now < s.troubledUntil || c.Entry != s.Self && (c.Entry != g.lastEntry || g.Header.Level == call.Causal)
 	if g.lastEntry = c.Entry; now >= g.planAt && (news || s.planner.HasNews(&g.tally, g.Header.Level, now)) {
 		if g.Header.Level != call.Causal || c.Op != route.Invoke || !g.Owns() {
 			s.placeFor(g, turnedUp)
@@ -61,7 +61,7 @@ func (s *Server) noteCall(g *group, c *route.Call) {
 		// The entry's site opens with this commit, and a handoff could get ahead of that.
 		g.planAt = now + planEvery
 		g.Read(core.Committed, func(bool) { s.place(g) })
-	} else if now < g.planAt && c.Entry != s.Self && g.tally.JustSettled(g.Header.Level) && s.RoundTrip(c.Entry) > leap {
+	} else if now < g.planAt && c.Entry != s.Self && g.tally.JustSettled(g.Header.Level) && s.Health.RoundTrip(c.Entry) > leap {
 		s.putOff(g) // its next call may be long in coming
 	}
 }
@@ -127,7 +127,7 @@ func (s *Server) placeFor(g *group, turnedUp bool) {
 	if !g.Owns() || g.Reseating() || g.Header.Deleted || !g.Header.Config.Has(g.ID) || !g.QuorumInReach() {
 		return
 	}
-	if s.crowded() || s.Leaving {
+	if s.crowded() || s.Guard.Leaving {
 		s.putOff(g)
 		return
 	}
@@ -146,7 +146,7 @@ func (s *Server) placeFor(g *group, turnedUp bool) {
 	}
 	// A move ahead of a traveller can share the calls' frames and syncs. But it then takes a second, in which calls have no short cut.
 	urgent := plan.Reason == placement.ReasonRepair || plan.Reason == placement.ReasonShed || g.tally.Hot() || turnedUp ||
-		g.tally.Called() && s.RoundTrip(plan.Seats[0]) > leap
+		g.tally.Called() && s.Health.RoundTrip(plan.Seats[0]) > leap
 	wereDown := s.countDown(plan.Seats)
 	g.Reseat(plan.Seats, plan.Reason, urgent, func(ok bool) {
 		switch {
@@ -164,7 +164,7 @@ func (s *Server) placeFor(g *group, turnedUp bool) {
 
 func (s *Server) countDown(nodes []member.ID) (down int) {
 	for _, node := range nodes {
-		if !s.Up(node) {
+		if !s.Health.Up(node) {
 			down++
 		}
 	}
@@ -188,16 +188,16 @@ func (s *Server) putOff(g *group) {
 
 // reviewAfterVerdicts queues the busy groups with two seats down, so that their next calls needn't be late to show it.
 func (s *Server) reviewAfterVerdicts() {
-	if s.reviewed == s.Verdicts {
+	if s.reviewed == s.Health.Verdicts {
 		return
 	}
-	s.reviewed, s.troubledUntil = s.Verdicts, s.Now()+troubleLasts
-	if len(s.Down()) < 2 {
+	s.reviewed, s.troubledUntil = s.Health.Verdicts, s.Now()+troubleLasts
+	if len(s.Health.Down()) < 2 {
 		return
 	}
 	s.table.Recent(reviewedSeats, func(r *core.Replica) {
 		if g, _ := r.Tenant.(*group); g != nil && r.Owns() && g.tally.Busy(s.Now()) {
-			if down := slices.DeleteFunc(state.Nodes(r.Header.Config.Seats), s.Up); len(down) >= 2 {
+			if down := slices.DeleteFunc(state.Nodes(r.Header.Config.Seats), s.Health.Up); len(down) >= 2 {
 				s.putOff(g)
 			}
 		}
@@ -232,18 +232,18 @@ func (s *Server) move(g *group, c *route.Call) {
 	case to == s.Self:
 		g.tally.Pin(s.Now())
 		s.replyAfterRead(g, c, core.Linearizable, s.answer(g))
-	case c.Tainted && g.cameFrom != 0 && s.Now()-g.cameAt < 4*s.Patience(g.cameFrom):
+	case c.Tainted && g.cameFrom != 0 && s.Now()-g.cameAt < 4*s.Health.Patience(g.cameFrom):
 		// Another move has overtaken this one. It is answered first, or the two would chase each other.
 		s.hold(c, maxWait)
 		s.wait(g, c, call.Timeout, "another move")
 	case !g.QuorumInReach():
 		s.router.Answer(c, s.noQuorum(g))
-	case !s.Up(to) || s.catalog.Member(to) == nil:
-		s.router.Answer(c, route.NotNow(call.NoQuorum, "%s is out of reach of the owner, %s", s.Name(to), s.Name(s.Self)))
+	case !s.Health.Up(to) || s.catalog.Member(to) == nil:
+		s.router.Answer(c, route.NotNow(call.NoQuorum, "%s is out of reach of the owner, %s", s.Links.Name(to), s.Links.Name(s.Self)))
 	default:
 		seats := s.planner.Seat(to, s.situation(g))
 		if seats == nil {
-			s.router.Answer(c, route.NotNow(call.Conflict, "%s can't take a seat of %q now", s.Name(to), g.Group))
+			s.router.Answer(c, route.NotNow(call.Conflict, "%s can't take a seat of %q now", s.Links.Name(to), g.Group))
 			return
 		}
 		g.tally.Pin(s.Now())
@@ -253,7 +253,7 @@ func (s *Server) move(g *group, c *route.Call) {
 				c.Patience, c.Arrived = c.Patience-(s.Now()-c.Arrived), s.Now()
 				s.Serve(c)
 			} else {
-				s.router.Answer(c, route.NotNow(call.NoQuorum, "%s did not take the group over", s.Name(to)))
+				s.router.Answer(c, route.NotNow(call.NoQuorum, "%s did not take the group over", s.Links.Name(to)))
 			}
 		})
 	}
@@ -270,7 +270,7 @@ func (s *Server) Welcome(name state.Group) (willing, ready bool) {
 			ready, _ = s.catalog.Loaded(d.Code.Module)
 		}
 	}
-	return !s.Pressed || name.System(), ready && !s.Leaving
+	return !s.Links.Pressed || name.System(), ready && !s.Guard.Leaving
 }
 
 // Parting implements core.Tenant.
@@ -296,7 +296,7 @@ func (s *Server) Parting(r *core.Replica, to member.ID) []byte {
 func (s *Server) Arrived(r *core.Replica, move state.Move, note []byte) {
 	g, hurried := s.group(r), len(note) > 0 && note[0] == hurriedMark
 	g.tally, g.cameFrom, g.cameAt = placement.ReadTally(note[min(len(note), 1):], s.Now()), move.From, s.Now()
-	g.cameAlone = move.Reason == placement.ReasonLate && s.RoundTrip(move.From) > leap && !g.tally.Wavering()
+	g.cameAlone = move.Reason == placement.ReasonLate && s.Health.RoundTrip(move.From) > leap && !g.tally.Wavering()
 	// Until its joint config has committed, calls wait for the seats that the group has left.
 	if hurried && r.Header.Config.Joint() {
 		g.Read(core.Committed, func(bool) {})
@@ -310,7 +310,7 @@ func (s *Server) Arrived(r *core.Replica, move state.Move, note []byte) {
 // justTaken gives the takeover by which this node has just won the group, if it has.
 func (s *Server) justTaken(g *group) (state.Move, bool) {
 	move, taken := g.Header.Takeover()
-	return move, taken && s.Time().Sub(time.UnixMilli(move.At)).Abs() < sampleEvery
+	return move, taken && s.Health.Time().Sub(time.UnixMilli(move.At)).Abs() < sampleEvery
 }
 
 // sampleTakeover notes a takeover, unless one was noted lately: an outage brings thousands.
@@ -329,5 +329,5 @@ func (s *Server) noteMove(g *group, move state.Move) {
 }
 
 func (s *Server) describe(g *group, m state.Move) service.Move {
-	return service.Move{Group: g.Group.Public(), At: time.UnixMilli(m.At).UTC(), From: s.Name(m.From), To: s.Name(m.To), Reason: m.Reason}
+	return service.Move{Group: g.Group.Public(), At: time.UnixMilli(m.At).UTC(), From: s.Links.Name(m.From), To: s.Links.Name(m.To), Reason: m.Reason}
 }

@@ -53,7 +53,7 @@ func (s *Server) UnderStrength() int64 {
 // weak reports whether a seat should be replaced.
 func (s *Server) weak(seat state.SeatID) bool {
 	m := s.catalog.Member(seat.Node)
-	return s.table.Retired(seat) || s.Lost(seat.Node) || m != nil && m.Standing != member.Active
+	return s.table.Retired(seat) || s.Health.Lost(seat.Node) || m != nil && m.Standing != member.Active
 }
 
 // rootIsShort reports whether this node founded a root that one lost disk could end,

@@ -29,7 +29,7 @@ func (c *scrub) again() { c.passed, c.wantedAgain = false, c.cursor != "" || c.a
 
 func (s *Server) tickScrub() {
 	c := &s.scrub
-	if c.passed || c.asking > 0 || s.Now() < c.at || s.Isolated() {
+	if c.passed || c.asking > 0 || s.Now() < c.at || s.Health.Isolated() {
 		return
 	}
 	batch := 1 + int(s.table.Store.Seats/int64(scrubLasts/scrubPause))

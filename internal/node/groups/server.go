@@ -11,9 +11,11 @@ import (
 	"tagalong/internal/node/catalog"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/directory"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/invoke"
-	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/liveness"
 	"tagalong/internal/node/placement"
+	"tagalong/internal/node/rollback"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/session"
 	"tagalong/internal/node/state"
@@ -23,7 +25,12 @@ import (
 
 // Server serves one node's seats.
 type Server struct {
-	*mesh.Mesh
+	*turn.Turns
+	Self   member.ID
+	Links  *frames.Links
+	Health *liveness.Detector
+	Guard  *rollback.Guard
+
 	Counters    service.Counters // those that only this package knows
 	RecentMoves []service.Move
 
@@ -83,9 +90,12 @@ type group struct {
 
 // New makes the server, and makes it the table's tenant and the router's groups.
 func New(table *core.Table, router *route.Router, invoker *invoke.Invoker, planner *placement.Planner, maxWaitingBytes int) *Server {
-	s := &Server{Mesh: table.Mesh, table: table, router: router, catalog: invoker.Catalog, invoker: invoker, planner: planner, maxWaitingBytes: maxWaitingBytes}
+	s := &Server{
+		Turns: table.Turns, Self: table.Self, Links: table.Links, Health: table.Health, Guard: table.Guard,
+		table: table, router: router, catalog: invoker.Catalog, invoker: invoker, planner: planner, maxWaitingBytes: maxWaitingBytes,
+	}
 	table.Tenant, router.Groups, s.backlogs = s, s, backlogs{}
-	mesh.HandleInPlace(s.Mesh, func(_ mesh.Sender, v *core.Vote) { router.OnVote(v.Number, v.Seat, v.Stamp) })
+	frames.HandleInPlace(s.Links.Inbox, func(_ frames.Sender, v *core.Vote) { router.OnVote(v.Number, v.Seat, v.Stamp) })
 	s.startSweeper()
 	s.openFailing()
 	return s
@@ -121,7 +131,7 @@ func routeOf(r *core.Replica) session.Route {
 // Serve implements route.Groups.
 func (s *Server) Serve(c *route.Call) {
 	var r *core.Replica
-	if c.Birth != nil && s.Incarnation > 0 && (!c.Presumed || s.mayBearUnlisted(c.Group)) {
+	if c.Birth != nil && s.Guard.Incarnation > 0 && (!c.Presumed || s.mayBearUnlisted(c.Group)) {
 		r = s.table.Birth(c.Group, c.Birth.FirstHeader())
 	} else {
 		r = s.table.Get(c.Group)
@@ -197,9 +207,9 @@ func (s *Server) redirect(g *group, c *route.Call) {
 		owner = g.Header.Config.Seats[0].Node // who may only be slow; the group was placed for it to lead
 	}
 	c.Ballot = leader
-	if owner != 0 && owner != s.Self && owner != c.Gone && s.Up(owner) && !g.RetiredOn(owner) && !s.relieves(g, c, owner) {
+	if owner != 0 && owner != s.Self && owner != c.Gone && s.Health.Up(owner) && !g.RetiredOn(owner) && !s.relieves(g, c, owner) {
 		if c.Via != 0 || c.Elect {
-			s.Probe(owner)
+			s.Health.Probe(owner)
 		}
 		c.Path |= call.Rerouted
 		s.router.Forward(c, owner)
@@ -211,7 +221,7 @@ func (s *Server) redirect(g *group, c *route.Call) {
 		return
 	}
 	c.Path |= call.Failover
-	standsHere := owner == s.Self || c.Elect || c.Via != 0 || c.Entry == s.Self && !s.Regional && g.Header.Config.Has(g.ID)
+	standsHere := owner == s.Self || c.Elect || c.Via != 0 || c.Entry == s.Self && !s.Health.Regional && g.Header.Config.Has(g.ID)
 	if heir := s.table.Heir(&g.Header.Config, c.Gone); !standsHere && heir != s.Self && heir != 0 {
 		c.Elect = true
 		s.router.Forward(c, heir)
@@ -238,7 +248,7 @@ func (s *Server) Tick() {
 		}
 		return g.attended
 	})
-	if s.TimeKnown() {
+	if s.Health.TimeKnown() {
 		s.table.Wake(wakesPerTick, s.wake)
 		s.takeOverDue()
 	}

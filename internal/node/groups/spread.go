@@ -33,10 +33,10 @@ func (s *Server) RegionalJoined() { s.spread = false }
 
 func (s *Server) tickSpread() {
 	s.stepAside()
-	if s.Regional && s.Now() >= s.returnAt {
+	if s.Health.Regional && s.Now() >= s.returnAt {
 		s.returnShards()
 	}
-	if !s.Regional || s.spread || s.Now() < s.spreadAt {
+	if !s.Health.Regional || s.spread || s.Now() < s.spreadAt {
 		return
 	}
 	s.spread, s.spreadAt = true, s.Now()+spreadEvery
@@ -60,7 +60,7 @@ func (s *Server) widen(name state.Group) {
 		return
 	}
 	seats := s.planner.Spread(state.Nodes(r.Header.Config.Seats))
-	if seats != nil && !slices.ContainsFunc(seats, func(node member.ID) bool { return !s.Up(node) }) {
+	if seats != nil && !slices.ContainsFunc(seats, func(node member.ID) bool { return !s.Health.Up(node) }) {
 		r.Reseat(seats, placement.ReasonRepair, true, func(bool) {})
 	}
 }
@@ -75,11 +75,11 @@ func (s *Server) returnShards() {
 			continue
 		}
 		home, seats := s.planner.SystemSeats(directory.Hash(r.Group)), r.Header.Config.Seats
-		if home == nil || home[0] == s.Self || !s.Up(home[0]) ||
+		if home == nil || home[0] == s.Self || !s.Health.Up(home[0]) ||
 			slices.ContainsFunc(seats, func(seat state.SeatID) bool { return r.Gone(seat) || !slices.Contains(home, seat.Node) }) {
 			continue
 		}
-		if s.returnAt = s.Now() + returnEvery; s.Steady(home[0]) && !s.Full(home[0]) && s.Strain(home[0]) <= s.OwnStrain+strainMargin && !s.crowded() {
+		if s.returnAt = s.Now() + returnEvery; s.Health.Steady(home[0]) && !s.Health.Full(home[0]) && s.Links.Strain(home[0]) <= s.Links.OwnStrain+strainMargin && !s.crowded() {
 			r.Reseat(home, returnedReason, true, func(bool) {})
 			left--
 		}

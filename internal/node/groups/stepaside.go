@@ -17,10 +17,10 @@ const (
 )
 
 func (s *Server) stepAside() {
-	if !s.Pressed {
+	if !s.Links.Pressed {
 		s.stepAsideAt = s.Now() + stepAsideAfter
 	}
-	if !s.Regional || s.Now() < s.stepAsideAt {
+	if !s.Health.Regional || s.Now() < s.stepAsideAt {
 		return
 	}
 	s.stepAsideAt = s.Now() + stepAsideEvery

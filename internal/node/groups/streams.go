@@ -33,7 +33,7 @@ func (s *Server) subscribe(g *group, c *route.Call) {
 	if mutant.On("proof without confirmation") {
 		sub.Freshness = time.Duration(core.Committed)
 	} else if g.Header.Level == call.Bounded {
-		sub.Freshness = s.MaxAge(sub.Freshness, c.Sent)
+		sub.Freshness = s.Health.MaxAge(sub.Freshness, c.Sent)
 	}
 	read := g.Read
 	if c.Lazy {
@@ -82,7 +82,7 @@ func (s *Server) push(g *group, c *route.Call) {
 	if wire.Decode(c.Argument, &p) != nil || !s.mayWrite(g, c) {
 		return
 	}
-	d, now := g.Draft(), s.Time().UnixMilli()
+	d, now := g.Draft(), s.Health.Time().UnixMilli()
 	stream, open := state.StreamByID(d, p.Stream)
 	if !open || stream.Nonce != p.Nonce && !mutant.On("stream is known by its number alone") {
 		// An owner that has been deposed may not know of a stream at all.
@@ -161,7 +161,7 @@ func (s *Server) flush(g *group, stream *state.Stream, urgent bool) {
 			continue
 		}
 		if open = true; i == 0 || urgent || drained(0) {
-			s.Post(holder.Node, copies.NewFlush(g.Group, stream, i, urgent), !urgent)
+			s.Links.Post(holder.Node, copies.NewFlush(g.Group, stream, i, urgent), !urgent)
 		}
 	}
 	if (!open || mutant.On("seal before the buddies are drained") && drained(0)) && !g.running {

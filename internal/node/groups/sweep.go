@@ -6,7 +6,7 @@ import (
 
 	"tagalong/internal/member"
 	"tagalong/internal/node/core"
-	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/node/wire"
@@ -56,7 +56,7 @@ func (*audit) Kind() wire.Kind  { return wire.Audit }
 func (*audit) Code(*wire.Coder) {}
 
 func (s *Server) startSweeper() {
-	mesh.Handle(s.Mesh, func(mesh.Sender, *audit) { s.auditAll() })
+	frames.Handle(s.Links.Inbox, func(frames.Sender, *audit) { s.auditAll() })
 	if slices.ContainsFunc(s.catalog.Members(), func(m member.Member) bool { return m.Incarnation > 1 || m.Standing != member.Active }) {
 		s.Repair()
 	}
@@ -114,10 +114,10 @@ func (s *Server) scanSlice(w *sweep) {
 // throttled scales background work down as nodes grow late, so that it never turns a busy moment into an outage.
 func (s *Server) throttled(n int) int {
 	const tolerated = 20 * time.Millisecond
-	if s.router.Overloaded && !s.Pressed {
+	if s.router.Overloaded && !s.Links.Pressed {
 		n /= 16
 	}
-	return max(n*int(tolerated)/int(max(s.Slack(), tolerated)), 4)
+	return max(n*int(tolerated)/int(max(s.Health.Slack(), tolerated)), 4)
 }
 
 // OnUp brings a node that is back up to date, and gives it back its groups.
@@ -125,7 +125,7 @@ func (s *Server) OnUp(node member.ID) {
 	s.welcomeBack(node)
 	if i := slices.Index(s.lost, node); i >= 0 {
 		s.lost = slices.Delete(s.lost, i, i+1)
-		s.Send(node, &audit{})
+		s.Links.Send(node, &audit{})
 	}
 	s.hurryRepair()
 }
@@ -144,8 +144,8 @@ func (s *Server) auditAll() {
 func (s *Server) tickSweeper() {
 	if now := s.Now(); now >= s.inspectAt {
 		s.inspectAt = now + time.Second
-		for _, name := range s.Down() {
-			if node := member.IDOf(name); s.Lost(node) && s.SharesWith(node) && !slices.Contains(s.lost, node) {
+		for _, name := range s.Health.Down() {
+			if node := member.IDOf(name); s.Health.Lost(node) && s.Guard.SharesWith(node) && !slices.Contains(s.lost, node) {
 				s.lost = append(s.lost, node)
 				s.Repair()
 			}

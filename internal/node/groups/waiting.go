@@ -70,7 +70,7 @@ func (s *Server) RoleChanged(r *core.Replica) {
 	}
 	// After a failed takeover, calls that have nowhere else to go wait for the next tick rather than start another at once.
 	next := r.Leader()
-	succeeded := next.Owner != s.Self && next != r.Header.Stamp.Ballot && s.Up(next.Owner)
+	succeeded := next.Owner != s.Self && next != r.Header.Stamp.Ballot && s.Health.Up(next.Owner)
 	if r.Owns() || r.Dropped() || succeeded {
 		s.resume(&g.waiting)
 	}

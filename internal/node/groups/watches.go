@@ -69,7 +69,7 @@ func (s *Server) serveWatch(g *group, c *route.Call, job *invoke.Job) {
 // watch keeps a read until the group changes.
 func (s *Server) watch(g *group, c *route.Call) {
 	if s.waitingBytes > s.maxWaitingBytes {
-		s.router.Answer(c, route.Refusal(call.Overloaded, "too many calls are waiting at %s", s.Name(s.Self)))
+		s.router.Answer(c, route.Refusal(call.Overloaded, "too many calls are waiting at %s", s.Links.Name(s.Self)))
 		return
 	}
 	if !c.Held && c.Path&call.Retried != 0 { // its entry has stopped waiting for the earlier attempt

@@ -47,7 +47,7 @@ type Job struct {
 
 // Ended is the time at the end of a job's run, less any step forward that the clock took during it.
 func (iv *Invoker) Ended(job *Job) time.Time {
-	now := iv.Catalog.Time()
+	now := iv.Catalog.Health.Time()
 	if steady := job.Now.Add(iv.Catalog.Now() - job.began); !job.Now.IsZero() && steady.Before(now) {
 		return steady
 	}
@@ -142,7 +142,7 @@ func (iv *Invoker) Release(job *Job) { *job, iv.spare = Job{}, job }
 // Try runs a job within the turn, unless it is slow.
 func (iv *Invoker) Try(job *Job, keys state.Keys) (function.Outcome, bool) {
 	iv.Runs++
-	job.State, job.Now, job.Seed = &job.values, iv.Catalog.Time(), iv.Catalog.Rand.Uint64()
+	job.State, job.Now, job.Seed = &job.values, iv.Catalog.Health.Time(), iv.Catalog.Rand.Uint64()
 	job.values = state.Values{Keys: keys, Now: job.Now.UnixMilli()}
 	job.began = iv.Catalog.Now()
 	if job.native != nil {

@@ -76,7 +76,7 @@ func (iv *Invoker) PrepareLate(group state.Group, header *state.Header, keys sta
 // Translate runs a migration's job on both of a Late's states, beside the node. The runs share their time and their chance,
 // so that they differ only by the writes.
 func (iv *Invoker) Translate(job *Job, late *state.Late, done func(before, after []function.Effect, err *call.Error)) {
-	job.Now, job.Seed = iv.Catalog.Time(), iv.Catalog.Rand.Uint64()
+	job.Now, job.Seed = iv.Catalog.Health.Time(), iv.Catalog.Rand.Uint64()
 	run := func(keys state.Keys, then func(function.Outcome)) {
 		iv.Runs++
 		job.State = state.Values{Keys: keys, Now: job.Now.UnixMilli()}

@@ -53,7 +53,7 @@ func New(t *turn.Turns, links *frames.Links) *Detector {
 	d.peers.New = func(id member.ID) *peer { return &peer{id: id} }
 	d.startHealth()
 	d.openClock()
-	frames.Handle(&d.links.Inbox, d.onGoodbye)
+	frames.Handle(d.links.Inbox, d.onGoodbye)
 	return d
 }
 

@@ -88,7 +88,7 @@ func (d *Detector) startHealth() {
 	d.startRest()
 	d.lastHeard, d.announced = d.turns.Now(), true
 	d.backAt = d.turns.Now() - settling
-	frames.Handle(&d.links.Inbox, func(from frames.Sender, p *ping) {
+	frames.Handle(d.links.Inbox, func(from frames.Sender, p *ping) {
 		if d.turns.Stalled() < diskStall {
 			reply := &pong{sent: p.sent, cold: d.Cold}
 			if d.Regional {
@@ -97,10 +97,10 @@ func (d *Detector) startHealth() {
 			d.links.Send(from.ID, reply)
 		}
 	})
-	frames.Handle(&d.links.Inbox, d.onPong)
-	frames.Handle(&d.links.Inbox, d.onSuspect)
-	frames.Handle(&d.links.Inbox, d.onFollow)
-	frames.HandleInPlace(&d.links.Inbox, d.onAppraisal)
+	frames.Handle(d.links.Inbox, d.onPong)
+	frames.Handle(d.links.Inbox, d.onSuspect)
+	frames.Handle(d.links.Inbox, d.onFollow)
+	frames.HandleInPlace(d.links.Inbox, d.onAppraisal)
 }
 
 // Up reports whether a node is believed to be in reach.

@@ -31,7 +31,7 @@ func (*resting) Code(*wire.Coder) {}
 
 func (d *Detector) startRest() {
 	d.workedAt, d.tickAt = d.turns.Now(), d.turns.Now()
-	frames.HandleInPlace(&d.links.Inbox, func(from frames.Sender, _ *resting) { d.peer(from.ID).restsUntil = d.turns.Now() + restLasts })
+	frames.HandleInPlace(d.links.Inbox, func(from frames.Sender, _ *resting) { d.peer(from.ID).restsUntil = d.turns.Now() + restLasts })
 }
 
 // Resting reports whether the node has had no work for a while.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tagalong/internal/member"
-	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/node/wire"
 )
@@ -90,7 +90,7 @@ func (g *log) end() uint64 { return g.dropped + uint64(len(g.latest)) }
 // Tick reports, asks and answers in batches.
 func (l *Locator) Tick() {
 	now := l.Now()
-	if l.Incarnation == 0 || !l.Started() {
+	if l.Guard.Incarnation == 0 || !l.Links.Started() {
 		return
 	}
 	if now >= l.batchAt {
@@ -102,21 +102,21 @@ func (l *Locator) Tick() {
 	if len(l.unread) > 0 {
 		l.readSome()
 	}
-	if copying := l.has.Bucket < buckets; now >= l.askAt && len(l.unread) == 0 && l.source != 0 && (copying || !l.Regional) {
+	if copying := l.has.Bucket < buckets; now >= l.askAt && len(l.unread) == 0 && l.source != 0 && (copying || !l.Health.Regional) {
 		if l.askAt = now + askAgain; copying {
 			l.askAt = now + askAgain/10
 		}
-		l.Post(l.source, &ask{l.has}, !copying && !l.behind)
+		l.Links.Post(l.source, &ask{l.has}, !copying && !l.behind)
 	}
 }
 
 // chooseSource keeps to a regional for as long as it is up, since another's table must be copied whole.
 func (l *Locator) chooseSource() {
 	regionals := l.regionals.MetroRegionals()
-	if slices.Contains(regionals, l.source) && l.Up(l.source) || l.Isolated() {
+	if slices.Contains(regionals, l.source) && l.Health.Up(l.source) || l.Health.Isolated() {
 		return
 	}
-	if i := slices.IndexFunc(regionals, l.Up); i >= 0 {
+	if i := slices.IndexFunc(regionals, l.Health.Up); i >= 0 {
 		l.source, l.askAt = regionals[i], 0
 	}
 }
@@ -124,16 +124,16 @@ func (l *Locator) chooseSource() {
 func (l *Locator) reportOwn() {
 	switch {
 	case len(l.unreported) == 0:
-	case l.Regional:
-		l.onReport(mesh.Sender{}, &report{l.unreported, true})
+	case l.Health.Regional:
+		l.onReport(frames.Sender{}, &report{l.unreported, true})
 		l.unreported = nil
-	case l.source != 0 && l.Up(l.source) && !l.Isolated():
-		l.Post(l.source, &report{l.unreported, true}, true)
+	case l.source != 0 && l.Health.Up(l.source) && !l.Health.Isolated():
+		l.Links.Post(l.source, &report{l.unreported, true}, true)
 		l.unreported = nil
 	}
 }
 
-func (l *Locator) onReport(_ mesh.Sender, r *report) {
+func (l *Locator) onReport(_ frames.Sender, r *report) {
 	whole := r.Sightings[:len(r.Sightings)/sightingBytes*sightingBytes]
 	l.table.absorb(whole, math.MaxInt)
 	if l.latest = append(l.latest, whole...); len(l.latest) > 2*logBytes {
@@ -141,12 +141,12 @@ func (l *Locator) onReport(_ mesh.Sender, r *report) {
 	}
 	if r.PassOn {
 		for _, peer := range l.regionals.MetroRegionals() {
-			l.Post(peer, &report{Sightings: whole}, true)
+			l.Links.Post(peer, &report{Sightings: whole}, true)
 		}
 	}
 }
 
-func (l *Locator) onAsk(from mesh.Sender, a *ask) {
+func (l *Locator) onAsk(from frames.Sender, a *ask) {
 	w := waiter{from.ID, a.cursor}
 	l.waiting = slices.DeleteFunc(l.waiting, func(old waiter) bool { return old.node == w.node })
 	atLeisure := a.Run == l.Run && a.Bucket == buckets && l.end()-a.Offset < pageBytes
@@ -172,14 +172,14 @@ func (l *Locator) answer(w waiter) bool {
 		return false
 	}
 	if len(n.Sightings)+len(n.Page.Buckets) >= pageBytes/4 {
-		l.SendBulk(w.node, &n)
+		l.Links.SendBulk(w.node, &n)
 	} else {
-		l.Post(w.node, &n, true)
+		l.Links.Post(w.node, &n, true)
 	}
 	return true
 }
 
-func (l *Locator) onNews(from mesh.Sender, n *news) {
+func (l *Locator) onNews(from frames.Sender, n *news) {
 	if from.ID != l.source || n.From != l.has {
 		return
 	}
@@ -187,7 +187,7 @@ func (l *Locator) onNews(from mesh.Sender, n *news) {
 	l.has, l.askAt, l.behind = n.To, 0, len(n.Sightings) >= pageBytes
 	l.table.install(n.Page)
 	// An edge may have copied this regional's table before it was whole. Skipping the log makes it start again.
-	if l.Regional && l.has.Bucket == buckets && len(n.Page.Buckets) > 0 {
+	if l.Health.Regional && l.has.Bucket == buckets && len(n.Page.Buckets) > 0 {
 		l.dropped, l.latest = l.end()+sightingBytes, nil
 	}
 }

@@ -9,8 +9,12 @@ import (
 	"time"
 
 	"tagalong/internal/member"
+	"tagalong/internal/node/frames"
+	"tagalong/internal/node/liveness"
 	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/rollback"
 	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
 )
 
 // Map says which nodes to turn to.
@@ -25,7 +29,12 @@ type Map interface {
 
 // Locator is one node's table, and its part in keeping the others'.
 type Locator struct {
-	*mesh.Mesh
+	*turn.Turns
+	Self   member.ID
+	Links  *frames.Links
+	Health *liveness.Detector
+	Guard  *rollback.Guard
+
 	// OnSummons draws a player's groups that have seats here, and reports whether there are any.
 	OnSummons func(*Summons) bool
 
@@ -39,11 +48,14 @@ type Locator struct {
 
 // New makes a locator whose table takes at most about so many bytes.
 func New(m *mesh.Mesh, regionals Map, bytes int64) *Locator {
-	l := &Locator{Mesh: m, regionals: regionals, table: newTable(bytes)}
-	mesh.Handle(m, l.onReport)
-	mesh.Handle(m, l.onAsk)
-	mesh.Handle(m, l.onNews)
-	mesh.Handle(m, l.onSummons)
+	l := &Locator{
+		Turns: m.Turns, Self: m.Self, Links: m.Links, Health: m.Health, Guard: m.Guard,
+		regionals: regionals, table: newTable(bytes),
+	}
+	frames.Handle(m.Links.Inbox, l.onReport)
+	frames.Handle(m.Links.Inbox, l.onAsk)
+	frames.Handle(m.Links.Inbox, l.onNews)
+	frames.Handle(m.Links.Inbox, l.onSummons)
 	return l
 }
 
@@ -55,7 +67,7 @@ func (l *Locator) Owner(group state.Group) member.ID {
 	if len(found) == 0 && l.table.mayHaveDropped(k) {
 		found = l.table.places(found, playerKey(Player(group)))
 	}
-	if len(found) == 0 || l.Name(found[0]) == "" {
+	if len(found) == 0 || l.Links.Name(found[0]) == "" {
 		return 0
 	}
 	return found[0]

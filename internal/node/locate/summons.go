@@ -3,7 +3,7 @@ package locate
 import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
-	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/wire"
 )
 
@@ -39,8 +39,8 @@ func (l *Locator) Summon(player string, entry member.ID, caller call.Caller) {
 
 func (l *Locator) tellPlaces(s Summons) (told bool) {
 	for _, node := range l.table.places(nil, playerKey(s.Player)) {
-		if l.Name(node) != "" {
-			l.Send(l.regionals.StandIn(node), &s)
+		if l.Links.Name(node) != "" {
+			l.Links.Send(l.regionals.StandIn(node), &s)
 			told, s.latest = true, false
 		}
 	}
@@ -50,11 +50,11 @@ func (l *Locator) tellPlaces(s Summons) (told bool) {
 func (l *Locator) tellAbroad(s Summons) {
 	s.passOn, s.latest = true, false
 	for _, regional := range l.regionals.ForeignRegionals() {
-		l.Send(regional, &s)
+		l.Links.Send(regional, &s)
 	}
 }
 
-func (l *Locator) onSummons(_ mesh.Sender, s *Summons) {
+func (l *Locator) onSummons(_ frames.Sender, s *Summons) {
 	if s.passOn {
 		s.passOn = false
 		l.tellPlaces(*s)

@@ -22,7 +22,7 @@ func (e *errand) presumeNewborn() bool {
 		return false
 	}
 	first, at, _ := e.router.Places.FirstEntry(e.call.Group)
-	if first == nil || e.router.Time().Sub(time.Unix(at, 0)).Abs() > youth {
+	if first == nil || e.router.Health.Time().Sub(time.Unix(at, 0)).Abs() > youth {
 		return false
 	}
 	if e.route = (session.Route{Seats: first.Nodes()}); e.call.Op != Approach {

@@ -51,7 +51,7 @@ type errand struct {
 func (e *errand) attempt() {
 	r, now := e.router, e.router.Now()
 	// A route whose nodes are all down is likelier to be old than the group is to be out.
-	if e.target = e.choose(); e.target != 0 && !r.Up(e.target) && !r.Isolated() && r.lookups < maxDoubts {
+	if e.target = e.choose(); e.target != 0 && !r.Health.Up(e.target) && !r.Health.Isolated() && r.lookups < maxDoubts {
 		e.lookUp()
 		e.target = e.choose()
 	}
@@ -68,14 +68,14 @@ func (e *errand) attempt() {
 	*c = e.call
 	c.MayWrite = e.options.Writes
 	c.Patience, c.Watch = e.began+e.options.Timeout-now, max(0, c.Watch-(now-e.began))
-	ownerDown := e.route.Owner != 0 && !r.Up(e.route.Owner)
+	ownerDown := e.route.Owner != 0 && !r.Health.Up(e.route.Owner)
 	// The owner may be unable to reach this node, or not know its address yet.
-	if e.target != r.Self && (e.failures > 0 || ownerDown || r.Incarnation == 0) {
+	if e.target != r.Self && (e.failures > 0 || ownerDown || r.Guard.Incarnation == 0) {
 		c.Via = e.target
 	}
 	// Links rarely lose a call unless a node fails, and then a verdict comes first; so repeats can be unhurried.
 	// But a seat that has yet to learn of the owner's failure passes calls into the void.
-	wait := r.Patience(e.target)
+	wait := r.Health.Patience(e.target)
 	if c.Lazy {
 		wait += 6 * turn.Leisure // there and back, and a round among the seats
 	}
@@ -93,7 +93,7 @@ func (e *errand) attempt() {
 		if c.Op == Invoke && !e.options.Writes {
 			c.Assent = r.Groups.Assent(c.Group)
 		}
-		r.Post(e.target, c, c.Lazy)
+		r.Links.Post(e.target, c, c.Lazy)
 	}
 	c.Argument = nil
 }
@@ -101,19 +101,19 @@ func (e *errand) attempt() {
 // choose picks the owner or the next in succession, and after each failure another seat.
 func (e *errand) choose() member.ID {
 	r := e.router
-	if owner := e.route.Owner; owner != 0 && e.attempts == 0 && r.Steady(owner) && !r.Diverting(owner) && r.Name(owner) != "" {
+	if owner := e.route.Owner; owner != 0 && e.attempts == 0 && r.Health.Steady(owner) && !r.Health.Diverting(owner) && r.Links.Name(owner) != "" {
 		return owner
 	}
 	// An edge that has a seat takes the group itself, so a cell's groups spread over its neighbours as its callers do.
-	if owner := e.route.Owner; owner != 0 && (!r.Up(owner) || r.Diverting(owner)) && e.failures == 0 && !r.Regional && !slices.Contains(e.missed, r.Self) {
+	if owner := e.route.Owner; owner != 0 && (!r.Health.Up(owner) || r.Health.Diverting(owner)) && e.failures == 0 && !r.Health.Regional && !slices.Contains(e.missed, r.Self) {
 		if own, seated := r.Groups.Where(e.call.Group); seated && slices.Contains(own.Seats, r.Self) {
 			return r.Self
 		}
 	}
-	for _, usable := range []func(member.ID) bool{r.Steady, r.Up, func(member.ID) bool { return true }} {
+	for _, usable := range []func(member.ID) bool{r.Health.Steady, r.Health.Up, func(member.ID) bool { return true }} {
 		var nodes []member.ID
 		for _, node := range append([]member.ID{e.route.Owner}, e.route.Seats...) {
-			if r.Name(node) != "" && usable(node) && !slices.Contains(e.missed, node) && !slices.Contains(nodes, node) {
+			if r.Links.Name(node) != "" && usable(node) && !slices.Contains(e.missed, node) && !slices.Contains(nodes, node) {
 				nodes = append(nodes, node)
 			}
 		}
@@ -130,7 +130,7 @@ func (e *errand) onAnswer(a *Answer) {
 	r := e.router
 	e.tainted, e.call.Path = e.tainted || a.Tainted, e.call.Path|a.Path
 	if a.Outcome == Pending {
-		e.retryAt, e.heldBy = max(e.retryAt, r.Now()+a.Wait+r.Patience(a.Node)), a.Node
+		e.retryAt, e.heldBy = max(e.retryAt, r.Now()+a.Wait+r.Health.Patience(a.Node)), a.Node
 		e.route.Owner = a.Node // which a seat may have passed the call to
 		return
 	}
@@ -186,7 +186,7 @@ func (e *errand) tick(now time.Duration) {
 	r := e.router
 	// A held call probes nobody, so its entry must be told if the owner fails.
 	if e.heldBy != 0 && e.heldBy == e.route.Owner {
-		r.Follow(e.heldBy)
+		r.Health.Follow(e.heldBy)
 	}
 	switch {
 	case now >= e.began+e.options.Timeout:
@@ -201,19 +201,19 @@ func (e *errand) tick(now time.Duration) {
 		e.attempt()
 	case e.target != 0 && now >= e.probeAt:
 		e.probeAt = max(e.retryAt, now+leastRepeat)
-		if r.Probe(e.target); e.route.Owner != 0 {
-			r.Probe(e.route.Owner)
+		if r.Health.Probe(e.target); e.route.Owner != 0 {
+			r.Health.Probe(e.route.Owner)
 		}
 	}
 }
 
 func (e *errand) timedOut() *call.Error {
 	switch {
-	case e.router.Isolated():
-		return call.Errorf(call.NoQuorum, "%s is cut off from the other nodes", e.router.Name(e.router.Self))
+	case e.router.Health.Isolated():
+		return call.Errorf(call.NoQuorum, "%s is cut off from the other nodes", e.router.Links.Name(e.router.Self))
 	case e.lastError != nil:
 		return e.lastError
-	case e.route.Known() && 2*len(slices.DeleteFunc(slices.Clone(e.route.Seats), e.router.Up)) >= len(e.route.Seats):
+	case e.route.Known() && 2*len(slices.DeleteFunc(slices.Clone(e.route.Seats), e.router.Health.Up)) >= len(e.route.Seats):
 		return call.Errorf(call.NoQuorum, "most replicas of %q are out of reach", e.call.Group)
 	}
 	return call.Errorf(call.Timeout, "no answer from %q within %v", e.call.Group, e.options.Timeout)
@@ -247,10 +247,10 @@ func (e *errand) lookUp() {
 		return
 	}
 	if e.lookAt == 0 && !group.System() && !e.options.Bulk {
-		neighbours := r.Geography.Neighbours()
+		neighbours := r.Health.Geography.Neighbours()
 		for _, node := range neighbours[:min(len(neighbours), neighboursAsked)] {
 			// In a flood of births they will know nothing, and these would be half of all frames.
-			r.Post(node, &where{group, e.call.Number}, e.call.Lazy || r.birthsInARow >= flood)
+			r.Links.Post(node, &where{group, e.call.Number}, e.call.Lazy || r.birthsInARow >= flood)
 		}
 	}
 	method, request, unsure := e.question()
@@ -307,7 +307,7 @@ func (e *errand) onEntry(entry *directory.Entry, err, unsure *call.Error) {
 			e.call.Gone = 0
 		}
 		// An attempt at a node that is down was a last resort, and isn't worth waiting for.
-		if e.target == 0 || !e.router.Up(e.target) {
+		if e.target == 0 || !e.router.Health.Up(e.target) {
 			e.attempt()
 		}
 	}

@@ -11,7 +11,7 @@ func (r *Router) guess(group state.Group) session.Route {
 	if group.System() {
 		return session.Route{Seats: r.Places.Guess(group)}
 	}
-	if owner := r.Places.Owner(group); owner != 0 && owner != r.Self && r.Up(owner) {
+	if owner := r.Places.Owner(group); owner != 0 && owner != r.Self && r.Health.Up(owner) {
 		return session.Route{Owner: owner, Seats: []member.ID{owner}}
 	}
 	return session.Route{}
@@ -25,7 +25,7 @@ func (r *Router) Finds(group state.Group, hint session.Route) bool {
 
 // freshen tries first the node that a group was last seen at, if that is nearer than the one that a client remembers. Either may be the older news.
 func (r *Router) freshen(group state.Group, route session.Route) session.Route {
-	if seen := r.guess(group).Owner; seen != 0 && seen != route.Owner && (route.Owner == 0 || r.RoundTrip(seen) < r.RoundTrip(route.Owner)) {
+	if seen := r.guess(group).Owner; seen != 0 && seen != route.Owner && (route.Owner == 0 || r.Health.RoundTrip(seen) < r.Health.RoundTrip(route.Owner)) {
 		route.Owner = seen
 	}
 	return route

@@ -6,7 +6,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node/directory"
-	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/node/wire"
 )
@@ -76,8 +76,8 @@ type relay struct {
 
 func (r *Router) openRelay() {
 	r.relay.asked, r.relay.batches = map[uint64]*asking{}, map[uint32]*batch{}
-	mesh.HandleInPlace(r.Mesh, func(_ mesh.Sender, c *consultation) { r.pass(c) })
-	mesh.HandleInPlace(r.Mesh, func(_ mesh.Sender, c *consulted) { r.passBack(c) })
+	frames.HandleInPlace(r.Links.Inbox, func(_ frames.Sender, c *consultation) { r.pass(c) })
+	frames.HandleInPlace(r.Links.Inbox, func(_ frames.Sender, c *consulted) { r.passBack(c) })
 }
 
 // ConsultAtLeisure is Consult for work that no player waits for. It takes a third of a second, and costs the regionals far less.
@@ -108,20 +108,20 @@ func (r *Router) ask(number uint64, a *asking) {
 	if a.via == r.Self {
 		r.pass(c)
 	} else {
-		r.Post(a.via, c, true)
+		r.Links.Post(a.via, c, true)
 	}
 }
 
 // hub gives the regional for a try, or zero if this metro has too few in reach.
 func (r *Router) hub(try int) member.ID {
-	if r.Regional {
+	if r.Health.Regional {
 		return r.Self
 	}
 	if r.relay.regionals == nil {
 		r.relay.regionals = r.Places.MetroRegionals()
 	}
 	for _, node := range r.relay.regionals {
-		if !r.Up(node) {
+		if !r.Health.Up(node) {
 			continue
 		}
 		if try--; try < 0 {
@@ -136,11 +136,11 @@ func (r *Router) pass(c *consultation) {
 	switch owner := r.shardOwner(shard); {
 	case c.Gather || owner == 0 || owner == r.Self:
 		r.gather(shard, c, gatherFor)
-	case !r.Up(owner):
+	case !r.Health.Up(owner):
 		r.gather(shard, c, falseAlarm)
 	default:
 		c.Gather, c.Via = true, r.Self
-		r.Post(owner, c, true)
+		r.Links.Post(owner, c, true)
 	}
 }
 
@@ -155,11 +155,11 @@ func (r *Router) shardOwner(shard uint32) member.ID {
 }
 
 func (r *Router) passBack(c *consulted) {
-	if r.Name(c.Owner) != "" && c.Shard < directory.Shards {
+	if r.Links.Name(c.Owner) != "" && c.Shard < directory.Shards {
 		r.relay.owners[c.Shard] = c.Owner
 	}
 	if c.Asker != r.Self {
-		r.Post(c.Asker, c, true)
+		r.Links.Post(c.Asker, c, true)
 	} else if a := r.relay.asked[c.Number]; a != nil && c.Failed {
 		a.retryAt = 0
 	} else if a != nil {
@@ -185,7 +185,7 @@ func (r *Router) tickRelay(now time.Duration) {
 	r.relay.regionals = nil
 	turn.Visit(&r.relay.askOrder, func(number uint64) bool {
 		a := r.relay.asked[number]
-		if a != nil && (now >= a.retryAt || !r.Up(a.via)) {
+		if a != nil && (now >= a.retryAt || !r.Health.Up(a.via)) {
 			r.ask(number, a)
 		}
 		return a != nil

@@ -11,8 +11,11 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node/directory"
+	"tagalong/internal/node/frames"
+	"tagalong/internal/node/liveness"
 	"tagalong/internal/node/mesh"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/rollback"
 	"tagalong/internal/node/session"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
@@ -45,7 +48,12 @@ type Places interface {
 
 // Router is a node's entry.
 type Router struct {
-	*mesh.Mesh
+	*turn.Turns
+	Self   member.ID
+	Links  *frames.Links
+	Health *liveness.Detector
+	Guard  *rollback.Guard
+
 	Groups Groups
 	Places Places
 	Births uint64
@@ -65,32 +73,35 @@ type Router struct {
 
 // New makes a router that remembers about the given number of routes. The caller sets Groups and Places before the turn ends.
 func New(m *mesh.Mesh, routes int) *Router {
-	r := &Router{Mesh: m, errands: map[uint64]*errand{}, number: m.Rand.Uint64(), routes: cache{limit: routes / 2}}
-	mesh.Handle(m, func(from mesh.Sender, c *Call) {
+	r := &Router{
+		Turns: m.Turns, Self: m.Self, Links: m.Links, Health: m.Health, Guard: m.Guard,
+		errands: map[uint64]*errand{}, number: m.Rand.Uint64(), routes: cache{limit: routes / 2},
+	}
+	frames.Handle(m.Links.Inbox, func(from frames.Sender, c *Call) {
 		// A call runs at most once for each time that it was sent, or the entry couldn't say that nothing was applied.
 		if !from.Repeated || mutant.On("repeated frame runs its call again") {
 			// An assent is a vote, so it must come straight from a disk that is known not to be old.
-			if c.Arrived = m.Now(); c.Assent.Seat.Node != from.ID || !m.Admits(from) {
+			if c.Arrived = m.Now(); c.Assent.Seat.Node != from.ID || !m.Guard.Admits(from) {
 				c.Assent = state.Assent{}
 			}
 			r.Groups.Serve(c)
 		}
 	})
-	mesh.HandleInPlace(m, func(from mesh.Sender, a *Answer) {
+	frames.HandleInPlace(m.Links.Inbox, func(from frames.Sender, a *Answer) {
 		if a.Entry != m.Self && !from.Repeated {
-			m.Send(a.Entry, a)
+			m.Links.Send(a.Entry, a)
 		} else if !from.Repeated {
 			r.onAnswer(a)
 		}
 	})
-	mesh.Handle(m, func(from mesh.Sender, w *where) {
+	frames.Handle(m.Links.Inbox, func(from frames.Sender, w *where) {
 		if route, ok := r.Groups.Where(w.Group); ok {
-			m.Send(from.ID, &hint{*w, route})
+			m.Links.Send(from.ID, &hint{*w, route})
 		}
 	})
-	mesh.Handle(m, r.onHint)
-	mesh.Handle(m, r.onOffer)
-	m.OnGap = r.onGap
+	frames.Handle(m.Links.Inbox, r.onHint)
+	frames.Handle(m.Links.Inbox, r.onOffer)
+	m.Links.OnGap = r.onGap
 	r.openRelay()
 	return r
 }
@@ -150,7 +161,7 @@ func (r *Router) SendIn(room *Room, c *Call, options Options, done func(*Answer)
 
 // namesMembers keeps out a client's route to nodes that don't exist, which the mesh would remember and probe for good.
 func (r *Router) namesMembers(route session.Route) bool {
-	stranger := func(node member.ID) bool { return r.Name(node) == "" }
+	stranger := func(node member.ID) bool { return r.Links.Name(node) == "" }
 	return !slices.ContainsFunc(route.Seats, stranger) && (route.Owner == 0 || !stranger(route.Owner))
 }
 
@@ -180,10 +191,10 @@ func (r *Router) Learn(group state.Group, route session.Route) {
 
 // Tell gives a route to another node.
 func (r *Router) Tell(node member.ID, group state.Group, route session.Route) {
-	r.Mesh.Send(node, &hint{where{Group: group}, route})
+	r.Links.Send(node, &hint{where{Group: group}, route})
 }
 
-func (r *Router) onHint(_ mesh.Sender, h *hint) {
+func (r *Router) onHint(_ frames.Sender, h *hint) {
 	r.Learn(h.Group, h.Route)
 	if e := r.errands[h.Number]; e != nil && e.target == 0 && !slices.Contains(e.missed, h.Route.Owner) {
 		e.route = h.Route
@@ -200,14 +211,14 @@ func (r *Router) Forward(c *Call, to member.ID) {
 	}
 	c.Patience -= r.Now() - c.Arrived
 	// The owner may not reach the first node on the way either, but it does reach the last.
-	if c.Via != 0 && c.Entry != r.Self && r.Name(c.Entry) != "" && r.Up(c.Entry) {
+	if c.Via != 0 && c.Entry != r.Self && r.Links.Name(c.Entry) != "" && r.Health.Up(c.Entry) {
 		c.Via = r.Self
 	}
 	// A repeat that the entry's own seat passes on needs a way back as much as one that the entry sends.
 	if c.Via == 0 && c.Entry == r.Self && c.Path&call.Retried != 0 {
 		c.Via = to
 	}
-	r.Post(to, c, c.Lazy)
+	r.Links.Post(to, c, c.Lazy)
 }
 
 // Answer answers a call. Calls that an owner makes to itself have no entry, and get none.
@@ -220,9 +231,9 @@ func (r *Router) Answer(c *Call, a *Answer) {
 	case c.Entry == r.Self: // it may start another attempt
 		r.Later(func() { r.onAnswer(a) })
 	case c.Via != 0 && c.Via != r.Self:
-		r.Mesh.Send(c.Via, a)
+		r.Links.Send(c.Via, a)
 	default:
-		r.Post(c.Entry, a, c.Lazy)
+		r.Links.Post(c.Entry, a, c.Lazy)
 	}
 }
 

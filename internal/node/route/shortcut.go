@@ -3,7 +3,7 @@ package route
 import (
 	"slices"
 
-	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/wire"
@@ -43,7 +43,7 @@ type vote struct {
 	stamp state.Stamp
 }
 
-func (r *Router) onOffer(_ mesh.Sender, o *Offer) {
+func (r *Router) onOffer(_ frames.Sender, o *Offer) {
 	if e := r.errands[o.Answer.Number]; e != nil {
 		e.count.offer = o
 		e.recount()

@@ -303,7 +303,7 @@ func (p *process) Health(peer string, up bool) {
 	}
 }
 
-// Divert implements mesh.Diverter.
+// Divert implements liveness.Diverter.
 func (p *process) Divert(d call.Diversion) {
 	if p.tracef(p.Name, "diverts %+v", d); p.onDivert != nil {
 		p.onDivert(d)

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"tagalong/internal/member"
-	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/wire"
 )
 
@@ -23,7 +23,7 @@ func (s spy) WithGroup(string) slog.Handler          { return s }
 func (s spy) Handle(_ context.Context, record slog.Record) error {
 	var peer string
 	var message wire.Message
-	if record.Level == mesh.LevelTrace {
+	if record.Level == frames.LevelTrace {
 		for a := range record.Attrs {
 			if a.Key == "peer" {
 				peer = a.Value.String()
