@@ -4,8 +4,8 @@ import (
 	"encoding/base64"
 	"testing"
 
-	"tagalong/internal/node/session"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/session"
+	"tagalong/internal/wire"
 )
 
 type firstFormat struct{ session.Token }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
-	"tagalong/internal/node/session"
+	"tagalong/internal/session"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"tagalong/internal/member"
-	"tagalong/internal/node/session"
+	"tagalong/internal/session"
 )
 
 // A thousand calls are in flight at all times, and the player reaches a new site every two thousand.

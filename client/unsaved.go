@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
-	"tagalong/internal/node/session"
+	"tagalong/internal/session"
 )
 
 const (

@@ -3,6 +3,7 @@ package e2e
 import (
 	"go/build"
 	"io/fs"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -20,22 +21,23 @@ var layers = []layer{
 	{"tests", "audit e2e tools/localtest tools/webtest", ""},
 	{"tools", "tools/operate tools/replay tools/bench tools/bulk examples", "launcher client archives build model guest contracts"},
 	{"launcher", "tools/local", "process client model guest policy contracts"},
-	{"simulator", "tools/sim cmd/simulate", "model node formats policy sandbox guest contracts entries"},
+	{"simulator", "tools/sim cmd/simulate", "model node formats tokens policy sandbox guest contracts entries"},
 	{"process", "server server/store server/transport server/loop server/pki", "api node policy sandbox guest sockets crew contracts"},
 	{"api", "api api/console", "client archives sockets crew contracts"},
 	{"sockets", "eager", ""},
 	{"crew", "crew", ""},
-	{"client", "client api/schema api/record", "formats contracts"},
+	{"client", "client api/schema api/record", "tokens contracts"},
 	{"archives", "archives", "formats contracts"},
 	{"model", "tools/city tools/trace tools/history tools/check", "contracts"},
 	{"build", "tools/project samples/internal/recipe samples/internal/generate", "sandbox guest"},
 	{"sandbox", "sandbox sandbox/wasm sandbox/quickjs", "crew contracts entries"},
 	{"guest", "guest samples", "entries"},
-	{"formats", "node/session node/state node/wire node/keyspace", "contracts entries"},
+	{"formats", "node/state node/keyspace", "tokens contracts entries"},
+	{"tokens", "session wire", "contracts"},
 	{"policy", "node/placement", "contracts"},
 	{"contracts", "call env function member service version node/mutant node/intake", "entries"},
 	{"entries", "guest/entry", ""},
-	{"node", "", "formats policy contracts"},
+	{"node", "", "formats tokens policy contracts"},
 }
 
 // The node must get the world from its Env, or the simulator could not replay it.
@@ -70,7 +72,7 @@ func TestImportsGoOneWay(t *testing.T) {
 				if to := layerOf(own); to != from && !slices.Contains(strings.Fields(from.uses), to.name) {
 					t.Errorf("%s, of the %s layer, imports %s, of the %s layer", path, from.name, own, to.name)
 				}
-			} else if slices.Contains([]string{"node", "formats", "policy"}, from.name) && (slices.Contains(worldly, imported) || slices.Contains(worldly, filepath.Dir(imported))) {
+			} else if slices.Contains([]string{"node", "formats", "tokens", "policy"}, from.name) && (slices.Contains(worldly, imported) || slices.Contains(worldly, filepath.Dir(imported))) {
 				t.Errorf("%s must be deterministic, but imports %s", path, imported)
 			}
 		}
@@ -78,5 +80,18 @@ func TestImportsGoOneWay(t *testing.T) {
 	})
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+// A game's program links the client, and should not change when the node does.
+func TestTheClientImportsNothingOfTheNode(t *testing.T) {
+	listed, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "tagalong/client").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, path := range strings.Fields(string(listed)) {
+		if strings.HasPrefix(path, "tagalong/internal/node") {
+			t.Errorf("the client depends on %s", path)
+		}
 	}
 }

@@ -11,8 +11,8 @@ import (
 	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
-	"tagalong/internal/node/wire"
 	"tagalong/internal/service"
+	"tagalong/internal/wire"
 )
 
 const (

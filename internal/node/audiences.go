@@ -9,7 +9,7 @@ import (
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // maxPersonal bounds the reads that an entry remembers to be their callers' own. Forgetting one costs its watchers one more trip.

@@ -5,8 +5,8 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/node/route"
-	"tagalong/internal/node/session"
 	"tagalong/internal/node/state"
+	"tagalong/internal/session"
 )
 
 // start begins a client's call, whose time has run since began.

@@ -2,7 +2,7 @@ package node
 
 import (
 	"tagalong/internal/node/keyspace"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // The versions of what a node sends to others, and of what it keeps on its disk.

@@ -23,10 +23,10 @@ import (
 	"tagalong/internal/node/placement"
 	"tagalong/internal/node/reuse"
 	"tagalong/internal/node/route"
-	"tagalong/internal/node/session"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/service"
+	"tagalong/internal/session"
 )
 
 // Node is one run of one node. It is used only within turns.

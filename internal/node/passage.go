@@ -7,8 +7,8 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/node/copies"
 	"tagalong/internal/node/route"
-	"tagalong/internal/node/session"
 	"tagalong/internal/node/state"
+	"tagalong/internal/session"
 )
 
 // passage is what an entry needs to finish a call.

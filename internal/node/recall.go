@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tagalong/internal/member"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // In a large cluster some set of seats is mostly out at almost any moment, though never the same for long. So a list gives empty

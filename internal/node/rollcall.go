@@ -14,7 +14,7 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // A group with a minted name answers calls before the directory has heard of it. Whoever must know of all groups calls the roll, in which

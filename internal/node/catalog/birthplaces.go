@@ -9,7 +9,7 @@ import (
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // The root records each birthplace before a name is minted for it, and each function that has such names, so that a roll call

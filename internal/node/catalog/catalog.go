@@ -20,8 +20,8 @@ import (
 	"tagalong/internal/node/rollback"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/turn"
-	"tagalong/internal/node/wire"
 	"tagalong/internal/service"
+	"tagalong/internal/wire"
 )
 
 const (

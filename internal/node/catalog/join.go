@@ -9,7 +9,7 @@ import (
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/route"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // identity ties a disk to a node. The root gives each new disk the node's next incarnation, which retires the last one's seats.

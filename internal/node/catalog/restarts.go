@@ -5,7 +5,7 @@ import (
 
 	"tagalong/internal/member"
 	"tagalong/internal/node/rollback"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // A node that starts on a disk with a past records that in the root, so that every peer which could know the disk to be old

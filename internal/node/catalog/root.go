@@ -11,7 +11,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/mutant"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // The root's methods, besides the directory's. All arguments are JSON.

@@ -7,7 +7,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/turn"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // The root records addresses, but can't while its own voters don't find each other, as when all have moved at once.

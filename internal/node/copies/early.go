@@ -3,8 +3,8 @@ package copies
 import (
 	"tagalong/internal/call"
 	"tagalong/internal/node/route"
-	"tagalong/internal/node/session"
 	"tagalong/internal/node/state"
+	"tagalong/internal/session"
 )
 
 // Expect opens a site while its first call is on the way to the owner, and not after: a caller may have to wait for both.

@@ -19,10 +19,10 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/rollback"
 	"tagalong/internal/node/route"
-	"tagalong/internal/node/session"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/session"
+	"tagalong/internal/wire"
 )
 
 // keepUnused is how long a copy that is worth having outlasts its last caller. It is at least service.ApproachLasts.

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"tagalong/internal/node/state"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Subscription asks an owner to feed a copy. The answer names a committed state that was the latest no longer than Freshness before the asking.

@@ -9,7 +9,7 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 const maxCatchUps = 8 // under way, for one site

@@ -7,9 +7,9 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/route"
-	"tagalong/internal/node/session"
 	"tagalong/internal/node/state"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/session"
+	"tagalong/internal/wire"
 )
 
 // When an edge goes out its players turn to its standby, where the first call to each causal group would find no site, and be late.

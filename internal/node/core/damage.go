@@ -9,7 +9,7 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // A disk that has lost keys may have lost promises too, so the node gives it up, and is repaired as after the loss of any disk.

@@ -12,7 +12,7 @@ import (
 	"tagalong/internal/node/rollback"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // All the disks of a write sync at once, so none holds testimony that the others have. Each holds a claim in its place:

@@ -8,7 +8,7 @@ import (
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/state"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Get reads the disk within the turn. While the device is slow, a call or an update for a group that isn't in memory first waits

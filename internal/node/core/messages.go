@@ -7,7 +7,7 @@ import (
 	"tagalong/internal/node/paxos"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // copySerial addresses a node's non-voting copy in place of a seat.

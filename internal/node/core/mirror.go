@@ -5,7 +5,7 @@ import (
 
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Mirror is one stamped state of a group, which an owner's updates move forward. Seats and copies both hold one.

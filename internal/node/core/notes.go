@@ -4,7 +4,7 @@ import (
 	"tagalong/internal/env"
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/state"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // notes are short lists that few groups have at a time, so all are kept in memory as well as on disk.

@@ -8,7 +8,7 @@ import (
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // A seat that holds writes which never committed is on a fork, and no step leads back from there. But if its tail and the owner's

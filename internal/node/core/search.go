@@ -4,7 +4,7 @@ import (
 	"tagalong/internal/env"
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/state"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // seatsPerSearch keeps a snapshot open for some tens of milliseconds.

@@ -11,7 +11,7 @@ import (
 	"tagalong/internal/node/rollback"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // A call from a far entry takes a short cut: the followers answer the entry as well as the owner, and the entry counts the

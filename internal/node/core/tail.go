@@ -6,7 +6,7 @@ import (
 
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // The tail is a replica's latest steps, in memory only. One who lacks a step that has left it gets a snapshot.

@@ -4,7 +4,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/mutant"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Batch is the method that takes Steps of one shard, in order and as one write. It gives Results.

@@ -2,7 +2,7 @@ package frames
 
 import (
 	"tagalong/internal/node/turn"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 type header struct {

@@ -7,7 +7,7 @@ import (
 
 	"tagalong/internal/member"
 	"tagalong/internal/node/turn"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Sender is where a message came from. Of a node's own messages, only ID and Run are known.

@@ -3,7 +3,7 @@ package frames
 import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/mutant"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Receive handles a frame from an authenticated peer.

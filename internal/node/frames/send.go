@@ -4,7 +4,7 @@ import (
 	"tagalong/internal/env"
 	"tagalong/internal/member"
 	"tagalong/internal/node/mutant"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Send sends a message at the end of this turn. A node may send to itself.

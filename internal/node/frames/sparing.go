@@ -5,7 +5,7 @@ import (
 
 	"tagalong/internal/member"
 	"tagalong/internal/node/turn"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // PostBy is Post for a message that can wait until a given time, and so may share a frame and a wake-up with others.

@@ -5,7 +5,7 @@ import (
 	"log/slog"
 
 	"tagalong/internal/member"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // LevelTrace is the log level at which a node records every message.

@@ -5,8 +5,8 @@ import (
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
-	"tagalong/internal/node/session"
 	"tagalong/internal/node/state"
+	"tagalong/internal/session"
 )
 
 // answer describes the group as it is now.

@@ -9,7 +9,7 @@ import (
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 const (

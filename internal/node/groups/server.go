@@ -17,10 +17,10 @@ import (
 	"tagalong/internal/node/placement"
 	"tagalong/internal/node/rollback"
 	"tagalong/internal/node/route"
-	"tagalong/internal/node/session"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/service"
+	"tagalong/internal/session"
 )
 
 // Server serves one node's seats.

@@ -9,7 +9,7 @@ import (
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Work on idle groups begins with a scan of the node's seats, a slice at a time. No index by peer is kept:

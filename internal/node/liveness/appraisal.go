@@ -6,7 +6,7 @@ import (
 
 	"tagalong/internal/member"
 	"tagalong/internal/node/frames"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // A node can't see that its own network stalls, and one that has sent its clients away has no calls of its own to judge by.

@@ -6,7 +6,7 @@ import (
 
 	"tagalong/internal/member"
 	"tagalong/internal/node/frames"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Only a node's neighbours are warned when it falls silent. One that is far away, and waits on it for long, asks its watchers for a warning too.

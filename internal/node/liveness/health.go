@@ -6,7 +6,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/turn"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Verdicts only steer traffic and start takeovers, so they may be wrong, and can be fast.

@@ -2,7 +2,7 @@ package liveness
 
 import (
 	"tagalong/internal/node/frames"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // goodbye spares a peer the wait for a verdict.

@@ -5,7 +5,7 @@ import (
 
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/turn"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Nobody waits to hear that a node without work has failed. So it rests: it beats seldom, and tells its watchers not to expect more.

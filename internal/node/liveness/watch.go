@@ -6,7 +6,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/turn"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Two watchers hear from a node, in turn, one every tick. When one doesn't, it warns the node's neighbours, and each asks for itself.

@@ -4,7 +4,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node/frames"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Summons says that a player is at an entry, to the nodes that may have its groups.

@@ -13,7 +13,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/state"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // MaxPrefixBytes leaves room for the rest of any name.

@@ -10,7 +10,7 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Testimony can only be stored once a peer has synced, and to wait for that would put a write's syncs in series.

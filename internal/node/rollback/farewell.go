@@ -6,7 +6,7 @@ import (
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // A node that stops cleanly ends its disk with a farewell, which names the peers that were away. The disk then holds all that

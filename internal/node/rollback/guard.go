@@ -15,7 +15,7 @@ import (
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Network is what a Guard needs of its node's links.

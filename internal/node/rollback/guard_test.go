@@ -13,7 +13,7 @@ import (
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // box is a guard on a disk that syncs at once, and on links that deliver within the next step.

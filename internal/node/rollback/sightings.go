@@ -7,7 +7,7 @@ import (
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/turn"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Testimony is kept only by those who rely on a vote, and they may all be out, or put back themselves. But every frame says

@@ -5,7 +5,7 @@ import (
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/turn"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // An old copy of a disk asks only the peers that it remembers, and the one that could expose it may be a later acquaintance.

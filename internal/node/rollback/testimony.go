@@ -12,7 +12,7 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // A node that starts from an old copy of its disk has forgotten votes, and can't tell. Its peers can:

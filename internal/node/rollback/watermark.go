@@ -6,7 +6,7 @@ import (
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/turn"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Nothing on a disk can show that it is the latest. But most crashes end only the process, and the machine's memory is no part of

@@ -6,8 +6,8 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/mutant"
-	"tagalong/internal/node/session"
 	"tagalong/internal/node/state"
+	"tagalong/internal/session"
 )
 
 // youth is how long a minted name's group is likelier than not to be on its first seats. Clients drop spare names before then.

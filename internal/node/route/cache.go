@@ -1,8 +1,8 @@
 package route
 
 import (
-	"tagalong/internal/node/session"
 	"tagalong/internal/node/state"
+	"tagalong/internal/session"
 )
 
 // cache forgets the routes that have gone unused for a generation.

@@ -5,7 +5,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/node/directory"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Consult runs a directory method for a group. Done gets the group's entry, or nil if it has none.

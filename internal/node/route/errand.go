@@ -8,9 +8,9 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/mutant"
-	"tagalong/internal/node/session"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
+	"tagalong/internal/session"
 )
 
 const (

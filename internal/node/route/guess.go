@@ -2,8 +2,8 @@ package route
 
 import (
 	"tagalong/internal/member"
-	"tagalong/internal/node/session"
 	"tagalong/internal/node/state"
+	"tagalong/internal/session"
 )
 
 // guess gives a route to a group that this node has none for.

@@ -6,9 +6,9 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node/directory"
-	"tagalong/internal/node/session"
 	"tagalong/internal/node/state"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/session"
+	"tagalong/internal/wire"
 )
 
 // Op is what a Call asks of a group's owner.

@@ -8,7 +8,7 @@ import (
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/turn"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // A directory request that no player waits for goes from its edge to that edge's own regional, and from there to the owner of its shard.

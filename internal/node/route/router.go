@@ -16,9 +16,9 @@ import (
 	"tagalong/internal/node/mesh"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/rollback"
-	"tagalong/internal/node/session"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
+	"tagalong/internal/session"
 )
 
 // Groups is the part of the node that holds seats.

@@ -6,7 +6,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Archive is a group's values, timers, mail and request records, without what ties it to a cluster.

@@ -10,7 +10,7 @@ import (
 	"iter"
 
 	"tagalong/internal/call"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // A part is the magic line, its own length in four bytes, a byte that is 1 if more parts follow, the Archive, and a CRC of all that.

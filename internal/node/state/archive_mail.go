@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"tagalong/internal/call"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // The kinds of key that hold a group's mail.

@@ -14,7 +14,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // exported gives a group's archive as its owner would, part by part.

@@ -1,6 +1,6 @@
 package state
 
-import "tagalong/internal/node/wire"
+import "tagalong/internal/wire"
 
 // Assent is a seat's word, given after a read had begun, that it had promised nothing above a ballot. The zero Assent says nothing.
 type Assent struct {

@@ -4,7 +4,7 @@ import (
 	"iter"
 	"slices"
 
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Batch is some changes in the order of their making, encoded. An owner encodes a write once for all its replicas,

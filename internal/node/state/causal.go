@@ -1,6 +1,6 @@
 package state
 
-import "tagalong/internal/node/wire"
+import "tagalong/internal/wire"
 
 // What only causal groups hold is kept under streamKeys.
 const (

@@ -6,7 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Checksum is the sum of the hashes of a state's keys, each with its value. A sum has no order, so a write pays only for what it changes.

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"tagalong/internal/function"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 func TestTheChecksumFollowsEveryChange(t *testing.T) {

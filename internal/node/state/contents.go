@@ -6,7 +6,7 @@ import (
 
 	"tagalong/guest/entry"
 	"tagalong/internal/call"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Contents is an archive as people read it.

@@ -3,7 +3,7 @@ package state
 import (
 	"bytes"
 
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // A group keeps a count for each peer: a channel for a receiver, a receipt for a sender. One that has many forgets the idle ones.

@@ -1,6 +1,6 @@
 package state
 
-import "tagalong/internal/node/wire"
+import "tagalong/internal/wire"
 
 // Draft is a state plus changes that have not been made yet.
 type Draft struct {

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"strings"
 
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Timer is a call that a group has asked for.

@@ -4,7 +4,7 @@ import (
 	"strings"
 
 	"tagalong/internal/node/mutant"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // A letter or a timer that fails is kept, and tried again until it runs or an operator discards it.

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"tagalong/internal/call"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // migration is the record of one that some site may still hold writes from before. The values that it began with are kept beside it.

@@ -4,7 +4,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/env"
 	"tagalong/internal/member"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Header is all of a state but its keys. It travels whole with every update.

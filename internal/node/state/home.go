@@ -1,6 +1,6 @@
 package state
 
-import "tagalong/internal/node/wire"
+import "tagalong/internal/wire"
 
 const microdegrees = 1e6
 

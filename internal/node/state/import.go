@@ -4,7 +4,7 @@ import (
 	"errors"
 	"strings"
 
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // An import is atomic, however many writes it takes. Its parts are first staged among the group's keys, while calls go on.

@@ -9,7 +9,7 @@ import (
 	"tagalong/guest/entry"
 	"tagalong/internal/function"
 	"tagalong/internal/node/mutant"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Late is writes that a site ran under one version of a function, and that reach the owner after the group has left that version.

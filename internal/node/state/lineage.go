@@ -7,7 +7,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/node/mutant"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // A restore takes a group back in time, or into another cluster, and sessions outlive it.

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"tagalong/internal/call"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 const storyGroup Group = "kv/a"

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 
 	"tagalong/internal/node/mutant"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Letters from one group to another go one at a time, each attempt under a higher number than the last.

@@ -2,7 +2,7 @@ package state
 
 import (
 	"tagalong/internal/member"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 const movesKept = 16

@@ -8,7 +8,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/node/mutant"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Order is a call.Order whose request IDs have been parsed.

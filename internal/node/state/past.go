@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"tagalong/internal/call"
-	"tagalong/internal/node/session"
+	"tagalong/internal/session"
 )
 
 // What a session token says of a causal group.

@@ -12,7 +12,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node/mutant"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // How long and how many request records are kept. Times are in milliseconds.

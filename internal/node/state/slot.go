@@ -3,7 +3,7 @@ package state
 import (
 	"tagalong/internal/env"
 	"tagalong/internal/node/keyspace"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Keys reads a group's keys. The slices it gives are valid until its next use.

@@ -1,6 +1,6 @@
 package state
 
-import "tagalong/internal/node/wire"
+import "tagalong/internal/wire"
 
 // Stall is a stream whose next writes the function's migration fails on. They have been acknowledged, so they are kept,
 // and tried again like a failed letter until a deploy mends the migration.

@@ -9,7 +9,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node/mutant"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Group is a group's name in one string: FUNCTION/GROUP.

@@ -6,7 +6,7 @@ import (
 	"tagalong/internal/env"
 	"tagalong/internal/function"
 	"tagalong/internal/node/mutant"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Stream is the committed record of one causal site's writes. It exists from before the site's first write until no more can come.

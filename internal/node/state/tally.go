@@ -8,7 +8,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/mutant"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 const (

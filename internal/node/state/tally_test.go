@@ -10,7 +10,7 @@ import (
 	"tagalong/guest/entry"
 	"tagalong/internal/call"
 	"tagalong/internal/function"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // causalGroup is an owner and its sites, with no network between them.

@@ -9,7 +9,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/mutant"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Values shows a function its own keys, less those that have ended by Now: the sweep that removes them may be late, or far away.

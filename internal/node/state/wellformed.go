@@ -3,7 +3,7 @@ package state
 import (
 	"strings"
 
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // wellFormed reports whether a key and its value are as this package writes them. Stored records are decoded

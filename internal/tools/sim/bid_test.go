@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Random seeds seldom break a bid's rules, so each has a story. In all of them the group has five seats,

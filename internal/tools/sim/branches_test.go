@@ -7,7 +7,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/state"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 var _ = tell(

@@ -12,8 +12,8 @@ import (
 	"tagalong/internal/node"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/state"
-	"tagalong/internal/node/wire"
 	"tagalong/internal/tools/city"
+	"tagalong/internal/wire"
 )
 
 func (w *world) loader() *client {

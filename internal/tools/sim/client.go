@@ -13,7 +13,7 @@ import (
 	"github.com/google/uuid"
 
 	"tagalong/internal/call"
-	"tagalong/internal/node/session"
+	"tagalong/internal/session"
 	"tagalong/internal/tools/history"
 )
 

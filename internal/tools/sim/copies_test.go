@@ -8,7 +8,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/node"
 	"tagalong/internal/node/turn"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // atTwoSites plays a story in which c and d are sites of a causal group, at a random moment of their periods.

@@ -7,7 +7,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // These methods of kv share one key, of which the checker knows nothing.

@@ -10,7 +10,7 @@ import (
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/state"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // bare takes off the prefix that the function gives its keys.

@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 var _ = tell(

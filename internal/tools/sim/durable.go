@@ -9,7 +9,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/keyspace"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // A missing sync shows in a history only if a crash comes within a millisecond of it. So the world also looks at the disks:

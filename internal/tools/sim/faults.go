@@ -10,8 +10,8 @@ import (
 	"tagalong/internal/env"
 	"tagalong/internal/member"
 	"tagalong/internal/node"
-	"tagalong/internal/node/wire"
 	"tagalong/internal/tools/history"
+	"tagalong/internal/wire"
 )
 
 // moment is what a node has just done, which may make it easy to hurt.

@@ -7,7 +7,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node"
-	"tagalong/internal/node/session"
+	"tagalong/internal/session"
 )
 
 func TestAMadeUpRouteLeavesNoMarkOnItsEntry(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/state"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // A node can assert only what it knows. The world checks the invariants of docs/protocol.md that span turns and disks,

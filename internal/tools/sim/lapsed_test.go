@@ -13,8 +13,8 @@ import (
 	"tagalong/internal/node"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/state"
-	"tagalong/internal/node/wire"
 	"tagalong/internal/tools/history"
+	"tagalong/internal/wire"
 )
 
 func (s *stage) setStanding(standing member.Standing, machines ...*machine) {

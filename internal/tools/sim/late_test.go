@@ -12,7 +12,7 @@ import (
 	"tagalong/internal/env"
 	"tagalong/internal/function"
 	"tagalong/internal/node"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // Each release of a moving function keeps its keys under a prefix of its own, and its migration takes them there.

@@ -6,7 +6,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 var _ = tell(story{"a site hears of the deploy that drops a migration before its copy is migrated", causal, func(s *stage) {

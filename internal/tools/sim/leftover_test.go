@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // In these stories a seat goes on believing in an owner that is no more.

@@ -9,8 +9,8 @@ import (
 	"tagalong/internal/function"
 	"tagalong/internal/node"
 	"tagalong/internal/node/state"
-	"tagalong/internal/node/wire"
 	"tagalong/internal/service"
+	"tagalong/internal/wire"
 )
 
 // addReceiver makes a second group, which is owned by c.

@@ -13,8 +13,8 @@ import (
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/minted"
 	"tagalong/internal/node/state"
-	"tagalong/internal/node/wire"
 	"tagalong/internal/tools/city"
+	"tagalong/internal/wire"
 )
 
 // spare makes the stage's group one whose name a machine has just minted. It gives the first seats.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tagalong/internal/env"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // kinds is a set of kinds of message.

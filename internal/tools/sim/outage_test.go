@@ -8,8 +8,8 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/node"
-	"tagalong/internal/node/wire"
 	"tagalong/internal/service"
+	"tagalong/internal/wire"
 )
 
 func (s story) takeAll(t *testing.T) {

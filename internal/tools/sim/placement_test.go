@@ -9,8 +9,8 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node/placement"
-	"tagalong/internal/node/wire"
 	"tagalong/internal/tools/city"
+	"tagalong/internal/wire"
 )
 
 // The first seat is up, but the entry's calls to it are lost, so the entry tries the other seats.

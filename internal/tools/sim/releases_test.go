@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // lagBehind leaves an entry believing that add is a read, when it has become a write again.

@@ -9,8 +9,8 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/state"
-	"tagalong/internal/node/wire"
 	"tagalong/internal/tools/city"
+	"tagalong/internal/wire"
 )
 
 // At Lanternfield's size, two lost regionals leave a thousand weak entries in each shard.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // stopCleanly gives a copy of the stopped disk.

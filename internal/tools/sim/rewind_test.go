@@ -9,7 +9,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/node/core"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 var firstTake = flag.Uint64("sim.first", 1, "the first take of the random stories")

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 var _ = tell(

@@ -10,7 +10,7 @@ import (
 
 	"tagalong/internal/member"
 	"tagalong/internal/node/frames"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // spy is a node's log. It tells the world what the node sends and receives, and writes the trace.

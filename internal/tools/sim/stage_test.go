@@ -11,8 +11,8 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/node/placement"
-	"tagalong/internal/node/wire"
 	"tagalong/internal/tools/city"
+	"tagalong/internal/wire"
 )
 
 var traceStory = flag.Uint64("sim.trace", 0, "print this take of the stories that -run selects")

@@ -11,8 +11,8 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node"
 	"tagalong/internal/node/keyspace"
-	"tagalong/internal/node/wire"
 	"tagalong/internal/tools/history"
+	"tagalong/internal/wire"
 )
 
 func TestStories(t *testing.T) {

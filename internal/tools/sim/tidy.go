@@ -8,7 +8,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/keyspace"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // No client would notice a needless seat or a stale directory until much later, when disks fill up or every hint is gone.

@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // In these stories the voters are owner, a, d, c and b. A write is on the first three, and then a and d both go back to before it.

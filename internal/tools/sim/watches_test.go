@@ -10,7 +10,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 const greetingExport = "kv that greets"

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"tagalong/internal/env"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // remember makes crashes end only the process, from now on.

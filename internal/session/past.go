@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 // maxReruns bounds a past. Dropping a rerun can only have its bearer refused.

@@ -11,7 +11,7 @@ import (
 	"strings"
 
 	"tagalong/internal/member"
-	"tagalong/internal/node/wire"
+	"tagalong/internal/wire"
 )
 
 const (
