@@ -46,7 +46,7 @@ func (n *Node) seatsNear(home *state.Home) []state.SeatID {
 	return seats
 }
 
-// nearest counts a node that is only out for a moment, since a group will have an heir for that long.
+// nearest counts a node that is only out for a moment, since a group will have a successor for that long.
 func (n *Node) nearest(home *state.Home) (nearest member.ID) {
 	least := float64(homeKm)
 	lat, lon := home.Degrees()

@@ -39,7 +39,7 @@ func (r *replica) save(u unsaved) {
 	s.unsaved = append(s.unsaved, u)
 	r.markBusy()
 	r.keeper.HurrySparing(s.spool.written, r.buddyTrip())
-	r.keeper.AwaitAtLeisure(mutant.Zero("site answers before its sync", s.spool.written), func() {
+	r.keeper.AwaitLazily(mutant.Zero("site answers before its sync", s.spool.written), func() {
 		if r.site != s {
 			return
 		}

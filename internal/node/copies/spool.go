@@ -20,7 +20,7 @@ const (
 	batchBytes    = 256 << 10
 	maxPushes     = 16 // in flight
 	// pushEvery gathers a site's writes into batches, while nobody waits for them.
-	pushEvery = 2 * turn.Leisure
+	pushEvery = 2 * turn.LazyDelay
 	// forwardAfter is how long a buddy leaves the pushing to a site that seems to be up.
 	forwardAfter = 3 * time.Second
 	pushAgain    = 250 * time.Millisecond
@@ -126,7 +126,7 @@ func (sp *spool) append(w state.Write, own bool) {
 	k.stored = storedWrite{sp.streamID, own, w}
 	k.record, k.stored = k.coder.Append(k.record[:0], &k.stored), storedWrite{}
 	k.Disk.Set(sp.key(w.Position), k.record)
-	sp.written = k.DirtyAtLeisure()
+	sp.written = k.DirtyLazily()
 }
 
 func (sp *spool) dropThrough(position uint64) {

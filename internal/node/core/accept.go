@@ -35,7 +35,7 @@ func (t *Table) onUpdate(from frames.Sender, u *update) {
 	if r.unsaved {
 		t.Guard.Witness(from)
 	}
-	if len(u.Errands) > 0 && sure && v == holds && r.Header.Stamp.Ballot == u.Ballot {
+	if len(u.PendingCalls) > 0 && sure && v == holds && r.Header.Stamp.Ballot == u.Ballot {
 		r.vote(u)
 	}
 	// The report waits for the disk even if this update changed nothing: an earlier one may not be synced yet.
@@ -50,7 +50,7 @@ func (t *Table) onUpdate(from frames.Sender, u *update) {
 	if !u.Lazy {
 		t.HurrySparing(written, u.Spare)
 	}
-	t.AwaitAtLeisure(written, reply.post)
+	t.AwaitLazily(written, reply.post)
 }
 
 // dueAck is an ack that waits for the disk. Posting it frees it for another.

@@ -13,7 +13,7 @@ const (
 	// CopyLease is how long an owner feeds a copy that it doesn't hear from.
 	CopyLease = 12 * time.Second
 	// feedEvery spaces a copy's updates. All groups keep the same periods, so as to share frames. A copy that can't wait subscribes again.
-	feedEvery = 4 * turn.Leisure
+	feedEvery = 4 * turn.LazyDelay
 )
 
 // Subscribe feeds a node's copy, which holds the given state, with committed states for the next CopyLease.

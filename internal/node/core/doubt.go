@@ -29,7 +29,7 @@ type doubts struct {
 // noteEra is called before the seat's promise rises.
 func (r *Replica) noteEra(b state.Ballot) {
 	if era(b) > era(r.Promised) && !mutant.On("early promise opens an era") {
-		r.table.doubts.eraBegun = r.table.DirtyAtLeisure()
+		r.table.doubts.eraBegun = r.table.DirtyLazily()
 	}
 }
 

@@ -21,7 +21,7 @@ func (r *Replica) feed(all bool) {
 		return
 	}
 	needed := len(config.Seats) / 2
-	if len(l.errands) > 0 {
+	if len(l.pendingCalls) > 0 {
 		needed++ // the seats that are nearest to a far entry may be others
 	}
 	urgent := l.urgent()
@@ -29,7 +29,7 @@ func (r *Replica) feed(all bool) {
 	header := r.sendable()
 	// A read that saw a write which can't be sent yet rides on that write's update.
 	asking := l.wantAsk > l.confirmed && header.Stamp == r.Header.Stamp
-	asks, heir := quorumAsked{needed: needed}, t.Heir(config, t.Self)
+	asks, successor := quorumAsked{needed: needed}, t.Successor(config, t.Self)
 	for _, k := range l.links {
 		if k.isCopy() || k.gone || !r.mayFeed(k.seat) {
 			continue
@@ -45,7 +45,7 @@ func (r *Replica) feed(all bool) {
 			continue
 		}
 		chosen := all || asks.wants(t, k)
-		prompt := urgent && (chosen || k.seat.Node == heir) // which can take over only if it lacks nothing
+		prompt := urgent && (chosen || k.seat.Node == successor) // which can take over only if it lacks nothing
 		asked := asking && chosen && k.asked < l.wantAsk || l.change.mustAsk(k)
 		dawdling := urgent && chosen && k.lazy && k.owes() && header.Stamp == r.Header.Stamp
 		if asked || dawdling || k.sentSeq < header.Stamp.Seq {
@@ -77,13 +77,13 @@ func (r *Replica) send(k *link, header *state.Header, lazy bool) {
 	}
 	k.base, k.sentSeq = header.Base, header.Stamp.Seq
 	u := &r.table.outgoing
-	u.Lazy, u.Durable, u.Header, u.Steps, u.Errands = lazy, 0, *header, steps, nil
+	u.Lazy, u.Durable, u.Header, u.Steps, u.PendingCalls = lazy, 0, *header, steps, nil
 	if header.Stamp.Seq > r.lead.synced.Stamp.Seq {
 		u.Durable = r.dirty
 	}
 	u.Bare = k.Match == header.Stamp.Seq && !k.isCopy() && k.heldBase == header.Base
 	if !lazy {
-		u.Errands = r.lead.errands
+		u.PendingCalls = r.lead.pendingCalls
 	}
 	var sendBy time.Duration
 	if u.Spare = r.seatSpares(k, u); u.Bare { // a write leaves all the time to the seat's sync
@@ -121,7 +121,7 @@ func (r *Replica) ask(k *link, u *update) *update {
 }
 
 // lazyAllowance covers the waits of a lazy update, its sync and its answer.
-const lazyAllowance = 3*turn.Leisure + turn.Tick
+const lazyAllowance = 3*turn.LazyDelay + turn.Tick
 
 func (t *Table) onAck(from frames.Sender, a *ack) {
 	r := t.resident.get(a.Group)
@@ -231,10 +231,10 @@ func (r *Replica) seatGone(k *link) {
 		r.endChange(l)
 	}
 	r.atEndOfTurn()
-	r.table.Tenant.Reseated(r)
+	r.table.Listener.Reseated(r)
 	if r.Owns() && !r.Header.Config.Quorum(func(seat state.SeatID) bool { return !l.link(seat).gone }) {
 		r.stepDown()
-		r.table.Tenant.Doubt(r)
+		r.table.Listener.Doubt(r)
 	}
 }
 

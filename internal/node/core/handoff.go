@@ -27,7 +27,7 @@ func (r *Replica) handOff(k *link, c *change) {
 				l.parting = false
 				r.feed(true)
 				r.leaveCopies()
-				message.Note = t.Tenant.Parting(r, k.seat.Node) // only now, as it tells a caller where to go
+				message.Note = t.Listener.Parting(r, k.seat.Node) // only now, as it tells a caller where to go
 				t.Links.Send(k.seat.Node, message)
 				r.endChange(l)
 				l.handed = !mutant.On("sender resumes after a handoff")
@@ -55,5 +55,5 @@ func (t *Table) onHandoff(from frames.Sender, h *handoff) {
 	d.LogMove(move)
 	reorder(&d.Header.Config, h.Order)
 	r.takeLead(h.Ballot, d.Header, d.Changes())
-	t.Tenant.Arrived(r, move, h.Note)
+	t.Listener.Arrived(r, move, h.Note)
 }

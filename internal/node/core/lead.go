@@ -14,8 +14,8 @@ import (
 const (
 	// maxUncommitted bounds the bytes that an owner may have written ahead of its quorum. When many do, each is held to the least.
 	maxUncommitted, minUncommitted = 4 << 20, 64 << 10
-	// quorumPatience is how long replies wait for a quorum. The writes behind them may still commit.
-	quorumPatience = 2 * time.Second
+	// quorumTimeout is how long replies wait for a quorum. The writes behind them may still commit.
+	quorumTimeout = 2 * time.Second
 )
 
 // leadership is the owner's view of one ballot.
@@ -49,10 +49,10 @@ type leadership struct {
 	committedAt time.Duration
 	listed      turn.Mark // from which the disk holds claims for these writes, or zero
 
-	wantAsk   uint64 // a read awaits the answers to this ask or a later one
-	confirmed uint64 // a quorum has answered this ask, having promised nothing higher
-	waiters   []waiter
-	errands   []Errand // of the calls that take a short cut, until they are sent
+	wantAsk      uint64 // a read awaits the answers to this ask or a later one
+	confirmed    uint64 // a quorum has answered this ask, having promised nothing higher
+	waiters      []waiter
+	pendingCalls []PendingCall // of the calls that take a short cut, until they are sent
 
 	change   *change
 	handedAt time.Duration
@@ -67,7 +67,7 @@ type waiter struct {
 
 var nothingCommitted = &state.Header{}
 
-// takeLead makes this seat the owner. Its first write, the restamp, makes all that it holds its own ballot's.
+// takeLead makes this seat the owner. Its opening write makes all that it holds its own ballot's.
 func (r *Replica) takeLead(ballot state.Ballot, header state.Header, changes []state.Change) {
 	r.assert(promiseCovers, !ballot.Less(r.Promised))
 	r.assert(soundKeys, r.Sound())
@@ -109,7 +109,7 @@ func (r *Replica) roleChanged() {
 	r.Pins++
 	r.table.Later(func() {
 		r.Pins--
-		r.table.Tenant.RoleChanged(r)
+		r.table.Listener.RoleChanged(r)
 	})
 }
 
@@ -206,8 +206,8 @@ const (
 // Read tells done, later, that the present state has committed and that no other owner had written as of the given freshness.
 func (r *Replica) Read(freshness Freshness, done func(ok bool)) { r.read(freshness, false, done) }
 
-// ReadAtLeisure is Read for work that no caller waits for. Its messages and syncs ride on those of calls.
-func (r *Replica) ReadAtLeisure(freshness Freshness, done func(ok bool)) {
+// ReadLazily is Read for work that no caller waits for. Its messages and syncs ride on those of calls.
+func (r *Replica) ReadLazily(freshness Freshness, done func(ok bool)) {
 	r.read(freshness, true, done)
 }
 
@@ -277,7 +277,7 @@ func (r *Replica) seal() {
 	header := r.table.copyHeader(&r.Header)
 	l.sealed = append(l.sealed, header)
 	written := mutant.Zero("lead before the own promise is synced", r.dirty)
-	r.table.AwaitAtLeisure(mutant.Zero("owner counts its unsynced copy", written), func() {
+	r.table.AwaitLazily(mutant.Zero("owner counts its unsynced copy", written), func() {
 		l.synced = header
 		if r.lead == l {
 			r.atEndOfTurn()
@@ -293,13 +293,13 @@ func (r *Replica) flushLead() {
 	}
 	l := r.lead
 	if l.synced == nil {
-		return // the errands leave with the ballot's first update
+		return // the pending calls leave with the ballot's first update
 	}
 	if r.mayVote() {
 		r.feed(false)
 		r.count()
 	}
-	l.errands = nil
+	l.pendingCalls = nil
 }
 
 // sendable is the latest state that the other seats may be sent. A write that marks a config as published also
@@ -341,7 +341,7 @@ func (r *Replica) count() {
 		if claimed || mutant.On("commit before testimony is stored") || mutant.On("owner counts its unsynced copy") {
 			r.commit(l, held)
 		} else {
-			t.AwaitAtLeisure(t.Guard.Witnessed(), func() { r.commit(l, held) })
+			t.AwaitLazily(t.Guard.Witnessed(), func() { r.commit(l, held) })
 		}
 	}
 	if l.counted > l.committed.Stamp.Seq && l.urgent() {
@@ -392,7 +392,7 @@ func (r *Replica) followCommit(l *leadership, reseated bool) {
 			r.atEndOfTurn() // its learners have waited for this
 		}
 		if reseated && r.Owns() {
-			r.table.Tenant.Reseated(r)
+			r.table.Listener.Reseated(r)
 		}
 	})
 }
@@ -407,7 +407,7 @@ func (r *Replica) release(l *leadership) {
 	})
 }
 
-// ConfigCommitted reports whether the owner's config, and its restamp, are known to be committed.
+// ConfigCommitted reports whether the owner's config, and its opening write, are known to be committed.
 func (r *Replica) ConfigCommitted() bool { return r.lead.committed.Stamp.Seq >= r.lead.configSeq }
 
 // claimsSuffice reports whether claims can stand in for testimony: the config is known to be committed, if only under an earlier ballot.
@@ -427,10 +427,10 @@ func (r *Replica) tickLead() {
 		return
 	}
 	overdue := 0
-	for overdue < len(l.waiters) && now-l.waiters[overdue].since > quorumPatience {
+	for overdue < len(l.waiters) && now-l.waiters[overdue].since > quorumTimeout {
 		overdue++
 	}
-	if len(l.waiters) > 0 && now-l.waiters[0].since > turn.Leisure && !r.QuorumInReach() {
+	if len(l.waiters) > 0 && now-l.waiters[0].since > turn.LazyDelay && !r.QuorumInReach() {
 		overdue = len(l.waiters)
 		r.Yield()
 	}

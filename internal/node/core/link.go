@@ -83,11 +83,11 @@ func (r *Replica) relink() {
 			r.addLink(seat, r.Header.Base)
 		}
 	}
-	// The heir is sent each write at once in any case, so it wins a near tie.
-	heir := t.Heir(config, t.Self)
+	// The successor is sent each write at once in any case, so it wins a near tie.
+	successor := t.Successor(config, t.Self)
 	distance := func(k *link) time.Duration {
-		if k.seat.Node == heir {
-			return t.Health.RoundTrip(heir) - time.Millisecond/2
+		if k.seat.Node == successor {
+			return t.Health.RoundTrip(successor) - time.Millisecond/2
 		}
 		return t.Health.RoundTrip(k.seat.Node)
 	}

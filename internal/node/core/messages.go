@@ -29,14 +29,14 @@ func (a *address) Code(c *wire.Coder) {
 // update brings a replica to Header, by steps or by the pieces of a snapshot. A bare one only asks who the owner is.
 type update struct {
 	address
-	Ask        uint64
-	Lazy, Bare bool
-	Spare      time.Duration // how long the seat may put off its answer, and its sync unless that is lazy
-	Durable    turn.Mark     // of the owner's disk, from which it holds Header
-	Header     state.Header
-	Steps      []step
-	Piece      *piece
-	Errands    []Errand // that take a short cut
+	Ask          uint64
+	Lazy, Bare   bool
+	Spare        time.Duration // how long the seat may put off its answer, and its sync unless that is lazy
+	Durable      turn.Mark     // of the owner's disk, from which it holds Header
+	Header       state.Header
+	Steps        []step
+	Piece        *piece
+	PendingCalls []PendingCall // that take a short cut
 
 	// A usual update is decoded into these, so whoever keeps its Steps or its header's Seats must copy them.
 	room struct {
@@ -50,7 +50,7 @@ func (u *update) Code(c *wire.Coder) {
 	u.address.Code(c)
 	wire.Uint(c, &u.Ask)
 	wire.Rough(c, &u.Spare)
-	wire.Slice(c, &u.Errands)
+	wire.Slice(c, &u.PendingCalls)
 	if wire.Flags(c, &u.Lazy, &u.Bare); u.Bare {
 		return
 	}

@@ -13,15 +13,15 @@ import (
 func (r *Replica) mayJoin(config uint64) bool {
 	switch {
 	case r.Header.Stamp.Seq > 0, r.ID.Serial != state.BirthSerial,
-		!r.table.Tenant.MintedBeforeThisRun(r.Group) || mutant.On("old disk bears a minted name again"):
+		!r.table.Listener.MintedBeforeThisRun(r.Group) || mutant.On("old disk bears a minted name again"):
 		return true
 	case r.table.vetted[r.Group] == 0:
-		r.table.Tenant.Vet(r)
+		r.table.Listener.Vet(r)
 		return false
 	}
 	return config >= mutant.Zero("vetted seat joins an earlier config", r.table.vetted[r.Group])
 }
 
-// Vetted answers Tenant.Vet with the number of the directory's config, which is one if it has no entry.
+// Vetted answers Listener.Vet with the number of the directory's config, which is one if it has no entry.
 // It lasts for the run, or a seat that is evicted between its messages would never vote. Only names older than the run can need it.
 func (r *Replica) Vetted(config uint64) { r.table.vetted[r.Group] = config }

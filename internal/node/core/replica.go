@@ -39,9 +39,9 @@ func (s *Seat) Code(c *wire.Coder) {
 // Replica is a resident seat. Only this package changes its Seat. It fits 512 bytes, past which Go would take 576.
 type Replica struct {
 	Seat
-	Group  state.Group
-	Tenant any   // the tenant's own
-	Pins   int32 // while above zero, the replica stays resident
+	Group    state.Group
+	Listener any   // the listener's own
+	Pins     int32 // while above zero, the replica stays resident
 
 	// A seat that has given way to another candidate mustn't outbid it at once, and so for ever.
 	deferredTo    member.ID
@@ -90,7 +90,7 @@ func (r *replicaKeys) Scan(from, to string, visit func(key, value []byte) bool) 
 // Owns reports whether this node may run the group's calls.
 func (r *Replica) Owns() bool { return r.lead != nil && !r.lead.handed }
 
-// Changing reports whether a takeover or handoff is under way here. Tenant.RoleChanged follows.
+// Changing reports whether a takeover or handoff is under way here. Listener.RoleChanged follows.
 func (r *Replica) Changing() bool { return r.campaign != nil || r.Parting() }
 
 // Parting reports whether the seat has ceased to own the group, and has yet to send the handoff.
@@ -130,7 +130,7 @@ func (r *Replica) QuorumInReach() bool { return r.Header.Config.Quorum(r.table.L
 
 // save stores the seat at the end of the turn, together with the keys that the turn has changed.
 func (r *Replica) save() {
-	r.unsaved, r.dirty = true, r.table.DirtyAtLeisure()
+	r.unsaved, r.dirty = true, r.table.DirtyLazily()
 	r.atEndOfTurn()
 }
 
@@ -168,7 +168,7 @@ func (r *Replica) flush() {
 	t.Disk.Set(t.key, t.record)
 	r.rehash(state.Hash(t.key, t.record))
 	if r.Sound() || mutant.On("damaged keys are read") {
-		t.Tenant.Stored(r)
+		t.Listener.Stored(r)
 	}
 }
 
@@ -202,12 +202,12 @@ func (r *Replica) tick() (more bool) {
 // busy is false only if the replica can be loaded again as it is, all of it synced.
 func (r *Replica) busy() bool {
 	return r.Pins > 0 || r.pending || r.active || r.dirty > r.table.Synced() || r.deferredLately() ||
-		r.intake != nil && r.table.Now()-r.used < transferPatience
+		r.intake != nil && r.table.Now()-r.used < transferTimeout
 }
 
 // deferredLately is true while the seat must remember whom it has asked to stand, so as to ask another if that was in vain.
 func (r *Replica) deferredLately() bool {
-	return r.deferredTo != 0 && r.table.Now() < r.deferredUntil+5*campaignPatience && !mutant.On("evicted seat always asks the nearest")
+	return r.deferredTo != 0 && r.table.Now() < r.deferredUntil+5*campaignTimeout && !mutant.On("evicted seat always asks the nearest")
 }
 
 // promise raises the seat's promise, which ends any lower leadership of its own.
@@ -243,5 +243,5 @@ func (r *Replica) drop(config state.Config) {
 		t.bury(r.Group)
 	}
 	t.forget(r)
-	t.Tenant.Dropped(r, config)
+	t.Listener.Dropped(r, config)
 }

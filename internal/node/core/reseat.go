@@ -10,8 +10,8 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// changePatience is how long a change of seats may go without progress.
-const changePatience = 3 * time.Second
+// changeTimeout is how long a change of seats may go without progress.
+const changeTimeout = 3 * time.Second
 
 // change is a move or a repair: enlist seats, let them catch up, commit a joint config, then the new one, and hand off.
 // Calls go on throughout.
@@ -84,7 +84,7 @@ func (t *Table) onEnlist(from frames.Sender, e *enlist) {
 	// A birth seat must come into being before another takes its place, or its group would lose a voter.
 	t.seat(e.Group, e.Seat)
 	r := t.Get(e.Group)
-	willing, ready := t.Tenant.Welcome(e.Group)
+	willing, ready := t.Listener.Welcome(e.Group)
 	if r == nil && !willing {
 		t.Links.Send(from.ID, &enlisted{report{address: e.address, Verdict: unknown}, e.Under})
 		return
@@ -103,7 +103,7 @@ func (t *Table) onEnlist(from frames.Sender, e *enlist) {
 		if !e.Lazy {
 			t.Hurry(r.dirty)
 		}
-		t.AwaitAtLeisure(r.dirty, func() { t.Links.Post(from.ID, reply, e.Lazy) })
+		t.AwaitLazily(r.dirty, func() { t.Links.Post(from.ID, reply, e.Lazy) })
 	}
 }
 
@@ -143,7 +143,7 @@ func (c *change) mustAsk(k *link) bool {
 }
 
 // Settle carries on a change of seats that an earlier owner began.
-func (r *Replica) Settle() { r.ReadAtLeisure(Committed, func(bool) { r.advanceChange() }) }
+func (r *Replica) Settle() { r.ReadLazily(Committed, func(bool) { r.advanceChange() }) }
 
 // caughtUp reports whether a seat is following the owner's writes.
 func (r *Replica) caughtUp(seat state.SeatID) bool {
@@ -289,7 +289,7 @@ func (r *Replica) tickChange() {
 			c.progressAt = t.Now()
 		}
 	}
-	if t.Now()-c.progressAt > changePatience || !t.Health.Up(c.nodes[0]) || r.enlistsInVain() {
+	if t.Now()-c.progressAt > changeTimeout || !t.Health.Up(c.nodes[0]) || r.enlistsInVain() {
 		r.endChange(l)
 		// Either side of a committed joint config is safe to go on with.
 		if config := r.Header.Config; config.Joint() && r.ConfigCommitted() && slices.Contains(config.Seats, r.ID) {

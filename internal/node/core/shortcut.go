@@ -22,15 +22,15 @@ import (
 // Where turns are paced, each of the three stops on that way counts too.
 const longWay = 10 * time.Millisecond
 
-// Errand names a call that an entry waits for, and the state that it rests on.
-type Errand struct {
+// PendingCall names a call that an entry waits for, and the state that it rests on.
+type PendingCall struct {
 	Entry  member.ID
 	Number uint64
 	seq    uint64
 }
 
 // Code implements wire.Value.
-func (e *Errand) Code(c *wire.Coder) {
+func (e *PendingCall) Code(c *wire.Coder) {
 	wire.Fixed32(c, &e.Entry)
 	wire.Fixed64(c, &e.Number)
 	wire.Uint(c, &e.seq)
@@ -62,7 +62,7 @@ type Shortcut struct {
 }
 
 // Shortcut has the followers vote at an entry on the Write or Read that has just been made. It gives nil if that isn't worth it.
-func (r *Replica) Shortcut(e Errand) *Shortcut {
+func (r *Replica) Shortcut(e PendingCall) *Shortcut {
 	t, l, config := r.table, r.lead, &r.Header.Config
 	if l == nil { // it is bidding
 		return nil
@@ -75,7 +75,7 @@ func (r *Replica) Shortcut(e Errand) *Shortcut {
 	followers := slices.DeleteFunc(slices.Clone(config.Seats), func(seat state.SeatID) bool { return seat == r.ID })
 	cut := &Shortcut{Stamp: r.Header.Stamp, Followers: followers, Needed: needed}
 	e.seq = cut.Stamp.Seq
-	if l.errands = append(l.errands, e); l.committed.Stamp != cut.Stamp {
+	if l.pendingCalls = append(l.pendingCalls, e); l.committed.Stamp != cut.Stamp {
 		t.pledge(&inFlight{r.Group, cut.Stamp, followers})
 		cut.Written = mutant.Zero("owner offers before its sync", t.Unsynced())
 	}
@@ -92,12 +92,12 @@ func (r *Replica) quorumTrip(needed int) (trip time.Duration) {
 	return trip
 }
 
-// vote follows an update that this seat has accepted. It names the errand's stamp even if the seat holds a later one,
+// vote follows an update that this seat has accepted. It names the pending call's stamp even if the seat holds a later one,
 // since the owner may have made no pledge for that.
 func (r *Replica) vote(u *update) {
-	t, errands, seat, stamp := r.table, u.Errands, r.ID, r.Header.Stamp
-	t.AwaitAtLeisure(mutant.Zero("vote before sync", r.dirty), func() {
-		for _, e := range errands {
+	t, pendingCalls, seat, stamp := r.table, u.PendingCalls, r.ID, r.Header.Stamp
+	t.AwaitLazily(mutant.Zero("vote before sync", r.dirty), func() {
+		for _, e := range pendingCalls {
 			if mutant.On("vote names the latest stamp") {
 				e.seq = max(e.seq, stamp.Seq)
 			}

@@ -25,7 +25,7 @@ func (r *Replica) seatSpares(k *link, u *update) time.Duration {
 	switch {
 	case u.Lazy && u.Bare:
 		return 2 * turn.Tick
-	case u.Lazy, needed < 2, len(u.Errands) > 0, l.handed, l.change != nil, !r.Header.Settled():
+	case u.Lazy, needed < 2, len(u.PendingCalls) > 0, l.handed, l.change != nil, !r.Header.Settled():
 		return 0
 	}
 	return turn.Grace(r.quorumTrip(needed) - r.table.Health.RoundTrip(k.seat.Node))

@@ -1,7 +1,7 @@
 // Package core keeps each group's state in one order across its seats: Paxos on the whole state, with changes on the wire.
 //
 // There is no log, and nothing runs for an idle group. One seat, the owner, writes (lead.go) and feeds the others (feed.go),
-// which take what it sends (accept.go). Ownership changes by takeover (takeover.go, bid.go) or by handoff (handoff.go),
+// which take what it sends (accept.go). Ownership changes by takeover (election.go, bid.go) or by handoff (handoff.go),
 // and seats change through a joint config (reseat.go). Non-voting copies are fed what has committed (copies.go).
 package core
 
@@ -29,11 +29,11 @@ const (
 	idleResidence, residenceAtWork = 3 * time.Minute, time.Hour
 
 	recencyGrain = 100 * time.Millisecond // a replica that was used this lately keeps its place in the order of use
-	replicaBytes = 1500                   // with its leadership and its tenant
+	replicaBytes = 1500                   // with its leadership and its listener
 )
 
-// Tenant runs calls on the groups that the table owns.
-type Tenant interface {
+// Listener runs calls on the groups that the table owns.
+type Listener interface {
 	// RoleChanged says that a replica became the owner, ceased to be, or gave up a takeover.
 	RoleChanged(r *Replica)
 	// Reseated says that the owner's config has changed, or that one of its seats is gone.
@@ -74,7 +74,7 @@ type Table struct {
 	Guard  *rollback.Guard
 
 	Store      *state.Store
-	Tenant     Tenant
+	Listener   Listener
 	Copies     Copies
 	Prefetcher env.Prefetcher // the disk, if it is one
 	Counters
@@ -110,7 +110,7 @@ type Table struct {
 	spareAcks    reuse.Stack[dueAck]
 }
 
-// NewTable opens a node's seats. The caller sets Tenant and Copies before the turn ends.
+// NewTable opens a node's seats. The caller sets Listener and Copies before the turn ends.
 func NewTable(m *mesh.Mesh, memoryBytes int64) *Table {
 	t := &Table{
 		Turns: m.Turns, Self: m.Self, Links: m.Links, Health: m.Health, Guard: m.Guard,

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	pieceBytes       = 128 << 10
-	transferPatience = 30 * time.Second
+	pieceBytes      = 128 << 10
+	transferTimeout = 30 * time.Second
 )
 
 // transfer streams a snapshot while writes go on, one piece in flight at a time.

@@ -106,7 +106,7 @@ func (r *Replica) anchor() {
 	}
 	if l.anchoring != seq {
 		l.anchoring = seq
-		t.AwaitAtLeisure(t.Guard.Witnessed(), func() {
+		t.AwaitLazily(t.Guard.Witnessed(), func() {
 			if l.anchored = max(l.anchored, seq); r.lead == l {
 				r.atEndOfTurn()
 			}

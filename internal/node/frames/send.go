@@ -10,7 +10,7 @@ import (
 // Send sends a message at the end of this turn. A node may send to itself.
 func (l *Links) Send(to member.ID, msg wire.Message) { l.Post(to, msg, false) }
 
-// Post is Send, but a lazy message may wait for turn.Leisure, to share a frame and a wake-up with others.
+// Post is Send, but a lazy message may wait for turn.LazyDelay, to share a frame and a wake-up with others.
 func (l *Links) Post(to member.ID, msg wire.Message, lazy bool) {
 	p := l.peer(to)
 	if p.pass == 0 && msg.Kind().Guarded() && !l.gate.VouchedBy(to) {

@@ -69,12 +69,12 @@ func (s *Server) commit(g *group, c *route.Call, d *state.Draft, finish func(*ro
 const maxOffered = 8 << 10
 
 // shortcut offers a far entry the answer that its call is waiting for. A refusal isn't offered:
-// it may not end the errand, which would then count one attempt as answered twice.
+// it may not end the pending call, which would then count one attempt as answered twice.
 func (s *Server) shortcut(g *group, c *route.Call, a *route.Answer) {
 	if c.Op != route.Invoke || c.Entry == s.Self || c.Entry == 0 || c.Via != 0 || c.Lazy || a.Err != nil || len(a.Result) > maxOffered {
 		return
 	}
-	if cut := g.Shortcut(core.Errand{Entry: c.Entry, Number: c.Number}); cut != nil {
+	if cut := g.Shortcut(core.PendingCall{Entry: c.Entry, Number: c.Number}); cut != nil {
 		offer := &route.Offer{Answer: *a, Stamp: cut.Stamp, Followers: cut.Followers, Needed: uint8(cut.Needed)}
 		offer.Answer.Number, offer.Answer.Path = c.Number, c.Path
 		entry := c.Entry

@@ -28,7 +28,7 @@ func (s *Server) wake(r *core.Replica) {
 	}
 }
 
-// Doubt implements core.Tenant.
+// Doubt implements core.Listener.
 func (s *Server) Doubt(r *core.Replica) {
 	if g := s.group(r); s.Now() >= g.planAt && !s.Health.Isolated() {
 		g.planAt, g.doubted = s.Now()+maxWait, true
@@ -72,7 +72,7 @@ func (s *Server) audit(g *group, done func()) {
 	})
 }
 
-// Dropped implements core.Tenant.
+// Dropped implements core.Listener.
 func (s *Server) Dropped(r *core.Replica, config state.Config) {
 	s.setFailing(r.Group, 0)
 	forward := routeOf(r)
@@ -96,7 +96,7 @@ func (s *Server) touch(g *group, c *route.Call) {
 	})
 }
 
-// Reseated implements core.Tenant.
+// Reseated implements core.Listener.
 func (s *Server) Reseated(r *core.Replica) {
 	g := s.group(r)
 	s.publish(g, nil)

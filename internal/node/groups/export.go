@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	maxExports     = 256
-	exportPatience = 40 * time.Second // for the next part to be asked for; a slow client may take 30 s over each
-	exportLinger   = 2 * time.Second  // after the last part, whose answer may be lost
+	maxExports    = 256
+	exportTimeout = 40 * time.Second // for the next part to be asked for; a slow client may take 30 s over each
+	exportLinger  = 2 * time.Second  // after the last part, whose answer may be lost
 )
 
 // export is a group frozen while its parts are fetched, so that its calls can go on.
@@ -80,7 +80,7 @@ func (s *Server) export(g *group, c *route.Call) {
 		archive.ID = s.Rand.Uint64()
 		part.ID = archive.ID
 		snapshot := s.Disk.Snapshot()
-		s.exports = append(s.exports, &export{archive, g.Slot.In(snapshot), snapshot, s.Now() + exportPatience, v})
+		s.exports = append(s.exports, &export{archive, g.Slot.In(snapshot), snapshot, s.Now() + exportTimeout, v})
 	}
 	a := s.answer(g)
 	a.Result = part.Bytes()
@@ -100,7 +100,7 @@ func (s *Server) continueExport(g *group, c *route.Call) {
 	if !s.verify(g, c, &e.verification, e.keys, part) {
 		return
 	}
-	if e.until = s.Now() + exportPatience; part.Next == "" {
+	if e.until = s.Now() + exportTimeout; part.Next == "" {
 		e.until = s.Now() + exportLinger
 	}
 	a.Result = part.Bytes()

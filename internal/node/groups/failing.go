@@ -45,7 +45,7 @@ func (s *Server) scanFailing(from state.Group, visit func(state.Group, int64) bo
 	})
 }
 
-// Stored implements core.Tenant.
+// Stored implements core.Listener.
 func (s *Server) Stored(r *core.Replica) {
 	if r.Header.Failing && !r.Header.Deleted && r.Promised.Owner == s.Self {
 		s.setFailing(r.Group, state.FailedCount(r.Keys()))

@@ -59,7 +59,7 @@ func (s *Server) takeOverDue() {
 		return
 	}
 	s.table.Lookahead(s.throttled(wakesPerTick), func(r *core.Replica) {
-		if r.Header.Wake != 0 && s.down(r.Leader().Owner) && s.table.Heir(&r.Header.Config, 0) == s.Self {
+		if r.Header.Wake != 0 && s.down(r.Leader().Owner) && s.table.Successor(&r.Header.Config, 0) == s.Self {
 			r.Campaign()
 		}
 	})
@@ -67,7 +67,7 @@ func (s *Server) takeOverDue() {
 
 // noteWin follows a takeover.
 func (s *Server) noteWin(g *group, move state.Move) {
-	// A seat that was asked to stand in place of an heir may have no verdict of its own yet.
+	// A seat that was asked to stand in place of a successor may have no verdict of its own yet.
 	if first := g.Header.Config.Seats[0].Node; first != s.Self && (s.down(move.From) || move.From != first) {
 		g.lender = first
 	}

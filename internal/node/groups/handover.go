@@ -16,7 +16,7 @@ const leavingReason = "its owner is stopping"
 func (s *Server) HandOver(done func()) (groups int) {
 	var shared []*group
 	s.table.Recent(reviewedSeats, func(r *core.Replica) {
-		g, _ := r.Tenant.(*group)
+		g, _ := r.Listener.(*group)
 		if g != nil && r.Owns() && len(shared) < maxChanges*2 && (r.Group.System() || r.Header.Level != call.Strict || g.tally.Busy(s.Now()) && !s.personal(r.Group)) {
 			shared = append(shared, g)
 		}

@@ -192,7 +192,7 @@ func (s *Server) concludeRead(g *group, c *route.Call, job *invoke.Job, outcome 
 		a.Err = g.Header.Requests.Excuse(g.Keys(), c.ID, a.Err)
 	}
 	freshness := core.Linearizable
-	if g.Header.Level == call.Causal || g.ConfirmedBy(&c.Assent) || mutant.On("bounded owner reads unconfirmed") && g.Header.Level == call.Bounded && !job.Write {
+	if g.Header.Level == call.Causal || g.ConfirmedBy(&c.ReadAck) || mutant.On("bounded owner reads unconfirmed") && g.Header.Level == call.Bounded && !job.Write {
 		freshness = core.Committed
 	} else if g.Header.Level == call.Bounded && !job.Write && (!c.Latest || mutant.On("a deposed owner refuses a repeat")) {
 		freshness = core.Freshness(s.Health.MaxAge(job.Bound, c.Sent))

@@ -8,7 +8,7 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// MintedBeforeThisRun implements core.Tenant.
+// MintedBeforeThisRun implements core.Listener.
 func (s *Server) MintedBeforeThisRun(name state.Group) bool {
 	return s.catalog.MintedBeforeThisRun(name)
 }
@@ -17,7 +17,7 @@ func (s *Server) mayBearUnlisted(name state.Group) bool {
 	return s.catalog.MayBearUnlisted(name) || mutant.On("seat takes the entry's word for a minted name")
 }
 
-// Vet implements core.Tenant. It shares the audit's turn, since both ask whether the seat is wanted.
+// Vet implements core.Listener. It shares the audit's turn, since both ask whether the seat is wanted.
 func (s *Server) Vet(r *core.Replica) {
 	g := s.group(r)
 	if g.auditing {

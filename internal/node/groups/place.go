@@ -196,7 +196,7 @@ func (s *Server) reviewAfterVerdicts() {
 		return
 	}
 	s.table.Recent(reviewedSeats, func(r *core.Replica) {
-		if g, _ := r.Tenant.(*group); g != nil && r.Owns() && g.tally.Busy(s.Now()) {
+		if g, _ := r.Listener.(*group); g != nil && r.Owns() && g.tally.Busy(s.Now()) {
 			if down := slices.DeleteFunc(state.Nodes(r.Header.Config.Seats), s.Health.Up); len(down) >= 2 {
 				s.putOff(g)
 			}
@@ -259,7 +259,7 @@ func (s *Server) move(g *group, c *route.Call) {
 	}
 }
 
-// Welcome implements core.Tenant.
+// Welcome implements core.Listener.
 func (s *Server) Welcome(name state.Group) (willing, ready bool) {
 	// A removed node has no place on the planner's map, so it could never give a group away again.
 	if self := s.catalog.Member(s.Self); self != nil && self.Standing == member.Removed {
@@ -273,7 +273,7 @@ func (s *Server) Welcome(name state.Group) (willing, ready bool) {
 	return !s.Links.Pressed || name.System(), ready && !s.Guard.Leaving
 }
 
-// Parting implements core.Tenant.
+// Parting implements core.Listener.
 func (s *Server) Parting(r *core.Replica, to member.ID) []byte {
 	g := s.group(r)
 	if to == g.cameFrom && s.Now()-g.cameAt < reversalWithin {
@@ -292,7 +292,7 @@ func (s *Server) Parting(r *core.Replica, to member.ID) []byte {
 	return g.tally.Append(note, s.Now())
 }
 
-// Arrived implements core.Tenant.
+// Arrived implements core.Listener.
 func (s *Server) Arrived(r *core.Replica, move state.Move, note []byte) {
 	g, hurried := s.group(r), len(note) > 0 && note[0] == hurriedMark
 	g.tally, g.cameFrom, g.cameAt = placement.ReadTally(note[min(len(note), 1):], s.Now()), move.From, s.Now()

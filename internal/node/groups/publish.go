@@ -35,7 +35,7 @@ func (s *Server) publish(g *group, done func(ok bool)) {
 			finish(false)
 			return
 		}
-		consult := s.router.ConsultAtLeisure
+		consult := s.router.ConsultLazily
 		if header.Deleted { // which an operator waits for
 			consult = s.router.Consult
 		}

@@ -70,7 +70,7 @@ func (s *Server) rootIsShort() bool {
 func (s *Server) responsible(seat *core.Seat) bool {
 	owner, config := seat.Promised.Owner, &seat.Header.Config
 	alive := slices.ContainsFunc(config.Voters(), func(v state.SeatID) bool { return v.Node == owner && s.table.Live(v) })
-	return owner == s.Self || !alive && s.table.Heir(config, owner) == s.Self
+	return owner == s.Self || !alive && s.table.Successor(config, owner) == s.Self
 }
 
 func (s *Server) tickRepair() {
@@ -121,7 +121,7 @@ func (s *Server) repairUnborn() {
 		atOnce: 1, below: afterSystemGroups,
 		pick: func(name state.Group, seat *core.Seat) bool {
 			return (name == directory.Root || name.Public().Function == directory.ShardFunction) &&
-				(s.responsible(seat) || s.table.Heir(&seat.Header.Config, 0) == s.Self)
+				(s.responsible(seat) || s.table.Successor(&seat.Header.Config, 0) == s.Self)
 		},
 		start: func(g *group, done func()) {
 			if !g.Sound() {

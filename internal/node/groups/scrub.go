@@ -55,7 +55,7 @@ func (s *Server) tickScrub() {
 }
 
 func (s *Server) scrubSeat(name state.Group, done func(ok bool)) {
-	s.router.ConsultAtLeisure(directory.Get, &directory.Request{Group: name}, 0, func(entry *directory.Entry, err *call.Error) {
+	s.router.ConsultLazily(directory.Get, &directory.Request{Group: name}, 0, func(entry *directory.Entry, err *call.Error) {
 		needless := false
 		s.table.Peek(name, func(seat *core.Seat) { needless = entry != nil && !entry.Config.Has(seat.ID) })
 		if needless {

@@ -88,13 +88,13 @@ type group struct {
 	mustBeSeen           int64 // a call waits for the streams to have Seen this Age
 }
 
-// New makes the server, and makes it the table's tenant and the router's groups.
+// New makes the server, and makes it the table's listener and the router's groups.
 func New(table *core.Table, router *route.Router, invoker *invoke.Invoker, planner *placement.Planner, maxWaitingBytes int) *Server {
 	s := &Server{
 		Turns: table.Turns, Self: table.Self, Links: table.Links, Health: table.Health, Guard: table.Guard,
 		table: table, router: router, catalog: invoker.Catalog, invoker: invoker, planner: planner, maxWaitingBytes: maxWaitingBytes,
 	}
-	table.Tenant, router.Groups, s.backlogs = s, s, backlogs{}
+	table.Listener, router.Groups, s.backlogs = s, s, backlogs{}
 	frames.HandleInPlace(s.Links.Inbox, func(_ frames.Sender, v *core.Vote) { router.OnVote(v.Number, v.Seat, v.Stamp) })
 	s.startSweeper()
 	s.openFailing()
@@ -102,10 +102,10 @@ func New(table *core.Table, router *route.Router, invoker *invoke.Invoker, plann
 }
 
 func (s *Server) group(r *core.Replica) *group {
-	if r.Tenant == nil {
-		r.Tenant = &group{Replica: r}
+	if r.Listener == nil {
+		r.Listener = &group{Replica: r}
 	}
-	return r.Tenant.(*group)
+	return r.Listener.(*group)
 }
 
 // Where implements route.Groups.
@@ -116,8 +116,8 @@ func (s *Server) Where(name state.Group) (session.Route, bool) {
 	return session.Route{}, false
 }
 
-// Assent implements route.Groups.
-func (s *Server) Assent(name state.Group) state.Assent { return s.table.Assent(name) }
+// ReadAck implements route.Groups.
+func (s *Server) ReadAck(name state.Group) state.ReadAck { return s.table.ReadAck(name) }
 
 func routeOf(r *core.Replica) session.Route {
 	owner := r.Leader().Owner
@@ -222,9 +222,9 @@ func (s *Server) redirect(g *group, c *route.Call) {
 	}
 	c.Path |= call.Failover
 	standsHere := owner == s.Self || c.Elect || c.Via != 0 || c.Entry == s.Self && !s.Health.Regional && g.Header.Config.Has(g.ID)
-	if heir := s.table.Heir(&g.Header.Config, c.Gone); !standsHere && heir != s.Self && heir != 0 {
+	if successor := s.table.Successor(&g.Header.Config, c.Gone); !standsHere && successor != s.Self && successor != 0 {
 		c.Elect = true
-		s.router.Forward(c, heir)
+		s.router.Forward(c, successor)
 		return
 	}
 	if s.takeOver(g, c) {

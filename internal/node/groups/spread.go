@@ -65,7 +65,7 @@ func (s *Server) widen(name state.Group) {
 	}
 }
 
-// returnShards hands some shards in use back to their own regionals. An heir takes all of a regional's shards at once,
+// returnShards hands some shards in use back to their own regionals. A successor takes all of a regional's shards at once,
 // so a few outages would otherwise leave some regionals with three times their share of the births, and others with none.
 func (s *Server) returnShards() {
 	s.returnAt = s.Now() + spreadEvery

@@ -37,7 +37,7 @@ func (s *Server) subscribe(g *group, c *route.Call) {
 	}
 	read := g.Read
 	if c.Lazy {
-		read = g.ReadAtLeisure
+		read = g.ReadLazily
 	}
 	read(core.Freshness(max(sub.Freshness, 1)), func(ok bool) {
 		// An owner that has handed off can feed no copy, so it passes the call on.
@@ -129,7 +129,7 @@ func (s *Server) push(g *group, c *route.Call) {
 	a, await := s.answer(g), g.Read
 	a.Result, a.Watched = wire.Encode(&copies.Pushed{Position: stream.Position}), len(g.watching) > 0
 	if c.Lazy && len(g.watching)+len(g.waiting) == 0 {
-		await = g.ReadAtLeisure
+		await = g.ReadLazily
 	}
 	await(core.Committed, func(ok bool) {
 		if s.settle(g, c, ok, a); ok && g.Owns() {
@@ -201,7 +201,7 @@ func (s *Server) meetsPast(g *group, c *route.Call) bool {
 // gathered gives the sites a moment to bring the writes that they were keeping for later, and reports whether it has passed.
 func (s *Server) gathered(g *group, c *route.Call) bool {
 	streams := state.Streams(g.Keys())
-	if len(streams) == 0 || s.Now()-c.Arrived > min(turn.Leisure, c.Patience/2) {
+	if len(streams) == 0 || s.Now()-c.Arrived > min(turn.LazyDelay, c.Patience/2) {
 		return true
 	}
 	if !c.Held {

@@ -56,7 +56,7 @@ func (s *Server) resume(calls *[]*route.Call) {
 	})
 }
 
-// RoleChanged implements core.Tenant.
+// RoleChanged implements core.Listener.
 func (s *Server) RoleChanged(r *core.Replica) {
 	g := s.group(r)
 	if len(g.waiting) > 0 {

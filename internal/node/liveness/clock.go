@@ -29,7 +29,7 @@ type reading struct {
 
 const (
 	clockPeers     = 8
-	clockPatience  = 2 * time.Second
+	clockTimeout   = 2 * time.Second
 	clockTolerance = time.Second
 )
 
@@ -51,7 +51,7 @@ func (d *Detector) compareClocks(id member.ID, theirs time.Time) {
 func (d *Detector) outvotes() bool { return len(d.readings) >= 3 || d.Regional && len(d.readings) == 2 }
 
 // TimeKnown is false just after a start, while Time may still be wrong. Nothing should fall due meanwhile.
-func (d *Detector) TimeKnown() bool { return d.outvotes() || d.ticks > uint64(clockPatience/turn.Tick) }
+func (d *Detector) TimeKnown() bool { return d.outvotes() || d.ticks > uint64(clockTimeout/turn.Tick) }
 
 func (d *Detector) openClock() {
 	if value, ok := d.turns.Disk.Get(keyspace.Clock.Start()); ok {
@@ -65,7 +65,7 @@ func (d *Detector) tickClock() {
 	if offset := d.offset(d.turns.Clock.Wall()); (offset-d.stored).Abs() >= clockTolerance/2 && d.outvotes() {
 		d.stored = offset
 		d.turns.Disk.Set(keyspace.Clock.Start(), binary.AppendVarint(nil, int64(offset)))
-		d.turns.DirtyAtLeisure()
+		d.turns.DirtyLazily()
 	}
 }
 

@@ -58,10 +58,10 @@ func New(t *turn.Turns, links *frames.Links) *Detector {
 }
 
 // Tick does the timed work, and reports whether what waits at leisure is now due.
-func (d *Detector) Tick() (leisureEnds bool) {
+func (d *Detector) Tick() (lazyDue bool) {
 	d.tickHealth()
 	d.tickClock()
-	return d.ticks%uint64(turn.Leisure/turn.Tick) == 0 || d.Resting()
+	return d.ticks%uint64(turn.LazyDelay/turn.Tick) == 0 || d.Resting()
 }
 
 // HeardFrom implements frames.Watcher.

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// A node's quorums, its heirs and its standby are among so many of its nearest neighbours.
+	// A node's quorums, its successors and its standby are among so many of its nearest neighbours.
 	closeNeighbours = 4
 	// farTrouble covers the takeovers of the few groups that a node calls at any other peer.
 	farTrouble = 2 * time.Second

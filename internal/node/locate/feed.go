@@ -149,8 +149,8 @@ func (l *Locator) onReport(_ frames.Sender, r *report) {
 func (l *Locator) onAsk(from frames.Sender, a *ask) {
 	w := waiter{from.ID, a.cursor}
 	l.waiting = slices.DeleteFunc(l.waiting, func(old waiter) bool { return old.node == w.node })
-	atLeisure := a.Run == l.Run && a.Bucket == buckets && l.end()-a.Offset < pageBytes
-	if atLeisure || !l.answer(w) {
+	lazily := a.Run == l.Run && a.Bucket == buckets && l.end()-a.Offset < pageBytes
+	if lazily || !l.answer(w) {
 		l.waiting = append(l.waiting, w)
 	}
 }

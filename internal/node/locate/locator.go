@@ -23,7 +23,7 @@ type Map interface {
 	MetroRegionals() []member.ID
 	// ForeignRegionals gives one that is up in each of the nearest other metros.
 	ForeignRegionals() []member.ID
-	// StandIn gives a node itself or, while it is down, the heir of most of its groups.
+	// StandIn gives a node itself or, while it is down, the successor of most of its groups.
 	StandIn(member.ID) member.ID
 }
 

@@ -36,10 +36,10 @@ type Network struct {
 
 // Tick does the parts' timed work, and makes lazy messages due.
 func (m *Mesh) Tick() {
-	leisureEnds := m.Health.Tick()
+	lazyDue := m.Health.Tick()
 	m.Guard.Tick()
-	if leisureEnds {
-		m.EndLeisure()
+	if lazyDue {
+		m.EndLazyDelay()
 		m.Links.Urge()
 	}
 }

@@ -416,11 +416,11 @@ func TestABusyCallerIsFollowedToAnyCell(t *testing.T) {
 	}
 }
 
-func TestACellsHeirIsNextToItsStandby(t *testing.T) {
+func TestACellsSuccessorIsNextToItsStandby(t *testing.T) {
 	w := newWorld(t, city.Far, 96, placement.Follow)
 	for _, edge := range w.edgesFrom(home) {
-		if heir := w.member(w.born(edge, call.Strict).Seats[1]); heir.Domain != w.member(edge).Domain {
-			t.Errorf("%s is succeeded by %s", w.member(edge).Name, heir.Name)
+		if successor := w.member(w.born(edge, call.Strict).Seats[1]); successor.Domain != w.member(edge).Domain {
+			t.Errorf("%s is succeeded by %s", w.member(edge).Name, successor.Name)
 		}
 	}
 }
@@ -431,11 +431,11 @@ func TestCallsThroughAStandbyDrawNoGroup(t *testing.T) {
 	standby := w.edgesFrom(home)[slices.IndexFunc(w.edgesFrom(home), func(id member.ID) bool { return !slices.Contains(g.Seats, id) })]
 	g.Seats[0], g.Seats[1] = g.Seats[1], g.Seats[0]
 	w.down[home] = true
-	heir := g.owner()
+	successor := g.owner()
 	for range 50 {
 		g.call(standby, 100*time.Millisecond)
 	}
-	if g.owner() != heir {
+	if g.owner() != successor {
 		t.Errorf("moved to %s", w.member(g.owner()).Name)
 	}
 }
@@ -451,8 +451,8 @@ func TestAGroupIsBornAtItsEntry(t *testing.T) {
 	}
 }
 
-// Round trips within a domain are all alike, so noise in the gauges could seat any twin as the heir.
-func TestANewGroupHasTheBestHeirForItsCallersStandby(t *testing.T) {
+// Round trips within a domain are all alike, so noise in the gauges could seat any twin as the successor.
+func TestANewGroupHasTheBestSuccessorForItsCallersStandby(t *testing.T) {
 	w := newWorld(t, city.Far, 96, placement.Follow)
 	for _, cell := range w.members {
 		seats := w.planner(cell.ID).Birth()
@@ -462,14 +462,14 @@ func TestANewGroupHasTheBestHeirForItsCallersStandby(t *testing.T) {
 		twins := slices.DeleteFunc(slices.Clone(w.members), func(m member.Member) bool { return m.Domain != cell.Domain || m.ID == cell.ID })
 		km := func(m member.Member) float64 { return member.Kilometres(cell.Lat, cell.Lon, m.Lat, m.Lon) }
 		standby := slices.MinFunc(twins, func(a, b member.Member) int { return cmp.Compare(km(a), km(b)) })
-		// The owner is out, so its heir needs two of the other three.
-		inherited := func(heir member.ID) time.Duration {
+		// The owner is out, so its successor needs two of the other three.
+		inherited := func(successor member.ID) time.Duration {
 			var trips []time.Duration
 			for _, seat := range seats[2:] {
-				trips = append(trips, w.roundTrip(heir, seat))
+				trips = append(trips, w.roundTrip(successor, seat))
 			}
 			slices.Sort(trips)
-			return w.roundTrip(standby.ID, heir) + trips[1]
+			return w.roundTrip(standby.ID, successor) + trips[1]
 		}
 		if lost := inherited(seats[1]) - inherited(standby.ID); lost > time.Millisecond/2 {
 			t.Errorf("born at %s with the heir %s, which is %v slower than its standby, %s", cell.Name, w.member(seats[1]).Name, lost, standby.Name)

@@ -160,9 +160,9 @@ func (s *search) offer(best *choice, l layout) {
 // order puts first among the successors the one that would serve the callers best without the owner.
 func (s *search) order(l *layout) {
 	var costs [maxSeats]float64
-	var heirs [maxSeats]quorum
+	var successors [maxSeats]quorum
 	for i := 1; i < l.size; i++ {
-		heirs[i] = s.quorumOf(l, i, 0)
+		successors[i] = s.quorumOf(l, i, 0)
 	}
 	for _, c := range s.demand.callers() {
 		entry := c.entry
@@ -171,7 +171,7 @@ func (s *search) order(l *layout) {
 		}
 		from := s.tripsFrom(entry, l)
 		for i := 1; i < l.size; i++ {
-			costs[i] += c.share * heirs[i].delay(&from)
+			costs[i] += c.share * successors[i].delay(&from)
 		}
 	}
 	for i := 2; i < l.size; i++ {

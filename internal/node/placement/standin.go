@@ -2,7 +2,7 @@ package placement
 
 import "tagalong/internal/member"
 
-// StandIn gives a node itself or, while it is down, its standby, which is the heir of most of its groups.
+// StandIn gives a node itself or, while it is down, its standby, which is the successor of most of its groups.
 func (p *Planner) StandIn(id member.ID) member.ID {
 	if id == 0 || id == p.selfID || p.health.Up(id) {
 		return id

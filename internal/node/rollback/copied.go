@@ -39,7 +39,7 @@ func (g *Guard) tickBirth() {
 	if g.copied && !slices.ContainsFunc(g.peers.All, awaited) && !mutant.On("copy never becomes an original") {
 		g.copied = false
 		g.saveBirth()
-		g.turns.DirtyAtLeisure()
+		g.turns.DirtyLazily()
 	}
 }
 

@@ -78,7 +78,7 @@ func (x *box) step() {
 	x.turns.Drain()
 	x.Tick()
 	x.Save()
-	x.turns.EndLeisure()
+	x.turns.EndLazyDelay()
 	x.turns.Sync()
 }
 

@@ -54,7 +54,7 @@ func (g *Guard) tickWatermark() {
 	if f.needs = g.turns.Run; g.ready == nil || !slices.Equal(f.peers, g.ready.peers) {
 		g.ready = f
 		g.turns.Disk.Set(keyspace.Farewell.Start(), wire.Encode(f))
-		g.turns.DirtyAtLeisure()
+		g.turns.DirtyLazily()
 	}
 }
 

@@ -2,7 +2,7 @@ package route
 
 // Abandon stops repeating a read that its sender no longer needs. Its done will not be called, unless it has its answer already.
 func (room *Room) Abandon() {
-	e := &room.errand
+	e := &room.pendingCall
 	e.done = nil
-	delete(e.router.errands, e.call.Number)
+	delete(e.router.pendingCalls, e.call.Number)
 }

@@ -17,7 +17,7 @@ var errPutOff = call.Errorf(call.NoQuorum, "the directory has put off the group'
 
 // presumeNewborn sends a call with no route to the seats that its group's name was lately minted for, and reports whether it did.
 // They bring the group into being if need be. If it has left them they say so, and the directory knows.
-func (e *errand) presumeNewborn() bool {
+func (e *pendingCall) presumeNewborn() bool {
 	if e.attempts > 0 || e.lookAt != 0 {
 		return false
 	}
@@ -34,7 +34,7 @@ func (e *errand) presumeNewborn() bool {
 
 // question gives what to ask the directory: where the group is, or that it be born unless it has been.
 // With an error, a miss doesn't show that the group is absent.
-func (e *errand) question() (method string, _ directory.Request, unsure *call.Error) {
+func (e *pendingCall) question() (method string, _ directory.Request, unsure *call.Error) {
 	r, request := e.router, directory.Request{Group: e.call.Group}
 	first, _, unsure := r.Places.FirstEntry(request.Group)
 	switch {

@@ -26,7 +26,7 @@ func (b *repeatBudget) take(now time.Duration, number uint64) bool {
 }
 
 // mayRepeat is asked when a repeat is due. A call that has used half its time gets its first whatever the budget, or it could fail for want of one.
-func (e *errand) mayRepeat(now time.Duration) bool {
+func (e *pendingCall) mayRepeat(now time.Duration) bool {
 	r := e.router
 	if e.target == 0 || e.hurried || !r.Health.Up(e.target) || !r.Overloaded && max(r.Links.OwnStrain, r.Links.Strain(e.target)) < busyStrain {
 		return true

@@ -32,7 +32,7 @@ func (r *Router) freshen(group state.Group, route session.Route) session.Route {
 }
 
 // guessAgain follows a miss with the node that the group was last seen at, and reports whether that is another.
-func (e *errand) guessAgain(missing member.ID) bool {
+func (e *pendingCall) guessAgain(missing member.ID) bool {
 	guess := e.router.guess(e.call.Group)
 	fresh := e.attempts == 1 && e.call.Birth == nil && guess.Owner != 0 && guess.Owner != missing
 	if fresh {

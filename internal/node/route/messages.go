@@ -61,7 +61,7 @@ type Call struct {
 	Presumed bool             // Birth is from the group's name, and the directory may not hold it
 	Via      member.ID        // the answer goes back through this node
 	Gone     member.ID        // this node has said that it has no seat, or no quorum
-	Assent   state.Assent     // of the entry's seat, to a read
+	ReadAck  state.ReadAck    // of the entry's seat, to a read
 
 	Hops    uint8
 	Ballot  state.Ballot // the highest known to the seats that passed it on
@@ -98,7 +98,7 @@ func (m *Call) Code(c *wire.Coder) {
 	wire.Optional(c, &m.Birth)
 	wire.Uint(c, &m.Via)
 	wire.Uint(c, &m.Gone)
-	m.Assent.Code(c)
+	m.ReadAck.Code(c)
 	wire.Uint(c, &m.Hops)
 	m.Ballot.Code(c)
 	wire.Flags(c, &m.Lazy, &m.MayWrite, &m.Elect, &m.Tainted, &m.OnlyThatVersion, &m.Presumed, &m.Latest)

@@ -80,8 +80,8 @@ func (r *Router) openRelay() {
 	frames.HandleInPlace(r.Links.Inbox, func(_ frames.Sender, c *consulted) { r.passBack(c) })
 }
 
-// ConsultAtLeisure is Consult for work that no player waits for. It takes a third of a second, and costs the regionals far less.
-func (r *Router) ConsultAtLeisure(method string, request *directory.Request, timeout time.Duration, done func(*directory.Entry, *call.Error)) {
+// ConsultLazily is Consult for work that no player waits for. It takes a third of a second, and costs the regionals far less.
+func (r *Router) ConsultLazily(method string, request *directory.Request, timeout time.Duration, done func(*directory.Entry, *call.Error)) {
 	if timeout <= 0 {
 		timeout = call.DefaultTimeout
 	}

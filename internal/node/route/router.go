@@ -26,8 +26,8 @@ type Groups interface {
 	Serve(c *Call)
 	// Where gives the route that the node's own seat knows, if it has one.
 	Where(group state.Group) (session.Route, bool)
-	// Assent gives the word of the node's own seat, if it can.
-	Assent(group state.Group) state.Assent
+	// ReadAck gives the word of the node's own seat, if it can.
+	ReadAck(group state.Group) state.ReadAck
 }
 
 // Places says where groups begin.
@@ -60,7 +60,7 @@ type Router struct {
 	// Overloaded says that the node is refusing calls, so that work which can wait should.
 	Overloaded bool
 
-	errands      map[uint64]*errand
+	pendingCalls map[uint64]*pendingCall
 	inOrder      []uint64 // numbers, some of which have ended
 	lookups      int
 	birthsInARow int // among the lookups
@@ -75,14 +75,14 @@ type Router struct {
 func New(m *mesh.Mesh, routes int) *Router {
 	r := &Router{
 		Turns: m.Turns, Self: m.Self, Links: m.Links, Health: m.Health, Guard: m.Guard,
-		errands: map[uint64]*errand{}, number: m.Rand.Uint64(), routes: cache{limit: routes / 2},
+		pendingCalls: map[uint64]*pendingCall{}, number: m.Rand.Uint64(), routes: cache{limit: routes / 2},
 	}
 	frames.Handle(m.Links.Inbox, func(from frames.Sender, c *Call) {
 		// A call runs at most once for each time that it was sent, or the entry couldn't say that nothing was applied.
 		if !from.Repeated || mutant.On("repeated frame runs its call again") {
-			// An assent is a vote, so it must come straight from a disk that is known not to be old.
-			if c.Arrived = m.Now(); c.Assent.Seat.Node != from.ID || !m.Guard.Admits(from) {
-				c.Assent = state.Assent{}
+			// A read ack is a vote, so it must come straight from a disk that is known not to be old.
+			if c.Arrived = m.Now(); c.ReadAck.Seat.Node != from.ID || !m.Guard.Admits(from) {
+				c.ReadAck = state.ReadAck{}
 			}
 			r.Groups.Serve(c)
 		}
@@ -124,15 +124,15 @@ func (r *Router) Send(c *Call, options Options, done func(*Answer)) {
 }
 
 // Room holds a call on its way, and then its answer. A sender of many calls can use it again.
-type Room struct{ errand errand }
+type Room struct{ pendingCall pendingCall }
 
 // Vacate forgets the call and its answer once done has been called, and reports whether the Room may be used again.
 func (room *Room) Vacate() bool {
-	e := &room.errand
+	e := &room.pendingCall
 	if e.looking {
 		return false
 	}
-	*e = errand{deliver: e.deliver}
+	*e = pendingCall{deliver: e.deliver}
 	return true
 }
 
@@ -142,7 +142,7 @@ func (r *Router) SendIn(room *Room, c *Call, options Options, done func(*Answer)
 		options.Timeout = call.DefaultTimeout
 	}
 	r.number++
-	e := &room.errand
+	e := &room.pendingCall
 	if e.deliver == nil {
 		e.deliver = func() { e.answered(&e.answer) }
 	}
@@ -154,7 +154,7 @@ func (r *Router) SendIn(room *Room, c *Call, options Options, done func(*Answer)
 	if !e.route.Known() {
 		e.route = r.guess(c.Group)
 	}
-	r.errands[r.number] = e
+	r.pendingCalls[r.number] = e
 	r.inOrder = append(r.inOrder, r.number)
 	e.attempt()
 }
@@ -166,7 +166,7 @@ func (r *Router) namesMembers(route session.Route) bool {
 }
 
 // InFlight counts the calls that await an answer.
-func (r *Router) InFlight() int { return len(r.errands) }
+func (r *Router) InFlight() int { return len(r.pendingCalls) }
 
 // Route is the best that this node knows of where a group is.
 func (r *Router) Route(group state.Group) session.Route {
@@ -196,7 +196,7 @@ func (r *Router) Tell(node member.ID, group state.Group, route session.Route) {
 
 func (r *Router) onHint(_ frames.Sender, h *hint) {
 	r.Learn(h.Group, h.Route)
-	if e := r.errands[h.Number]; e != nil && e.target == 0 && !slices.Contains(e.missed, h.Route.Owner) {
+	if e := r.pendingCalls[h.Number]; e != nil && e.target == 0 && !slices.Contains(e.missed, h.Route.Owner) {
 		e.route = h.Route
 		e.attempt()
 	}
@@ -243,7 +243,7 @@ func (r *Router) Miss(c *Call) {
 }
 
 func (r *Router) onAnswer(a *Answer) {
-	if e := r.errands[a.Number]; e != nil {
+	if e := r.pendingCalls[a.Number]; e != nil {
 		e.onAnswer(a)
 	}
 }
@@ -251,7 +251,7 @@ func (r *Router) onAnswer(a *Answer) {
 // OnDown sends again, at once, the calls that were waiting for a node.
 func (r *Router) OnDown(node member.ID) {
 	for _, number := range r.inOrder {
-		if e := r.errands[number]; e != nil && e.target != 0 && (e.target == node || e.route.Owner == node) {
+		if e := r.pendingCalls[number]; e != nil && e.target != 0 && (e.target == node || e.route.Owner == node) {
 			e.attempt()
 		}
 	}
@@ -263,7 +263,7 @@ func (r *Router) onGap(node member.ID) {
 		return
 	}
 	for _, number := range r.inOrder {
-		if e := r.errands[number]; e != nil && e.call.Watch > 0 && (e.heldBy == node || e.target == node) {
+		if e := r.pendingCalls[number]; e != nil && e.call.Watch > 0 && (e.heldBy == node || e.target == node) {
 			e.retryAt, e.hurried = min(e.retryAt, r.Now()+leastRepeat<<min(max(e.attempts-1, 0), 4)), true
 		}
 	}
@@ -272,7 +272,7 @@ func (r *Router) onGap(node member.ID) {
 // OnArrival runs here, at once, the calls that are on their way to a group's last owner. Each would otherwise go there and back.
 func (r *Router) OnArrival(group state.Group, from member.ID) {
 	for _, number := range r.inOrder {
-		if e := r.errands[number]; e != nil && e.target == from && e.call.Group == group && e.attempts == 1 && e.call.Op == Invoke {
+		if e := r.pendingCalls[number]; e != nil && e.target == from && e.call.Group == group && e.attempts == 1 && e.call.Op == Invoke {
 			e.route, e.doubled = r.Route(group), true
 			e.attempt()
 		}
@@ -284,7 +284,7 @@ func (r *Router) Tick() {
 	now := r.Now()
 	r.tickRelay(now)
 	turn.Visit(&r.inOrder, func(number uint64) bool {
-		e := r.errands[number]
+		e := r.pendingCalls[number]
 		if e != nil {
 			e.tick(now)
 		}

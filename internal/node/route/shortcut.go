@@ -9,7 +9,7 @@ import (
 	"tagalong/internal/wire"
 )
 
-// maxVotes bounds what an errand keeps. Its later attempts do without a short cut.
+// maxVotes bounds what a pending call keeps. Its later attempts do without a short cut.
 const maxVotes = 16
 
 // Offer is an answer that an owner sends ahead of its quorum's, once its own disk holds the state.
@@ -44,7 +44,7 @@ type vote struct {
 }
 
 func (r *Router) onOffer(_ frames.Sender, o *Offer) {
-	if e := r.errands[o.Answer.Number]; e != nil {
+	if e := r.pendingCalls[o.Answer.Number]; e != nil {
 		e.count.offer = o
 		e.recount()
 	}
@@ -52,13 +52,13 @@ func (r *Router) onOffer(_ frames.Sender, o *Offer) {
 
 // OnVote hears that a seat's disk holds a stamp of the group that a call went to.
 func (r *Router) OnVote(number uint64, seat state.SeatID, stamp state.Stamp) {
-	if e := r.errands[number]; e != nil && len(e.count.votes) < maxVotes {
+	if e := r.pendingCalls[number]; e != nil && len(e.count.votes) < maxVotes {
 		e.count.votes = append(e.count.votes, vote{seat, stamp})
 		e.recount()
 	}
 }
 
-func (e *errand) recount() {
+func (e *pendingCall) recount() {
 	o := e.count.offer
 	if o == nil {
 		return

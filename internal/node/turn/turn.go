@@ -12,8 +12,8 @@ import (
 // Tick is the period of nearly all timed work, so that an idle node wakes rarely and a busy one seldom for a deadline.
 const Tick = 25 * time.Millisecond
 
-// Leisure is how long a message or a sync that no caller waits for may be put off, to share a wake-up with one that somebody does.
-const Leisure = 4 * Tick
+// LazyDelay is how long a message or a sync that no caller waits for may be put off, to share a wake-up with one that somebody does.
+const LazyDelay = 4 * Tick
 
 // A Mark counts a disk's syncs, across runs. It names the writes that its sync covers.
 type Mark uint64
@@ -127,8 +127,8 @@ func (t *Turns) Dirty() Mark {
 	return t.Unsynced()
 }
 
-// DirtyAtLeisure is Dirty for writes that can wait.
-func (t *Turns) DirtyAtLeisure() Mark {
+// DirtyLazily is Dirty for writes that can wait.
+func (t *Turns) DirtyLazily() Mark {
 	t.owed = true
 	return t.Unsynced()
 }
@@ -162,8 +162,8 @@ func (t *Turns) SyncAt() time.Duration {
 	return t.wantedAt
 }
 
-// EndLeisure asks for the sync that has been put off.
-func (t *Turns) EndLeisure() { t.wanted = t.wanted || t.owed }
+// EndLazyDelay asks for the sync that has been put off.
+func (t *Turns) EndLazyDelay() { t.wanted = t.wanted || t.owed }
 
 // Unsynced is Dirty for writes that need no sync until something awaits them.
 func (t *Turns) Unsynced() Mark { return t.issued + 1 }
@@ -174,11 +174,11 @@ func (t *Turns) Synced() Mark { return t.synced }
 // Await runs f once the mark is durable, which may be at once.
 func (t *Turns) Await(mark Mark, f func()) {
 	t.Hurry(mark)
-	t.AwaitAtLeisure(mark, f)
+	t.AwaitLazily(mark, f)
 }
 
-// AwaitAtLeisure is Await for work that can wait.
-func (t *Turns) AwaitAtLeisure(mark Mark, f func()) {
+// AwaitLazily is Await for work that can wait.
+func (t *Turns) AwaitLazily(mark Mark, f func()) {
 	switch {
 	case mark <= t.synced:
 		f()

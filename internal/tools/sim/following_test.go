@@ -90,7 +90,7 @@ func TestAPlayersOtherGroupsFollowTheOneThatMoved(t *testing.T) {
 }
 
 // The players' home edge is out when they turn up at one of its neighbours.
-func TestAFirstCallGoesToTheHeirOfAnOwnerThatIsOut(t *testing.T) {
+func TestAFirstCallGoesToTheSuccessorOfAnOwnerThatIsOut(t *testing.T) {
 	inMetro(t, 96, func(w *metro) {
 		var plain, announced row
 		for i := range 20 {

@@ -250,11 +250,11 @@ var _ = tell(
 		s.do(s.owner, &request{group: s.g, id: s.newID(), method: "send", arg: argument{Player: early.Function, Key: early.Name}})
 		s.a.campaign(s.g)
 		s.awaitFailed(1)
-		releaseHeir := s.hold(s.a, anyone, wire.Call)
+		releaseSuccessor := s.hold(s.a, anyone, wire.Call)
 		s.deployLater()
 		releaseOwner()
 		s.pass(time.Second)
-		releaseHeir()
+		releaseSuccessor()
 		s.awaitFailed(0)
 		s.awaitGot(early, 1, time.Second)
 	}, []string{"deposed owner posts to a new function"}},

@@ -32,11 +32,11 @@ func (s *stage) mustServe(entry, owner *machine) {
 }
 
 // mustTakeOver makes a call that a bid alone must answer, with no update after it.
-func (s *stage) mustTakeOver(heir *machine, r *request) {
-	lift := s.drop(heir, anyone, wire.Update)
+func (s *stage) mustTakeOver(successor *machine, r *request) {
+	lift := s.drop(successor, anyone, wire.Update)
 	defer lift()
-	if reply := s.stranger().must(r, heir, 0); reply.Node != heir.Name {
-		s.failf("%s answered, not %s", reply.Node, heir.Name)
+	if reply := s.stranger().must(r, successor, 0); reply.Node != successor.Name {
+		s.failf("%s answered, not %s", reply.Node, successor.Name)
 	}
 }
 
@@ -255,12 +255,12 @@ func TestOnlyANodeAtRestDropsItsIdleGroups(t *testing.T) {
 	}}.takeAll(t)
 }
 
-// In a script, O, H and T are the owner, its heir and the third in line going out, and o, h and t are their returns.
+// In a script, O, H and T are the owner, its successor and the third in line going out, and o, h and t are their returns.
 // A dot is a wait, and w a write. Steps with no dot between them come before any verdict.
 func TestOutagesThatOverlapLeaveNoCallWaiting(t *testing.T) {
 	for _, script := range []string{
-		"O.oH", "O.Ho", "O.H.o", "O.H.h.o", "TO.tHo", "O.w.oH.w", "O.w.H.o.w", "O.w.oH", "O.w.H.o", // the owner returns without its heir
-		"O.H.h", "O.H.o.h.O", "O.Ho.h.O", "O.H.w.h", "H.w.h.O", // the heir has been out
+		"O.oH", "O.Ho", "O.H.o", "O.H.h.o", "TO.tHo", "O.w.oH.w", "O.w.H.o.w", "O.w.oH", "O.w.H.o", // the owner returns without its successor
+		"O.H.h", "O.H.o.h.O", "O.Ho.h.O", "O.H.w.h", "H.w.h.O", // the successor has been out
 		"OH", "O.H", "O.w.H",
 	} {
 		t.Run(script, func(t *testing.T) {
@@ -298,7 +298,7 @@ func (s *stage) playOutages(script string, seats []*machine) *machine {
 	return entry()
 }
 
-func TestOnlyTheHeirsOwnVerdictDeposesAnOwner(t *testing.T) {
+func TestOnlyTheSuccessorsOwnVerdictDeposesAnOwner(t *testing.T) {
 	story{kind: strict, play: func(s *stage) {
 		back := s.isolate(s.a)
 		s.pass(2 * time.Second)

@@ -10,7 +10,7 @@ import (
 	"tagalong/internal/node/directory"
 )
 
-// fork has an owner that is cut off write new keys and old ones, while its heir writes some of the same. Then it is back.
+// fork has an owner that is cut off write new keys and old ones, while its successor writes some of the same. Then it is back.
 func (s *stage) fork(away time.Duration) {
 	write := func(key string) *request {
 		r := s.put()

@@ -916,7 +916,7 @@ var stories = []story{
 		s.drop(s.owner, anyone, wire.Update, wire.Nudge)
 		deliver := s.hold(s.owner, s.c, wire.Flush)
 		s.do(s.c, s.dump())
-		// A write that never commits takes the number that the next owner's restamp will.
+		// A write that never commits takes the number that the next owner's opening write will.
 		speak := s.hold(s.c, anyone, wire.Call)
 		s.begin(s.owner, s.put())
 		s.pass(20 * ms)

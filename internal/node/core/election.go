@@ -12,7 +12,7 @@ import (
 	"tagalong/internal/node/turn"
 )
 
-const campaignPatience = time.Second
+const campaignTimeout = time.Second
 
 // campaign is a seat's attempt to own its group.
 //
@@ -31,7 +31,7 @@ type campaign struct {
 func (r *Replica) deferTo(node member.ID) {
 	wait := 6 * r.table.Health.Patience(node)
 	if !mutant.On("seat defers without a limit") {
-		wait = min(wait, quorumPatience)
+		wait = min(wait, quorumTimeout)
 	}
 	r.deferredTo, r.deferredUntil = node, r.table.Now()+wait
 }
@@ -215,7 +215,7 @@ func (r *Replica) inherited() state.Header {
 func (r *Replica) lose() {
 	t, c := r.table, r.campaign
 	var ahead *report
-	disturbed, doubt, again := c.bid != nil, false, t.Now() < r.deferredUntil+5*campaignPatience
+	disturbed, doubt, again := c.bid != nil, false, t.Now() < r.deferredUntil+5*campaignTimeout
 	for i := range c.answers {
 		a := &c.answers[i]
 		disturbed, doubt = disturbed || a.Verdict == holds, doubt || a.Verdict == unknown || a.Verdict == mismatch
@@ -243,7 +243,7 @@ func (r *Replica) lose() {
 	}
 	r.endCampaign()
 	if doubt {
-		t.Tenant.Doubt(r)
+		t.Listener.Doubt(r)
 	}
 }
 
@@ -345,7 +345,7 @@ func (r *Replica) tickCampaign() {
 			farthest = max(farthest, t.Health.Patience(seat.Node))
 		}
 	}
-	if t.Now()-c.began > campaignPatience+farthest {
+	if t.Now()-c.began > campaignTimeout+farthest {
 		r.lose()
 		return
 	}
@@ -358,8 +358,8 @@ func (r *Replica) tickCampaign() {
 	r.tally()
 }
 
-// Heir is the node that should take over: that of the first live seat, leaving out one that is known to have failed.
-func (t *Table) Heir(config *state.Config, failed member.ID) member.ID {
+// Successor is the node that should take over: that of the first live seat, leaving out one that is known to have failed.
+func (t *Table) Successor(config *state.Config, failed member.ID) member.ID {
 	for _, seat := range config.Voters() {
 		if seat.Node != failed && t.Live(seat) {
 			return seat.Node

@@ -19,9 +19,9 @@ const (
 	leastRepeat = 200 * time.Millisecond
 )
 
-// errand is a call at its entry, from the first attempt to the final answer.
+// pendingCall is a call at its entry, from the first attempt to the final answer.
 // Its Room is then used again, so only a lookup may hold on to it: all else finds it by its number.
-type errand struct {
+type pendingCall struct {
 	router  *Router
 	call    Call
 	options Options
@@ -48,7 +48,7 @@ type errand struct {
 }
 
 // attempt sends the call to the most promising node, or asks where the group is.
-func (e *errand) attempt() {
+func (e *pendingCall) attempt() {
 	r, now := e.router, e.router.Now()
 	// A route whose nodes are all down is likelier to be old than the group is to be out.
 	if e.target = e.choose(); e.target != 0 && !r.Health.Up(e.target) && !r.Health.Isolated() && r.lookups < maxDoubts {
@@ -77,7 +77,7 @@ func (e *errand) attempt() {
 	// But a seat that has yet to learn of the owner's failure passes calls into the void.
 	wait := r.Health.Patience(e.target)
 	if c.Lazy {
-		wait += 6 * turn.Leisure // there and back, and a round among the seats
+		wait += 6 * turn.LazyDelay // there and back, and a round among the seats
 	}
 	e.probeAt, e.retryAt = now+wait, now+max(4*wait, leastRepeat)<<min(max(e.failures, 0), 2)
 	// However patient false alarms have made the node, a repeat must have time to be answered.
@@ -91,7 +91,7 @@ func (e *errand) attempt() {
 		r.Later(func() { r.Groups.Serve(&own) })
 	} else {
 		if c.Op == Invoke && !e.options.Writes {
-			c.Assent = r.Groups.Assent(c.Group)
+			c.ReadAck = r.Groups.ReadAck(c.Group)
 		}
 		r.Links.Post(e.target, c, c.Lazy)
 	}
@@ -99,7 +99,7 @@ func (e *errand) attempt() {
 }
 
 // choose picks the owner or the next in succession, and after each failure another seat.
-func (e *errand) choose() member.ID {
+func (e *pendingCall) choose() member.ID {
 	r := e.router
 	if owner := e.route.Owner; owner != 0 && e.attempts == 0 && r.Health.Steady(owner) && !r.Health.Diverting(owner) && r.Links.Name(owner) != "" {
 		return owner
@@ -124,9 +124,9 @@ func (e *errand) choose() member.ID {
 	return 0
 }
 
-func (e *errand) backoff() time.Duration { return turn.Tick / 2 << min(e.failures, 5) }
+func (e *pendingCall) backoff() time.Duration { return turn.Tick / 2 << min(e.failures, 5) }
 
-func (e *errand) onAnswer(a *Answer) {
+func (e *pendingCall) onAnswer(a *Answer) {
 	r := e.router
 	e.tainted, e.call.Path = e.tainted || a.Tainted, e.call.Path|a.Path
 	if a.Outcome == Pending {
@@ -182,7 +182,7 @@ func (e *errand) onAnswer(a *Answer) {
 	}
 }
 
-func (e *errand) tick(now time.Duration) {
+func (e *pendingCall) tick(now time.Duration) {
 	r := e.router
 	// A held call probes nobody, so its entry must be told if the owner fails.
 	if e.heldBy != 0 && e.heldBy == e.route.Owner {
@@ -207,7 +207,7 @@ func (e *errand) tick(now time.Duration) {
 	}
 }
 
-func (e *errand) timedOut() *call.Error {
+func (e *pendingCall) timedOut() *call.Error {
 	switch {
 	case e.router.Health.Isolated():
 		return call.Errorf(call.NoQuorum, "%s is cut off from the other nodes", e.router.Links.Name(e.router.Self))
@@ -219,10 +219,10 @@ func (e *errand) timedOut() *call.Error {
 	return call.Errorf(call.Timeout, "no answer from %q within %v", e.call.Group, e.options.Timeout)
 }
 
-func (e *errand) finish(a *Answer) {
+func (e *pendingCall) finish(a *Answer) {
 	e.answer, e.answered, e.done = *a, e.done, nil
 	a = &e.answer
-	delete(e.router.errands, e.call.Number)
+	delete(e.router.pendingCalls, e.call.Number)
 	a.Path, a.Created = e.call.Path, e.created
 	if a.Err != nil {
 		a.Err = new(*a.Err) // others may hold the same error
@@ -232,7 +232,7 @@ func (e *errand) finish(a *Answer) {
 }
 
 // lookUp asks the directory for the group, creating it if need be, and meanwhile asks the neighbours, who are nearer.
-func (e *errand) lookUp() {
+func (e *pendingCall) lookUp() {
 	const neighboursAsked, flood, spacing = 6, 8, 100 * time.Millisecond
 	r, group, now := e.router, e.call.Group, e.router.Now()
 	if e.looking || e.lookAt != 0 && now < e.lookAt {
@@ -257,7 +257,7 @@ func (e *errand) lookUp() {
 	e.looking, e.lookAt = true, now+spacing
 	consult, doubts := r.Consult, 1
 	if e.options.Bulk {
-		consult, doubts = r.ConsultAtLeisure, 0
+		consult, doubts = r.ConsultLazily, 0
 	}
 	r.lookups += doubts
 	consult(method, &request, e.began+e.options.Timeout-now, func(entry *directory.Entry, err *call.Error) {
@@ -275,7 +275,7 @@ func (e *errand) lookUp() {
 	})
 }
 
-func (e *errand) onEntry(entry *directory.Entry, err, unsure *call.Error) {
+func (e *pendingCall) onEntry(entry *directory.Entry, err, unsure *call.Error) {
 	switch {
 	case err != nil:
 		if e.lastError == nil {
