@@ -9,7 +9,7 @@ import (
 )
 
 // A folder that is copied back has other files than those that it was written in, and so can tell by itself that it may be old.
-// It then does without nobody's word, which is safe however many disks go back. Only a snapshot of a whole volume escapes this.
+// It then does without nobody's word. That is no proof against two copies: the only witness of one may be the other.
 
 // Copied reports whether the disk's files aren't those that its fellow voters last vouched for.
 func (g *Guard) Copied() bool { return g.copied }
