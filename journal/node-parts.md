@@ -14,7 +14,7 @@ None of that had a test but the simulator.
 | `rollback` | testimony, claims, farewells, hearings | eight methods, which its tests fake |
 | `paxos` | what a voter answers, who has won, what a quorum holds | nothing: no clock, disk or network |
 
-Each part now has its own record of a peer, so a frame takes a few more lookups. With old and new sharing one core, four runs of `BenchmarkCall/game` put the last split at 0 to 3% of the node's own logic.
+Nothing embeds the mesh now: each type keeps named fields for the parts that it uses. Each part has its own record of a peer, so a frame takes a few more lookups. With old and new sharing one core, four runs of `BenchmarkCall/game` put the last split at 0 to 3% of the node's own logic.
 Allocations and frames are the same.
 
 ## Options for the consensus
