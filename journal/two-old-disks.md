@@ -26,7 +26,7 @@ So no rule keeps both promises in full. The proof needs two things: that nobody 
 | No doubt after a long time down | old snapshots | No: a long power cut is legal, and a fresh snapshot isn't caught |
 | Answer a write only once a fourth node knows of it | all | No: three of five could no longer commit |
 | **Every node remembers the marks that frames show, and a restarted node hears them first** | all in which a node in reach has heard | **Built** |
-| **A folder knows when its files were born** | every copy of a folder | **Built** |
+| **A folder knows when its files were born** | votes in doubt by copied folders | **Built** |
 | The restarted node asks every member | far strangers too, for certain | No: 1.5 million connections after a power cut |
 
 **Sightings.** Every frame already carried its sender's count of syncs, and nearly all were thrown away. A node that syncs beats to two watchers within 50 ms, and pings four neighbours a second.
@@ -54,7 +54,7 @@ That takes a cut around the three, a kill within a beat of the first sync after 
 
 That is a little more than the proof demands. An idle stranger may speak too late. An entry that passed on the write's answer, and heard from neither disk, knows the group's version but is not asked.
 
-We had thought copied folders safe, since they wait for every voter's word. [The outside check](independent-check.md) showed otherwise. It kills a write's three holders just after the write, puts two folders back, and starts all three.
+Copied folders wait for every voter's word, and we had taken that to close their case. [The outside check](independent-check.md) showed otherwise. It kills a write's three holders just after the write, puts two folders back, and starts all three.
 If one of the two was the owner, the third holder exposes that one. But the only testimony about the other was on the owner, and no sighting of it had been stored yet. So it votes, and the write can be lost although the third holder is in reach.
 `go run ./audit --parts sudden` lost it in 3 tries of 25, and in at least 2 of 9 with the first release. With the third holder kept dead (`--parts twice`) none of 8 lost it, where `0ae75c0` does. This is not fixed.
 
