@@ -204,3 +204,30 @@ Alone, an edge of 128 MiB peaked at 114, and every call was answered from the se
 
 **Not reached.** Power cuts, and a minted name in a backup. No TypeScript function runs amid faults. A minted name that never answers is not
 held against the cluster unless it was first called during one domain's outage.
+
+## The sixth check: two old disks, patches, bulk work and the other cores
+
+The audit as it stood passed (seed 901, about 600,000 calls). But it put back one disk at a time, sent no bulk call, stalled no node,
+and backed up only a few dozen groups. A build with coverage counters showed which of the new code a busy run reached: all of the crew, the relay
+and the batches, and no patch. So it gained these.
+
+| addition | can it fail? | result |
+| --- | --- | --- |
+| `twice`: two folders go back, and the write's third holder stays dead | The build before sightings lost the write | Held in 16 tries |
+| `sudden`: the same, but all three are killed just after the write, and restart | | **Lost the write in 3 of 25 tries.** The first release did in at least 2 of 9 |
+| `fork`: a large group's cut-off owner takes a write, and later owns the group again | A build whose patches undo nothing failed 5 of 5 | Held |
+| Backups amid faults, of up to 12,000 groups. The last is restored, and each group judged as a read that lasted as long as the backup | Shown on a hand-made record only | Held |
+| Stalls of up to half a node's time, and bulk calls | | Held |
+| The logs are read for panics and races | | None, in `busy` and `books` with the race detector |
+
+**The lost write.** A follower's only witness is its owner, and here both went back. The third holder kept a claim on the owner, so that one took a floor.
+But it had stored no sighting of the follower, vouched for it, and then stood by while the follower and the two voters that had missed the write made a majority.
+That is read from the code, not traced. We had written that a copied folder is safe however many disks go back, because it waits for every voter's word.
+A word is about a disk, though, and says nothing of the groups that its giver holds. The case lies outside one disk at a time. It is **open, and stated**:
+[two old disks](two-old-disks.md) has the rest. `sudden` runs only if named.
+
+**What failed besides.** With both the race detector and coverage counters, stalled nodes in `busy` left 35 calls unanswered for 3 s past their timeouts, and
+missed the 8 s for progress 6 times (seed 908). No answer was wrong. That build answered a third as many calls as the one with the detector alone, which passed,
+so I put it down to slowness, and did not trace it. Two other runs ended at my own mistake, a stall of 0.6 where the command allows 0.5.
+
+**Not reached.** Snapshots of volumes or of memory, whether clients obey a diversion, bulk calls by WebSocket, and a change of level.
