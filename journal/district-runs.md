@@ -51,7 +51,7 @@ Three things got worse, and none is traced:
 
 `tagalong bench counter/… --duration 3s`: thousand calls a second, and a write's p99 in ms. The first two builds took turns on one machine.
 
-| case | `da3cb78` | `2fee9c1` | `63a6e66` |
+| case | `da3cb78` | `e38b0d3` | `63a6e66` |
 | --- | --- | --- | --- |
 | `skewed/http` | 53, 37, 46; p99 58-72 | 49, 48, 55; p99 58-75 | 44; p99 147 |
 | `skewed/socket` | 79, 51, 64; p99 41-53 | 50, 59, 70; p99 63-91 | 52; p99 173 |
@@ -80,7 +80,7 @@ Four earlier tries gave no figure, since we had allowed them too little time to 
 
 etcd 3.7.5 and NATS 2.15.3, with three nodes on four cores. The generator is not in the project, so this can't be repeated from it. Closed loops lasted 3 s, and the open one 6 s.
 
-Median (range) of three rounds, with Tagalong at `2fee9c1`. NATS finished only one; the other two ended in an error that was not kept.
+Median (range) of three rounds, with Tagalong at `e38b0d3`. NATS finished only one; the other two ended in an error that was not kept.
 
 | | Tagalong | etcd | NATS |
 | --- | --- | --- | --- |

@@ -1,7 +1,7 @@
 # Lanternfield's size: it stands, and it is late
 
 Three attempts at 413 nodes and three at 1,240, all on 8-core virtual machines whose traffic passes through user-space tunnels.
-The latest runs are among [the first release's figures](first-figures.md). These are the bottlenecks, in the order met. Sections 1 to 5 are of the first version,
+Their figures are among [the first release's](first-figures.md), and [a later entry](full-size.md) has the first run with a clean check. These are the bottlenecks, in the order met. Sections 1 to 5 are of the first version,
 which was 33.9% on time at 413 nodes on 384 cores, and 1.5% at 1,240 nodes and 20 million groups on 1,104 cores.
 
 ## 1. A starved machine made quick functions look slow (fixed)
@@ -23,8 +23,8 @@ machine, 20 million groups were seeded at 140,000 a second. What was done about 
 
 A call costs about 0.8 ms of the nodes' CPU at this load, and the tunnels and the kernel add about as much. We had 1,104 cores
 for 600,000 calls/s. They stood at 85% (median, measured from outside), and those with busy cells at 100%. Half of the calls took
-over 70 ms. One metro on one machine stays on time only below about half load, which suggests 2,500 cores or more. We had no
-budget for that, so **we don't know the on-time share at this size on adequate machines**.
+over 70 ms. One metro on one machine stays on time only below about half load, which suggests 2,500 cores or more. We did not
+have them, so **we don't know the on-time share at this size on adequate machines**.
 
 ## 4. What the design adds under that strain (not fixed)
 
@@ -56,7 +56,7 @@ So **this run is not a clean check**.
 Rehearsed on loopback with 45 nodes in six shares: one metro's regionals were killed for good, and another's edges for 10 s. The merged run passed, with every written
 group read. `check` takes 27 s on six cores for 10.3 million operations (thirty copies of one real history).
 
-## 6. Seeding met the tunnel again (not fixed)
+## 6. Seeding met the tunnel again (since mended by [a bulk load](bulk-load.md))
 
 The next attempt had 1,240 nodes on 1,488 cores, with two regionals to a machine. The rehearsal at 105 nodes had seeded 1.6 million groups in
 under two minutes. At full size one part's rate fell from 680 births a second to 65, and another's was 15. The edges were idle. On the
@@ -69,7 +69,7 @@ seeding is a closed loop, so the slowest regional sets the pace for all. What we
 
 ## 7. A smaller game has its crowds elsewhere (our mistake)
 
-With six minutes of budget left we restarted the generators with a tenth of the players and the same 600,000 calls/s. But the machines had been
+With six minutes left on the machines, we restarted the generators with a tenth of the players and the same 600,000 calls/s. But the machines had been
 balanced for the full game's busy cells. Several machines now got about 20,000 calls/s, against a mean of 3,600, and five of their generators, of one
 goroutine a metro, fell 20 s or more behind. Those five hold nearly all of the unanswered calls. The median part was 96.3% on time, and the best quarter over 98.2%.
 
@@ -103,8 +103,8 @@ That is about twice a regional's share at full size, in number; the groups are f
 
 | seen | why | outcome |
 | --- | --- | --- |
-| The dip above, in which 322 MB of shards were copied whole | A regional that is deposed with a write in flight holds a state that its heir never had, we take it, and only a snapshot undoes that | Not fixed. It needs an undo of uncommitted steps |
-| In `near-96`, nine regionals came to own from 0 to 341 shards each | An heir takes all of a regional's shards, and kept them for good | They now go back, four a second. With a false verdict on some regional every few seconds that is too slow: the busiest still reached 331 |
+| The dip above, in which 322 MB of shards were copied whole | A regional that is deposed with a write in flight holds a state that its heir never had, we take it, and only a snapshot undoes that | Since [patched](patches.md) |
+| In `near-96`, nine regionals came to own from 0 to 341 shards each | An heir takes all of a regional's shards, and kept them for good | They now go back, four a second. With a false verdict on some regional every few seconds that is too slow: the busiest still reached 331. It is now 160 a second |
 | One of those nine, held to a sixth of a core, slowed births by a quarter at most | It loses its shards to a verdict | Nothing to do |
 | A wiped regional of `near-24` had 1.19 million seats. They were replaced at 17,000 a second, and 9 in 10 after 80 s, when we stopped | The last ones were of two busy edges, each repairing 64 at a time | Left. The count that `status` gives rises during a pass, since it is of groups found so far |
 | In the simulator, a shard with 1,000 weak entries that no seat knew of was still under repair after 40 s | They were woken one at a time | In batches it takes 1.25 s |
@@ -117,7 +117,7 @@ We also played the last run's hot players, 32,000 at 48,000 calls/s, in `far-tow
 | --- | --- | --- | --- |
 | An idle node | 8.8 frames a second, against 8.5 at 105 nodes (simulated) | the same | no |
 | A directory shard | 20,000 entries | 200,000; but 1,024 shards on 400 regionals is under three each, and uneven | balance only |
-| Connections to regionals | an edge may need all 40; a regional all 1,200, at 24 KiB each | 400, and 12,000 (290 MiB) | births can't batch at all: bottleneck 2, ten times over |
+| Connections to regionals | an edge may need all 40; a regional all 1,200, at 24 KiB each | 400, and 12,000 (290 MiB) | only bulk births batch; others meet bottleneck 2, ten times over |
 | The catalog | each node holds all members; a change costs the root a scan of them | a cold start is 150 million entries sent, and a scan for each join | yes: starting everything at once. At 1,240 simulated nodes it costs each 6 ms of CPU and the root 1.2 s, so it is left alone |
 | A deploy | two broadcasts from one node. A module is stored once for each 128 nodes: at 1,240 simulated nodes the busiest sends it 256 times, where it was 2,482 | 97 stored copies, all sent by the deploying node | no |
 | `status` | one node asks all; 0.4 s | 4 s, past the 2 s of a query | yes: it needs a tree |
