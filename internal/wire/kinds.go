@@ -77,6 +77,8 @@ const (
 	Release
 	Released
 	LastSteps
+	Poll
+	Polled
 	Note // from mesh
 
 	Kinds

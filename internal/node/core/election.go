@@ -94,7 +94,7 @@ func (t *Table) onPrepare(from frames.Sender, p *prepare) {
 		t.Links.Send(from.ID, &promise{report: report{address: p.address, Verdict: unknown}})
 		return
 	}
-	sure := r.vouched() && t.vouchedBy(&p.Config)
+	sure := r.vouched() && t.vouchedBy(&p.Config) && r.surveyed(&p.Config)
 	if !r.mayJoin(p.Config.Number) || !sure && !r.doubt(&p.Config, from.ID) || mutant.On("ignore a candidate outside the config") && !slices.Contains(state.Nodes(r.Header.Config.Voters()), from.ID) {
 		return
 	}

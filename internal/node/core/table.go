@@ -88,6 +88,7 @@ type Table struct {
 	floors             notes[floor, *floor]
 	vetted             map[state.Group]uint64 // see Vetted
 	hedges             hedges
+	surveys            surveys
 	doubts             doubts
 	checks             checks
 	prefetches         prefetches
@@ -119,6 +120,9 @@ func NewTable(m *mesh.Mesh, memoryBytes int64) *Table {
 	t.hedges.slow = map[member.ID]time.Duration{}
 	t.vetted = map[state.Group]uint64{}
 	t.doubts.groups = map[state.Group]bool{}
+	t.surveys.of = map[state.Group]*survey{}
+	frames.Handle(m.Links.Inbox, t.onPoll)
+	frames.Handle(m.Links.Inbox, t.onPolled)
 	t.openChecks()
 	t.openFloors()
 	t.openPledges()
@@ -265,6 +269,7 @@ func (t *Table) Tick() {
 	})
 	t.tickReleases()
 	t.tickChecks()
+	t.tickSurveys()
 	t.Evict()
 }
 

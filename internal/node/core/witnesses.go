@@ -25,7 +25,9 @@ func witnesses(h *state.Header) *state.Config {
 }
 
 // vouched reports whether the seat may vote under the header that it holds.
-func (r *Replica) vouched() bool { return r.table.vouchedBy(witnesses(&r.Header)) && r.Sound() }
+func (r *Replica) vouched() bool {
+	return r.table.vouchedBy(witnesses(&r.Header)) && r.Sound() && r.surveyed(&r.Header.Config)
+}
 
 // vouchedBy reports whether all who could have seen this disk vote among these seats have vouched for it.
 func (t *Table) vouchedBy(config *state.Config) bool {
@@ -63,16 +65,17 @@ func (r *Replica) vouchedUnder(h *state.Header) bool {
 	own := &r.Header
 	// A settled config holds all that earlier voters could testify to, and one of them may be gone for good.
 	if h.Settled() && h.Config.Number >= own.Config.Number && !mutant.On("former voter's word is awaited") {
-		return r.table.vouchedBy(&h.Config) && r.Sound()
+		return r.table.vouchedBy(&h.Config) && r.Sound() && r.surveyed(&h.Config)
 	}
-	return r.vouched() && r.table.vouchedBy(witnesses(h))
+	return r.vouched() && r.table.vouchedBy(witnesses(h)) && r.surveyed(&h.Config)
 }
 
 // standAside is for a seat that is damaged, or can't vote for lack of an absent node's word. Calls would keep coming to it, though the others may be a quorum.
 func (r *Replica) standAside() {
 	t, config := r.table, &r.Header.Config
 	able := func(seat state.SeatID) bool { return seat != r.ID && t.Live(seat) }
-	mute := slices.ContainsFunc(witnesses(&r.Header).Voters(), t.silent) && !r.mayVote() && !mutant.On("seat that can't vote holds on")
+	awaited := func(seat state.SeatID) bool { return t.silent(seat) || t.Guard.Restored() && !t.Health.Up(seat.Node) }
+	mute := slices.ContainsFunc(witnesses(&r.Header).Voters(), awaited) && !r.mayVote() && !mutant.On("seat that can't vote holds on")
 	if (mute || r.damaged()) && r.Header.Exists() && !r.Changing() && !r.Owns() && t.Now() >= r.deferredUntil && config.Quorum(able) {
 		r.passToAny(config.Voters())
 	}

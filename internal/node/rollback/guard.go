@@ -35,6 +35,7 @@ type Network interface {
 type Guard struct {
 	Incarnation uint32 // zero until the node has joined
 	Leaving     bool   // it has called the roll, and will stop
+	Surveyed    bool   // every seat of a restored disk has heard from all its voters
 	Blind       bool   // to peers' sightings of this disk, in the simulator
 
 	OnOldDisk func(reason string)
@@ -51,6 +52,7 @@ type Guard struct {
 	awaited   []*peer // asked to vouch
 	unsaved   []*peer // whose testimony or claims this turn has changed
 	hearing   hearing
+	restored  bool
 	copied    bool
 
 	watermark              *env.Watermark // may be nil

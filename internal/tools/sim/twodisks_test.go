@@ -56,6 +56,17 @@ func (s *stage) farewellsTogether() pairOfCopies {
 	return copies
 }
 
+// ownerAndFollowerGoBack leaves a write on d alone, which is no witness of a.
+func (s *stage) ownerAndFollowerGoBack() {
+	s.setApart()
+	s.blind = true // as if d had crashed too
+	owner, a := copyOfFolder(s.owner.disk), copyOfFolder(s.a.disk)
+	s.do(s.owner, s.put())
+	s.owner.replaceDisk(owner)
+	s.a.replaceDisk(a)
+	s.heal()
+}
+
 func copyOfFolder(d *disk) *disk {
 	copied := d.afterCrash(0)
 	copied.birth++
@@ -125,11 +136,61 @@ var _ = tell(
 		s.startAndPress(5 * time.Second)
 	}, []string{"copied folder passes for its original", "restart makes a copy an original"}},
 
+	story{"an owner's folder and a follower's go back, and the third holder is slow to answer an election", strict, func(s *stage) {
+		s.ownerAndFollowerGoBack()
+		s.drop(s.d, anyone, wire.Promise, wire.Prepare)
+		s.drop(s.owner, anyone, wire.Prepare, wire.Nudge)
+		s.startAndPress(time.Second)
+	}, []string{"copied seat votes without a survey"}},
+
+	story{"an owner's folder and a follower's go back, and the third holder goes out once all looks well", strict, func(s *stage) {
+		s.ownerAndFollowerGoBack()
+		for _, m := range []*machine{s.owner, s.d} {
+			s.drop(m, anyone, wire.Prepare, wire.Nudge)
+		}
+		s.pass(4 * time.Second)
+		s.isolate(s.owner, s.d)
+		s.startAndPress(time.Second)
+	}, []string{"idle seat isn't surveyed"}},
+
+	story{"two folders go back to before they elected a voter, and the deposed owner returns", strict, func(s *stage) {
+		s.settleOn(s.b, s.a, s.d, s.c, s.owner)
+		s.pass(2 * time.Second)
+		s.blind = true
+		back := s.isolate(s.b, s.c)
+		copies := pairOfCopies{copyOfFolder(s.a.disk), copyOfFolder(s.d.disk)}
+		s.pass(time.Second)
+		s.mustWriteAt(s.a, failOverWithin)
+		s.a.replaceDisk(copies.a)
+		s.d.replaceDisk(copies.d)
+		s.drop(s.owner, anyone, wire.Ack, wire.Prepare, wire.Update, wire.Nudge)
+		back()
+		s.a.start()
+		s.d.start()
+		s.pass(time.Second)
+		s.do(s.b, s.dump())
+		s.do(s.b, s.put())
+	}, nil},
+
 	story{"two folders go back to a clean stop, and no node in reach can tell", strict, func(s *stage) {
-		s.setApart()
+		s.seat(s.g, s.owner, s.a, s.d) // among five, the survey would stop them too
+		s.pass(2 * time.Second)
+		s.blind = true
+		for _, m := range s.machines {
+			if m != s.a {
+				s.drop(s.d, m) // or its disk would be exposed too, and the group lost
+			}
+		}
 		copies := s.farewellsTogether()
-		s.writeAndGoBack(s.owner, pairOfCopies{copyOfFolder(copies.a), copyOfFolder(copies.d)})
+		s.mustWriteAt(s.owner, failOverWithin)
+		s.a.replaceDisk(copyOfFolder(copies.a))
+		s.d.replaceDisk(copyOfFolder(copies.d))
+		s.leaveOnly(s.a, s.d)
 		s.startAndPress(5 * time.Second)
+		s.standAndRead(s.d)
+		s.heal()
+		s.pass(3 * time.Second)
+		s.settleOn(s.owner, s.c, s.b)
 	}, []string{"copied farewell excuses"}},
 
 	story{"two disks go back to a clean stop, and attest to each other", strict, func(s *stage) {
@@ -141,6 +202,35 @@ var _ = tell(
 		s.stopCleanly(s.a)
 		s.startAndPress(2 * time.Second)
 	}, []string{"restarted peer attests at once", "second restart spares the hearing"}},
+
+	story{"five voters crash and are cut off at random, and two folders go back", strict, func(s *stage) {
+		seats := []*machine{s.owner, s.a, s.d, s.c, s.b}
+		s.settleOn(seats...)
+		s.pass(time.Second)
+		s.rand.Shuffle(4, func(i, j int) { seats[i], seats[j] = seats[j], seats[i] })
+		var copies [2]*disk
+		back := func() {}
+		copyAt := s.rand.IntN(3)
+		for step := range 10 {
+			switch back(); step {
+			case copyAt:
+				copies = [2]*disk{copyOfFolder(seats[0].disk), copyOfFolder(seats[1].disk)}
+			case copyAt + 2:
+				s.restart(pick(s.rand, seats...))
+			}
+			for i, copied := range copies {
+				if step == copyAt+1 {
+					seats[i].replaceDisk(copied)
+					seats[i].start()
+				}
+			}
+			back = s.isolate(pick(s.rand, seats[2:]...), pick(s.rand, seats[2:]...))
+			s.pass(s.upTo(pick(s.rand, 50*ms, 2*time.Second)))
+			pick(s.rand, seats...).suspect(s.g)
+			s.do(pick(s.rand, seats...), s.put())
+			s.do(pick(s.rand, seats...), s.dump())
+		}
+	}, nil},
 
 	story{"an owner's folder is moved while one of five voters is gone for good", strict, func(s *stage) {
 		s.settleOn(s.owner, s.a, s.b, s.c, s.d)
