@@ -27,6 +27,7 @@ var episodes = map[string]func(*run) error{
 	"oneway":  (*run).oneWay,
 	"rolling": (*run).roll,
 	"split":   (*run).split,
+	"moved":   (*run).moveFolders,
 	"fork":    (*run).fork,
 	"cutoff":  (*run).cutOff,
 	"storm":   (*run).storm,

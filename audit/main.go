@@ -21,7 +21,7 @@ import (
 var (
 	seconds = flag.Int("seconds", 130, "how long faults go on")
 	seed    = flag.Uint64("seed", 1, "chooses the faults and the calls")
-	parts   = flag.String("parts", "interface,memory128,memory256,default,minimal,far,instant,quiet,twice,crowded,busy,damage,restarts,books,overload,go,typescript", "what to run, side by side: the interface, and cities")
+	parts   = flag.String("parts", "interface,memory128,memory256,default,minimal,far,instant,quiet,twice,sudden,crowded,busy,damage,restarts,books,overload,go,typescript", "what to run, side by side: the interface, and cities")
 	only    = flag.String("faults", "", "the kinds of fault to draw from, joined by commas (default: all)")
 	program = flag.String("binary", "", "the tagalong binary (default: build ./cmd/tagalong)")
 )

@@ -2,6 +2,8 @@ package main
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -60,4 +62,20 @@ func (r *run) restoreStopped() error {
 		return err
 	}
 	return r.loseDisk("restore", name, false, func() error { return r.putBack(name) })
+}
+
+// moveFolders replaces some stopped nodes' folders with exact copies, as a move to other disks does. Nothing is lost, so all must go on.
+func (r *run) moveFolders() error {
+	names := pick(r.random, [][]string{r.some(), r.everyone})
+	err := errors.Join(r.settle(), r.during("kill", names, func() (err error) {
+		for _, name := range names {
+			err = errors.Join(err, r.copyNow(name), r.putBack(name))
+		}
+		return err
+	}))
+	if err := errors.Join(err, r.awaitStrength("move", strings.Join(names, ", "))); err != nil {
+		return err
+	}
+	r.mustWork(majorityWorks, r.idle, r.everyone, fmt.Sprint("after moving the folders of ", names))
+	return nil
 }
