@@ -214,7 +214,7 @@ and the batches, and no patch. So it gained these.
 | addition | can it fail? | result |
 | --- | --- | --- |
 | `twice`: two folders go back, and the write's third holder stays dead | The build before sightings lost the write | Held in 16 tries |
-| `sudden`: the same, but all three are killed just after the write, and restart | | **Lost the write in 3 of 25 tries.** The first release did in at least 2 of 9 |
+| `sudden`: the same, but all three are killed just after the write, and restart | | **Lost the write in 3 of 25 tries.** The first release did in at least 2 of 9. Since fixed |
 | `fork`: a large group's cut-off owner takes a write, and later owns the group again | A build whose patches undo nothing failed 5 of 5 | Held |
 | Backups amid faults, of up to 12,000 groups. The last is restored, and each group judged as a read that lasted as long as the backup | Shown on a hand-made record only | Held |
 | Stalls of up to half a node's time, and bulk calls | | Held |
@@ -223,8 +223,9 @@ and the batches, and no patch. So it gained these.
 **The lost write.** A follower's only witness is its owner, and here both went back. The third holder kept a claim on the owner, so that one took a floor.
 But it had stored no sighting of the follower, vouched for it, and then stood by while the follower and the two voters that had missed the write made a majority.
 That is read from the code, not traced. We had written that a copied folder is safe however many disks go back, because it waits for every voter's word.
-A word is about a disk, though, and says nothing of the groups that its giver holds. The case lies outside one disk at a time. It is **open, and stated**:
-[two old disks](two-old-disks.md) has the rest. `sudden` runs only if named.
+A word is about a disk, though, and says nothing of the groups that its giver holds. **Fixed:** a copy's seats now ask the other voters what they hold ([two old disks](two-old-disks.md)).
+`sudden` then held in 59 tries of six seeds, 904 among them. Since the fix burdens honest copies too, the fault `moved` replaces some or all folders with exact copies,
+and demands full strength in 40 s. It held in three cities, with a few hundred groups; no node with many seats was tried.
 
 **What failed besides.** With both the race detector and coverage counters, stalled nodes in `busy` left 35 calls unanswered for 3 s past their timeouts, and
 missed the 8 s for progress 6 times (seed 908). No answer was wrong. That build answered a third as many calls as the one with the detector alone, which passed,
