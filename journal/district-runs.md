@@ -32,6 +32,16 @@ Three things got worse, and none is traced:
 - Seed 8301 had 1,116 verdicts with only 0.9% stolen. At `8dd8921`, with a fifth stolen, one takeover stalled a group for 7.1 s.
 - The slowest calls at saturation, below.
 
+Later, `0ae75c0` and `8df51d8` took turns on a third machine, each with its own generator. Seeds 9501, 9502 and 9503:
+
+| build | stolen, % | on time, % | cell that is out | late: own cell out | late: queueing | p50, ms | CPU a call, µs |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `0ae75c0` | 2.8, 0.1, 0.1 | 99.17, 99.23, 99.16 | 94.6, 97.3, 93.3 | 1,622, 2,244, 2,822 | 4,753, 4,385, 3,961 | 19.7, 19.5, 19.3 | 635, 589, 580 |
+| `8df51d8` | 0.7, 0.1, 0.4 | 99.50, 99.14, 99.33 | 95.3, 92.8, 92.9 | 1,706, 5,598, 2,970 | 2,400, 1,835, 2,469 | 20.3, 20.3, 20.1 | 543, 539, 540 |
+
+Queueing halved, and a call costs 7% less where nothing was stolen. But the median rose by 0.7 ms, and one seed's outages made more than twice as many calls late.
+We suspect that edges now pace their turns during a neighbour's long outage, and have not traced it.
+
 ## A machine for each node
 
 35 machines of 4 cores, `commute` for 90 s. Rows between the lines shared their machines.
@@ -46,6 +56,8 @@ Three things got worse, and none is traced:
 | `eaf308d` | 7301 | 15.8 | 97.79 | 97.82 | 85.0 | 737 |
 | `da3cb78` | 7301 | 19.4 | 95.54 | 95.77 | 77.5 | 813 |
 | `df3cd17`, 71,937 players with their own sockets | 7302 | 19.7 | 94.41 | 94.45 | 67.3 | 882 |
+| | | | | | | |
+| `8df51d8`, for 60 s | 9601, 9602, 9603 | 25.6 | 97.47, 97.67, 95.56 | | 81.2, 85.3, 78.2 | 814, 809, 776 |
 
 ## Saturated
 

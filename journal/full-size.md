@@ -60,7 +60,7 @@ The share also fell as the run went on:
 Stolen time was level throughout, so the hosts don't explain the fall. Profiles of eleven edges in the second and the tenth minute are nearly alike. Three things did grow, and we have not separated them:
 
 - **Request records.** A group keeps them for ten minutes, and they travel with it and to each new causal site. The large groups that were copied had about 5,000 each.
-  A move came with 25 KB of copying, against 6.5 KB in the metro's 90 s. Shorter runs can't show this.
+  A move came with 25 KB of copying, against 6.5 KB in the metro's 90 s. But they alone are not the cause: in six minutes of `steady` with a machine for each of 35 nodes, the median stayed at 7.6 to 7.7 ms.
 - **The commute.** Travellers gather at the centres, on machines that were balanced for the mean of the whole run.
 - **The generators.** Each keeps the players that began at its machine, so ever more calls cross a tunnel before they reach their entry.
 

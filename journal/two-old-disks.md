@@ -56,6 +56,17 @@ That is a little more than the proof demands. An idle stranger may speak too lat
 
 Copied folders wait for every voter's word, and we had taken that to close their case. [The outside check](independent-check.md) showed otherwise. It kills a write's three holders just after the write, puts two folders back, and starts all three.
 If one of the two was the owner, the third holder exposes that one. But the only testimony about the other was on the owner, and no sighting of it had been stored yet. So it votes, and the write can be lost although the third holder is in reach.
-`go run ./audit --parts sudden` lost it in 3 tries of 25, and in at least 2 of 9 with the first release. With the third holder kept dead (`--parts twice`) none of 16 lost it, where `0ae75c0` does. This is not fixed.
+`go run ./audit --parts sudden` lost it in 3 tries of 25, and in at least 2 of 9 with the first release. With the third holder kept dead (`--parts twice`) none of 16 lost it, where `0ae75c0` does.
+
+A survey now closes that for folders: a seat on a copied folder asks every other voter what it holds, and takes that as a floor. The same check then lost nothing in 59 tries. Volumes can't know that they are copies, so for them the case stands.
+
+| instead | against it |
+| --- | --- |
+| Treat every copy as empty | A cluster restored from its folders would destroy itself |
+| Count a copied seat only in unanimous elections | Each idle group would need all its voters for good |
+| Pass the third holder's claims on to the follower | It races with their lapse |
+
+We also had the seat take the others' promises, but that rule's mutant survived: a floor is a promise already. Among three voters there is no third holder, and no survey.
+A first seat that the copy never had is surveyed only while the pass lasts, so a group born after the copies rests on sightings.
 
 A machine that is put back with its memory, and its node running, asks nobody at all. The first release never noticed. Now a peer that sees a run's count fall shows it its sighting, which takes a round trip. It can vote in that time.

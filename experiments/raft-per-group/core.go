@@ -10,6 +10,7 @@ import (
 	"tagalong/internal/env"
 	"tagalong/internal/member"
 	"tagalong/internal/node/core"
+	"tagalong/internal/node/liveness"
 	"tagalong/internal/node/mesh"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
@@ -32,8 +33,8 @@ type frame struct {
 type node struct {
 	*core.Table
 	env.Disk
-	mesh.Geography
-	core.Tenant
+	liveness.Geography
+	core.Listener
 	cluster *cores
 	index   int
 	synced  func()
@@ -65,12 +66,12 @@ func newCore(groups int) cluster {
 		n := &node{cluster: c, index: i}
 		world := env.Env{Clock: n, Network: n, Disk: n, Rand: rand.New(rand.NewPCG(1, uint64(i))), Log: slog.New(slog.DiscardHandler)}
 		m := mesh.New(turn.New(world), fmt.Sprint(i))
-		m.Geography, m.Incarnation = n, 1
+		m.Health.Geography, m.Guard.Incarnation = n, 1
 		for peer := range nodes {
-			m.Learn(fmt.Sprint(peer), "")
+			m.Links.Learn(fmt.Sprint(peer), "")
 		}
 		n.Table = core.NewTable(m, 1<<40)
-		n.Table.Tenant, c.nodes[i] = n, n
+		n.Table.Listener, c.nodes[i] = n, n
 		first.Config.Seats = append(first.Config.Seats, state.SeatID{Node: m.Self, Incarnation: 1})
 	}
 	settle(c)
@@ -119,9 +120,9 @@ func (c *cores) hop() bool {
 		for busy := true; busy; {
 			for n.Drain() || n.Flush() {
 			}
-			n.Mesh.Flush()
-			n.EndLeisure()
-			n.Mesh.Sync()
+			n.Links.Flush()
+			n.EndLazyDelay()
+			n.Turns.Sync()
 			if busy = n.synced != nil; busy {
 				n.synced()
 				n.synced = nil
@@ -132,7 +133,7 @@ func (c *cores) hop() bool {
 	c.sent = nil
 	for _, f := range sent {
 		if !c.down[f.from] && !c.down[f.to] {
-			c.nodes[f.to].Receive(fmt.Sprint(f.from), f.data)
+			c.nodes[f.to].Links.Receive(fmt.Sprint(f.from), f.data)
 		}
 	}
 	return len(sent) > 0
