@@ -232,3 +232,10 @@ missed the 8 s for progress 6 times (seed 908). No answer was wrong. That build 
 so I put it down to slowness, and did not trace it. Two other runs ended at my own mistake, a stall of 0.6 where the command allows 0.5.
 
 **Not reached.** Snapshots of volumes or of memory, whether clients obey a diversion, bulk calls by WebSocket, and a change of level.
+
+**The last run**, at `cac2e36`, passed all eighteen parts (seed 941): 772,669 calls and 760 faults, 75 of them lost, old or damaged disks.
+Then three ran one by one (seed 942). `sudden` held, which makes 76 tries since the fix. An edge of 128 MiB peaked at 120. After an overload, every call was answered
+from the seventh second, at a capacity of 5,062 calls/s; an earlier run had the second second, at 7,593. Its one core is not reserved, and I did not trace the difference.
+
+The edge's peak seemed to have grown by 6 MiB, in six runs against six. It was the mapped pages of a binary that the linker had just written:
+with both builds copied first, two runs each gave 111 and 114 against 113 and 114. A fresh binary has reached 126.
