@@ -54,3 +54,5 @@ Old and new by turns, on a busier one, used 2.8 and 2.6 against 3.1 and 3.2. Ord
 ## One hot group
 A group of 0.2 ms writes took 2,315 to 2,337 a second in three runs of `beside-medium`, against 2,000 in an earlier run, and 2,950 when it could have the whole loop and its neighbours were 15% in time.
 Old and new by turns, on a much busier machine, were level in four pairs, at 1,170 to 1,570. So the larger share gained nothing that I can show.
+
+With the change, three seeds on a quiet machine gave Go 99.44, 99.57 and 99.62% at `8df51d8`, against 97.31, 98.64 and 98.79% at `0ae75c0`. Its CPU a call rose by 9 to 17%, which we have not traced. TypeScript's stayed as it was.

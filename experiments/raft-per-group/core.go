@@ -43,6 +43,9 @@ type node struct {
 func (*node) Now() time.Duration                             { return time.Hour }
 func (*node) Wall() time.Time                                { return time.UnixMilli(1 << 40) }
 func (*node) Learn(string, string)                           {}
+func (*node) Stored(*core.Replica)                           {}
+func (*node) MintedBeforeThisRun(state.Group) bool           { return false }
+func (*node) Dropped(*core.Replica, state.Config)            {}
 func (*node) LostPackets(string) bool                        { return false }
 func (*node) Get([]byte) ([]byte, bool)                      { return nil, false }
 func (*node) Scan(_, _ []byte, _ func(_, _ []byte) bool)     {}
@@ -60,11 +63,17 @@ func (n *node) Send(peer string, _ env.Lane, data []byte) {
 	n.cluster.sent, n.cluster.bytes = append(n.cluster.sent, frame{n.index, int(peer[0] - '0'), bytes.Clone(data)}), n.cluster.bytes+len(data)
 }
 
+type host struct{ env.Host }
+
+func (host) DiskBirth() uint64         { return 1 }
+func (host) Watermark() *env.Watermark { return nil }
+func (host) Backlog() time.Duration    { return 0 }
+
 func newCore(groups int) cluster {
 	c, first := &cores{}, state.Header{Config: state.Config{Number: 1}, Published: 1}
 	for i := range nodes {
 		n := &node{cluster: c, index: i}
-		world := env.Env{Clock: n, Network: n, Disk: n, Rand: rand.New(rand.NewPCG(1, uint64(i))), Log: slog.New(slog.DiscardHandler)}
+		world := env.Env{Host: host{}, Clock: n, Network: n, Disk: n, Rand: rand.New(rand.NewPCG(1, uint64(i))), Log: slog.New(slog.DiscardHandler)}
 		m := mesh.New(turn.New(world), fmt.Sprint(i))
 		m.Health.Geography, m.Guard.Incarnation = n, 1
 		for peer := range nodes {
