@@ -197,17 +197,20 @@ func (b *bazaar) audit(t *testing.T, c *localtest.Cluster) {
 func slowForInventories(t *testing.T, node string) string {
 	return inFrontOf(t, node, func(_ http.ResponseWriter, r *http.Request) bool {
 		if r.URL.Path == "/v1/bulk/import" {
-			body, _ := io.ReadAll(r.Body)
-			items, _ := schema.ParseBulk(body)
-			body = schema.AppendBulk(nil, slices.DeleteFunc(items, func(item schema.BulkItem) bool {
-				return strings.HasPrefix(item.String(), "inventory/p")
-			}))
-			r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+			leaveOut(r, func(group string) bool { return strings.HasPrefix(group, "inventory/p") })
 		} else if strings.HasPrefix(r.URL.Path, "/v1/groups/inventory/p") && strings.HasSuffix(r.URL.Path, "/archive") {
 			time.Sleep(3 * time.Second)
 		}
 		return false
 	})
+}
+
+// leaveOut takes groups out of a bulk request, so that each is then asked for by itself.
+func leaveOut(r *http.Request, chosen func(group string) bool) {
+	body, _ := io.ReadAll(r.Body)
+	items, _ := schema.ParseBulk(body)
+	body = schema.AppendBulk(nil, slices.DeleteFunc(items, func(item schema.BulkItem) bool { return chosen(item.String()) }))
+	r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 }
 
 // slowDown gives a way to a node that delays some requests.

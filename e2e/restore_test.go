@@ -214,6 +214,9 @@ func failuresAreNamed(t *testing.T, c *localtest.Cluster) {
 	c.Must("backup", file)
 	addToAll()
 	broken := inFrontOf(t, c.Node("r1").URL, func(w http.ResponseWriter, r *http.Request) bool {
+		if strings.HasPrefix(r.URL.Path, "/v1/bulk/") {
+			leaveOut(r, func(group string) bool { return group == "kv/g7" || group == "kv/g8" })
+		}
 		bad := r.URL.Path == "/v1/groups/kv/g7/archive" || r.URL.Path == "/v1/groups/kv/g8/archive"
 		if bad {
 			http.Error(w, "out of order", http.StatusBadGateway)

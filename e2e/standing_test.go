@@ -3,6 +3,8 @@ package e2e
 import (
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -87,11 +89,24 @@ func lostStanding(t *testing.T, c *localtest.Cluster) {
 	wantFailure(t, localtest.Run(t, "drain", "e1", "--url", lossy, "--token", c.Token), "the outcome is unknown")
 }
 
+// loseWatermark makes a node's kill look like a crash of its machine, after which it needs every other voter's word.
+func loseWatermark(t *testing.T, node localtest.Node) {
+	paths, _ := filepath.Glob("/dev/shm/tagalong-watermark-*")
+	for _, path := range paths {
+		if content, _ := os.ReadFile(path); strings.HasSuffix(string(content), node.DataDir) {
+			if err := os.Remove(path); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}
+
 // The root's owner still takes writes, and would commit them once the empty r3 lets r2 vote again.
 func removeWithoutQuorum(t *testing.T, c *localtest.Cluster) {
 	c.MustCall("e1", "kv/kept", "add", addOne)
 	c.Fault("kill", "r3")
 	c.Fault("kill", "r2")
+	loseWatermark(t, c.Node("r2"))
 	c.Fault("start", "r2")
 	r := localtest.Run(t, "remove", "--dead", "r3", "--url", c.Node("r1").URL, "--token", c.Token)
 	if wantFailure(t, r, "nothing was changed"); strings.Contains(r.Stderr, "unknown") {
