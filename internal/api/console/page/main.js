@@ -35,7 +35,10 @@ function showFigures({ nodes, budget_ms }) {
   say("groups", count(sum((node) => node.owned)));
   const up = sum((node) => Number(node.state === "up"));
   say("nodes-up", `${count(up)} of ${count(nodes.length)}`, up < nodes.length ? "warn" : "");
-  say("budget", `calls that their entry answered within ${budget_ms} ms, or by their function's own deadline; one that reached no entry is not counted`);
+  say(
+    "budget",
+    `calls that their entry answered within ${budget_ms} ms, or by their function's own deadline; one that reached no entry is not counted`,
+  );
 }
 
 /** @param {Node[]} nodes */
