@@ -171,9 +171,10 @@ export class Client {
     return names;
   }
 
-  /** Attaches to the entries nearest a position. Call it with every fix: it asks the cluster only every 100 m. */
-  moveTo(position: Position): Promise<void> {
-    return this.#finder.search(position);
+  /** Attaches to the entries nearest a position, and waits until calls go there. Call it with every fix: it asks the cluster only every 100 m. */
+  async moveTo(position: Position): Promise<void> {
+    await this.#finder.search(position);
+    await this.#context.routes.arrived();
   }
 
   /** Names the entry, a standby and any spares. The last entry serves until the new one is connected. */

@@ -31,6 +31,7 @@ export class Routes {
   /** A notice has come since it last steered. */
   unheeded = false;
   #closed = false;
+  readonly #arriving = new Set<() => void>();
 
   constructor(
     private readonly shared: Shared,
@@ -45,6 +46,25 @@ export class Routes {
   /** Whether calls go to the entry of the player's own cell, not to a stand-in. */
   get settled(): boolean {
     return this.home?.connection !== undefined && this.home === this.#listed[0];
+  }
+
+  /** Waits, for a second at most, while the best entry connects. Until then calls go to another, and groups are born there. */
+  async arrived(): Promise<void> {
+    if (!this.#connecting) return;
+    await new Promise<void>((resolve) => {
+      const end = () => {
+        clearTimeout(timer);
+        this.#arriving.delete(end);
+        resolve();
+      };
+      const timer = setTimeout(end, latestHedgeMs);
+      this.#arriving.add(end);
+    });
+  }
+
+  get #connecting(): boolean {
+    const best = this.#listed[0];
+    return best !== undefined && this.condition(best) === Condition.connecting;
   }
 
   /** Why no entry can be reached, if each has been tried. */
@@ -134,6 +154,7 @@ export class Routes {
       else for (const other of wanted) link.connection?.observe(other.name);
     }
     this.#leaving = this.#leaving.filter((link) => link.attached);
+    if (!this.#connecting) for (const end of this.#arriving) end();
     this.changed();
   }
 
