@@ -15,6 +15,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
+	"tagalong/internal/sandbox/wasm"
 )
 
 // Module describes a module that can be deployed.
@@ -105,7 +106,7 @@ func (c cache) open(ctx context.Context, hash string, cores int, fetch func() ([
 
 // build makes an image, unless another process has done so while this one waited for the lock.
 func (c cache) build(ctx context.Context, binary []byte, hash string, cores int, damaged os.FileInfo) error {
-	dir, bay := c.dir(hash), hash[:1]
+	dir, bay := c.dir(hash), hashOf(wasm.Bodies(binary))[:1]
 	unlock, err := c.lock(ctx, bay)
 	if err != nil {
 		return err
@@ -126,7 +127,7 @@ func (c cache) build(ctx context.Context, binary []byte, hash string, cores int,
 	return errors.Join(os.RemoveAll(dir), os.Rename(draft, dir))
 }
 
-// lock allows one build at a time in each of sixteen bays. A module's hash says which is its own.
+// lock allows one build at a time in each of sixteen bays. Modules with the same code share one, so that it is compiled once.
 func (c cache) lock(ctx context.Context, bay string) (unlock func(), err error) {
 	if err := os.MkdirAll(string(c), 0o700); err != nil {
 		return nil, err
