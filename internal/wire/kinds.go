@@ -1,7 +1,7 @@
 package wire
 
 // Version numbers the messages below. Nodes ignore frames of another version.
-const Version = 3
+const Version = 4
 
 // Kind tags a message in a frame.
 type Kind uint8

@@ -8,7 +8,7 @@ import (
 )
 
 // Format numbers the layout below and every record in it. Each only adds to the one before, whose records it reads as they are.
-const Format = 3
+const Format = 4
 
 // Space is the first byte of a key.
 type Space byte
