@@ -23,7 +23,7 @@ func (n *Node) start(req *call.Request, began time.Duration, done func(call.Repl
 	held := *req // so that only this rare path puts a request on the heap
 	n.invoker.Resolve(req.Group, req.Method, req.Caller, req.Timeout, func(err *call.Error) {
 		if err != nil {
-			done(call.Reply{Err: err})
+			n.refuse(&held, token, began, err, done)
 		} else {
 			n.dispatch(&held, token, resend, began, done)
 		}

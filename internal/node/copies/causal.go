@@ -143,7 +143,7 @@ func (r *replica) admit(q *Request, a *route.Answer) bool {
 		return false
 	}
 	if err == nil {
-		err = latest.Header.Requests.CheckOrder(latest, q.Call.ID, &q.Call.Order)
+		err = latest.Header.Requests.CheckOrder(latest, q.Call.ID, q.Call.Player(), &q.Call.Order)
 	}
 	if err == nil && (sp.bytes > maxSpoolBytes || k.spoolBytes > k.limits.SpoolBytes) {
 		err = call.Errorf(call.Overloaded, "this node holds as many uncommitted writes as it may")

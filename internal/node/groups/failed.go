@@ -35,17 +35,6 @@ func (s *Server) fail(g *group, c *route.Call, version uint64, err *call.Error) 
 	}
 }
 
-// refuse answers a call that can't run. If it is a letter or a timer, and the cause is not the node's, that is its failure.
-func (s *Server) refuse(g *group, c *route.Call, a *route.Answer) {
-	version := s.versionOf(g.Group)
-	switch {
-	case c.Op != route.Deliver && c.Op != route.Fire, a.Outcome != route.Final, a.Err.Code == call.Overloaded:
-		s.router.Answer(c, a)
-	case s.mayWrite(g, c) && !s.answerRepeat(g, c, &invoke.Job{Version: version}):
-		s.fail(g, c, version, a.Err)
-	}
-}
-
 // checkSends refuses a write that sends to a receiver with too many failed letters.
 func checkSends(g *group, effects []function.Effect) *call.Error {
 	for i := range effects {

@@ -16,6 +16,9 @@ import (
 )
 
 // invoke runs a client's call, a letter, a timer or a migration on the owner's newest state.
+//
+// What a request has already done doesn't depend on the present code. So a write is first held against the group's records
+// and its client's order, and only then against the function's methods and its migration.
 func (s *Server) invoke(g *group, c *route.Call) {
 	var skippedTicks int64
 	if c.Op == route.Fire {
@@ -39,27 +42,36 @@ func (s *Server) invoke(g *group, c *route.Call) {
 		return
 	}
 	job, refusal := s.invoker.Prepare(c, &g.Header)
+	if refusal != nil && refusal.Outcome != route.Final {
+		s.router.Answer(c, refusal)
+		return
+	}
 	if refusal != nil {
-		s.refuse(g, c, refusal)
+		job = &invoke.Job{Version: s.versionOf(g.Group)}
+		job.Method, job.Argument, job.Write = c.Method, c.Argument, c.MayWrite && !c.Order.Read
+	}
+	// It has waited, or comes back from a worker, and the group has been migrated meanwhile.
+	if c.Op == route.Migrate && !job.Outdated && !mutant.On("a migration runs again") {
 		return
 	}
-	if job.Outdated && !mutant.On("no migration") && c.Op != route.Migrate {
-		s.migrate(g, c)
-		return
-	}
-	if !job.Write && c.Op == route.Invoke && !g.Header.Requests.Taken(g.Keys(), c.ID) {
-		if c.Watch > 0 && s.Now()-c.Arrived < c.Watch {
-			s.serveWatch(g, c, job)
-			return
-		}
-	} else if !s.mayWrite(g, c) || s.answerRepeat(g, c, job) || s.answerUnlessInTurn(g, c) {
-		return
-	}
-	if !job.Write && c.Op == route.Invoke && s.joinRead(g, c) {
+	reads := !job.Write && c.Op == route.Invoke && !g.Header.Requests.Taken(g.Keys(), c.ID)
+	switch {
+	case !reads && (!s.mayWrite(g, c) || s.answerRepeat(g, c, job) || s.answerUnlessInTurn(g, c)):
+	case refusal != nil:
+		s.refuse(g, c, job, function.Outcome{Err: refusal.Err})
+	case job.Outdated && c.Op != route.Migrate && !mutant.On("no migration"):
+		s.migrate(g, c, job)
+	case reads && c.Watch > 0 && s.Now()-c.Arrived < c.Watch:
+		s.serveWatch(g, c, job)
+	case reads && s.joinRead(g, c):
 		s.invoker.Release(job)
-		return
+	default:
+		job.SkippedTicks = skippedTicks
+		s.run(g, c, job)
 	}
-	job.SkippedTicks = skippedTicks
+}
+
+func (s *Server) run(g *group, c *route.Call, job *invoke.Job) {
 	if outcome, finished := s.invoker.Try(job, g.Keys()); finished {
 		s.conclude(g, c, job, outcome)
 		s.invoker.Release(job)
@@ -69,14 +81,28 @@ func (s *Server) invoke(g *group, c *route.Call) {
 }
 
 // migrate runs the function's migration, and then the call that found the group outdated.
-func (s *Server) migrate(g *group, c *route.Call) {
-	if g.migration != nil && g.migrationOf == s.catalog.Current(g.Group.Public().Function).Version && s.Now() < g.migrateAt {
-		s.refuse(g, c, &route.Answer{Err: g.migration})
-		return
-	}
-	if s.mayWrite(g, c) {
+func (s *Server) migrate(g *group, c *route.Call, job *invoke.Job) {
+	if g.migration != nil && g.migrationOf == s.versionOf(g.Group) && s.Now() < g.migrateAt {
+		s.refuse(g, c, job, function.Outcome{Err: g.migration})
+	} else if s.mayWrite(g, c) {
 		s.invoke(g, &route.Call{Group: c.Group, Op: route.Migrate})
 		s.Later(func() { s.Serve(c) })
+	}
+}
+
+// refuse is the way out for every call that fails, whether its method has run or can't. A write must have passed the checks of invoke.
+func (s *Server) refuse(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome) {
+	switch err := outcome.Err; {
+	case c.Op == route.Migrate:
+		s.noteFailedMigration(g, job.Version, err)
+	case err.Code == call.Overloaded: // which is the node's own trouble, and says nothing of the group
+		s.router.Answer(c, &route.Answer{Err: err})
+	case c.Op == route.Deliver, c.Op == route.Fire:
+		s.fail(g, c, job.Version, err)
+	case c.Order.Firm && job.Write:
+		s.fence(g, c, err)
+	default:
+		s.concludeRead(g, c, job, outcome, s.answer(g))
 	}
 }
 
@@ -205,20 +231,11 @@ func (s *Server) concludeRead(g *group, c *route.Call, job *invoke.Job, outcome 
 
 // conclude commits a run's effects, or answers without.
 func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome) {
-	if outcome.Err != nil && outcome.Err.Code == call.Overloaded {
-		s.router.Answer(c, &route.Answer{Err: outcome.Err})
-		g.noteMigration(c, job, outcome.Err, s.Now())
+	if outcome.Err != nil {
+		s.refuse(g, c, job, outcome)
 		return
 	}
-	if outcome.Err != nil && (c.Op == route.Deliver || c.Op == route.Fire) {
-		s.fail(g, c, job.Version, outcome.Err)
-		return
-	}
-	if c.Order.Firm && job.Write && outcome.Err != nil {
-		s.fence(g, c, outcome.Err)
-		return
-	}
-	if c.Op == route.Invoke && len(outcome.Effects) == 0 && (!job.Write || outcome.Err != nil) {
+	if c.Op == route.Invoke && len(outcome.Effects) == 0 && !job.Write {
 		s.concludeRead(g, c, job, outcome, s.answer(g))
 		return
 	}
@@ -226,13 +243,10 @@ func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome func
 	d := s.draftFor(g, c, job)
 	d.Apply(outcome.Effects, now)
 	if err := cmp.Or(invoke.CheckSize(g.Group, &g.Header, &d.Header), checkSends(g, outcome.Effects)); err != nil {
-		s.conclude(g, c, job, function.Outcome{Err: err})
+		s.refuse(g, c, job, function.Outcome{Err: err})
 		return
 	}
-	if g.noteMigration(c, job, outcome.Err, s.Now()); outcome.Err != nil {
-		s.Log.Warn("a migration has failed", "group", string(g.Group), "cause", outcome.Err.Detail)
-		return
-	}
+	g.migration = nil
 	d.Header.Version++
 	d.Header.FunctionVersion = job.Version
 	if c.Op == route.Deliver {
@@ -275,13 +289,10 @@ func (s *Server) draftFor(g *group, c *route.Call, job *invoke.Job) *state.Draft
 	return d
 }
 
-// noteMigration remembers a failed migration for a moment, so that the calls behind it fail with its cause.
-func (g *group) noteMigration(c *route.Call, job *invoke.Job, err *call.Error, now time.Duration) {
-	if c.Op != route.Migrate {
-		return
-	}
-	if g.migration, g.migrationOf, g.migrateAt = nil, job.Version, now+time.Second; err != nil {
-		g.migration = call.Errorf(err.Code, "the group's migration to version %d failed: %s", job.Version, err.Detail)
-		g.migration.Trace = err.Trace
+// noteFailedMigration remembers a failure for a moment, so that the calls behind it fail with its cause.
+func (s *Server) noteFailedMigration(g *group, version uint64, err *call.Error) {
+	g.migration, g.migrationOf, g.migrateAt = call.Errorf(err.Code, "the group's migration to version %d failed: %s", version, err.Detail), version, s.Now()+time.Second
+	if g.migration.Trace = err.Trace; err.Code != call.Overloaded {
+		s.Log.Warn("a migration has failed", "group", string(g.Group), "cause", err.Detail)
 	}
 }

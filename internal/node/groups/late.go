@@ -20,7 +20,7 @@ func (s *Server) mergeLate(g *group, c *route.Call, id uint64, writes []state.Wr
 		return
 	}
 	if job.Outdated {
-		s.migrate(g, c)
+		s.migrate(g, c, job)
 		return
 	}
 	version := s.versionOf(g.Group)

@@ -10,7 +10,7 @@ import (
 
 // answerUnlessInTurn answers a write that its client's order forbids to run, and reports whether it did.
 func (s *Server) answerUnlessInTurn(g *group, c *route.Call) bool {
-	switch err := g.Header.Requests.CheckOrder(g.Keys(), c.ID, &c.Order); {
+	switch err := g.Header.Requests.CheckOrder(g.Keys(), c.ID, c.Player(), &c.Order); {
 	case err != nil && err.Code == call.OutOfTurn:
 		s.router.Answer(c, &route.Answer{Err: err})
 	case err != nil && c.Order.GivenUp && !s.heardFromSites(g, c):
@@ -31,7 +31,7 @@ func (s *Server) answerUnlessInTurn(g *group, c *route.Call) bool {
 func (s *Server) fence(g *group, c *route.Call, err *call.Error) {
 	d := g.Draft()
 	d.Forget(s.Health.Time().UnixMilli())
-	d.Fence(c.ID, &c.Order, err)
+	d.Fence(c.ID, c.Player(), &c.Order, err)
 	if c.Order.GivenUp && g.Header.Level == call.Causal {
 		g.Write(d.Header, d.Changes(), nil)
 		s.answerUnlessInTurn(g, c)
@@ -42,7 +42,7 @@ func (s *Server) fence(g *group, c *route.Call, err *call.Error) {
 
 // heardFromSites reports whether every site has seen a call's fence, and brought what it ran before that. If not, the call waits.
 func (s *Server) heardFromSites(g *group, c *route.Call) bool {
-	streams, age := g.Header.Requests.Unheard(g.Keys(), c.ID, &c.Order)
+	streams, age := g.Header.Requests.Unheard(g.Keys(), c.ID, c.Player(), &c.Order)
 	if len(streams) == 0 {
 		return true
 	}

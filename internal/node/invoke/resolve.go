@@ -1,10 +1,12 @@
 package invoke
 
 import (
+	"slices"
 	"time"
 	"unicode/utf8"
 
 	"tagalong/internal/call"
+	"tagalong/internal/function"
 	"tagalong/internal/node/mutant"
 )
 
@@ -25,6 +27,14 @@ func CheckName(group call.Group) *call.Error {
 func (iv *Invoker) Allows(group call.Group, method string, caller call.Caller) bool {
 	_, err := Check(iv.Catalog.Current(group.Function), group, method, caller)
 	return err == nil && CheckName(group) == nil
+}
+
+// WasWrite reports whether any version of the function has let a caller use a method as a write.
+func (iv *Invoker) WasWrite(group call.Group, name string, caller call.Caller) bool {
+	return slices.ContainsFunc(iv.Catalog.Versions(group.Function), func(d function.Deployment) bool {
+		method := d.Manifest.Methods[name]
+		return method.Write && name != function.MigrateMethod && method.Access.Allows(caller, group.Name)
+	})
 }
 
 // Resolve tells done whether a caller may use a method, or just the function if method is empty. It may do so at once.

@@ -25,12 +25,14 @@ func (e *pendingCall) presumeNewborn() bool {
 	if first == nil || e.router.Health.Time().Sub(time.Unix(at, 0)).Abs() > youth {
 		return false
 	}
-	if e.route = (session.Route{Seats: first.Nodes()}); e.call.Op != Approach {
+	if e.route = (session.Route{Seats: first.Nodes()}); e.mayBear() {
 		e.call.Birth, e.call.Presumed = first, true
 	}
 	e.target = e.choose()
 	return e.target != 0
 }
+
+func (e *pendingCall) mayBear() bool { return e.call.Op != Approach && !e.options.MustExist }
 
 // question gives what to ask the directory: where the group is, or that it be born unless it has been.
 // With an error, a miss doesn't show that the group is absent.
@@ -38,7 +40,7 @@ func (e *pendingCall) question() (method string, _ directory.Request, unsure *ca
 	r, request := e.router, directory.Request{Group: e.call.Group}
 	first, _, unsure := r.Places.FirstEntry(request.Group)
 	switch {
-	case unsure != nil || e.call.Op == Approach:
+	case unsure != nil || !e.mayBear():
 	case first != nil && !mutant.On("directory's miss makes another group of a minted name"):
 		// It may be alive and unlisted, so this is the only entry that it may get, and even a reader can't take it for absent.
 		request.Entry, request.AtDefault = *first, true

@@ -111,6 +111,7 @@ type Options struct {
 	Timeout   time.Duration  // zero means call.DefaultTimeout
 	Route     session.Route  // from the client, so not to be trusted for others
 	Create    call.Level     // of the group, if it is absent; zero makes that NotFound
+	MustExist bool           // not even a minted name begins a group
 	AtDefault bool           // Create is only the function's level as this node knows it
 	Seats     []state.SeatID // to be born on, if not those that suit this node
 	Writes    bool           // the call may change state, so an unanswered attempt leaves its outcome unknown

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 	"strings"
 
@@ -15,7 +17,7 @@ import (
 //
 // A write leaves its record, and that lets the next one run. One that was refused or given up leaves a fence in its place,
 // if others wait behind it. A fence is a request record under a key of its own, so it moves and is forgotten like any other,
-// and stops only the attempts of one call: the request ID stays free for a repeat.
+// and stops only the attempts of one call by one caller: the request ID stays free for a repeat.
 type Order struct {
 	Nonce               uint64
 	After               []Earlier
@@ -51,42 +53,58 @@ func (e *Earlier) Code(c *wire.Coder) {
 	wire.Uint(c, &e.Nonce)
 }
 
-// fence gives the key of a call's fence. It has the time of the request ID, so once it is forgotten the ID is refused as too old.
-func (e Earlier) fence() RequestID {
-	hash := bigEndian(xxhash.Sum64String(string(e.ID)) ^ e.Nonce)
+// fence gives the key of a call's fence. A player chooses its IDs and nonces, so the hash must keep it from another's keys.
+func (e Earlier) fence(player string) RequestID {
+	sum := sha256.Sum256([]byte(bigEndian(e.Nonce) + bigEndian(uint64(len(player))) + player + string(e.ID)))
+	return e.keyOf(binary.BigEndian.Uint64(sum[:]))
+}
+
+// formerFence is where earlier releases kept a fence, whoever its caller was. None is written there now.
+func (e Earlier) formerFence() RequestID { return e.keyOf(xxhash.Sum64String(string(e.ID)) ^ e.Nonce) }
+
+// keyOf has the time of the request ID, so once a fence is forgotten the ID is refused as too old.
+func (e Earlier) keyOf(hash uint64) RequestID {
 	if _, timed := e.ID.time(); timed {
-		return e.ID[:7] + "\x80\x00" + RequestID(hash) // where a UUIDv7 has its version, it has 8
+		return e.ID[:7] + "\x80\x00" + RequestID(bigEndian(hash)) // where a UUIDv7 has its version, it has 8
 	}
-	return e.ID + "\x00" + RequestID(hash)
+	return e.ID + "\x00" + RequestID(bigEndian(hash))
+}
+
+func (r *Requests) findFence(keys Keys, fenced Earlier, player string) (*Record, bool) {
+	if at, timed := fenced.ID.time(); timed && at > r.Newest {
+		return nil, false
+	}
+	if fence, ok := r.find(keys, fenced.fence(player)); ok {
+		return fence, true
+	}
+	return r.find(keys, fenced.formerFence())
 }
 
 // CheckOrder gives the error of a write that is fenced off or out of turn.
-func (r *Requests) CheckOrder(keys Keys, id RequestID, order *Order) *call.Error {
+func (r *Requests) CheckOrder(keys Keys, id RequestID, player string, order *Order) *call.Error {
 	if order.Read && !mutant.On("write runs though its client takes it for a read") {
 		return call.Errorf(call.OutOfTurn, "a deploy has turned this read into a write")
 	}
 	if order.Nonce == 0 {
 		return nil
 	}
-	if at, timed := id.time(); (!timed || at <= r.Newest) && !mutant.On("fenced write runs") {
-		if fence, ok := r.find(keys, Earlier{id, order.Nonce}.fence()); ok {
-			code, detail, _ := strings.Cut(string(fence.Result), " ")
-			return &call.Error{Code: call.Code(code), Detail: detail}
-		}
+	if fence, ok := r.findFence(keys, Earlier{id, order.Nonce}, player); ok && !mutant.On("fenced write runs") {
+		code, detail, _ := strings.Cut(string(fence.Result), " ")
+		return &call.Error{Code: call.Code(code), Detail: detail}
 	}
 	for _, earlier := range order.After {
-		if !r.ended(keys, earlier) && !mutant.On("write overtakes an earlier one") {
+		if !r.ended(keys, earlier, player) && !mutant.On("write overtakes an earlier one") {
 			return call.Errorf(call.OutOfTurn, "an earlier write of this client has yet to run")
 		}
 	}
 	return nil
 }
 
-func (r *Requests) ended(keys Keys, earlier Earlier) bool {
+func (r *Requests) ended(keys Keys, earlier Earlier, player string) bool {
 	if _, ran := r.find(keys, earlier.ID); ran {
 		return true
 	}
-	fence, fenced := r.find(keys, earlier.fence())
+	fence, fenced := r.findFence(keys, earlier, player)
 	return fenced && fence.Digest != behindSites
 }
 
@@ -94,8 +112,8 @@ func (r *Requests) ended(keys Keys, earlier Earlier) bool {
 const behindSites = 1
 
 // Unheard gives the streams that may yet bring a run of a call that is fenced off, and the Age that they must have Seen to bring none.
-func (r *Requests) Unheard(keys Keys, id RequestID, order *Order) (streams []Stream, age int64) {
-	fence, fenced := r.find(keys, Earlier{id, order.Nonce}.fence())
+func (r *Requests) Unheard(keys Keys, id RequestID, player string, order *Order) (streams []Stream, age int64) {
+	fence, fenced := r.findFence(keys, Earlier{id, order.Nonce}, player)
 	if !fenced || mutant.On("causal write is called off unknown to the sites") {
 		return nil, 0
 	}
@@ -103,10 +121,10 @@ func (r *Requests) Unheard(keys Keys, id RequestID, order *Order) (streams []Str
 }
 
 // Fence has every later attempt of a call refused with the error.
-func (d *Draft) Fence(id RequestID, order *Order, err *call.Error) {
+func (d *Draft) Fence(id RequestID, player string, order *Order, err *call.Error) {
 	fence := Record{Result: []byte(string(err.Code) + " " + err.Detail)}
 	if d.Header.Level == call.Causal && !mutant.On("causal fence lets the next write run") {
 		fence.Digest = behindSites
 	}
-	d.Record(Earlier{id, order.Nonce}.fence(), fence)
+	d.Record(Earlier{id, order.Nonce}.fence(player), fence)
 }
