@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"tagalong/client"
-	"tagalong/internal/api"
 	"tagalong/internal/api/apitest"
 	"tagalong/internal/call"
 )
@@ -99,16 +98,13 @@ func TestNamesAndLargeArguments(t *testing.T) {
 
 func TestOverTLS(t *testing.T) {
 	a := apitest.Start(t, "a").Nodes[0]
-	secure := httptest.NewUnstartedServer(a.API)
-	secure.Listener = api.Listener(secure.Listener, 128)
-	secure.StartTLS()
-	defer secure.Close()
-	trust := secure.Client().Transport.(*http.Transport).TLSClientConfig
+	url, trusting := a.ServeTLS(t)
+	trust := trusting.Transport.(*http.Transport).TLSClientConfig
 	large := make([]byte, call.MaxResultBytes) // more than the kernel takes at once
 	a.Script(func(_ call.Request, done func(call.Reply)) { done(call.Reply{Result: large}) })
 	for _, plain := range []bool{false, true} {
 		pool := client.NewPool(client.Config{Token: apitest.AdminToken, TLS: trust, HTTP: plain})
-		reply, err := pool.NewClient(client.Options{Entries: []client.Entry{{URL: secure.URL}}}).Call(t.Context(), put(""))
+		reply, err := pool.NewClient(client.Options{Entries: []client.Entry{{URL: url}}}).Call(t.Context(), put(""))
 		if pool.Close(); err != nil || len(reply.Result) != len(large) {
 			t.Errorf("got %d bytes, %v", len(reply.Result), err)
 		}

@@ -9,12 +9,18 @@ import (
 	"tagalong/internal/service"
 )
 
+// exportBytes is for two parts of an archive, and the frame that brings one.
+const exportBytes = 3 << 20
+
 // sendArchive serves one of the node's ways to give a group's archive. It holds two parts at most, however large that is.
 func (s *Server) sendArchive(get func(service.Node, call.Group, func([]byte, *call.Error))) func(*exchange, call.Group) *call.Error {
 	const contentType = "application/octet-stream"
 	return func(x *exchange, group call.Group) *call.Error {
 		after := func(part []byte) ([]byte, *call.Error) {
 			return Ask(x.Context(), s, func(n service.Node, done func([]byte, *call.Error)) { n.ContinueExport(group, part, done) })
+		}
+		if err := x.take(exportBytes); err != nil {
+			return err
 		}
 		first, err := Ask(x.Context(), s, func(n service.Node, done func([]byte, *call.Error)) { get(n, group, done) })
 		if err != nil {
@@ -39,8 +45,6 @@ func (s *Server) sendArchive(get func(service.Node, call.Group, func([]byte, *ca
 }
 
 func (x *exchange) sendPart(part []byte) {
-	x.who.force(len(part))
-	defer x.who.give(len(part))
 	_ = http.NewResponseController(x.w).SetWriteDeadline(transferDeadline(len(part)))
 	if _, err := (&stream{x.w, x}).Write(part); err != nil {
 		panic(http.ErrAbortHandler)
@@ -54,10 +58,9 @@ func (s *Server) importGroup(x *exchange, group call.Group) *call.Error {
 		room = int(min(x.ContentLength, int64(room)))
 	}
 	begun := false
-	if err := x.who.take(room); err != nil {
+	if err := x.take(room); err != nil {
 		return err
 	}
-	x.held += room
 	x.limitReading(room)
 	for part, err := range archives.Parts(x.Body) {
 		if err = cmp.Or(err, s.lapsed(&x.who.grant)); err == nil {

@@ -13,12 +13,14 @@ import (
 	"tagalong/internal/api"
 	"tagalong/internal/api/apitest"
 	"tagalong/internal/call"
+	"tagalong/internal/member"
 )
 
 func TestConnectionsPastTheLimitAreClosedUntilThereIsRoom(t *testing.T) {
 	const memoryMiB, limit = 9, 192
 	server := httptest.NewUnstartedServer(apitest.Start(t, "a").Nodes[0].API)
-	server.Listener = api.Listener(server.Listener, memoryMiB)
+	server.Listener = api.Listener(server.Listener, member.Profile{MemoryMiB: memoryMiB}, nil)
+	api.Guard(server.Config)
 	server.Start()
 	defer server.Close()
 	// Calls take their connections from net/http, and those must be counted too.

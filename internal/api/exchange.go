@@ -40,6 +40,25 @@ func (x *exchange) release() {
 	x.held = 0
 }
 
+// take holds bytes of the request budget until the exchange ends.
+func (x *exchange) take(n int) *call.Error {
+	err := x.who.take(n)
+	if err == nil {
+		x.held += n
+	}
+	return err
+}
+
+// payForHead moves a large head's cost from the strangers' budget to the caller's, once its token is known to be good.
+func (x *exchange) payForHead() *call.Error {
+	if conn := connOf(x.Request); conn != nil {
+		if bytes := conn.vouch(); bytes > 0 {
+			return x.take(bytes)
+		}
+	}
+	return nil
+}
+
 // header is Header.Get for a name that is already canonical.
 func (x *exchange) header(name string) string {
 	if values := x.Header[name]; len(values) > 0 {
@@ -78,10 +97,9 @@ func (x *exchange) body(what string, limit int) ([]byte, *call.Error) {
 	}
 	x.limitReading(size)
 	if x.ContentLength <= int64(limit) {
-		if err := x.who.take(size); err != nil {
+		if err := x.take(size); err != nil {
 			return nil, err
 		}
-		x.held += size
 		var data []byte
 		var err error
 		if x.ContentLength > 0 {
@@ -156,11 +174,12 @@ func (x *exchange) send(value any, err *call.Error) *call.Error {
 }
 
 func (x *exchange) sendBytes(contentType string, data []byte) *call.Error {
+	changes := x.Method != http.MethodGet && x.Method != http.MethodHead
 	if err := x.server.lapsed(&x.who.grant); err != nil {
-		err.MaybeApplied = x.Method != http.MethodGet && x.Method != http.MethodHead
+		err.MaybeApplied = changes
 		return err
 	}
-	x.respond(response{status: http.StatusOK, contentType: contentType, body: data})
+	x.respond(response{status: http.StatusOK, contentType: contentType, body: data, maybeApplied: changes})
 	return nil
 }
 
@@ -169,8 +188,9 @@ func (x *exchange) respond(r response) {
 		x.kept.respond(r)
 		return
 	}
-	x.who.force(len(r.body))
-	x.held += len(r.body)
+	var outgoing outflow
+	r, reserved := outgoing.fit(r, x.who.in(&x.server.answers))
+	defer outgoing.written(reserved)
 	r.writeTo(x.w)
 }
 

@@ -15,7 +15,8 @@ func (s *Server) Endpoints() (all []string) {
 
 // BytesHeld is the memory that requests and sockets have claimed.
 func (s *Server) BytesHeld() (requests, sockets int64) {
-	return s.requests.used.Load(), s.idle.used.Load()
+	requests, _ = s.requestBytes()
+	return requests, s.idle.used.Load()
 }
 
 // NextPlainCall is how a kept connection reads a stream: the call at its start, its names, and the length of its head.

@@ -147,7 +147,7 @@ func (s *Server) lapsed(g *grant) *call.Error {
 // screen leaves of a reply what a token's holder may see at this moment, and reports whether it was withheld.
 func (s *Server) screen(g *grant, reply *call.Reply) (withheld bool) {
 	if err := s.lapsed(g); err != nil {
-		err.MaybeApplied = reply.Saved != 0 || reply.Err != nil && reply.Err.MaybeApplied
+		err.MaybeApplied = maybeApplied(reply)
 		*reply = call.Reply{Err: err}
 		return true
 	}

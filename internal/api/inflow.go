@@ -16,6 +16,8 @@ type protocol interface {
 	consume(data []byte) (used int, slowly func())
 	// caughtUp follows a run of consumes, so that what they answered at once can leave in one write.
 	caughtUp()
+	// buffers says how much memory what has come takes, if so much of it is unread, and whose budget that is.
+	buffers(unread int) (*budget, int)
 	// ended is the last call, and may block.
 	ended()
 }
@@ -23,14 +25,16 @@ type protocol interface {
 // An inflow is a client's connection, read as its data comes by whoever hears of that: usually the node's loop, between turns.
 // An idle one has no goroutine and no buffer.
 type inflow struct {
-	*takenConn
+	*clientConn
 	server   *Server
 	protocol protocol
 	state    atomic.Uint32
+	outgoing outflow
 
-	// Whoever has set beingRead owns these, and the takenConn's reading half.
+	// Whoever has set beingRead owns these, and the clientConn's reading half.
 	stopped           bool
-	held              int // of the node's budget, for what is unread
+	buffered          holding
+	unreadBuffer      int // the size of what unread is the end of
 	timer             *time.Timer
 	deadline, timerAt time.Duration // since the server started
 }
@@ -45,6 +49,9 @@ const (
 
 // quickBytes is how much of one inflow the loop reads itself. One that brings more is worth another core.
 const quickBytes = 4 << 10
+
+// freeBufferBytes are part of a connection's share, so that one can begin however full the budgets are.
+const freeBufferBytes = 4 << 10
 
 type scratch [32 << 10]byte
 
@@ -104,8 +111,8 @@ func (s *inflow) resume(slowly func()) {
 	for slowly != nil {
 		if slowly(); s.stopped {
 			s.timer.Stop()
-			s.server.requests.give(s.held)
 			s.protocol.ended()
+			s.buffered.release()
 			return
 		}
 		if slowly = s.feed(nil); slowly == nil {
@@ -155,11 +162,12 @@ func (s *inflow) checkDeadline() {
 	s.timer.Reset(left)
 }
 
-// feed offers the protocol what was unread and then data, and keeps what it leaves.
+// feed offers the protocol what was unread and then data, and keeps what it leaves. With no room for that, the inflow ends.
 func (s *inflow) feed(data []byte) (slowly func()) {
 	kept := len(s.unread) > 0
 	if kept {
 		data = append(s.unread, data...)
+		s.unreadBuffer = max(s.unreadBuffer, len(data))
 	}
 	for used := -1; used != 0 && len(data) > 0 && slowly == nil && !s.stopped; data = data[used:] {
 		used, slowly = s.protocol.consume(data)
@@ -167,15 +175,14 @@ func (s *inflow) feed(data []byte) (slowly func()) {
 	s.protocol.caughtUp()
 	switch {
 	case len(data) == 0:
-		s.unread = nil
-	case kept:
+		s.unread, s.unreadBuffer = nil, 0
+	case kept && len(data) > s.unreadBuffer/2:
 		s.unread = data
 	default:
-		s.unread = slices.Clone(data)
+		s.unread, s.unreadBuffer = slices.Clone(data), len(data)
 	}
-	if s.held != len(data) {
-		s.server.requests.give(s.held - len(data))
-		s.held = len(data)
+	if from, bytes := s.protocol.buffers(s.unreadBuffer); !s.buffered.resize(from, max(bytes-freeBufferBytes, 0)) {
+		s.stopped = true
 	}
 	return slowly
 }

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"runtime"
 	"strings"
 	"testing"
@@ -17,7 +16,6 @@ import (
 
 	"github.com/coder/websocket"
 
-	"tagalong/internal/api"
 	"tagalong/internal/api/apitest"
 	"tagalong/internal/api/record"
 )
@@ -38,16 +36,12 @@ func (c choppyConn) Write(data []byte) (written int, err error) {
 
 // choppyTLS serves the node with TLS, to a client whose records are cut anywhere.
 func choppyTLS(t *testing.T, n *apitest.Node) (url string, _ *http.Client) {
-	secure := httptest.NewUnstartedServer(n.API)
-	secure.Listener = api.Listener(secure.Listener, 128)
-	secure.StartTLS()
-	t.Cleanup(secure.Close)
-	client := secure.Client()
+	url, client := n.ServeTLS(t)
 	client.Transport.(*http.Transport).DialContext = func(_ context.Context, network, address string) (net.Conn, error) {
 		conn, err := net.Dial(network, address)
 		return choppyConn{conn, rand.New(rand.NewPCG(1, 2))}, err
 	}
-	return secure.URL, client
+	return url, client
 }
 
 // bothWays runs a test with the loop as the reader, and as on systems where it can't be.

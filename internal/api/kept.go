@@ -59,9 +59,9 @@ func (s *Server) keep(x *exchange) *keptConn {
 	if err != nil {
 		return nil
 	}
-	k := &keptConn{inflow: inflow{takenConn: conn, server: s}, home: home, payer: x.who.account, grant: x.who.grant}
+	k := &keptConn{inflow: inflow{clientConn: conn, server: s}, home: home, payer: x.who.account, grant: x.who.grant}
 	k.free, k.abandoned = make(chan struct{}, 1), make(chan struct{})
-	conn.tcp.Open(eager.Options{Direct: true, Unsent: func(bytes int64) { k.payer.force(int(bytes)) }})
+	conn.tcp.Open(eager.Options{Direct: true, Unsent: k.outgoing.unsent})
 	k.atNode.Store(true)
 	k.open(k, idleAllowed)
 	k.forget = context.AfterFunc(s.alive, k.abandon)
@@ -108,8 +108,7 @@ func (k *keptConn) consume(data []byte) (used int, slowly func()) {
 
 // awaitRest gives a request that may be plain a moment to come whole. Any other, or a slow one, is for net/http and its limits.
 func (k *keptConn) awaitRest(mayBePlain bool) {
-	requests := &k.server.requests
-	if k.handsBack = !mayBePlain || requests.used.Load() > requests.limit; k.handsBack {
+	if k.handsBack = !mayBePlain; k.handsBack {
 		k.stopped = true
 	} else if !k.partial {
 		k.partial = true
@@ -129,6 +128,8 @@ func (k *keptConn) serve(p *plainCall, body []byte) {
 }
 
 func (*keptConn) caughtUp() {}
+
+func (k *keptConn) buffers(unread int) (*budget, int) { return &k.server.incoming, unread }
 
 func (k *keptConn) ended() {
 	answered := k.awaitAnswer()
@@ -175,10 +176,12 @@ func (k *keptConn) turnEnded() { k.respond(k.server.responseTo(&k.grant, &k.repl
 
 // respond answers the current request, and returns the token.
 func (k *keptConn) respond(r response) {
+	r, reserved := k.outgoing.fit(r, k.payer.in(&k.server.answers))
 	out := buffers.Get().(*bytes.Buffer)
 	defer recycle(out)
 	out.Grow(512 + len(r.body))
 	k.write(r.appendTo(out.AvailableBuffer()))
+	k.outgoing.written(reserved)
 	k.reply = call.Reply{}
 	k.free <- struct{}{}
 }

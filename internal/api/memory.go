@@ -27,14 +27,17 @@ const (
 
 // A budget bounds bytes in use.
 type budget struct {
+	what     string // fills it
 	limit    int64
 	used     atomic.Int64
 	refusals players.Streak
 }
 
 // take reserves n bytes. One request may exceed an empty budget, or a small node could never take a large one.
-func (b *budget) take(n int) bool {
-	if used := b.used.Add(int64(n)); used > b.limit && used > int64(n) {
+func (b *budget) take(n int) bool { return b.takeWithin(n, b.limit) }
+
+func (b *budget) takeWithin(n int, limit int64) bool {
+	if used := b.used.Add(int64(n)); used > limit && used > int64(n) {
 		b.give(n)
 		return false
 	}
@@ -43,7 +46,40 @@ func (b *budget) take(n int) bool {
 
 func (b *budget) give(n int) { b.used.Add(-int64(n)) }
 
-// An account charges memory to the node's budget for requests and, unless it is the admin's, to a player.
+func (b *budget) errFull() *call.Error {
+	return call.Errorf(call.Overloaded, "%s fill the %d MiB that this node has for them", b.what, b.limit>>20)
+}
+
+// A holding is the part of a budget that a buffer has.
+type holding struct {
+	from  *budget
+	bytes int
+}
+
+// resize changes nothing if there is no room.
+func (h *holding) resize(from *budget, n int) bool {
+	switch {
+	case n == h.bytes && (n == 0 || from == h.from):
+		return true
+	case from != h.from && from.take(n):
+		h.release()
+	case from == h.from && n < h.bytes:
+		from.give(h.bytes - n)
+	case from != h.from || !from.take(n-h.bytes):
+		return false
+	}
+	h.from, h.bytes = from, n
+	return true
+}
+
+func (h *holding) release() {
+	if h.bytes > 0 {
+		h.from.give(h.bytes)
+	}
+	*h = holding{}
+}
+
+// An account charges memory to one of the node's budgets and, unless it is the admin's, to a player.
 type account struct {
 	node   *budget
 	player *players.Allowance
@@ -55,7 +91,7 @@ func (a account) take(n int) *call.Error {
 	}
 	if !a.node.take(n) {
 		a.giveShare(n)
-		err := call.Errorf(call.Overloaded, "requests in flight fill the %d MiB that this node has for them", a.node.limit>>20)
+		err := a.node.errFull()
 		if n > smallCallBytes { // a few callers can fill it with such calls, and then take turns
 			return err
 		}
@@ -64,8 +100,30 @@ func (a account) take(n int) *call.Error {
 	return nil
 }
 
-// force counts bytes that exist already.
-func (a account) force(n int) { a.give(-n) }
+// in gives the same payer's account in another budget.
+func (a account) in(b *budget) account { return account{b, a.player} }
+
+// takeLarge leaves a quarter of the budget to what is small. It lets a player pass its share once, or the largest result would never fit.
+func (a account) takeLarge(n int) *call.Error {
+	if a.player != nil && a.player.Held.Add(int64(n)) > int64(playerBytes+n) {
+		a.giveShare(n)
+		return errShareIsFull()
+	}
+	if !a.node.takeWithin(n, a.node.limit/4*3) {
+		a.giveShare(n)
+		return a.node.errFull()
+	}
+	return nil
+}
+
+// overdraw takes from that last quarter, whatever the player holds. The caller bounds how much.
+func (a account) overdraw(n int) bool {
+	fits := a.node.take(n)
+	if fits && a.player != nil {
+		a.player.Held.Add(int64(n))
+	}
+	return fits
+}
 
 func (a account) give(n int) {
 	a.node.give(n)
@@ -76,9 +134,13 @@ func (a account) give(n int) {
 func (a account) takeShare(n int) *call.Error {
 	if a.player != nil && a.player.Held.Add(int64(n)) > playerBytes {
 		a.giveShare(n)
-		return call.Errorf(call.Overloaded, "this player's sockets, watches, calls and unread answers fill its share of the node")
+		return errShareIsFull()
 	}
 	return nil
+}
+
+func errShareIsFull() *call.Error {
+	return call.Errorf(call.Overloaded, "this player's sockets, watches, calls and unread answers fill its share of the node")
 }
 
 func (a account) giveShare(n int) {

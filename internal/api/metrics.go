@@ -133,8 +133,9 @@ func (s *Server) metrics(x *exchange) *call.Error {
 	gauge("copies", "Non-voting copies and causal sites held.", float64(status.Copies))
 	gauge("calls_in_flight", "Calls that entered here and are not answered yet.", float64(status.InFlight))
 	gauge("sockets", "Open WebSockets.", float64(s.sockets.count()))
-	gauge("request_bytes", "Memory held by requests in flight.", float64(s.requests.used.Load()))
-	gauge("request_limit_bytes", "Memory that requests in flight may hold.", float64(s.requests.limit))
+	requestBytes, requestLimit := s.requestBytes()
+	gauge("request_bytes", "Memory held by requests in flight.", float64(requestBytes))
+	gauge("request_limit_bytes", "Memory that requests in flight may hold.", float64(requestLimit))
 	gauge("memory_limit_bytes", "The node's memory budget.", float64(int64(s.cfg.Self.MemoryMiB)<<20))
 	gauge("backlog_seconds", "How long the oldest event has waited for the node.", s.cfg.Host.Backlog().Seconds())
 	if expires := s.cfg.Host.CertificateExpires(); !expires.IsZero() {

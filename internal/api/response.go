@@ -19,10 +19,16 @@ type response struct {
 	body        []byte
 	reply       *call.Reply // if it answers a call
 	at          time.Time   // of the reply, on the cluster's clock
+
+	maybeApplied bool // what a refusal must say, if it takes this one's place
+	last         bool // of its connection
 }
 
+// kernelBytes of an answer fit the kernel's buffer.
+const kernelBytes = 4 << 10
+
 func problemResponse(p schema.Problem) response {
-	return response{status: p.Status, contentType: schema.ProblemType, body: append(mustJSON(p), '\n')}
+	return response{status: p.Status, contentType: schema.ProblemType, body: append(mustJSON(p), '\n'), maybeApplied: p.Err().MaybeApplied}
 }
 
 func (s *Server) responseTo(g *grant, reply *call.Reply) response {
@@ -33,7 +39,7 @@ func (s *Server) responseTo(g *grant, reply *call.Reply) response {
 	} else if json.Valid(reply.Result) {
 		r.contentType = "application/json"
 	}
-	r.reply, r.at = reply, s.now()
+	r.reply, r.at, r.maybeApplied = reply, s.now(), maybeApplied(reply)
 	return r
 }
 
@@ -46,6 +52,9 @@ func Refuse(w http.ResponseWriter, err *call.Error) {
 func (r response) headers(visit func(name, value string)) {
 	visit("Content-Type", r.contentType)
 	visit("Content-Length", strconv.Itoa(len(r.body)))
+	if r.last {
+		visit("Connection", "close")
+	}
 	switch r.status {
 	case http.StatusUnauthorized:
 		visit("Www-Authenticate", "Bearer")
@@ -63,7 +72,7 @@ func (r response) headers(visit func(name, value string)) {
 
 func (r response) writeTo(w http.ResponseWriter) {
 	r.headers(func(name, value string) { w.Header()[name] = []string{value} })
-	if len(r.body) > 4<<10 { // smaller answers fit the kernel's buffer
+	if len(r.body) > kernelBytes {
 		_ = http.NewResponseController(w).SetWriteDeadline(transferDeadline(len(r.body)))
 	}
 	w.WriteHeader(r.status)

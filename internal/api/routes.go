@@ -105,7 +105,7 @@ func (s *Server) endpoints() []route {
 
 func handOver(handler http.HandlerFunc) func(*exchange) *call.Error {
 	return func(x *exchange) *call.Error {
-		handler(&stream{x.w, x}, x.Request)
+		handler(&libraryWriter{ResponseWriter: &stream{x.w, x}}, x.Request)
 		return nil
 	}
 }
@@ -186,6 +186,9 @@ func (s *Server) enter(x *exchange, route *route, names []string) *call.Error {
 			return err
 		}
 		x.who = who
+		if err := x.payForHead(); err != nil {
+			return err
+		}
 	}
 	for i, escaped := range names {
 		var err error

@@ -81,7 +81,9 @@ type Server struct {
 	known    atomic.Pointer[catalog]
 	knownAt  atomic.Int64 // when known was last found current, as time since started
 	skew     atomic.Int64 // the cluster's clock less this machine's
-	requests budget       // for calls in flight and answers not yet written
+	requests budget       // for calls in flight
+	incoming budget       // for messages that have come in part
+	answers  budget       // for those not yet written
 	idle     budget       // for open sockets
 
 	playerRules atomic.Pointer[playerRules]
@@ -112,7 +114,9 @@ func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, started: time.Now()}
 	s.alive, s.stop = context.WithCancel(context.Background())
 	memory := int64(cfg.Self.MemoryMiB) << 20
-	s.requests.limit = max(cfg.Self.SpareBytes()/8, 16<<20)
+	s.requests.what, s.requests.limit = "requests in flight", max(cfg.Self.SpareBytes()/8, 16<<20)
+	s.incoming.what, s.incoming.limit = "unfinished messages", max(cfg.Self.SpareBytes()/16, 8<<20)
+	s.answers.what, s.answers.limit = "unread answers", max(cfg.Self.SpareBytes()/16, 16<<20)
 	s.idle.limit = max(memory/4, 16<<20)
 	s.playerRules.Store(s.newPlayerRules(&playerRules{}, nil, nil))
 	s.catchUp.Update, s.catchUp.Spacing = func() error { return cfg.Host.CatchUp(s.alive) }, catchUpSpacing
@@ -132,6 +136,14 @@ func (s *Server) Close() {
 	if s.poller != nil {
 		s.poller.Close()
 	}
+}
+
+// requestBytes is the memory that requests hold, from their first byte to the last of their answers.
+func (s *Server) requestBytes() (used, limit int64) {
+	for _, b := range []*budget{&s.incoming, &s.requests, &s.answers} {
+		used, limit = used+b.used.Load(), limit+b.limit
+	}
+	return used, limit
 }
 
 // inTurn runs f within a turn, and keeps the Server's copy of the catalog and clock fresh on the way.

@@ -35,8 +35,7 @@ type socket struct {
 	grant      grant     // of the latest
 	unnotified bool      // a notice was withheld
 	unsent     *bytes.Buffer
-	unread     int  // in unsent, and in the connection
-	charged    int  // of those, to the player
+	reserved   int  // for unsent
 	listed     bool // in the outbox
 	writing    bool
 	closed     bool
@@ -58,7 +57,7 @@ func (s *Server) openSocket(x *exchange) *call.Error {
 	if !s.idle.take(socketBytes) {
 		return call.Errorf(call.Overloaded, "node %s has its %d sockets open", s.cfg.Self.Name, s.idle.limit/socketBytes)
 	}
-	taker := &hijacker{ResponseWriter: x.w}
+	taker := &hijacker{ResponseWriter: &libraryWriter{ResponseWriter: x.w}}
 	// The library judges and answers the handshake. What it then gets for a connection is a dummy.
 	dummy, refused := websocket.Accept(taker, x.Request, &websocket.AcceptOptions{Subprotocols: []string{record.Subprotocol}, InsecureSkipVerify: true})
 	if refused != nil { // and answered
@@ -66,12 +65,8 @@ func (s *Server) openSocket(x *exchange) *call.Error {
 		return nil
 	}
 	_ = dummy.CloseNow()
-	k := &socket{inflow: inflow{takenConn: taker.conn, server: s}}
-	k.tcp.Open(eager.Options{Direct: true, Unsent: func(bytes int64) {
-		k.mu.Lock()
-		defer k.mu.Unlock()
-		k.charge(int(bytes))
-	}})
+	k := &socket{inflow: inflow{clientConn: taker.conn, server: s}}
+	k.tcp.Open(eager.Options{Direct: true, Unsent: k.outgoing.unsent})
 	k.open(k, authWithin)
 	s.sockets.add(k)
 	if k.begin(); s.alive.Err() != nil { // the Server's Close may have missed it

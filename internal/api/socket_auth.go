@@ -54,7 +54,7 @@ func (k *socket) welcome(who identity) *call.Error {
 		if err := who.takeShare(playerSocketBytes); err != nil {
 			return err
 		}
-		k.who = &who
+		k.who, k.token = &who, ""
 	} else if k.who.Caller != who.Caller {
 		return call.Errorf(call.Forbidden, "a socket serves one caller: open another")
 	}

@@ -16,7 +16,7 @@ const closeWithin = time.Second
 // An assembly is the message that a socket is reading. The inflow's reader owns it.
 type assembly struct {
 	begun     bool
-	large     bool // and so charged to its sender
+	reserved  int // for one that is large
 	fragments []byte
 	closing   bool // so all else that comes is dropped
 }
@@ -39,7 +39,7 @@ func (k *socket) consume(data []byte) (used int, slowly func()) {
 	case frame.Ping:
 		k.heard(time.Now())
 		pong := frame.Control(frame.Pong, payload)
-		slowly = func() { k.write(pong) } // or anyone could keep the loop writing
+		slowly = func() { k.writeControl(pong) } // or anyone could keep the loop writing
 	case frame.Pong:
 	case frame.Close:
 		k.sayLast(frame.Control(frame.Close, payload))
@@ -51,7 +51,16 @@ func (k *socket) consume(data []byte) (used int, slowly func()) {
 
 func (k *socket) caughtUp() { k.flush() }
 
-// makeRoom counts a message's memory as soon as its size is known, or ends the socket.
+// buffers leaves out what makeRoom has taken.
+func (k *socket) buffers(unread int) (*budget, int) {
+	bytes := max(unread+len(k.incoming.fragments)-k.incoming.reserved, 0) + len(k.token)
+	for _, node := range k.observed {
+		bytes += len(node)
+	}
+	return k.payer(&k.server.incoming).node, bytes
+}
+
+// makeRoom takes a large message's memory as soon as its size is known, or ends the socket.
 func (k *socket) makeRoom(head frame.Head) bool {
 	m := &k.incoming
 	switch size := len(m.fragments) + head.Length; {
@@ -62,10 +71,15 @@ func (k *socket) makeRoom(head frame.Head) bool {
 		k.fail(frame.ProtocolError, record.ErrMalformed.Error())
 	case size > record.MaxMessageBytes:
 		k.fail(frame.TooBig, fmt.Sprintf("a message is larger than %d bytes", record.MaxMessageBytes))
-	case !m.large:
-		m.large = true
-		k.who.force(record.MaxMessageBytes)
-		k.allow(time.Now(), transferTime)
+	case size > m.reserved:
+		if err := k.payer(&k.server.incoming).takeLarge(size - m.reserved); err != nil {
+			k.fail(frame.TryLater, err.Detail)
+			break
+		}
+		if m.reserved == 0 {
+			k.allow(time.Now(), transferTime)
+		}
+		m.reserved = size
 	}
 	return !m.closing
 }
@@ -89,8 +103,8 @@ func (k *socket) assemble(head frame.Head, message []byte) (slowly func()) {
 }
 
 func (k *socket) endMessage() {
-	if k.incoming.large {
-		k.who.give(record.MaxMessageBytes)
+	if k.incoming.reserved > 0 {
+		k.payer(&k.server.incoming).give(k.incoming.reserved)
 	}
 	k.incoming = assembly{}
 }

@@ -140,14 +140,6 @@ func TestMalformedRecordClosesTheSocket(t *testing.T) {
 	awaitNothingHeld(t, n)
 }
 
-func TestClientThatStopsReadingIsDropped(t *testing.T) {
-	n := apitest.Start(t, "a").Nodes[0]
-	large := make([]byte, call.MaxResultBytes)
-	n.Script(func(_ call.Request, done func(call.Reply)) { done(call.Reply{Result: large}) })
-	login(t, n, apitest.AdminToken).send(slices.Repeat([]record.Record{onGroup(record.Call, 1, "g", "get")}, 20)...)
-	awaitNothingHeld(t, n)
-}
-
 func TestNoticesGoToThoseWhoAsked(t *testing.T) {
 	n := apitest.Start(t, "a").Nodes[0]
 	notice := func(k *socket, node string, up bool) {

@@ -2,14 +2,12 @@ package api
 
 import (
 	"bytes"
+	"math"
 
 	"tagalong/internal/api/frame"
 	"tagalong/internal/api/record"
 	"tagalong/internal/call"
 )
-
-// A player who leaves this much unread is dropped. The admin may fill the node's budget.
-const maxUnreadBytes = 4 * call.MaxResultBytes
 
 // send queues a record for the end of the turn. Outside a turn, flush must follow.
 func (k *socket) send(r record.Record) {
@@ -18,23 +16,65 @@ func (k *socket) send(r record.Record) {
 	k.sendLocked(&r)
 }
 
+// sendLocked sends a refusal in the place of an answer that finds no room.
 func (k *socket) sendLocked(r *record.Record) {
+	if err := k.offer(r); err != nil {
+		err.MaybeApplied = maybeApplied(&r.Reply)
+		k.sendLocked(new(record.Answer(r.Tag, call.Reply{Err: err})))
+	}
+}
+
+// offer queues a record, or says why there is no room for its result. It needs the socket's lock.
+func (k *socket) offer(r *record.Record) *call.Error {
 	if k.closed || !k.screen(r) {
-		return
+		return nil
+	}
+	large := len(r.Reply.Result)
+	if r.Reply.Err != nil {
+		large += len(r.Reply.Err.Detail)
+	}
+	if large <= tinyAnswerBytes {
+		large = 0
+	} else if err := k.outgoing.reserve(k.payer(&k.server.answers), large, smallAnswerBytes); err != nil {
+		return err
 	}
 	if k.unsent == nil {
 		k.unsent = buffers.Get().(*bytes.Buffer)
 		k.unsent.Write(make([]byte, frame.HeadRoom))
 	}
-	k.unsent.Grow(256 + len(r.Reply.Result))
+	k.unsent.Grow(256 + large)
 	n, _ := k.unsent.Write(r.Append(k.unsent.AvailableBuffer()))
-	k.charge(n)
+	if k.reserved += large; k.reserveOrDrop(n - large) {
+		k.reserved += n - large
+	}
 	if !k.listed {
 		k.listed = true
 		k.server.outbox.add(k, n)
 	} else {
 		k.server.outbox.bytes.Add(int64(n))
 	}
+	return nil
+}
+
+// reserveOrDrop takes room for what no refusal can replace, and drops a client that has left too much unread. It needs the socket's lock.
+func (k *socket) reserveOrDrop(n int) bool {
+	overdraft := playerSocketBytes // which its share has paid for
+	if k.who != nil && k.who.player == nil {
+		overdraft = math.MaxInt32
+	}
+	if !k.closed && k.outgoing.reserve(k.payer(&k.server.answers), n, overdraft) != nil {
+		k.closed = true
+		go k.tcp.Abort()
+	}
+	return !k.closed
+}
+
+// payer gives the account for the socket's use of a budget. Only the inflow's reader may call it without the socket's lock.
+func (k *socket) payer(b *budget) account {
+	if k.who == nil {
+		return account{node: &k.listener.strangers}
+	}
+	return k.who.in(b)
 }
 
 func (k *socket) turnEnded() {
@@ -52,31 +92,23 @@ func (k *socket) flush() {
 		return
 	}
 	for k.writing = true; k.unsent != nil; {
-		message := k.unsent
-		k.unsent = nil
+		message, reserved := k.unsent, k.reserved
+		k.unsent, k.reserved = nil, 0
 		k.mu.Unlock()
 		k.write(frame.Seal(frame.Binary, message.Bytes()))
-		size := message.Len() - frame.HeadRoom
 		recycle(message)
+		k.outgoing.written(reserved)
 		k.mu.Lock()
-		k.charge(-size)
 	}
 	k.writing = false
 }
 
-// charge accounts for a change in the bytes on their way to the client. It needs the socket's lock.
-func (k *socket) charge(n int) {
-	s, limit := k.server, int64(strangerMessageBytes)
-	k.unread += n
-	s.requests.give(-n)
-	if k.who != nil {
-		k.who.giveShare(k.charged - k.unread)
-		if k.charged, limit = k.unread, maxUnreadBytes; k.who.Kind == call.Admin {
-			limit = max(limit, s.requests.limit)
-		}
-	}
-	if int64(k.unread) > limit && !k.closed {
-		k.closed = true
-		go k.tcp.Abort()
+func (k *socket) writeControl(control []byte) {
+	k.mu.Lock()
+	fits := k.reserveOrDrop(len(control) + writeBytes)
+	k.mu.Unlock()
+	if fits {
+		k.write(control)
+		k.outgoing.written(len(control) + writeBytes)
 	}
 }

@@ -83,31 +83,36 @@ func (w *watch) read(n service.Node) {
 			w.end(reply)
 			return
 		}
-		w.push(reply)
-		w.rest()
+		w.rest(w.push(reply))
 	})
 }
 
 // push sends a result on, unless it is the one that the client has, or a lagging copy's.
-func (w *watch) push(reply call.Reply) {
+// If the result finds no room the watch is starved, and stays where it was.
+func (w *watch) push(reply call.Reply) (starved bool) {
 	if w.last != nil && reply.Level == call.Bounded && reply.Version < w.After {
-		return
+		return false
+	}
+	if digest := w.socket.server.watches.digestOf(reply.Result); w.last == nil || digest != *w.last {
+		w.socket.mu.Lock()
+		noRoom := w.socket.offer(new(record.Answer(w.tag, reply)))
+		if w.socket.mu.Unlock(); noRoom != nil {
+			return true
+		}
+		w.last = &digest
 	}
 	w.After, w.Resumed = reply.Version, false
 	if reply.Session != "" {
 		w.Session = reply.Session
 	}
-	if digest := w.socket.server.watches.digestOf(reply.Result); w.last == nil || digest != *w.last {
-		w.last = &digest
-		w.socket.send(record.Answer(w.tag, reply))
-	}
+	return false
 }
 
 // restingWatches are those between two reads. They all read again in one turn, so that the node can share their reads. Turns own it.
 type restingWatches struct {
-	all    []*watch
-	result []byte // the last to be digested, which watchers that shared a read all have
-	digest [sha256.Size]byte
+	starved, fed []*watch // the starved go first, or the same watchers would take the room each time
+	result       []byte   // the last to be digested, which watchers that shared a read all have
+	digest       [sha256.Size]byte
 }
 
 func (r *restingWatches) digestOf(result []byte) [sha256.Size]byte {
@@ -117,15 +122,20 @@ func (r *restingWatches) digestOf(result []byte) [sha256.Size]byte {
 	return r.digest
 }
 
-func (w *watch) rest() {
+func (w *watch) rest(starved bool) {
 	s := w.socket.server
-	if s.watches.all = append(s.watches.all, w); len(s.watches.all) == 1 {
+	if starved {
+		s.watches.starved = append(s.watches.starved, w)
+	} else {
+		s.watches.fed = append(s.watches.fed, w)
+	}
+	if len(s.watches.starved)+len(s.watches.fed) == 1 {
 		time.AfterFunc(watchRest, func() { s.inTurn(s.wakeWatches) })
 	}
 }
 
 func (s *Server) wakeWatches(n service.Node) {
-	rested, busy := s.watches.all, s.cfg.Host.Backlog() > maxBacklog
+	rested, busy := append(s.watches.starved, s.watches.fed...), s.cfg.Host.Backlog() > maxBacklog
 	s.watches = restingWatches{}
 	for _, w := range rested {
 		w.again(n, busy)
@@ -143,7 +153,7 @@ func (w *watch) again(n service.Node, busy bool) {
 	case lapse != nil:
 		w.end(call.Reply{Err: lapse})
 	case behind || busy: // a slow client or a busy node skips versions
-		w.rest()
+		w.rest(false)
 	default:
 		w.read(n)
 	}

@@ -31,15 +31,16 @@ func listen(cfg *Config) (p ports, err error) {
 	if p.clients, err = listenFor("clients", cfg.ClientListen); err != nil {
 		return p, err
 	}
-	p.clients = api.Listener(p.clients, cfg.Self.MemoryMiB)
+	var secure *tls.Config
 	scheme := "http://"
 	if cfg.ClientCertFile != "" {
 		cfg.https = &httpsCertificate{certFile: cfg.ClientCertFile, keyFile: cfg.ClientKeyFile}
 		if _, err := cfg.https.load(); err != nil {
 			return p, fmt.Errorf("load the HTTPS certificate: %w", err)
 		}
-		scheme, p.clients = "https://", tls.NewListener(p.clients, &tls.Config{GetCertificate: cfg.https.get})
+		scheme, secure = "https://", &tls.Config{GetCertificate: cfg.https.get}
 	}
+	p.clients = api.Listener(p.clients, cfg.Self, secure)
 	p.stopRenewals = followRenewals(cfg.https, cfg.Log)
 	peers, clients := p.peers.Addr().(*net.TCPAddr), *p.clients.Addr().(*net.TCPAddr)
 	if cfg.Self.Address == "" {

@@ -56,9 +56,9 @@ func run(ctx context.Context, cfg Config) error {
 		Handler:           p,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       5 * time.Minute,
-		MaxHeaderBytes:    64 << 10,
 		ErrorLog:          slog.NewLogLogger(cfg.Log.Handler(), slog.LevelWarn),
 	}
+	api.Guard(clients)
 	go func() { _ = clients.Serve(ports.clients) }()
 	defer func() {
 		// The API has failed its requests by now, and needs only a moment to say so.

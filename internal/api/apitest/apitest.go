@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"net/http/httptest"
 	"slices"
 	"sync"
@@ -83,7 +84,8 @@ func Start(t testing.TB, names ...string) *Cluster {
 		n.URL = "http://" + n.HTTP.Listener.Addr().String()
 		self := member.Profile{Name: name, Kind: member.Edge, Domain: "hub-" + name, Lat: float64(i), MemoryMiB: 128, URL: n.URL}
 		n.API = api.New(api.Config{Self: self, Host: n, Crew: &n.Crew, Log: slog.New(slog.DiscardHandler), Version: "test"})
-		n.HTTP.Config.Handler, n.HTTP.Listener = n.API, api.Listener(n.HTTP.Listener, self.MemoryMiB)
+		n.HTTP.Config.Handler, n.HTTP.Listener = n.API, api.Listener(n.HTTP.Listener, self, nil)
+		api.Guard(n.HTTP.Config)
 		c.Nodes, c.members = append(c.Nodes, n), append(c.members, member.Member{Profile: self, Standing: member.Active})
 	}
 	for _, n := range c.Nodes {
@@ -132,6 +134,18 @@ func (n *Node) Stop() {
 	n.API.Close()
 	n.HTTP.CloseClientConnections()
 	n.HTTP.Close()
+}
+
+// ServeTLS serves the node on a second port, and gives its URL and a client that trusts it.
+func (n *Node) ServeTLS(t testing.TB) (url string, _ *http.Client) {
+	certified := httptest.NewTLSServer(nil)
+	t.Cleanup(certified.Close)
+	secure := httptest.NewUnstartedServer(n.API)
+	secure.Listener = api.Listener(secure.Listener, member.Profile{MemoryMiB: 128}, certified.TLS)
+	api.Guard(secure.Config)
+	secure.Start()
+	t.Cleanup(secure.Close)
+	return "https://" + secure.Listener.Addr().String(), certified.Client()
 }
 
 // Script sets how the node answers calls.

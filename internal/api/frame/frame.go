@@ -29,6 +29,7 @@ func (k Kind) IsControl() bool { return k >= Close }
 const (
 	ProtocolError = 1002
 	TooBig        = 1009
+	TryLater      = 1013
 )
 
 const (

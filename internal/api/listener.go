@@ -1,0 +1,120 @@
+package api
+
+import (
+	"container/list"
+	"context"
+	"crypto/tls"
+	"math"
+	"net"
+	"net/http"
+	"sync"
+	"syscall"
+
+	"tagalong/internal/eager"
+	"tagalong/internal/member"
+)
+
+const (
+	connectionShare = 48 << 10 // of the node's memory, for each connection; a little less than for each WebSocket
+	storeFiles      = 512
+	minConnections  = 128
+	maxHeadBytes    = 64 << 10
+)
+
+// A listener bounds what connections cost before their tokens have been seen.
+type listener struct {
+	net.Listener
+	secure    *tls.Config
+	open      budget
+	strangers budget // for what those without a token have sent, or have yet to read
+
+	mu      sync.Mutex
+	idle    list.List // of net/http's connections that serve no token's request, longest idle first
+	maxIdle int
+}
+
+// Listener prepares a node's TCP connections for its Server, under TLS unless secure is nil. The http.Server needs Guard.
+//
+// net/http takes any number of connections, and each costs memory and a file descriptor before its token has been seen.
+// A store that can't open a file stops its node, so a connection past the limit is closed at once.
+func Listener(tcp net.Listener, self member.Profile, secure *tls.Config) net.Listener {
+	limit := int64(self.MemoryMiB) << 20 / connectionShare
+	if secure != nil { // TLS keeps a buffer as large as the largest record that it has read
+		limit = min(limit, self.SpareBytes()/connectionShare)
+	}
+	if files := new(syscall.Rlimit); syscall.Getrlimit(syscall.RLIMIT_NOFILE, files) == nil {
+		limit = min(limit, int64(min(files.Cur, math.MaxInt32))*3/4-storeFiles) // the last quarter is for peers
+	}
+	return &listener{
+		Listener: tcp, secure: secure, open: budget{limit: max(limit, minConnections)},
+		strangers: budget{what: "requests with no token", limit: max(self.SpareBytes()/32, 4<<20)},
+		maxIdle:   int(self.SpareBytes() / 3 / connectionShare),
+	}
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	for {
+		accepted, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		// One lost probe would reset the connection, so only a log's reader, which has no other limit on silence, may meet one.
+		_ = accepted.(*net.TCPConn).SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: 2 * idleAllowed})
+		if tcp, err := eager.New(accepted.(*net.TCPConn), transferTime); err == nil && l.open.take(1) {
+			tcp.OnClose = sync.OnceFunc(func() { l.open.give(1) })
+			conn := &clientConn{Conn: tcp, tcp: tcp, listener: l}
+			if l.secure != nil {
+				conn.Conn = tls.Server(tcp, l.secure)
+			}
+			return conn, nil
+		}
+		_ = accepted.Close()
+	}
+}
+
+// noteIdle may close the connection that has been idle longest: each has a goroutine, and buffers.
+func (l *listener) noteIdle(c *clientConn, idle bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if c.idle != nil {
+		l.idle.Remove(c.idle)
+		c.idle = nil
+	}
+	if idle {
+		c.idle = l.idle.PushBack(c)
+	}
+	if l.idle.Len() > l.maxIdle {
+		oldest := l.idle.Remove(l.idle.Front()).(*clientConn)
+		oldest.idle = nil
+		go oldest.tcp.Abort()
+	}
+}
+
+type connKey struct{}
+
+// connOf gives nil for a request that came through no Listener.
+func connOf(r *http.Request) *clientConn {
+	conn, _ := r.Context().Value(connKey{}).(*clientConn)
+	return conn
+}
+
+// Guard has a server, whose handler is set, tell a Listener's connections how far each request has come.
+func Guard(server *http.Server) {
+	handler := server.Handler
+	server.MaxHeaderBytes, server.DisableGeneralOptionsHandler = maxHeadBytes, true
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		return context.WithValue(ctx, connKey{}, conn)
+	}
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		connOf(r).head.end()
+		handler.ServeHTTP(w, r)
+	})
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		switch c := conn.(*clientConn); state {
+		case http.StateNew, http.StateIdle:
+			c.awaitHead()
+		case http.StateHijacked, http.StateClosed:
+			c.vouch()
+		}
+	}
+}

@@ -1,0 +1,77 @@
+package api
+
+import (
+	"sync"
+
+	"tagalong/internal/api/schema"
+	"tagalong/internal/call"
+)
+
+const (
+	// tinyAnswerBytes are no more than the refusal that would take their place.
+	tinyAnswerBytes = 1 << 10
+	// smallAnswerBytes may be on their way to any client, however full its share is, or the room for large answers.
+	smallAnswerBytes = 32 << 10
+	writeBytes       = 32 // what TLS adds to a write
+)
+
+// An outflow holds the memory of the answers that are on their way to one client. Room is taken before an answer is copied.
+type outflow struct {
+	mu        sync.Mutex
+	payer     account
+	reserved  int
+	queued    int // of those, not yet given to the connection
+	waiting   int // in the connection, for the kernel to take
+	overdrawn int // since there last was room
+}
+
+// reserve takes room for n bytes, which written must give back. If there is none, it may take so many all the same.
+func (o *outflow) reserve(payer account, n, overdraft int) *call.Error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.reserved == 0 {
+		o.payer, o.overdrawn = payer, 0
+	}
+	if err := o.payer.takeLarge(n); err == nil {
+		o.overdrawn = 0
+	} else if o.overdrawn+n <= overdraft && o.payer.overdraw(n) {
+		o.overdrawn += n
+	} else {
+		return err
+	}
+	o.reserved, o.queued = o.reserved+n, o.queued+n
+	return nil
+}
+
+// written keeps of n reserved bytes only what the connection still holds.
+func (o *outflow) written(n int) { o.change(-n, 0) }
+
+// unsent is for eager.Options.
+func (o *outflow) unsent(bytes int64) { o.change(0, int(bytes)) }
+
+func (o *outflow) change(queued, waiting int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.queued, o.waiting = o.queued+queued, o.waiting+waiting
+	if spare := o.reserved - o.queued - o.waiting; spare > 0 {
+		o.payer.give(spare)
+		o.reserved -= spare
+	}
+}
+
+// fit reserves room for a response, or else gives a refusal in its place. Written must follow, with the bytes that it says.
+func (o *outflow) fit(r response, payer account) (_ response, reserved int) {
+	if len(r.body) <= kernelBytes {
+		return r, 0
+	}
+	if err := o.reserve(payer, len(r.body), smallAnswerBytes); err != nil {
+		err.MaybeApplied = r.maybeApplied
+		return problemResponse(schema.ProblemOf(err)), 0
+	}
+	return r, len(r.body)
+}
+
+// maybeApplied is what an error must say if it takes a reply's place.
+func maybeApplied(reply *call.Reply) bool {
+	return reply.Saved != 0 || reply.Err != nil && reply.Err.MaybeApplied
+}
