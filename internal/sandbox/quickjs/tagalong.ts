@@ -1,7 +1,8 @@
 // The SDK for Tagalong functions in TypeScript and JavaScript.
 //
 // Every call starts from the memory that the script's top level left. Only what it stores through its Call lasts.
-// Handlers are synchronous. Arguments, results, stored values and messages are JSON.
+// Handlers are synchronous. The async helpers that one starts run to their end within its call, which fails if one does.
+// Arguments, results, stored values and messages are JSON.
 // An integer that a number can't hold exactly, such as a 64-bit ID, is read as a bigint, and a bigint is written as its digits.
 
 /** Which players may call a method. "own" is the player whose ID is the group's name, or its part before the first "/". */
@@ -192,6 +193,8 @@ interface Host {
   setTimer(name: string, method: string, argument: unknown, at: number, period: number): void;
   cancelTimer(name: string): void;
   log(line: string): void;
+  /** Runs the pending jobs, and throws the reason of a rejection that they leave unhandled. */
+  settle(): void;
   result(value: unknown): void;
   fail(message: string): void;
   crash(message: string, trace: string): void;
@@ -229,28 +232,42 @@ function parse<Value>(text: string): Value {
   );
 }
 
-Object.defineProperty(BigInt.prototype, "toJSON", {
-  value(this: bigint) {
-    return lossless.rawJSON(`${this}`);
-  },
-  writable: true,
-  configurable: true,
-});
+const exactly = (part: unknown) => (typeof part === "bigint" ? lossless.rawJSON(`${part}`) : part);
 
-const json = (value: unknown) => JSON.stringify(value, undefined) ?? "";
+const json = (value: unknown) => JSON.stringify(value, (_, part) => exactly(part)) ?? "";
+
+/** The classes whose contents JSON doesn't see. */
+const opaque = "Map Set WeakMap WeakSet WeakRef ArrayBuffer SharedArrayBuffer DataView Iterator Promise RegExp Error".split(" ");
+const opaqueClasses = opaque.map((name) => Reflect.get(globalThis, name));
+
+function unstorable(what: unknown, advice = ""): never {
+  throw new TypeError(`${what} can't be stored or sent${advice}`);
+}
 
 /** Gives JSON that reads back as the value, or throws. */
 function storable(value: unknown): string {
-  const plain = json(value);
-  if (plain === "") throw new TypeError(`${value === undefined ? "undefined" : `a ${typeof value}`} can't be stored`);
-  const suspect = typeof value !== "string" && (plain.includes("null") || plain.includes("{}") || host.hasLongDigits(plain));
-  if (!suspect) return plain;
-  return JSON.stringify(value, (_, part) => {
-    if (part instanceof Map || part instanceof Set) throw new TypeError(`a ${part.constructor.name} can't be stored: use an array or an object`);
-    if (typeof part !== "number" || Math.abs(part) <= Number.MAX_SAFE_INTEGER) return part;
-    if (!Number.isFinite(part)) throw new TypeError(`${part} can't be stored`);
-    return lossless.rawJSON(part.toExponential()); // its digits alone would come back as a bigint
+  const json = JSON.stringify(value, function (this: Record<string, unknown>, key, found) {
+    const part = found instanceof Number ? found.valueOf() : found;
+    switch (typeof part) {
+      case "undefined": // a field that is left out reads back so
+        return Array.isArray(this) ? unstorable("undefined in an array", ": use null") : part;
+      case "function":
+      case "symbol":
+        return unstorable(`a ${typeof part}`);
+      case "number":
+        if (!Number.isFinite(part)) unstorable(part);
+        // Its digits alone would come back as a bigint.
+        return Math.abs(part) <= Number.MAX_SAFE_INTEGER ? part : lossless.rawJSON(part.toExponential());
+      case "object": {
+        if (part === null && this[key] instanceof Date) unstorable("an invalid Date");
+        const kind = opaque[opaqueClasses.findIndex((each) => part instanceof each)];
+        return kind ? unstorable(`a value of the class ${kind}`, ": use an array or an object") : part;
+      }
+      default:
+        return exactly(part);
+    }
   });
+  return json ?? unstorable("undefined");
 }
 
 function text(value: string): string {
@@ -310,6 +327,7 @@ platform.__tagalong_call = () => {
     const result = method.handle(call, parseArgument());
     if (result instanceof Promise) throw new Refusal("a handler can't be async: there is nothing to wait for");
     host.result(result);
+    host.settle();
   } catch (error) {
     if (error instanceof Error && !(error instanceof Refusal)) host.crash(String(error), explain(error));
     else host.fail(explain(error));
@@ -338,8 +356,16 @@ platform.__tagalong_manifest = () => {
 // The engine's own generator was seeded before the snapshot, and would repeat itself in every call.
 Math.random = host.random;
 
+function describe(part: unknown): string {
+  try {
+    return typeof part === "object" && !(part instanceof Error) ? json(part) : explain(part);
+  } catch (error) {
+    return `[${error}]`; // such as a cycle, which is no cause to fail the call
+  }
+}
+
 function log(...parts: unknown[]): void {
-  host.log(parts.map((part) => (typeof part === "object" && !(part instanceof Error) ? json(part) : explain(part))).join(" "));
+  host.log(parts.map(describe).join(" "));
 }
 
 globalThis.console = { log, debug: log, info: log, warn: log, error: log };

@@ -24,7 +24,7 @@ func stringifySlowly(r *realm, this value, count uint32, a *values) value
 
 //wasm:replace 941
 func stringify(r *realm, this value, count uint32, a *values) value {
-	if count == 1 && tryEncode(a[0], false) {
+	if count == 1 && tryEncode(a[0], forScript) {
 		return newString(outStart, out-outStart)
 	}
 	return stringifySlowly(r, this, count, a)

@@ -7,31 +7,38 @@ package runtime
 
 var (
 	outStart, out, outEnd address // the buffer, which has slack bytes more
-	storing               bool
+	encoding              purpose
 	toJSON                atom
-	bigIntToJSON          value   // the SDK's
 	plainPrototype        *object // the last that was found to have no toJSON
 	plainArrays           bool
 
 	encodeSlowly, storeSlowly value
 )
 
+type purpose uint32
+
+const (
+	forScript  purpose = iota // its own JSON.stringify, which takes no bigint
+	forResult                 // a bigint is its digits
+	forStorage                // and all must read back as it was
+)
+
 // slack is room for a number or a character, and the punctuation around it.
 const slack = 64
 
-func tryEncode(v value, toStore bool) bool {
-	out, storing, plainPrototype = outStart, toStore, nil
+func tryEncode(v value, why purpose) bool {
+	out, encoding, plainPrototype = outStart, why, nil
 	plainArrays = peek(js.arrayShape.prototype, toJSON) == undefined
 	return v != undefined && writeValue(v, 0)
 }
 
 // encode fills the buffer, or throws.
-func encode(v value, toStore bool) bool {
-	if tryEncode(v, toStore) {
+func encode(v value, why purpose) bool {
+	if tryEncode(v, why) {
 		return true
 	}
 	slowly := encodeSlowly
-	if arguments[0] = v; toStore {
+	if arguments[0] = v; why == forStorage {
 		slowly = storeSlowly
 	}
 	json := call(js, slowly, undefined, 1, at[values](addressOf(&arguments)))
@@ -102,13 +109,13 @@ func writeOther(v value) bool {
 		writeWord(trueWord, 4)
 	case v == no:
 		writeWord(falseWord, 5)
-	case v == null, v == undefined:
+	case v == null, v == undefined && encoding != forStorage:
 		writeWord(nullWord, 4)
 	case v.tag() == tagRope:
 		whole := toString(js, v)
 		writeString(at[text](address(whole)))
 		release(js, whole)
-	case (v.tag() == tagBigInt || v.tag() == tagShortBigInt) && peek(bigIntPrototype, toJSON) == bigIntToJSON:
+	case (v.tag() == tagBigInt || v.tag() == tagShortBigInt) && encoding != forScript && peek(bigIntPrototype, toJSON) == undefined:
 		writeRaw(toString(js, v))
 	default:
 		return false
@@ -121,7 +128,7 @@ var bigIntPrototype *object
 func writeFloat(v value) bool {
 	f := floatOf(uint64(v) + floatOffset)
 	switch safe := f >= -maxSafeInteger && f <= maxSafeInteger; {
-	case !safe && storing:
+	case !safe && encoding == forStorage:
 		return false
 	case f-f != 0:
 		writeWord(nullWord, 4)

@@ -132,6 +132,9 @@ func writeDate(p *object) bool {
 		release(js, takeException(js))
 		return false
 	}
+	if v == null && encoding == forStorage { // an invalid date
+		return false
+	}
 	writeValue(v, maxNesting)
 	release(js, v)
 	return true

@@ -32,6 +32,7 @@ func newHost() value {
 	offer(host, cString("setTimer"), 5, functionPointer(hostSetTimer))
 	offer(host, cString("cancelTimer"), 1, functionPointer(hostCancelTimer))
 	offer(host, cString("log"), 1, functionPointer(hostLog))
+	offer(host, cString("settle"), 0, functionPointer(hostSettle))
 	offer(host, cString("result"), 1, functionPointer(hostResult))
 	offer(host, cString("fail"), 1, functionPointer(hostFail))
 	offer(host, cString("crash"), 2, functionPointer(hostCrash))
@@ -49,7 +50,6 @@ func hostStart(_ *realm, _ value, _ uint32, a *values) value {
 	decodeSlowly, encodeSlowly, storeSlowly = retain(js, a[0]), retain(js, a[1]), retain(js, a[2])
 	learnArrayIterators(a[3], a[4])
 	toJSON, bigIntPrototype = newAtom(js, cString("toJSON")), getPrototype(js, newBigInt(js, 0)).object()
-	bigIntToJSON = getProperty(js, bigIntPrototype.value(), toJSON)
 	learnDates(a[5], a[6])
 	return undefined
 }
@@ -140,7 +140,7 @@ func hostGet(_ *realm, _ value, _ uint32, a *values) value {
 }
 
 func hostPut(_ *realm, _ value, _ uint32, a *values) value {
-	if !encode(a[1], true) {
+	if !encode(a[1], forStorage) {
 		return exception
 	}
 	key, keyBytes := borrow(a[0])
@@ -160,7 +160,13 @@ func hostAdd(_ *realm, _ value, _ uint32, a *values) value {
 	key, keyBytes := borrow(a[0])
 	sum := add(key, keyBytes, int64(number(a[1])), int64(number(a[2])))
 	freeUTF8(js, key)
-	return exactly(sum)
+	v := exactly(sum)
+	if v == exception { // the add has been made, so the call must fail even if the script catches this
+		v = takeException(js)
+		fail(borrow(v))
+		return throw(js, v)
+	}
+	return v
 }
 
 func hostCount(_ *realm, _ value, _ uint32, a *values) value {
@@ -170,8 +176,14 @@ func hostCount(_ *realm, _ value, _ uint32, a *values) value {
 	return exactly(n)
 }
 
+// encodeArgument is for a message or a timer, whose handler must get what was given. That may be nothing.
+func encodeArgument(v value) bool {
+	out = outStart
+	return v == undefined || encode(v, forStorage)
+}
+
 func hostSend(_ *realm, _ value, _ uint32, a *values) value {
-	if !encode(a[3], false) {
+	if !encodeArgument(a[3]) {
 		return exception
 	}
 	function, functionBytes := borrow(a[0])
@@ -185,7 +197,7 @@ func hostSend(_ *realm, _ value, _ uint32, a *values) value {
 }
 
 func hostSetTimer(_ *realm, _ value, _ uint32, a *values) value {
-	if !encode(a[2], false) {
+	if !encodeArgument(a[2]) {
 		return exception
 	}
 	name, nameBytes := borrow(a[0])
@@ -211,7 +223,7 @@ func hostLog(_ *realm, _ value, _ uint32, a *values) value {
 }
 
 func hostResult(_ *realm, _ value, _ uint32, a *values) value {
-	if out = outStart; a[0] != undefined && !encode(retain(js, a[0]), false) { // kept, since freeing it would only take time
+	if out = outStart; a[0] != undefined && !encode(retain(js, a[0]), forResult) { // kept, since freeing it would only take time
 		return exception
 	}
 	if out == outStart {

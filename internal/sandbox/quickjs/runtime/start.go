@@ -53,7 +53,13 @@ func initialize() {
 	growBuffer(bufferBytes)
 	defineScans()
 	setProperty(js, globalObject(js), cString("__tagalong_host"), newHost())
-	finish(evaluate(js, s.source, s.length, s.name, 0))
+	trackRejections()
+	const strictMode = 1 << 3 // as the language has every module run
+	outcome := evaluate(js, s.source, s.length, s.name, strictMode)
+	if outcome != exception {
+		outcome = settle()
+	}
+	finish(outcome)
 }
 
 //wasm:export tagalong_manifest

@@ -68,6 +68,7 @@ const hidden = (name: string, value: unknown) => Object.defineProperty({ a: 1 },
 const oddities: (() => unknown)[] = [
   () => NaN, () => -Infinity, () => 2 ** 53, () => 1e21, () => Math.random() * 1e22, () => Symbol(), () => () => 1, () => new Map(), () => new Set(),
   () => [, 1], () => new Array(2), () => Object.assign([1], { extra: 2 }), () => Object.assign([1], { toJSON: () => 2 }), () => Object.freeze([1]),
+  () => [undefined], () => new Date(NaN),
   () => ({ get a() { return 1; } }), () => ({ toJSON: (key: string) => key }), () => Object.create({ toJSON: () => 3 }), () => hidden("toJSON", () => 4),
   () => new Named(), () => new Number(1), () => new String("s"), () => new Uint8Array(2), () => new Proxy({ a: 1 }, {}), () => rawJSON("1.0"), () => new Error("e"),
   () => Object.create(new Proxy({}, { get: () => () => 5 })), () => ({ [Symbol.iterator]: 1, [Symbol.for("s")]: 2 }), () => Math,
@@ -86,9 +87,9 @@ function generate(odd: boolean, depth = 0): unknown {
     number,
     number,
     () => oneOf<unknown>(null, true, false, 7n, -(2n ** 70n), new Point(), hidden("h", 1), Object.create(null), { 1: 1, 7: 2, a: 3 }),
-    () => new Date(oneOf(NaN, number() * 1e6)),
+    () => new Date((number() * 1e6) % 8e15),
     () => Object.fromEntries(some(40, () => [oneOf(below(50), below(2 ** 31), -1, "z"), oneOf(1, undefined)])),
-    () => (depth > 3 ? [] : some(5, part)),
+    () => (depth > 3 ? [] : some(5, () => part() ?? null)),
     () => (depth > 3 ? {} : record()),
     () => {
       const value: any = { gone: 1, kept: part() };
@@ -98,10 +99,13 @@ function generate(odd: boolean, depth = 0): unknown {
   )();
 }
 
-const storable = (_: string, part: unknown) => {
-  if (part instanceof Map || part instanceof Set || (typeof part === "number" && !Number.isFinite(part))) throw new TypeError();
-  return typeof part === "number" && Math.abs(part) > Number.MAX_SAFE_INTEGER ? rawJSON(part.toExponential()) : part;
-};
+const exact = (_: string, part: unknown) => (typeof part === "bigint" ? rawJSON(`${part}`) : part);
+
+function storable(this: any, key: string, part: unknown) {
+  const lost = part === undefined ? Array.isArray(this) : part === null ? this[key] instanceof Date : ["function", "symbol"].includes(typeof part);
+  if (lost || [Map, Set, Error].some((each) => part instanceof each) || (typeof part === "number" && !Number.isFinite(part))) throw new TypeError();
+  return typeof part === "number" && Math.abs(part) > Number.MAX_SAFE_INTEGER ? rawJSON(part.toExponential()) : exact(key, part);
+}
 
 define("json", {
   consistency: "strict",
@@ -124,9 +128,9 @@ define("json", {
     encode: write("any", (call, odd: boolean) => {
       for (let i = 0; i < 300; i++) {
         const value = generate(odd);
-        if (`${attempt(() => quickStringify(value))}` !== `${attempt(() => stringify(value))}`) return `JSON.stringify differs at ${stringify(value)}`;
+        if (`${attempt(() => quickStringify(value))}` !== `${attempt(() => stringify(value))}`) return `JSON.stringify differs at ${stringify(value, exact)}`;
         for (const [ours, theirs] of [
-          [() => call.send("f", "g", "m", value), () => stringify(value) ?? ""],
+          [() => call.send("f", "g", "m", value), () => stringify(value, storable) ?? storable("", NaN)],
           [() => call.put("k", value), () => stringify(value, storable) ?? storable("", NaN)],
         ]) {
           const [got, want] = [attempt(ours!), attempt(theirs!)];

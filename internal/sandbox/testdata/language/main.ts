@@ -1,0 +1,73 @@
+// Each method meets a rule of the language that decides whether its call may commit.
+import { type Call, define, Refusal, read, write } from "tagalong";
+
+async function pay(call: Call, n: number) {
+  if (call.count("gold") < n) throw new Refusal("too poor");
+  call.add("gold", -n);
+}
+
+let ready = false;
+Promise.resolve().then(() => (ready = true));
+
+const id = 76561198000000001n;
+
+const unreadable: Record<string, () => unknown> = {
+  map: () => Object.assign(new Map([[1, 2]]), { slots: 10 }),
+  iterator: () => ({ items: [1].values() }),
+  buffer: () => ({ fog: new ArrayBuffer(2) }),
+  undefined: () => [1, undefined],
+  hole: () => new Array(2),
+  function: () => ({ a: 1, hit() {} }),
+  date: () => ({ until: new Date(NaN) }),
+  error: () => ({ cause: new Error("lost") }),
+  nan: () => ({ toJSON: () => NaN }),
+};
+
+define("language", {
+  consistency: "strict",
+  methods: {
+    ready: read("any", () => ready),
+    buy: write("any", (call) => {
+      pay(call, 10);
+      call.add("sword", 1);
+    }),
+    haggle: write("any", (call) => {
+      const paid = pay(call, 10);
+      Promise.resolve().then(() => paid.catch(() => call.add("debt", 10)));
+    }),
+    loot: write("any", (call) => {
+      ["gem"].forEach(async (item) => {
+        await pay(call, 0);
+        call.add(item, 1);
+      });
+    }),
+    counts: read("any", (call) => Object.fromEntries(call.scanCounts(""))),
+    thaw: write("any", (call) => {
+      (Object.freeze({ gold: 1 }) as { gold: number }).gold = 0;
+      call.add("sword", 1);
+    }),
+    put: write("any", (call, name: string) => call.put("k", unreadable[name]!())),
+    send: write("any", (call, name: string) => call.send("f", "g", "m", unreadable[name]!())),
+    readable: write("any", (call) => {
+      const slow = { get id() { return id; }, gone: undefined, at: new Date(0), none: null, bytes: new Uint8Array([7]) };
+      call.send("f", "g", "m", slow);
+      call.send("f", "g", "m", 2 ** 60);
+      call.after("t", 1, "buy", { id, gold: 2 ** 60 });
+      call.send("f", "g", "m");
+      return slow;
+    }),
+    pack: read("any", () => JSON.stringify({ id }, (_, v) => (typeof v === "bigint" ? `${v}` : v))),
+    copy: read("any", () => JSON.parse(JSON.stringify({ id }))),
+    overflow: write("any", (call) => {
+      call.add("n", Number.MAX_SAFE_INTEGER);
+      try {
+        call.add("n", 100);
+      } catch {}
+    }),
+    logCycle: read("any", () => {
+      const loop: unknown[] = [];
+      loop.push(loop);
+      console.log(loop);
+    }),
+  },
+});
