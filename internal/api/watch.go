@@ -94,9 +94,7 @@ func (w *watch) push(reply call.Reply) (starved bool) {
 		return false
 	}
 	if digest := w.socket.server.watches.digestOf(reply.Result); w.last == nil || digest != *w.last {
-		w.socket.mu.Lock()
-		noRoom := w.socket.offer(new(record.Answer(w.tag, reply)))
-		if w.socket.mu.Unlock(); noRoom != nil {
+		if w.offer(reply) != nil {
 			return true
 		}
 		w.last = &digest
@@ -106,6 +104,17 @@ func (w *watch) push(reply call.Reply) (starved bool) {
 		w.Session = reply.Session
 	}
 	return false
+}
+
+// offer drops the result of a watch that has been cancelled, since its tag may mean another by now.
+func (w *watch) offer(reply call.Reply) (noRoom *call.Error) {
+	k := w.socket
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.watches[w.tag] != w {
+		return nil
+	}
+	return k.offer(new(record.Answer(w.tag, reply)))
 }
 
 // restingWatches are those between two reads. They all read again in one turn, so that the node can share their reads. Turns own it.
