@@ -16,6 +16,8 @@ type Order struct {
 	Firm bool
 	// GivenUp says that the client no longer wants the write, only to be sure that it can't land later.
 	GivenUp bool
+	// CallOff, with GivenUp, has even a causal group fence the call off and not run it. So any write's method will do, and no argument is needed.
+	CallOff bool
 	// Read, with no Nonce, says that the client takes the call for a read, and has given it no place. If it is a write, it is out of turn.
 	Read bool
 }

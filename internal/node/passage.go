@@ -90,7 +90,7 @@ func (n *Node) newTrip() *trip {
 }
 
 func (t *trip) start() {
-	if !t.node.copies.Has(t.group) {
+	if !t.node.copies.Has(t.group) || t.call.Order.CallOff {
 		t.toOwner()
 		return
 	}

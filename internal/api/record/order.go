@@ -12,7 +12,7 @@ func (c *codec) order(o *call.Order) {
 		return
 	}
 	c.flag(&o.Firm)
-	c.flag(&o.GivenUp)
+	c.givenUp(o)
 	count := uint64(len(o.After))
 	if number(c, &count); count > call.MaxAfter {
 		c.data, c.short = nil, true
@@ -24,6 +24,19 @@ func (c *codec) order(o *call.Order) {
 	for i := range o.After {
 		c.text(&o.After[i].ID)
 		number(c, &o.After[i].Nonce)
+	}
+}
+
+// givenUp is 1 for a call that is given up, and 2 if it is also called off.
+func (c *codec) givenUp(o *call.Order) {
+	var n uint64
+	if o.CallOff {
+		n = 2
+	} else if o.GivenUp {
+		n = 1
+	}
+	if number(c, &n); c.reading {
+		o.GivenUp, o.CallOff = n != 0, n == 2
 	}
 }
 

@@ -18,8 +18,8 @@ func (s *Server) answerUnlessInTurn(g *group, c *route.Call) bool {
 		a := s.answer(g)
 		a.Err = refusalOf(c, err)
 		s.replyAfterRead(g, c, core.Committed, a)
-	// A causal site may have run it and shown it to others, so it can't be called off. It runs now, and that site's run becomes a repeat.
-	case c.Order.GivenUp && g.Header.Level != call.Causal:
+	// A causal site may have run it and shown it to others, so it runs now, and that site's run becomes a repeat. A call-off waits for the sites instead.
+	case c.Order.GivenUp && (g.Header.Level != call.Causal || c.Order.CallOff):
 		s.fence(g, c, call.Errorf(call.Timeout, "the write was given up before it ran"))
 	default:
 		return false
