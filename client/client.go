@@ -38,10 +38,10 @@ type Client struct {
 	roundTrip time.Duration // smoothed
 	budget    budget
 	unsaved   int
-	refused   error // for Flush to report
-	travelled bool  // its cell has changed, and no entry there has been told
-	unheeded  bool  // a notice has come since it last steered
-	closing   bool  // only unsaved writes are still sent
+	refused   []*Error // for Flush to report
+	travelled bool     // its cell has changed, and no entry there has been told
+	unheeded  bool     // a notice has come since it last steered
+	closing   bool     // only unsaved writes are still sent
 	closed    bool
 	started   uint64 // counts calls
 	names     []*Names

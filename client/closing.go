@@ -93,6 +93,7 @@ func (c *Client) drain() error {
 		if g.unsaved == nil {
 			continue
 		}
+		g.unsaved.end()
 		for _, w := range g.unsaved.writes {
 			request := w.request
 			request.Timeout, request.Once = 0, false

@@ -37,8 +37,9 @@ type Entry = schema.Entry
 // Request is one call.
 type Request struct {
 	Function, Group, Method string
-	Argument                []byte // must not change until the call ends
+	Argument                []byte // copied when the call starts
 	// ID makes a write apply at most once. Leave it empty, unless this repeats an earlier call.
+	// That call may count, so any error of a call with an ID, other than Conflict, is MaybeApplied.
 	ID      string
 	Timeout time.Duration // for all attempts together; zero means 5 s
 	Once    bool          // make a single attempt
@@ -73,7 +74,7 @@ type Attempt struct {
 	Err            *Error
 }
 
-// Error is a refusal or a failure. Its MaybeApplied is false only if none of the call's attempts has changed state or ever will.
+// Error is a refusal or a failure. Its MaybeApplied is false only if no attempt under the call's ID has changed state or ever will.
 type Error = call.Error
 
 // Code is the kind of an Error.

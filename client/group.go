@@ -27,6 +27,7 @@ type group struct {
 	unsaved     *unsavedWrites
 	passes      uint64 // over unsaved writes, that have ended
 	line        line
+	level       Level // zero until an answer has told it
 	causal      bool
 	tied        bool // other entries may be unable to meet the token
 	followed    bool
@@ -44,8 +45,11 @@ func (c *Client) group(name call.Group) *group {
 	return g
 }
 
+func (g *group) ownerRunsWrites() bool { return g.level == Strict || g.level == Bounded }
+
 // absorb takes in what a reply says about its group.
 func (c *Client) absorb(g *group, a *attempt, reply *call.Reply, from *connection) {
+	g.level = cmp.Or(reply.Level, g.level)
 	if reply.Err != nil && reply.Err.Code == SessionBehind {
 		g.tied = true
 		return

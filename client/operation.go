@@ -41,6 +41,7 @@ type operation struct {
 	lastError *Error
 	mintedAt  int64 // the clock's setting when the ID was made; zero for the caller's own ID
 	maybe     bool  // an attempt that has ended may have changed state
+	reused    bool  // so may an earlier call under the caller's own ID, here or through another Client
 	repaired  bool  // the group's unsaved writes have been sent again for it, since its session was lost
 	rewound   bool  // a watch's session was lost, and it has yet to say so
 	resumed   bool  // a watch has had a result
@@ -68,6 +69,8 @@ type attempt struct {
 }
 
 func (c *Client) start(op *operation) {
+	op.request.Argument = slices.Clone(op.request.Argument) // an attempt may outlive its call
+	op.reused = op.request.ID != ""
 	c.mu.Lock()
 	defer c.unlock()
 	if c.heed(); !c.enlist(op) {
@@ -148,7 +151,9 @@ func (op *operation) send(r *route, session string) {
 		Group: req.group(), Method: req.Method, Argument: req.Argument, ID: req.ID, FreshID: op.fresh(), Session: session,
 		Sent: c.pool.web.clock.now(), Resumed: op.resumed, Bulk: req.Bulk,
 	}}
-	a.request.Order, _ = op.order()
+	if a.request.Order, _ = op.order(); op.callOff && !op.group.ownerRunsWrites() {
+		a.session, a.request.Session = "", "" // it changes nothing, so no past need hold it up
+	}
 	if !a.watching {
 		a.request.Timeout = min(max(op.deadline.Sub(now), time.Millisecond), call.MaxTimeout)
 	}
@@ -272,18 +277,28 @@ func (a *attempt) answer(reply call.Reply, from *connection) {
 func (op *operation) receive(a *attempt, got call.Reply, from *connection) {
 	c, now := op.client, time.Now()
 	reply := Reply{Reply: got, ID: a.request.ID, Entry: a.link.label(), Attempts: op.attempts}
-	calledOff := op.givenUp && got.Err == nil && got.Saved == 0
-	if c.onAttempt != nil && !calledOff {
+	if c.onAttempt != nil && !op.calledOff(&got) {
 		report := Attempt{Request: op.request, Session: a.request.Session, Entry: reply.Entry, Began: op.began, Sent: a.sent, Received: now, Late: op.finished, Resend: op.resend != nil || op.givenUp, Reply: reply, Err: got.Err}
 		report.Request.ID = a.request.ID
 		c.later(func() { c.onAttempt(report) })
 	}
 	c.judge(a, got.Err, from != nil, now)
+	if got.Saved == SavedLocal && op.before != nil {
+		op.early = func() { op.take(a, reply, from) }
+	} else {
+		op.take(a, reply, from)
+	}
+}
+
+// take acts on an attempt's answer.
+func (op *operation) take(a *attempt, reply Reply, from *connection) {
+	c, got, now := op.client, &reply.Reply, time.Now()
 	i := slices.Index(op.open, a)
 	if op.finished || i < 0 {
 		return
 	}
-	c.absorb(op.group, a, &got, from)
+	c.absorb(op.group, a, got, from)
+	op.noteSaved(a, got)
 	if a.watching && got.Err == nil {
 		reply.SessionLost = op.rewound
 		op.failures, op.rewound, op.repaired, op.resumed = 0, false, false, true
@@ -295,7 +310,7 @@ func (op *operation) receive(a *attempt, got call.Reply, from *connection) {
 		op.refused(a, &reply)
 		return
 	}
-	if !calledOff {
+	if !op.calledOff(got) {
 		c.pool.methods.learn(&op.request, got.Saved != 0)
 	}
 	for _, loser := range op.open {
@@ -386,7 +401,7 @@ func (op *operation) curable(err *Error) bool {
 	case BadRequest, RequestExpired:
 		// The ID may have come from a clock that has since been found wrong. While it has had no effect, another can replace it.
 		drift := time.Duration(web.clock.startMs.Load()-op.mintedAt) * time.Millisecond
-		if op.mintedAt != 0 && drift.Abs() > 10*time.Second && !op.maybe && len(op.open) == 0 {
+		if op.mintedAt != 0 && drift.Abs() > 10*time.Second && !op.doubtful() {
 			op.mintID()
 			return true
 		}
@@ -402,6 +417,9 @@ func (op *operation) abandon() {
 	}
 }
 
+// doubtful reports whether an attempt may have run, or yet may: one that is still open, whatever the others were told.
+func (op *operation) doubtful() bool { return op.maybe || len(op.open) > 0 }
+
 func (op *operation) fail(err *Error) { op.failWith(nil, err) }
 
 func (op *operation) failWith(last *Reply, cause *Error) {
@@ -409,8 +427,8 @@ func (op *operation) failWith(last *Reply, cause *Error) {
 	if last != nil {
 		reply = *last
 	}
-	// An attempt that is still open may yet run, whatever the others were told.
-	reply.Err = &Error{Code: cause.Code, Detail: cause.Detail, RetryAfter: cause.RetryAfter, MaybeApplied: op.push == nil && (op.maybe || len(op.open) > 0)}
+	maybe := op.doubtful() || op.reused && cause.Code != Conflict
+	reply.Err = &Error{Code: cause.Code, Detail: cause.Detail, RetryAfter: cause.RetryAfter, MaybeApplied: op.push == nil && maybe}
 	op.finish(reply, reply.Err)
 }
 
@@ -429,5 +447,5 @@ func (op *operation) finish(reply Reply, err error) {
 	c.calls[op.index], last.index = last, op.index
 	c.calls = slices.Delete(c.calls, len(c.calls)-1, len(c.calls))
 	c.later(func() { op.done(reply, err) })
-	op.leave(reply.Err)
+	op.leave(&reply.Reply)
 }

@@ -21,6 +21,7 @@ const (
 //
 // Each is sent at once and names the one before, and the group refuses it unless that has run. It is then parked, and goes
 // again when that one has. A write that ends with its outcome unknown keeps its place, given up, until the group has settled it.
+// A local answer counts only at the head of the line, so the writes that a Client keeps come before all that are in it.
 type line struct {
 	last      *operation
 	wanted    int          // those not given up
@@ -31,15 +32,19 @@ type line struct {
 	held      *operation   // the first to wait although the call before it was under way
 	lastError *Error       // of any in the line
 	latest    uint64       // the serial of the last to join
+	saved     string       // covers the causal writes that were saved while others waited here, whose sessions lack them
 }
 
 // A place is an operation's in its line.
 type place struct {
 	before, behind *operation
-	nonce          uint64 // zero if it is in no line
-	sending        uint64 // of its last attempt
+	nonce          uint64     // zero if it is in no line
+	sending        uint64     // of its last attempt
+	lender         *operation // the later write whose method a call-off goes under
+	early          func()     // takes a local answer that has come before the call's turn
 	parked         bool
 	givenUp        bool
+	callOff        bool // it is given up, and asks only to be fenced off
 	asRead         bool // it has none, and so must not run as a write
 }
 
@@ -54,8 +59,6 @@ func (op *operation) takePlace(writes, known bool) {
 	l.latest = op.serial
 	if op.nonce = 1; op.mintedAt == 0 {
 		op.nonce += rand.Uint64N(1 << 48)
-		// It may repeat a call whose outcome is still unknown.
-		op.maybe = slices.ContainsFunc(l.givenUp, func(old *operation) bool { return old.request.ID == op.request.ID })
 	}
 	if op.before = l.last; l.last != nil {
 		l.last.behind = op
@@ -70,7 +73,7 @@ func (op *operation) takePlace(writes, known bool) {
 // order gives what the next attempt says of its place. A call with its caller's ID may be a repeat, whose record says
 // nothing of the calls before it, so those are named too.
 func (op *operation) order() (order call.Order, complete bool) {
-	order = call.Order{Read: op.asRead, Nonce: op.nonce, GivenUp: op.givenUp, Firm: op.givenUp || op.before != nil || op.behind != nil}
+	order = call.Order{Read: op.asRead, Nonce: op.nonce, GivenUp: op.givenUp, CallOff: op.callOff, Firm: op.givenUp || op.before != nil || op.behind != nil}
 	for earlier := op.before; earlier != nil; earlier = earlier.before {
 		if len(order.After) == call.MaxAfter {
 			return order, false
@@ -119,8 +122,24 @@ func (op *operation) noteSent(a *attempt) {
 }
 
 func (op *operation) release() {
-	if op != nil && op.parked && !op.finished && !op.client.closing && !op.awaitsTurn() {
+	if op == nil || op.finished || op.client.closing {
+		return
+	}
+	if take := op.early; take != nil && op.before == nil {
+		op.early = nil
+		take()
+	}
+	if op.parked && !op.finished && !op.awaitsTurn() {
 		op.try()
+	}
+}
+
+// noteSaved has the writes that are under way follow one that was saved, should they have to be sent again.
+func (op *operation) noteSaved(a *attempt, reply *call.Reply) {
+	l := &op.group.line
+	ran := reply.Saved == SavedYes || op.callOff && reply.Err != nil && reply.Err.Code == Conflict
+	if ran && reply.Level == Causal && (op.behind != nil || op.resend != nil && l.last != nil) {
+		l.saved = advance(l.saved, a.request.Session, reply.Session)
 	}
 }
 
@@ -137,7 +156,7 @@ func (op *operation) rejoin() {
 
 // fresh reports whether no write can have the call's ID, so that a copy may answer it as a read.
 func (op *operation) fresh() bool {
-	return op.mintedAt != 0 && (op.asRead || !op.maybe && len(op.open) == 0)
+	return op.mintedAt != 0 && (op.asRead || !op.doubtful())
 }
 
 // park takes in that an attempt was out of turn.
@@ -148,11 +167,12 @@ func (op *operation) park(a *attempt) {
 	}
 	op.client.pool.methods.learn(&op.request, true)
 	op.parked = true
+	op.client.settle(l)
 	op.release()
 }
 
 // leave takes a call that has ended out of its line, unless it may still take effect.
-func (op *operation) leave(err *Error) {
+func (op *operation) leave(end *call.Reply) {
 	c, l := op.client, &op.group.line
 	if op.nonce == 0 {
 		return
@@ -164,19 +184,16 @@ func (op *operation) leave(err *Error) {
 	}
 	before, behind := op.before, op.behind
 	op.before, op.behind = nil, nil
-	if op.unsettled(err) {
-		request := op.request
-		request.Argument, request.Timeout, request.Once = slices.Clone(request.Argument), 0, false
-		stub := &operation{request: request, mintedAt: op.mintedAt, serial: op.serial, done: func(Reply, error) {}, maybe: true, finished: true}
-		stub.place = place{nonce: op.nonce, givenUp: true}
+	if stub := op.standIn(end); stub != nil {
 		l.link(before, stub)
 		l.link(stub, behind)
 		l.givenUp = append(l.givenUp, stub)
+		op.lender.share(end.Err)
 		c.settle(l)
 		return
 	}
 	if l.link(before, behind); l.last == nil {
-		l.lastError, l.allowed = nil, 0
+		l.lastError, l.allowed, l.saved = nil, 0, ""
 	} else if l.allowed != 0 {
 		l.allowed += 2
 	}
@@ -184,18 +201,6 @@ func (op *operation) leave(err *Error) {
 	l.held = nil
 	behind.release()
 	held.release()
-}
-
-// unsettled reports whether a call that ends so could yet land behind a later one.
-func (op *operation) unsettled(err *Error) bool {
-	if err == nil || op.client.closing {
-		return false
-	}
-	if op.givenUp {
-		return op.curable(err)
-	}
-	writes, known := op.client.pool.methods.writes(&op.request)
-	return err.MaybeApplied && op.attempts > 0 && err.Code != RequestExpired && (writes || !known)
 }
 
 func (l *line) link(before, behind *operation) {
@@ -206,20 +211,6 @@ func (l *line) link(before, behind *operation) {
 		behind.before = before
 	} else {
 		l.last = before
-	}
-}
-
-// settle sends the given-up calls again, marked so, if any call waits behind them.
-func (c *Client) settle(l *line) {
-	if l.wanted == 0 || c.closing {
-		return
-	}
-	for _, op := range slices.Clone(l.givenUp) {
-		if op.client == nil {
-			if op.finished = false; c.enlist(op) {
-				op.try()
-			}
-		}
 	}
 }
 

@@ -2,8 +2,6 @@ package client
 
 import (
 	"cmp"
-	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -23,7 +21,7 @@ const (
 type unsavedWrite struct {
 	request    Request
 	serial     uint64   // of its call
-	session    string   // as first sent: what the write depends on
+	session    string   // what the write depends on
 	receipts   []string // the tokens of its local answers, one for each connection
 	link       *link    // where it is held
 	connection *connection
@@ -37,29 +35,33 @@ type unsavedWrites struct {
 	writes  []*unsavedWrite
 	waiting []*operation
 	passing bool
-	urgent  bool        // someone waits for them to be saved
-	triedAt *link       // in the last pass
-	timer   *time.Timer // for the next pass that no call asks for
-	saved   chan struct{}
+	urgent  bool          // someone waits for them to be saved
+	triedAt *link         // in the last pass
+	timer   *time.Timer   // for the next pass that no call asks for
+	over    chan struct{} // closed when all are saved, or the Client has closed
 }
 
 // keep remembers a write that was saved only locally.
 func (c *Client) keep(op *operation, a *attempt, token string, from *connection) {
 	g := op.group
 	if g.unsaved == nil {
-		g.unsaved = &unsavedWrites{saved: make(chan struct{})}
+		g.unsaved = &unsavedWrites{over: make(chan struct{})}
 		g.unsaved.timer = time.AfterFunc(resendEvery, func() { c.resendUnasked(g) })
 	}
 	u := g.unsaved
 	i := slices.IndexFunc(u.writes, func(w *unsavedWrite) bool { return w.request.ID == op.request.ID })
 	if i < 0 {
 		request := op.request
-		request.Argument, request.Timeout, request.Once = slices.Clone(request.Argument), resendWithin, true
-		// Answers may come in another order than their calls.
+		request.Timeout, request.Once = resendWithin, true
+		past := a.request.Session
+		if op.nonce != 0 && g.line.saved != "" {
+			past = advance(past, "", g.line.saved)
+		}
+		// Unordered writes may be answered in another order than their calls.
 		for i = len(u.writes); i > 0 && u.writes[i-1].serial > op.serial; {
 			i--
 		}
-		u.writes = slices.Insert(u.writes, i, &unsavedWrite{request: request, serial: op.serial, session: a.request.Session})
+		u.writes = slices.Insert(u.writes, i, &unsavedWrite{request: request, serial: op.serial, session: past})
 		c.unsaved++
 	}
 	w := u.writes[i]
@@ -67,6 +69,11 @@ func (c *Client) keep(op *operation, a *attempt, token string, from *connection)
 		w.receipts = append(w.receipts, session.ReceiptMark+token)
 	}
 	w.link, w.connection = a.link, from
+}
+
+func (u *unsavedWrites) end() {
+	u.timer.Stop()
+	close(u.over)
 }
 
 func (u *unsavedWrites) allAt(r *route) bool {
@@ -134,6 +141,7 @@ func (c *Client) resend(g *group, l *link, i int, previous string) {
 		defer c.unlock()
 		i := slices.Index(u.writes, w)
 		switch {
+		case c.closed:
 		case reply.Err != nil && reply.Err.Code == SessionLost && reply.Session != w.session:
 			w.session = reply.Session // what it had seen is gone, but the write itself must not be
 			c.resend(g, l, i, "")
@@ -142,13 +150,13 @@ func (c *Client) resend(g *group, l *link, i int, previous string) {
 		case reply.Saved == SavedLocal:
 			c.resend(g, l, i+1, reply.Session)
 		default: // saved, or refused for good: if the first site's disk survives, it counts all the same
-			if reply.Err != nil && c.refused == nil {
-				c.refused = &Error{Code: reply.Err.Code, MaybeApplied: true, Detail: fmt.Sprintf("write %s to %v, saved only locally, was refused when sent again: %s", w.request.ID, w.request.group(), reply.Err.Detail)}
+			if reply.Err != nil {
+				c.refused = append(c.refused, call.Errorf(reply.Err.Code, "write %s to %v, saved only locally, was refused when sent again: %s", w.request.ID, w.request.group(), reply.Err.Detail))
 			}
 			u.writes = slices.Delete(u.writes, i, i+1)
 			c.unsaved--
-			if i < len(u.writes) && reply.Session != "" { // for a later pass, which will begin without this write
-				u.writes[i].session = advance(u.writes[i].session, "", reply.Session)
+			if before := cmp.Or(reply.Session, w.session); i < len(u.writes) && before != "" { // for a later pass, which will begin without this write
+				u.writes[i].session = advance(u.writes[i].session, "", before)
 			}
 			c.resend(g, l, i, cmp.Or(reply.Session, previous))
 		}
@@ -170,8 +178,7 @@ func (c *Client) endPass(g *group, l *link, failure *Error) {
 		g.passes++
 	}
 	if len(u.writes) == 0 {
-		u.timer.Stop()
-		close(u.saved)
+		u.end()
 		g.unsaved = nil
 	} else {
 		u.timer.Reset(resendEvery)
@@ -210,52 +217,4 @@ func (op *operation) recoverSession(a *attempt, remains string) bool {
 	g.session = advance(g.session, a.session, remains)
 	op.rewound = op.push != nil
 	return op.rewound
-}
-
-// Unsaved counts the writes that are so far held only by a cut-off site and this Client.
-func (c *Client) Unsaved() int {
-	c.mu.Lock()
-	defer c.unlock()
-	return c.unsaved
-}
-
-// Flush waits until the writes that are unsaved now have been saved.
-// It reports the first such write since the last Flush that was refused when sent again, and so may be lost.
-func (c *Client) Flush(ctx context.Context) error {
-	if !c.awaitSaved(ctx) {
-		return ctx.Err()
-	}
-	c.mu.Lock()
-	defer c.unlock()
-	if c.closed && c.unsaved > 0 {
-		return errClosed()
-	}
-	return c.takeRefusal()
-}
-
-func (c *Client) awaitSaved(ctx context.Context) bool {
-	c.mu.Lock()
-	var awaited []chan struct{}
-	for _, g := range c.groups {
-		if g.unsaved != nil && !c.closed {
-			awaited = append(awaited, g.unsaved.saved)
-			g.unsaved.urgent = true
-			g.unsaved.timer.Reset(0)
-		}
-	}
-	c.unlock()
-	for _, saved := range awaited {
-		select {
-		case <-saved:
-		case <-ctx.Done():
-			return false
-		}
-	}
-	return true
-}
-
-func (c *Client) takeRefusal() error {
-	refused := c.refused
-	c.refused = nil
-	return refused
 }

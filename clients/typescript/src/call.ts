@@ -1,5 +1,5 @@
 import type { Connection } from "./connection.js";
-import { SessionLost, TagalongError } from "./error.js";
+import { isSessionLost, TagalongError } from "./error.js";
 import type { Holder, Place } from "./line.js";
 import type { Link } from "./link.js";
 import { type Context, Operation } from "./operation.js";
@@ -9,7 +9,10 @@ import { type Reply, replyOf } from "./reply.js";
 import { Condition } from "./routes.js";
 
 export interface CallOptions {
-  /** Makes a write apply at most once. Leave it out, unless this repeats an earlier call. */
+  /**
+   * Makes a write apply at most once. Leave it out, unless this repeats an earlier call.
+   * That call may count, so any error but `conflict` then says `applied: "unknown"`.
+   */
   readonly id?: string | undefined;
   /** For all attempts together. The default is 5,000. */
   readonly timeoutMs?: number;
@@ -55,11 +58,13 @@ export class Call<T> extends Operation implements Holder {
   #asRead = false;
   /** Attempts that may have changed state, or yet may. */
   #doubtful = 0;
+  /** Of a call-off's method. */
+  #lender: Holder | undefined;
 
   constructor(
     context: Context,
     past: Past,
-    private readonly method: string,
+    readonly method: string,
     private readonly argument: Uint8Array,
     options: CallOptions,
     private readonly resolve: (reply: Reply<T>) => void,
@@ -86,6 +91,10 @@ export class Call<T> extends Operation implements Holder {
     return this.#open.size > 0;
   }
 
+  get writes(): boolean {
+    return this.context.writes.get(this.#kind) === true;
+  }
+
   override start(): void {
     const { pausedUntil } = this.past;
     const writes = this.context.writes.get(this.#kind);
@@ -102,7 +111,6 @@ export class Call<T> extends Operation implements Holder {
     const { line } = this.past;
     this.#asRead = writes === false;
     if (this.#asRead || this.#unordered) return;
-    if (!this.fresh && line.doubts(this.#id)) this.#doubtful++;
     this.#place = line.join(this, this.#serial, !writes);
   }
 
@@ -199,7 +207,9 @@ export class Call<T> extends Operation implements Holder {
     // One that was given up is answered as a read is, unless it has run.
     if (answer.saved || !this.#place?.givenUp) this.context.writes.set(this.#kind, !!answer.saved);
     this.finish();
-    this.#place?.leave();
+    // A deploy may yet turn another attempt of a read into a write.
+    if (!answer.saved && !this.#place?.givenUp && this.#doubtful > 1 && this.past.ownerRunsWrites) this.#giveUp();
+    else this.#place?.leave();
     this.resolve(replyOf(answer, this.#id, link.label, this.#attempts));
     const { routes } = this.context;
     routes.trust(link, performance.now() - askedAt);
@@ -218,14 +228,16 @@ export class Call<T> extends Operation implements Holder {
       // A copy may answer a read only if no write can have its ID.
       freshId: this.fresh && (this.#asRead || (this.#doubtful === 0 && !this.#place?.givenUp)),
       order: this.#asRead ? ("read" as const) : sending?.order,
-      session: this.past.session,
+      // A call-off changes nothing, so no past need hold it up.
+      session: this.#place?.callOff && !this.past.ownerRunsWrites ? "" : this.past.session,
       timeoutMs: Math.ceil(Math.min(Math.max(this.deadline - performance.now(), 1), longestAttemptMs)),
     };
     this.#attempts++;
     this.#doubtful++;
     const answer = await connection.call(request);
+    if (!this.finished && !(answer instanceof TagalongError) && answer.saved === "local") await this.#place?.head();
     if (this.finished) return answer;
-    this.past.absorb(request, answer, link, connection, this.#serial);
+    this.past.absorb(request, answer, link, connection, this.#place ?? { serial: this.#serial });
     if (!(answer instanceof TagalongError)) return answer;
     if (this.#changedNothing(answer)) this.#doubtful--;
     if (answer.code === "out_of_turn") {
@@ -234,7 +246,7 @@ export class Call<T> extends Operation implements Holder {
       sending?.park();
       return again;
     }
-    if (answer instanceof SessionLost) {
+    if (isSessionLost(answer)) {
       if (this.mayRepair(request.session, passes)) return again;
       // The call behind one that was given up will be told.
       if (!this.#place?.givenUp) this.past.rewind(request.session, answer);
@@ -265,30 +277,52 @@ export class Call<T> extends Operation implements Holder {
     if (this.lastError?.code !== "overloaded") this.context.budget.earn();
   }
 
-  protected fail(error: TagalongError): void {
+  fail(error: TagalongError): void {
+    if (this.finished) return;
     const place = this.#place;
     this.finish();
-    if (place && this.#couldLandLater(error)) place.giveUp(() => this.#settle(place));
+    if (place?.givenUp && !this.context.closing && (isBarred(error) || error.code === "session_lost")) {
+      place.callOff = true;
+      if (isBarred(error)) this.#lender?.fail(error);
+      this.#giveUp();
+    } else if (this.#couldLandLater(error)) this.#giveUp();
     else place?.leave();
     const id = this.fresh && this.#attempts === 0 ? undefined : this.#id;
-    this.reject(
-      new TagalongError(error.code, error.detail, this.#doubtful > 0 ? "unknown" : "no", id, error.retryAfterMs),
-    );
+    const doubtful = this.#doubtful > 0 || (!this.fresh && error.code !== "conflict");
+    this.reject(new TagalongError(error.code, error.detail, doubtful ? "unknown" : "no", id, error.retryAfterMs));
   }
 
   #couldLandLater(error: TagalongError): boolean {
     const { closing, tokens, writes } = this.context;
     if (closing) return false;
     if (this.#place?.givenUp) return tokens.curable(error);
-    const doubtful = this.#doubtful > 0 && this.#attempts > 0;
-    return doubtful && error.code !== "request_expired" && writes.get(this.#kind) !== false;
+    const mayWrite = writes.get(this.#kind) !== false || this.past.ownerRunsWrites;
+    return this.#doubtful > 0 && error.code !== "request_expired" && mayWrite;
   }
 
-  /** Sends the call again as given up, so that the group either shows that it has run or sees that it never will. */
+  #giveUp(): void {
+    const place = this.#place;
+    if (!place) return;
+    place.callOff ||= this.past.ownerRunsWrites;
+    place.giveUp(() => this.#settle(place));
+  }
+
+  /**
+   * Sends the call again as given up, so that the group either shows that it has run or sees that it never will.
+   * In a causal group that is the same write, since a site may have shown it to others. Otherwise, or if the write is
+   * now barred, it is a call-off: that has no argument, and never runs.
+   */
   #settle(place: Place): void {
-    const unheard = () => {};
-    const stub = new Call(this.context, this.past, this.method, this.argument, { id: this.#id }, unheard, unheard);
-    [stub.#place, stub.#serial, stub.fresh, place.holder] = [place, this.#serial, this.fresh, stub];
+    const [unheard, lender] = [() => {}, place.callOff ? place.lender : undefined];
+    const [method, argument] = lender ? [lender.method, new Uint8Array()] : [this.method, this.argument];
+    const stub = new Call(this.context, this.past, method, argument, { id: this.#id }, unheard, unheard);
+    [stub.#place, stub.#serial, stub.#lender, stub.fresh] = [place, this.#serial, lender, this.fresh];
+    place.holder = stub;
     stub.start();
   }
+}
+
+/** Whether a call's method is gone, or is no longer the caller's to call. */
+function isBarred({ code }: TagalongError): boolean {
+  return code === "forbidden" || code === "not_found";
 }

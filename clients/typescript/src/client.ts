@@ -8,10 +8,11 @@ import { Lifeline } from "./lifeline.js";
 import type { Entry } from "./link.js";
 import { type Names, SpareNames } from "./names.js";
 import type { Context } from "./operation.js";
-import { advance, Past } from "./past.js";
+import { Past } from "./past.js";
 import { type GroupName, outgoing } from "./records.js";
 import { checkNames, prepare, type Reply } from "./reply.js";
 import { Routes } from "./routes.js";
+import { advance } from "./session.js";
 import { type TokenSource, Tokens } from "./tokens.js";
 import { Watch, type WatchOptions } from "./watch.js";
 
@@ -35,7 +36,7 @@ export interface UnsavedWrite extends GroupName {
 export interface Closed {
   /** In order. They are lost if their site's disk is. */
   readonly unsaved: readonly UnsavedWrite[];
-  /** Set if one was refused for good when sent again, and `flush` has not said so. */
+  /** Names each that was refused for good when sent again, and that `flush` has not reported. */
   readonly refusal: TagalongError | undefined;
 }
 
@@ -182,7 +183,7 @@ export class Client {
     this.#finder.use(entries);
   }
 
-  /** Waits until no write is unsaved. Rejects if one was refused for good when sent again. */
+  /** Waits until no write is unsaved. Rejects if any was refused for good when sent again, and names them all. */
   async flush(signal?: AbortSignal): Promise<void> {
     await this.#awaitSaved(signal);
     const [refusal, unsaved] = [this.#takeRefusal(), this.unsaved];
@@ -207,11 +208,11 @@ export class Client {
     return { unsaved, refusal: this.#takeRefusal() };
   }
 
+  /** Gives one error for all the writes that are yet to be reported, with the code and the ID of the first. */
   #takeRefusal(): TagalongError | undefined {
-    const past = [...this.#pasts.values()].find((past) => past.refusal);
-    const refusal = past?.refusal;
-    if (past) past.refusal = undefined;
-    return refusal;
+    const all = [...this.#pasts.values()].flatMap((past) => past.refusals.splice(0));
+    const detail = all.map((refusal) => refusal.detail).join("\n");
+    return all[0] && new TagalongError(all[0].code, detail, "unknown", all[0].id);
   }
 
   #awaitSaved(signal: AbortSignal | undefined): Promise<void> {

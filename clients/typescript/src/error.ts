@@ -1,3 +1,5 @@
+import type { Consistency } from "./records.js";
+
 /** The codes of the HTTP API, `unavailable` (no answer came from an entry) and `cancelled` (by a signal or by `close`). */
 export type ErrorCode =
   | "bad_request"
@@ -25,7 +27,7 @@ export class TagalongError extends Error {
   constructor(
     readonly code: ErrorCode,
     readonly detail: string,
-    /** `"no"` only if none of the call's attempts has changed state or ever will. */
+    /** `"no"` only if no attempt under the call's ID has changed state or ever will. */
     readonly applied: "no" | "unknown" = "no",
     /** The call's request ID, if it was ever sent. Pass it as `id` to repeat the call safely. */
     readonly id?: string,
@@ -36,16 +38,24 @@ export class TagalongError extends Error {
   }
 }
 
-/** An entry's word that a session names a write which is gone. */
-export class SessionLost extends TagalongError {
+/** An error as an entry gave it. It may show the group's state, as a result does. */
+export class Refusal extends TagalongError {
   constructor(
+    code: ErrorCode,
     detail: string,
     applied: "no" | "unknown",
-    /** The session without what is gone. */
-    readonly remains: string,
+    readonly consistency: Consistency | undefined,
+    /** After `session_lost`, the session without what is gone. */
+    readonly session: string,
+    retryAfterMs: number,
   ) {
-    super("session_lost", detail, applied);
+    super(code, detail, applied, undefined, retryAfterMs);
   }
+}
+
+/** Whether an answer says that its session names a write which is gone. */
+export function isSessionLost(answer: unknown): answer is Refusal & { code: "session_lost" } {
+  return answer instanceof Refusal && answer.code === "session_lost";
 }
 
 const passing: ReadonlySet<ErrorCode> = new Set([

@@ -1,5 +1,6 @@
 import type { TagalongError } from "./error.js";
 import type { Earlier, Order } from "./records.js";
+import { advance } from "./session.js";
 
 /** How many earlier calls one attempt may name. */
 const maxAfter = 32;
@@ -15,6 +16,10 @@ export interface Holder {
   readonly fresh: boolean;
   /** An attempt of it awaits an answer. */
   readonly underWay: boolean;
+  readonly method: string;
+  /** Its method is known to write. */
+  readonly writes: boolean;
+  fail(error: TagalongError): void;
   step(): void;
 }
 
@@ -23,6 +28,7 @@ export interface Holder {
  *
  * Each is sent at once and names the one before, and the group refuses it unless that has run. It is then parked, and goes
  * again when that one has. A write that ends with its outcome unknown keeps its place, given up, until the group has settled it.
+ * A `local` answer counts only at the head of the line, so the writes that a client keeps come before all that are in it.
  */
 export class Line {
   last: Place | undefined;
@@ -38,6 +44,8 @@ export class Line {
   allowed = Infinity;
   /** Those that wait although the call before them is under way. */
   readonly held = new Set<Place>();
+  /** Those that have been sent. */
+  readonly sent = new Set<Place>();
   /** The serial of the last call to join. */
   latest = 0;
   /** Of any call in the line. */
@@ -46,38 +54,46 @@ export class Line {
   /** A call that may be a read doesn't wait at first: writes may be out of service while it is not. */
   join(holder: Holder, serial: number, mayRead: boolean): Place {
     this.latest = serial;
-    this.last = new Place(this, holder, !mayRead || this.givenUp.size >= maxGivenUp);
+    this.last = new Place(this, holder, serial, !mayRead || this.givenUp.size >= maxGivenUp);
     this.wanted++;
     this.settle();
     return this.last;
   }
 
-  /** Whether a call under this ID was given up, and its outcome is still unknown. */
-  doubts(id: string): boolean {
-    return [...this.givenUp.keys()].some((place) => place.holder.id === id);
+  /** Has the later writes that are under way follow one that was saved, should they have to be sent again. */
+  noteSaved(serial: number, carried: string, token: string): void {
+    for (const place of this.sent) if (place.serial > serial) place.follows = advance(place.follows, carried, token);
   }
 
   /** Sends the given-up calls again, marked so, if any call waits behind them. */
   settle(): void {
-    for (const [place, resend] of this.wanted > 0 ? [...this.givenUp] : []) {
+    for (const place of this.wanted > 0 ? [...this.givenUp.keys()] : []) {
+      const resend = this.givenUp.get(place);
+      if (!resend || (place.callOff && !place.lender)) continue;
       this.givenUp.set(place, undefined);
-      resend?.();
+      resend();
     }
   }
 }
 
 /** One call's place in a line. */
 export class Place {
+  /** It is given up, and asks only to be fenced off. */
+  callOff = false;
+  /** The tokens of earlier writes that were saved after this one was sent, and so aren't in its session. */
+  follows = "";
   readonly #nonce: number;
   #before: Place | undefined;
   #behind: Place | undefined;
   #parked: boolean;
   /** Of its last attempt. */
   #sending = 0;
+  readonly #awaitingHead: (() => void)[] = [];
 
   constructor(
     private readonly line: Line,
     public holder: Holder,
+    readonly serial: number,
     parked: boolean,
   ) {
     this.#nonce = holder.fresh ? 1 : 1 + Math.floor(Math.random() * 2 ** 48);
@@ -92,6 +108,18 @@ export class Place {
   /** Whether a later write has been refused for want of this one. */
   get overtaken(): boolean {
     return this.#behind !== undefined && this.#sending <= this.line.brokenAt;
+  }
+
+  /** A write that waits for this call. A call-off goes under its method, since a deploy may have taken its own away. */
+  get lender(): Holder | undefined {
+    let later = this.#behind;
+    while (later && (later.givenUp || !later.holder.writes)) later = later.#behind;
+    return later?.holder;
+  }
+
+  /** Ends when no call is before this one, or it has left. */
+  head(): Promise<void> | undefined {
+    return this.#before && new Promise((resolve) => this.#awaitingHead.push(resolve));
   }
 
   /** Why it has had to wait, if it does. */
@@ -113,16 +141,18 @@ export class Place {
 
   /** Gives what an attempt says of its place, and a way to tell that it was out of turn. */
   send(): { order: Order; park(): void } {
-    const { line, givenUp } = this;
+    const { line, givenUp, callOff } = this;
     const sending = ++line.sendings;
     this.#sending = sending;
+    line.sent.add(this);
     this.#behind?.release();
     const after = this.#named().map((place): Earlier => ({ id: place.holder.id, nonce: place.#nonce }));
     return {
-      order: { nonce: this.#nonce, firm: givenUp || !!(this.#before ?? this.#behind), givenUp, after },
+      order: { nonce: this.#nonce, firm: givenUp || !!(this.#before ?? this.#behind), givenUp, callOff, after },
       park: () => {
         if (sending > line.brokenAt) [line.brokenAt, line.allowed] = [line.sendings, line.sendings + firstWindow];
         this.#parked = true;
+        line.settle();
       },
     };
   }
@@ -138,6 +168,8 @@ export class Place {
   leave(): void {
     const [line, before] = [this.line, this.#before];
     if (!line.givenUp.delete(this)) line.wanted--;
+    line.sent.delete(this);
+    this.#endWaitForHead();
     if (before) before.#behind = this.#behind;
     if (this.#behind) this.#behind.#before = before;
     else line.last = before;
@@ -148,7 +180,12 @@ export class Place {
   }
 
   private release(): void {
+    if (!this.#before) this.#endWaitForHead();
     if (this.#parked) queueMicrotask(() => this.holder.step());
+  }
+
+  #endWaitForHead(): void {
+    for (const resolve of this.#awaitingHead.splice(0)) resolve();
   }
 
   /** A call with its caller's ID may be a repeat, whose record says nothing of the calls before it, so those are named too. */

@@ -1,8 +1,9 @@
 import type { Connection } from "./connection.js";
-import { SessionLost, TagalongError } from "./error.js";
+import { isSessionLost, Refusal, TagalongError } from "./error.js";
 import { Line } from "./line.js";
 import type { Link } from "./link.js";
-import type { Answer, GroupName, Request } from "./records.js";
+import type { Answer, Consistency, GroupName, Request } from "./records.js";
+import { advance } from "./session.js";
 import type { Tokens } from "./tokens.js";
 
 const resendWithinMs = 1000;
@@ -12,7 +13,7 @@ const maxReceipts = 8;
 
 /** A write that a cut-off site acknowledged alone, and that would be lost with that site's disk. */
 interface UnsavedWrite {
-  /** As first sent, with the session that it depends on. */
+  /** With the session that it depends on. */
   request: Request;
   /** Rises with each call that the client starts. */
   readonly serial: number;
@@ -23,23 +24,26 @@ interface UnsavedWrite {
   lastAt?: Connection | undefined;
 }
 
-interface Caller {
-  step(): void;
+/** The call that an answer is for. */
+interface Origin {
+  readonly serial: number;
+  readonly follows?: string;
+  readonly callOff?: boolean;
 }
 
-/** Updates a set of tokens. A reply's token covers those that its call carried, but not those of calls that ran beside it. */
-export function advance(held: string, carried: string, got: string): string {
-  const covered = ["", got, ...carried.split(",")];
-  return [...held.split(",").filter((token) => !covered.includes(token)), got].join(",");
+const unordered: Origin = { serial: Infinity };
+
+interface Caller {
+  step(): void;
 }
 
 async function sendAgain(write: UnsavedWrite, previous: string, connection: Connection): Promise<[Request, Answer]> {
   const session = previous ? advance(write.request.session, "", previous) : write.request.session;
   const request = { ...write.request, session: [session, ...write.receipts].join(",") };
   const answer = await connection.call(request);
-  if (!(answer instanceof SessionLost) || answer.remains === session) return [request, answer];
+  if (!isSessionLost(answer) || answer.session === session) return [request, answer];
   // What it had seen is gone, but the write itself must not be.
-  write.request = { ...write.request, session: answer.remains };
+  write.request = { ...write.request, session: answer.session };
   return sendAgain(write, "", connection);
 }
 
@@ -57,12 +61,12 @@ export class Past {
   readonly unsaved: UnsavedWrite[] = [];
   /** How often they have all been sent again. */
   passes = 0;
-  /** Why a write was given up, until `flush` has reported it. */
-  refusal: TagalongError | undefined;
+  /** Of the writes that were refused when sent again, until `flush` has reported them. */
+  readonly refusals: TagalongError[] = [];
   /** The entry that gave a causal group's last token. */
   #site: Link | undefined;
   #tied = false;
-  #strict = false;
+  #consistency: Consistency | undefined;
   readonly #running = new Set<Caller>();
   readonly #queued = new Set<Caller>();
   readonly #passes = new WeakMap<Connection, Promise<TagalongError | undefined>>();
@@ -77,9 +81,13 @@ export class Past {
     return this.#tied ? this.#site : undefined;
   }
 
+  get ownerRunsWrites(): boolean {
+    return this.#consistency === "strict" || this.#consistency === "bounded";
+  }
+
   /** Reports whether a call may be sent. If not, it is stepped when its turn comes. */
   admit(call: Caller): boolean {
-    if (this.#strict || this.#running.size < maxSideBySide) this.#running.add(call);
+    if (this.#consistency === "strict" || this.#running.size < maxSideBySide) this.#running.add(call);
     if (this.#running.has(call)) this.#queued.delete(call);
     else this.#queued.add(call);
     return this.#running.has(call);
@@ -95,38 +103,42 @@ export class Past {
   }
 
   /** Takes in what an answer says about the group. */
-  absorb(request: Request, answer: Answer, link: Link, connection: Connection, serial = Infinity): void {
-    if (answer instanceof TagalongError) {
-      this.#tied ||= answer.code === "session_behind";
-      return;
-    }
-    this.#strict = answer.consistency === "strict";
-    let kept = answer.saved === "local" ? this.unsaved.find((write) => write.request.id === request.id) : undefined;
+  absorb(request: Request, answer: Answer, link: Link, connection: Connection, origin = unordered): void {
+    if (answer instanceof TagalongError && !(answer instanceof Refusal)) return;
+    const [code, saved] = answer instanceof Refusal ? [answer.code] : [undefined, answer.saved];
+    this.#consistency = answer.consistency ?? this.#consistency;
+    this.#tied ||= code === "session_behind";
+    if (!answer.session || code === "session_behind" || code === "session_lost") return;
+    const kept = saved === "local" ? this.unsaved.find((write) => write.request.id === request.id) : undefined;
+    // A strict group's token is only a route.
+    if (answer.consistency === "strict") this.session = answer.session;
     // A write that is still where it was shows the player nothing, but its new token covers what others have written there since.
-    if (answer.session && kept?.lastAt !== connection) {
-      // A strict group's token is only a route.
-      this.session = this.#strict ? answer.session : advance(this.session, request.session, answer.session);
+    else if (kept?.lastAt !== connection) this.session = advance(this.session, request.session, answer.session);
+    if (answer.consistency !== "causal") return;
+    [this.causal, this.#site] = [true, link];
+    this.#tied = saved === "local" || connection.silent.has(connection.node);
+    if (saved === "yes" || (code === "conflict" && origin.callOff)) {
+      this.line.noteSaved(origin.serial, request.session, answer.session);
     }
-    if (answer.consistency === "causal") {
-      [this.causal, this.#site] = [true, link];
-      this.#tied = answer.saved === "local" || connection.silent.has(connection.node);
-    }
-    if (answer.saved === "local") {
-      if (!kept) {
-        const again = { ...request, timeoutMs: resendWithinMs, order: undefined };
-        kept = { request: again, serial, receipts: [], heldBy: new WeakSet() };
-        // Answers may come in another order than their calls.
-        this.unsaved.splice(this.unsaved.filter((write) => write.serial <= serial).length, 0, kept);
-      }
-      if (!kept.heldBy.has(connection) && kept.receipts.length < maxReceipts) kept.receipts.push(`~${answer.session}`);
-      kept.heldBy.add(connection);
-      kept.lastAt = connection;
-    }
+    if (saved !== "local") return;
+    const write = kept ?? this.#keep(request, origin);
+    if (!write.heldBy.has(connection) && write.receipts.length < maxReceipts) write.receipts.push(`~${answer.session}`);
+    write.heldBy.add(connection);
+    write.lastAt = connection;
+  }
+
+  #keep(sent: Request, { serial, follows = "" }: Origin): UnsavedWrite {
+    const session = advance(sent.session, "", follows);
+    const request = { ...sent, session, timeoutMs: resendWithinMs, order: undefined };
+    const write = { request, serial, receipts: [], heldBy: new WeakSet() };
+    // Unordered writes may be answered in another order than their calls.
+    this.unsaved.splice(this.unsaved.filter((other) => other.serial <= serial).length, 0, write);
+    return write;
   }
 
   /** Goes on without the writes that an entry has said are gone. */
-  rewind(carried: string, { remains }: SessionLost): void {
-    this.session = advance(this.session, carried, remains);
+  rewind(carried: string, { session }: Refusal): void {
+    this.session = advance(this.session, carried, session);
   }
 
   /** Has the unsaved writes sent again before the next call, wherever that goes. */
@@ -159,10 +171,11 @@ export class Past {
       const [request, answer] = await sendAgain(write, previous, connection);
       if (answer instanceof TagalongError) {
         if (this.tokens.curable(answer) || answer.code === "unauthenticated") return answer;
-        const detail = `a write saved only locally was refused when sent again: ${answer.detail}`;
-        this.refusal ??= new TagalongError(answer.code, detail, "unknown", request.id);
+        const which = `write ${request.id} to ${request.function}/${request.group}`;
+        const detail = `${which}, saved only locally, was refused when sent again: ${answer.detail}`;
+        this.refusals.push(new TagalongError(answer.code, detail, "unknown", request.id));
       } else {
-        this.absorb(request, answer, link, connection, write.serial);
+        this.absorb(request, answer, link, connection, write);
         previous = answer.session;
         if (answer.saved === "local" && this.isHeldBy(connection)) return;
         if (answer.saved === "local") continue;
@@ -173,9 +186,8 @@ export class Past {
       this.unsaved.splice(place, 1);
       const next = this.unsaved[place];
       // A later pass will begin without this write.
-      if (next && !(answer instanceof TagalongError)) {
-        next.request = { ...next.request, session: advance(next.request.session, "", answer.session) };
-      }
+      const before = answer instanceof TagalongError ? write.request.session : answer.session;
+      if (next) next.request = { ...next.request, session: advance(next.request.session, "", before) };
     }
     return;
   }

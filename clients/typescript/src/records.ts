@@ -1,6 +1,6 @@
 // The records of docs/websocket.md: those that a client writes, and those that it reads.
 
-import { type ErrorCode, SessionLost, TagalongError } from "./error.js";
+import { type ErrorCode, Refusal, type TagalongError } from "./error.js";
 
 export const subprotocol = "tagalong.v1";
 
@@ -25,6 +25,8 @@ export interface Order {
   readonly nonce: number;
   readonly firm: boolean;
   readonly givenUp: boolean;
+  /** It is given up, and asks only to be fenced off. */
+  readonly callOff: boolean;
   readonly after: readonly Earlier[];
 }
 
@@ -104,8 +106,14 @@ export function record(type: number, ...fields: Field[]): Uint8Array {
 
 function orderFields(order: Request["order"]): Field[] {
   if (!order || order === "read") return [0, order ? 1 : 0];
-  const { nonce, firm, givenUp, after } = order;
-  return [nonce, Number(firm), Number(givenUp), after.length, ...after.flatMap(({ id, nonce }) => [id, nonce])];
+  const { nonce, firm, givenUp, callOff, after } = order;
+  return [
+    nonce,
+    Number(firm),
+    callOff ? 2 : Number(givenUp),
+    after.length,
+    ...after.flatMap(({ id, nonce }) => [id, nonce]),
+  ];
 }
 
 const request = (type: number) => (tag: number, r: Request) =>
@@ -191,12 +199,11 @@ function readResult(r: Reader): Result {
 
 function readError(r: Reader): TagalongError {
   const applied = r.number() === 0 ? "no" : "unknown";
-  const [code, detail] = [r.text() as ErrorCode, r.text()];
-  if (code === "session_lost") return new SessionLost(detail, applied, r.text());
-  if (code !== "overloaded") return new TagalongError(code, detail, applied);
-  for (let i = 0; i < 2; i++) r.bytes(); // the session and the node
-  for (let i = 0; i < 4; i++) r.bigint(); // the level, the path, the epoch and the version
-  return new TagalongError(code, detail, applied, undefined, r.done ? 0 : r.number());
+  const [code, detail, session] = [r.text() as ErrorCode, r.text(), r.text()];
+  r.bytes(); // the node
+  const consistency = levels[r.number() - 1];
+  for (let i = 0; i < 3; i++) r.bigint(); // the path, the epoch and the version
+  return new Refusal(code, detail, applied, consistency, session, r.done ? 0 : r.number());
 }
 
 /** Gives a message's records, without those of unknown types. Throws a RangeError if one is malformed. */

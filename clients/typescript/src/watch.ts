@@ -1,5 +1,5 @@
 import type { Connection } from "./connection.js";
-import { SessionLost, TagalongError } from "./error.js";
+import { isSessionLost, TagalongError } from "./error.js";
 import type { Link } from "./link.js";
 import { type Context, Operation } from "./operation.js";
 import type { Past } from "./past.js";
@@ -92,7 +92,7 @@ export class Watch<T> extends Operation {
     this.#attempts++;
     at.stop = connection.watch(request, (answer) => {
       past.absorb(request, answer, link, connection);
-      if (answer instanceof SessionLost && this.#at === at) {
+      if (isSessionLost(answer) && this.#at === at) {
         if (!this.mayRepair(request.session, passes)) {
           past.rewind(request.session, answer);
           this.#rewound = true;

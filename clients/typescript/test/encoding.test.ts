@@ -1,8 +1,8 @@
 import fc from "fast-check";
 import { expect, test } from "vitest";
-import { advance } from "../src/past.js";
 import { parse, type Result, record } from "../src/records.js";
 import { prepare, replyOf } from "../src/reply.js";
+import { advance } from "../src/session.js";
 
 fc.configureGlobal({ seed: 1, numRuns: 3000 });
 

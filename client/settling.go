@@ -1,0 +1,75 @@
+package client
+
+import (
+	"slices"
+
+	"tagalong/internal/call"
+)
+
+// standIn gives the call that keeps this one's place, if an attempt could yet land behind a later write.
+//
+// In a causal group it is the same write again, since a site may have shown that to others. Otherwise, or if the write is
+// now barred, it is a call-off: that has no argument, never runs, and is answered once no attempt of the write can.
+func (op *operation) standIn(end *call.Reply) *operation {
+	mayCallOff := op.group.ownerRunsWrites()
+	stub := &operation{request: op.request, mintedAt: op.mintedAt, serial: op.serial, done: func(Reply, error) {}, maybe: true, finished: true}
+	stub.place = place{nonce: op.nonce, givenUp: true, callOff: op.callOff || mayCallOff}
+	switch writes, known := op.client.pool.methods.writes(&op.request); {
+	case op.client.closing, end.Saved != 0:
+		return nil
+	case op.givenUp && end.Err != nil && (barred(end.Err) || end.Err.Code == SessionLost):
+		stub.callOff = true
+	case op.givenUp:
+		if end.Err == nil || !op.curable(end.Err) {
+			return nil
+		}
+	case !op.doubtful(), end.Err != nil && end.Err.Code == RequestExpired:
+		return nil
+	case known && !writes && !mayCallOff: // elsewhere, even a read is called off: a deploy may turn its other attempt into a write
+		return nil
+	}
+	if stub.request.Timeout, stub.request.Once = 0, false; stub.callOff {
+		stub.request.Argument = nil
+	}
+	return stub
+}
+
+// barred reports whether a call's method is gone, or is no longer the caller's to call.
+func barred(err *Error) bool { return err != nil && (err.Code == Forbidden || err.Code == NotFound) }
+
+// calledOff reports whether an answer is about the settling of a write, and not about its method.
+func (op *operation) calledOff(reply *call.Reply) bool {
+	return op.callOff || op.givenUp && reply.Err == nil && reply.Saved == 0
+}
+
+// share ends a write whose method was barred to the call-off before it.
+func (op *operation) share(err *Error) {
+	if op != nil && !op.finished && barred(err) {
+		op.fail(err)
+	}
+}
+
+// settle sends the given-up calls again, marked so, if any call waits behind them.
+func (c *Client) settle(l *line) {
+	if l.wanted == 0 || c.closing {
+		return
+	}
+	for _, op := range slices.Clone(l.givenUp) {
+		if op.client == nil && (!op.callOff || op.borrowMethod(&c.pool.methods)) {
+			if op.finished = false; c.enlist(op) {
+				op.try()
+			}
+		}
+	}
+}
+
+// borrowMethod gives a call-off the method of a write that waits for it, since a deploy may have taken its own away.
+func (op *operation) borrowMethod(all *methods) bool {
+	for later := op.behind; later != nil; later = later.behind {
+		if writes, _ := all.writes(&later.request); writes && !later.givenUp {
+			op.lender, op.request.Method = later, later.request.Method
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,97 @@
+package client_test
+
+import (
+	"testing"
+
+	"tagalong/client"
+	"tagalong/internal/call"
+)
+
+func refusal(code call.Code, level call.Level) call.Reply {
+	return call.Reply{Level: level, Err: call.Errorf(code, "scripted")}
+}
+
+// doubted gives a client whose call of "mine" has failed with an unknown outcome, and the way to take the entry's later calls.
+func (r *rig) doubted(level call.Level) (p *client.Client, id string, next func(string) held) {
+	r.a.Script(func(_ call.Request, done func(call.Reply)) {
+		done(call.Reply{Level: level, Saved: call.SavedYes, Session: "seen"})
+	})
+	p, old := r.player(r.a), put("old")
+	r.call(p, put("start"))
+	r.a.Script(refuse(call.Timeout, true))
+	old.Method, old.Once = "mine", true
+	return p, (<-begin(p, old)).ID, r.holdCalls(r.a)
+}
+
+func TestARepeatIsNeverSaidNotToBeApplied(t *testing.T) {
+	bothWays(t, func(r *rig) {
+		p, repeat := r.player(r.a), put("")
+		repeat.ID, repeat.Once = newID(), true
+		for code, want := range map[call.Code]bool{call.NoQuorum: true, call.FunctionError: true, call.Conflict: false} {
+			r.a.Script(refuse(code, false))
+			if err := (<-begin(p, repeat)).Err; err.Code != code || err.MaybeApplied != want {
+				r.Errorf("got %+v", err)
+			}
+		}
+		if calls := r.a.Received(); len(calls) != 3 {
+			r.Errorf("a call whose own attempts changed nothing was given up: %+v", calls)
+		}
+	})
+}
+
+func TestAWriteThatCannotBeSentAgainIsCalledOff(t *testing.T) {
+	for _, code := range []call.Code{call.SessionLost, call.Forbidden, call.NotFound} {
+		bothWays(t, func(r *rig) {
+			p, id, next := r.doubted(call.Causal)
+			later := begin(p, put("new"))
+			r.answer(next("old"), refusal(code, call.Causal))
+			off := next("")
+			if calls := r.a.Received(); off.ID != id || off.Method != "put" || off.Session != "" || !off.Order.CallOff || len(calls) != 4 {
+				r.Fatalf("after %s the entry got %+v", code, calls)
+			}
+			r.answer(off, call.Reply{Level: call.Causal})
+			r.answer(next("new"), causal(call.SavedYes, "new"))
+			if err := (<-later).Err; err != nil {
+				r.Error(err)
+			}
+		})
+	}
+}
+
+func TestABarredCallOffFailsOnlyTheWriteThatLentItsMethod(t *testing.T) {
+	bothWays(t, func(r *rig) {
+		p, id, next := r.doubted(call.Strict)
+		barred := begin(p, put("barred"))
+		r.answer(next(""), refusal(call.Forbidden, 0))
+		if err := (<-barred).Err; err == nil || err.Code != call.Forbidden || err.MaybeApplied {
+			r.Fatalf("got %+v", err)
+		}
+		later := begin(p, put("new"))
+		off := next("")
+		r.answer(off, refusal(call.Conflict, call.Strict)) // it has run
+		r.answer(next("new"), call.Reply{Level: call.Strict, Saved: call.SavedYes})
+		if err := (<-later).Err; err != nil || off.ID != id {
+			r.Errorf("got %v, after calling off %s", err, off.ID)
+		}
+	})
+}
+
+func TestTheLostAttemptOfAFirstReadIsCalledOff(t *testing.T) {
+	bothWays(t, func(r *rig) {
+		next, p, get := r.holdCalls(r.a), r.player(r.a), put("read")
+		get.Method = "get"
+		read := begin(p, get)
+		r.answer(next("read"), call.Reply{Err: &call.Error{Code: call.Timeout, MaybeApplied: true}})
+		r.answer(next("read"), call.Reply{Level: call.Strict})
+		id := (<-read).ID
+		begin(p, put("new"))
+		write := next("new")
+		if len(write.Order.After) != 1 || write.Order.After[0].ID != id {
+			r.Fatalf("the next write has the order %+v", write.Order)
+		}
+		r.answer(write, refusal(call.OutOfTurn, call.Strict))
+		if off := next(""); off.ID != id || !off.Order.CallOff {
+			r.Errorf("the entry got %+v", off.Request)
+		}
+	})
+}
