@@ -44,8 +44,9 @@ func (l *life) Claim(holder member.Member, granted func()) {
 	}()
 }
 
+// isContested asks even at this box's own address: a host's name may lead to another box with the same flags.
 func (l *life) isContested(holder member.Member) bool {
-	return holder.Name == l.cfg.Self.Name && holder.Address != l.cfg.Self.Address && l.network.HasNamesakeAt(holder.Address)
+	return holder.Name == l.cfg.Self.Name && l.network.HasNamesakeAt(holder.Address)
 }
 
 // checkTitle comes before the first turn, so that a copy of a running node's folder disturbs nothing.

@@ -133,3 +133,19 @@ func TestANodeMayChangeItsAddress(t *testing.T) {
 	recorded(b.cfg.PeerListen)
 	b.wantFirstStore()
 }
+
+func TestASecondBoxStopsThoughItsAddressIsTheFirsts(t *testing.T) {
+	c := newCluster(t)
+	empty, copied := c.namesake(c.e1), c.namesake(c.e1)
+	c.e1.stop()
+	if err := os.CopyFS(copied.cfg.DataDir, os.DirFS(c.e1.cfg.DataDir)); err != nil {
+		t.Fatal(err)
+	}
+	c.e1.start().awaitReady()
+	for i, second := range []*box{empty, copied} {
+		second.cfg.Self.Address = c.e1.cfg.PeerListen
+		second.refuses("already running at " + c.e1.cfg.PeerListen)
+		c.add(c.e1, "team", i+1)
+	}
+	c.e1.wantFirstStore()
+}
