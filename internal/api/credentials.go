@@ -45,10 +45,6 @@ func (s *Server) setPlayerSettings(x *exchange) *call.Error {
 		}
 		settings, err := update.Apply(x.Context(), old)
 		if err != nil {
-			// It may rest on a setting that this node has yet to hear of.
-			if s.catchUp.Refresh() == nil && !bytes.Equal(s.rules().stored, stored) {
-				continue
-			}
 			return call.Errorf(call.BadRequest, "%v", err)
 		}
 		failure = s.Order(x.Context(), func(n service.Node, done func(*call.Error)) {
@@ -56,6 +52,9 @@ func (s *Server) setPlayerSettings(x *exchange) *call.Error {
 		})
 		if failure == nil || failure.Code != call.Conflict || failure.MaybeApplied {
 			return x.send(players.WithDefaults(settings), failure)
+		}
+		if err := s.readRoot(x); err != nil {
+			return err
 		}
 	}
 }
@@ -79,15 +78,22 @@ func (s *Server) mintToken(x *exchange) *call.Error {
 	return x.send(schema.Token{Token: token, Expires: expires.UTC()}, s.publishDevKey(x))
 }
 
+// publishDevKey never replaces the key of a later admin token.
 func (s *Server) publishDevKey(x *exchange) *call.Error {
-	key := sealDevKey(players.DevelopmentKey(x.who.token), s.adminSince())
-	if _, err := s.recognize(x.who.token); err != nil { // so the date is this token's
-		return refusalOf(err)
+	for {
+		key := sealDevKey(players.DevelopmentKey(x.who.token), s.adminSince())
+		stored, err := s.setting(x, devKeySetting)
+		if err != nil || bytes.Equal(key, stored) {
+			return err
+		}
+		if err := s.readRoot(x); err != nil { // so the token was still good when its date and the setting were read
+			return err
+		}
+		err = s.Order(x.Context(), func(n service.Node, done func(*call.Error)) { n.SwapSetting(devKeySetting, stored, key, done) })
+		if err == nil || err.Code != call.Conflict || err.MaybeApplied {
+			return err
+		}
 	}
-	if stored, err := s.setting(x, devKeySetting); err != nil || bytes.Equal(key, stored) {
-		return err
-	}
-	return s.Order(x.Context(), func(n service.Node, done func(*call.Error)) { n.SetSetting(devKeySetting, key, done) })
 }
 
 func (s *Server) listCredentials(x *exchange) *call.Error {
@@ -108,9 +114,6 @@ func (s *Server) checkLimited(name string, expected bool) *call.Error {
 	if !schema.IsLimited(name) {
 		return call.Errorf(call.BadRequest, `%.60q is not "server" or "metrics", alone or with "_" and up to 40 small letters, digits and hyphens`, name)
 	}
-	if s.catchUp.Refresh() != nil {
-		return call.Errorf(call.NoQuorum, "node %s can't reach the rest of its cluster", s.cfg.Self.Name)
-	}
 	switch _, exists := s.cfg.Host.Credentials()[name]; {
 	case exists && !expected:
 		return call.Errorf(call.Conflict, "the credential %q exists, and no node keeps its token: rotate it, or add another name", name)
@@ -128,7 +131,8 @@ func (s *Server) addCredential(x *exchange) *call.Error {
 	if err := s.checkLimited(body.Name, false); err != nil {
 		return err
 	}
-	return s.sendNewToken(x, body.Name)
+	token, err := s.cfg.Host.Add(x.Context(), body.Name, x.who.token)
+	return x.send(schema.Token{Token: token}, err)
 }
 
 func (s *Server) removeCredential(x *exchange) *call.Error {
@@ -153,12 +157,8 @@ func (s *Server) rotate(x *exchange) (err *call.Error) {
 	if err != nil {
 		return err
 	}
-	return s.sendNewToken(x, x.names[0])
-}
-
-func (s *Server) sendNewToken(x *exchange, credential string) *call.Error {
-	token, err := s.cfg.Host.Rotate(x.Context(), credential, x.who.token)
-	if credential == schema.AdminCredential {
+	token, err := s.cfg.Host.Rotate(x.Context(), x.names[0], x.who.token)
+	if x.names[0] == schema.AdminCredential {
 		x.who.grant = grant{} // this one answer must leave under the token that it ends
 	}
 	return x.send(schema.Token{Token: token}, err)

@@ -29,7 +29,7 @@ func (s *Server) deploy(x *exchange) *call.Error {
 	if err != nil {
 		return err
 	}
-	return x.send(s.cfg.Host.Deploy(x.Context(), name, module, x.URL.Query().Get("export")))
+	return x.send(s.cfg.Host.Deploy(x.Context(), name, 0, module, x.URL.Query().Get("export")))
 }
 
 func (s *Server) rollBack(x *exchange) *call.Error {
@@ -39,12 +39,26 @@ func (s *Server) rollBack(x *exchange) *call.Error {
 	}
 	name := x.names[0]
 	return x.send(Ask(x.Context(), s, func(n service.Node, done func(function.Deployment, *call.Error)) {
-		if earlier, err := findVersion(n.Functions(), name, body.Version); err != nil {
-			done(earlier, err)
-		} else {
-			n.Deploy(name, earlier.Code, earlier.Manifest, done)
+		next, err := findVersion(n.Functions(), name, body.Version)
+		if err != nil {
+			done(next, err)
+			return
 		}
+		if next.Version = 0; body.Version == 0 { // after another deploy, "the one before" would be another
+			next.Version = nextVersion(n.Functions(), name)
+		}
+		n.DeployVersion(next, done)
 	}))
+}
+
+func nextVersion(all []function.Deployment, name string) uint64 {
+	version := uint64(1)
+	for _, d := range all {
+		if d.Name == name {
+			version = d.Version + 1
+		}
+	}
+	return version
 }
 
 // findVersion gives a function's version, or for zero the one before its current.

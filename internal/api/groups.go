@@ -22,7 +22,7 @@ func onGroup(serve func(*exchange, call.Group) *call.Error) func(*exchange) *cal
 			return err
 		}
 		if timeout > 0 {
-			ctx, cancel := context.WithTimeout(x.Context(), timeout)
+			ctx, cancel := context.WithDeadline(x.Context(), x.arrived.Add(timeout))
 			defer cancel()
 			x.Request = x.WithContext(ctx)
 		}

@@ -109,13 +109,19 @@ func (s *Server) streamLogs(x *exchange) *call.Error {
 	if err := x.query("follow", &follow); err != nil {
 		return err
 	}
-	c, err := s.catalog(0)
+	r := &logReader{x: x, group: call.Group{Function: x.names[0], Name: x.URL.Query().Get("group")}, cursors: map[string]logCursor{}}
+	err := s.unlessNews(func() *call.Error {
+		c, err := s.catalog(0)
+		if err != nil {
+			return err
+		}
+		if _, ok := c.manifests[r.group.Function]; !ok {
+			return errNoFunction(r.group.Function)
+		}
+		return nil
+	})
 	if err != nil {
 		return err
-	}
-	r := &logReader{x: x, group: call.Group{Function: x.names[0], Name: x.URL.Query().Get("group")}, cursors: map[string]logCursor{}}
-	if _, ok := c.manifests[r.group.Function]; !ok {
-		return errNoFunction(r.group.Function)
 	}
 	x.w.Header().Set("Content-Type", "application/jsonl")
 	for s.alive.Err() == nil && s.lapsed(&x.who.grant) == nil {

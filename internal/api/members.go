@@ -42,6 +42,9 @@ func (s *Server) setStanding(x *exchange) *call.Error {
 		return call.Errorf(call.BadRequest, `the body must give "standing": active, draining or removed`)
 	}
 	node := x.names[0]
+	if body.Standing != member.Removed && s.cfg.Host.Revoked(node) {
+		return call.Errorf(call.Conflict, "the name %q was revoked, for good: add the box under another", node)
+	}
 	return x.send(body, s.Order(x.Context(), func(n service.Node, done func(*call.Error)) {
 		if slices.ContainsFunc(n.Members(), func(m member.Member) bool { return m.Name == node && !expected(&m, &body) }) {
 			done(call.Errorf(call.Conflict, "node %q has changed since this request was made", node))
@@ -73,13 +76,13 @@ func (s *Server) entries(x *exchange) *call.Error {
 	if err := x.who.player.Spend(time.Now()); err != nil {
 		return err
 	}
-	return x.send(schema.Entries{Time: s.now().UnixMilli(), Entries: nearest(c.members, lat, lon, limit)}, nil)
+	return x.send(schema.Entries{Time: s.now().UnixMilli(), Entries: nearest(c.members, s.cfg.Host.Revoked, lat, lon, limit)}, nil)
 }
 
 // nearest ranks the active nodes for a place. The standby is in the entry's own domain, because a call has
 // no time for a longer detour; and is the nearest there to the entry, because that node succeeds to its groups
 // and is told of its sites. The third is in another, for when that whole domain fails.
-func nearest(members []member.Member, lat, lon float64, limit int) []schema.Entry {
+func nearest(members []member.Member, revoked func(string) bool, lat, lon float64, limit int) []schema.Entry {
 	// A regional counts as this much farther off than it is: it sits behind the edges' uplinks.
 	const regionalDetourKm = 50
 	type candidate struct {
@@ -88,7 +91,7 @@ func nearest(members []member.Member, lat, lon float64, limit int) []schema.Entr
 	}
 	var ranked []candidate
 	for i := range members {
-		if m := &members[i]; m.Standing == member.Active && m.URL != "" {
+		if m := &members[i]; m.Standing == member.Active && m.URL != "" && !revoked(m.Name) {
 			km := member.Kilometres(lat, lon, m.Lat, m.Lon)
 			if m.Kind == member.Regional {
 				km += regionalDetourKm

@@ -7,6 +7,8 @@ import (
 	"tagalong/internal/member"
 )
 
+func revoked(node string) bool { return node == "stolen" }
+
 func TestEntriesAreNearestThenOwnDomainThenAnother(t *testing.T) {
 	node := func(name, domain string, kind member.Kind, lat float64, standing member.Standing) member.Member {
 		return member.Member{Profile: member.Profile{Name: name, Domain: domain, Kind: kind, Lat: lat, URL: "http://" + name}, Standing: standing}
@@ -14,13 +16,14 @@ func TestEntriesAreNearestThenOwnDomainThenAnother(t *testing.T) {
 	members := []member.Member{
 		node("regional", "r", member.Regional, 0, member.Active),
 		node("draining", "a", member.Edge, 0, member.Draining),
+		node("stolen", "a", member.Edge, 0, member.Active),
 		node("a1", "a", member.Edge, .01, member.Active),
 		node("b1", "b", member.Edge, .02, member.Active),
 		node("a2", "a", member.Edge, .03, member.Active),
 		node("a3", "a", member.Edge, .04, member.Active),
 	}
 	var got []string
-	for _, e := range nearest(members, 0, 0, 8) {
+	for _, e := range nearest(members, revoked, 0, 0, 8) {
 		got = append(got, e.Name)
 	}
 	if want := []string{"a1", "a2", "b1", "a3", "regional"}; !slices.Equal(got, want) {
@@ -34,7 +37,7 @@ func TestAllOfACellsPlayersGetTheStandbyThatSucceedsIt(t *testing.T) {
 		members = append(members, member.Member{Profile: member.Profile{Name: name, Domain: "a", Kind: member.Edge, Lat: lat, URL: "http://" + name}, Standing: member.Active})
 	}
 	for _, lat := range []float64{-.005, 0, .004} {
-		if got := nearest(members, lat, 0, 2); got[0].Name != "cell" || got[1].Name != "north" {
+		if got := nearest(members, revoked, lat, 0, 2); got[0].Name != "cell" || got[1].Name != "north" {
 			t.Errorf("a player at %v is given %s and %s", lat, got[0].Name, got[1].Name)
 		}
 	}

@@ -137,16 +137,20 @@ func (s *Server) status(x *exchange) *call.Error {
 	if err := cmp.Or(x.query("links", &q.Links), x.query("functions", &q.Functions)); err != nil {
 		return err
 	}
-	members, err := s.roster(x.Context())
+	var members []member.Member
+	err := s.unlessNews(func() (err *call.Error) {
+		members, err = s.roster(x.Context())
+		if name := x.URL.Query().Get("node"); name != "" && err == nil {
+			i := slices.IndexFunc(members, func(m member.Member) bool { return m.Name == name })
+			if i < 0 {
+				return call.Errorf(call.NotFound, "there is no node %.200q", name)
+			}
+			members = members[i : i+1]
+		}
+		return err
+	})
 	if err != nil {
 		return err
-	}
-	if name := x.URL.Query().Get("node"); name != "" {
-		i := slices.IndexFunc(members, func(m member.Member) bool { return m.Name == name })
-		if i < 0 {
-			return call.Errorf(call.NotFound, "there is no node %.200q", name)
-		}
-		members = members[i : i+1]
 	}
 	status := schema.ClusterStatus{Time: s.now().UTC(), Nodes: make([]schema.NodeStatus, len(members))}
 	answers := s.gather(x.Context(), present(members), func(string) question { return question{Report: &q} }, statusWait)

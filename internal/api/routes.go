@@ -7,6 +7,7 @@ import (
 	"net/http/pprof"
 	"net/url"
 	"strings"
+	"time"
 
 	"tagalong/internal/api/record"
 	"tagalong/internal/api/schema"
@@ -33,6 +34,7 @@ type route struct {
 	method   string
 	segments []string
 	audience audience
+	current  bool // it first reads the root
 	serve    func(*exchange) *call.Error
 }
 
@@ -41,7 +43,13 @@ const callRoute = 0
 func (s *Server) endpoints() []route {
 	at := func(pattern string, who audience, serve func(*exchange) *call.Error) route {
 		method, path, _ := strings.Cut(pattern, " ")
-		return route{method, strings.Split(path, "/"), who, serve}
+		return route{method, strings.Split(path, "/"), who, who == adminOnly, serve}
+	}
+	// These change nothing, and are needed most when the root is out of reach.
+	always := func(pattern string, serve func(*exchange) *call.Error) route {
+		r := at(pattern, adminOnly, serve)
+		r.current = false
+		return r
 	}
 	routes := []route{
 		callRoute: at("POST /v1/call/{function}/{group}/{method}", callers, s.call),
@@ -51,14 +59,14 @@ func (s *Server) endpoints() []route {
 
 		at("GET /v1/groups/{function}", adminOnly, s.listGroups),
 		at("PUT /v1/groups/{function}/{group}", adminOnly, onGroup(s.createGroup)),
-		at("GET /v1/groups/{function}/{group}", adminOnly, onGroup(s.inspectGroup)),
+		always("GET /v1/groups/{function}/{group}", onGroup(s.inspectGroup)),
 		at("DELETE /v1/groups/{function}/{group}", adminOnly, onGroup(s.deleteGroup)),
 		at("POST /v1/groups/{function}/{group}/move", adminOnly, onGroup(s.moveGroup)),
-		at("GET /v1/groups/{function}/{group}/archive", adminOnly, onGroup(s.sendArchive(service.Node.Export))),
-		at("GET /v1/groups/{function}/{group}/remains", adminOnly, onGroup(s.sendArchive(service.Node.Remains))),
+		always("GET /v1/groups/{function}/{group}/archive", onGroup(s.sendArchive(service.Node.Export))),
+		always("GET /v1/groups/{function}/{group}/remains", onGroup(s.sendArchive(service.Node.Remains))),
 		at("PUT /v1/groups/{function}/{group}/archive", adminOnly, onGroup(s.importGroup)),
 		at("PUT /v1/groups/{function}/{group}/hold", adminOnly, onGroup(s.holdMessages)),
-		at("GET /v1/groups/{function}/{group}/failed", adminOnly, s.review(service.ListFailed)),
+		always("GET /v1/groups/{function}/{group}/failed", s.review(service.ListFailed)),
 		at("POST /v1/groups/{function}/{group}/failed/retry", adminOnly, s.review(service.RetryFailed)),
 		at("POST /v1/groups/{function}/{group}/failed/discard", adminOnly, s.review(service.DiscardFailed)),
 		at("POST /v1/bulk/export", adminOnly, s.inBulk(bulkExport, service.MaxBulkGroupBytes)),
@@ -70,14 +78,14 @@ func (s *Server) endpoints() []route {
 		at("GET /v1/functions", adminOnly, s.listFunctions),
 		at("PUT /v1/functions/{function}", adminOnly, s.deploy),
 		at("POST /v1/functions/{function}/rollback", adminOnly, s.rollBack),
-		at("GET /v1/functions/{function}/logs", adminOnly, s.streamLogs),
+		always("GET /v1/functions/{function}/logs", s.streamLogs),
 		at("GET /v1/modules/{hash}", adminOnly, s.module),
 
-		at("GET /v1/members", adminOnly, s.listMembers),
+		always("GET /v1/members", s.listMembers),
 		at("PUT /v1/members/{node}/standing", adminOnly, s.setStanding),
 		at("POST /v1/members/{node}/revoke", adminOnly, s.revoke),
-		at("GET /v1/status", adminOnly, s.status),
-		at("GET /v1/overview", adminOnly, s.showOverview),
+		always("GET /v1/status", s.status),
+		always("GET /v1/overview", s.showOverview),
 
 		at("GET /v1/conditions", adminOnly, s.conditions),
 		at("PUT /v1/conditions", adminOnly, s.setConditions),
@@ -92,9 +100,9 @@ func (s *Server) endpoints() []route {
 		at("GET /healthz", anyone, s.healthz),
 		at("GET /metrics", admin|scraper, s.metrics),
 		at("GET /openapi.yaml", anyone, func(x *exchange) *call.Error { return x.sendBytes("application/yaml", openAPI) }),
-		at("GET /debug/pprof/profile", adminOnly, handOver(pprof.Profile)),
-		at("GET /debug/pprof/trace", adminOnly, handOver(pprof.Trace)),
-		at("GET /debug/pprof/...", adminOnly, handOver(pprof.Index)),
+		always("GET /debug/pprof/profile", handOver(pprof.Profile)),
+		always("GET /debug/pprof/trace", handOver(pprof.Trace)),
+		always("GET /debug/pprof/...", handOver(pprof.Index)),
 	}
 	if s.cfg.Console != nil {
 		toConsole := handOver(http.RedirectHandler("/console/", http.StatusFound).ServeHTTP)
@@ -133,7 +141,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	if r.Header.Get("Origin") == "" {
 		s.dispatch(w, r)
-	} else if _, err := s.catalog(catalogLasts); err != nil {
+	} else if err := s.awaitOrigins(r); err != nil {
 		Refuse(w, err)
 	} else {
 		s.rules().cors.ServeHTTP(w, r, s.dispatch)
@@ -141,7 +149,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) dispatch(w http.ResponseWriter, r *http.Request) {
-	x := &exchange{server: s, Request: r, w: w, who: identity{account: s.nodeAccount()}}
+	x := &exchange{server: s, Request: r, w: w, arrived: time.Now(), who: identity{account: s.nodeAccount()}}
 	defer x.release()
 	w.Header()["X-Content-Type-Options"] = []string{"nosniff"}
 	method := r.Method
@@ -196,6 +204,14 @@ func (s *Server) enter(x *exchange, route *route, names []string) *call.Error {
 			return call.Errorf(call.BadRequest, "bad path: %v", err)
 		}
 	}
-	x.names = names
+	if x.names = names; route.current {
+		if err := s.readRoot(x); err != nil {
+			return err
+		}
+	} else if x.who.role&(player|gameServer) != 0 { // a browser may keep a preflight's leave for hours
+		if err := s.checkOrigin(x.Request); err != nil {
+			return err
+		}
+	}
 	return route.serve(x)
 }

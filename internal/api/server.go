@@ -41,16 +41,20 @@ type Host interface {
 	Accepts(credential, token string) bool
 	// Credentials gives, for each that has a token, when that was made, in Unix microseconds; zero for the first. It never blocks.
 	Credentials() map[string]int64
+	// Revoked reports whether a node's name is banned. It never blocks.
+	Revoked(node string) bool
 	// CatchUp learns every change of credentials and settings that was made before now.
 	CatchUp(ctx context.Context) error
-	// Deploy checks a module, stores it and makes its export the next version of a function.
-	Deploy(ctx context.Context, name string, module []byte, export string) (function.Deployment, *call.Error)
+	// Deploy checks a module, stores it and makes its export the next version of a function: the given one, unless that is zero.
+	Deploy(ctx context.Context, name string, version uint64, module []byte, export string) (function.Deployment, *call.Error)
 	Module(ctx context.Context, hash string) ([]byte, *call.Error)
 	// CertificateExpires is the end of the certificate that clients are served with, or zero. It never blocks.
 	CertificateExpires() time.Time
 	// Traffic counts the bytes exchanged with each peer. It is called within a turn.
 	Traffic() (sent, received map[string]uint64)
-	// Rotate gives a credential a new token, in place of any that it had.
+	// Add gives a credential its first token.
+	Add(ctx context.Context, credential, adminToken string) (string, *call.Error)
+	// Rotate gives a credential a new token, in place of the one that it has.
 	Rotate(ctx context.Context, what, adminToken string) (string, *call.Error)
 	// Withdraw leaves a credential with no token.
 	Withdraw(ctx context.Context, credential, adminToken string) *call.Error

@@ -51,8 +51,8 @@ func (s *Server) openSocket(x *exchange) *call.Error {
 	if _, err := s.catalog(catalogLasts); err != nil {
 		return err
 	}
-	if origin := x.Header.Get("Origin"); origin != "" && !s.rules().cors.OriginAllowed(x.Request) {
-		return call.Errorf(call.Forbidden, "origin %.200q is not among the players' origins", origin)
+	if err := s.checkOrigin(x.Request); err != nil {
+		return err
 	}
 	if !s.idle.take(socketBytes) {
 		return call.Errorf(call.Overloaded, "node %s has its %d sockets open", s.cfg.Self.Name, s.idle.limit/socketBytes)

@@ -176,6 +176,12 @@ func (n *Node) hold(group call.Group, d time.Duration, options route.Options, do
 
 // Deploy implements service.Node.
 func (n *Node) Deploy(name string, code function.Code, manifest function.Manifest, done func(function.Deployment, *call.Error)) {
+	n.DeployVersion(function.Deployment{Name: name, Code: code, Manifest: manifest}, done)
+}
+
+// DeployVersion implements service.Node.
+func (n *Node) DeployVersion(next function.Deployment, done func(function.Deployment, *call.Error)) {
+	name := next.Name
 	err := invoke.CheckName(call.Group{Function: name, Name: name})
 	if err == nil && (strings.HasPrefix(name, "$") || strings.Contains(name, "/")) {
 		err = call.Errorf(call.BadRequest, "a function's name can't begin with $ or hold a slash: %q", name)
@@ -184,11 +190,16 @@ func (n *Node) Deploy(name string, code function.Code, manifest function.Manifes
 		done(function.Deployment{}, err)
 		return
 	}
-	manifest.Level = max(manifest.Level, call.Strict)
-	next := function.Deployment{Name: name, Code: code, Manifest: manifest}
+	next.Manifest.Level = max(next.Manifest.Level, call.Strict)
 	n.catalog.Deploy(next, nil, func(deployed function.Deployment, err *call.Error) {
 		if err != nil && err.Code == call.Conflict {
-			n.changeLevel(next, err, done)
+			n.catalog.Refresh(func(*call.Error) {
+				if next.Version != 0 && next.Version <= uint64(len(n.catalog.Versions(name))) {
+					done(deployed, err)
+				} else {
+					n.changeLevel(next, err, done)
+				}
+			})
 		} else {
 			done(deployed, err)
 		}

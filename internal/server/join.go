@@ -118,13 +118,13 @@ func (l *life) serveJoiner(conn net.Conn) {
 	if json.NewDecoder(io.LimitReader(conn, maxJoinRequestBytes)).Decode(&request) != nil {
 		return
 	}
-	members, failure := l.members(l.ctx)
-	if failure != nil || len(members) == 0 {
-		return // a seed that has yet to join may not know of a rotation, so the joiner is to try again
+	own, members := l.groundsToJudge(request.Name)
+	if own == nil {
+		return // this seed may not know of a rotation, so the joiner is to try again
 	}
 	var answer joinAnswer
 	var err error
-	if answer.Credentials, err = request.grant(l.keys.get(), members); err != nil {
+	if answer.Credentials, err = request.grant(own, members); err != nil {
 		answer = joinAnswer{Refusal: err.Error()}
 	}
 	l.cfg.Log.Info("a node asked to join", "name", request.Name, "from", conn.RemoteAddr().String(), "refusal", answer.Refusal)

@@ -31,8 +31,7 @@ type keyring struct {
 	path    string
 	current atomic.Pointer[credentials] // never changed in place
 	saving  sync.Mutex
-	// savedSerial is that of the certificate with which the node would restart.
-	savedSerial atomic.Uint64
+	saved   atomic.Pointer[credentials] // with which the node would restart
 }
 
 func newKeyring(f *folder, c credentials) (*keyring, error) {
@@ -68,7 +67,7 @@ func loadKeyring(f *folder) (*keyring, pki.Holder, error) {
 		return k, holder, err
 	}
 	k.current.Store(&c)
-	k.savedSerial.Store(holder.Serial)
+	k.saved.Store(&c)
 	return k, holder, nil
 }
 
@@ -105,8 +104,7 @@ func (k *keyring) save() error {
 	k.saving.Lock()
 	defer k.saving.Unlock()
 	c := k.get()
-	holder, err := c.Identity.Holder()
-	if err != nil {
+	if _, err := c.Identity.Holder(); err != nil {
 		return err
 	}
 	text, err := json.MarshalIndent(c, "", "  ")
@@ -116,7 +114,7 @@ func (k *keyring) save() error {
 	if err := writePrivate(k.path, withChecksum(text)); err != nil {
 		return err
 	}
-	k.savedSerial.Store(holder.Serial)
+	k.saved.Store(c)
 	return nil
 }
 

@@ -24,8 +24,8 @@ import (
 // A module is kept in the cluster as a gzip stream cut into blobs. The sandbox caches what it builds from it.
 func blobName(hash string, part int) string { return fmt.Sprintf("module/%s/%d", hash, part) }
 
-// Deploy checks a module, stores it and makes its export the next version of a function.
-func (l *life) Deploy(ctx context.Context, name string, module []byte, export string) (function.Deployment, *call.Error) {
+// Deploy checks a module, stores it and makes its export the next version of a function: the given one, unless that is zero.
+func (l *life) Deploy(ctx context.Context, name string, version uint64, module []byte, export string) (function.Deployment, *call.Error) {
 	checked, err := sandbox.Validate(ctx, l.cfg.CacheDir, module)
 	if err != nil {
 		return function.Deployment{}, asRefusal(err)
@@ -40,7 +40,7 @@ func (l *life) Deploy(ctx context.Context, name string, module []byte, export st
 	if failure := l.putModule(ctx, checked.Hash, module); failure != nil {
 		return function.Deployment{}, failure
 	}
-	return l.publish(ctx, name, code, manifest)
+	return l.publish(ctx, function.Deployment{Name: name, Version: version, Code: code, Manifest: manifest})
 }
 
 // asRefusal passes on what is the module's fault. Anything else is the machine's, and worth another try.
@@ -51,9 +51,9 @@ func asRefusal(err error) *call.Error {
 	return call.Errorf(call.Overloaded, "the node could not check the module: %v", err)
 }
 
-func (l *life) publish(ctx context.Context, name string, code function.Code, manifest function.Manifest) (function.Deployment, *call.Error) {
+func (l *life) publish(ctx context.Context, next function.Deployment) (function.Deployment, *call.Error) {
 	return api.Ask(ctx, l.api, func(n service.Node, done func(function.Deployment, *call.Error)) {
-		n.Deploy(name, code, manifest, done)
+		n.DeployVersion(next, done)
 	})
 }
 
@@ -132,7 +132,7 @@ func (l *life) deploySamples() bool {
 		for {
 			deployed, failure := l.functions(l.ctx)
 			if failure == nil && !slices.ContainsFunc(deployed, func(d function.Deployment) bool { return d.Name == name && d.Code.Module != firstSamples }) {
-				_, failure = l.Deploy(l.ctx, name, samples.Module(), name)
+				_, failure = l.Deploy(l.ctx, name, 0, samples.Module(), name)
 			}
 			if failure == nil {
 				break

@@ -31,6 +31,7 @@ var questionPrefix = []byte("server:")
 // A question has one of its fields.
 type question struct {
 	Serial bool         `json:"serial,omitempty"` // of the node's saved certificate
+	Trust  bool         `json:"trust,omitempty"`  // as the node has saved it
 	Renew  *renewal     `json:"renew,omitempty"`
 	Change *trustChange `json:"change,omitempty"`
 }
@@ -51,7 +52,10 @@ func (l *life) Answer(from string, asked []byte) []byte {
 	var a answer
 	switch own := l.keys.get(); {
 	case q.Serial:
-		a.Data = strconv.AppendUint(nil, l.keys.savedSerial.Load(), 10)
+		holder, _ := l.keys.saved.Load().Identity.Holder() // it was checked before it was saved
+		a.Data = strconv.AppendUint(nil, holder.Serial, 10)
+	case q.Trust:
+		a.Data, _ = json.Marshal(l.keys.saved.Load().Trust)
 	case q.Renew != nil && own.Authority != nil:
 		a.Data, a.Err = q.Renew.grant(own, from)
 	case q.Change != nil && own.Authority != nil:
@@ -84,21 +88,15 @@ func (l *life) askRegional(ctx context.Context, q question) ([]byte, *call.Error
 		return l.ask(ctx, l.cfg.Self.Name, q)
 	}
 	regionals, failure := api.Ask(ctx, l.api, func(n service.Node, done func([]string, *call.Error)) {
-		var names []string
 		down := n.Status().Down
-		for _, m := range n.Members() {
-			if m.Kind == member.Regional && m.Standing != member.Removed && !slices.Contains(down, m.Name) {
-				names = append(names, m.Name)
-			}
-		}
-		done(names, nil)
+		done(slices.DeleteFunc(regionalsAmong(n.Members()), func(name string) bool { return slices.Contains(down, name) }), nil)
 	})
 	if len(regionals) == 0 && failure == nil {
 		failure = call.Errorf(call.NoQuorum, "%s can reach no regional", l.cfg.Self.Name)
 	}
 	for _, i := range rand.Perm(len(regionals))[:min(len(regionals), 3)] {
 		var data []byte
-		if data, failure = l.ask(ctx, regionals[i], q); failure == nil || failure.Code == call.Unauthenticated {
+		if data, failure = l.ask(ctx, regionals[i], q); failure == nil || failure.Code == call.Unauthenticated || q.Change != nil && failure.Code == call.Conflict {
 			return data, failure
 		}
 	}

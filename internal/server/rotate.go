@@ -22,9 +22,12 @@ const renewalWait = 20 * time.Second
 // A trustChange asks a regional to sign one change. The regional checks the admin token itself, so an edge can't forge one.
 type trustChange struct {
 	AdminToken string `json:"admin_token"`
+	// Replaces is the root's record, which the regional may not have heard of. The change is published only in its place.
+	Replaces pki.SignedTrust `json:"replaces,omitempty"`
 
 	Use         pki.TokenUse  `json:"use,omitempty"`
 	Hash        pki.TokenHash `json:"hash,omitempty"`
+	Adds        bool          `json:"adds,omitempty"` // the Use has no token yet
 	Revoke      string        `json:"revoke,omitempty"`
 	Renew       bool          `json:"renew,omitempty"`
 	RefuseBelow uint64        `json:"refuse_below,omitempty"`
@@ -45,25 +48,41 @@ func (c trustChange) after(trust pki.Trust) pki.Trust {
 }
 
 func (c trustChange) grant(own *credentials) ([]byte, *call.Error) {
-	if !own.Trust.Accepts(pki.Admin, c.AdminToken) {
+	published, _ := own.Identity.Root.Open(c.Replaces) // anything unsigned counts as empty
+	trust := own.Trust.Merge(published)
+	if !trust.Accepts(pki.Admin, c.AdminToken) {
 		return nil, call.Errorf(call.Unauthenticated, "the admin token has been rotated")
 	}
-	signed, err := own.Authority.Sign(c.after(own.Trust))
+	if exists := len(trust.Tokens[c.Use].Hash) > 0; len(c.Hash) > 0 && exists == c.Adds {
+		return nil, call.Errorf(call.Conflict, "another command has just added or removed the credential %q", c.Use)
+	}
+	signed, err := own.Authority.Sign(c.after(trust))
 	if err != nil {
 		return nil, call.Errorf(call.BadRequest, "%v", err)
 	}
 	return signed, nil
 }
 
-// changeTrust makes a change again if a rival's overwrites it before any regional can be known to have it.
+// changeTrust signs a change again if a rival's comes first. It ends once enough regionals have saved the change.
 func (l *life) changeTrust(ctx context.Context, change trustChange) (pki.Trust, *call.Error) {
-	for again := false; ; again = true {
-		trust, failure := l.proposeTrust(ctx, change)
-		if failure != nil {
-			return trust, unknownIf(again, failure)
+	for {
+		var failure *call.Error
+		if change.Replaces, failure = l.trustRecord(ctx); failure != nil {
+			return pki.Trust{}, failure
 		}
-		if own := l.keys.get(); l.published.Load().Covers(trust) || own.Authority != nil && own.Trust.Covers(trust) {
-			return trust, nil
+		signed, failure := l.askRegional(ctx, question{Change: &change})
+		if failure != nil {
+			return pki.Trust{}, call.Errorf(failure.Code, "%s", failure.Detail) // signing changes nothing
+		}
+		trust, err := l.keys.Identity().Root.Open(signed)
+		if err != nil {
+			return trust, call.Errorf(call.Conflict, "%v", err)
+		}
+		switch failure = l.publishTrust(ctx, change.Replaces, signed); {
+		case failure == nil:
+			return trust, unknownIf(true, l.awaitSaved(ctx, trust))
+		case failure.Code != call.Conflict || failure.MaybeApplied:
+			return trust, failure
 		}
 	}
 }
@@ -76,26 +95,23 @@ func unknownIf(changed bool, failure *call.Error) *call.Error {
 	return &call.Error{Code: failure.Code, Detail: failure.Detail, MaybeApplied: true}
 }
 
-func (l *life) proposeTrust(ctx context.Context, change trustChange) (pki.Trust, *call.Error) {
-	signed, failure := l.askRegional(ctx, question{Change: &change})
-	if failure != nil {
-		return pki.Trust{}, call.Errorf(failure.Code, "%s", failure.Detail) // signing changes nothing
-	}
-	trust, err := l.keys.Identity().Root.Open(signed)
-	if err != nil {
-		return trust, call.Errorf(call.Conflict, "%v", err)
-	}
-	return trust, l.publishTrust(ctx, signed)
-}
-
 // Rotate replaces a token and gives the new one, or replaces every node's key and certificate.
 func (l *life) Rotate(ctx context.Context, what, adminToken string) (string, *call.Error) {
 	if what == "certificates" {
 		return "", l.rotateCertificates(ctx, adminToken)
 	}
-	use := pki.TokenUse(what)
-	token := pki.NewToken(use, l.keys.Identity().Root)
-	_, failure := l.changeTrust(ctx, trustChange{AdminToken: adminToken, Use: use, Hash: pki.HashToken(token)})
+	return l.newToken(ctx, trustChange{AdminToken: adminToken, Use: pki.TokenUse(what)})
+}
+
+// Add gives a credential its first token.
+func (l *life) Add(ctx context.Context, credential, adminToken string) (string, *call.Error) {
+	return l.newToken(ctx, trustChange{AdminToken: adminToken, Use: pki.TokenUse(credential), Adds: true})
+}
+
+func (l *life) newToken(ctx context.Context, change trustChange) (string, *call.Error) {
+	token := pki.NewToken(change.Use, l.keys.Identity().Root)
+	change.Hash = pki.HashToken(token)
+	_, failure := l.changeTrust(ctx, change)
 	if failure == nil {
 		return token, nil
 	}

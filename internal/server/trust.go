@@ -5,8 +5,10 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"slices"
 	"time"
 
+	"tagalong/internal/api"
 	"tagalong/internal/call"
 	"tagalong/internal/server/pki"
 	"tagalong/internal/service"
@@ -58,6 +60,9 @@ func (l *life) Accepts(credential, token string) bool {
 	return l.keys.get().Trust.Accepts(pki.TokenUse(credential), token)
 }
 
+// Revoked reports whether a node's name is banned.
+func (l *life) Revoked(node string) bool { return slices.Contains(l.keys.get().Trust.Revoked, node) }
+
 // Credentials dates those that have a token. A serial is the time of its change, unless a clock was behind.
 func (l *life) Credentials() map[string]int64 {
 	all := map[string]int64{}
@@ -71,7 +76,6 @@ func (l *life) Credentials() map[string]int64 {
 
 // followTrust does the slow work that a change of Trust calls for, and retries it until it is done.
 func (l *life) followTrust() {
-	saved := l.keys.get()
 	var retry <-chan time.Time
 	for {
 		select {
@@ -81,11 +85,8 @@ func (l *life) followTrust() {
 			return
 		}
 		err := errors.Join(l.renewCertificate(), l.republishTrust())
-		if current := l.keys.get(); current != saved {
-			failure := l.keys.save()
-			if err = errors.Join(err, failure); failure == nil {
-				saved = current
-			}
+		if l.keys.get() != l.keys.saved.Load() {
+			err = errors.Join(err, l.keys.save())
 		}
 		if retry = nil; err != nil && l.ctx.Err() == nil {
 			l.cfg.Log.Warn("can't yet follow a change of credentials", "cause", err)
@@ -94,22 +95,33 @@ func (l *life) followTrust() {
 	}
 }
 
-// republishTrust makes a regional restore a change that a race, or a stolen edge, has overwritten.
+// republishTrust makes a regional publish a change that was made on its disk, or that a stolen edge has overwritten.
 func (l *life) republishTrust() error {
 	own := l.keys.get()
 	if own.Authority == nil || own.Trust.Serial == 0 || l.published.Load().Covers(own.Trust) {
 		return nil
 	}
-	signed, err := own.Authority.Sign(own.Trust)
+	record, failure := l.trustRecord(l.ctx)
+	if failure != nil {
+		return failure
+	}
+	published, _ := own.Identity.Root.Open(record)
+	signed, err := own.Authority.Sign(own.Trust.Merge(published))
 	if err != nil {
 		return err
 	}
-	return asError(l.publishTrust(l.ctx, signed))
+	return asError(l.publishTrust(l.ctx, record, signed))
 }
 
-func (l *life) publishTrust(ctx context.Context, signed pki.SignedTrust) *call.Error {
+// trustRecord is the root's, as far as this node knows.
+func (l *life) trustRecord(ctx context.Context) (pki.SignedTrust, *call.Error) {
+	return api.Look(ctx, l.api, func(n service.Node) pki.SignedTrust { return n.Setting(trustSetting) })
+}
+
+// publishTrust is a Conflict unless the root still has the record that the new one was made from.
+func (l *life) publishTrust(ctx context.Context, replaces, signed pki.SignedTrust) *call.Error {
 	return l.api.Order(ctx, func(n service.Node, done func(*call.Error)) {
-		n.SetSetting(trustSetting, signed, l.afterLearning(done))
+		n.SwapSetting(trustSetting, replaces, signed, l.afterLearning(done))
 	})
 }
 

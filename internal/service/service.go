@@ -47,6 +47,8 @@ type Node interface {
 	GetBlob(name string, done func(data []byte, err *call.Error))
 	// Deploy makes code the next version of a function, unless it is the current one, and answers when the nodes in reach have loaded it.
 	Deploy(name string, code function.Code, manifest function.Manifest, done func(function.Deployment, *call.Error))
+	// DeployVersion is Deploy, but a Conflict unless the next version is the one given, or that is zero.
+	DeployVersion(next function.Deployment, done func(function.Deployment, *call.Error))
 	// SetStanding drains, removes or reinstates a node, unless it has changed from what Members now says of it.
 	SetStanding(node string, standing member.Standing, done func(*call.Error))
 	// SetSetting stores a small value that every node learns; an empty value deletes it.

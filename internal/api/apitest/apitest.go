@@ -179,7 +179,7 @@ func (n *Node) Credentials() map[string]int64 {
 	return all
 }
 
-func (n *Node) Deploy(_ context.Context, name string, module []byte, export string) (d function.Deployment, _ *call.Error) {
+func (n *Node) Deploy(_ context.Context, name string, _ uint64, module []byte, export string) (d function.Deployment, _ *call.Error) {
 	n.Do(func(node service.Node) {
 		node.Deploy(name, function.Code{Module: fmt.Sprintf("%x", module), Export: export}, n.functions[0].Manifest, func(made function.Deployment, _ *call.Error) { d = made })
 	})
@@ -197,6 +197,12 @@ func (n *Node) Rotate(_ context.Context, credential, _ string) (string, *call.Er
 	n.Turn(func() { n.tokens.Store(credential, token{text, time.Now().UnixMicro()}); n.version++ })
 	return text, nil
 }
+
+func (n *Node) Add(ctx context.Context, credential, adminToken string) (string, *call.Error) {
+	return n.Rotate(ctx, credential, adminToken)
+}
+
+func (n *Node) Revoked(string) bool { return false }
 
 func (n *Node) Withdraw(_ context.Context, credential, _ string) *call.Error {
 	n.Turn(func() { n.tokens.Delete(credential); n.version++ })
@@ -293,6 +299,10 @@ func (n inner) Deploy(name string, code function.Code, manifest function.Manifes
 	n.functions = append(slices.Clip(n.functions), d)
 	n.version++
 	done(d, nil)
+}
+
+func (n inner) DeployVersion(next function.Deployment, done func(function.Deployment, *call.Error)) {
+	n.Deploy(next.Name, next.Code, next.Manifest, done)
 }
 
 func (n inner) SetStanding(node string, standing member.Standing, done func(*call.Error)) {

@@ -216,6 +216,9 @@ func (r root) deploy(req deployRequest) function.Outcome {
 	if stored != nil && current.Code == next.Code {
 		return function.Outcome{Result: toJSON(current)}
 	}
+	if next.Version != 0 && next.Version != current.Version+1 {
+		return refuse(call.Conflict, "version %d of %q was deployed meanwhile", current.Version, next.Name)
+	}
 	if current.Version > 0 && current.Manifest.Level != next.Manifest.Level {
 		if req.Notice == nil {
 			return refuse(call.Conflict, "%q is %s, and this version is %s", next.Name, current.Manifest.Level, next.Manifest.Level)
