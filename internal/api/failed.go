@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
-	"time"
 
 	"tagalong/internal/api/schema"
 	"tagalong/internal/call"
@@ -14,7 +13,6 @@ import (
 const (
 	failingPerPage = 200
 	maxFailedIDs   = 1000
-	countsKeptFor  = 5 * time.Minute
 )
 
 type failingQuestion struct {
@@ -61,7 +59,7 @@ func (s *Server) review(action service.Action) func(*exchange) *call.Error {
 }
 
 func (s *Server) keepCounts(x *exchange) *call.Error {
-	return x.send(schema.CountsKept{ForMs: countsKeptFor.Milliseconds()}, s.Order(x.Context(), func(n service.Node, done func(*call.Error)) {
-		n.SetSetting(service.KeepCountsUntil, strconv.AppendInt(nil, n.Time().Add(countsKeptFor).UnixMilli(), 10), done)
+	return x.send(schema.CountsKept{ForMs: service.CountsKeptFor.Milliseconds()}, s.Order(x.Context(), func(n service.Node, done func(*call.Error)) {
+		n.SetSetting(service.KeepCountsUntil, strconv.AppendInt(nil, n.Time().Add(service.CountsKeptFor).UnixMilli(), 10), done)
 	}))
 }

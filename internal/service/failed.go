@@ -14,7 +14,11 @@ type Failures interface {
 }
 
 // KeepCountsUntil names the setting that has groups forget no message count before a time: Unix milliseconds, in decimal.
-const KeepCountsUntil = "keep-counts-until"
+// The date may step, so each node also keeps them for CountsKeptFor, by its monotonic clock, after it learns of a value.
+const (
+	KeepCountsUntil = "keep-counts-until"
+	CountsKeptFor   = 5 * time.Minute
+)
 
 // Action is what a Review does.
 type Action uint8

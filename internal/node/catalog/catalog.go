@@ -82,17 +82,18 @@ type Catalog struct {
 	leastAllowance time.Duration
 	versions       map[string]uint64 // of the entries, by name
 
-	written        turn.Mark
-	pullAt, pollAt time.Duration
-	refreshing     bool
-	refreshes      uint64 // reads of the root begun
-	awaiting       []refresh
-	restartVersion uint64 // of the entry that records this node's last restart
-	seekingKey     bool
-	awaitingKey    []func(*call.Error)
-	era            era
-	mintings       []*minting
-	withdrawing    map[string]bool // notices
+	written         turn.Mark
+	pullAt, pollAt  time.Duration
+	refreshing      bool
+	refreshes       uint64 // reads of the root begun
+	awaiting        []refresh
+	restartVersion  uint64 // of the entry that records this node's last restart
+	seekingKey      bool
+	awaitingKey     []func(*call.Error)
+	countsKeptUntil time.Duration
+	era             era
+	mintings        []*minting
+	withdrawing     map[string]bool // notices
 	membership
 	loader
 }
@@ -167,6 +168,7 @@ func (k *Catalog) add(news []entry) {
 			k.settings[e.Name[1:]] = e.Value
 			k.addRestart(e)
 			k.addEra(e)
+			k.addKeepCounts(e)
 			if e.Name[1:] == service.ConditionsSetting {
 				k.conditions = service.ReadConditions(e.Value)
 			}

@@ -1,7 +1,6 @@
 package groups
 
 import (
-	"strconv"
 	"time"
 
 	"tagalong/internal/call"
@@ -9,7 +8,6 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
-	"tagalong/internal/service"
 )
 
 const (
@@ -27,8 +25,7 @@ func (s *Server) tidy(g *group) {
 		return
 	}
 	d := g.Draft()
-	until, _ := strconv.ParseInt(string(s.catalog.Setting(service.KeepCountsUntil)), 10, 64)
-	if now < until && !mutant.On("counts are forgotten during a backup") || state.LettersHeld(d, now) {
+	if s.catalog.KeepsCounts() && !mutant.On("counts are forgotten during a backup") || state.LettersHeld(d, now) {
 		d.PutOffTidy(now)
 		g.Write(d.Header, d.Changes(), nil)
 		return
