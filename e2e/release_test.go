@@ -71,10 +71,17 @@ func TestTheFirstReleasesBackupIsRestoredWhole(t *testing.T) {
 	c := up(t)
 	dir, clients := unpackRelease(t)
 	// Only letters wrote the inboxes, so the backup can't show that they need no migration.
-	restored := c.Run("restore", filepath.Join(dir, "backup"), "--json")
-	if restored.Code != 0 || !strings.Contains(restored.Stderr, "had been migrated") || !strings.Contains(restored.Stdout, "inbox") {
-		t.Fatalf("the restore doesn't name the groups that may be migrated again: %v", restored)
+	backup := filepath.Join(dir, "backup")
+	asked := c.Run("restore", backup, "--json")
+	if wantFailure(t, asked, "had been migrated"); !strings.Contains(asked.Stdout, "inbox") {
+		t.Fatalf("the restore doesn't name the groups that may be migrated again: %v", asked)
 	}
+	wantFailure(t, c.Run("inspect", "book/strict"), "no function")
+	c.Must("restore", backup, "--unsure", "keep")
+	if got := show(c, "dormant-strict"); got["#coins"] != "77" {
+		t.Errorf("a group that was to be kept as it is has %v", got)
+	}
+	c.Must("restore", backup, "--unsure", "migrate", "--overwrite")
 	for _, level := range levels {
 		saved := clients[level].BeforeBackup
 		inParallel(len(saved), 16, func(i int) { c.Insist("e2", "book/"+level, "note", saved[i], "Idempotency-Key", saved[i]) })

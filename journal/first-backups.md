@@ -7,8 +7,7 @@ An archive of format 1 has a group's keys and request records. A record names th
 Take a migration that doubles a number. In one cluster a message writes 10 under version 1, version 2 is deployed, and a read migrates it to 20. In another a message writes 20 under version 1,
 and version 2 is deployed and never called. The two backups are the same, byte for byte. The first group must not be migrated, and the second must. So no restore can be right for both.
 
-We migrate, since a migration that keeps a schema number, as the docs advise, is then right in both cases; to skip it is right only in one. `restore` names the groups in doubt: those whose
-records are all older than a current version that has a migration. Refusing to restore them would keep an operator from data that is most likely sound.
+At first `restore` migrated such groups, and named them afterwards. It now [asks before it changes anything](first-backup-migrates-twice.md).
 
 ## A migration that fails only on late writes
 

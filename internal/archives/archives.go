@@ -11,10 +11,11 @@ import (
 
 // What an archive holds, and what it says of its group's messages.
 type (
-	Archive = state.Archive
-	Info    = state.ArchiveInfo
-	Mail    = state.Mail
-	Counts  = state.Counts
+	Archive   = state.Archive
+	Info      = state.ArchiveInfo
+	Mail      = state.Mail
+	Counts    = state.Counts
+	Forgotten = state.Forgotten
 )
 
 // Parse checks and decodes an export. Its Bytes are what an import takes.
@@ -28,9 +29,6 @@ func Describe(archive []byte) (Info, error) {
 	}
 	return a.Info(), nil
 }
-
-// NamesNoWriter reports whether an export is of format 1, which doesn't say what code wrote its group.
-func NamesNoWriter(archive []byte) bool { return state.OfFirstFormat(archive) }
 
 // Parts splits an archive as it arrives, so that none need hold all of it.
 func Parts(archive io.Reader) iter.Seq2[[]byte, *call.Error] { return state.Parts(archive) }

@@ -38,17 +38,23 @@ func exportCommand() *cobra.Command {
 func importCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "import FUNCTION/GROUP FILE|-", GroupID: groupOperate, Short: "Replace a group's state with an exported one", Args: operands(2, 2)}
 	from := cmd.Flags().String("from", "", "take the state of this other `function`, whose keys the group's own understands")
+	unsure := unsureFlag(cmd)
 	cmd.RunE = targetFlags(cmd).onGroup(func(cmd *cobra.Command, cluster *operate.Cluster, g call.Group, rest []string) error {
 		state, err := readInput(cmd, rest[0])
-		if err == nil {
-			state, err = handOver(state, cmp.Or(*from, g.Function), g.Function)
-		}
 		if err != nil {
 			return err
 		}
-		if archives.NamesNoWriter(state) {
-			cmd.PrintErrln("This export is from the first release, and doesn't say which code wrote it. If the function has a migration, that may run on the group again.")
+		archive, err := archives.Parse(state)
+		if err != nil {
+			return call.Errorf(call.BadRequest, "%v", err)
 		}
+		if err := cluster.AskWriter(cmd.Context(), archive, g.Function, *unsure); err != nil {
+			return err
+		}
+		if err := handOver(archive, cmp.Or(*from, g.Function), g.Function); err != nil {
+			return err
+		}
+		state = archive.Bytes()
 		// Once only: a second import would undo the writes that followed the first.
 		return cluster.ChangeOnce(cmd.Context(), func(a *client.Admin) error { return a.Import(cmd.Context(), g.Function, g.Name, state) })
 	})
@@ -78,18 +84,11 @@ func dumpCommand() *cobra.Command {
 	return cmd
 }
 
-// handOver checks all of one function's archive, and makes it another's if they differ.
-func handOver(state []byte, from, to string) ([]byte, error) {
-	archive, err := archives.Parse(state)
-	if err != nil {
-		return nil, call.Errorf(call.BadRequest, "%v", err)
-	}
+// handOver checks that an archive is one function's, and makes it another's if they differ.
+func handOver(archive *archives.Archive, from, to string) error {
 	if archive.Function != "" && archive.Function != from {
-		return nil, call.Errorf(call.Conflict, "the archive holds state of the function %q, not of %q; --from takes it all the same", archive.Function, from)
+		return call.Errorf(call.Conflict, "the archive holds state of the function %q, not of %q; --from takes it all the same", archive.Function, from)
 	}
-	if from == to {
-		return state, nil
-	}
-	archive.Function, archive.HandedOver = to, true
-	return archive.Bytes(), nil
+	archive.Function, archive.HandedOver = to, archive.HandedOver || from != to
+	return nil
 }

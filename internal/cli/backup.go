@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -82,23 +83,23 @@ If some groups can't be restored, it restores the rest, names them, and exits 1.
 	}
 	asJSON := jsonFlag(cmd)
 	overwrite := cmd.Flags().Bool("overwrite", false, "replace the groups that the cluster has, and empty the newer ones")
+	unsure := unsureFlag(cmd)
 	cmd.RunE = targetFlags(cmd).run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
 		file, err := os.Open(args[0])
 		if err != nil {
 			return err
 		}
 		defer func() { _ = file.Close() }()
-		result, err := cluster.Restore(cmd.Context(), file, *overwrite)
+		result, err := cluster.Restore(cmd.Context(), file, *overwrite, *unsure)
+		if question, ok := errors.AsType[*operate.UnsureError](err); ok && *asJSON {
+			return errors.Join(err, printJSON(cmd, question))
+		}
 		if err != nil {
 			return err
 		}
 		err = printSummary(cmd, "Restored", result.Summary, result, *asJSON)
 		if result.Emptied+result.Kept > 0 && !*asJSON {
 			printf(cmd, "Emptied %d newer groups, and kept %d of functions that the backup lacks.\n", result.Emptied, result.Kept)
-		}
-		if n := len(result.MayMigrateAgain); n > 0 {
-			cmd.PrintErrf("This backup is from the first release, and doesn't say whether %d groups, such as %s, had been migrated. Each is migrated when next used: "+
-				"if that isn't safe to do twice, check them before you let players in. --json names them all.\n", n, printable(result.MayMigrateAgain[0].String()))
 		}
 		if err != nil || len(result.Failed) == 0 {
 			return err

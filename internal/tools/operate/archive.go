@@ -84,7 +84,7 @@ type contents struct {
 }
 
 // readArchive visits every group entry of a backup, and fails unless the backup is whole.
-func readArchive(r io.Reader, visit func(entry int, g call.Group, state []byte) error) (*contents, error) {
+func readArchive(r io.Reader, visit func(c *contents, entry int, g call.Group, state []byte) error) (*contents, error) {
 	plain, err := zstd.NewReader(r)
 	if err != nil {
 		return nil, err
@@ -115,7 +115,7 @@ func readArchive(r io.Reader, visit func(entry int, g call.Group, state []byte) 
 			if c.groups[g] = entry; len(data) == 0 {
 				delete(c.groups, g)
 			}
-			if err := visit(entry, g, data); err != nil {
+			if err := visit(c, entry, g, data); err != nil {
 				return nil, err
 			}
 		}

@@ -103,7 +103,7 @@ func TestSavedGroupsAgreeOnTheirMessages(t *testing.T) {
 			return nil
 		}), c.settle(t.Context()), w.putJSON(summaryEntry, c.summary), w.close())
 		mail := map[call.Group]archives.Mail{}
-		note := func(_ int, g call.Group, archive []byte) error {
+		note := func(_ *contents, _ int, g call.Group, archive []byte) error {
 			if len(archive) == 0 {
 				return nil
 			}
@@ -116,7 +116,7 @@ func TestSavedGroupsAgreeOnTheirMessages(t *testing.T) {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
 		for g, remains := range backup.deleted {
-			if err := note(0, g, remains); err != nil || backup.groups[g] != 0 {
+			if err := note(nil, 0, g, remains); err != nil || backup.groups[g] != 0 {
 				t.Fatalf("seed %d: the deleted %v is entry %d: %v", seed, g, backup.groups[g], err)
 			}
 		}

@@ -42,11 +42,22 @@ func (f *failures) note(ctx context.Context, g call.Group, err error) error {
 	if f.faultsInARow >= maxFaultsInARow {
 		return fmt.Errorf("%d groups in a row were out of reach, the last being %q: %w", f.faultsInARow, g, err)
 	}
+	f.addLocked(g, err)
+	return nil
+}
+
+// add names a group on which no work was tried.
+func (f *failures) add(g call.Group, cause error) {
+	f.lock.Lock()
+	defer f.lock.Unlock()
+	f.addLocked(g, cause)
+}
+
+func (f *failures) addLocked(g call.Group, cause error) {
 	if f.causes == nil {
 		f.causes = map[call.Group]string{}
 	}
-	f.causes[g] = cmp.Or(f.causes[g], err.Error())
-	return nil
+	f.causes[g] = cmp.Or(f.causes[g], cause.Error())
 }
 
 func (f *failures) has(g call.Group) bool {

@@ -74,7 +74,7 @@ func sampleArchive(t testing.TB, format int) []byte {
 func TestABackupIsReadWholeOrRefused(t *testing.T) {
 	read := func(file []byte) error {
 		groups := map[call.Group]string{}
-		c, err := readArchive(bytes.NewReader(file), func(_ int, g call.Group, state []byte) error {
+		c, err := readArchive(bytes.NewReader(file), func(_ *contents, _ int, g call.Group, state []byte) error {
 			groups[g] = string(state)
 			return nil
 		})
@@ -104,7 +104,7 @@ func FuzzReadArchive(f *testing.F) {
 	f.Add(sampleArchive(f, backupFormat))
 	f.Fuzz(func(t *testing.T, file []byte) {
 		groups := map[call.Group]bool{}
-		c, err := readArchive(bytes.NewReader(file), func(_ int, g call.Group, state []byte) error {
+		c, err := readArchive(bytes.NewReader(file), func(_ *contents, _ int, g call.Group, state []byte) error {
 			if groups[g] = true; len(state) == 0 {
 				delete(groups, g)
 			}

@@ -8,7 +8,6 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,10 +28,13 @@ type Restored struct {
 
 // Restore puts a backup into the cluster, whatever its nodes. It checks the whole file before it changes anything.
 // Unless overwrite is set, it refuses a cluster that has groups of the backup's functions. The result names any group that failed.
-func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, overwrite bool) (Restored, error) {
-	backup, err := readArchive(file, func(int, call.Group, []byte) error { return nil })
+func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, overwrite bool, unsure Unsure) (Restored, error) {
+	backup, inDoubt, err := check(file)
 	if err != nil {
 		return Restored{}, err
+	}
+	if len(inDoubt) > 0 && unsure == Unasked {
+		return Restored{}, &UnsureError{inDoubt}
 	}
 	if _, err := file.Seek(0, io.SeekStart); err != nil {
 		return Restored{}, err
@@ -48,7 +50,10 @@ func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, overwrite boo
 	if err != nil {
 		return Restored{}, err
 	}
-	r := &restore{Cluster: c, backup: backup, regionals: regionals, held: map[call.Group]bool{}, result: Restored{Summary: backup.summary}}
+	r := &restore{Cluster: c, backup: backup, regionals: regionals, unsure: unsure, held: map[call.Group]bool{}, result: Restored{Summary: backup.summary}}
+	if unsure == Migrate {
+		r.result.MayMigrateAgain = inDoubt
+	}
 	if err := cmp.Or(r.run(ctx, file, overwrite), endKeeping()); err != nil {
 		return Restored{}, fmt.Errorf("%w; the restore is unfinished, so run it again with --overwrite", err)
 	}
@@ -59,21 +64,34 @@ func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, overwrite boo
 	return r.result, nil
 }
 
+// check reads all of a backup, and names the groups that may have been migrated already.
+func check(file io.Reader) (_ *contents, inDoubt []call.Group, _ error) {
+	doubtful := map[call.Group]bool{}
+	backup, err := readArchive(file, func(backup *contents, _ int, g call.Group, state []byte) error {
+		if archive, err := archives.Parse(state); err == nil && backup.mayMigrateAgain(g, archive) {
+			doubtful[g] = true
+		} else {
+			delete(doubtful, g)
+		}
+		return nil
+	})
+	return backup, slices.SortedFunc(maps.Keys(doubtful), func(a, b call.Group) int { return cmp.Compare(a.String(), b.String()) }), err
+}
+
 // A restore lets no message go until every group is in, since an import would undo what a message had done.
 type restore struct {
 	*Cluster
 	failures
 	backup    *contents
 	regionals int
+	unsure    Unsure
 	held      map[call.Group]bool
 	result    Restored
 }
 
 func (r *restore) run(ctx context.Context, file io.Reader, overwrite bool) error {
 	for _, f := range r.backup.summary.Failed {
-		if err := r.note(ctx, f.Group, errors.New("the backup could not save it: "+f.Cause)); err != nil {
-			return err
-		}
+		r.add(f.Group, errors.New("the backup could not save it: "+f.Cause))
 	}
 	var quiet time.Time
 	if overwrite {
@@ -176,65 +194,4 @@ func (r *restore) holdAll(ctx context.Context) error {
 		}
 	}
 	return nil // what is still being born is players' doing, and as if it came after the restore
-}
-
-// ours reports whether the backup has a group's function.
-func (r *restore) ours(g call.Group) bool {
-	return slices.ContainsFunc(r.backup.Functions, func(d client.Deployment) bool { return d.Name == g.Function })
-}
-
-// emptyNewer empties the groups that the backup knows nothing of. Deleting them would end their names too.
-func (r *restore) emptyNewer(ctx context.Context) error {
-	var newer, others []call.Group
-	for g := range r.held {
-		switch {
-		case r.backup.groups[g] != 0, r.backup.deleted[g] != nil, r.has(g):
-		case r.ours(g):
-			newer = append(newer, g)
-		default:
-			others = append(others, g)
-		}
-	}
-	involved, err := r.involved(ctx, others)
-	if err != nil {
-		return err
-	}
-	newer = append(newer, involved...)
-	err = r.each(ctx, newer, func(ctx context.Context, a *client.Admin, g call.Group) error {
-		info, err := a.Inspect(ctx, g.Function, g.Name)
-		if err == nil {
-			err = a.Import(ctx, g.Function, g.Name, (&archives.Archive{Function: g.Function, Level: info.Consistency, Exact: true}).Bytes())
-		}
-		return unlessGone(err)
-	})
-	r.result.Emptied, r.result.Kept = len(slices.DeleteFunc(newer, r.has)), len(others)-len(involved)
-	return err
-}
-
-// involved gives those groups of other functions that a chain of messages links to the backup's. They may hold what it gives back.
-func (r *restore) involved(ctx context.Context, others []call.Group) (found []call.Group, _ error) {
-	var lock sync.Mutex
-	peers, linked := map[call.Group][]call.Group{}, []call.Group{}
-	err := r.each(ctx, others, func(ctx context.Context, a *client.Admin, g call.Group) error {
-		state, err := a.Export(ctx, g.Function, g.Name)
-		if err != nil {
-			return unlessGone(err)
-		}
-		info, err := archives.Describe(state)
-		lock.Lock()
-		defer lock.Unlock()
-		for peer := range info.Mail {
-			if peers[peer] = append(peers[peer], g); r.ours(peer) {
-				linked = append(linked, g)
-			}
-		}
-		return err
-	})
-	seen := map[call.Group]bool{}
-	for i := 0; i < len(linked); i++ {
-		if g := linked[i]; !seen[g] {
-			seen[g], found, linked = true, append(found, g), append(linked, peers[g]...)
-		}
-	}
-	return found, err
 }

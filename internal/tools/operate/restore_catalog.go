@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"tagalong/client"
-	"tagalong/internal/function"
 )
 
 func (c *Cluster) restoreCatalog(ctx context.Context, backup *contents, overwrite bool) error {
@@ -54,7 +53,7 @@ func missingVersions(have, want []client.Deployment) ([]client.Deployment, error
 	if len(have) > len(want) && slices.EqualFunc(have[:len(want)], want, sameCode) {
 		return latest, nil // a rollback
 	}
-	if _, migrates := latest[0].Manifest.Methods[function.MigrateMethod]; migrates {
+	if latest[0].Migrates() {
 		return nil, fmt.Errorf("%s migrates its state by version, and this cluster has other versions of it than the backup: restore into a cluster without it", latest[0].Name)
 	}
 	return latest, nil

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"io"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -31,7 +30,7 @@ func (r *restore) importAll(ctx context.Context, file io.Reader) error {
 	return r.batch(ctx, func(ctx context.Context, start func(call.Group, step)) error {
 		im := &importer{restore: r, start: start, room: semaphore.NewWeighted(bytesAtOnce)}
 		im.quiet, im.busy = im.imports(ctx, 0), im.imports(ctx, call.MaxHold)
-		_, err := readArchive(file, func(entry int, g call.Group, state []byte) error {
+		_, err := readArchive(file, func(_ *contents, entry int, g call.Group, state []byte) error {
 			if r.backup.groups[g] != entry {
 				return nil
 			}
@@ -56,12 +55,9 @@ func (im *importer) imports(ctx context.Context, hold time.Duration) *batches {
 }
 
 func (im *importer) put(ctx context.Context, g call.Group, state []byte) error {
-	archive, err := im.backup.prepare(g, state)
+	archive, err := im.backup.prepare(g, state, im.unsure)
 	if err != nil {
 		return im.note(ctx, g, err)
-	}
-	if im.backup.mayMigrateAgain(g, state) {
-		im.result.MayMigrateAgain = append(im.result.MayMigrateAgain, g)
 	}
 	item, way := client.BulkItem{Group: g, Archive: archive.Bytes()}, im.quiet
 	if archive.Info().Busy && !im.held[g] {
@@ -75,7 +71,7 @@ func (im *importer) put(ctx context.Context, g call.Group, state []byte) error {
 }
 
 func (im *importer) putDeleted(ctx context.Context, g call.Group, state []byte) error {
-	remains, err := im.backup.prepare(g, state)
+	remains, err := im.backup.prepare(g, state, Unasked)
 	if err != nil {
 		return im.note(ctx, g, err)
 	}
@@ -96,16 +92,16 @@ func (im *importer) singly(item client.BulkItem, take step) {
 }
 
 // prepare makes a saved group's archive fit for a restore.
-func (c *contents) prepare(g call.Group, state []byte) (*archives.Archive, error) {
+func (c *contents) prepare(g call.Group, state []byte, unsure Unsure) (*archives.Archive, error) {
 	archive, err := archives.Parse(state)
 	if err != nil {
 		return nil, err
 	}
-	if archive.Function == "" { // format 1 names no writer, but the backup has the versions that its records name
-		versions, recorded := versionsOf(c.Functions, g.Function), archive.LastRecordedVersion()
-		if i := slices.IndexFunc(versions, func(d client.Deployment) bool { return d.Version == recorded }); i >= 0 {
-			archive.Writer, archive.WriterVersion = versions[i].Code, versions[i].Version
-		}
+	if !c.mayMigrateAgain(g, archive) {
+		unsure = Unasked
+	}
+	if archive.NamesNoWriter() {
+		unsure.settle(archive, versionsOf(c.Functions, g.Function))
 	}
 	archive.Function, archive.Exact = g.Function, true
 	return archive, nil

@@ -1,23 +1,71 @@
 package operate
 
 import (
+	"context"
+	"fmt"
+	"slices"
+
+	"tagalong/client"
 	"tagalong/internal/archives"
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 )
 
-// mayMigrateAgain reports whether a saved group will be migrated although it may have been. An archive of format 1
-// doesn't say which version wrote it, and a migration leaves no trace in it: see journal/first-backups.md.
-func (c *contents) mayMigrateAgain(g call.Group, state []byte) bool {
-	if !archives.NamesNoWriter(state) {
+// Unsure is the operator's word on state from the first release that may or may not have been migrated.
+// That release's archives don't say which version wrote them, and a migration leaves no trace: see journal/first-backups.md.
+type Unsure string
+
+// The answers.
+const (
+	Unasked Unsure = ""
+	Migrate Unsure = "migrate"
+	Keep    Unsure = "keep"
+)
+
+// UnsureError names the groups for which a restore needs an answer. Nothing has been changed.
+type UnsureError struct {
+	Groups []call.Group `json:"may_migrate_again"`
+}
+
+func (e *UnsureError) Error() string {
+	return fmt.Sprintf("the first release didn't record whether %d groups, such as %q, had been migrated, so nothing was restored (--json names them all). "+
+		"Give --unsure migrate if the migration is safe to run twice or they had not been called since its deploy, and --unsure keep if they had", len(e.Groups), e.Groups[0])
+}
+
+// settle names the writer of an archive that names none, among a function's versions.
+func (u Unsure) settle(archive *archives.Archive, versions []client.Deployment) {
+	recorded, latest := archive.LastRecordedVersion(), uint64(len(versions))
+	if u == Keep {
+		recorded = latest
+	}
+	archive.WriterVersion = recorded
+	if recorded > 0 && (recorded < latest || recorded == latest && u != Migrate) {
+		archive.Writer = versions[recorded-1].Code
+	}
+}
+
+// mayMigrateAgain reports whether a migration may have run on a saved group since the last call that it has a record of.
+func (c *contents) mayMigrateAgain(g call.Group, archive *archives.Archive) bool {
+	if !archive.NamesNoWriter() {
 		return false
 	}
 	versions := versionsOf(c.Functions, g.Function)
-	archive, err := archives.Parse(state)
-	if err != nil || len(versions) == 0 {
-		return false
+	if recorded := archive.LastRecordedVersion(); recorded <= uint64(len(versions)) {
+		versions = versions[recorded:]
 	}
-	current := versions[len(versions)-1]
-	_, migrates := current.Manifest.Methods[function.MigrateMethod]
-	return migrates && c.groups[g] != 0 && archive.LastRecordedVersion() < current.Version
+	return slices.ContainsFunc(versions, function.Deployment.Migrates)
+}
+
+// AskWriter settles the writer of an archive that is to be imported. It may be from any cluster, so the numbers in its records prove nothing.
+func (c *Cluster) AskWriter(ctx context.Context, archive *archives.Archive, name string, unsure Unsure) error {
+	if !archive.NamesNoWriter() {
+		return nil
+	}
+	all, err := c.Functions(ctx)
+	versions := versionsOf(all, name)
+	if unsure == Unasked && slices.ContainsFunc(versions, function.Deployment.Migrates) {
+		return function.ErrMayBeMigrated
+	}
+	unsure.settle(archive, versions)
+	return err
 }

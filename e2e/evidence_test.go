@@ -1,0 +1,55 @@
+package e2e
+
+import (
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tagalong/internal/tools/localtest"
+)
+
+func TestARestoreSparesTheGroupsThatItsBackupCouldNotList(t *testing.T) {
+	c, file := up(t), filepath.Join(t.TempDir(), "backup")
+	c.MustCall("e1", "kv/old", "add", addOne)
+	unlisted := inFrontOf(t, c.Node("r1").URL, func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == "/v1/groups/kv" {
+			http.Error(w, "out of order", http.StatusBadGateway)
+		}
+		return r.URL.Path == "/v1/groups/kv"
+	})
+	wantFailure(t, localtest.Run(t, "backup", file, "--url", unlisted, "--token", c.Token), "kv/*")
+	c.MustCall("e1", "score/new", "add", `{"n":1}`)
+	wantFailure(t, c.Run("restore", file+".partial", "--overwrite"), "kv/old: ")
+	wantJSON(t, c.MustCall("e1", "kv/old", "count", countIt), `{"count":1}`)
+	wantJSON(t, c.MustCall("r1", "score/new", "add", `{"n":0}`), `{"total":0}`)
+}
+
+func TestARestoreFollowsLinksThroughDeletedGroupsAndAfterAFailure(t *testing.T) {
+	c, source, file := up(t), walletSource(t), filepath.Join(t.TempDir(), "backup")
+	c.Must("deploy", source, "--export", "first", "--name", "saved")
+	c.MustCall("e1", "saved/ann", "credit", "100")
+	c.Must("backup", file)
+	c.Must("deploy", source, "--export", "first")
+	for _, payment := range [][2]string{{"saved/ann", "lot"}, {"wallet/lot", "vault"}, {"wallet/vault", "cellar"}} {
+		c.MustCall("e1", payment[0], "pay", payment[1])
+		awaitWallet(t, c, "wallet/"+payment[1], "10")
+	}
+	c.MustCall("e1", "wallet/vault", "credit", "5")
+	c.MustCall("e1", "wallet/apart", "credit", "3")
+	c.Must("delete", "wallet/lot")
+	broken := inFrontOf(t, c.Node("r1").URL, func(w http.ResponseWriter, r *http.Request) bool {
+		bad := r.Method == http.MethodPut && r.URL.Path == "/v1/groups/wallet/cellar/archive"
+		if bad {
+			http.Error(w, "out of order", http.StatusBadGateway)
+		}
+		return bad
+	})
+	wantFailure(t, localtest.Run(t, "restore", file, "--overwrite", "--url", broken, "--token", c.Token), "wallet/cellar: ")
+	if out := c.Must("restore", file, "--overwrite"); !strings.Contains(out, "Emptied 2 newer groups, and kept 1") {
+		t.Error(out)
+	}
+	for group, want := range map[string]string{"saved/ann": "100", "wallet/vault": "0", "wallet/cellar": "0", "wallet/apart": "3"} {
+		wantWallet(t, c, group, want)
+	}
+}

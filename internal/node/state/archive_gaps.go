@@ -1,0 +1,32 @@
+package state
+
+import (
+	"slices"
+
+	"tagalong/internal/wire"
+)
+
+// What an archive can't tell.
+
+// Forgotten says which kinds of peer a group's counts may lack.
+type Forgotten struct{ Senders, Receivers bool }
+
+// Forgotten reports what the group has tidied away.
+func (a *Archive) Forgotten() Forgotten {
+	var l ledger
+	if i := slices.IndexFunc(a.Keys, func(ch Change) bool { return ch.Key == ledgerKey }); i >= 0 {
+		wire.MustDecode(a.Keys[i].Value, &l)
+	}
+	return Forgotten{Senders: l.Horizon > 0, Receivers: l.floor() > 0}
+}
+
+// importedEpoch is more than changes of owner can reach. Since the second release an import takes its epoch from the date.
+const importedEpoch = 1 << 32
+
+// OnceImported reports whether an import by the second release or a later one has replaced the group's state.
+func (a *Archive) OnceImported() bool { return a.Epoch >= importedEpoch }
+
+// NamesNoWriter reports whether the first release wrote the archive, or last filled its group by an import. Neither recorded which code the state is of.
+func (a *Archive) NamesNoWriter() bool {
+	return a.WriterVersion == 0 && (a.Function == "" || a.Version > 0 && !a.OnceImported() && len(a.Keys) > 0 && a.Keys[0].Key < EndOfValues)
+}

@@ -1,0 +1,105 @@
+package operate
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"tagalong/client"
+	"tagalong/internal/api/schema"
+	"tagalong/internal/archives"
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/node/state"
+)
+
+// Keys of an archive: a receipt, and ledgers with a horizon or a floor.
+func heardFrom(sender string) state.Change {
+	return state.Change{Key: "i" + sender, Value: binary.AppendUvarint(nil, 1)}
+}
+
+var (
+	forgotSenders   = state.Change{Key: "l", Value: []byte{1, 0, 0, 0, 0, 0, 0, 0, 0}}
+	forgotReceivers = state.Change{Key: "l", Value: []byte{0, 1, 0, 0, 0, 0, 0, 0, 0}}
+)
+
+// overwrite restores a backup of the group saved/a over a cluster of the given groups, and says which others were emptied.
+func overwrite(t *testing.T, groups map[string][]state.Change) (result Restored, emptied []string) {
+	strict := function.Manifest{Level: call.Strict}
+	functions := []client.Deployment{{Name: "later", Version: 1, Manifest: strict}, {Name: "saved", Version: 1, Manifest: strict}}
+	archiveOf := func(group string) []byte {
+		return (&archives.Archive{Function: strings.Split(group, "/")[0], Level: call.Strict, Keys: groups[group]}).Bytes()
+	}
+	var file bytes.Buffer
+	w, _ := newArchiveWriter(&file)
+	err := errors.Join(w.putJSON(manifestEntry, manifest{Format: backupFormat, Functions: functions[1:]}),
+		w.putGroup(groupsPrefix, call.Group{Function: "saved", Name: "a"}, archiveOf("saved/none")),
+		w.putJSON(summaryEntry, Summary{Ended: time.Now(), Groups: 1}), w.close())
+	if err != nil {
+		t.Fatal(err)
+	}
+	var lock sync.Mutex
+	node := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		lock.Lock()
+		defer lock.Unlock()
+		_, _ = io.Copy(io.Discard, r.Body)
+		var answer any = map[string]any{"for_ms": 600_000, "consistency": "strict"}
+		name, ofGroups := strings.CutPrefix(r.URL.Path, "/v1/groups/")
+		switch group, isArchive := strings.CutSuffix(name, "/archive"); {
+		case strings.HasPrefix(name, "/v1/bulk/"): // leaves all to be done singly
+			return
+		case isArchive && r.Method == http.MethodGet:
+			_, _ = out.Write(archiveOf(group))
+			return
+		case isArchive && group != "saved/a":
+			emptied = append(emptied, group)
+		case name == "/v1/functions":
+			answer = schema.Functions{Functions: functions}
+		case ofGroups && r.URL.Query().Get("deleted") == "" && !strings.Contains(name, "/"):
+			var page schema.GroupPage
+			for group := range maps.Keys(groups) {
+				if own, ok := strings.CutPrefix(group, name+"/"); ok {
+					page.Groups = append(page.Groups, own)
+				}
+			}
+			answer = page
+		}
+		_ = json.NewEncoder(out).Encode(answer)
+	}))
+	defer node.Close()
+	if result, err = Connect([]string{node.URL}, "token").Restore(t.Context(), bytes.NewReader(file.Bytes()), true, Unasked); err != nil {
+		t.Fatal(err)
+	}
+	return result, slices.Sorted(slices.Values(emptied))
+}
+
+func TestAGroupThatHasForgottenItsPeersIsNotTakenForUnlinked(t *testing.T) {
+	for name, test := range map[string]struct {
+		ours            []state.Change
+		emptied, failed int
+	}{
+		"the other side remembers":      {[]state.Change{heardFrom("later/market")}, 2, 0},
+		"both sides have forgotten":     {[]state.Change{forgotSenders}, 0, 2},
+		"the other side forgot no such": {[]state.Change{forgotReceivers}, 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			result, emptied := overwrite(t, map[string][]state.Change{
+				"saved/a": test.ours, "later/market": {forgotReceivers}, "later/vault": {heardFrom("later/market")}, "later/apart": nil,
+			})
+			if len(emptied) != test.emptied || len(result.Failed) != test.failed || result.Kept != 3-test.emptied-test.failed {
+				t.Errorf("%v were emptied: %+v", emptied, result)
+			}
+		})
+	}
+}
