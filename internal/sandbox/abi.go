@@ -123,12 +123,12 @@ func (in *instance) setResult(a []uint64) {
 
 // refuse lets the guest return by itself, which is much cheaper than unwinding it.
 func (in *instance) refuse(a []uint64) {
-	in.refusal = &call.Error{Code: call.FunctionError, Detail: clip(string(in.bytes(a[0], a[1])))}
+	in.refusal = &call.Error{Code: call.FunctionError, Detail: clip(in.bytes(a[0], a[1]))}
 }
 
 // crash is refuse for a fault of the function's own, whose trace is not for its caller.
 func (in *instance) crash(a []uint64) {
-	in.refusal = crash(string(in.bytes(a[0], a[1])), string(in.bytes(a[2], a[3])))
+	in.refusal = crash(in.bytes(a[0], a[1]), in.bytes(a[2], a[3]))
 }
 
 // bytes gives a view of the guest's memory, and charges for its length.

@@ -23,7 +23,7 @@ func buildImage(binary []byte, dir string) error {
 	if err != nil {
 		return err
 	}
-	m := meta{Native: hashOf(module.Encode())}
+	m := meta{Native: hashOf(module.Encode()), TableSize: int(module.TableSize), Types: len(module.Types), TypeParts: module.TypeParts()}
 	engine, err := provideNative(module, m.Native, dir)
 	if err != nil {
 		return err

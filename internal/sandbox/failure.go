@@ -25,7 +25,7 @@ func (r *run) failure(err error) (_ *call.Error, ending string) {
 	return crash(firstLine(trap), clip(words)+"\n"+trap), clip(trap)
 }
 
-func crash(message, trace string) *call.Error {
+func crash[Text string | []byte](message, trace Text) *call.Error {
 	return &call.Error{Code: call.FunctionError, Detail: clip(message), Trace: clip(trace)}
 }
 
@@ -35,9 +35,10 @@ func firstLine(text string) string {
 }
 
 // clip makes a guest's bytes into text of bounded length.
-func clip(text string) string {
-	if len(text) > maxDetailBytes {
-		text = fmt.Sprintf("%s... (%d bytes more)", text[:maxDetailBytes], len(text)-maxDetailBytes)
+func clip[Text string | []byte](whole Text) string {
+	text := string(whole[:min(len(whole), maxDetailBytes)])
+	if len(whole) > maxDetailBytes {
+		text = fmt.Sprintf("%s... (%d bytes more)", text, len(whole)-maxDetailBytes)
 	}
 	return strings.ToValidUTF8(strings.TrimSpace(text), "\uFFFD")
 }

@@ -13,7 +13,7 @@ import (
 
 // An image is a folder that holds a module ready to run: metered, compiled and initialized.
 const (
-	imageFormat  = "v8" // changes with the meter, and with the files in an image
+	imageFormat  = "v9" // changes with the meter, and with the files in an image
 	snapshotFile = "memory"
 	metaFile     = "meta.json"
 	nativeDir    = "native"
@@ -26,6 +26,8 @@ type meta struct {
 	Globals   []uint64
 	Ticks     uint64
 	Native    string // the hash of the module without its data
+
+	TableSize, Types, TypeParts int // for estimates of its memory
 }
 
 func readMeta(dir string) (m meta, _ error) {

@@ -24,6 +24,7 @@ const (
 	keptInlineBytes = 2 << 20 // of written pages, in all of an image's
 	commonBytes     = 48 << 10
 	maxOwnInstances = 8
+	maxOwnBytes     = 4 << 20 // in those, besides their memories
 )
 
 // try makes an attempt at a call within a turn.
@@ -38,7 +39,8 @@ func (im *image) try(inv *function.Invocation, fuel int64) (done report) {
 		}
 	}
 	done, *place = im.attempt(*place, run{inv: inv, turnFuel: fuel}, max(keep, commonBytes))
-	if place == &all.common && all.common != nil && all.common.memory.Tracked() && all.common.memory.Held() > commonBytes && len(all.own) < maxOwnInstances {
+	room := len(all.own) < min(maxOwnInstances, maxOwnBytes/im.instanceBytes())
+	if place == &all.common && all.common != nil && all.common.memory.Tracked() && all.common.memory.Held() > commonBytes && room {
 		all.own, all.common = append(all.own, ownInstance{strings.Clone(inv.Code.Export), strings.Clone(inv.Method), all.common}), nil
 	}
 	return done

@@ -168,8 +168,13 @@ func (in *instance) execute(r run) report {
 	in.run = r
 	in.fuel.Set(sliceFuel)
 	in.stack.Set(sliceStackBytes)
-	var err error
-	in.memory.Use(func() { err = in.entry.CallWithStack(in.ctx, nil) })
+	if in.shift != nil {
+		in.cpu.start()
+	}
+	err := in.entry.CallWithStack(in.ctx, nil)
+	if in.shift != nil {
+		in.cpu.stop()
+	}
 
 	done := report{output: string(in.output), large: in.large, outgrown: errors.Is(in.stopped, errOutgrown)}
 	done.fuel = in.spent + in.hostFuel + sliceFuel - int64(in.fuel.Get())
@@ -186,7 +191,7 @@ func (in *instance) execute(r run) report {
 	return done
 }
 
-// scratch is space that calls pass on. Besides saving garbage, it spares a call the page faults of new memory, which would pass for the guest's.
+// scratch is space that calls pass on. Besides saving garbage, it spares a call the page faults of new memory.
 type scratch struct {
 	written         changes
 	pending, result []byte

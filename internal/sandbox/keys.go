@@ -45,7 +45,8 @@ func (show form) get(in *instance, a []uint64) {
 
 // scan charges and fails only once the State has returned, since either unwinds the stack.
 func (show form) scan(in *instance, a []uint64) {
-	prefix, from, limit := in.key(a[0], a[1]), in.key(a[2], a[3]), max(1, uint32(a[4]))
+	prefix, limit := in.key(a[0], a[1]), max(1, uint32(a[4]))
+	from := string(in.bounded(a[2], a[3], maxKeyBytes+1, "a scan's start")) // a page goes on from the last key and a zero
 	in.charge(stateFuel + entryFuel*len(in.state.written))
 	var err error
 	page, count, last := append(in.pending[:0], 0), uint32(0), 0

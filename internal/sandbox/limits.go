@@ -58,6 +58,6 @@ const (
 const (
 	sliceFuel       = 50_000
 	sliceStackBytes = 64 << 10
-	// A slice that seems longer than this was paused or descheduled, which is not the guest's fault.
+	// A slice that seems longer than this may have been paused or descheduled, which is not the guest's fault.
 	maxSliceTime = 5 * time.Millisecond
 )

@@ -4,14 +4,20 @@ package sandbox
 // tables, which take a load. So a node that is short of room first cools modules, and only then closes them.
 // So many stay warm, and open, however small the budget.
 const (
-	minWarm = 4
-	minOpen = 24
+	minWarm        = 4
+	minOpen        = 24 // if they are of the usual size
+	usualOpenBytes = 5 << 19
 )
 
 // An estimate says what an image holds by itself, and what it shares with those of the same code. journal/many-modules.md
 type estimate func(*image) (own, shared int)
 
-func openBytes(im *image) (own, shared int) { return instanceBytes, 330 * im.engine.functions }
+func openBytes(im *image) (own, shared int) {
+	return im.instanceBytes(), 330*im.engine.functions + 20*im.TableSize + 500*im.Types + 40*im.TypeParts
+}
+
+// instanceBytes is what an instance holds besides its memory.
+func (im *image) instanceBytes() int { return max(256<<10, 32*im.TableSize) }
 
 func residentBytes(im *image) (own, shared int) {
 	return im.snapshot.Size() / 4, len(im.engine.code.Bytes) / 3
@@ -69,7 +75,7 @@ func (r *Runner) trim() {
 	}
 	for {
 		oldest, n, bytes := r.census(func(*module) bool { return true }, openBytes)
-		if oldest == "" || n <= minOpen || bytes <= r.cfg.ModuleBytes/2 {
+		if oldest == "" || n <= minWarm || n <= minOpen && bytes <= minOpen*usualOpenBytes || bytes <= r.cfg.ModuleBytes/2 {
 			return
 		}
 		if m := r.modules[oldest]; m.current {

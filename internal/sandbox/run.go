@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"time"
 
 	"tagalong/internal/call"
@@ -39,8 +40,9 @@ type run struct {
 	hostFuel   int64 // since the last checkpoint
 	elapsed    time.Duration
 	sliceStart time.Duration
-	large      bool  // it needed more than a turn allows
-	stopped    error // why the host ended it
+	cpu        cpuClock // runs only on a worker
+	large      bool     // it needed more than a turn allows
+	stopped    error    // why the host ended it
 }
 
 func (r *run) inline() bool { return r.turnFuel > 0 }
@@ -81,6 +83,10 @@ func (r *run) checkpoint(guestFuel int64) {
 	if r.sliceStart > 0 {
 		r.elapsed += min(now-r.sliceStart, maxSliceTime)
 	}
+	// A long slice was either descheduled, or spent on host work that costs too little fuel.
+	if r.shift != nil && now-r.sliceStart > maxSliceTime {
+		r.elapsed = max(r.elapsed, r.cpu.read())
+	}
 	r.sliceStart = now
 	switch {
 	case r.spent > maxFuel:
@@ -90,12 +96,28 @@ func (r *run) checkpoint(guestFuel int64) {
 	case r.inline() && (r.spent > r.turnFuel || r.elapsed > tryTime):
 		r.stop(errOutgrown)
 	case r.shift != nil && now > r.shift.until:
-		var goOn bool
-		if r.memory.Pause(func() { goOn = r.shift.yield(now) }); !goOn {
+		r.cpu.stop()
+		goOn := r.shift.yield(now)
+		if r.cpu.start(); !goOn {
 			r.stop(call.Errorf(call.Overloaded, "the node is stopping"))
 		}
 		r.sliceStart = monotonic()
 	}
+}
+
+// cpuClock sums a goroutine's time on a processor. While it runs the goroutine keeps to its thread, so it must be stopped for a wait.
+type cpuClock struct{ used, since time.Duration }
+
+func (c *cpuClock) start() {
+	runtime.LockOSThread()
+	c.since = threadTime()
+}
+
+func (c *cpuClock) read() time.Duration { return c.used + threadTime() - c.since }
+
+func (c *cpuClock) stop() {
+	c.used = c.read()
+	runtime.UnlockOSThread()
 }
 
 var epoch = time.Now()

@@ -6,10 +6,7 @@ import (
 	"time"
 )
 
-const (
-	spareFor      = 10 * time.Second
-	instanceBytes = 256 << 10 // besides its memory
-)
+const spareFor = 10 * time.Second
 
 // spares are the instances that workers have used lately. They keep the pages that calls wrote, since resetting a page
 // costs a tenth of faulting it in again. It is safe on any goroutine.
@@ -45,7 +42,7 @@ func (s *spares) take(im *image) *instance {
 func (s *spares) give(im *image, in *instance) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	given := spare{im, in, instanceBytes + in.memory.Held(), monotonic()}
+	given := spare{im, in, im.instanceBytes() + in.memory.Held(), monotonic()}
 	s.idle, s.held = append(s.idle, given), s.held+given.bytes
 	if s.held > s.room {
 		s.discard(func(spare) bool { return s.held > s.room })

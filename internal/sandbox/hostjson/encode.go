@@ -148,11 +148,11 @@ func (e *encoder) fields(members []member, at address, flags valueFlags, depth i
 	for i := range members {
 		m := &members[i]
 		field := at + uint64(m.offset)
-		if m.options&(omittedIfEmpty|omittedIfZero) != 0 && e.omits(m, field, depth) {
+		if e.spend(probeFuel); m.options&(omittedIfEmpty|omittedIfZero) != 0 && e.omits(m, field, depth) {
 			continue
 		}
 		require(len(e.out)+int(m.labelBytes) <= maxTextBytes)
-		e.spend(probeFuel + int(m.labelBytes))
+		e.spend(int(m.labelBytes))
 		e.out = append(e.out, e.bytes(m.label, uint64(m.labelBytes))...)
 		if m.options&inQuotes != 0 {
 			e.out = append(e.appendInteger(append(e.out, '"'), e.shape(m.shape), field), '"')

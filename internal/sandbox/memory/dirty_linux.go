@@ -3,7 +3,6 @@ package memory
 import (
 	"encoding/binary"
 	"os"
-	"runtime"
 	"slices"
 	"sync"
 	"unsafe"
@@ -18,7 +17,7 @@ const (
 	fileBacked = 1 << 61
 )
 
-// pagemap is nil on kernels, such as emulated ones, that don't report both faults and private pages.
+// pagemap is nil on kernels, such as emulated ones, that don't report private pages.
 var pagemap = sync.OnceValue(func() *os.File {
 	file, err := os.Open("/proc/self/pagemap")
 	if err != nil {
@@ -28,9 +27,8 @@ var pagemap = sync.OnceValue(func() *os.File {
 	if err == nil {
 		defer func() { _ = unix.Munmap(page) }()
 		probe := Memory{snapshot: &Snapshot{}, space: page, extent: len(page)}
-		probe.faults.begin()
 		page[0] = 1
-		if probe.faults.any() && probe.readPagemap(file) && len(probe.private) == 1 {
+		if probe.readPagemap(file) && len(probe.private) == 1 {
 			return file
 		}
 	}
@@ -38,29 +36,8 @@ var pagemap = sync.OnceValue(func() *os.File {
 	return nil
 })
 
-// A faultCount tells whether some code may have made a page private. That takes a page fault,
-// and the thread's count of faults is far cheaper to read than the page map.
-type faultCount struct{ before int64 }
-
-func (c *faultCount) begin() {
-	runtime.LockOSThread()
-	c.before = threadFaults()
-}
-
-func (c *faultCount) end() bool { return c.any() || pagemap() == nil }
-
-func (c *faultCount) any() bool {
-	defer runtime.UnlockOSThread()
-	return c.before < 0 || threadFaults() != c.before
-}
-
-func threadFaults() int64 {
-	var usage unix.Rusage
-	if unix.Getrusage(unix.RUSAGE_THREAD, &usage) != nil {
-		return -1
-	}
-	return usage.Minflt + usage.Majflt
-}
+// keepPagesSmall spares a guest that touches one byte a huge page, to hold and to reset. A kernel without those refuses.
+func keepPagesSmall(space []byte) { _ = unix.Madvise(space, unix.MADV_NOHUGEPAGE) }
 
 func (m *Memory) findPrivate() bool { return pagemap() != nil && m.readPagemap(pagemap()) }
 

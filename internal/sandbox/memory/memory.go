@@ -2,6 +2,7 @@
 //
 // A Memory is a private mapping of the snapshot's file, so all instances share the pages
 // that they haven't written. A written page becomes private and stays so; Reset copies the snapshot over just those.
+// It asks the kernel which they are every time, since a page can become writable with no fault of the guest's.
 package memory
 
 import (
@@ -81,9 +82,8 @@ type Memory struct {
 	size     int
 	extent   int // nothing past it has been written
 	private  []stretch
-	held     int  // their bytes
-	stale    bool // private may lack some pages
-	faults   faultCount
+	held     int // their bytes
+	tracked  bool
 	entries  []byte // scratch for findPrivate
 }
 
@@ -112,6 +112,7 @@ func New(snapshot *Snapshot, limit int) (*Memory, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reserving a guest's memory: %w", err)
 	}
+	keepPagesSmall(space)
 	m := &Memory{snapshot: snapshot, space: space}
 	if err := m.remap(); err != nil {
 		m.Close()
@@ -129,37 +130,21 @@ func (m *Memory) Grow(size int) { m.size, m.extent = max(m.size, size), max(m.ex
 // Close frees the memory.
 func (m *Memory) Close() { _ = unix.Munmap(m.space) }
 
-// Use runs the only code that may write to the memory. It keeps to one thread, which makes most Resets quicker.
-func (m *Memory) Use(write func()) {
-	m.faults.begin()
-	defer m.endCount()
-	write()
-}
-
-// Pause lets the code within Use wait, during which a thread of its own would cost more than it saves.
-func (m *Memory) Pause(wait func()) {
-	m.endCount()
-	defer m.faults.begin()
-	wait()
-}
-
-func (m *Memory) endCount() { m.stale = m.faults.end() || m.stale }
-
 // Held is how many private bytes the last Reset kept.
 func (m *Memory) Held() int { return m.held }
 
 // Tracked reports whether the last Reset knew which pages had been written. If not, it held them all.
-func (m *Memory) Tracked() bool { return !m.stale }
+func (m *Memory) Tracked() bool { return m.tracked }
 
 // Reset undoes every write, and all growth. It keeps the written pages for the next call, unless they are more than keep bytes.
 func (m *Memory) Reset(keep int) error {
 	end := m.snapshot.Size()
-	if m.stale && !m.findPrivate() {
+	if m.tracked = m.findPrivate(); !m.tracked {
 		copy(m.space, m.snapshot.bytes)
 		m.held = end
 		return m.retract()
 	}
-	if m.stale = false; m.Held() > keep {
+	if m.Held() > keep {
 		return m.remap()
 	}
 	for _, s := range m.private {
@@ -196,6 +181,7 @@ func (m *Memory) retract() error {
 	if m.size, m.extent = grown.from, grown.from; grown.to <= grown.from {
 		return nil
 	}
+	defer keepPagesSmall(m.space[grown.from:grown.to])
 	return m.cover(grown, -1, blank)
 }
 

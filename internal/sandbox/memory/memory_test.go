@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"runtime"
 	"testing"
 )
 
@@ -40,28 +39,23 @@ func TestResetUndoesEveryWrite(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	want = append(want, make([]byte, size)...)
 	for round := range 1500 {
-		m.Use(func() {
-			// Mostly the same few pages, now and then new ones, and rarely so many that they are given back.
-			span, writes := 64<<10, 4
-			if round%5 == 0 {
-				span = size
+		// Mostly the same few pages, now and then new ones, and rarely so many that they are given back.
+		span, writes := 64<<10, 4
+		if round%5 == 0 {
+			span = size
+		}
+		if round%15 == 0 {
+			span += 64 << 10 * random.IntN(65)
+			if m.Grow(span); !bytes.Equal(m.Bytes(), want[:span]) {
+				t.Fatalf("round %d grew into an earlier one's writes", round)
 			}
-			if round%15 == 0 {
-				span += 64 << 10 * random.IntN(65)
-				if m.Grow(span); !bytes.Equal(m.Bytes(), want[:span]) {
-					t.Fatalf("round %d grew into an earlier one's writes", round)
-				}
-			}
-			if round%400 == 0 {
-				writes = 2000
-			}
-			for range writes {
-				m.Bytes()[random.IntN(span)]++
-				if runtime.Gosched(); round%7 == 0 {
-					m.Pause(runtime.Gosched)
-				}
-			}
-		})
+		}
+		if round%400 == 0 {
+			writes = 2000
+		}
+		for range writes {
+			m.Bytes()[random.IntN(span)]++
+		}
 		if err := m.Reset(2 << 20); err != nil {
 			t.Fatal(err)
 		}

@@ -15,6 +15,9 @@ func (m *Module) check() error {
 	if len(m.Globals) > maxGlobals {
 		return fmt.Errorf("it has %d globals, and the limit is %d", len(m.Globals), maxGlobals)
 	}
+	if parts := m.TypeParts(); len(m.Types) > maxTypes || parts > maxTypeParts {
+		return fmt.Errorf("it has %d function types with %d parameters and results, and the limits are %d and %d", len(m.Types), parts, maxTypes, maxTypeParts)
+	}
 	functions := len(m.Imports) + len(m.Functions)
 	var r reader
 	for _, each := range m.Imports {
@@ -49,6 +52,14 @@ func (m *Module) check() error {
 		}
 	}
 	return r.err
+}
+
+// TypeParts counts the parameters and results of all the module's types.
+func (m *Module) TypeParts() (n int) {
+	for _, t := range m.Types {
+		n += len(t.Params) + len(t.Results)
+	}
+	return n
 }
 
 func (m *Module) checkFunction(f Function) error {
