@@ -60,7 +60,7 @@ func (l *life) found() error {
 	}
 	return l.besideStore(func() error {
 		node.Found(l.nodeConfig(nil), l.env())
-		return nil
+		return l.claimStore(true)
 	})
 }
 

@@ -114,6 +114,9 @@ func (p *process) liveOnce(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := l.besideStore(func() error { return l.claimStore(empty) }); err != nil {
+		return err
+	}
 	seeds, err := nameSeeds(ctx, p.cfg, p.keys, empty)
 	if err != nil {
 		return err
