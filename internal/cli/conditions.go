@@ -27,11 +27,14 @@ func conditionsCommand() *cobra.Command {
 		if cmd.Flags().Changed("outage-share") {
 			change.OutageShare = share
 		}
-		now, err := operate.Get(cmd.Context(), cluster, func(a *client.Admin) (client.Conditions, error) {
-			if change == (client.ConditionsChange{}) {
-				return a.Conditions(cmd.Context())
-			}
-			return a.ChangeConditions(cmd.Context(), change)
+		var now client.Conditions
+		request, send := func(a *client.Admin) (client.Conditions, error) { return a.Conditions(cmd.Context()) }, cluster.Do
+		if change != (client.ConditionsChange{}) {
+			request, send = func(a *client.Admin) (client.Conditions, error) { return a.ChangeConditions(cmd.Context(), change) }, cluster.Change
+		}
+		err := send(cmd.Context(), func(a *client.Admin) (err error) {
+			now, err = request(a)
+			return err
 		})
 		if err != nil {
 			return err

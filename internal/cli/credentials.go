@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -61,7 +62,7 @@ func playersCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return cluster.Do(ctx, func(a *client.Admin) error { return a.UpdatePlayers(ctx, update) })
+			return cluster.Change(ctx, func(a *client.Admin) error { return a.UpdatePlayers(ctx, update) })
 		}
 		settings, err := operate.Get(ctx, cluster, func(a *client.Admin) (client.Players, error) { return a.Players(ctx) })
 		if err != nil {
@@ -122,7 +123,7 @@ A server's token may call any method at any entry, and a metrics token may read 
   tagalong credentials add metrics > /etc/prometheus/tagalong.token`,
 		Args: operands(1, 1),
 		RunE: t.run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
-			token, err := cluster.Entry(cmd.Context()).AddCredential(cmd.Context(), args[0])
+			token, err := operate.GetOnce(cmd.Context(), cluster, func(a *client.Admin) (string, error) { return a.AddCredential(cmd.Context(), args[0]) })
 			if err == nil {
 				printf(cmd, "%s\n", token)
 			}
@@ -133,7 +134,7 @@ A server's token may call any method at any entry, and a metrics token may read 
 		Short: "End a token that was added",
 		Args:  operands(1, 1),
 		RunE: t.run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
-			return cluster.Entry(cmd.Context()).RemoveCredential(cmd.Context(), args[0])
+			return cluster.ChangeOnce(cmd.Context(), func(a *client.Admin) error { return a.RemoveCredential(cmd.Context(), args[0]) })
 		}),
 	})
 	return cmd
@@ -154,7 +155,10 @@ func rotateCommand() *cobra.Command {
 	}
 	t := targetFlags(cmd)
 	cmd.RunE = t.run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
-		token, err := cluster.Entry(cmd.Context()).Rotate(cmd.Context(), args[0])
+		token, err := operate.GetOnce(cmd.Context(), cluster, func(a *client.Admin) (string, error) { return a.Rotate(cmd.Context(), args[0]) })
+		if errors.Is(err, operate.ErrUnknownOutcome) && args[0] == "admin" {
+			return fmt.Errorf("%w. If the old token has ended and you lack the new one, use `tagalong reset-admin-token`", err)
+		}
 		if err != nil || token == "" {
 			return err
 		}
@@ -176,7 +180,7 @@ func revokeCommand() *cobra.Command {
 		return nil
 	}
 	cmd.RunE = t.run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
-		if err := cluster.Do(cmd.Context(), func(a *client.Admin) error { return a.Revoke(cmd.Context(), args[0]) }); err != nil {
+		if err := cluster.Change(cmd.Context(), func(a *client.Admin) error { return a.Revoke(cmd.Context(), args[0]) }); err != nil {
 			return err
 		}
 		all, err := listCredentials(cmd.Context(), cluster)

@@ -145,7 +145,7 @@ func discard(ctx context.Context, cluster *operate.Cluster, g call.Group, ids []
 	for left := range slices.Chunk(ids, atOnce) {
 		for len(left) > 0 {
 			// Once only: a repeat couldn't tell what the first had discarded from what has run.
-			discarded, err := cluster.Entry(ctx).DiscardFailed(ctx, g.Function, g.Name, left...)
+			discarded, err := operate.GetOnce(ctx, cluster, func(a *client.Admin) ([]string, error) { return a.DiscardFailed(ctx, g.Function, g.Name, left...) })
 			if client.CodeOf(err) == client.NotFound {
 				ran = append(ran, left...)
 				break

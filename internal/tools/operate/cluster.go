@@ -83,6 +83,18 @@ func (c *Cluster) ChangeOnce(ctx context.Context, request func(*client.Admin) er
 	return withOutcome(err, maybeApplied(err))
 }
 
+// GetOnce is ChangeOnce for a request with a result.
+func GetOnce[T any](ctx context.Context, c *Cluster, request func(*client.Admin) (T, error)) (result T, err error) {
+	err = c.ChangeOnce(ctx, func(a *client.Admin) error {
+		result, err = request(a)
+		return err
+	})
+	return result, err
+}
+
+// ErrUnknownOutcome is part of the error of a change that may count after all.
+var ErrUnknownOutcome = errors.New("the outcome is unknown: it may have taken effect, or may yet")
+
 func maybeApplied(err error) bool {
 	failure, ok := errors.AsType[*client.Error](err)
 	return ok && failure.MaybeApplied
@@ -90,7 +102,7 @@ func maybeApplied(err error) bool {
 
 func withOutcome(err error, unknown bool) error {
 	if err != nil && unknown {
-		return fmt.Errorf("%w; the outcome is unknown: it may have taken effect, or may yet", err)
+		return fmt.Errorf("%w; %w", err, ErrUnknownOutcome)
 	}
 	return err
 }
