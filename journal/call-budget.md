@@ -144,3 +144,5 @@ It was also off whenever any peer had lately been out, which in a large cluster 
 
 Left alone: the 28 allocations, since all of `mallocgc` is under 4% and no site makes over an eighth of them; and profile-guided optimisation, which [gave 0 to 5%](one-poller.md) for three minutes of each build.
 Making huge pages a piece at a time didn't shorten a test loop's worst turn: 4 to 8 ms, against 2 to 5 for 256 MB at once.
+
+The budget of reads went from 2.1 to 2.8 a call when the index of ends became exact ([why](deleted-keys-pass-group-limit.md)). A call takes 2.6.

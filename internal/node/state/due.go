@@ -55,9 +55,10 @@ func (d *Draft) setTimer(t Timer) {
 	t.At, t.Every = min(max(t.At, 0), endOfTime), min(t.Every, endOfTime)
 	old, existed := TimerNamed(d, t.Name)
 	d.store(timerKeys+t.Name, wire.Encode(&t))
-	if !existed || t.Due() < old.Due() {
-		d.schedule(t.Due(), timerKeys+t.Name)
+	if existed {
+		d.unschedule(old.Due(), timerKeys+t.Name)
 	}
+	d.schedule(t.Due(), timerKeys+t.Name)
 	if t.Failure != nil && old.Failure == nil {
 		d.countFailed(1)
 	} else if t.Failure == nil && old.Failure != nil {
@@ -66,12 +67,15 @@ func (d *Draft) setTimer(t Timer) {
 }
 
 func (d *Draft) cancelTimer(name string) {
-	if d.Header.Failing {
-		if t, _ := TimerNamed(d, name); t.Failure != nil {
-			d.countFailed(-1)
-		}
+	t, existed := TimerNamed(d, name)
+	if !existed {
+		return
+	}
+	if t.Failure != nil {
+		d.countFailed(-1)
 	}
 	d.remove(timerKeys + name)
+	d.unschedule(t.Due(), timerKeys+name)
 }
 
 // Fire ends a timer, or sets a repeating one for its first period after now, and adds the ticks on the way to Skipped.
@@ -85,20 +89,31 @@ func (d *Draft) Fire(t Timer, now int64) {
 	}
 }
 
-// schedule indexes a key under a time no later than it is due. Entries are checked when their time comes, and not removed before.
+func dueEntry(at int64, key string) string { return dueKeys + bigEndian(uint64(max(at, 1))) + key }
+
+// schedule indexes a key under the time at which it is due. Earlier releases left entries behind, so each is checked when its time comes.
 func (d *Draft) schedule(at int64, key string) {
-	d.set(dueKeys+bigEndian(uint64(max(at, 1)))+key, nil)
+	d.set(dueEntry(at, key), nil)
 	d.Header.WakeBy(at)
+}
+
+// unschedule keeps the index, which a group's size doesn't count, no larger than the keys that it names.
+func (d *Draft) unschedule(at int64, key string) {
+	entry := dueEntry(at, key)
+	if old, indexed := d.Get(entry); indexed {
+		d.change(Change{Key: entry, Deleted: true}, old, true)
+	}
 }
 
 // Expire deletes some keys whose time has come, names the timers that are due, begins retries, and works out the next Wake.
 func (d *Draft) Expire(now int64) (timers []string) {
 	const batch = 256
 	var entries []string
+	var room partRoom
 	d.Header.Wake, d.Header.Busy = 0, false
 	d.Scan(dueKeys, after(dueKeys), func(entry, _ []byte) bool {
 		at := int64(binary.BigEndian.Uint64(entry[len(dueKeys):]))
-		if at > now || len(entries) == batch {
+		if at > now || len(entries) == batch || !room.take(len(entry)) {
 			d.Header.WakeBy(at)
 			return false
 		}

@@ -196,9 +196,16 @@ func (d *Draft) open(key string) held {
 
 func (d *Draft) save(old held, it item) {
 	d.replace(old.key, old.stored, old.existed, it.encode())
-	// An earlier entry in the index will do: it is put back when it comes due. That spares presence two changes a write.
-	if indexed := old.Expires != 0 && old.Expires <= it.Expires; it.Expires != 0 && !indexed {
-		d.schedule(it.Expires, old.key)
+	d.reindex(old, it.Expires)
+}
+
+// reindex follows a change of a key's end. Zero is none.
+func (d *Draft) reindex(old held, expires int64) {
+	if old.Expires != 0 && old.Expires != expires {
+		d.unschedule(old.Expires, old.key)
+	}
+	if expires != 0 && old.Expires != expires {
+		d.schedule(expires, old.key)
 	}
 }
 
@@ -218,6 +225,7 @@ func (d *Draft) overwrite(old held, e *function.Effect, now int64) {
 	}
 	if removes {
 		d.remove(old.key)
+		d.reindex(old, 0)
 	} else {
 		d.save(old, next)
 	}
