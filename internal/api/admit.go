@@ -27,7 +27,9 @@ type ticket struct {
 
 // admit makes every check that needs no turn. Whatever it says, finish must follow.
 func (s *Server) admit(t *ticket, who *identity, overhead int) *call.Error {
-	t.Caller, t.account = who.Caller, who.account
+	if t.Caller, t.account = who.Caller, who.account; t.Watch {
+		t.account = who.in(&s.watching)
+	}
 	if err := checkRequest(&t.Request); err != nil {
 		return err
 	}

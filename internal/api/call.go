@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"strconv"
 	"strings"
@@ -20,7 +21,7 @@ func (s *Server) call(x *exchange) *call.Error {
 	}
 	x.release() // the ticket takes the argument over
 	if x.kept == nil {
-		x.arrived = time.Now()
+		x.arrived = time.Now().Add(-x.checking)
 	}
 	c := s.newCall(&req, x.arrived)
 	if err := s.admit(&c.ticket, &x.who, httpCallBytes); err != nil {
@@ -102,10 +103,16 @@ func (x *exchange) readCall(req *call.Request) (err *call.Error) {
 		if err != nil {
 			return call.Errorf(call.BadRequest, "%s must be a %s, not %.40q", schema.After, schema.Version, text)
 		}
-		req.Watch, req.After, req.Timeout = true, after, watchTimeout
+		req.Watch, req.After, req.Timeout = true, after, cmp.Or(req.Timeout, watchTimeout)
 	}
 	req.Argument, err = x.body("argument", call.MaxArgumentBytes)
 	return err
+}
+
+// deadline bounds what a request waits for before it starts.
+func (x *exchange) deadline() time.Time {
+	timeout, _ := x.timeout() // whoever needs it refuses a bad one
+	return x.arrived.Add(cmp.Or(timeout, call.DefaultTimeout))
 }
 
 // timeout is zero if the request names none.

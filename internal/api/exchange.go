@@ -27,9 +27,10 @@ type exchange struct {
 	*http.Request
 	server   *Server
 	w        http.ResponseWriter
-	kept     *keptConn // in place of w, if it came on one
-	arrived  time.Time // a call, whole
-	names    []string  // from the path, in order
+	kept     *keptConn     // in place of w, if it came on one
+	arrived  time.Time     // a call, whole
+	checking time.Duration // what its token's check took
+	names    []string      // from the path, in order
 	who      identity
 	held     int  // bytes of the request budget
 	consumed bool // the body

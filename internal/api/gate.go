@@ -40,7 +40,7 @@ func (s *Server) unlessNews(check func() *call.Error) *call.Error {
 	if check() == nil {
 		return nil
 	}
-	unread := s.catchUp.Refresh()
+	unread := s.catchUp.Refresh(time.Now().Add(call.DefaultTimeout))
 	err := check()
 	if err != nil && unread != nil {
 		return call.Errorf(call.NoQuorum, "%s, as far as %s knows; the root is out of reach", err.Detail, s.cfg.Self.Name)

@@ -27,6 +27,7 @@ type grant struct {
 	role       role
 	expires    time.Time // zero unless it is a player's
 	generation uint64    // of the credentials that it was checked against
+	renewal    string    // a later token of a socket's, which couldn't be checked when it came
 }
 
 // An identity is who makes a request, and who pays for it.
@@ -61,8 +62,8 @@ func (s *Server) recognize(token string) (grant, error) {
 	return g, nil
 }
 
-// identify checks a bearer token. It may block, since it refuses none that could be news to this node before it has caught up.
-func (s *Server) identify(token string) (identity, *call.Error) {
+// identify checks a bearer token. It may block until the deadline, since it refuses none that could be news to this node before it has caught up.
+func (s *Server) identify(token string, deadline time.Time) (identity, *call.Error) {
 	if token == "" {
 		return identity{}, call.Errorf(call.Unauthenticated, "no bearer token was given")
 	}
@@ -73,7 +74,7 @@ func (s *Server) identify(token string) (identity, *call.Error) {
 	}
 	g, err := s.recognize(token)
 	if err != nil {
-		if g, err = s.reconsider(token, err); err != nil {
+		if g, err = s.reconsider(token, err, deadline); err != nil {
 			return identity{}, refusalOf(err)
 		}
 	}
@@ -91,18 +92,18 @@ func (s *Server) identityOf(g grant) identity {
 var errBehind = errors.New("this node can't reach the rest of its cluster, to learn whether the token is new")
 
 // reconsider asks the login service, and then the cluster, for what would make a refused token good.
-func (s *Server) reconsider(token string, refusal error) (g grant, err error) {
+func (s *Server) reconsider(token string, refusal error, deadline time.Time) (g grant, err error) {
 	var asked *players.Keys
 	var unfetched, unread error
 	fetchKeys := func() {
 		if keys := s.rules().keys; keys != asked && (errors.Is(err, players.ErrUnknownKey) || errors.Is(err, players.ErrNoKeys)) {
-			asked, unfetched = keys, keys.Refresh()
+			asked, unfetched = keys, keys.Refresh(deadline)
 			g, err = s.recognize(token)
 		}
 	}
 	err = refusal
 	if fetchKeys(); mayBeNews(err) {
-		unread = s.catchUp.Refresh()
+		unread = s.catchUp.Refresh(deadline)
 		g, err = s.recognize(token)
 		fetchKeys() // if the settings now name others
 	}
@@ -137,6 +138,14 @@ func (s *Server) lapsed(g *grant) *call.Error {
 		return nil
 	}
 	fresh, err := s.recognize(g.token)
+	if fresh.renewal = g.renewal; err != nil && g.renewal != "" {
+		renewed, unchecked := s.recognize(g.renewal)
+		if mayBeNews(unchecked) {
+			return call.Errorf(call.NoQuorum, "the socket's token has ended, and its next one has yet to be checked: %v", unchecked)
+		} else if unchecked == nil && renewed.Caller == g.Caller && renewed.role&callers != 0 {
+			fresh, err = renewed, nil
+		}
+	}
 	if err != nil {
 		return refusalOf(err)
 	}

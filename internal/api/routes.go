@@ -172,7 +172,7 @@ func (s *Server) dispatch(w http.ResponseWriter, r *http.Request) {
 			allowed = append(allowed, route.method)
 		}
 	}
-	if _, err := s.identify(x.token()); err != nil {
+	if _, err := s.identify(x.token(), x.deadline()); err != nil {
 		x.refuse(err)
 	} else if len(allowed) == 0 {
 		x.refuse(call.Errorf(call.NotFound, `there is no endpoint %.200q; a "/" inside a name is written %%2F`, r.URL.EscapedPath()))
@@ -186,8 +186,8 @@ func (s *Server) dispatch(w http.ResponseWriter, r *http.Request) {
 
 func (s *Server) enter(x *exchange, route *route, names []string) *call.Error {
 	if route.audience != anyone && x.who.role == 0 { // a kept connection may know its caller
-		who, err := s.identify(x.token())
-		if err != nil {
+		who, err := s.identify(x.token(), x.deadline())
+		if x.checking = time.Since(x.arrived); err != nil {
 			return err
 		}
 		if err := who.mayEnter(route.audience); err != nil {

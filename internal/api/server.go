@@ -86,6 +86,7 @@ type Server struct {
 	knownAt  atomic.Int64 // when known was last found current, as time since started
 	skew     atomic.Int64 // the cluster's clock less this machine's
 	requests budget       // for calls in flight
+	watching budget       // for watches and held reads, which last
 	incoming budget       // for messages that have come in part
 	answers  budget       // for those not yet written
 	idle     budget       // for open sockets
@@ -119,6 +120,7 @@ func New(cfg Config) *Server {
 	s.alive, s.stop = context.WithCancel(context.Background())
 	memory := int64(cfg.Self.MemoryMiB) << 20
 	s.requests.what, s.requests.limit = "requests in flight", max(cfg.Self.SpareBytes()/8, 16<<20)
+	s.watching.what, s.watching.limit = "watches", s.requests.limit
 	s.incoming.what, s.incoming.limit = "unfinished messages", max(cfg.Self.SpareBytes()/16, 8<<20)
 	s.answers.what, s.answers.limit = "unread answers", max(cfg.Self.SpareBytes()/16, 16<<20)
 	s.idle.limit = max(memory/4, 16<<20)
@@ -144,7 +146,7 @@ func (s *Server) Close() {
 
 // requestBytes is the memory that requests hold, from their first byte to the last of their answers.
 func (s *Server) requestBytes() (used, limit int64) {
-	for _, b := range []*budget{&s.incoming, &s.requests, &s.answers} {
+	for _, b := range []*budget{&s.incoming, &s.requests, &s.watching, &s.answers} {
 		used, limit = used+b.used.Load(), limit+b.limit
 	}
 	return used, limit

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,35 +9,51 @@ import (
 	"tagalong/internal/call"
 )
 
+// renewalWait is how long the check of a renewal may hold up records that the last token is still good for.
+const renewalWait = 2 * time.Second
+
 // caller checks the socket's token again, so that one that has expired or been rotated stops working on open sockets too.
 func (k *socket) caller() (identity, *call.Error) {
 	k.mu.Lock()
 	err := k.server.lapsed(&k.grant)
 	token, g := k.token, k.grant
 	k.mu.Unlock()
-	if g.role != 0 {
+	if g.role != 0 && (err == nil || g.renewal == "") {
 		return k.server.identityOf(g), err
 	}
-	who, err := k.server.identify(token)
-	if err == nil { // the token couldn't be checked when it came, and can be now
-		err = k.welcome(who)
-	}
-	return who, err
+	return k.present(cmp.Or(g.renewal, token), call.DefaultTimeout) // it couldn't be checked when it came, and perhaps can be now
 }
 
 func (k *socket) authenticate(token string) {
-	who, err := k.server.identify(token)
+	wait := call.DefaultTimeout
+	k.mu.Lock()
+	if k.server.stands(&k.grant) {
+		wait = renewalWait
+	}
+	k.mu.Unlock()
+	if _, err := k.present(token, wait); err != nil {
+		k.refuse(0, err)
+	}
+}
+
+// present has the socket go by a token, or keeps the token for another try.
+func (k *socket) present(token string, wait time.Duration) (identity, *call.Error) {
+	who, err := k.server.identify(token, time.Now().Add(wait))
 	if err == nil {
 		err = k.welcome(who)
 	}
-	if err != nil {
-		k.mu.Lock()
-		if k.who == nil {
-			k.token = token // so that its calls are told the same cause
-		}
-		k.mu.Unlock()
-		k.refuse(0, err)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	switch {
+	case err == nil:
+	case k.who == nil:
+		k.token = token // so that its calls are told the same cause
+	case err.Code == call.NoQuorum && len(token) <= strangerMessageBytes:
+		k.grant.renewal = token
+	case token == k.grant.renewal:
+		k.grant.renewal = ""
 	}
+	return who, err
 }
 
 func (k *socket) welcome(who identity) *call.Error {

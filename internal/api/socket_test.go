@@ -169,6 +169,7 @@ func TestRemindersAreMerged(t *testing.T) {
 	admin.settle()
 	alice.send(onGroup(record.Approach, 0, "bob", ""), onGroup(record.Approach, 0, "alice", ""))
 	alice.settle()
+	n.Flush() // a Pong may leave before the turn that the reminders wait for
 	n.Turn(func() {
 		var got []string
 		for _, a := range n.Approaches {

@@ -81,6 +81,14 @@ type Caller struct {
 	ID   string
 }
 
+// Player is the caller's ID if it is a player, and otherwise empty.
+func (c Caller) Player() string {
+	if c.Kind == Player {
+		return c.ID
+	}
+	return ""
+}
+
 // Request is one call as a client made it.
 type Request struct {
 	Group    Group
@@ -132,6 +140,7 @@ type Reply struct {
 	Saved           Saved
 	FunctionVersion uint64
 	Created         bool // this call gave birth to the group
+	MayHaveCreated  bool // it asked for a birth, and ended before it heard what came of that
 	Path            Path
 	Allowance       time.Duration // for being on time, at the entry; zero stands for UsualAllowance
 }

@@ -33,6 +33,7 @@ type arrival struct {
 func (n *Node) openDoor() {
 	n.door = &door{Groups: n.router.Groups, node: n}
 	n.intake = intake.New(n.door, n.config.Self.Name, n.config.intakeBytes())
+	n.places.Limit = n.config.inFlight()
 	n.router.Groups, n.mesh.Runner = n.door, chargedRunner{n.mesh.Runner, n.intake}
 }
 
@@ -48,10 +49,13 @@ func (d *door) Settle() {
 	d.node.mesh.Arrive()
 }
 
-// Full implements intake.Node.
-func (d *door) Full() bool {
-	n := d.node
-	return n.router.InFlight()+n.catalog.Waiting() >= n.config.inFlight()
+// takePlace counts a client's call that must wait for another node. Whoever gets no refusal gives the claim back.
+func (n *Node) takePlace(group call.Group, player string) (intake.Claim, *call.Error) {
+	claim := intake.ClaimOf(group, player, 1)
+	if !n.places.Take(claim) {
+		return claim, call.Errorf(call.Overloaded, "%s has no place for another call to %q: %d are waiting for answers", n.config.Self.Name, group, n.places.Used())
+	}
+	return claim, nil
 }
 
 // Call implements service.Node.
@@ -65,13 +69,9 @@ func (n *Node) Call(req call.Request, done func(call.Reply)) {
 	a, arrived := n.door.newArrival(), n.mesh.Now()-req.Waited
 	a.request, a.done = req, done
 	a.job = intake.Job{Work: a, Source: intake.Client, Group: req.Group, Bytes: waitingCallBytes, Arrived: arrived, Deadline: arrived + req.Timeout}
-	if req.Caller.Kind == call.Player {
-		a.job.Player = req.Caller.ID
-	}
-	if req.Bulk {
+	a.job.Player = req.Caller.Player()
+	if req.Bulk { // it goes behind players' calls, and a queue of its kind is no overload
 		n.mesh.Health.NoteBulk()
-	}
-	if req.Bulk && !n.door.Full() { // it goes behind players' calls, and a queue of its kind is no overload
 		a.job.Source = intake.Letter
 	}
 	if group := n.coldGroup(req.Group); group != "" {

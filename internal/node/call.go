@@ -20,9 +20,14 @@ func (n *Node) start(req *call.Request, began time.Duration, done func(call.Repl
 		n.dispatch(req, token, resend, began, done)
 		return
 	}
+	place, full := n.takePlace(req.Group, req.Caller.Player())
+	if full != nil {
+		done(call.Reply{Err: full})
+		return
+	}
 	held := *req // so that only this rare path puts a request on the heap
 	n.invoker.Resolve(req.Group, req.Method, req.Caller, req.Timeout, func(err *call.Error) {
-		if err != nil {
+		if n.places.Give(place); err != nil {
 			n.refuse(&held, token, began, err, done)
 		} else {
 			n.dispatch(&held, token, resend, began, done)

@@ -43,6 +43,7 @@ type Node struct {
 	copies  *copies.Keeper
 	intake  *intake.Queue
 	door    *door
+	places  intake.Pool // for clients' calls in flight, but for watches
 	queries queries
 	lapses  lapses
 	tokens  session.Codec

@@ -6,6 +6,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/node/copies"
+	"tagalong/internal/node/intake"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/session"
@@ -61,7 +62,7 @@ func (p *passage) reply(a *route.Answer) call.Reply {
 func (n *Node) reply(a *route.Answer) call.Reply {
 	reply := call.Reply{
 		Err: a.Err, Result: a.Result, Node: n.mesh.Links.Name(a.Node), Level: a.Level, Epoch: a.Epoch, Version: a.Version,
-		Saved: a.Saved, FunctionVersion: a.FunctionVersion, Created: a.Created, Path: a.Path,
+		Saved: a.Saved, FunctionVersion: a.FunctionVersion, Created: a.Created, MayHaveCreated: a.MayHaveCreated, Path: a.Path,
 	}
 	if a.Token.Route.Known() {
 		reply.Session = n.tokens.Format(&a.Token)
@@ -75,6 +76,7 @@ type trip struct {
 	call    route.Call
 	request copies.Request
 	room    route.Room
+	place   intake.Claim
 
 	// These methods are bound once, since trips are used again.
 	onCopy, onOwner func(*route.Answer)
@@ -104,7 +106,15 @@ func (t *trip) forward(why call.Code) {
 	t.toOwner()
 }
 
-func (t *trip) toOwner() { t.node.router.SendIn(&t.room, &t.call, t.options, t.onOwner) }
+func (t *trip) toOwner() {
+	var full *call.Error
+	if t.place, full = t.node.takePlace(t.group.Public(), t.call.Player()); full != nil {
+		t.done(call.Reply{Err: full})
+		t.end()
+		return
+	}
+	t.node.router.SendIn(&t.room, &t.call, t.options, t.onOwner)
+}
 
 func (t *trip) copyAnswered(a *route.Answer) {
 	t.finish(a)
@@ -113,6 +123,7 @@ func (t *trip) copyAnswered(a *route.Answer) {
 }
 
 func (t *trip) ownerAnswered(a *route.Answer) {
+	t.node.places.Give(t.place)
 	t.answered(a)
 	if t.room.Vacate() {
 		t.end()

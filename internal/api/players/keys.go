@@ -25,8 +25,8 @@ const (
 
 // Keys holds the login service's keys as they were last read. A fetch that fails leaves them as they are.
 type Keys struct {
-	// Refresh waits until the keys have been read again.
-	Refresh func() error
+	// Refresh waits until the keys have been read again, or until a deadline.
+	Refresh func(time.Time) error
 	// Close stops the regular fetches.
 	Close func()
 
@@ -36,7 +36,7 @@ type Keys struct {
 // NewKeys doesn't block. Changed is called after each change of the keys.
 func NewKeys(ctx context.Context, settings schema.Players, log *slog.Logger, changed func()) *Keys {
 	ctx, stop := context.WithCancel(ctx)
-	k := &Keys{Close: stop, Refresh: func() error { return nil }}
+	k := &Keys{Close: stop, Refresh: func(time.Time) error { return nil }}
 	read := func() error {
 		set, err := readKeys(ctx, settings)
 		if err != nil && ctx.Err() == nil {
@@ -59,7 +59,7 @@ func NewKeys(ctx context.Context, settings schema.Players, log *slog.Logger, cha
 func (k *Keys) follow(ctx context.Context) {
 	for {
 		wait := fetchEvery
-		if k.Refresh() != nil {
+		if k.Refresh(time.Now().Add(fetchEvery)) != nil {
 			wait /= 10
 		}
 		select {

@@ -80,14 +80,12 @@ func (a *Allowance) Begin(req *call.Request, now time.Time) {
 	}
 }
 
-// End charges for the group that the request created.
+// End charges for the group that the request created, or did not wait for.
 func (a *Allowance) End(req *call.Request, reply *call.Reply, now time.Time) {
 	if req.NoCreate {
 		return
 	}
-	// A caller who won't wait for a birth may have started one all the same.
-	leftEarly := reply.Err != nil && reply.Err.Code == call.Timeout && req.Timeout > 0 && req.Timeout < time.Second
-	if reply.Created || leftEarly {
+	if reply.Created || reply.MayHaveCreated {
 		a.births.ReserveN(now, 1)
 	}
 	a.mayCreate.Add(-1)

@@ -1,6 +1,7 @@
 package players
 
 import (
+	"errors"
 	"sync"
 	"time"
 )
@@ -20,27 +21,37 @@ type Refresher struct {
 }
 
 type run struct {
-	once sync.Once
+	done chan struct{}
 	err  error
 }
 
-// Refresh waits for a run that begins after now, and gives its error.
-func (r *Refresher) Refresh() error {
+var errUnfinished = errors.New("there was no answer in time")
+
+// Refresh waits, until the deadline at most, for a run that begins after now, and gives its error. The run goes on in any case.
+func (r *Refresher) Refresh(deadline time.Time) error {
 	r.mu.Lock()
 	if r.next == nil {
-		r.next = new(run)
+		r.next = &run{done: make(chan struct{})}
+		go r.perform(r.next)
 	}
 	joined := r.next
 	r.mu.Unlock()
-	joined.once.Do(func() {
-		r.running.Lock()
-		defer r.running.Unlock()
-		time.Sleep(r.Spacing - time.Since(r.began))
-		r.mu.Lock()
-		r.next = nil
-		r.mu.Unlock()
-		r.began = time.Now()
-		joined.err = r.Update()
-	})
-	return joined.err
+	select {
+	case <-joined.done:
+		return joined.err
+	case <-time.After(time.Until(deadline)):
+		return errUnfinished
+	}
+}
+
+func (r *Refresher) perform(next *run) {
+	r.running.Lock()
+	defer r.running.Unlock()
+	time.Sleep(r.Spacing - time.Since(r.began))
+	r.mu.Lock()
+	r.next = nil
+	r.mu.Unlock()
+	r.began = time.Now()
+	next.err = r.Update()
+	close(next.done)
 }

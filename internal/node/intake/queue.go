@@ -67,8 +67,6 @@ type Node interface {
 	Time() time.Time
 	// Settle does the work that a Job's start has put off, and reads the time afresh.
 	Settle()
-	// Full reports whether the node holds as many of its clients' calls as it can.
-	Full() bool
 }
 
 // Queue holds the calls that a node has yet to start.
@@ -177,7 +175,7 @@ func (q *Queue) Overloaded() bool { return q.trend.overloaded(q.node.Now()) }
 func (q *Queue) blocked(source Source) bool {
 	switch now := q.node.Now(); source {
 	case Client:
-		return q.node.Full() || !q.pace.allows(now)
+		return !q.pace.allows(now)
 	case Letter:
 		return q.spentOnLetters >= letterSlice && now-q.calledAt < interval
 	}

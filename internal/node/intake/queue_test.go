@@ -14,7 +14,6 @@ type clock struct{ now time.Duration }
 func (c *clock) Now() time.Duration { return c.now }
 func (c *clock) Time() time.Time    { return time.Unix(0, int64(c.now)) }
 func (*clock) Settle()              {}
-func (*clock) Full() bool           { return false }
 
 type work func()
 

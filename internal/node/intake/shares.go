@@ -25,11 +25,14 @@ type accounts struct{ function, group, player uint16 }
 const nobody = buckets
 
 func accountsOf(j *Job) accounts {
-	a := accounts{bucket(j.Group.Function, ""), bucket(j.Group.Function, j.Group.Name), nobody}
-	if j.Player != "" {
-		a.player = bucket("", j.Player)
+	return accounts{bucket(j.Group.Function, ""), bucket(j.Group.Function, j.Group.Name), playerBucket(j.Player)}
+}
+
+func playerBucket(player string) uint16 {
+	if player == "" {
+		return nobody
 	}
-	return a
+	return bucket("", player)
 }
 
 // bucket is the same in every run, which a simulation needs.

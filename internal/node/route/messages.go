@@ -106,12 +106,7 @@ func (m *Call) Code(c *wire.Coder) {
 }
 
 // Player is the ID of the player who makes the call, if one does.
-func (m *Call) Player() string {
-	if m.Caller.Kind == call.Player {
-		return m.Caller.ID
-	}
-	return ""
-}
+func (m *Call) Player() string { return m.Caller.Player() }
 
 // Outcome says what an entry should do with an Answer.
 type Outcome uint8
@@ -146,7 +141,7 @@ type Answer struct {
 	Tainted bool
 	Path    call.Path
 
-	Created, Absent bool // set by the entry
+	Created, MayHaveCreated, Absent bool // set by the entry
 }
 
 // Kind implements wire.Message.

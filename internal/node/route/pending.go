@@ -41,6 +41,7 @@ type pendingCall struct {
 	attempts, failures              int
 	unanswered                      int // attempts that may yet run
 	tainted, looking, created       bool
+	bearing                         bool // a birth was asked for, and the directory has not answered
 	hurried                         bool // the next attempt goes to the same seat, which has had time to find the owner down
 	doubled                         bool // it was repeated with no fault, so both attempts will be answered
 	count                           count
@@ -190,7 +191,7 @@ func (e *pendingCall) tick(now time.Duration) {
 	}
 	switch {
 	case now >= e.began+e.options.Timeout:
-		e.finish(&Answer{Err: e.timedOut()})
+		e.finish(&Answer{Err: e.timedOut(), MayHaveCreated: e.bearing && !r.Health.Isolated()})
 	case now >= e.retryAt && e.mayRepeat(now):
 		if !e.hurried {
 			e.failures++
@@ -254,7 +255,7 @@ func (e *pendingCall) lookUp() {
 		}
 	}
 	method, request, unsure := e.question()
-	e.looking, e.lookAt = true, now+spacing
+	e.looking, e.lookAt, e.bearing = true, now+spacing, e.bearing || method == directory.Birth
 	consult, doubts := r.Consult, 1
 	if e.options.Bulk {
 		consult, doubts = r.ConsultLazily, 0
@@ -262,6 +263,7 @@ func (e *pendingCall) lookUp() {
 	r.lookups += doubts
 	consult(method, &request, e.began+e.options.Timeout-now, func(entry *directory.Entry, err *call.Error) {
 		r.lookups -= doubts
+		e.bearing = e.bearing && err != nil
 		if entry != nil && entry.Born == request.Entry.Born && !state.BornMinted(entry.Born) {
 			e.created = true
 			r.Births++

@@ -1,0 +1,45 @@
+package intake
+
+import "tagalong/internal/call"
+
+// A Pool bounds what calls hold while they wait, and keeps the last of it for the groups and players that hold little.
+type Pool struct {
+	Limit int
+
+	used    int
+	groups  [buckets]int
+	players [buckets + 1]int // the last is nobody's
+}
+
+// A Claim is a call's part of a Pool.
+type Claim struct {
+	group, player uint16
+	size          int
+}
+
+// ClaimOf gives the claim of a call, whose player is empty if it has none.
+func ClaimOf(group call.Group, player string, size int) Claim {
+	return Claim{bucket(group.Function, group.Name), playerBucket(player), size}
+}
+
+// Take reports whether there was room. A player's share is less than a group's, so that one can't shut the others out of a group.
+func (p *Pool) Take(c Claim) bool {
+	greedyGroup, greedyPlayer := p.groups[c.group] > p.Limit/4, c.player != nobody && p.players[c.player] > p.Limit/callerShare
+	if p.used >= p.Limit || greedyGroup && p.used >= p.Limit/4*3 || greedyPlayer && p.used >= p.Limit/2 {
+		return false
+	}
+	p.add(c, c.size)
+	return true
+}
+
+// Give undoes Take.
+func (p *Pool) Give(c Claim) { p.add(c, -c.size) }
+
+// Used is the sum of the claims.
+func (p *Pool) Used() int { return p.used }
+
+func (p *Pool) add(c Claim, n int) {
+	p.used += n
+	p.groups[c.group] += n
+	p.players[c.player] += n
+}

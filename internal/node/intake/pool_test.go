@@ -1,0 +1,31 @@
+package intake
+
+import (
+	"strconv"
+	"testing"
+
+	"tagalong/internal/call"
+)
+
+func TestAPoolKeepsRoomForThoseWhoHoldLittle(t *testing.T) {
+	p := Pool{Limit: 1000}
+	fill := func(claim func(i int) Claim) (taken []Claim) {
+		for i := 0; p.Take(claim(i)); i++ {
+			taken = append(taken, claim(i))
+		}
+		return taken
+	}
+	hot := call.Group{Function: "f", Name: "hot"}
+	onePlayer := fill(func(int) Claim { return ClaimOf(hot, "mallory", 1) })
+	oneGroup := fill(func(i int) Claim { return ClaimOf(hot, strconv.Itoa(i%10), 1) })
+	others := fill(func(i int) Claim { return ClaimOf(call.Group{Function: "f", Name: strconv.Itoa(i % 10)}, "", 1) })
+	if len(onePlayer) != 500 || len(oneGroup) != 250 || len(others) != 250 {
+		t.Errorf("one player took %d, its group's other players %d, and other groups %d", len(onePlayer), len(oneGroup), len(others))
+	}
+	for _, c := range append(append(onePlayer, oneGroup...), others...) {
+		p.Give(c)
+	}
+	if p != (Pool{Limit: 1000}) {
+		t.Error("something is still held")
+	}
+}

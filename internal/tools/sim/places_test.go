@@ -1,0 +1,108 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/wire"
+)
+
+func playOnce(t *testing.T, kind groupKind, play func(*stage)) {
+	t.Helper()
+	if failure := (story{kind: kind, play: play}).take(1); failure != "" {
+		t.Fatal(failure)
+	}
+}
+
+// shrink gives a node 4,096 places for calls in flight, and 4 MiB for calls that wait at their owner.
+func (s *stage) shrink(m *machine) {
+	m.MemoryMiB = 256
+	s.restart(m)
+	s.pass(5 * time.Second)
+}
+
+// start makes an unrecorded call, and gives the place where its reply will be.
+func (s *stage) start(entry *machine, req call.Request) *call.Reply {
+	reply := new(call.Reply)
+	entry.process.post(func() { entry.process.node.Call(req, func(r call.Reply) { *reply = r }) })
+	s.pass(100 * time.Microsecond)
+	return reply
+}
+
+func (s *stage) reading(g *group, timeout time.Duration) call.Request {
+	return call.Request{Group: g.Group, Method: "dump", Argument: []byte("{}"), Timeout: timeout}
+}
+
+func TestIdleWatchesTakeNoPlaceOfACall(t *testing.T) {
+	playOnce(t, strict, func(s *stage) {
+		s.shrink(s.c)
+		watch := s.reading(s.g, 15*time.Second)
+		watch.Watch, watch.After = true, s.version()
+		for i := range 4500 {
+			watch.Argument = fmt.Appendf(nil, `{"key":"%d"}`, i) // so that they share no read
+			s.start(s.c, watch)
+		}
+		if reply := s.callAt(s.c, s.reading(s.g, time.Second)); reply.Err != nil {
+			s.failf("beside idle watches, a call got %v", reply.Err)
+		}
+	})
+}
+
+func TestCallsToAGroupThatIsOutLeavePlacesForOthers(t *testing.T) {
+	playOnce(t, strict, func(s *stage) {
+		s.shrink(s.c)
+		out, r1, r2 := s.g, s.byName["r1"], s.byName["r2"]
+		s.g = s.addGroup("kv", call.Strict)
+		s.do(s.c, s.put())
+		s.settleOn(s.c, r1, r2)
+		s.isolate(s.owner, s.a, s.b)
+		var last *call.Reply
+		for range 4500 {
+			last = s.start(s.c, s.reading(out, 20*time.Second))
+		}
+		if s.pass(10 * ms); last.Err == nil || last.Err.Code != call.Overloaded || last.Err.MaybeApplied {
+			s.failf("a call that found no place got %+v", last)
+		}
+		if reply := s.callAt(s.c, s.reading(s.g, time.Second)); reply.Err != nil {
+			s.failf("a call to a sound group got %v", reply.Err)
+		}
+	})
+}
+
+func TestACutOffSiteReadsWhileItsPlacesAreTaken(t *testing.T) {
+	playOnce(t, causal, func(s *stage) {
+		s.shrink(s.c)
+		var others []*group
+		for range 16 {
+			others = append(others, s.addGroup("kv", call.Strict))
+		}
+		s.useCopy(s.c)
+		s.isolate(s.c)
+		for i := range 4500 {
+			s.start(s.c, s.reading(others[i%len(others)], 20*time.Second))
+		}
+		if reply := s.callAt(s.c, s.reading(s.g, 500*ms)); reply.Err != nil {
+			s.failf("a read of the node's own site got %v", reply.Err)
+		}
+	})
+}
+
+func TestACallThatLeavesBeforeItsGroupIsBornSaysSo(t *testing.T) {
+	playOnce(t, strict, func(s *stage) {
+		late := s.reading(s.addGroup("kv", call.Strict), time.Second)
+		late.Waited = 990 * ms
+		lift := s.hold(anyone, s.c, wire.Answer)
+		reply := s.callAt(s.c, late)
+		if lift(); reply.Err == nil || !reply.MayHaveCreated {
+			s.failf("a call that asked for a birth got %+v", reply)
+		}
+		s.do(s.c, s.dump())
+		lift = s.hold(anyone, s.c, wire.Answer)
+		reply = s.callAt(s.c, s.reading(s.g, 50*ms))
+		if lift(); reply.Err == nil || reply.MayHaveCreated {
+			s.failf("a call to a group that exists got %+v", reply)
+		}
+	})
+}
