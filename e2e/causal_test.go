@@ -153,8 +153,8 @@ func oldWritesAreMigrated(t *testing.T, c *localtest.Cluster) {
 			}
 		}
 	})
-	awaitCount(t, c, group, 100*(added.Load()-3), "r2")
+	awaitCount(t, c, group, added.Load()-3, "r2") // the old code serves while e1 holds up the migration
 	c.Fault("heal")
-	wantJSON(t, c.MustCall("r2", group, "count", countIt, cutOff.Session()...), fmt.Sprintf(`{"count":%d}`, 100*added.Load()))
 	awaitCount(t, c, group, 100*added.Load(), edges...)
+	wantJSON(t, c.MustCall("r2", group, "count", countIt, cutOff.Session()...), fmt.Sprintf(`{"count":%d}`, 100*added.Load()))
 }

@@ -714,6 +714,9 @@ components:
                 copies: {$ref: "#/components/schemas/Count"}
                 under_strength: {$ref: "#/components/schemas/Count"}
                 failed: {$ref: "#/components/schemas/Count"}
+                draining: {type: boolean}
+                streams: {$ref: "#/components/schemas/Count"}
+                holding_up: {type: array, items: {type: string}}
                 in_flight: {$ref: "#/components/schemas/Count"}
                 sync_us: {$ref: "#/components/schemas/Count"}
                 narrow: {type: array, items: {type: string}}

@@ -112,8 +112,11 @@ type Status struct {
 	Owned         int64    `json:"owned"`
 	Resident      int64    `json:"resident"`
 	Copies        int64    `json:"copies"`
-	UnderStrength int64    `json:"under_strength"` // groups that it must still repair
-	Failed        int64    `json:"failed"`         // messages and timers, in the groups that it owns
+	UnderStrength int64    `json:"under_strength"`       // groups that it must still repair
+	Failed        int64    `json:"failed"`               // messages and timers, in the groups that it owns
+	Draining      bool     `json:"draining,omitempty"`   // it knows that it is to take no more
+	Streams       int64    `json:"streams"`              // of causal writes, that it has open as a site or holds uncommitted writes of
+	HoldingUp     []string `json:"holding_up,omitempty"` // nodes for which the migration of a group that it owns is postponed
 	InFlight      int64    `json:"in_flight"`
 	SyncMicros    int64    `json:"sync_us"`          // about the median of its last few dozen syncs
 	Narrow        []string `json:"narrow,omitempty"` // peers whose paths drop full-size packets

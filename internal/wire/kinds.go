@@ -52,6 +52,7 @@ const (
 	Hold
 	Held
 	Flush
+	Holding
 	Briefing
 
 	// core, about a replica that has failed its check

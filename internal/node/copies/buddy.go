@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tagalong/internal/member"
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
@@ -111,6 +112,12 @@ func (k *Keeper) retired(holder state.SeatID) bool {
 	return k.Guard.Retired(holder.Node, holder.Incarnation)
 }
 
+// Draining reports whether this node is leaving the cluster, so that no new write may come to rest on its disk.
+func (k *Keeper) Draining() bool {
+	self := k.invoker.Catalog.Member(k.Self)
+	return self != nil && self.Standing != member.Active && !mutant.On("draining node takes causal writes")
+}
+
 func (k *Keeper) isSelf(holder state.SeatID) bool {
 	return holder.Node == k.Self && holder.Incarnation == k.Guard.Incarnation
 }
@@ -124,6 +131,9 @@ func (k *Keeper) onHold(from frames.Sender, h *hold) {
 	sp.source = from.ID
 	sp.noteCommitted(h.Committed)
 	sp.last = max(sp.last, sp.committed)
+	if k.Draining() { // its silence sends the site to its next buddy
+		return
+	}
 	for _, w := range h.Writes {
 		if (w.Position == sp.last+1 || mutant.On("buddy holds past a gap") && w.Position > sp.last) && k.spoolBytes < k.limits.SpoolBytes {
 			sp.append(w, false)
@@ -151,25 +161,4 @@ func (k *Keeper) onHeld(from frames.Sender, h *held) {
 		}
 	}
 	sp.site.acknowledge()
-}
-
-func (k *Keeper) onFlush(_ frames.Sender, f *Flush) {
-	if !k.isSelf(f.Holder) {
-		return
-	}
-	// The owner's word that the site is retired won't do: this node must itself refuse the site from now on, across restarts.
-	ended := f.Ended || k.retired(f.Site) && k.invoker.Catalog.Durable()
-	if f.ToSite {
-		r := k.copies[f.Group]
-		if ended = r == nil || r.site == nil || r.site.nonce != f.Nonce; !ended && f.Renew {
-			r.renew(false)
-		}
-	}
-	if ended || k.spools[f.streamID] != nil {
-		sp := k.spool(f.streamID)
-		if sp.final = sp.final || ended; f.Urgent {
-			sp.awaited = sp.last
-		}
-		sp.push()
-	}
 }

@@ -1,6 +1,7 @@
 package copies
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -41,16 +42,16 @@ func (r *replica) extend(v *view, through uint64) *state.Draft {
 func (r *replica) serveCausal(q *Request) {
 	k, s := r.keeper, r.site
 	if s == nil || s.spool == nil {
-		q.Forward("")
+		r.serveUnopened(q)
 		return
 	}
-	awaitsOwner := !r.fresh(siteTrust) && !r.unreachable && !k.Health.Isolated()
-	if awaitsOwner || q.Writes && (s.running || k.Swamped()) {
+	awaitsOwner := !r.fresh(siteTrust) && !r.ownerOutOfReach()
+	if awaitsOwner || q.Writes && !s.ending && (s.running || k.Swamped()) {
 		r.enqueue(q)
 		return
 	}
 	// Only the owner can put such writes into the copy's terms.
-	if r.holdsLateWrites() && !mutant.On("site lays old code's writes over migrated state") {
+	if r.holdsLateWrites() {
 		s.spool.hurry()
 		q.Forward(call.SessionBehind)
 		return
@@ -64,8 +65,8 @@ func (r *replica) serveCausal(q *Request) {
 		return
 	}
 	view := r.extend(v, shown.At)
-	job, _ := k.invoker.Prepare(q.Call, &view.Header)
-	if job == nil || job.Doubtful || job.Write && (s.ending || s.running || !q.Writes) {
+	job := r.prepare(q, &view.Header)
+	if job == nil || job.Write && (s.ending || s.running || !q.Writes) {
 		q.Forward("")
 		return
 	}
@@ -96,6 +97,22 @@ func (r *replica) serveCausal(q *Request) {
 	})
 }
 
+// prepare binds a call to code that may run on a state of this copy, or gives nil. The old code goes on while the owner
+// can't be asked for a migration, or has postponed it. No migration commits while the site's stream is open.
+func (r *replica) prepare(q *Request, header *state.Header) *invoke.Job {
+	iv := r.keeper.invoker
+	job, _ := iv.Prepare(q.Call, header)
+	if job == nil || !job.Doubtful {
+		return job
+	}
+	if !header.Postponed && !r.ownerOutOfReach() || iv.Revert(job, header) != nil {
+		return nil
+	}
+	return job
+}
+
+func (r *replica) ownerOutOfReach() bool { return r.unreachable || r.keeper.Health.Isolated() }
+
 func (r *replica) holdsLateWrites() bool {
 	k, writes := r.keeper, r.site.spool.writes
 	return len(writes) > 0 && k.invoker.Crosses(r.group, &r.Header, r, &writes[0].Write)
@@ -108,9 +125,9 @@ func (r *replica) meets(past *state.Past, shown state.Position) bool {
 }
 
 // outwaited reports whether a call has been queued for as long as it may.
-func (k *Keeper) outwaited(q *Request) bool {
-	return k.Now()-q.arrived > min(q.Timeout/2, 2*time.Second)
-}
+func (k *Keeper) outwaited(q *Request) bool { return k.Now()-q.arrived > q.longestWait() }
+
+func (q *Request) longestWait() time.Duration { return min(q.Timeout/2, 2*time.Second) }
 
 func (r *replica) enqueue(q *Request) {
 	s := r.site
@@ -146,6 +163,10 @@ func (r *replica) admit(q *Request, a *route.Answer) bool {
 		err = latest.Header.Requests.CheckOrder(latest, q.Call.ID, q.Call.Player(), &q.Call.Order)
 	}
 	if err == nil && (sp.bytes > maxSpoolBytes || k.spoolBytes > k.limits.SpoolBytes) {
+		if !r.ownerOutOfReach() { // the room may be taken by other groups' writes, which can't commit
+			q.Forward("")
+			return false
+		}
 		err = call.Errorf(call.Overloaded, "this node holds as many uncommitted writes as it may")
 	}
 	if err == nil && r.cutOff() && !r.savesLocally() {
@@ -172,7 +193,7 @@ func (r *replica) finish(q *Request, job *invoke.Job, a *route.Answer, age int64
 		latest := r.extend(&r.site.latest, sp.last)
 		before := latest.Header
 		latest.Merge(&w, 0)
-		if a.Err = invoke.CheckSize(r.group, &before, &latest.Header); a.Err == nil {
+		if a.Err = cmp.Or(invoke.CheckSize(r.group, &before, &latest.Header), invoke.CheckSends(r.group, &r.Header, r, w.Effects)); a.Err == nil {
 			r.site.latest.through, a.Version = w.Position, w.Record.Version
 			a.Token.Past = r.Header.Past()
 			a.Token.Past.Pending = []state.Position{{Stream: sp.Stream, At: w.Position}}

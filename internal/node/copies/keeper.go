@@ -100,6 +100,7 @@ type replica struct {
 
 	guessed      *session.Route // see Expect
 	site         *site
+	closed       bool // the owner has last said that it opens no stream
 	watchedUntil time.Duration
 	opening      []awaited // answers that wait for the site to open
 }
@@ -208,6 +209,9 @@ func (k *Keeper) Approached(group state.Group, past state.Past) bool {
 func (k *Keeper) Consider(group state.Group, a *route.Answer, approach bool) {
 	if r := k.copies[group]; r != nil && a.Epoch > r.Header.Epoch {
 		r.renew(false) // a new owner doesn't know of the copy
+	} else if r != nil && r.closed {
+		r.closed = false
+		r.renew(false)
 	} else if r != nil {
 		r.catchUp(a.Token.Past) // or the caller's next call would be forwarded too
 	}
@@ -290,10 +294,15 @@ func (k *Keeper) Tick() {
 	}
 	k.renewAt = now + 3*turn.Tick
 	k.briefStandby(now)
-	wall, keeps := k.Health.Time().UnixNano(), k.places.KeepsCopies()
+	wall, keeps, draining := k.Health.Time().UnixNano(), k.places.KeepsCopies(), k.Draining()
 	k.unread = 0
 	turn.Visit(&k.inOrder, func(r *replica) bool {
-		if !r.dropped && (now > r.wantedUntil || !keeps || r.level == call.Bounded && !r.pays()) && !r.site.occupied() {
+		if r.site != nil && draining {
+			r.site.ending = true
+		}
+		// A causal copy that can't be fetched again is all that its callers have.
+		needed := r.site.occupied() || r.level == call.Causal && r.Header.Exists() && r.ownerOutOfReach() && !draining
+		if !r.dropped && (now > r.wantedUntil || !keeps || r.level == call.Bounded && !r.pays()) && !needed {
 			r.drop()
 		}
 		if !r.dropped && (r.unreachable || r.every == 0 || r.period != r.periodAt(wall)) {

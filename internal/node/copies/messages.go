@@ -23,6 +23,9 @@ func (s *Subscription) Code(c *wire.Coder) {
 	wire.Optional(c, &s.Stream)
 }
 
+// Closed is the result of a Subscription whose stream may not open for now.
+const Closed = "closed"
+
 // Push brings a stream's writes to the owner, from its site or a buddy. The answer is a Pushed.
 type Push struct {
 	Stream, Nonce uint64
@@ -71,20 +74,25 @@ type Flush struct {
 	Site, Holder state.SeatID
 	ToSite       bool
 	Ended        bool // the site has said that it will write no more
-	Urgent       bool // a call waits
-	Renew        bool // for the site to say what it has Seen
+	Asking
+}
+
+// Asking is what else a Flush wants.
+type Asking struct {
+	Urgent bool   // a call waits
+	Renew  bool   // for the site to say what it has Seen
+	End    bool   // for the site to take no more writes
+	Round  uint64 // unless it is zero, for a Holding
 }
 
 // NewFlush addresses a stream's i-th holder.
-func NewFlush(group state.Group, s *state.Stream, i int, urgent bool) *Flush {
-	return &Flush{streamID{group, s.ID, s.Nonce}, s.Holders[0], s.Holders[i], i == 0, s.Drained&1 != 0, urgent, false}
+func NewFlush(group state.Group, s *state.Stream, i int, asking Asking) *Flush {
+	return &Flush{streamID{group, s.ID, s.Nonce}, s.Holders[0], s.Holders[i], i == 0, s.Drained&1 != 0, asking}
 }
 
 // NewRenewal asks a stream's site to renew its copy now.
 func NewRenewal(group state.Group, s *state.Stream) *Flush {
-	f := NewFlush(group, s, 0, true)
-	f.Renew = true
-	return f
+	return NewFlush(group, s, 0, Asking{Urgent: true, Renew: true})
 }
 
 // Kind implements wire.Message.
@@ -95,7 +103,26 @@ func (f *Flush) Code(c *wire.Coder) {
 	f.streamID.Code(c)
 	f.Site.Code(c)
 	f.Holder.Code(c)
-	wire.Flags(c, &f.ToSite, &f.Ended, &f.Urgent, &f.Renew)
+	wire.Flags(c, &f.ToSite, &f.Ended, &f.Urgent, &f.Renew, &f.End)
+	wire.Uint(c, &f.Round)
+}
+
+// Holding tells an owner how far a holder had a stream when a Flush came.
+type Holding struct {
+	streamID
+	Round, Through uint64
+	Last           bool // it is from the run that made the writes, so there was none after Through
+}
+
+// Kind implements wire.Message.
+func (*Holding) Kind() wire.Kind { return wire.Holding }
+
+// Code implements wire.Value.
+func (h *Holding) Code(c *wire.Coder) {
+	h.streamID.Code(c)
+	wire.Uint(c, &h.Round)
+	wire.Uint(c, &h.Through)
+	wire.Flags(c, &h.Last)
 }
 
 // hold gives a buddy some writes to keep, and lets it drop those that have committed.

@@ -59,7 +59,7 @@ func (r *replica) renew(lazy bool) {
 	if r.level == call.Causal {
 		s.Stream, s.Freshness = r.stream(), r.renewEvery()
 	}
-	asked, date := k.Now(), k.Health.Time()
+	asked, date, site := k.Now(), k.Health.Time(), r.site
 	r.every = r.renewEvery()
 	r.askedAt, r.renewing, r.hurried, r.period = asked, true, !lazy, r.periodAt(date.UnixNano())
 	c := &route.Call{Group: r.group, Op: route.Subscribe, Argument: k.encode(&s), Lazy: lazy, Sent: date.UnixMilli()}
@@ -69,7 +69,11 @@ func (r *replica) renew(lazy bool) {
 			return // its proof, or its failure, is old news
 		}
 		r.answeredAsk, r.renewing, r.unreachable = asked, asked < r.askedAt, a.Err != nil
+		r.closed = string(a.Result) == Closed
 		r.hear(a)
+		if site != nil && r.site != site && a.Err == nil {
+			k.Later(func() { r.renew(false) }) // the site has closed since, and the next needs a stream
+		}
 		switch {
 		case r.dropped:
 		case a.Deleted:

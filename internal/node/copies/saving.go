@@ -95,7 +95,7 @@ func (r *replica) buddyInReach() bool {
 
 // cutOff reports whether a write plainly has no way to a second disk.
 func (r *replica) cutOff() bool {
-	return (r.unreachable || r.keeper.Health.Isolated()) && !r.buddyInReach()
+	return r.ownerOutOfReach() && !r.buddyInReach()
 }
 
 // refuseAlone refuses a write that couldn't be saved, unless the cut ends soon. It hasn't run, so its caller knows where it stands.

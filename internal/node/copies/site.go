@@ -40,6 +40,9 @@ func (r *replica) stream() *state.Stream {
 		}
 		r.closeSite()
 	}
+	if r.site == nil && k.Draining() {
+		return nil
+	}
 	if r.site == nil {
 		self := state.SeatID{Node: k.Self, Incarnation: k.Guard.Incarnation}
 		r.site = &site{nonce: k.Rand.Uint64(), holders: append([]state.SeatID{self}, k.places.Buddies()...)}
@@ -63,14 +66,16 @@ func (r *replica) stream() *state.Stream {
 
 // advanceSite drops the writes that the copy now holds, in the turn that installed them.
 func (r *replica) advanceSite() {
-	k, s := r.keeper, r.site
+	s := r.site
 	s.latest, s.read = view{}, view{}
 	if s.spool == nil {
 		for _, stream := range state.Streams(r) {
 			if stream.Nonce == s.nonce {
-				s.spool = k.spool(streamID{r.group, stream.ID, stream.Nonce})
-				s.spool.site = r
+				r.openSite(streamID{r.group, stream.ID, stream.Nonce})
 			}
+		}
+		if s.spool == nil && r.closed {
+			r.renew(false) // what kept it closed may be over
 		}
 		return
 	}
@@ -80,8 +85,31 @@ func (r *replica) advanceSite() {
 	if stream, open := state.StreamByID(r, s.spool.Stream); open {
 		s.spool.noteCommitted(stream.Position)
 		s.spool.dropThrough(stream.Position)
+		r.closeIfEnded()
 	} else {
 		r.closeSite()
+	}
+}
+
+func (r *replica) openSite(id streamID) {
+	r.site.spool, r.closed = r.keeper.spool(id), false
+	r.site.spool.site, r.site.ending = r, r.site.ending || r.keeper.Draining()
+}
+
+// endSite has the site take no more writes, and close once it is done with those that it has.
+func (r *replica) endSite(id streamID) {
+	if r.site.spool == nil { // the copy has yet to show the stream, but only this run can vouch that it is empty
+		r.openSite(id)
+	}
+	r.site.ending = true
+	r.closeIfEnded()
+}
+
+// closeIfEnded closes a site that is ending once nothing is left to do, and asks for the next one's stream.
+func (r *replica) closeIfEnded() {
+	if s := r.site; s != nil && s.ending && !s.occupied() {
+		r.closeSite()
+		r.renew(false)
 	}
 }
 
@@ -116,6 +144,7 @@ func (r *replica) tickSite() (more bool) {
 	r.pressBuddies()
 	r.acknowledge()
 	s.listed = s.occupied()
+	r.closeIfEnded()
 	return s.listed
 }
 

@@ -184,6 +184,9 @@ func (sp *spool) noteCommitted(position uint64) {
 	} else if advanced {
 		sp.site.releaseBuddies()
 		sp.site.acknowledge()
+		if sp.site.site.ending {
+			sp.site.renew(false) // it can't close until its copy shows the writes
+		}
 	}
 }
 
@@ -279,6 +282,9 @@ func (k *Keeper) expose() {
 }
 
 func (sp *spool) atRisk() bool { return len(sp.writes) > 0 && sp.committed < sp.exposed }
+
+// Streams counts those that this node has open as a site, or holds uncommitted writes of.
+func (k *Keeper) Streams() int { return len(k.spools) }
 
 // AtRisk counts the streams whose saved writes may be on this disk alone.
 func (k *Keeper) AtRisk() (streams int) {

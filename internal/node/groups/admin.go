@@ -53,6 +53,9 @@ func (s *Server) delete(g *group, c *route.Call) {
 		s.router.Answer(c, route.NotNow(call.Conflict, "%q has messages that are yet to be delivered; `tagalong failed` lists any that have failed", g.Group))
 		return
 	}
+	if !s.closedFor(g, c) {
+		return
+	}
 	header := g.Header
 	header.Deleted, header.Wake = true, 0
 	g.Write(header, nil, nil)

@@ -52,10 +52,17 @@ func (s *Server) export(g *group, c *route.Call) {
 		}
 		return false
 	}
-	if tooLarge(g.Header.SnapshotBytes()) || !s.gathered(g, c) {
+	if tooLarge(g.Header.SnapshotBytes()) {
+		return
+	}
+	unheard, gathered := s.gather(g, c)
+	if !gathered {
 		return
 	}
 	archive := state.NewArchive(&g.Header)
+	if unheard != 0 {
+		archive.Unheard = s.Links.Name(unheard)
+	}
 	archive.Function, archive.Lineage = g.Group.Public().Function, state.LineageOf(&g.Header, g.Keys())
 	if versions := s.catalog.Versions(archive.Function); archive.WriterVersion > uint64(len(versions)) {
 		s.catalog.Refresh(nil)

@@ -35,17 +35,6 @@ func (s *Server) fail(g *group, c *route.Call, version uint64, err *call.Error) 
 	}
 }
 
-// checkSends refuses a write that sends to a receiver with too many failed letters.
-func checkSends(g *group, effects []function.Effect) *call.Error {
-	for i := range effects {
-		if e := &effects[i]; g.Header.Failing && e.Op == function.Send && state.Jammed(g.Keys(), state.GroupOf(e.To)) {
-			return call.Errorf(call.FunctionError, "%q keeps over %d MiB of failed messages to %q, and can send it no more until they arrive or are discarded",
-				g.Group, state.MaxFailedBytes>>20, e.To)
-		}
-	}
-	return nil
-}
-
 // logFailedLetter writes to the logs of both functions, since the fault may be in either.
 func (s *Server) logFailedLetter(g *group, l *state.Letter, failure *state.Failure) {
 	what, here := fmt.Sprintf("a message from %q to %q", g.Group, l.To), g.Group.Public().Function
@@ -86,7 +75,7 @@ func (s *Server) review(g *group, c *route.Call) {
 		done.Count = d.Retry(s.outdated(g.Group), now)
 	case service.DiscardFailed:
 		if stalled(g, review.IDs) {
-			s.router.Answer(c, route.Refusal(call.Conflict, "a site's writes have been acknowledged, and can't be discarded: deploy a migration that takes them"))
+			s.router.Answer(c, route.Refusal(call.Conflict, "the writes that a migration fails on have been acknowledged, and can't be discarded: deploy one that takes them"))
 			return
 		}
 		var open bool
@@ -108,6 +97,9 @@ func (s *Server) review(g *group, c *route.Call) {
 	}
 	s.commit(g, c, d, func(a *route.Answer) { a.Result = result })
 	s.deliver(g)
+	if g.Header.Level == call.Causal {
+		s.pursueMigration(g, false)
+	}
 }
 
 // stalled reports whether the IDs name only streams.

@@ -19,9 +19,9 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 	case part.Level != g.Header.Level:
 		s.router.Answer(c, route.Refusal(call.Conflict, "%q is %s, and the archive is of a %s group", g.Group, g.Header.Level, part.Level))
 		return
-	case part.Next == "" && !s.gathered(g, c): // or writes that sites took before the import would land on top of it
-		return
 	case !s.mayWrite(g, c) || s.answerRepeat(g, c, &invoke.Job{}):
+		return
+	case part.Next == "" && !s.closedFor(g, c):
 		return
 	}
 	d := g.Draft()
@@ -34,7 +34,7 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 		result = []byte("installing")
 	}
 	d.Record(c.ID, state.Record{Digest: state.Digest("", nil), Result: result})
-	g.migration = nil
+	g.migrating, g.closing = migrating{}, closing{}
 	s.commit(g, c, d, func(a *route.Answer) { a.Result = result })
 	s.install(g)
 }

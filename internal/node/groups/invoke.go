@@ -3,7 +3,6 @@ package groups
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
@@ -47,11 +46,11 @@ func (s *Server) invoke(g *group, c *route.Call) {
 		return
 	}
 	if refusal != nil {
-		job = &invoke.Job{Version: s.versionOf(g.Group)}
+		job = &invoke.Job{Version: s.versionOf(g.Group), Deployed: s.versionOf(g.Group)}
 		job.Method, job.Argument, job.Write = c.Method, c.Argument, c.MayWrite && !c.Order.Read
 	}
-	// It has waited, or comes back from a worker, and the group has been migrated meanwhile.
-	if c.Op == route.Migrate && !job.Outdated && !mutant.On("a migration runs again") {
+	// It has waited, or comes back from a worker, and the group has been migrated meanwhile, or has opened a stream.
+	if c.Op == route.Migrate && (!job.Outdated && !mutant.On("a migration runs again") || len(g.streamsInTheWay()) > 0) {
 		return
 	}
 	reads := !job.Write && c.Op == route.Invoke && !g.Header.Requests.Taken(g.Keys(), c.ID)
@@ -59,8 +58,7 @@ func (s *Server) invoke(g *group, c *route.Call) {
 	case !reads && (!s.mayWrite(g, c) || s.answerRepeat(g, c, job) || s.answerUnlessInTurn(g, c)):
 	case refusal != nil:
 		s.refuse(g, c, job, function.Outcome{Err: refusal.Err})
-	case job.Outdated && c.Op != route.Migrate && !mutant.On("no migration"):
-		s.migrate(g, c, job)
+	case job.Outdated && c.Op != route.Migrate && !mutant.On("no migration") && !s.migrate(g, c, job):
 	case reads && c.Watch > 0 && s.Now()-c.Arrived < c.Watch:
 		s.serveWatch(g, c, job)
 	case reads && s.joinRead(g, c):
@@ -80,25 +78,15 @@ func (s *Server) run(g *group, c *route.Call, job *invoke.Job) {
 	}
 }
 
-// migrate runs the function's migration, and then the call that found the group outdated.
-func (s *Server) migrate(g *group, c *route.Call, job *invoke.Job) {
-	if g.migration != nil && g.migrationOf == s.versionOf(g.Group) && s.Now() < g.migrateAt {
-		s.refuse(g, c, job, function.Outcome{Err: g.migration})
-	} else if s.mayWrite(g, c) {
-		s.invoke(g, &route.Call{Group: c.Group, Op: route.Migrate})
-		s.Later(func() { s.Serve(c) })
-	}
-}
-
 // refuse is the way out for every call that fails, whether its method has run or can't. A write must have passed the checks of invoke.
 func (s *Server) refuse(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome) {
 	switch err := outcome.Err; {
 	case c.Op == route.Migrate:
-		s.noteFailedMigration(g, job.Version, err)
+		s.noteFailedMigration(g, job, err)
 	case err.Code == call.Overloaded: // which is the node's own trouble, and says nothing of the group
 		s.router.Answer(c, &route.Answer{Err: err})
 	case c.Op == route.Deliver, c.Op == route.Fire:
-		s.fail(g, c, job.Version, err)
+		s.fail(g, c, job.Deployed, err)
 	case c.Order.Firm && job.Write:
 		s.fence(g, c, err)
 	default:
@@ -111,7 +99,7 @@ func (s *Server) answerRepeat(g *group, c *route.Call, job *invoke.Job) bool {
 	var a *route.Answer
 	switch {
 	case c.Op == route.Deliver:
-		return s.answerOldAttempt(g, c, job.Version)
+		return s.answerOldAttempt(g, c, job.Deployed)
 	case c.ID == "", mutant.On("request IDs are ignored"):
 		return false
 	default:
@@ -242,11 +230,13 @@ func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome func
 	now := s.Health.Time().UnixMilli()
 	d := s.draftFor(g, c, job)
 	d.Apply(outcome.Effects, now)
-	if err := cmp.Or(invoke.CheckSize(g.Group, &g.Header, &d.Header), checkSends(g, outcome.Effects)); err != nil {
+	if err := cmp.Or(invoke.CheckSize(g.Group, &g.Header, &d.Header), invoke.CheckSends(g.Group, &g.Header, g.Keys(), outcome.Effects)); err != nil {
 		s.refuse(g, c, job, function.Outcome{Err: err})
 		return
 	}
-	g.migration = nil
+	if c.Op == route.Migrate {
+		g.migrating, g.closing = migrating{}, closing{}
+	}
 	d.Header.Version++
 	d.Header.FunctionVersion = job.Version
 	if c.Op == route.Deliver {
@@ -278,6 +268,8 @@ func (s *Server) draftFor(g *group, c *route.Call, job *invoke.Job) *state.Draft
 		d.KeepFormer(job.Version)
 	}
 	switch c.Op {
+	case route.Migrate:
+		d.EndMigration()
 	case route.Deliver:
 		d.FixOutcome(state.Group(c.Caller.ID), c.Count, false, s.Health.Time().UnixMilli())
 	case route.Fire:
@@ -287,12 +279,4 @@ func (s *Server) draftFor(g *group, c *route.Call, job *invoke.Job) *state.Draft
 		}
 	}
 	return d
-}
-
-// noteFailedMigration remembers a failure for a moment, so that the calls behind it fail with its cause.
-func (s *Server) noteFailedMigration(g *group, version uint64, err *call.Error) {
-	g.migration, g.migrationOf, g.migrateAt = call.Errorf(err.Code, "the group's migration to version %d failed: %s", version, err.Detail), version, s.Now()+time.Second
-	if g.migration.Trace = err.Trace; err.Code != call.Overloaded {
-		s.Log.Warn("a migration has failed", "group", string(g.Group), "cause", err.Detail)
-	}
 }

@@ -6,13 +6,12 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
-	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 )
 
 // mergeLate commits a stream's next writes, which are of another version than the group, and then serves their push again.
-// Other writes go on meanwhile.
+// Other writes go on meanwhile. Only an earlier release can have left such writes.
 func (s *Server) mergeLate(g *group, c *route.Call, id uint64, writes []state.Write) {
 	job, refusal := s.invoker.PrepareLate(g.Group, &g.Header, g.Keys(), &writes[0])
 	if refusal != nil {
@@ -20,6 +19,9 @@ func (s *Server) mergeLate(g *group, c *route.Call, id uint64, writes []state.Wr
 		return
 	}
 	if job.Outdated {
+		if !slices.Contains(g.late, id) { // or the stream and the migration would each wait for the other
+			g.late = append(g.late, id)
+		}
 		s.migrate(g, c, job)
 		return
 	}
@@ -54,7 +56,7 @@ func (s *Server) mergeLate(g *group, c *route.Call, id uint64, writes []state.Wr
 
 // stall lists a stream among the group's failures, unless the cause is the node's or has passed.
 func (s *Server) stall(g *group, id uint64, late *state.Late, version uint64, err *call.Error) {
-	if !g.Owns() || err.Code == call.Overloaded || mutant.On("stalled stream goes unlisted") {
+	if !g.Owns() || err.Code == call.Overloaded {
 		return
 	}
 	d := g.Draft()

@@ -48,6 +48,8 @@ type Server struct {
 	reviewed                         uint64           // Verdicts, as of the last review
 	troubledUntil                    time.Duration    // until when any call may show that its group needs other seats
 	exports                          exports
+	gatherings                       gatherings
+	holdingUp                        map[member.ID]time.Duration // see HoldingUp
 	backlogs                         backlogs
 	failing                          failing
 	rootFreshUntil                   time.Duration // see rootIsFresh
@@ -60,6 +62,8 @@ type Server struct {
 type group struct {
 	*core.Replica
 	watches
+	closing
+	migrating
 	waiting  []*route.Call
 	attended bool
 	overdue  bool // timers wait for the slow write, and go before the calls that do
@@ -71,10 +75,6 @@ type group struct {
 	cameFrom       member.ID
 	cameAlone      bool // from far away, and its player's other groups may still be there
 	cameAt, planAt time.Duration
-
-	migration   *call.Error // why the last one failed
-	migrationOf uint64
-	migrateAt   time.Duration
 
 	lender               member.ID // the owner that it was placed at, if an outage has brought it here
 	tidying              bool
@@ -96,6 +96,8 @@ func New(table *core.Table, router *route.Router, invoker *invoke.Invoker, plann
 	}
 	table.Listener, router.Groups, s.backlogs = s, s, backlogs{}
 	frames.HandleInPlace(s.Links.Inbox, func(_ frames.Sender, v *core.Vote) { router.OnVote(v.Number, v.Seat, v.Stamp) })
+	s.gatherings, s.holdingUp = gatherings{}, map[member.ID]time.Duration{}
+	frames.Handle(s.Links.Inbox, s.onHolding)
 	s.startSweeper()
 	s.openFailing()
 	return s
@@ -243,7 +245,8 @@ func (s *Server) Tick() {
 			s.resume(&g.waiting)
 		}
 		s.expireWatches(g, now)
-		if g.attended = len(g.waiting)+len(g.watching) > 0; !g.attended {
+		s.tickMigration(g)
+		if g.attended = len(g.waiting)+len(g.watching) > 0 || g.closingFor != 0; !g.attended {
 			g.Pins--
 		}
 		return g.attended
@@ -254,6 +257,7 @@ func (s *Server) Tick() {
 	}
 	s.allowance = s.throttled(returnsPerTick)
 	s.exports.expire(now)
+	s.gatherings.expire(now)
 	s.tickSweeper()
 	s.tickFailing()
 	s.tickPlacement()

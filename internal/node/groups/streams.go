@@ -10,7 +10,6 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
-	"tagalong/internal/node/turn"
 	"tagalong/internal/wire"
 )
 
@@ -25,11 +24,18 @@ func (s *Server) subscribe(g *group, c *route.Call) {
 	if wire.Decode(c.Argument, &sub) != nil || !s.meetsPast(g, c) {
 		return
 	}
-	if sub.Stream != nil && g.Header.Level == call.Causal && !g.running && g.QuorumInReach() {
-		s.noteStream(g, sub.Stream)
+	closed := false
+	if sub.Stream != nil && g.Header.Level == call.Causal {
+		opening := sub.Stream.ID == 0
+		s.pursueMigration(g, opening)
+		if closed = opening && !s.opensStreams(g); !closed && g.freeToWrite() {
+			s.noteStream(g, sub.Stream)
+		}
 	}
 	a := s.answer(g)
-	a.Watched = len(g.watching) > 0
+	if a.Watched = len(g.watching) > 0; closed {
+		a.Result = []byte(copies.Closed)
+	}
 	if mutant.On("proof without confirmation") {
 		sub.Freshness = time.Duration(core.Committed)
 	} else if g.Header.Level == call.Bounded {
@@ -53,7 +59,7 @@ func (s *Server) noteStream(g *group, theirs *state.Stream) {
 	d := g.Draft()
 	if theirs.ID == 0 {
 		if len(theirs.Holders) > 0 && !slices.ContainsFunc(state.Streams(d), func(open state.Stream) bool { return open.Nonce == theirs.Nonce }) {
-			d.SetStream(&state.Stream{ID: g.Header.Stamp.Seq + 1, Nonce: theirs.Nonce, Holders: theirs.Holders})
+			d.Open(&state.Stream{ID: g.Header.Stamp.Seq + 1, Nonce: theirs.Nonce, Holders: theirs.Holders}, s.versionOf(g.Group))
 		}
 	} else if stream, open := state.StreamByID(d, theirs.ID); open && (theirs.Seen > stream.Seen+seenStep || stream.Seen < g.mustBeSeen && theirs.Seen >= g.mustBeSeen) {
 		stream.Seen = theirs.Seen
@@ -142,8 +148,11 @@ func (s *Server) push(g *group, c *route.Call) {
 	if stream.Position > began && slices.ContainsFunc(p.Writes, sends) {
 		s.deliver(g)
 	}
+	if sealed {
+		s.pursueMigration(g, false)
+	}
 	// A call that waited for these writes can share their commit.
-	if stream.Position > began && len(g.waiting) > 0 {
+	if (stream.Position > began || sealed) && len(g.waiting) > 0 {
 		s.resumeWrites(g)
 	}
 	if len(p.Writes) > 0 && g.Owns() {
@@ -151,17 +160,21 @@ func (s *Server) push(g *group, c *route.Call) {
 	}
 }
 
-// flush asks a stream's holders for what they have, or seals it if none can have more. A timeout never seals:
-// a holder counts as drained only on its own word, or when its disk is retired.
 func (s *Server) flush(g *group, stream *state.Stream, urgent bool) {
-	drained := func(i int) bool { return stream.Drained&(1<<i) != 0 || s.table.Retired(stream.Holders[i]) }
+	s.askHolders(g, stream, copies.Asking{Urgent: urgent})
+}
+
+// askHolders asks a stream's holders for what they have, or seals it if none can have more. A timeout never seals:
+// a holder counts as drained only on its own word, or when its disk is retired.
+func (s *Server) askHolders(g *group, stream *state.Stream, asking copies.Asking) {
+	drained := func(i int) bool { return s.drained(stream, i) }
 	open := false
 	for i, holder := range stream.Holders {
 		if drained(i) {
 			continue
 		}
-		if open = true; i == 0 || urgent || drained(0) {
-			s.Links.Post(holder.Node, copies.NewFlush(g.Group, stream, i, urgent), !urgent)
+		if open = true; i == 0 || asking.Urgent || drained(0) {
+			s.Links.Post(holder.Node, copies.NewFlush(g.Group, stream, i, asking), !asking.Urgent)
 		}
 	}
 	if (!open || mutant.On("seal before the buddies are drained") && drained(0)) && !g.running {
@@ -169,6 +182,11 @@ func (s *Server) flush(g *group, stream *state.Stream, urgent bool) {
 		d.SealShort(stream)
 		g.Write(d.Header, d.Changes(), nil)
 	}
+}
+
+// drained reports whether a stream's i-th holder will bring nothing more.
+func (s *Server) drained(stream *state.Stream, i int) bool {
+	return stream.Drained&(1<<i) != 0 || s.table.Retired(stream.Holders[i])
 }
 
 // meetsPast reports whether the owner holds all that a causal call's client has seen. If not, the call waits for it, or is told that it is gone.
@@ -186,7 +204,7 @@ func (s *Server) meetsPast(g *group, c *route.Call) bool {
 		return false
 	}
 	if now := s.Now(); now >= g.flushAt || !c.Held {
-		g.flushAt = now + 4*turn.Tick
+		g.flushAt = now + askEvery
 		if lagging != nil {
 			s.flush(g, lagging, true)
 		}
@@ -195,21 +213,5 @@ func (s *Server) meetsPast(g *group, c *route.Call) bool {
 	}
 	s.hold(c, maxWait)
 	s.wait(g, c, call.SessionBehind, "writes that this session has seen at another site")
-	return false
-}
-
-// gathered gives the sites a moment to bring the writes that they were keeping for later, and reports whether it has passed.
-func (s *Server) gathered(g *group, c *route.Call) bool {
-	streams := state.Streams(g.Keys())
-	if len(streams) == 0 || s.Now()-c.Arrived > min(turn.LazyDelay, c.Patience/2) {
-		return true
-	}
-	if !c.Held {
-		for i := range streams {
-			s.flush(g, &streams[i], true)
-		}
-	}
-	s.hold(c, maxWait)
-	s.wait(g, c, call.Timeout, "its sites' writes")
 	return false
 }

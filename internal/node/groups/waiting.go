@@ -40,6 +40,11 @@ func (s *Server) hold(c *route.Call, wait time.Duration) {
 
 func (s *Server) attend(g *group, c *route.Call) {
 	s.waitingBytes += callBytes(c)
+	s.tickFor(g)
+}
+
+// tickFor has the ticks see to a group, for as long as anything of it waits.
+func (s *Server) tickFor(g *group) {
 	if !g.attended {
 		g.attended = true
 		g.Pins++

@@ -32,7 +32,9 @@ type Invoker struct {
 type Job struct {
 	function.Invocation
 	Version uint64
-	Bound   time.Duration
+	// Deployed is the function's current version. It is later than Version if a migration lies between them.
+	Deployed uint64
+	Bound    time.Duration
 	// Outdated says that the group must be migrated first.
 	Outdated bool
 	// Doubtful says that the owner may have migrated the group since this state, perhaps by code that is no longer current. No copy may run the job.
@@ -99,16 +101,16 @@ func (iv *Invoker) Prepare(c *route.Call, header *state.Header) (*Job, *route.An
 		iv.Catalog.Refresh(nil)
 		return nil, route.NotNow(call.Timeout, "the latest version of %q has yet to reach the group's node", job.Group.Function)
 	}
-	if loaded, err := iv.Catalog.Loaded(d.Code.Module); err != nil {
-		a := route.NotNow(call.Timeout, "function %q can't be loaded", d.Name)
-		a.Err.Trace = err.Error()
-		return nil, a
-	} else if !loaded {
-		return nil, route.NotNow(call.Timeout, "function %q is still being loaded", d.Name)
+	migration := iv.migrationTo(d, header)
+	job.Deployed, job.Outdated = d.Version, migration != nil
+	job.Doubtful = job.Outdated || iv.migratesSince(header, d)
+	if c.Op == route.Migrate && job.Outdated {
+		d = migration
+	}
+	if refusal := iv.load(d); refusal != nil {
+		return nil, refusal
 	}
 	job.Code, job.Version, job.Bound = d.Code, d.Version, Bound(d)
-	job.Outdated = migrates(d) && writtenByOther(header, d.Version)
-	job.Doubtful = job.Outdated || iv.migratesSince(header, d)
 	if c.Op == route.Migrate {
 		job.Method, job.Write = function.MigrateMethod, true
 		job.Argument = migrationArgument(header.FunctionVersion, d.Version)
@@ -125,6 +127,20 @@ func (iv *Invoker) Prepare(c *route.Call, header *state.Header) (*Job, *route.An
 	job.Write, job.StateBytes = method.Write, header.Bytes
 	job.MayStepAside = c.Op == route.Invoke && c.Watch == 0 && c.Path&call.Failover == 0 // a bid needs its outcome within the turn
 	return job, nil
+}
+
+// load gives the answer to a call whose code can't run yet.
+func (iv *Invoker) load(d *function.Deployment) *route.Answer {
+	loaded, err := iv.Catalog.Loaded(d.Code.Module)
+	if err != nil {
+		a := route.NotNow(call.Timeout, "function %q can't be loaded", d.Name)
+		a.Err.Trace = err.Error()
+		return a
+	}
+	if !loaded {
+		return route.NotNow(call.Timeout, "function %q is still being loaded", d.Name)
+	}
+	return nil
 }
 
 // writtenByOther reports whether a group holds state that another version of its function wrote.
@@ -169,6 +185,17 @@ func (iv *Invoker) Run(job *Job, d *state.Draft, slot state.Slot, done func(func
 func CheckSize(group state.Group, before, after *state.Header) *call.Error {
 	if after.Bytes > call.MaxGroupBytes && after.Bytes > before.Bytes && !group.System() {
 		return call.Errorf(call.FunctionError, "the write would grow %q to %d bytes, and the limit is %d", group, after.Bytes, call.MaxGroupBytes)
+	}
+	return nil
+}
+
+// CheckSends refuses a write that sends to a receiver with too many failed letters.
+func CheckSends(group state.Group, header *state.Header, keys state.Keys, effects []function.Effect) *call.Error {
+	for i := range effects {
+		if e := &effects[i]; header.Failing && e.Op == function.Send && state.Jammed(keys, state.GroupOf(e.To)) {
+			return call.Errorf(call.FunctionError, "%q keeps over %d MiB of failed messages to %q, and can send it no more until they arrive or are discarded",
+				group, state.MaxFailedBytes>>20, e.To)
+		}
 	}
 	return nil
 }

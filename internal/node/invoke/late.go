@@ -1,21 +1,17 @@
 package invoke
 
 import (
-	"slices"
-
-	"fmt"
-
 	"tagalong/internal/call"
 	"tagalong/internal/function"
-	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 )
 
 // Crosses reports whether a migration may lie between a site's write and a state, so that its effects don't fit there as they are.
+// Only the data of earlier releases holds such writes, since those migrated a group beside its open streams.
 func (iv *Invoker) Crosses(group state.Group, header *state.Header, keys state.Keys, w *state.Write) bool {
 	ran := w.Record.FunctionVersion
-	if !writtenByOther(header, ran) || mutant.On("old code's write merges as it is") {
+	if !writtenByOther(header, ran) {
 		return false
 	}
 	versions := iv.Catalog.Versions(group.Public().Function)
@@ -24,13 +20,15 @@ func (iv *Invoker) Crosses(group state.Group, header *state.Header, keys state.K
 
 // translator gives the version whose migration takes an earlier one's writes to a state, or nil if they need none.
 func translator(versions []function.Deployment, header *state.Header, keys state.Keys, ran uint64) *function.Deployment {
-	current := &versions[len(versions)-1]
+	current, first := &versions[len(versions)-1], state.MigratedTo(keys, ran)
+	if first == 0 && !migrates(&versions[max(ran, header.FunctionVersion, 1)-1]) {
+		return nil // the group has had no migration since
+	}
 	if migrates(current) {
 		return current
 	}
 	// The current code has dropped its migration. Unless it is a rollback to the writer's, it reads what the last one left.
-	first := state.MigratedTo(keys, ran)
-	if first == 0 || ran > 0 && versions[ran-1].Code == current.Code || mutant.On("only the current code translates") {
+	if first == 0 || ran > 0 && versions[ran-1].Code == current.Code {
 		return nil
 	}
 	for v := header.FunctionVersion; v >= first; v-- {
@@ -41,23 +39,6 @@ func translator(versions []function.Deployment, header *state.Header, keys state
 	return nil
 }
 
-// migratesSince reports whether a version between a state's and the current one has a migration. A rollback to the state's own code reads it as it is.
-func (iv *Invoker) migratesSince(header *state.Header, current *function.Deployment) bool {
-	if !writtenByOther(header, current.Version) || mutant.On("copy overlooks a dropped migration") {
-		return false
-	}
-	versions, wrote := iv.Catalog.Versions(current.Name), header.FunctionVersion
-	if wrote > 0 && versions[wrote-1].Code == current.Code {
-		return false
-	}
-	return slices.ContainsFunc(versions[wrote:], func(d function.Deployment) bool { return migrates(&d) })
-}
-
-func migrates(d *function.Deployment) bool {
-	_, has := d.Manifest.Methods[function.MigrateMethod]
-	return has
-}
-
 // PrepareLate is Prepare for the migration of a write that Crosses.
 func (iv *Invoker) PrepareLate(group state.Group, header *state.Header, keys state.Keys, w *state.Write) (*Job, *route.Answer) {
 	ran := w.Record.FunctionVersion
@@ -66,8 +47,8 @@ func (iv *Invoker) PrepareLate(group state.Group, header *state.Header, keys sta
 		return nil, refusal
 	}
 	d := translator(iv.Catalog.Versions(job.Group.Function), header, keys, ran)
-	if loaded, _ := iv.Catalog.Loaded(d.Code.Module); !loaded {
-		return nil, route.NotNow(call.Timeout, "version %d of %q is still being loaded", d.Version, d.Name)
+	if refusal := iv.load(d); refusal != nil {
+		return nil, refusal
 	}
 	job.Code, job.Version, job.Argument = d.Code, d.Version, migrationArgument(ran, d.Version)
 	return job, nil
@@ -90,8 +71,4 @@ func (iv *Invoker) Translate(job *Job, late *state.Late, done func(before, after
 		}
 		run(late.After, func(after function.Outcome) { done(before.Effects, after.Effects, after.Err) })
 	})
-}
-
-func migrationArgument(from, to uint64) []byte {
-	return fmt.Appendf(nil, `{"from":%d,"to":%d}`, from, to)
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 
 	"tagalong/internal/call"
@@ -27,7 +28,9 @@ type Archive struct {
 	Exact bool
 	// HandedOver says that the state is another function's, whose level need not suit this one.
 	HandedOver bool
-	Keys       []Change
+	// Unheard names a node that may hold saved causal writes which the archive lacks.
+	Unheard string
+	Keys    []Change
 }
 
 // Span places a part in its archive. From is empty in the first part, and Next in the last.
@@ -61,7 +64,10 @@ func (a *Archive) Code(c *wire.Coder) {
 	wire.Int(c, &a.Horizon)
 	a.Lineage.Code(c)
 	wire.Optional(c, &a.Home)
-	wire.Flags(c, &a.Exact, &a.HandedOver)
+	lacking := a.Unheard != ""
+	if wire.Flags(c, &a.Exact, &a.HandedOver, &lacking); lacking {
+		wire.String(c, &a.Unheard)
+	}
 	wire.Slice(c, &a.Keys)
 	c.Require(a.importable)
 }
@@ -74,6 +80,14 @@ func (a *Archive) importable() bool {
 		}
 	}
 	return a.Level.String() != "" && a.Epoch < highest && a.Version < highest
+}
+
+// Lack says why the archive may lack writes that were saved before it was made, or is nil.
+func (a *Archive) Lack() error {
+	if a.Unheard == "" {
+		return nil
+	}
+	return fmt.Errorf("the group's state may lack saved writes that %s holds, which could not be fetched", a.Unheard)
 }
 
 // NewArchive begins an archive with what a header says.

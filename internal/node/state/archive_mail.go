@@ -100,12 +100,13 @@ type Mail map[call.Group]Counts
 type ArchiveInfo struct {
 	Level call.Level
 	Mail  Mail
-	Busy  bool // it has letters or timers, so it may send as soon as it is imported
+	Busy  bool  // it has letters or timers, so it may send as soon as it is imported
+	Lack  error // as Archive.Lack gives it
 }
 
 // Info describes the archive.
 func (a *Archive) Info() ArchiveInfo {
-	info := ArchiveInfo{Level: a.Level}
+	info := ArchiveInfo{Level: a.Level, Lack: a.Lack()}
 	count := func(peer Group, change func(*Counts)) {
 		if info.Mail == nil {
 			info.Mail = Mail{}

@@ -9,7 +9,8 @@ const (
 	stallKeys     = streamKeys + "f"    // the same
 	lineageKey    = streamKeys + "l"
 	migrationKeys = streamKeys + "m" // a function's version
-	formerKeys    = streamKeys + "v" // the same, and then a value's key
+	postponedKey  = streamKeys + "p"
+	formerKeys    = streamKeys + "v" // a function's version, and then a value's key
 )
 
 // wellFormedCausal is wellFormed for those keys.
@@ -29,6 +30,8 @@ func wellFormedCausal(key string, value []byte) bool {
 	case migrationKeys:
 		var m migration
 		return wire.Decode(value, &m) == nil && key == m.key()
+	case postponedKey:
+		return wire.Decode(value, new(Postponement)) == nil && key == postponedKey
 	case formerKeys:
 		former := key[min(len(formerKeys)+8, len(key)):]
 		return former != "" && former[:1] == valueKeys && wellFormed(former, value)

@@ -27,6 +27,7 @@ type Header struct {
 	TakenFrom member.ID // the owner before the last change, if that was a takeover
 	Restored  bool      // an archive has been imported, so the keys hold a Lineage
 	Failing   bool      // it keeps messages or timers that have failed
+	Postponed bool      // the keys hold a Postponement
 
 	Epoch, Version, Moves uint64
 	TakenAt               int64 // Unix milliseconds, like all wall times here
@@ -58,7 +59,7 @@ func (h *Header) codeAfterStamps(c *wire.Coder) {
 	wire.Fixed64(c, &h.Born)
 	wire.Uint(c, &h.Level)
 	minted, summed := h.Requests.MintedHorizon != 0, h.Checksum != NoChecksum
-	wire.Flags(c, &h.Deleted, &h.Busy, &minted, &h.Importing, &summed, &h.Restored, &h.Failing)
+	wire.Flags(c, &h.Deleted, &h.Busy, &minted, &h.Importing, &summed, &h.Restored, &h.Failing, &h.Postponed)
 	if minted {
 		wire.Int(c, &h.Requests.MintedHorizon)
 	}

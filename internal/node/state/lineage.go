@@ -77,6 +77,7 @@ func LineageOf(header *Header, keys Keys) Lineage {
 }
 
 // Descend records that the draft replaces the group's state with that of an archive. The zero Lineage keeps no session's past.
+// No stream may be open.
 func (d *Draft) Descend(from Lineage) {
 	h := &d.Header
 	if h.Level != call.Causal {
@@ -87,15 +88,7 @@ func (d *Draft) Descend(from Lineage) {
 	if i < 0 {
 		i, r.cuts = len(r.cuts), append(r.cuts, cut{Born: h.Born})
 	}
-	own := &r.cuts[i]
-	// A stream that has brought nothing since the archive loses nothing: what it still holds commits after the import.
-	var spared []Position
-	for _, s := range Streams(d) {
-		if s.Position <= own.reach(s.ID) {
-			spared = append(spared, Position{Stream: s.ID, At: whole})
-		}
-	}
-	own.Streams, own.Until, h.Restored = append(spared, own.Streams...), r.Seq, true
+	r.cuts[i].Until, h.Restored = r.Seq, true
 	d.set(lineageKey, wire.Encode(&r))
 }
 

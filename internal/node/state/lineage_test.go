@@ -119,10 +119,13 @@ func TestASessionOutlivesARestoreIfItsWritesDo(t *testing.T) {
 		restored.want(t, Lost, map[string]Past{"pending in the old cluster": stillPending})
 	}
 
+	l.commit(quiet)
+	l.Seal(quiet.ID)
+	l.Seal(busy.ID)
 	afterwards := l.restore(backup)
 	l.want(t, Met, kept)
 	l.want(t, Lost, lost)
-	l.want(t, Behind, map[string]Past{"still to commit": stillPending})
+	l.want(t, Lost, map[string]Past{"pending when the restore began": stillPending})
 	l.want(t, Met, map[string]Past{"since the restore": afterwards})
 	l.restore(secondBackup)
 	l.want(t, Met, lost)

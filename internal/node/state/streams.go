@@ -51,6 +51,15 @@ func decodeStream(value []byte) (s Stream, ok bool) {
 // Streams lists the open streams.
 func Streams(keys Keys) []Stream { return loadAll[Stream](keys, openKeys, math.MaxInt) }
 
+// Open begins a stream. A group that no version of its function has written takes on the given one, so that all its sites run code
+// which needs no migration from that.
+func (d *Draft) Open(s *Stream, functionVersion uint64) {
+	d.SetStream(s)
+	if h := &d.Header; h.FunctionVersion == 0 && (h.Version == 0 || h.Bytes == 0) && !mutant.On("new group's sites run any version") {
+		h.FunctionVersion = functionVersion
+	}
+}
+
 // SetStream opens or updates a stream.
 func (d *Draft) SetStream(s *Stream) {
 	d.set(streamKeys+bigEndian(s.ID), wire.Encode(s))
@@ -62,6 +71,10 @@ func (d *Draft) Seal(id uint64) {
 	d.delete(streamKeys + bigEndian(id))
 	d.endStall(Position{Stream: id, At: whole})
 	d.ForgetFormer()
+	if d.Header.Version == 0 && len(Streams(d)) == 0 { // it is new again, and has nothing to migrate
+		d.Header.FunctionVersion = 0
+		d.endPostponement()
+	}
 }
 
 // SealShort ends a stream whose site may have made more writes than it could bring. Where it ended is kept for good,

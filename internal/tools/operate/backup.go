@@ -70,6 +70,9 @@ func (c *Cluster) Backup(ctx context.Context, w io.Writer) (Summary, error) {
 	if err := groups.settle(ctx); err != nil {
 		return summary, err
 	}
+	if err := groups.noteLacks(ctx); err != nil {
+		return summary, err
+	}
 
 	// A group migrated by a newer version would be restored under code that doesn't know its state.
 	after, err := c.Functions(ctx)

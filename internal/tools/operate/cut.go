@@ -45,6 +45,7 @@ type saved struct {
 	bytes        int
 	since, until int64
 	deleted      bool
+	lack         error // why it may miss saved writes
 }
 
 // round saves the groups that list gives.
@@ -81,7 +82,7 @@ func (c *cut) keep(ctx context.Context, g call.Group, began int64, state []byte,
 	if now.since, now.bytes = c.clock.Add(1), len(state); err == nil && state != nil {
 		var info archives.Info
 		info, err = archives.Describe(state)
-		now.Mail = info.Mail
+		now.Mail, now.lack = info.Mail, info.Lack
 	}
 	if stop := c.note(ctx, g, err); err != nil {
 		return stop
@@ -117,6 +118,16 @@ func (c *cut) of(g call.Group) *saved {
 		return s
 	}
 	return &saved{}
+}
+
+// noteLacks counts the groups that may miss saved writes as failed. They are in the archive all the same.
+func (c *cut) noteLacks(ctx context.Context) error {
+	for g, s := range c.saved {
+		if err := c.note(ctx, g, s.lack); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // early names the groups that were saved too early for a peer. Counts that differ although the group was saved

@@ -39,6 +39,7 @@ func (c *Cluster) Reinstate(ctx context.Context, node string) error {
 }
 
 // Drain has a node give all its replicas away, and waits until it has. It tells progress how many are left.
+// A causal site counts as one, and so do the writes that it holds for one.
 func (c *Cluster) Drain(ctx context.Context, node string, progress func(seats int64)) error {
 	_, err := c.drain(ctx, node, progress)
 	return err
@@ -101,11 +102,11 @@ func (c *Cluster) awaitDrained(ctx context.Context, draining client.Member, prog
 			if silences++; silences == maxSilences {
 				return n.Member, errSilent(n.Name)
 			}
-		case n.Status.Seats == 0 && n.Revision >= draining.Revision:
+		case n.Status.Draining && n.Status.Seats+n.Status.Streams == 0 && n.Revision >= draining.Revision:
 			return n.Member, nil
 		default:
 			silences = 0
-			progress(n.Status.Seats)
+			progress(n.Status.Seats + n.Status.Streams)
 		}
 	}
 	return draining, ctx.Err()

@@ -133,6 +133,7 @@ func Diagnose(status client.ClusterStatus, remedy Remedy) Health {
 	if h.Healthy = len(h.Problems) == 0; h.Failed > 0 {
 		h.note(fmt.Sprintf("%d messages or timers have failed, and are kept", h.Failed), "they are tried again, and at once after a deploy; see why: tagalong failed")
 	}
+	h.notePostponedMigrations()
 	h.noteSlowDisks()
 	h.noteNarrowPaths()
 	h.noteCertificates()
@@ -168,11 +169,25 @@ func (h *Health) noteTroubles(n client.NodeStatus, standing map[string]client.No
 	if n.Status.Ready && n.Usage.Loading > 0 {
 		h.note("still compiling functions", "wait; it passes calls on meanwhile, and compiles first what is called", n.Name)
 	}
-	if n.Standing == member.Draining && n.Status.Seats > 0 {
+	if n.Standing == member.Draining && n.Status.Seats+n.Status.Streams > 0 {
 		h.note("draining, and still holding replicas", "wait; if it lasts, add a node that can take them", n.Name)
 	}
 	if n.Process.RSSBytes > int64(n.MemoryMiB)<<20 {
 		h.note("over the memory budget", "raise --memory-mib, or add a node nearby", n.Name)
+	}
+}
+
+// notePostponedMigrations leaves the cluster Healthy: those groups are served.
+func (h *Health) notePostponedMigrations() {
+	var awaited []string
+	for _, n := range h.Nodes {
+		if n.Status != nil {
+			awaited = append(awaited, n.Status.HoldingUp...)
+		}
+	}
+	if slices.Sort(awaited); len(awaited) > 0 {
+		h.note("may hold writes of causal groups, which run their old code until they have those and can migrate",
+			"bring it back; if it is gone for good: tagalong remove --dead NODE", slices.Compact(awaited)...)
 	}
 }
 

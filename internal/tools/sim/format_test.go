@@ -200,18 +200,21 @@ func TestDisksOfEveryFormatAreRead(t *testing.T) {
 		}
 	}
 	for format := 1; format <= keyspace.Format; format++ {
-		file, err := os.ReadFile(storedPath(format))
-		if err != nil {
-			t.Fatal(err)
-		}
-		var stored storedCluster
-		packed, err := gzip.NewReader(bytes.NewReader(file))
-		if err == nil {
-			err = gob.NewDecoder(packed).Decode(&stored)
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
-		read(storedPath(format), stored)
+		read(storedPath(format), loadStored(t, storedPath(format)))
 	}
+}
+
+func loadStored(t *testing.T, path string) (stored storedCluster) {
+	file, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	packed, err := gzip.NewReader(bytes.NewReader(file))
+	if err == nil {
+		err = gob.NewDecoder(packed).Decode(&stored)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return stored
 }

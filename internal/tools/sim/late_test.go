@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"maps"
 	"strconv"
 	"strings"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"tagalong/internal/call"
-	"tagalong/internal/env"
 	"tagalong/internal/function"
 	"tagalong/internal/node"
 	"tagalong/internal/wire"
@@ -69,7 +67,7 @@ func moveKeys(c *invocation) object {
 		}
 		key := c.Code.Module + ":" + string(stored[strings.IndexByte(string(stored), ':')+1:])
 		c.emit(function.Effect{Op: function.Delete, Key: string(stored)})
-		if strings.Contains(key, ":c/") {
+		if strings.Contains(key, ":c/") && c.Seed%2 == 0 { // a put moves a counter too
 			c.emit(function.Effect{Op: function.Add, Key: key, N: function.Counter(value)})
 		} else {
 			c.put(key, string(value))
@@ -88,7 +86,7 @@ func (w *world) movingDeployment(name string) func(*node.Node, func(*call.Error)
 	}
 }
 
-// migrateAt deploys through a node, and has the group migrated.
+// migrateAt deploys through a node, and calls the group, which migrates unless a site holds that up.
 func (s *stage) migrateAt(m *machine) {
 	deploy := s.movingDeployment("kv")
 	s.await(progressWithin, func() string {
@@ -116,7 +114,7 @@ var _ = tell(
 		s.isolate(s.d)
 		s.do(s.d, s.add(0))
 		s.migrateAt(s.owner)
-	}, []string{"old code's write merges as it is"}},
+	}, nil},
 
 	story{"the next deploy drops the migration while a site is cut off", causal, func(s *stage) {
 		s.useCopy(s.c)
@@ -132,7 +130,7 @@ var _ = tell(
 			s.failf("the deploy fails: %v", err)
 		}
 		s.stranger().must(s.add(0), s.owner, progressWithin)
-	}, []string{"only the current code translates"}},
+	}, []string{"postponed migration is dropped"}},
 
 	story{"a site hears of a migration before the owner hears of its writes", causal, func(s *stage) {
 		s.useCopy(s.c)
@@ -142,7 +140,7 @@ var _ = tell(
 		s.migrateAt(s.owner)
 		s.pass(time.Second)
 		s.as(player, s.c, s.dump())
-	}, []string{"site lays old code's writes over migrated state"}},
+	}, nil},
 
 	story{"a cut-off site deletes what a write put that the new code has run too", causal, func(s *stage) {
 		s.useCopy(s.c)
@@ -154,47 +152,8 @@ var _ = tell(
 		s.migrateAt(s.owner)
 		put.resend = true
 		s.as(player, s.owner, put)
-	}, []string{"late write doesn't see the repeat before it"}},
+	}, nil},
 )
-
-func TestAFullGroupKeepsItsFormerValuesOnlyWhileASiteMayNeedThem(t *testing.T) {
-	kept := func(m *machine) (keys int) {
-		m.disk.keys.Scan(func(key string, _ []byte) bool {
-			if key[0] == env.SlotSpace && strings.HasPrefix(key[env.SlotPrefixBytes:], "sv") {
-				keys++
-			}
-			return true
-		})
-		return keys
-	}
-	s := story{kind: causal, play: func(s *stage) {
-		s.keys, s.valueBytes = 30, 256<<10
-		for range s.keys {
-			r := s.put()
-			r.arg.Value = new(strings.Repeat("x", s.valueBytes))
-			s.stranger().must(r, s.owner, progressWithin)
-		}
-		s.mustServeLocally(s.g, s.c)
-		heal := s.isolate(s.c)
-		s.do(s.c, s.add(0))
-		s.migrateAt(s.owner)
-		if s.pass(time.Second); kept(s.b) < s.keys {
-			s.failf("a voter has %d former values", kept(s.b))
-		}
-		heal()
-		s.await(time.Minute, func() string {
-			s.pass(5 * time.Second)
-			s.do(s.c, s.add(0))
-			if n := kept(s.b); n > 0 {
-				return fmt.Sprint(n, " former values are still kept")
-			}
-			return ""
-		})
-	}}
-	if failure := s.take(1); failure != "" {
-		t.Fatal(failure)
-	}
-}
 
 func TestDeploysThatMoveEveryKeyLoseNoCausalWrite(t *testing.T) {
 	playCausal(t, func(w *world) {

@@ -9,12 +9,13 @@ import (
 	"tagalong/internal/wire"
 )
 
-var _ = tell(story{"a site hears of the deploy that drops a migration before its copy is migrated", causal, func(s *stage) {
+var _ = tell(story{"a site hears of the deploy that drops a migration before its copy shows that it waits", causal, func(s *stage) {
 	player := s.newClient(s.c)
 	s.useCopy(s.c)
 	s.as(player, s.c, s.put())
 	s.pass(time.Second)
 	s.drop(anyone, s.c, wire.Update)
+	s.as(player, s.c, s.put()) // its site stays open, since its copy never shows this
 	s.migrateAt(s.owner)
 	last := ask(s.owner.process, (*node.Node).Functions)[1]
 	last.Code.Export = "settled kv"

@@ -69,4 +69,4 @@ var _ = tell(story{"a migration fails only on the writes of a site that was cut 
 	}
 	s.migrateAt(s.owner)
 	s.awaitFailedCount(0)
-}, []string{"stalled stream goes unlisted"}})
+}, []string{"failed migration goes unlisted"}})

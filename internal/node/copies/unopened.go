@@ -1,0 +1,45 @@
+package copies
+
+import (
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/node/state"
+)
+
+// serveUnopened takes a call for a causal copy that has no stream. If the owner is out of reach, the copy can still be read.
+func (r *replica) serveUnopened(q *Request) {
+	k := r.keeper
+	untried := r.answeredAsk == 0 && !r.ownerOutOfReach() // as just after a restart
+	if r.dropped || q.Writes || !r.Header.Exists() || !untried && !r.ownerOutOfReach() || q.UsedID && r.Header.Requests.Taken(r, q.Call.ID) {
+		q.Forward("")
+		return
+	}
+	if untried && !k.outwaited(q) {
+		r.renew(false)
+		if r.opens() {
+			r.awaitOpening(q.arrived+q.longestWait()+1, func() { r.serveCausal(q) })
+		} else {
+			q.Forward("")
+		}
+		return
+	}
+	if !r.meets(&q.Call.Past, state.Position{}) {
+		q.Forward(call.SessionBehind)
+		return
+	}
+	job := r.prepare(q, &r.Header)
+	if job == nil || job.Write {
+		q.Forward("")
+		return
+	}
+	a := r.answer(q, &r.Header, job)
+	finish := func(outcome function.Outcome) {
+		a.Result, a.Err, a.Shareable = outcome.Result, r.Header.Requests.Excuse(r, q.Call.ID, outcome.Err), outcome.Shareable
+		q.Done(a)
+	}
+	if outcome, finished := k.invoker.Try(job, r); finished {
+		finish(outcome)
+	} else {
+		k.invoker.Run(job, state.NewDraft(r.Header, r), r.Slot, finish)
+	}
+}

@@ -1,0 +1,56 @@
+package state
+
+import "tagalong/internal/wire"
+
+// Postponement is a causal group's migration that waits for streams which didn't close in time. The old code serves meanwhile.
+type Postponement struct {
+	Version uint64 // whose migration it is, or zero if none waits
+	Seq     uint64 // it waits for the streams that had opened by then
+}
+
+// Code implements wire.Value.
+func (p *Postponement) Code(c *wire.Coder) {
+	wire.Uint(c, &p.Version)
+	wire.Uint(c, &p.Seq)
+}
+
+// PostponementOf gives a state's, or the zero one.
+func PostponementOf(header *Header, keys Keys) (p Postponement) {
+	if header.Postponed {
+		load(keys, postponedKey, &p)
+	}
+	return p
+}
+
+// Postpone notes that the old code goes on serving, in place of a version with a migration.
+func (d *Draft) Postpone(p Postponement) {
+	d.Header.Postponed = true
+	d.set(postponedKey, wire.Encode(&p))
+}
+
+func (d *Draft) endPostponement() {
+	if d.Header.Postponed {
+		d.Header.Postponed = false
+		d.delete(postponedKey)
+	}
+}
+
+// OwnMigration stands for the group's own migration among the streams that one may fail on.
+const OwnMigration = 0
+
+// MigrationPending reports whether a state says that a migration is postponed, or has failed.
+func MigrationPending(header *Header, keys Keys) bool {
+	return header.Postponed || header.Failing && load(keys, stallKey(OwnMigration), new(Stall))
+}
+
+// FailMigration lists a causal group's migration among its failures, since no call may be there to be told.
+func (d *Draft) FailMigration(cause string, version uint64, now int64) *Failure {
+	d.endPostponement()
+	return d.Stall(&Stream{ID: OwnMigration}, cause, version, now)
+}
+
+// EndMigration follows one that has run, or is no longer needed.
+func (d *Draft) EndMigration() {
+	d.endPostponement()
+	d.endStall(Position{Stream: OwnMigration, At: whole})
+}
