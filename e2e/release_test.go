@@ -32,8 +32,12 @@ type writers struct{ Sent, Acknowledged, BeforeBackup, Sessions []string }
 
 func TestTheFirstReleasesFolderOpensWhole(t *testing.T) {
 	t.Parallel()
-	dir, clients := unpackRelease(t)
-	dir = filepath.Join(dir, "cluster")
+	dir, clients := unpackRelease(t, "release-1")
+	openWhole(t, filepath.Join(dir, "cluster"), clients)
+}
+
+// openWhole resumes a release's folder, twice, and leaves it running.
+func openWhole(t *testing.T, dir string, clients map[string]writers) *localtest.Cluster {
 	c := localtest.Resume(t, dir)
 	for _, level := range levels {
 		w := clients[level]
@@ -65,11 +69,12 @@ func TestTheFirstReleasesFolderOpensWhole(t *testing.T) {
 	wantRefusal(t, c.Insist("e1", "book/deleted", "tally", "x"), http.StatusNotFound, "not_found")
 	awaitHealth(c)
 	wantNothingSetAside(t, c)
+	return c
 }
 
 func TestTheFirstReleasesBackupIsRestoredWhole(t *testing.T) {
 	c := up(t)
-	dir, clients := unpackRelease(t)
+	dir, clients := unpackRelease(t, "release-1")
 	// Only letters wrote the inboxes, so the backup can't show that they need no migration.
 	backup := filepath.Join(dir, "backup")
 	asked := c.Run("restore", backup, "--json")
@@ -82,6 +87,10 @@ func TestTheFirstReleasesBackupIsRestoredWhole(t *testing.T) {
 		t.Errorf("a group that was to be kept as it is has %v", got)
 	}
 	c.Must("restore", backup, "--unsure", "migrate", "--overwrite")
+	wantRestoredBooks(t, c, clients)
+}
+
+func wantRestoredBooks(t *testing.T, c *localtest.Cluster, clients map[string]writers) {
 	for _, level := range levels {
 		saved := clients[level].BeforeBackup
 		inParallel(len(saved), 16, func(i int) { c.Insist("e2", "book/"+level, "note", saved[i], "Idempotency-Key", saved[i]) })
@@ -157,10 +166,10 @@ func show(c *localtest.Cluster, group string, headers ...string) map[string]stri
 	return keys
 }
 
-func unpackRelease(t *testing.T) (dir string, clients map[string]writers) {
+func unpackRelease(t *testing.T, name string) (dir string, clients map[string]writers) {
 	t.Helper()
 	dir = t.TempDir()
-	if err := unpack("testdata/release-1.tar.zst", dir); err != nil {
+	if err := unpack("testdata/"+name+".tar.zst", dir); err != nil {
 		t.Fatal(err)
 	}
 	text, err := os.ReadFile(filepath.Join(dir, "clients.json"))
