@@ -29,7 +29,8 @@ type passage struct {
 // answered puts an owner's answer, or the lack of one, in the caller's terms.
 func (p *passage) answered(a *route.Answer) {
 	p.options.Writes = p.options.Writes || a.Saved != 0 // the owner's version of the function decides
-	if a.Err == nil && (!p.options.Writes && !p.usedID || a.Level == call.Causal) && !p.watch {
+	needsSite := a.Level == call.Causal && (a.Err == nil || a.Err.Code == call.FunctionError)
+	if needsSite && (!p.watch || !p.node.copies.Has(p.group)) || a.Err == nil && !p.options.Writes && !p.usedID && !p.watch {
 		p.node.copies.Consider(p.group, a, false)
 	}
 	if p.behind != "" || a.Level == call.Causal {
@@ -42,7 +43,7 @@ func (p *passage) answered(a *route.Answer) {
 	case p.options.Create == 0 && a.Absent:
 		a.Err.Code, a.Err.Detail = call.Overloaded, fmt.Sprintf("%q doesn't exist, and this caller may create no more groups just now", p.group)
 	}
-	if p.noStandby && a.Err == nil && a.Level == call.Causal {
+	if p.noStandby && needsSite {
 		reply, done := p.reply(a), p.done
 		p.node.copies.AwaitSite(p.group, p.deadline, func() { done(reply) })
 		return

@@ -92,6 +92,7 @@ func (r *replica) advanceSite() {
 }
 
 func (r *replica) openSite(id streamID) {
+	r.keeper.DirtyLazily() // for the copy to outlast a crash, on a node that has no other cause to sync
 	r.site.spool, r.closed = r.keeper.spool(id), false
 	r.site.spool.site, r.site.ending = r, r.site.ending || r.keeper.Draining()
 }
