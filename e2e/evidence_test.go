@@ -53,3 +53,24 @@ func TestARestoreFollowsLinksThroughDeletedGroupsAndAfterAFailure(t *testing.T) 
 		wantWallet(t, c, group, want)
 	}
 }
+
+func TestAnImportUnderAnotherNameLetsWaitingMessagesRun(t *testing.T) {
+	c, file := up(t), filepath.Join(t.TempDir(), "ann")
+	c.Must("deploy", walletSource(t), "--export", "first")
+	c.Create("r1", "wallet/bob", "strict")
+	hold := func(body string) {
+		if r := c.Do("r1", http.MethodPut, "/v1/groups/wallet/bob/hold", body); r.Failure() != nil {
+			t.Fatal(r)
+		}
+	}
+	hold(`{"for_ms":600000}`)
+	c.MustCall("e1", "wallet/shop", "pay", "bob")
+	for _, total := range []string{"10", "20"} { // letters to one receiver have rising numbers, so the second is above bob's
+		c.MustCall("e1", "wallet/shop", "pay", "ann")
+		awaitWallet(t, c, "wallet/ann", total)
+	}
+	c.Must("export", "wallet/ann", file)
+	c.Must("import", "wallet/bob", file)
+	hold(`{"for_ms":0}`)
+	awaitWallet(t, c, "wallet/bob", "30")
+}

@@ -169,9 +169,10 @@ func TestAGroupPastEveryLimitIsSavedRestoredAndMoved(t *testing.T) {
 	fresh := localtest.Up(t, "", "--placement", "static")
 	fresh.Must("restore", filepath.Join(dir, "backup"))
 	fresh.Must("import", "kv/copy", localtest.WriteFile(t, "whole", archive))
-	if r := fresh.Do("e1", http.MethodPut, "/v1/groups/"+group+"/archive", archive[:len(archive)-9]); r.Status != http.StatusBadRequest {
-		t.Errorf("an archive that is cut short gives %v", r)
+	for _, group := range []string{group, "kv/unborn"} {
+		wantRefusal(t, fresh.Do("e1", http.MethodPut, "/v1/groups/"+group+"/archive", archive[:len(archive)-9]), http.StatusBadRequest, "bad_request")
 	}
+	wantFailure(t, fresh.Run("inspect", "kv/unborn"), "not_found")
 	for _, group := range []string{group, "kv/copy"} {
 		fresh.Must("move", group, "e2")
 		if got := fresh.MustCall("e1", group, "get", `{"key":"e3-11"}`).Body; len(got) < valueBytes || wantWhole(fresh, group) != nil {

@@ -1,10 +1,8 @@
 package api
 
 import (
-	"cmp"
 	"net/http"
 
-	"tagalong/internal/archives"
 	"tagalong/internal/call"
 	"tagalong/internal/service"
 )
@@ -49,30 +47,4 @@ func (x *exchange) sendPart(part []byte) {
 	if _, err := (&stream{x.w, x}).Write(part); err != nil {
 		panic(http.ErrAbortHandler)
 	}
-}
-
-// importGroup hands the node each part as it arrives. Nothing is replaced before the last.
-func (s *Server) importGroup(x *exchange, group call.Group) *call.Error {
-	room := call.MaxArchiveBytes
-	if x.ContentLength >= 0 {
-		room = int(min(x.ContentLength, int64(room)))
-	}
-	begun := false
-	if err := x.take(room); err != nil {
-		return err
-	}
-	x.limitReading(room)
-	for part, err := range archives.Parts(x.Body) {
-		if err = cmp.Or(err, s.lapsed(&x.who.grant)); err == nil {
-			err = s.Order(x.Context(), func(n service.Node, done func(*call.Error)) { n.Import(group, part, done) })
-		}
-		if err != nil {
-			err.MaybeApplied = err.MaybeApplied || begun // the first part may have created the group
-			return err
-		}
-		begun = true
-		x.limitReading(room)
-	}
-	x.consumed = true
-	return x.send(struct{}{}, nil)
 }

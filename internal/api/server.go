@@ -64,14 +64,15 @@ type Host interface {
 
 // Config is what a Server needs.
 type Config struct {
-	Self    member.Profile
-	Host    Host
-	Crew    *crew.Crew
-	Log     *slog.Logger
-	Version string
-	Console http.Handler          // if not nil, served to anyone under /console/
-	Metrics prometheus.Collector  // the host's own, if not nil
-	Usage   func() function.Usage // if not nil; it is called within a turn
+	Self     member.Profile
+	Host     Host
+	Crew     *crew.Crew
+	Log      *slog.Logger
+	Version  string
+	SpoolDir string                // where large imports wait; empty means the system's temporary folder
+	Console  http.Handler          // if not nil, served to anyone under /console/
+	Metrics  prometheus.Collector  // the host's own, if not nil
+	Usage    func() function.Usage // if not nil; it is called within a turn
 }
 
 // Server is an http.Handler for one life of one node.

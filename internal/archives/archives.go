@@ -32,3 +32,18 @@ func Describe(archive []byte) (Info, error) {
 
 // Parts splits an archive as it arrives, so that none need hold all of it.
 func Parts(archive io.Reader) iter.Seq2[[]byte, *call.Error] { return state.Parts(archive) }
+
+// A Span places a part in its archive. Next is empty in the last.
+type Span = state.Span
+
+// SpanOf reads a part's span, and checks nothing.
+func SpanOf(part []byte) Span { return state.LastSpan(part) }
+
+// CheckPart checks the part that must follow a span, and gives its own. The first follows the zero Span.
+func CheckPart(last Span, data []byte) (Span, error) {
+	part, err := state.ParsePartAfter(last, data)
+	if err != nil {
+		return last, err
+	}
+	return part.Span, nil
+}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"fmt"
 	"io"
 	"time"
 
@@ -27,10 +28,18 @@ func exportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return saveFile(cmd, rest[0], *overwrite, func(w io.Writer) (string, error) {
+		info, err := archives.Describe(state)
+		if err != nil {
+			return err
+		}
+		err = saveFile(cmd, rest[0], *overwrite, func(w io.Writer) (string, error) {
 			_, err := w.Write(state)
 			return rest[0], err
 		})
+		if err == nil && info.Lack != nil {
+			return fmt.Errorf("it is saved, but %w", info.Lack)
+		}
+		return err
 	})
 	return cmd
 }
@@ -78,6 +87,9 @@ func dumpCommand() *cobra.Command {
 		archive, err := archives.Parse(state)
 		if err != nil {
 			return err
+		}
+		if lack := archive.Lack(); lack != nil {
+			cmd.PrintErrln("Warning:", printable(lack.Error()))
 		}
 		return printJSON(cmd, archive.Contents(time.Now()))
 	})

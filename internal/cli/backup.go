@@ -49,7 +49,7 @@ If some groups can't be saved, it names them, saves the rest to FILE` + partialS
 		if err := printSummary(cmd, "Saved", summary, summary, *asJSON); err != nil || len(summary.Failed) == 0 {
 			return err
 		}
-		return fmt.Errorf("%d groups were not saved, and the rest are in %s%s", len(summary.Failed), path, listFailures(summary.Failed))
+		return fmt.Errorf("%d groups were not saved whole, and all that was read is in %s%s", len(summary.Failed), path, listFailures(summary.Failed))
 	})
 	return cmd
 }

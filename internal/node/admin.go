@@ -2,6 +2,7 @@ package node
 
 import (
 	"encoding/json"
+	"slices"
 	"strings"
 	"time"
 
@@ -138,6 +139,10 @@ func (n *Node) importPart(group call.Group, data []byte, part *state.Archive, op
 	send := func(unread *call.Error) {
 		if unread != nil {
 			done(unread)
+			return
+		}
+		if len(part.Keys) > 0 && part.NamesNoWriter() && slices.ContainsFunc(n.catalog.Versions(group.Function), function.Deployment.Migrates) {
+			done(new(*function.ErrMayBeMigrated))
 			return
 		}
 		c := &route.Call{Op: route.Import, Argument: data, FunctionVersion: writer(), ID: state.NewRequestID(n.Time().UnixMilli(), n.mesh.Rand), Lazy: options.Bulk}

@@ -70,7 +70,7 @@ func (p *process) newLife() (_ *life, err error) {
 	l.loop.OnTurn, l.loop.Handles = waits.turned, l.failsOnRecord
 	l.api = api.New(api.Config{
 		Self: p.cfg.Self, Host: l, Crew: &l.loop.Crew, Log: p.cfg.Log, Version: version.String(), Console: console.Handler(),
-		Metrics: waits.all, Usage: func() function.Usage { return l.runner.Usage() },
+		SpoolDir: p.folder.dir, Metrics: waits.all, Usage: func() function.Usage { return l.runner.Usage() },
 	})
 	if err := l.openStore(shares.store, waits.synced); err != nil {
 		return nil, err

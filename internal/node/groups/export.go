@@ -60,6 +60,7 @@ func (s *Server) export(g *group, c *route.Call) {
 		return
 	}
 	archive := state.NewArchive(&g.Header)
+	archive.Source, archive.Born = g.Group, g.Header.Born
 	if unheard != 0 {
 		archive.Unheard = s.Links.Name(unheard)
 	}

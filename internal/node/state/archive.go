@@ -15,6 +15,9 @@ import (
 type Archive struct {
 	Span
 	Function string // empty in format 1
+	// Source and Born say which group it is of. Both are zero before format 3.
+	Source Group
+	Born   uint64
 	// Writer is the code that last wrote the group, and WriterVersion its number in the group's cluster. Both are zero if unknown.
 	Writer         function.Code
 	WriterVersion  uint64
@@ -64,9 +67,13 @@ func (a *Archive) Code(c *wire.Coder) {
 	wire.Int(c, &a.Horizon)
 	a.Lineage.Code(c)
 	wire.Optional(c, &a.Home)
-	lacking := a.Unheard != ""
-	if wire.Flags(c, &a.Exact, &a.HandedOver, &lacking); lacking {
+	lacking, named := a.Unheard != "", a.Source != ""
+	if wire.Flags(c, &a.Exact, &a.HandedOver, &lacking, &named); lacking {
 		wire.String(c, &a.Unheard)
+	}
+	if named {
+		wire.String(c, &a.Source)
+		wire.Fixed64(c, &a.Born)
 	}
 	wire.Slice(c, &a.Keys)
 	c.Require(a.importable)

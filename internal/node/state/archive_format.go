@@ -14,9 +14,10 @@ import (
 )
 
 // A part is the magic line, its own length in four bytes, a byte that is 1 if more parts follow, the Archive, and a CRC of all that.
-// Format 1 had a single part, with neither the length nor that byte.
+// Format 3 only adds to format 2. Format 1 had a single part, with neither the length nor that byte.
 const (
-	archiveMagic  = "tagalong group 2\n"
+	archiveMagic  = "tagalong group 3\n"
+	archiveMagic2 = "tagalong group 2\n"
 	archiveMagic1 = "tagalong group 1\n"
 	partHeadBytes = len(archiveMagic) + 5
 )
@@ -59,9 +60,13 @@ func (a *Archive) appendPart(data []byte) []byte {
 	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data[start:]))
 }
 
-// partHead reads the start of a part. Its length is zero unless it is of the present format.
+func comesInParts(data []byte) bool {
+	return bytes.HasPrefix(data, []byte(archiveMagic)) || bytes.HasPrefix(data, []byte(archiveMagic2))
+}
+
+// partHead reads the start of a part. Its length is zero unless its format has parts.
 func partHead(data []byte) (length int64, more bool) {
-	if len(data) < partHeadBytes || !bytes.HasPrefix(data, []byte(archiveMagic)) {
+	if len(data) < partHeadBytes || !comesInParts(data) {
 		return 0, false
 	}
 	return int64(binary.BigEndian.Uint32(data[len(archiveMagic):])), data[partHeadBytes-1] != 0
@@ -109,8 +114,8 @@ func ParsePart(data []byte) (*Archive, error) {
 	switch {
 	case OfFirstFormat(data):
 		start, value = len(archiveMagic1), (*archive1)(a)
-	case !bytes.HasPrefix(data, []byte(archiveMagic)):
-		return nil, fmt.Errorf("not a group archive of format 1 or 2: it begins with %.20q", data)
+	case !comesInParts(data):
+		return nil, fmt.Errorf("not a group archive of format 1 to 3: it begins with %.20q", data)
 	case length != int64(len(data)):
 		return nil, errDamagedArchive
 	}
@@ -123,26 +128,34 @@ func ParsePart(data []byte) (*Archive, error) {
 
 // ParseArchive decodes all of an archive's parts as one, which may share the data's memory.
 func ParseArchive(data []byte) (whole *Archive, _ error) {
-	if only, err := ParsePart(data); err == nil && only.From == "" && only.Next == "" && len(data) <= call.MaxArchiveBytes {
+	if only, err := ParsePart(data); err == nil && only.From == "" && only.Next == "" && (len(data) <= call.MaxArchiveBytes || OfFirstFormat(data)) {
 		return only, nil
 	}
+	var last Span
 	for data, unread := range Parts(bytes.NewReader(data)) {
 		if unread != nil {
 			return nil, errors.New(unread.Detail)
 		}
-		part, err := ParsePart(data)
-		switch {
-		case err != nil:
+		part, err := ParsePartAfter(last, data)
+		if err != nil {
 			return nil, err
-		case whole == nil && part.From == "":
+		}
+		if last = part.Span; whole == nil {
 			whole = part
-		case whole != nil && part.follows(whole.Span):
+		} else {
 			whole.Keys, whole.Next = append(whole.Keys, part.Keys...), part.Next
-		default:
-			return nil, errDamagedArchive
 		}
 	}
 	return whole, nil
+}
+
+// ParsePartAfter is ParsePart for the part that must follow a span. The first follows the zero Span.
+func ParsePartAfter(last Span, data []byte) (*Archive, error) {
+	part, err := ParsePart(data)
+	if err == nil && !part.follows(last) && (last != Span{} || part.From != "") {
+		return nil, errDamagedArchive
+	}
+	return part, err
 }
 
 // LastSpan gives the span of the last of some parts that Bytes has made.

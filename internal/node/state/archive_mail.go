@@ -23,6 +23,25 @@ func importableMail(ch Change) bool {
 	return strings.Contains(mailKinds, ch.Key[:1]) && !toSystem
 }
 
+// DropForeignReceipts leaves out of a part the receipts that may not be the group's. A receipt counts one sender's letters to one
+// receiver, so another's would have letters that are yet to run taken for repeats.
+// The same name in another cluster, or no name, will do only for a group that has had no mail: its senders may be imported with it.
+func (a *Archive) DropForeignReceipts(group Group, header *Header, keys Keys) {
+	own := a.Source == group && a.Born == header.Born
+	if a.Exact || own || (a.Source == group || a.Source == "") && countCounts(keys) == 0 && ledgerOf(keys).Horizon == 0 {
+		return
+	}
+	a.Keys = slices.DeleteFunc(a.Keys, func(ch Change) bool { return strings.HasPrefix(ch.Key, inboxKeys) })
+	for i, ch := range a.Keys {
+		if ch.Key == ledgerKey {
+			var l ledger
+			wire.MustDecode(ch.Value, &l)
+			l.Horizon = 0
+			a.Keys[i].Value = wire.Encode(&l)
+		}
+	}
+}
+
 // importMail adds an archive's letter or count to the group's own, which never go back. Keys come in order.
 // A letter that the group has sent before is left out: it has it still, or the letter has run.
 func (d *Draft) importMail(ch Change, now int64) {

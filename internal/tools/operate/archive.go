@@ -22,7 +22,7 @@ import (
 // Of several entries for one group the last counts. An empty one says that the group was deleted.
 // deleted/FUNCTION/GROUP holds the message counts of a group that is to be restored as deleted.
 const (
-	backupFormat  = 2 // format 1 differs only in that of its groups' archives
+	backupFormat  = 3 // the formats differ only in that of their groups' archives
 	manifestEntry = "manifest.json"
 	summaryEntry  = "summary.json"
 	modulesPrefix = "modules/"
