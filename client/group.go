@@ -25,11 +25,13 @@ type group struct {
 	pausedUntil time.Duration // the same; an overloaded node has asked for no calls before
 	site        *link         // the entry that gave a causal group's last token
 	unsaved     *unsavedWrites
-	passes      uint64 // over unsaved writes, that have ended
+	mendings    uint64 // of the session: passes over unsaved writes that have ended, and losses that were told
 	line        line
+	detour      detour
 	level       Level // zero until an answer has told it
 	causal      bool
 	tied        bool // other entries may be unable to meet the token
+	insists     bool // on the site although it is called silent: it has answered since, or another entry has been behind
 	followed    bool
 }
 
@@ -51,7 +53,7 @@ func (g *group) ownerRunsWrites() bool { return g.level == Strict || g.level == 
 func (c *Client) absorb(g *group, a *attempt, reply *call.Reply, from *connection) {
 	g.level = cmp.Or(reply.Level, g.level)
 	if reply.Err != nil && reply.Err.Code == SessionBehind {
-		g.tied = true
+		g.tied, g.insists = true, true
 		return
 	}
 	if reply.Session == "" || reply.Err != nil && reply.Err.Code == SessionLost {
@@ -66,9 +68,12 @@ func (c *Client) absorb(g *group, a *attempt, reply *call.Reply, from *connectio
 		g.session, a.session = advance(g.session, a.session, reply.Session), reply.Session
 	}
 	if reply.Level == Causal {
-		r := c.routeTo(a.link)
-		g.causal, g.site = true, a.link
-		g.tied = reply.Saved == SavedLocal || r != nil && c.condition(r) == cutOff
+		state := fit
+		if r := c.routeTo(a.link); r != nil {
+			state = c.condition(r)
+		}
+		g.causal, g.site, g.insists = true, a.link, state == silent
+		g.tied = reply.Saved == SavedLocal || state == cutOff || g.insists
 	}
 }
 

@@ -9,14 +9,39 @@ const (
 	// An entry is unusually silent after this many of a Client's usual round trips, within these bounds.
 	hedgeAfterTrips           = 3
 	soonestHedge, latestHedge = 50 * time.Millisecond, time.Second
+	// A call that has waited this long is hedged whatever else its entries answer, and whatever is said of the others.
+	overdueAfter = time.Second
+	// A large argument is given the time that a modest link takes, since a hedge would only share that link.
+	smallArgument, usualByte = 4 << 10, time.Second / (64 << 10)
 )
 
 func (c *Client) patience() time.Duration {
 	return min(max(hedgeAfterTrips*c.roundTrip, soonestHedge), latestHedge)
 }
 
-// hedge tries another entry if those that have the call have told this Client nothing for unusually long.
+// hedge tries another entry if those that have the call have told this Client nothing for unusually long, or it is overdue.
 func (op *operation) hedge() {
+	c := op.client
+	if len(op.open) == 0 || op.request.Once {
+		op.wakeIn(c.patience())
+		return
+	}
+	waited := time.Since(op.open[len(op.open)-1].sent) - time.Duration(max(len(op.request.Argument)-smallArgument, 0))*usualByte
+	overdue := waited >= overdueAfter
+	if overdue && c.pool.plain && !op.redialled && op.affordsHedge() {
+		op.redial()
+	} else if next := op.hedgeAt(overdue, waited >= 0); next != nil {
+		if !op.hedged {
+			op.hedged = true
+			c.budget.spend()
+		}
+		op.tryAt(next)
+	} else {
+		op.wakeIn(c.patience())
+	}
+}
+
+func (op *operation) hedgeAt(overdue, carried bool) *route {
 	c := op.client
 	var mute []*route
 	for _, a := range op.open {
@@ -24,22 +49,37 @@ func (op *operation) hedge() {
 			mute = append(mute, r)
 		}
 	}
-	if op.mayHedge() && !slices.ContainsFunc(mute, func(r *route) bool { return c.elapsed()-r.heard < c.patience() }) {
-		if len(mute) > 1 { // their whole domain may be out, and then neither can say so
-			for _, r := range mute {
-				c.suspect(r)
-			}
-		}
-		if next, its := c.pick(op.group, op.failedAt, op.waitsOn); next != nil && (its <= connecting || its == silent && c.allAccused(mute)) {
-			if !op.hedged {
-				op.hedged = true
-				c.budget.spend()
-			}
-			op.tryAt(next)
-			return
+	heard := slices.ContainsFunc(mute, func(r *route) bool { return c.elapsed()-r.heard < c.patience() })
+	if !carried || heard && !overdue || !op.hedged && !op.affordsHedge() || len(op.open) >= maxOpenAttempts {
+		return nil
+	}
+	if len(mute) > 1 { // their whole domain may be out, and then neither can say so
+		for _, r := range mute {
+			c.suspect(r)
 		}
 	}
-	op.wakeIn(c.patience())
+	next, its := c.pick(op.group, op.failedAt, op.waitsOn)
+	if its <= connecting || its == silent && c.allAccused(mute) || overdue && its < unreached {
+		return next
+	}
+	return nil
+}
+
+// redial sends a plain call once more, on a new connection. Nothing else tells a dead connection from a slow entry.
+func (op *operation) redial() {
+	c := op.client
+	op.redialled = true
+	c.budget.spend()
+	c.pool.web.doubtConnections()
+	next, _ := c.pick(op.group, op.failedAt, op.waitsOn)
+	if next == nil {
+		next, _ = c.pick(op.group, op.failedAt, nil)
+	}
+	if next != nil {
+		op.tryAt(next)
+	} else {
+		op.wakeIn(c.patience())
+	}
 }
 
 // allAccused reports whether entries are no better than one that is said to be silent. Across a partition each side says so of the other.
@@ -47,9 +87,8 @@ func (c *Client) allAccused(routes []*route) bool {
 	return !slices.ContainsFunc(routes, func(r *route) bool { return c.condition(r) < silent })
 }
 
-// mayHedge lets a call that has used half its time pass the budget, or it could fail for want of a hedge.
+// affordsHedge lets a call that has used half its time pass the budget, or it could fail for want of a hedge.
 // So it does a write that a later one has overtaken, and must wait for.
-func (op *operation) mayHedge() bool {
-	afforded := op.hedged || op.client.budget.affords() || time.Now().After(op.halfway) || op.overtaken()
-	return afforded && len(op.open) > 0 && len(op.open) < maxOpenAttempts && !op.request.Once
+func (op *operation) affordsHedge() bool {
+	return op.client.budget.affords() || time.Now().After(op.halfway) || op.overtaken()
 }

@@ -18,6 +18,11 @@ const (
 	slowestByte = time.Second / (16 << 10)
 )
 
+// withTimeToCarry is the timeout for a call that the Client makes by itself, and would otherwise repeat without end on a poor link.
+func withTimeToCarry(timeout time.Duration, req *Request) time.Duration {
+	return timeout + time.Duration(max(len(req.Argument)-smallArgument, 0))*slowestByte
+}
+
 // A lifeline finds out that a connection has died in silence, as all do when a phone's address changes. Silence alone could be
 // a stalled entry, which is better waited for; but not if the entry answers on a new connection. The link's lock guards it.
 type lifeline struct {
@@ -66,11 +71,26 @@ func (l *link) sound() {
 		if min(time.Since(l.heard), time.Since(line.since)) >= l.silenceBorne() {
 			l.ask()
 		}
-	case time.Since(line.asked) >= max(pongWithin, 2*line.roundTrip)+time.Duration(line.unheard)*slowestByte:
+	case l.pongIsLate():
 		line.probing = true
 		go l.probe(c, line.asked)
 	}
 	line.timer.Reset(soundEvery)
+}
+
+// pongIsLate needs the link's lock. An argument may still be on its way although the entry has spoken since, as to a watch.
+func (l *link) pongIsLate() bool {
+	line := &l.lifeline
+	late, ahead := time.Since(line.asked)-max(pongWithin, 2*line.roundTrip), 0
+	if late < time.Duration(line.unheard)*slowestByte {
+		return false
+	}
+	for _, a := range l.pending {
+		if !a.watching {
+			ahead += max(len(a.request.Argument)-smallArgument, 0)
+		}
+	}
+	return late >= time.Duration(ahead)*slowestByte
 }
 
 func (l *link) restFor(ms int64) {

@@ -36,6 +36,7 @@ type operation struct {
 	failures  int
 	retryDue  bool
 	hedged    bool
+	redialled bool
 	failedAt  *link
 	clearedAt *link // where its group's unsaved writes were just confirmed
 	lastError *Error
@@ -55,10 +56,11 @@ type attempt struct {
 	request  call.Request
 	sent     time.Time
 	watching bool
+	blamed   bool
 	needs    *connection // if set, no other will do
 	session  string      // the last that this attempt carried or, for a watch, brought
 	sending  uint64      // in its line
-	passes   uint64      // the group's, when it was sent
+	mendings uint64      // the group's, when it was sent
 	pushed   uint64      // of the results that the link has passed on, the last to arrive
 
 	// The link's:
@@ -86,7 +88,9 @@ func (c *Client) start(op *operation) {
 		}
 		c.started++
 		op.serial = c.started
-		op.join()
+		if op.join(); op.finished {
+			return
+		}
 	}
 	op.try()
 }
@@ -110,8 +114,6 @@ func (c *Client) enlist(op *operation) bool {
 		op.fail(call.Errorf(TooLarge, "the request ID is larger than %d bytes", call.MaxRequestIDBytes))
 	case max(len(req.Function), len(req.Group), len(req.Method)) > call.MaxNameBytes:
 		op.fail(call.Errorf(BadRequest, "a name is longer than %d bytes", call.MaxNameBytes))
-	case op.resend == nil && !op.givenUp && c.unsaved >= maxUnsaved && op.group.unsaved != nil:
-		op.fail(call.Errorf(Overloaded, "%d writes are still saved only at a cut-off site", c.unsaved))
 	}
 	return !op.finished
 }
@@ -128,6 +130,7 @@ func (op *operation) waitsOn(l *link) bool {
 // try makes the next attempt, at the best entry that hasn't one open.
 func (op *operation) try() {
 	op.retryDue = false
+	op.client.openDetour(op.group)
 	if r, _ := op.client.pick(op.group, op.failedAt, op.waitsOn); r != nil {
 		op.tryAt(r)
 	} else if op.push != nil {
@@ -147,7 +150,7 @@ func (op *operation) tryAt(r *route) {
 
 func (op *operation) send(r *route, session string) {
 	c, req, now := op.client, &op.request, time.Now()
-	a := &attempt{op: op, link: r.link, sent: now, watching: op.push != nil, session: session, passes: op.group.passes, request: call.Request{
+	a := &attempt{op: op, link: r.link, sent: now, watching: op.push != nil, session: session, mendings: op.group.mendings, request: call.Request{
 		Group: req.group(), Method: req.Method, Argument: req.Argument, ID: req.ID, FreshID: op.fresh(), Session: session,
 		Sent: c.pool.web.clock.now(), Resumed: op.resumed, Bulk: req.Bulk,
 	}}
@@ -167,7 +170,11 @@ func (op *operation) send(r *route, session string) {
 	} else if refusal := a.link.send(a); refusal != nil { // under the lock, so that calls leave in their order
 		c.later(func() { a.refuse(refusal) })
 	}
-	op.wakeIn(c.patience())
+	if a.watching {
+		op.setTimer(firstResultWithin)
+	} else {
+		op.wakeIn(c.patience())
+	}
 	op.noteSent(a)
 }
 
@@ -180,10 +187,13 @@ func (a *attempt) refuse(refusal *Error) {
 // wakeIn sets the operation's one timer, for no later than its end.
 func (op *operation) wakeIn(d time.Duration) {
 	if op.push == nil {
-		d = min(d, time.Until(op.end()))
-	} else if !op.retryDue {
-		return
+		op.setTimer(min(d, time.Until(op.end())))
+	} else if op.retryDue {
+		op.setTimer(d)
 	}
+}
+
+func (op *operation) setTimer(d time.Duration) {
 	if op.timer == nil {
 		op.timer = time.AfterFunc(d, op.wake)
 	} else {
@@ -205,6 +215,9 @@ func (op *operation) wake() {
 	switch now := time.Now(); {
 	case op.finished:
 	case op.push == nil && !now.Before(op.end()):
+		for _, a := range op.open {
+			c.blame(a)
+		}
 		op.fail(op.whyLate())
 	case op.push == nil && !now.Before(op.deadline):
 		op.wakeIn(grace)
@@ -214,6 +227,8 @@ func (op *operation) wake() {
 		op.try()
 	case op.push == nil:
 		op.hedge()
+	default:
+		op.leaveIfMute()
 	}
 }
 
@@ -282,7 +297,7 @@ func (op *operation) receive(a *attempt, got call.Reply, from *connection) {
 		report.Request.ID = a.request.ID
 		c.later(func() { c.onAttempt(report) })
 	}
-	c.judge(a, got.Err, from != nil, now)
+	c.judge(a, &reply, from != nil, now)
 	if got.Saved == SavedLocal && op.before != nil {
 		op.early = func() { op.take(a, reply, from) }
 	} else {
@@ -314,12 +329,12 @@ func (op *operation) take(a *attempt, reply Reply, from *connection) {
 		c.pool.methods.learn(&op.request, got.Saved != 0)
 	}
 	for _, loser := range op.open {
-		if r := c.routeTo(loser.link); r != nil && loser.sent.Before(a.sent) && c.elapsed()-r.heard >= now.Sub(loser.sent) {
+		if r := c.routeTo(loser.link); r != nil && loser.sent.Before(a.sent) && (c.elapsed()-r.heard >= now.Sub(loser.sent) || now.Sub(loser.sent) >= overdueAfter) {
 			c.suspect(r)
 		}
 	}
 	if got.Saved == SavedLocal {
-		c.keep(op, a, got.Session, from)
+		c.keep(op, a, got, from)
 	}
 	op.finish(reply, nil)
 }
@@ -345,27 +360,6 @@ func (op *operation) refused(a *attempt, reply *Reply) {
 		op.setback(reply, err)
 		op.failedAt = a.link
 	}
-}
-
-// judge learns about an entry from how an attempt ended.
-func (c *Client) judge(a *attempt, err *Error, overSocket bool, now time.Time) {
-	r := c.routeTo(a.link)
-	switch {
-	case r == nil:
-	case err != nil && (err.Code == NoQuorum || err.Code == Timeout || err.Code == Unavailable && c.pool.plain):
-		c.suspect(r) // it may be cut off together with its neighbours
-	case overSocket || c.pool.plain:
-		r.heard, r.suspectUntil = c.elapsed(), 0
-		if err == nil && !a.watching {
-			c.noteServed(r, now)
-			c.roundTrip += (min(now.Sub(a.sent), 2*c.patience()) - c.roundTrip) / 4
-		}
-	}
-}
-
-func (c *Client) suspect(r *route) {
-	r.suspectUntil = c.elapsed() + suspectFor
-	c.attachEnough()
 }
 
 // setback plans another attempt after an error, or ends the operation with it.

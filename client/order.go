@@ -53,6 +53,12 @@ func (op *operation) join() { op.takePlace(op.client.pool.methods.writes(&op.req
 
 func (op *operation) takePlace(writes, known bool) {
 	l := &op.group.line
+	if c := op.client; c.full(op.group) {
+		if op.asRead = true; writes { // one that isn't known yet goes as a read, and comes back if it is none
+			op.fail(call.Errorf(Overloaded, "%d writes are still saved only at a cut-off site", c.unsaved))
+		}
+		return
+	}
 	if op.asRead = known && !writes; op.asRead || op.request.Unordered {
 		return
 	}
@@ -150,8 +156,9 @@ func (op *operation) rejoin() {
 		op.fail(call.Errorf(OutOfTurn, "a deploy has turned %q into a write, and a later write has been started meanwhile", op.request.Method))
 		return
 	}
-	op.takePlace(true, true)
-	op.try()
+	if op.takePlace(true, true); !op.finished {
+		op.try()
+	}
 }
 
 // fresh reports whether no write can have the call's ID, so that a copy may answer it as a read.

@@ -20,7 +20,7 @@ type route struct {
 	leaving bool  // no longer listed, and kept only while needed
 	// On the Pool's monotonic clock:
 	heard, suspectUntil time.Duration
-	served              time.Time // when it last answered a call well
+	served              time.Time // when it last served a group that is not causal
 }
 
 // A condition says how fit an entry is for calls, best first.
@@ -57,14 +57,18 @@ func (r *route) reports(node string) bool {
 
 // accuses reports whether an entry's word that another is silent counts. To one that is cut off, everyone is silent.
 // One that has gone out since can't take its word back, so that ends when the other says that it has returned.
-// Of two that accuse each other, as across a partition, the one that has since served a call last is believed.
+// Of two that accuse each other, as across a partition, the one that has since served a call last is believed,
+// even if the other has returned: it may only have heard a neighbour that is cut off with it.
 func (r *route) accuses(other *route) bool {
 	if !r.reports(other.node()) || r.reports(r.node()) {
 		return false
 	}
 	since := r.news.silent[other.node()]
-	disproved := other.reports(r.node()) && other.served.After(since) && other.served.After(r.served)
-	return !disproved && (other.news == nil || other.news.back.Before(since))
+	mutual := other.reports(r.node())
+	if mutual && other.served.After(since) && other.served.After(r.served) {
+		return false
+	}
+	return other.news == nil || other.news.back.Before(since) || mutual && r.served.After(other.news.back)
 }
 
 func (c *Client) noteServed(r *route, now time.Time) {
@@ -269,7 +273,7 @@ func (c *Client) routeTo(l *link) *route {
 
 // pick chooses the entry for a group's next attempt, or nil if it must skip them all. FailedAt and skip may be nil.
 func (c *Client) pick(g *group, failedAt *link, skip func(*link) bool) (best *route, its condition) {
-	const away, justFailed, suspect = 1, 2, 4
+	const away, justFailed, suspect, avoided = 1, 2, 4, 32
 	now, lowest := c.elapsed(), condition(0)
 	for _, r := range c.routes {
 		if r.link == nil || skip != nil && skip(r.link) {
@@ -277,10 +281,16 @@ func (c *Client) pick(g *group, failedAt *link, skip func(*link) bool) (best *ro
 		}
 		state := c.condition(r)
 		cost := state
-		if r.link == g.site && g.tied && state <= cutOff {
+		avoid := state == unreached || g.detour.avoids(r.link, now)
+		if r.link == g.site && g.tied && (state <= cutOff || g.insists && !avoid) {
 			cost = -away // it alone holds what this client has seen
-		} else if r != c.home {
-			cost += away
+		} else {
+			if r != c.home {
+				cost += away
+			}
+			if avoid {
+				cost += avoided
+			}
 		}
 		if r.link == failedAt {
 			cost += justFailed

@@ -28,9 +28,10 @@ func (op *operation) standIn(end *call.Reply) *operation {
 	case known && !writes && !mayCallOff: // elsewhere, even a read is called off: a deploy may turn its other attempt into a write
 		return nil
 	}
-	if stub.request.Timeout, stub.request.Once = 0, false; stub.callOff {
+	if stub.callOff {
 		stub.request.Argument = nil
 	}
+	stub.request.Timeout, stub.request.Once = withTimeToCarry(call.DefaultTimeout, &stub.request), false
 	return stub
 }
 

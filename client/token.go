@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"encoding/base64"
+	"encoding/json"
 	"strings"
 	"sync"
 	"time"
@@ -15,6 +17,17 @@ const renewPause = time.Second
 // roams reports whether a token is a player's or a game server's. Any other may be the admin's, which goes only where it is sent.
 func roams(token string) bool {
 	return strings.Count(token, ".") == 2 || strings.HasPrefix(token, "server_")
+}
+
+// expiryOf gives the end of a JWT, or zero.
+func expiryOf(token string) time.Time {
+	var claims struct{ Exp float64 }
+	_, rest, _ := strings.Cut(token, ".")
+	payload, _, _ := strings.Cut(rest, ".")
+	if data, err := base64.RawURLEncoding.DecodeString(payload); err != nil || json.Unmarshal(data, &claims) != nil || claims.Exp <= 0 {
+		return time.Time{}
+	}
+	return time.Unix(int64(claims.Exp), 0)
 }
 
 // tokens holds the current bearer token, and asks the source for one at a time.
@@ -63,7 +76,11 @@ func (t *tokens) refused() {
 func (t *tokens) expiresAt(expires, now time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.due.IsZero() {
+	t.planLocked(expires, now)
+}
+
+func (t *tokens) planLocked(expires, now time.Time) {
+	if t.due.IsZero() && !expires.IsZero() {
 		t.due = expires.Add(-expires.Sub(now) / 4)
 	}
 }
@@ -71,6 +88,9 @@ func (t *tokens) expiresAt(expires, now time.Time) {
 func (t *tokens) renewIfDue(now time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if t.source != nil && t.renewing == nil && t.due.IsZero() { // over plain HTTP no entry says when
+		t.planLocked(expiryOf(t.current), now)
+	}
 	if !t.due.IsZero() && now.After(t.due) {
 		t.renewLocked()
 	}

@@ -20,11 +20,26 @@ const (
 // An unsavedWrite was acknowledged by a cut-off site alone, and would be lost with that site's disk.
 type unsavedWrite struct {
 	request    Request
-	serial     uint64   // of its call
-	session    string   // what the write depends on
-	receipts   []string // the tokens of its local answers, one for each connection
-	link       *link    // where it is held
+	serial     uint64 // of its call
+	session    string // what the write depends on
+	receipts   []receipt
+	token      string // of its first answer on the connection that holds it
+	link       *link  // where it is held
 	connection *connection
+}
+
+// A receipt is the token of a local answer.
+type receipt struct{ node, token string }
+
+// noteReceipt keeps two for each node at most: a site gives the same run on each new connection, unless it has lost its disk.
+func (w *unsavedWrite) noteReceipt(got receipt) {
+	same := func(r receipt) bool { return r.node == got.node }
+	if first := slices.IndexFunc(w.receipts, same); first >= 0 {
+		w.receipts = append(w.receipts[:first+1], slices.DeleteFunc(w.receipts[first+1:], same)...)
+	}
+	if len(w.receipts) < maxReceipts {
+		w.receipts = append(w.receipts, got)
+	}
 }
 
 // unsavedWrites are one group's, in order.
@@ -42,7 +57,7 @@ type unsavedWrites struct {
 }
 
 // keep remembers a write that was saved only locally.
-func (c *Client) keep(op *operation, a *attempt, token string, from *connection) {
+func (c *Client) keep(op *operation, a *attempt, reply *call.Reply, from *connection) {
 	g := op.group
 	if g.unsaved == nil {
 		g.unsaved = &unsavedWrites{over: make(chan struct{})}
@@ -52,7 +67,7 @@ func (c *Client) keep(op *operation, a *attempt, token string, from *connection)
 	i := slices.IndexFunc(u.writes, func(w *unsavedWrite) bool { return w.request.ID == op.request.ID })
 	if i < 0 {
 		request := op.request
-		request.Timeout, request.Once = resendWithin, true
+		request.Timeout, request.Once = withTimeToCarry(resendWithin, &request), true
 		past := a.request.Session
 		if op.nonce != 0 && g.line.saved != "" {
 			past = advance(past, "", g.line.saved)
@@ -65,19 +80,35 @@ func (c *Client) keep(op *operation, a *attempt, token string, from *connection)
 		c.unsaved++
 	}
 	w := u.writes[i]
-	if (w.link != a.link || w.connection != from) && len(w.receipts) < maxReceipts {
-		w.receipts = append(w.receipts, session.ReceiptMark+token)
+	if w.link != a.link || w.connection != from {
+		w.noteReceipt(receipt{reply.Node, reply.Session})
+		w.link, w.connection, w.token = a.link, from, reply.Session
 	}
-	w.link, w.connection = a.link, from
 }
+
+// full reports whether the Client may take no more writes to a group.
+func (c *Client) full(g *group) bool { return c.unsaved >= maxUnsaved && g.unsaved != nil }
 
 func (u *unsavedWrites) end() {
 	u.timer.Stop()
 	close(u.over)
 }
 
-func (u *unsavedWrites) allAt(r *route) bool {
-	return !slices.ContainsFunc(u.writes, func(w *unsavedWrite) bool { return w.link != r.link || w.connection != r.connection() })
+func (u *unsavedWrites) firstAbsent(r *route) int {
+	return slices.IndexFunc(u.writes, func(w *unsavedWrite) bool { return w.link != r.link || w.connection != r.connection() })
+}
+
+func (u *unsavedWrites) allAt(r *route) bool { return u.firstAbsent(r) < 0 }
+
+// beginPass goes on from where the last pass to this connection has stopped. If that holds them all, it asks whether they are saved by now.
+func (c *Client) beginPass(g *group, r *route) {
+	u := g.unsaved
+	u.passing = true
+	if i := u.firstAbsent(r); i > 0 {
+		c.resend(g, r.link, i, u.writes[i-1].token)
+	} else {
+		c.resend(g, r.link, 0, "")
+	}
 }
 
 // holdBack makes an operation wait if its group's unsaved writes aren't known to be at the entry.
@@ -91,8 +122,7 @@ func (c *Client) holdBack(op *operation, r *route) bool {
 		u.waiting = append(u.waiting, op)
 	}
 	if !u.passing {
-		u.passing = true
-		c.resend(op.group, r.link, 0, "")
+		c.beginPass(op.group, r)
 	}
 	return true
 }
@@ -102,8 +132,7 @@ func (c *Client) resendUnasked(g *group) {
 	defer c.unlock()
 	if u := g.unsaved; u != nil && !u.passing && !c.closed {
 		if r := c.pickForPass(g); r != nil {
-			u.passing = true
-			c.resend(g, r.link, 0, "")
+			c.beginPass(g, r)
 		} else {
 			u.timer.Reset(resendEvery)
 		}
@@ -166,7 +195,11 @@ func (c *Client) resend(g *group, l *link, i int, previous string) {
 		if previous != "" {
 			past = advance(past, "", previous)
 		}
-		op.send(r, strings.Join(append([]string{past}, w.receipts...), ","))
+		tokens := []string{past}
+		for _, got := range w.receipts {
+			tokens = append(tokens, session.ReceiptMark+got.token)
+		}
+		op.send(r, strings.Join(tokens, ","))
 	}
 }
 
@@ -175,7 +208,7 @@ func (c *Client) endPass(g *group, l *link, failure *Error) {
 	waiting := u.waiting
 	u.passing, u.waiting, u.triedAt = false, nil, l
 	if failure == nil {
-		g.passes++
+		g.mendings++
 	}
 	if len(u.writes) == 0 {
 		u.end()
@@ -209,12 +242,13 @@ func (op *operation) recoverSession(a *attempt, remains string) bool {
 		}
 		op.repaired = true
 		return true
-	case a.passes != g.passes && a.session != g.session:
+	case a.mendings != g.mendings && a.session != g.session:
 		return true
 	case op.givenUp: // its successor will be told
 		return false
 	}
 	g.session = advance(g.session, a.session, remains)
+	g.mendings++
 	op.rewound = op.push != nil
 	return op.rewound
 }

@@ -4,7 +4,13 @@ import (
 	"bytes"
 	"context"
 	"iter"
+	"time"
+
+	"tagalong/internal/call"
 )
+
+// firstResultWithin is how long an entry that runs takes to give a watch's first result, or an error.
+const firstResultWithin = call.DefaultTimeout + grace
 
 // Watch gives the result of a read method, and again whenever it changes, across changes of cell and outages.
 // A slow reader skips to the newest. The sequence ends with the context, or with an error that trying again can't cure.
@@ -48,6 +54,19 @@ func (op *operation) followHome() {
 	if best, _ := op.client.pick(op.group, nil, nil); best != nil && best.link != op.open[0].link {
 		op.unsubscribe()
 		op.failedAt = nil
+		op.try()
+	}
+}
+
+// leaveIfMute moves a watch on from an entry that is said to be out, and has shown nothing to the contrary.
+func (op *operation) leaveIfMute() {
+	if len(op.open) == 0 || op.open[0].pushed > 0 || time.Since(op.open[0].sent) < firstResultWithin {
+		return
+	}
+	c, a := op.client, op.open[0]
+	if r := c.routeTo(a.link); r != nil && c.condition(r) > connecting {
+		op.unsubscribe()
+		c.blame(a)
 		op.try()
 	}
 }

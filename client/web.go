@@ -22,9 +22,10 @@ import (
 
 // web makes authenticated HTTP requests.
 type web struct {
-	http   *http.Client
-	tokens tokens
-	clock  clock
+	http    *http.Client
+	tokens  tokens
+	clock   clock
+	doubted atomic.Int64 // when its idle connections were last closed, on the clock's own time
 }
 
 func newWeb(cfg Config) *web {
@@ -39,6 +40,14 @@ func newWeb(cfg Config) *web {
 	w.clock.start = time.Now()
 	w.clock.set(w.clock.start.UnixMilli())
 	return w
+}
+
+// doubtConnections closes the idle connections, since all die together when an address changes. It does so once a second at most.
+func (w *web) doubtConnections() {
+	last, now := w.doubted.Load(), time.Since(w.clock.start)
+	if now-time.Duration(last) >= time.Second && w.doubted.CompareAndSwap(last, int64(now)) {
+		w.http.CloseIdleConnections()
+	}
 }
 
 // join adds names to a path, each as one segment whatever it holds.
@@ -71,6 +80,9 @@ func (w *web) open(ctx context.Context, method, address string, header http.Head
 	}
 	request.Header.Set("Authorization", "Bearer "+token)
 	response, err := w.http.Do(request)
+	if errors.Is(err, context.DeadlineExceeded) {
+		w.doubtConnections()
+	}
 	if err != nil {
 		return nil, lost(err, connections.Load() > 0)
 	}
@@ -176,6 +188,9 @@ func exchange[T any](ctx context.Context, w *web, method, address string, in any
 		header.Set("Content-Type", "application/json")
 	}
 	data, failure := readAll(w.open(ctx, method, address, header, body))
+	if failure != nil && failure.Code == Unauthenticated && !failure.MaybeApplied && w.tokens.source != nil {
+		data, failure = readAll(w.open(ctx, method, address, header.Clone(), body)) // which waits for a new token
+	}
 	if failure != nil {
 		return out, failure
 	}

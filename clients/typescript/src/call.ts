@@ -1,4 +1,4 @@
-import type { Connection } from "./connection.js";
+import { type Connection, carryMs } from "./connection.js";
 import { isSessionLost, TagalongError } from "./error.js";
 import type { Holder, Place } from "./line.js";
 import type { Link } from "./link.js";
@@ -28,6 +28,10 @@ const graceMs = 250;
 /** A call that is held back takes this long to fail, so that a caller who tries again at once doesn't spin. */
 const heldBackMs = 5;
 const maxOpen = 3;
+/** A call that has waited this long is hedged whatever else its entries answer, and whatever is said of the others. */
+const overdueAfterMs = 1000;
+/** How often a call looks whether an entry has told the time. */
+const clockPollMs = 5;
 const clockJumpMs = 10_000;
 /** A group remembers a request ID for at least this long. */
 const rememberedMs = 60_000;
@@ -103,15 +107,19 @@ export class Call<T> extends Operation implements Holder {
       const detail = "the call was not sent, since the group's node has more calls than it can run";
       this.lastError = new TagalongError("overloaded", detail, "no", undefined, Math.ceil(pausedUntil - this.#began));
       this.deadline = this.retryAt = this.#began + heldBackMs;
-    } else if (!this.#place) this.#join(writes);
+    } else if (!this.#place) {
+      const refusal = this.#join(writes);
+      if (refusal) [this.lastError, this.deadline] = [refusal, this.#began];
+    }
     super.start();
   }
 
-  #join(writes: boolean | undefined): void {
-    const { line } = this.past;
-    this.#asRead = writes === false;
-    if (this.#asRead || this.#unordered) return;
-    this.#place = line.join(this, this.#serial, !writes);
+  /** Gives the refusal of a write that the client has no room to keep. A call that isn't known then goes as a read. */
+  #join(writes: boolean | undefined): TagalongError | undefined {
+    const refusal = this.context.refuseWrite(this.past);
+    this.#asRead = writes === false || refusal !== undefined;
+    if (!this.#asRead && !this.#unordered) this.#place = this.past.line.join(this, this.#serial, !writes);
+    return writes ? refusal : undefined;
   }
 
   /** Takes in that a deploy has turned the call into a write. */
@@ -120,7 +128,8 @@ export class Call<T> extends Operation implements Holder {
       const detail = `a deploy has turned "${this.method}" into a write, and a later write has been started meanwhile`;
       return new TagalongError("out_of_turn", detail);
     }
-    this.#join(true);
+    const refusal = this.#join(true);
+    if (refusal) this.fail(refusal);
     return again;
   }
 
@@ -131,31 +140,40 @@ export class Call<T> extends Operation implements Holder {
     const end = this.deadline + (this.#open.size > 0 ? graceMs : 0);
     if (!(now < end)) {
       const cause = this.lastError ?? this.#place?.obstacle ?? routes.failure;
+      const mute = [...this.#open.keys()];
       this.fail(cause ?? new TagalongError("timeout", "no answer came in time"));
+      for (const link of mute) this.blame(link);
       return;
     }
     const admitted = this.#place?.givenUp || this.past.admit(this);
+    // An ID with a wrong date can't be replaced once an attempt may have run.
+    if (this.context.clock.doubted && this.#open.size === 0) {
+      for (const link of routes.links) link.connection?.sound();
+      this.stepAt(Math.min(end, now + clockPollMs));
+      return;
+    }
     if (now >= this.retryAt && now < this.deadline && admitted && !this.#place?.awaitsTurn()) {
-      const next = routes.pick({ tiedTo: this.past.tiedTo, failedAt: this.failedAt, except: this.#open });
+      const next = this.pick(this.#open);
       if (next?.connection && this.#isWorthTrying(next, now)) void this.#attempt(next, next.connection);
       // An entry and its standby may fail together, and neither report the other. Suspecting them brings in a spare.
-      else if (!next && this.#open.size > 1 && this.#allSilent(now)) routes.suspect(...this.#open.keys());
+      else if (!next && this.#open.size > 1 && this.#needsHedge(now)) routes.suspect(...this.#open.keys());
     }
     this.stepAt(Math.min(end, now < this.retryAt ? this.retryAt : now + routes.patienceMs));
   }
 
-  /** Another entry is tried if all that have the call are out, or unusually silent. */
+  /** Another entry is tried if all that have the call are out or unusually silent, or it is overdue. */
   #isWorthTrying(next: Link, now: number): boolean {
     const { routes } = this.context;
     const best = Math.min(...[...this.#open.keys()].map((link) => routes.condition(link)));
     const out = best > Condition.cutOff || (best === Condition.cutOff && !this.past.causal);
     const its = routes.condition(next);
     if (out && its < best) return true;
+    // Across a partition, each side says that the other is silent.
+    const asGood = its === Condition.fit || (its === Condition.silent && best >= Condition.silent);
     return (
-      // Across a partition, each side says that the other is silent.
-      (its === Condition.fit || (its === Condition.silent && best >= Condition.silent)) &&
+      (asGood || this.#waitedMs(now) >= overdueAfterMs) &&
       this.#open.size < maxOpen &&
-      this.#allSilent(now) &&
+      this.#needsHedge(now) &&
       this.#payForHedge(now)
     );
   }
@@ -181,9 +199,15 @@ export class Call<T> extends Operation implements Holder {
     return true;
   }
 
-  #allSilent(now: number): boolean {
-    const heardAt = [...this.#open].map(([link, askedAt]) => Math.max(askedAt, link.connection?.heardAt ?? 0));
-    return now - Math.max(...heardAt) >= this.context.routes.patienceMs;
+  /** Since the last attempt. A long message is first given the time that a modest link takes, since a hedge would only share that link. */
+  #waitedMs(now: number): number {
+    return now - Math.max(...this.#open.values()) - carryMs(this.argument) / 4 - this.answerMs;
+  }
+
+  #needsHedge(now: number): boolean {
+    const waitedMs = this.#waitedMs(now);
+    const silentMs = now - Math.max(...[...this.#open.keys()].map((link) => link.connection?.heardAt ?? 0));
+    return waitedMs >= overdueAfterMs || Math.min(waitedMs, silentMs) >= this.context.routes.patienceMs;
   }
 
   async #attempt(link: Link, connection: Connection): Promise<void> {
@@ -201,6 +225,7 @@ export class Call<T> extends Operation implements Holder {
     }
     if (answer instanceof TagalongError) {
       if (this.#place) this.past.line.lastError = answer;
+      this.noteDrop(connection);
       this.setback(link, answer);
       return;
     }
@@ -212,14 +237,16 @@ export class Call<T> extends Operation implements Holder {
     else this.#place?.leave();
     this.resolve(replyOf(answer, this.#id, link.label, this.#attempts));
     const { routes } = this.context;
-    routes.trust(link, performance.now() - askedAt);
+    const now = performance.now();
+    routes.trust(link, answer);
+    if (answer.saved !== "local") routes.noteRoundTrip(now - askedAt);
     for (const [loser, at] of this.#open) {
-      if (at < askedAt && (loser.connection?.heardAt ?? 0) < at) routes.suspect(loser);
+      if (at < askedAt && ((loser.connection?.heardAt ?? 0) < at || now - at >= overdueAfterMs)) routes.suspect(loser);
     }
   }
 
   async #send(link: Link, connection: Connection): Promise<Answer | typeof again> {
-    const [sending, passes] = [this.#place?.send(), this.past.passes];
+    const [sending, mendings] = [this.#place?.send(), this.past.mendings];
     const request = {
       ...this.past.name,
       method: this.method,
@@ -234,7 +261,7 @@ export class Call<T> extends Operation implements Holder {
     };
     this.#attempts++;
     this.#doubtful++;
-    const answer = await connection.call(request);
+    const answer = await connection.call(request, this.answerMs);
     if (!this.finished && !(answer instanceof TagalongError) && answer.saved === "local") await this.#place?.head();
     if (this.finished) return answer;
     this.past.absorb(request, answer, link, connection, this.#place ?? { serial: this.#serial });
@@ -247,7 +274,7 @@ export class Call<T> extends Operation implements Holder {
       return again;
     }
     if (isSessionLost(answer)) {
-      if (this.mayRepair(request.session, passes)) return again;
+      if (this.mayRepair(request.session, mendings)) return again;
       // The call behind one that was given up will be told.
       if (!this.#place?.givenUp) this.past.rewind(request.session, answer);
     }
@@ -315,9 +342,10 @@ export class Call<T> extends Operation implements Holder {
   #settle(place: Place): void {
     const [unheard, lender] = [() => {}, place.callOff ? place.lender : undefined];
     const [method, argument] = lender ? [lender.method, new Uint8Array()] : [this.method, this.argument];
-    const stub = new Call(this.context, this.past, method, argument, { id: this.#id }, unheard, unheard);
+    const options = { id: this.#id, timeoutMs: defaultTimeoutMs + carryMs(argument) + this.answerMs };
+    const stub = new Call(this.context, this.past, method, argument, options, unheard, unheard);
     [stub.#place, stub.#serial, stub.#lender, stub.fresh] = [place, this.#serial, lender, this.fresh];
-    place.holder = stub;
+    [place.holder, stub.answerMs] = [stub, this.answerMs];
     stub.start();
   }
 }

@@ -5,7 +5,7 @@ import type { Connection } from "./connection.js";
 import { TagalongError } from "./error.js";
 import { Finder, type Position } from "./finder.js";
 import { Lifeline } from "./lifeline.js";
-import type { Entry } from "./link.js";
+import type { Entry, Link } from "./link.js";
 import { type Names, SpareNames } from "./names.js";
 import type { Context } from "./operation.js";
 import { Past } from "./past.js";
@@ -92,6 +92,10 @@ export class Client {
       lifeline: new Lifeline(),
       budget: new Budget(),
       closing: false,
+      refuseWrite: (past) =>
+        past.unsaved.length > 0 && this.unsaved >= maxUnsaved
+          ? new TagalongError("overloaded", `${maxUnsaved} writes are still saved only at a cut-off site`)
+          : undefined,
     };
     this.#finder = new Finder(shared, routes, urls);
     shared.tokens.onRenewed = (renewed) => {
@@ -138,9 +142,6 @@ export class Client {
         new Promise((resolve, reject) => {
           if (context.closing) throw new TagalongError("cancelled", "the client was closed");
           const past = this.#past(name);
-          if (past.unsaved.length > 0 && this.unsaved >= maxUnsaved) {
-            throw new TagalongError("overloaded", `${maxUnsaved} writes are still saved only at a cut-off site`);
-          }
           new Call(context, past, method, prepare(method, argument, options.id), options, resolve, reject).start();
         }),
       watch: (method, argument, options = {}) => this.#watch(name, method, prepare(method, argument), options),
@@ -271,10 +272,17 @@ export class Client {
       for (const check of this.#flushes) check();
     };
     for (const past of this.#pasts.values()) {
-      const link = past.unsaved.length > 0 ? this.#context.routes.pick({ tiedTo: past.tiedTo }) : undefined;
+      const link = past.unsaved.length > 0 ? this.#pickForPass(past) : undefined;
       if (link?.connection) void past.resend(link, link.connection).then(checkFlushes);
     }
     checkFlushes();
+  }
+
+  /** Usually leaves unsaved writes at their site. In a flush it takes the entries in turn, since another may save them. */
+  #pickForPass({ tiedTo, insists, triedAt }: Past): Link | undefined {
+    const { routes } = this.#context;
+    const other = this.#flushes.size > 0 ? routes.pick({ except: new Set([triedAt ?? tiedTo]) }) : undefined;
+    return other?.connection ? other : routes.pick({ tiedTo, insists });
   }
 
   /** Tells the entry which groups to expect calls for, and drops what is no longer needed. A causal token is a promise, so it stays. */

@@ -16,6 +16,18 @@ const probeEveryMs = 5000;
 const maxPending = 1 << 14;
 const maxUnsentBytes = 16 << 20;
 
+/** How long a poor radio link takes to carry a large argument or result. */
+export function carryMs({ length }: Uint8Array): number {
+  return Math.max(length - 4096, 0) / 16;
+}
+
+/** A call or a watch that awaits an answer. */
+interface Pending {
+  hear(answer: Answer): void;
+  /** For how long it may keep the connection silent, with a long message either way. */
+  busyMs(): number;
+}
+
 /** What all of a client's connections share. */
 export interface Shared {
   readonly clock: Clock;
@@ -46,9 +58,11 @@ export class Connection {
   ended: TagalongError | undefined;
   /** It ended though its entry answers. */
   dead = false;
+  /** It was ended for its silence. */
+  silenced = false;
 
   readonly #socket: WebSocket;
-  readonly #pending = new Map<number, (answer: Answer) => void>();
+  readonly #pending = new Map<number, Pending>();
   readonly #pongs = new Map<number, () => void>();
   readonly #observed = new Set<string>();
   #lastTag = 0;
@@ -85,10 +99,11 @@ export class Connection {
     if (this.#socket.readyState === this.#socket.OPEN) this.#socket.send(record);
   }
 
-  call(request: Request): Promise<Answer> {
+  call(request: Request, answerMs = 0): Promise<Answer> {
+    const busyMs = () => carryMs(request.argument) + answerMs;
     this.#calls++;
     return new Promise((resolve) => {
-      const tag = this.#ask(outgoing.call, request, (answer) => {
+      const tag = this.#ask(outgoing.call, request, busyMs, (answer) => {
         this.#calls--;
         this.#pending.delete(tag);
         resolve(answer);
@@ -97,8 +112,8 @@ export class Connection {
   }
 
   /** Passes on every result, and at most one error. Gives a way to stop. */
-  watch(request: Request, hear: (answer: Answer) => void): () => void {
-    const tag = this.#ask(outgoing.watch, request, hear);
+  watch(request: Request, busyMs: () => number, hear: (answer: Answer) => void): () => void {
+    const tag = this.#ask(outgoing.watch, request, busyMs, hear);
     return () => {
       if (this.#pending.delete(tag)) this.send(outgoing.cancel(tag));
     };
@@ -135,7 +150,12 @@ export class Connection {
 
   /** How late the answer to its sounding is. Negative if it isn't. */
   get overdueMs(): number {
-    return performance.now() - (this.#soundedAt ?? Infinity) - Math.max(pongWithinMs, 2 * this.#roundTripMs);
+    const lateMs = performance.now() - (this.#soundedAt ?? Infinity) - Math.max(pongWithinMs, 2 * this.#roundTripMs);
+    return lateMs < 0 ? lateMs : lateMs - this.#busyMs;
+  }
+
+  get #busyMs(): number {
+    return [...this.#pending.values()].reduce((sum, pending) => sum + pending.busyMs(), 0);
   }
 
   /** Asks for a sign of life, unless it is waiting for one. */
@@ -160,7 +180,7 @@ export class Connection {
       // An entry that has just resumed answers both at once.
       setTimeout(() => {
         this.dead = this.#soundedAt === soundedAt;
-        if (this.dead) this.#lose("it went silent");
+        if (this.dead) this.#loseForSilence("it went silent");
       }, pongWithinMs / 2);
     };
   }
@@ -173,26 +193,37 @@ export class Connection {
     hangUp(this.#probe);
     this.changed();
     const lost = new TagalongError(cause.code, cause.detail, "unknown");
-    for (const hear of this.#pending.values()) hear(lost);
+    for (const { hear } of this.#pending.values()) hear(lost);
     for (const resolve of this.#pongs.values()) resolve();
     this.#pending.clear();
   }
 
-  #ask(encode: typeof outgoing.call, request: Request, hear: (answer: Answer) => void): number {
+  #ask(encode: typeof outgoing.call, request: Request, busyMs: () => number, hear: (answer: Answer) => void): number {
     const tag = ++this.#lastTag;
     const full = this.#pending.size >= maxPending || this.#socket.bufferedAmount >= maxUnsentBytes;
     const refusal = this.ended ?? (full && new TagalongError("overloaded", `too many calls wait for ${this.node}`));
     if (refusal) {
       queueMicrotask(() => hear(refusal));
     } else {
-      this.#pending.set(tag, hear);
+      this.#pending.set(tag, { hear, busyMs });
       this.send(encode(tag, { ...request, sentMs: Math.max(this.shared.clock.now(), 0) }));
     }
     return tag;
   }
 
   #expectAnswer(): void {
-    this.#overdue ??= setTimeout(() => this.#lose("it stopped answering"), answerWithinMs);
+    const askedAt = performance.now();
+    const check = () => {
+      const leftMs = askedAt + answerWithinMs + this.#busyMs - performance.now();
+      if (leftMs > 0) this.#overdue = setTimeout(check, Math.min(leftMs, answerWithinMs));
+      else this.#loseForSilence("it stopped answering");
+    };
+    this.#overdue ??= setTimeout(check, answerWithinMs);
+  }
+
+  #loseForSilence(why: string): void {
+    this.silenced = true;
+    this.#lose(why);
   }
 
   #lose(why: string): void {
@@ -242,7 +273,7 @@ export class Connection {
         break;
       case "answer": {
         const { tag, answer } = record;
-        const hear = this.#pending.get(tag);
+        const hear = this.#pending.get(tag)?.hear;
         if (answer instanceof TagalongError) {
           this.#pending.delete(tag);
           if (answer.code === "unauthenticated") tokens.refused();

@@ -1,14 +1,26 @@
 import type { Shared } from "./connection.js";
 import { type ErrorCode, TagalongError } from "./error.js";
 
-/** Makes one HTTP request of a node: a POST if there is a body. Rejects with a TagalongError. */
+/** Makes an HTTP request of a node: a POST if there is a body. A refused token is renewed once. Rejects with a TagalongError. */
 export async function fetchJson<T>(
-  shared: Shared,
+  { tokens }: Shared,
   url: string,
   token: string,
   signal: AbortSignal,
   body?: unknown,
 ): Promise<Partial<T>> {
+  try {
+    return await fetchOnce(url, token, signal, body);
+  } catch (error) {
+    if ((error as TagalongError).code !== "unauthenticated") throw error;
+    tokens.refused();
+    const renewed = await tokens.get();
+    if (renewed === token) throw error;
+    return fetchOnce(url, renewed, signal, body);
+  }
+}
+
+async function fetchOnce<T>(url: string, token: string, signal: AbortSignal, body: unknown): Promise<Partial<T>> {
   let answer: Partial<T> & { code?: ErrorCode; detail?: string };
   try {
     const response = await fetch(url, {
@@ -24,7 +36,6 @@ export async function fetchJson<T>(
   } catch (error) {
     throw new TagalongError("unavailable", `no answer from ${new URL(url).origin}: ${(error as Error).cause ?? error}`);
   }
-  if (answer.code === "unauthenticated") shared.tokens.refused();
   if (answer.code) throw new TagalongError(answer.code, answer.detail ?? answer.code);
   return answer;
 }

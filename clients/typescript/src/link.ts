@@ -18,11 +18,13 @@ export class Link {
   failure: TagalongError | undefined;
   /** Until then it is avoided, because it stayed silent on a call or could not serve it. */
   suspectUntil = 0;
-  /** When it last answered a call well. */
+  /** When it last served a group that is not causal. */
   servedAt = -1;
   /** Calls that wait for an answer here. They keep the link open after the player has left its cell. */
   attempts = 0;
   attached = false;
+  /** Another entry called it silent when the client last steered. */
+  accused = false;
   /** The entry diverts the clients with the lowest lots first. */
   readonly lot = Math.floor(100 * Math.random());
 

@@ -1,5 +1,6 @@
 import type { Budget } from "./budget.js";
 import type { Connection, Shared } from "./connection.js";
+import { isUnserved } from "./detour.js";
 import { backoff, TagalongError } from "./error.js";
 import type { Lifeline } from "./lifeline.js";
 import type { Link } from "./link.js";
@@ -7,6 +8,7 @@ import type { Past } from "./past.js";
 import type { Routes } from "./routes.js";
 
 const longestPauseMs = 2000;
+const firstAnswerMs = 5000;
 
 /** What an operation needs of its client. */
 export interface Context extends Shared {
@@ -18,6 +20,8 @@ export interface Context extends Shared {
   readonly lifeline: Lifeline;
   readonly budget: Budget;
   closing: boolean;
+  /** Gives an error if the client has no room to keep another write to the group. */
+  refuseWrite(past: Past): TagalongError | undefined;
 }
 
 /**
@@ -33,6 +37,8 @@ export abstract class Operation {
   protected retryAt = 0;
   /** The group's unsaved writes have been sent again for it, since its session was lost. */
   protected repaired = false;
+  /** How long its answer may take to carry. A socket shows nothing of a message until it is whole. */
+  protected answerMs = 0;
   #timer: ReturnType<typeof setTimeout> | undefined;
   readonly #abort = () => this.cancel("its signal was aborted");
 
@@ -44,6 +50,7 @@ export abstract class Operation {
 
   start(): void {
     this.context.routes.heed();
+    this.context.routes.suspect(...this.past.detour.avoided); // which brings in a spare
     this.past.users++;
     this.context.operations.add(this);
     this.context.lifeline.expectAnswers(this.context);
@@ -90,9 +97,25 @@ export abstract class Operation {
     // A pause must leave time for the attempt that follows it.
     const longestMs = Math.min(Math.max((this.deadline - now) / 2, firstMs), 1000);
     this.retryAt = now + backoff(this.failures++, firstMs, longestMs);
-    // The entry may be cut off together with its neighbours, who would then see nothing wrong.
-    if (error.code === "no_quorum" || error.code === "timeout") this.context.routes.suspect(link);
+    if (isUnserved(error)) this.blame(link);
     this.step();
+  }
+
+  /** Notes that an entry has failed the operation, or has kept it waiting to the end. */
+  protected blame(link: Link): void {
+    this.past.detour.note(link);
+    this.context.routes.suspect(link);
+  }
+
+  /** Chooses the entry for the next attempt. */
+  protected pick(except?: { has(link: Link): boolean }): Link | undefined {
+    const { tiedTo, insists, detour } = this.past;
+    return this.context.routes.pick({ tiedTo, insists, failedAt: this.failedAt, avoided: detour.avoided, except });
+  }
+
+  /** Gives a connection more time for the next attempt if it may have been dropped for carrying a long answer. */
+  protected noteDrop(connection: Connection): void {
+    if (connection.silenced) this.answerMs = Math.max(2 * this.answerMs, firstAnswerMs);
   }
 
   /** Keeps the group's calls from a node that has refused one. Those refused together don't return together. */
@@ -110,9 +133,9 @@ export abstract class Operation {
   }
 
   /** Reports whether a lost session is worth another attempt: it may lack only writes that the client has kept. */
-  protected mayRepair(carried: string, passesThen: number): boolean {
+  protected mayRepair(carried: string, mendingsThen: number): boolean {
     const { past } = this;
-    if (past.unsaved.length === 0 || this.repaired) return past.passes !== passesThen && past.session !== carried;
+    if (past.unsaved.length === 0 || this.repaired) return past.mendings !== mendingsThen && past.session !== carried;
     past.doubtUnsaved();
     this.repaired = true;
     return true;

@@ -1,4 +1,5 @@
 import type { Connection } from "./connection.js";
+import { Detour, isUnserved } from "./detour.js";
 import { isSessionLost, Refusal, TagalongError } from "./error.js";
 import { Line } from "./line.js";
 import type { Link } from "./link.js";
@@ -18,8 +19,9 @@ interface UnsavedWrite {
   /** Rises with each call that the client starts. */
   readonly serial: number;
   /** The tokens of its `local` answers. Sent with it, they let the new answer stand in for those in the session. */
-  readonly receipts: string[];
-  heldBy: WeakSet<Connection>;
+  readonly receipts: { node: string; token: string }[];
+  /** With the token of its first answer on each. */
+  heldBy: WeakMap<Connection, string>;
   /** Which gave the `local` answer that the session rests on. */
   lastAt?: Connection | undefined;
 }
@@ -37,9 +39,16 @@ interface Caller {
   step(): void;
 }
 
+/** Keeps two for each node at most: a site gives the same run on each new connection, unless it has lost its disk. */
+function noteReceipt({ receipts }: UnsavedWrite, node: string, token: string): void {
+  const second = receipts.filter((receipt) => receipt.node === node)[1];
+  if (second) second.token = token;
+  else if (receipts.length < maxReceipts) receipts.push({ node, token });
+}
+
 async function sendAgain(write: UnsavedWrite, previous: string, connection: Connection): Promise<[Request, Answer]> {
   const session = previous ? advance(write.request.session, "", previous) : write.request.session;
-  const request = { ...write.request, session: [session, ...write.receipts].join(",") };
+  const request = { ...write.request, session: [session, ...write.receipts.map(({ token }) => `~${token}`)].join(",") };
   const answer = await connection.call(request);
   if (!isSessionLost(answer) || answer.session === session) return [request, answer];
   // What it had seen is gone, but the write itself must not be.
@@ -52,6 +61,8 @@ export class Past {
   session = "";
   causal = false;
   followed = false;
+  /** On its site, although that is called silent: it has answered since, or another entry has been behind. */
+  insists = false;
   /** Calls and watches under way. */
   users = 0;
   usedAt = -Infinity;
@@ -59,8 +70,11 @@ export class Past {
   pausedUntil = -Infinity;
   readonly line = new Line();
   readonly unsaved: UnsavedWrite[] = [];
-  /** How often they have all been sent again. */
-  passes = 0;
+  /** Where they were last sent again. */
+  triedAt: Link | undefined;
+  /** Of the session: passes over the unsaved writes that have ended, and losses that were told. */
+  mendings = 0;
+  readonly detour = new Detour();
   /** Of the writes that were refused when sent again, until `flush` has reported them. */
   readonly refusals: TagalongError[] = [];
   /** The entry that gave a causal group's last token. */
@@ -107,7 +121,8 @@ export class Past {
     if (answer instanceof TagalongError && !(answer instanceof Refusal)) return;
     const [code, saved] = answer instanceof Refusal ? [answer.code] : [undefined, answer.saved];
     this.#consistency = answer.consistency ?? this.#consistency;
-    this.#tied ||= code === "session_behind";
+    if (!(answer instanceof Refusal && isUnserved(answer))) this.detour.end();
+    if (code === "session_behind") [this.#tied, this.insists] = [true, true];
     if (!answer.session || code === "session_behind" || code === "session_lost") return;
     const kept = saved === "local" ? this.unsaved.find((write) => write.request.id === request.id) : undefined;
     // A strict group's token is only a route.
@@ -115,22 +130,24 @@ export class Past {
     // A write that is still where it was shows the player nothing, but its new token covers what others have written there since.
     else if (kept?.lastAt !== connection) this.session = advance(this.session, request.session, answer.session);
     if (answer.consistency !== "causal") return;
-    [this.causal, this.#site] = [true, link];
-    this.#tied = saved === "local" || connection.silent.has(connection.node);
+    [this.causal, this.#site, this.insists] = [true, link, link.accused];
+    this.#tied = saved === "local" || connection.silent.has(connection.node) || this.insists;
     if (saved === "yes" || (code === "conflict" && origin.callOff)) {
       this.line.noteSaved(origin.serial, request.session, answer.session);
     }
-    if (saved !== "local") return;
+    if (answer instanceof Refusal || saved !== "local") return;
     const write = kept ?? this.#keep(request, origin);
-    if (!write.heldBy.has(connection) && write.receipts.length < maxReceipts) write.receipts.push(`~${answer.session}`);
-    write.heldBy.add(connection);
+    if (!write.heldBy.has(connection)) {
+      noteReceipt(write, answer.node, answer.session);
+      write.heldBy.set(connection, answer.session);
+    }
     write.lastAt = connection;
   }
 
   #keep(sent: Request, { serial, follows = "" }: Origin): UnsavedWrite {
     const session = advance(sent.session, "", follows);
     const request = { ...sent, session, timeoutMs: resendWithinMs, order: undefined };
-    const write = { request, serial, receipts: [], heldBy: new WeakSet() };
+    const write = { request, serial, receipts: [], heldBy: new WeakMap() };
     // Unordered writes may be answered in another order than their calls.
     this.unsaved.splice(this.unsaved.filter((other) => other.serial <= serial).length, 0, write);
     return write;
@@ -139,11 +156,12 @@ export class Past {
   /** Goes on without the writes that an entry has said are gone. */
   rewind(carried: string, { session }: Refusal): void {
     this.session = advance(this.session, carried, session);
+    this.mendings++;
   }
 
   /** Has the unsaved writes sent again before the next call, wherever that goes. */
   doubtUnsaved(): void {
-    for (const write of this.unsaved) [write.heldBy, write.lastAt] = [new WeakSet(), undefined];
+    for (const write of this.unsaved) [write.heldBy, write.lastAt] = [new WeakMap(), undefined];
   }
 
   /** Whether a call on this connection would see all the unsaved writes. */
@@ -157,7 +175,7 @@ export class Past {
     if (!pass) {
       pass = this.#pass(link, connection).then((error) => {
         this.#passes.delete(connection);
-        if (!error) this.passes++;
+        if (!error) this.mendings++;
         return error;
       });
       this.#passes.set(connection, pass);
@@ -166,8 +184,15 @@ export class Past {
   }
 
   async #pass(link: Link, connection: Connection): Promise<TagalongError | undefined> {
-    let previous = ""; // each write carries the token of the one before, which keeps their order
-    for (const write of [...this.unsaved]) {
+    this.triedAt = link;
+    // It goes on from where the last pass has stopped. If the connection holds them all, it asks whether they are saved by now.
+    const from = Math.max(
+      this.unsaved.findIndex((write) => !write.heldBy.has(connection)),
+      0,
+    );
+    // Each write carries the token of the one before, which keeps their order.
+    let previous = this.unsaved[from - 1]?.heldBy.get(connection) ?? "";
+    for (const write of this.unsaved.slice(from)) {
       const [request, answer] = await sendAgain(write, previous, connection);
       if (answer instanceof TagalongError) {
         if (this.tokens.curable(answer) || answer.code === "unauthenticated") return answer;

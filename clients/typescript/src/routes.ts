@@ -1,6 +1,7 @@
 import type { Shared } from "./connection.js";
 import type { TagalongError } from "./error.js";
 import { type Entry, Link } from "./link.js";
+import type { Result } from "./records.js";
 
 /** How fit an entry is for calls, best first. One that is cut off still serves causal groups. */
 export const Condition = { fit: 0, diverting: 3, connecting: 6, cutOff: 8, silent: 12, unreached: 16 } as const;
@@ -9,8 +10,12 @@ export const Condition = { fit: 0, diverting: 3, connecting: 6, cutOff: 8, silen
 export interface Leanings {
   /** Alone holds what this client has seen of the group. */
   readonly tiedTo?: Link | undefined;
+  /** The tie holds even while that entry is called silent. */
+  readonly insists?: boolean;
   readonly failedAt?: Link | undefined;
-  readonly except?: { has(link: Link): boolean };
+  /** Could not serve the group. */
+  readonly avoided?: readonly Link[];
+  readonly except?: { has(link: Link): boolean } | undefined;
 }
 
 const suspectForMs = 5000;
@@ -77,11 +82,15 @@ export class Routes {
     return Math.min(Math.max(3 * this.#roundTripMs, soonestHedgeMs), latestHedgeMs);
   }
 
-  /** Learns from a call that was answered. */
-  trust(link: Link, roundTripMs: number): void {
+  /** Learns from a result. A cut-off entry still serves causal groups, so those don't clear it. */
+  trust(link: Link, { consistency }: Result): void {
+    if (consistency === "causal") return;
     [link.suspectUntil, link.servedAt] = [0, performance.now()];
     if (this.home && link !== this.home && this.condition(link) < this.condition(this.home)) this.unheeded = true;
-    this.#roundTripMs += (Math.min(roundTripMs, 2 * this.patienceMs) - this.#roundTripMs) / 4;
+  }
+
+  noteRoundTrip(ms: number): void {
+    this.#roundTripMs += (Math.min(ms, 2 * this.patienceMs) - this.#roundTripMs) / 4;
   }
 
   set(entries: readonly Entry[]): void {
@@ -119,14 +128,16 @@ export class Routes {
   }
 
   /** Chooses the entry for an attempt. It may have no connection yet. */
-  pick({ tiedTo, failedAt, except }: Leanings): Link | undefined {
+  pick({ tiedTo, insists, failedAt, avoided, except }: Leanings): Link | undefined {
     const now = performance.now();
     const usable = this.links.filter(
       (link) => !except?.has(link) && (link === this.home || this.#wanted.includes(link)),
     );
     return least(usable, (link) => {
       const condition = this.condition(link);
-      const base = link === tiedTo && condition <= Condition.cutOff ? -1 : condition + (link === this.home ? 0 : 1);
+      const lastResort = condition === Condition.unreached || avoided?.includes(link);
+      const untied = condition + (link === this.home ? 0 : 1) + (lastResort ? 32 : 0);
+      const base = link === tiedTo && (condition <= Condition.cutOff || (insists && !lastResort)) ? -1 : untied;
       return base + (link === failedAt ? 2 : 0) + (now < link.suspectUntil ? 4 : 0);
     });
   }
@@ -150,6 +161,7 @@ export class Routes {
     this.home = least(candidates, (link) => this.condition(link));
     const attached = this.links.filter((link) => link.attached);
     for (const link of attached) {
+      link.accused = this.condition(link) === Condition.silent;
       if (link !== this.home && link.attempts === 0 && !wanted.includes(link)) link.detach();
       else for (const other of wanted) link.connection?.observe(other.name);
     }
@@ -177,13 +189,15 @@ export class Routes {
 /**
  * Whether an entry's word that another is silent counts. To one that is itself cut off, everyone is silent.
  * One that has gone out since can't take its word back, so that ends when the other says that it has returned.
- * Of two that accuse each other, as across a partition, the one that has since served a call last is believed.
+ * Of two that accuse each other, as across a partition, the one that has since served a call last is believed,
+ * even if the other has returned: it may only have heard a neighbour that is cut off with it.
  */
 function accuses(witness: Link, other: Link): boolean {
   const since = witness.connection?.silent.get(other.name);
   if (since === undefined || witness.connection?.silent.has(witness.name)) return false;
-  const disproved = other.connection?.silent.has(witness.name) && other.servedAt > Math.max(since, witness.servedAt);
-  return !disproved && since > (other.connection?.backAt ?? -1);
+  const [mutual, backAt] = [other.connection?.silent.has(witness.name) ?? false, other.connection?.backAt ?? -1];
+  if (mutual && other.servedAt > Math.max(since, witness.servedAt)) return false;
+  return since > backAt || (mutual && witness.servedAt > backAt);
 }
 
 function least<T>(items: readonly T[], cost: (item: T) => number): T | undefined {

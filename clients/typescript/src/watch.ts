@@ -1,10 +1,11 @@
-import type { Connection } from "./connection.js";
+import { type Connection, carryMs } from "./connection.js";
 import { isSessionLost, TagalongError } from "./error.js";
 import type { Link } from "./link.js";
 import { type Context, Operation } from "./operation.js";
 import type { Past } from "./past.js";
 import type { Result } from "./records.js";
 import { type Reply, replyOf } from "./reply.js";
+import { Condition } from "./routes.js";
 
 export interface WatchOptions {
   /** Ends the watch, without an error. */
@@ -13,8 +14,14 @@ export interface WatchOptions {
 
 interface Subscription {
   readonly connection: Connection;
+  readonly link: Link;
+  /** Until it has given a result. */
+  dueAt: number;
   stop?: () => void;
 }
+
+/** An entry that runs gives a first result, or an error, within this time. */
+const firstResultWithinMs = 5250;
 
 /** A subscription to a read method, which moves to wherever a new one would go. */
 export class Watch<T> extends Operation {
@@ -62,17 +69,28 @@ export class Watch<T> extends Operation {
       this.stepAt(this.retryAt);
       return;
     }
-    const best = this.context.routes.pick({ tiedTo: this.past.tiedTo, failedAt: this.failedAt });
+    this.#leaveIfMute();
+    const best = this.pick();
     if (best?.connection && best.connection !== this.#at?.connection) void this.#subscribe(best, best.connection);
+  }
+
+  /** Moves on from an entry that is said to be out, and has shown nothing to the contrary. */
+  #leaveIfMute(): void {
+    const at = this.#at;
+    if (!at || performance.now() < at.dueAt || this.context.routes.condition(at.link) <= Condition.connecting) return;
+    this.#at = undefined;
+    at.stop?.();
+    this.blame(at.link);
   }
 
   async #subscribe(link: Link, connection: Connection): Promise<void> {
     this.#at?.stop?.();
-    const at: Subscription = { connection };
+    const at: Subscription = { connection, link, dueAt: performance.now() + firstResultWithinMs + this.answerMs };
     this.#at = at;
     const stumble = (error: TagalongError) => {
       if (this.#at !== at) return;
       this.#at = undefined;
+      this.noteDrop(connection);
       this.setback(link, error);
     };
     const obstacle = await this.bringUnsaved(link, connection);
@@ -88,24 +106,31 @@ export class Watch<T> extends Operation {
       timeoutMs: 0,
       resumed: !!this.#last,
     };
-    const { passes } = past;
+    const { mendings } = past;
     this.#attempts++;
-    at.stop = connection.watch(request, (answer) => {
-      past.absorb(request, answer, link, connection);
-      if (isSessionLost(answer) && this.#at === at) {
-        if (!this.mayRepair(request.session, passes)) {
-          past.rewind(request.session, answer);
-          this.#rewound = true;
+    at.stop = connection.watch(
+      request,
+      () => this.answerMs,
+      (answer) => {
+        past.absorb(request, answer, link, connection);
+        if (isSessionLost(answer) && this.#at === at) {
+          if (!this.mayRepair(request.session, mendings)) {
+            past.rewind(request.session, answer);
+            this.#rewound = true;
+          }
+          this.#at = undefined;
+          this.step();
+        } else if (answer instanceof TagalongError) {
+          stumble(answer);
+        } else {
+          request.session = answer.session; // which the next result's token covers
+          at.dueAt = Infinity;
+          this.answerMs = carryMs(answer.bytes); // the next may be as long
+          this.context.routes.trust(link, answer);
+          this.#push(answer, link);
         }
-        this.#at = undefined;
-        this.step();
-      } else if (answer instanceof TagalongError) {
-        stumble(answer);
-      } else {
-        request.session = answer.session; // which the next result's token covers
-        this.#push(answer, link);
-      }
-    });
+      },
+    );
   }
 
   #push(result: Result, link: Link): void {

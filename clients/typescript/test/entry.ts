@@ -30,10 +30,13 @@ export class Entry {
   readonly received: Attempt[] = [];
   /** Connections so far. */
   count = 0;
-  /** Answers attempts as they come. Those that it leaves wait for `next`. */
+  /** It sends no Pong, as if that were behind a long message. */
+  busy = false;
+  /** Answers attempts as they come. Without it, they wait for `next`. */
   script: ((attempt: Attempt) => void) | undefined;
   /** Answers a request over plain HTTP. */
   http: (token: string) => object = () => ({ entries: [{ name: this.name, url: this.url }] });
+  readonly #silent = new Set<string>();
   readonly #held: Attempt[] = [];
   readonly #web = createServer((request, response) => {
     response.end(JSON.stringify(this.http(request.headers.authorization?.slice("Bearer ".length) ?? "")));
@@ -48,10 +51,11 @@ export class Entry {
     entry.#sockets.on("connection", (socket) => {
       entry.count++;
       socket.on("error", () => {}).send(record(129, name, now(), 0));
+      for (const node of entry.#silent) socket.send(record(132, node, 0));
       socket.on("message", (message: Buffer) => {
         const fields = new Fields(message);
         const [type, , tag] = [fields.number(), fields.number(), fields.number()];
-        if (type === 7) socket.send(record(133, tag, now()));
+        if (type === 7 && !entry.busy) socket.send(record(133, tag, now()));
         if (type === 2 || type === 3) entry.#take(readAttempt(fields, tag, name, (answer) => socket.send(answer)));
       });
     });
@@ -74,6 +78,8 @@ export class Entry {
   }
 
   report(node: string, up: boolean): void {
+    if (up) this.#silent.delete(node);
+    else this.#silent.add(node);
     for (const socket of this.#sockets.clients) socket.send(record(132, node, Number(up)));
   }
 

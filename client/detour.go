@@ -1,0 +1,69 @@
+package client
+
+import (
+	"slices"
+	"time"
+)
+
+const detourLasts = time.Minute
+
+// A detour holds the last two entries that could not serve a group, since one last did. After two such failures the group's
+// calls and watches prefer any other entry, whatever is said of it: across a partition, each side calls the other silent.
+type detour struct {
+	failed [2]*link
+	at     time.Duration // of the later failure, on the Pool's monotonic clock
+}
+
+func (d *detour) avoids(l *link, now time.Duration) bool {
+	return d.failed[0] != nil && now-d.at < detourLasts && slices.Contains(d.failed[:], l)
+}
+
+// unserved reports whether an error may mean that the entry is cut off, perhaps together with its neighbours.
+func (c *Client) unserved(err *Error) bool {
+	return err != nil && (err.Code == NoQuorum || err.Code == Timeout || err.Code == Stale || err.Code == Unavailable && c.pool.plain)
+}
+
+// blame notes that an attempt's entry has failed it, or has kept it waiting to the end.
+func (c *Client) blame(a *attempt) {
+	r, d, now := c.routeTo(a.link), &a.op.group.detour, c.elapsed()
+	if r == nil || a.blamed {
+		return
+	}
+	if now-d.at >= detourLasts {
+		*d = detour{}
+	}
+	a.blamed, *d = true, detour{[2]*link{d.failed[1], a.link}, now}
+	c.suspect(r)
+}
+
+// openDetour sees that a further entry is attached for a group that avoids its usual ones.
+func (c *Client) openDetour(g *group) {
+	if l := g.detour.failed[1]; l != nil && g.detour.avoids(l, c.elapsed()) {
+		if r := c.routeTo(l); r != nil {
+			c.suspect(r)
+		}
+	}
+}
+
+func (c *Client) suspect(r *route) {
+	r.suspectUntil = c.elapsed() + suspectFor
+	c.attachEnough()
+}
+
+// judge learns about an entry from an answer. A cut-off entry still serves causal groups, so those answers don't clear it.
+func (c *Client) judge(a *attempt, reply *Reply, overSocket bool, now time.Time) {
+	switch r := c.routeTo(a.link); {
+	case r == nil:
+	case c.unserved(reply.Err):
+		c.blame(a)
+	case overSocket || c.pool.plain:
+		r.heard, a.op.group.detour = c.elapsed(), detour{}
+		if reply.Err == nil && reply.Level != Causal {
+			r.suspectUntil = 0
+			c.noteServed(r, now)
+		}
+		if reply.Err == nil && !a.watching && reply.Saved != SavedLocal {
+			c.roundTrip += (min(now.Sub(a.sent), 2*c.patience()) - c.roundTrip) / 4
+		}
+	}
+}

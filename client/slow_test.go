@@ -1,0 +1,174 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tagalong/client"
+	"tagalong/internal/api/apitest"
+	"tagalong/internal/call"
+)
+
+func TestALargeWriteIsSettledWithinWhatAPoorLinkCarries(t *testing.T) {
+	large := strings.Repeat("x", 500_000)
+	for level, settledBy := range map[call.Level]string{call.Strict: "", call.Causal: large} {
+		r := start(t, client.Config{})
+		r.a.Script(func(_ call.Request, done func(call.Reply)) { done(call.Reply{Level: level, Saved: call.SavedYes}) })
+		p, old := r.player(r.a), put(large)
+		r.call(p, put("start"))
+		r.a.Script(refuse(call.Timeout, true))
+		old.Once = true
+		<-begin(p, old)
+		next := r.holdCalls(r.a)
+		begin(p, put("new"))
+		if got := next(settledBy); settledBy != "" && got.Timeout < 20*time.Second {
+			t.Errorf("the %v write is sent again with %v", level, got.Timeout)
+		}
+	}
+}
+
+func TestALargeArgumentIsNotHedgedWhileItMayBeOnItsWay(t *testing.T) {
+	r := start(t, client.Config{})
+	r.a.Script(hang)
+	r.b.Script(hang)
+	p, large, small := r.player(r.a, r.b), put(strings.Repeat("x", call.MaxArgumentBytes)), put("small")
+	r.awaitEntry(p, r.a)
+	small.Group = "other"
+	begin(p, large)
+	begin(p, small)
+	r.Await(t, "the later call is hedged", func() bool { return slices.Contains(argumentsOf(r.b.Calls), "small") })
+	if got := len(r.b.Received()); got != 1 {
+		t.Errorf("%d calls were hedged", got)
+	}
+}
+
+func TestAPassOverKeptWritesGoesOnWhereItStopped(t *testing.T) {
+	bothWays(t, func(r *rig) {
+		saves(r.a, call.SavedLocal)
+		p := r.player(r.a)
+		for i := range 5 {
+			r.call(p, put(fmt.Sprint(i)))
+		}
+		r.b.Script(func(req call.Request, done func(call.Reply)) {
+			if len(r.b.Calls)%3 == 0 {
+				refuse(call.Overloaded, false)(req, done)
+			} else {
+				done(causal(call.SavedLocal, "b"+string(req.Argument)))
+			}
+		})
+		p.SetEntries(entries(r.b)...)
+		r.a.Stop()
+		r.call(p, put("last"))
+		for _, c := range r.b.Received() {
+			if string(c.Argument) == "2" && !strings.Contains(c.Session, "b1") && !strings.Contains(c.Session, "~b2") {
+				r.Errorf("a write is sent again without the one before: %q", c.Session)
+			}
+		}
+		saves(r.b, call.SavedYes)
+	})
+}
+
+func TestReconnectionsLeaveRoomForTheNextSitesReceipt(t *testing.T) {
+	r := start(t, client.Config{})
+	way := newRelay(t, r.a.URL)
+	saves(r.a, call.SavedLocal)
+	saves(r.b, call.SavedLocal)
+	p, get := r.pool.NewClient(client.Options{Entries: []client.Entry{{URL: way.URL}}}), read("g")
+	get.Argument = []byte("read")
+	r.call(p, put("1"))
+	for _, n := range []*apitest.Node{r.a, r.a, r.a, r.a, r.a, r.a, r.a, r.a, r.b, r.c} {
+		n.Script(func(req call.Request, done func(call.Reply)) {
+			reply := call.Reply{Level: call.Causal, Node: n.Name, Session: n.Name}
+			if req.Method == "put" {
+				reply.Saved = call.SavedLocal
+			}
+			done(reply)
+		})
+		way.leadTo(n.URL)
+		r.call(p, get)
+	}
+	if got := r.c.Received()[0].Session; !strings.HasSuffix(got, "~b") {
+		t.Errorf("the third site is sent %q", got)
+	}
+	saves(r.c, call.SavedYes)
+}
+
+func TestAClientThatKeepsAllTheWritesItMayStillReads(t *testing.T) {
+	r := start(t, client.Config{})
+	r.a.Script(func(req call.Request, done func(call.Reply)) {
+		switch {
+		case req.Method == "get":
+			done(causal(0, "a"))
+		case req.Order.Read:
+			refuse(call.OutOfTurn, false)(req, done)
+		default:
+			done(causal(call.SavedLocal, "a"))
+		}
+	})
+	p, unknown := r.player(r.a), put("")
+	for range 1024 {
+		r.call(p, put(""))
+	}
+	unknown.Method = "mine"
+	for _, write := range []client.Request{put(""), unknown} {
+		if err := (<-begin(p, write)).Err; err == nil || err.Code != call.Overloaded || err.MaybeApplied {
+			t.Errorf("%s gave %+v", write.Method, err)
+		}
+	}
+	r.call(p, read("g"))
+	if r.firstResultOf(p) != "a" {
+		t.Error("a watch was refused")
+	}
+	saves(r.a, call.SavedYes)
+}
+
+func TestOneLostSessionFailsOneCall(t *testing.T) {
+	r := start(t, client.Config{})
+	p, next := r.player(r.a), r.holdCalls(r.a)
+	p.AddSession("f", "g", "lost")
+	calls := []<-chan client.Reply{begin(p, read("g")), begin(p, read("g"))}
+	both := []held{next(""), next("")}
+	r.a.Script(nil)
+	for _, h := range both {
+		r.answer(h, call.Reply{Level: call.Causal, Session: "rest", Err: call.Errorf(call.SessionLost, "scripted")})
+	}
+	if first, second := (<-calls[0]).Err, (<-calls[1]).Err; first == nil || second != nil {
+		t.Errorf("the calls gave %v and %v", first, second)
+	}
+}
+
+// loggingIn gives a rig whose player gets tokens of a lifetime, and counts them.
+func loggingIn(t *testing.T, lifetime time.Duration) (*rig, *atomic.Int32) {
+	var admin *client.Admin
+	logins := new(atomic.Int32)
+	r := start(t, client.Config{HTTP: true, TokenSource: func(ctx context.Context) (string, error) {
+		logins.Add(1)
+		token, err := admin.MintToken(ctx, "alice", lifetime)
+		return token.Token, err
+	}})
+	admin = client.NewAdmin(r.a.URL, client.Config{Token: apitest.AdminToken})
+	return r, logins
+}
+
+func TestAPlainClientRenewsItsTokenUnrefused(t *testing.T) {
+	r, logins := loggingIn(t, 4*time.Second)
+	r.call(r.player(r.a), put(""))
+	first := logins.Load()
+	apitest.Await(t, "the token is renewed", func() bool { return logins.Load() > first })
+}
+
+func TestARequestBesideCallsOutlastsItsToken(t *testing.T) {
+	r, _ := loggingIn(t, time.Hour)
+	p := r.player(r.a)
+	r.call(p, put(""))
+	time.Sleep(time.Second) // the least time between two logins
+	r.Turn(func() { r.Skew += 2 * time.Hour })
+	if err := p.MoveTo(t.Context(), 0, 0); err != nil {
+		t.Error(err)
+	}
+}

@@ -1,0 +1,208 @@
+import { setTimeout } from "node:timers/promises";
+import type { CallOptions, Client } from "@tagalong/client";
+import { afterEach, describe, expect, test, vi } from "vitest";
+import { type Attempt, attach, Entry } from "./entry.js";
+
+const call = (client: Client, method: string, argument = "", options: CallOptions = {}, group = "g") =>
+  client.group("f", group).call(method, Buffer.from(argument), { timeoutMs: 30_000, ...options });
+const three = async () => [await Entry.start("a"), await Entry.start("b"), await Entry.start("c")] as const;
+const serve = (attempt: Attempt) => attempt.answer("strict");
+
+describe("a domain that is cut off", () => {
+  /** Has a and b call c silent, and c say the same of them. They answer only the causal group. */
+  async function cutDomain(others: (attempt: Attempt) => void) {
+    const [a, b, c] = await three();
+    const client = await attach([a, b, c]);
+    for (const entry of [a, b]) {
+      entry.script = (attempt) =>
+        attempt.group === "causal" ? attempt.answer("causal", undefined, "seen") : others(attempt);
+      entry.report("c", false);
+      c.report(entry.name, false);
+    }
+    c.script = serve;
+    return { a, b, c, client };
+  }
+
+  test("causal answers hold no call there", async () => {
+    const { client } = await cutDomain(() => {});
+    const chatter = setInterval(() => call(client, "get", "", {}, "causal").catch(() => {}), 5);
+    await expect(call(client, "get").finally(() => clearInterval(chatter))).resolves.toMatchObject({ entry: "c" });
+  });
+
+  test.for(["no_quorum", "stale"])(
+    "calls that get %s try every entry, though one says that it is back",
+    async (code) => {
+      const { a, c, client } = await cutDomain((attempt) => attempt.refuse(code));
+      await call(client, "get");
+      a.report("a", false);
+      a.report("a", true);
+      await call(client, "get", "", {}, "causal");
+      await expect.poll(async () => (await call(client, "get")) && client.entry, { timeout: 30_000 }).toBe(c.name);
+    },
+  );
+
+  test("a watch tries every entry", async () => {
+    const { a, b, c, client } = await cutDomain((attempt) => attempt.refuse("no_quorum"));
+    for (const { name } of [a, b]) c.report(name, true); // so that c alone is called silent
+    const { value } = await client
+      .group("f", "g")
+      .watch("get", {}, { signal: AbortSignal.timeout(30_000) })
+      .next();
+    expect(value?.entry).toBe("c");
+  });
+
+  test("a watch leaves a silent entry that it has tried", async () => {
+    const [a, b] = await three();
+    const client = await attach([a, b]);
+    b.script = (attempt) => (a.received.length === 0 ? attempt.refuse("no_quorum") : serve(attempt));
+    b.report("a", false);
+    await expect.poll(() => client.entry).toBe("b");
+    const { value } = await client
+      .group("f", "g")
+      .watch("get", {}, { signal: AbortSignal.timeout(30_000) })
+      .next();
+    expect(value?.entry).toBe("b");
+  });
+
+  test("a causal group goes back to its site, though that is called silent", async () => {
+    const [a, , c] = await three();
+    const client = await attach([a, c]);
+    a.script = (attempt) => attempt.answer("causal", undefined, "seen");
+    c.script = (attempt) => attempt.refuse("session_behind");
+    await call(client, "get");
+    c.report("a", false);
+    await expect.poll(() => client.entry).toBe("c");
+    expect([(await call(client, "get")).entry, (await call(client, "get")).entry]).toEqual(["a", "a"]);
+  });
+});
+
+describe("a slow link", () => {
+  test.for(["argument", "result"])("carries a long %s in the end", async (what) => {
+    const [a, b] = await three();
+    const client = await attach([a, b]);
+    for (const entry of [a, b]) {
+      entry.script = async (attempt) => {
+        entry.busy = true;
+        await setTimeout(2500);
+        serve(attempt);
+      };
+    }
+    const { attempts } = await call(client, "put", what === "argument" ? "x".repeat(500_000) : "");
+    // Nothing tells the client of a long result until it has dropped its sockets for it.
+    expect(attempts).toBeLessThanOrEqual(what === "argument" ? 1 : 6);
+  });
+
+  test.for(["strict", "causal"] as const)("settles a large %s write within what it carries", async (level) => {
+    const [a] = await three();
+    const client = await attach([a]);
+    const [large, stop] = ["x".repeat(500_000), new AbortController()];
+    await Promise.all([call(client, "put"), a.next("").then((start) => start.answer(level, "yes"))]);
+    const old = call(client, "put", large, { signal: stop.signal }).catch(() => {});
+    await a.next(large);
+    stop.abort();
+    await old;
+    call(client, "put", "new").catch(() => {});
+    const { timeoutMs } = await a.next(level === "strict" ? "" : large);
+    expect(timeoutMs).toBeGreaterThan(level === "strict" ? 0 : 20_000);
+  });
+});
+
+describe("kept writes", () => {
+  const site = (entry: Entry) => (attempt: Attempt) => {
+    if (attempt.method === "get") attempt.answer("causal", undefined, entry.name);
+    else if (attempt.asRead) attempt.refuse("out_of_turn");
+    else attempt.answer("causal", "local", entry.name + attempt.argument);
+  };
+
+  test("a pass goes on where it stopped", async () => {
+    const [a, b] = await three();
+    const client = await attach([a]);
+    a.saves("local");
+    for (const argument of "01234") await call(client, "put", argument);
+    b.script = (attempt) => (b.received.length % 3 ? site(b)(attempt) : attempt.refuse("overloaded"));
+    client.setEntries([b]);
+    a.stop();
+    await call(client, "get");
+    for (const { session } of b.received.filter(({ argument }) => argument === "2")) expect(session).toContain("b1");
+    b.saves("yes");
+  });
+
+  test("reconnections leave room for the next site's receipt", async () => {
+    const [a, b, c] = await three();
+    const client = await attach([a]);
+    for (const entry of [a, b, c]) entry.script = site(entry);
+    await call(client, "put", "1");
+    for (let i = 0; i < 8; i++) {
+      a.hangUp();
+      await call(client, "get");
+    }
+    for (const entry of [b, c]) {
+      client.setEntries([entry]);
+      await expect.poll(async () => (await call(client, "get")).entry).toBe(entry.name);
+    }
+    expect(c.received[0]?.session).toContain("~b1");
+    c.saves("yes");
+  });
+
+  test("a client that keeps all it may still reads", async () => {
+    const [a] = await three();
+    const client = await attach([a]);
+    a.script = site(a);
+    for (let i = 0; i < 1024; i++) await call(client, "put");
+    for (const method of ["put", "unknown"]) {
+      await expect(call(client, method)).rejects.toMatchObject({ code: "overloaded", applied: "no" });
+    }
+    await call(client, "get");
+    a.saves("yes");
+  });
+
+  test("a flush tries the standby", async () => {
+    const [a, b] = await three();
+    const client = await attach([a, b]);
+    a.saves("local");
+    await expect.poll(async () => (await call(client, "put")).entry).toBe("a");
+    b.saves("yes");
+    await client.flush(AbortSignal.timeout(30_000));
+  });
+});
+
+test("one lost session fails one call", async () => {
+  const [a] = await three();
+  const client = await attach([a]);
+  client.group("f", "g").addSession("lost");
+  const calls = Promise.allSettled([call(client, "get"), call(client, "get")]);
+  const both = [await a.next(""), await a.next("")];
+  a.script = serve;
+  for (const attempt of both) attempt.refuse("session_lost", { session: "rest" });
+  expect((await calls).map(({ status }) => status)).toEqual(["rejected", "fulfilled"]);
+});
+
+describe("a phone", () => {
+  afterEach(() => vi.restoreAllMocks());
+
+  test("whose date is set asks for the time before it makes an ID", async () => {
+    const [a] = await three();
+    const client = await attach([a]);
+    const now = Date.now;
+    vi.spyOn(Date, "now").mockImplementation(() => now() + 3_600_000);
+    a.script = serve;
+    const { id } = await call(client, "put");
+    expect(Number.parseInt(id.replace("-", "").slice(0, 12), 16) - now()).toBeLessThan(600_000);
+  });
+
+  test("whose token has ended renews it for a move and for a name", async () => {
+    const [a] = await three();
+    let valid = 1;
+    const client = await attach([a], () => `${valid}`);
+    const answer = { entries: [{ name: a.name, url: a.url }], names: ["minted"] };
+    a.http = (token) => (token === `${valid}` ? answer : { code: "unauthenticated" });
+    const expire = async () => {
+      await setTimeout(1100); // the least time between two logins
+      valid++;
+    };
+    await expire();
+    await client.moveTo({ lat: 1, lon: 1 });
+    await expire();
+    expect(await client.names("f").next()).toBe("minted");
+  });
+});
