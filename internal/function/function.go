@@ -149,6 +149,10 @@ type Outcome struct {
 	Err     *call.Error
 	// Shareable says that the run succeeded without asking for its caller or for randomness, so any caller would have got this result.
 	Shareable bool
+	// Overran says that Err is the limit on a run's time.
+	Overran bool
+	// Observed is the run's Now in Unix milliseconds if the outcome may depend on it, and otherwise zero.
+	Observed int64
 }
 
 // Runner runs functions for one node. The node calls it, and is called back, only within its turns.

@@ -27,7 +27,7 @@ var abi = map[string]hostFunction{
 	"input":         {"i", "i", (*instance).input},
 	"take":          {"i", "", func(in *instance, a []uint64) { copy(in.bytes(a[0], uint64(len(in.pending))), in.pending) }},
 	"caller_kind":   {"", "i", func(in *instance, a []uint64) { a[0], in.personal = uint64(in.inv.Caller.Kind), true }},
-	"now":           {"", "I", func(in *instance, a []uint64) { a[0] = uint64(in.inv.Now.UnixMilli()) }},
+	"now":           {"", "I", func(in *instance, a []uint64) { a[0] = uint64(in.now().UnixMilli()) }},
 	"skipped_ticks": {"", "I", func(in *instance, a []uint64) { a[0] = uint64(in.inv.SkippedTicks) }},
 	"random":        {"ii", "", func(in *instance, a []uint64) { in.fillRandom(in.bytes(a[0], a[1])) }},
 	"seed":          {"ii", "", (*instance).seed},

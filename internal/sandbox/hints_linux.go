@@ -33,5 +33,9 @@ func fileInMemory() (*os.File, error) {
 
 // namelessFile makes a file on a folder's disk that no path has ever led to.
 func namelessFile(dir string) (*os.File, error) {
+	// A tmpfs is memory too, but one that is full would end the process when a hole of the mapped file is read.
+	if fs := new(unix.Statfs_t); unix.Statfs(dir, fs) == nil && fs.Type == unix.TMPFS_MAGIC {
+		return fileInMemory()
+	}
 	return os.OpenFile(dir, os.O_RDWR|os.O_EXCL|unix.O_TMPFILE, 0o400)
 }

@@ -177,6 +177,7 @@ func (in *instance) execute(r run) report {
 	}
 
 	done := report{output: string(in.output), large: in.large, outgrown: errors.Is(in.stopped, errOutgrown)}
+	done.Overran, done.Observed = in.overran && in.refusal == nil, in.observed
 	done.fuel = in.spent + in.hostFuel + sliceFuel - int64(in.fuel.Get())
 	switch {
 	case done.outgrown:

@@ -32,6 +32,7 @@ type run struct {
 	pending     []byte // the answer that the guest may take
 	random      *rand.ChaCha8
 	personal    bool   // it has asked for its caller, or for randomness
+	observed    int64  // its Now, once it has asked for that
 	ticks       uint64 // the guest's monotonic clock, in nanoseconds
 	output      []byte // log lines and standard streams
 	lastWords   []byte // standard error, where runtimes explain a crash
@@ -42,10 +43,17 @@ type run struct {
 	sliceStart time.Duration
 	cpu        cpuClock // runs only on a worker
 	large      bool     // it needed more than a turn allows
+	overran    bool     // maxRunTime
 	stopped    error    // why the host ended it
 }
 
 func (r *run) inline() bool { return r.turnFuel > 0 }
+
+// now is for the guest's eyes.
+func (r *run) now() time.Time {
+	r.observed = r.inv.Now.UnixMilli()
+	return r.inv.Now
+}
 
 // makeRoom reports whether the guest's memory may be so large in this attempt.
 func (r *run) makeRoom(size int) bool { return r.shift == nil || r.shift.makeRoom(size) }
@@ -92,6 +100,7 @@ func (r *run) checkpoint(guestFuel int64) {
 	case r.spent > maxFuel:
 		r.fail("the function ran out of fuel: a call may run about %d million instructions", maxFuel/1_000_000)
 	case r.elapsed > slowdown*maxRunTime:
+		r.overran = true
 		r.stop(call.Errorf(call.Overloaded, "the function ran for %v on this node without using up its fuel", maxRunTime))
 	case r.inline() && (r.spent > r.turnFuel || r.elapsed > tryTime):
 		r.stop(errOutgrown)

@@ -69,7 +69,7 @@ func clockTimeGet(in *instance, a []uint64) uint64 {
 	in.ticks += uint64(time.Microsecond)
 	now := in.ticks
 	if uint32(a[0]) == realtime {
-		now = uint64(in.inv.Now.UnixNano())
+		now = uint64(in.now().UnixNano())
 	}
 	binary.LittleEndian.PutUint64(in.bytes(a[2], 8), now)
 	return errnoSuccess

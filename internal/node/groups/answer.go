@@ -94,10 +94,17 @@ func (s *Server) committed(g *group) {
 
 // mayWrite answers or keeps a call if the owner can't write now, and reports whether it can.
 func (s *Server) mayWrite(g *group, c *route.Call) bool {
-	switch {
-	case g.running:
+	if g.running {
 		s.hold(c, maxWait)
 		s.wait(g, c, call.Timeout, "a slow call")
+		return false
+	}
+	return s.mayCommit(g, c)
+}
+
+// mayCommit is mayWrite for a change that a slow write can't miss, since it touches no key.
+func (s *Server) mayCommit(g *group, c *route.Call) bool {
+	switch {
 	case !g.QuorumInReach():
 		g.Yield()
 		s.router.Answer(c, s.noQuorum(g))

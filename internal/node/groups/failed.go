@@ -20,10 +20,10 @@ import (
 )
 
 // fail keeps a letter or a timer whose call has failed under a version. The owner must be free to write.
-func (s *Server) fail(g *group, c *route.Call, version uint64, err *call.Error) {
+func (s *Server) fail(g *group, c *route.Call, version uint64, err *call.Error, overran bool) {
 	cause := cmp.Or(err.Detail, string(err.Code))
 	if c.Op == route.Deliver {
-		s.bounce(g, c, &state.Bounce{Cause: cause, Version: version})
+		s.bounce(g, c, &state.Bounce{Cause: cause, Version: version, Overran: overran})
 		return
 	}
 	d := g.Draft()

@@ -24,7 +24,6 @@ type failing struct {
 	checkAt     time.Duration
 	catalog     uint64 // the version at which deployments was counted
 	deployments int
-	latest      int64 // the time, at its furthest since the last check of all
 }
 
 func (f *failing) check(name state.Group) { f.unchecked = append(f.unchecked, name) }
@@ -47,6 +46,7 @@ func (s *Server) scanFailing(from state.Group, visit func(state.Group, int64) bo
 
 // Stored implements core.Listener.
 func (s *Server) Stored(r *core.Replica) {
+	s.noteTime(r)
 	if r.Header.Failing && !r.Header.Deleted && r.Promised.Owner == s.Self {
 		s.setFailing(r.Group, state.FailedCount(r.Keys()))
 	} else if s.failing.total > 0 {
@@ -83,19 +83,19 @@ func (s *Server) FailingGroups(from string, limit int) (groups []service.Failing
 	return groups
 }
 
-// tickFailing has the work that failed under an earlier version tried again, and what a clock that was ahead has put off.
+// tickFailing has the work that failed under an earlier version tried again.
 func (s *Server) tickFailing() {
 	const checksAtOnce = 64
 	f := &s.failing
 	if f.total == 0 || !s.Health.TimeKnown() || s.Now() < f.checkAt || mutant.On("deploy retries nothing") {
 		return
 	}
-	now, deployments := s.Health.Time().UnixMilli(), f.deployments
+	deployments := f.deployments
 	if f.catalog != s.Links.CatalogVersion {
 		f.catalog, deployments = s.Links.CatalogVersion, len(s.catalog.Functions())
 	}
-	if f.latest = max(f.latest, now); deployments != f.deployments || now < f.latest-state.ClockSlack && !mutant.On("retry waits for a clock that was ahead") {
-		f.deployments, f.latest, f.unchecked = deployments, now, nil
+	if deployments != f.deployments {
+		f.deployments, f.unchecked = deployments, nil
 		s.scanFailing("", func(name state.Group, _ int64) bool {
 			f.check(name)
 			return true

@@ -20,13 +20,13 @@ import (
 // and its client's order, and only then against the function's methods and its migration.
 func (s *Server) invoke(g *group, c *route.Call) {
 	var skippedTicks int64
+	now := s.timeOf(g)
 	if c.Op == route.Fire {
 		timer, ok := state.TimerNamed(g.Keys(), c.Caller.ID)
-		now := s.Health.Time().UnixMilli()
-		if !ok || timer.Due() > now || g.running {
+		if !ok || timer.Due() > now.UnixMilli() || g.running {
 			return
 		}
-		c.Method, c.Argument, skippedTicks = timer.Method, timer.Argument, mutant.Zero("skipped ticks go untold", timer.SkippedBy(now))
+		c.Method, c.Argument, skippedTicks = timer.Method, timer.Argument, mutant.Zero("skipped ticks go untold", timer.SkippedBy(now.UnixMilli()))
 	}
 	if g.Header.Level == call.Causal && !mutant.On("owner ignores the token") && !s.meetsPast(g, c) {
 		return
@@ -64,13 +64,13 @@ func (s *Server) invoke(g *group, c *route.Call) {
 	case reads && s.joinRead(g, c):
 		s.invoker.Release(job)
 	default:
-		job.SkippedTicks = skippedTicks
+		job.Now, job.SkippedTicks = now, skippedTicks
 		s.run(g, c, job)
 	}
 }
 
 func (s *Server) run(g *group, c *route.Call, job *invoke.Job) {
-	if outcome, finished := s.invoker.Try(job, g.Keys()); finished {
+	if outcome, finished := s.try(g, job); finished {
 		s.conclude(g, c, job, outcome)
 		s.invoker.Release(job)
 	} else {
@@ -86,9 +86,9 @@ func (s *Server) refuse(g *group, c *route.Call, job *invoke.Job, outcome functi
 	case err.Code == call.Overloaded: // which is the node's own trouble, and says nothing of the group
 		s.router.Answer(c, &route.Answer{Err: err})
 	case c.Op == route.Deliver, c.Op == route.Fire:
-		s.fail(g, c, job.Deployed, err)
+		s.fail(g, c, job.Deployed, err, outcome.Overran)
 	case c.Order.Firm && job.Write:
-		s.fence(g, c, err)
+		s.fence(g, c, err, outcome.Observed)
 	default:
 		s.concludeRead(g, c, job, outcome, s.answer(g))
 	}
@@ -120,9 +120,10 @@ func (s *Server) answerRepeat(g *group, c *route.Call, job *invoke.Job) bool {
 func (s *Server) runSlowly(g *group, c *route.Call, job *invoke.Job) {
 	writes := job.Write || c.Op != route.Invoke
 	began, a := g.Header, s.answer(g)
-	g.running = g.running || writes
-	run := &slowRead{[]*route.Call{c}, began.Stamp}
-	if !writes {
+	run := &slowRead{[]*route.Call{c}, began.Base}
+	if writes {
+		g.running, g.runningAt = true, job.Now
+	} else {
 		g.slowReads = append(g.slowReads, run)
 	}
 	g.Pins++
@@ -201,6 +202,9 @@ func (s *Server) endRun(g *group) {
 }
 
 func (s *Server) concludeRead(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome, a *route.Answer) {
+	if !s.keepTime(g, c, job, outcome.Observed) {
+		return
+	}
 	a.Result, a.Err, a.Shareable, a.FunctionVersion = outcome.Result, outcome.Err, outcome.Shareable, job.Version
 	if !job.Write && a.Err != nil {
 		a.Err = g.Header.Requests.Excuse(g.Keys(), c.ID, a.Err)
@@ -219,6 +223,10 @@ func (s *Server) concludeRead(g *group, c *route.Call, job *invoke.Job, outcome 
 
 // conclude commits a run's effects, or answers without.
 func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome) {
+	// No caller waits who could give up, so work that takes too long would start again for ever unless that counted as its failure.
+	if outcome.Overran && c.Op != route.Invoke {
+		outcome.Err = &call.Error{Code: call.FunctionError, Detail: outcome.Err.Detail}
+	}
 	if outcome.Err != nil {
 		s.refuse(g, c, job, outcome)
 		return
@@ -228,7 +236,7 @@ func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome func
 		return
 	}
 	now := s.Health.Time().UnixMilli()
-	d := s.draftFor(g, c, job)
+	d := s.draftFor(g, c, job, outcome.Observed)
 	d.Apply(outcome.Effects, now)
 	if err := cmp.Or(invoke.CheckSize(g.Group, &g.Header, &d.Header), invoke.CheckSends(g.Group, &g.Header, g.Keys(), outcome.Effects)); err != nil {
 		s.refuse(g, c, job, function.Outcome{Err: err})
@@ -262,7 +270,7 @@ func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome func
 func isSend(e function.Effect) bool { return e.Op == function.Send }
 
 // draftFor begins a call's write. A letter or a timer is used up by its run.
-func (s *Server) draftFor(g *group, c *route.Call, job *invoke.Job) *state.Draft {
+func (s *Server) draftFor(g *group, c *route.Call, job *invoke.Job, observed int64) *state.Draft {
 	d := g.Draft()
 	if c.Op == route.Migrate || d.Header.FunctionVersion == 0 {
 		d.KeepFormer(job.Version)
@@ -277,6 +285,9 @@ func (s *Server) draftFor(g *group, c *route.Call, job *invoke.Job) *state.Draft
 		if timer.Skipped -= job.SkippedTicks; !mutant.On("timer outlives its firing") {
 			d.Fire(timer, s.invoker.Ended(job).UnixMilli())
 		}
+	}
+	if observed != 0 {
+		d.Reach(observed, s.Health.Time().UnixMilli())
 	}
 	return d
 }

@@ -11,19 +11,7 @@ import (
 	"tagalong/internal/wire"
 )
 
-const (
-	maxDeliveries = 32  // to different groups at once, from one
-	maxLooks      = 256 // at receivers, in one search for letters to send
-	// Letters may breed faster than they run. With so many under way, a node's groups send one at a time, and then wait for their next wake.
-	manyDeliveries, mostDeliveries = 256, 1024
-)
-
-func (s *Server) mayDeliver(g *group) bool {
-	if len(g.delivering) == 0 {
-		return s.deliveries < mostDeliveries
-	}
-	return len(g.delivering) < maxDeliveries && s.deliveries < manyDeliveries
-}
+const maxLooks = 256 // at receivers, in one search for letters to send
 
 // deliver sends each receiver the group's next letter for it. It goes round them, so that none can starve the others.
 func (s *Server) deliver(g *group) {
@@ -31,7 +19,7 @@ func (s *Server) deliver(g *group) {
 		return
 	}
 	var first state.Group
-	for looks := 0; looks < maxLooks && s.mayDeliver(g); looks++ {
+	for looks := 0; looks < maxLooks && s.deliveries.roomFor(g.delivering, s.Now()); looks++ {
 		to := state.NextReceiver(g.Keys(), g.lastReceiver)
 		if to == "" && g.lastReceiver != "" {
 			to = state.NextReceiver(g.Keys(), "")
@@ -45,7 +33,7 @@ func (s *Server) deliver(g *group) {
 		if g.lastReceiver = to; looks == 0 {
 			first = to
 		}
-		if !slices.Contains(g.delivering, to) {
+		if !slices.Contains(g.delivering, to) && s.deliveries.roomAt(to, s.Now()) {
 			if attempt := state.NextAttempt(g.Keys(), to); attempt != nil {
 				s.attempt(g, attempt)
 			}
@@ -58,9 +46,9 @@ func (s *Server) attempt(g *group, a *state.Attempt) {
 	to, epoch := a.Letter.To, g.Header.Epoch
 	g.delivering = append(g.delivering, to)
 	g.Pins++
-	s.deliveries++
+	end := s.deliveries.begin(to, s.Now())
 	finish := func(bounce *state.Bounce, heard bool) {
-		s.deliveries--
+		end()
 		s.betweenRuns(g, func() {
 			g.Pins--
 			g.delivering = slices.DeleteFunc(g.delivering, func(other state.Group) bool { return other == to })
@@ -80,7 +68,10 @@ func (s *Server) attempt(g *group, a *state.Attempt) {
 		s.invoker.Resolve(to.Public(), "", call.Caller{}, call.DefaultTimeout, func(err *call.Error) {
 			switch {
 			case err == nil && deployed:
-				s.post(g.Group, a, finish)
+				s.post(g.Group, a, func(bounce *state.Bounce, heard bool) {
+					s.deliveries.note(to, heard, s.Now())
+					finish(bounce, heard)
+				})
 			case err != nil && (err.Code == call.NotFound || err.Code == call.BadRequest || err.Code == call.TooLarge):
 				finish(&state.Bounce{Cause: err.Detail, Version: s.versionOf(to)}, true)
 			default:
@@ -151,7 +142,7 @@ func (s *Server) answerOldAttempt(g *group, c *route.Call, version uint64) bool 
 func (s *Server) bounce(g *group, c *route.Call, bounce *state.Bounce) {
 	d := g.Draft()
 	if !mutant.On("bounce is not recorded") {
-		d.FixOutcome(state.Group(c.Caller.ID), c.Count, true, s.Health.Time().UnixMilli())
+		d.FixBounce(state.Group(c.Caller.ID), c.Count, bounce, s.Health.Time().UnixMilli())
 	}
 	s.commit(g, c, d, func(a *route.Answer) { a.Result = wire.Encode(bounce) })
 }

@@ -20,17 +20,18 @@ func (s *Server) answerUnlessInTurn(g *group, c *route.Call) bool {
 		s.replyAfterRead(g, c, core.Committed, a)
 	// A causal site may have run it and shown it to others, so it runs now, and that site's run becomes a repeat. A call-off waits for the sites instead.
 	case c.Order.GivenUp && (g.Header.Level != call.Causal || c.Order.CallOff):
-		s.fence(g, c, call.Errorf(call.Timeout, "the write was given up before it ran"))
+		s.fence(g, c, call.Errorf(call.Timeout, "the write was given up before it ran"), 0)
 	default:
 		return false
 	}
 	return true
 }
 
-// fence refuses a call for good, so that the next of its client can run.
-func (s *Server) fence(g *group, c *route.Call, err *call.Error) {
-	d := g.Draft()
-	d.Forget(s.Health.Time().UnixMilli())
+// fence refuses a call for good, so that the next of its client can run. Observed is as in a function.Outcome.
+func (s *Server) fence(g *group, c *route.Call, err *call.Error, observed int64) {
+	d, now := g.Draft(), s.Health.Time().UnixMilli()
+	d.Reach(observed, now)
+	d.Forget(now)
 	d.Fence(c.ID, c.Player(), &c.Order, err)
 	if c.Order.GivenUp && g.Header.Level == call.Causal {
 		g.Write(d.Header, d.Changes(), nil)

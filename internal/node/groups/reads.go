@@ -12,7 +12,7 @@ import (
 // slowRead is a read that runs beside the node. To its client it looks like a silent entry, so more attempts may come.
 type slowRead struct {
 	attempts []*route.Call
-	stamp    state.Stamp // of the state that it reads
+	base     state.Stamp // of the state that it reads
 }
 
 // joinRead has a call wait for the run of an earlier attempt at it, and reports whether there is one.
@@ -34,6 +34,10 @@ func (r *slowRead) answers(g *group, c *route.Call) bool {
 		c.FunctionVersion > first.FunctionVersion || c.Watch+first.Watch > 0 || len(r.attempts) == maxAttempts {
 		return false
 	}
+	// A caller may use its own ID for many reads, and each must run at a time after it was sent.
+	if c.Latest && (c.Entry != first.Entry || c.Number != first.Number) && !mutant.On("reads under one ID share a time") {
+		return false
+	}
 	// An attempt must see the writes that were acknowledged before it was sent.
-	return g.Header.Stamp == r.stamp || mutant.On("a later read joins an earlier one with its ID")
+	return g.Header.Base == r.base || mutant.On("a later read joins an earlier one with its ID")
 }

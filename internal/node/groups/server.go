@@ -40,20 +40,22 @@ type Server struct {
 	invoker *invoke.Invoker
 	planner *placement.Planner
 
-	attended                         []*group // with calls waiting
-	waitingBytes, maxWaitingBytes    int
-	sampleAt                         time.Duration // of the next takeover to note
-	audits, publications, deliveries int
-	unplaced                         [2][]state.Group // see putOff
-	reviewed                         uint64           // Verdicts, as of the last review
-	troubledUntil                    time.Duration    // until when any call may show that its group needs other seats
-	exports                          exports
-	gatherings                       gatherings
-	holdingUp                        map[member.ID]time.Duration // see HoldingUp
-	backlogs                         backlogs
-	failing                          failing
-	rootFreshUntil                   time.Duration // see rootIsFresh
-	readingRoot                      bool
+	attended                      []*group // with calls waiting
+	waitingBytes, maxWaitingBytes int
+	sampleAt                      time.Duration // of the next takeover to note
+	audits, publications          int
+	deliveries                    deliveries
+	unplaced                      [2][]state.Group // see putOff
+	reviewed                      uint64           // Verdicts, as of the last review
+	troubledUntil                 time.Duration    // until when any call may show that its group needs other seats
+	exports                       exports
+	gatherings                    gatherings
+	holdingUp                     map[member.ID]time.Duration // see HoldingUp
+	backlogs                      backlogs
+	failing                       failing
+	rootFreshUntil                time.Duration // see rootIsFresh
+	readingRoot                   bool
+	rewinder                      rewinder
 	sweeper
 	failover
 }
@@ -64,10 +66,11 @@ type group struct {
 	watches
 	closing
 	migrating
-	waiting  []*route.Call
-	attended bool
-	overdue  bool // timers wait for the slow write, and go before the calls that do
-	running  bool // a slow write, which other writes wait for
+	waiting   []*route.Call
+	attended  bool
+	overdue   bool      // timers wait for the slow write, and go before the calls that do
+	running   bool      // a slow write, which other writes wait for
+	runningAt time.Time // its Now
 
 	tally          placement.Tally
 	putOff         [2]bool
@@ -100,6 +103,8 @@ func New(table *core.Table, router *route.Router, invoker *invoke.Invoker, plann
 	frames.Handle(s.Links.Inbox, s.onHolding)
 	s.startSweeper()
 	s.openFailing()
+	s.openRewinder()
+	s.deliveries = newDeliveries()
 	return s
 }
 
@@ -260,6 +265,7 @@ func (s *Server) Tick() {
 	s.gatherings.expire(now)
 	s.tickSweeper()
 	s.tickFailing()
+	s.tickRewinder()
 	s.tickPlacement()
 	if s.rootIsShort() {
 		if root := s.group(s.table.Get(directory.Root)); now >= root.planAt {

@@ -7,6 +7,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/member"
+	"tagalong/internal/node/core"
 	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
@@ -16,7 +17,8 @@ import (
 
 const (
 	// showingPace is the least time between two showings of a group, so that its watchers cost it a bounded rate of runs.
-	showingPace = 50 * time.Millisecond
+	showingPace  = 50 * time.Millisecond
+	checkingPace = 500 * time.Millisecond
 	// showingBytes is about the most that a showing sends one entry: half of what the smallest link takes without loss.
 	showingBytes = 512 << 10
 )
@@ -26,7 +28,8 @@ type watches struct {
 	watching []*route.Call
 	stirred  bool // some may be due
 	showAt   time.Duration
-	showing  *showing // nil outside one
+	showing  *showing      // nil outside one
+	checked  time.Duration // the last period in which checkOwnership ran
 }
 
 // A showing lets reads that ask the same share a run. Each has passed its own checks, arrived before the run, and gets its own confirmation.
@@ -40,7 +43,7 @@ type showing struct {
 type question struct {
 	method, argument string
 	functionVersion  uint64
-	stamp            state.Stamp
+	base             state.Stamp
 }
 
 type sharedRun struct {
@@ -113,21 +116,44 @@ func (s *Server) expireWatches(g *group, now time.Duration) {
 	if g.stirred {
 		s.stirWatches(g)
 	}
+	// All groups check in one tick, so that they share their probes.
+	if period := now / checkingPace; period != g.checked && len(g.watching) > 0 && g.Owns() {
+		g.checked = period
+		s.checkOwnership(g)
+	}
 	for _, c := range s.take(g, func(c *route.Call) bool { return now-c.Arrived >= c.Watch }) {
 		s.Serve(c)
 	}
 }
 
+// checkOwnership keeps reads from waiting at an owner that has been deposed unawares. Only a voter that it can't reach may have done that.
+func (s *Server) checkOwnership(g *group) {
+	doubtful := false
+	for _, voter := range g.Header.Config.Voters() {
+		s.Health.Probe(voter.Node)
+		doubtful = doubtful || s.down(voter.Node)
+	}
+	switch {
+	case !doubtful:
+	case g.QuorumInReach():
+		g.ReadLazily(core.Linearizable, func(bool) {}) // a refusal ends its role, and that sends the reads on
+	case g.Header.Level != call.Causal: // whose reads need no majority
+		for _, c := range s.take(g, func(*route.Call) bool { return true }) {
+			s.router.Answer(c, s.noQuorum(g))
+		}
+	}
+}
+
 // share answers a read from the showing's run of its question, and makes that run if there is none that it may have.
 func (s *Server) share(g *group, c *route.Call, job *invoke.Job) {
-	q := question{c.Method, string(c.Argument), job.Version, g.Header.Stamp}
+	q := question{c.Method, string(c.Argument), job.Version, g.Header.Base}
 	run, begun := g.showing.runs[q]
 	if begun && run.slow != nil {
 		run.slow = append(run.slow, c)
 		return
 	}
 	if !begun || !run.shareable() {
-		outcome, finished := s.invoker.Try(job, g.Keys())
+		outcome, finished := s.try(g, job)
 		if run = (&sharedRun{outcome: outcome}); !begun {
 			g.showing.runs[q] = run
 		}

@@ -39,6 +39,8 @@ type Job struct {
 	Outdated bool
 	// Doubtful says that the owner may have migrated the group since this state, perhaps by code that is no longer current. No copy may run the job.
 	Doubtful bool
+	// MeetsEnds says that some key may have ended and not yet been removed, so that whatever the run finds depends on its Now.
+	MeetsEnds bool
 	// Stream is that of the causal site which runs the job, or zero at an owner.
 	Stream uint64
 
@@ -155,10 +157,13 @@ func writtenByOther(header *state.Header, version uint64) bool {
 // Release says that nothing refers to a job any more, so that the next can use its memory.
 func (iv *Invoker) Release(job *Job) { *job, iv.spare = Job{}, job }
 
-// Try runs a job within the turn, unless it is slow.
+// Try runs a job within the turn, unless it is slow. Its Now, if zero, becomes this node's time.
 func (iv *Invoker) Try(job *Job, keys state.Keys) (function.Outcome, bool) {
 	iv.Runs++
-	job.State, job.Now, job.Seed = &job.values, iv.Catalog.Health.Time(), iv.Catalog.Rand.Uint64()
+	if job.Now.IsZero() {
+		job.Now = iv.Catalog.Health.Time()
+	}
+	job.State, job.Seed = &job.values, iv.Catalog.Rand.Uint64()
 	job.values = state.Values{Keys: keys, Now: job.Now.UnixMilli()}
 	job.began = iv.Catalog.Now()
 	if job.native != nil {
@@ -166,8 +171,15 @@ func (iv *Invoker) Try(job *Job, keys state.Keys) (function.Outcome, bool) {
 		return job.native(&job.Invocation), true
 	}
 	outcome, finished := iv.Catalog.Runner.Try(&job.Invocation)
-	job.values.Witness(outcome.Effects, job.Stream)
+	job.witness(&outcome)
 	return outcome, finished
+}
+
+// witness notes in an outcome what its run had seen.
+func (job *Job) witness(outcome *function.Outcome) {
+	if job.values.Witness(outcome.Effects, job.Stream); job.MeetsEnds {
+		outcome.Observed = job.Now.UnixMilli()
+	}
 }
 
 // Run runs a job that Try gave up on beside the node, on the draft as it is now. The draft is of the given slot.
@@ -175,7 +187,7 @@ func (iv *Invoker) Run(job *Job, d *state.Draft, slot state.Slot, done func(func
 	keys, thaw := iv.freeze(job, slot)
 	job.values.Keys = d.Fork(keys)
 	iv.Catalog.Runner.Run(&job.Invocation, func(outcome function.Outcome) {
-		job.values.Witness(outcome.Effects, job.Stream)
+		job.witness(&outcome)
 		thaw()
 		done(outcome)
 	})

@@ -17,14 +17,17 @@ type clock struct {
 	readings []reading // the latest from each of a few regionals
 	// The median of those and this node's own is its own, if that lies between these, and otherwise the nearer of them.
 	earliest, latest int64
-	// stored is the last correction, kept on disk for a restart to go by until enough regionals have answered.
+	// stored is the last correction, kept on disk for a restart to go by until the regionals have answered.
 	stored time.Duration
 	pauses pauses
+	leaps  leaps
 }
 
 type reading struct {
 	peer member.ID
 	zero int64 // the peer's Unix nanoseconds when this node's monotonic clock read zero
+	// agreed is the same by the peer's corrected time, or zero if it has heard too few clocks itself.
+	agreed int64
 }
 
 const (
@@ -33,9 +36,13 @@ const (
 	clockTolerance = time.Second
 )
 
-func (d *Detector) compareClocks(id member.ID, theirs time.Time) {
+func (d *Detector) compareClocks(id member.ID, theirs time.Time, reply *pong) {
+	latest := reading{peer: id, zero: theirs.UnixNano() - int64(d.turns.Now())}
+	if reply.sure {
+		latest.agreed = latest.zero + int64(reply.correction)
+	}
 	d.readings = slices.DeleteFunc(d.readings, func(r reading) bool { return r.peer == id })
-	d.readings = append(d.readings[max(0, len(d.readings)+1-clockPeers):], reading{id, theirs.UnixNano() - int64(d.turns.Now())})
+	d.readings = append(d.readings[max(0, len(d.readings)+1-clockPeers):], latest)
 	zeros := append(make([]int64, 0, clockPeers+2), math.MinInt64, math.MaxInt64)
 	for _, r := range d.readings {
 		zeros = append(zeros, r.zero)
@@ -50,8 +57,14 @@ func (d *Detector) compareClocks(id member.ID, theirs time.Time) {
 // outvotes reports whether the readings are enough to overrule one wrong clock.
 func (d *Detector) outvotes() bool { return len(d.readings) >= 3 || d.Regional && len(d.readings) == 2 }
 
-// TimeKnown is false just after a start, while Time may still be wrong. Nothing should fall due meanwhile.
-func (d *Detector) TimeKnown() bool { return d.outvotes() || d.ticks > uint64(clockTimeout/turn.Tick) }
+// TimeKnown is false just after a start, while Time may still be wrong, and for as long as nothing settles a doubt. Nothing should fall due meanwhile.
+func (d *Detector) TimeKnown() bool {
+	if d.outvotes() {
+		return true
+	}
+	_, doubtful := d.guess(d.zeroOf(d.turns.Clock.Wall()))
+	return !doubtful && d.ticks > uint64(clockTimeout/turn.Tick)
+}
 
 func (d *Detector) openClock() {
 	if value, ok := d.turns.Disk.Get(keyspace.Clock.Start()); ok {
@@ -62,6 +75,7 @@ func (d *Detector) openClock() {
 }
 
 func (d *Detector) tickClock() {
+	d.Leap()
 	if offset := d.offset(d.turns.Clock.Wall()); (offset-d.stored).Abs() >= clockTolerance/2 && d.outvotes() {
 		d.stored = offset
 		d.turns.Disk.Set(keyspace.Clock.Start(), binary.AppendVarint(nil, int64(offset)))
@@ -75,13 +89,42 @@ func (d *Detector) Time() time.Time {
 	return wall.Add(d.offset(wall))
 }
 
+func (d *Detector) zeroOf(wall time.Time) int64 { return wall.UnixNano() - int64(d.turns.Now()) }
+
 func (d *Detector) offset(wall time.Time) time.Duration {
-	if len(d.readings) == 0 || d.stored != 0 && !d.outvotes() {
-		return d.stored
+	own := d.zeroOf(wall)
+	zero := min(max(own, d.earliest), d.latest)
+	if !d.outvotes() {
+		zero, _ = d.guess(own)
 	}
-	zero := wall.UnixNano() - int64(d.turns.Now())
-	if offset := time.Duration(min(max(zero, d.earliest), d.latest) - zero); offset.Abs() >= clockTolerance {
-		return offset
+	if agree(zero, own) {
+		return 0
 	}
-	return 0
+	return time.Duration(zero - own)
+}
+
+func agree(a, b int64) bool { return time.Duration(a-b).Abs() < clockTolerance }
+
+// guess is for a node that has heard too few regionals. Its last run's correction counts only if no regional knows better: the clock may have been set since.
+func (d *Detector) guess(own int64) (zero int64, doubtful bool) {
+	for _, r := range slices.Backward(d.readings) {
+		if r.agreed != 0 {
+			return r.agreed, false
+		}
+	}
+	corrected := own + int64(d.stored)
+	for _, r := range d.readings {
+		if agree(r.zero, corrected) {
+			return corrected, false
+		}
+	}
+	for _, r := range d.readings {
+		if agree(r.zero, own) {
+			return own, false
+		}
+	}
+	if len(d.readings) == 2 && agree(d.readings[0].zero, d.readings[1].zero) {
+		return d.readings[0].zero, false
+	}
+	return corrected, len(d.readings) > 0 || d.stored != 0
 }

@@ -72,16 +72,19 @@ func (*ping) Kind() wire.Kind      { return wire.Ping }
 func (p *ping) Code(c *wire.Coder) { wire.Int(c, &p.sent) }
 
 type pong struct {
-	sent time.Duration
-	wall int64 // zero from an edge
-	cold bool  // see Mesh.Cold
+	sent       time.Duration
+	wall       int64         // zero from an edge
+	correction time.Duration // that it makes to that
+	sure       bool          // it has heard enough clocks to trust the correction
+	cold       bool          // see Mesh.Cold
 }
 
 func (*pong) Kind() wire.Kind { return wire.Pong }
 func (p *pong) Code(c *wire.Coder) {
 	wire.Int(c, &p.sent)
 	wire.Int(c, &p.wall)
-	wire.Flags(c, &p.cold)
+	wire.Int(c, &p.correction)
+	wire.Flags(c, &p.cold, &p.sure)
 }
 
 func (d *Detector) startHealth() {
@@ -92,7 +95,8 @@ func (d *Detector) startHealth() {
 		if d.turns.Stalled() < diskStall {
 			reply := &pong{sent: p.sent, cold: d.Cold}
 			if d.Regional {
-				reply.wall = d.turns.Clock.Wall().UnixMilli()
+				wall := d.turns.Clock.Wall()
+				reply.wall, reply.correction, reply.sure = wall.UnixMilli(), d.offset(wall), d.outvotes()
 			}
 			d.links.Send(from.ID, reply)
 		}
@@ -252,7 +256,7 @@ func (d *Detector) onPong(from frames.Sender, reply *pong) {
 		d.noteLateness(p.id, took-d.RoundTrip(p.id))
 		d.Geography.Observe(p.id, took)
 		if reply.wall != 0 {
-			d.compareClocks(p.id, time.UnixMilli(reply.wall).Add(took/2))
+			d.compareClocks(p.id, time.UnixMilli(reply.wall).Add(took/2), reply)
 		}
 	}
 	p.probed = false

@@ -15,6 +15,7 @@ type Timer struct {
 	Skipped      int64 // ticks before At that its method has yet to be told of
 	Failure      *Failure
 	RetryAt      int64 // if it has failed
+	Early        int64 // ticks that its method was told of by a clock that then went back. They are taken off later skipped ones
 }
 
 // Code implements wire.Value.
@@ -24,10 +25,13 @@ func (t *Timer) Code(c *wire.Coder) {
 	wire.Bytes(c, &t.Argument)
 	wire.Int(c, &t.At)
 	wire.Int(c, &t.Every)
-	if wire.More(c, t.Skipped != 0 || t.Failure != nil) {
+	if wire.More(c, t.Skipped != 0 || t.Failure != nil || t.Early != 0) {
 		wire.Int(c, &t.Skipped)
 		wire.Optional(c, &t.Failure)
 		wire.Int(c, &t.RetryAt)
+		if wire.More(c, t.Early != 0) {
+			wire.Int(c, &t.Early)
+		}
 	}
 }
 
@@ -39,7 +43,7 @@ func (t *Timer) SkippedBy(now int64) int64 {
 	if t.Every <= 0 {
 		return 0
 	}
-	return t.Skipped + max(now-t.At, 0)/t.Every
+	return max(t.Skipped+max(now-t.At, 0)/t.Every-t.Early, 0)
 }
 
 // endOfTime is thousands of years off. A function may name any time, and sums of those up to this one can't overflow.
@@ -85,6 +89,8 @@ func (d *Draft) Fire(t Timer, now int64) {
 	if t.Every > 0 {
 		ticks := max((now-t.At)/t.Every, -t.Skipped, 0)
 		t.At, t.Skipped, t.Failure, t.RetryAt = t.At+(ticks+1)*t.Every, t.Skipped+ticks, nil, 0
+		both := min(t.Skipped, t.Early)
+		t.Skipped, t.Early, d.Header.Time = t.Skipped-both, t.Early-both, max(d.Header.Time, t.At-t.Every)
 		d.setTimer(t)
 	}
 }
@@ -106,10 +112,15 @@ func (d *Draft) unschedule(at int64, key string) {
 }
 
 // Expire deletes some keys whose time has come, names the timers that are due, begins retries, and works out the next Wake.
-func (d *Draft) Expire(now int64) (timers []string) {
+func (d *Draft) Expire(now int64) (timers []string) { return d.ExpireAfter(Leap{}, now) }
+
+// ExpireAfter is Expire by a clock that may have jumped.
+func (d *Draft) ExpireAfter(leap Leap, now int64) (timers []string) {
 	const batch = 256
 	var entries []string
 	var room partRoom
+	spared := false
+	d.Reach(now, now)
 	d.Header.Wake, d.Header.Busy = 0, false
 	d.Scan(dueKeys, after(dueKeys), func(entry, _ []byte) bool {
 		at := int64(binary.BigEndian.Uint64(entry[len(dueKeys):]))
@@ -137,11 +148,19 @@ func (d *Draft) Expire(now int64) (timers []string) {
 			continue
 		}
 		d.delete(entry)
-		if ok && at > now {
+		switch removal := leap.removalOf(at); {
+		case !ok:
+		case at > now:
 			d.schedule(at, key)
-		} else if ok {
+		case removal > now:
+			d.schedule(removal, key)
+			spared = true
+		default:
 			d.remove(key)
 		}
+	}
+	if spared { // calls see no more of those keys, and watchers must hear of that
+		d.Header.Version++
 	}
 	if NextReceiver(d, "") != "" {
 		d.Header.recheck(now)

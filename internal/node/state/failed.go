@@ -17,6 +17,7 @@ const (
 
 	firstBackoff, longestBackoff = 125, 5 * 60_000
 	holdFor, heldAttempts        = 30_000, 8 // whose backoffs add up to about that
+	heldOverruns                 = 3         // as do these runs, of 10 s each
 
 	maxCauseBytes = 1 << 10
 	// MaxFailedBytes bounds the failed letters for one receiver, which would otherwise leave their sender no room.
@@ -64,7 +65,7 @@ func (d *Draft) countFailed(n int64) {
 // planRetry has a channel or a timer looked at after a wait, and gives the time.
 func (d *Draft) planRetry(key string, now, wait int64) int64 {
 	l := ledgerOf(d)
-	l.Planned = max(l.Planned, now)
+	l.Planned, d.Header.Time = max(l.Planned, now), max(d.Header.Time, now)
 	d.setLedger(l)
 	d.schedule(now+wait, key)
 	return now + wait
@@ -77,14 +78,18 @@ const ClockSlack = 2000
 func RetriesArePutOff(keys Keys, now int64) bool { return ledgerOf(keys).Planned > now+ClockSlack }
 
 // Jammed reports whether a receiver has so many failed letters that it may be sent no more.
+// Once a second one holds up the others, those that wait count too, since each may take as long.
 func Jammed(keys Keys, to Group) bool {
 	ch, _ := channelTo(keys, to)
-	return ch.FailedBytes > MaxFailedBytes
+	return ch.FailedBytes > MaxFailedBytes ||
+		ch.Young != 0 && ch.FailedBytes+ch.Waiting > MaxFailedBytes && passesFailed(keys, &Letter{To: to, Number: ch.Young})
 }
 
-func (l *Letter) failedBytes() int64 {
-	return int64(len(l.key(failedKeys)) + len(l.To) + len(l.Method) + len(l.Argument) + len(l.Failure.Cause))
+func (l *Letter) bytes() int64 {
+	return int64(len(l.key(failedKeys)) + len(l.To) + len(l.Method) + len(l.Argument))
 }
+
+func (l *Letter) failedBytes() int64 { return l.bytes() + int64(len(l.Failure.Cause)) }
 
 func passesFailed(keys Keys, l *Letter) bool {
 	passes := false
@@ -99,6 +104,11 @@ func (d *Draft) removeLetter(ch *channel, kind string, l *Letter) {
 	if d.remove(l.key(kind)); l.Failure != nil {
 		ch.FailedBytes -= l.failedBytes()
 		d.countFailed(-1)
+	} else if ch.Waiting > 0 {
+		ch.Waiting = max(ch.Waiting-l.bytes(), 0)
+	}
+	if ch.Young == l.Number {
+		ch.Young = 0
 	}
 }
 
@@ -109,8 +119,8 @@ func (d *Draft) failLetter(ch *channel, l *Letter, bounce *Bounce, now int64) *F
 	if mutant.On("failed letter is dropped") {
 		return l.Failure
 	}
-	if wait := holdAfter(d, l, now); wait > 0 && !mutant.On("failed letter holds up nothing") {
-		ch.Held, ch.HeldUntil = l.Number, d.planRetry(sentKeys+string(l.To), now, wait)
+	if wait := l.Failure.hold(bounce.Overran, now); wait > 0 && !mutant.On("failed letter holds up nothing") {
+		ch.Held, ch.Young, ch.HeldUntil = l.Number, l.Number, d.planRetry(sentKeys+string(l.To), now, wait)
 	}
 	d.store(l.key(failedKeys), wire.Encode(l))
 	ch.FailedBytes += l.failedBytes()
@@ -118,20 +128,15 @@ func (d *Draft) failLetter(ch *channel, l *Letter, bounce *Bounce, now int64) *F
 	return l.Failure
 }
 
-// holdAfter is how long a letter that has just failed holds up those behind it, if at all.
-func holdAfter(keys Keys, l *Letter, now int64) int64 {
-	// Behind other failed letters, the time counts from the sending. Or a stream of them would hold up the rest for ever.
-	since := int64(l.Number / numbersPerMilli)
-	if !passesFailed(keys, l) {
-		if l.Failure.Attempts <= heldAttempts { // which an outage or a wrong clock can't use up
-			return l.Failure.backoff()
-		}
-		since = l.Failure.Since
-	}
-	if since > now+holdFor {
+// hold is how long a letter that has just failed holds up those behind it, if at all.
+func (f *Failure) hold(overran bool, now int64) int64 {
+	switch {
+	case f.Attempts <= heldAttempts && (!overran || f.Attempts <= heldOverruns): // which an outage or a wrong clock can't use up
+		return f.backoff()
+	case f.Since > now+holdFor:
 		return 0
 	}
-	return min(l.Failure.backoff(), since+holdFor-now)
+	return min(f.backoff(), f.Since+holdFor-now)
 }
 
 // retryFrom ends a hold, and puts the first failed letter from a number on back in the outbox. No attempt may be open.
@@ -153,7 +158,7 @@ func (d *Draft) continueRound(ch *channel, l *Letter, failure *Failure, now int6
 		}
 		return
 	}
-	if next := firstLetter(d, outboxKeys, l.To, 0); next != nil && next.Failure == nil && failure != nil && failure.Version == l.Failure.Version {
+	if next := firstLetter(d, outboxKeys, l.To, 0); ch.Young == 0 && next != nil && next.Failure == nil && failure != nil && failure.Version == l.Failure.Version {
 		ch.Resume = l.Number + 1
 	} else {
 		d.retryFrom(ch, l.To, l.Number+1, now)
@@ -164,7 +169,7 @@ func (d *Draft) continueRound(ch *channel, l *Letter, failure *Failure, now int6
 func (d *Draft) advance(ch *channel, to Group, now int64) {
 	defer d.setChannel(to, ch)
 	if ch.FailedBytes == 0 {
-		ch.RetryAt, ch.Version, ch.Resume = 0, 0, 0
+		ch.RetryAt, ch.Version, ch.Resume, ch.Young, ch.Waiting = 0, 0, 0, 0, 0
 		return
 	}
 	if first := firstLetter(d, outboxKeys, to, 0); ch.Held == 0 && first != nil && (first.Failure != nil || ch.Resume != 0) {

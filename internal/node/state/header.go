@@ -28,12 +28,14 @@ type Header struct {
 	Restored  bool      // an archive has been imported, so the keys hold a Lineage
 	Failing   bool      // it keeps messages or timers that have failed
 	Postponed bool      // the keys hold a Postponement
+	Moves     uint32
 
-	Epoch, Version, Moves uint64
-	TakenAt               int64 // Unix milliseconds, like all wall times here
-	FunctionVersion       uint64
-	Bytes                 int64
-	Wake                  int64 // when a timer, an expiry or a message is next due; zero if never
+	Epoch, Version  uint64
+	TakenAt         int64 // Unix milliseconds, like all wall times here
+	FunctionVersion uint64
+	Bytes           int64
+	Wake            int64 // when a timer, an expiry or a message is next due; zero if never
+	Time            int64 // the latest that a call has observed, or that work was planned from; see Now
 
 	Requests Requests
 }
@@ -58,8 +60,13 @@ func (h *Header) codeAfterStamps(c *wire.Coder) {
 	wire.Each(c, &h.Former, wire.Fixed32)
 	wire.Fixed64(c, &h.Born)
 	wire.Uint(c, &h.Level)
-	minted, summed := h.Requests.MintedHorizon != 0, h.Checksum != NoChecksum
-	wire.Flags(c, &h.Deleted, &h.Busy, &minted, &h.Importing, &summed, &h.Restored, &h.Failing, &h.Postponed)
+	minted, summed, timed := h.Requests.MintedHorizon != 0, h.Checksum != NoChecksum, h.Time != 0
+	wire.Flags(c, &h.Deleted, &h.Busy, &minted, &h.Importing, &summed, &h.Restored, &h.Failing, &h.Postponed, &timed)
+	if timed {
+		wire.Int(c, &h.Time)
+	} else {
+		h.Time = 0
+	}
 	if minted {
 		wire.Int(c, &h.Requests.MintedHorizon)
 	}
@@ -106,9 +113,9 @@ func (h *Header) recheck(now int64) {
 	h.WakeBy(now + recheckMillis)
 }
 
-// Due is Wake, unless a clock that was ahead has put off work that is under way.
+// Due is Wake, unless a clock that was ahead has put off the work.
 func (h *Header) Due(now int64) int64 {
-	if h.Busy && h.Wake > now+3*recheckMillis {
+	if h.Busy && h.Wake > now+3*recheckMillis || h.Wake != 0 && h.Ahead(now) {
 		return now - 10*recheckMillis
 	}
 	return h.Wake

@@ -70,6 +70,8 @@ type channel struct {
 	Held        uint64 // unless zero, nothing is sent until HeldUntil, and then this failed letter goes first
 	HeldUntil   int64
 	Resume      uint64 // unless zero, a round goes on from this number after the new letter that is under way
+	Young       uint64 // unless zero, no new letter may pass this failed one yet, though a round has ended its hold
+	Waiting     int64  // bytes of the letters that were sent behind failed ones, and have yet to be tried
 }
 
 func (ch *channel) Code(c *wire.Coder) {
@@ -86,6 +88,10 @@ func (ch *channel) Code(c *wire.Coder) {
 		wire.Uint(c, &ch.Held)
 		wire.Int(c, &ch.HeldUntil)
 		wire.Uint(c, &ch.Resume)
+		if wire.More(c, ch.Young != 0 || ch.Waiting != 0) {
+			wire.Uint(c, &ch.Young)
+			wire.Int(c, &ch.Waiting)
+		}
 	}
 }
 
@@ -109,6 +115,9 @@ func (d *Draft) send(to Group, method string, argument []byte, now int64) {
 	}
 	ch.Sent = max(ch.Sent+1, uint64(min(max(now, 0), endOfTime))*numbersPerMilli)
 	letter := Letter{To: to, Number: ch.Sent, Method: method, Argument: argument}
+	if ch.FailedBytes > 0 {
+		ch.Waiting += letter.bytes()
+	}
 	d.setChannel(to, &ch)
 	d.store(letter.key(outboxKeys), wire.Encode(&letter))
 	d.Header.recheck(now)
@@ -155,6 +164,7 @@ type Bounce struct {
 	Cause   string // of its failure. With none, the letter only needs another attempt
 	Version uint64 // of the receiver's function
 	Horizon uint64 // the receiver takes no number up to this
+	Overran bool   // the run met the limit on its time
 }
 
 // Code implements wire.Value.
@@ -162,6 +172,7 @@ func (b *Bounce) Code(c *wire.Coder) {
 	wire.String(c, &b.Cause)
 	wire.Uint(c, &b.Version)
 	wire.Uint(c, &b.Horizon)
+	wire.Flags(c, &b.Overran)
 }
 
 // Conclude takes in the outcome of an attempt: a bounce, or nil if it ran. It gives the letter's Failure, if that is new.
@@ -192,15 +203,22 @@ func (d *Draft) Conclude(a *Attempt, bounce *Bounce, now int64) (failure *Failur
 
 // receipt is what a receiver knows of one sender: the last attempt, and its outcome.
 type receipt struct {
-	Number  uint64
-	Age     int64 // the group's, at the time
-	Bounced bool
+	Number           uint64
+	Age              int64 // the group's, at the time
+	Bounced, Overran bool
+	// Cause and Version are those of a failure, whose sender may have stopped waiting for it.
+	Cause   string
+	Version uint64
 }
 
 func (r *receipt) Code(c *wire.Coder) {
 	if wire.Uint(c, &r.Number); wire.More(c, true) {
 		wire.Int(c, &r.Age)
-		wire.Flags(c, &r.Bounced)
+		wire.Flags(c, &r.Bounced, &r.Overran)
+		if wire.More(c, r.Cause != "") {
+			wire.String(c, &r.Cause)
+			wire.Uint(c, &r.Version)
+		}
 	}
 }
 
@@ -215,18 +233,30 @@ func Outcome(keys Keys, from Group, number uint64) (bounce *Bounce, fixed bool) 
 		return nil, false
 	}
 	if number == last.Number && last.Bounced && !mutant.On("repeat of a bounce counts as taken") {
-		return &Bounce{}, true
+		return &Bounce{Cause: last.Cause, Version: last.Version, Overran: last.Overran}, true
 	}
 	return nil, number <= mutant.Zero("letter is taken twice", last.Number)
 }
 
 // FixOutcome records that an attempt has run, or has bounced.
 func (d *Draft) FixOutcome(from Group, number uint64, bounced bool, now int64) {
+	d.setReceipt(from, receipt{Number: number, Bounced: bounced}, now)
+}
+
+// FixBounce is FixOutcome for a bounce that a repeat of the attempt must get too.
+func (d *Draft) FixBounce(from Group, number uint64, bounce *Bounce, now int64) {
+	const keptBytes = 128 // receipts don't count in a group's size
+	cause := bounce.Cause[:min(len(bounce.Cause), keptBytes)]
+	d.setReceipt(from, receipt{Number: number, Bounced: true, Overran: bounce.Overran, Cause: cause, Version: bounce.Version}, now)
+}
+
+func (d *Draft) setReceipt(from Group, r receipt, now int64) {
 	key := inboxKeys + string(from)
 	if _, known := d.Get(key); !known {
 		d.addCount(now)
 	}
-	d.set(key, wire.Encode(&receipt{number, d.Header.Requests.Age, bounced}))
+	r.Age = d.Header.Requests.Age
+	d.set(key, wire.Encode(&r))
 }
 
 // HoldLetters lets no letter leave or arrive until a time. Zero ends the hold.

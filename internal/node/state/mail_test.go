@@ -199,7 +199,7 @@ func TestNewLettersTakeTurnsWithALongRoundOfRetries(t *testing.T) {
 		return order
 	}
 	sender.apply(now, sending(to, "1"), sending(to, "2"), sending(to, "3"), sending(to, "4"))
-	for i := range int64(heldAttempts + 1) {
+	for i := range int64(4 * (heldAttempts + 1)) {
 		sender.tend(now + i*holdFor)
 		drain(now + i*holdFor)
 	}

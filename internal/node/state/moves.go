@@ -37,7 +37,9 @@ func (d *Draft) LogMove(m Move) {
 	d.logMove(m)
 }
 
-func (d *Draft) logMove(m Move) { d.set(moveKeys+bigEndian(d.Header.Moves%movesKept), wire.Encode(&m)) }
+func (d *Draft) logMove(m Move) {
+	d.set(moveKeys+bigEndian(uint64(d.Header.Moves%movesKept)), wire.Encode(&m))
+}
 
 // Moves gives the latest changes of owner, in no order.
 func Moves(header *Header, keys Keys) []Move {

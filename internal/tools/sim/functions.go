@@ -18,6 +18,8 @@ type argument struct {
 	Lat    int64   `json:"lat,omitempty"`
 	Tag    int     `json:"tag,omitempty"` // see durable.go
 	Limit  int     `json:"limit,omitempty"`
+	From   int     `json:"from,omitempty"` // of a migration
+	To     int     `json:"to,omitempty"`
 	Value  *string `json:"value,omitempty"`
 	Old    *string `json:"old,omitempty"`
 	New    *string `json:"new,omitempty"`

@@ -53,19 +53,18 @@ var postMethods = map[string]method{
 		if left < 0 || c.Caller != (call.Caller{Kind: call.FromTimer, ID: c.arg.Key}) {
 			c.add("wrong/a timer fired too often, or after it was cancelled", 1)
 		}
-		// A timer that fires while the cluster's time is days ahead repeats only after those days, so this is its last time.
-		if ahead := c.Now.UnixMilli() > c.world.wallMillis()+1000; (left <= 0 || ahead) && c.arg.N > 1 {
+		if left <= 0 && c.arg.N > 1 {
 			c.setCount("due/"+c.arg.Key, 0)
 			c.emit(function.Effect{Op: function.CancelTimer, Key: c.arg.Key})
 		}
 		c.world.post.woke(c.Group.Name, "due/"+c.arg.Key)
 	})},
 	"beat": {true, current(func(c *invocation) {
-		c.setCount("first beat", c.Now.UnixMilli()+c.arg.Lat)
-		c.emit(function.Effect{Op: function.SetTimer, Key: "beat", Method: "tick", Value: c.Argument, At: c.Now.UnixMilli() + c.arg.Lat, N: c.arg.Lat})
+		c.setCount("first beat", c.now()+c.arg.Lat)
+		c.emit(function.Effect{Op: function.SetTimer, Key: "beat", Method: "tick", Value: c.Argument, At: c.now() + c.arg.Lat, N: c.arg.Lat})
 	})},
 	"tick": {true, refusing(func(c *invocation) {
-		if c.add("ticks", 1+c.SkippedTicks) != (c.Now.UnixMilli()-c.count("first beat"))/c.arg.Lat+1 {
+		if c.add("ticks", 1+c.SkippedTicks) != (c.now()-c.count("first beat"))/c.arg.Lat+1 {
 			c.add("wrong/a repeating timer has lost count of its ticks", 1)
 		}
 	})},
@@ -78,6 +77,9 @@ var postMethods = map[string]method{
 		c.emit(function.Effect{Op: function.Put, Key: "lease/" + c.arg.Key, Value: []byte("held"), At: c.world.wallMillis() + c.arg.Lat})
 	})},
 	function.MigrateMethod: {true, func(c *invocation) object {
+		if c.arg.From == c.arg.To {
+			c.add("wrong/a migration ran twice", 1)
+		}
 		c.put("release", c.Code.Module)
 		c.world.stats["migrations"]++
 		return object{}

@@ -76,10 +76,13 @@ func (r *runner) run(inv *function.Invocation) function.Outcome {
 		c.tag(result)
 	}
 	r.tracef(r.Name, "runs %s %s %.80s: %.80s", inv.Group, inv.Method, inv.Argument, encode(result))
-	if result == nil {
-		return function.Outcome{Err: call.Errorf(call.FunctionError, "refused")}
+	if c.overruns {
+		return function.Outcome{Err: call.Errorf(call.Overloaded, "it ran for too long"), Overran: true}
 	}
-	return function.Outcome{Result: encode(result), Effects: c.effects, Shareable: !c.personal}
+	if result == nil {
+		return function.Outcome{Err: call.Errorf(call.FunctionError, "refused"), Observed: c.observed}
+	}
+	return function.Outcome{Result: encode(result), Effects: c.effects, Shareable: !c.personal, Observed: c.observed}
 }
 
 func encode(value any) []byte {
@@ -98,6 +101,13 @@ type invocation struct {
 	effects []function.Effect
 
 	personal bool
+	observed int64
+	overruns bool // the limit on its time
+}
+
+func (c *invocation) now() int64 {
+	c.observed = c.Now.UnixMilli()
+	return c.observed
 }
 
 func (c *invocation) caller() call.Caller {

@@ -1,0 +1,84 @@
+package groups
+
+import (
+	"maps"
+	"time"
+
+	"tagalong/internal/node/state"
+)
+
+const (
+	maxDeliveries = 32 // to different groups at once, from one
+	// Letters may breed faster than they run. With so many under way, a node's groups send one at a time, and then wait for their next wake.
+	manyDeliveries, mostDeliveries = 256, 1024
+	mostToOne                      = mostDeliveries / 8
+
+	silentFor, mostSilent = time.Minute, 1 << 16
+)
+
+// deliveries shares out the attempts that a node may have under way.
+//
+// One at a receiver that is out keeps its place for seconds. So no receiver gets more than a part of the places. One that has
+// left an attempt unanswered is silent until it answers: it gets one attempt at a time, from places that the others don't need.
+type deliveries struct {
+	usual, toSilent int
+	to              map[state.Group]int
+	silentUntil     map[state.Group]time.Duration
+	tidyAt          time.Duration
+}
+
+func newDeliveries() deliveries {
+	return deliveries{to: map[state.Group]int{}, silentUntil: map[state.Group]time.Duration{}}
+}
+
+func (d *deliveries) silent(to state.Group, now time.Duration) bool { return now < d.silentUntil[to] }
+
+// roomFor reports whether a group that has attempts under way at some receivers may begin one at another that isn't silent.
+func (d *deliveries) roomFor(delivering []state.Group, now time.Duration) bool {
+	usual := 0
+	for _, to := range delivering {
+		if !d.silent(to, now) {
+			usual++
+		}
+	}
+	if usual == 0 {
+		return d.usual < mostDeliveries
+	}
+	return usual < maxDeliveries && d.usual < manyDeliveries
+}
+
+func (d *deliveries) roomAt(to state.Group, now time.Duration) bool {
+	if d.silent(to, now) {
+		return d.to[to] == 0 && d.toSilent < mostDeliveries
+	}
+	return d.to[to] < mostToOne
+}
+
+// begin takes a place, and gives what frees it.
+func (d *deliveries) begin(to state.Group, now time.Duration) (end func()) {
+	places := &d.usual
+	if d.silent(to, now) {
+		places = &d.toSilent
+	}
+	*places++
+	d.to[to]++
+	return func() {
+		*places--
+		if d.to[to]--; d.to[to] == 0 {
+			delete(d.to, to)
+		}
+	}
+}
+
+// note takes in whether a receiver has given an attempt an outcome.
+func (d *deliveries) note(to state.Group, heard bool, now time.Duration) {
+	if now >= d.tidyAt {
+		d.tidyAt = now + silentFor
+		maps.DeleteFunc(d.silentUntil, func(_ state.Group, until time.Duration) bool { return now >= until })
+	}
+	if heard {
+		delete(d.silentUntil, to)
+	} else if len(d.silentUntil) < mostSilent {
+		d.silentUntil[to] = now + silentFor
+	}
+}

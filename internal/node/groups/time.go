@@ -1,0 +1,102 @@
+package groups
+
+import (
+	"encoding/binary"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/invoke"
+	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+)
+
+// timeOf is the time at which a group's next call runs.
+func (s *Server) timeOf(g *group) time.Time {
+	clock := s.Health.Time()
+	now := clock
+	// A read comes before the slow write that it doesn't see, so it can't have a later time.
+	if g.running && g.Header.Level == call.Strict && g.runningAt.Before(now) && !mutant.On("a read's time passes that of a slow write") {
+		now = g.runningAt
+	}
+	if floor := g.Header.Time; floor > now.UnixMilli() && g.Header.Now(clock.UnixMilli()) >= floor {
+		return time.UnixMilli(floor)
+	}
+	return now
+}
+
+// try runs a job within the turn, at the group's time, unless it is slow.
+func (s *Server) try(g *group, job *invoke.Job) (function.Outcome, bool) {
+	if job.Now.IsZero() {
+		job.Now = s.timeOf(g)
+	}
+	job.MeetsEnds = g.Header.Wake != 0 && g.Header.Wake <= job.Now.UnixMilli()
+	return s.invoker.Try(job, g.Keys())
+}
+
+// keepTime stores the time that a run without effects has observed, so that its answer holds at any later owner.
+// If it can't, it answers or keeps the call, and reports false.
+func (s *Server) keepTime(g *group, c *route.Call, job *invoke.Job, observed int64) bool {
+	clock := s.Health.Time().UnixMilli()
+	linearizable := g.Header.Level == call.Strict || g.Header.Level == call.Bounded && job.Write
+	if observed == 0 || !linearizable || observed <= g.Header.Time && !g.Header.Ahead(clock) || mutant.On("a read keeps its time to itself") {
+		return true
+	}
+	if !s.mayCommit(g, c) {
+		return false
+	}
+	d := g.Draft()
+	d.Reach(observed, clock)
+	g.Write(d.Header, d.Changes(), nil)
+	s.table.ReleaseDraft(d)
+	return true
+}
+
+// rewinder finds the groups that sleep because this node's clock was ahead, in this run or an earlier one.
+type rewinder struct {
+	latest    int64 // the clock, at its furthest when a group with work to come was stored
+	rewinding bool
+}
+
+var latestKey = keyspace.Clock.Key("latest")
+
+func (s *Server) openRewinder() {
+	value, _ := s.Disk.Get(latestKey)
+	s.rewinder.latest, _ = binary.Varint(value)
+}
+
+func (s *Server) setLatest(now int64) {
+	s.rewinder.latest = now
+	s.Disk.Set(latestKey, binary.AppendVarint(nil, now))
+}
+
+// noteTime follows the storing of a seat.
+func (s *Server) noteTime(r *core.Replica) {
+	if r.Header.Wake == 0 || r.Header.Time == 0 {
+		return
+	}
+	if now := s.Health.Time().UnixMilli(); now > s.rewinder.latest+state.ClockSlack {
+		s.setLatest(now)
+	}
+}
+
+func (s *Server) tickRewinder() {
+	now := s.Health.Time().UnixMilli()
+	if s.rewinder.rewinding || now >= s.rewinder.latest-state.ClockSlack || !s.Health.TimeKnown() {
+		return
+	}
+	s.rewinder.rewinding = true
+	latest := s.rewinder.latest
+	s.sweeps = append(s.sweeps, &sweep{
+		atOnce: auditsAtOnce, start: s.audit,
+		pick: func(_ state.Group, seat *core.Seat) bool { return seat.Header.Wake != 0 && seat.Header.Ahead(now) },
+		end: func() {
+			if s.rewinder.rewinding = false; s.rewinder.latest == latest {
+				s.setLatest(now)
+			}
+		},
+	})
+}

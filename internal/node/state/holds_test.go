@@ -1,0 +1,52 @@
+package state
+
+import "testing"
+
+func TestEachFailingLetterHoldsUpThoseBehindIt(t *testing.T) {
+	const to, step = Group("f/a"), 50
+	for _, retries := range []bool{false, true} {
+		sender, firstFailure := newReplica(), map[string]int64{}
+		sender.apply(year2030, sending(to, "bad"), sending(to, "worse"), sending(to, "good"))
+		for now := int64(year2030); NextReceiver(sender.keys, "") != ""; now += step {
+			// An operator's retry begins a round from the first letter, in the middle of the second's hold.
+			if since, failed := firstFailure["worse"]; retries && failed && now == since+20*step {
+				sender.change(0, func(d *Draft) { d.Retry(func(Failed) bool { return true }, now) })
+			}
+			sender.tend(now)
+			for a := NextAttempt(sender.keys, to); a != nil; a = NextAttempt(sender.keys, to) {
+				name, bounce := string(a.Letter.Argument), &Bounce{Cause: "no", Version: 1}
+				if a.Letter.Failure == nil {
+					for earlier, since := range firstFailure {
+						if now-since < holdFor {
+							t.Fatalf("with retries %v, %q passes %q after %d ms", retries, name, earlier, now-since)
+						}
+					}
+					firstFailure[name] = now
+				}
+				if name == "good" {
+					bounce = nil
+				}
+				sender.change(0, func(d *Draft) { d.Conclude(a, bounce, now) })
+			}
+			if now > year2030+3*holdFor {
+				t.Fatalf("with retries %v, the good letter is never sent", retries)
+			}
+		}
+	}
+}
+
+func TestLongFailingRunsCountTowardAHold(t *testing.T) {
+	const to, run = Group("f/a"), 10_000
+	sender, now := newReplica(), int64(year2030)
+	sender.apply(now, sending(to, "endless"), sending(to, "good"))
+	for ; now < year2030+2*holdFor; now += 100 {
+		sender.tend(now)
+		if a := NextAttempt(sender.keys, to); a != nil && string(a.Letter.Argument) == "good" {
+			return
+		} else if a != nil {
+			now += run
+			sender.change(0, func(d *Draft) { d.Conclude(a, &Bounce{Cause: "too long", Version: 1, Overran: true}, now) })
+		}
+	}
+	t.Error("the good letter still waits")
+}
