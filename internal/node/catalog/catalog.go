@@ -41,22 +41,6 @@ func (e *entry) Code(c *wire.Coder) {
 	wire.Bytes(c, &e.Value)
 }
 
-type pull struct{ Since uint64 }
-
-func (*pull) Kind() wire.Kind      { return wire.Pull }
-func (p *pull) Code(c *wire.Coder) { wire.Uint(c, &p.Since) }
-
-type changes struct {
-	Since   uint64
-	Entries []entry
-}
-
-func (*changes) Kind() wire.Kind { return wire.Changes }
-func (m *changes) Code(c *wire.Coder) {
-	wire.Uint(c, &m.Since)
-	wire.Slice(c, &m.Entries)
-}
-
 // Catalog is one node's copy.
 type Catalog struct {
 	*turn.Turns
@@ -83,6 +67,7 @@ type Catalog struct {
 	versions       map[string]uint64 // of the entries, by name
 
 	written         turn.Mark
+	staged          changes // pages that await the rest
 	pullAt, pollAt  time.Duration
 	refreshing      bool
 	refreshes       uint64 // reads of the root begun
@@ -126,37 +111,8 @@ func Open(router *route.Router, self member.Profile, seeds []member.Profile) (*C
 	return k, nil
 }
 
-func (k *Catalog) pullFrom(peer member.ID, _ uint64) {
-	if now := k.Now(); now >= k.pullAt && k.Links.Started() {
-		k.pullAt = now + pullEvery
-		k.Links.Send(peer, &pull{k.Links.CatalogVersion})
-	}
-}
-
-func (k *Catalog) onPull(from frames.Sender, p *pull) {
-	first, _ := slices.BinarySearchFunc(k.entries, p.Since+1, func(e entry, v uint64) int { return cmp.Compare(e.Version, v) })
-	k.Links.Send(from.ID, &changes{p.Since, k.entries[first:]})
-}
-
-func (k *Catalog) apply(m *changes) {
-	if m.Since > k.Links.CatalogVersion {
-		return
-	}
-	news := slices.DeleteFunc(m.Entries, func(e entry) bool { return e.Version <= k.Links.CatalogVersion })
-	if len(news) == 0 {
-		return
-	}
-	for i := range news {
-		k.Disk.Set(keyspace.Catalog.Key(news[i].Name), wire.Encode(&news[i]))
-	}
-	k.written = k.Dirty()
-	k.add(news)
-	k.pullAt = 0
-	k.checkMembership()
-}
-
 func (k *Catalog) add(news []entry) {
-	slices.SortFunc(news, func(a, b entry) int { return cmp.Compare(a.Version, b.Version) })
+	slices.SortFunc(news, byVersion)
 	for _, e := range news {
 		k.versions[e.Name], k.Links.CatalogVersion = e.Version, e.Version
 		switch e.Name[:min(1, len(e.Name))] {
@@ -174,7 +130,7 @@ func (k *Catalog) add(news []entry) {
 			}
 		}
 	}
-	k.entries = append(slices.DeleteFunc(k.entries, func(e entry) bool { return k.versions[e.Name] != e.Version }), news...)
+	k.entries = slices.DeleteFunc(append(k.entries, news...), func(e entry) bool { return k.versions[e.Name] != e.Version })
 	k.findLeastAllowance()
 }
 
@@ -225,13 +181,17 @@ func (k *Catalog) RefreshWithin(timeout time.Duration, done func(*call.Error)) {
 	}
 	k.refreshing = true
 	k.refreshes++
-	c := &route.Call{Group: directory.Root, Method: sinceMethod, Argument: toJSON(k.Links.CatalogVersion)}
+	c := &route.Call{Group: directory.Root, Method: sinceMethod, Argument: toJSON(k.received())}
 	k.router.Send(c, route.Options{Timeout: 2 * time.Second}, func(a *route.Answer) {
-		if m := new(changes); a.Err == nil && wire.Decode(a.Result, m) == nil {
+		m := new(changes)
+		if a.Err == nil && wire.Decode(a.Result, m) == nil {
 			k.apply(m)
 		}
-		k.endRefreshes(a.Err, func(r refresh) bool { return r.read <= k.refreshes })
-		if k.refreshing = false; len(k.awaiting) > 0 {
+		morePages := k.Links.CatalogVersion < m.Head
+		if !morePages {
+			k.endRefreshes(a.Err, func(r refresh) bool { return r.read <= k.refreshes })
+		}
+		if k.refreshing = false; morePages || len(k.awaiting) > 0 {
 			k.Refresh(nil)
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
@@ -131,12 +132,13 @@ func decodeEntry(stored []byte) (e entry) {
 }
 
 func (r root) since(version uint64) function.Outcome {
-	reply, damaged := changes{Since: version}, false
+	var news []entry
+	damaged := false
 	if r.head() > version {
 		r.Scan(entryKeys, "", func(_, stored []byte) bool {
 			e := decodeEntry(stored)
 			if e.Version > version {
-				reply.Entries = append(reply.Entries, e)
+				news = append(news, e)
 			}
 			damaged = e.Version == 0
 			return !damaged
@@ -145,7 +147,8 @@ func (r root) since(version uint64) function.Outcome {
 	if damaged {
 		return damagedRoot()
 	}
-	return function.Outcome{Result: wire.Encode(&reply)}
+	slices.SortFunc(news, byVersion)
+	return function.Outcome{Result: wire.Encode(pageOf(version, r.head(), news))}
 }
 
 func damagedRoot() function.Outcome {

@@ -129,7 +129,11 @@ func (n *Network) Learn(name, address string) { n.peer(name).address = address }
 // Send queues a frame for the end of the turn.
 func (n *Network) Send(name string, lane env.Lane, frame []byte) {
 	l := &n.peer(name).links[lane]
-	if *l.peer.cutTo != 0 || len(frame) > env.MaxFrameBytes || !n.hasRoom(l) {
+	if len(frame) > env.MaxFrameBytes {
+		n.cfg.Log.Error("dropped a frame that is over the limit", "peer", name, "bytes", len(frame))
+		return
+	}
+	if *l.peer.cutTo != 0 || !n.hasRoom(l) {
 		return
 	}
 	h := header{length: len(frame)}
