@@ -180,6 +180,9 @@ func (w *web) call(ctx context.Context, base string, req *call.Request) (reply c
 func exchange[T any](ctx context.Context, w *web, method, address string, in any) (out T, _ error) {
 	body, raw := in.([]byte)
 	header := http.Header{"Content-Type": {"application/octet-stream"}}
+	if barrier := schema.BarrierIn(ctx); barrier != 0 {
+		header.Set(schema.Barrier, strconv.FormatUint(barrier, 10))
+	}
 	if !raw && in != nil {
 		var err error
 		if body, err = json.Marshal(in); err != nil {

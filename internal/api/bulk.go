@@ -9,19 +9,19 @@ import (
 	"tagalong/internal/service"
 )
 
-// bulkWork is what a bulk endpoint does for one group. Hold is the request's parameter.
-type bulkWork func(n service.Node, item schema.BulkItem, hold time.Duration, done func(archive []byte, err *call.Error))
+// bulkWork is what a bulk endpoint does for one group. Hold and barrier are the request's.
+type bulkWork func(n service.Node, item schema.BulkItem, hold time.Duration, barrier uint64, done func(archive []byte, err *call.Error))
 
-func bulkExport(n service.Node, item schema.BulkItem, _ time.Duration, done func([]byte, *call.Error)) {
+func bulkExport(n service.Node, item schema.BulkItem, _ time.Duration, _ uint64, done func([]byte, *call.Error)) {
 	n.BulkExport(item.Group, done)
 }
 
-func bulkImport(n service.Node, item schema.BulkItem, hold time.Duration, done func([]byte, *call.Error)) {
-	n.BulkImport(item.Group, item.Archive, hold, func(err *call.Error) { done(nil, err) })
+func bulkImport(n service.Node, item schema.BulkItem, hold time.Duration, barrier uint64, done func([]byte, *call.Error)) {
+	n.Under(barrier).BulkImport(item.Group, item.Archive, hold, func(err *call.Error) { done(nil, err) })
 }
 
-func bulkHold(n service.Node, item schema.BulkItem, hold time.Duration, done func([]byte, *call.Error)) {
-	n.BulkHold(item.Group, hold, func(err *call.Error) { done(nil, err) })
+func bulkHold(n service.Node, item schema.BulkItem, hold time.Duration, barrier uint64, done func([]byte, *call.Error)) {
+	n.Under(barrier).BulkHold(item.Group, hold, func(err *call.Error) { done(nil, err) })
 }
 
 // inBulk serves an endpoint that works on many groups, each of which may take so many bytes to answer.
@@ -39,10 +39,11 @@ func (s *Server) inBulk(work bulkWork, answerBytes int) func(*exchange) *call.Er
 		if err != nil {
 			return err
 		}
-		items, err = Ask(x.Context(), s, func(n service.Node, done func([]schema.BulkItem, *call.Error)) {
+		barrier := x.barrier()
+		finished, err := Ask(x.Context(), s, func(n service.Node, done func([]schema.BulkItem, *call.Error)) {
 			finished, left := make([]schema.BulkItem, 0, len(items)), len(items)
 			for _, item := range items {
-				work(n, item, time.Duration(holdMs)*time.Millisecond, func(archive []byte, err *call.Error) {
+				work(n, item, time.Duration(holdMs)*time.Millisecond, barrier, func(archive []byte, err *call.Error) {
 					if err == nil {
 						finished = append(finished, schema.BulkItem{Group: item.Group, Archive: slices.Clone(archive)}) // it is part of a frame
 					}
@@ -55,7 +56,7 @@ func (s *Server) inBulk(work bulkWork, answerBytes int) func(*exchange) *call.Er
 		if err != nil {
 			return err
 		}
-		return x.sendBytes("application/octet-stream", schema.AppendBulk(nil, items))
+		return x.sendBytes("application/octet-stream", schema.AppendBulk(nil, finished))
 	}
 }
 

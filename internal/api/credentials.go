@@ -36,6 +36,9 @@ func (s *Server) setPlayerSettings(x *exchange) *call.Error {
 	}
 	for {
 		stored, failure := s.setting(x, playersSetting)
+		if failure == nil {
+			failure = s.readRoot(x) // so the request was still good when it saw what it replaces
+		}
 		if failure != nil {
 			return failure
 		}
@@ -43,7 +46,10 @@ func (s *Server) setPlayerSettings(x *exchange) *call.Error {
 		if !replace {
 			old = s.decodeSettings(stored)
 		}
-		settings, err := update.Apply(x.Context(), old)
+		settings, err := update.Merge(old)
+		if err == nil && x.barrier() == 0 { // a backup's keys were checked when they were set, and the login service may be down
+			err = players.CheckKeys(x.Context(), settings, old)
+		}
 		if err != nil {
 			return call.Errorf(call.BadRequest, "%v", err)
 		}
@@ -52,9 +58,6 @@ func (s *Server) setPlayerSettings(x *exchange) *call.Error {
 		})
 		if failure == nil || failure.Code != call.Conflict || failure.MaybeApplied {
 			return x.send(players.WithDefaults(settings), failure)
-		}
-		if err := s.readRoot(x); err != nil {
-			return err
 		}
 	}
 }

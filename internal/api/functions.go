@@ -29,7 +29,16 @@ func (s *Server) deploy(x *exchange) *call.Error {
 	if err != nil {
 		return err
 	}
-	return x.send(s.cfg.Host.Deploy(x.Context(), name, 0, module, x.URL.Query().Get("export")))
+	var version uint64
+	if x.barrier() != 0 { // so that however late it reaches the root, it can't undo a deploy that follows its step
+		if version, err = Look(x.Context(), s, func(n service.Node) uint64 { return nextVersion(n.Functions(), name) }); err == nil {
+			err = s.readRoot(x)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return x.send(s.cfg.Host.Deploy(x.Context(), name, version, module, x.URL.Query().Get("export")))
 }
 
 func (s *Server) rollBack(x *exchange) *call.Error {

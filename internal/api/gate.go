@@ -11,7 +11,7 @@ import (
 // A node's copy of the catalog and the credentials may be old, however well the node is: it may just have been started or resumed.
 // So an operator's request first reads the root, and nothing is refused on the copy's word alone.
 
-// readRoot lets a request go on only with all that the root held when it came, and only if its token is good by that.
+// readRoot lets a request go on only with all that the root held when it came, and only if its token and its barrier are good by that.
 func (s *Server) readRoot(x *exchange) *call.Error {
 	timeout, err := x.timeout()
 	if err != nil {
@@ -32,7 +32,10 @@ func (s *Server) readRoot(x *exchange) *call.Error {
 		}
 		return call.Errorf(code, "the root is out of reach of %s, so nothing was changed: %v", s.cfg.Self.Name, unread)
 	}
-	return s.lapsed(&x.who.grant)
+	if err := s.lapsed(&x.who.grant); err != nil {
+		return err
+	}
+	return s.checkBarrier(x)
 }
 
 // unlessNews gives a check's refusal only if it still stands after a read of the root. It may block.

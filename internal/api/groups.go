@@ -73,8 +73,8 @@ func (s *Server) holdMessages(x *exchange, group call.Group) *call.Error {
 	if body.ForMs < 0 || body.ForMs > call.MaxHold.Milliseconds() {
 		return call.Errorf(call.BadRequest, `the body must give "for_ms": from 0 to %d`, call.MaxHold.Milliseconds())
 	}
-	d := time.Duration(body.ForMs) * time.Millisecond
-	return x.send(body, s.Order(x.Context(), func(n service.Node, done func(*call.Error)) { n.HoldMessages(group, d, done) }))
+	d, barrier := time.Duration(body.ForMs)*time.Millisecond, x.barrier()
+	return x.send(body, s.Order(x.Context(), func(n service.Node, done func(*call.Error)) { n.Under(barrier).HoldMessages(group, d, done) }))
 }
 
 func (s *Server) listGroups(x *exchange) *call.Error {

@@ -20,11 +20,12 @@ func (s *Server) importGroup(x *exchange, group call.Group) *call.Error {
 		return err
 	}
 	x.limitReading(room)
+	barrier := x.barrier()
 	hand := func(part []byte) *call.Error {
 		if err := s.lapsed(&x.who.grant); err != nil {
 			return err
 		}
-		return s.Order(x.Context(), func(n service.Node, done func(*call.Error)) { n.Import(group, part, done) })
+		return s.Order(x.Context(), func(n service.Node, done func(*call.Error)) { n.Under(barrier).Import(group, part, done) })
 	}
 	waiting := spool{dir: s.cfg.SpoolDir}
 	defer waiting.close()

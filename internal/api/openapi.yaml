@@ -270,6 +270,21 @@ paths:
       responses:
         "200": {description: For how long., content: {application/json: {schema: {$ref: "#/components/schemas/Hold"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/barrier:
+    post:
+      operationId: raiseBarrier
+      tags: [admin]
+      summary: Begin a step of a restore. Its requests carry the barrier as Tagalong-Barrier, and get 409 once the step is over.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [restore, step], properties: {restore: {type: string}, step: {type: integer, minimum: 1}}}
+      responses:
+        "200":
+          description: The step's barrier.
+          content: {application/json: {schema: {type: object, required: [barrier], properties: {barrier: {type: integer}}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/functions:
     get:
       operationId: listFunctions

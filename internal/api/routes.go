@@ -74,6 +74,7 @@ func (s *Server) endpoints() []route {
 		at("POST /v1/bulk/hold", adminOnly, s.inBulk(bulkHold, 0)),
 		at("GET /v1/failed", adminOnly, s.listFailing),
 		at("POST /v1/keep-counts", adminOnly, s.keepCounts),
+		at("POST /v1/barrier", adminOnly, s.raiseBarrier),
 
 		at("GET /v1/functions", adminOnly, s.listFunctions),
 		at("PUT /v1/functions/{function}", adminOnly, s.deploy),

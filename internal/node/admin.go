@@ -2,7 +2,6 @@ package node
 
 import (
 	"encoding/json"
-	"slices"
 	"strings"
 	"time"
 
@@ -16,10 +15,7 @@ import (
 	"tagalong/internal/wire"
 )
 
-const (
-	adminTimeout   = 20 * time.Second // for operations that may copy a whole group
-	installTimeout = 5 * time.Minute  // for an import of any size
-)
+const adminTimeout = 20 * time.Second // for operations that may copy a whole group
 
 // manage sends an operator's call to a group of a deployed function.
 func (n *Node) manage(group call.Group, c *route.Call, options route.Options, done func(*route.Answer)) {
@@ -111,72 +107,6 @@ func (n *Node) ContinueExport(group call.Group, previous []byte, done func([]byt
 func (n *Node) export(group call.Group, after []byte, done func([]byte, *call.Error)) {
 	c := &route.Call{Op: route.Export, Argument: after}
 	n.manage(group, c, route.Options{Timeout: adminTimeout}, func(a *route.Answer) { done(a.Result, a.Err) })
-}
-
-// Import implements service.Node.
-func (n *Node) Import(group call.Group, data []byte, done func(*call.Error)) {
-	part, err := parsePart(group, data)
-	if err != nil {
-		done(err)
-		return
-	}
-	n.importPart(group, data, part, route.Options{Timeout: adminTimeout, Create: part.Level, Seats: n.seatsAtHome(part), Writes: true}, done)
-}
-
-func parsePart(group call.Group, data []byte) (*state.Archive, *call.Error) {
-	part, err := state.ParsePart(data)
-	if err != nil {
-		return nil, call.Errorf(call.BadRequest, "%v", err)
-	}
-	if part.Function != "" && part.Function != group.Function {
-		return nil, call.Errorf(call.Conflict, "the archive holds state of the function %q, not of %q", part.Function, group.Function)
-	}
-	return part, nil
-}
-
-func (n *Node) importPart(group call.Group, data []byte, part *state.Archive, options route.Options, done func(*call.Error)) {
-	writer := func() uint64 { return part.WriterAmong(n.catalog.Versions(group.Function)) }
-	send := func(unread *call.Error) {
-		if unread != nil {
-			done(unread)
-			return
-		}
-		if len(part.Keys) > 0 && part.NamesNoWriter() && slices.ContainsFunc(n.catalog.Versions(group.Function), function.Deployment.Migrates) {
-			done(new(*function.ErrMayBeMigrated))
-			return
-		}
-		c := &route.Call{Op: route.Import, Argument: data, FunctionVersion: writer(), ID: state.NewRequestID(n.Time().UnixMilli(), n.mesh.Rand), Lazy: options.Bulk}
-		d := n.catalog.Current(group.Function)
-		if part.HandedOver && d != nil && d.Manifest.Level != part.Level {
-			options.Create = 0
-		}
-		n.manage(group, c, options, func(a *route.Answer) {
-			if a.Absent && options.Create == 0 {
-				a.Err = call.Errorf(call.Conflict, "the archive is of a %s group, and %q is %s: `tagalong create` the group first if you mean it", part.Level, d.Name, d.Manifest.Level)
-			}
-			if a.Err != nil || len(a.Result) == 0 {
-				done(a.Err)
-				return
-			}
-			// Nothing can undo the import now. The wait only spares the caller's next request.
-			n.manage(group, &route.Call{Op: route.Touch}, route.Options{Timeout: installTimeout}, func(*route.Answer) { done(nil) })
-		})
-	}
-	if part.HandedOver || part.WriterVersion != 0 && writer() == 0 { // this node may have yet to hear of that level, or that code
-		n.catalog.Refresh(send)
-	} else {
-		send(nil)
-	}
-}
-
-// HoldMessages implements service.Node.
-func (n *Node) HoldMessages(group call.Group, d time.Duration, done func(*call.Error)) {
-	n.hold(group, d, route.Options{Writes: true}, done)
-}
-
-func (n *Node) hold(group call.Group, d time.Duration, options route.Options, done func(*call.Error)) {
-	c := &route.Call{Op: route.Hold, Count: uint64(d.Milliseconds()), ID: state.NewRequestID(n.Time().UnixMilli(), n.mesh.Rand), Lazy: options.Bulk}
-	n.manage(group, c, options, func(a *route.Answer) { done(a.Err) })
 }
 
 // Deploy implements service.Node.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -93,6 +94,7 @@ func (n *Node) newTrip() *trip {
 }
 
 func (t *trip) start() {
+	t.call.Began = cmp.Or(t.call.Began, t.node.mesh.Links.CatalogVersion) // it may wait for a copy before it is sent
 	if !t.node.copies.Has(t.group) || t.call.Order.CallOff {
 		t.toOwner()
 		return

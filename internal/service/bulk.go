@@ -1,10 +1,6 @@
 package service
 
-import (
-	"time"
-
-	"tagalong/internal/call"
-)
+import "tagalong/internal/call"
 
 // MaxBulkGroupBytes bounds the groups that Bulk exports, so that an entry can have tens of thousands in flight.
 const MaxBulkGroupBytes = 16 << 10
@@ -13,8 +9,4 @@ const MaxBulkGroupBytes = 16 << 10
 type Bulk interface {
 	// BulkExport gives a whole archive, or TooLarge.
 	BulkExport(group call.Group, done func(archive []byte, err *call.Error))
-	// BulkImport takes an archive of one part. Unless hold is zero, the group's messages are first held for so long.
-	BulkImport(group call.Group, archive []byte, hold time.Duration, done func(*call.Error))
-	// BulkHold is HoldMessages.
-	BulkHold(group call.Group, d time.Duration, done func(*call.Error))
 }

@@ -13,6 +13,7 @@ import (
 type Node interface {
 	Failures
 	Bulk
+	Restores
 
 	// Call runs a method. It checks names, sizes and access.
 	Call(req call.Request, done func(call.Reply))

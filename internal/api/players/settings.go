@@ -24,8 +24,8 @@ func WithDefaults(s schema.Players) schema.Players {
 // Update changes the settings that it names. Null stands for a setting's default.
 type Update map[string]json.RawMessage
 
-// Apply gives the settings after an update, unless they would lock players out or let strangers in. It fetches new keys.
-func (u Update) Apply(ctx context.Context, old schema.Players) (schema.Players, error) {
+// Merge gives the settings after an update, unless they would lock players out or let strangers in.
+func (u Update) Merge(old schema.Players) (schema.Players, error) {
 	s := old
 	fields := fieldsOf(&s)
 	for _, name := range slices.Sorted(maps.Keys(u)) {
@@ -43,10 +43,7 @@ func (u Update) Apply(ctx context.Context, old schema.Players) (schema.Players, 
 	} else if u["jwks_url"] == nil && u["jwks"] != nil && len(s.JWKS) > 0 {
 		s.JWKSURL = ""
 	}
-	if err := check(s); err != nil || SameKeys(s, old) {
-		return s, err
-	}
-	return s, checkKeys(ctx, s)
+	return s, check(s)
 }
 
 func fieldsOf(s *schema.Players) map[string]func(json.RawMessage) error {
@@ -85,6 +82,14 @@ func check(s schema.Players) error {
 		return errors.New(`"jwks_url" must be https, or http on loopback`)
 	}
 	return nil
+}
+
+// CheckKeys fetches the keys of some settings, if they are new, and says why they won't do.
+func CheckKeys(ctx context.Context, s, old schema.Players) error {
+	if SameKeys(s, old) {
+		return nil
+	}
+	return checkKeys(ctx, s)
 }
 
 func checkKeys(ctx context.Context, s schema.Players) error {

@@ -73,6 +73,9 @@ func (s *Server) holdLetters(g *group, c *route.Call) {
 	} else {
 		d.HoldLetters(s.Health.Time().UnixMilli() + int64(c.Count))
 	}
+	if c.Restores {
+		d.Raise(state.Barrier{Version: c.Began})
+	}
 	// Recorded, or a late copy of this call could undo the release that followed it.
 	d.Record(c.ID, state.Record{Digest: state.Digest("", nil)})
 	s.commit(g, c, d, nil)

@@ -30,6 +30,9 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 		s.replyAfterRead(g, c, core.Linearizable, route.Refusal(call.Conflict, "%v", err))
 		return
 	}
+	if c.Restores {
+		d.Raise(state.Barrier{Version: c.Began, Imported: part.Next == ""})
+	}
 	var result []byte
 	if d.Header.Importing {
 		result = []byte("installing")

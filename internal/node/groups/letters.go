@@ -44,6 +44,7 @@ func (s *Server) deliver(g *group) {
 // attempt posts a letter once it is committed. If no outcome comes, the group's next wake makes the same attempt again.
 func (s *Server) attempt(g *group, a *state.Attempt) {
 	to, epoch := a.Letter.To, g.Header.Epoch
+	began := s.Links.CatalogVersion // before the read, which shows that no restore has held the group since
 	g.delivering = append(g.delivering, to)
 	g.Pins++
 	end := s.deliveries.begin(to, s.Now())
@@ -68,7 +69,7 @@ func (s *Server) attempt(g *group, a *state.Attempt) {
 		s.invoker.Resolve(to.Public(), "", call.Caller{}, call.DefaultTimeout, func(err *call.Error) {
 			switch {
 			case err == nil && deployed:
-				s.post(g.Group, a, func(bounce *state.Bounce, heard bool) {
+				s.post(g.Group, a, began, func(bounce *state.Bounce, heard bool) {
 					s.deliveries.note(to, heard, s.Now())
 					finish(bounce, heard)
 				})
@@ -87,11 +88,11 @@ func (s *Server) attempt(g *group, a *state.Attempt) {
 }
 
 // post calls a letter's receiver. Its answer's Result is empty if the letter has run, and otherwise a state.Bounce.
-func (s *Server) post(from state.Group, a *state.Attempt, done func(bounce *state.Bounce, heard bool)) {
+func (s *Server) post(from state.Group, a *state.Attempt, began uint64, done func(bounce *state.Bounce, heard bool)) {
 	d := s.catalog.Current(a.Letter.To.Public().Function)
 	c := &route.Call{
 		Group: a.Letter.To, Op: route.Deliver, Method: a.Letter.Method, Argument: a.Letter.Argument,
-		Caller: call.Caller{Kind: call.FromGroup, ID: string(from)}, Count: a.Number, FunctionVersion: d.Version,
+		Caller: call.Caller{Kind: call.FromGroup, ID: string(from)}, Count: a.Number, FunctionVersion: d.Version, Began: began,
 	}
 	if a.Passes && !mutant.On("letter passes those that a deploy has mended") {
 		c.FunctionVersion, c.OnlyThatVersion = min(a.Version, d.Version), true

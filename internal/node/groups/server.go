@@ -167,6 +167,9 @@ func (s *Server) serveOwned(g *group, c *route.Call) {
 		s.awaitImport(g, c)
 		return
 	}
+	if s.answerIfBarred(g, c) {
+		return
+	}
 	switch c.Op {
 	case route.Invoke, route.Deliver, route.Fire, route.Migrate:
 		s.invoke(g, c)

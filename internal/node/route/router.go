@@ -5,6 +5,7 @@
 package route
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -148,7 +149,7 @@ func (r *Router) SendIn(room *Room, c *Call, options Options, done func(*Answer)
 		e.deliver = func() { e.answered(&e.answer) }
 	}
 	e.router, e.call, e.options, e.done, e.began, e.route = r, *c, options, done, r.Now(), r.Route(c.Group)
-	e.call.Entry, e.call.Number, e.remembered = r.Self, r.number, e.route
+	e.call.Entry, e.call.Number, e.call.Began, e.remembered = r.Self, r.number, cmp.Or(c.Began, r.Links.CatalogVersion), e.route
 	if hint := options.Route; hint.Known() && (!e.route.Known() || hint.Epoch > e.route.Epoch) && r.namesMembers(hint) {
 		e.route = r.freshen(c.Group, hint)
 	}

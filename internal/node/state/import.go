@@ -27,10 +27,13 @@ func (p *importProgress) Code(c *wire.Coder) {
 	wire.String(c, &p.ClearFrom)
 }
 
-// wellFormedImport is wellFormed for the keys of an import.
+// wellFormedImport is wellFormed for the keys of an import or a restore.
 func wellFormedImport(key string, value []byte) bool {
 	if key == importKey {
 		return wire.Decode(value, new(importProgress)) == nil
+	}
+	if key == barrierKey {
+		return wire.Decode(value, new(Barrier)) == nil
 	}
 	return !strings.HasPrefix(key, stagedKeys) || wire.Decode(value, new(Archive)) == nil
 }

@@ -3,6 +3,7 @@ package operate
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -39,7 +40,8 @@ func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, overwrite boo
 	if _, err := file.Seek(0, io.SeekStart); err != nil {
 		return Restored{}, err
 	}
-	if err := c.restoreCatalog(ctx, backup, overwrite); err != nil {
+	deploys, err := c.planDeploys(ctx, backup, overwrite)
+	if err != nil {
 		return Restored{}, err
 	}
 	regionals, err := c.countRegionals(ctx)
@@ -50,11 +52,14 @@ func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, overwrite boo
 	if err != nil {
 		return Restored{}, err
 	}
-	r := &restore{Cluster: c, backup: backup, regionals: regionals, unsure: unsure, held: map[call.Group]bool{}, result: Restored{Summary: backup.summary}}
+	r := &restore{
+		Cluster: c, name: rand.Text(), backup: backup, regionals: regionals, unsure: unsure,
+		held: map[call.Group]bool{}, undeployed: map[string]error{}, result: Restored{Summary: backup.summary},
+	}
 	if unsure == Migrate {
 		r.result.MayMigrateAgain = inDoubt
 	}
-	if err := cmp.Or(r.run(ctx, file, overwrite), endKeeping()); err != nil {
+	if err := cmp.Or(r.run(ctx, file, deploys, overwrite), endKeeping()); err != nil {
 		return Restored{}, fmt.Errorf("%w; the restore is unfinished, so run it again with --overwrite", err)
 	}
 	r.result.Failed = r.list()
@@ -79,28 +84,36 @@ func check(file io.Reader) (_ *contents, inDoubt []call.Group, _ error) {
 }
 
 // A restore lets no message go until every group is in, since an import would undo what a message had done.
+// It raises a barrier between its stages, which fences off all that is in flight: calls, messages, and its own requests that it gave up on.
 type restore struct {
 	*Cluster
 	failures
-	backup    *contents
-	regionals int
-	unsure    Unsure
-	held      map[call.Group]bool
-	result    Restored
+	name       string
+	barriers   int // that it has raised
+	backup     *contents
+	regionals  int
+	unsure     Unsure
+	held       map[call.Group]bool
+	undeployed map[string]error // functions that can't be turned back
+	result     Restored
 }
 
-func (r *restore) run(ctx context.Context, file io.Reader, overwrite bool) error {
+func (r *restore) run(ctx context.Context, file io.Reader, deploys []client.Deployment, overwrite bool) error {
 	for _, f := range r.backup.summary.Failed {
 		r.add(f.Group, errors.New("the backup could not save it: "+f.Cause))
 	}
-	var quiet time.Time
+	ctx, err := r.raiseBarrier(ctx)
+	if err != nil {
+		return err
+	}
+	// Other functions' groups too, and before the deploys: their messages may be waiting for the backup's functions.
+	if ctx, err = r.holdAll(ctx); err != nil {
+		return err
+	}
+	if err := r.restoreCatalog(ctx, deploys); err != nil {
+		return err
+	}
 	if overwrite {
-		if err := r.holdAll(ctx); err != nil {
-			return err
-		}
-		if len(r.held) > 0 {
-			quiet = time.Now().Add(call.DefaultTimeout) // by when no node is still sending a message of the old state
-		}
 		if err := r.emptyNewer(ctx); err != nil {
 			return err
 		}
@@ -108,10 +121,17 @@ func (r *restore) run(ctx context.Context, file io.Reader, overwrite bool) error
 	if err := r.importAll(ctx, file); err != nil {
 		return err
 	}
-	for time.Now().Before(quiet) && pause(ctx) {
+	if ctx, err = r.raiseBarrier(ctx); err != nil {
+		return err
 	}
 	// A group that failed stays held: its mail no longer agrees with its peers'.
 	return r.holdEach(ctx, slices.DeleteFunc(slices.Collect(maps.Keys(r.held)), r.has), 0)
+}
+
+// raiseBarrier gives the context of the next stage.
+func (r *restore) raiseBarrier(ctx context.Context) (context.Context, error) {
+	r.barriers++
+	return Get(ctx, r.Cluster, func(a *client.Admin) (context.Context, error) { return a.RaiseBarrier(ctx, r.name, r.barriers) })
 }
 
 type step func(context.Context, *client.Admin, call.Group) error
@@ -169,12 +189,13 @@ func unlessGone(err error) error {
 	return err
 }
 
-// holdAll holds the messages of every group in the cluster. Until the last is held, a message may create another.
-func (r *restore) holdAll(ctx context.Context) error {
+// holdAll holds the messages of every group in the cluster, and gives the context of the next stage.
+// A message that left before its sender was held may create another group. One that does so after the last look meets the barrier.
+func (r *restore) holdAll(ctx context.Context) (context.Context, error) {
 	const maxLooks = 20
 	functions, err := r.Functions(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for range maxLooks {
 		var found []call.Group
@@ -186,12 +207,18 @@ func (r *restore) holdAll(ctx context.Context) error {
 				return nil
 			})
 			if err != nil {
-				return err
+				return nil, err
 			}
 		}
-		if err := r.holdEach(ctx, found, call.MaxHold); err != nil || len(found) == 0 {
-			return err
+		if len(found) == 0 {
+			break
+		}
+		if err := r.holdEach(ctx, found, call.MaxHold); err != nil {
+			return nil, err
+		}
+		if ctx, err = r.raiseBarrier(ctx); err != nil {
+			return nil, err
 		}
 	}
-	return nil // what is still being born is players' doing, and as if it came after the restore
+	return ctx, nil // what is still being born is players' doing, and as if it came after the restore
 }

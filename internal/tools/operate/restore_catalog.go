@@ -6,14 +6,15 @@ import (
 	"slices"
 
 	"tagalong/client"
+	"tagalong/internal/call"
 )
 
-func (c *Cluster) restoreCatalog(ctx context.Context, backup *contents, overwrite bool) error {
+// planDeploys says what a restore must deploy, or why it can't begin. It changes nothing.
+func (c *Cluster) planDeploys(ctx context.Context, backup *contents, overwrite bool) (deploys []client.Deployment, _ error) {
 	present, err := c.Functions(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	var deploys []client.Deployment
 	for _, f := range Latest(backup.Functions) {
 		have := versionsOf(present, f.Name)
 		if len(have) > 0 && !overwrite {
@@ -21,21 +22,33 @@ func (c *Cluster) restoreCatalog(ctx context.Context, backup *contents, overwrit
 				return fmt.Errorf("the cluster already has groups, such as %q: restore into a fresh one, or give --overwrite", f.Name+"/"+name)
 			})
 			if err != nil {
-				return err
+				return nil, err
 			}
 		}
 		missing, err := missingVersions(have, versionsOf(backup.Functions, f.Name))
 		if err != nil {
-			return err
+			return nil, err
 		}
 		deploys = append(deploys, missing...)
 	}
+	return deploys, nil
+}
+
+// restoreCatalog goes on past a function that the cluster refuses, as for a change of its level. Its groups are left as they are.
+func (r *restore) restoreCatalog(ctx context.Context, deploys []client.Deployment) error {
 	for _, d := range deploys {
-		if _, err := c.Deploy(ctx, d.Name, backup.modules[d.Code.Module], d.Code.Export); err != nil {
-			return fmt.Errorf("deploy version %d of %s: %w", d.Version, d.Name, err)
+		if r.undeployed[d.Name] != nil {
+			continue
+		}
+		if _, err := r.Deploy(ctx, d.Name, r.backup.modules[d.Code.Module], d.Code.Export); err != nil {
+			if err = fmt.Errorf("deploy version %d of %s: %w", d.Version, d.Name, err); client.CodeOf(err) != client.Conflict || maybeApplied(err) {
+				return err
+			}
+			r.undeployed[d.Name] = err
+			r.add(call.Group{Function: d.Name, Name: everyOther}, err)
 		}
 	}
-	return c.Do(ctx, func(a *client.Admin) error { return a.ReplacePlayers(ctx, backup.Players) })
+	return r.Do(ctx, func(a *client.Admin) error { return a.ReplacePlayers(ctx, r.backup.Players) })
 }
 
 func versionsOf(all []client.Deployment, name string) []client.Deployment {

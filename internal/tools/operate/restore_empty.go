@@ -12,9 +12,10 @@ import (
 
 // Why a group is left as it is.
 var (
-	errUnlisted  = errors.New("the backup could not list all of this function's groups, so this one may be older than it")
-	errInDoubt   = errors.New("messages may link it to the backup's groups, but the counts that would show it are forgotten, or lead to a group that failed: check what it holds")
-	errLastTrace = errors.New("its message counts lead to a group that is yet to be emptied")
+	errUnlisted   = errors.New("the backup could not list all of this function's groups, so this one may be older than it")
+	errUndeployed = errors.New("its function could not be turned back")
+	errInDoubt    = errors.New("messages may link it to the backup's groups, but the counts that would show it are forgotten, or lead to a group that failed: check what it holds")
+	errLastTrace  = errors.New("its message counts lead to a group that is yet to be emptied")
 )
 
 // ours reports whether the backup has a group's function.
@@ -29,6 +30,8 @@ func (r *restore) emptyNewer(ctx context.Context) error {
 		switch {
 		case !r.ours(g):
 			others = append(others, g)
+		case r.undeployed[g.Function] != nil:
+			r.add(g, errUndeployed)
 		case r.backup.groups[g] != 0, r.backup.deleted[g] != nil, r.has(g):
 		case r.has(call.Group{Function: g.Function, Name: everyOther}):
 			r.add(g, errUnlisted)

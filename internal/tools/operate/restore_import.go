@@ -55,7 +55,7 @@ func (im *importer) imports(ctx context.Context, hold time.Duration) *batches {
 }
 
 func (im *importer) put(ctx context.Context, g call.Group, state []byte) error {
-	archive, err := im.backup.prepare(g, state, im.unsure)
+	archive, err := im.prepare(g, state)
 	if err != nil {
 		return im.note(ctx, g, err)
 	}
@@ -71,7 +71,7 @@ func (im *importer) put(ctx context.Context, g call.Group, state []byte) error {
 }
 
 func (im *importer) putDeleted(ctx context.Context, g call.Group, state []byte) error {
-	remains, err := im.backup.prepare(g, state, Unasked)
+	remains, err := im.prepare(g, state)
 	if err != nil {
 		return im.note(ctx, g, err)
 	}
@@ -92,16 +92,20 @@ func (im *importer) singly(item client.BulkItem, take step) {
 }
 
 // prepare makes a saved group's archive fit for a restore.
-func (c *contents) prepare(g call.Group, state []byte, unsure Unsure) (*archives.Archive, error) {
+func (r *restore) prepare(g call.Group, state []byte) (*archives.Archive, error) {
+	if r.undeployed[g.Function] != nil {
+		return nil, errUndeployed
+	}
 	archive, err := archives.Parse(state)
 	if err != nil {
 		return nil, err
 	}
-	if !c.mayMigrateAgain(g, archive) {
-		unsure = Unasked
+	unsure := Unasked
+	if r.backup.mayMigrateAgain(g, archive) {
+		unsure = r.unsure
 	}
 	if archive.NamesNoWriter() {
-		unsure.settle(archive, versionsOf(c.Functions, g.Function))
+		unsure.settle(archive, versionsOf(r.backup.Functions, g.Function))
 	}
 	archive.Function, archive.Exact = g.Function, true
 	return archive, nil

@@ -1,0 +1,48 @@
+package groups
+
+import (
+	"tagalong/internal/call"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+)
+
+// answerIfBarred answers a change that a restore has overtaken, and reports whether it did.
+func (s *Server) answerIfBarred(g *group, c *route.Call) bool {
+	b := s.barrierFor(g, c)
+	switch {
+	case c.Began < b.Version && !mutant.On("a restore leaves no barrier"):
+		s.router.Answer(c, route.Refusal(call.Stale, "the request began before a step of a restore that has reached %q, or at a node that had yet to hear of it", g.Group))
+	case c.Op == route.Import && c.Restores && b == state.Barrier{Version: c.Began, Imported: true} && !mutant.On("a restore's import runs twice"):
+		s.replyAfterRead(g, c, core.Committed, s.answer(g))
+	default:
+		return false
+	}
+	return true
+}
+
+func (s *Server) barrierFor(g *group, c *route.Call) (b state.Barrier) {
+	if g.Group.System() || !barrable(c) {
+		return b
+	}
+	// Clients' calls need no barrier where no restore has dropped their records.
+	if c.Op != route.Invoke || g.Header.Restored {
+		b = state.BarrierOf(g.Keys())
+	}
+	// The late call itself may have created the group.
+	if g.Header.Version == 0 && !mutant.On("a late call begins a group") {
+		b.Version = max(b.Version, s.catalog.Barrier())
+	}
+	return b
+}
+
+func barrable(c *route.Call) bool {
+	switch c.Op {
+	case route.Invoke, route.Review:
+		return c.MayWrite
+	case route.Deliver, route.Import, route.Hold, route.Delete:
+		return true
+	}
+	return false
+}

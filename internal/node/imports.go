@@ -1,0 +1,138 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+	"tagalong/internal/service"
+)
+
+const installTimeout = 5 * time.Minute // for an import of any size
+
+// importer imports groups and holds their messages, for a step of a restore unless its barrier is zero.
+type importer struct {
+	*Node
+	barrier uint64
+}
+
+// RaiseBarrier implements service.Restores.
+func (n *Node) RaiseBarrier(restore string, step int, done func(uint64, *call.Error)) {
+	n.catalog.RaiseBarrier(restore, step, done)
+}
+
+// Barrier implements service.Restores.
+func (n *Node) Barrier() uint64 { return n.catalog.Barrier() }
+
+// Under implements service.Restores.
+func (n *Node) Under(barrier uint64) service.Importer { return importer{n, barrier} }
+
+// Import implements service.Node.
+func (n *Node) Import(group call.Group, part []byte, done func(*call.Error)) {
+	n.Under(0).Import(group, part, done)
+}
+
+// HoldMessages implements service.Node.
+func (n *Node) HoldMessages(group call.Group, d time.Duration, done func(*call.Error)) {
+	n.Under(0).HoldMessages(group, d, done)
+}
+
+// Import implements service.Importer.
+func (n importer) Import(group call.Group, data []byte, done func(*call.Error)) {
+	part, err := parsePart(group, data)
+	if err != nil {
+		done(err)
+		return
+	}
+	n.importPart(group, data, part, route.Options{Timeout: adminTimeout, Create: part.Level, Seats: n.seatsAtHome(part), Writes: true}, done)
+}
+
+func parsePart(group call.Group, data []byte) (*state.Archive, *call.Error) {
+	part, err := state.ParsePart(data)
+	if err != nil {
+		return nil, call.Errorf(call.BadRequest, "%v", err)
+	}
+	if part.Function != "" && part.Function != group.Function {
+		return nil, call.Errorf(call.Conflict, "the archive holds state of the function %q, not of %q", part.Function, group.Function)
+	}
+	return part, nil
+}
+
+func (n importer) importPart(group call.Group, data []byte, part *state.Archive, options route.Options, done func(*call.Error)) {
+	writer := func() uint64 { return part.WriterAmong(n.catalog.Versions(group.Function)) }
+	send := func(unread *call.Error) {
+		if unread != nil {
+			done(unread)
+			return
+		}
+		if len(part.Keys) > 0 && part.NamesNoWriter() && slices.ContainsFunc(n.catalog.Versions(group.Function), function.Deployment.Migrates) {
+			done(new(*function.ErrMayBeMigrated))
+			return
+		}
+		c := &route.Call{Op: route.Import, Argument: data, FunctionVersion: writer(), ID: state.NewRequestID(n.Time().UnixMilli(), n.mesh.Rand), Lazy: options.Bulk}
+		c.Began, c.Restores = n.barrier, n.barrier != 0
+		d := n.catalog.Current(group.Function)
+		if part.HandedOver && d != nil && d.Manifest.Level != part.Level {
+			options.Create = 0
+		}
+		n.manage(group, c, options, func(a *route.Answer) {
+			if a.Absent && options.Create == 0 {
+				a.Err = call.Errorf(call.Conflict, "the archive is of a %s group, and %q is %s: `tagalong create` the group first if you mean it", part.Level, d.Name, d.Manifest.Level)
+			}
+			if a.Err != nil || len(a.Result) == 0 {
+				done(a.Err)
+				return
+			}
+			// Nothing can undo the import now. The wait only spares the caller's next request.
+			n.manage(group, &route.Call{Op: route.Touch}, route.Options{Timeout: installTimeout}, func(*route.Answer) { done(nil) })
+		})
+	}
+	if part.HandedOver || part.WriterVersion != 0 && writer() == 0 { // this node may have yet to hear of that level, or that code
+		n.catalog.Refresh(send)
+	} else {
+		send(nil)
+	}
+}
+
+// HoldMessages implements service.Importer.
+func (n importer) HoldMessages(group call.Group, d time.Duration, done func(*call.Error)) {
+	n.hold(group, d, route.Options{Writes: true}, done)
+}
+
+func (n importer) hold(group call.Group, d time.Duration, options route.Options, done func(*call.Error)) {
+	c := &route.Call{Op: route.Hold, Count: uint64(d.Milliseconds()), ID: state.NewRequestID(n.Time().UnixMilli(), n.mesh.Rand), Lazy: options.Bulk}
+	c.Began, c.Restores = n.barrier, n.barrier != 0
+	n.manage(group, c, options, func(a *route.Answer) { done(a.Err) })
+}
+
+// BulkImport implements service.Importer.
+func (n importer) BulkImport(group call.Group, data []byte, hold time.Duration, done func(*call.Error)) {
+	part, err := parsePart(group, data)
+	if err == nil && (part.From != "" || part.Next != "" || part.HandedOver) {
+		err = call.Errorf(call.TooLarge, "an archive of several parts, or of another function, must be imported by itself")
+	}
+	if err != nil {
+		done(err)
+		return
+	}
+	options := route.Options{Timeout: adminTimeout, Create: part.Level, Seats: n.seatsInBulk(part), Writes: true, Bulk: true}
+	if hold == 0 {
+		n.importPart(group, data, part, options, done)
+		return
+	}
+	n.hold(group, hold, options, func(err *call.Error) {
+		if err != nil {
+			done(err)
+		} else {
+			n.importPart(group, data, part, options, done)
+		}
+	})
+}
+
+// BulkHold implements service.Importer.
+func (n importer) BulkHold(group call.Group, d time.Duration, done func(*call.Error)) {
+	n.hold(group, d, route.Options{Writes: true, Bulk: true}, done)
+}

@@ -1,0 +1,29 @@
+package service
+
+import (
+	"time"
+
+	"tagalong/internal/call"
+)
+
+// Restores is what a node offers a restore, which goes in steps. Each has a barrier, higher than the last.
+// A group that a step has reached takes no change that began before that step did.
+type Restores interface {
+	// RaiseBarrier begins a step, counted from 1, of a restore with a name of its own choosing. It is safe to repeat.
+	// It is a Conflict if another restore has begun since this one did.
+	RaiseBarrier(restore string, step int, done func(barrier uint64, err *call.Error))
+	// Barrier is the latest that this node knows, or zero.
+	Barrier() uint64
+	// Under gives the operations of a step, which imports a group only once. Under zero they belong to no restore.
+	Under(barrier uint64) Importer
+}
+
+// Importer is the operations by which a restore changes groups. The first two are as Node's.
+type Importer interface {
+	Import(group call.Group, part []byte, done func(*call.Error))
+	HoldMessages(group call.Group, d time.Duration, done func(*call.Error))
+	// BulkImport takes an archive of one part, as Bulk would. Unless hold is zero, the group's messages are first held for so long.
+	BulkImport(group call.Group, archive []byte, hold time.Duration, done func(*call.Error))
+	// BulkHold is HoldMessages, as Bulk would.
+	BulkHold(group call.Group, d time.Duration, done func(*call.Error))
+}

@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/node"
+	"tagalong/internal/node/state"
+	"tagalong/internal/wire"
+)
+
+// saved gives a group's archive as a restore would send it.
+func (s *stage) saved(g call.Group) (data []byte) {
+	s.demand("export", func(n *node.Node, done func(*call.Error)) {
+		n.Export(g, func(part []byte, err *call.Error) {
+			if archive, unread := state.ParseArchive(part); unread == nil {
+				archive.Exact = true
+				data = archive.Bytes()
+			}
+			done(err)
+		})
+	})
+	return data
+}
+
+func (s *stage) raiseBarrier(step int) (barrier uint64) {
+	s.demand("raise a barrier", func(n *node.Node, done func(*call.Error)) {
+		n.RaiseBarrier("a restore", step, func(raised uint64, err *call.Error) {
+			barrier = raised
+			done(err)
+		})
+	})
+	return barrier
+}
+
+func (s *stage) importUnder(barrier uint64, g call.Group, archive []byte) {
+	s.demand("import", func(n *node.Node, done func(*call.Error)) { n.Under(barrier).Import(g, archive, done) })
+}
+
+func (s *stage) holdUnder(barrier uint64, d time.Duration) *call.Error {
+	return s.command(s.b, func(n *node.Node, done func(*call.Error)) { n.Under(barrier).HoldMessages(s.g.Group, d, done) })
+}
+
+func (s *stage) wantVersion(g call.Group, want uint64, otherwise string) {
+	s.pass(time.Second)
+	if archive, _ := state.ParseArchive(s.saved(g)); archive.Version != want {
+		s.failf("%s: version %d, not %d", otherwise, archive.Version, want)
+	}
+}
+
+func (s *stage) versionOf(g call.Group) uint64 {
+	archive, _ := state.ParseArchive(s.saved(g))
+	return archive.Version
+}
+
+var _ = tell(
+	story{"a copy of a write comes after the restore that undid it", strict, func(s *stage) {
+		archive := s.saved(s.g.Group)
+		s.do(s.c, s.dump()) // for the route
+		write := call.Request{Group: s.g.Group, Method: "add", Argument: encode(argument{Key: "n", N: 5}), ID: s.timedID(0)}
+		deliver := s.delay(s.c, s.owner, wire.Call, func() { s.callAt(s.c, write) })
+		s.importUnder(s.raiseBarrier(1), s.g.Group, archive)
+		restored := s.versionOf(s.g.Group)
+		deliver()
+		s.wantVersion(s.g.Group, restored, "the write has run again")
+	}, []string{"a restore leaves no barrier"}},
+
+	story{"a copy of a letter comes after the restore that undid it", posting, func(s *stage) {
+		to := s.addReceiver()
+		s.mail(to, argument{})
+		s.awaitGot(to.Group, 1, time.Second)
+		sender, receiver := s.saved(s.g.Group), s.saved(to.Group)
+		deliver := s.delay(s.owner, s.c, wire.Call, func() { s.mail(to, argument{}) })
+		s.awaitGot(to.Group, 2, progressWithin)
+		barrier := s.raiseBarrier(1)
+		s.importUnder(barrier, s.g.Group, sender)
+		s.importUnder(barrier, to.Group, receiver)
+		restored := s.versionOf(to.Group)
+		deliver()
+		s.wantVersion(to.Group, restored, "the letter has run again")
+	}, nil},
+
+	story{"a restore's own import and hold come late", strict, func(s *stage) {
+		archive, importing := s.saved(s.g.Group), s.raiseBarrier(1)
+		s.importUnder(importing, s.g.Group, archive)
+		s.do(s.c, s.put())
+		written := s.versionOf(s.g.Group)
+		s.importUnder(importing, s.g.Group, archive)
+		s.wantVersion(s.g.Group, written, "the import has run again")
+		if err := s.holdUnder(s.raiseBarrier(2), 0); err != nil {
+			s.failf("the release gave %v", err)
+		}
+		if err := s.holdUnder(importing, time.Hour); err == nil || err.Code != call.Stale {
+			s.failf("a hold that follows its release gave %v", err)
+		}
+	}, []string{"a restore's import runs twice"}},
+
+	story{"a first call comes after a restore", strict, func(s *stage) {
+		unused := call.Group{Function: s.g.Function, Name: "unused"}
+		first := call.Request{Group: unused, Method: "add", Argument: encode(argument{Key: "n", N: 5}), Timeout: call.MaxTimeout}
+		lift := s.hold(s.c, anyone)
+		s.c.process.post(func() { s.c.process.node.Call(first, func(call.Reply) {}) })
+		s.pass(100 * ms)
+		err := s.command(s.byName["r1"], func(n *node.Node, done func(*call.Error)) {
+			n.RaiseBarrier("a restore", 1, func(_ uint64, err *call.Error) { done(err) })
+		})
+		if err != nil {
+			s.failf("the barrier gave %v", err)
+		}
+		lift()
+		s.pass(3 * time.Second)
+		s.demand("create", func(n *node.Node, done func(*call.Error)) { n.Create(unused, call.Strict, done) })
+		s.wantVersion(unused, 0, "a call from before the restore has begun the group")
+	}, []string{"a late call begins a group"}},
+)
