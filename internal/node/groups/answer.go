@@ -52,8 +52,10 @@ func (s *Server) settle(g *group, c *route.Call, ok bool, a *route.Answer) {
 
 // commit writes a draft for a call, and answers once it has committed. Finish, if not nil, completes the answer.
 func (s *Server) commit(g *group, c *route.Call, d *state.Draft, finish func(*route.Answer)) {
-	a := new(route.Answer)
+	a, large := new(route.Answer), largeBytes(state.Size(d.Changes()))
+	s.largeWrites += large
 	g.Write(d.Header, d.Changes(), func(ok bool) {
+		s.largeWrites -= large
 		c.Tainted = c.Tainted || !ok && !mutant.On("uncommitted write says not applied")
 		if s.settle(g, c, ok, a); ok && g.Owns() {
 			s.committed(g)
@@ -63,6 +65,23 @@ func (s *Server) commit(g *group, c *route.Call, d *state.Draft, finish func(*ro
 		finish(a)
 	}
 	s.shortcut(g, c, a)
+}
+
+// largeBytes is the size of a write if it is worth counting, and otherwise zero.
+func largeBytes(size int) int {
+	if size > 256<<10 {
+		return size
+	}
+	return 0
+}
+
+// checkRoom refuses a caller's large write while others fill the node. Their runs all began before any had shown its size,
+// and until it commits each is in memory several times: in its answer, its record, the log and its followers' frames.
+func (s *Server) checkRoom(c *route.Call, size int) *call.Error {
+	if c.Op == route.Invoke && largeBytes(size) > 0 && s.largeWrites > 0 && s.largeWrites+size > 2*s.maxWaitingBytes {
+		return call.Errorf(call.Overloaded, "large writes that have yet to commit fill the %d MiB that %s has for them", 2*s.maxWaitingBytes>>20, s.Links.Name(s.Self))
+	}
+	return nil
 }
 
 // maxOffered bounds the results that take a short cut, since they travel twice.

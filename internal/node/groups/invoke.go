@@ -177,7 +177,7 @@ func (s *Server) resumeWrites(g *group) {
 		if g.running && c.Held && c.MayWrite && c.Op == route.Invoke {
 			g.waiting = append(g.waiting, c)
 		} else {
-			s.waitingBytes -= callBytes(c)
+			s.giveRoom(c)
 			s.Serve(c)
 		}
 	}
@@ -239,6 +239,10 @@ func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome func
 	d := s.draftFor(g, c, job, outcome.Observed)
 	d.Apply(outcome.Effects, now)
 	if err := cmp.Or(invoke.CheckSize(g.Group, &g.Header, &d.Header), invoke.CheckSends(g.Group, &g.Header, g.Keys(), outcome.Effects)); err != nil {
+		s.refuse(g, c, job, function.Outcome{Err: err})
+		return
+	}
+	if err := s.checkRoom(c, state.Size(d.Changes())+len(outcome.Result)); err != nil {
 		s.refuse(g, c, job, function.Outcome{Err: err})
 		return
 	}

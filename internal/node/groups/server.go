@@ -12,6 +12,7 @@ import (
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/frames"
+	"tagalong/internal/node/intake"
 	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/liveness"
 	"tagalong/internal/node/placement"
@@ -40,22 +41,24 @@ type Server struct {
 	invoker *invoke.Invoker
 	planner *placement.Planner
 
-	attended                      []*group // with calls waiting
-	waitingBytes, maxWaitingBytes int
-	sampleAt                      time.Duration // of the next takeover to note
-	audits, publications          int
-	deliveries                    deliveries
-	unplaced                      [2][]state.Group // see putOff
-	reviewed                      uint64           // Verdicts, as of the last review
-	troubledUntil                 time.Duration    // until when any call may show that its group needs other seats
-	exports                       exports
-	gatherings                    gatherings
-	holdingUp                     map[member.ID]time.Duration // see HoldingUp
-	backlogs                      backlogs
-	failing                       failing
-	rootFreshUntil                time.Duration // see rootIsFresh
-	readingRoot                   bool
-	rewinder                      rewinder
+	attended             []*group // with calls waiting
+	maxWaitingBytes      int
+	waitRoom, watchRoom  intake.Pool
+	largeWrites          int           // bytes that have yet to commit
+	sampleAt             time.Duration // of the next takeover to note
+	audits, publications int
+	deliveries           deliveries
+	unplaced             [2][]state.Group // see putOff
+	reviewed             uint64           // Verdicts, as of the last review
+	troubledUntil        time.Duration    // until when any call may show that its group needs other seats
+	exports              exports
+	gatherings           gatherings
+	holdingUp            map[member.ID]time.Duration // see HoldingUp
+	backlogs             backlogs
+	failing              failing
+	rootFreshUntil       time.Duration // see rootIsFresh
+	readingRoot          bool
+	rewinder             rewinder
 	sweeper
 	failover
 }
@@ -96,6 +99,7 @@ func New(table *core.Table, router *route.Router, invoker *invoke.Invoker, plann
 	s := &Server{
 		Turns: table.Turns, Self: table.Self, Links: table.Links, Health: table.Health, Guard: table.Guard,
 		table: table, router: router, catalog: invoker.Catalog, invoker: invoker, planner: planner, maxWaitingBytes: maxWaitingBytes,
+		waitRoom: intake.Pool{Limit: maxWaitingBytes}, watchRoom: intake.Pool{Limit: maxWaitingBytes},
 	}
 	table.Listener, router.Groups, s.backlogs = s, s, backlogs{}
 	frames.HandleInPlace(s.Links.Inbox, func(_ frames.Sender, v *core.Vote) { router.OnVote(v.Number, v.Seat, v.Stamp) })

@@ -37,7 +37,7 @@ func (s *Server) shed(now time.Duration) {
 				b.counted++
 				return true
 			}
-			s.waitingBytes -= callBytes(c)
+			s.giveRoom(c)
 			s.router.Answer(c, &route.Answer{Err: err})
 			return false
 		})

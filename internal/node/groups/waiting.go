@@ -5,6 +5,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/node/core"
+	"tagalong/internal/node/intake"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/turn"
 )
@@ -15,18 +16,35 @@ const (
 	maxWait           = 3 * time.Second
 )
 
-func callBytes(c *route.Call) int { return 512 + len(c.Argument) }
+// roomOf gives the pool in which a call waits. Held reads last, so they have their own.
+func (s *Server) roomOf(c *route.Call) (*intake.Pool, intake.Claim) {
+	claim := intake.ClaimOf(c.Group.Public(), c.Player(), 512+len(c.Argument))
+	if c.Watch > 0 {
+		return &s.watchRoom, claim
+	}
+	return &s.waitRoom, claim
+}
+
+func (s *Server) takeRoom(c *route.Call) bool {
+	pool, claim := s.roomOf(c)
+	return pool.Take(claim)
+}
+
+func (s *Server) giveRoom(c *route.Call) {
+	pool, claim := s.roomOf(c)
+	pool.Give(claim)
+}
 
 // wait keeps a call until the group's situation changes, and at most for a while.
 func (s *Server) wait(g *group, c *route.Call, code call.Code, cause string) {
 	switch {
 	case c.Entry != 0 && s.Now()-c.Arrived > min(c.Patience, maxWait):
 		s.router.Answer(c, route.NotNow(code, "%q is waiting for %s", c.Group, cause))
-	case len(g.waiting) >= maxWaitingInGroup || s.waitingBytes > s.maxWaitingBytes:
+	case len(g.waiting) >= maxWaitingInGroup || !s.takeRoom(c):
 		s.router.Answer(c, route.Refusal(call.Overloaded, "too many calls to %q are waiting for %s", c.Group, cause))
 	default:
 		g.waiting = append(g.waiting, c)
-		s.attend(g, c)
+		s.attend(g)
 	}
 }
 
@@ -38,8 +56,7 @@ func (s *Server) hold(c *route.Call, wait time.Duration) {
 	}
 }
 
-func (s *Server) attend(g *group, c *route.Call) {
-	s.waitingBytes += callBytes(c)
+func (s *Server) attend(g *group) {
 	s.tickFor(g)
 }
 
@@ -55,7 +72,7 @@ func (s *Server) tickFor(g *group) {
 // resume serves some waiting calls again.
 func (s *Server) resume(calls *[]*route.Call) {
 	turn.Visit(calls, func(c *route.Call) bool {
-		s.waitingBytes -= callBytes(c)
+		s.giveRoom(c)
 		s.Serve(c)
 		return false
 	})

@@ -71,7 +71,7 @@ func (s *Server) serveWatch(g *group, c *route.Call, job *invoke.Job) {
 
 // watch keeps a read until the group changes.
 func (s *Server) watch(g *group, c *route.Call) {
-	if s.waitingBytes > s.maxWaitingBytes {
+	if !s.takeRoom(c) {
 		s.router.Answer(c, route.Refusal(call.Overloaded, "too many calls are waiting at %s", s.Links.Name(s.Self)))
 		return
 	}
@@ -80,7 +80,7 @@ func (s *Server) watch(g *group, c *route.Call) {
 	}
 	s.hold(c, c.Watch+turn.Tick)
 	g.watching = append(g.watching, c)
-	s.attend(g, c)
+	s.attend(g)
 }
 
 // take removes some held reads.
@@ -89,7 +89,7 @@ func (s *Server) take(g *group, chosen func(*route.Call) bool) (taken []*route.C
 		if !chosen(c) {
 			return false
 		}
-		s.waitingBytes -= callBytes(c)
+		s.giveRoom(c)
 		taken = append(taken, c)
 		return true
 	})

@@ -2,10 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/session"
 	"tagalong/internal/wire"
 )
 
@@ -104,5 +107,62 @@ func TestACallThatLeavesBeforeItsGroupIsBornSaysSo(t *testing.T) {
 		if lift(); reply.Err == nil || reply.MayHaveCreated {
 			s.failf("a call to a group that exists got %+v", reply)
 		}
+	})
+}
+
+func TestAForgedSessionTakesOnlyItsPlayersShareOfTheOwner(t *testing.T) {
+	playOnce(t, causal, func(s *stage) {
+		s.shrink(s.owner)
+		s.openTo(function.AnyPlayer)
+		s.settleOn(s.owner, s.a, s.b)
+		seen := s.replyTo(s.owner, s.dump())
+		token, _, err := new(session.Codec).ParseCall(seen.Session)
+		if err != nil {
+			s.failf("%v", err)
+		}
+		token.Past.Seq += 1 << 40
+		forged := s.reading(s.g, 20*time.Second)
+		forged.Caller, forged.Session, forged.Argument = playerNumber(1), token.String(), []byte("{}"+strings.Repeat(" ", 500_000))
+		for range 12 {
+			s.start(s.owner, forged)
+		}
+		s.pass(100 * ms)
+		watch := s.watchAs(playerNumber(2), s.owner, "dump", seen.Version, seen.Session)
+		s.pass(100 * ms)
+		s.do(s.owner, s.put())
+		if s.pass(time.Second); watch.Err != nil || watch.Version <= seen.Version {
+			s.failf("another player's watch got %+v, %v", watch, watch.Err)
+		}
+	})
+}
+
+func TestLargeWritesThatHaveYetToCommitHaveALimit(t *testing.T) {
+	playOnce(t, strict, func(s *stage) {
+		s.shrink(s.owner)
+		var groups []*group
+		for range 30 {
+			s.g = s.addGroup("kv", call.Strict)
+			s.do(s.owner, s.put())
+			s.settleOn(s.owner, s.a, s.b)
+			groups = append(groups, s.g)
+		}
+		s.slowCalls, s.slowTime = 1, 40*ms // so all have begun before any has shown its size
+		lift := s.hold(anyone, s.owner, wire.Ack)
+		refused := 0
+		for _, s.g = range groups {
+			large := s.put()
+			large.arg.Value = new(strings.Repeat("x", 500_000))
+			s.stranger().attempt(large, s.owner, 3*time.Second, func(reply call.Reply) {
+				if reply.Err != nil && reply.Err.Code == call.Overloaded && !reply.Err.MaybeApplied {
+					refused++
+				}
+			})
+		}
+		s.pass(100 * ms)
+		lift()
+		if s.pass(3 * time.Second); refused < 10 || refused > 25 {
+			s.failf("%d of 30 writes of 500 kB were refused, by a node with 8 MiB for them", refused)
+		}
+		s.stranger().must(s.put(), s.owner, time.Second)
 	})
 }
