@@ -33,7 +33,7 @@ func (n *Node) Status() service.Status {
 	counters.Syncs, counters.Verdicts, counters.Frames = n.mesh.Syncs, n.mesh.Health.Verdicts, n.mesh.Links.Frames
 	awaiting, underStrength := append(n.mesh.Guard.Awaited(), n.mesh.Guard.Summoned()...), n.groups.UnderStrength()+int64(n.table.Floored()+n.copies.AtRisk())
 	slices.Sort(awaiting)
-	if !n.catalog.RestartPublished() || n.mesh.Guard.Restored() { // any of its seats may yet prove to be lost
+	if !n.catalog.RestartPublished() || n.mesh.Guard.SurveyDue() { // any of its seats may yet prove to be lost
 		underStrength = max(underStrength, 1)
 	}
 	return service.Status{

@@ -24,7 +24,7 @@ func (k *Catalog) addRestart(e entry) {
 	case node == k.self.Name:
 		k.restartKnown, k.restartVersion = latest.Run == k.Run, e.Version // an earlier run's request may come late
 		if k.restartKnown {
-			k.Guard.Published()
+			k.Guard.Published(e.Version)
 		}
 	default:
 		k.Guard.Restarted(member.IDOf(node), latest)

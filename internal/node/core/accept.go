@@ -22,8 +22,7 @@ func (t *Table) onUpdate(from frames.Sender, u *update) {
 		t.Links.Send(from.ID, &ack{report{address: u.address, Verdict: unknown}, u.Ask})
 		return
 	}
-	may, sure := r.mayAccept(u)
-	if !may {
+	if !r.mayAccept(u) {
 		return
 	}
 	r.follows = true
@@ -35,13 +34,16 @@ func (t *Table) onUpdate(from frames.Sender, u *update) {
 	if r.unsaved {
 		t.Guard.Witness(from)
 	}
-	if len(u.PendingCalls) > 0 && sure && v == holds && r.Header.Stamp.Ballot == u.Ballot {
+	if v == holds {
+		r.confirm()
+	}
+	if len(u.PendingCalls) > 0 && v == holds && r.Header.Stamp.Ballot == u.Ballot {
 		r.vote(u)
 	}
 	// The report waits for the disk even if this update changed nothing: an earlier one may not be synced yet.
 	reply := t.newAck()
 	reply.ack, reply.to, reply.lazy = ack{r.report(u.address, v), u.Ask}, from.ID, u.Lazy
-	reply.Doubtful = !sure
+	reply.Excusing = r.excusing()
 	written := mutant.Zero("ack before sync", r.dirty)
 	if mutant.On("report an unsynced stamp") && !r.unsaved {
 		written = 0

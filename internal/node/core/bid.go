@@ -87,7 +87,7 @@ func (r *Replica) Bid(serve func()) bool {
 // mayBid leaves all that is rare to a plain election: a change of seats, a floor, and a second try.
 func (r *Replica) mayBid() bool {
 	lost := r.Promised.Owner == r.table.Self && r.Promised.Run == r.table.Run && r.Promised != r.Header.Stamp.Ballot
-	return r.lead == nil && !lost && !r.Unsettled() && r.claims() && len(r.Header.Config.Seats) > 1 && r.vouched()
+	return r.lead == nil && !lost && !r.Unsettled() && r.claims() && len(r.Header.Config.Seats) > 1 && r.vouched() && r.mayJoin(&r.Header.Config)
 }
 
 // draftedBid is not nil while Bid's caller is serving.
@@ -155,13 +155,12 @@ func (r *Replica) firstUpdate(to state.SeatID) *update {
 // promiseEarly tells some seats of a promise that the disk may not hold yet.
 func (r *Replica) promiseEarly(b state.Ballot, seats []state.SeatID) {
 	p := &promise{r.report(address{r.Group, r.ID, b}, holds), max(r.dirty, 1)}
-	r.tellEarly(func() {
-		for _, seat := range seats {
-			if seat != p.Seat {
-				r.table.Links.Send(seat.Node, p)
-			}
+	r.table.Guard.PromiseEarly(r.dirty)
+	for _, seat := range seats {
+		if seat != p.Seat {
+			r.table.Links.Send(seat.Node, p)
 		}
-	})
+	}
 }
 
 // promisedBy reports whether a seat has promised, and was not ahead of the candidate.

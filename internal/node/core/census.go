@@ -1,6 +1,7 @@
 package core
 
 import (
+	"tagalong/internal/node/directory"
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
@@ -44,3 +45,6 @@ func (t *Table) buried(group state.Group) bool {
 	_, buried := t.Disk.Get(keyspace.Tombstone.Key(string(group)))
 	return buried
 }
+
+// HasLeftRoot reports whether this disk has had a seat of the root, and given it up.
+func (t *Table) HasLeftRoot() bool { return t.buried(directory.Root) }

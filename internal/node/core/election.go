@@ -33,7 +33,7 @@ func (r *Replica) deferTo(node member.ID) {
 	if !mutant.On("seat defers without a limit") {
 		wait = min(wait, quorumTimeout)
 	}
-	r.deferredTo, r.deferredUntil = node, r.table.Now()+wait
+	r.hearsay().deferral = deferral{node, r.table.Now() + wait}
 }
 
 func (c *campaign) answer(seat state.SeatID) (*report, bool) {
@@ -57,9 +57,13 @@ func (r *Replica) Campaign() bool {
 
 func (r *Replica) stand() bool {
 	t := r.table
-	if r.Changing() || r.Owns() || !r.Header.Exists() || !r.QuorumInReach() || !r.mayJoin(r.Header.Config.Number) ||
-		r.heard != nil && r.Header.Config.Number < r.heard.leftOutOf || t.Now() < r.deferredUntil && t.Health.Up(r.deferredTo) ||
-		!r.vouched() && !r.doubt(&r.Header.Config, t.Self) {
+	if r.Changing() || r.Owns() || !r.Header.Exists() || !r.QuorumInReach() ||
+		r.heard != nil && r.Header.Config.Number < r.heard.leftOutOf || t.Now() < r.deferred().until && t.Health.Up(r.deferred().to) ||
+		!r.vouched() {
+		return false
+	}
+	// A seat that is fenced off can't win, but the answers may show it whom to pass the group to.
+	if _, known := r.fence(witnesses(&r.Header)); !known {
 		return false
 	}
 	ballot := state.Ballot{Round: max(r.Leader().Round, 1) + 1, Run: t.Run, Owner: t.Self}
@@ -84,7 +88,7 @@ func (r *Replica) prepare(seat state.SeatID, ballot state.Ballot) *prepare {
 	if mutant.On("bid hides the dropped voters") {
 		named = &r.Header.Config
 	}
-	return &prepare{address: address{r.Group, seat, ballot}, Stamp: r.Header.Stamp, Config: *named}
+	return &prepare{address: address{r.Group, seat, ballot}, Stamp: r.Header.Stamp, Config: *named, Born: r.Header.Born}
 }
 
 func (t *Table) onPrepare(from frames.Sender, p *prepare) {
@@ -94,8 +98,13 @@ func (t *Table) onPrepare(from frames.Sender, p *prepare) {
 		t.Links.Send(from.ID, &promise{report: report{address: p.address, Verdict: unknown}})
 		return
 	}
-	sure := r.vouched() && t.vouchedBy(&p.Config) && r.surveyed(&p.Config)
-	if !r.mayJoin(p.Config.Number) || !sure && !r.doubt(&p.Config, from.ID) || mutant.On("ignore a candidate outside the config") && !slices.Contains(state.Nodes(r.Header.Config.Voters()), from.ID) {
+	vouched := r.vouched() && r.vouchedFor(&p.Config, p.Born)
+	first, known := r.fence(&p.Config)
+	if known && p.Config.Number < first {
+		t.Links.Send(from.ID, &promise{report: report{address: p.address, Verdict: unknown}})
+		return
+	}
+	if !vouched || !known || mutant.On("ignore a candidate outside the config") && !slices.Contains(state.Nodes(r.Header.Config.Voters()), from.ID) {
 		return
 	}
 	voter := r.elector()
@@ -107,13 +116,12 @@ func (t *Table) onPrepare(from frames.Sender, p *prepare) {
 		if r.campaign != nil && r.campaign.ballot.Less(p.Ballot) {
 			r.deferTo(from.ID)
 		}
-		if r.promise(voter.Promised); p.First != nil && sure {
+		if r.promise(voter.Promised); p.First != nil {
 			r.holdBid(from, p)
 			return
 		}
 	}
 	reply := &promise{report: r.report(p.address, v)}
-	reply.Doubtful = !sure
 	t.Await(mutant.Zero("promise before sync", r.dirty), func() { t.Links.Send(from.ID, reply) })
 }
 
@@ -155,7 +163,7 @@ func (r *Replica) onLatePromise(p *promise) {
 	if p.Verdict != holds || r.Changing() || r.Owns() || !r.Leader().Less(p.Ballot) || mutant.On("late promise is ignored") {
 		return
 	}
-	if ahead := r.liveSeat(r.deferredTo); ahead.Node != 0 && ahead != r.ID {
+	if ahead := r.liveSeat(r.deferred().to); ahead.Node != 0 && ahead != r.ID {
 		r.passTo(ahead, p.Ballot)
 	}
 }
@@ -176,6 +184,11 @@ func (r *Replica) win() {
 		willing := slices.DeleteFunc(c.answers, func(a report) bool { return a.Verdict != holds })
 		r.passTo(willing[t.Rand.IntN(len(willing))].Seat, c.ballot)
 		r.endCampaign()
+		return
+	}
+	if !r.mayJoin(witnesses(&r.Header)) {
+		r.lose()
+		t.Listener.Doubt(r)
 		return
 	}
 	r.assert(winnerIsAhead, r.Header.Config.Quorum(func(seat state.SeatID) bool {
@@ -215,12 +228,12 @@ func (r *Replica) inherited() state.Header {
 func (r *Replica) lose() {
 	t, c := r.table, r.campaign
 	var ahead *report
-	disturbed, doubt, again := c.bid != nil, false, t.Now() < r.deferredUntil+5*campaignTimeout
+	disturbed, doubt, again := c.bid != nil, false, t.Now() < r.deferred().until+5*campaignTimeout
 	for i := range c.answers {
 		a := &c.answers[i]
 		disturbed, doubt = disturbed || a.Verdict == holds, doubt || a.Verdict == unknown || a.Verdict == mismatch
 		// The nearest seat that is ahead is asked first. It may reach no quorum, so after that any has a chance, and the last one asked the least.
-		if a.Verdict == mismatch && (ahead == nil || ahead.Seat.Node == r.deferredTo || again && a.Seat.Node != r.deferredTo && t.Rand.IntN(2) == 0) {
+		if a.Verdict == mismatch && (ahead == nil || ahead.Seat.Node == r.deferred().to || again && a.Seat.Node != r.deferred().to && t.Rand.IntN(2) == 0) {
 			ahead = a
 		}
 		if a.Verdict != holds {
@@ -238,8 +251,8 @@ func (r *Replica) lose() {
 		r.deferTo(ahead.Seat.Node)
 	}
 	// One that needed no other node to lose must not begin again at once, or the turn would never end.
-	if now := t.Now(); now == c.began && now >= r.deferredUntil {
-		r.deferredTo, r.deferredUntil = t.Self, now+turn.Tick
+	if now := t.Now(); now == c.began && now >= r.deferred().until {
+		r.hearsay().deferral = deferral{t.Self, now + turn.Tick}
 	}
 	r.endCampaign()
 	if doubt {
@@ -299,7 +312,7 @@ func (r *Replica) liveSeat(node member.ID) state.SeatID {
 func (r *Replica) GiveWay(directory state.Config) {
 	// A joint config can end either way, under one number, and the directory has the end that committed.
 	own := &r.Header.Config
-	astray := directory.Number == own.Number && !sameSeats(directory.Seats, own.Seats) && !mutant.On("dead branch of a move holds on")
+	astray := directory.Number == own.Number && !sameSeats(directory.Seats, own.Seats)
 	if r.Owns() || directory.Number <= own.Number && !astray {
 		return
 	}

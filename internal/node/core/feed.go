@@ -25,7 +25,7 @@ func (r *Replica) feed(all bool) {
 		needed++ // the seats that are nearest to a far entry may be others
 	}
 	urgent := l.urgent()
-	all = all || config.Joint() || l.change != nil || !config.Has(r.ID) || r.doubtful()
+	all = all || config.Joint() || l.change != nil || !config.Has(r.ID)
 	header := r.sendable()
 	// A read that saw a write which can't be sent yet rides on that write's update.
 	asking := l.wantAsk > l.confirmed && header.Stamp == r.Header.Stamp
@@ -147,7 +147,7 @@ func (t *Table) onAck(from frames.Sender, a *ack) {
 		}
 		if !l.parting {
 			r.stepDown()
-			r.joinEra(a.Promised)
+			r.promise(a.Promised) // were it only heard, an eviction would forget it
 		}
 		return
 	}
@@ -163,8 +163,8 @@ func (t *Table) onAck(from frames.Sender, a *ack) {
 	if mutant.On("late answer confirms a later read") {
 		a.Ask = k.asked
 	}
-	news := k.Step(l.ballot, paxos.Ack{Stamp: a.Stamp, Ask: a.Ask, Doubtful: a.Doubtful})
-	if news.Holds || news.EndsDoubt {
+	news := k.Step(l.ballot, paxos.Ack{Stamp: a.Stamp, Ask: a.Ask})
+	if news.Holds {
 		t.Guard.Witness(from)
 	}
 	if news.Holds && k.provisional {
@@ -172,7 +172,7 @@ func (t *Table) onAck(from frames.Sender, a *ack) {
 	}
 	if news.Answers {
 		t.timeAnswer(k)
-		k.askedAt, k.resends, k.run, k.heldBase = t.Now(), 0, from.Run, a.Base
+		k.askedAt, k.resends, k.run, k.heldBase, k.excusing = t.Now(), 0, from.Run, a.Base, a.Excusing
 		if k.owes() && k.lazy {
 			k.askedAt += lazyAllowance
 		}
@@ -252,7 +252,7 @@ func (r *Replica) resend() {
 	needed, late := r.needsAnswers(), false
 	for _, k := range l.links {
 		switch {
-		case !k.awaited(needed):
+		case !k.awaited():
 		case !t.Live(k.seat) || k.resends >= maxResends && (!needed || k.isCopy()):
 			late = late || needed && k.owes() // so another is asked in its place
 			k.base, k.sentSeq, k.asked, k.transfer = k.heldBase, 0, k.Answered, nil
@@ -269,7 +269,7 @@ func (r *Replica) resend() {
 	}
 	w := l.awaited()
 	keptWaiting := w != nil && now-w.since > max(turn.Tick/2, t.Health.Slack())
-	if (late || keptWaiting) && r.mayVote() {
+	if (late || keptWaiting) && r.vouched() {
 		r.feed(true)
 		r.feedCopies()
 		r.count()

@@ -176,10 +176,10 @@ func (r *Replica) reviseFloors(a *report) {
 	r.save() // which sheds those that the seat has now reached
 }
 
-// shedFloors forgets the floors that the seat has reached.
+// shedFloors forgets the floors that the seat has reached. One that no longer binds still has it vetted.
 func (r *Replica) shedFloors() {
 	if held := r.table.floors.of[r.Group]; held != nil {
-		r.setFloors(slices.DeleteFunc(held, func(f floor) bool { return r.dropped || !r.table.binds(f, r.Header.Stamp) }))
+		r.setFloors(slices.DeleteFunc(held, func(f floor) bool { return r.dropped || !r.Header.Stamp.Less(f.Stamp) }))
 	}
 }
 

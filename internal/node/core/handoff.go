@@ -40,7 +40,7 @@ func (r *Replica) handOff(k *link, c *change) {
 func (t *Table) onHandoff(from frames.Sender, h *handoff) {
 	r := t.Get(h.Group)
 	// An earlier run may have used this ballot and forgotten.
-	if r == nil || r.ID != h.Seat || !r.mayVote() || h.Run != t.Run {
+	if r == nil || r.ID != h.Seat || !r.vouched() || h.Run != t.Run {
 		return
 	}
 	if voter := r.voter(); !voter.Inherit(h.Ballot, h.Stamp) {

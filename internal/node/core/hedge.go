@@ -35,7 +35,7 @@ func (q *quorumAsked) wants(t *Table, k *link) bool {
 
 // count leaves out a seat that is catching up.
 func (q *quorumAsked) count(t *Table, k *link) {
-	if k.transfer != nil || k.resends != 0 || k.Doubtful() {
+	if k.transfer != nil || k.resends != 0 {
 		return
 	}
 	if q.able++; !t.overdue(k.seat.Node) {
@@ -88,7 +88,7 @@ func (r *Replica) hedge(before time.Duration) (waits bool) {
 			t.hedges.slow[k.seat.Node], late = t.Now()+overdueFor, true
 		}
 	}
-	if late && l.synced != nil && r.mayVote() {
+	if late && l.synced != nil && r.vouched() {
 		all := t.Now()-w.since > lateAfter
 		r.feed(all)
 		return !all

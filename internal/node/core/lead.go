@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tagalong/internal/node/mutant"
-	"tagalong/internal/node/paxos"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 )
@@ -74,7 +73,6 @@ func (r *Replica) takeLead(ballot state.Ballot, header state.Header, changes []s
 	if r.lead != nil {
 		r.stepDown()
 	}
-	r.noteEra(ballot)
 	r.Promised, r.OwnedRun = ballot, r.table.Run
 	r.startAge(&header)
 	r.abandon(r.table.Store)
@@ -295,7 +293,7 @@ func (r *Replica) flushLead() {
 	if l.synced == nil {
 		return // the pending calls leave with the ballot's first update
 	}
-	if r.mayVote() {
+	if r.vouched() {
 		r.feed(false)
 		r.count()
 	}
@@ -319,14 +317,14 @@ func (r *Replica) count() {
 	if l.handed {
 		config = &l.sealed[len(l.sealed)-1].Config // the seat may already hold its successor's state
 	}
-	l.confirmed = max(l.confirmed, paxos.Agreed(config, func(seat state.SeatID) paxos.Vote {
+	l.confirmed = max(l.confirmed, config.Agreed(func(seat state.SeatID) uint64 {
 		switch {
 		case seat != r.ID:
-			return l.link(seat).Confirmed()
+			return l.link(seat).Answered
 		case len(config.Seats) == 1:
-			return r.ownVote(t.ask()) // and no later ask, or reads would stop prompting its learners
+			return t.ask() // and no later ask, or reads would stop prompting its learners
 		}
-		return r.ownVote(math.MaxUint64 - 1)
+		return math.MaxUint64 - 1
 	}))
 	held := r.held(config)
 	if mutant.On("learner counts as a voter") && l.change != nil {
@@ -363,6 +361,7 @@ func (r *Replica) commit(l *leadership, seq uint64) {
 	l.committed, l.committedAt = l.sealed[0], r.table.Now()
 	r.shareHeader()
 	r.redeem()
+	r.confirm()
 	l.backlog /= 2
 	if seq == r.Header.Stamp.Seq {
 		l.backlog = 0

@@ -94,7 +94,7 @@ type report struct {
 	Verdict     verdict
 	Promised    state.Ballot
 	Stamp, Base state.Stamp
-	Doubtful    bool // the seat lacks a witness's word (doubt.go)
+	Excusing    bool // the seat votes without some voter's word
 }
 
 func (r *report) Code(c *wire.Coder) {
@@ -102,7 +102,7 @@ func (r *report) Code(c *wire.Coder) {
 	wire.Uint(c, &r.Verdict)
 	// The usual answer names one ballot four times.
 	usual := r.Promised == r.Ballot && r.Stamp.Ballot == r.Ballot && r.Base == r.Stamp
-	if wire.Flags(c, &usual, &r.Doubtful); usual {
+	if wire.Flags(c, &usual, &r.Excusing); usual {
 		wire.Uint(c, &r.Stamp.Seq)
 		r.Promised, r.Stamp.Ballot = r.Ballot, r.Ballot
 		r.Base = r.Stamp
@@ -128,6 +128,7 @@ type prepare struct {
 	address
 	Stamp  state.Stamp
 	Config state.Config // only to name its witnesses
+	Born   uint64
 	// A bid has its ballot's first update, and names the voters that must be told of the promise.
 	First *update
 	Among []state.SeatID
@@ -138,6 +139,7 @@ func (p *prepare) Code(c *wire.Coder) {
 	p.address.Code(c)
 	p.Stamp.Code(c)
 	p.Config.Code(c)
+	wire.Fixed64(c, &p.Born)
 	if wire.Optional(c, &p.First); p.First != nil {
 		wire.Slice(c, &p.Among)
 		c.Require(func() bool { return p.First.address == p.address })

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tagalong/internal/member"
+	"tagalong/internal/node/directory"
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
@@ -22,6 +23,8 @@ type Seat struct {
 	OwnedRun    uint64        // the run that leads Promised, if this node does: ownership outlasts eviction but not a restart
 	AgeZero     time.Duration // on that run's clock, when the group's Age was zero
 	WakeAt      int64         // its place in the wake index, or zero
+	// Confirmed is the disk's count of breaks when the seat was last known to have forgotten nothing (survey.go).
+	Confirmed uint32
 	Mirror
 }
 
@@ -34,6 +37,9 @@ func (s *Seat) Code(c *wire.Coder) {
 	wire.Int(c, &s.AgeZero)
 	wire.Int(c, &s.WakeAt)
 	s.Mirror.Code(c)
+	if wire.More(c, s.Confirmed != 0) {
+		wire.Uint(c, &s.Confirmed)
+	}
 }
 
 // Replica is a resident seat. Only this package changes its Seat. It fits 512 bytes, past which Go would take 576.
@@ -42,10 +48,6 @@ type Replica struct {
 	Group    state.Group
 	Listener any   // the listener's own
 	Pins     int32 // while above zero, the replica stays resident
-
-	// A seat that has given way to another candidate mustn't outbid it at once, and so for ever.
-	deferredTo    member.ID
-	deferredUntil time.Duration
 
 	table    *Table
 	lead     *leadership
@@ -67,6 +69,20 @@ type hearsay struct {
 	ballot    state.Ballot // the highest that others have named, if that was above the promise
 	leftOutOf uint64       // a config in the directory that lacks this seat; it doesn't stand with an older one
 	bid       *heldBid     // may be nil
+	deferral  deferral
+}
+
+// deferral keeps a seat that has given way to another candidate from outbidding it at once, and so for ever.
+type deferral struct {
+	to    member.ID
+	until time.Duration
+}
+
+func (r *Replica) deferred() deferral {
+	if r.heard == nil {
+		return deferral{}
+	}
+	return r.heard.deferral
 }
 
 func (r *Replica) hearsay() *hearsay {
@@ -160,6 +176,7 @@ func (r *Replica) flush() {
 	r.assert(promiseCovers, !r.Promised.Less(r.Header.Stamp.Ballot))
 	r.unsaved = false
 	r.shedFloors()
+	r.endEnlistment()
 	r.indexWake()
 	r.countOwned(r.Promised.Owner == r.table.Self)
 	t := r.table
@@ -207,7 +224,7 @@ func (r *Replica) busy() bool {
 
 // deferredLately is true while the seat must remember whom it has asked to stand, so as to ask another if that was in vain.
 func (r *Replica) deferredLately() bool {
-	return r.deferredTo != 0 && r.table.Now() < r.deferredUntil+5*campaignTimeout && !mutant.On("evicted seat always asks the nearest")
+	return r.deferred().to != 0 && r.table.Now() < r.deferred().until+5*campaignTimeout && !mutant.On("evicted seat always asks the nearest")
 }
 
 // promise raises the seat's promise, which ends any lower leadership of its own.
@@ -215,7 +232,6 @@ func (r *Replica) promise(b state.Ballot) {
 	if !r.Promised.Less(b) {
 		return
 	}
-	r.noteEra(b)
 	r.Promised, r.OwnedRun = b, 0
 	r.save()
 	if r.Owns() {
@@ -232,6 +248,8 @@ func (r *Replica) drop(config state.Config) {
 	r.retire()
 	r.dropped = true
 	r.redeem()
+	delete(t.enlisted, r.Group)
+	delete(t.surveys.of, r.Group)
 	r.shedFloors()
 	r.setWake(0)
 	r.countOwned(false)
@@ -239,7 +257,7 @@ func (r *Replica) drop(config state.Config) {
 	t.Store.Seats--
 	t.Disk.Delete(keyspace.Seat.Key(string(r.Group)))
 	r.rehash(0)
-	if r.ID.Serial == state.BirthSerial {
+	if r.ID.Serial == state.BirthSerial || r.Group == directory.Root {
 		t.bury(r.Group)
 	}
 	t.forget(r)

@@ -22,6 +22,7 @@ type change struct {
 	reason      string
 	urgent      bool
 	amongVoters bool   // the seats stay the same
+	wary        bool   // a voter is out, so the others must first show that they can vote
 	since       uint64 // an ask: only answers to later ones count
 
 	snapshot wholeSnapshot
@@ -48,6 +49,7 @@ func (r *Replica) Reseat(nodes []member.ID, reason string, urgent bool, done fun
 			c.seats[i] = r.seatOn(node)
 		}
 	}
+	c.wary = !c.amongVoters && slices.ContainsFunc(config.Seats, t.absent)
 	c.since, c.progressAt = t.ask(), t.Now()
 	r.lead.change = c
 	t.changes++
@@ -91,6 +93,7 @@ func (t *Table) onEnlist(from frames.Sender, e *enlist) {
 	}
 	if r == nil {
 		r = t.create(e.Group, 1+t.Rand.Uint32N(1<<28), e.Under)
+		t.noteEnlistment(r)
 	}
 	// A seat that was removed and has yet to be deleted can serve again. It must then outlive the news of that removal.
 	if r.MintedUnder < e.Under && !mutant.On("removed seat is named again as it was") {
@@ -139,7 +142,7 @@ func (r *Replica) nudgeChange() {
 // and an idle group makes none. A handoff among voters waits only for the next owner. The change may be nil.
 func (c *change) mustAsk(k *link) bool {
 	return c != nil && k.asked <= max(c.since, k.rewound) &&
-		(k.seat.Node == c.nodes[0] || !c.amongVoters && slices.Contains(c.nodes, k.seat.Node))
+		(k.seat.Node == c.nodes[0] || c.wary || !c.amongVoters && slices.Contains(c.nodes, k.seat.Node))
 }
 
 // Settle carries on a change of seats that an earlier owner began.
@@ -177,9 +180,27 @@ func (r *Replica) advanceChange() {
 		r.advanceHandoff()
 	case c.under != config.Number:
 		r.endChange(l)
-	case r.caughtUp(c.seats[0]) && (&state.Config{Seats: c.seats}).Quorum(r.caughtUp):
+	case !r.caughtUp(c.seats[0]) || !(&state.Config{Seats: c.seats}).Quorum(r.caughtUp) || c.wary && !config.Quorum(r.caughtUp):
+	case c.wary && r.strands(c.seats):
+		r.endChange(l)
+	default:
 		r.setConfig(config.Seats, c.seats)
 	}
+}
+
+func (t *Table) absent(seat state.SeatID) bool { return !t.Health.Up(seat.Node) && !t.Retired(seat) }
+
+// strands reports whether the next seats could leave a restarted voter unable to vote: they keep the absent one that it excuses,
+// but too few of those that attest to the excuse. A joint config can't be taken back, so the group would stop.
+func (r *Replica) strands(next []state.SeatID) bool {
+	t, config := r.table, &r.Header.Config
+	stays := func(seat state.SeatID) bool { return config.Has(seat) && t.Live(seat) }
+	excusing := func(seat state.SeatID) bool {
+		k := r.lead.link(seat)
+		return seat == r.ID && r.excusing() || seat != r.ID && stays(seat) && (k.excusing || !r.caughtUp(seat))
+	}
+	return slices.ContainsFunc(next, t.absent) && !(&state.Config{Seats: next}).Quorum(stays) &&
+		slices.ContainsFunc(config.Seats, excusing) && !mutant.On("move keeps an excused voter")
 }
 
 // leave has an owner that isn't among its group's next seats hand off to one that is.

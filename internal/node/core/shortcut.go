@@ -68,7 +68,7 @@ func (r *Replica) Shortcut(e PendingCall) *Shortcut {
 		return nil
 	}
 	needed, asks := len(config.Seats)/2, l.unsealed || l.wantAsk > l.confirmed
-	if !asks || needed == 0 || config.Joint() || !r.claimsSuffice() || !config.Has(r.ID) || !r.claims() || r.doubtful() ||
+	if !asks || needed == 0 || config.Joint() || !r.claimsSuffice() || !config.Has(r.ID) || !r.claims() || !r.vouched() ||
 		t.Health.RoundTrip(e.Entry)+r.quorumTrip(needed) < longWay-3*t.Pace {
 		return nil
 	}

@@ -1,12 +1,14 @@
 package core
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"tagalong/internal/member"
-	"tagalong/internal/node/directory"
 	"tagalong/internal/node/frames"
+	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/minted"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/rollback"
 	"tagalong/internal/node/state"
@@ -14,13 +16,16 @@ import (
 	"tagalong/internal/wire"
 )
 
-// Only an owner is a witness of its followers' votes. If both go back to copies, nobody can expose the follower, although a third
-// voter holds the write. So a seat on a disk that knows itself to be a copy first asks every other voter what it holds, and
-// takes that as a floor. Among three voters there is no such third.
+// Only an owner is a witness of its followers' votes. If both go back, nobody can expose the follower, although a third voter
+// holds the write. So after a break (package rollback) a seat among five first asks every other voter what it holds, and takes that
+// as a floor. Among three voters there is no such third. Each seat stores that it has been confirmed, so a later restart hides nothing.
 
 const (
 	surveyEvery    = 4 * turn.Tick
 	surveysPerTick = 64
+	scannedPerTick = 512 // while few need a survey
+
+	neverConfirmed = math.MaxUint32
 )
 
 type surveys struct {
@@ -33,6 +38,7 @@ type surveys struct {
 type survey struct {
 	answered []member.ID
 	askAt    time.Duration
+	gap      bool // a voter has no seat, or no disk: the group may have left it
 }
 
 // poll asks a voter for its report. The ballot names only the run that asks.
@@ -44,14 +50,59 @@ type polled struct{ report }
 
 func (*polled) Kind() wire.Kind { return wire.Polled }
 
-// surveyed reports whether the seat may vote among a config's voters, and otherwise asks those that have yet to answer.
-func (r *Replica) surveyed(config *state.Config) bool {
-	return !r.table.Guard.Restored() || !r.claims() || r.table.survey(r.Group, config)
+func (r *Replica) confirmed() bool { return r.Confirmed == r.table.Guard.Breaks() }
+
+// confirm is for a seat that has been part of a quorum, or could be, under the config that it holds.
+func (r *Replica) confirm() {
+	if !r.confirmed() {
+		r.Confirmed = r.table.Guard.Breaks()
+		delete(r.table.surveys.of, r.Group)
+		r.save()
+	}
 }
 
-func (t *Table) survey(group state.Group, config *state.Config) (over bool) {
-	voters := config.Voters()
-	if len(voters) <= 3 || mutant.On("copied seat votes without a survey") {
+// surveyed reports whether a seat that a config's witnesses have vouched for may vote among them, and otherwise asks what it must.
+func (r *Replica) surveyed(config *state.Config, born uint64) bool {
+	if r.Confirmed == neverConfirmed && born != 0 { // nothing was there to forget before the birth
+		if breaks, known := r.table.Guard.BreaksAt(dateOf(r.Group, born)); known {
+			r.Confirmed = breaks
+			r.save()
+		}
+	}
+	if r.confirmed() {
+		return true
+	}
+	return r.table.survey(r.Group, r.Confirmed, config)
+}
+
+// surveyHasGap reports whether a seat that is still unconfirmed must ask the directory too.
+func (t *Table) surveyHasGap(group state.Group) bool {
+	s := t.surveys.of[group]
+	return s != nil && s.gap && !mutant.On("survey overlooks a voter that has left")
+}
+
+// dateOf gives a version of the catalog that the root had reached before a group was born.
+func dateOf(group state.Group, born uint64) uint64 {
+	if mutant.On("forgotten birth seat passes for new") {
+		return math.MaxUint64 - 1
+	}
+	if b, shaped := minted.Parse(group); shaped && state.BornMinted(born) {
+		return b.Catalog
+	}
+	return state.BornAfter(born)
+}
+
+func (t *Table) survey(group state.Group, confirmed uint32, config *state.Config) (over bool) {
+	seats, _ := splitFormer(config.Seats)
+	var wanted []state.SeatID
+	for _, set := range [...][]state.SeatID{seats, config.Next} {
+		// The attesters of a clean stop show that the break has lost nothing.
+		spared := t.Guard.WholeAtStop(confirmed) && t.attested(set, len(set)/2, t.unheard(set).Excuse)
+		if len(set) > 3 && !spared && !t.SkipsSurveys && !mutant.On("seat votes without a survey") {
+			wanted = append(wanted, set...)
+		}
+	}
+	if len(wanted) == 0 {
 		return true
 	}
 	s := t.surveys.of[group]
@@ -59,24 +110,36 @@ func (t *Table) survey(group state.Group, config *state.Config) (over bool) {
 		s = new(survey)
 		t.surveys.of[group] = s
 	}
-	over, due := true, t.Now() >= s.askAt
-	for _, seat := range voters {
-		// A prepare names dropped voters too, whose word is asked for as a node's.
-		if seat.Node == t.Self || seat.Incarnation == rollback.AnyDisk || t.Retired(seat) || slices.Contains(s.answered, seat.Node) {
-			continue
-		}
-		if over = false; due && t.Health.Up(seat.Node) {
+	// An owner that has yet to vouch may still count an old vote, and so commit what no answer has shown.
+	over, due := true, t.Now() >= s.askAt && t.unheard(wanted).none()
+	for _, seat := range wanted {
+		switch {
+		case seat.Node == t.Self || slices.Contains(s.answered, seat.Node):
+		case t.Retired(seat):
+			s.gap = true
+		case due && t.Health.Up(seat.Node):
 			s.askAt = t.Now() + surveyEvery
 			t.Links.Send(seat.Node, &poll{address{group, seat, state.Ballot{Run: t.Run}}})
+			fallthrough
+		default:
+			over = false
 		}
 	}
 	return over
 }
 
 func (t *Table) onPoll(from frames.Sender, p *poll) {
-	reply, written := &polled{report{address: p.address, Verdict: unknown}}, turn.Mark(0)
-	if r := t.Get(p.Group); r != nil && r.ID == p.Seat {
-		reply.report, written = r.report(p.address, holds), r.dirty
+	reply, written := &polled{report{address: p.address, Verdict: unknown}}, t.Synced()
+	describe := func(seat *Seat) {
+		if seat.ID == p.Seat {
+			reply.Verdict, reply.Promised, reply.Stamp = holds, seat.Promised, seat.Header.Stamp
+		}
+	}
+	if r := t.Resident(p.Group); r != nil {
+		describe(&r.Seat)
+		written = r.dirty
+	} else {
+		t.Peek(p.Group, describe)
 	}
 	t.Await(written, func() { t.Links.Send(from.ID, reply) })
 }
@@ -86,33 +149,72 @@ func (t *Table) onPolled(from frames.Sender, a *polled) {
 	if s == nil || a.Ballot.Run != t.Run || slices.Contains(s.answered, from.ID) {
 		return
 	}
-	s.answered = append(s.answered, from.ID)
-	if r := t.Get(a.Group); r != nil && a.Verdict == holds {
+	s.answered, s.gap = append(s.answered, from.ID), s.gap || a.Verdict != holds
+	behind := t.Resident(a.Group) != nil
+	t.Peek(a.Group, func(seat *Seat) { behind = behind || seat.Header.Stamp.Less(a.Stamp) || seat.Promised.Less(a.Promised) })
+	if behind && a.Verdict == holds {
+		r := t.Get(a.Group)
 		t.onClaims(a.Seat, []rollback.Claim{{Group: r.Group, Seat: r.ID, Stamp: a.Stamp}})
+		r.promise(a.Promised) // which may have been its own too
 	}
 }
 
-// tickSurveys goes through the seats that nobody uses too, or each would need all its voters for good.
+// tickSurveys goes through the seats that nobody uses too, or each would need all its voters when it is next called.
 func (t *Table) tickSurveys() {
 	s := &t.surveys
-	if !t.Guard.Restored() {
-		clear(s.of)
+	if !t.Guard.SurveyDue() || t.Now() < s.passAt || !t.Links.Started() || !t.Guard.Introduced() {
 		return
 	}
-	if t.Now() < s.passAt || !t.Links.Started() {
-		return
-	}
-	configs, groups := []state.Config{}, []state.Group{}
-	s.next = t.Scan(s.next, surveysPerTick, func(group state.Group, seat *Seat) {
-		groups, configs = append(groups, group), append(configs, seat.Header.Config)
+	var groups []state.Group
+	var seats []*Seat
+	s.next = t.Scan(s.next, scannedPerTick, func(group state.Group, seat *Seat) {
+		if c := &seat.Header.Config; seat.Confirmed != t.Guard.Breaks() && max(len(c.Seats), len(c.Next)) > 3 && !mutant.On("idle seat isn't surveyed") {
+			groups, seats = append(groups, group), append(seats, seat)
+		}
 	})
-	for i, group := range groups {
-		if group != directory.Root && !mutant.On("idle seat isn't surveyed") && !t.survey(group, &configs[i]) {
-			s.unsolved = true
+	for i, left := 0, surveysPerTick; i < len(groups); i++ {
+		if left == 0 {
+			s.next = groups[i]
+			break
+		}
+		if !t.confirmIdle(groups[i], seats[i]) {
+			s.unsolved, left = true, left-1
 		}
 	}
 	if s.next == "" {
-		t.Guard.Surveyed = !s.unsolved
+		if !s.unsolved {
+			t.Guard.EndSurvey()
+		}
 		s.unsolved, s.passAt = false, t.Now()+2*surveyEvery
 	}
+}
+
+// confirmIdle reports whether a stored seat is now confirmed. It loads the seat only if it must, since that reads all its keys.
+func (t *Table) confirmIdle(group state.Group, seat *Seat) bool {
+	if t.Resident(group) == nil && seat.Confirmed != neverConfirmed {
+		if !t.vouchedBy(witnesses(&seat.Header)) || !t.survey(group, seat.Confirmed, &seat.Header.Config) {
+			return false
+		}
+		if !t.surveyHasGap(group) {
+			t.storeConfirmed(group, seat)
+			return true
+		}
+	}
+	r := t.Get(group)
+	if r.vouched() && r.mayJoin(witnesses(&r.Header)) {
+		r.confirm()
+	}
+	return r.confirmed()
+}
+
+func (t *Table) storeConfirmed(group state.Group, seat *Seat) {
+	key := keyspace.Seat.Key(string(group))
+	old, _ := t.Disk.Get(key)
+	t.Store.Records -= state.Hash(key, old)
+	seat.Confirmed = t.Guard.Breaks()
+	record := wire.Encode(seat)
+	t.Store.Records += state.Hash(key, record)
+	t.Disk.Set(key, record)
+	t.DirtyLazily()
+	delete(t.surveys.of, group)
 }

@@ -45,8 +45,9 @@ type Listener interface {
 	Welcome(group state.Group) (willing, ready bool)
 	// Doubt says that the replica may have lost its seat.
 	Doubt(r *Replica)
-	// MintedBeforeThisRun is true of a minted name that the disk could have forgotten. Vet asks the directory about such a seat.
+	// MintedBeforeThisRun is true of a minted name that the disk could have forgotten.
 	MintedBeforeThisRun(group state.Group) bool
+	// Vet asks the directory whether the seat's group has moved on.
 	Vet(r *Replica)
 	// Stored says that the seat has changed, and has been written to the disk.
 	Stored(r *Replica)
@@ -78,6 +79,7 @@ type Table struct {
 	Copies     Copies
 	Prefetcher env.Prefetcher // the disk, if it is one
 	Counters
+	SkipsSurveys bool // in the simulator
 
 	resident           residents
 	inTails            int64 // of bytes
@@ -86,10 +88,10 @@ type Table struct {
 	active             []*Replica // with work for the next tick
 	skipped            map[member.ID][]state.Group
 	floors             notes[floor, *floor]
-	vetted             map[state.Group]uint64 // see Vetted
+	vetted             map[state.Group]vetting
+	enlisted           map[state.Group]bool // see vouchedFor
 	hedges             hedges
 	surveys            surveys
-	doubts             doubts
 	checks             checks
 	prefetches         prefetches
 	flights            flights
@@ -118,8 +120,7 @@ func NewTable(m *mesh.Mesh, memoryBytes int64) *Table {
 		Store: state.OpenStore(m.Disk), skipped: map[member.ID][]state.Group{}, budget: memoryBytes, tickedAt: m.Now(), lastWake: math.MaxInt64,
 	}
 	t.hedges.slow = map[member.ID]time.Duration{}
-	t.vetted = map[state.Group]uint64{}
-	t.doubts.groups = map[state.Group]bool{}
+	t.vetted, t.enlisted = map[state.Group]vetting{}, map[state.Group]bool{}
 	t.surveys.of = map[state.Group]*survey{}
 	frames.Handle(m.Links.Inbox, t.onPoll)
 	frames.Handle(m.Links.Inbox, t.onPolled)
@@ -188,6 +189,9 @@ func (t *Table) create(group state.Group, serial uint32, mintedUnder uint64) *Re
 	r := t.newReplica(group)
 	r.ID = state.SeatID{Node: t.Self, Incarnation: t.Guard.Incarnation, Serial: serial}
 	r.MintedUnder, r.Slot = mintedUnder, t.Store.NewSlot()
+	if r.Confirmed = t.Guard.Breaks(); serial == state.BirthSerial && r.Confirmed > 0 {
+		r.Confirmed = neverConfirmed // the disk may have had it before
+	}
 	t.Store.Seats++
 	t.admit(r)
 	r.save()
@@ -232,7 +236,7 @@ func (t *Table) Birth(group state.Group, first state.Header) *Replica {
 	r.Header = first
 	r.save()
 	// No ballot is lower than the first seat's, so it has nothing to ask the others.
-	if first.Config.Seats[0] == id && r.Promised == (state.Ballot{}) && r.mayJoin(1) {
+	if first.Config.Seats[0] == id && r.Promised == (state.Ballot{}) && r.surveyed(&first.Config, first.Born) && r.mayJoin(&first.Config) {
 		r.takeLead(state.Ballot{Round: 1, Run: t.Run, Owner: t.Self}, first, nil)
 	}
 	return r

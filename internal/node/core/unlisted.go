@@ -7,6 +7,7 @@ import (
 
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/minted"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 )
 
@@ -24,6 +25,12 @@ func (t *Table) Unlisted(function string) (groups []state.Group) {
 		}
 		return true
 	})
+	// A seat that this turn has woken or changed is out of the index until the turn ends.
+	for _, r := range t.pending {
+		if strings.HasPrefix(string(r.Group), prefix) && !mutant.On("roll call overlooks a seat that is being woken") {
+			soon = append(soon, r.Group)
+		}
+	}
 	for _, group := range soon {
 		if r := t.Get(group); r != nil && state.BornMinted(r.Header.Born) && r.Header.Published == 0 {
 			groups = append(groups, group)

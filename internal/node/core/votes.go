@@ -1,7 +1,6 @@
 package core
 
 import (
-	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/paxos"
 	"tagalong/internal/node/state"
 )
@@ -25,28 +24,21 @@ func (r *Replica) elector() paxos.Voter {
 
 // outcome tallies the seat's campaign.
 func (r *Replica) outcome() paxos.Outcome {
-	c := paxos.Candidate{Voter: r.elector(), Seat: r.ID, Doubtful: r.countsInDoubt()}
+	c := paxos.Candidate{Voter: r.elector(), Seat: r.ID}
 	return c.Tally(&r.Header.Config, func(seat state.SeatID) (paxos.Promise, bool) {
 		if a, answered := r.campaign.answer(seat); answered {
-			return paxos.Promise{Verdict: a.Verdict, Stamp: a.Stamp, Doubtful: a.Doubtful}, true
+			return paxos.Promise{Verdict: a.Verdict, Stamp: a.Stamp}, true
 		}
 		return paxos.Promise{}, false
 	}, r.table.Live)
 }
 
-func (r *Replica) countsInDoubt() bool {
-	return r.doubtful() && !mutant.On("doubtful seat is sure of itself")
-}
-
-// ownVote is the vote of the seat that counts.
-func (r *Replica) ownVote(value uint64) paxos.Vote { return paxos.Cast(value, r.countsInDoubt()) }
-
 // held is the highest Seq of the owner's ballot that a quorum holds.
 func (r *Replica) held(config *state.Config) uint64 {
-	return paxos.Agreed(config, func(seat state.SeatID) paxos.Vote {
+	return config.Agreed(func(seat state.SeatID) uint64 {
 		if seat == r.ID {
-			return r.ownVote(r.lead.synced.Stamp.Seq)
+			return r.lead.synced.Stamp.Seq
 		}
-		return r.lead.link(seat).Held()
+		return r.lead.link(seat).Match
 	})
 }

@@ -26,25 +26,89 @@ func witnesses(h *state.Header) *state.Config {
 
 // vouched reports whether the seat may vote under the header that it holds.
 func (r *Replica) vouched() bool {
-	return r.table.vouchedBy(witnesses(&r.Header)) && r.Sound() && r.surveyed(&r.Header.Config)
+	return r.vouchedFor(witnesses(&r.Header), r.Header.Born) && r.Sound()
 }
 
-// vouchedBy reports whether all who could have seen this disk vote among these seats have vouched for it.
+// vouchedFor reports whether the seat is known to have forgotten no vote among a config's witnesses.
+// One that this run has made for a move needs nobody's word: it has a new serial, so no earlier run can have voted as it.
+func (r *Replica) vouchedFor(config *state.Config, born uint64) bool {
+	return r.table.vouchedBy(config) && r.surveyed(config, born) || r.table.enlisted[r.Group]
+}
+
+func (t *Table) noteEnlistment(r *Replica) {
+	if !t.Fresh && !mutant.On("new seat awaits an absent voter's word") {
+		t.enlisted[r.Group] = true
+	}
+}
+
+// endEnlistment forgets that the seat is new once it can vote as any other.
+func (r *Replica) endEnlistment() {
+	if t := r.table; t.enlisted[r.Group] && !r.Seat.Unsettled() && t.hasWordOf(&r.Header.Config) {
+		delete(t.enlisted, r.Group)
+	}
+}
+
+func (t *Table) hasWordOf(config *state.Config) bool {
+	return t.Fresh || t.unheard(config.Seats).none() && t.unheard(config.Next).none()
+}
+
+// excusing is true of a seat that can vote only while enough of its fellows attest to an excuse.
+func (r *Replica) excusing() bool {
+	return !r.table.hasWordOf(&r.Header.Config) && !r.table.enlisted[r.Group]
+}
+
+// vouchedBy reports whether all who could have seen this disk vote among these seats have vouched for it, or are excused.
+// Each set of a joint config has its own quorum, and so is judged alone.
 func (t *Table) vouchedBy(config *state.Config) bool {
 	if mutant.On("vote without the other voters' word") {
 		return true
 	}
-	all, weakest := true, rollback.WasAway
-	for _, seat := range config.Voters() {
+	seats, former := splitFormer(config.Seats)
+	ofSeats, ofNext, ofFormer := t.unheard(seats), t.unheard(config.Next), t.unheard(former)
+	return (ofSeats.none() || t.attested(seats, len(seats)/2, ofSeats.Excuse)) &&
+		(ofNext.none() || t.attested(config.Next, len(config.Next)/2, ofNext.Excuse)) &&
+		(ofFormer.none() || t.attested(config.Seats, 1, ofFormer.Excuse))
+}
+
+// splitFormer takes apart the seats that witnesses gives.
+func splitFormer(all []state.SeatID) (seats, former []state.SeatID) {
+	n := len(all)
+	for n > 0 && all[n-1].Incarnation == rollback.AnyDisk {
+		n--
+	}
+	return all[:n], all[n:]
+}
+
+// absence is some seats whose word is lacking, and the excuse that covers them all.
+type absence struct {
+	seats int
+	rollback.Excuse
+}
+
+func (a absence) none() bool { return a.seats == 0 }
+
+// unheard asks the seats that have yet to vouch.
+func (t *Table) unheard(seats []state.SeatID) absence {
+	a := absence{Excuse: rollback.BestExcuse}
+	for _, seat := range seats {
 		if !t.Guard.Meet(seat.Node, seat.Incarnation) {
-			all, weakest = false, min(weakest, t.Guard.Excuse(seat.Node))
+			a = absence{a.seats + 1, a.And(t.Guard.Excuse(seat.Node))}
 		}
 	}
-	attests := func(seat state.SeatID) bool { return t.Guard.Attests(seat, weakest) }
-	attested := func(seats []state.SeatID) bool {
-		return len(seats) == 0 || slices.ContainsFunc(seats, attests) || mutant.On("farewell needs nobody's word")
+	return a
+}
+
+// attested reports whether enough seats attest to an excuse. With this one they must be a majority, so that one of them is a good disk.
+func (t *Table) attested(seats []state.SeatID, needed int, excuse rollback.Excuse) bool {
+	if mutant.On("one attester is enough among five") {
+		needed = 1
 	}
-	return all || weakest != rollback.NoExcuse && attested(config.Seats) && attested(config.Next)
+	for _, seat := range seats {
+		if t.Guard.Attests(seat, excuse) {
+			needed--
+		}
+	}
+	return excuse.Ground != rollback.NoExcuse && (needed <= 0 || mutant.On("farewell needs nobody's word"))
 }
 
 // silent reports whether a seat's word is lacking, and won't come soon.
@@ -52,31 +116,27 @@ func (t *Table) silent(seat state.SeatID) bool {
 	return !t.Health.Up(seat.Node) && !t.Guard.Meet(seat.Node, seat.Incarnation)
 }
 
-// mayAccept reports whether the seat may vote on an owner's update, and whether it may be sure.
-func (r *Replica) mayAccept(u *update) (may, sure bool) {
-	if !r.mayJoin(u.Header.Config.Number) {
-		return false, false
-	}
-	sure = r.vouchedUnder(&u.Header)
-	return sure || r.doubt(witnesses(&u.Header), u.Ballot.Owner), sure
-}
-
-func (r *Replica) vouchedUnder(h *state.Header) bool {
-	own := &r.Header
+// mayAccept reports whether the seat may vote on an owner's update.
+func (r *Replica) mayAccept(u *update) bool {
+	own, shown := &r.Header, &u.Header
+	switch {
+	case u.Bare:
+		return r.vouched() && r.mayJoin(witnesses(own))
 	// A settled config holds all that earlier voters could testify to, and one of them may be gone for good.
-	if h.Settled() && h.Config.Number >= own.Config.Number && !mutant.On("former voter's word is awaited") {
-		return r.table.vouchedBy(&h.Config) && r.Sound() && r.surveyed(&h.Config)
+	case shown.Settled() && shown.Config.Number >= own.Config.Number && !mutant.On("former voter's word is awaited"):
+		return r.vouchedFor(&shown.Config, shown.Born) && r.Sound() && r.mayJoin(&shown.Config)
 	}
-	return r.vouched() && r.table.vouchedBy(witnesses(h)) && r.surveyed(&h.Config)
+	named := witnesses(shown)
+	return r.vouched() && r.vouchedFor(named, shown.Born) && r.mayJoin(named)
 }
 
 // standAside is for a seat that is damaged, or can't vote for lack of an absent node's word. Calls would keep coming to it, though the others may be a quorum.
 func (r *Replica) standAside() {
 	t, config := r.table, &r.Header.Config
 	able := func(seat state.SeatID) bool { return seat != r.ID && t.Live(seat) }
-	awaited := func(seat state.SeatID) bool { return t.silent(seat) || t.Guard.Restored() && !t.Health.Up(seat.Node) }
-	mute := slices.ContainsFunc(witnesses(&r.Header).Voters(), awaited) && !r.mayVote() && !mutant.On("seat that can't vote holds on")
-	if (mute || r.damaged()) && r.Header.Exists() && !r.Changing() && !r.Owns() && t.Now() >= r.deferredUntil && config.Quorum(able) {
+	awaited := func(seat state.SeatID) bool { return t.silent(seat) || !r.confirmed() && t.absent(seat) }
+	mute := slices.ContainsFunc(witnesses(&r.Header).Voters(), awaited) && !r.vouched() && !mutant.On("seat that can't vote holds on")
+	if (mute || r.damaged()) && r.Header.Exists() && !r.Changing() && !r.Owns() && t.Now() >= r.deferred().until && config.Quorum(able) {
 		r.passToAny(config.Voters())
 	}
 }

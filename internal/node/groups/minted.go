@@ -25,15 +25,16 @@ func (s *Server) Vet(r *core.Replica) {
 	}
 	g.auditing = true
 	g.Pins++
+	vetted := g.BeginVetting()
 	s.router.Consult(directory.Get, &directory.Request{Group: g.Group}, 0, func(entry *directory.Entry, err *call.Error) {
 		g.auditing = false
 		g.Pins--
 		switch {
 		case err != nil || g.Dropped():
 		case entry == nil:
-			g.Vetted(1)
+			vetted(state.Config{Number: 1})
 		case !g.Obey(entry.Config):
-			g.Vetted(entry.Config.Number)
+			vetted(entry.Config)
 		}
 	})
 }

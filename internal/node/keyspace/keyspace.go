@@ -36,6 +36,7 @@ const (
 	Failing   Space = 'u' // group: how many failed messages and timers it has, if this node owns it
 	Witness   Space = 'v' // peer
 	Wake      Space = 'w' // time, group
+	Breaks    Space = 'x'
 	Partial   Space = 'z' // slot
 )
 

@@ -9,16 +9,14 @@ import (
 
 // Promise is a voter's answer to a prepare.
 type Promise struct {
-	Verdict  Verdict
-	Stamp    state.Stamp
-	Doubtful bool
+	Verdict Verdict
+	Stamp   state.Stamp
 }
 
 // Candidate is a seat that stands for its group.
 type Candidate struct {
 	Voter
-	Seat     state.SeatID
-	Doubtful bool
+	Seat state.SeatID
 }
 
 // Outcome is how an election stands.
@@ -36,14 +34,14 @@ func (c *Candidate) Tally(config *state.Config, answer func(state.SeatID) (Promi
 	if mutant.On("takeover ignores the next seats") {
 		config = &state.Config{Seats: config.Seats}
 	}
-	vote := func(seat state.SeatID) Vote {
+	vote := func(seat state.SeatID) bool {
 		if seat == c.Seat {
-			return Cast(oneIf(!c.Stamp.Less(c.Floor) || mutant.On("candidate below its floor counts itself")), c.Doubtful)
+			return !c.Stamp.Less(c.Floor) || mutant.On("candidate below its floor counts itself")
 		}
 		p, answered := answer(seat)
-		return Cast(oneIf(answered && p.Verdict == Holds && !c.Stamp.Less(mutant.Zero("candidate may be behind", p.Stamp))), p.Doubtful)
+		return answered && p.Verdict == Holds && !c.Stamp.Less(mutant.Zero("candidate may be behind", p.Stamp))
 	}
-	if Agreed(config, vote) > 0 {
+	if config.Quorum(vote) {
 		return Won
 	}
 	awaited := func(seat state.SeatID) bool {
@@ -52,7 +50,7 @@ func (c *Candidate) Tally(config *state.Config, answer func(state.SeatID) (Promi
 	}
 	// A candidate below its floor may yet count, but only if an answer lowers that.
 	hopeful := slices.ContainsFunc(config.Voters(), awaited) || mutant.On("candidate awaits its own answer")
-	if hopeful && config.Quorum(func(seat state.SeatID) bool { return seat == c.Seat || vote(seat).Value > 0 || awaited(seat) }) {
+	if hopeful && config.Quorum(func(seat state.SeatID) bool { return seat == c.Seat || vote(seat) || awaited(seat) }) {
 		return Undecided
 	}
 	return Lost

@@ -15,9 +15,8 @@ import (
 
 type seat struct {
 	Voter
-	id       state.SeatID
-	writes   []int
-	doubtful bool
+	id     state.SeatID
+	writes []int
 
 	ballot   state.Ballot // that it stands for, or leads
 	promises map[state.SeatID]Promise
@@ -62,13 +61,13 @@ func (m *model) stand(s *seat) {
 	ballot, stamp := state.Ballot{Round: s.Promised.Round + 1, Run: m.rand.Uint64(), Owner: s.id.Node}, s.Stamp
 	s.ballot, s.promises, s.progress = ballot, map[state.SeatID]Promise{}, nil
 	m.others(s, func(voter *seat) {
-		promise := Promise{voter.Prepare(ballot, stamp), voter.Stamp, voter.doubtful}
+		promise := Promise{voter.Prepare(ballot, stamp), voter.Stamp}
 		m.send(func() {
 			if s.ballot != ballot || s.promises == nil || ballot.Less(s.Promised) {
 				return
 			}
 			s.promises[voter.id] = promise
-			c := Candidate{s.Voter, s.id, s.doubtful}
+			c := Candidate{s.Voter, s.id}
 			answer := func(id state.SeatID) (Promise, bool) { p, ok := s.promises[id]; return p, ok }
 			if c.Tally(&m.config, answer, func(state.SeatID) bool { return true }) == Won {
 				m.lead(s, ballot)
@@ -100,7 +99,7 @@ func (m *model) write(s *seat) {
 		if voter.Stamp.Less(stamp) {
 			voter.Stamp, voter.writes = stamp, writes
 		}
-		ack := Ack{voter.Stamp, ask, voter.doubtful}
+		ack := Ack{voter.Stamp, ask}
 		m.send(func() {
 			if s.leads() && s.ballot == ballot {
 				s.progress[voter.id].Step(ballot, ack)
@@ -111,11 +110,11 @@ func (m *model) write(s *seat) {
 }
 
 func (m *model) count(s *seat) {
-	state, held := s.written[Agreed(&m.config, func(id state.SeatID) Vote {
+	state, held := s.written[m.config.Agreed(func(id state.SeatID) uint64 {
 		if id == s.id {
-			return Cast(s.Stamp.Seq, s.doubtful)
+			return s.Stamp.Seq
 		}
-		return s.progress[id].Held()
+		return s.progress[id].Match
 	})]
 	if shared := min(len(state), len(m.committed)); !slices.Equal(state[:shared], m.committed[:shared]) {
 		m.failure = fmt.Sprintf("%v commits after %v", state, m.committed)
@@ -129,21 +128,18 @@ func (m *model) handOff(s, to *seat) {
 	next.Hop, next.Owner = next.Hop+1, to.id.Node
 	s.Promised, s.progress = next, nil
 	m.send(func() {
-		if !to.doubtful && to.Inherit(next, last) {
+		if to.Inherit(next, last) {
 			m.lead(to, next)
 		}
 	})
 }
 
-// run gives a model after its steps. With forgets, one of five seats loses all that it has, and votes in doubt from then on.
-func run(seed uint64, forgets bool) *model {
+// run gives a model after its steps.
+func run(seed uint64) *model {
 	m := newModel(seed)
-	forgetAt := m.rand.IntN(300)
 	for step := 0; step < 400 && m.failure == ""; step++ {
 		s, other := m.seats[m.rand.IntN(len(m.seats))], m.seats[m.rand.IntN(len(m.seats))]
 		switch action := m.rand.IntN(24); {
-		case step == forgetAt && forgets && len(m.seats) == 5:
-			*s = seat{id: s.id, doubtful: true}
 		case action == 0:
 			m.stand(s)
 		case action < 4 && s.leads():
@@ -167,7 +163,7 @@ func TestNoCommittedWriteIsLost(t *testing.T) {
 	const seeds = 10000
 	commits := 0
 	for seed := range uint64(seeds) {
-		m := run(seed, seed%2 == 0)
+		m := run(seed)
 		if commits += m.commits; m.failure != "" {
 			t.Fatalf("seed %d: %s", seed, m.failure)
 		}

@@ -12,11 +12,11 @@ func TestTheModelCatchesMutants(t *testing.T) {
 	defer mutant.Set("")
 	for _, name := range []string{
 		"candidate may be behind", "accept below the promise", "accept raises no promise", "handoff to any stamp",
-		"handoff below the promise", "vote in doubt needs no spare", "seq outranks ballot", "hop outranks run",
+		"handoff below the promise", "seq outranks ballot", "hop outranks run",
 	} {
 		mutant.Set(name)
 		seed := uint64(0)
-		for ; run(seed, true).failure == ""; seed++ {
+		for ; run(seed).failure == ""; seed++ {
 			if seed == 100000 {
 				t.Errorf("%q survives", name)
 				break

@@ -29,7 +29,7 @@ func TestOnlyAPromiseChangesAVoter(t *testing.T) {
 }
 
 func TestTally(t *testing.T) {
-	yes, no, doubtful := Promise{}, Promise{Verdict: Outranked}, Promise{Doubtful: true}
+	yes, no := Promise{}, Promise{Verdict: Outranked}
 	type answers = map[state.SeatID]Promise
 	for name, test := range map[string]struct {
 		config  *state.Config
@@ -44,8 +44,8 @@ func TestTally(t *testing.T) {
 		"below its floor":        {three, stamp(1, 1), answers{b: yes}, Undecided},
 		"only the old seats":     {joint, state.Stamp{}, answers{b: yes, c: yes}, Undecided},
 		"both sets":              {joint, state.Stamp{}, answers{b: yes, d: yes}, Won},
-		"three, one in doubt":    {five, state.Stamp{}, answers{b: yes, c: doubtful}, Undecided},
-		"four, three in doubt":   {five, state.Stamp{}, answers{b: doubtful, c: doubtful, d: doubtful}, Won},
+		"two of five":            {five, state.Stamp{}, answers{b: yes}, Undecided},
+		"three of five":          {five, state.Stamp{}, answers{b: yes, c: yes}, Won},
 		"the last voter is down": {five, state.Stamp{}, answers{b: yes, c: no, d: no}, Lost},
 	} {
 		candidate := Candidate{Voter: Voter{Floor: test.floor}, Seat: a}
@@ -56,21 +56,20 @@ func TestTally(t *testing.T) {
 	}
 }
 
-func TestADoubtEndsOnlyWhenAllIsSaidAgain(t *testing.T) {
+func TestProgressCountsOnlyItsBallotAndNeverFalls(t *testing.T) {
 	var p Progress
 	for i, step := range []struct {
-		ack  Ack
-		news News
-		held Vote
+		ack   Ack
+		news  News
+		match uint64
 	}{
-		{Ack{stamp(1, 9), 1, false}, News{Answers: true}, Vote{}},
-		{Ack{stamp(2, 3), 2, false}, News{Holds: true, Answers: true}, Vote{3, 3}},
-		{Ack{stamp(2, 5), 4, true}, News{Holds: true, Answers: true}, Vote{5, 3}},
-		{Ack{stamp(2, 4), 3, false}, News{}, Vote{5, 3}},
-		{Ack{stamp(2, 5), 4, false}, News{EndsDoubt: true}, Vote{5, 5}},
+		{Ack{stamp(1, 9), 1}, News{Answers: true}, 0},
+		{Ack{stamp(2, 3), 2}, News{Holds: true, Answers: true}, 3},
+		{Ack{stamp(2, 5), 4}, News{Holds: true, Answers: true}, 5},
+		{Ack{stamp(2, 4), 3}, News{}, 5},
 	} {
-		if news := p.Step(round(2), step.ack); news != step.news || p.Held() != step.held {
-			t.Fatalf("step %d gives %+v and %+v", i, news, p.Held())
+		if news := p.Step(round(2), step.ack); news != step.news || p.Match != step.match {
+			t.Fatalf("step %d gives %+v and %+v", i, news, p)
 		}
 	}
 }
@@ -81,7 +80,7 @@ func TestAWriteAllocatesNothing(t *testing.T) {
 	if n := testing.AllocsPerRun(100, func() {
 		v.Accept(round(1))
 		p.Step(round(1), Ack{Stamp: stamp(1, p.Match+1)})
-		Agreed(joint, func(state.SeatID) Vote { return p.Held() })
+		joint.Agreed(func(state.SeatID) uint64 { return p.Match })
 	}); n > 0 {
 		t.Errorf("it allocates %v times", n)
 	}

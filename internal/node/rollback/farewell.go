@@ -1,6 +1,8 @@
 package rollback
 
 import (
+	"time"
+
 	"tagalong/internal/member"
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/keyspace"
@@ -15,7 +17,8 @@ import (
 
 type farewell struct {
 	peers []attendance
-	needs uint64 // the run whose watermark the disk must have reached, or zero after a clean stop
+	// The disk must have reached the watermark of one of these runs. Both are zero after a clean stop.
+	needs, orNeeds uint64
 }
 
 type attendance struct {
@@ -23,6 +26,8 @@ type attendance struct {
 	cleared  bool // it knew of no later disk than the run began with
 	away     bool
 	presence // zero if it can't attest
+	// An excuse may be passed on from run to run, but only a disk that was present all that time can attest to it.
+	excuseAge, presentAge uint32 // in earlier farewells
 }
 
 // presence is the disk that has answered, and its run. A peer that is still in that run has not been put back since.
@@ -33,7 +38,13 @@ type presence struct {
 
 func (f *farewell) Code(c *wire.Coder) {
 	wire.Slice(c, &f.peers)
-	wire.Fixed64(c, &f.needs)
+	if wire.Fixed64(c, &f.needs); wire.More(c, true) {
+		wire.Fixed64(c, &f.orNeeds)
+		for i := range f.peers {
+			wire.Uint(c, &f.peers[i].excuseAge)
+			wire.Uint(c, &f.peers[i].presentAge)
+		}
+	}
 }
 
 func (a *attendance) Code(c *wire.Coder) {
@@ -44,14 +55,17 @@ func (a *attendance) Code(c *wire.Coder) {
 }
 
 // note asks a peer that has vouched for this run to store testimony of it, or says that it has.
-type note struct{ stored bool }
+type note struct {
+	stored  bool
+	leaving bool // it is a roll call
+}
 
 func (*note) Kind() wire.Kind      { return wire.Note }
-func (n *note) Code(c *wire.Coder) { wire.Flags(c, &n.stored) }
+func (n *note) Code(c *wire.Coder) { wire.Flags(c, &n.stored, &n.leaving) }
 
 // openFarewell uses the farewell up. No frame leaves before that is durable.
 func (g *Guard) openFarewell() {
-	whole := g.openWatermark()
+	whole := g.wholeRun
 	value, ok := g.turns.Disk.Get(keyspace.Farewell.Start())
 	if !ok {
 		return
@@ -61,17 +75,17 @@ func (g *Guard) openFarewell() {
 	if mutant.On("crash needs no watermark") {
 		whole = last.needs
 	}
-	usable := last.needs == 0 || last.needs == whole
-	if usable && (!g.copied || mutant.On("copied farewell excuses")) {
+	g.stoppedCleanly = last.needs == 0 && (!g.copied || whole != 0 && !mutant.On("whole copy has no excuses"))
+	if g.stoppedCleanly || whole != 0 && (last.needs == whole || last.orNeeds == whole) {
 		for _, a := range last.peers {
 			p := g.peer(a.peer)
-			p.presentAs = a.presence
+			p.presentAs, p.presentAge = a.presence, a.presentAge
 			switch {
 			case !a.cleared:
 			case a.away && last.needs == 0:
-				p.excuse = WasAway
+				p.excuse = Excuse{WasAway, a.excuseAge}
 			case whole != 0 && !mutant.On("watermark excuses nobody"):
-				p.excuse = ByWatermark
+				p.excuse = Excuse{ByWatermark, a.excuseAge}
 			}
 		}
 	}
@@ -84,38 +98,61 @@ func (g *Guard) onNote(from frames.Sender, n *note) {
 	if !mutant.On("run leaves no trace") {
 		g.Witness(from)
 	}
+	p := g.peer(from.ID)
+	if n.leaving {
+		p.leftAt = g.turns.Now()
+	}
 	if n.stored {
-		p := g.peer(from.ID)
 		p.heardAs = presence{from.Incarnation, from.Run}
 		if !p.noted || p.notedBy.disk != p.heardAs.disk {
 			p.noted, p.notedBy, g.farewellStale = true, p.heardAs, true
 		}
 		return
 	}
-	g.turns.Await(g.witnessed, func() { g.net.Send(from.ID, &note{stored: true}) })
+	g.turns.Await(g.witnessed, func() {
+		if g.net.Send(from.ID, &note{stored: true}); n.leaving && !p.noted {
+			g.net.Send(from.ID, &note{}) // so that it can be present at this node's own stop
+		}
+	})
 }
 
-// Excuse is why a peer can have seen nothing that the disk lacks. It stands in for its word only beside a seat that Attests.
-type Excuse uint8
+// Excuse is why a peer can have seen nothing that the disk lacks. It stands in for its word only beside seats that Attest.
+type Excuse struct {
+	Ground Ground
+	age    uint32 // the farewells that have passed it on
+}
 
-// The excuses, from the weakest.
+// Ground is what an excuse rests on.
+type Ground uint8
+
+// The grounds, from the weakest.
 const (
-	NoExcuse    Excuse = iota
+	NoExcuse    Ground = iota
 	ByWatermark        // which counts only after the hearing, since a machine may be put back with its memory
 	WasAway            // at a clean stop
 )
 
+// BestExcuse needs no more than any other.
+var BestExcuse = Excuse{Ground: WasAway}
+
+// And gives the excuse that needs all that either does.
+func (e Excuse) And(other Excuse) Excuse {
+	return Excuse{min(e.Ground, other.Ground), max(e.age, other.age)}
+}
+
 // Excuse gives a peer's.
 func (g *Guard) Excuse(id member.ID) Excuse { return g.peer(id).excuse }
 
-// Attests reports whether a seat's disk was present at the last farewell, and has seen no run since but this one.
-func (g *Guard) Attests(seat state.SeatID, weakest Excuse) bool {
+// Attests reports whether a seat's disk has been present at each farewell since the excuse was made, and has seen no run since but this one.
+func (g *Guard) Attests(seat state.SeatID, e Excuse) bool {
 	p := g.peer(seat.Node)
-	return p.noted && p.notedBy.disk == seat.Incarnation && (p.presentAs.disk == seat.Incarnation && p.credible(weakest) || mutant.On("new disk attests"))
+	disk := p.notedBy.disk
+	present := p.presentAs.disk == disk && (p.presentAge >= e.age || mutant.On("excuse is passed on with new disks"))
+	return p.noted && (disk == seat.Incarnation || seat.Incarnation == AnyDisk) && (present && p.credible(e.Ground) || mutant.On("new disk attests"))
 }
 
 // credible is false, until the hearing is over, of a peer that has restarted since the roll call: its disk may have gone back with this one.
-func (p *peer) credible(weakest Excuse) bool {
+func (p *peer) credible(weakest Ground) bool {
 	sameRun := p.notedBy.run == p.presentAs.run || mutant.On("restarted peer attests at once")
 	return p.cleared || sameRun && (weakest == WasAway || mutant.On("watermark spares the hearing"))
 }
@@ -126,7 +163,7 @@ func (g *Guard) CallRoll() {
 	for _, p := range g.peers.All {
 		if p.heardAs = (presence{}); p.met && !p.diskless {
 			g.net.Probe(p.id)
-			g.turns.Await(g.witnessed, func() { g.net.Send(p.id, &note{}) })
+			g.turns.Await(g.witnessed, func() { g.net.Send(p.id, &note{leaving: true}) })
 		}
 	}
 }
@@ -141,11 +178,17 @@ func (g *Guard) RollCalled() bool {
 	return true
 }
 
+// restartLasts is how long a peer that has stopped cleanly is expected back. It counts as present, or nodes that stop together would have nobody to attest.
+const restartLasts = 40 * time.Second
+
 // Farewell follows the run's last frame. Done is called once it is durable.
 func (g *Guard) Farewell(done func()) {
 	for _, p := range g.peers.All {
 		if !g.net.Up(p.id) {
 			p.heardAs = presence{} // its last frame may have crossed the roll call
+		}
+		if p.heardAs.disk == 0 && p.noted && p.leftAt != 0 && g.turns.Now()-p.leftAt < restartLasts && !mutant.On("peer that is restarting is away") {
+			p.heardAs = p.notedBy
 		}
 	}
 	g.saveSightings()
@@ -155,11 +198,10 @@ func (g *Guard) Farewell(done func()) {
 }
 
 func (g *Guard) farewell(answer func(*peer) presence) *farewell {
-	// An excuse may be passed on to the next run, but only with the disks that could attest to it in this one.
 	passedOn, weakest := false, WasAway
 	for _, p := range g.peers.All {
-		if p.excuse != NoExcuse && p.owes() && !p.diskless {
-			passedOn, weakest = true, min(weakest, p.excuse)
+		if p.excuse.Ground != NoExcuse && p.owes() && !p.diskless {
+			passedOn, weakest = true, min(weakest, p.excuse.Ground)
 		}
 	}
 	f := new(farewell)
@@ -168,13 +210,18 @@ func (g *Guard) farewell(answer func(*peer) presence) *farewell {
 			continue
 		}
 		// A peer whose word this run lacks may know of a later disk than the one that it began with.
-		cleared := g.turns.Fresh || !p.owes() || p.excuse != NoExcuse && passedOn || mutant.On("farewell excuses a peer that never vouched")
-		a := attendance{peer: p.id, cleared: cleared, presence: answer(p)}
+		a := attendance{peer: p.id, cleared: g.turns.Fresh || !p.owes() || mutant.On("farewell excuses a peer that never vouched"), presence: answer(p)}
 		a.away = a.disk == 0
-		if !cleared || passedOn && a.disk != p.presentAs.disk && !mutant.On("excuse is passed on with new disks") {
+		if !a.cleared && p.excuse.Ground != NoExcuse {
+			a.cleared, a.excuseAge = true, p.excuse.age+1
+		}
+		if !a.cleared {
 			a.presence = presence{}
-		} else if passedOn && !p.credible(weakest) && !mutant.On("second restart spares the hearing") {
-			a.run = 0
+		} else if a.disk != 0 && a.disk == p.presentAs.disk {
+			a.presentAge = p.presentAge + 1
+			if passedOn && !p.credible(weakest) && !mutant.On("second restart spares the hearing") {
+				a.run = 0
+			}
 		}
 		f.peers = append(f.peers, a)
 	}

@@ -2,8 +2,8 @@
 //
 // A node that starts from one can't tell, so its peers do. Whoever relies on a vote first stores how far the voter's disk was
 // synced (testimony.go), or a claim in its place (claims.go), and a restarted node votes only once they have vouched for it.
-// Those that it has forgotten are summoned (summons.go). One that is away may be excused (farewell.go, watermark.go). That much is safe while
-// one disk at a time goes back; sightings.go, hearing.go and copied.go are for more. docs/protocol.md has the argument.
+// Those that it has forgotten are summoned (summons.go). One that is away may be excused (farewell.go, watermark.go). A witness may go back
+// too (breaks.go). Sightings.go, hearing.go and copied.go narrow what a majority of old disks, or old memory, can do. docs/protocol.md has the argument.
 package rollback
 
 import (
@@ -35,7 +35,6 @@ type Network interface {
 type Guard struct {
 	Incarnation uint32 // zero until the node has joined
 	Leaving     bool   // it has called the roll, and will stop
-	Surveyed    bool   // every seat of a restored disk has heard from all its voters
 	Blind       bool   // to peers' sightings of this disk, in the simulator
 
 	OnOldDisk func(reason string)
@@ -44,20 +43,23 @@ type Guard struct {
 	// Pledges gives the claims on a peer that the guard doesn't keep.
 	Pledges func(peer member.ID) []Claim
 
-	turns     *turn.Turns
-	net       Network
-	self      member.ID
-	from      turn.Mark // the last of earlier runs
-	witnessed turn.Mark
-	awaited   []*peer // asked to vouch
-	unsaved   []*peer // whose testimony or claims this turn has changed
-	hearing   hearing
-	restored  bool
-	copied    bool
+	turns                *turn.Turns
+	net                  Network
+	self                 member.ID
+	from                 turn.Mark // the last of earlier runs
+	witnessed            turn.Mark
+	awaited              []*peer // asked to vouch
+	unsaved              []*peer // whose testimony or claims this turn has changed
+	hearing              hearing
+	breaks, breaksBefore breaks
+	losses               uint64 // see Losses
+
+	copied, broken, stoppedCleanly bool // of this run's start
 
 	watermark              *env.Watermark // may be nil
 	promised               turn.Mark      // covers this run's early promises
 	ready                  *farewell      // as stored for a crash
+	wholeRun               uint64         // the last, if the disk holds all that it has said
 	farewellStale, stopped bool
 
 	introducedAt, saveSightingsAt time.Duration
@@ -79,6 +81,8 @@ func New(t *turn.Turns, self member.ID, net Network, inbox *frames.Inbox) *Guard
 	g.openClaims()
 	g.openSightings()
 	g.openBirth()
+	g.wholeRun = g.openWatermark()
+	g.openBreaks(g.wholeRun != 0)
 	g.openFarewell()
 	g.farewellStale = true
 	g.tickWatermark()
@@ -89,7 +93,6 @@ func New(t *turn.Turns, self member.ID, net Network, inbox *frames.Inbox) *Guard
 func (g *Guard) Tick() {
 	g.tickAwaited()
 	g.tickHearing()
-	g.tickBirth()
 	g.tickSightings()
 	g.tickWatermark()
 }
@@ -98,12 +101,31 @@ func (g *Guard) Tick() {
 func (g *Guard) OwnIncarnation() uint32 { return g.Incarnation }
 
 // Retire records that a node's disks before the given incarnation will never count again.
-func (g *Guard) Retire(id member.ID, before uint32) { g.peer(id).firstLive = before }
+func (g *Guard) Retire(id member.ID, before uint32) {
+	p := g.peer(id)
+	if before > max(p.firstLive, 1) {
+		g.losses++
+	}
+	p.firstLive = before
+}
 
 // Retired reports whether a node's disk has been replaced or removed.
 func (g *Guard) Retired(id member.ID, incarnation uint32) bool {
 	return incarnation < g.peer(id).firstLive
 }
+
+// Lost reports whether a disk is gone that could have known this one to be old, and has not vouched for it. A later disk's word is no substitute.
+func (g *Guard) Lost(id member.ID, incarnation uint32) bool {
+	if incarnation == AnyDisk {
+		incarnation = 1
+	}
+	p := g.peer(id)
+	spoke := p.vouchedBy.disk > 0 && p.vouchedBy.disk <= incarnation
+	return id != g.self && !spoke && (p.vouched || incarnation < p.firstLive)
+}
+
+// Losses rises whenever a disk may have become Lost.
+func (g *Guard) Losses() uint64 { return g.losses }
 
 func (g *Guard) peer(id member.ID) *peer { return g.peers.Get(id) }
 

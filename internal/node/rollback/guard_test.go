@@ -155,7 +155,7 @@ func TestWhoIsExcused(t *testing.T) {
 		test.end(a, c)
 		a.start()
 		a.settle()
-		if got := a.Excuse(c.id) != NoExcuse && a.Attests(state.SeatID{Node: b.id, Incarnation: 1}, a.Excuse(c.id)); got != test.want || a.VouchedBy(c.id) || a.condemned {
+		if got := a.Excuse(c.id).Ground != NoExcuse && a.Attests(state.SeatID{Node: b.id, Incarnation: 1}, a.Excuse(c.id)); got != test.want || a.VouchedBy(c.id) || a.condemned {
 			t.Errorf("after %s: excused %v, vouched for %v, condemned %v", name, got, a.VouchedBy(c.id), a.condemned)
 		}
 	}

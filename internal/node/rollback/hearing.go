@@ -4,12 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"tagalong/internal/member"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/turn"
 )
 
-// Doing without an absent witness's word is safe while one disk at a time is old. An operator may put back several, so a restarted
+// Doing without an absent witness's word is safe while a minority of disks is old. An operator may put back more, or a machine's memory too, so a restarted
 // node first holds a hearing: it asks all who are likely to have sighted it, and gives the others time to be summoned.
 // That time runs from each voter's own answer, since a cut that hid the voter may have hidden those who know better.
 
@@ -26,16 +25,14 @@ type hearing struct {
 	answered         []*peer // whose time is running
 }
 
-// Heard reports whether a peer has vouched, and every node that came into reach with it has had its say.
-func (g *Guard) Heard(id member.ID) bool {
-	return id == g.self || g.VouchedBy(id) && (g.peer(id).cleared || mutant.On("no hearing is held"))
-}
-
 // Canvassed reports whether all who were asked have answered or are down, so that it is time to summon the rest.
 func (g *Guard) Canvassed() bool { return g.hearing.canvassed }
 
-// Published says that the root has recorded this restart, so that the summons is on its way.
-func (g *Guard) Published() {
+// Published says that a version of the catalog records this restart, so that the summons is on its way.
+func (g *Guard) Published(version uint64) {
+	if b := g.breaks; b.since == unpublished {
+		g.setBreaks(breaks{b.count, version, b.surveyed})
+	}
 	if h := &g.hearing; !h.published {
 		h.published, h.publishedAt = true, g.turns.Now()
 	}

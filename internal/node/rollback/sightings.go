@@ -42,6 +42,9 @@ func (g *Guard) Sight(from frames.Sender) {
 	if !p.vouched {
 		g.VouchedBy(p.id) // it may be a fellow voter one day, or be one that an old disk has forgotten
 	}
+	if p.vouchedBy == (presence{run: from.Run}) { // it had yet to join
+		p.vouchedBy.disk = from.Incarnation
+	}
 	seen, t := &p.sighting, &p.testimony
 	switch {
 	case from.Incarnation == seen.incarnation && from.Run == seen.run:

@@ -61,14 +61,17 @@ type peer struct {
 	vouched, asked    bool // the peer, for us
 	askedAt, neededAt time.Duration
 	vouchedAt         time.Duration
-	cleared           bool // it has vouched, and the hearing since is over
+	vouchedBy         presence // the first to
+	cleared           bool     // it has vouched, and the hearing since is over
 
-	familiar  bool // an earlier run had met it, so a farewell may name it
-	noted     bool // it has stored testimony of this run (farewell.go)
-	notedBy   presence
-	excuse    Excuse   // by the last run's farewell
-	presentAs presence // in that farewell
-	heardAs   presence // in this run's roll call
+	familiar   bool // an earlier run had met it, so a farewell may name it
+	noted      bool // it has stored testimony of this run (farewell.go)
+	notedBy    presence
+	excuse     Excuse        // by the last run's farewell
+	presentAs  presence      // in that farewell
+	presentAge uint32        // the farewells before it that had the same disk present
+	heardAs    presence      // in this run's roll call
+	leftAt     time.Duration // when it called its own roll, or zero
 }
 
 // owes reports whether the peer has yet to vouch for this run or, if it is familiar, to store testimony of it.
@@ -121,7 +124,7 @@ func (g *Guard) Introduced() bool {
 		return true
 	}
 	if slices.ContainsFunc(g.peers.All, func(p *peer) bool {
-		return p.met && p.owes() && p.excuse != WasAway && p.id != g.self
+		return p.met && p.owes() && p.excuse.Ground != WasAway && p.id != g.self
 	}) {
 		return false
 	}
@@ -132,7 +135,7 @@ func (g *Guard) Introduced() bool {
 // AnyDisk stands for whichever incarnation a node has now.
 const AnyDisk = math.MaxUint32
 
-// SetDiskless records whether a node has been removed, and so has no disk whose word could come.
+// SetDiskless records whether a node has been removed, so that no word of its is awaited.
 func (g *Guard) SetDiskless(id member.ID, diskless bool) { g.peer(id).diskless = diskless }
 
 // Meet remembers, for later runs, that a peer votes in a group with this node, and reports whether it has vouched or been retired.
@@ -264,6 +267,9 @@ func (g *Guard) onVouch(from frames.Sender, v *vouch) {
 		p := g.peer(from.ID)
 		if !p.vouched && !g.turns.Fresh {
 			p.vouchedAt, g.hearing.answered = g.turns.Now(), append(g.hearing.answered, p)
+			if p.vouchedBy = (presence{from.Incarnation, from.Run}); from.Incarnation != 1 {
+				g.losses++
+			}
 		}
 		p.vouched, g.farewellStale = true, true
 		g.net.Release(p.id, v.pass)

@@ -28,7 +28,7 @@ func (g *Guard) openWatermark() (whole uint64) {
 	}
 	reached, known := g.turns.Reached(last.Run)
 	if !known || uint64(reached) < last.Synced {
-		g.markCopied()
+		g.copied = g.copied || !mutant.On("disk behind its watermark passes for its original") // it was put back within its own files
 		return 0
 	}
 	if uint64(reached) < last.Promised && !mutant.On("watermark ignores an early promise") {
@@ -51,7 +51,8 @@ func (g *Guard) tickWatermark() {
 	}
 	g.farewellStale = false
 	f := g.farewell((*peer).lastKnown)
-	if f.needs = g.turns.Run; g.ready == nil || !slices.Equal(f.peers, g.ready.peers) {
+	// Until this run's first sync has been noted, the watermark names the last, and no frame has left.
+	if f.needs, f.orNeeds = g.turns.Run, mutant.Zero("kill in a start loses the watermark", g.wholeRun); g.ready == nil || !slices.Equal(f.peers, g.ready.peers) {
 		g.ready = f
 		g.turns.Disk.Set(keyspace.Farewell.Start(), wire.Encode(f))
 		g.turns.DirtyLazily()

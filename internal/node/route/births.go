@@ -46,9 +46,9 @@ func (e *pendingCall) question() (method string, _ directory.Request, unsure *ca
 		request.Entry, request.AtDefault = *first, true
 		return directory.Birth, request, errPutOff
 	case e.options.Create != 0:
-		request.Entry = directory.Entry{Born: state.NewBorn(request.Group, r.Rand), Level: e.options.Create}
+		request.Entry = directory.Entry{Born: state.Dated(state.NewBorn(request.Group, r.Rand), r.Links.CatalogVersion), Level: e.options.Create}
 		seats := e.options.Seats
-		if seats == nil {
+		if seats == nil || e.lastError == errPutOff {
 			seats = r.Places.FirstSeats(request.Group)
 		}
 		if seats != nil {
@@ -58,4 +58,9 @@ func (e *pendingCall) question() (method string, _ directory.Request, unsure *ca
 		}
 	}
 	return directory.Get, request, unsure
+}
+
+// mayHaveBorne reports whether the call may have given its name a group, and so a level, though it has reached no seat.
+func (e *pendingCall) mayHaveBorne() bool {
+	return (e.created || e.bearing && !e.route.Known()) && !e.call.Group.System()
 }

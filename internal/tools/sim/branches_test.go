@@ -13,6 +13,7 @@ import (
 var _ = tell(
 	story{"a voter is left with the end of a move that the group has since turned back from", strict, func(s *stage) {
 		config := func(m *machine) uint64 { return m.disk.seatOf(s.g.Group).Header.Config.Number }
+		s.remember()
 		last := config(s.owner) + 2
 		s.seat(s.g, s.a, s.c, s.d)
 		s.within(3*time.Second, func() bool { return config(s.a) == last })
@@ -24,14 +25,14 @@ var _ = tell(
 		back()
 		s.restart(s.a)
 		s.pass(5 * time.Second)
-		s.a.campaign(s.g) // in doubt, so its promise is now the highest
+		s.a.campaign(s.g)
 		s.pass(time.Second)
 		s.heal()
 		s.pass(time.Second)
 		s.mustWriteAt(s.owner, failOverWithin)
 		s.pass(time.Second)
 		s.mustWriteAt(s.a, failOverWithin)
-	}, []string{"dead branch of a move holds on"}},
+	}, nil},
 
 	story{"a seat that is behind keeps being evicted, and the nearest that is ahead reaches no quorum", strict, func(s *stage) {
 		s.settleOn(s.owner, s.a, s.d, s.c, s.b)
@@ -47,7 +48,10 @@ var _ = tell(
 			s.drop(s.d, m)
 			s.drop(m, s.d)
 		}
+		unasked := s.drop(s.d, s.a, wire.Prepare)
+		s.d.campaign(s.g) // so that it knows whom it can't reach, and doesn't stand again
 		s.pass(time.Second)
+		unasked()
 		s.mustWriteAt(s.a, failOverWithin)
 	}, []string{"evicted seat always asks the nearest", "seat waits for a ballot below its own"}},
 

@@ -294,16 +294,24 @@ func (m *machine) bid(g *group) {
 
 // reseat draws three or five seats that a planner could have chosen.
 func (n *nemesis) reseat(*machine) func() {
-	var seats []*machine
-	for _, i := range n.rand.Perm(len(n.machines)) {
-		if m := n.machines[i]; !slices.ContainsFunc(seats, func(other *machine) bool { return other.Domain == m.Domain }) {
-			seats = append(seats, m)
-		}
+	seats, size := n.drawSeats(), pick(n.rand, 3, 3, 5)
+	if n.twoBadDisks {
+		size = 5
 	}
-	if size := pick(n.rand, 3, 3, 5); size <= len(seats) && slices.ContainsFunc(seats[:size], func(m *machine) bool { return m.Kind == member.Regional }) {
+	if size <= len(seats) && slices.ContainsFunc(seats[:size], func(m *machine) bool { return m.Kind == member.Regional }) {
 		n.seat(pick(n.rand, n.groups...), seats[:size]...)
 	}
 	return nil
+}
+
+// drawSeats gives a machine of each domain, in any order.
+func (w *world) drawSeats() (seats []*machine) {
+	for _, i := range w.rand.Perm(len(w.machines)) {
+		if m := w.machines[i]; !slices.ContainsFunc(seats, func(other *machine) bool { return other.Domain == m.Domain }) {
+			seats = append(seats, m)
+		}
+	}
+	return seats
 }
 
 // seat asks whoever owns a group to move it to some machines, owner first.
@@ -360,7 +368,7 @@ func (n *nemesis) copyDisks() {
 	}
 }
 
-// loseDisk damages one disk at a time, which is all that the system promises to survive.
+// loseDisk damages no more than a minority of any group's disks at a time, which is all that the system promises to survive.
 func (n *nemesis) loseDisk(m *machine, replacement *disk) func() {
 	if n.damaged != nil {
 		return nil
@@ -368,6 +376,9 @@ func (n *nemesis) loseDisk(m *machine, replacement *disk) func() {
 	n.damaged = m
 	m.replaceDisk(replacement)
 	n.watchRepair(0)
+	if n.twoBadDisks {
+		return n.loseSecondDisk(m)
+	}
 	return m.start
 }
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"log/slog"
+	"math/bits"
 	"math/rand/v2"
 	"time"
 
@@ -88,6 +89,9 @@ func (m *machine) boot(found bool) {
 	}
 	if m.blind {
 		p.node.IgnoreSightings()
+		if bits.OnesCount64(m.badDisks) < 2 {
+			p.node.SkipSurveys()
+		}
 	}
 	p.inTurn = false
 	p.turn()
@@ -121,6 +125,7 @@ func (m *machine) replaceDisk(d *disk) {
 	m.crash()
 	m.stats["disks lost"]++
 	m.disk, m.oldDisk = d, d.keys.Len() > 0
+	m.badDisks |= 1 << (m.index % 64)
 	// A copy may hold writes that were never synced.
 	for _, value := range d.keys.Values() {
 		m.holders[tagIn(value)] |= 1 << (m.index % 64)

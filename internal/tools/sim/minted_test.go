@@ -156,6 +156,25 @@ var _ = tell(story{"a minted name is called where the directory has yet to hear 
 
 	story{"a first seat forgets a minted group that has left it, and no witness is left", strict, func(s *stage) {
 		forgetEveryWitness(s, false)
+	}, nil},
+
+	story{"two first seats forget a minted group that has left them", strict, func(s *stage) {
+		s.settleOn(s.b, s.byName["r1"], s.byName["r2"])
+		s.spareOn(s.owner, s.a, s.d)
+		s.pass(time.Second)
+		copies := []*disk{s.owner.disk.afterCrash(0), s.a.disk.afterCrash(0)}
+		s.isolate(s.d)
+		s.stranger().must(s.put(), s.owner, progressWithin)
+		s.moveOff(s.a, s.c, s.b, s.byName["r1"])
+		s.leaveOnly(s.owner, s.a, s.d)
+		s.blind = true
+		s.a.crash()
+		s.putBack(s.owner, copies[0])
+		s.putBack(s.a, copies[1])
+		for range 4 {
+			s.do(s.d, s.dump())
+			s.d.campaign(s.g)
+		}
 	}, []string{"old disk bears a minted name again"}},
 
 	story{"a first seat forgets a minted group that has kept it, and no witness is in reach", strict, func(s *stage) {

@@ -125,16 +125,34 @@ var _ = tell(
 		s.mustWriteAt(s.c, 2*time.Second)
 	}, nil},
 
-	story{"one of five voters is out, and the others crash", strict, func(s *stage) {
+	story{"one of five voters is out, and the others' processes are killed", strict, func(s *stage) {
+		s.remember()
 		seats := []*machine{s.owner, s.a, s.d, s.c, s.b}
 		s.settleOn(seats...)
 		out := pick(s.rand, seats...)
 		s.isolate(out)
 		seats = slices.DeleteFunc(seats, func(m *machine) bool { return m == out })
 		for _, m := range seats {
+			s.pass(300 * ms)
 			s.restart(m)
 			s.mustWriteAt(pick(s.rand, seats...), 3*time.Second)
 		}
+	}, nil},
+
+	story{"one of five voters is out, and the others' machines crash", strict, func(s *stage) {
+		seats := []*machine{s.owner, s.a, s.d, s.c, s.b}
+		s.settleOn(seats...)
+		out := pick(s.rand, seats...)
+		back := s.isolate(out)
+		seats = slices.DeleteFunc(seats, func(m *machine) bool { return m == out })
+		s.restart(seats[0])
+		s.mustWriteAt(pick(s.rand, seats...), 3*time.Second)
+		for _, m := range seats[1:] {
+			s.restart(m)
+			s.do(pick(s.rand, seats...), s.put())
+		}
+		back()
+		s.mustWriteAt(pick(s.rand, seats...), 3*time.Second)
 	}, nil},
 
 	story{"a disk goes back, meets its witness, and is then left with the voter that lacks a write", strict, func(s *stage) {
@@ -193,14 +211,18 @@ var _ = tell(
 		s.isolate(s.b)
 		s.mustWriteAt(s.owner, failOverWithin)
 		s.a.crash()
-		s.leaveOnly(s.a, s.b)
+		s.leaveOnly(s.owner, s.c, s.d)
+		s.blind = true
+		for _, name := range []string{"r1", "r2"} { // which it needs only as its directory
+			s.drop(s.byName[name], s.a, wire.Vouch)
+		}
 		s.putBack(s.a, copied)
 		s.restartCleanly(s.a)
 		s.pass(5 * time.Second) // for its hearing
 		s.do(s.b, s.put())
 	}, []string{"new disk attests", "farewell needs nobody's word", "excuse is passed on with new disks"}},
 
-	story{"an old disk votes in doubt, beside the two that lack a write", strict, func(s *stage) {
+	story{"an old disk is left beside the two that lack a write", strict, func(s *stage) {
 		s.settleOn(s.owner, s.a, s.d, s.c, s.b)
 		s.pass(time.Second)
 		copied := s.a.disk.afterCrash(0)
@@ -211,44 +233,28 @@ var _ = tell(
 		s.pass(4 * time.Second) // for its hearing
 		s.standAndRead(s.a)
 		s.standAndRead(s.c)
-	}, []string{"vote in doubt needs no spare", "doubtful seat is sure of itself"}},
+	}, nil},
 
-	story{"the voters of a bid forget it, and vote in doubt", strict, func(s *stage) {
+	story{"the voters of a bid forget it, and its candidate is out", strict, func(s *stage) {
 		s.setUpBid()
 		var back func()
 		s.bidToForgetfulVoters(func() { back = s.isolate(s.a) })
-		s.mustWriteAt(s.owner, 6*time.Second)
+		for range 6 {
+			s.do(s.owner, s.put())
+		}
 		back()
-		s.leaveTo(s.a, s.owner)
-	}, []string{"doubtful seat stays in its era"}},
-
-	story{"the voters of a bid in a new era forget it, and vote in doubt", strict, func(s *stage) {
-		s.settleOn(s.owner, s.a, s.d, s.c, s.b)
 		s.pass(time.Second)
-		out, mute := s.drop(s.owner, s.a), s.drop(s.a, anyone, wire.Prepare, wire.Nudge)
-		s.restart(s.a)
-		s.pass(4500 * ms) // for its hearing
-		s.a.campaign(s.g) // in doubt, so a alone is in the next era
-		s.pass(1500 * ms)
-		out()
-		s.pass(2 * time.Second)
-		s.drop(s.a, s.b, wire.Prepare, wire.Update, wire.Nudge)
-		s.cutFromOwner()
-		mute()
-		var back func()
-		s.bidToForgetfulVoters(func() { back = s.isolate(s.a) })
-		s.mustWriteAt(s.owner, 6*time.Second)
-		back()
 		s.leaveTo(s.a, s.owner)
-	}, []string{"early promise opens an era"}},
+		s.mustWriteAt(s.a, failOverWithin)
+	}, nil},
 
-	story{"one voter is alone in an era, and the owner forgets what it has only heard", strict, func(s *stage) {
+	story{"a voter restarts beside an outage, and the owner restarts again and again", strict, func(s *stage) {
 		s.settleOn(s.owner, s.a, s.d, s.c, s.b)
 		s.pass(time.Second)
 		out, mute := s.drop(s.b, s.a), s.drop(s.a, anyone, wire.Prepare, wire.Nudge, wire.Ack)
 		s.restart(s.a)
 		s.pass(4500 * ms)
-		s.do(s.owner, s.put()) // which has a leave its era
+		s.do(s.owner, s.put())
 		s.pass(time.Second)
 		out()
 		s.pass(time.Second)
@@ -266,7 +272,7 @@ var _ = tell(
 		if held, latest := s.a.disk.seatOf(s.g.Group), s.owner.disk.seatOf(s.g.Group); held.Header.Version != latest.Header.Version {
 			s.failf("the voter is left at version %d of %d", held.Header.Version, latest.Header.Version)
 		}
-	}, []string{"owner forgets a later era"}},
+	}, nil},
 
 	story{"a voter restarts after the group has moved on without two that are gone for good", strict, func(s *stage) {
 		s.settleOn(s.owner, s.a, s.b, s.c, s.d)

@@ -45,7 +45,11 @@ const (
 // Run plays one seed. If trace isn't nil, it gets a line for all that happens.
 func Run(seed uint64, trace io.Writer) Result {
 	rng := rand.New(rand.NewPCG(seed, 0))
-	w := newWorld(drawPlan(rng), rng, trace)
+	p := drawPlan(rng)
+	if seed >= TwoDisksFrom {
+		p = p.withTwoBadDisks(rng)
+	}
+	w := newWorld(p, rng, trace)
 	w.tracef("world", "plan: %+v", w.plan)
 	failure := w.try(func() {
 		w.found()
@@ -55,6 +59,9 @@ func Run(seed uint64, trace io.Writer) Result {
 				release = carefulRelease
 			}
 			w.addGroupAt(release, seed%4 == 1, kind.function, kind.level)
+		}
+		if w.twoBadDisks {
+			w.seatOnFive()
 		}
 		w.nemesis.begin(w)
 		for range w.players {

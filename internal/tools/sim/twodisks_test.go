@@ -81,7 +81,7 @@ var _ = tell(
 		s.drop(anyone, s.b, wire.Update)
 		s.writeAndGoBack(s.owner, s.copyBoth())
 		s.startAndPress(3 * time.Second)
-	}, []string{"sighting exposes nothing"}},
+	}, nil},
 
 	story{"two disks go back, and the only node that can tell is slow to be asked", strict, func(s *stage) {
 		bystander := s.byName["r1"]
@@ -91,7 +91,7 @@ var _ = tell(
 		s.startAndPress(3500 * ms)
 		asked()
 		s.startAndPress(3 * time.Second)
-	}, []string{"no hearing is held", "hearing awaits no answer", "new run wipes a sighting"}},
+	}, nil},
 
 	story{"two disks go back, and the only node that can tell has restarted", strict, func(s *stage) {
 		bystander := s.byName["r1"]
@@ -99,7 +99,7 @@ var _ = tell(
 		s.writeAndGoBack(s.owner, s.copyBoth())
 		s.restartCleanly(bystander)
 		s.startAndPress(3 * time.Second)
-	}, []string{"sighting isn't stored"}},
+	}, nil},
 
 	story{"two disks go back, and the only node that can tell is a stranger", strict, func(s *stage) {
 		stranger, ours, theirs := s.annex("far-"), s.g, s.addGroup(strict.function, strict.level)
@@ -125,7 +125,7 @@ var _ = tell(
 			s.after(1500*ms, s.hold(m, anyone, wire.Call))
 		}
 		s.startAndPress(3 * time.Second)
-	}, []string{"stranger keeps its sighting to itself", "hearing awaits no summons"}},
+	}, nil},
 
 	story{"two folders go back, and no node in reach can tell", strict, func(s *stage) {
 		s.setApart()
@@ -134,14 +134,14 @@ var _ = tell(
 		s.restart(s.a)
 		s.restart(s.d)
 		s.startAndPress(5 * time.Second)
-	}, []string{"copied folder passes for its original", "restart makes a copy an original"}},
+	}, nil},
 
 	story{"an owner's folder and a follower's go back, and the third holder is slow to answer an election", strict, func(s *stage) {
 		s.ownerAndFollowerGoBack()
 		s.drop(s.d, anyone, wire.Promise, wire.Prepare)
 		s.drop(s.owner, anyone, wire.Prepare, wire.Nudge)
 		s.startAndPress(time.Second)
-	}, []string{"copied seat votes without a survey"}},
+	}, nil},
 
 	story{"an owner's folder and a follower's go back, and the third holder goes out once all looks well", strict, func(s *stage) {
 		s.ownerAndFollowerGoBack()
@@ -151,7 +151,7 @@ var _ = tell(
 		s.pass(4 * time.Second)
 		s.isolate(s.owner, s.d)
 		s.startAndPress(time.Second)
-	}, []string{"idle seat isn't surveyed"}},
+	}, nil},
 
 	story{"two folders go back to before they elected a voter, and the deposed owner returns", strict, func(s *stage) {
 		s.settleOn(s.b, s.a, s.d, s.c, s.owner)
@@ -172,36 +172,21 @@ var _ = tell(
 		s.do(s.b, s.put())
 	}, nil},
 
-	story{"two folders go back to a clean stop, and no node in reach can tell", strict, func(s *stage) {
-		s.seat(s.g, s.owner, s.a, s.d) // among five, the survey would stop them too
+	story{"two disks go back to a clean stop, and attest to each other", strict, func(s *stage) {
+		s.settleOn(s.owner, s.a, s.d, s.c, s.b)
 		s.pass(2 * time.Second)
 		s.blind = true
-		for _, m := range s.machines {
-			if m != s.a {
-				s.drop(s.d, m) // or its disk would be exposed too, and the group lost
-			}
-		}
+		s.isolate(s.c, s.b)
 		copies := s.farewellsTogether()
-		s.mustWriteAt(s.owner, failOverWithin)
-		s.a.replaceDisk(copyOfFolder(copies.a))
-		s.d.replaceDisk(copyOfFolder(copies.d))
-		s.leaveOnly(s.a, s.d)
-		s.startAndPress(5 * time.Second)
-		s.standAndRead(s.d)
-		s.heal()
-		s.pass(3 * time.Second)
-		s.settleOn(s.owner, s.c, s.b)
-	}, []string{"copied farewell excuses"}},
-
-	story{"two disks go back to a clean stop, and attest to each other", strict, func(s *stage) {
-		bystander := s.byName["r1"]
-		s.setApart(bystander)
-		s.writeAndGoBack(s.owner, s.farewellsTogether())
-		s.drop(anyone, bystander, wire.Introduce)
-		s.startAndPress(300 * ms)
-		s.stopCleanly(s.a)
-		s.startAndPress(2 * time.Second)
-	}, []string{"restarted peer attests at once", "second restart spares the hearing"}},
+		s.pass(5 * time.Second)
+		for range 3 {
+			s.do(s.owner, s.put())
+		}
+		s.a.replaceDisk(copies.a)
+		s.d.replaceDisk(copies.d)
+		s.leaveOnly(s.owner, s.byName["r1"], s.byName["r2"])
+		s.startAndPress(6 * time.Second)
+	}, []string{"one attester is enough among five"}},
 
 	story{"five voters crash and are cut off at random, and two folders go back", strict, func(s *stage) {
 		seats := []*machine{s.owner, s.a, s.d, s.c, s.b}
@@ -218,11 +203,11 @@ var _ = tell(
 			case copyAt + 2:
 				s.restart(pick(s.rand, seats...))
 			}
-			for i, copied := range copies {
-				if step == copyAt+1 {
-					seats[i].replaceDisk(copied)
-					seats[i].start()
-				}
+			if step == copyAt+1 {
+				seats[0].replaceDisk(copies[0])
+				seats[1].replaceDisk(copies[1])
+				seats[0].start()
+				seats[1].start()
 			}
 			back = s.isolate(pick(s.rand, seats[2:]...), pick(s.rand, seats[2:]...))
 			s.pass(s.upTo(pick(s.rand, 50*ms, 2*time.Second)))
@@ -241,7 +226,7 @@ var _ = tell(
 		s.mustWriteAt(s.a, failOverWithin)
 	}, []string{"seat that can't vote holds on"}},
 
-	story{"two folders are moved and vouched for, and later their nodes crash beside an outage", strict, func(s *stage) {
+	story{"two folders are moved and vouched for, and later their nodes restart beside an outage", strict, func(s *stage) {
 		s.settleOn(s.owner, s.a, s.d, s.c, s.b)
 		for _, m := range []*machine{s.a, s.d} {
 			m.crash()
@@ -250,8 +235,8 @@ var _ = tell(
 		}
 		s.pass(3 * time.Second)
 		s.isolate(s.owner)
-		s.restart(s.a)
-		s.restart(s.d)
+		s.restartCleanly(s.a)
+		s.restartCleanly(s.d)
 		s.mustWriteAt(s.c, failOverWithin)
 	}, []string{"copy never becomes an original"}},
 
@@ -265,19 +250,25 @@ var _ = tell(
 		behind := s.drop(anyone, s.c, wire.Update)
 		unheard()
 		s.pass(2 * time.Second)
-		s.isolate(s.a)
+		back := s.isolate(s.a)
 		s.restart(s.c)
 		s.restart(s.d)
 		behind()
+		s.do(s.owner, s.put())
+		back()
 		s.mustWriteAt(s.owner, failOverWithin)
-	}, []string{"doubt is judged by an old config"}},
+	}, nil},
 
-	story{"the power is cut, and one of five voters doesn't return", strict, func(s *stage) {
+	story{"the power is cut, and one of five voters is long in returning", strict, func(s *stage) {
 		s.settleOn(s.owner, s.a, s.d, s.c, s.b)
-		s.isolate(pick(s.rand, s.owner, s.a, s.d))
+		back := s.isolate(pick(s.rand, s.owner, s.a, s.d))
 		for _, m := range s.machines {
 			s.restart(m)
 		}
+		for range 6 {
+			s.do(s.c, s.put())
+		}
+		back()
 		s.mustWriteAt(s.c, failOverWithin)
 	}, nil},
 )

@@ -121,5 +121,5 @@ var _ = tell(
 		s.remember()
 		s.writeAndGoBack(s.owner, s.copyBoth())
 		s.startAndPress(5 * time.Second)
-	}, []string{"disk behind its watermark passes for its original"}},
+	}, nil},
 )

@@ -41,6 +41,7 @@ type world struct {
 	untraceable int            // the records of writes up to this tag may have been forgotten before a snapshot first took their effects to a second disk
 	holders     map[int]uint64 // for each write's tag, a bit for each machine that has had it on disk
 	states      map[stampOf]summary
+	badDisks    uint64 // a bit for each machine that has lost one
 	post        postOffice
 	nemesis     nemesis
 	stats       Stats

@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/node/placement"
+	"tagalong/internal/tools/city"
+)
+
+// TwoDisksFrom is the first of the seeds in which every user's group keeps five voters, and two disks at a time may go back or be lost.
+const TwoDisksFrom = 1 << 32
+
+// withTwoBadDisks leaves out all that could give a group three voters, and causal groups, whose writes are saved on two disks.
+func (p plan) withTwoBadDisks(rng *rand.Rand) plan {
+	p.twoBadDisks, p.policy, p.outageLingers = true, placement.Static, 0
+	p.city = smallCity(pick(rng, city.Near, city.Far), 1, 3, 4+rng.IntN(3), 1)
+	for i := range p.kinds {
+		if p.kinds[i].level == call.Causal {
+			p.kinds[i] = groupKind{"kv", call.Strict}
+		}
+	}
+	p.faults = slices.DeleteFunc(p.faults, func(name string) bool { return slices.Contains([]string{"move", "drain", "remove"}, name) })
+	p.faults = append(p.faults, "old disk", "old disk", pick(rng, "partition", "isolate", "stop", "power cut"))
+	return p
+}
+
+// seatOnFive gives every group five voters, and waits until no other seat is left.
+func (w *world) seatOnFive() {
+	for _, g := range w.groups {
+		c := w.stranger()
+		c.mustSave(c.invent(g, true))
+		var seats []*machine
+		for !slices.ContainsFunc(seats, func(m *machine) bool { return m.Kind == member.Regional }) {
+			seats = w.drawSeats()[:5]
+		}
+		w.await(repairWithin, func() string {
+			w.seat(g, seats...)
+			if w.pass(500 * time.Millisecond); slices.ContainsFunc(seats, func(m *machine) bool {
+				seat := m.disk.seatOf(g.Group)
+				return seat == nil || seat.Unsettled() || len(seat.Header.Config.Seats) < 5
+			}) {
+				return "the group doesn't move"
+			}
+			return w.misplacement(g)
+		})
+	}
+}
+
+// accomplice gives another machine whose disk may go bad together with this one's. The root has only three voters.
+func (n *nemesis) accomplice(m *machine) *machine {
+	return pick(n.rand, slices.DeleteFunc(slices.Clone(n.machines), func(other *machine) bool {
+		return other == m || other.Kind == member.Regional && m.Kind == member.Regional
+	})...)
+}
+
+// loseSecondDisk puts back a copy of another machine's disk, or wipes it. Either machine may have been booted.
+func (n *nemesis) loseSecondDisk(first *machine) (start func()) {
+	m, replacement := n.accomplice(first), newDisk()
+	if copies := n.copies[m]; n.chance(0.85) {
+		replacement = pick(n.rand, copies[0], copies[len(copies)-1], pick(n.rand, copies...)).afterCrash(0)
+	}
+	n.stats["pairs of disks lost"]++
+	m.replaceDisk(replacement)
+	for _, m := range []*machine{first, m} {
+		if n.chance(0.7) {
+			m.watermark.Run = 0
+		}
+	}
+	return func() {
+		first.start()
+		m.start()
+	}
+}
