@@ -734,6 +734,9 @@ components:
                 holding_up: {type: array, items: {type: string}}
                 in_flight: {$ref: "#/components/schemas/Count"}
                 sync_us: {$ref: "#/components/schemas/Count"}
+                drain_awaits: {type: string}
+                stranded: {$ref: "#/components/schemas/Count"}
+                some_stranded: {type: array, items: {type: string}}
                 narrow: {type: array, items: {type: string}}
                 recent_moves: {$ref: "#/components/schemas/Moves"}
                 counters: {$ref: "#/components/schemas/Tally"}

@@ -14,10 +14,12 @@ import (
 
 // A minted name lapses when its first seats or its level will no longer do. Those seats bear no unlisted group once they know that,
 // so when each that survives has entered the ones that it holds, a miss in the directory shows that the name is unused.
+// But only if they are a majority, or were when the birthplace was dropped. Otherwise a group may have been lost with the rest.
 type lapses struct {
 	bearing map[state.Group]bool
 	tidyDue bool // a birthplace may be spent
 	tidying bool
+	failed  bool // the last attempt did
 	tidyAt  time.Duration
 }
 
@@ -33,6 +35,20 @@ func (n *Node) empty(function string, first []state.SeatID, done func(bool)) {
 	})
 }
 
+func (n *Node) mostSurvive(seats []state.SeatID) bool { return 2*len(n.survivors(seats)) > len(seats) }
+
+// unused reports whether a lapsed name of some first seats can have no group that the directory lacks.
+func (n *Node) unused(function string, first []state.SeatID, done func(bool)) {
+	most := n.mostSurvive(first)
+	n.empty(function, first, func(emptied bool) {
+		if !emptied || most || mutant.On("a minority's word shows that a name is unused") {
+			done(emptied)
+		} else {
+			n.catalog.Cleared(first, done)
+		}
+	})
+}
+
 // Missing implements route.Places. A lapsed name that is unused is born as a chosen one is.
 func (p places) Missing(group state.Group) {
 	function := group.Public().Function
@@ -41,13 +57,13 @@ func (p places) Missing(group state.Group) {
 		return
 	}
 	p.lapses.bearing[group] = true
-	p.empty(function, minted, func(emptied bool) {
+	p.unused(function, minted, func(unused bool) {
 		seats := p.FirstSeats(group)
-		if !emptied && !mutant.On("lapsed name is born again beside a silent seat") || seats == nil {
+		if !unused && !mutant.On("lapsed name is born again beside a silent seat") || seats == nil {
 			delete(p.lapses.bearing, group)
 			return
 		}
-		first := directory.Entry{Born: state.NewBorn(group, p.mesh.Rand), Config: state.Config{Number: 1, Seats: seats}}
+		first := directory.Entry{Born: state.Dated(state.NewBorn(group, p.mesh.Rand), p.mesh.Links.CatalogVersion), Config: state.Config{Number: 1, Seats: seats}}
 		first.Level = p.catalog.Current(function).Manifest.Level
 		p.router.Consult(directory.Birth, &directory.Request{Group: group, Entry: first, AtDefault: true}, 0, func(stored *directory.Entry, _ *call.Error) {
 			if delete(p.lapses.bearing, group); stored != nil && stored.Born == first.Born {
@@ -55,6 +71,15 @@ func (p places) Missing(group state.Group) {
 			}
 		})
 	})
+}
+
+// diskLeaves follows the loss or the drain of any disk.
+func (l *lapses) diskLeaves() { l.tidyDue, l.failed, l.tidyAt = true, false, 0 }
+
+// untidy reports whether this node is about to drop birthplaces, which one more lost disk could otherwise take with it.
+func (n *Node) untidy() bool {
+	l, root := &n.lapses, n.table.Resident(directory.Root)
+	return (l.tidying || l.tidyDue) && !l.failed && n.catalog.Mints() && root != nil && root.Owns() && !mutant.On("birthplace outlasts its disks")
 }
 
 // tidyBirthplaces has the root's owner begin each era, and drop the birthplaces that are spent. Or the root would grow for ever,
@@ -80,7 +105,7 @@ func (n *Node) tidyBirthplaces(now time.Duration) {
 	}
 	n.catalog.SpentBirthplaces(func(places []catalog.Birthplace, unread *call.Error) {
 		n.dropEach(places, unread, func(err *call.Error) {
-			if l.tidying = false; err != nil && !l.tidyDue {
+			if l.tidying, l.failed = false, err != nil && !l.tidyDue; l.failed {
 				l.tidyDue, l.tidyAt = true, n.mesh.Now()+later
 			}
 		})
@@ -97,9 +122,10 @@ func (n *Node) dropEach(places []catalog.Birthplace, err *call.Error, done func(
 	}
 	each := all(len(batch), func(failed *call.Error) { n.dropEach(places[len(batch):], cmp.Or(err, failed), done) })
 	for _, place := range batch {
+		lost := !n.mostSurvive(place.Seats) && !mutant.On("lost birthplace is forgotten")
 		n.empty("", place.Seats, func(emptied bool) {
 			if emptied {
-				n.catalog.DropBirthplace(place, each)
+				n.catalog.DropBirthplace(place, lost, each)
 			} else {
 				each(call.Errorf(call.NoQuorum, "a seat is silent"))
 			}

@@ -6,6 +6,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/minted"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 )
 
@@ -43,4 +44,11 @@ func (n *Node) Mint(function, prefix string, count int, caller call.Caller, done
 
 func (p places) FirstEntry(group state.Group) (*directory.Entry, int64, *call.Error) {
 	return p.catalog.FirstEntry(group)
+}
+
+// acquaint has some first seats meet before any group is born on them. One that restarts can excuse only a voter that it has met.
+func (n *Node) acquaint(function string, seats []state.SeatID) {
+	if !mutant.On("first seats never meet") {
+		n.canvass(function, seats, seats, func(func(state.SeatID) bool) {})
+	}
 }

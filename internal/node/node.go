@@ -20,6 +20,7 @@ import (
 	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/locate"
 	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/placement"
 	"tagalong/internal/node/reuse"
 	"tagalong/internal/node/route"
@@ -46,6 +47,7 @@ type Node struct {
 	places  intake.Pool // for clients' calls in flight, but for watches
 	queries queries
 	lapses  lapses
+	vacancy vacancy
 	tokens  session.Codec
 	trips   reuse.Stack[trip]
 	rooms   route.Rooms // for approaches
@@ -71,7 +73,7 @@ func New(config Config, e env.Env) (*Node, error) {
 	if n.catalog, err = catalog.Open(n.router, config.Self, config.Seeds); err != nil {
 		return nil, err
 	}
-	n.catalog.OnMember = n.onMember
+	n.catalog.OnMember, n.catalog.OnBirthplace = n.onMember, n.acquaint
 	n.planner.SetMembers(n.catalog.Members())
 	n.invoker = &invoke.Invoker{Catalog: n.catalog, Natives: map[string]invoke.Native{
 		directory.Root.Public().Function: catalog.RunRoot, directory.ShardFunction: directory.Admit(n.catalog.Admit).Run, blobFunction: runBlob,
@@ -191,6 +193,7 @@ func (n *Node) tick(now time.Duration) {
 	n.copies.Tick()
 	n.tickQueries(now)
 	n.tidyBirthplaces(now)
+	n.tickVacancy(now)
 	n.mesh.Tick()
 }
 
@@ -213,14 +216,25 @@ func (n *Node) onVerdict(peer member.ID, up bool) {
 }
 
 func (n *Node) onMember(was, is *member.Member) {
-	n.membersChanged, n.lapses.tidyDue = true, n.lapses.tidyDue || is.Incarnation > 1
-	if is.Kind == member.Regional {
+	if n.membersChanged = true; is.Kind == member.Regional {
 		n.groups.RegionalJoined()
 	}
 	changed := was == nil || was.Incarnation != is.Incarnation || was.Standing != is.Standing
-	if changed && (is.Incarnation > 1 || is.Standing != member.Active) && n.table.Store.Seats > 0 {
+	switch {
+	case changed && (is.Incarnation > 1 || is.Standing != member.Active):
+		n.lapses.diskLeaves()
 		n.groups.Repair()
+	case n.table.Store.Seats == 0 || mutant.On("majority stays in its domain"):
+	case changed && n.bringsDomain(is), was != nil && (was.Domain != is.Domain || was.Metro != is.Metro):
+		n.groups.CheckDomains()
 	}
+}
+
+// bringsDomain reports whether a member is the only one of its kind and metro that can take seats in its domain.
+func (n *Node) bringsDomain(is *member.Member) bool {
+	return is.Domain == "" || !slices.ContainsFunc(n.catalog.Members(), func(m member.Member) bool {
+		return m.ID != is.ID && m.Standing == member.Active && m.Domain == is.Domain && m.Kind == is.Kind && m.Metro == is.Metro
+	})
 }
 
 func (n *Node) condemn(reason string) {

@@ -30,13 +30,14 @@ type query struct {
 	Number   uint64
 	Body     []byte
 	RollCall bool // it is for the node, and Body is a rollCall
+	Vacancy  bool // or a vacancyQuestion
 }
 
 func (*query) Kind() wire.Kind { return wire.Query }
 func (q *query) Code(c *wire.Coder) {
 	wire.Fixed64(c, &q.Number)
 	wire.Bytes(c, &q.Body)
-	wire.Flags(c, &q.RollCall)
+	wire.Flags(c, &q.RollCall, &q.Vacancy)
 }
 
 type queryAnswer struct{ query }
@@ -47,9 +48,12 @@ func (n *Node) startQueries() {
 	n.queries.open = map[uint64]*openQuery{}
 	frames.Handle(n.mesh.Links.Inbox, func(from frames.Sender, q *query) {
 		answer := func(body []byte) { n.mesh.Links.Send(from.ID, &queryAnswer{query{Number: q.Number, Body: body}}) }
-		if q.RollCall {
+		switch {
+		case q.RollCall:
 			n.onRollCall(q.Body, answer)
-		} else {
+		case q.Vacancy:
+			answer(n.answerVacancy(q.Body))
+		default:
 			answer(n.mesh.Host.Answer(n.mesh.Links.Name(from.ID), q.Body))
 		}
 	})

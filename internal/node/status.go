@@ -33,10 +33,12 @@ func (n *Node) Status() service.Status {
 	counters.Syncs, counters.Verdicts, counters.Frames = n.mesh.Syncs, n.mesh.Health.Verdicts, n.mesh.Links.Frames
 	awaiting, underStrength := append(n.mesh.Guard.Awaited(), n.mesh.Guard.Summoned()...), n.groups.UnderStrength()+int64(n.table.Floored()+n.copies.AtRisk())
 	slices.Sort(awaiting)
-	if !n.catalog.RestartPublished() || n.mesh.Guard.SurveyDue() { // any of its seats may yet prove to be lost
+	if !n.catalog.RestartPublished() || n.mesh.Guard.SurveyDue() || n.untidy() { // any of its seats may yet prove to be lost
 		underStrength = max(underStrength, 1)
 	}
+	stranded, someStranded := n.groups.Stranded()
 	return service.Status{
+		DrainAwaits: n.drainAwaits(), Stranded: stranded, SomeStranded: someStranded,
 		Name: n.config.Self.Name, Ready: n.catalog.Ready() && n.mesh.Links.Started() && n.mesh.Guard.Introduced() && !n.mesh.Guard.Leaving && !n.condemned && !n.membersChanged, Isolated: n.mesh.Health.Isolated(),
 		Down: slices.DeleteFunc(n.mesh.Health.Down(), n.removed), Awaiting: slices.DeleteFunc(slices.Compact(awaiting), n.removed),
 		Seats: n.table.Store.Seats, Owned: n.table.Store.Owned, Resident: int64(n.table.Residents()), Copies: int64(n.copies.Count()),

@@ -124,6 +124,12 @@ type Status struct {
 	RecentMoves   []Move   `json:"recent_moves"`     // the last few to this node; of takeovers, a sample
 	Counters      Counters `json:"counters"`
 
+	// DrainAwaits says why a draining node can't be removed yet, though it may hold no seat.
+	DrainAwaits string `json:"drain_awaits,omitempty"`
+	// Stranded counts the groups, in its shards of the directory, most of whose disks are retired.
+	Stranded     int      `json:"stranded,omitempty"`
+	SomeStranded []string `json:"some_stranded,omitempty"`
+
 	Messages map[string]uint64 `json:"-"` // received, by kind
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
+	"tagalong/internal/member"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
@@ -20,6 +21,7 @@ const (
 	birthplacesMethod    = "birthplaces"
 
 	birthplaceKeys = "p"
+	lostPlaceKeys  = "l" // most of its disks were lost before they had answered a roll call
 	mintingKeys    = "m" // a function
 )
 
@@ -36,19 +38,20 @@ func (b *Birthplace) Code(c *wire.Coder) {
 }
 
 // key holds all of the record. Nodes that mint for the same seats share one.
-func (b *Birthplace) key() string {
+func (b *Birthplace) key(kind string) string {
 	byNode := func(a, b state.SeatID) int { return cmp.Compare(a.Node, b.Node) }
-	return birthplaceKeys + string(wire.Encode(&Birthplace{b.Era, slices.SortedFunc(slices.Values(b.Seats), byNode)}))
+	return kind + string(wire.Encode(&Birthplace{b.Era, slices.SortedFunc(slices.Values(b.Seats), byNode)}))
 }
 
 type birthplaceRequest struct {
 	Birthplace
 	Function string
+	Lost     bool // of a drop; a search is then among the lost ones too
 }
 
-// DropBirthplace is for one that hides no group, and can bear no more.
-func (k *Catalog) DropBirthplace(b Birthplace, done func(*call.Error)) {
-	k.askRoot(dropBirthplaceMethod, b, func(a *route.Answer) { done(a.Err) })
+// DropBirthplace is for one that hides no group, and can bear no more. If it is lost, the groups that it hid may have been lost with it.
+func (k *Catalog) DropBirthplace(b Birthplace, lost bool, done func(*call.Error)) {
+	k.askRoot(dropBirthplaceMethod, birthplaceRequest{Birthplace: b, Lost: lost}, func(a *route.Answer) { done(a.Err) })
 }
 
 // BirthplacesOn gives those at which a function's groups may be born, and that have a seat on one of the disks or on an earlier disk of its node.
@@ -56,19 +59,43 @@ func (k *Catalog) BirthplacesOn(function string, disks []state.SeatID, done func
 	if len(disks) == 0 {
 		done(nil, nil)
 	} else {
-		k.findBirthplaces(birthplaceRequest{Birthplace{Seats: disks}, function}, done)
+		k.findBirthplaces(birthplaceRequest{Birthplace: Birthplace{Seats: disks}, Function: function}, done)
 	}
 }
 
-// SpentBirthplaces gives those of a past era, and those that have lost a disk.
+// SpentBirthplaces gives those of a past era, and those with a disk that has since been lost or begun to drain.
 func (k *Catalog) SpentBirthplaces(done func([]Birthplace, *call.Error)) {
 	wanted := Birthplace{Era: k.era.Floor}
 	for _, m := range k.Members() {
-		if m.Incarnation > 1 {
+		if m.Standing != member.Active {
+			wanted.Seats = append(wanted.Seats, state.SeatID{Node: m.ID, Incarnation: m.Incarnation})
+		} else if m.Incarnation > 1 {
 			wanted.Seats = append(wanted.Seats, state.SeatID{Node: m.ID, Incarnation: m.Incarnation - 1})
 		}
 	}
-	k.findBirthplaces(birthplaceRequest{Birthplace: wanted}, done)
+	k.findBirthplaces(birthplaceRequest{Birthplace: wanted}, func(found []Birthplace, err *call.Error) {
+		done(slices.DeleteFunc(found, func(b Birthplace) bool { return !k.spent(b) }), err)
+	})
+}
+
+func (k *Catalog) spent(b Birthplace) bool {
+	return b.Era < k.era.Floor || slices.ContainsFunc(b.Seats, func(seat state.SeatID) bool {
+		return k.Guard.Retired(seat.Node, seat.Incarnation) || k.leaves(seat) && k.versions[memberEntry(seat.Node)] > b.Era
+	})
+}
+
+// Endangered reports whether a birthplace could be lost with nodes that are draining, if they were removed before it is dropped.
+func (k *Catalog) Endangered(b Birthplace) bool {
+	return k.spent(b) && !(&state.Config{Seats: b.Seats}).Quorum(k.stays)
+}
+
+// Cleared reports whether most of some first seats have said, after their last chance of a birth, that they hide no group.
+func (k *Catalog) Cleared(seats []state.SeatID, done func(bool)) {
+	k.findBirthplaces(birthplaceRequest{Birthplace: Birthplace{Seats: seats[:1]}, Lost: true}, func(found []Birthplace, err *call.Error) {
+		done(err == nil && !slices.ContainsFunc(found, func(b Birthplace) bool {
+			return len(b.Seats) == len(seats) && !slices.ContainsFunc(seats, func(seat state.SeatID) bool { return !slices.Contains(b.Seats, seat) })
+		}))
+	})
 }
 
 func (k *Catalog) findBirthplaces(wanted birthplaceRequest, done func([]Birthplace, *call.Error)) {
@@ -88,7 +115,7 @@ func (k *Catalog) askRoot(method string, argument any, done func(*route.Answer))
 }
 
 func (r root) addBirthplace(req birthplaceRequest) (outcome function.Outcome) {
-	for _, key := range []string{req.key(), mintingKeys + req.Function} {
+	for _, key := range []string{req.key(birthplaceKeys), mintingKeys + req.Function} {
 		if _, known := r.Get(key); !known {
 			outcome.Effects = append(outcome.Effects, function.Effect{Op: function.Put, Key: key})
 		}
@@ -96,8 +123,12 @@ func (r root) addBirthplace(req birthplaceRequest) (outcome function.Outcome) {
 	return outcome
 }
 
-func (r root) dropBirthplace(b Birthplace) function.Outcome {
-	return function.Outcome{Effects: []function.Effect{{Op: function.Delete, Key: b.key()}}}
+func (r root) dropBirthplace(req birthplaceRequest) (outcome function.Outcome) {
+	if _, recorded := r.Get(req.key(birthplaceKeys)); recorded && req.Lost {
+		outcome.Effects = []function.Effect{{Op: function.Put, Key: req.key(lostPlaceKeys)}}
+	}
+	outcome.Effects = append(outcome.Effects, function.Effect{Op: function.Delete, Key: req.key(birthplaceKeys)})
+	return outcome
 }
 
 // birthplaces gives those before the request's era, and those on its disks.
@@ -106,14 +137,18 @@ func (r root) birthplaces(wanted birthplaceRequest) function.Outcome {
 		return slices.ContainsFunc(wanted.Seats, func(disk state.SeatID) bool { return seat.Node == disk.Node && seat.Incarnation <= disk.Incarnation })
 	}
 	found, whole := []Birthplace{}, true
+	visit := func(key, _ []byte) bool {
+		var b Birthplace
+		if whole = wire.Decode(key[len(birthplaceKeys):], &b) == nil; b.Era < wanted.Era || slices.ContainsFunc(b.Seats, named) {
+			found = append(found, b)
+		}
+		return whole
+	}
 	if _, mints := r.Get(mintingKeys + wanted.Function); mints || wanted.Function == "" {
-		r.Scan(birthplaceKeys, "", func(key, _ []byte) bool {
-			var b Birthplace
-			if whole = wire.Decode(key[len(birthplaceKeys):], &b) == nil; b.Era < wanted.Era || slices.ContainsFunc(b.Seats, named) {
-				found = append(found, b)
-			}
-			return whole
-		})
+		r.Scan(birthplaceKeys, "", visit)
+	}
+	if wanted.Lost && whole {
+		r.Scan(lostPlaceKeys, "", visit)
 	}
 	if !whole {
 		return damagedRoot()

@@ -19,6 +19,7 @@ import (
 	"tagalong/internal/node/liveness"
 	"tagalong/internal/node/rollback"
 	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/service"
 	"tagalong/internal/wire"
@@ -52,6 +53,9 @@ type Catalog struct {
 	// OnMember is told of each change to a member, with what was known before.
 	OnMember func(was, is *member.Member)
 
+	// OnBirthplace is told of each set of first seats that this node will mint for.
+	OnBirthplace func(function string, seats []state.SeatID)
+
 	router *route.Router
 	self   member.Profile
 	seeds  []member.Profile
@@ -69,6 +73,7 @@ type Catalog struct {
 	written         turn.Mark
 	staged          changes // pages that await the rest
 	pullAt, pollAt  time.Duration
+	rootIsAlone     bool // as of the last read
 	refreshing      bool
 	refreshes       uint64 // reads of the root begun
 	awaiting        []refresh
@@ -142,7 +147,7 @@ func (k *Catalog) addMember(value []byte) {
 	was := k.members[m.ID]
 	k.members[m.ID], k.sorted = m, nil
 	k.Guard.Retire(m.ID, m.Incarnation)
-	k.Guard.SetDiskless(m.ID, m.DiskID == 0)
+	k.Guard.SetDiskless(m.ID, m.DiskID == 0 || m.Standing == member.Removed)
 	if m.ID != k.Self && !slices.ContainsFunc(k.seeds, func(seed member.Profile) bool { return seed.Name == m.Name && was == nil }) {
 		k.Links.Learn(m.Name, m.Address)
 	}
@@ -186,6 +191,7 @@ func (k *Catalog) RefreshWithin(timeout time.Duration, done func(*call.Error)) {
 		m := new(changes)
 		if a.Err == nil && wire.Decode(a.Result, m) == nil {
 			k.apply(m)
+			k.rootIsAlone = len(a.Token.Route.Seats) == 1
 		}
 		morePages := k.Links.CatalogVersion < m.Head
 		if !morePages {

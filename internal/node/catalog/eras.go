@@ -25,6 +25,15 @@ type era struct {
 
 func (k *Catalog) eraNumber() uint64 { return k.versions[settingNames+eraSetting] }
 
+// eraOn dates a birthplace. A change to one of its nodes makes it another, so that dropping the old one can't forget the new.
+func (k *Catalog) eraOn(seats []state.SeatID) uint64 {
+	era := k.eraNumber()
+	for _, seat := range seats {
+		era = max(era, k.versions[memberEntry(seat.Node)])
+	}
+	return era
+}
+
 func (k *Catalog) addEra(e entry) {
 	if e.Name == settingNames+eraSetting {
 		fromJSON(e.Value, &k.era)
@@ -52,8 +61,8 @@ type minting struct {
 // The copy is then no older than that record.
 func (k *Catalog) ChooseBirthplace(function string, best []state.SeatID, done func([]state.SeatID, *call.Error)) {
 	k.mintings = slices.DeleteFunc(k.mintings, func(m *minting) bool {
-		leaving := slices.ContainsFunc(m.Seats, func(seat state.SeatID) bool { return !k.stays(seat) })
-		return m.recorded && (m.Era != k.eraNumber() || leaving && !slices.Equal(m.Seats, best))
+		leaving := slices.ContainsFunc(m.Seats, k.leaves)
+		return m.recorded && (m.Era != k.eraOn(m.Seats) || leaving && !slices.Equal(m.Seats, best))
 	})
 	var wanted, fallback *minting
 	var places [][]state.SeatID
@@ -103,11 +112,14 @@ func (k *Catalog) serves(seats []state.SeatID) bool {
 }
 
 func (k *Catalog) record(function string, seats []state.SeatID) *minting {
-	m := &minting{birthplaceRequest: birthplaceRequest{Birthplace{k.eraNumber(), seats}, function}}
+	m := &minting{birthplaceRequest: birthplaceRequest{Birthplace: Birthplace{k.eraOn(seats), seats}, Function: function}}
 	k.mintings = append(k.mintings, m)
 	finish := func(err *call.Error) {
 		if m.recorded = err == nil; !m.recorded {
 			k.mintings = slices.DeleteFunc(k.mintings, func(other *minting) bool { return other == m })
+		}
+		if m.recorded {
+			k.OnBirthplace(function, seats)
 		}
 		for _, done := range m.awaiting {
 			done(err)

@@ -76,7 +76,7 @@ func (k *Catalog) FirstEntry(group state.Group) (first *directory.Entry, at int6
 		return nil, 0, nil
 	}
 	if k.lapsed(group.Public().Function, b) {
-		return nil, 0, call.Errorf(call.NoQuorum, "%q can't be born where it was minted for, and not all of those nodes have said that it is unused", group)
+		return nil, 0, call.Errorf(call.NoQuorum, "%q can't be born where it was minted for, and too few of those nodes have said that it is unused", group)
 	}
 	return b.Entry(group), b.At, nil
 }

@@ -83,7 +83,7 @@ func RunRoot(inv *function.Invocation) function.Outcome {
 	case settingMethod:
 		return with(inv, func(s settingRequest) function.Outcome { return r.put(settingNames+s.Name, s.Value) })
 	}
-	return directory.Admit(nil).Run(inv) // shards have no function, and so no default level
+	return directory.Admit(r.admit).Run(inv)
 }
 
 func with[T any](inv *function.Invocation, method func(T) function.Outcome) function.Outcome {

@@ -87,7 +87,7 @@ func (e *Entry) FirstHeader() state.Header {
 const (
 	Get     = "get"
 	Birth   = "birth"   // stores the entry if there is none
-	Publish = "publish" // stores it if its config is later
+	Publish = "publish" // stores it if it is the same group's, and its config is later
 	List    = "list"    // Group is the function's name and a slash; From is where to start; groups at Entry's level are left out
 
 	ListDeleted = "list deleted" // List, of the deleted groups that had mail
@@ -99,7 +99,7 @@ type Request struct {
 	Group, From state.Group
 	Entry       Entry
 	Remains     []byte // of a deleted group: see state.Remains
-	AtDefault   bool   // a Birth is meant to be at its function's level, and the shard must Admit it
+	AtDefault   bool   // a Birth is meant to be at its function's level
 }
 
 // Code implements wire.Value.
@@ -130,7 +130,7 @@ const (
 )
 
 // Admit reports whether a group may be born just now, and may correct its level.
-type Admit func(state.Group, *Entry) bool
+type Admit func(birth *Request) bool
 
 // Run runs a method. All of them can be repeated.
 func (admit Admit) Run(inv *function.Invocation) function.Outcome {
@@ -160,8 +160,11 @@ func (admit Admit) run(keys function.State, method string, req *Request) functio
 	if method == Remains && exists {
 		return remains(keys, req.Group, &entry)
 	}
-	if method == Birth && !exists && req.AtDefault && !admit(req.Group, &req.Entry) {
+	if method == Birth && !exists && !admit(req) {
 		return function.Outcome{}
+	}
+	if method == Publish && exists && entry.Born != req.Entry.Born { // another group has the name
+		return function.Outcome{Result: append([]byte(nil), stored...)}
 	}
 	if method == Birth && (!exists || mutant.On("birth replaces an entry")) ||
 		method == Publish && mutant.Zero("directory takes an older config", entry.Config.Number) < req.Entry.Config.Number {
@@ -185,11 +188,11 @@ func remains(keys function.State, group state.Group, entry *Entry) function.Outc
 	return function.Outcome{Result: (&state.Archive{Level: entry.Level}).Bytes()}
 }
 
-// Newborns visits the groups of a shard, or of the root, that still have the seats that they were born with.
-func Newborns(keys function.State, visit func(state.Group, *Entry)) {
+// Entries visits the groups of a shard, or of the root, that have not been deleted.
+func Entries(keys function.State, visit func(state.Group, *Entry)) {
 	keys.Scan(entryKeys, "", func(key, value []byte) bool {
 		var entry Entry
-		if wire.Decode(value, &entry) == nil && entry.Newborn() {
+		if wire.Decode(value, &entry) == nil && !entry.Deleted() {
 			visit(state.Group(key[len(entryKeys):]), &entry)
 		}
 		return true

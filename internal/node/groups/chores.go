@@ -6,6 +6,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/directory"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 )
@@ -100,6 +101,7 @@ func (s *Server) touch(g *group, c *route.Call) {
 func (s *Server) Reseated(r *core.Replica) {
 	g := s.group(r)
 	s.publish(g, nil)
+	s.spread = s.spread && (!r.Group.System() || mutant.On("system groups stay where a repair has put them"))
 	if r.Header.Wake != 0 && r.ConfigCommitted() {
 		s.deliver(g)
 	}

@@ -97,11 +97,12 @@ func (s *Server) returnSome() (more bool) {
 // handBack returns a group to the owner that it was placed at, once that is back and its callers are too.
 // It tries once for each outage: an owner that is in reach may still reach no quorum.
 func (s *Server) handBack(g *group, c *route.Call) {
-	if c.Entry != g.lender || !g.Owns() || g.Reseating() || !s.Health.Steady(g.lender) || s.crowded() {
+	if c.Entry != g.lender || !g.Owns() || g.Reseating() || !s.Health.Steady(g.lender) || s.crowded() || s.planner.Spent(s.Now()) {
 		return
 	}
 	seats := state.Nodes(g.Header.Config.Seats)
 	if g.lender = 0; seats[0] == c.Entry && g.Header.Config.Has(g.ID) && !s.Health.Full(c.Entry) && len(s.deadSeats(g)) == 0 {
+		s.planner.CountHandoff(s.Now())
 		g.Reseat(seats, returnedReason, false, func(bool) {})
 	}
 }

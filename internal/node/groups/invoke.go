@@ -6,6 +6,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
+	"tagalong/internal/node/catalog"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/invoke"
@@ -31,8 +32,8 @@ func (s *Server) invoke(g *group, c *route.Call) {
 	if g.Header.Level == call.Causal && !mutant.On("owner ignores the token") && !s.meetsPast(g, c) {
 		return
 	}
-	// All that is born hangs from the root, so nothing is while the root rests on one disk.
-	if c.Group == directory.Root && c.Method == directory.Birth && s.rootIsShort() {
+	// Nothing may depend on a root that rests on one disk.
+	if c.Group == directory.Root && s.rootIsShort() && !catalog.FormsCluster(c) {
 		s.wait(g, c, call.NoQuorum, "three regionals to hold it")
 		return
 	}

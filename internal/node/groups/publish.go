@@ -1,8 +1,6 @@
 package groups
 
 import (
-	"slices"
-
 	"tagalong/internal/call"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/directory"
@@ -40,7 +38,11 @@ func (s *Server) publish(g *group, done func(ok bool)) {
 			consult = s.router.Consult
 		}
 		consult(directory.Publish, &directory.Request{Group: g.Group, Entry: entry, Remains: remains}, 0, func(stored *directory.Entry, _ *call.Error) {
-			if finish(stored != nil); stored != nil {
+			listed := stored != nil && stored.Born == entry.Born
+			if stored != nil && !listed {
+				s.Log.Error("the directory has another group of this name", "group", g.Group)
+			}
+			if finish(listed); listed {
 				s.published(g, &header, &entry)
 			}
 		})
@@ -67,8 +69,8 @@ func (s *Server) published(g *group, header *state.Header, entry *directory.Entr
 	}
 	if now := g.Header; now.Config.Number == header.Config.Number && !now.Settled() {
 		if now.Published == 0 && state.BornMinted(now.Born) {
-			s.router.Births++                                              // no entry could tell
-			s.due = s.due || slices.ContainsFunc(now.Config.Seats, s.weak) // they were chosen when its name was minted
+			s.router.Births++                                          // no entry could tell
+			s.due = s.due || s.misplaced(g.Group, &now.Config, s.Self) // they were chosen when its name was minted
 		}
 		now.Published, now.Former = now.Config.Number, nil
 		g.Write(now, nil, nil)

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"tagalong/internal/member"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/placement"
@@ -14,9 +13,9 @@ import (
 
 const (
 	spreadEvery      = 2 * time.Second
-	spreadsAtOnce    = 8
+	spreadsAtOnce    = 32
 	returnsAtOnce    = 32
-	returnEvery      = 200 * time.Millisecond // while any shard is away
+	returnEvery      = 200 * time.Millisecond // while any shard is away, or could be wider
 	mostSystemGroups = 4 * directory.Shards
 	strainMargin     = 5 * time.Millisecond
 )
@@ -25,6 +24,7 @@ const (
 // to join, which are likely to fail together.
 type spreader struct {
 	spread                          bool // no group was found that could be wider
+	narrow                          bool // one that this node must see to could be so at once
 	spreadAt, returnAt, stepAsideAt time.Duration
 }
 
@@ -42,13 +42,19 @@ func (s *Server) tickSpread() {
 	s.spread, s.spreadAt = true, s.Now()+spreadEvery
 	var narrow []state.Group
 	s.table.Scan("$", mostSystemGroups, func(name state.Group, seat *core.Seat) {
-		if name.System() && seat.Header.Exists() && s.planner.Spread(state.Nodes(seat.Header.Config.Seats)) != nil {
+		if !name.System() || !seat.Header.Exists() {
+			return
+		}
+		if wider := s.planner.Spread(state.Nodes(seat.Header.Config.Seats)); wider != nil {
 			// The others keep looking too, in case the owner changes first.
-			if s.spread = false; s.responsible(seat) && len(narrow) < spreadsAtOnce {
+			if s.spread = false; s.responsible(seat) && !slices.ContainsFunc(wider, s.down) && len(narrow) < spreadsAtOnce {
 				narrow = append(narrow, name)
 			}
 		}
 	})
+	if s.narrow = len(narrow) > 0; s.narrow {
+		s.spreadAt = s.Now() + 2*returnEvery
+	}
 	for _, name := range narrow {
 		s.router.Send(&route.Call{Group: name, Op: route.Touch}, route.Options{}, func(*route.Answer) { s.widen(name) })
 	}
@@ -60,7 +66,7 @@ func (s *Server) widen(name state.Group) {
 		return
 	}
 	seats := s.planner.Spread(state.Nodes(r.Header.Config.Seats))
-	if seats != nil && !slices.ContainsFunc(seats, func(node member.ID) bool { return !s.Health.Up(node) }) {
+	if seats != nil && !slices.ContainsFunc(seats, s.down) {
 		r.Reseat(seats, placement.ReasonRepair, true, func(bool) {})
 	}
 }

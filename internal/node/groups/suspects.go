@@ -21,13 +21,26 @@ func (s *Server) frozen(fails func(state.SeatID) bool) func(state.SeatID) bool {
 	return func(seat state.SeatID) bool { return seat.Incarnation < firstSound[seat.Node] }
 }
 
+// mayBeMisplaced gives a test, for another goroutine, that passes every config which is misplaced just now.
+func (s *Server) mayBeMisplaced() func(*state.Config) bool {
+	suspect, domains := s.frozen(s.weak), map[member.ID]string{}
+	for _, m := range s.catalog.Members() {
+		domains[m.ID] = m.Domain
+	}
+	return func(config *state.Config) bool {
+		crowded := func(seat state.SeatID) bool {
+			return domains[seat.Node] != "" && (&state.Config{Seats: config.Seats}).Quorum(func(other state.SeatID) bool { return domains[other.Node] == domains[seat.Node] })
+		}
+		// A majority includes one of the first half.
+		return slices.ContainsFunc(config.Seats, suspect) || slices.ContainsFunc(config.Next, suspect) ||
+			slices.ContainsFunc(config.Seats[:(len(config.Seats)+1)/2], crowded)
+	}
+}
+
 // mayNeedRepair gives a test for core.Search that passes every seat which repair would pick just now.
 func (s *Server) mayNeedRepair() func(*core.Seat) bool {
-	suspect := s.frozen(s.weak)
-	return func(seat *core.Seat) bool {
-		config := &seat.Header.Config
-		return slices.ContainsFunc(config.Seats, suspect) || slices.ContainsFunc(config.Next, suspect) || movedUnlisted(&seat.Header)
-	}
+	suspect := s.mayBeMisplaced()
+	return func(seat *core.Seat) bool { return suspect(&seat.Header.Config) || movedUnlisted(&seat.Header) }
 }
 
 // movedUnlisted is true of a group that can be found only through first seats which it is leaving, so it may lose no more of them.

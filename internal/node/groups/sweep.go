@@ -7,6 +7,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/frames"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/wire"
@@ -46,7 +47,8 @@ type sweeper struct {
 	inspectAt time.Duration
 	repairer
 	spreader
-	scrub scrub
+	entries entrySearch
+	scrub   scrub
 }
 
 // audit tells a node that was away for long that some of its seats have been replaced.
@@ -59,6 +61,8 @@ func (s *Server) startSweeper() {
 	frames.Handle(s.Links.Inbox, func(frames.Sender, *audit) { s.auditAll() })
 	if slices.ContainsFunc(s.catalog.Members(), func(m member.Member) bool { return m.Incarnation > 1 || m.Standing != member.Active }) {
 		s.Repair()
+	} else if s.table.Store.Seats > 0 {
+		s.CheckDomains()
 	}
 }
 
@@ -127,6 +131,9 @@ func (s *Server) OnUp(node member.ID) {
 		s.lost = slices.Delete(s.lost, i, i+1)
 		s.Links.Send(node, &audit{})
 	}
+	if m := s.catalog.Member(node); m != nil && m.Kind == member.Regional && !mutant.On("system groups stay where a repair has put them") {
+		s.RegionalJoined()
+	}
 	s.hurryRepair()
 }
 
@@ -152,6 +159,7 @@ func (s *Server) tickSweeper() {
 		}
 	}
 	s.tickRepair()
+	s.tickEntries()
 	s.tickScrub()
 	s.tickSpread()
 }

@@ -57,6 +57,9 @@ func (iv *Invoker) Resolve(group call.Group, method string, caller call.Caller, 
 		if err != nil && unread != nil && !mutant.On("not found without reading the root") {
 			err = call.Errorf(call.NoQuorum, "%s, as far as this node knows; the root is out of reach", err.Detail)
 		}
+		if err != nil && unread == nil && iv.Catalog.Unformed() {
+			err = call.Errorf(call.NoQuorum, "%s, as far as this node knows; the root is waiting for three regionals to hold it", err.Detail)
+		}
 		done(err)
 	})
 }

@@ -3,6 +3,8 @@ package placement
 import (
 	"slices"
 	"time"
+
+	"tagalong/internal/member"
 )
 
 // Decide says where a group that this node owns should go, or false if it should stay.
@@ -21,7 +23,7 @@ func (p *Planner) Decide(g Group, now time.Duration) (Plan, bool) {
 	var to layout
 	var reason string
 	switch {
-	case s.held.size != len(g.Seats) || !s.held.complete():
+	case s.held.size != len(g.Seats) || !s.held.complete() || s.lopsided(&s.held):
 		s.expect(t, t.read(g.Level))
 		to, reason = s.repair(len(g.Seats)), ReasonRepair
 	case g.System || p.policy == Static || t.isPinned(now) || p.Spent(now):
@@ -72,4 +74,18 @@ func (s *search) chase(t *Tally) layout {
 	}
 	s.demand = demandAt(entry)
 	return s.around(entry).layout
+}
+
+// Lopsided reports whether an owner would repair a group because one domain has most of its seats. Any other node stands for the first seat.
+func (p *Planner) Lopsided(seats []member.ID, owner member.ID, system bool) bool {
+	var l layout
+	for _, id := range seats {
+		if n := p.atlas().byID[id]; n != nil && l.size < maxSeats {
+			if l.add(n); id == owner {
+				l.seats[0], l.seats[l.size-1] = n, l.seats[0]
+			}
+		}
+	}
+	s := search{Planner: p, regionalsOnly: system || p.policy == Regional}
+	return l.complete() && s.lopsided(&l)
 }

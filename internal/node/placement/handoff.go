@@ -10,6 +10,9 @@ func (p *Planner) AllowHandoff(t *Tally, now time.Duration) bool {
 	if !p.Follows() || t.isPinned(now) || p.Spent(now) {
 		return false
 	}
-	p.budget.spend(0, now)
+	p.CountHandoff(now)
 	return true
 }
+
+// CountHandoff counts one against the budget.
+func (p *Planner) CountHandoff(now time.Duration) { p.budget.spend(0, now) }

@@ -112,11 +112,13 @@ func (s *search) sound(l *layout) bool {
 		if s.up(n) {
 			up++
 		}
-		if l.inDomainOf(n) > l.size/2 && (l.size > 3 || s.hasThirdDomain(l.owner())) {
-			return false
-		}
 	}
-	return l.complete() && up > l.size/2
+	return l.complete() && up > l.size/2 && !s.lopsided(l)
+}
+
+// lopsided reports whether one domain has most of l's seats, though the cluster leaves a choice.
+func (s *search) lopsided(l *layout) bool {
+	return slices.ContainsFunc(l.nodes(), func(n *node) bool { return l.inDomainOf(n) > l.size/2 }) && (l.size > 3 || s.hasThirdDomain(l.owner()))
 }
 
 // hasThirdDomain reports whether owner could have two partners, a regional among them, with no domain used twice.

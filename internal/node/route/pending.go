@@ -166,7 +166,10 @@ func (e *pendingCall) onAnswer(a *Answer) {
 		e.attempt()
 	case Miss:
 		e.call.Path |= call.Rerouted
-		e.call.Gone = a.Node
+		// A shard that was only guessed to be there may be born there a moment later, and its other seats would then depose that owner.
+		if guessed := e.call.Group.System() && e.route.Epoch == 0; !guessed || slices.Contains(e.missed, a.Node) {
+			e.call.Gone = a.Node
+		}
 		later, namesOwner := a.Token.Route.Epoch > e.route.Epoch, e.route.Owner == 0 && a.Token.Route.Owner != 0
 		hinted := a.Token.Route.Known() && (later || namesOwner)
 		if hinted {
@@ -191,6 +194,7 @@ func (e *pendingCall) tick(now time.Duration) {
 	}
 	switch {
 	case now >= e.began+e.options.Timeout:
+		e.tainted = e.tainted || e.options.Writes && e.mayHaveBorne()
 		e.finish(&Answer{Err: e.timedOut(), MayHaveCreated: e.bearing && !r.Health.Isolated()})
 	case now >= e.retryAt && e.mayRepeat(now):
 		if !e.hurried {

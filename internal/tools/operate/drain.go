@@ -102,11 +102,11 @@ func (c *Cluster) awaitDrained(ctx context.Context, draining client.Member, prog
 			if silences++; silences == maxSilences {
 				return n.Member, errSilent(n.Name)
 			}
-		case n.Status.Draining && n.Status.Seats+n.Status.Streams == 0 && n.Revision >= draining.Revision:
+		case n.Status.Draining && n.Status.Seats+n.Status.Streams == 0 && n.Status.DrainAwaits == "" && n.Revision >= draining.Revision:
 			return n.Member, nil
 		default:
 			silences = 0
-			progress(n.Status.Seats + n.Status.Streams)
+			progress(max(n.Status.Seats+n.Status.Streams, 1)) // what else it awaits, `status` says
 		}
 	}
 	return draining, ctx.Err()

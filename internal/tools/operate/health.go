@@ -133,6 +133,8 @@ func Diagnose(status client.ClusterStatus, remedy Remedy) Health {
 	if h.Healthy = len(h.Problems) == 0; h.Failed > 0 {
 		h.note(fmt.Sprintf("%d messages or timers have failed, and are kept", h.Failed), "they are tried again, and at once after a deploy; see why: tagalong failed")
 	}
+	h.noteStranded()
+	h.noteDomains(members)
 	h.notePostponedMigrations()
 	h.noteSlowDisks()
 	h.noteNarrowPaths()
@@ -171,6 +173,9 @@ func (h *Health) noteTroubles(n client.NodeStatus, standing map[string]client.No
 	}
 	if n.Standing == member.Draining && n.Status.Seats+n.Status.Streams > 0 {
 		h.note("draining, and still holding replicas", "wait; if it lasts, add a node that can take them", n.Name)
+	}
+	if n.Status.Seats == 0 && n.Status.DrainAwaits != "" {
+		h.note("draining, but "+n.Status.DrainAwaits, "wait; if a node is out, bring it back or remove it", n.Name)
 	}
 	if n.Process.RSSBytes > int64(n.MemoryMiB)<<20 {
 		h.note("over the memory budget", "raise --memory-mib, or add a node nearby", n.Name)

@@ -1,0 +1,46 @@
+package catalog
+
+import (
+	"slices"
+
+	"tagalong/internal/member"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/minted"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
+)
+
+// The entry that proposes a birth may be behind, so the group that would record it has the last word.
+// A birth that is put off is asked for again, with what the entry then knows.
+
+// Admit reports whether a shard may record a birth just now. It corrects a level that is meant to be the function's, unless the name fixes it.
+func (k *Catalog) Admit(birth *directory.Request) bool {
+	first, d := &birth.Entry, k.Current(birth.Group.Public().Function)
+	byDefault := birth.AtDefault && d != nil && !mutant.On("shard takes the entry's word for a level")
+	if byDefault {
+		if notice := k.settings[levelNotices+d.Name]; len(notice) > 0 && !mutant.On("birth ignores a notice") {
+			k.WithdrawNotice(d.Name, notice)
+			return false
+		}
+	}
+	// A roll call enters groups that are alive already, and those are never refused.
+	if b, shaped := minted.Parse(birth.Group); shaped && state.BornMinted(first.Born) {
+		return !byDefault || !k.lapsed(d.Name, b)
+	}
+	if byDefault {
+		first.Level = d.Manifest.Level
+	}
+	// The search for entries that name a lost or draining disk may be over.
+	return !slices.ContainsFunc(first.Config.Seats, k.leaves) || mutant.On("late birth names a lost disk")
+}
+
+func (k *Catalog) leaves(seat state.SeatID) bool { return !k.stays(seat) }
+
+// admit is Admit for the birth of a shard.
+func (r root) admit(birth *directory.Request) bool {
+	return !slices.ContainsFunc(birth.Entry.Config.Seats, func(seat state.SeatID) bool {
+		var m member.Member
+		stored, _ := r.Get(entryKeys + memberEntry(seat.Node))
+		return !fromJSON(decodeEntry(stored).Value, &m) || m.Incarnation != seat.Incarnation || m.Standing != member.Active
+	}) || mutant.On("shard is born on a lost disk")
+}

@@ -1,0 +1,166 @@
+package groups
+
+import (
+	"slices"
+	"time"
+
+	"tagalong/internal/env"
+	"tagalong/internal/member"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+)
+
+// If the call that bore a group never reached it, it is on no disk but the directory's, and would lose one seat after another unseen.
+// So each repair ends with a search of the directory, which wakes the newborn groups that are misplaced.
+// Every seat of a shard searches it, since shards change hands during a repair.
+
+const (
+	afterSystemGroups = "$" + "\xff"
+	strandedNamed     = 8
+)
+
+type entrySearch struct {
+	due, searching bool
+	at, pause      time.Duration
+	last           findings
+}
+
+// findings are those of one search.
+type findings struct {
+	vacated  map[member.ID]uint32 // the draining nodes that no entry names, each with its revision
+	awaited  int                  // entries that name the others
+	stranded int                  // groups that have lost most of their seats
+	named    []string             // the first few of those
+}
+
+func (e *entrySearch) again()        { e.due, e.at, e.pause = true, 0, 0 }
+func (e *entrySearch) pending() bool { return e.due || e.searching }
+
+// Stranded counts the groups in this node's shards that can never have a quorum again, and names a few.
+func (s *Server) Stranded() (count int, some []string) {
+	return s.entries.last.stranded, slices.Clone(s.entries.last.named)
+}
+
+// Vacated reports whether a draining node is named neither by this node's shards nor by its seat of the root.
+func (s *Server) Vacated(node member.ID, revision uint32) bool {
+	searched, vacated := s.entries.last.vacated[node]
+	s.table.Peek(directory.Root, func(root *core.Seat) {
+		vacated = vacated && (!slices.Contains(state.Nodes(root.Header.Config.Voters()), node) || mutant.On("drain leaves an old seat of the root"))
+	})
+	return vacated && searched == revision
+}
+
+func (s *Server) tickEntries() {
+	e := &s.entries
+	// Most entries are of living groups, which need no waking once this node's own repair is over.
+	if !e.due || e.searching || s.Now() < e.at || (s.due || s.passing) && !s.stalled {
+		return
+	}
+	e.due, e.searching = false, true
+	found := findings{vacated: map[member.ID]uint32{}}
+	for _, m := range s.catalog.Members() {
+		if m.Standing == member.Draining {
+			found.vacated[m.ID] = m.Revision
+		}
+	}
+	var wake []state.Group // of several shards, if each has few
+	s.sweeps = append(s.sweeps, &sweep{
+		atOnce: 1, below: afterSystemGroups,
+		pick: func(name state.Group, _ *core.Seat) bool {
+			return (name == directory.Root || name.Public().Function == directory.ShardFunction) && !mutant.On("repair overlooks unborn groups")
+		},
+		start: func(g *group, done func()) {
+			if !g.Sound() {
+				e.due = true
+				s.Later(done)
+				return
+			}
+			s.searchShard(g, &found, func(groups []state.Group) {
+				var due []state.Group
+				if wake = append(wake, groups...); len(wake) >= repairsAtOnce {
+					due, wake = wake, nil
+				}
+				s.touchEach(due, done)
+			})
+		},
+		end: func() { s.touchEach(wake, func() { s.endSearch(found) }) },
+	})
+}
+
+func (s *Server) endSearch(found findings) {
+	const leastPause, mostPause = repairPause / 4, 4 * repairPause
+	e := &s.entries
+	if e.pause = min(max(2*e.pause, leastPause), mostPause); found.awaited < e.last.awaited {
+		e.pause = leastPause
+	}
+	e.searching, e.due, e.last = false, e.due || found.awaited > 0, found
+	e.at = s.Now() + e.pause
+}
+
+// searchShard adds to the findings, and gives the groups to wake.
+func (s *Server) searchShard(shard *group, found *findings, done func([]state.Group)) {
+	type listed struct {
+		name   state.Group
+		config state.Config
+	}
+	var suspects []listed
+	name, slot, suspect := shard.Group, shard.Slot, s.mayBeMisplaced()
+	s.table.ReadAside(func(disk env.Reader) {
+		directory.Entries(state.Values{Keys: slot.In(disk)}, func(name state.Group, entry *directory.Entry) {
+			if suspect(&entry.Config) {
+				suspects = append(suspects, listed{name, entry.Config})
+			}
+		})
+	}, func() {
+		var wake []state.Group
+		awaited := found.awaited
+		for _, g := range suspects {
+			if s.note(found, g.name, &g.config) && g.config.Number == 1 && s.misplaced(g.name, &g.config, 0) {
+				wake = append(wake, g.name)
+			}
+		}
+		if found.awaited > awaited { // this seat of it may be behind
+			wake = append(wake, name)
+		}
+		done(wake)
+	})
+}
+
+// note reports whether a listed group can be repaired.
+func (s *Server) note(found *findings, name state.Group, config *state.Config) bool {
+	if !config.Quorum(func(seat state.SeatID) bool { return !s.table.Retired(seat) }) {
+		if found.stranded++; len(found.named) < strandedNamed {
+			found.named = append(found.named, string(name))
+		}
+		return false
+	}
+	for _, seat := range config.Voters() {
+		if m := s.catalog.Member(seat.Node); m != nil && m.Standing == member.Draining && !s.table.Retired(seat) {
+			delete(found.vacated, seat.Node)
+			found.awaited++
+		}
+	}
+	return true
+}
+
+// touchEach goes a batch at a time: a shard may have a thousand such groups, and the node counts as repairing until the last.
+func (s *Server) touchEach(groups []state.Group, done func()) {
+	if len(groups) == 0 {
+		s.Later(done)
+		return
+	}
+	batch := groups[:min(len(groups), s.throttled(repairsAtOnce/2))]
+	left := len(batch)
+	for _, name := range batch {
+		// Most are alive, and their owners are repairing them already.
+		s.router.Send(&route.Call{Group: name, Op: route.Touch, Lazy: true}, route.Options{Bulk: true}, func(a *route.Answer) {
+			s.entries.due = s.entries.due || a.Err != nil && !a.Deleted
+			if left--; left == 0 {
+				s.touchEach(groups[len(batch):], done)
+			}
+		})
+	}
+}

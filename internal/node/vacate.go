@@ -1,0 +1,103 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/node/catalog"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
+	"tagalong/internal/wire"
+)
+
+// A draining node that holds no seat may still be counted on: by a group that is listed but has yet to reach its seats,
+// by minted names, or as the only witness of a vote in the root. It asks the regionals until none of that is so.
+
+const askVacancyEvery = 200 * time.Millisecond
+
+type vacancy struct {
+	asking   bool
+	askAt    time.Duration
+	revision uint32 // of the drain that awaited is about
+	awaited  string
+}
+
+// vacancyQuestion asks a regional whether it knows of any use for a draining node. Any answer but an empty one says that it doesn't.
+type vacancyQuestion struct {
+	Node     member.ID
+	Revision uint32
+}
+
+func (q *vacancyQuestion) Code(c *wire.Coder) {
+	wire.Fixed32(c, &q.Node)
+	wire.Uint(c, &q.Revision)
+}
+
+func (n *Node) answerVacancy(question []byte) []byte {
+	if q := new(vacancyQuestion); wire.Decode(question, q) != nil || !n.groups.Vacated(q.Node, q.Revision) {
+		return nil
+	}
+	return question
+}
+
+// drainAwaits says what a drain of this node waits for, besides its seats.
+func (n *Node) drainAwaits() string {
+	switch self := n.catalog.Member(n.mesh.Self); {
+	case self == nil || self.Standing != member.Draining || mutant.On("drain ends with the last seat"):
+		return ""
+	case self.Revision != n.vacancy.revision:
+		return "the directory is being searched for groups that name it"
+	}
+	return n.vacancy.awaited
+}
+
+func (n *Node) tickVacancy(now time.Duration) {
+	v := &n.vacancy
+	if v.asking || now < v.askAt || n.table.Store.Seats > 0 || n.drainAwaits() == "" {
+		return
+	}
+	self := *n.catalog.Member(n.mesh.Self)
+	v.asking = true
+	finish := func(awaited string) {
+		*v = vacancy{askAt: n.mesh.Now() + askVacancyEvery, revision: self.Revision, awaited: awaited}
+	}
+	n.askRegionals(self, func(unsure []member.Member) {
+		if len(unsure) > 0 {
+			finish("the directory or the root may still name it, at " + namesOf(unsure))
+			return
+		}
+		n.catalog.BirthplacesOn("", []state.SeatID{diskOf(self)}, func(places []catalog.Birthplace, err *call.Error) {
+			switch {
+			case err != nil:
+				finish(err.Detail)
+			case slices.ContainsFunc(places, n.catalog.Endangered):
+				finish("names were minted for it, and not all of their nodes have answered a roll call")
+			default:
+				finish("")
+			}
+		})
+	})
+}
+
+// askRegionals gives those that haven't said that the node is free to go. Each shard has other seats that speak for one that is out.
+// But a regional that is out may hold a config of the root in which this node voted, and no directory could tell it that this is over.
+func (n *Node) askRegionals(self member.Member, done func(unsure []member.Member)) {
+	regionals := slices.DeleteFunc(n.roll(), func(m member.Member) bool { return m.Kind != member.Regional || m.ID == self.ID })
+	question, vacated := wire.Encode(&vacancyQuestion{self.ID, self.Revision}), map[member.ID]bool{}
+	each := all(len(regionals)+1, func(*call.Error) {
+		excused := func(m member.Member) bool {
+			return !n.mesh.Health.Up(m.ID) && !n.mesh.Health.Isolated() && (!n.table.HasLeftRoot() || mutant.On("drain leaves an old seat of the root"))
+		}
+		done(slices.DeleteFunc(regionals, func(m member.Member) bool { return vacated[m.ID] || excused(m) }))
+	})
+	for _, m := range regionals {
+		n.mesh.Health.Probe(m.ID)
+		n.ask(m.Name, &query{Body: question, Vacancy: true}, func(answer []byte, _ *call.Error) {
+			vacated[m.ID] = len(answer) > 0
+			each(nil)
+		})
+	}
+	each(nil)
+}

@@ -1,0 +1,45 @@
+package operate
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tagalong/client"
+	"tagalong/internal/member"
+)
+
+// These leave the cluster Healthy: no wait would end them, and a rolling restart makes them no worse.
+
+func (h *Health) noteStranded() {
+	var names []string
+	more := false
+	for _, n := range h.Nodes {
+		if n.Status != nil {
+			names, more = append(names, n.Status.SomeStranded...), more || n.Status.Stranded > len(n.Status.SomeStranded)
+		}
+	}
+	if slices.Sort(names); len(names) == 0 {
+		return
+	}
+	if names = slices.Compact(names); more {
+		names = append(names, "and more")
+	}
+	h.note("most disks of these groups are retired, so they will never answer: "+strings.Join(names, ", "),
+		"import them under other names; for a shard of the directory, restore a backup into a new cluster")
+}
+
+func (h *Health) noteDomains(members []client.Member) {
+	domains, regionals := map[string]bool{}, 0
+	for _, m := range members {
+		if m.Kind == member.Regional && m.Standing == member.Active {
+			domains[cmp.Or(m.Domain, "\x00"+m.Name)] = true
+			regionals++
+		}
+	}
+	if regionals >= minRegionals && len(domains) < minRegionals {
+		h.note(fmt.Sprintf("the active regionals are in only %d domains, so the loss of one can stop the root, the directory and the groups on them", len(domains)),
+			"start a regional in another domain, or take one back with `tagalong drain --undo NODE`")
+	}
+}
