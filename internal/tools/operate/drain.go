@@ -3,7 +3,6 @@ package operate
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"tagalong/client"
 	"tagalong/internal/member"
@@ -61,12 +60,14 @@ func (c *Cluster) Remove(ctx context.Context, node string, progress func(seats i
 func (c *Cluster) drain(ctx context.Context, node string, progress func(seats int64)) (client.Member, error) {
 	n, err := c.nodeStatus(ctx, node)
 	switch {
-	case err != nil, n.Standing == member.Removed:
+	case err != nil:
 		return n.Member, err
+	case n.Standing == member.Removed: // by the entry's copy, which the root must confirm
+		return n.Member, c.setStanding(ctx, n.Member, member.Removed)
 	case n.Status == nil:
 		return n.Member, errSilent(node)
 	}
-	if err := c.checkSpare(ctx, node); err != nil {
+	if err := c.checkSpare(ctx, n.Member); err != nil {
 		return n.Member, err
 	}
 	if err := c.setStanding(ctx, n.Member, member.Draining); err != nil {
@@ -94,7 +95,7 @@ func (c *Cluster) awaitDrained(ctx context.Context, draining client.Member, prog
 	for silences := 0; pause(ctx); {
 		n, err := c.nodeStatus(ctx, draining.Name)
 		switch {
-		case err != nil, n.Standing == member.Removed:
+		case err != nil, n.Standing == member.Removed && n.Revision > draining.Revision:
 			return n.Member, err
 		case n.Revision > draining.Revision && n.Standing == member.Active:
 			return n.Member, fmt.Errorf("another command has called off the drain of %s", n.Name)
@@ -116,12 +117,20 @@ func errSilent(node string) error {
 	return fmt.Errorf("%s doesn't answer, so it can't hand anything over: start it or, if it is gone for good, use `tagalong remove --dead %s`", node, node)
 }
 
-// checkSpare refuses a drain that could never end.
-func (c *Cluster) checkSpare(ctx context.Context, node string) error {
-	members, err := Get(ctx, c, func(a *client.Admin) ([]client.Member, error) { return a.Members(ctx) })
-	regionals := activeRegionals(members)
-	if len(regionals) <= minRegionals && slices.Contains(regionals, node) {
-		return fmt.Errorf("the cluster needs three active regionals: add another before draining %s", node)
+// checkSpare refuses a drain that could never end. The root counts the active regionals too, but can't tell which answer.
+func (c *Cluster) checkSpare(ctx context.Context, node client.Member) error {
+	if node.Kind != member.Regional {
+		return nil
+	}
+	status, err := Get(ctx, c, func(a *client.Admin) (client.ClusterStatus, error) { return a.Status(ctx, client.StatusQuery{}) })
+	var others []client.Member
+	for _, n := range status.Nodes {
+		if n.Status != nil && n.Name != node.Name {
+			others = append(others, n.Member)
+		}
+	}
+	if err == nil && len(activeRegionals(others)) < minRegionals {
+		return fmt.Errorf("the cluster needs three active regionals that answer: add or start another before draining %s", node.Name)
 	}
 	return err
 }
