@@ -207,3 +207,31 @@ func unpack(path, dir string) error {
 		}
 	}
 }
+
+// testdata/release-1-restored.tar.zst is the folder of a cluster into which da3cb78 restored its own backup. Never rewrite it.
+// The function is testdata/wallet.go. Three groups were credited under the first edition. After the second was deployed,
+// one was credited again, one was only read, and one was left dormant.
+func TestGroupsThatTheFirstReleaseRestoredAreNotMigratedAgain(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	if err := unpack("testdata/release-1-restored.tar.zst", dir); err != nil {
+		t.Fatal(err)
+	}
+	c, backup := localtest.Resume(t, filepath.Join(dir, "cluster")), filepath.Join(dir, "backup")
+	c.Must("backup", backup)
+	c.Must("deploy", walletSource(t), "--export", "second") // as built today, so it is a third version
+	wantWallet(t, c, "wallet/written", "78 1>2 2>3")
+	for group, test := range map[string]struct{ answer, want string }{"wallet/read": {"keep", "77 1>2"}, "wallet/dormant": {"migrate", "77 1>3"}} {
+		wantRefusal(t, c.Insist("e1", group, "show", ""), http.StatusUnprocessableEntity, "function_error")
+		file := localtest.WriteFile(t, "export", c.Must("export", group, "-"))
+		wantFailure(t, c.Run("import", group, file), "--unsure")
+		c.Must("import", group, file, "--unsure", test.answer)
+		wantWallet(t, c, group, test.want)
+	}
+
+	fresh := localtest.Up(t, "")
+	wantFailure(t, fresh.Run("restore", backup), "whether 2 groups")
+	fresh.Must("restore", backup, "--unsure", "keep")
+	wantWallet(t, fresh, "wallet/written", "78 1>2")
+	wantWallet(t, fresh, "wallet/read", "77 1>2")
+}

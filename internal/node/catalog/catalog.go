@@ -64,7 +64,8 @@ type Catalog struct {
 	members        map[member.ID]*member.Member
 	sorted         []member.Member // nil when out of date
 	functions      map[string][]function.Deployment
-	names          []string // of functions, sorted
+	early          map[string]uint64 // the last version of each that is not Recent
+	names          []string          // of functions, sorted
 	settings       map[string][]byte
 	conditions     call.Conditions
 	leastAllowance time.Duration
@@ -94,7 +95,7 @@ func Open(router *route.Router, self member.Profile, seeds []member.Profile) (*C
 		Turns: router.Turns, Self: router.Self, Links: router.Links, Health: router.Health, Guard: router.Guard,
 		router: router, self: self, seeds: seeds, OnMember: func(_, _ *member.Member) {},
 		members: map[member.ID]*member.Member{}, functions: map[string][]function.Deployment{}, settings: map[string][]byte{},
-		versions: map[string]uint64{}, withdrawing: map[string]bool{}, conditions: call.UsualConditions,
+		versions: map[string]uint64{}, early: map[string]uint64{}, withdrawing: map[string]bool{}, conditions: call.UsualConditions,
 	}
 	if err := k.openIdentity(); err != nil {
 		return nil, err
@@ -155,14 +156,17 @@ func (k *Catalog) addMember(value []byte) {
 }
 
 func (k *Catalog) addFunction(value []byte) {
-	var d function.Deployment
+	var d storedDeployment
 	if json.Unmarshal(value, &d) != nil {
 		return
+	}
+	if !d.Recent {
+		k.early[d.Name] = d.Version
 	}
 	if i, known := slices.BinarySearch(k.names, d.Name); !known {
 		k.names = slices.Insert(k.names, i, d.Name)
 	}
-	k.functions[d.Name] = append(k.functions[d.Name], d)
+	k.functions[d.Name] = append(k.functions[d.Name], d.Deployment)
 	k.loadedAll = false
 }
 
@@ -256,6 +260,11 @@ func (k *Catalog) Current(name string) *function.Deployment {
 
 // Versions lists a function's versions, oldest first.
 func (k *Catalog) Versions(name string) []function.Deployment { return k.functions[name] }
+
+// EarlyVersions lists those that the first or the second release deployed.
+func (k *Catalog) EarlyVersions(name string) []function.Deployment {
+	return k.functions[name][:k.early[name]]
+}
 
 // Functions lists every version of every function.
 func (k *Catalog) Functions() (all []function.Deployment) {

@@ -55,6 +55,12 @@ type deployRequest struct {
 	Notice []byte // of a change of level
 }
 
+type storedDeployment struct {
+	function.Deployment
+	// Recent is false of a version that the first or the second release deployed.
+	Recent bool `json:"recent,omitempty"`
+}
+
 type settingRequest struct {
 	Name  string
 	Value []byte
@@ -197,11 +203,27 @@ func (r root) setStanding(req standingRequest) function.Outcome {
 		return refuse(call.Conflict, "node %q has changed since this request was made", req.Node)
 	case m.Standing == member.Removed && req.Standing == member.Draining:
 		return refuse(call.Conflict, "node %q is removed, and has nothing to hand over", req.Node)
+	case req.Standing == member.Draining && m.Kind == member.Regional && r.activeRegionals() <= minRegionals:
+		return refuse(call.Conflict, "the cluster needs three active regionals: add another before draining %s", req.Node)
 	case req.Standing == member.Removed:
 		m.Incarnation, m.DiskID = m.Incarnation+1, 0
 	}
 	m.Standing, m.Revision = req.Standing, m.Revision+1
 	return r.put(memberName(m.Name), toJSON(m))
+}
+
+// minRegionals is how many a new group needs.
+const minRegionals = 3
+
+func (r root) activeRegionals() (n int) {
+	r.Scan(entryKeys+memberNames, "", func(_, stored []byte) bool {
+		var m member.Member
+		if fromJSON(decodeEntry(stored).Value, &m) && m.Kind == member.Regional && m.Standing == member.Active {
+			n++
+		}
+		return true
+	})
+	return n
 }
 
 func (r root) deploy(req deployRequest) function.Outcome {
@@ -232,5 +254,5 @@ func (r root) deploy(req deployRequest) function.Outcome {
 		}
 	}
 	next.Version = current.Version + 1
-	return r.put(fmt.Sprintf("%s%020d", prefix, next.Version), toJSON(next))
+	return r.put(fmt.Sprintf("%s%020d", prefix, next.Version), toJSON(storedDeployment{next, true}))
 }

@@ -50,6 +50,10 @@ func (s *Server) migrate(g *group, c *route.Call, job *invoke.Job) (reverted boo
 		s.refuse(g, c, job, function.Outcome{Err: g.migration})
 		return false
 	}
+	if g.Header.NamesNoWriter() {
+		s.nameWriter(g, c, job)
+		return false
+	}
 	switch progress := s.closeForMigration(g); {
 	case progress == streamsClosed:
 		if s.mayWrite(g, c) {
@@ -138,7 +142,7 @@ func (s *Server) pursueMigration(g *group, begin bool) {
 		return
 	}
 	_, resting := state.Resting(g.Keys(), state.OwnMigration, s.versionOf(g.Group), s.Health.Time().UnixMilli())
-	if !resting && s.closeForMigration(g) == streamsClosed && !g.Congested() {
+	if !resting && !g.Header.NamesNoWriter() && s.closeForMigration(g) == streamsClosed && !g.Congested() {
 		s.invoke(g, &route.Call{Group: g.Group, Op: route.Migrate})
 	}
 }

@@ -21,10 +21,10 @@ func (iv *Invoker) Crosses(group state.Group, header *state.Header, keys state.K
 // translator gives the version whose migration takes an earlier one's writes to a state, or nil if they need none.
 func translator(versions []function.Deployment, header *state.Header, keys state.Keys, ran uint64) *function.Deployment {
 	current, first := &versions[len(versions)-1], state.MigratedTo(keys, ran)
-	if first == 0 && !migrates(&versions[max(ran, header.FunctionVersion, 1)-1]) {
+	if first == 0 && !versions[max(ran, header.FunctionVersion, 1)-1].Migrates() {
 		return nil // the group has had no migration since
 	}
-	if migrates(current) {
+	if current.Migrates() {
 		return current
 	}
 	// The current code has dropped its migration. Unless it is a rollback to the writer's, it reads what the last one left.
@@ -32,7 +32,7 @@ func translator(versions []function.Deployment, header *state.Header, keys state
 		return nil
 	}
 	for v := header.FunctionVersion; v >= first; v-- {
-		if migrates(&versions[v-1]) {
+		if versions[v-1].Migrates() {
 			return &versions[v-1]
 		}
 	}

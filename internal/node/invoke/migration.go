@@ -10,11 +10,6 @@ import (
 	"tagalong/internal/node/state"
 )
 
-func migrates(d *function.Deployment) bool {
-	_, has := d.Manifest.Methods[function.MigrateMethod]
-	return has
-}
-
 func migrationArgument(from, to uint64) []byte {
 	return fmt.Appendf(nil, `{"from":%d,"to":%d}`, from, to)
 }
@@ -32,7 +27,7 @@ func (iv *Invoker) migrationTo(current *function.Deployment, header *state.Heade
 	switch {
 	case !writtenByOther(header, current.Version):
 		return nil
-	case migrates(current):
+	case current.Migrates():
 		return current
 	// The group was called in time, so a deploy that drops the migration mustn't make it miss that.
 	case header.Postponed && !mutant.On("postponed migration is dropped"):
@@ -45,7 +40,7 @@ func (iv *Invoker) migrationTo(current *function.Deployment, header *state.Heade
 // A rollback to the writer's code reads the state as it is.
 func missedMigration(versions []function.Deployment, wrote uint64) *function.Deployment {
 	for v := uint64(len(versions)); v > wrote; v-- {
-		if d := &versions[v-1]; migrates(d) {
+		if d := &versions[v-1]; d.Migrates() {
 			return d
 		} else if wrote > 0 && d.Code == versions[wrote-1].Code {
 			break

@@ -168,8 +168,7 @@ func (a *Archive) LastRecordedVersion() uint64 {
 	version := uint64(1)
 	for _, ch := range a.Keys {
 		if ch.Key >= namedKeys {
-			record, _ := decodeRecord(ch.Value)
-			version = max(version, record.FunctionVersion)
+			version = max(version, recordedVersion(ch.Value))
 		}
 	}
 	return version

@@ -30,3 +30,23 @@ func (a *Archive) OnceImported() bool { return a.Epoch >= importedEpoch }
 func (a *Archive) NamesNoWriter() bool {
 	return a.WriterVersion == 0 && (a.Function == "" || a.Version > 0 && !a.OnceImported() && len(a.Keys) > 0 && a.Keys[0].Key < EndOfValues)
 }
+
+// NamesNoWriter reports whether the first release filled the group by an import, and nothing has written it since.
+func (h *Header) NamesNoWriter() bool {
+	return h.FunctionVersion == 0 && h.Version > 0 && h.Bytes > 0 && h.Epoch < importedEpoch
+}
+
+// LastRecordedVersion is as an Archive's.
+func LastRecordedVersion(keys Keys) uint64 {
+	version := uint64(1)
+	keys.Scan(namedKeys, EndOfKeys, func(_, value []byte) bool {
+		version = max(version, recordedVersion(value))
+		return true
+	})
+	return version
+}
+
+func recordedVersion(value []byte) uint64 {
+	record, _ := decodeRecord(value)
+	return record.FunctionVersion
+}

@@ -46,14 +46,7 @@ func (u Unsure) settle(archive *archives.Archive, versions []client.Deployment) 
 
 // mayMigrateAgain reports whether a migration may have run on a saved group since the last call that it has a record of.
 func (c *contents) mayMigrateAgain(g call.Group, archive *archives.Archive) bool {
-	if !archive.NamesNoWriter() {
-		return false
-	}
-	versions := versionsOf(c.Functions, g.Function)
-	if recorded := archive.LastRecordedVersion(); recorded <= uint64(len(versions)) {
-		versions = versions[recorded:]
-	}
-	return slices.ContainsFunc(versions, function.Deployment.Migrates)
+	return archive.NamesNoWriter() && function.MayHaveMigrated(versionsOf(c.Functions, g.Function), archive.LastRecordedVersion())
 }
 
 // AskWriter settles the writer of an archive that is to be imported. It may be from any cluster, so the numbers in its records prove nothing.
