@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/session"
@@ -68,6 +69,8 @@ func (n *Node) dispatch(req *call.Request, token session.Token, resend *session.
 	// A later version of the function may have run a read's ID as a write.
 	if c.Latest = req.Resumed || req.ID != "" && !req.FreshID; !writes {
 		c.Sent = max(req.Sent.UnixMilli(), n.Time().UnixMilli())
+		// All of this node's clocks may have stood still, and only the caller's would show that.
+		c.Latest = c.Latest || req.Sent.IsZero() && !mutant.On("a read with no time trusts the node's clock")
 	}
 	readOnly := req.Watch || req.ReadOnly
 	if readOnly && writes {

@@ -42,6 +42,8 @@ type client struct {
 
 // request is what a client asks for, perhaps many times.
 type request struct {
+	hidesTime bool
+
 	*group
 	id        string
 	method    string
@@ -49,7 +51,6 @@ type request struct {
 	watch     bool
 	forged    string // the token to send in place of the client's own
 	noStandby bool
-	tellsTime bool
 
 	session  string   // that its first local answer's call carried
 	receipts []string // its local answers' tokens
@@ -219,13 +220,16 @@ func (c *client) forgery(g *group) string {
 	return base64.RawURLEncoding.EncodeToString(raw)
 }
 
+// untold is the Sent of a request that brings no time. Any other is given the true one.
+var untold = time.UnixMilli(1)
+
 // attempt sends a request once, records what came of it, and passes that on.
 func (c *client) attempt(r *request, entry *machine, timeout time.Duration, then func(call.Reply)) *history.Op {
 	req := call.Request{Group: r.Group, Method: r.method, Argument: encode(r.arg), ID: r.id, Session: c.tokens[r.group], Timeout: timeout, NoStandby: r.noStandby, Bulk: c.bulk}
 	// A call begins just after whatever ended in the same instant.
 	op := &history.Op{Group: r.String(), Client: c.id, ID: r.id, Method: r.method, Argument: req.Argument, Start: history.Time(c.now) + 1, Entry: entry.Name}
-	if r.tellsTime {
-		req.Sent = epoch.Add(c.now)
+	if r.hidesTime {
+		req.Sent = untold
 	}
 	if r.watch {
 		req.Watch, req.After, req.Timeout = true, c.versions[r.group], call.WatchWindow+timeout
@@ -323,6 +327,11 @@ const grace = 500 * time.Millisecond
 func (w *world) send(entry *machine, req call.Request, then func(call.Reply)) {
 	radio := func() time.Duration { return time.Microsecond + w.upTo(time.Millisecond) }
 	over, answered, sentAt := false, false, w.now
+	if req.Sent.Equal(untold) {
+		req.Sent = time.Time{}
+	} else {
+		req.Sent = epoch.Add(sentAt)
+	}
 	finish := func(reply call.Reply) {
 		if !over {
 			over = true

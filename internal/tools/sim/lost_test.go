@@ -72,7 +72,7 @@ func readAfterFreeze(s *stage, m *machine, setsDate, tellsTime bool) {
 	s.isolate(m)
 	s.freeze(m, func() { s.stranger().must(s.put(), s.a, failOverWithin); s.pass(2100 * ms) }, setsDate)
 	read := s.dump()
-	read.tellsTime = tellsTime
+	read.hidesTime = !tellsTime
 	s.do(m, read)
 }
 
@@ -138,14 +138,13 @@ var _ = tell(
 		s.mustGet("", add(s.d, lost.Session))
 	}, []string{"a restore keeps every session"}},
 
-	story{"a copy is frozen, and then its date is set", bounded, func(s *stage) { readAfterFreeze(s, s.c, true, false) },
+	story{"a copy is frozen, and then its date is set", bounded, func(s *stage) { readAfterFreeze(s, s.c, true, true) },
 		[]string{"a step of the date is no sign of a pause"}},
 	story{"a copy is frozen, and only its caller knows the time", bounded, func(s *stage) { readAfterFreeze(s, s.c, false, true) },
 		[]string{"a call's time is no sign of a pause"}},
-	story{"an owner is frozen and deposed", bounded, func(s *stage) {
-		setsDate := s.chance(0.5)
-		readAfterFreeze(s, s.owner, setsDate, !setsDate)
-	}, nil},
+	story{"a copy is frozen, and nobody knows the time", bounded, func(s *stage) { readAfterFreeze(s, s.c, false, false) },
+		[]string{"a read with no time trusts the node's clock"}},
+	story{"an owner is frozen and deposed", bounded, func(s *stage) { readAfterFreeze(s, s.owner, s.chance(0.5), s.chance(0.5)) }, nil},
 
 	story{"a copy's clock is slewed as slow as Linux allows", bounded, func(s *stage) {
 		manifest := functions["kv"].manifest()
