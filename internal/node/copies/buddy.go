@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 )
 
@@ -17,6 +18,9 @@ type buddy struct {
 	sent, held uint64
 	sentAt     time.Duration
 }
+
+// flying is the size of the writes that the buddy has been sent, and has not answered for.
+func (b *buddy) flying(sp *spool) int { return sp.bytesBetween(max(b.held, sp.committed), b.sent) }
 
 // sendToBuddy sends pending writes to the nearest buddy that isn't overdue, and reports whether there is one.
 // Those that are overdue get them too, since only an answer clears them. So does a spare, if that buddy is slow.
@@ -64,6 +68,9 @@ func (r *replica) buddyTrip() time.Duration {
 
 func (r *replica) sendTo(b *buddy) {
 	k, s := r.keeper, r.site
+	if b.flying(s.spool) >= windowBytes {
+		return
+	}
 	writes := s.spool.batch(max(b.sent, s.spool.committed))
 	if len(writes) == 0 {
 		return
@@ -87,7 +94,7 @@ func (r *replica) pressBuddies() {
 	}
 	for i := range s.buddies {
 		b := &s.buddies[i]
-		if b.sent > b.held && k.Now()-b.sentAt > k.Health.Patience(b.seat.Node) {
+		if b.sent > b.held && k.Now()-b.sentAt > k.Health.Patience(b.seat.Node)+route.SlowTransfer(len(s.buddies)*b.flying(s.spool)) {
 			b.sent = b.held
 			k.Health.Probe(b.seat.Node)
 		}
@@ -128,7 +135,9 @@ func (k *Keeper) onHold(from frames.Sender, h *hold) {
 		return
 	}
 	sp := k.spool(h.streamID)
-	sp.source = from.ID
+	if sp.source = from.ID; h.Committed > sp.committed {
+		sp.movedAt = k.Now()
+	}
 	sp.noteCommitted(h.Committed)
 	sp.last = max(sp.last, sp.committed)
 	if k.Draining() { // its silence sends the site to its next buddy

@@ -94,7 +94,7 @@ func (r *replica) advanceSite() {
 func (r *replica) openSite(id streamID) {
 	r.keeper.DirtyLazily() // for the copy to outlast a crash, on a node that has no other cause to sync
 	r.site.spool, r.closed = r.keeper.spool(id), false
-	r.site.spool.site, r.site.ending = r, r.site.ending || r.keeper.Draining()
+	r.site.spool.site, r.site.spool.placed, r.site.ending = r, true, r.site.ending || r.keeper.Draining()
 }
 
 // endSite has the site take no more writes, and close once it is done with those that it has.

@@ -19,6 +19,10 @@ const (
 	maxSpoolBytes = 16 << 20
 	batchBytes    = 256 << 10
 	maxPushes     = 16 // in flight
+	// windowBytes bounds the writes that are on their way to any one node, so that they can't fill a slow link.
+	windowBytes = 2 * batchBytes
+	// smallBytes of writes cost less to send again than it does to find out whether they have arrived.
+	smallBytes = 16 << 10
 	// pushEvery gathers a site's writes into batches, while nobody waits for them.
 	pushEvery = 2 * turn.LazyDelay
 	// forwardAfter is how long a buddy leaves the pushing to a site that seems to be up.
@@ -45,13 +49,16 @@ type spool struct {
 
 	pushes       int
 	pushAt       time.Duration
-	final, clean bool // to be said to the owner
+	movedAt      time.Duration // at a buddy, when the site last told of a commit
+	placed       bool          // the owner has answered the last push, so it is known what it lacks
+	final, clean bool          // to be said to the owner
 	listed       bool
 }
 
 type spooled struct {
 	state.Write
-	at time.Duration
+	at     time.Duration
+	offset int // the bytes of those before it, from some start
 }
 
 // storedWrite is a spooled write on disk.
@@ -114,7 +121,11 @@ func (sp *spool) list() {
 }
 
 func (sp *spool) keep(w state.Write) {
-	sp.writes, sp.last = append(sp.writes, spooled{w, sp.keeper.Now()}), w.Position
+	offset := 0
+	if len(sp.writes) > 0 {
+		offset = sp.writes[0].offset + sp.bytes
+	}
+	sp.writes, sp.last = append(sp.writes, spooled{w, sp.keeper.Now(), offset}), w.Position
 	sp.bytes += w.Size()
 	sp.keeper.spoolBytes += w.Size()
 }
@@ -145,6 +156,17 @@ func (sp *spool) after(position uint64) []spooled {
 		return sp.writes
 	}
 	return sp.writes[min(position+1-sp.writes[0].Position, uint64(len(sp.writes))):]
+}
+
+// bytesBetween is the size of the writes after one position, up to another.
+func (sp *spool) bytesBetween(from, to uint64) int {
+	bytesAfter := func(position uint64) int {
+		if rest := sp.after(position); len(rest) > 0 {
+			return sp.bytes - (rest[0].offset - sp.writes[0].offset)
+		}
+		return 0
+	}
+	return max(bytesAfter(from)-bytesAfter(to), 0)
 }
 
 // find gives the position of a request's write, or zero.
@@ -200,15 +222,20 @@ func (sp *spool) hurry() {
 func (sp *spool) push() {
 	k := sp.keeper
 	sp.list()
-	if sp.pushes >= maxPushes || k.Now() < sp.pushAt {
+	flying := sp.bytesBetween(sp.committed, sp.pushed)
+	// What a failed push, or another holder, has sent may be there by now, or still fill the link.
+	asks := !sp.placed && sp.bytesBetween(sp.committed, sp.last) > smallBytes
+	if sp.pushes >= maxPushes || sp.pushes > 0 && (asks || flying >= windowBytes) || k.Now() < sp.pushAt {
 		return
 	}
 	from, urgent := max(sp.pushed, sp.committed), sp.awaited > sp.committed
-	if sp.hurried < sp.awaited {
+	if sp.hurried < sp.awaited && flying <= smallBytes {
 		from = max(min(sp.hurried, sp.pushed), sp.committed)
 	}
-	p := Push{Stream: sp.Stream, Nonce: sp.Nonce, Writes: sp.batch(from), Through: sp.last}
-	if len(p.Writes) > 0 {
+	p := Push{Stream: sp.Stream, Nonce: sp.Nonce, Through: sp.last}
+	if asks {
+		sp.pushed = sp.committed
+	} else if p.Writes = sp.batch(from); len(p.Writes) > 0 {
 		sp.pushed = p.Writes[len(p.Writes)-1].Position
 	} else if !sp.final || sp.pushes > 0 {
 		return
@@ -220,7 +247,7 @@ func (sp *spool) push() {
 	sent, final, through := sp.pushed, p.Final, p.Through
 	sp.pushes++
 	c := &route.Call{Group: sp.Group, Op: route.Push, Argument: k.encode(&p), Lazy: !urgent}
-	k.rooms.Send(c, route.Options{Timeout: 2 * time.Second}, func(a *route.Answer) {
+	k.rooms.Send(c, route.Options{Timeout: 2*time.Second + 2*route.SlowTransfer(flying+len(c.Argument))}, func(a *route.Answer) {
 		sp.pushes--
 		var result Pushed
 		failed := a.Err != nil || wire.Decode(a.Result, &result) != nil
@@ -233,7 +260,7 @@ func (sp *spool) push() {
 				r.renew(false) // a new owner doesn't know of the copy
 			}
 		}
-		if !failed {
+		if sp.placed = !failed; !failed {
 			sp.noteCommitted(result.Position)
 		}
 		if failed {
@@ -246,7 +273,7 @@ func (sp *spool) push() {
 		if final && (failed || sp.committed >= through) {
 			sp.final = false
 		}
-		if sp.pressing() {
+		if sp.pressing() || !failed && sp.bytesBetween(sp.pushed, sp.last) > batchBytes {
 			sp.push()
 		}
 	})
@@ -268,7 +295,7 @@ func (sp *spool) pressing() bool { return sp.final || sp.awaited > sp.committed 
 // abandoned reports whether a buddy should push in its site's stead.
 func (sp *spool) abandoned() bool {
 	k := sp.keeper
-	return len(sp.writes) > 0 && (sp.source == 0 || !k.Health.Up(sp.source) || k.Now()-sp.writes[0].at > forwardAfter)
+	return len(sp.writes) > 0 && (sp.source == 0 || !k.Health.Up(sp.source) || k.Now()-max(sp.writes[0].at, sp.movedAt) > forwardAfter)
 }
 
 // expose follows each change of the catalog, which is how a node hears that another's disk was lost or may have gone back.
