@@ -7,6 +7,7 @@ type Draft struct {
 	Header  Header
 	base    Keys
 	changes changeSet
+	counted []counted // see OriginOf
 }
 
 // NewDraft starts from a state.
@@ -18,7 +19,9 @@ func (d *Draft) Reset(header *Header, base Keys) {
 }
 
 // Fork gives an independent draft with the same changes, over another reader of the same state.
-func (d *Draft) Fork(base Keys) *Draft { return &Draft{d.Header, base, d.changes.clone()} }
+func (d *Draft) Fork(base Keys) *Draft {
+	return &Draft{Header: d.Header, base: base, changes: d.changes.clone()}
+}
 
 // Changes lists the draft's changes. The list is valid until the next is made.
 func (d *Draft) Changes() []Change { return d.changes.all() }

@@ -34,7 +34,8 @@ func NewLate(live *Draft, writes []Write, now int64) *Late {
 	}
 	l.After = NewDraft(Header{Level: live.Header.Level, Version: live.Header.Version}, former)
 	for _, w := range writes {
-		counted, repeat := live.Recorded(w.ID)
+		_, counted := live.recordOf(&w)
+		repeat := counted != nil
 		if w.Record.FunctionVersion != from || repeat && l.Before != nil {
 			break
 		}
@@ -80,7 +81,7 @@ func (l *Late) OfNothing() bool { return len(under(l.Before, valueKeys)) == 0 }
 func (l *Late) Fits(live *Draft, stream *Stream) bool {
 	repeats := 0
 	for _, w := range l.writes {
-		if _, repeat := live.Recorded(w.ID); repeat {
+		if _, counted := live.recordOf(&w); counted != nil {
 			repeats++
 		}
 	}

@@ -63,6 +63,15 @@ func (id RequestID) Minted() bool {
 // Timeless gives an ID that never expires, in place of one that a slow clock has minted.
 func (id RequestID) Timeless() RequestID { return RequestID(namedKeys) + id }
 
+// beside gives the key of the record of a causal call whose ID another call had taken. It is forgotten in time as the ID is.
+func (id RequestID) beside(digest uint64, player string) RequestID {
+	hash := RequestID(bigEndian(xxhash.Sum64String(string(id) + bigEndian(digest) + player)))
+	if _, timed := id.time(); timed {
+		return id[:7] + "\x90\x00" + hash // where a UUIDv7 has its version, it has 9
+	}
+	return id + "\x01" + hash
+}
+
 // Code implements wire.Value. A call that no client made has no ID.
 func (id *RequestID) Code(c *wire.Coder) {
 	wire.View(c, id)
@@ -144,6 +153,10 @@ func (r *Record) Code(c *wire.Coder) {
 	wire.Bytes(c, &r.Result)
 }
 
+func (r *Record) isOf(digest uint64, player string) bool {
+	return r.Digest == digest && r.Player == player
+}
+
 func encodeRecord(record Record) []byte {
 	const usualBytes = 28
 	c := wire.Writing(make([]byte, 0, usualBytes+len(record.Player)+len(record.Result)))
@@ -193,7 +206,10 @@ func (r *Requests) Taken(keys Keys, id RequestID) bool {
 // Admit decides on a write: it gives the record of a repeat, or an error, or neither if the write may run.
 func (r *Requests) Admit(keys Keys, id RequestID, digest uint64, player string) (*Record, *call.Error) {
 	if record, ok := r.find(keys, id); ok {
-		if record.Digest != digest || record.Player != player {
+		if !record.isOf(digest, player) {
+			record, ok = r.find(keys, id.beside(digest, player))
+		}
+		if !ok {
 			return nil, call.Errorf(call.Conflict, "this request ID was used with another method, argument or caller")
 		}
 		return record, nil

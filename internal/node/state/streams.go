@@ -124,14 +124,27 @@ func (w *Write) Size() int {
 
 // Merge applies a site's write, unless its request has been applied already.
 func (d *Draft) Merge(w *Write, now int64) {
-	if counted, repeat := d.Recorded(w.ID); !repeat || mutant.On("merge counts a repeat twice") {
-		d.Apply(w.Effects, now)
-		d.Header.Version++
-		record := w.Record
-		record.Origin = d.OriginOf(w.Effects)
-		d.Record(w.ID, record)
-		d.Header.FunctionVersion = max(d.Header.FunctionVersion, w.Record.FunctionVersion)
-	} else {
-		d.noteRepeat(w.Effects, counted.Origin, now)
+	id, first := d.recordOf(w)
+	if first != nil && !mutant.On("merge counts a repeat twice") {
+		d.noteRepeat(w.Effects, &first.Origin)
+		return
 	}
+	d.Apply(w.Effects, now)
+	d.Header.Version++
+	record := w.Record
+	record.Origin = d.OriginOf(w.Effects)
+	d.Record(id, record)
+	d.Header.FunctionVersion = max(d.Header.FunctionVersion, w.Record.FunctionVersion)
+}
+
+// recordOf gives the key of a write's record, and the record if the write is a repeat. Two sites can't know that they have taken
+// different calls under one ID. Both were acknowledged, so the later is recorded beside the earlier.
+func (d *Draft) recordOf(w *Write) (RequestID, *Record) {
+	id := w.ID
+	record, _ := d.Recorded(id)
+	if record != nil && !record.isOf(w.Record.Digest, w.Record.Player) && !mutant.On("any call under a used ID is a repeat") {
+		id = id.beside(w.Record.Digest, w.Record.Player)
+		record, _ = d.Recorded(id)
+	}
+	return id, record
 }

@@ -224,14 +224,14 @@ func TestATallyStaysSmall(t *testing.T) {
 
 	g = newCausalGroup(2)
 	a, b := g.sites[0], g.sites[1]
-	for range 5 * maxEchoes {
+	for range 320 {
 		id := g.newID()
 		g.run(a, id, addTo(1, 0))
 		g.run(b, id, addTo(1, 0))
 	}
 	g.run(b, g.newID(), deletion)
 	g.run(a, g.newID(), addTo(7, 0))
-	if g.converge(a, b); g.shows() != "7" || g.header.Bytes > 16*maxEchoes {
+	if g.converge(a, b); g.shows() != "7" || g.header.Bytes > 1024 {
 		t.Errorf("after a site's adds were all sent twice, and deleted, the count is %s, in %d bytes", g.shows(), g.header.Bytes)
 	}
 }

@@ -2,8 +2,12 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"math"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"tagalong/guest/entry"
 	"tagalong/internal/call"
@@ -19,14 +23,26 @@ type Values struct {
 }
 
 // item is an entry as it is stored: its kind, negated, unless it is plain; its expiry; its bytes; and a causal counter's tally.
-// The first two are varints, and an expiry is never negative.
+// The first two are varints, and an expiry is never negative. A renewed counter begins with renewedMark and its firstEnd.
 type item struct {
 	entry.Entry
 	tally []byte
+	// firstEnd is the earliest end that a put has taken from this causal counter while it lived, or zero.
+	firstEnd int64
 }
+
+const renewedMark = -8
 
 func decodeItem(stored []byte) (it item, ok bool) {
 	first, n := binary.Varint(stored)
+	if n > 0 && first == renewedMark {
+		stored = stored[n:]
+		if it.firstEnd, n = binary.Varint(stored); n <= 0 || it.firstEnd <= 0 {
+			return item{}, false
+		}
+		stored = stored[n:]
+		first, n = binary.Varint(stored)
+	}
 	if n > 0 && first < 0 {
 		it.Kind, stored = entry.Kind(-first), stored[n:]
 		if first < -int64(entry.Counter) {
@@ -45,6 +61,9 @@ func decodeItem(stored []byte) (it item, ok bool) {
 
 func (it item) encode() []byte {
 	stored := make([]byte, 0, 8+len(it.Bytes)+len(it.tally))
+	if it.firstEnd != 0 {
+		stored = binary.AppendVarint(binary.AppendVarint(stored, renewedMark), it.firstEnd)
+	}
 	if it.Kind != entry.Plain {
 		stored = binary.AppendVarint(stored, -int64(it.Kind))
 	}
@@ -137,16 +156,48 @@ func (v Values) Witness(effects []function.Effect, stream uint64) {
 	if view, ok := v.Keys.(*Draft); ok {
 		committed = view.base // a site's pending writes may yet prove to be repeats, and must not hide what it saw
 	}
+	tallyOf := func(key string) []byte {
+		stored, _ := committed.Get(valueKeys + key)
+		it, _ := decodeItem(stored)
+		return bytes.Clone(it.tally)
+	}
 	for i := range effects {
 		e := &effects[i]
 		if isAdd(e) {
 			e.Seen = function.Seen{Now: v.Now, Stream: stream}
 		} else if stream != 0 && (e.Op == function.Delete || e.Op == function.Put && counts(entryOf(e))) {
-			stored, _ := committed.Get(valueKeys + e.Key)
-			it, _ := decodeItem(stored)
-			e.Seen = function.Seen{Now: v.Now, Stream: stream, Tally: bytes.Clone(it.tally)}
+			e.Seen = function.Seen{Now: v.Now, Stream: stream, Tally: tallyOf(e.Key)}
 		}
 	}
+	for _, e := range v.endings(effects) {
+		if e.Seen.Tally = tallyOf(e.Key); stream == 0 || len(e.Seen.Tally) == 0 {
+			e.Seen.Tally = wire.Encode(new(tally))
+		}
+	}
+}
+
+// endings picks the adds that give an end to a counter which had none. Such an add is a delete too, though a later one.
+// It is the only kind of add whose Seen has a Tally.
+func (v Values) endings(effects []function.Effect) (found []*function.Effect) {
+	if !slices.ContainsFunc(effects, func(e function.Effect) bool { return e.Op == function.AddFor }) {
+		return nil
+	}
+	endless := map[string]bool{} // of the keys that the call has written so far
+	for i := range effects {
+		e := &effects[i]
+		was, written := endless[e.Key]
+		if e.Op == function.AddFor && !written {
+			old, exists := v.Entry(e.Key)
+			was = exists && old.Expires == 0
+		}
+		if e.Op == function.AddFor && was {
+			found = append(found, e)
+		}
+		if onValue(*e) {
+			endless[e.Key] = e.Op != function.Delete && e.At == 0
+		}
+	}
+	return found
 }
 
 func isAdd(e *function.Effect) bool { return e.Op == function.Add || e.Op == function.AddFor }
@@ -164,6 +215,7 @@ func counts(e entry.Entry) bool {
 // Apply adds a call's effects to the draft. It never fails, since a causal group's merge may not: callers check the size afterwards.
 // Now is zero in a site's view of its own writes.
 func (d *Draft) Apply(effects []function.Effect, now int64) {
+	d.counted = d.counted[:0]
 	for i := range effects {
 		switch e := &effects[i]; e.Op {
 		case function.Put, function.Delete:
@@ -223,6 +275,14 @@ func (d *Draft) overwrite(old held, e *function.Effect, now int64) {
 			next, removes = counter(start.plus(unseen.sum()), next.Expires, unseen), false
 		}
 	}
+	if d.Header.Level == call.Causal && !removes && (old.Expires != 0 || old.firstEnd != 0) && !old.Ended(now) && counts(old.Entry) && counts(next.Entry) {
+		if next.firstEnd = old.firstEnd; next.Expires != old.Expires && old.Expires != 0 {
+			next.firstEnd = min(cmp.Or(old.firstEnd, old.Expires), old.Expires)
+		}
+	}
+	if len(d.counted) > 0 {
+		d.counted = append(d.counted, counted{sum: sum{key: xxhash.Sum64String(e.Key)}, overwrites: true})
+	}
 	if removes {
 		d.remove(old.key)
 		d.reindex(old, 0)
@@ -237,7 +297,11 @@ func (d *Draft) add(old held, e *function.Effect, now int64) {
 	if e.At != 0 {
 		at = max(at, now)
 	}
-	if outlived(e, at) {
+	renewed := old.firstEnd != 0 && old.firstEnd <= e.At && !old.Ended(at) && !mutant.On("add misses its renewed counter")
+	if outlived(e, at) && !renewed {
+		if len(e.Seen.Tally) > 0 && old.existed && counts(old.Entry) && !mutant.On("counter misses the end that an add gave it") {
+			d.overwrite(old, &function.Effect{Op: function.Delete, Key: e.Key, Seen: e.Seen}, now)
+		}
 		return
 	}
 	next := old.item
@@ -248,15 +312,17 @@ func (d *Draft) add(old held, e *function.Effect, now int64) {
 	if err != nil && !mutant.On("add garbles a concurrent put") {
 		return // the put wins, as if it had come second
 	}
-	if next.Expires == 0 && (next.Bytes == nil || e.Op == function.AddFor) {
+	if next.Expires == 0 && (next.Bytes == nil || e.Op == function.AddFor && !outlived(e, at)) {
 		next.Expires = mutant.Zero("late add makes a counter permanent", e.At)
 	}
 	var t *tally
 	if d.Header.Level == call.Causal {
 		old.stored = bytes.Clone(old.stored) // a tally may read other keys
-		t = d.tallied(next.tally, e.Seen.Stream, e.N)
+		t = d.tallied(next.tally, e)
 	}
-	d.save(old, counter(count.plus(wide{n: e.N}), next.Expires, t))
+	sum := counter(count.plus(wide{n: e.N}), next.Expires, t)
+	sum.firstEnd = next.firstEnd
+	d.save(old, sum)
 }
 
 // outlived reports whether an add comes after the end of its counter.

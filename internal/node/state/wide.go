@@ -3,10 +3,17 @@ package state
 import (
 	"math"
 	"math/big"
+
+	"tagalong/internal/wire"
 )
 
 // wide is the integer n + carry × 2^64. No site can refuse concurrent adds that together pass 64 bits, so their sum is kept whole.
 type wide struct{ n, carry int64 }
+
+func (a *wide) Code(c *wire.Coder) {
+	wire.Int(c, &a.n)
+	wire.Int(c, &a.carry)
+}
 
 func (a wide) plus(b wide) wide {
 	sum := wide{a.n + b.n, a.carry + b.carry}
