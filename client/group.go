@@ -78,20 +78,40 @@ func (c *Client) absorb(g *group, a *attempt, reply *call.Reply, from *connectio
 }
 
 // advance updates a set of tokens. A reply's token covers those that its call carried, but not those of calls that ran beside it.
+// Only the set's last token is the Client's own. Those before it stay apart until a call has carried them.
 func advance(held, carried, got string) string {
 	if held == carried {
 		return got
 	}
-	h, badHeld := session.Parse(held)
+	tokens, covered := strings.Split(held, ","), strings.Split(carried, ",")
+	h, badHeld := session.Parse(tokens[len(tokens)-1])
 	c, badCarried := session.Parse(carried)
 	g, badGot := session.Parse(got)
-	if cmp.Or(badHeld, badCarried, badGot) == nil && g.String() == got {
-		return new(session.Advance(h, c, g)).String()
-	}
 	// A cluster of another release may not read what is merged here, but an entry takes them joined.
-	covered := strings.Split(carried, ",")
-	kept := slices.DeleteFunc(strings.Split(held, ","), func(t string) bool { return t == "" || t == got || slices.Contains(covered, t) })
+	if cmp.Or(badHeld, badCarried, badGot) == nil && g.String() == got {
+		tokens, got = tokens[:len(tokens)-1], new(session.Advance(h, c, g)).String()
+	}
+	kept := slices.DeleteFunc(tokens, func(t string) bool { return t == "" || t == got || slices.Contains(covered, t) })
 	return strings.Join(append(kept, got), ",")
+}
+
+// withAdded puts others' tokens into a set. Only the group can tell whether a restore lies between two, so few are merged.
+func withAdded(held, added string) string {
+	const maxApart = 64
+	tokens := strings.Split(held, ",")
+	for token := range strings.SplitSeq(added, ",") {
+		if token != "" && !slices.Contains(tokens, token) {
+			tokens = slices.Insert(tokens, len(tokens)-1, token)
+		}
+	}
+	if extra := len(tokens) - maxApart; extra > 0 {
+		merged := tokens[0]
+		for _, token := range tokens[1 : extra+1] {
+			merged = advance(merged, "", token)
+		}
+		tokens = slices.Replace(tokens, 0, extra+1, merged)
+	}
+	return strings.Join(tokens, ",")
 }
 
 // Session gives a group's token, to hand this player's causal past to another Client or to keep across a restart.
@@ -99,7 +119,7 @@ func (c *Client) Session(function, name string) string {
 	c.mu.Lock()
 	defer c.unlock()
 	if g := c.groups[call.Group{Function: function, Name: name}]; g != nil {
-		return g.session
+		return strings.TrimSuffix(g.session, ",")
 	}
 	return ""
 }
@@ -110,7 +130,7 @@ func (c *Client) AddSession(function, name, token string) {
 	defer c.unlock()
 	if token != "" {
 		g := c.group(call.Group{Function: function, Name: name})
-		g.session, g.causal = advance(g.session, "", token), true
+		g.session, g.causal = withAdded(g.session, token), true
 	}
 }
 

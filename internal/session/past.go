@@ -41,12 +41,30 @@ type Past struct {
 	Reruns    []Rerun // by stream and From
 	// NextVersion is one more than that state's version, or zero if unknown. Seq also rises with what no client can see.
 	NextVersion uint64
+	// Parts are the pasts of a call's tokens, if it has several. A restore may lie between them, and then their join stands for less than all.
+	Parts []Past
 }
 
 // Code implements wire.Value.
 func (p *Past) Code(c *wire.Coder) {
+	p.codeInToken(c)
+	wire.Each(c, &p.Parts, func(c *wire.Coder, part *Past) { part.codeInToken(c) })
+}
+
+func (p *Past) codeInToken(c *wire.Coder) {
 	p.CodeUnversioned(c)
 	wire.Uint(c, &p.NextVersion)
+}
+
+// Of joins the parts that are of the group with a given Born.
+func (p *Past) Of(born uint64) Past {
+	joined := Past{Born: born, Parts: p.Parts}
+	for _, part := range p.Parts {
+		if part.Born == born {
+			joined.Join(part)
+		}
+	}
+	return joined
 }
 
 // CodeUnversioned codes the past as session tokens of format 1 hold it.

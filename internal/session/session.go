@@ -20,6 +20,7 @@ const (
 	// A node does work for each seat and each position, so a token that a client made up can name only so many.
 	maxSeats   = 16
 	maxPending = 256
+	maxParts   = 256
 	// ReceiptMark goes before the token of a "local" answer, to say that a call is that write again. Such a token demands nothing.
 	ReceiptMark = "~"
 	maxReceipts = 8
@@ -57,7 +58,7 @@ type Token struct {
 // Code implements wire.Value.
 func (t *Token) Code(c *wire.Coder) {
 	t.Route.Code(c)
-	t.Past.Code(c)
+	t.Past.codeInToken(c)
 	t.Wrote.Code(c)
 }
 
@@ -107,6 +108,7 @@ func (c *Codec) decode(text string) (_ Token, ok bool) {
 
 var (
 	errMalformed = errors.New("the session token is not one that Tagalong gave out")
+	errTooMany   = fmt.Errorf("a call may bring %d session tokens at most", maxParts)
 	errTooWide   = fmt.Errorf("the session tokens name pending writes at more than %d sites", maxPending)
 )
 
@@ -121,6 +123,8 @@ func (c *Codec) ParseCall(text string) (merged Token, resend *Resend, err error)
 	if len(text) > maxBytes {
 		return Token{}, nil, errMalformed
 	}
+	var parts []Past
+	several := strings.Contains(text, ",")
 	for part := range strings.SplitSeq(text, ",") {
 		if part = strings.TrimSpace(part); part == "" {
 			continue
@@ -134,6 +138,9 @@ func (c *Codec) ParseCall(text string) (merged Token, resend *Resend, err error)
 			if merged.merge(t); len(merged.Past.Pending) > maxPending {
 				return Token{}, nil, errTooWide
 			}
+			if several {
+				parts = append(parts, t.Past)
+			}
 			continue
 		}
 		if resend == nil || resend.born != t.Past.Born {
@@ -143,10 +150,32 @@ func (c *Codec) ParseCall(text string) (merged Token, resend *Resend, err error)
 			resend.wrote = append(resend.wrote, t.Wrote)
 		}
 	}
+	if len(parts) > 1 {
+		if merged.Past, err = joinParts(parts); err != nil {
+			return Token{}, nil, err
+		}
+	}
 	if resend != nil && resend.born == merged.Past.Born {
 		resend.reruns = merged.Past.Reruns
 	}
 	return merged, resend, nil
+}
+
+// joinParts gives the past of the last part's group.
+func joinParts(parts []Past) (Past, error) {
+	if len(parts) > maxParts {
+		return Past{}, errTooMany
+	}
+	joined, ofOthers := (&Past{Parts: parts}).Of(parts[len(parts)-1].Born), 0
+	for _, part := range parts {
+		if part.Born != joined.Born {
+			ofOthers += len(part.Pending)
+		}
+	}
+	if max(len(joined.Pending), ofOthers) > maxPending {
+		return Past{}, errTooWide
+	}
+	return joined, nil
 }
 
 func (t *Token) merge(later Token) {

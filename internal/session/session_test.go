@@ -72,10 +72,12 @@ func TestTokensThatWouldKeepANodeBusyAreRefused(t *testing.T) {
 		t.Error(err)
 	}
 	for name, text := range map[string]string{
-		"positions":        wide(0, maxPending+1),
-		"joined positions": wide(0, maxPending) + "," + wide(maxPending, 1),
-		"seats":            (&Token{Route: Route{Seats: make([]member.ID, maxSeats+1)}}).String(),
-		"bytes":            strings.Repeat(",", maxBytes+1),
+		"positions":                     wide(0, maxPending+1),
+		"joined positions":              wide(0, maxPending) + "," + wide(maxPending, 1),
+		"parts":                         strings.Repeat(wide(0, 0)+",", maxParts+1),
+		"positions of an earlier group": wide(0, maxPending) + "," + new(Token).String() + "," + wide(maxPending, 1) + "," + new(Token).String(),
+		"seats":                         (&Token{Route: Route{Seats: make([]member.ID, maxSeats+1)}}).String(),
+		"bytes":                         strings.Repeat(",", maxBytes+1),
 	} {
 		if _, err := Parse(text); err == nil {
 			t.Errorf("a token with too many %s was taken", name)
@@ -93,6 +95,7 @@ func FuzzParse(f *testing.F) {
 		if err != nil {
 			return
 		}
+		token.Past.Parts = nil // which no text of one token has
 		again, err := Parse(token.String())
 		// A token of no group in particular is merged into the zero token, and may lose repeats on the way.
 		if err != nil || token.Past.Born != 0 && !reflect.DeepEqual(again.Past, token.Past) {

@@ -94,19 +94,36 @@ func (d *Draft) Descend(from Lineage) {
 
 // undone reports whether the past has writes that a restore took back, or that an earlier group of this name took with it.
 func undone(p *Past, group Group, header *Header, keys Keys) bool {
-	same := p.Born == header.Born
-	if same && !header.Restored || !same && !bornAs(group, p.Born) || mutant.On("a restore keeps every session") {
-		return false
-	}
-	var r restored
-	if value, ok := keys.Get(lineageKey); ok {
-		if last, _ := binary.Uvarint(value); same && p.Seq >= last {
+	var r *restored
+	partUndone := func(part Past) bool {
+		same := part.Born == header.Born
+		if same && !header.Restored || !same && !bornAs(group, part.Born) || mutant.On("a restore keeps every session") {
 			return false
 		}
-		wire.MustDecode(value, &r)
+		if r == nil {
+			value, ok := keys.Get(lineageKey)
+			if last, _ := binary.Uvarint(value); ok && same && part.Seq >= last && len(p.Parts) == 0 {
+				return false
+			}
+			if r = new(restored); ok {
+				wire.MustDecode(value, r)
+			}
+		}
+		if part.Born == p.Born {
+			part.Reruns = p.Reruns
+		}
+		return r.undoes(&part, same)
 	}
+	if len(p.Parts) > 0 {
+		return slices.ContainsFunc(p.Parts, partUndone)
+	}
+	return partUndone(*p)
+}
+
+// undoes is undone for the past of one token. Same says that it is of the group that has the lineage.
+func (l *Lineage) undoes(p *Past, same bool) bool {
 	known := same
-	for _, k := range r.cuts {
+	for _, k := range l.cuts {
 		if k.Born == p.Born && p.Seq < k.Until {
 			if known = true; !k.holds(p) {
 				return true

@@ -40,6 +40,9 @@ const whole = math.MaxUint64
 // Judge says how a past stands to this state of the named group, with a site's own writes up to shown. If a stream lags, it gives that one,
 // and puts its position first: a call that waits asks again and again, and must cost few reads each time whatever its token.
 func (h *Header) Judge(p *Past, group Group, keys Keys, shown Position) (_ Standing, lagging *Stream) {
+	if p.Born != h.Born && len(p.Parts) > 0 {
+		*p = p.Of(h.Born)
+	}
 	switch {
 	case p.Born == h.Born && p.Seq > h.Stamp.Seq:
 		return Behind, nil
