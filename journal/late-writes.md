@@ -1,5 +1,7 @@
 # Old code's causal writes go through the migration
 
+Superseded: this merge proved wrong for most migrations, and [a group now closes its streams first](deploy-loses-causal-adds.md). It still serves writes that the second release left late.
+
 ## The problem
 
 A site runs a write, answers it, and takes its effects to the owner later. If the group migrates in between, the effects land on keys that the new code

@@ -46,7 +46,7 @@ func (r *replica) serveCausal(q *Request) {
 		return
 	}
 	awaitsOwner := !r.fresh(siteTrust) && !r.ownerOutOfReach()
-	if awaitsOwner || q.Writes && !s.ending && (s.running || k.Swamped()) {
+	if awaitsOwner || q.Writes && !s.ending && (s.running || k.Swamped() || r.isPutOff(q)) {
 		r.enqueue(q)
 		return
 	}
@@ -184,6 +184,9 @@ func (r *replica) finish(q *Request, job *invoke.Job, a *route.Answer, age int64
 	a.Result, a.Err, a.Shareable = outcome.Result, outcome.Err, outcome.Shareable
 	if !job.Write && a.Err != nil {
 		a.Err = r.Header.Requests.Excuse(r, q.Call.ID, a.Err)
+	}
+	if job.Write && a.Err == nil && r.putsOff(q, outcome.Effects) {
+		return
 	}
 	if job.Write && a.Err == nil {
 		w := state.Write{Position: sp.last + 1, ID: q.Call.ID, Effects: outcome.Effects, Record: state.Record{

@@ -171,6 +171,7 @@ type Request struct {
 	Forward func(call.Code)
 
 	arrived time.Duration
+	follows uint64 // the position that it has been put off for
 	answer  route.Answer
 	seats   [5]member.ID // of the answer's route, in the usual case
 }

@@ -85,7 +85,9 @@ func (r *replica) advanceSite() {
 	if stream, open := state.StreamByID(r, s.spool.Stream); open {
 		s.spool.noteCommitted(stream.Position)
 		s.spool.dropThrough(stream.Position)
-		r.closeIfEnded()
+		if r.closeIfEnded(); len(s.queued) > 0 {
+			r.keeper.Later(r.serveQueued)
+		}
 	} else {
 		r.closeSite()
 	}
@@ -150,6 +152,9 @@ func (r *replica) tickSite() (more bool) {
 }
 
 func (r *replica) serveQueued() {
+	if r.site == nil {
+		return
+	}
 	turn.Visit(&r.site.queued, func(q *Request) bool {
 		r.serveCausal(q)
 		return false

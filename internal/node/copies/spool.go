@@ -206,8 +206,8 @@ func (sp *spool) noteCommitted(position uint64) {
 	} else if advanced {
 		sp.site.releaseBuddies()
 		sp.site.acknowledge()
-		if sp.site.site.ending {
-			sp.site.renew(false) // it can't close until its copy shows the writes
+		if s := sp.site.site; s.ending || len(s.queued) > 0 {
+			sp.site.renew(false) // these wait for the copy to show the writes
 		}
 	}
 }

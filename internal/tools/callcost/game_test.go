@@ -84,7 +84,7 @@ func newGame(tb testing.TB, players int) *game {
 }
 
 func (g *game) call(s *seat, method string) {
-	s.request.Method, s.request.ID = method, ""
+	s.request.Method, s.request.ID, s.request.Sent = method, "", s.entry.Wall()
 	if method == "write" {
 		s.request.ID = g.newID(s.entry.Wall())
 	}

@@ -43,6 +43,7 @@ type client struct {
 // request is what a client asks for, perhaps many times.
 type request struct {
 	hidesTime bool
+	sent      bool // an attempt has been made
 
 	*group
 	id        string
@@ -228,6 +229,7 @@ func (c *client) attempt(r *request, entry *machine, timeout time.Duration, then
 	req := call.Request{Group: r.Group, Method: r.method, Argument: encode(r.arg), ID: r.id, Session: c.tokens[r.group], Timeout: timeout, NoStandby: r.noStandby, Bulk: c.bulk}
 	// A call begins just after whatever ended in the same instant.
 	op := &history.Op{Group: r.String(), Client: c.id, ID: r.id, Method: r.method, Argument: req.Argument, Start: history.Time(c.now) + 1, Entry: entry.Name}
+	req.FreshID, r.sent = !r.sent && functions[r.Function].methods[r.method].write, true
 	if r.hidesTime {
 		req.Sent = untold
 	}

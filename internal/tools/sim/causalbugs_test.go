@@ -1,0 +1,104 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"strconv"
+	"testing"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/node"
+)
+
+// callWith makes a call in a session.
+func (g aside) callWith(session string, at *machine, method, argument, id string) call.Reply {
+	req := invoking(g.Group, method, argument, id)
+	req.Session = session
+	return g.callAt(at, req)
+}
+
+func refused(what string, reply call.Reply) error {
+	if reply.Err != nil {
+		return fmt.Errorf("%s gives %w", what, reply.Err)
+	}
+	return nil
+}
+
+// lacksCause reports a state that shows the key "effect" without the key "cause".
+func (g aside) lacksCause(at *machine) error {
+	if shown := g.callWith("", at, "dump", `{}`, "").Result; bytes.Contains(shown, []byte("effect")) && !bytes.Contains(shown, []byte("cause")) {
+		return fmt.Errorf("%s shows %s", at.Name, shown)
+	}
+	return nil
+}
+
+const putCause, putEffect = `{"key":"cause","value":"x"}`, `{"key":"effect","value":"x"}`
+
+func TestASiteThatRestartsWhileCutOffTakesLocalWrites(t *testing.T) {
+	shows(t, "restarted-cut-off-site-refuses-writes", func(s *stage) error {
+		g := s.asideAt(s.c)
+		s.isolate(s.c)
+		s.restart(s.c)
+		s.pass(3 * time.Second)
+		g.mustReadAt(s.c)
+		return refused("a write", g.callWith("", s.c, "put", putCause, ""))
+	})
+}
+
+func TestANodeFullOfCopiesServesAGroupThatItHasAnsweredWhenCutOff(t *testing.T) {
+	shows(t, "full-node-keeps-no-site", func(s *stage) error {
+		s.c.crash()
+		s.c.MemoryMiB = 64
+		s.c.start()
+		s.await(progressWithin, s.weakness)
+		var last call.Group
+		for copies := int64(-1); copies < s.c.status().Copies; s.pass(10 * ms) {
+			copies, last = s.c.status().Copies, named("kv", "filler"+strconv.Itoa(s.unique()))
+			s.demand("create", func(at *node.Node, done func(*call.Error)) { at.Create(last, call.Causal, done) })
+			s.expect(s.c.Name, invoking(last, "count", `{"key":"n"}`, ""), `{"count":0}`)
+		}
+		s.isolate(s.c)
+		return refused("a read", s.callAt(s.c, invoking(last, "count", `{"key":"n"}`, "")))
+	})
+}
+
+func TestASessionThatSawACutOffSitesWriteIsServedElsewhere(t *testing.T) {
+	shows(t, "session-waits-for-cut-off-site", func(s *stage) error {
+		g := s.asideAt(s.c, s.d)
+		s.isolate(s.c)
+		g.callWith("", s.c, "put", putCause, "")
+		saw := g.callWith("", s.c, "dump", `{}`, "")
+		return refused("a read at another site", g.callWith(saw.Session, s.d, "dump", `{}`, ""))
+	})
+}
+
+func TestAWriteThatSeveralClientsSendFollowsAllThatEachHasSeen(t *testing.T) {
+	shows(t, "shared-id-precedes-its-cause", func(s *stage) error {
+		g := s.asideAt(s.c)
+		s.isolate(s.c)
+		cause := g.callWith("", s.c, "put", putCause, "")
+		g.callWith(cause.Session, s.c, "put", putEffect, "shared")
+		g.callWith("", s.owner, "put", putEffect, "shared")
+		return g.lacksCause(s.owner)
+	})
+}
+
+func TestAWriteThatIsSentAgainAfterALossComesWithItsCauses(t *testing.T) {
+	shows(t, "resent-write-outlives-its-cause", func(s *stage) error {
+		g := s.asideAt(s.c)
+		back := s.isolate(s.c)
+		cause := g.callWith("", s.c, "put", putCause, "")
+		g.callWith(cause.Session, s.c, "put", putEffect, "kept")
+		s.destroy(s.c)
+		back()
+		s.c.start()
+		s.await(repairWithin, s.weakness)
+		lost := g.callWith(cause.Session, s.owner, "put", putEffect, "kept")
+		if lost.Err == nil || lost.Err.Code != call.SessionLost {
+			s.failf("the write gives %v when it is sent again", lost.Err)
+		}
+		g.callWith(lost.Session, s.owner, "put", putEffect, "kept") // as the clients do
+		return g.lacksCause(s.owner)
+	})
+}

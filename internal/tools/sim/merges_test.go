@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"strconv"
+	"time"
+
+	"tagalong/internal/function"
+)
+
+func init() {
+	functions["kv"].methods["renew"] = method{true, func(c *invocation) object {
+		const key = "window"
+		c.emit(function.Effect{Op: function.Put, Key: key, Value: strconv.AppendInt(nil, c.count(key), 10), At: c.Now.UnixMilli() + c.arg.Lat})
+		return object{}
+	}}
+}
+
+var _ = tell(
+	story{"a counter is renewed while a site is cut off with an add to it", causal, func(s *stage) {
+		release := s.strand(s.counting("open", 1, 6*time.Second))
+		s.stranded(s.counting("hit", 20, 0))
+		s.do(s.d, s.counting("renew", 0, time.Minute))
+		s.pass(6 * time.Second)
+		release()
+		s.pass(5 * time.Second)
+		s.mustPeek(s.owner, "21")
+	}, []string{"add misses its renewed counter"}},
+
+	story{"a cut-off site gives a counter an end, which passes", causal, func(s *stage) {
+		release := s.strand(s.counting("hit", 5, 0))
+		s.stranded(s.counting("open", 1, 2*time.Second))
+		s.pass(3 * time.Second)
+		release()
+		s.pass(5 * time.Second)
+		s.mustPeek(s.owner, "")
+	}, []string{"counter misses the end that an add gave it"}},
+
+	story{"two sites take different calls under one ID", causal, func(s *stage) {
+		g := s.asideAt(s.c, s.d)
+		s.mustWork(g.callWith("", s.c, "add", `{"key":"n","n":20}`, "taken").Err)
+		s.mustWork(g.callWith("", s.d, "add", `{"key":"n","n":300}`, "taken").Err)
+		g.mustCount(321)
+	}, []string{"any call under a used ID is a repeat"}},
+)

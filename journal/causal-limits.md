@@ -1,0 +1,40 @@
+# What a causal group still can't do
+
+A review (by a model) of what the docs admitted listed these as broken promises. We looked for a fix to each, and each has a test in the simulator that is expected to fail.
+
+## A session that saw a cut-off site's writes is refused elsewhere
+
+No fix exists. The write is only on disks that the other site can't reach. That site may refuse, or answer without the write, which is a wrong answer. A client could carry other players' writes along, but it can't run them as those players.
+
+Test: `TestASessionThatSawACutOffSitesWriteIsServedElsewhere`.
+
+## One ID sent by several clients may come before what one of them had seen
+
+No fix exists. The first client's attempt may commit, and be read, before the second client has seen anything. The second attempt may then neither run again nor undo the first.
+
+Test: `TestAWriteThatSeveralClientsSendFollowsAllThatEachHasSeen`.
+
+## A write that is sent again after `session_lost` comes without its lost causes
+
+The causes were `local` writes, and are gone with their disk. Either the client's own write is dropped with them, or it runs without them. The clients promise to keep it, and it runs afresh on what is there, so its effects rest on nothing that is lost. We left that choice as it is.
+
+Test: `TestAWriteThatIsSentAgainAfterALossComesWithItsCauses`.
+
+## A node that is full of copies refuses other groups when it is cut off
+
+No fix exists within a memory budget: a node can be called for more groups than it can hold. To refuse those calls in the first place would be worse.
+
+Test: `TestANodeFullOfCopiesServesAGroupThatItHasAnsweredWhenCutOff`.
+
+## A site that restarts while cut off takes no writes
+
+Open. It [reads again](restarted-cut-off-site-refuses-reads.md). Two ways to let it write were thought through, and neither is safe as it stands:
+
+| way | against it |
+| --- | --- |
+| go on with the old stream | A write leaves for its buddy before it is synced, and the disk may be an old copy. So one position could be given to two writes |
+| begin a stream that the owner hasn't opened | A migration, a delete or an import [commits when it sees no open stream](deploy-loses-causal-adds.md), and a session token needs the stream's number |
+
+A spare stream, opened ahead and used by one later run, would do if the node could prove that its disk is no old copy. Cut off, it often can't.
+
+Test: `TestASiteThatRestartsWhileCutOffTakesLocalWrites`.
