@@ -221,7 +221,7 @@ func (c *client) forgery(g *group) string {
 	return base64.RawURLEncoding.EncodeToString(raw)
 }
 
-// untold is the Sent of a request that brings no time. Any other is given the true one.
+// untold is the Sent of a request that brings no time. One with no Sent is given the true time.
 var untold = time.UnixMilli(1)
 
 // attempt sends a request once, records what came of it, and passes that on.
@@ -331,7 +331,7 @@ func (w *world) send(entry *machine, req call.Request, then func(call.Reply)) {
 	over, answered, sentAt := false, false, w.now
 	if req.Sent.Equal(untold) {
 		req.Sent = time.Time{}
-	} else {
+	} else if req.Sent.IsZero() {
 		req.Sent = epoch.Add(sentAt)
 	}
 	finish := func(reply call.Reply) {
