@@ -8,16 +8,37 @@ import (
 
 type position struct{ lat, lon float64 }
 
-// positionOf reads the members lat and lon of a JSON object, as encoding/json would. It may overlook faults in the other members.
+// positionOf reads the members lat and lon of a JSON object, in any case if it lacks those very names, as Go's untagged structs do.
+// It may overlook faults in the other members.
 func positionOf(value []byte) (position, bool) {
 	if p, ok := skim(value); ok {
 		return p, true
 	}
-	var p struct{ Lat, Lon *float64 }
-	if json.Unmarshal(value, &p) != nil || p.Lat == nil || p.Lon == nil {
+	return decode(value)
+}
+
+func decode(value []byte) (position, bool) {
+	// The library gives a member to the field of exactly its name, and otherwise to the first that differs only in case.
+	var members struct {
+		OtherLat json.RawMessage `json:"Lat"`
+		OtherLon json.RawMessage `json:"Lon"`
+		Lat      json.RawMessage `json:"lat"`
+		Lon      json.RawMessage `json:"lon"`
+	}
+	if json.Unmarshal(value, &members) != nil {
 		return position{}, false
 	}
-	return position{*p.Lat, *p.Lon}, true
+	lat, hasLat := coordinate(members.Lat, members.OtherLat)
+	lon, hasLon := coordinate(members.Lon, members.OtherLon)
+	return position{lat, lon}, hasLat && hasLon
+}
+
+func coordinate(exact, other json.RawMessage) (float64, bool) {
+	if exact == nil {
+		exact = other
+	}
+	n, err := strconv.ParseFloat(string(exact), 64)
+	return n, err == nil
 }
 
 // skim reads the position of an object as an encoder writes it, and gives up at anything unusual.
@@ -47,6 +68,8 @@ func skim(text []byte) (p position, ok bool) {
 				return p, false
 			case len(name) != 3:
 				continue
+			case hasLat && bytes.EqualFold(name, []byte("lat")), hasLon && bytes.EqualFold(name, []byte("lon")):
+				return p, false
 			case bytes.EqualFold(name, []byte("lat")):
 				p.lat, length = number(text[at+2:])
 				hasLat = true

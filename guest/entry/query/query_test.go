@@ -115,10 +115,19 @@ func FuzzPositionsAreReadAsEncodingJSONDoes(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text []byte) {
 		got, ok := positionOf(text)
-		var want struct{ Lat, Lon *float64 }
-		has := json.Unmarshal(text, &want) == nil && want.Lat != nil && want.Lon != nil
-		if json.Valid(text) && (ok != has || has && got != position{*want.Lat, *want.Lon}) {
+		if want, has := decode(text); json.Valid(text) && (ok != has || has && got != want) {
 			t.Errorf("%s gave %v, %v", text, got, ok)
 		}
 	})
+}
+
+func TestOtherSpellingsOfAPositionCountOnlyAlone(t *testing.T) {
+	for _, text := range []string{
+		`{"lat":1,"lon":2,"Lat":9}`, `{"LAT":9,"lat":1,"lon":2,"LON":9}`, `{"lat":1,"lon":2,"Lat":"x"}`, `{"lat":1, "lon":2, "lAt" :9}`,
+		`{"Lat":1,"Lon":2}`, `{"LAT":1, "lon" :2}`,
+	} {
+		if got, ok := positionOf([]byte(text)); !ok || got != (position{1, 2}) {
+			t.Errorf("%s gave %v, %v", text, got, ok)
+		}
+	}
 }

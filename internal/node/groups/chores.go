@@ -135,7 +135,7 @@ func (s *Server) runDue(g *group) {
 		return
 	}
 	now, d := s.Health.Time().UnixMilli(), g.Draft()
-	timers := d.Expire(now)
+	timers := d.ExpireAfter(s.leap(), now)
 	if d.Header.Bytes != g.Header.Bytes {
 		d.Header.Version++
 	}

@@ -55,6 +55,11 @@ func (s *Server) keepTime(g *group, c *route.Call, job *invoke.Job, observed int
 	return true
 }
 
+func (s *Server) leap() state.Leap {
+	from, to := s.Health.Leap()
+	return state.Leap{From: from.UnixMilli(), To: to.UnixMilli()}
+}
+
 // rewinder finds the groups that sleep because this node's clock was ahead, in this run or an earlier one.
 type rewinder struct {
 	latest    int64 // the clock, at its furthest when a group with work to come was stored

@@ -148,13 +148,13 @@ func (d *Draft) ExpireAfter(leap Leap, now int64) (timers []string) {
 			continue
 		}
 		d.delete(entry)
-		switch removal := leap.removalOf(at); {
+		switch until := leap.spares(at, now); {
 		case !ok:
 		case at > now:
 			d.schedule(at, key)
-		case removal > now:
-			d.schedule(removal, key)
-			spared = true
+		case until > now:
+			d.schedule(until, key)
+			spared = spared || entry == dueEntry(at, key)
 		default:
 			d.remove(key)
 		}

@@ -56,17 +56,16 @@ func (d *Draft) rewind(clock int64) {
 	d.recallSpared(clock)
 }
 
-// Leap is the time that a clock has jumped over: from From to To.
+// Leap is the time that the cluster's clock has jumped over, if a clock that it has outvoted is right.
 type Leap struct{ From, To int64 }
 
-// removalOf is when a key with an end leaves the disk. One whose end the clock has jumped over is kept, unseen,
-// for as long as it still had to live, up to a day. So it is back if the clock is put right by then.
-func (l Leap) removalOf(end int64) int64 {
-	const day = 24 * 60 * 60_000
-	if end <= l.From || end > l.To {
-		return end
+// spares gives the time until which a key that has ended stays on the disk, unseen, so that it is back if the clock is put right.
+// It stays for no longer than it still had to live, and is looked at again, ever more seldom, in case the dispute is over.
+func (l Leap) spares(end, now int64) (until int64) {
+	if end <= l.From || end > l.To || mutant.On("a wrong clock removes keys") {
+		return 0
 	}
-	return l.To + min(end-l.From, day)
+	return min(l.To+end-l.From, now+max(now-l.To, recheckMillis))
 }
 
 // recallSpared has the keys that a Leap has spared removed at their ends again, or as many as a write has room for.
