@@ -23,7 +23,7 @@ var _ = tell(
 // readTwice sends a slow read to two entries under one ID, perhaps with a write between. It counts the read's runs.
 func (s *stage) readTwice(changes bool) (first, write, second call.Reply, runs uint64) {
 	s.do(s.owner, s.put())
-	req := call.Request{Group: s.g.Group, Method: "dump", Argument: []byte("{}"), ID: "twice", FreshID: true, Timeout: 20 * time.Second}
+	req := call.Request{Group: s.g.Group, Method: "dump", Argument: []byte("{}"), ID: "twice", FreshID: true, Sent: epoch.Add(s.now), Timeout: 20 * time.Second}
 	send := func(entry *machine, reply *call.Reply) {
 		before := s.owner.status().Counters.Runs
 		s.slowCalls, s.slowTime = 1, 8*time.Second
