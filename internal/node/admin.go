@@ -93,7 +93,15 @@ func (n *Node) Delete(group call.Group, done func(*call.Error)) {
 }
 
 // Export implements service.Node.
-func (n *Node) Export(group call.Group, done func([]byte, *call.Error)) { n.export(group, nil, done) }
+func (n *Node) Export(group call.Group, done func([]byte, *call.Error)) {
+	n.refuseUnused(group, func(err *call.Error) {
+		if err != nil {
+			done(nil, err)
+		} else {
+			n.export(group, nil, done)
+		}
+	})
+}
 
 // ContinueExport implements service.Node.
 func (n *Node) ContinueExport(group call.Group, previous []byte, done func([]byte, *call.Error)) {

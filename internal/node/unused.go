@@ -1,0 +1,43 @@
+package node
+
+import (
+	"tagalong/internal/call"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/minted"
+	"tagalong/internal/node/state"
+)
+
+// refuseUnused gives NotFound for a minted name that has no group. Any call would begin one, since it can't take a miss in the directory for absence.
+func (n *Node) refuseUnused(name call.Group, done func(*call.Error)) {
+	group := state.GroupOf(name)
+	birth, shaped := minted.Parse(group)
+	if !shaped || new(n.router.Route(group)).Known() {
+		done(nil)
+		return
+	}
+	unlessListed := func(otherwise func()) {
+		n.router.Consult(directory.Get, &directory.Request{Group: group}, call.DefaultTimeout, func(entry *directory.Entry, err *call.Error) {
+			if entry == nil && err == nil {
+				otherwise()
+			} else {
+				done(err)
+			}
+		})
+	}
+	conclude := func(allEntered bool) {
+		if allEntered {
+			unlessListed(func() { done(call.Errorf(call.NotFound, "there is no group %q: its name is unused", name)) })
+		} else {
+			done(call.Errorf(call.NoQuorum, "too few of the nodes that %q was minted for have said whether it is used", name))
+		}
+	}
+	unlessListed(func() {
+		if first, _, unsure := n.catalog.FirstEntry(group); first != nil {
+			n.canvass(name.Function, birth.Seats, n.survivors(birth.Seats), func(answered func(state.SeatID) bool) { conclude(first.Config.Quorum(answered)) })
+		} else if _, lapsed := n.catalog.Lapsed(group); lapsed {
+			n.unused(name.Function, birth.Seats, conclude)
+		} else { // it is a chosen name, unless this node lacks the key
+			done(unsure)
+		}
+	})
+}
