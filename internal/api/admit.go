@@ -121,11 +121,3 @@ func checkName(what, name string) *call.Error {
 func errTooLarge(what string, limit int) *call.Error {
 	return call.Errorf(call.TooLarge, "the %s is larger than %d bytes", what, limit)
 }
-
-// checkWatchable refuses to watch a write, which would run again and again.
-func (s *Server) checkWatchable(req *call.Request) *call.Error {
-	if s.known.Load().manifests[req.Group.Function].Methods[req.Method].Write {
-		return call.Errorf(call.BadRequest, "method %q writes, and only reads can be watched", req.Method)
-	}
-	return nil
-}

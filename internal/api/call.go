@@ -59,12 +59,6 @@ func (s *Server) await(c *pendingCall) call.Reply {
 
 // start hands an admitted call to the node, within a turn.
 func (s *Server) start(n service.Node, req *call.Request, done func(call.Reply)) {
-	if req.Watch {
-		if err := s.checkWatchable(req); err != nil {
-			done(call.Reply{Err: err})
-			return
-		}
-	}
 	if req.NoStandby && req.Order.Nonce != 0 {
 		s.startInOrder(n, req, done)
 	} else {

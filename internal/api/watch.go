@@ -66,11 +66,7 @@ func (k *socket) cancelWatch(tag uint64) {
 }
 
 func (w *watch) read(n service.Node) {
-	s, req := w.socket.server, w.Request
-	if err := s.checkWatchable(&req); err != nil {
-		w.end(call.Reply{Err: err})
-		return
-	}
+	req := w.Request
 	if req.Watch, req.Timeout = w.last != nil, call.DefaultTimeout; req.Watch {
 		req.Timeout = watchTimeout
 	}

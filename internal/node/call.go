@@ -17,7 +17,7 @@ func (n *Node) start(req *call.Request, began time.Duration, done func(call.Repl
 		done(call.Reply{Err: call.Errorf(call.BadRequest, "%v", err)})
 		return
 	}
-	if n.invoker.Allows(req.Group, req.Method, req.Caller) {
+	if n.invoker.Allows(req.Group, req.Method, req.Caller) && !n.watchesWrite(req) {
 		n.dispatch(req, token, resend, began, done)
 		return
 	}
@@ -27,12 +27,40 @@ func (n *Node) start(req *call.Request, began time.Duration, done func(call.Repl
 		return
 	}
 	held := *req // so that only this rare path puts a request on the heap
-	n.invoker.Resolve(req.Group, req.Method, req.Caller, req.Timeout, func(err *call.Error) {
+	n.resolve(&held, func(err *call.Error) {
 		if n.places.Give(place); err != nil {
 			n.refuse(&held, token, began, err, done)
 		} else {
 			n.dispatch(&held, token, resend, began, done)
 		}
+	})
+}
+
+func (n *Node) watchesWrite(req *call.Request) bool {
+	if !req.Watch && !req.ReadOnly {
+		return false
+	}
+	d := n.catalog.Current(req.Group.Function)
+	return d != nil && d.Manifest.Methods[req.Method].Write
+}
+
+// resolve is the invoker's Resolve, and also refuses to watch a write, which a deploy may have turned into a read.
+func (n *Node) resolve(req *call.Request, done func(*call.Error)) {
+	n.invoker.Resolve(req.Group, req.Method, req.Caller, req.Timeout, func(err *call.Error) {
+		if err != nil || !n.watchesWrite(req) {
+			done(err)
+			return
+		}
+		n.catalog.RefreshWithin(req.Timeout, func(unread *call.Error) {
+			switch {
+			case !n.watchesWrite(req):
+				n.resolve(req, done)
+			case unread != nil:
+				done(call.Errorf(call.NoQuorum, "%q is a write, as far as this node knows; the root is out of reach", req.Method))
+			default:
+				done(route.Unwatchable(req.Method).Err)
+			}
+		})
 	})
 }
 
@@ -73,10 +101,6 @@ func (n *Node) dispatch(req *call.Request, token session.Token, resend *session.
 		c.Latest = c.Latest || req.Sent.IsZero() && !mutant.On("a read with no time trusts the node's clock")
 	}
 	readOnly := req.Watch || req.ReadOnly
-	if readOnly && writes {
-		done(call.Reply{Err: route.Unwatchable(c.Method).Err})
-		return
-	}
 	if req.Watch {
 		c.Watch, c.Count = min(call.WatchWindow, req.Timeout*3/4), req.After
 	}

@@ -218,6 +218,10 @@ func (n *Node) Revoke(_ context.Context, name, _ string) (err *call.Error) {
 type inner struct{ *Node }
 
 func (n inner) Call(req call.Request, done func(call.Reply)) {
+	if (req.Watch || req.ReadOnly) && n.functions[0].Manifest.Methods[req.Method].Write {
+		done(call.Reply{Err: call.Errorf(call.BadRequest, "only a read can be watched")})
+		return
+	}
 	if n.Calls = append(n.Calls, req); n.OnCall != nil {
 		n.OnCall(req, done)
 	} else {
