@@ -17,7 +17,7 @@ func (s *Server) inspect(g *group, c *route.Call) {
 	h := &g.Header
 	info := service.GroupInfo{
 		Consistency: h.Level, Owner: s.Links.Name(s.Self), Moves: uint64(h.Moves), Bytes: h.Bytes,
-		Epoch: h.Epoch, Version: h.Version, Records: h.Requests.Count, RecentMoves: []service.Move{},
+		Epoch: h.Epoch, Version: h.Version, Records: int64(h.Requests.Count), RecentMoves: []service.Move{},
 	}
 	voters := h.Config.Voters()
 	if slices.Contains(h.Config.Next, g.ID) {

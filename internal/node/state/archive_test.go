@@ -128,7 +128,7 @@ func TestAnExactImportOfAnySizeLeavesOnlyTheArchive(t *testing.T) {
 				t.Errorf("seed %d: %q was left behind", seed, key)
 			}
 		}
-		if records != h.Requests.Count {
+		if records != int64(h.Requests.Count) {
 			t.Errorf("seed %d: %d records are counted as %d", seed, records, h.Requests.Count)
 		}
 	}

@@ -79,13 +79,16 @@ func (d *Draft) delete(key string) {
 	d.change(Change{Key: key, Deleted: true}, old, existed)
 }
 
-// change is set or delete for a caller that knows what the key holds, and so spares a read. It keeps the checksum.
+// change is set or delete for a caller that knows what the key holds, and so spares a read. It keeps the checksum, and the size of the records.
 func (d *Draft) change(ch Change, old []byte, existed bool) {
 	if existed {
 		d.Header.Checksum.Remove(ch.Key, old)
 	}
 	if !ch.Deleted {
 		d.Header.Checksum.Add(ch.Key, ch.Value)
+	}
+	if ch.Key >= namedKeys {
+		d.Header.Requests.resize(len(old), len(ch.Value))
 	}
 	d.changes.put(ch)
 }

@@ -60,8 +60,13 @@ func (h *Header) codeAfterStamps(c *wire.Coder) {
 	wire.Each(c, &h.Former, wire.Fixed32)
 	wire.Fixed64(c, &h.Born)
 	wire.Uint(c, &h.Level)
-	minted, summed, timed := h.Requests.MintedHorizon != 0, h.Checksum != NoChecksum, h.Time != 0
-	wire.Flags(c, &h.Deleted, &h.Busy, &minted, &h.Importing, &summed, &h.Restored, &h.Failing, &h.Postponed, &timed)
+	minted, summed, timed, bulky := h.Requests.MintedHorizon != 0, h.Checksum != NoChecksum, h.Time != 0, h.Requests.Blocks != 0
+	wire.Flags(c, &h.Deleted, &h.Busy, &minted, &h.Importing, &summed, &h.Restored, &h.Failing, &h.Postponed, &timed, &bulky)
+	if bulky {
+		wire.Uint(c, &h.Requests.Blocks)
+	} else {
+		h.Requests.Blocks = 0
+	}
 	if timed {
 		wire.Int(c, &h.Time)
 	} else {
@@ -93,10 +98,7 @@ func (h *Header) Exists() bool { return h.Config.Number > 0 }
 func (h *Header) Settled() bool { return h.Exists() && h.Published == h.Config.Number }
 
 // SnapshotBytes is about how much a copy of the whole state takes.
-func (h *Header) SnapshotBytes() int64 {
-	const recordBytes = 100
-	return h.Bytes + recordBytes*h.Requests.Count
-}
+func (h *Header) SnapshotBytes() int64 { return h.Bytes + h.Requests.bytes() }
 
 // WakeBy brings Wake forward to at, if it is later.
 func (h *Header) WakeBy(at int64) {

@@ -95,7 +95,8 @@ func (id RequestID) time() (millis int64, timed bool) {
 
 // Requests sums up a group's request records.
 type Requests struct {
-	Count int64
+	Count  int32
+	Blocks uint32 // of recordBlock bytes, that large records take. Header codes it
 	// Age is a lower bound on the group's lifetime, added up from its owners' monotonic clocks.
 	Age            int64
 	Oldest, Newest int64 // bounds on the times of recorded IDs
@@ -106,12 +107,28 @@ type Requests struct {
 
 // Code implements wire.Value.
 func (r *Requests) Code(c *wire.Coder) {
-	wire.Int(c, &r.Count)
+	count := int64(r.Count)
+	if wire.Int(c, &count); c.Reads() {
+		r.Count = int32(count)
+	}
 	wire.Int(c, &r.Age)
 	wire.Int(c, &r.Oldest)
 	wire.Int(c, &r.Newest)
 	wire.Int(c, &r.Horizon)
 	wire.Int(c, &r.ForgetAt)
+}
+
+const recordBlock = 256
+
+// resize follows a change in the size of a record. Those that earlier releases stored were never counted.
+func (r *Requests) resize(from, to int) {
+	r.Blocks += uint32(to/recordBlock) - min(r.Blocks, uint32(from/recordBlock))
+}
+
+// bytes is about what the records take.
+func (r *Requests) bytes() int64 {
+	const usualBytes = 100
+	return usualBytes*int64(r.Count) + recordBlock*int64(r.Blocks)
 }
 
 func (r *Requests) horizonOf(id RequestID) *int64 {
@@ -279,12 +296,13 @@ func (d *Draft) Forget(now int64) {
 		}
 		forgotten = append(forgotten, RequestID(key))
 		d.Header.Checksum.Remove(string(forgotten[len(forgotten)-1]), value)
+		r.resize(len(value), 0)
 		return len(forgotten) < forgetBatch
 	})
 	for _, id := range forgotten {
 		d.drop(string(id))
 	}
-	if r.Count -= int64(len(forgotten)); len(forgotten) == forgetBatch {
+	if r.Count -= int32(len(forgotten)); len(forgotten) == forgetBatch {
 		r.ForgetAt = r.Age + forgetPace
 	} else if r.Count > manyRecords && passed < forgetBatch {
 		r.ForgetAt = r.Age + forgetAgain

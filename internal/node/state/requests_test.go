@@ -50,7 +50,7 @@ func TestNoRequestRunsTwiceWhateverTheClocksDo(t *testing.T) {
 			case err != nil:
 				refusals++
 			}
-			if count := group.header.Requests.Count; count != int64(len(group.keys)) {
+			if count := group.header.Requests.Count; count != int32(len(group.keys)) {
 				t.Fatalf("seed %d: the header counts %d records of %d", seed, count, len(group.keys))
 			}
 		}
@@ -122,7 +122,7 @@ func TestAHotGroupForgetsSteadily(t *testing.T) {
 		if forgotten := before + writesPerMs - requests.Count; forgotten > forgetBatch {
 			t.Fatalf("%d records were forgotten in one millisecond", forgotten)
 		}
-		if requests.Count > writesPerMs*(keepAtLeast+2*forgetAgain) || requests.Count < writesPerMs*min(requests.Age, keepAtLeast) {
+		if requests.Count > writesPerMs*(keepAtLeast+2*forgetAgain) || int64(requests.Count) < writesPerMs*min(requests.Age, keepAtLeast) {
 			t.Fatalf("%d records are kept after %d ms", requests.Count, requests.Age)
 		}
 	}
