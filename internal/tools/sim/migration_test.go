@@ -31,8 +31,7 @@ func init() {
 	functions["paying kv"] = paying
 }
 
-func (s *stage) deployPaying() {
-	const export = "paying kv"
+func (s *stage) deployExport(export string) {
 	code := function.Code{Module: "release" + strconv.Itoa(100+s.unique()), Export: export}
 	manifest := functions[export].manifest()
 	manifest.LocalWrites = true
@@ -63,7 +62,7 @@ var _ = tell(
 		back := s.isolate(s.c, s.d)
 		g.add(s.c)
 		g.mustRun(s.c, "put", `{"key":"a","value":"late"}`, 1, s.c)
-		s.deployPaying()
+		s.deployExport("paying kv")
 		s.expect(s.owner.Name, invoking(g.Group, "delete", `{"key":"b"}`, ""), `{}`)
 		back()
 		s.pass(10 * time.Second)
@@ -76,7 +75,7 @@ var _ = tell(
 	story{"a deploy's code is the next to run, when all sites are in reach", causal, func(s *stage) {
 		g := s.asideAt(s.c, s.d)
 		g.add(s.c)
-		s.deployPaying()
+		s.deployExport("paying kv")
 		g.mustRun(s.d, "count", `{"key":"n"}`, 2, nil)
 		s.pass(time.Second)
 		g.mustRun(s.c, "novel", `{}`, 2, s.c)
@@ -86,7 +85,7 @@ var _ = tell(
 	story{"the old code serves at the other sites while one holds up a migration", causal, func(s *stage) {
 		g := s.asideAt(s.c, s.d)
 		back := s.isolate(s.c)
-		s.deployPaying()
+		s.deployExport("paying kv")
 		g.mustRun(s.d, "count", `{"key":"n"}`, 1, nil)
 		s.pass(5 * time.Second)
 		g.mustRun(s.d, "add", `{"key":"n","n":1}`, 1, s.d)
@@ -104,7 +103,7 @@ var _ = tell(
 
 	story{"a site is cut off after a deploy, before its group has been called", causal, func(s *stage) {
 		g := s.asideAt(s.c)
-		s.deployPaying()
+		s.deployExport("paying kv")
 		s.pass(time.Second)
 		back := s.isolate(s.c)
 		s.pass(6 * time.Second)
@@ -123,7 +122,7 @@ var _ = tell(
 		g.settle(s.c, s.a)
 		back := s.isolate(s.c, s.d)
 		g.add(s.c)
-		s.deployPaying()
+		s.deployExport("paying kv")
 		s.pass(time.Second)
 		g.add(s.a)
 		back()
@@ -135,7 +134,7 @@ var _ = tell(
 		g := aside{s, named("kv", "aside")}
 		s.demand("create", func(at *node.Node, done func(*call.Error)) { at.Create(g.Group, call.Causal, done) })
 		g.settle(s.c)
-		s.deployPaying()
+		s.deployExport("paying kv")
 		g.mustRun(s.c, "count", `{"key":"n"}`, 2, nil)
 		if info, _ := s.inspect(s.owner, &group{Group: g.Group}); info.Version != 0 {
 			s.failf("the group has had %d writes", info.Version)
