@@ -6,6 +6,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/member"
+	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 )
@@ -58,11 +59,24 @@ func (r *replica) serveBounded(q *Request) {
 		return
 	}
 	r.answer(q, &r.Header, job)
-	if outcome, finished := k.invoker.Try(job, r); finished {
+	job.Now = k.Health.Time()
+	if now := job.Now.UnixMilli(); r.Header.Wake != 0 && r.Header.Wake <= now && !mutant.On("copy ends a key that may have been renewed") {
+		r.serveBesideEnds(q, job, &state.EndWatch{Keys: r, Now: now})
+	} else if outcome, finished := k.invoker.Try(job, r); finished {
 		k.invoker.Release(job)
 		q.finishRead(outcome)
 	} else {
 		k.invoker.Run(job, state.NewDraft(r.Header, r), r.Slot, q.finishRead)
+	}
+}
+
+// serveBesideEnds runs a read on a copy in which some key may have ended. The owner may have renewed that in time,
+// and then the group was never without it. So only the owner can answer a read that meets one.
+func (r *replica) serveBesideEnds(q *Request, job *invoke.Job, keys *state.EndWatch) {
+	if outcome, finished := r.keeper.invoker.Try(job, keys); finished && !keys.Met {
+		q.finishRead(outcome)
+	} else {
+		q.Forward(call.Stale)
 	}
 }
 

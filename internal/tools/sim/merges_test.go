@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"strconv"
 	"time"
 
@@ -34,6 +35,23 @@ var _ = tell(
 		s.pass(5 * time.Second)
 		s.mustPeek(s.owner, "")
 	}, []string{"counter misses the end that an add gave it"}},
+
+	story{"a bounded counter is renewed in time, unknown to a copy", bounded, func(s *stage) {
+		s.do(s.owner, s.counting("open", 7, 3*time.Second))
+		s.useCopy(s.c)
+		s.useCopy(s.c)
+		s.pass(1900 * ms)
+		s.isolate(s.c)
+		s.do(s.owner, s.counting("renew", 0, time.Minute))
+		for range 10 {
+			s.pass(100 * ms)
+			read := invoking(s.g.Group, "peek", `{}`, "")
+			read.Timeout = 10 * ms
+			if reply := s.callAt(s.c, read); reply.Err == nil && !bytes.Contains(reply.Result, []byte(`"value":"7"`)) {
+				s.failf("the copy shows %s", reply.Result)
+			}
+		}
+	}, []string{"copy ends a key that may have been renewed"}},
 
 	story{"two sites take different calls under one ID", causal, func(s *stage) {
 		g := s.asideAt(s.c, s.d)
