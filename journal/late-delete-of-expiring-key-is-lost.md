@@ -8,6 +8,6 @@
 
 **Fix.** [A group now migrates only once its streams are closed](deploy-loses-causal-adds.md), so no write is late.
 
-**Test.** The simulator's story "a migration with messages, chance and lifetimes meets a cut-off site's writes".
+**Test.** The simulator's story "a delete is late for a renaming, and for its key's old end".
 
 **Cost.** See that entry.

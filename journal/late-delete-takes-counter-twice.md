@@ -8,6 +8,6 @@
 
 **Fix.** [A group now migrates only once its streams are closed](deploy-loses-causal-adds.md), so no write is late.
 
-**Test.** `TestDeploysThatMoveEveryKeyLoseNoCausalWrite` in the simulator.
+**Test.** The simulator's story "a pot is taken at a cut-off site, and again after a deploy".
 
 **Cost.** See that entry.

@@ -8,6 +8,6 @@
 
 **Fix.** [A group now migrates only once its streams are closed](deploy-loses-causal-adds.md), so no write is late.
 
-**Test.** `TestDeploysThatMoveEveryKeyLoseNoCausalWrite` in the simulator.
+**Test.** The simulator's story "a write of two keys is late for the renaming of one".
 
 **Cost.** See that entry.
