@@ -15,8 +15,9 @@ import (
 func TestMain(m *testing.M) { localtest.Main(m) }
 
 var (
-	levels = []string{"strict", "bounded", "causal"}
-	edges  = []string{"e1", "e2", "e3", "e4"}
+	levels    = []string{"strict", "bounded", "causal"}
+	edges     = []string{"e1", "e2", "e3", "e4"}
+	regionals = []string{"r1", "r2", "r3"}
 )
 
 const addOne, countIt = `{"key":"k","n":1}`, `{"key":"k"}`
@@ -124,12 +125,23 @@ func awaitCopy(t *testing.T, c *localtest.Cluster, group, node string) {
 }
 
 // keepOnRegionals puts a group where no loss of edges, nor of edges and one regional, can take its majority.
+// A move chooses only the owner. A group that was born while a regional seemed down has an edge in its place, and keeps it
+// until that regional is made the owner.
 func keepOnRegionals(t *testing.T, c *localtest.Cluster, group string) {
 	t.Helper()
-	c.Move(group, "r2")
-	if replicas := c.Inspect("r2", group).Replicas; !slices.Equal(slices.Sorted(slices.Values(replicas)), []string{"r1", "r2", "r3"}) {
-		t.Fatalf("%s was moved to r2, and is on %v", group, replicas)
-	}
+	localtest.Eventually(t, func() error {
+		c.Move(group, "r2")
+		replicas := c.Inspect("r2", group).Replicas
+		if slices.Equal(slices.Sorted(slices.Values(replicas)), regionals) {
+			return nil
+		}
+		for _, regional := range regionals {
+			if !slices.Contains(replicas, regional) {
+				c.Move(group, regional)
+			}
+		}
+		return fmt.Errorf("%s was moved to r2, and is on %v", group, replicas)
+	})
 }
 
 // awaitHealth waits until every node is ready and every group at full strength.
