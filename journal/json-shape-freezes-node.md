@@ -6,7 +6,7 @@
 
 **Cause.** An omitted member cost no fuel. The 10 s limit was no backstop, since it counted a slice of fuel as 5 ms at most, so that a paused process wouldn't be blamed.
 
-**Fix.** Every member costs fuel. On a worker, a slice that seems long is counted by the thread's processor time, so any other work that is priced too low meets the limit. A refusal's text is now cut before it is copied, since a guest could have had the node copy 60 MB.
+**Fix.** Every member costs fuel. On a worker, a slice that seems long is counted by the thread's processor time, so any other work that is priced too low meets the limit. A slice counts for a second at most: two tests failed together when their machine stood still for three minutes, which the threads' clocks had counted. A refusal's text is now cut before it is copied, since a guest could have had the node copy 60 MB.
 
 **Test.** `TestOmittedMembersCostFuel` and `TestASliceOfHostWorkCountsInFull`.
 

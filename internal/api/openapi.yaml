@@ -28,7 +28,7 @@ paths:
         - {name: Tagalong-Timeout-Ms, in: header, schema: {type: integer, minimum: 0}, description: "How long the entry may keep trying; 5000 by default, 60000 at most."}
         - {name: Tagalong-Sent-Ms, in: header, schema: {$ref: "#/components/schemas/Decimal"}, description: "When the request was sent, in Unix milliseconds. It can only make a bounded read fresher."}
         - {name: Tagalong-Order, in: header, schema: {type: string}, description: "A write's place among its client's writes: the order of a WebSocket's Call record, in base64url."}
-        - {name: Tagalong-After, in: header, schema: {$ref: "#/components/schemas/Decimal"}, description: "Holds a read until the version passes this one, or for 10 s."}
+        - {name: Tagalong-After, in: header, schema: {$ref: "#/components/schemas/Decimal"}, description: "Holds a read until the version passes this one or the function is deployed, or for 10 s."}
       requestBody:
         description: The argument.
         content:

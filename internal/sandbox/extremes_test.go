@@ -65,3 +65,17 @@ func TestASliceOfHostWorkCountsInFull(t *testing.T) {
 		t.Errorf("%v of work count as %v", work, r.elapsed)
 	}
 }
+
+func TestAPauseOfTheMachineIsNotTheGuestsWork(t *testing.T) {
+	r := run{shift: &shift{until: time.Duration(1 << 62)}}
+	r.cpu.start()
+	defer r.cpu.stop()
+	r.cpu.used = 100 * slowdown * maxRunTime
+	for range 20 {
+		r.sliceStart = monotonic() - 2*maxSliceTime
+		r.checkpoint(0)
+	}
+	if r.elapsed > 2*maxSliceWork {
+		t.Errorf("one pause counts as %v", r.elapsed)
+	}
+}

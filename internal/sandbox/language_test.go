@@ -51,5 +51,11 @@ func TestAScriptComputesWhatNodeWouldOrFails(t *testing.T) {
 		r.wantFailure(method("copy", ``), "TypeError")
 	})
 	part("a caught overflow", func() { r.wantFailure(method("overflow", ``), "holds exactly") })
+	part("a generator", func() { r.wantFailure(method("generate", ``), "can't be a generator") })
+	part("a lifetime that is no number", func() {
+		r.want(method("keep", `null`), `1`)
+		r.wantFailure(method("keep", `false`), "must be a number")
+	})
+	part("a caught overflow of the stack", func() { r.wantFailure(method("descend", ``), "nest too deeply") })
 	part("a logged cycle", func() { r.want(method("logCycle", ``), `{}`) })
 }

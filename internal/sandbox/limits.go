@@ -60,4 +60,6 @@ const (
 	sliceStackBytes = 64 << 10
 	// A slice that seems longer than this may have been paused or descheduled, which is not the guest's fault.
 	maxSliceTime = 5 * time.Millisecond
+	// So may one that seems to have computed for longer than this: a thread's clock runs on while a hypervisor stops the machine.
+	maxSliceWork = time.Second
 )

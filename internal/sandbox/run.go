@@ -93,6 +93,7 @@ func (r *run) checkpoint(guestFuel int64) {
 	}
 	// A long slice was either descheduled, or spent on host work that costs too little fuel.
 	if r.shift != nil && now-r.sliceStart > maxSliceTime {
+		r.cpu.used -= max(r.cpu.read()-r.elapsed-maxSliceWork, 0)
 		r.elapsed = max(r.elapsed, r.cpu.read())
 	}
 	r.sliceStart = now

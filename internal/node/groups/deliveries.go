@@ -12,6 +12,7 @@ const (
 	// Letters may breed faster than they run. With so many under way, a node's groups send one at a time, and then wait for their next wake.
 	manyDeliveries, mostDeliveries = 256, 1024
 	mostToOne                      = mostDeliveries / 8
+	mostLetterBytes                = 16 << 20
 
 	silentFor, mostSilent = time.Minute, 1 << 16
 )
@@ -21,11 +22,16 @@ const (
 // One at a receiver that is out keeps its place for seconds. So no receiver gets more than a part of the places. One that has
 // left an attempt unanswered is silent until it answers: it gets one attempt at a time, from places that the others don't need.
 type deliveries struct {
-	usual, toSilent int
+	usual, toSilent places
 	to              map[state.Group]int
 	silentUntil     map[state.Group]time.Duration
 	tidyAt          time.Duration
 }
+
+// places counts some attempts under way, and their arguments' bytes.
+type places struct{ taken, bytes int }
+
+func (p places) below(most int) bool { return p.taken < most && p.bytes < mostLetterBytes }
 
 func newDeliveries() deliveries {
 	return deliveries{to: map[state.Group]int{}, silentUntil: map[state.Group]time.Duration{}}
@@ -42,28 +48,28 @@ func (d *deliveries) roomFor(delivering []state.Group, now time.Duration) bool {
 		}
 	}
 	if usual == 0 {
-		return d.usual < mostDeliveries
+		return d.usual.below(mostDeliveries)
 	}
-	return usual < maxDeliveries && d.usual < manyDeliveries
+	return usual < maxDeliveries && d.usual.below(manyDeliveries)
 }
 
 func (d *deliveries) roomAt(to state.Group, now time.Duration) bool {
 	if d.silent(to, now) {
-		return d.to[to] == 0 && d.toSilent < mostDeliveries
+		return d.to[to] == 0 && d.toSilent.below(mostDeliveries)
 	}
 	return d.to[to] < mostToOne
 }
 
 // begin takes a place, and gives what frees it.
-func (d *deliveries) begin(to state.Group, now time.Duration) (end func()) {
-	places := &d.usual
+func (d *deliveries) begin(to state.Group, bytes int, now time.Duration) (end func()) {
+	p := &d.usual
 	if d.silent(to, now) {
-		places = &d.toSilent
+		p = &d.toSilent
 	}
-	*places++
+	p.taken, p.bytes = p.taken+1, p.bytes+bytes
 	d.to[to]++
 	return func() {
-		*places--
+		p.taken, p.bytes = p.taken-1, p.bytes-bytes
 		if d.to[to]--; d.to[to] == 0 {
 			delete(d.to, to)
 		}

@@ -24,6 +24,15 @@ type failing struct {
 	checkAt     time.Duration
 	catalog     uint64 // the version at which deployments was counted
 	deployments int
+
+	searching, searchAgain bool // see searchOrphans
+	probed                 []probedGroup
+}
+
+// A probedGroup keeps failures at another node. By the given time it is known whether that one is down.
+type probedGroup struct {
+	name state.Group
+	at   time.Duration
 }
 
 func (f *failing) check(name state.Group) { f.unchecked = append(f.unchecked, name) }
@@ -87,7 +96,7 @@ func (s *Server) FailingGroups(from string, limit int) (groups []service.Failing
 func (s *Server) tickFailing() {
 	const checksAtOnce = 64
 	f := &s.failing
-	if f.total == 0 || !s.Health.TimeKnown() || s.Now() < f.checkAt || mutant.On("deploy retries nothing") {
+	if !s.Health.TimeKnown() || s.Now() < f.checkAt || mutant.On("deploy retries nothing") {
 		return
 	}
 	deployments := f.deployments
@@ -95,11 +104,18 @@ func (s *Server) tickFailing() {
 		f.catalog, deployments = s.Links.CatalogVersion, len(s.catalog.Functions())
 	}
 	if deployments != f.deployments {
+		f.searchAgain = f.deployments > 0 // or the node has only just started
 		f.deployments, f.unchecked = deployments, nil
 		s.scanFailing("", func(name state.Group, _ int64) bool {
 			f.check(name)
 			return true
 		})
+	}
+	if f.searchAgain && !f.searching {
+		s.searchOrphans()
+	}
+	for ; len(f.probed) > 0 && f.probed[0].at <= s.Now(); f.probed = f.probed[1:] {
+		f.check(f.probed[0].name)
 	}
 	for n := 0; n < checksAtOnce && f.checks < s.throttled(checksAtOnce) && len(f.unchecked) > 0; n++ {
 		name := f.unchecked[0]
@@ -108,12 +124,34 @@ func (s *Server) tickFailing() {
 	}
 }
 
+// searchOrphans finds the groups that keep failures and that other nodes own, since one that is down hears of no deploy.
+func (s *Server) searchOrphans() {
+	const verdictWithin = 2 * time.Second
+	f, self := &s.failing, s.Self
+	f.searching, f.searchAgain = true, false
+	wanted := func(seat *core.Seat) bool {
+		return seat.Header.Failing && !seat.Header.Deleted && seat.Promised.Owner != self
+	}
+	s.sweeps = append(s.sweeps, &sweep{
+		atOnce: auditsAtOnce, sieve: func() func(*core.Seat) bool { return wanted },
+		pick: func(_ state.Group, seat *core.Seat) bool { return wanted(seat) },
+		start: func(g *group, done func()) {
+			if owner := g.Leader().Owner; owner != 0 {
+				s.Health.Probe(owner)
+			}
+			f.probed = append(f.probed, probedGroup{g.Group, s.Now() + verdictWithin})
+			done()
+		},
+		end: func() { f.searching = false },
+	})
+}
+
 func (s *Server) retryOutdated(name state.Group) {
 	f, r := &s.failing, s.table.Get(name)
 	if r == nil {
 		s.setFailing(name, 0)
 	}
-	if f.counts[name] == 0 {
+	if orphan := r != nil && r.Header.Failing && s.down(r.Leader().Owner); f.counts[name] == 0 && !orphan {
 		return
 	}
 	if !r.Sound() && !mutant.On("damaged keys are searched") {

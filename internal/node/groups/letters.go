@@ -47,7 +47,7 @@ func (s *Server) attempt(g *group, a *state.Attempt) {
 	began := s.Links.CatalogVersion // before the read, which shows that no restore has held the group since
 	g.delivering = append(g.delivering, to)
 	g.Pins++
-	end := s.deliveries.begin(to, s.Now())
+	end := s.deliveries.begin(to, len(a.Letter.Argument), s.Now())
 	finish := func(bounce *state.Bounce, heard bool) {
 		end()
 		s.betweenRuns(g, func() {

@@ -119,10 +119,21 @@ func (s *Server) expireWatches(g *group, now time.Duration) {
 	// All groups check in one tick, so that they share their probes.
 	if period := now / checkingPace; period != g.checked && len(g.watching) > 0 && g.Owns() {
 		g.checked = period
+		s.checkVersion(g, now)
 		s.checkOwnership(g)
 	}
 	for _, c := range s.take(g, func(c *route.Call) bool { return now-c.Arrived >= c.Watch }) {
 		s.Serve(c)
+	}
+}
+
+// checkVersion soon ends the reads that have been held since before a deploy, whose code may give another result. They are spread over a second.
+func (s *Server) checkVersion(g *group, now time.Duration) {
+	version := s.versionOf(g.Group)
+	for _, c := range g.watching {
+		if c.FunctionVersion < version {
+			c.FunctionVersion, c.Watch = version, min(c.Watch, now-c.Arrived+time.Duration(s.Rand.Int64N(int64(time.Second))))
+		}
 	}
 }
 

@@ -217,7 +217,12 @@ const callerKinds = ["admin", "player", "group", "timer"] as const;
 const call = new Call();
 
 const duration = (ms: number) => exact(Math.ceil(ms));
-const expiry = (lifetimeMs?: number) => (lifetimeMs === undefined ? 0 : Math.max(1, call.now + duration(lifetimeMs)));
+
+function expiry(lifetimeMs?: number | null): number {
+  if (lifetimeMs === undefined || lifetimeMs === null) return 0;
+  if (typeof lifetimeMs !== "number") throw new TypeError(`a lifetime must be a number, not ${typeof lifetimeMs}`);
+  return Math.max(1, call.now + duration(lifetimeMs));
+}
 
 // The engine has these, which are newer than the types in ES2023.
 const lossless = JSON as unknown as {
@@ -304,6 +309,9 @@ function entries<Value>(prefix: string, { from = "", limit = Infinity }: Range, 
 
 const ranked = (prefix: string, n: number, sign: number) => (n >= 1 ? host.top(text(prefix), sign * n) : []);
 
+// All generators inherit from these.
+const generators: object[] = [function* () {}, async function* () {}].map((each) => Object.getPrototypeOf(each).prototype);
+
 function parseArgument(): unknown {
   try {
     return host.argument();
@@ -326,6 +334,9 @@ platform.__tagalong_call = () => {
     if (!method) throw new Refusal(`there is no method ${name}`);
     const result = method.handle(call, parseArgument());
     if (result instanceof Promise) throw new Refusal("a handler can't be async: there is nothing to wait for");
+    if (generators[0]!.isPrototypeOf(result as object) || generators[1]!.isPrototypeOf(result as object)) {
+      throw new Refusal("a handler's result can't be a generator or a scan, which nothing would run: spread it into an array");
+    }
     host.result(result);
     host.settle();
   } catch (error) {

@@ -48,10 +48,10 @@ var _ = tell(
 		}
 		s.pass(100 * ms)
 		s.openTo(function.NoPlayers)
-		s.do(s.owner, s.put())
+		deployed := s.replyTo(s.owner, s.put()).FunctionVersion
 		s.pass(time.Second)
 		for i, reply := range replies {
-			if forbidden := reply.Err != nil && reply.Err.Code == call.Forbidden; forbidden != (i >= 2) || !forbidden && reply.Version <= after {
+			if forbidden := reply.Err != nil && reply.Err.Code == call.Forbidden; forbidden != (i >= 2) || !forbidden && (reply.Err != nil || reply.FunctionVersion != deployed) {
 				s.failf("watcher %d got %+v", i, reply)
 			}
 		}

@@ -75,6 +75,17 @@ func number(v value) float64 {
 //wasm:call JS_ThrowRangeError
 func throwRangeError(r *realm, format, arguments address) value
 
+// noteRangeError fails a call that has overflowed the engine's stack. A script could catch that, and go on to commit what Node, with more stack, wouldn't.
+//
+//wasm:replace JS_ThrowRangeError
+func noteRangeError(r *realm, format, arguments address) value {
+	const messageBytes = 36
+	if overflow := cString("Maximum call stack size exceeded"); wordAt(format) == wordAt(overflow) && wordAt(format+8) == wordAt(overflow+8) {
+		fail(cString("the function's calls nest too deeply"), messageBytes)
+	}
+	return throwRangeError(r, format, arguments)
+}
+
 func exactly(n int64) value {
 	if n < -maxSafeInteger || n > maxSafeInteger {
 		scratch.word = uint64(n)

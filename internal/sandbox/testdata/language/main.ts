@@ -64,6 +64,19 @@ define("language", {
         call.add("n", 100);
       } catch {}
     }),
+    generate: write("any", function* (call) {
+      yield call.add("sword", 1);
+    }),
+    keep: write("any", (call, lifetime: number) => {
+      call.put("k", 1, lifetime);
+      return call.get("k");
+    }),
+    descend: write("any", (call) => {
+      try {
+        JSON.stringify(Array.from({ length: 20_000 }).reduce((inner) => [inner], 0), null);
+      } catch {}
+      call.add("sword", 1);
+    }),
     logCycle: read("any", () => {
       const loop: unknown[] = [];
       loop.push(loop);

@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"time"
+
+	"tagalong/internal/call"
+)
+
+var _ = tell(
+	story{"a long bad deploy ends while the idle sender's owner is dead", posting, func(s *stage) {
+		to := s.addReceiver()
+		s.deployPost(brokenRelease)
+		s.mail(to, argument{})
+		s.backOff()
+		s.pass(15 * time.Second)
+		s.owner.crash()
+		s.pass(5 * time.Second)
+		s.deployPost(1)
+		s.awaitGot(to.Group, 1, 6*time.Second)
+	}, nil},
+
+	story{"a deploy changes the code of a read that is watched", strict, func(s *stage) {
+		watch := invoking(s.g.Group, "dump", `{}`, "")
+		first := s.callAt(s.c, watch)
+		watch.Watch, watch.After, watch.Timeout = true, first.Version, call.WatchWindow+5*time.Second
+		var next call.Reply
+		s.send(s.c, watch, func(reply call.Reply) { next = reply })
+		s.pass(time.Second)
+		s.demand("deploy", deployment("kv", 1))
+		if !s.within(3*time.Second, func() bool { return next.FunctionVersion > first.FunctionVersion }) {
+			s.failf("the watch goes on showing what the old code gave")
+		}
+	}, nil},
+)
