@@ -10,6 +10,6 @@
 
 **What didn't work.** The gate first answered 503 whenever it gave up. A move with a short `Tagalong-Timeout-Ms` must end in 504 at that time, so the gate now spends the request's own time.
 
-**Test.** `TestAnEndedAdminTokenChangesNothingThroughANodeThatIsBehind` in `internal/server`.
+**Test.** `TestAnEndedAdminTokenChangesNothingThroughANodeThatIsBehind` in `internal/server`, and `TestAGroupsDataNeedsNoRoot...` in `internal/api`.
 
-**Cost.** One read of the root for each request; concurrent ones share it. `create`, `move` and `delete` need the root. A node that is behind still takes method calls and reads of one group under an ended token, since a cut-off site must go on serving.
+**Cost.** One read of the root for each request; concurrent ones share it. `create`, `move` and `delete` need the root. A group's archive and failed messages wait up to 2 s for a root that is out. A node that is behind still takes method calls under an ended token, and shows status and logs, since a cut-off site must go on serving.

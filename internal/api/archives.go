@@ -25,6 +25,9 @@ func (s *Server) sendArchive(get func(service.Node, call.Group, func([]byte, *ca
 			return err
 		}
 		part, err := after(first)
+		if err == nil {
+			err = s.confirmToken(x)
+		}
 		if err != nil {
 			return err
 		}

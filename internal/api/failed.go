@@ -54,7 +54,11 @@ func (s *Server) review(action service.Action) func(*exchange) *call.Error {
 			return call.Errorf(call.BadRequest, `the body must give "ids": from 1 to %d of those that the group lists`, maxFailedIDs)
 		}
 		review := service.Review{Action: action, Cursor: x.URL.Query().Get("cursor"), IDs: body.IDs}
-		return x.send(Ask(x.Context(), s, func(n service.Node, done func(service.Reviewed, *call.Error)) { n.Review(group, review, done) }))
+		reviewed, err := Ask(x.Context(), s, func(n service.Node, done func(service.Reviewed, *call.Error)) { n.Review(group, review, done) })
+		if err == nil && action == service.ListFailed {
+			err = s.confirmToken(x)
+		}
+		return x.send(reviewed, err)
 	})
 }
 

@@ -131,8 +131,9 @@ func (l *life) deploySamples() bool {
 	for _, name := range samples.Names() {
 		for {
 			deployed, failure := l.functions(l.ctx)
-			if failure == nil && !slices.ContainsFunc(deployed, func(d function.Deployment) bool { return d.Name == name && d.Code.Module != firstSamples }) {
-				_, failure = l.Deploy(l.ctx, name, 0, samples.Module(), name)
+			versions := slices.DeleteFunc(slices.Clone(deployed), func(d function.Deployment) bool { return d.Name != name })
+			if failure == nil && !slices.ContainsFunc(versions, func(d function.Deployment) bool { return d.Code.Module != firstSamples }) {
+				_, failure = l.Deploy(l.ctx, name, uint64(len(versions))+1, samples.Module(), name) // not over a deploy that this node has missed
 			}
 			if failure == nil {
 				break

@@ -68,6 +68,7 @@ type Node struct {
 	Approaches []call.Request
 
 	OnContinueExport func(done func([]byte, *call.Error)) // by default, an archive has one part
+	OnCatchUp        func() error                         // runs outside turns; by default, there is no news
 }
 
 // Start runs nodes with the given names, in a row from south to north, each in its own domain.
@@ -164,7 +165,14 @@ func (n *Node) Received() (calls []call.Request) {
 func (n *Node) Do(f func(service.Node))       { n.Turn(func() { f(inner{n}) }) }
 func (n *Node) Backlog() time.Duration        { return time.Duration(n.Behind.Load()) }
 func (n *Node) CertificateExpires() time.Time { return time.Now().AddDate(1, 0, 0) }
-func (n *Node) CatchUp(context.Context) error { return nil }
+
+func (n *Node) CatchUp(context.Context) error {
+	var catchUp func() error
+	if n.Turn(func() { catchUp = n.OnCatchUp }); catchUp == nil {
+		return nil
+	}
+	return catchUp()
+}
 
 func (n *Node) Accepts(credential, text string) bool {
 	held, ok := n.tokens.Load(credential)
