@@ -6,7 +6,7 @@
 
 **Cause.** Removal can't be undone, and went by the majority alone.
 
-**Fix.** In part. While some clock that a node hears is over 10 s behind its corrected time, the keys whose ends lie between the two are hidden but stay on the disk, for no longer than they still had to live. They are looked at again at doubling intervals, and are back once the time is put right.
+**Fix.** In part. While some clock that a node hears is over 10 s behind its corrected time, the keys whose ends lie between the two are hidden but stay on the disk, for no longer than they still had to live, or a day. They are looked at again at doubling intervals, and are back once the time is put right.
 
 The first try spared keys after any jump against the monotonic clock. Nine seeds of 1,000 then failed: a slow clock that is put right jumps in just the same way, and its keys lingered. So does a machine that has slept. Only another clock's dissent is evidence.
 
