@@ -17,7 +17,11 @@ const closeWithin = 3 * time.Second
 
 // UnsavedError lists the writes that only a cut-off site held when their Client closed. They are lost if that site's disk is.
 // To make sure of them, call them again through another Client, in order and under the same IDs.
-type UnsavedError struct{ Writes []Request }
+type UnsavedError struct {
+	Writes []Request
+	// Sessions has, for each write, what its group's first had seen. Give it to the other Client's AddSession, or an earlier write may land later.
+	Sessions []string
+}
 
 func (e *UnsavedError) Error() string {
 	return fmt.Sprintf("%d writes are saved only at a cut-off site, the first of them to %v", len(e.Writes), e.Writes[0].group())
@@ -88,7 +92,7 @@ func (c *Client) drain() error {
 	c.routes, c.home = nil, nil
 	c.pool.remove(c)
 
-	var unsaved []Request
+	var unsaved UnsavedError
 	for _, g := range c.groups {
 		if g.unsaved == nil {
 			continue
@@ -97,11 +101,11 @@ func (c *Client) drain() error {
 		for _, w := range g.unsaved.writes {
 			request := w.request
 			request.Timeout, request.Once = 0, false
-			unsaved = append(unsaved, request)
+			unsaved.Writes, unsaved.Sessions = append(unsaved.Writes, request), append(unsaved.Sessions, g.unsaved.writes[0].session)
 		}
 	}
-	if len(unsaved) > 0 {
-		return errors.Join(&UnsavedError{unsaved}, c.takeRefusal())
+	if len(unsaved.Writes) > 0 {
+		return errors.Join(&unsaved, c.takeRefusal())
 	}
 	return c.takeRefusal()
 }

@@ -28,6 +28,7 @@ type group struct {
 	mendings    uint64 // of the session: passes over unsaved writes that have ended, and losses that were told
 	line        line
 	detour      detour
+	watches     []*operation
 	level       Level // zero until an answer has told it
 	causal      bool
 	tied        bool // other entries may be unable to meet the token
@@ -130,7 +131,10 @@ func (c *Client) AddSession(function, name, token string) {
 	defer c.unlock()
 	if token != "" {
 		g := c.group(call.Group{Function: function, Name: name})
-		g.session, g.causal = withAdded(g.session, token), true
+		held := g.session
+		if g.session, g.causal = withAdded(held, token), true; g.session != held {
+			g.renewWatches(nil)
+		}
 	}
 }
 

@@ -156,3 +156,15 @@ func TestACallOwnsItsArgument(t *testing.T) {
 		t.Errorf("it carried %q", got)
 	}
 }
+
+func TestClosingTellsWhatTheUnsavedWritesMustFollow(t *testing.T) {
+	r := start(t, client.Config{})
+	p := r.player(r.a)
+	saves(r.a, call.SavedYes)
+	r.call(p, put("1"))
+	saves(r.a, call.SavedLocal)
+	r.call(p, put("2"))
+	if left, _ := errors.AsType[*client.UnsavedError](p.Close()); left == nil || !slices.Equal(left.Sessions, []string{"a1"}) {
+		t.Errorf("it gave %+v", left)
+	}
+}

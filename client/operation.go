@@ -91,6 +91,8 @@ func (c *Client) start(op *operation) {
 		if op.join(); op.finished {
 			return
 		}
+	} else {
+		op.group.watches = append(op.group.watches, op)
 	}
 	op.try()
 }
@@ -312,7 +314,10 @@ func (op *operation) take(a *attempt, reply Reply, from *connection) {
 	if op.finished || i < 0 {
 		return
 	}
-	c.absorb(op.group, a, got, from)
+	held := op.group.session
+	if c.absorb(op.group, a, got, from); !a.watching && got.Level == Causal && op.group.session != held {
+		defer op.group.renewWatches(a.link)
+	}
 	op.noteSaved(a, got)
 	if a.watching && got.Err == nil {
 		reply.SessionLost = op.rewound
@@ -436,6 +441,7 @@ func (op *operation) finish(reply Reply, err error) {
 	}
 	if op.push != nil {
 		op.unsubscribe()
+		op.group.watches = slices.DeleteFunc(op.group.watches, func(other *operation) bool { return other == op })
 	}
 	last := c.calls[len(c.calls)-1]
 	c.calls[op.index], last.index = last, op.index

@@ -52,10 +52,24 @@ func (c *Client) Watch(ctx context.Context, req Request) iter.Seq2[Reply, error]
 // followHome moves a watch to where a new one would go.
 func (op *operation) followHome() {
 	if best, _ := op.client.pick(op.group, nil, nil); best != nil && best.link != op.open[0].link {
-		op.unsubscribe()
-		op.failedAt = nil
-		op.try()
+		op.resubscribe()
 	}
+}
+
+// renewWatches gives the session to the watches that aren't at the entry which has added to it.
+// An entry holds a watch only to the session that it began with, and to what that entry has shown since.
+func (g *group) renewWatches(shownBy *link) {
+	for _, op := range g.watches {
+		if len(op.open) > 0 && op.open[0].link != shownBy {
+			op.resubscribe()
+		}
+	}
+}
+
+func (op *operation) resubscribe() {
+	op.unsubscribe()
+	op.failedAt = nil
+	op.try()
 }
 
 // leaveIfMute moves a watch on from an entry that is said to be out, and has shown nothing to the contrary.

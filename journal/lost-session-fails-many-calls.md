@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model), working on the clients.
 
-**How it showed.** Up to 33 calls failed with `session_lost`, where the manual says one.
+**How it showed.** After a restore, all 20 calls in flight failed with `session_lost`, where the manual says one.
 
 **Cause.** Each call that had carried the old session reported the loss anew.
 

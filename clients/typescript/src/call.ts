@@ -224,7 +224,7 @@ export class Call<T> extends Operation implements Holder {
       return;
     }
     if (answer instanceof TagalongError) {
-      if (this.#place) this.past.line.lastError = answer;
+      if (this.#place && this.context.tokens.curable(answer)) this.past.line.lastError = answer;
       this.noteDrop(connection);
       this.setback(link, answer);
       return;

@@ -12,7 +12,6 @@ import { Past } from "./past.js";
 import { type GroupName, outgoing } from "./records.js";
 import { checkNames, prepare, type Reply } from "./reply.js";
 import { Routes } from "./routes.js";
-import { advance } from "./session.js";
 import { type TokenSource, Tokens } from "./tokens.js";
 import { Watch, type WatchOptions } from "./watch.js";
 
@@ -30,6 +29,8 @@ export interface UnsavedWrite extends GroupName {
   readonly method: string;
   readonly argument: Uint8Array;
   readonly id: string;
+  /** What its group's first unsaved write had seen. Add it to the other client's session, or an earlier write may land later. */
+  readonly session: string;
 }
 
 /** What a client could not save before it closed. */
@@ -55,7 +56,7 @@ export interface Group {
   forget(): void;
   /** What this player has seen of the group, to hand to another client or to keep across a restart. */
   session(): string;
-  /** Makes later calls see all that a session stands for. */
+  /** Makes later calls see all that a session stands for. Throws after some 10,000 with no call in between. */
   addSession(session: string): void;
 }
 
@@ -155,8 +156,7 @@ export class Client {
       },
       session: () => this.#past(name).session,
       addSession: (session) => {
-        const past = this.#past(name);
-        if (session) [past.session, past.causal] = [advance(past.session, "", session), true];
+        if (session) this.#past(name).add(session);
       },
     };
   }
@@ -204,7 +204,13 @@ export class Client {
     this.#context.routes.close();
     for (const check of this.#flushes) check();
     const unsaved = [...this.#pasts.values()].flatMap(({ name, unsaved }) =>
-      unsaved.map(({ request: { method, argument, id } }) => ({ ...name, method, argument, id })),
+      unsaved.map(({ request: { method, argument, id } }) => ({
+        ...name,
+        method,
+        argument,
+        id,
+        session: unsaved[0]?.request.session ?? "",
+      })),
     );
     return { unsaved, refusal: this.#takeRefusal() };
   }

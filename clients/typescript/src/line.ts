@@ -48,7 +48,7 @@ export class Line {
   readonly sent = new Set<Place>();
   /** The serial of the last call to join. */
   latest = 0;
-  /** Of any call in the line. */
+  /** Of any call in the line that goes on despite it. */
   lastError: TagalongError | undefined;
 
   /** A call that may be a read doesn't wait at first: writes may be out of service while it is not. */

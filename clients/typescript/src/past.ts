@@ -8,9 +8,11 @@ import { advance } from "./session.js";
 import type { Tokens } from "./tokens.js";
 
 const resendWithinMs = 1000;
-// Each call that runs beside another adds a token to the session, which an entry takes only up to 32 KiB.
+// Each call that runs beside another adds a token to the session, and each later call carries them all.
 const maxSideBySide = 64;
 const maxReceipts = 8;
+// Only an entry can merge tokens, so they must fit into one message with any argument.
+const maxAddedBytes = 512 << 10;
 
 /** A write that a cut-off site acknowledged alone, and that would be lost with that site's disk. */
 interface UnsavedWrite {
@@ -33,7 +35,7 @@ interface Origin {
   readonly callOff?: boolean;
 }
 
-const unordered: Origin = { serial: Infinity };
+const aWatch: Origin = { serial: Infinity };
 
 interface Caller {
   step(): void;
@@ -69,6 +71,7 @@ export class Past {
   /** An overloaded node has asked for no calls before then. */
   pausedUntil = -Infinity;
   readonly line = new Line();
+  readonly watches = new Set<{ renewUnlessAt(link: Link | undefined): void }>();
   readonly unsaved: UnsavedWrite[] = [];
   /** Where they were last sent again. */
   triedAt: Link | undefined;
@@ -117,7 +120,7 @@ export class Past {
   }
 
   /** Takes in what an answer says about the group. */
-  absorb(request: Request, answer: Answer, link: Link, connection: Connection, origin = unordered): void {
+  absorb(request: Request, answer: Answer, link: Link, connection: Connection, origin = aWatch): void {
     if (answer instanceof TagalongError && !(answer instanceof Refusal)) return;
     const [code, saved] = answer instanceof Refusal ? [answer.code] : [undefined, answer.saved];
     this.#consistency = answer.consistency ?? this.#consistency;
@@ -125,11 +128,13 @@ export class Past {
     if (code === "session_behind") [this.#tied, this.insists] = [true, true];
     if (!answer.session || code === "session_behind" || code === "session_lost") return;
     const kept = saved === "local" ? this.unsaved.find((write) => write.request.id === request.id) : undefined;
+    const held = this.session;
     // A strict group's token is only a route.
     if (answer.consistency === "strict") this.session = answer.session;
     // A write that is still where it was shows the player nothing, but its new token covers what others have written there since.
     else if (kept?.lastAt !== connection) this.session = advance(this.session, request.session, answer.session);
     if (answer.consistency !== "causal") return;
+    if (origin !== aWatch && this.session !== held) this.#renewWatches(link);
     [this.causal, this.#site, this.insists] = [true, link, link.accused];
     this.#tied = saved === "local" || connection.silent.has(connection.node) || this.insists;
     if (saved === "yes" || (code === "conflict" && origin.callOff)) {
@@ -142,6 +147,21 @@ export class Past {
       write.heldBy.set(connection, answer.session);
     }
     write.lastAt = connection;
+  }
+
+  /** Makes later calls, and later results of watches, see all that a session stands for. */
+  add(session: string): void {
+    const [held, joined] = [this.session, advance(this.session, "", session)];
+    if (joined.length > maxAddedBytes) {
+      throw new TagalongError("too_large", "too many sessions have been added: call the group, which merges them");
+    }
+    [this.session, this.causal] = [joined, true];
+    if (joined.length !== held.length) this.#renewWatches(undefined);
+  }
+
+  /** An entry holds a watch only to the session that it began with, and to what that entry has shown since. */
+  #renewWatches(shownBy: Link | undefined): void {
+    for (const watch of this.watches) watch.renewUnlessAt(shownBy);
   }
 
   #keep(sent: Request, { serial, follows = "" }: Origin): UnsavedWrite {
@@ -171,6 +191,7 @@ export class Past {
 
   /** Sends the unsaved writes again, in order, unless that is under way. Gives the error that stopped it. */
   resend(link: Link, connection: Connection): Promise<TagalongError | undefined> {
+    this.triedAt = link;
     let pass = this.#passes.get(connection);
     if (!pass) {
       pass = this.#pass(link, connection).then((error) => {
@@ -184,7 +205,6 @@ export class Past {
   }
 
   async #pass(link: Link, connection: Connection): Promise<TagalongError | undefined> {
-    this.triedAt = link;
     // It goes on from where the last pass has stopped. If the connection holds them all, it asks whether they are saved by now.
     const from = Math.max(
       this.unsaved.findIndex((write) => !write.heldBy.has(connection)),
@@ -194,6 +214,7 @@ export class Past {
     let previous = this.unsaved[from - 1]?.heldBy.get(connection) ?? "";
     for (const write of this.unsaved.slice(from)) {
       const [request, answer] = await sendAgain(write, previous, connection);
+      if (!this.unsaved.includes(write)) return; // a pass on another connection has got there first
       if (answer instanceof TagalongError) {
         if (this.tokens.curable(answer) || answer.code === "unauthenticated") return answer;
         const which = `write ${request.id} to ${request.function}/${request.group}`;
@@ -207,7 +228,6 @@ export class Past {
       }
       // Saved, or refused for good: if the first site's disk survives, it counts all the same.
       const place = this.unsaved.indexOf(write);
-      if (place < 0) continue;
       this.unsaved.splice(place, 1);
       const next = this.unsaved[place];
       // A later pass will begin without this write.

@@ -53,7 +53,10 @@ export function prepare(method: string, argument: unknown, id = ""): Uint8Array 
     throw new TagalongError("too_large", `the request ID is larger than ${maxIdBytes} bytes`);
   }
   // Bytes are copied, because a retry must send what the first attempt did.
-  const bytes = argument instanceof Uint8Array ? new Uint8Array(argument) : utf8.encode(stringify(argument ?? {}));
+  const bytes =
+    argument instanceof Uint8Array
+      ? new Uint8Array(argument)
+      : utf8.encode(stringify(argument === undefined ? {} : argument));
   if (bytes.length > maxArgumentBytes) {
     throw new TagalongError("too_large", `the argument is larger than ${maxArgumentBytes} bytes`);
   }

@@ -46,6 +46,7 @@ export class Watch<T> extends Operation {
 
   /** A slow reader skips to the newest. */
   async *replies(): AsyncGenerator<Reply<T>, void> {
+    this.past.watches.add(this);
     this.start();
     try {
       while (!this.#error) {
@@ -72,6 +73,14 @@ export class Watch<T> extends Operation {
     this.#leaveIfMute();
     const best = this.pick();
     if (best?.connection && best.connection !== this.#at?.connection) void this.#subscribe(best, best.connection);
+  }
+
+  /** Subscribes again, with the present session. */
+  renewUnlessAt(link: Link | undefined): void {
+    if (!this.#at?.stop || this.#at.link === link) return;
+    this.#at.stop();
+    [this.#at, this.failedAt] = [undefined, undefined];
+    queueMicrotask(() => this.step());
   }
 
   /** Moves on from an entry that is said to be out, and has shown nothing to the contrary. */
@@ -145,6 +154,7 @@ export class Watch<T> extends Operation {
 
   protected fail({ code, detail }: TagalongError): void {
     this.finish();
+    this.past.watches.delete(this);
     this.#at?.stop?.();
     [this.#at, this.#error] = [undefined, new TagalongError(code, detail)];
     this.#wake();

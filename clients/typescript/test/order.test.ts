@@ -11,7 +11,11 @@ describe("kept writes", () => {
   test("a local write is not sent ahead of an earlier one", async () => {
     const [a, b] = [await Entry.start("a"), await Entry.start("b")];
     const client = await attach([a]);
-    b.saves("yes");
+    b.script = (attempt) => {
+      const inTurn = attempt.after.every((id) => b.received.some((earlier) => earlier.id === id));
+      if (inTurn) attempt.answer("causal", "yes", `b${attempt.argument}`);
+      else attempt.refuse("out_of_turn");
+    };
     const writes = [put(client, "1"), put(client, "2")];
     (await a.next("2")).answer("causal", "local", "a2");
     // Answers come in order, so that one has been heard when this one has.
@@ -36,6 +40,33 @@ describe("kept writes", () => {
     a.stop();
     await client.flush();
     expect(b.received[0]?.session).toBe("a1,~a2");
+  });
+
+  test("close tells what the unsaved writes must follow", async () => {
+    const a = await Entry.start("a");
+    const client = await attach([a]);
+    a.saves("yes");
+    await put(client, "1");
+    a.saves("local");
+    await put(client, "2");
+    expect((await client.close()).unsaved).toMatchObject([{ session: "a1" }]);
+  });
+
+  test("a late local answer doesn't bring back a write that is saved", async () => {
+    const [a, b] = [await Entry.start("a"), await Entry.start("b")];
+    const client = await attach([a, b]);
+    a.saves("local");
+    b.script = () => {};
+    await put(client, "1");
+    a.script = undefined;
+    const late = await a.next("1");
+    b.saves("yes");
+    b.hangUp(); // which ends any pass that it has left unanswered
+    await client.flush();
+    late.answer("causal", "local", "late");
+    client.setEntries([a]);
+    await Promise.all([call(client, "get", "", {}, "other"), a.next("").then((read) => read.answer("strict"))]);
+    expect(client.unsaved).toBe(0);
   });
 
   test.for(["flush", "close"] as const)("%s names every write that may be lost", async (way) => {
@@ -99,6 +130,15 @@ describe("settling", () => {
     expect([off.id, (await later).saved]).toEqual([id, "yes"]);
   });
 
+  test("a write that waits in vain is not given another call's refusal", async () => {
+    const { a, client } = await doubted("strict");
+    put(client, "unanswered").catch(() => {});
+    (await a.next("")).refuse("conflict");
+    await a.next("unanswered");
+    a.script = (attempt) => attempt.argument === "waiting" && attempt.refuse("out_of_turn");
+    await expect(put(client, "waiting", { timeoutMs: 300 })).rejects.toMatchObject({ code: "timeout" });
+  });
+
   test("the lost attempt of a first read is called off", async () => {
     const a = await Entry.start("a");
     const client = await attach([a]);
@@ -123,4 +163,41 @@ test("a refusal's token joins the session", async () => {
   expect(group.session()).toBe("after-put");
   await expect(group.watch("get").next()).rejects.toMatchObject({ code: "function_error" });
   expect(group.session()).toBe("after-get");
+});
+
+test("a causal watch is held to what the client has seen elsewhere", async () => {
+  const [a, b] = [await Entry.start("a"), await Entry.start("b")];
+  const client = await attach([a, b]);
+  const group = client.group("f", "g");
+  const watch = group.watch("get", Buffer.from("watch"));
+  await Promise.all([watch.next(), a.next("watch").then((first) => first.answer("causal", undefined, "a0"))]);
+  const watchedWith = (token: string) =>
+    expect
+      .poll(
+        () => [...a.received, ...b.received].some((got) => got.argument === "watch" && got.session.includes(token)),
+        { timeout: 30_000 },
+      )
+      .toBe(true);
+  b.script = (attempt) => attempt.argument === "1" && attempt.answer("causal", "yes", "b1");
+  await Promise.all([put(client, "1"), a.next("1").then((write) => write.refuse("overloaded"))]);
+  await watchedWith("b1");
+  group.addSession("added");
+  await watchedWith("added");
+});
+
+test("null is an argument", async () => {
+  const a = await Entry.start("a");
+  const group = (await attach([a])).group("f", "g");
+  a.script = (attempt) => attempt.answer("strict", "yes");
+  await group.call("put", null);
+  await group.call("put");
+  expect(a.received.map(({ argument }) => argument)).toEqual(["null", "{}"]);
+});
+
+test("added sessions are held once each, and no more of them than a call can carry", async () => {
+  const group = (await attach([await Entry.start("a")])).group("f", "g");
+  for (const session of ["one", "two,one", "one,two,three"]) group.addSession(session);
+  expect(group.session()).toBe("one,two,three");
+  expect(() => group.addSession("x".repeat(1 << 20))).toThrow("too_large");
+  expect(group.session()).toBe("one,two,three");
 });

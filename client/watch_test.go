@@ -1,0 +1,45 @@
+package client_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"tagalong/client"
+	"tagalong/internal/call"
+)
+
+func TestACausalWatchIsHeldToWhatItsClientHasSeenElsewhere(t *testing.T) {
+	bothWays(t, func(r *rig) {
+		r.a.Script(func(req call.Request, done func(call.Reply)) {
+			if req.Method == "put" {
+				refuse(call.Overloaded, false)(req, done)
+			} else if !req.Watch {
+				done(causal(0, req.Session))
+			}
+		})
+		r.b.Script(func(req call.Request, done func(call.Reply)) {
+			if req.Method == "put" {
+				done(causal(call.SavedYes, "b1"))
+			}
+		})
+		p := r.player(r.a, r.b)
+		watchedWith := func(token string) {
+			r.Await(r, "a watch carries "+token, func() bool {
+				return slices.ContainsFunc(slices.Concat(r.a.Calls, r.b.Calls), func(c call.Request) bool {
+					return c.Method == "get" && strings.Contains(c.Session, token)
+				})
+			})
+		}
+		for _, err := range p.Watch(r.Context(), client.Request{Function: "f", Group: "g", Method: "get"}) {
+			if err != nil {
+				r.Fatal(err)
+			}
+			r.call(p, put("1"))
+			watchedWith("b1")
+			p.AddSession("f", "g", "added")
+			watchedWith("added")
+			break
+		}
+	})
+}
