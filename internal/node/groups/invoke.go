@@ -213,7 +213,7 @@ func (s *Server) concludeRead(g *group, c *route.Call, job *invoke.Job, outcome 
 	freshness := core.Linearizable
 	if g.Header.Level == call.Causal || g.ConfirmedBy(&c.ReadAck) || mutant.On("bounded owner reads unconfirmed") && g.Header.Level == call.Bounded && !job.Write {
 		freshness = core.Committed
-	} else if g.Header.Level == call.Bounded && !job.Write && (!c.Latest || mutant.On("a deposed owner refuses a repeat")) {
+	} else if g.Header.Level == call.Bounded && !job.Write && !job.MeetsEnds && (!c.Latest || mutant.On("a deposed owner refuses a repeat")) {
 		freshness = core.Freshness(s.Health.MaxAge(job.Bound, c.Sent))
 	}
 	s.replyAfterRead(g, c, freshness, a)

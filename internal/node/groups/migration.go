@@ -81,12 +81,13 @@ func (s *Server) closeForMigration(g *group) progress {
 	streams, now := g.streamsInTheWay(), s.Now()
 	if len(streams) == 0 {
 		g.closingFor = 0
+		delete(s.heldUp, g.Group)
 		return streamsClosed
 	}
 	version := s.invoker.Migration(g.Group, &g.Header).Version
 	if laggards := g.laggards(streams, version); len(laggards) > 0 {
 		if holder := s.awaitedHolder(laggards); holder != 0 {
-			s.holdingUp[holder] = now + heldUpLasts
+			s.heldUp.note(g.Group, holder, now)
 		}
 		s.endStreams(g, laggards)
 		return postponed
@@ -182,8 +183,31 @@ func (s *Server) noteFailedMigration(g *group, job *invoke.Job, err *call.Error)
 	}
 }
 
+// heldUp has the node that each group's postponed migration was last seen to wait for.
+type heldUp map[state.Group]holdUp
+
+type holdUp struct {
+	node member.ID
+	at   time.Duration
+}
+
+func (h heldUp) note(group state.Group, node member.ID, now time.Duration) {
+	if _, known := h[group]; !known && len(h)%1024 == 0 {
+		h.expire(now)
+	}
+	h[group] = holdUp{node, now}
+}
+
+func (h heldUp) expire(now time.Duration) {
+	maps.DeleteFunc(h, func(_ state.Group, u holdUp) bool { return now-u.at > heldUpLasts })
+}
+
 // HoldingUp names the nodes for which this one has postponed a migration of a group that is in use.
 func (s *Server) HoldingUp() []string {
-	maps.DeleteFunc(s.holdingUp, func(_ member.ID, until time.Duration) bool { return s.Now() > until })
-	return slices.Sorted(slices.Values(s.names(slices.Collect(maps.Keys(s.holdingUp)))))
+	s.heldUp.expire(s.Now())
+	nodes := map[member.ID]bool{}
+	for _, u := range s.heldUp {
+		nodes[u.node] = true
+	}
+	return slices.Sorted(slices.Values(s.names(slices.Collect(maps.Keys(nodes)))))
 }

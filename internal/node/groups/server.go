@@ -53,7 +53,7 @@ type Server struct {
 	troubledUntil        time.Duration    // until when any call may show that its group needs other seats
 	exports              exports
 	gatherings           gatherings
-	holdingUp            map[member.ID]time.Duration // see HoldingUp
+	heldUp               heldUp
 	backlogs             backlogs
 	failing              failing
 	rootFreshUntil       time.Duration // see rootIsFresh
@@ -103,7 +103,7 @@ func New(table *core.Table, router *route.Router, invoker *invoke.Invoker, plann
 	}
 	table.Listener, router.Groups, s.backlogs = s, s, backlogs{}
 	frames.HandleInPlace(s.Links.Inbox, func(_ frames.Sender, v *core.Vote) { router.OnVote(v.Number, v.Seat, v.Stamp) })
-	s.gatherings, s.holdingUp = gatherings{}, map[member.ID]time.Duration{}
+	s.gatherings, s.heldUp = gatherings{}, heldUp{}
 	frames.Handle(s.Links.Inbox, s.onHolding)
 	s.startSweeper()
 	s.openFailing()

@@ -96,7 +96,9 @@ var _ = tell(
 			s.failf("the owner's status names %v", named)
 		}
 		back()
-		s.pass(10 * time.Second)
+		if s.pass(6 * time.Second); len(s.owner.status().HoldingUp) > 0 {
+			s.failf("the owner's status names a node that is back")
+		}
 		s.expect(s.a.Name, invoking(named("kv", "bank"), "count", `{"key":"n"}`, ""), `{"count":2}`)
 		g.mustRun(s.d, "novel", `{}`, 2, s.d)
 	}, nil},
