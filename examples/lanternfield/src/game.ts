@@ -36,8 +36,12 @@ interface Square {
 
 const reachMetres = 20;
 const reportEveryMs = 250;
+const offlineAfterMs = 2000;
 /** Presence expires, so even a player who stands still must say so. */
 const remindEveryMs = 60_000;
+
+/** Their details are for a developer. A token, too, is missing only while its login service is out of reach. */
+const unreachable = ["unavailable", "timeout", "no_quorum", "unauthenticated"];
 
 const sleep = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
 
@@ -49,6 +53,8 @@ export class Game {
   satchel: Record<string, number> = {};
   /** Where the satchel last answered from, and how long that took. */
   trip: { entry: string; node: string; ms: number } | undefined;
+  /** The satchel's last call got no answer. */
+  offline = false;
   onNews: (text: string) => void = () => {};
 
   readonly #squares = new Map<string, Square>();
@@ -108,8 +114,9 @@ export class Game {
     // Only to show where the satchel is, and how near.
     this.#every(1000, async () => {
       const began = performance.now();
-      const { entry, node } = await satchel.call("list");
-      this.trip = { entry, node, ms: performance.now() - began };
+      const reply = await satchel.call("list", {}, { timeoutMs: offlineAfterMs }).catch(() => undefined);
+      this.trip = reply && { entry: reply.entry, node: reply.node, ms: performance.now() - began };
+      this.offline = !reply;
     });
   }
 
@@ -221,5 +228,8 @@ export class Game {
     }
   }
 
-  readonly #complain = (error: Error) => this.onNews(error instanceof TagalongError ? error.detail : error.message);
+  readonly #complain = (error: Error) => {
+    if (!(error instanceof TagalongError)) this.onNews(error.message);
+    else this.onNews(unreachable.includes(error.code) ? "The network is not answering" : error.detail);
+  };
 }

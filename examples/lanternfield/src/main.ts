@@ -20,6 +20,23 @@ function onSubmit(id: string, handle: (field: (name: string) => string) => void)
   };
 }
 
+/** A double click, a second press or a held key would stake again, or accept the offer that has moved up. */
+function ignoreRepeats(panel: HTMLElement): void {
+  const doubleMs = 600;
+  let pressedAt = -Infinity;
+  const ignore = (event: Event) => {
+    event.preventDefault();
+    event.stopPropagation();
+  };
+  panel.addEventListener("keydown", (event) => event.repeat && event.key === "Enter" && ignore(event));
+  const onClick = (event: MouseEvent) => {
+    // A click by the keyboard has no count.
+    if (event.detail === 0 ? event.timeStamp - pressedAt < doubleMs : event.detail > 1) ignore(event);
+    if (event.detail === 0) pressedAt = event.timeStamp;
+  };
+  panel.addEventListener("click", onClick, { capture: true });
+}
+
 function takeOrders(game: Game, steering: Steering, metro: Metro): void {
   const ride = (riding: boolean) => {
     steering.riding = riding;
@@ -45,13 +62,7 @@ function takeOrders(game: Game, steering: Steering, metro: Metro): void {
     select.append(...Object.keys(colours).map((colour) => new Option(colour)));
   }
   onSubmit("offer", (field) => game.offer(field("to"), field("give"), field("want")));
-  // The second click of a double click would stake again, or accept the offer that has moved up.
-  const ignoreRepeat = (event: MouseEvent) => {
-    if (event.detail < 2) return;
-    event.preventDefault();
-    event.stopPropagation();
-  };
-  byId("left").addEventListener("click", ignoreRepeat, { capture: true });
+  ignoreRepeats(byId("left"));
   addEventListener("pagehide", () => game.leave());
 }
 

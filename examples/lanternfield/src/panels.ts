@@ -45,5 +45,9 @@ export function drawPanels(game: Game): void {
   });
 
   const network = trip && `You are on ${trip.entry}.\nYour satchel is on ${trip.node}, ${Math.round(trip.ms)} ms away.`;
-  list("network", [network ?? "Connecting…"], (text) => new Text(text));
+  list(
+    "network",
+    [network ?? (game.offline ? "Your satchel is out of reach. Trying again…" : "Connecting…")],
+    (text) => new Text(text),
+  );
 }

@@ -65,6 +65,39 @@ test("neighbours see each other and trade", async () => {
   await expect.poll(() => ann.locator("#trades li").count()).toBe(0);
 });
 
+test("each press makes one offer, and each offer is there after a reload", async () => {
+  await cluster.admin("POST", "call/inventory/eve/grant", { item: "amber", n: 100 });
+  const [eve, fay] = await Promise.all([join("eve", "moths"), join("fay", "moths")]);
+  const offers = (page: Page) => expect.poll(() => page.locator("#trades li").count());
+  const button = eve.getByRole("button", { name: "Offer" });
+  await eve.getByLabel("Neighbours").selectOption("fay");
+  await button.focus();
+  await eve.keyboard.down("Enter");
+  await offers(eve).toBe(1);
+  await eve.waitForTimeout(700); // longer than a double press, as a key's first repeat may be
+  await eve.keyboard.down("Enter");
+  await eve.keyboard.up("Enter");
+  await eve.waitForTimeout(700);
+  await button.evaluate((element: HTMLElement) => [element.click(), element.click()]);
+  // This write follows the page's others.
+  await eve.getByLabel("Get one").selectOption("rose");
+  await button.click();
+  await eve.getByText("for 1 rose").waitFor();
+  expect(await cluster.admin("POST", "call/mailbox/eve/list", {})).toHaveLength(3);
+  await fay.reload();
+  await offers(await play(fay, "fay", "moths")).toBe(3);
+});
+
+test("a new offer is listed after many that have failed", async () => {
+  const offer = (from: string) =>
+    cluster.admin("POST", `call/mailbox/${from}/offer`, { trade: `of-${from}`, to: "gus", give: "jade", want: "rose" });
+  const listed = () => cluster.admin("POST", "call/mailbox/gus/list", {});
+  await Promise.all(Array.from({ length: 64 }, (_, i) => offer(`a${i}`)));
+  await expect.poll(async () => Object.keys((await listed()) as object).length).toBeGreaterThanOrEqual(16);
+  await offer("zed");
+  await expect.poll(listed).toContainEqual({ trade: "of-zed" });
+});
+
 test("the satchel is born at the player's mast, and a phone shows every control", async () => {
   const page = await join("di", "moths");
   await expect.poll(() => page.locator("#network").innerText()).toMatch(/You are on (\S+)\.\nYour satchel is on \1,/);
@@ -84,7 +117,7 @@ test("the satchel is born at the player's mast, and a phone shows every control"
 
 test("a player gathers, rides to another cell, and gathers on when its mast dies", async () => {
   const page = await join("cy", "fireflies");
-  const entry = async () => (await page.locator("#network").innerText()).match(/You are on (\S+)\./)?.[1];
+  const entry = async () => (await page.getByText("You are on").innerText()).match(/You are on (\S+)\./)?.[1];
   await gather(page);
   const first = await entry();
 
@@ -96,4 +129,14 @@ test("a player gathers, rides to another cell, and gathers on when its mast dies
   await gather(page);
   const unscored = async () => total(await figures(page, "satchel")) - ((await figures(page, "scores")).fireflies ?? 0);
   await expect.poll(unscored).toBe(0);
+});
+
+test("a player is told in plain words that no node answers", async () => {
+  const page = await join("hal", "moths");
+  await page.getByText("You are on").waitFor();
+  const all = cluster.nodes.map(({ name }) => name);
+  await cluster.run("fault", "kill", ...all);
+  await page.getByText("Your satchel is out of reach").waitFor();
+  await page.keyboard.press("l");
+  await expect.poll(() => page.locator("#news").innerText()).toBe("The network is not answering");
 });

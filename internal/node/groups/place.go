@@ -31,7 +31,7 @@ const (
 
 // noteCall counts a call toward where the group should be.
 func (s *Server) noteCall(g *group, c *route.Call) {
-	if c.Entry == 0 || c.Op == route.Deliver || s.hedged(g, c.Entry) {
+	if c.Entry == 0 || c.Op == route.Deliver || c.Onlooker || s.hedged(g, c.Entry) {
 		return
 	}
 	now := s.Now()

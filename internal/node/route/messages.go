@@ -53,6 +53,7 @@ type Call struct {
 	Latest          bool          // of a read: its caller may have seen or made a later owner's write, so no bounded answer will do
 	Lazy            bool          // no player waits for it
 	Began           uint64        // the entry's version of the catalog when the call began, by which a restore's barrier knows it
+	Onlooker        bool          // a read in bulk, which says nothing of where the group's players are
 	Restores        bool          // of a hold or an import: it is a restore's, and Began is that restore's barrier
 	MayWrite        bool          // the entry allows for a write, whatever its version of the function says
 
@@ -103,7 +104,7 @@ func (m *Call) Code(c *wire.Coder) {
 	m.ReadAck.Code(c)
 	wire.Uint(c, &m.Hops)
 	m.Ballot.Code(c)
-	wire.Flags(c, &m.Lazy, &m.MayWrite, &m.Elect, &m.Tainted, &m.OnlyThatVersion, &m.Presumed, &m.Latest, &m.Restores)
+	wire.Flags(c, &m.Lazy, &m.MayWrite, &m.Elect, &m.Tainted, &m.OnlyThatVersion, &m.Presumed, &m.Latest, &m.Restores, &m.Onlooker)
 	wire.Uint(c, &m.Began)
 	wire.Uint(c, &m.Path)
 }

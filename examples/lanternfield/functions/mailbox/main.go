@@ -1,8 +1,11 @@
-// A mailbox tells its player of its trades: all that it has offered, and the latest from each other player.
+// A mailbox tells its player of its trades: all that it has offered, and the latest that it has been offered.
 package main
 
 import (
 	"errors"
+	"math"
+	"strconv"
+	"strings"
 	"time"
 
 	"tagalong/guest"
@@ -14,7 +17,11 @@ var _ = guest.Define("mailbox", guest.Strict).
 	Write("post", guest.NoPlayers, typed.Handler(post)).
 	Read("list", guest.OwnPlayer, typed.Handler(list))
 
-const offerLasts = 5 * time.Minute
+const (
+	offerLasts = 5 * time.Minute
+	// So many offers of other players are listed, and so many of each, so that one can't crowd the others out.
+	maxListed, maxFromOne = 64, 16
+)
 
 // An Offer names a group of the trade function.
 type Offer struct {
@@ -45,7 +52,8 @@ func offer(c *guest.Call, terms Terms) (typed.None, error) {
 }
 
 func post(c *guest.Call, offer Offer) (typed.None, error) {
-	c.PutFor("from/"+c.Caller().ID, []byte(offer.Trade), offerLasts)
+	newestFirst := strconv.FormatInt(math.MaxInt64-c.Now().UnixMilli(), 10)
+	c.PutFor("from/"+newestFirst+"/"+offer.Trade+"\x00"+c.Caller().ID, []byte(offer.Trade), offerLasts)
 	return typed.None{}, nil
 }
 
@@ -54,8 +62,16 @@ func list(c *guest.Call, _ typed.None) ([]Offer, error) {
 	for _, trade := range c.Scan("mine/") {
 		offers = append(offers, Offer{string(trade)})
 	}
-	for _, trade := range c.ScanFrom("from/", "", 16) {
+	listed, from := 0, map[string]int{}
+	for key, trade := range c.Scan("from/") {
+		sender := key[strings.LastIndexByte(key, 0)+1:]
+		if from[sender]++; from[sender] > maxFromOne {
+			continue
+		}
 		offers = append(offers, Offer{string(trade)})
+		if listed++; listed == maxListed {
+			break
+		}
 	}
 	return offers, nil
 }

@@ -49,7 +49,7 @@ export const token = {
 /** @param {string} path @param {RequestInit} [init] */
 async function request(path, init) {
   if (!/^[!-~]+$/.test(token.get())) throw new Denied("a token has only ASCII letters, digits and signs");
-  const headers = { Authorization: `Bearer ${token.get()}` };
+  const headers = { ...init?.headers, Authorization: `Bearer ${token.get()}` };
   const response = await fetch(`../v1/${path}`, { ...init, headers, signal: AbortSignal.timeout(answerWithinMs) });
   if (response.ok) return response;
   const { detail } = await response.json();
@@ -82,8 +82,8 @@ export async function readMethods(name) {
   return methods.filter(([method, { write }]) => !write && !method.startsWith("$")).map(([method]) => method);
 }
 
-/** @param {GroupName} name @param {string} method @param {string} argument */
+/** A read in bulk doesn't draw the group to this node. @param {GroupName} name @param {string} method @param {string} argument */
 export async function read(name, method, argument) {
   const path = `call/${pathOf(name.function, name.group, method)}`;
-  return (await request(path, { method: "POST", body: argument })).text();
+  return (await request(path, { method: "POST", body: argument, headers: { "Tagalong-Bulk": "1" } })).text();
 }

@@ -10,10 +10,13 @@ import { count, faultOf, nameOf, percent } from "./words.js";
 const pollEveryMs = 1000;
 /** Nodes report a second once it is over, and their reports are gathered once a second. */
 const reportLagSeconds = 2;
+/** An answer that takes longer leaves the page showing old news. */
+const staleAfterMs = 2000;
+const minuteMs = 60_000;
 const maxListedMoves = 40;
 const maxOfferedNodes = 3;
 
-/** @type {number[]} Moves come in bursts, so their rate is averaged over the last minute's reports. */
+/** @type {{at: number, rate: number}[]} Moves come in bursts, so their rate is averaged over the last minute's reports. */
 let moveRates = [];
 const chart = new Chart();
 /** @type {Detail} */
@@ -24,14 +27,16 @@ const map = new CityMap((node) => detail.choose({ node }));
 const say = (id, text, tone = "") => Object.assign(byId(id), { textContent: text, className: tone });
 
 /** @param {Overview} overview */
-function showFigures({ nodes, budget_ms }) {
+function showFigures({ nodes, budget_ms, time }) {
   const sum = (/** @type {(node: Node) => number} */ of) => nodes.reduce((total, node) => total + of(node), 0);
   const { calls, on_time } = chart.totalOfLast(10);
   const tone = on_time >= 0.99 * calls ? "good" : on_time >= 0.9 * calls ? "warn" : "bad";
   say("on-time", calls > 0 ? percent(on_time, calls) : "no calls", calls > 0 ? tone : "");
   say("calls", count(sum((node) => node.calls_per_s)));
-  moveRates = [...moveRates.slice(-59), sum((node) => node.moves_per_s)];
-  say("move-rate", count((60 * moveRates.reduce((a, b) => a + b)) / moveRates.length));
+  const at = Date.parse(time);
+  moveRates = moveRates.filter((report) => Math.abs(at - report.at) < minuteMs);
+  moveRates.push({ at, rate: sum((node) => node.moves_per_s) });
+  say("move-rate", count((60 * moveRates.reduce((total, { rate }) => total + rate, 0)) / moveRates.length));
   say("groups", count(sum((node) => node.owned)));
   const up = sum((node) => Number(node.state === "up"));
   say("nodes-up", `${count(up)} of ${count(nodes.length)}`, up < nodes.length ? "warn" : "");
@@ -87,6 +92,24 @@ function show(overview) {
   showMoves(overview.moves);
 }
 
+/** @param {string} cause */
+function showSilence(cause) {
+  const why = `This node is not answering (${cause}). Any other node serves the console too.`;
+  byId("console").classList.add("stale");
+  say("link", why, "bad");
+  say("nodes-up", "unknown", "warn");
+  offerOtherNodes();
+  return why;
+}
+
+/** Gives the overview, or the error. The page says so if that takes long. */
+async function poll() {
+  const late = setTimeout(() => showSilence(`no answer in ${staleAfterMs / 1000} s`), staleAfterMs);
+  const outcome = await api.overview(chart.since).catch((/** @type {Error} */ e) => e);
+  clearTimeout(late);
+  return outcome;
+}
+
 /** @param {string} why */
 function askForToken(why) {
   [byId("login").hidden, byId("console").hidden] = [false, true];
@@ -105,7 +128,7 @@ async function logIn(token) {
   while (token && login === logins) {
     const due = new Promise((resolve) => setTimeout(resolve, pollEveryMs));
     // The cluster gathers an overview only while someone looks.
-    const outcome = document.hidden ? undefined : await api.overview(chart.since).catch((/** @type {Error} */ e) => e);
+    const outcome = document.hidden ? undefined : await poll();
     if (login !== logins) return;
     if (outcome instanceof api.Denied) {
       api.token.set("");
@@ -113,11 +136,8 @@ async function logIn(token) {
       return;
     }
     if (outcome instanceof Error) {
-      const why = `This node is not answering (${outcome.message}). Any other node serves the console too.`;
-      byId("console").classList.add("stale");
+      const why = showSilence(outcome.message);
       if (byId("console").hidden) askForToken(why);
-      say("link", why, "bad");
-      offerOtherNodes();
     } else if (outcome) {
       show(outcome);
     }

@@ -134,3 +134,52 @@ test("it draws 1,240 nodes on a canvas, and each can be pointed at", async () =>
   await page.locator("#traffic").click();
   await textOf(page, "#facts").toContain("edge in m1");
 });
+
+/** Opens the console on made-up overviews of one node, each asked for when the page polls. */
+async function openOn(next: () => { time: Date; moves_per_s: number } | undefined): Promise<Page> {
+  const page = await open("about:blank");
+  await page.route("**/v1/overview*", async (route) => {
+    const report = next();
+    const place = { name: "only", kind: "regional", standing: "active", state: "up", metro: "m", lat: 0, lon: 0 };
+    const nodes = [{ ...place, owned: 0, seats: 0, calls_per_s: 0, moves_per_s: report?.moves_per_s }];
+    if (report) await route.fulfill({ json: { time: report.time, budget_ms: 18, nodes, seconds: [], moves: [] } });
+  });
+  await page.goto(`${cluster.url}/console/#token=${cluster.token}`);
+  return page;
+}
+
+test("it says that its figures are old while it still waits for an answer", async () => {
+  let paused = false;
+  const page = await openOn(() => (paused ? undefined : { time: new Date(), moves_per_s: 0 }));
+  await textOf(page, "#link").toBe("Live");
+  paused = true;
+  await textOf(page, "#link").toContain("not answering");
+  expect(await page.locator("#link").innerText()).toContain("no answer in 2 s");
+  expect(await page.locator("#nodes-up, #faults").allInnerTexts()).toEqual([
+    "unknown",
+    expect.stringMatching(/^Unknown/),
+  ]);
+});
+
+test("moves that are over a minute old leave the rate", async () => {
+  let report = { time: new Date(), moves_per_s: 10 };
+  const page = await openOn(() => report);
+  await textOf(page, "#move-rate").toBe("600");
+  report = { time: new Date(Date.now() + 120_000), moves_per_s: 0 };
+  await textOf(page, "#move-rate").not.toBe("600");
+  expect(await page.locator("#move-rate").innerText()).toBe("0");
+});
+
+test("reading a group leaves it where it is", async () => {
+  await cluster.admin("POST", "call/kv/resting/put", { key: "k", value: "v" });
+  await cluster.admin("POST", "groups/kv/resting/move", { to: "n-e07" });
+  const page = await openConsole();
+  await inspect(page, "kv/resting");
+  await page.getByLabel("Read method").selectOption("dump");
+  const [request] = await Promise.all([
+    page.waitForRequest("**/v1/call/**"),
+    page.getByRole("button", { name: "Read", exact: true }).click(),
+  ]);
+  await textOf(page, "#result").toContain('"v"');
+  expect([request.headers()["tagalong-bulk"], await cluster.ownerOf("kv/resting")]).toEqual(["1", "n-e07"]);
+});

@@ -85,13 +85,14 @@ func (r *Report) x(seconds float64) float64 {
 	return math.Round(plotWidth * min(seconds/r.Run.Seconds, 1))
 }
 
-// plot draws series second by second on a logarithmic scale, with a line of its own for zero. Other values beyond it lie on its edges.
+// plot draws series second by second on a logarithmic scale, with a line of its own for zero. The scale spans low to high at least.
 func (r *Report) plot(title string, low, high float64, all ...series) plot {
+	low, high = r.widen(low, high, all)
 	y := func(v float64) float64 {
-		if v == 0 {
+		if v <= 0 {
 			return plotHeight
 		}
-		return math.Round((plotHeight - zeroGap) * math.Log(high/min(max(v, low), high)) / math.Log(high/low))
+		return math.Round((plotHeight - zeroGap) * math.Log(high/min(v, high)) / math.Log(high/low))
 	}
 	p := plot{Title: title, Up: []tick{{y(0), "0"}}}
 	for v := low; v <= high*1.001; v *= 10 {
@@ -110,4 +111,19 @@ func (r *Report) plot(title string, low, high float64, all ...series) plot {
 		p.Lines = append(p.Lines, line{s.name, points.String()})
 	}
 	return p
+}
+
+// widen adds powers of ten to a scale until it holds every value but zero, and the endless latency of a call with no answer.
+func (r *Report) widen(low, high float64, all []series) (float64, float64) {
+	for _, s := range all {
+		for _, second := range r.Seconds {
+			if v := s.value(second); second.Calls > 0 && v > 0 && !math.IsInf(v, 1) {
+				low = min(low, math.Pow(10, math.Floor(math.Log10(v))))
+				if v > high {
+					high = math.Pow(10, math.Ceil(math.Log10(v)))
+				}
+			}
+		}
+	}
+	return low, high
 }

@@ -17,3 +17,11 @@ func TestAPlotTellsNoMissFromOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlotsScaleHoldsEveryValue(t *testing.T) {
+	r := &Report{Run: Run{Seconds: 3}, Seconds: []Row{{Calls: 1}, {Calls: 10}, {Calls: 10_000}}}
+	p := r.plot("", 10, 100, series{"", func(s Row) float64 { return float64(s.Calls) }})
+	if got := strings.TrimSpace(p.Lines[0].Points); got != "150,160 450,120 750,0" || p.Up[1].Label != "1" {
+		t.Errorf("the points are %s, on the scale %v", got, p.Up)
+	}
+}
