@@ -107,7 +107,7 @@ func (c *Cluster) awaitDrained(ctx context.Context, draining client.Member, prog
 			return n.Member, nil
 		default:
 			silences = 0
-			progress(max(n.Status.Seats+n.Status.Streams, 1)) // what else it awaits, `status` says
+			progress(n.Status.Seats + n.Status.Streams)
 		}
 	}
 	return draining, ctx.Err()

@@ -21,7 +21,7 @@ import (
 )
 
 func TestADrainWaitsForPendingWrites(t *testing.T) {
-	reports := []service.Status{{}, {Draining: true, Streams: 2}, {Draining: true}}
+	reports := []service.Status{{}, {Draining: true, Streams: 2}, {Draining: true, DrainAwaits: "the directory may still name it"}, {Draining: true}}
 	var asked atomic.Int64
 	draining := client.NodeStatus{}
 	draining.Name, draining.Standing = "e1", member.Draining
@@ -33,7 +33,7 @@ func TestADrainWaitsForPendingWrites(t *testing.T) {
 	defer entry.Close()
 	var left []int64
 	_, err := Connect([]string{entry.URL}, "token").awaitDrained(t.Context(), draining.Member, func(n int64) { left = append(left, n) })
-	if err != nil || !slices.Equal(left, []int64{0, 2}) {
+	if err != nil || !slices.Equal(left, []int64{0, 2, 0}) {
 		t.Errorf("the drain ends with %v, after being told of %v", err, left)
 	}
 }
