@@ -10,3 +10,6 @@ const (
 	WireVersion = wire.Version
 	DiskFormat  = keyspace.Format
 )
+
+// ClusterKey is the one key of a node's disk that is its host's, to record the cluster in.
+func ClusterKey() []byte { return keyspace.Identity.Key("cluster") }

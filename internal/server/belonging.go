@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"fmt"
 
-	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node"
 )
 
 // A store names its cluster. Names, and so IDs, recur between clusters: what a stray store remembers of its old peers
 // would expose their namesakes' disks as old, and they would give them up.
-var clusterKey = keyspace.Identity.Key("cluster")
+var clusterKey = node.ClusterKey()
 
 // claimStore records the cluster in the store, or refuses a store that may be another's. It comes before the first turn.
 func (l *life) claimStore(empty bool) error {
