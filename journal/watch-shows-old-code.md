@@ -6,8 +6,10 @@
 
 **Cause.** A read is held until the group's version passes, and a deploy without a migration changes none.
 
-**Fix.** An owner ends the reads that it has held since before a deploy, spread over a second.
+**Fix.** After a deploy, the owner of a watched group raises its version, as it does when a key ends. A node spreads that over a second.
+
+The first fix ended the held reads at the same version. That broke the promise that a read is held until the version passes, and the simulator's seeds showed it.
 
 **Test.** The story "a deploy changes the code of a read that is watched".
 
-**Cost.** A deploy runs each held read once more.
+**Cost.** One small write for each watched group at a deploy.

@@ -30,6 +30,10 @@ type watches struct {
 	showAt   time.Duration
 	showing  *showing      // nil outside one
 	checked  time.Duration // the last period in which checkOwnership ran
+
+	shownBy   uint64        // the function's version, as of the watchers' results
+	heldUntil time.Duration // until when watchers may be between two reads
+	deployAt  time.Duration // see followDeploy
 }
 
 // A showing lets reads that ask the same share a run. Each has passed its own checks, arrived before the run, and gets its own confirmation.
@@ -79,7 +83,10 @@ func (s *Server) watch(g *group, c *route.Call) {
 		s.take(g, func(old *route.Call) bool { return old.Entry == c.Entry && old.Number == c.Number })
 	}
 	s.hold(c, c.Watch+turn.Tick)
-	g.watching = append(g.watching, c)
+	if len(g.watching) == 0 && (g.shownBy == 0 || s.Now() > g.heldUntil) {
+		g.shownBy, g.deployAt = s.versionOf(g.Group), 0
+	}
+	g.watching, g.heldUntil = append(g.watching, c), s.Now()+c.Watch+time.Second
 	s.attend(g)
 }
 
@@ -116,10 +123,10 @@ func (s *Server) expireWatches(g *group, now time.Duration) {
 	if g.stirred {
 		s.stirWatches(g)
 	}
+	s.followDeploy(g, now)
 	// All groups check in one tick, so that they share their probes.
 	if period := now / checkingPace; period != g.checked && len(g.watching) > 0 && g.Owns() {
 		g.checked = period
-		s.checkVersion(g, now)
 		s.checkOwnership(g)
 	}
 	for _, c := range s.take(g, func(c *route.Call) bool { return now-c.Arrived >= c.Watch }) {
@@ -127,13 +134,17 @@ func (s *Server) expireWatches(g *group, now time.Duration) {
 	}
 }
 
-// checkVersion soon ends the reads that have been held since before a deploy, whose code may give another result. They are spread over a second.
-func (s *Server) checkVersion(g *group, now time.Duration) {
-	version := s.versionOf(g.Group)
-	for _, c := range g.watching {
-		if c.FunctionVersion < version {
-			c.FunctionVersion, c.Watch = version, min(c.Watch, now-c.Arrived+time.Duration(s.Rand.Int64N(int64(time.Second))))
-		}
+// followDeploy raises a watched group's version after a deploy, whose code may give another result. A node's groups do so within a second.
+func (s *Server) followDeploy(g *group, now time.Duration) {
+	switch {
+	case len(g.watching) == 0 || g.shownBy == s.versionOf(g.Group):
+	case g.deployAt == 0:
+		g.deployAt = now + time.Duration(1+s.Rand.Int64N(int64(time.Second)))
+	case now >= g.deployAt && g.Owns() && !g.running && !g.Header.Importing && !g.Header.Deleted && g.QuorumInReach() && !g.Congested():
+		g.shownBy, g.deployAt = s.versionOf(g.Group), 0
+		d := g.Draft()
+		d.Header.Version++
+		s.commit(g, &route.Call{Group: g.Group, Op: route.Touch}, d, nil)
 	}
 }
 

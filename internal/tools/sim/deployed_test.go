@@ -27,7 +27,7 @@ var _ = tell(
 		s.send(s.c, watch, func(reply call.Reply) { next = reply })
 		s.pass(time.Second)
 		s.demand("deploy", deployment("kv", 1))
-		if !s.within(3*time.Second, func() bool { return next.FunctionVersion > first.FunctionVersion }) {
+		if !s.within(3*time.Second, func() bool { return next.FunctionVersion > first.FunctionVersion && next.Version > first.Version }) {
 			s.failf("the watch goes on showing what the old code gave")
 		}
 	}, nil},
