@@ -33,6 +33,7 @@ type (
 )
 
 // Admin manages a cluster through one of its nodes. Each method is one HTTP request, and its errors are [*Error].
+// A request ends as Unavailable if the node answers nothing at all for about ten seconds.
 type Admin struct {
 	url string
 	web *web
@@ -40,7 +41,9 @@ type Admin struct {
 
 // NewAdmin needs the admin token in cfg.
 func NewAdmin(url string, cfg Config) *Admin {
-	return &Admin{strings.TrimSuffix(url, "/"), newWeb(cfg)}
+	a := &Admin{strings.TrimSuffix(url, "/"), newWeb(cfg)}
+	a.web.http.Transport = &vigil{Transport: a.web.http.Transport.(*http.Transport), healthURL: a.url + "/healthz"}
+	return a
 }
 
 // Close frees its idle connections.

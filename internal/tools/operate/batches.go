@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,6 +21,7 @@ const (
 	slowBatch     = 2 * bulk.Slow
 	batchPatience = 45 * time.Second
 	busyPatience  = 30 * time.Second // with a node that has no room for a request
+	shunFor       = time.Minute      // an entry that didn't answer
 )
 
 // bulkJob is work on very many small groups.
@@ -40,6 +42,7 @@ type batches struct {
 	window    *bulk.Window
 	regionals int
 	sent      int
+	outAt     sync.Map // when each entry last failed to answer
 	open      []client.BulkItem
 	bytes     int
 }
@@ -82,9 +85,7 @@ func (b *batches) send() {
 	if b.open, b.bytes = nil, 0; len(items) == 0 || b.window.Enter(b.ctx, weight) != nil {
 		return
 	}
-	// The entries take turns. A local cluster's regionals come first.
-	entry := b.cluster.at(int64(b.sent % b.regionals))
-	b.sent++
+	entry := b.nextEntry()
 	b.running.Go(func() error {
 		began, take := time.Now(), func(client.BulkItem) error { return nil }
 		if b.begin != nil {
@@ -117,6 +118,18 @@ func (b *batches) send() {
 	})
 }
 
+// nextEntry has the entries take turns, but for those that have lately been out. A local cluster's regionals come first.
+func (b *batches) nextEntry() *client.Admin {
+	for range b.regionals {
+		entry := b.cluster.at(int64(b.sent % b.regionals))
+		b.sent++
+		if at, out := b.outAt.Load(entry); !out || time.Since(at.(time.Time)) > shunFor {
+			return entry
+		}
+	}
+	return b.cluster.at(b.cluster.current.Load())
+}
+
 // try gives up on no group: if the request fails, they all go singly, and so each gets an error of its own.
 func (b *batches) try(entry *client.Admin, items []client.BulkItem) (done []client.BulkItem, refused bool) {
 	at := func(a *client.Admin) error {
@@ -124,6 +137,9 @@ func (b *batches) try(entry *client.Admin, items []client.BulkItem) (done []clie
 			ctx, cancel := context.WithTimeout(b.ctx, batchPatience)
 			defer cancel()
 			done, err = b.request(a, ctx, items)
+			if client.CodeOf(err) == client.Unavailable {
+				b.outAt.Store(a, time.Now())
+			}
 			refused = refused || client.CodeOf(err) == client.Overloaded
 			return err
 		})
