@@ -737,6 +737,10 @@ components:
                 drain_awaits: {type: string}
                 stranded: {$ref: "#/components/schemas/Count"}
                 some_stranded: {type: array, items: {type: string}}
+                disk_hung: {type: boolean}
+                unloadable:
+                  type: array
+                  items: {type: object, required: [function, cause], properties: {function: {type: string}, cause: {type: string}}}
                 narrow: {type: array, items: {type: string}}
                 recent_moves: {$ref: "#/components/schemas/Moves"}
                 counters: {$ref: "#/components/schemas/Tally"}

@@ -44,7 +44,8 @@ func (n *Node) Status() service.Status {
 		Seats: n.table.Store.Seats, Owned: n.table.Store.Owned, Resident: int64(n.table.Residents()), Copies: int64(n.copies.Count()),
 		Catalog: n.CatalogVersion(), UnderStrength: underStrength, Failed: n.groups.FailedCount(), InFlight: int64(n.router.InFlight()),
 		Draining: n.copies.Draining(), Streams: int64(n.copies.Streams()), HoldingUp: n.groups.HoldingUp(),
-		SyncMicros: max(n.mesh.SyncTime, n.mesh.SlowSync()).Microseconds(), Narrow: n.narrow(),
+		DiskHung: n.mesh.Health.DiskStall() > 0, Unloadable: n.catalog.LoadFailures(),
+		SyncMicros: max(n.mesh.SyncTime, n.mesh.SlowSync(), n.mesh.Health.DiskStall()).Microseconds(), Narrow: n.narrow(),
 		RecentMoves: slices.Clone(n.groups.RecentMoves), Counters: counters, Messages: n.mesh.Links.Messages(),
 	}
 }

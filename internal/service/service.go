@@ -119,9 +119,10 @@ type Status struct {
 	Streams       int64    `json:"streams"`              // of causal writes, that it has open as a site or holds uncommitted writes of
 	HoldingUp     []string `json:"holding_up,omitempty"` // nodes for which the migration of a group that it owns is postponed
 	InFlight      int64    `json:"in_flight"`
-	SyncMicros    int64    `json:"sync_us"`          // about the median of its last few dozen syncs
-	Narrow        []string `json:"narrow,omitempty"` // peers whose paths drop full-size packets
-	RecentMoves   []Move   `json:"recent_moves"`     // the last few to this node; of takeovers, a sample
+	SyncMicros    int64    `json:"sync_us"`             // about the median of its last few dozen syncs
+	DiskHung      bool     `json:"disk_hung,omitempty"` // a sync has taken over a second so far, which SyncMicros then gives
+	Narrow        []string `json:"narrow,omitempty"`    // peers whose paths drop full-size packets
+	RecentMoves   []Move   `json:"recent_moves"`        // the last few to this node; of takeovers, a sample
 	Counters      Counters `json:"counters"`
 
 	// DrainAwaits says why a draining node can't be removed yet, though it may hold no seat.
@@ -130,7 +131,15 @@ type Status struct {
 	Stranded     int      `json:"stranded,omitempty"`
 	SomeStranded []string `json:"some_stranded,omitempty"`
 
+	Unloadable []LoadFailure `json:"unloadable,omitempty"`
+
 	Messages map[string]uint64 `json:"-"` // received, by kind
+}
+
+// LoadFailure says why a node can't load the current version of a function.
+type LoadFailure struct {
+	Function string `json:"function"`
+	Cause    string `json:"cause"`
 }
 
 // Counters count from the start of the process.

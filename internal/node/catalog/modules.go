@@ -22,13 +22,14 @@ type loader struct {
 	loads      map[string]*load
 	loadedAll  bool // every function's current version has been loaded or tried, or has had its time
 	loadedBy   time.Duration
+	reloadAt   time.Duration
 	broadcasts []*broadcast
 }
 
 type load struct {
-	running bool
-	failed  error
-	retryAt time.Duration
+	running               bool
+	failed                error
+	failingSince, retryAt time.Duration
 }
 
 // preload asks a node to answer once it has a module and a version of the catalog.
@@ -85,6 +86,9 @@ func (k *Catalog) Loaded(module string) (bool, error) {
 	if !l.running && k.Now() >= l.retryAt {
 		l.running = true
 		k.Runner.Load(module, func(err error) {
+			if l.failed == nil {
+				l.failingSince = k.Now()
+			}
 			if l.running, l.failed = false, err; err != nil {
 				l.retryAt = k.Now() + reloadAfter
 				k.Log.Warn("can't load a function", "module", module, "cause", err)
@@ -117,6 +121,7 @@ func (k *Catalog) spread(module string, done func()) {
 }
 
 func (k *Catalog) tickLoader() {
+	k.reload()
 	if !k.loadedAll {
 		k.loadedBy = cmp.Or(k.loadedBy, k.Now()+maxStartDelay)
 		awaited := false

@@ -44,6 +44,7 @@ func (s *Server) invoke(g *group, c *route.Call) {
 	job, refusal := s.invoker.Prepare(c, &g.Header)
 	if refusal != nil && refusal.Outcome != route.Final {
 		s.router.Answer(c, refusal)
+		s.leaveIfUnloadable(g)
 		return
 	}
 	if refusal != nil {

@@ -79,7 +79,8 @@ type group struct {
 	putOff         [2]bool
 	lastEntry      member.ID
 	cameFrom       member.ID
-	cameAlone      bool // from far away, and its player's other groups may still be there
+	cameAlone      bool  // from far away, and its player's other groups may still be there
+	heirsAsked     uint8 // see leaveIfUnloadable
 	cameAt, planAt time.Duration
 
 	lender               member.ID // the owner that it was placed at, if an outage has brought it here

@@ -92,7 +92,7 @@ func (d *Detector) startHealth() {
 	d.lastHeard, d.announced = d.turns.Now(), true
 	d.backAt = d.turns.Now() - settling
 	frames.Handle(d.links.Inbox, func(from frames.Sender, p *ping) {
-		if d.turns.Stalled() < diskStall {
+		if d.DiskStall() == 0 {
 			reply := &pong{sent: p.sent, cold: d.Cold}
 			if d.Regional {
 				wall := d.turns.Clock.Wall()
@@ -105,6 +105,14 @@ func (d *Detector) startHealth() {
 	frames.Handle(d.links.Inbox, d.onSuspect)
 	frames.Handle(d.links.Inbox, d.onFollow)
 	frames.HandleInPlace(d.links.Inbox, d.onAppraisal)
+}
+
+// DiskStall is how long a sync has hung, if that is long enough for the node to play dead.
+func (d *Detector) DiskStall() time.Duration {
+	if stalled := d.turns.Stalled(); stalled >= diskStall {
+		return stalled
+	}
+	return 0
 }
 
 // Up reports whether a node is believed to be in reach.

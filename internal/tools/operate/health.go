@@ -157,16 +157,22 @@ func (h *Health) noteSilent(node string, remedy Remedy) {
 
 func (h *Health) noteTroubles(n client.NodeStatus, standing map[string]client.NodeStatus) {
 	switch {
+	case n.Status.DiskHung:
+		h.note("hung disk: a sync has not ended, so its peers count it as down", "check the disk; its groups are served by their other replicas", n.Name)
 	case n.Status.Isolated:
 		h.note("cut off from all peers", "check its network", n.Name)
 	case !n.Status.Ready:
 		h.note("not ready for calls", "wait; if it lasts, check that it reaches a majority of the regionals, and read its log", n.Name)
 	default:
-		// A peer that answers nobody has a Problem of its own.
-		lost := slices.DeleteFunc(slices.Clone(n.Status.Down), func(peer string) bool { return standing[peer].Status == nil })
+		// A peer that answers nobody, or whose disk hangs, has a Problem of its own.
+		lost := slices.DeleteFunc(slices.Clone(n.Status.Down), func(peer string) bool { return standing[peer].Status == nil || standing[peer].Status.DiskHung })
 		if len(lost) > 0 {
 			h.note("can't reach "+strings.Join(lost, ", ")+", which others can", "check the network between them, both ways", n.Name)
 		}
+	}
+	for _, failure := range n.Status.Unloadable {
+		h.note(fmt.Sprintf("can't load the function %s: %.300q", failure.Function, failure.Cause),
+			"mend the cause, such as a full disk; meanwhile it hands those groups to voters that can", n.Name)
 	}
 	if n.Status.Ready && n.Usage.Loading > 0 {
 		h.note("still compiling functions", "wait; it passes calls on meanwhile, and compiles first what is called", n.Name)
@@ -200,7 +206,7 @@ func (h *Health) notePostponedMigrations() {
 func (h *Health) noteSlowDisks() {
 	const slow = 30 * time.Millisecond
 	for _, n := range h.Nodes {
-		if n.Status != nil && n.Status.SyncMicros > slow.Microseconds() {
+		if n.Status != nil && !n.Status.DiskHung && n.Status.SyncMicros > slow.Microseconds() {
 			h.note(fmt.Sprintf("slow disk: a sync takes about %d ms, and writes that need it wait", n.Status.SyncMicros/1000),
 				"check the disk and what else uses it; meanwhile: tagalong drain "+n.Name, n.Name)
 		}

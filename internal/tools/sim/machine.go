@@ -23,6 +23,7 @@ type machine struct {
 	rate    float64       // of its monotonic clock
 	skew    time.Duration // of its wall clock
 
+	cantLoad    bool          // no module can be built, as on a full disk
 	diskLag     time.Duration // added to each sync
 	stalls      int           // faults that keep its syncs from ending
 	stalledSync func()        // the sync that they hold up

@@ -26,6 +26,10 @@ func (r *runner) Load(module string, done func(error)) {
 	r.mustBeInTurn()
 	r.after(between(r.rand, time.Millisecond, r.loadTime), func() {
 		r.post(func() {
+			if r.cantLoad {
+				done(errors.New("no space left on device"))
+				return
+			}
 			if r.chance(r.net.drop) {
 				done(errors.New("the module could not be fetched"))
 				return
