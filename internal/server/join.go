@@ -206,7 +206,7 @@ func (l *life) seekSeed(address string) {
 			return
 		}
 		if name := askName(l.ctx, address, l.keys.Identity().Root); name != "" && name != l.cfg.Self.Name {
-			l.loop.Do(func() { l.network.Learn(name, address) })
+			l.loop.Do(func() { l.node.MeetSeed(name, address) })
 		}
 	}
 }
