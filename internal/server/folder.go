@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
@@ -20,6 +21,7 @@ func lockFolder(dir string) (*folder, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, fmt.Errorf("make the data folder: %w", err)
 	}
+	makePrivate(dir)
 	// A folder that is new must outlast a power cut, like all that goes in it. One that can't be read isn't new.
 	if err := syncDir(filepath.Dir(filepath.Clean(dir))); err != nil && !errors.Is(err, os.ErrPermission) {
 		return nil, fmt.Errorf("make the data folder: %w", err)
@@ -36,6 +38,14 @@ func lockFolder(dir string) (*folder, error) {
 		return nil, fmt.Errorf("lock the data folder %s: %w", dir, err)
 	}
 	return &folder{dir, lock}, nil
+}
+
+// makePrivate closes a folder that was made for the node. One that holds other things is the operator's, and stays as it is.
+func makePrivate(dir string) {
+	entries, err := os.ReadDir(dir)
+	if err == nil && !slices.ContainsFunc(entries, func(e os.DirEntry) bool { return e.Name() != "lost+found" }) {
+		_ = os.Chmod(dir, 0o700) // a volume may be another user's; all that goes in it is private in any case
+	}
 }
 
 func (f *folder) unlock() {

@@ -1,0 +1,13 @@
+# A data folder that existed kept its mode
+
+**Found by** an independent tester (a model), working on the operator's tools.
+
+**How it showed.** The docs gave a node's folder mode 0700. One that the operator had made with 0755 stayed so. Only names showed, since all files and subfolders are private.
+
+**Cause.** The mode was set only in making the folder.
+
+**Fix.** A node also closes a folder that it finds empty. It leaves one with other contents alone, since `--data` may name a folder that others use. The docs now say so.
+
+**Test.** `TestAFolderThatWasMadeForANodeBecomesPrivate`.
+
+**Cost.** None. A folder that a node already uses keeps its mode.
