@@ -4,9 +4,11 @@ import (
 	"container/list"
 	"context"
 	"crypto/tls"
+	"maps"
 	"math"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -29,6 +31,7 @@ type listener struct {
 	strangers budget // for what those without a token have sent, or have yet to read
 
 	mu      sync.Mutex
+	all     map[*eager.Conn]struct{}
 	idle    list.List // of net/http's connections that serve no token's request, longest idle first
 	maxIdle int
 }
@@ -48,6 +51,7 @@ func Listener(tcp net.Listener, self member.Profile, secure *tls.Config) net.Lis
 	return &listener{
 		Listener: tcp, secure: secure, open: budget{limit: max(limit, minConnections)},
 		strangers: budget{what: "requests with no token", limit: max(self.SpareBytes()/32, 4<<20)},
+		all:       map[*eager.Conn]struct{}{},
 		maxIdle:   int(self.SpareBytes() / 3 / connectionShare),
 	}
 }
@@ -61,7 +65,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		// One lost probe would reset the connection, so only a log's reader, which has no other limit on silence, may meet one.
 		_ = accepted.(*net.TCPConn).SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: 2 * idleAllowed})
 		if tcp, err := eager.New(accepted.(*net.TCPConn), transferTime); err == nil && l.open.take(1) {
-			tcp.OnClose = sync.OnceFunc(func() { l.open.give(1) })
+			l.track(tcp)
 			conn := &clientConn{Conn: tcp, tcp: tcp, listener: l}
 			if l.secure != nil {
 				conn.Conn = tls.Server(tcp, l.secure)
@@ -69,6 +73,30 @@ func (l *listener) Accept() (net.Conn, error) {
 			return conn, nil
 		}
 		_ = accepted.Close()
+	}
+}
+
+// track counts a connection until it closes.
+func (l *listener) track(tcp *eager.Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.all[tcp] = struct{}{}
+	tcp.OnClose = sync.OnceFunc(func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		delete(l.all, tcp)
+		l.open.give(1)
+	})
+}
+
+// HangUp breaks every connection of a Listener. It needs nothing of the node.
+func HangUp(clients net.Listener) {
+	l := clients.(*listener)
+	l.mu.Lock()
+	all := slices.Collect(maps.Keys(l.all))
+	l.mu.Unlock()
+	for _, tcp := range all {
+		tcp.Abort()
 	}
 }
 

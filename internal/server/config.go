@@ -60,6 +60,9 @@ type Config struct {
 	Log *slog.Logger
 	// OnReady, if set, is called once, when the node first can take calls, with the addresses that it advertises.
 	OnReady func(self member.Profile)
+	// BeforeRenewal, if set, lets the node run its program again in this process, with the same arguments and environment,
+	// to free a store that has failed. It is called just before.
+	BeforeRenewal func() error
 }
 
 // complete fills in the defaults, and refuses what can't work.

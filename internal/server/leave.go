@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"tagalong/internal/api"
@@ -11,6 +12,26 @@ import (
 
 // leaveWithin bounds a clean stop. One that takes longer, as on a stalled disk, ends as a crash would.
 const leaveWithin = 2 * time.Second
+
+// stopWithin bounds all of a stop, since the loop or the closing of the store may hang with the disk.
+const stopWithin = 15 * time.Second
+
+// untilStopped gives up on a node that doesn't end when told to. The process must then end, which frees the folder.
+func untilStopped(ctx context.Context, node func() error) error {
+	ended := make(chan error, 1)
+	go func() { ended <- node() }()
+	select {
+	case err := <-ended:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-ended:
+		return err
+	case <-time.After(stopWithin):
+		return fmt.Errorf("the node has not stopped in %v, as on a disk that hangs, and ends as a crash would", stopWithin)
+	}
+}
 
 // leave stops the node cleanly, and returns when the process may end.
 func (l *life) leave() {

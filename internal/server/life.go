@@ -44,6 +44,9 @@ type life struct {
 	published    atomic.Pointer[pki.Trust]
 	trustChanged chan struct{}
 
+	turnsEnded atomic.Uint64
+	stuck      atomic.Bool // see watchTurns
+
 	// Turns own these.
 	node           *node.Node
 	condemned      bool
@@ -184,6 +187,7 @@ func (l *life) start(seeds []member.Profile) error {
 		l.loop.Full = l.store.Swamped
 		l.loop.Start(l.endTurn)
 		l.current.Store(l)
+		go l.watchTurns()
 		go l.followCores()
 		go l.followTrust()
 		go l.becomeReady()
@@ -198,6 +202,7 @@ func (l *life) start(seeds []member.Profile) error {
 
 // endTurn sends before it starts the sync, because a write waits longest for a peer's sync.
 func (l *life) endTurn() (wakeAt time.Duration) {
+	l.turnsEnded.Add(1)
 	if !l.condemned {
 		wakeAt = l.node.EndTurn()
 	}
@@ -254,6 +259,11 @@ func (l *life) end(cause error) error {
 		}
 		return l.store.Close()
 	})
+	select {
+	case <-l.failed:
+		l.burdened = true
+	default:
+	}
 	if cause = context.Cause(l.ctx); err != nil && errors.Is(cause, context.Canceled) {
 		return err
 	}

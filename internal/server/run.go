@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,11 +22,14 @@ import (
 // when the store turns out to be damaged, old or retired.
 type process struct {
 	cfg     Config
+	ports   ports
 	folder  *folder
 	keys    *keyring
 	current atomic.Pointer[life]
 	ready   sync.Once
 	tenure  tenure
+
+	burdened bool // a store has failed while it was open, and can't be freed
 }
 
 // Run runs a node until ctx ends, or until its disk fails. It takes charge of the process's use of cores and memory.
@@ -34,16 +38,18 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer keepToBudget(cfg.Self)()
-	return run(ctx, cfg)
+	return untilStopped(ctx, func() error { return run(ctx, cfg) })
 }
 
 func run(ctx context.Context, cfg Config) error {
-	ports, err := listen(&cfg)
+	p := &process{cfg: cfg}
+	p.inherit()
+	ports, err := listen(&p.cfg)
 	if err != nil {
 		return err
 	}
+	p.ports = ports
 	defer ports.close()
-	p := &process{cfg: cfg}
 	if p.folder, err = lockFolder(cfg.DataDir); err != nil {
 		return err
 	}
@@ -101,6 +107,9 @@ func (p *process) live(ctx context.Context) error {
 			return errors.Join(err, failure)
 		}
 		p.cfg.Log.Warn("set the store aside; the node rejoins empty", "cause", err, "kept_in", aside)
+		if p.burdened && p.cfg.BeforeRenewal != nil && ctx.Err() == nil {
+			p.cfg.Log.Warn("the memory of the failed store stays in use until the node is restarted", "cause", p.renew())
+		}
 	}
 }
 
@@ -145,11 +154,14 @@ func (p *process) announce(self member.Profile) {
 }
 
 func (p *process) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if l := p.current.Load(); l != nil {
+	switch l := p.current.Load(); {
+	case l == nil:
+		api.Refuse(w, call.Errorf(call.NoQuorum, "the node is starting"))
+	case l.stuck.Load() && !strings.HasPrefix(r.URL.Path, "/debug/"): // a profile shows where
+		api.Refuse(w, call.Errorf(call.NoQuorum, "the node's work is stuck, as on a disk that hangs: use another node"))
+	default:
 		l.api.ServeHTTP(w, r)
-		return
 	}
-	api.Refuse(w, call.Errorf(call.NoQuorum, "the node is starting"))
 }
 
 func (p *process) acceptPeers(listener net.Listener) {

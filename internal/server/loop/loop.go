@@ -147,6 +147,13 @@ func (l *Loop) Backlog() time.Duration {
 	return Now() - time.Duration(since)
 }
 
+// Running reports whether the loop is at work.
+func (l *Loop) Running() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.running
+}
+
 // Stop drops all waiting and later events. A turn that is running goes on to its end; Wait waits for that.
 func (l *Loop) Stop() {
 	l.mu.Lock()
