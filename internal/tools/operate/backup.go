@@ -48,7 +48,7 @@ func (c *Cluster) Backup(ctx context.Context, w io.Writer) (Summary, error) {
 		return summary, err
 	}
 	summary.Functions = len(Latest(functions))
-	groups := &cut{export: c.export, archive: archive, saved: map[call.Group]*saved{}, summary: &summary}
+	groups := &cut{export: c.export, archive: archive, failures: failures{cluster: c}, saved: map[call.Group]*saved{}, summary: &summary}
 	err = groups.round(ctx, 0, func(ctx context.Context, save func(call.Group)) error {
 		var err error
 		living := c.newBatches(ctx, regionals, groups.inBulk(ctx, save))

@@ -6,14 +6,17 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"tagalong/internal/call"
 )
 
 const (
 	groupsAtOnce = 64 // requests in flight
-	// maxFaultsInARow tells an outage of the cluster from one of some groups.
+	// After maxFaultsInARow the cluster is asked whether it is out, or only some of its groups are.
 	maxFaultsInARow = 4 * groupsAtOnce
+	// A group that is out takes over a minute to fail. Amid many such, each is given only briefPatience.
+	briefPatience = 5 * time.Second
 )
 
 // Failure is a group that a backup or a restore had to leave out.
@@ -24,6 +27,7 @@ type Failure struct {
 
 // failures lets work on many groups go on past those that fail. It is safe for concurrent use.
 type failures struct {
+	cluster      *Cluster
 	lock         sync.Mutex
 	causes       map[call.Group]string
 	faultsInARow int
@@ -39,11 +43,23 @@ func (f *failures) note(ctx context.Context, g call.Group, err error) error {
 	if err == nil || ctx.Err() != nil {
 		return ctx.Err()
 	}
-	if f.faultsInARow >= maxFaultsInARow {
-		return fmt.Errorf("%d groups in a row were out of reach, the last being %q: %w", f.faultsInARow, g, err)
+	if f.faultsInARow > 0 && f.faultsInARow%maxFaultsInARow == 0 {
+		if _, out := f.cluster.Functions(ctx); out != nil {
+			return fmt.Errorf("%d groups in a row were out of reach, the last being %q, and so is the cluster: %w", f.faultsInARow, g, out)
+		}
 	}
 	f.addLocked(g, err)
 	return nil
+}
+
+// patience gives the context for reading one more group.
+func (f *failures) patience(ctx context.Context) (context.Context, context.CancelFunc) {
+	f.lock.Lock()
+	defer f.lock.Unlock()
+	if f.faultsInARow >= groupsAtOnce {
+		return context.WithTimeout(ctx, briefPatience)
+	}
+	return ctx, func() {}
 }
 
 // add names a group on which no work was tried.

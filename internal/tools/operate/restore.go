@@ -53,7 +53,8 @@ func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, overwrite boo
 		return Restored{}, err
 	}
 	r := &restore{
-		Cluster: c, name: rand.Text(), backup: backup, regionals: regionals, unsure: unsure,
+		failures: failures{cluster: c},
+		Cluster:  c, name: rand.Text(), backup: backup, regionals: regionals, unsure: unsure,
 		held: map[call.Group]bool{}, undeployed: map[string]error{}, result: Restored{Summary: backup.summary},
 	}
 	if unsure == Migrate {
