@@ -22,6 +22,7 @@ var (
 	compactDate  = regexp.MustCompile(`^(19|20)\d{12}$`)
 	timeOfDay    = regexp.MustCompile(`^\d+:\d\d`)
 	elapsed      = regexp.MustCompile(`^(\d+):([0-5]\d):([0-5]\d(?:[.,]\d+)?)$`)
+	utcOffset    = regexp.MustCompile(`:\d\d.*[-+]\d\d`)
 	yearLastDate = regexp.MustCompile(`^(\d\d?)[-/.](\d\d?)[-/.](\d{4}|\d\d)\b,?`)
 )
 
@@ -38,7 +39,14 @@ type instant struct {
 	kind        string
 }
 
-const plainSeconds = "a number"
+const plainSeconds, hoursMinutesSeconds = "a number", "a time of day"
+
+// units are what a header may call them. Plain seconds are left to perSecond, since Unix times of any unit go by that name.
+var units = map[time.Duration]string{
+	time.Nanosecond: "ns nsec nanos nanosecond nanoseconds", time.Microsecond: "us µs μs usec micros microsecond microseconds",
+	time.Millisecond: "ms msec msecs millis millisecond milliseconds", time.Second: "s",
+	time.Minute: "m min mins minute minutes", time.Hour: "h hr hrs hour hours", 24 * time.Hour: "d day days",
+}
 
 // resolve sets each row's Seconds.
 func (c clock) resolve(rows []row) error {
@@ -75,11 +83,15 @@ func (c clock) readAll(rows []row, order string) ([]float64, error) {
 	}
 	first := slices.MinFunc(instants, func(a, b instant) int { return cmp.Or(cmp.Compare(a.whole, b.whole), cmp.Compare(a.part, b.part)) })
 	perSecond := 1.0
-	if first.kind == plainSeconds {
-		var err error
-		if perSecond, err = c.perSecond(rows, instants, first.whole); err != nil {
-			return nil, err
-		}
+	var err error
+	switch first.kind {
+	case plainSeconds:
+		perSecond, err = c.perSecond(rows, instants, first.whole)
+	case hoursMinutesSeconds:
+		err = checkOneDay(rows, instants)
+	}
+	if err != nil {
+		return nil, err
 	}
 	seconds := make([]float64, len(rows))
 	for i, at := range instants {
@@ -88,10 +100,37 @@ func (c clock) readAll(rows []row, order string) ([]float64, error) {
 	return seconds, nil
 }
 
+// checkOneDay refuses a track that is in order but for a fall of over half a day. Without dates, nothing says on which day each other track is.
+func checkOneDay(rows []row, instants []instant) error {
+	const halfDay = 12 * 3600
+	last, unordered := map[string]float64{}, map[string]bool{}
+	var leaps []row
+	for i, r := range rows {
+		fall := last[r.player] - instants[i].whole
+		if last[r.player] = instants[i].whole; fall > halfDay {
+			leaps = append(leaps, r)
+		} else if fall > 0 {
+			unordered[r.player] = true
+		}
+	}
+	for _, r := range leaps {
+		if !unordered[r.player] {
+			return fmt.Errorf("line %d: the time %q seems to have passed midnight: add a column with the date, or count on past 24:00:00", r.line, r.time)
+		}
+	}
+	return nil
+}
+
 // perSecond finds the unit of numeric times: the header's, or that in which a Unix time is of this era.
 func (c clock) perSecond(rows []row, instants []instant, first float64) (float64, error) {
-	if unit, err := time.ParseDuration("1" + strings.TrimSuffix(c.unit, "in")); err == nil {
-		return float64(time.Second) / float64(unit), nil
+	for unit, names := range units {
+		if slices.Contains(strings.Fields(names), strings.TrimSpace(c.unit)) {
+			return float64(time.Second) / float64(unit), nil
+		}
+	}
+	const unixEra = 1e8
+	if first < unixEra && !slices.Contains([]string{"", "sec", "secs", "second", "seconds", "utc"}, strings.TrimSpace(c.unit)) {
+		return 0, fmt.Errorf("the times have the unit %q, which is unknown: call it s, ms, min or h", c.unit)
 	}
 	// A spreadsheet counts days since 1900. Taken for seconds, they make every player faster than a rocket.
 	const firstDay, lastDay, rocketKmPerSecond = 25_000, 75_000, 20
@@ -121,14 +160,21 @@ func (c clock) read(text, order string) (instant, error) {
 	}
 	if parts := elapsed.FindStringSubmatch(text); parts != nil {
 		length, err := time.ParseDuration(parts[1] + "h" + parts[2] + "m" + plainNumber.Replace(parts[3]) + "s")
-		return instant{whole: length.Seconds(), kind: "a time of day"}, err
+		return instant{whole: length.Seconds(), kind: hoursMinutesSeconds}, err
 	}
 	at, zoned, err := readDate(text, order)
 	if err != nil {
 		return instant{}, fmt.Errorf("the time %q is neither seconds nor a date and time such as 2026-01-26T15:57:02Z", text)
 	}
 	kind := "a date without a time zone"
-	if zoned {
+	if name, offset := at.Zone(); offset == 0 && !slices.Contains([]string{"", "UTC", "GMT"}, name) && !utcOffset.MatchString(text) {
+		for word := range strings.FieldsSeq(text) { // the library keeps only three letters
+			if strings.HasPrefix(word, name) {
+				name = word
+			}
+		}
+		kind = "a date in the zone " + name // whose offset is unknown, so only times in that same zone can be compared with it
+	} else if zoned {
 		kind = "a date with a time zone"
 	}
 	return instant{float64(at.Unix()), float64(at.Nanosecond()) / 1e9, kind}, nil
