@@ -32,7 +32,7 @@ func exportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		err = saveFile(cmd, rest[0], *overwrite, func(w io.Writer) (string, error) {
+		err = saveFile(cmd, rest[0], func(string) bool { return *overwrite }, func(w io.Writer) (string, error) {
 			_, err := w.Write(state)
 			return rest[0], err
 		})

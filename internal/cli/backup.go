@@ -34,9 +34,10 @@ If some groups can't be saved, it names them, saves the rest to FILE` + partialS
 	cmd.RunE = targetFlags(cmd).run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
 		var summary operate.Summary
 		path := args[0]
-		err := saveFile(cmd, path, *overwrite || replaceable(path), func(w io.Writer) (_ string, err error) {
+		mayReplace := func(name string) bool { return *overwrite && name == args[0] || replaceable(name) }
+		err := saveFile(cmd, path, mayReplace, func(w io.Writer) (_ string, err error) {
 			if summary, err = cluster.Backup(cmd.Context(), w); len(summary.Failed) > 0 && path != standardStream {
-				path += partialSuffix // so that it never takes the place of a whole one
+				path = partialName(path)
 			}
 			return path, err
 		})
@@ -54,8 +55,21 @@ If some groups can't be saved, it names them, saves the rest to FILE` + partialS
 	return cmd
 }
 
+// partialName is where an incomplete backup goes, so that it takes the place of neither a whole one nor any other file.
+func partialName(path string) string {
+	name := path + partialSuffix
+	for n := 2; ; n++ {
+		if _, err := os.Lstat(name); err != nil || holdsBackup(name, operate.IsPartialBackup) {
+			return name
+		}
+		name = fmt.Sprintf("%s%s-%d", path, partialSuffix, n)
+	}
+}
+
 // replaceable reports whether a file is empty, as from mktemp, or is an earlier backup.
-func replaceable(path string) bool {
+func replaceable(path string) bool { return holdsBackup(path, operate.IsBackup) }
+
+func holdsBackup(path string, is func(io.Reader) bool) bool {
 	info, err := os.Lstat(path)
 	if err != nil || !info.Mode().IsRegular() {
 		return false
@@ -65,7 +79,7 @@ func replaceable(path string) bool {
 		return false
 	}
 	defer func() { _ = file.Close() }()
-	return info.Size() == 0 || operate.IsBackup(file)
+	return info.Size() == 0 || is(file)
 }
 
 func restoreCommand() *cobra.Command {

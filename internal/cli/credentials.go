@@ -124,10 +124,10 @@ A server's token may call any method at any entry, and a metrics token may read 
 		Args: operands(1, 1),
 		RunE: t.run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
 			token, err := operate.GetOnce(cmd.Context(), cluster, func(a *client.Admin) (string, error) { return a.AddCredential(cmd.Context(), args[0]) })
-			if err == nil {
-				printf(cmd, "%s\n", token)
+			if err != nil {
+				return err
 			}
-			return err
+			return printToken(cmd, token, "rotate "+args[0])
 		}),
 	}, &cobra.Command{
 		Use:   "remove NAME",
@@ -162,11 +162,13 @@ func rotateCommand() *cobra.Command {
 		if err != nil || token == "" {
 			return err
 		}
-		printf(cmd, "%s\n", token)
-		if supervised := t.local(); supervised != nil && args[0] == "admin" {
-			return supervised.AdoptToken(cmd.Context(), token)
+		if args[0] != "admin" {
+			return printToken(cmd, token, "rotate "+args[0])
 		}
-		return nil
+		if supervised := t.local(); supervised != nil {
+			return errors.Join(printToken(cmd, token, "rotate admin"), supervised.AdoptToken(cmd.Context(), token))
+		}
+		return printToken(cmd, token, "reset-admin-token")
 	})
 	return cmd
 }
@@ -203,10 +205,10 @@ func resetTokenCommand() *cobra.Command {
 		Args:    operands(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			token, err := server.ResetAdminToken(args[0])
-			if err == nil {
-				printf(cmd, "%s\n", token)
+			if err != nil {
+				return err
 			}
-			return err
+			return printToken(cmd, token, "reset-admin-token")
 		},
 	}
 }

@@ -67,7 +67,7 @@ func redeployOnSave(cmd *cobra.Command, cluster *operate.Cluster, source string)
 		following.Do(func() {
 			go followCosts(cmd, cluster, built.Name)
 			go func() {
-				err := cluster.Logs(ctx, built.Name, client.LogQuery{Follow: true}, func(line client.LogLine) { printLogLine(cmd, line) })
+				err := cluster.Logs(ctx, built.Name, client.LogQuery{Follow: true}, func(line client.LogLine) { printf(cmd, "%s", formatLogLine(line)) })
 				if ctx.Err() == nil {
 					cmd.PrintErrln("No more log lines:", err)
 				}

@@ -24,15 +24,14 @@ func readInput(cmd *cobra.Command, path string) ([]byte, error) {
 
 // saveFile makes a private file that appears only when all of it is written, and that survives a power cut from then on.
 // Write gives the path that it is to have in the end, which is the given one or another in that folder.
-func saveFile(cmd *cobra.Command, path string, replace bool, write func(io.Writer) (string, error)) error {
+// MayReplace is asked about a file that has that name, before the work and again after it.
+func saveFile(cmd *cobra.Command, path string, mayReplace func(path string) bool, write func(io.Writer) (string, error)) error {
 	if path == standardStream {
 		_, err := write(cmd.OutOrStdout())
 		return err
 	}
-	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("%s is not a regular file", path)
-	} else if err == nil && !replace {
-		return errExists(path)
+	if err := checkPlace(path, mayReplace); err != nil {
+		return err
 	}
 	folder, err := os.Open(filepath.Dir(path))
 	if err != nil {
@@ -49,12 +48,24 @@ func saveFile(cmd *cobra.Command, path string, replace bool, write func(io.Write
 		err = file.Sync()
 	}
 	if err == nil {
-		err = publish(file.Name(), final, replace || final != path)
+		err = checkPlace(final, mayReplace)
+	}
+	if err == nil {
+		err = publish(file.Name(), final, mayReplace(final))
 	}
 	if err != nil {
 		return err
 	}
 	return folder.Sync()
+}
+
+func checkPlace(path string, mayReplace func(path string) bool) error {
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file", path)
+	} else if err == nil && !mayReplace(path) {
+		return errExists(path)
+	}
+	return nil
 }
 
 // publish renames a file. A link refuses a name that has been taken meanwhile, where the file system has links.

@@ -2,8 +2,10 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"strconv"
 	"strings"
 
@@ -102,20 +104,29 @@ func logsCommand() *cobra.Command {
 	follow := cmd.Flags().BoolP("follow", "f", false, "keep printing new lines")
 	cmd.RunE = targetFlags(cmd).run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
 		function, group, _ := strings.Cut(args[0], "/")
-		return cluster.Logs(cmd.Context(), function, client.LogQuery{Group: group, Follow: *follow}, func(line client.LogLine) {
+		ctx, stop := context.WithCancel(cmd.Context())
+		defer stop()
+		var unprinted error
+		err := cluster.Logs(ctx, function, client.LogQuery{Group: group, Follow: *follow}, func(line client.LogLine) {
 			if *asJSON {
-				_ = json.NewEncoder(cmd.OutOrStdout()).Encode(line) // as with printf
+				unprinted = json.NewEncoder(cmd.OutOrStdout()).Encode(line)
 			} else {
-				printLogLine(cmd, line)
+				_, unprinted = io.WriteString(cmd.OutOrStdout(), formatLogLine(line))
+			}
+			if unprinted != nil {
+				stop()
 			}
 		})
+		return cmp.Or(unprinted, err)
 	})
 	return cmd
 }
 
-func printLogLine(cmd *cobra.Command, line client.LogLine) {
+func formatLogLine(line client.LogLine) string {
+	var lines []byte
 	for text := range strings.SplitSeq(strings.TrimSuffix(line.Text, "\n"), "\n") {
-		printf(cmd, "%s %s %s %s: %s\n", line.Time.Local().Format("15:04:05.000"), printable(line.Node),
+		lines = fmt.Appendf(lines, "%s %s %s %s: %s\n", line.Time.Local().Format("15:04:05.000"), printable(line.Node),
 			printable(line.String()), printable(line.Method), printable(strings.ReplaceAll(text, "\t", "    ")))
 	}
+	return string(lines)
 }

@@ -59,9 +59,20 @@ A removed name stays removed, even on a new machine, until "tagalong drain --und
 	cmd.ValidArgsFunction = t.completeNodes
 	cmd.RunE = t.run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
 		if *dead {
-			return cluster.RemoveDead(cmd.Context(), args[0])
+			return removeDead(cmd, cluster, args[0])
 		}
 		return drain(cmd, cluster.Remove, args[0], "holds no replica, and is removed")
 	})
 	return cmd
+}
+
+// removeDead can't insist on a spare regional, as a drain does: the groups that await the dead one need it removed.
+func removeDead(cmd *cobra.Command, cluster *operate.Cluster, node string) error {
+	if err := cluster.RemoveDead(cmd.Context(), node); err != nil {
+		return err
+	}
+	if err := cluster.CheckBirths(cmd.Context()); err != nil {
+		cmd.PrintErrf("Warning: %s is removed, but %v\n", printable(node), err)
+	}
+	return nil
 }

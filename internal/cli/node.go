@@ -43,6 +43,7 @@ func nodeFlags(cmd *cobra.Command) (*server.Config, func() error) {
 	level := new(slog.LevelVar)
 	flags.TextVar(level, "log-level", level, "the least `level` to log: debug, info, warn or error")
 	cmd.PreRun = func(cmd *cobra.Command, _ []string) {
+		detachStderr(cmd)
 		cfg.Log = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
 	}
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
@@ -81,8 +82,12 @@ A cluster's very first regional gets its folder from "tagalong found" instead.`,
 	supervised := flags.Bool(local.SupervisedFlag, false, "take orders from 'tagalong up' on standard input")
 	cobra.CheckErr(flags.MarkHidden(local.SupervisedFlag))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		cfg.BeforeRenewal = func() error {
+			flushStderr(cmd)
+			return cmd.Context().Err() // the new image wouldn't know of a signal
+		}
 		if *supervised {
-			return unlessInterrupted(cmd, local.RunSupervised(cmd.Context(), cmd.InOrStdin(), cfg.Log))
+			return unlessInterrupted(cmd, local.RunSupervised(cmd.Context(), cmd.InOrStdin(), cfg.Log, cfg.BeforeRenewal))
 		}
 		if err := check(); err != nil {
 			return err

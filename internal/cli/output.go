@@ -2,9 +2,12 @@ package cli
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"strconv"
 	"strings"
+	"sync"
 	"text/tabwriter"
 	"unicode"
 
@@ -23,7 +26,41 @@ func printJSON(cmd *cobra.Command, value any) error {
 	return out.Encode(value)
 }
 
-// printf writes to the command's output. There is nowhere to report that it can't.
+// output keeps its first failure, which fails the command when it ends. Nothing is written after one, so a list has no gaps.
+type output struct {
+	to     io.Writer
+	mu     sync.Mutex
+	failed error
+}
+
+func (o *output) Write(text []byte) (n int, _ error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.failed == nil {
+		n, o.failed = o.to.Write(text)
+	}
+	return n, o.failed
+}
+
+// addFailure adds the output's failure to a command's, unless the command has reported it.
+func (o *output) addFailure(err error) error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.failed == nil || errors.Is(err, o.failed) {
+		return err
+	}
+	return errors.Join(err, fmt.Errorf("the command ran, but its output is incomplete: %w", o.failed))
+}
+
+// printToken prints a token that can't be shown again.
+func printToken(cmd *cobra.Command, token, remedy string) error {
+	if _, err := fmt.Fprintln(cmd.OutOrStdout(), token); err != nil {
+		return fmt.Errorf("the new token is in force, but could not be printed: %w. For another, use `tagalong %s`", err, remedy)
+	}
+	return nil
+}
+
+// printf writes to the command's output, which notes a failure.
 func printf(cmd *cobra.Command, format string, args ...any) {
 	_, _ = fmt.Fprintf(cmd.OutOrStdout(), format, args...)
 }

@@ -30,11 +30,15 @@ func Main() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)
-	if err := newRoot().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "tagalong:", err)
-		return 1
+	root, out := newRoot(), &output{to: os.Stdout}
+	root.SetOut(out)
+	err, code := root.ExecuteContext(ctx), 0
+	if err = out.addFailure(err); err != nil {
+		root.PrintErrln("tagalong:", err)
+		code = 1
 	}
-	return 0
+	flushStderr(root)
+	return code
 }
 
 func newRoot() *cobra.Command {

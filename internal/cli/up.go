@@ -107,6 +107,7 @@ With --machines it starts only this machine's share. Run it on each machine with
 		} else if *listen != "" {
 			return usageError(cmd, fmt.Errorf("--listen goes with --machines"))
 		}
+		detachStderr(cmd)
 		supervisor, err := startCluster(cmd, opts)
 		if err != nil {
 			return unlessInterrupted(cmd, err)

@@ -3,9 +3,12 @@ package local
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
+	"strings"
 	"time"
 
 	"tagalong/internal/member"
@@ -15,6 +18,9 @@ import (
 
 // SupervisedFlag is the flag of `tagalong node` that must lead to RunSupervised.
 const SupervisedFlag = "supervised"
+
+// launchVariable keeps a node's Launch while it renews its process, since standard input gives it only once.
+const launchVariable = "TAGALONG_LAUNCH"
 
 // Launch is what a supervisor tells a node, as JSON on its standard input.
 type Launch struct {
@@ -45,9 +51,14 @@ func (l Launch) config() server.Config {
 }
 
 // RunSupervised runs the node that stdin describes, until ctx ends or the supervisor's end closes stdin.
-func RunSupervised(ctx context.Context, stdin io.Reader, log *slog.Logger) error {
+// For beforeRenewal, see server.Config.
+func RunSupervised(ctx context.Context, stdin io.Reader, log *slog.Logger, beforeRenewal func() error) error {
+	orders := stdin
+	if kept, renewed := os.LookupEnv(launchVariable); renewed {
+		orders = strings.NewReader(kept)
+	}
 	var launch Launch
-	if err := json.NewDecoder(stdin).Decode(&launch); err != nil {
+	if err := json.NewDecoder(orders).Decode(&launch); err != nil {
 		return fmt.Errorf("read the supervisor's orders: %w", err)
 	}
 	ctx, stop := context.WithCancel(ctx)
@@ -58,5 +69,9 @@ func RunSupervised(ctx context.Context, stdin io.Reader, log *slog.Logger) error
 	}()
 	cfg := launch.config()
 	cfg.Log = log
+	cfg.BeforeRenewal = func() error {
+		kept, err := json.Marshal(launch)
+		return errors.Join(err, os.Setenv(launchVariable, string(kept)), beforeRenewal())
+	}
 	return server.Run(ctx, cfg)
 }

@@ -4,13 +4,15 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"tagalong/client"
+	"tagalong/internal/member"
 	"tagalong/samples"
 )
 
-// awaitCalls waits until a call would work at each of this machine's nodes, without making one.
+// awaitCalls waits until a call would work at each of this machine's nodes that is still a member, without making one.
 func (s *Supervisor) awaitCalls(ctx context.Context) error {
 	slow := time.AfterFunc(30*time.Second, func() {
 		s.opts.Log.Warn("the nodes are not ready yet; they need a majority of the regionals, and a new cluster on several machines needs --found", "logs", s.dir.path(logsDir))
@@ -19,18 +21,46 @@ func (s *Supervisor) awaitCalls(ctx context.Context) error {
 	// The first node to fail ends the wait of all.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	var removed sync.Map
+	go s.findRemoved(ctx, &removed)
 	_ = s.onAll(func(n *node) error {
 		admin := client.NewAdmin(n.url(), client.Config{Token: s.token()})
 		defer admin.Close()
 		n.mu.Lock()
 		p := n.process
 		n.mu.Unlock()
-		if err := n.await(ctx, p, func(ctx context.Context) error { return TakesCalls(ctx, admin) }); err != nil {
+		err := n.await(ctx, p, func(ctx context.Context) error {
+			if _, gone := removed.Load(n.name()); gone {
+				return nil
+			}
+			return TakesCalls(ctx, admin)
+		})
+		if err != nil {
 			cancel(err)
 		}
 		return nil
 	})
 	return context.Cause(ctx)
+}
+
+// findRemoved notes the names of the nodes that are no members any more. A revoked one runs, but will never take a call.
+func (s *Supervisor) findRemoved(ctx context.Context, removed *sync.Map) {
+	regionals := s.regionals()
+	for i := 0; ; i++ {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(time.Second):
+		}
+		admin := client.NewAdmin(regionals[i%len(regionals)].URL, client.Config{Token: s.token()})
+		members, _ := admin.Members(ctx) // the next regional may know
+		admin.Close()
+		for _, m := range members {
+			if m.Standing == member.Removed {
+				removed.Store(m.Name, nil)
+			}
+		}
+	}
 }
 
 // TakesCalls is nil if a call to any sample would work at a node.

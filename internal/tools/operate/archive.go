@@ -173,6 +173,16 @@ func IsBackup(r io.Reader) bool {
 		return false
 	}
 	defer plain.Close()
-	first, err := tar.NewReader(plain).Next()
-	return err == nil && first.Name == manifestEntry
+	entries := tar.NewReader(plain)
+	first, err := entries.Next()
+	var m struct {
+		Format int `json:"tagalong_backup"`
+	}
+	return err == nil && first.Name == manifestEntry && json.NewDecoder(entries).Decode(&m) == nil && m.Format > 0
+}
+
+// IsPartialBackup reports whether a file is a backup that says it lacks some groups.
+func IsPartialBackup(r io.Reader) bool {
+	c, err := readArchive(r, func(*contents, int, call.Group, []byte) error { return nil })
+	return err == nil && len(c.summary.Failed) > 0
 }
