@@ -146,3 +146,4 @@ Left alone: the 28 allocations, since all of `mallocgc` is under 4% and no site 
 Making huge pages a piece at a time didn't shorten a test loop's worst turn: 4 to 8 ms, against 2 to 5 for 256 MB at once.
 
 The budget of reads went from 2.1 to 2.8 a call when the index of ends became exact ([why](deleted-keys-pass-group-limit.md)). A call takes 2.6.
+It went on to 6.9 when followers began to check each update against its checksum ([why](wrong-checksum-reaches-every-replica.md)). A call takes 5.8.

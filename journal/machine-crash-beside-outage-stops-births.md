@@ -19,3 +19,5 @@ A has the same disk in both, and B has heard the same: nothing from either for a
 We looked again at having A *renounce* O while it is out, and tell B. That only moves the stop: in run 1, A and O would have to refuse, though both are sound and neither has restarted. Outages that overlap are far more common than crashes of machines.
 
 The same runs, with two disks in A's place, stop five voters of which one is out and two have crashed. They also cover a folder that is copied to another machine, where it has no watermark.
+
+**Test.** `TestAMachineCrashBesideAnOutageStopsNoGroup`, which is expected to fail.

@@ -9,7 +9,7 @@ import (
 )
 
 func (r *Replica) report(to address, v verdict) report {
-	return report{to, v, r.Promised, r.Header.Stamp, r.Header.Base, false}
+	return report{to, v, r.Promised, r.Header.Stamp, r.Header.Base, false, false}
 }
 
 func (t *Table) onUpdate(from frames.Sender, u *update) {
@@ -22,7 +22,8 @@ func (t *Table) onUpdate(from frames.Sender, u *update) {
 		t.Links.Send(from.ID, &ack{report{address: u.address, Verdict: unknown}, u.Ask})
 		return
 	}
-	if !r.mayAccept(u) {
+	may, sure := r.mayAccept(u)
+	if !may {
 		return
 	}
 	r.follows = true
@@ -34,16 +35,16 @@ func (t *Table) onUpdate(from frames.Sender, u *update) {
 	if r.unsaved {
 		t.Guard.Witness(from)
 	}
-	if v == holds {
+	if sure && v == holds {
 		r.confirm()
 	}
-	if len(u.PendingCalls) > 0 && v == holds && r.Header.Stamp.Ballot == u.Ballot {
+	if len(u.PendingCalls) > 0 && sure && v == holds && r.Header.Stamp.Ballot == u.Ballot {
 		r.vote(u)
 	}
 	// The report waits for the disk even if this update changed nothing: an earlier one may not be synced yet.
 	reply := t.newAck()
 	reply.ack, reply.to, reply.lazy = ack{r.report(u.address, v), u.Ask}, from.ID, u.Lazy
-	reply.Excusing = r.excusing()
+	reply.Excusing, reply.Wary = r.excusing(), !sure
 	written := mutant.Zero("ack before sync", r.dirty)
 	if mutant.On("report an unsynced stamp") && !r.unsaved {
 		written = 0
@@ -81,6 +82,9 @@ func (r *Replica) accept(from frames.Sender, u *update) verdict {
 	r.assert(soundKeys, r.Sound())
 	r.unshareHeader()
 	v, applied, advanced := r.take(r.table.Store, u)
+	if v == garbled && u.Piece == nil {
+		r.table.Log.Error("an update doesn't add up to its checksum, so it is refused", "group", string(r.Group), "from", r.table.Links.Name(from.ID))
+	}
 	if v == tookPiece {
 		r.tellLastSteps(from, u)
 	}

@@ -23,6 +23,7 @@ type checks struct {
 	// The patrol checks the replicas that nobody uses, or one might be found damaged only once a second disk was lost.
 	patrolling bool
 	patrolAt   state.Group
+	rounds     rounds
 }
 
 type check struct {
@@ -33,6 +34,7 @@ type check struct {
 
 func (t *Table) openChecks() {
 	t.checkCensus()
+	t.checks.rounds.at = t.Now() + roundEvery
 	t.checks.patrolling = t.Store.Seats > 0 && !mutant.On("idle replica isn't checked")
 	frames.Handle(t.Links.Inbox, t.onInquiry)
 	frames.Handle(t.Links.Inbox, t.onFinding)
@@ -132,6 +134,7 @@ func (t *Table) tickChecks() {
 	if t.checks.patrolling && len(t.checks.running) == 0 {
 		t.patrol()
 	}
+	t.tickRounds()
 }
 
 // patrol loads only the replicas that it can't pass at a glance, so as to push no others out of memory.

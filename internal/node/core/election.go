@@ -59,7 +59,7 @@ func (r *Replica) stand() bool {
 	t := r.table
 	if r.Changing() || r.Owns() || !r.Header.Exists() || !r.QuorumInReach() ||
 		r.heard != nil && r.Header.Config.Number < r.heard.leftOutOf || t.Now() < r.deferred().until && t.Health.Up(r.deferred().to) ||
-		!r.vouched() {
+		!r.mayVote() {
 		return false
 	}
 	// A seat that is fenced off can't win, but the answers may show it whom to pass the group to.
@@ -98,13 +98,14 @@ func (t *Table) onPrepare(from frames.Sender, p *prepare) {
 		t.Links.Send(from.ID, &promise{report: report{address: p.address, Verdict: unknown}})
 		return
 	}
-	vouched := r.vouched() && r.vouchedFor(&p.Config, p.Born)
+	sure := r.vouched() && r.vouchedFor(&p.Config, p.Born)
+	may := sure || r.mayBeWary(&p.Config, p.Born)
 	first, known := r.fence(&p.Config)
 	if known && p.Config.Number < first {
 		t.Links.Send(from.ID, &promise{report: report{address: p.address, Verdict: unknown}})
 		return
 	}
-	if !vouched || !known || mutant.On("ignore a candidate outside the config") && !slices.Contains(state.Nodes(r.Header.Config.Voters()), from.ID) {
+	if !may || !known || mutant.On("ignore a candidate outside the config") && !slices.Contains(state.Nodes(r.Header.Config.Voters()), from.ID) {
 		return
 	}
 	voter := r.elector()
@@ -116,12 +117,13 @@ func (t *Table) onPrepare(from frames.Sender, p *prepare) {
 		if r.campaign != nil && r.campaign.ballot.Less(p.Ballot) {
 			r.deferTo(from.ID)
 		}
-		if r.promise(voter.Promised); p.First != nil {
+		if r.promise(voter.Promised); p.First != nil && sure {
 			r.holdBid(from, p)
 			return
 		}
 	}
 	reply := &promise{report: r.report(p.address, v)}
+	reply.Wary = !sure
 	t.Await(mutant.Zero("promise before sync", r.dirty), func() { t.Links.Send(from.ID, reply) })
 }
 

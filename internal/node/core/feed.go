@@ -164,15 +164,17 @@ func (t *Table) onAck(from frames.Sender, a *ack) {
 		a.Ask = k.asked
 	}
 	news := k.Step(l.ballot, paxos.Ack{Stamp: a.Stamp, Ask: a.Ask})
-	if news.Holds {
+	if news.Holds || k.wary && !a.Wary {
 		t.Guard.Witness(from)
 	}
+	k.wary = a.Wary
 	if news.Holds && k.provisional {
 		r.confirmWin()
 	}
 	if news.Answers {
 		t.timeAnswer(k)
-		k.askedAt, k.resends, k.run, k.heldBase, k.excusing = t.Now(), 0, from.Run, a.Base, a.Excusing
+		k.askedAt, k.resends, k.run, k.heldBase = t.Now(), 0, from.Run, a.Base
+		k.excusing = a.Excusing
 		if k.owes() && k.lazy {
 			k.askedAt += lazyAllowance
 		}
@@ -206,6 +208,9 @@ func (r *Replica) follow(k *link, a *ack) {
 				k.rewound = a.Ask - 1
 			}
 		}
+	case a.Verdict == garbled && a.Ask > k.rewound: // this seat is sound, so its tail or that one is not
+		k.rewind(a.Base)
+		r.startTransfer(k)
 	case a.Verdict == mismatch && a.Ask > k.rewound:
 		k.rewind(a.Base)
 	default:
@@ -252,7 +257,7 @@ func (r *Replica) resend() {
 	needed, late := r.needsAnswers(), false
 	for _, k := range l.links {
 		switch {
-		case !k.awaited():
+		case !k.awaited(needed):
 		case !t.Live(k.seat) || k.resends >= maxResends && (!needed || k.isCopy()):
 			late = late || needed && k.owes() // so another is asked in its place
 			k.base, k.sentSeq, k.asked, k.transfer = k.heldBase, 0, k.Answered, nil
@@ -269,7 +274,7 @@ func (r *Replica) resend() {
 	}
 	w := l.awaited()
 	keptWaiting := w != nil && now-w.since > max(turn.Tick/2, t.Health.Slack())
-	if (late || keptWaiting) && r.vouched() {
+	if (late || keptWaiting) && r.mayVote() {
 		r.feed(true)
 		r.feedCopies()
 		r.count()

@@ -88,7 +88,7 @@ func (r *Replica) hedge(before time.Duration) (waits bool) {
 			t.hedges.slow[k.seat.Node], late = t.Now()+overdueFor, true
 		}
 	}
-	if late && l.synced != nil && r.vouched() {
+	if late && l.synced != nil && r.mayVote() {
 		all := t.Now()-w.since > lateAfter
 		r.feed(all)
 		return !all

@@ -293,7 +293,7 @@ func (r *Replica) flushLead() {
 	if l.synced == nil {
 		return // the pending calls leave with the ballot's first update
 	}
-	if r.vouched() {
+	if r.mayVote() {
 		r.feed(false)
 		r.count()
 	}
@@ -319,6 +319,8 @@ func (r *Replica) count() {
 	}
 	l.confirmed = max(l.confirmed, config.Agreed(func(seat state.SeatID) uint64 {
 		switch {
+		case !r.counts(seat):
+			return 0
 		case seat != r.ID:
 			return l.link(seat).Answered
 		case len(config.Seats) == 1:

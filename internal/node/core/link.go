@@ -27,7 +27,7 @@ type link struct {
 	lazy           bool // its last update
 	provisional    bool // it was sent a bid that no voter is yet known to hold
 	patched        bool
-	excusing       bool // as of its last answer
+	excusing, wary bool // as of its last answer
 	gone, skipped  bool // for good; while its node was down
 
 	transfer *transfer

@@ -95,6 +95,7 @@ type report struct {
 	Promised    state.Ballot
 	Stamp, Base state.Stamp
 	Excusing    bool // the seat votes without some voter's word
+	Wary        bool // see wary.go
 }
 
 func (r *report) Code(c *wire.Coder) {
@@ -102,7 +103,7 @@ func (r *report) Code(c *wire.Coder) {
 	wire.Uint(c, &r.Verdict)
 	// The usual answer names one ballot four times.
 	usual := r.Promised == r.Ballot && r.Stamp.Ballot == r.Ballot && r.Base == r.Stamp
-	if wire.Flags(c, &usual, &r.Excusing); usual {
+	if wire.Flags(c, &usual, &r.Excusing, &r.Wary); usual {
 		wire.Uint(c, &r.Stamp.Seq)
 		r.Promised, r.Stamp.Ballot = r.Ballot, r.Ballot
 		r.Base = r.Stamp

@@ -61,12 +61,28 @@ func (m *Mirror) take(store *state.Store, u *update) (v verdict, applied []step,
 		}
 		applied = u.Steps[first:]
 	}
+	trusts := u.Seat.Serial == copySerial || mutant.On("follower takes the owner's checksum on trust") || mutant.On("delta ignores the ballot")
+	if !trusts && !m.addsUp(store, applied, &u.Header) {
+		return garbled, nil, false
+	}
 	for i := range applied {
 		store.ApplyBatch(m.Slot, applied[i].Changes)
 	}
 	m.adopt(&u.Header)
 	m.abandon(store)
 	return holds, applied, true
+}
+
+// addsUp keeps a fault in an owner's memory from reaching a quorum, where no replica would be left to repair it from.
+func (m *Mirror) addsUp(store *state.Store, steps []step, h *state.Header) bool {
+	reckon := func(thorough bool) bool {
+		sum := store.Reckon(m.Slot, m.Header.Checksum, thorough)
+		for i := range steps {
+			sum.Apply(steps[i].Changes)
+		}
+		return sum.Matches(h, false)
+	}
+	return reckon(false) || reckon(true)
 }
 
 func (m *Mirror) takePiece(store *state.Store, u *update) verdict {

@@ -16,14 +16,14 @@ const changeTimeout = 3 * time.Second
 // change is a move or a repair: enlist seats, let them catch up, commit a joint config, then the new one, and hand off.
 // Calls go on throughout.
 type change struct {
-	nodes       []member.ID
-	seats       []state.SeatID // zero until the node has answered
-	under       uint64         // the config number that they were enlisted under
-	reason      string
-	urgent      bool
-	amongVoters bool   // the seats stay the same
-	wary        bool   // a voter is out, so the others must first show that they can vote
-	since       uint64 // an ask: only answers to later ones count
+	nodes        []member.ID
+	seats        []state.SeatID // zero until the node has answered
+	under        uint64         // the config number that they were enlisted under
+	reason       string
+	urgent       bool
+	amongVoters  bool   // the seats stay the same
+	besideOutage bool   // a voter is out, so the others must first show that they can vote
+	since        uint64 // an ask: only answers to later ones count
 
 	snapshot wholeSnapshot
 
@@ -49,7 +49,7 @@ func (r *Replica) Reseat(nodes []member.ID, reason string, urgent bool, done fun
 			c.seats[i] = r.seatOn(node)
 		}
 	}
-	c.wary = !c.amongVoters && slices.ContainsFunc(config.Seats, t.absent)
+	c.besideOutage = !c.amongVoters && slices.ContainsFunc(witnesses(&r.Header).Seats, t.absent)
 	c.since, c.progressAt = t.ask(), t.Now()
 	r.lead.change = c
 	t.changes++
@@ -142,7 +142,7 @@ func (r *Replica) nudgeChange() {
 // and an idle group makes none. A handoff among voters waits only for the next owner. The change may be nil.
 func (c *change) mustAsk(k *link) bool {
 	return c != nil && k.asked <= max(c.since, k.rewound) &&
-		(k.seat.Node == c.nodes[0] || c.wary || !c.amongVoters && slices.Contains(c.nodes, k.seat.Node))
+		(k.seat.Node == c.nodes[0] || c.besideOutage || !c.amongVoters && slices.Contains(c.nodes, k.seat.Node))
 }
 
 // Settle carries on a change of seats that an earlier owner began.
@@ -151,8 +151,8 @@ func (r *Replica) Settle() { r.ReadLazily(Committed, func(bool) { r.advanceChang
 // caughtUp reports whether a seat is following the owner's writes.
 func (r *Replica) caughtUp(seat state.SeatID) bool {
 	k := r.lead.link(seat)
-	following := k.transfer == nil && k.Match > 0 && k.Answered > max(r.lead.change.since, k.rewound)
-	return seat == r.ID || following && r.table.Live(seat)
+	following := k.transfer == nil && !k.wary && k.Match > 0 && k.Answered > max(r.lead.change.since, k.rewound)
+	return seat == r.ID && r.vouched() || following && r.table.Live(seat)
 }
 
 // advanceChange takes the next step of a change of seats, if the last one has committed.
@@ -180,8 +180,8 @@ func (r *Replica) advanceChange() {
 		r.advanceHandoff()
 	case c.under != config.Number:
 		r.endChange(l)
-	case !r.caughtUp(c.seats[0]) || !(&state.Config{Seats: c.seats}).Quorum(r.caughtUp) || c.wary && !config.Quorum(r.caughtUp):
-	case c.wary && r.strands(c.seats):
+	case !r.caughtUp(c.seats[0]) || !(&state.Config{Seats: c.seats}).Quorum(r.caughtUp) || c.besideOutage && !config.Quorum(r.caughtUp):
+	case c.besideOutage && r.strands(c.seats):
 		r.endChange(l)
 	default:
 		r.setConfig(config.Seats, c.seats)

@@ -39,11 +39,12 @@ func (r *Replica) waits() bool {
 	if l.handed || l.change != nil || len(l.waiters) > 0 || l.synced == nil {
 		return true
 	}
+	needed := r.needsAnswers()
 	return slices.ContainsFunc(l.links, func(k *link) bool {
 		if k.isCopy() {
 			return r.table.Health.Up(k.seat.Node) && (k.feedAt != 0 || k.transfer != nil)
 		}
-		return k.provisional || k.awaited() && (k.owes() || r.table.Live(k.seat))
+		return k.provisional || k.awaited(needed) && (k.owes() || r.table.Live(k.seat))
 	})
 }
 
@@ -54,8 +55,8 @@ func (r *Replica) needsAnswers() bool {
 }
 
 // awaited reports whether a link is to be asked again if it stays silent.
-func (k *link) awaited() bool {
-	return !k.gone && (k.transfer != nil || !k.isCopy() && k.owes())
+func (k *link) awaited(needed bool) bool {
+	return !k.gone && (k.transfer != nil || !k.isCopy() && (k.owes() || needed && k.wary))
 }
 
 // calm reports whether no call, election, move or snapshot is under way.

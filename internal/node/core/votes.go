@@ -24,19 +24,26 @@ func (r *Replica) elector() paxos.Voter {
 
 // outcome tallies the seat's campaign.
 func (r *Replica) outcome() paxos.Outcome {
-	c := paxos.Candidate{Voter: r.elector(), Seat: r.ID}
-	return c.Tally(&r.Header.Config, func(seat state.SeatID) (paxos.Promise, bool) {
-		if a, answered := r.campaign.answer(seat); answered {
+	c, all := paxos.Candidate{Voter: r.elector(), Seat: r.ID}, r.allPromised()
+	outcome := c.Tally(&r.Header.Config, func(seat state.SeatID) (paxos.Promise, bool) {
+		if a, answered := r.campaign.answer(seat); answered && (all || !a.Wary || a.Verdict != holds) {
 			return paxos.Promise{Verdict: a.Verdict, Stamp: a.Stamp}, true
 		}
 		return paxos.Promise{}, false
 	}, r.table.Live)
+	if outcome == paxos.Won && !all && !r.vouched() {
+		return paxos.Undecided
+	}
+	return outcome
 }
 
 // held is the highest Seq of the owner's ballot that a quorum holds.
 func (r *Replica) held(config *state.Config) uint64 {
 	return config.Agreed(func(seat state.SeatID) uint64 {
-		if seat == r.ID {
+		switch {
+		case !r.counts(seat):
+			return 0
+		case seat == r.ID:
 			return r.lead.synced.Stamp.Seq
 		}
 		return r.lead.link(seat).Match

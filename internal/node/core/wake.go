@@ -18,8 +18,12 @@ func (s *Seat) Unsettled() bool {
 	return !s.Header.Settled() || !s.Header.Config.Has(s.ID) || s.Header.Config.Number < s.MintedUnder || s.Header.Deleted
 }
 
-// Unsettled is also true of a seat that has a floor to reach.
-func (r *Replica) Unsettled() bool { return r.Seat.Unsettled() || r.table.floors.of[r.Group] != nil }
+// Unsettled is also true of a seat that has a floor to reach, or has been born but holds no write: that birth may have come after the group left.
+func (r *Replica) Unsettled() bool {
+	return r.Seat.Unsettled() || r.floored() || r.Header.Stamp.Seq == 0 && !mutant.On("empty birth seat sleeps")
+}
+
+func (r *Replica) floored() bool { return r.table.floors.of[r.Group] != nil }
 
 // wanted is when the seat should next be woken, or zero.
 func (r *Replica) wanted(now int64) int64 {

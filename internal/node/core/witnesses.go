@@ -116,18 +116,20 @@ func (t *Table) silent(seat state.SeatID) bool {
 	return !t.Health.Up(seat.Node) && !t.Guard.Meet(seat.Node, seat.Incarnation)
 }
 
-// mayAccept reports whether the seat may vote on an owner's update.
-func (r *Replica) mayAccept(u *update) bool {
+// mayAccept reports whether the seat may vote on an owner's update, and whether it need not be wary.
+func (r *Replica) mayAccept(u *update) (may, sure bool) {
 	own, shown := &r.Header, &u.Header
-	switch {
-	case u.Bare:
-		return r.vouched() && r.mayJoin(witnesses(own))
-	// A settled config holds all that earlier voters could testify to, and one of them may be gone for good.
-	case shown.Settled() && shown.Config.Number >= own.Config.Number && !mutant.On("former voter's word is awaited"):
-		return r.vouchedFor(&shown.Config, shown.Born) && r.Sound() && r.mayJoin(&shown.Config)
+	if u.Bare {
+		shown = own
 	}
 	named := witnesses(shown)
-	return r.vouched() && r.vouchedFor(named, shown.Born) && r.mayJoin(named)
+	// A settled config holds all that earlier voters could testify to, and one of them may be gone for good.
+	if shown.Settled() && shown.Config.Number >= own.Config.Number {
+		sure = r.vouchedFor(named, shown.Born) && r.Sound()
+	} else {
+		sure = r.vouched() && r.vouchedFor(named, shown.Born)
+	}
+	return (sure || r.mayBeWary(named, shown.Born)) && r.mayJoin(named), sure
 }
 
 // standAside is for a seat that is damaged, or can't vote for lack of an absent node's word. Calls would keep coming to it, though the others may be a quorum.
@@ -135,7 +137,7 @@ func (r *Replica) standAside() {
 	t, config := r.table, &r.Header.Config
 	able := func(seat state.SeatID) bool { return seat != r.ID && t.Live(seat) }
 	awaited := func(seat state.SeatID) bool { return t.silent(seat) || !r.confirmed() && t.absent(seat) }
-	mute := slices.ContainsFunc(witnesses(&r.Header).Voters(), awaited) && !r.vouched() && !mutant.On("seat that can't vote holds on")
+	mute := slices.ContainsFunc(witnesses(&r.Header).Voters(), awaited) && !r.mayVote() && !mutant.On("seat that can't vote holds on")
 	if (mute || r.damaged()) && r.Header.Exists() && !r.Changing() && !r.Owns() && t.Now() >= r.deferred().until && config.Quorum(able) {
 		r.passToAny(config.Voters())
 	}

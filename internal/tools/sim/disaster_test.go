@@ -112,8 +112,8 @@ func (d *disaster) serveAllThatCan() (stopped int) {
 	for _, g := range d.groups {
 		header := d.header(g)
 		config := &header.Config
-		// A restarted seat needs the word of every voter, and of any that an unfinished move has dropped.
-		witnesses := append(state.Nodes(config.Voters()), header.Former...)
+		// A restarted seat needs the word of every voter.
+		witnesses := state.Nodes(config.Voters())
 		doubtful := slices.ContainsFunc(d.destroyed, func(m *machine) bool { return slices.Contains(witnesses, member.IDOf(m.Name)) })
 		voters := d.quorum(config, func(m *machine) bool { return m.process != nil && (!doubtful || !slices.Contains(d.restarted, m)) })
 		if c := d.stranger(); voters != nil {

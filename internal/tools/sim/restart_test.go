@@ -291,7 +291,7 @@ var _ = tell(
 		lift()
 		s.isolate(s.b)
 		s.mustWriteAt(s.owner, failOverWithin)
-	}, []string{"former voter's word is awaited"}},
+	}, nil},
 
 	story{"three voters restart at random, and one goes back", strict, func(s *stage) { s.shuffleRestarts(s.owner, s.a, s.b) }, nil},
 	story{"five voters restart at random, and one goes back", strict, func(s *stage) { s.shuffleRestarts(s.owner, s.a, s.d, s.c, s.b) }, nil},

@@ -11,6 +11,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node"
 	"tagalong/internal/node/directory"
+	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/placement"
 	"tagalong/internal/node/state"
 	"tagalong/internal/tools/city"
@@ -220,11 +221,12 @@ func TestRepairFindsUnbornGroupsWhoeverOwnsTheirShard(t *testing.T) {
 			s.leaveUnborn(entry)
 			unborn = append(unborn, s.g)
 		}
-		for _, m := range s.machines[:3] {
-			// The owner of a group that stays short keeps its node's repair going, while the shards go home.
-			s.after(4*time.Second, s.drop(entry, anyone, wire.Enlist))
-			s.loseInTurn(m)
-		}
+		// A group on every node, whose owner is slow to repair it, keeps their repairs going while the shards go home.
+		s.g = s.groups[0]
+		partner := s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m.disk.seatOf(s.g.Group) != nil })]
+		s.settleOn(entry, s.byName["e2"], s.machines[0], s.machines[1], s.machines[2])
+		s.after(8*time.Second, s.drop(entry, anyone, wire.Enlist))
+		s.loseInTurn(partner)
 		s.loseInTurn(s.byName["e2"])
 		for _, s.g = range unborn {
 			s.mustWriteAt(entry, progressWithin)
@@ -269,3 +271,27 @@ func TestABirthAtAnotherLevelNamesNoLostDisk(t *testing.T) {
 		s.demand("create", func(at *node.Node, done func(*call.Error)) { at.Create(name, call.Bounded, done) })
 	})
 }
+
+var _ = tell(story{"a birth reaches a first seat long after the group has left it, and the news of that was lost", strict, func(s *stage) {
+	s.settleOn(s.b, s.byName["r1"], s.byName["r2"])
+	s.leaveUnborn(s.c)
+	s.pass(time.Second)
+	// The entry's second choice is the first seat that nothing else ever reaches.
+	late := s.d
+	deaf := s.drop(anyone, late, wire.Update, wire.Prepare, wire.Enlist, wire.Release)
+	lift := s.drop(s.owner, s.c, wire.Call)
+	deliver := s.delay(s.owner, late, wire.Call, func() { s.begin(s.owner, s.dump()) })
+	silence := s.drop(s.owner, late) // or it would take the call for a repeat
+	lift()
+	s.mustWriteAt(s.c, progressWithin)
+	s.moveOff(s.c, s.b, s.byName["r1"], s.byName["r2"])
+	s.pass(2 * time.Second)
+	for _, m := range s.machines { // as if it had come while the node held another seat of the group
+		m.disk.DeleteRange(keyspace.Release.Start(), keyspace.Release.End())
+	}
+	silence()
+	deliver()
+	deaf()
+	s.pass(time.Second)
+	s.await(progressWithin, func() string { return s.needlessSeat(s.g, []string{s.b.Name, "r1", "r2"}) })
+}, []string{"empty birth seat sleeps"}})

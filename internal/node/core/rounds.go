@@ -1,0 +1,71 @@
+package core
+
+import (
+	"time"
+
+	"tagalong/internal/env"
+	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
+	"tagalong/internal/wire"
+)
+
+// A disk finds out that it has rotted only when it is read, so a group that nobody uses could lose one replica after another unseen.
+// Each node therefore reads all its replicas again and again, slowly and beside its turns.
+
+const (
+	roundEvery   = 12 * time.Hour // from the end of one to the start of the next
+	slicePause   = time.Second
+	seatsInSlice = 128
+	bytesInSlice = 2 << 20 // though a replica is always read whole
+)
+
+type rounds struct {
+	at      time.Duration
+	next    state.Group
+	reading bool
+}
+
+func (t *Table) tickRounds() {
+	o := &t.checks.rounds
+	if o.reading || t.Now() < o.at || mutant.On("replica is checked only once in a run") {
+		return
+	}
+	o.reading = true
+	from, next, suspects := o.next, state.Group(""), []state.Group(nil)
+	t.ReadAside(func(disk env.Reader) { suspects, next = checkSlice(disk, from) }, func() {
+		for _, group := range suspects {
+			if r := t.Get(group); r != nil { // it may only have been read in the middle of a turn
+				r.check()
+			}
+		}
+		if *o = (rounds{at: t.Now() + slicePause, next: next}); next == "" {
+			o.at = t.Now() + roundEvery
+		}
+	})
+}
+
+func checkSlice(disk env.Reader, from state.Group) (suspects []state.Group, next state.Group) {
+	var groups []state.Group
+	var seats []*Seat
+	var bytes int64
+	disk.Scan(keyspace.Seat.Key(string(from)), keyspace.Seat.End(), func(key, value []byte) bool {
+		group, seat := state.Group(key[1:]), new(Seat)
+		if len(groups) == seatsInSlice || bytes >= bytesInSlice {
+			next = group
+			return false
+		}
+		if wire.Decode(value, seat) != nil {
+			suspects = append(suspects, group)
+		} else {
+			groups, seats, bytes = append(groups, group), append(seats, seat), bytes+seat.Header.SnapshotBytes()
+		}
+		return true
+	})
+	for i, seat := range seats {
+		if state.Sum(seat.Slot.In(disk)) != seat.Header.Checksum {
+			suspects = append(suspects, groups[i])
+		}
+	}
+	return suspects, next
+}
