@@ -25,18 +25,13 @@ func (s *Server) deploy(x *exchange) *call.Error {
 	if strings.HasPrefix(name, "$") {
 		return call.Errorf(call.BadRequest, `a function's name can't start with "$"`)
 	}
+	var version uint64
+	if err := x.query("version", &version); err != nil {
+		return err
+	}
 	module, err := x.body("module", maxModuleBytes)
 	if err != nil {
 		return err
-	}
-	var version uint64
-	if x.barrier() != 0 { // so that however late it reaches the root, it can't undo a deploy that follows its step
-		if version, err = Look(x.Context(), s, func(n service.Node) uint64 { return nextVersion(n.Functions(), name) }); err == nil {
-			err = s.readRoot(x)
-		}
-		if err != nil {
-			return err
-		}
 	}
 	return x.send(s.cfg.Host.Deploy(x.Context(), name, version, module, x.URL.Query().Get("export")))
 }

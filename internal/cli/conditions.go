@@ -30,7 +30,7 @@ func conditionsCommand() *cobra.Command {
 		var now client.Conditions
 		request, send := func(a *client.Admin) (client.Conditions, error) { return a.Conditions(cmd.Context()) }, cluster.Do
 		if change != (client.ConditionsChange{}) {
-			request, send = func(a *client.Admin) (client.Conditions, error) { return a.ChangeConditions(cmd.Context(), change) }, cluster.Change
+			request, send = func(a *client.Admin) (client.Conditions, error) { return a.ChangeConditions(cmd.Context(), change) }, cluster.ChangeOnce // a repeat's first attempt could undo a later change
 		}
 		err := send(cmd.Context(), func(a *client.Admin) (err error) {
 			now, err = request(a)

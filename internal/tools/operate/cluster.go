@@ -3,6 +3,7 @@
 package operate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -140,11 +141,19 @@ func (c *Cluster) Functions(ctx context.Context) ([]client.Deployment, error) {
 }
 
 // Deploy makes a module's export a function's current version. Deploying the current code changes nothing.
+// Each attempt names the version that it is to become, so one that was given up can't undo a later deploy.
 func (c *Cluster) Deploy(ctx context.Context, name string, module []byte, export string) (deployed client.Deployment, err error) {
-	err = c.Change(ctx, func(a *client.Admin) error {
-		deployed, err = a.Deploy(ctx, name, module, export)
-		return err
-	})
+	for tried := uint64(0); tried == 0 || client.CodeOf(err) == client.Conflict && !errors.Is(err, ErrUnknownOutcome); {
+		all, unread := c.Functions(ctx)
+		next := uint64(len(versionsOf(all, name))) + 1
+		if unread != nil || next == tried { // or the conflict was with a rival's deploy
+			return deployed, cmp.Or(err, unread)
+		}
+		tried, err = next, c.Change(ctx, func(a *client.Admin) error {
+			deployed, err = a.DeployVersion(ctx, name, next, module, export)
+			return err
+		})
+	}
 	return deployed, err
 }
 

@@ -2,6 +2,7 @@ package operate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -41,7 +42,7 @@ func (r *restore) restoreCatalog(ctx context.Context, deploys []client.Deploymen
 			continue
 		}
 		if _, err := r.Deploy(ctx, d.Name, r.backup.modules[d.Code.Module], d.Code.Export); err != nil {
-			if err = fmt.Errorf("deploy version %d of %s: %w", d.Version, d.Name, err); client.CodeOf(err) != client.Conflict || maybeApplied(err) {
+			if err = fmt.Errorf("deploy version %d of %s: %w", d.Version, d.Name, err); client.CodeOf(err) != client.Conflict || errors.Is(err, ErrUnknownOutcome) {
 				return err
 			}
 			r.undeployed[d.Name] = err
