@@ -64,7 +64,7 @@ Stolen time was level throughout, so the hosts don't explain the fall. Profiles 
 - **The commute.** Travellers gather at the centres, on machines that were balanced for the mean of the whole run.
 - **The generators.** Each keeps the players that began at its machine, so ever more calls cross a tunnel before they reach their entry.
 
-There were 421,000 verdicts for 1,766 outages, and one takeover stalled a group for 28.7 s. We have not traced that stall.
+There were 421,000 verdicts for 1,766 outages, and one takeover was reported to have stalled a group for 28.7 s. [That was most likely its node's own pause](takeover-stall-counts-own-pause.md).
 
 ## Smaller things tried
 

@@ -1,8 +1,6 @@
 package groups
 
 import (
-	"time"
-
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node/core"
@@ -19,6 +17,7 @@ const (
 
 type failover struct {
 	arrivals
+	stalls    stalls
 	absent    int           // nodes that are down
 	returning []state.Group // with a seat that has missed writes, on a node that is back
 	allowance int           // of those, until the next tick
@@ -32,7 +31,7 @@ func (s *Server) takeOver(g *group, c *route.Call) bool {
 	rides := c.Op == route.Invoke && g.Header.Level != call.Causal && !g.Group.System() && !g.Header.Deleted && !g.Header.Importing
 	if arrived := c.Arrived; rides && g.Bid(func() {
 		s.serveOwned(g, c)
-		g.Read(core.Committed, func(bool) { s.noteFailoverStall(arrived) })
+		g.Read(core.Committed, func(bool) { s.noteStall(&s.Counters.FailoverStall, arrived) })
 	}) {
 		return true
 	}
@@ -41,10 +40,6 @@ func (s *Server) takeOver(g *group, c *route.Call) bool {
 	}
 	s.wait(g, c, call.NoQuorum, "a takeover")
 	return true
-}
-
-func (s *Server) noteFailoverStall(since time.Duration) {
-	s.Counters.FailoverStall = max(s.Counters.FailoverStall, s.Now()-since)
 }
 
 // OnDown hears that a node is out of reach.

@@ -252,6 +252,7 @@ func (s *Server) redirect(g *group, c *route.Call) {
 // Tick serves waiting calls again, and starts the work that is due.
 func (s *Server) Tick() {
 	now := s.Now()
+	s.tickStalls()
 	s.shed(now)
 	turn.Visit(&s.attended, func(g *group) bool {
 		if !g.running || len(g.waiting) > 0 && now-g.waiting[0].Arrived > min(g.waiting[0].Patience, maxWait) {

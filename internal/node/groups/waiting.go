@@ -87,7 +87,7 @@ func (s *Server) RoleChanged(r *core.Replica) {
 			stall = &s.Counters.FailoverStall
 		}
 		if g.waiting[0].Op == route.Invoke {
-			*stall = max(*stall, s.Now()-g.waiting[0].Arrived)
+			s.noteStall(stall, g.waiting[0].Arrived)
 		}
 	}
 	// After a failed takeover, calls that have nowhere else to go wait for the next tick rather than start another at once.
