@@ -35,7 +35,13 @@ func drainCommand() *cobra.Command {
 func drain(cmd *cobra.Command, how func(context.Context, string, func(int64)) error, node, outcome string) error {
 	sometimes := rate.Sometimes{Interval: 2 * time.Second}
 	err := how(cmd.Context(), node, func(seats int64) {
-		sometimes.Do(func() { cmd.PrintErrf("%s still holds %d replicas\n", node, seats) })
+		sometimes.Do(func() {
+			if seats > 0 {
+				cmd.PrintErrf("%s still holds %d replicas\n", node, seats)
+			} else {
+				cmd.PrintErrf("waiting until nothing counts on %s; `tagalong status` says what does\n", node)
+			}
+		})
 	})
 	if err == nil {
 		printf(cmd, "%s %s.\n", node, outcome)
