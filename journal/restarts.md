@@ -1,5 +1,7 @@
 # A restart beside an outage
 
+Votes in doubt and eras have since been [given up](two-old-volumes-lose-write.md).
+
 ## The problem
 
 A restarted node voted in a group only after every other voter had [vouched for its disk](old-disks.md). With 2% of edges always out, every restart overlaps an outage.

@@ -1,6 +1,6 @@
 # A takeover was reported to have stalled for 28.7 s
 
-**Found by** the project's own [run at full size](full-size.md), whose report gave that as the longest stall. Another gave 7.1 s.
+**Found by** the project's own [run at full size](full-size.md), whose report gave that as the longest stall. [Another](district-runs.md) gave 7.1 s, on machines that were starved of a fifth of their time.
 
 **Cause.** The figure is the longest that a call has waited at one node for a takeover there. While the node runs, such waits are given up within about 3 s. But that run paused edges for up to 30 s, in some of its 1,766 outages. An edge that is paused in the middle of a takeover counts the whole pause when it resumes, though another seat has long been serving the group.
 

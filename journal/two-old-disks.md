@@ -1,5 +1,7 @@
 # Two disks that go back together
 
+Votes in doubt, and the choice of service over safety made here, have since been [given up](two-old-volumes-lose-write.md).
+
 ## The problem
 
 [Votes in doubt and the farewell](restarts.md) rest on one bad disk at a time. Take voters O, A, B, C and D, and a write on the first three. Put A and B back to before it, and take O out. A and B vote in doubt, the four are a quorum
