@@ -52,7 +52,7 @@ func TestAnAttemptThatACommandGaveUpUndoesNoLaterChange(t *testing.T) {
 		t.Error("the deploy's first attempt has undone the rollback")
 	}
 	// These can't name what they replace, so they must not succeed while an attempt is at large.
-	for _, command := range [][]string{{"conditions", "--radio", "9ms"}} {
+	for _, command := range [][]string{{"conditions", "--radio", "9ms"}, {"players", localtest.WriteFile(t, "players", "{}")}} {
 		wantFailure(t, run(command...), "the outcome is unknown")
 		<-delayed
 	}

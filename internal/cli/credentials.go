@@ -62,7 +62,7 @@ func playersCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return cluster.Change(ctx, func(a *client.Admin) error { return a.UpdatePlayers(ctx, update) })
+			return cluster.ChangeOnce(ctx, func(a *client.Admin) error { return a.UpdatePlayers(ctx, update) })
 		}
 		settings, err := operate.Get(ctx, cluster, func(a *client.Admin) (client.Players, error) { return a.Players(ctx) })
 		if err != nil {
