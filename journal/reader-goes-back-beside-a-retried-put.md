@@ -14,7 +14,7 @@ If the key has been written again meanwhile, the write goes to the owner. This c
 1. The second site is cut off, or has waited 2 s. No design avoids this one. Let a reader at the first site see `ann`, and then Bob's put. The second site must take Ann's repeat, and can't tell it from a first attempt, so its reader sees `bob` and then `ann`. Either final value sends one of them back. Applying her put again only changes the victim, and applies it twice.
 2. The *first* attempt, marked fresh, overwrote a pending write, and the repeat commits before that does. To rule that out, every overwrite of a pending write would have to wait for the owner, which is what a causal group is there to avoid.
 
-**Test.** The simulator's story "a put is repeated at a site that has another pending". `TestNoReaderGoesBackBesideAPutThatIsRepeatedAtACutOffSite` is expected to fail.
+**Test.** The simulator's story "a put is repeated at a site that has another pending". `TestNoReaderGoesBackBesideAPutThatIsRepeatedAtACutOffSite` and `TestNoReaderGoesBackWhenARepeatOvertakesItsFirstAttempt` are expected to fail.
 
 **What we got wrong.** Sending repeats to the owner isn't enough: the owner's run may commit before the first site's earlier writes, and send that site's readers back.
 

@@ -53,10 +53,14 @@ func TestANodeFullOfCopiesServesAGroupThatItHasAnsweredWhenCutOff(t *testing.T) 
 		s.c.start()
 		s.await(progressWithin, s.weakness)
 		var last call.Group
-		for copies := int64(-1); copies < s.c.status().Copies; s.pass(10 * ms) {
-			copies, last = s.c.status().Copies, named("kv", "filler"+strconv.Itoa(s.unique()))
+		const room = 640
+		for i := range room + 20 {
+			last = named("kv", "filler"+strconv.Itoa(i))
 			s.demand("create", func(at *node.Node, done func(*call.Error)) { at.Create(last, call.Causal, done) })
 			s.expect(s.c.Name, invoking(last, "count", `{"key":"n"}`, ""), `{"count":0}`)
+		}
+		if s.pass(time.Second); s.c.status().Copies < room {
+			s.failf("the node has only %d copies", s.c.status().Copies)
 		}
 		s.isolate(s.c)
 		return refused("a read", s.callAt(s.c, invoking(last, "count", `{"key":"n"}`, "")))

@@ -90,3 +90,23 @@ func TestNoReaderGoesBackBesideAPutThatIsRepeatedAtACutOffSite(t *testing.T) {
 		return readBesideARepeat(s, func() func() { return s.isolate(s.d) })
 	})
 }
+
+func TestNoReaderGoesBackWhenARepeatOvertakesItsFirstAttempt(t *testing.T) {
+	shows(t, "reader-goes-back-beside-a-retried-put", func(s *stage) error {
+		g := s.asideAt(s.c, s.d)
+		r := &onlooker{aside: g, entry: s.c}
+		lift := s.hold(s.c, s.owner, wire.Call)
+		g.putAs("bob", s.c)
+		r.read()
+		first := invoking(g.Group, "put", `{"key":"k","value":"ann"}`, "ann")
+		first.FreshID = true
+		s.mustWork(s.callAt(s.c, first).Err)
+		r.read()
+		g.putAs("ann", s.owner)
+		s.pass(300 * ms)
+		lift()
+		s.pass(5 * time.Second)
+		r.read()
+		return r.wentBack()
+	})
+}
