@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"strconv"
 	"strings"
+	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/member"
@@ -12,10 +13,14 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
+	"tagalong/internal/service"
 	"tagalong/internal/wire"
 )
 
-const shardsPerPage = 64
+const (
+	shardsPerPage   = 64
+	partialPatience = 2 * time.Second // with a shard, in a list that may leave it out
+)
 
 // List implements service.Node. If a group may be missing, it gives all that it knows of, and then an error in place of the end.
 func (n *Node) List(function, after string, deleted bool, done func([]string, string, *call.Error)) {
@@ -71,14 +76,17 @@ func (n *Node) List(function, after string, deleted bool, done func([]string, st
 // readPage reads some shards, and leaves out the groups at one level.
 func (n *Node) readPage(method, function string, except call.Level, at cursor, done func([]string, cursor, *call.Error)) {
 	answers := make([]*route.Answer, min(shardsPerPage, directory.Shards-at.shard))
-	awaited := len(answers)
+	awaited, options := len(answers), route.Options{}
+	if at.partial {
+		options.Timeout = partialPatience
+	}
 	for i := range answers {
 		request := directory.Request{Group: state.Group(function + "/"), From: at.from, Entry: directory.Entry{Level: except}}
 		c := &route.Call{Group: directory.Shard(at.shard + i), Method: method, Argument: wire.Encode(&request)}
-		n.router.Send(c, route.Options{}, func(a *route.Answer) {
+		n.router.Send(c, options, func(a *route.Answer) {
 			answers[i] = a
 			if awaited--; awaited == 0 {
-				done(joinPages(at.shard, answers))
+				done(joinPages(at, answers))
 			}
 		})
 	}
@@ -98,18 +106,18 @@ func (n *Node) Remains(group call.Group, done func([]byte, *call.Error)) {
 
 // joinPages keeps the names before the first that any shard has left unread, so one name says where they all go on.
 // Names are spread evenly over the shards, so few are read twice.
-func joinPages(first int, answers []*route.Answer) (names []string, next cursor, err *call.Error) {
-	pages, next := make([]directory.Page, len(answers)), cursor{shard: first + len(answers)}
+func joinPages(at cursor, answers []*route.Answer) (names []string, next cursor, err *call.Error) {
+	pages, next := make([]directory.Page, len(answers)), cursor{shard: at.shard + len(answers), partial: at.partial}
 	for i, a := range answers {
 		page := &pages[i]
-		if a.Absent {
+		if a.Absent || a.Err != nil && at.partial {
 			continue
 		}
 		if a.Err != nil || wire.Decode(a.Result, page) != nil {
-			return nil, cursor{shard: directory.Shards}, call.Errorf(call.NoQuorum, "shard %d of the directory is out of reach", first+i)
+			return nil, cursor{shard: directory.Shards}, call.Errorf(call.NoQuorum, "shard %d of the directory is out of reach", at.shard+i)
 		}
 		if page.Next != "" && (next.from == "" || page.Next < next.from) {
-			next = cursor{shard: first, from: page.Next}
+			next.shard, next.from = at.shard, page.Next
 		}
 	}
 	for _, page := range pages {
@@ -124,9 +132,10 @@ func joinPages(first int, answers []*route.Answer) (names []string, next cursor,
 
 // cursor is where a list goes on.
 type cursor struct {
-	shard  int
-	from   state.Group
-	hiding string // the nodes that may hold groups which the list lacks
+	shard   int
+	from    state.Group
+	hiding  string // the nodes that may hold groups which the list lacks
+	partial bool   // it leaves out the shards that don't answer
 }
 
 var cursorAlphabet = base64.RawURLEncoding
@@ -136,18 +145,23 @@ func (c cursor) String() string {
 	if c.shard == directory.Shards && c.hiding == "" {
 		return ""
 	}
-	return strconv.Itoa(c.shard) + "." + cursorAlphabet.EncodeToString([]byte(c.from)) + "." + cursorAlphabet.EncodeToString([]byte(c.hiding))
+	prefix := ""
+	if c.partial {
+		prefix = service.PartialList
+	}
+	return prefix + strconv.Itoa(c.shard) + "." + cursorAlphabet.EncodeToString([]byte(c.from)) + "." + cursorAlphabet.EncodeToString([]byte(c.hiding))
 }
 
 func parseCursor(text string) (_ cursor, ok bool) {
+	text, partial := strings.CutPrefix(text, service.PartialList)
 	if text == "" {
-		return cursor{}, true
+		return cursor{partial: partial}, true
 	}
 	number, rest, _ := strings.Cut(text, ".")
 	first, second, _ := strings.Cut(rest, ".")
 	shard, badNumber := strconv.Atoi(number)
 	from, badFrom := cursorAlphabet.DecodeString(first)
 	hiding, badHiding := cursorAlphabet.DecodeString(second)
-	c := cursor{shard, state.Group(from), string(hiding)}
+	c := cursor{shard, state.Group(from), string(hiding), partial}
 	return c, cmp.Or(badNumber, badFrom, badHiding) == nil && shard >= 0 && shard <= directory.Shards && c.String() != ""
 }

@@ -10,3 +10,6 @@ type Bulk interface {
 	// BulkExport gives a whole archive, or TooLarge.
 	BulkExport(group call.Group, done func(archive []byte, err *call.Error))
 }
+
+// PartialList is the first cursor of a list that gives what it can, and doesn't say whether that is all.
+const PartialList = "partial"
