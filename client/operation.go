@@ -165,6 +165,7 @@ func (op *operation) send(r *route, session string) {
 	if op.group.unsaved != nil && op.resend == nil {
 		a.needs = r.connection()
 	}
+	op.sentAsWrite = op.sentAsWrite || op.nonce != 0 && !a.request.Order.Unsure
 	op.open, op.clearedAt = append(op.open, a), nil
 	op.attempts++
 	if c.carry != nil {

@@ -45,6 +45,7 @@ type place struct {
 	parked         bool
 	givenUp        bool
 	callOff        bool // it is given up, and asks only to be fenced off
+	sentAsWrite    bool // an attempt has said that the client knows it for one
 	asRead         bool // it has none, and so must not run as a write
 }
 
@@ -80,6 +81,9 @@ func (op *operation) takePlace(writes, known bool) {
 // nothing of the calls before it, so those are named too.
 func (op *operation) order() (order call.Order, complete bool) {
 	order = call.Order{Read: op.asRead, Nonce: op.nonce, GivenUp: op.givenUp, CallOff: op.callOff, Firm: op.givenUp || op.before != nil || op.behind != nil}
+	if writes, _ := op.client.pool.methods.writes(&op.request); op.nonce != 0 {
+		order.Unsure = !writes
+	}
 	for earlier := op.before; earlier != nil; earlier = earlier.before {
 		if len(order.After) == call.MaxAfter {
 			return order, false

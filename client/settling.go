@@ -25,8 +25,10 @@ func (op *operation) standIn(end *call.Reply) *operation {
 		}
 	case !op.doubtful(), end.Err != nil && end.Err.Code == RequestExpired:
 		return nil
-	case known && !writes && !mayCallOff: // elsewhere, even a read is called off: a deploy may turn its other attempt into a write
+	case known && !writes && !op.sentAsWrite:
 		return nil
+	case known && !writes: // one attempt has met code that reads, and another may have met code that writes
+		stub.callOff = true
 	}
 	if stub.callOff {
 		stub.request.Argument = nil

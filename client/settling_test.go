@@ -76,21 +76,36 @@ func TestABarredCallOffFailsOnlyTheWriteThatLentItsMethod(t *testing.T) {
 	})
 }
 
-func TestTheLostAttemptOfAFirstReadIsCalledOff(t *testing.T) {
+func TestOnlyAMethodThatIsNotKnownToWriteIsSentAsUnsure(t *testing.T) {
 	bothWays(t, func(r *rig) {
-		next, p, get := r.holdCalls(r.a), r.player(r.a), put("read")
-		get.Method = "get"
-		read := begin(p, get)
-		r.answer(next("read"), call.Reply{Err: &call.Error{Code: call.Timeout, MaybeApplied: true}})
-		r.answer(next("read"), call.Reply{Level: call.Strict})
-		id := (<-read).ID
-		begin(p, put("new"))
-		write := next("new")
-		if len(write.Order.After) != 1 || write.Order.After[0].ID != id {
-			r.Fatalf("the next write has the order %+v", write.Order)
+		r.a.Script(func(req call.Request, done func(call.Reply)) {
+			if req.Order.Unsure {
+				done(refusal(call.OutOfTurn, call.Causal))
+			} else {
+				done(causal(call.SavedYes, "a"))
+			}
+		})
+		p := r.player(r.a)
+		if first, second := r.call(p, put("")), r.call(p, put("")); first.Attempts != 2 || second.Attempts != 1 {
+			r.Errorf("the calls took %d and %d attempts", first.Attempts, second.Attempts)
 		}
-		r.answer(write, refusal(call.OutOfTurn, call.Strict))
-		if off := next(""); off.ID != id || !off.Order.CallOff {
+	})
+}
+
+func TestTheLostAttemptOfAWriteThatIsAnsweredAsAReadIsCalledOff(t *testing.T) {
+	bothWays(t, func(r *rig) {
+		saves(r.a, call.SavedYes)
+		p, other := r.player(r.a), put("new")
+		other.Method = "mine"
+		r.call(p, put("start"))
+		r.call(p, other)
+		next := r.holdCalls(r.a)
+		turned := begin(p, put("turned"))
+		r.answer(next("turned"), call.Reply{Err: &call.Error{Code: call.Timeout, MaybeApplied: true}})
+		r.answer(next("turned"), causal(0, "a"))
+		id := (<-turned).ID
+		begin(p, other)
+		if off := next(""); off.ID != id || !off.Order.CallOff || off.Method != "mine" {
 			r.Errorf("the entry got %+v", off.Request)
 		}
 	})

@@ -18,6 +18,9 @@ type Order struct {
 	GivenUp bool
 	// CallOff, with GivenUp, has even a causal group fence the call off and not run it. So any write's method will do, and no argument is needed.
 	CallOff bool
+	// Unsure says that the client doesn't know whether the method writes. It is out of turn if a deploy has turned that from
+	// a read into a write, since another attempt may have been answered as the read.
+	Unsure bool
 	// Read, with no Nonce, says that the client takes the call for a read, and has given it no place. If it is a write, it is out of turn.
 	Read bool
 }

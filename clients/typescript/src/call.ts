@@ -60,6 +60,8 @@ export class Call<T> extends Operation implements Holder {
   #hedged = false;
   /** It has no place, and so must not run as a write. */
   #asRead = false;
+  /** An attempt has said that the client knows it for a write. */
+  #sentAsWrite = false;
   /** Attempts that may have changed state, or yet may. */
   #doubtful = 0;
   /** Of a call-off's method. */
@@ -232,8 +234,8 @@ export class Call<T> extends Operation implements Holder {
     // One that was given up is answered as a read is, unless it has run.
     if (answer.saved || !this.#place?.givenUp) this.context.writes.set(this.#kind, !!answer.saved);
     this.finish();
-    // A deploy may yet turn another attempt of a read into a write.
-    if (!answer.saved && !this.#place?.givenUp && this.#doubtful > 1 && this.past.ownerRunsWrites) this.#giveUp();
+    // This attempt has met code that reads, and another may have met code that writes.
+    if (!answer.saved && !this.#place?.givenUp && this.#doubtful > 1 && this.#sentAsWrite) this.#giveUp();
     else this.#place?.leave();
     this.resolve(replyOf(answer, this.#id, link.label, this.#attempts));
     const { routes } = this.context;
@@ -259,6 +261,7 @@ export class Call<T> extends Operation implements Holder {
       session: this.#place?.callOff && !this.past.ownerRunsWrites ? "" : this.past.session,
       timeoutMs: Math.ceil(Math.min(Math.max(this.deadline - performance.now(), 1), longestAttemptMs)),
     };
+    this.#sentAsWrite ||= sending?.order.unsure === false;
     this.#attempts++;
     this.#doubtful++;
     const answer = await connection.call(request, this.answerMs);
@@ -323,14 +326,14 @@ export class Call<T> extends Operation implements Holder {
     const { closing, tokens, writes } = this.context;
     if (closing) return false;
     if (this.#place?.givenUp) return tokens.curable(error);
-    const mayWrite = writes.get(this.#kind) !== false || this.past.ownerRunsWrites;
+    const mayWrite = writes.get(this.#kind) !== false || this.#sentAsWrite;
     return this.#doubtful > 0 && error.code !== "request_expired" && mayWrite;
   }
 
   #giveUp(): void {
     const place = this.#place;
     if (!place) return;
-    place.callOff ||= this.past.ownerRunsWrites;
+    place.callOff ||= this.past.ownerRunsWrites || this.context.writes.get(this.#kind) === false;
     place.giveUp(() => this.#settle(place));
   }
 

@@ -148,7 +148,14 @@ export class Place {
     this.#behind?.release();
     const after = this.#named().map((place): Earlier => ({ id: place.holder.id, nonce: place.#nonce }));
     return {
-      order: { nonce: this.#nonce, firm: givenUp || !!(this.#before ?? this.#behind), givenUp, callOff, after },
+      order: {
+        nonce: this.#nonce,
+        firm: givenUp || !!(this.#before ?? this.#behind),
+        unsure: !this.holder.writes,
+        givenUp,
+        callOff,
+        after,
+      },
       park: () => {
         if (sending > line.brokenAt) [line.brokenAt, line.allowed] = [line.sendings, line.sendings + firstWindow];
         this.#parked = true;

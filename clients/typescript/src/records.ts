@@ -24,6 +24,8 @@ export interface Earlier {
 export interface Order {
   readonly nonce: number;
   readonly firm: boolean;
+  /** The client doesn't know the method for a write. */
+  readonly unsure: boolean;
   readonly givenUp: boolean;
   /** It is given up, and asks only to be fenced off. */
   readonly callOff: boolean;
@@ -106,10 +108,10 @@ export function record(type: number, ...fields: Field[]): Uint8Array {
 
 function orderFields(order: Request["order"]): Field[] {
   if (!order || order === "read") return [0, order ? 1 : 0];
-  const { nonce, firm, givenUp, callOff, after } = order;
+  const { nonce, firm, unsure, givenUp, callOff, after } = order;
   return [
     nonce,
-    Number(firm),
+    Number(firm) + 2 * Number(unsure),
     callOff ? 2 : Number(givenUp),
     after.length,
     ...after.flatMap(({ id, nonce }) => [id, nonce]),

@@ -18,6 +18,7 @@ export interface Attempt {
   readonly argument: string;
   readonly timeoutMs: number;
   readonly asRead: boolean;
+  readonly unsure: boolean;
   readonly givenUp: number;
   readonly after: readonly string[];
   answer(level: Level, saved?: "yes" | "local", session?: string): void;
@@ -133,6 +134,7 @@ function readAttempt(f: Fields, tag: number, node: string, send: (answer: Uint8A
   return {
     ...{ group, method, id, session, argument, timeoutMs, givenUp, after },
     asRead: nonce === 0 && flag === 1,
+    unsure: flag >= 2,
     answer: (level, saved, token = "") =>
       send(
         record(

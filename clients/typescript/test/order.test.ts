@@ -139,18 +139,25 @@ describe("settling", () => {
     await expect(put(client, "waiting", { timeoutMs: 300 })).rejects.toMatchObject({ code: "timeout" });
   });
 
-  test("the lost attempt of a first read is called off", async () => {
+  test("only a method that is not known to write is sent as unsure", async () => {
     const a = await Entry.start("a");
     const client = await attach([a]);
-    const read = call(client, "get", "read");
-    (await a.next("read")).refuse("timeout", { maybe: true });
-    (await a.next("read")).answer("strict");
-    const { id } = await read;
-    put(client, "new").catch(() => {});
-    const write = await a.next("new");
-    expect(write.after).toEqual([id]);
-    write.refuse("out_of_turn");
-    expect(await a.next("")).toMatchObject({ id, givenUp: 2 });
+    a.script = (attempt) => (attempt.unsure ? attempt.refuse("out_of_turn") : attempt.answer("causal", "yes"));
+    expect([(await put(client, "")).attempts, (await put(client, "")).attempts]).toEqual([2, 1]);
+  });
+
+  test("the lost attempt of a write that is answered as a read is called off", async () => {
+    const a = await Entry.start("a");
+    const client = await attach([a]);
+    a.saves("yes");
+    for (const method of ["put", "mine"]) await call(client, method, "start");
+    a.script = undefined;
+    const turned = put(client, "turned");
+    (await a.next("turned")).refuse("timeout", { maybe: true });
+    (await a.next("turned")).answer("causal");
+    const { id } = await turned;
+    call(client, "mine", "new").catch(() => {});
+    expect(await a.next("")).toMatchObject({ id, givenUp: 2, method: "mine" });
   });
 });
 

@@ -11,7 +11,7 @@ func (c *codec) order(o *call.Order) {
 		c.flag(&o.Read)
 		return
 	}
-	c.flag(&o.Firm)
+	c.firm(o)
 	c.givenUp(o)
 	count := uint64(len(o.After))
 	if number(c, &count); count > call.MaxAfter {
@@ -24,6 +24,19 @@ func (c *codec) order(o *call.Order) {
 	for i := range o.After {
 		c.text(&o.After[i].ID)
 		number(c, &o.After[i].Nonce)
+	}
+}
+
+// firm has a bit for Firm, and the next for Unsure.
+func (c *codec) firm(o *call.Order) {
+	var n uint64
+	for i, set := range [...]bool{o.Firm, o.Unsure} {
+		if set {
+			n |= 1 << i
+		}
+	}
+	if number(c, &n); c.reading {
+		o.Firm, o.Unsure = n&1 != 0, n&2 != 0
 	}
 }
 

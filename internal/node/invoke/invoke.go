@@ -126,6 +126,9 @@ func (iv *Invoker) Prepare(c *route.Call, header *state.Header) (*Job, *route.An
 	if method.Write && c.Op == route.Invoke && !c.MayWrite && !mutant.On("a write runs for an entry that expects a read") {
 		return nil, &route.Answer{Outcome: route.Writes}
 	}
+	if method.Write && c.Order.Unsure && iv.wasRead(job.Group.Function, c.Method) {
+		c.Order.Read = true // as its client may have been told
+	}
 	job.Write, job.StateBytes = method.Write, header.Bytes
 	job.MayStepAside = c.Op == route.Invoke && c.Watch == 0 && c.Path&call.Failover == 0 // a bid needs its outcome within the turn
 	return job, nil

@@ -37,6 +37,13 @@ func (iv *Invoker) WasWrite(group call.Group, name string, caller call.Caller) b
 	})
 }
 
+func (iv *Invoker) wasRead(of, name string) bool {
+	return slices.ContainsFunc(iv.Catalog.Versions(of), func(d function.Deployment) bool {
+		method, ok := d.Manifest.Methods[name]
+		return ok && !method.Write
+	})
+}
+
 // Resolve tells done whether a caller may use a method, or just the function if method is empty. It may do so at once.
 // It refuses only after a read of the root, since this node's catalog may be behind.
 func (iv *Invoker) Resolve(group call.Group, method string, caller call.Caller, timeout time.Duration, done func(*call.Error)) {

@@ -17,6 +17,8 @@ const (
 	// maxDoubts bounds the lookups for calls that are merely slow, or an overload would spread to the directory.
 	maxDoubts   = 32
 	leastRepeat = 200 * time.Millisecond
+	// An entry hears this often from an owner that holds its watches, since only a later frame shows that an answer was lost.
+	heldProbePace = 2 * time.Second
 )
 
 // pendingCall is a call at its entry, from the first attempt to the final answer.
@@ -38,6 +40,7 @@ type pendingCall struct {
 	heldBy     member.ID     // the owner that has last said to wait
 
 	began, probeAt, retryAt, lookAt time.Duration
+	hearAt                          time.Duration // from the owner that holds it
 	attempts, failures              int
 	unanswered                      int // attempts that may yet run
 	tainted, looking, created       bool
@@ -132,6 +135,7 @@ func (e *pendingCall) onAnswer(a *Answer) {
 	e.tainted, e.call.Path = e.tainted || a.Tainted, e.call.Path|a.Path
 	if a.Outcome == Pending {
 		e.retryAt, e.heldBy = max(e.retryAt, r.Now()+a.Wait+r.Health.Patience(a.Node)), a.Node
+		e.hearAt = nextHeldProbe(r.Now())
 		e.route.Owner = a.Node // which a seat may have passed the call to
 		return
 	}
@@ -188,9 +192,13 @@ func (e *pendingCall) onAnswer(a *Answer) {
 
 func (e *pendingCall) tick(now time.Duration) {
 	r := e.router
-	// A held call probes nobody, so its entry must be told if the owner fails.
+	// A held call seldom probes, so its entry must be told if the owner fails.
 	if e.heldBy != 0 && e.heldBy == e.route.Owner {
 		r.Health.Follow(e.heldBy)
+		if e.call.Watch > 0 && now >= e.hearAt { // all in one tick, so that they share a probe
+			e.hearAt = nextHeldProbe(now)
+			r.Health.Probe(e.heldBy)
+		}
 	}
 	switch {
 	case now >= e.began+e.options.Timeout:
@@ -210,6 +218,10 @@ func (e *pendingCall) tick(now time.Duration) {
 			r.Health.Probe(e.route.Owner)
 		}
 	}
+}
+
+func nextHeldProbe(now time.Duration) time.Duration {
+	return now.Truncate(heldProbePace) + heldProbePace
 }
 
 func (e *pendingCall) timedOut() *call.Error {

@@ -19,9 +19,9 @@ import (
 // if others wait behind it. A fence is a request record under a key of its own, so it moves and is forgotten like any other,
 // and stops only the attempts of one call by one caller: the request ID stays free for a repeat.
 type Order struct {
-	Nonce                        uint64
-	After                        []Earlier
-	Firm, GivenUp, Read, CallOff bool
+	Nonce                                uint64
+	After                                []Earlier
+	Firm, GivenUp, Read, CallOff, Unsure bool
 }
 
 // Earlier names a call.
@@ -32,7 +32,7 @@ type Earlier struct {
 
 // ParseOrder reads a client's Order.
 func ParseOrder(given *call.Order) Order {
-	order := Order{Nonce: given.Nonce, Firm: given.Firm, GivenUp: given.GivenUp, Read: given.Read, CallOff: given.CallOff}
+	order := Order{Nonce: given.Nonce, Firm: given.Firm, GivenUp: given.GivenUp, Read: given.Read, CallOff: given.CallOff, Unsure: given.Unsure}
 	for _, earlier := range given.After {
 		order.After = append(order.After, Earlier{ParseRequestID(earlier.ID), earlier.Nonce})
 	}
@@ -44,7 +44,7 @@ func (o *Order) Code(c *wire.Coder) {
 	if wire.Uint(c, &o.Nonce); o.Nonce != 0 {
 		wire.Slice(c, &o.After)
 	}
-	wire.Flags(c, &o.Firm, &o.GivenUp, &o.Read, &o.CallOff)
+	wire.Flags(c, &o.Firm, &o.GivenUp, &o.Read, &o.CallOff, &o.Unsure)
 }
 
 // Code implements wire.Value.
