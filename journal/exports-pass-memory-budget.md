@@ -10,4 +10,4 @@
 
 **Test.** `TestExportsReserveTheirParts`.
 
-**Cost.** A 256 MiB entry runs eight exports at once, and refuses more. `backup` waits and repeats those.
+**Cost.** A 256 MiB entry runs four exports at once, and refuses more. `backup` waits and repeats those.

@@ -17,7 +17,7 @@ func (s *Server) sendArchive(get func(service.Node, call.Group, func([]byte, *ca
 		after := func(part []byte) ([]byte, *call.Error) {
 			return Ask(x.Context(), s, func(n service.Node, done func([]byte, *call.Error)) { n.ContinueExport(group, part, done) })
 		}
-		if err := x.take(exportBytes); err != nil {
+		if err := x.takeSpare(exportBytes); err != nil {
 			return err
 		}
 		first, err := Ask(x.Context(), s, func(n service.Node, done func([]byte, *call.Error)) { get(n, group, done) })

@@ -62,8 +62,8 @@ func (s *Server) inBulk(work bulkWork, answerBytes int) func(*exchange) *call.Er
 
 // readBulk leaves half of the node's room for requests to calls.
 func (x *exchange) readBulk(answerBytes int) ([]schema.BulkItem, *call.Error) {
-	if requests := &x.server.requests; requests.used.Load() > requests.limit/2 {
-		return nil, call.Errorf(call.Overloaded, "requests in flight fill half of the %d MiB that this node has for them", requests.limit>>20)
+	if err := x.takeSpare(socketCallBytes); err != nil {
+		return nil, err
 	}
 	data, err := x.body("list of groups", schema.MaxBulkBytes)
 	if err != nil {

@@ -50,6 +50,15 @@ func (x *exchange) take(n int) *call.Error {
 	return err
 }
 
+// takeSpare is take for work that can wait, which leaves half of the budget to calls.
+func (x *exchange) takeSpare(n int) *call.Error {
+	if requests := &x.server.requests; !requests.takeWithin(n, requests.limit/2) {
+		return call.Errorf(call.Overloaded, "requests in flight fill half of the %d MiB that this node has for them", requests.limit>>20)
+	}
+	x.held += n
+	return nil
+}
+
 // payForHead moves a large head's cost from the strangers' budget to the caller's, once its token is known to be good.
 func (x *exchange) payForHead() *call.Error {
 	if conn := connOf(x.Request); conn != nil {

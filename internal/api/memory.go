@@ -116,9 +116,9 @@ func (a account) takeLarge(n int) *call.Error {
 	return nil
 }
 
-// overdraw takes from that last quarter, whatever the player holds. The caller bounds how much.
-func (a account) overdraw(n int) bool {
-	fits := a.node.take(n)
+// overdraw takes from that last quarter, up to a level, whatever the player holds. The caller bounds how much.
+func (a account) overdraw(n int, level int64) bool {
+	fits := a.node.takeWithin(n, level)
 	if fits && a.player != nil {
 		a.player.Held.Add(int64(n))
 	}

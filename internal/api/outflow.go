@@ -1,6 +1,7 @@
 package api
 
 import (
+	"math"
 	"sync"
 
 	"tagalong/internal/api/schema"
@@ -15,28 +16,53 @@ const (
 	writeBytes       = 32 // what TLS adds to a write
 )
 
+// An overdraft lets a connection take so many bytes, until the budget holds a level, when there is no room for it otherwise.
+type overdraft struct {
+	bytes int
+	level int64
+}
+
 // An outflow holds the memory of the answers that are on their way to one client. Room is taken before an answer is copied.
 type outflow struct {
 	mu        sync.Mutex
 	payer     account
 	reserved  int
-	queued    int // of those, not yet given to the connection
-	waiting   int // in the connection, for the kernel to take
-	overdrawn int // since there last was room
+	queued    int    // of those, not yet given to the connection
+	waiting   int    // in the connection, for the kernel to take
+	overdrawn [2]int // of each overdraft, since there last was room
 }
 
-// reserve takes room for n bytes, which written must give back. If there is none, it may take so many all the same.
-func (o *outflow) reserve(payer account, n, overdraft int) *call.Error {
+// reserve takes room for an answer that can be refused or put off. Written must give it back.
+func (o *outflow) reserve(payer account, n int) *call.Error {
+	return o.take(payer, n, overdraft{smallAnswerBytes, payer.node.limit / 8 * 7})
+}
+
+// insist takes room for what must be sent, and fails only if this very client has left much unread.
+func (o *outflow) insist(payer account, n int) bool {
+	most := playerSocketBytes // which its share has paid for
+	if payer.player == nil {
+		most = int(payer.node.limit / 8)
+	}
+	return o.take(payer, n, overdraft{most, payer.node.limit}, overdraft{freeBufferBytes, math.MaxInt64}) == nil
+}
+
+func (o *outflow) take(payer account, n int, overdrafts ...overdraft) (err *call.Error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.reserved == 0 {
-		o.payer, o.overdrawn = payer, 0
+		o.payer, o.overdrawn = payer, [2]int{}
 	}
-	if err := o.payer.takeLarge(n); err == nil {
-		o.overdrawn = 0
-	} else if o.overdrawn+n <= overdraft && o.payer.overdraw(n) {
-		o.overdrawn += n
-	} else {
+	if int64(o.reserved) > o.payer.node.limit/4 { // only players have shares
+		err = call.Errorf(call.Overloaded, "this connection has left %d MiB of answers unread", o.reserved>>20)
+	} else if err = o.payer.takeLarge(n); err == nil {
+		o.overdrawn = [2]int{}
+	}
+	for i, d := range overdrafts {
+		if err != nil && o.overdrawn[i]+n <= d.bytes && o.payer.overdraw(n, d.level) {
+			o.overdrawn[i], err = o.overdrawn[i]+n, nil
+		}
+	}
+	if err != nil {
 		return err
 	}
 	o.reserved, o.queued = o.reserved+n, o.queued+n
@@ -64,7 +90,7 @@ func (o *outflow) fit(r response, payer account) (_ response, reserved int) {
 	if len(r.body) <= kernelBytes {
 		return r, 0
 	}
-	if err := o.reserve(payer, len(r.body), smallAnswerBytes); err != nil {
+	if err := o.reserve(payer, len(r.body)); err != nil {
 		err.MaybeApplied = r.maybeApplied
 		return problemResponse(schema.ProblemOf(err)), 0
 	}

@@ -285,7 +285,7 @@ func TestExportsReserveTheirParts(t *testing.T) {
 	begun := 0
 	n.Turn(func() { n.OnContinueExport = func(func([]byte, *call.Error)) { begun++ } })
 	const export = "GET /v1/groups/f/g/archive HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer " + apitest.AdminToken + "\r\n\r\n"
-	for i := range 5 {
+	for i := range 2 { // which leave half of the budget to calls
 		connect(t, n, export)
 		n.Await(t, "the export has begun", func() bool { return begun > i })
 	}

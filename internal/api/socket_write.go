@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"math"
 
 	"tagalong/internal/api/frame"
 	"tagalong/internal/api/record"
@@ -18,14 +17,14 @@ func (k *socket) send(r record.Record) {
 
 // sendLocked sends a refusal in the place of an answer that finds no room.
 func (k *socket) sendLocked(r *record.Record) {
-	if err := k.offer(r); err != nil {
+	if err := k.offer(r, tinyAnswerBytes); err != nil {
 		err.MaybeApplied = maybeApplied(&r.Reply)
 		k.sendLocked(new(record.Answer(r.Tag, call.Reply{Err: err})))
 	}
 }
 
-// offer queues a record, or says why there is no room for its result. It needs the socket's lock.
-func (k *socket) offer(r *record.Record) *call.Error {
+// offer queues a record, or says why there is no room for its result, unless that is tiny. It needs the socket's lock.
+func (k *socket) offer(r *record.Record, tiny int) *call.Error {
 	if k.closed || !k.screen(r) {
 		return nil
 	}
@@ -33,9 +32,9 @@ func (k *socket) offer(r *record.Record) *call.Error {
 	if r.Reply.Err != nil {
 		large += len(r.Reply.Err.Detail)
 	}
-	if large <= tinyAnswerBytes {
+	if large <= tiny {
 		large = 0
-	} else if err := k.outgoing.reserve(k.payer(&k.server.answers), large, smallAnswerBytes); err != nil {
+	} else if err := k.outgoing.reserve(k.payer(&k.server.answers), large); err != nil {
 		return err
 	}
 	if k.unsent == nil {
@@ -58,11 +57,7 @@ func (k *socket) offer(r *record.Record) *call.Error {
 
 // reserveOrDrop takes room for what no refusal can replace, and drops a client that has left too much unread. It needs the socket's lock.
 func (k *socket) reserveOrDrop(n int) bool {
-	overdraft := playerSocketBytes // which its share has paid for
-	if k.who != nil && k.who.player == nil {
-		overdraft = math.MaxInt32
-	}
-	if !k.closed && k.outgoing.reserve(k.payer(&k.server.answers), n, overdraft) != nil {
+	if !k.closed && !k.outgoing.insist(k.payer(&k.server.answers), n) {
 		k.closed = true
 		go k.tcp.Abort()
 	}

@@ -110,7 +110,7 @@ func (w *watch) offer(reply call.Reply) (noRoom *call.Error) {
 	if k.watches[w.tag] != w {
 		return nil
 	}
-	return k.offer(new(record.Answer(w.tag, reply)))
+	return k.offer(new(record.Answer(w.tag, reply)), 0) // it can wait, however small
 }
 
 // restingWatches are those between two reads. They all read again in one turn, so that the node can share their reads. Turns own it.

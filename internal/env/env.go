@@ -45,8 +45,8 @@ const (
 	Bulk
 )
 
-// MaxFrameBytes bounds a frame.
-const MaxFrameBytes = 32 << 20
+// MaxFrameBytes bounds a frame. It fits a write that replaces all of a full group's keys, and their entries in the index, and keeps the largest result.
+const MaxFrameBytes = 48 << 20
 
 // Network carries frames between authenticated nodes. It may lose, delay and reorder them,
 // and may repeat one to the same run of its receiver. It never alters one.

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"tagalong/internal/call"
+	"tagalong/internal/env"
 	"tagalong/internal/function"
 )
 
@@ -55,5 +57,19 @@ func TestASweepOfLargeKeysTakesSeveralWrites(t *testing.T) {
 	}
 	if group.tend(2000); group.header.Bytes != 0 || group.indexed() != 0 {
 		t.Errorf("%d bytes and %d entries are left", group.header.Bytes, group.indexed())
+	}
+}
+
+func TestTheLargestWriteFitsAFrame(t *testing.T) {
+	group, long := newReplica(), strings.Repeat("x", call.MaxGroupBytes/8-64)
+	var swap []function.Effect
+	for i := range 8 {
+		group.apply(1000, function.Effect{Op: function.Put, Key: "old" + strconv.Itoa(i) + long, At: 2000})
+		swap = append(swap, function.Effect{Op: function.Delete, Key: "old" + strconv.Itoa(i) + long}, function.Effect{Op: function.Put, Key: "new" + strconv.Itoa(i) + long, At: 2000})
+	}
+	d := group.draft()
+	d.Apply(swap, 1000)
+	if d.Record(ParseRequestID("id"), Record{Result: make([]byte, call.MaxResultBytes)}); Size(d.Changes()) > env.MaxFrameBytes-1<<20 {
+		t.Errorf("a write within every limit has %d bytes", Size(d.Changes()))
 	}
 }
