@@ -9,7 +9,6 @@ import (
 	"tagalong/internal/api/players"
 	"tagalong/internal/api/schema"
 	"tagalong/internal/call"
-	"tagalong/internal/session"
 )
 
 // Only the node's intake refuses calls for want of time. Work that can wait is put off while the node is this far behind.
@@ -31,7 +30,7 @@ func (s *Server) admit(t *ticket, who *identity, overhead int) *call.Error {
 	if t.Caller, t.account = who.Caller, who.account; t.Watch {
 		t.account = who.in(&s.watching)
 	}
-	if err := cmp.Or(foldSession(t, who), checkRequest(&t.Request)); err != nil {
+	if err := cmp.Or(schema.FitSession(&t.Request, func() *call.Error { return who.player.Spend(t.arrived) }), checkRequest(&t.Request)); err != nil {
 		return err
 	}
 	if t.Sent.IsZero() && t.FreshID {
@@ -52,20 +51,6 @@ func (s *Server) admit(t *ticket, who *identity, overhead int) *call.Error {
 		return err
 	}
 	t.bytes = bytes
-	return nil
-}
-
-// foldSession shortens a long list of tokens. That work costs a player one call for each session's worth.
-func foldSession(t *ticket, who *identity) *call.Error {
-	if !session.NeedsFolding(t.Session) {
-		return nil
-	}
-	for range len(t.Session) / schema.MaxSessionBytes {
-		if err := who.player.Spend(t.arrived); err != nil {
-			return err
-		}
-	}
-	t.Session = session.Fold(t.Session)
 	return nil
 }
 
