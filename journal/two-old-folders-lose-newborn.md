@@ -10,4 +10,6 @@
 
 **Test.** The story "two volumes go back to before a group's birth".
 
-**Cost.** A name that was minted before its nodes' machines crashed needs all five of them for its first call. `Born` has 23 random bits where it had 46.
+**What failed.** At first the survey needed every voter's answer. No pass covers a seat that isn't there yet, so after a power cut each unused name needed all five of its nodes. An independent tester's record check met that. But a holder of a write is a witness of its owner, so a voter that has vouched for all the others' present runs holds nothing that they have forgotten, and needn't answer.
+
+**Cost.** A name that was minted before its nodes were booted bears one of them being out at its first call, but not two. `Born` has 23 random bits where it had 46.

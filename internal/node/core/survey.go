@@ -37,20 +37,42 @@ type surveys struct {
 
 type survey struct {
 	answered []member.ID
+	voters   []state.SeatID // that the polls name
+	needed   []member.ID    // those of them that must answer for themselves
 	askAt    time.Duration
 	gap      bool // a voter has no seat, or no disk: the group may have left it
 }
 
 // poll asks a voter for its report. The ballot names only the run that asks.
-type poll struct{ address }
+type poll struct {
+	address
+	Voters []state.SeatID
+}
 
 func (*poll) Kind() wire.Kind { return wire.Poll }
+func (p *poll) Code(c *wire.Coder) {
+	p.address.Code(c)
+	wire.Slice(c, &p.Voters)
+}
 
-type polled struct{ report }
+type polled struct {
+	report
+	Unheard []member.ID // the voters that may know its disk to be old
+}
 
 func (*polled) Kind() wire.Kind { return wire.Polled }
+func (p *polled) Code(c *wire.Coder) {
+	p.report.Code(c)
+	wire.Each(c, &p.Unheard, wire.Fixed32)
+}
 
 func (r *Replica) confirmed() bool { return r.Confirmed == r.table.Guard.Breaks() }
+
+// Unconfirmed reports whether the seat awaits the other voters' answers, or the directory's, after a restart.
+func (r *Replica) Unconfirmed() bool {
+	_, vetted := r.table.vetted[r.Group]
+	return r.table.surveys.of[r.Group] != nil || !vetted && r.needsVetting(&r.Header.Config)
+}
 
 // confirm is for a seat that has been part of a quorum, or could be, under the config that it holds.
 func (r *Replica) confirm() {
@@ -107,29 +129,34 @@ func (t *Table) survey(group state.Group, confirmed uint32, config *state.Config
 	}
 	s := t.surveys.of[group]
 	if s == nil {
-		s = new(survey)
+		s = &survey{voters: wanted}
 		t.surveys.of[group] = s
 	}
 	// An owner that has yet to vouch may still count an old vote, and so commit what no answer has shown.
-	over, due := true, t.Now() >= s.askAt && t.unheard(wanted).none()
+	due, lost := t.Now() >= s.askAt && t.unheard(wanted).none(), false
+	var silent []member.ID
 	for _, seat := range wanted {
 		switch {
-		case seat.Node == t.Self || slices.Contains(s.answered, seat.Node):
 		case t.Retired(seat):
-			s.gap = true
-		case due && t.Health.Up(seat.Node):
-			s.askAt = t.Now() + surveyEvery
-			t.Links.Send(seat.Node, &poll{address{group, seat, state.Ballot{Run: t.Run}}})
-			fallthrough
-		default:
-			over = false
+			lost = true
+			s.gap = s.gap || !slices.Contains(s.answered, seat.Node)
+		case seat.Node != t.Self && !slices.Contains(s.answered, seat.Node) && !slices.Contains(silent, seat.Node):
+			if silent = append(silent, seat.Node); due && t.Health.Up(seat.Node) {
+				s.askAt = t.Now() + surveyEvery
+				t.Links.Send(seat.Node, &poll{address{group, seat, state.Ballot{Run: t.Run}}, s.voters})
+			}
 		}
 	}
-	return over
+	// A holder of a write is a witness of its owner. So one that has vouched for all the other voters' disks holds none that they have forgotten.
+	spare := len(silent) == 1 && !lost && slices.Equal(wanted, s.voters) && !slices.Contains(s.needed, silent[0]) &&
+		!slices.Contains(t.unheardOf(group, state.SeatID{Incarnation: t.Guard.Incarnation}, wanted), silent[0]) &&
+		!mutant.On("survey awaits a voter that has vouched for all")
+	return len(silent) == 0 || spare || len(silent) == 1 && mutant.On("survey does without any one voter")
 }
 
 func (t *Table) onPoll(from frames.Sender, p *poll) {
-	reply, written := &polled{report{address: p.address, Verdict: unknown}}, t.Synced()
+	reply, written := &polled{report: report{address: p.address, Verdict: unknown}}, t.Synced()
+	reply.Unheard = t.unheardOf(p.Group, p.Seat, p.Voters)
 	describe := func(seat *Seat) {
 		if seat.ID == p.Seat {
 			reply.Verdict, reply.Promised, reply.Stamp = holds, seat.Promised, seat.Header.Stamp
@@ -144,12 +171,24 @@ func (t *Table) onPoll(from frames.Sender, p *poll) {
 	t.Await(written, func() { t.Links.Send(from.ID, reply) })
 }
 
+// unheardOf lists the voters that may hold a write which a seat of this node has led and forgotten.
+func (t *Table) unheardOf(group state.Group, own state.SeatID, voters []state.SeatID) (unheard []member.ID) {
+	doubtful := own.Incarnation != t.Guard.Incarnation || t.floors.of[group] != nil
+	for _, seat := range voters {
+		if doubtful || !t.Guard.VouchedBy(seat.Node) || !t.Fresh && t.Guard.Lost(seat.Node, seat.Incarnation) {
+			unheard = append(unheard, seat.Node)
+		}
+	}
+	return unheard
+}
+
 func (t *Table) onPolled(from frames.Sender, a *polled) {
 	s := t.surveys.of[a.Group]
 	if s == nil || a.Ballot.Run != t.Run || slices.Contains(s.answered, from.ID) {
 		return
 	}
 	s.answered, s.gap = append(s.answered, from.ID), s.gap || a.Verdict != holds
+	s.needed = append(s.needed, a.Unheard...)
 	behind := t.Resident(a.Group) != nil
 	t.Peek(a.Group, func(seat *Seat) { behind = behind || seat.Header.Stamp.Less(a.Stamp) || seat.Promised.Less(a.Promised) })
 	if behind && a.Verdict == holds {

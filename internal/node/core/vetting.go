@@ -22,7 +22,7 @@ type vetting struct {
 
 // fence gives the first config that the seat may vote in, given one that it is shown, or false if the directory has yet to say.
 func (r *Replica) fence(shown *state.Config) (first uint64, known bool) {
-	if !r.table.Fresh && (r.mayBeReborn() || r.lacksWitness(shown) || r.table.surveyHasGap(r.Group)) {
+	if r.needsVetting(shown) {
 		return mutant.Zero("vetted seat joins an earlier config", r.table.vetted[r.Group].config), r.vet()
 	}
 	return 0, true
@@ -32,6 +32,10 @@ func (r *Replica) fence(shown *state.Config) (first uint64, known bool) {
 func (r *Replica) mayJoin(config *state.Config) bool {
 	first, known := r.fence(config)
 	return known && config.Number >= first
+}
+
+func (r *Replica) needsVetting(shown *state.Config) bool {
+	return !r.table.Fresh && (r.mayBeReborn() || r.lacksWitness(shown) || r.table.surveyHasGap(r.Group))
 }
 
 func (r *Replica) mayBeReborn() bool {

@@ -24,6 +24,9 @@ func (s *Server) noQuorum(g *group) *route.Answer {
 	if awaited := s.Guard.Awaited(); g.QuorumInReach() && len(awaited) > 0 {
 		return route.NotNow(call.NoQuorum, "%s has restarted, and can't vote for %q until it hears from %v", s.Links.Name(s.Self), g.Group, awaited)
 	}
+	if g.QuorumInReach() && g.Unconfirmed() {
+		return route.NotNow(call.NoQuorum, "%s has restarted, and can't vote for %q until its other voters and the directory have answered", s.Links.Name(s.Self), g.Group)
+	}
 	a := route.NotNow(call.NoQuorum, "a majority of the replicas of %q is out of reach of %s", g.Group, s.Links.Name(s.Self))
 	if !g.QuorumInReach() {
 		a.Node = s.Self

@@ -8,7 +8,7 @@ import (
 	"tagalong/internal/wire"
 )
 
-// A start without a whole watermark is a break: the disk may have gone back, and if a witness has gone back with it, nobody may ever say so.
+// A start that no watermark shows to hold every sync is a break: the disk may have gone back, and if a witness has gone back with it, nobody may ever say so.
 // Each seat among five must then be confirmed by a survey (package core), however many restarts follow.
 
 type breaks struct {

@@ -81,8 +81,9 @@ func New(t *turn.Turns, self member.ID, net Network, inbox *frames.Inbox) *Guard
 	g.openClaims()
 	g.openSightings()
 	g.openBirth()
-	g.wholeRun = g.openWatermark()
-	g.openBreaks(g.wholeRun != 0)
+	var synced bool
+	g.wholeRun, synced = g.openWatermark()
+	g.openBreaks(synced)
 	g.openFarewell()
 	g.farewellStale = true
 	g.tickWatermark()

@@ -13,10 +13,10 @@ import (
 // any copy. So each sync is noted there too. A disk that has reached its watermark holds all that its last run has said to anyone,
 // and every peer whose word that run had can be excused. The run keeps a farewell ready for that, which counts only beside the watermark.
 
-// openWatermark gives the last run, if the disk holds all that it has said, or zero.
-func (g *Guard) openWatermark() (whole uint64) {
+// openWatermark gives the last run, if the disk holds all that it has said, or zero. Synced is true if it lacks at most an early promise.
+func (g *Guard) openWatermark() (whole uint64, synced bool) {
 	if g.watermark = g.turns.Host.Watermark(); g.watermark == nil {
-		return 0
+		return 0, false
 	}
 	g.turns.AfterSync = func() {
 		g.watermark.Run, g.watermark.Synced = g.turns.Run, uint64(mutant.Zero("watermark stands still", g.turns.Synced()))
@@ -24,17 +24,17 @@ func (g *Guard) openWatermark() (whole uint64) {
 	}
 	last := *g.watermark
 	if last.Run == 0 || g.turns.Fresh {
-		return 0
+		return 0, false
 	}
 	reached, known := g.turns.Reached(last.Run)
 	if !known || uint64(reached) < last.Synced {
 		g.copied = g.copied || !mutant.On("disk behind its watermark passes for its original") // it was put back within its own files
-		return 0
+		return 0, false
 	}
 	if uint64(reached) < last.Promised && !mutant.On("watermark ignores an early promise") {
-		return 0
+		return 0, true
 	}
-	return last.Run
+	return last.Run, true
 }
 
 // PromiseEarly comes before the node tells of a promise that its disk will hold only from a mark.

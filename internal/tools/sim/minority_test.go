@@ -190,3 +190,30 @@ var _ = tell(story{"a minted group loses one of its two disks, and the other is 
 	news()
 	s.pass(2 * time.Second)
 }, []string{"roll call overlooks a seat that is being woken"}})
+
+var _ = tell(
+	story{"a name is minted, the power is cut, and it is first used when one of its nodes is out", strict, func(s *stage) {
+		seats := s.spare(s.c)
+		s.pass(time.Second)
+		s.keepsMemory = false
+		for _, m := range s.machines {
+			s.restart(m)
+		}
+		s.await(progressWithin, s.weakness)
+		out := s.rand.IntN(len(seats))
+		seats[out].crash()
+		s.mustWriteAt(seats[(out+1)%len(seats)], failOverWithin)
+	}, []string{"survey awaits a voter that has vouched for all"}},
+
+	story{"an owner's volume and a follower's go back, and the third holder vouches only for the follower", strict, func(s *stage) {
+		s.setApart()
+		s.ownerAndFollowerVolumesGoBack(s.putAtOwner)
+		s.drop(s.d, s.a, wire.Polled)
+		for _, m := range s.machines { // so that the owner's old disk isn't exposed
+			if m != s.a {
+				s.drop(m, s.owner)
+			}
+		}
+		s.startAndPress(3 * time.Second)
+	}, []string{"survey does without any one voter"}},
+)
