@@ -57,5 +57,6 @@ func TestAScriptComputesWhatNodeWouldOrFails(t *testing.T) {
 		r.wantFailure(method("keep", `false`), "must be a number")
 	})
 	part("a caught overflow of the stack", func() { r.wantFailure(method("descend", ``), "nest too deeply") })
+	part("a large value with one odd part", func() { r.want(method("stock", ``), `{}`) })
 	part("a logged cycle", func() { r.want(method("logCycle", ``), `{}`) })
 }

@@ -171,6 +171,10 @@ declare global {
 /** The runtime, which is linked to the engine. It reads and writes usual JSON itself, and leaves the rest to the functions that start gives it. */
 interface Host {
   start(parse: (text: string) => unknown, json: (value: unknown) => string, storable: (value: unknown) => string, ...samples: unknown[]): void;
+  /** The two replacers below call these for the parts that aren't plain. */
+  setReplacers(forResult: Replacer, forStorage: Replacer): void;
+  replaceResult: Replacer;
+  replaceStored: Replacer;
   hasLongDigits(text: string): boolean;
   input(field: Field): string;
   argument(): unknown;
@@ -199,6 +203,8 @@ interface Host {
   fail(message: string): void;
   crash(message: string, trace: string): void;
 }
+
+type Replacer = (this: Record<string, unknown>, key: string, part: unknown) => unknown;
 
 // prettier-ignore
 const enum Field { Export, Method, Argument, Function, Group, CallerID }
@@ -239,7 +245,7 @@ function parse<Value>(text: string): Value {
 
 const exactly = (part: unknown) => (typeof part === "bigint" ? lossless.rawJSON(`${part}`) : part);
 
-const json = (value: unknown) => JSON.stringify(value, (_, part) => exactly(part)) ?? "";
+const json = (value: unknown) => JSON.stringify(value, host.replaceResult) ?? "";
 
 /** The classes whose contents JSON doesn't see. */
 const opaque = "Map Set WeakMap WeakSet WeakRef ArrayBuffer SharedArrayBuffer DataView Iterator Promise RegExp Error".split(" ");
@@ -249,31 +255,32 @@ function unstorable(what: unknown, advice = ""): never {
   throw new TypeError(`${what} can't be stored or sent${advice}`);
 }
 
-/** Gives JSON that reads back as the value, or throws. */
-function storable(value: unknown): string {
-  const json = JSON.stringify(value, function (this: Record<string, unknown>, key, found) {
-    const part = found instanceof Number ? found.valueOf() : found;
-    switch (typeof part) {
-      case "undefined": // a field that is left out reads back so
-        return Array.isArray(this) ? unstorable("undefined in an array", ": use null") : part;
-      case "function":
-      case "symbol":
-        return unstorable(`a ${typeof part}`);
-      case "number":
-        if (!Number.isFinite(part)) unstorable(part);
-        // Its digits alone would come back as a bigint.
-        return Math.abs(part) <= Number.MAX_SAFE_INTEGER ? part : lossless.rawJSON(part.toExponential());
-      case "object": {
-        if (part === null && this[key] instanceof Date) unstorable("an invalid Date");
-        const kind = opaque[opaqueClasses.findIndex((each) => part instanceof each)];
-        return kind ? unstorable(`a value of the class ${kind}`, ": use an array or an object") : part;
-      }
-      default:
-        return exactly(part);
+function storablePart(this: Record<string, unknown>, key: string, found: unknown): unknown {
+  const part = found instanceof Number ? found.valueOf() : found;
+  switch (typeof part) {
+    case "undefined": // a field that is left out reads back so
+      return Array.isArray(this) ? unstorable("undefined in an array", ": use null") : part;
+    case "function":
+    case "symbol":
+      return unstorable(`a ${typeof part}`);
+    case "number":
+      if (!Number.isFinite(part)) unstorable(part);
+      // Its digits alone would come back as a bigint.
+      return Math.abs(part) <= Number.MAX_SAFE_INTEGER ? part : lossless.rawJSON(part.toExponential());
+    case "object": {
+      if (part === null && this[key] instanceof Date) unstorable("an invalid Date");
+      const kind = opaque[opaqueClasses.findIndex((each) => part instanceof each)];
+      return kind ? unstorable(`a value of the class ${kind}`, ": use an array or an object") : part;
     }
-  });
-  return json ?? unstorable("undefined");
+    default:
+      return exactly(part);
+  }
 }
+
+host.setReplacers((_, part) => exactly(part), storablePart);
+
+/** Gives JSON that reads back as the value, or throws. */
+const storable = (value: unknown): string => JSON.stringify(value, host.replaceStored) ?? unstorable("undefined");
 
 function text(value: string): string {
   if (typeof value !== "string") throw new TypeError(`a key or name must be a string, not ${typeof value}`);

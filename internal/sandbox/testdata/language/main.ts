@@ -77,6 +77,10 @@ define("language", {
       } catch {}
       call.add("sword", 1);
     }),
+    stock: write("any", (call) => {
+      const items = Array.from({ length: 14_000 }, (_, id) => ({ id, name: "x", at: { shelf: 1, box: [1, 2] } }));
+      call.put("k", { items, total: { toJSON: () => 5 } });
+    }),
     logCycle: read("any", () => {
       const loop: unknown[] = [];
       loop.push(loop);
