@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tagalong/internal/api/record"
+	"tagalong/internal/call"
 )
 
 func TestOnlyALinkThatOnlyWatchesTakesTheRestThatItsEntryAsks(t *testing.T) {
@@ -27,4 +28,17 @@ func TestOnlyALinkThatOnlyWatchesTakesTheRestThatItsEntryAsks(t *testing.T) {
 	want(1<<62, maxRestMs*time.Millisecond)
 	l.pending[2] = &attempt{}
 	want(1250, soundAfter)
+}
+
+func TestAPongMayWaitBehindALargeArgumentThoughTheEntryHasSpokenSince(t *testing.T) {
+	pool := NewPool(Config{HTTP: true})
+	defer pool.Close()
+	l := newLink(pool, address{})
+	l.noteHeard()
+	l.lifeline.asked = time.Now().Add(-time.Second)
+	for size, late := range map[int]bool{100: true, call.MaxArgumentBytes: false} {
+		if l.pending[1] = (&attempt{request: call.Request{Argument: make([]byte, size)}}); l.pongIsLate() != late {
+			t.Errorf("behind %d bytes, the pong is late: %v", size, !late)
+		}
+	}
 }

@@ -8,6 +8,6 @@
 
 **Fix.** A socket may be silent for as long as 16 KB a second needs for its open arguments, and a hedge waits a quarter of that. Nothing announces a long result, so a call whose socket was dropped for silence gets 5 s more, doubled with each drop. A watch gets the time that its last result would need. The Go client had the first fault beside a watch, whose results made it forget what it had sent.
 
-**Test.** "a slow link carries a long argument in the end", the same for a result, and `TestALargeArgumentIsNotHedgedWhileItMayBeOnItsWay`. No test shows the Go client's fault beside a watch.
+**Test.** "a slow link carries a long argument in the end", the same for a result, `TestALargeArgumentIsNotHedgedWhileItMayBeOnItsWay` and `TestAPongMayWaitBehindALargeArgumentThoughTheEntryHasSpokenSince`.
 
 **Cost.** A large call leaves a silent entry later, unless the standby reports it. In TypeScript, a long result still costs one reconnection.
