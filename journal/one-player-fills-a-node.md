@@ -15,6 +15,6 @@
 
 The first design kept one budget, with a higher ceiling for answers. But when admitted calls fill it, every answer of some size would be refused after its call had run. So calls, watches, unfinished messages and answers each have their own.
 
-**Test.** `TestUnreadPongsAreHeldToThePlayersShare` and `TestUnreadResultsAreHeldToThePlayersShare`. `TestASocketThatStopsReadingIsRefusedFurtherResults` takes the place of a test that expected such a socket to be dropped.
+**Test.** `TestUnreadPongsAreHeldToThePlayersShare` and `TestUnreadResultsAreHeldToThePlayersShare`. `TestASocketThatStopsReadingIsRefusedFurtherResults` and `TestASocketThatStopsReadingIsDroppedInTime` take the place of a test that expected such a socket to be dropped at once.
 
 **Cost.** Large results side by side now get 429 where they once passed the budget: about 93 MiB of them fit at 2 GiB. The budgets bound each kind of use, but their sum is more than a node has.

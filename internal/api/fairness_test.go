@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"tagalong/internal/api/apitest"
 	"tagalong/internal/api/record"
@@ -53,4 +54,14 @@ func TestAStalledServerLeavesRoomForOthersLargeResults(t *testing.T) {
 		n.Await(t, "they have been answered", func() bool { return len(n.Calls) == 10*(i+1) })
 	}
 	callAs(t, n, mint(t, n, "bob")).want(t, 200)
+}
+
+func TestASocketThatStopsReadingIsDroppedInTime(t *testing.T) {
+	t.Parallel()
+	n := apitest.Start(t, "a").Nodes[0]
+	large := make([]byte, call.MaxResultBytes)
+	n.Script(func(_ call.Request, done func(call.Reply)) { done(call.Reply{Result: large}) })
+	login(t, n, apitest.AdminToken).send(slices.Repeat([]record.Record{onGroup(record.Call, 1, "g", "get")}, 20)...)
+	time.Sleep(30 * time.Second) // which it is allowed
+	awaitNothingHeld(t, n)
 }
