@@ -143,16 +143,23 @@ func (l *loaded) stall(every, shortest, longest time.Duration) {
 // outages cuts off each edge in turn while it is busy, and gives the times from then to the first answer at its standby.
 func (l *loaded) outages(perSecond float64, rounds int) (took []time.Duration) {
 	for _, cell := range slices.Repeat(l.edges, rounds) {
-		stop := l.offer([]*machine{cell}, perSecond, func(*machine, time.Duration) {})
-		l.pass(time.Second + l.upTo(100*ms))
-		stop()
-		back := (&stage{world: l.world}).isolate(cell)
-		took = append(took, l.callEach(l.players[cell][:1], l.standby(cell), "add", 2*time.Second)...)
-		back()
-		l.pass(3 * time.Second)
-		l.callEach(l.players[cell], cell, "add", time.Second)
+		took = append(took, l.outage(cell, perSecond, l.players[cell][0], func() {}))
 	}
 	slices.Sort(took)
+	return took
+}
+
+// outage is one of those, as one player meets it.
+func (l *loaded) outage(cell *machine, perSecond float64, p *player, justBefore func()) time.Duration {
+	stop := l.offer([]*machine{cell}, perSecond, func(*machine, time.Duration) {})
+	l.pass(time.Second + l.upTo(100*ms))
+	justBefore()
+	stop()
+	back := (&stage{world: l.world}).isolate(cell)
+	took := l.callEach([]*player{p}, l.standby(cell), "add", 2*time.Second)[0]
+	back()
+	l.pass(3 * time.Second)
+	l.callEach(l.players[cell], cell, "add", time.Second)
 	return took
 }
 

@@ -2,8 +2,13 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/knownbug"
 )
 
 func TestABusyEdgesOutageIsHiddenSooner(t *testing.T) {
@@ -13,6 +18,44 @@ func TestABusyEdgesOutageIsHiddenSooner(t *testing.T) {
 		if took := l.outages(500, 1); took[len(took)-1] > 50*ms {
 			l.failf("the first answers came after %v", took)
 		}
+	})
+}
+
+// These two edges' standby has no seat, so its calls race its verdict to the successor. A tick there comes between them in one outage of twelve.
+func TestASuccessorTakesUpTheStandbysVerdict(t *testing.T) {
+	for seed := uint64(1); seed <= 8; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			l := newLoaded("far-6", seed)
+			l.must(t, func() {
+				for _, cell := range slices.Repeat(l.edges[1:3], 3) {
+					if took := l.outage(cell, 500, l.populate(cell, 1)[0], func() {}); took > 50*ms {
+						l.failf("a quiet group of %s answers after %v", cell.Name, took)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestAnOutageJustAfterAWriteIsHiddenAsSoon(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, "write-in-flight-slows-takeover", func() (slow error) {
+		l := newLoaded("far-6", 1)
+		l.must(t, func() {
+			for i, cell := range slices.Repeat(l.edges[1:3], 6) {
+				p := l.populate(cell, 1)[0]
+				write := func() {
+					l.send(cell, call.Request{Group: p.group, Method: "add", Argument: []byte(`{"key":"n","n":1}`)}, func(call.Reply) {})
+					l.pass(time.Duration(1+i/2) * ms)
+				}
+				if took := l.outage(cell, 500, p, write); took > 50*ms {
+					slow = fmt.Errorf("the group answers after %v", took)
+					return
+				}
+			}
+		})
+		return slow
 	})
 }
 
@@ -65,14 +108,19 @@ func TestSlowSyncsAreNoCauseToHedge(t *testing.T) {
 
 func TestLostPacketsMakeFewCallsLate(t *testing.T) {
 	t.Parallel()
-	l := newLoaded("far-9", 1)
-	l.must(t, func() {
-		l.losePackets(0.01)
-		lossy := l.play(200, 4*time.Second)
-		if lossy.late > lossy.calls/400 {
-			l.failf("%d of %d calls were late", lossy.late, lossy.calls)
-		}
-	})
+	for _, weather := range []struct {
+		loss      float64
+		lasts     time.Duration
+		oneLateIn int
+	}{{0.01, 4 * time.Second, 400}, {0.02, 2 * time.Second, 200}} {
+		l := newLoaded("far-9", 1)
+		l.must(t, func() {
+			l.losePackets(weather.loss)
+			if lossy := l.play(200, weather.lasts); lossy.late > lossy.calls/weather.oneLateIn {
+				l.failf("with a loss of %v, %d of %d calls were late", weather.loss, lossy.late, lossy.calls)
+			}
+		})
+	}
 }
 
 var _ = tell(story{"the twin of a doubled frame comes after a restart", strict, func(s *stage) {
