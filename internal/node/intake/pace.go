@@ -90,7 +90,8 @@ func (p *pace) adjust(node Node, t *trend) {
 		p.rate *= 1.08
 	}
 	p.mean += (rate - p.mean) / 4 // one sample after a stall may have several times the rate that the node can keep up
-	if p.fastest = max(p.fastest, p.mean); p.rate > 0 {
+	// A sample in which nothing started would set a pace of nothing, and no later sample would come to raise it.
+	if p.fastest = max(p.fastest, p.mean); p.rate > 0 || p.on(now) {
 		p.rate = max(p.rate, slowestPace*p.fastest)
 	}
 }

@@ -30,3 +30,24 @@ func TestLatenessThatPacingCannotCureRefusesNothing(t *testing.T) {
 		t.Errorf("paced: %v; %d calls still wait", paced, q.waiting)
 	}
 }
+
+// Calls end late while none starts, as when a stalled peer answers at last.
+func TestThePaceIsNeverNothing(t *testing.T) {
+	c, p, overloaded := new(clock), new(pace), &trend{overloadedUntil: time.Hour, pressedUntil: time.Hour}
+	for _, sample := range []struct {
+		started int
+		took    time.Duration
+	}{{100, 0}, {0, 3 * inTime}} {
+		for range sample.started {
+			p.start()
+		}
+		for range 50 {
+			p.end(sample.took)
+		}
+		c.now += interval
+		p.adjust(c, overloaded)
+	}
+	if later := c.now + interval; !p.on(later) || !p.allows(later) {
+		t.Errorf("the pace is %.0f calls a second, until %v", p.rate, p.until)
+	}
+}

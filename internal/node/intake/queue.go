@@ -251,7 +251,7 @@ func (q *Queue) nextLane() *lane {
 func (q *Queue) shed() bool {
 	now, before := q.node.Now(), q.waiting
 	if q.trend.started > 0 { // a queue that nothing leaves is held up by a stall
-		q.trend.note(now, q.calls(), q.trend.timeFor(q.calls(), now) > bearable || q.bytes > q.maxBytes/2)
+		q.trend.note(now, q.calls(), float64(q.calls()) > q.trend.rate(now)*bearable.Seconds() || q.bytes > q.maxBytes/2)
 	}
 	for i := len(q.lanes) - 1; i >= 0; i-- {
 		for l := &q.lanes[i]; l.jobs.Len() > 0 && q.mayShed > 0; q.mayShed-- {

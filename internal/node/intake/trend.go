@@ -21,13 +21,14 @@ type trend struct {
 
 	notedAt          time.Duration
 	highest, rises   int
-	started, refused int // since the last note
+	started, refused int     // since the last note
+	quickest         float64 // starts a second, which fades with each note
 }
 
 // begin follows an empty queue.
 func (t *trend) begin(now time.Duration) {
 	if t.highest, t.rises = 0, 0; !t.overloaded(now) {
-		t.notedAt, t.started, t.refused = now, 0, 0
+		t.notedAt, t.started, t.refused, t.quickest = now, 0, 0, 0
 	}
 }
 
@@ -50,12 +51,14 @@ func (t *trend) note(now time.Duration, waiting int, long bool) {
 	if long && (t.rises >= 2*risesToOverload || t.rises >= risesToOverload && !refilling) {
 		t.overloadedUntil, t.provenUntil = now+overloadLasts, now+proofLasts
 	}
+	t.quickest = t.rate(now) * 7 / 8
 	t.notedAt, t.highest, t.started, t.refused = now, max(t.highest, waiting), 0, 0
 }
 
-// timeFor is how long so many calls would take to start, at the latest rate.
-func (t *trend) timeFor(calls int, now time.Duration) time.Duration {
-	return (now - t.notedAt) * time.Duration(calls) / time.Duration(t.started)
+// rate is how many calls the node has lately shown that it can start in a second.
+// The last interval alone would count a long turn, or the pace's own holding back, as work that is left.
+func (t *trend) rate(now time.Duration) float64 {
+	return max(t.quickest, float64(t.started)/max(now-t.notedAt, interval).Seconds())
 }
 
 // excuse takes in that a call has found the node stopped since some time. All that was sent meanwhile now comes faster than it can run.

@@ -58,10 +58,16 @@ func (t *toll) String() string {
 // newCrush makes processors so many times slower than real ones, so that fewer calls fill them. The machines share so many; zero gives each its own.
 func newCrush(tb testing.TB, seed uint64, slowness float64, cpus int, scene func(*crush)) {
 	tb.Helper()
+	if failure := tryCrush(seed, slowness, cpus, scene); failure != "" {
+		tb.Fatal(failure)
+	}
+}
+
+func tryCrush(seed uint64, slowness float64, cpus int, scene func(*crush)) (failure string) {
 	p := calm(smallCity(city.Near, 1, 3, 3, 1))
 	p.maxSteps = 1e9
 	c := &crush{town: &town{world: newWorld(p, rand.New(rand.NewPCG(seed, 3)), traceOf(seed))}, manners: polite, others: 8}
-	failure := c.try(func() {
+	return c.try(func() {
 		c.open()
 		c.edges = slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return m.Kind != member.Edge })
 		for cell, m := range c.edges {
@@ -76,9 +82,6 @@ func newCrush(tb testing.TB, seed uint64, slowness float64, cpus int, scene func
 		}
 		scene(c)
 	})
-	if failure != "" {
-		tb.Fatal(failure)
-	}
 }
 
 // spin makes the method "get" dear.
@@ -150,7 +153,7 @@ func (c *crush) place(t *toll, who *caller, method string, then func()) {
 				}
 			case reply.Err.Code == call.Overloaded:
 				if t.refused++; reply.Err.MaybeApplied && !c.faulty {
-					c.failf("a refusal left its call in doubt: %v", reply.Err)
+					c.failf("%s: %v", refusedInDoubt, reply.Err)
 				}
 				pause = c.heed(who, reply.Err.RetryAfter, failures)
 			}
@@ -283,7 +286,8 @@ func TestNeitherAStallNorAClosedLoopIsOverload(t *testing.T) {
 		},
 		"500 callers of a dear method":                   func(c *crush) *toll { return c.loop(500, "get", 3*time.Second) },
 		"1,000 callers of a cheap one":                   func(c *crush) *toll { return c.loop(1000, "count", 2*time.Second) },
-		"500 callers who were there through an overload": (*crush).loopThroughOverload,
+		"500 callers who were there through an overload": func(c *crush) *toll { return c.loopThroughOverload(lastCallsEnd) },
+		"500 callers who take over from those at once":   func(c *crush) *toll { return c.loopThroughOverload(0) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -352,7 +356,7 @@ func TestCallersWhoRefillTheQueueProveNothing(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			newCrush(t, seed, 4, 0, func(c *crush) {
-				toll := c.loopThroughOverload()
+				toll := c.loopThroughOverload(lastCallsEnd)
 				if c.pass(2 * time.Second); toll.refused > 0 {
 					c.failf("%d were refused, of %v", toll.refused, toll)
 				}
@@ -361,11 +365,13 @@ func TestCallersWhoRefillTheQueueProveNothing(t *testing.T) {
 	}
 }
 
+const lastCallsEnd = 600 * ms // of a closed loop
+
 // loopThroughOverload gives the toll of a closed loop that follows one which met an overload.
-func (c *crush) loopThroughOverload() *toll {
+func (c *crush) loopThroughOverload(pause time.Duration) *toll {
 	c.manners = heedless
 	c.flood(c.callers[:300], 3000, time.Second, "get")
 	c.loop(500, "get", 6*time.Second)
-	c.pass(600 * ms) // for their last calls
+	c.pass(pause)
 	return c.loop(500, "get", time.Second)
 }

@@ -4,36 +4,73 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
+
+	"tagalong/internal/knownbug"
 )
 
 var crushes = flag.Uint64("crushes", 2, "how many overloads to search for one that sustains itself")
 
-// Each seed draws processors, callers' manners, a spike and a fault within it. Once the load is low again, so must the refusals be.
+// How a spike may fail.
+const refusedInDoubt, slowToRecover = "a refusal left its call in doubt", "too few calls are served 2 s after"
+
+// spike draws processors, callers' manners, a spike and a fault within it from the plan. Once the load is low again, so must the refusals be.
+func spike(plan, seed uint64) (failure string) {
+	rng := rand.New(rand.NewPCG(plan, 4))
+	slowness, cpus := 8+4*rng.Float64(), rng.IntN(2)
+	capacity := 24_000 / slowness
+	if cpus == 1 {
+		slowness *= 3.0 / 8
+	}
+	return tryCrush(seed, slowness, cpus, func(c *crush) {
+		c.manners, c.others = pick(rng, polite, polite, heedless), pick(rng, 1, 8)
+		times, length := 1.5+3.5*rng.Float64(), between(rng, 300*ms, 3*time.Second)
+		victim, fault := pick(rng, c.machines...), pick(rng, nil, (*machine).pause, (*machine).stallDisk)
+		if c.faulty = fault != nil; c.faulty {
+			c.after(length/4, func() { c.after(length/2, fault(victim)) })
+		}
+		c.play(times*capacity, length)
+		c.play(0.6*capacity, 2*time.Second)
+		after := c.play(0.6*capacity, time.Second)
+		if c.pass(time.Second); after.share(after.answered) < 0.99 || after.share(after.inTime) < 0.8 {
+			c.failf("%s %v at %.1f times capacity, on %d shared processors: %v", slowToRecover, length, times, cpus, after)
+		}
+	})
+}
+
 func TestNoOverloadSustainsItself(t *testing.T) {
 	for seed := uint64(1); seed <= *crushes; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			rng := rand.New(rand.NewPCG(seed, 4))
-			slowness, cpus := 8+4*rng.Float64(), rng.IntN(2)
-			capacity := 24_000 / slowness
-			if cpus == 1 {
-				slowness *= 3.0 / 8
+			if failure := spike(seed, seed); failure != "" {
+				t.Fatal(failure)
 			}
-			newCrush(t, seed, slowness, cpus, func(c *crush) {
-				c.manners, c.others = pick(rng, polite, polite, heedless), pick(rng, 1, 8)
-				times, length := 1.5+3.5*rng.Float64(), between(rng, 300*ms, 3*time.Second)
-				victim, fault := pick(rng, c.machines...), pick(rng, nil, (*machine).pause, (*machine).stallDisk)
-				if c.faulty = fault != nil; c.faulty {
-					c.after(length/4, func() { c.after(length/2, fault(victim)) })
+		})
+	}
+}
+
+// These plans fail on nearly every seed. Which ones changes with the code, so seeds are tried until one does.
+func TestTheHardestSpikesPassToo(t *testing.T) {
+	for _, bug := range []struct {
+		name, failure string
+		plan          uint64
+	}{
+		{"pace-outlasts-overload", slowToRecover, 205},
+		{"refusal-in-doubt-without-fault", refusedInDoubt, 125},
+	} {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			knownbug.Shows(t, bug.name, func() error {
+				for seed := uint64(1); seed <= 20; seed++ {
+					if failure := spike(bug.plan, seed); strings.Contains(failure, bug.failure) {
+						return fmt.Errorf("seed %d: %s", seed, failure)
+					} else if failure != "" {
+						t.Fatalf("seed %d: %s", seed, failure)
+					}
 				}
-				c.play(times*capacity, length)
-				c.play(0.6*capacity, 2*time.Second)
-				after := c.play(0.6*capacity, time.Second)
-				if c.pass(time.Second); after.share(after.answered) < 0.99 || after.share(after.inTime) < 0.8 {
-					c.failf("2 s after %v at %.1f times capacity, on %d shared processors: %v", length, times, cpus, after)
-				}
+				return nil
 			})
 		})
 	}
