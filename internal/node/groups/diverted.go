@@ -30,10 +30,11 @@ func (s *Server) relieves(g *group, c *route.Call, owner member.ID) bool {
 		s.Health.Time().Sub(time.UnixMilli(g.Header.TakenAt)) > divertedStay // or callers at two entries could pull it to and fro
 }
 
-// followDiverted hands a group back to the voter that it was taken from, or a shared one away from this node if all its clients have left.
+// followDiverted hands a group back to the voter that it left while that diverted, or a shared one away from this node if all its clients have left.
 func (s *Server) followDiverted(g *group, c *route.Call) {
 	// Any other group whose caller flickers between two cells is left to the planner, which has brakes for that.
-	back := c.Entry == g.Header.TakenFrom && c.Entry != s.Self && c.Entry == g.lastEntry && g.Header.Level == call.Strict && s.Health.DivertedLately(c.Entry)
+	left := c.Entry == g.Header.TakenFrom || c.Entry == g.cameFrom && g.cameDiverted
+	back := left && c.Entry != s.Self && c.Entry == g.lastEntry && g.Header.Level == call.Strict && s.Health.DivertedLately(c.Entry)
 	leaving := c.Entry != s.Self && g.Header.Level == call.Bounded && s.Health.Shunned(s.Self)
 	if !back && !leaving || !followsCallers(g, c) || !s.mayHandOff(g) {
 		return

@@ -296,6 +296,7 @@ func (s *Server) Parting(r *core.Replica, to member.ID) []byte {
 func (s *Server) Arrived(r *core.Replica, move state.Move, note []byte) {
 	g, hurried := s.group(r), len(note) > 0 && note[0] == hurriedMark
 	g.tally, g.cameFrom, g.cameAt = placement.ReadTally(note[min(len(note), 1):], s.Now()), move.From, s.Now()
+	g.cameDiverted = move.Reason != divertedReason && s.Health.DivertedLately(move.From)
 	g.cameAlone = move.Reason == placement.ReasonLate && s.Health.RoundTrip(move.From) > leap && !g.tally.Wavering()
 	// Until its joint config has committed, calls wait for the seats that the group has left.
 	if hurried && r.Header.Config.Joint() {

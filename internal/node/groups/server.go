@@ -81,6 +81,7 @@ type group struct {
 	cameFrom       member.ID
 	cameAlone      bool  // from far away, and its player's other groups may still be there
 	heirsAsked     uint8 // see leaveIfUnloadable
+	cameDiverted   bool  // the planner sent it from an edge that had been sending clients away
 	cameAt, planAt time.Duration
 
 	lender               member.ID // the owner that it was placed at, if an outage has brought it here

@@ -28,7 +28,7 @@ func TestAStarvedEdgeSendsItsPlayersAndGroupsAwayUntilItIsWell(t *testing.T) {
 			d.failf("%.1f%% were on time, and the starved edge owns %d of its busiest groups", score["all"].percent(), d.owned(c))
 		}
 		end()
-		d.playGame(200, 75*time.Second, func() {}) // a group that the planner has moved waits for its caller to settle
+		d.playGame(200, 35*time.Second, func() {})
 		if d.diverted[c.edge] != (call.Diversion{}) || d.owned(c) < 10 {
 			d.failf("the edge is well, but diverts %+v and owns %d of its 10 busiest groups", d.diverted[c.edge], d.owned(c))
 		}
