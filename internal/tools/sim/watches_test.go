@@ -145,7 +145,7 @@ func (s *stage) runs() (runs uint64) {
 
 func crowdShares(s *stage) {
 	s.openTo(function.AnyPlayer)
-	for round := range 4 {
+	for range 4 {
 		seen := s.replyTo(s.owner, s.dump())
 		var replies []*call.Reply
 		messages := s.owner.status().Messages["call"]
@@ -164,8 +164,7 @@ func crowdShares(s *stage) {
 				s.failf("after a write of key %s, watcher %d got %s, %v", write.arg.Key, i, reply.Result, reply.Err)
 			}
 		}
-		// A site may hear that its group is watched only with the answer to its first write.
-		if runs = s.runs() - runs; runs != 2 && (round > 0 || s.g.level != call.Causal) {
+		if runs = s.runs() - runs; runs != 2 {
 			s.failf("a write and its 60 watchers took %d runs", runs)
 		}
 	}
