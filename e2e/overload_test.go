@@ -91,8 +91,7 @@ func TestOverloadIsRefusedWithinTheBudgetAndPasses(t *testing.T) {
 
 			peak := nodeStatus(t, c, "e1").Process.PeakRSSBytes
 			t.Logf("outcomes %v; e1 has peaked at %d MiB", h.outcomes, peak>>20)
-			// Reads that run within the turn are paced by their socket, and then none need be refused.
-			if h.outcomes[""] == 0 || flood.method != "get" && h.outcomes[string(client.Overloaded)] == 0 {
+			if h.outcomes[""] == 0 || h.outcomes[string(client.Overloaded)] == 0 {
 				t.Error("some calls should succeed, and some be refused")
 			}
 			if peak == 0 || peak > budgetMiB<<20 {
