@@ -54,6 +54,7 @@ type broadcast struct {
 	preload
 	awaited          map[member.ID]bool
 	sendAt, deadline time.Duration
+	toAll            bool // it waits for those that are down too
 	done             func()
 }
 
@@ -111,13 +112,18 @@ func (k *Catalog) Ready() bool {
 
 // spread calls done once every member in reach has this node's version of the catalog, and the module if one is named.
 func (k *Catalog) spread(module string, done func()) {
-	b := &broadcast{preload{k.Rand.Uint64(), k.Links.CatalogVersion, module}, map[member.ID]bool{}, 0, k.Now() + preloadTimeout, done}
+	k.broadcast(module).done = done
+}
+
+func (k *Catalog) broadcast(module string) *broadcast {
+	b := &broadcast{preload: preload{k.Rand.Uint64(), k.Links.CatalogVersion, module}, awaited: map[member.ID]bool{}, deadline: k.Now() + preloadTimeout}
 	for _, m := range k.Members() {
 		if m.Standing != member.Removed {
 			b.awaited[m.ID] = true
 		}
 	}
 	k.broadcasts = append(k.broadcasts, b)
+	return b
 }
 
 func (k *Catalog) tickLoader() {
@@ -147,7 +153,7 @@ func (k *Catalog) tickLoader() {
 		}
 		b.sendAt = now + preloadEvery
 		for _, m := range k.Members() {
-			if !k.Health.Up(m.ID) {
+			if !k.Health.Up(m.ID) && !b.toAll {
 				delete(b.awaited, m.ID)
 			} else if b.awaited[m.ID] {
 				k.Health.Probe(m.ID)

@@ -5,7 +5,6 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/node/core"
-	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
@@ -35,7 +34,8 @@ func (r *replica) lifetime() time.Duration {
 	if r.level == call.Causal {
 		return siteTrust
 	}
-	return invoke.Bound(r.keeper.invoker.Catalog.Current(r.group.Public().Function))
+	catalog := r.keeper.invoker.Catalog
+	return catalog.Bound(catalog.Current(r.group.Public().Function))
 }
 
 // renewEvery leaves time for a takeover before a proof runs out.

@@ -58,14 +58,6 @@ func (iv *Invoker) Ended(job *Job) time.Time {
 	return now
 }
 
-// Bound is how stale a function's bounded reads may be.
-func Bound(d *function.Deployment) time.Duration {
-	if d == nil || d.Manifest.Bound == 0 {
-		return call.DefaultBound
-	}
-	return d.Manifest.Bound
-}
-
 // Check says whether a deployment lets a caller use a method.
 func Check(d *function.Deployment, group call.Group, name string, caller call.Caller) (function.Method, *call.Error) {
 	if d == nil {
@@ -112,7 +104,9 @@ func (iv *Invoker) Prepare(c *route.Call, header *state.Header) (*Job, *route.An
 	if refusal := iv.load(d); refusal != nil {
 		return nil, refusal
 	}
-	job.Code, job.Version, job.Bound = d.Code, d.Version, Bound(d)
+	if job.Code, job.Version = d.Code, d.Version; header.Level == call.Bounded {
+		job.Bound = iv.Catalog.Bound(d)
+	}
 	if c.Op == route.Migrate {
 		job.Method, job.Write = function.MigrateMethod, true
 		job.Argument = migrationArgument(header.FunctionVersion, d.Version)
