@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -55,16 +56,29 @@ func (c *Cluster) at(i int64) *client.Admin { return c.entries[i%int64(len(c.ent
 
 // Do makes a request that is safe to repeat, and repeats it through other entries if a fault gets in its way.
 func (c *Cluster) Do(ctx context.Context, request func(*client.Admin) error) error {
+	var earlier []string
 	for attempt := 1; ; attempt++ {
 		i := c.current.Load()
 		err := request(c.at(i))
-		if !transient(err) || attempt == maxAttempts || !pause(ctx) {
+		if !transient(err) {
 			return err
 		}
+		if earlier = slices.DeleteFunc(earlier, func(text string) bool { return text == err.Error() }); attempt == maxAttempts || !pause(ctx) {
+			return withEarlier(err, earlier)
+		}
+		earlier = append(earlier, err.Error())
 		if c.current.CompareAndSwap(i, i+1) {
 			c.Entry(ctx)
 		}
 	}
+}
+
+// withEarlier adds what other attempts were told, since the last entry may itself be the node that they named.
+func withEarlier(err error, earlier []string) error {
+	if len(earlier) == 0 {
+		return err
+	}
+	return fmt.Errorf("%w; before that: %s", err, earlier[len(earlier)-1])
 }
 
 // Change is Do for a request that changes the cluster. Its error says so if any attempt may have taken effect.

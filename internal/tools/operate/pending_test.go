@@ -49,3 +49,16 @@ func TestABackupNamesAGroupThatMayLackWrites(t *testing.T) {
 		t.Errorf("%d groups are saved, and %+v named: %v", c.summary.Groups, failed, err)
 	}
 }
+
+func TestACommandThatFailsTellsOfAnEarlierRefusal(t *testing.T) {
+	details := []string{"e1 may hold writes", "this node is cut off"}
+	attempts, entry := 0, httptest.NewServer(http.NotFoundHandler())
+	defer entry.Close()
+	err := Connect([]string{entry.URL}, "token").Do(t.Context(), func(*client.Admin) error {
+		attempts++
+		return &client.Error{Code: client.NoQuorum, Detail: details[min(attempts-1, 1)]}
+	})
+	if client.CodeOf(err) != client.NoQuorum || !strings.Contains(err.Error(), details[0]) || !strings.Contains(err.Error(), details[1]) {
+		t.Errorf("the error is %v", err)
+	}
+}
