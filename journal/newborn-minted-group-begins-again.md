@@ -10,6 +10,8 @@
 
 **Test.** The stories "a newborn minted group loses all its disks before the directory hears of it" and "a name is minted, and its edges are drained and removed together".
 
+**What failed.** At first `status` waited only for one attempt to drop them, and the next came 30 s later. An independent tester's record check lost a second disk in between, and three unused names with it. A birthplace that has lost a disk now counts as under strength until it is dropped.
+
 **Considered.** Having every birth go through the directory would end this too, but first calls would take about twice as long, and fail when cut off. Names that are in use would have needed these rules anyway.
 
-**Cost.** Written and lost can't be told from unused. So all unlisted names of such a set of seats are refused for good.
+**Cost.** Written and lost can't be told from unused. So all unlisted names of such a set of seats are refused for good. After a lost disk the cluster is under strength for as long as another node of those first seats is out.

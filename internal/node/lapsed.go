@@ -19,7 +19,7 @@ type lapses struct {
 	bearing map[state.Group]bool
 	tidyDue bool // a birthplace may be spent
 	tidying bool
-	failed  bool // the last attempt did
+	routine bool // the last attempt left only birthplaces whose disks are all there
 	tidyAt  time.Duration
 }
 
@@ -74,12 +74,12 @@ func (p places) Missing(group state.Group) {
 }
 
 // diskLeaves follows the loss or the drain of any disk.
-func (l *lapses) diskLeaves() { l.tidyDue, l.failed, l.tidyAt = true, false, 0 }
+func (l *lapses) diskLeaves() { l.tidyDue, l.routine, l.tidyAt = true, false, 0 }
 
-// untidy reports whether this node is about to drop birthplaces, which one more lost disk could otherwise take with it.
+// untidy reports whether this node has yet to drop birthplaces, which one more lost disk could otherwise take with it.
 func (n *Node) untidy() bool {
 	l, root := &n.lapses, n.table.Resident(directory.Root)
-	return (l.tidying || l.tidyDue) && !l.failed && n.catalog.Mints() && root != nil && root.Owns() && !mutant.On("birthplace outlasts its disks")
+	return (l.tidying || l.tidyDue) && !l.routine && n.catalog.Mints() && root != nil && root.Owns() && !mutant.On("birthplace outlasts its disks")
 }
 
 // tidyBirthplaces has the root's owner begin each era, and drop the birthplaces that are spent. Or the root would grow for ever,
@@ -104,9 +104,12 @@ func (n *Node) tidyBirthplaces(now time.Duration) {
 		return
 	}
 	n.catalog.SpentBirthplaces(func(places []catalog.Birthplace, unread *call.Error) {
+		short := unread != nil || slices.ContainsFunc(places, func(p catalog.Birthplace) bool { return len(n.survivors(p.Seats)) < len(p.Seats) })
 		n.dropEach(places, unread, func(err *call.Error) {
-			if l.tidying, l.failed = false, err != nil && !l.tidyDue; l.failed {
-				l.tidyDue, l.tidyAt = true, n.mesh.Now()+later
+			if l.tidying = false; err != nil && !l.tidyDue {
+				if l.tidyDue, l.routine = true, !short; l.routine {
+					l.tidyAt = n.mesh.Now() + later
+				}
 			}
 		})
 	})

@@ -39,8 +39,14 @@ func (k *Catalog) leaves(seat state.SeatID) bool { return !k.stays(seat) }
 // admit is Admit for the birth of a shard.
 func (r root) admit(birth *directory.Request) bool {
 	return !slices.ContainsFunc(birth.Entry.Config.Seats, func(seat state.SeatID) bool {
-		var m member.Member
-		stored, _ := r.Get(entryKeys + memberEntry(seat.Node))
-		return !fromJSON(decodeEntry(stored).Value, &m) || m.Incarnation != seat.Incarnation || m.Standing != member.Active
+		m := r.memberOf(seat)
+		return m.Incarnation != seat.Incarnation || m.Standing != member.Active
 	}) || mutant.On("shard is born on a lost disk")
+}
+
+// memberOf gives the zero Member for one that is unknown or damaged.
+func (r root) memberOf(seat state.SeatID) (m member.Member) {
+	stored, _ := r.Get(entryKeys + memberEntry(seat.Node))
+	fromJSON(decodeEntry(stored).Value, &m)
+	return m
 }

@@ -115,6 +115,10 @@ func (k *Catalog) askRoot(method string, argument any, done func(*route.Answer))
 }
 
 func (r root) addBirthplace(req birthplaceRequest) (outcome function.Outcome) {
+	// It can bear nothing unlisted. And it may have been dropped, so that one more lost disk would now cast doubt on its names.
+	if slices.ContainsFunc(req.Seats, func(seat state.SeatID) bool { return seat.Incarnation < r.memberOf(seat).Incarnation }) {
+		return outcome
+	}
 	for _, key := range []string{req.key(birthplaceKeys), mintingKeys + req.Function} {
 		if _, known := r.Get(key); !known {
 			outcome.Effects = append(outcome.Effects, function.Effect{Op: function.Put, Key: key})

@@ -295,3 +295,12 @@ var _ = tell(story{"a birth reaches a first seat long after the group has left i
 	s.pass(time.Second)
 	s.await(progressWithin, func() string { return s.needlessSeat(s.g, []string{s.b.Name, "r1", "r2"}) })
 }, []string{"empty birth seat sleeps"}})
+
+var _ = tell(story{"a name loses disks in turn, and a roll call after the first goes unanswered for a while", strict, func(s *stage) {
+	seats := s.spare(s.c)
+	s.pass(5 * time.Second)
+	lost, silent := seats[:len(seats)/2+1], seats[len(seats)-1]
+	s.after(20*time.Second, s.drop(anyone, silent, wire.Query))
+	s.loseInTurn(lost...)
+	s.mustWriteAt(s.b, repairWithin)
+}, nil})
