@@ -9,6 +9,9 @@
 
 Both tests were seen to fail without their fix.
 
+**On real processes.** `TestScenarios` once failed on a busy machine, with 46 calls refused at only 80 a second. With a whole cluster on one core beside 24 busy loops, the earlier build refused calls in one run of four,
+and the fixed one in none of four. That is too few to prove the cause. Two of the fixed build's runs had timeouts instead, one of them for 47% of its calls, and those weren't traced.
+
 **Cost.** If calls suddenly become dearer while a queue already stands, refusals begin later. `TestOverloadIsShedAndPasses` is unchanged, and passes.
 
 Two more faults showed in 240 spikes, and are open: [a slow recovery](pace-outlasts-overload.md), and [refusals in doubt](refusal-in-doubt-without-fault.md).
