@@ -6,8 +6,8 @@
 
 **Cause.** The only guard was the preflight, which a browser may keep for two hours.
 
-**Fix.** The node checks the origin of each request under a player's or a server's token. The admin's is exempt, for the console. A socket that is open stays open.
+**Fix.** The node checks the origin of each request under a player's or a server's token. The admin's is exempt, for the console. A socket is closed when its origin leaves the list.
 
-**Test.** `TestACallFromAnUnlistedOriginDoesNotRun`.
+**Test.** `TestACallFromAnUnlistedOriginDoesNotRun`, and `TestASocketEndsWithItsOrigin`.
 
 **Cost.** None.

@@ -32,6 +32,11 @@ type playerRules struct {
 
 func (s *Server) rules() *playerRules { return s.playerRules.Load() }
 
+// lists reports whether a page may call. With no origin there is no page.
+func (r *playerRules) lists(origin string) bool {
+	return origin == "" || r.cors.OriginAllowed(&http.Request{Header: http.Header{"Origin": {origin}}})
+}
+
 // CredentialsChanged has every token in use checked again. The host calls it within any turn that may have ended one.
 func (s *Server) CredentialsChanged(n service.Node) {
 	s.learnRules(n)
@@ -43,6 +48,7 @@ func (s *Server) learnRules(n service.Node) {
 	if old := s.rules(); !bytes.Equal(stored, old.stored) || !bytes.Equal(devKey, old.devKey) {
 		s.playerRules.Store(s.newPlayerRules(old, stored, devKey))
 		s.generation.Add(1)
+		go s.closeUnlisted()
 	}
 }
 

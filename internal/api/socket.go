@@ -28,6 +28,7 @@ const (
 type socket struct {
 	inflow
 	incoming assembly
+	origin   string // of the page that opened it, if one did
 
 	mu         sync.Mutex
 	token      string    // while none has been accepted
@@ -65,14 +66,23 @@ func (s *Server) openSocket(x *exchange) *call.Error {
 		return nil
 	}
 	_ = dummy.CloseNow()
-	k := &socket{inflow: inflow{clientConn: taker.conn, server: s}}
+	k := &socket{inflow: inflow{clientConn: taker.conn, server: s}, origin: x.header("Origin")}
 	k.tcp.Open(eager.Options{Direct: true, Unsent: k.outgoing.unsent})
 	k.open(k, authWithin)
 	s.sockets.add(k)
-	if k.begin(); s.alive.Err() != nil { // the Server's Close may have missed it
+	if k.begin(); s.alive.Err() != nil || !s.rules().lists(k.origin) { // Close or closeUnlisted may have missed it
 		k.close()
 	}
 	return nil
+}
+
+// closeUnlisted ends the sockets of pages that may no longer call.
+func (s *Server) closeUnlisted() {
+	for _, k := range s.sockets.list() {
+		if !s.rules().lists(k.origin) {
+			k.close()
+		}
+	}
 }
 
 func (k *socket) ended() {
