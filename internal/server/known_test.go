@@ -1,0 +1,23 @@
+package server
+
+import (
+	"fmt"
+	"testing"
+
+	"tagalong/client"
+	"tagalong/internal/call"
+	"tagalong/internal/knownbug"
+)
+
+func TestANodeThatIsCutOffTakesNoCallUnderAnEndedToken(t *testing.T) {
+	c := newCluster(t)
+	server := c.e1.admin(must(c.r1.admin(c.AdminToken).AddCredential(t.Context(), "server")))
+	c.leaveBehind(c.e1, func(a *client.Admin) error { return a.RemoveCredential(t.Context(), "server") })
+	knownbug.Shows(t, "cut-off-node-takes-ended-tokens", func() error {
+		// A token that the node refuses gets 401, and one that it can't check 503, before any method is looked for.
+		if _, err := server.Call(t.Context(), client.Request{Function: "presence", Group: "park", Method: "$none"}); hasCode(err, call.NotFound) {
+			return fmt.Errorf("the ended token got as far as the method: %w", err)
+		}
+		return nil
+	})
+}
