@@ -69,6 +69,9 @@ func (r *replica) renew(lazy bool) {
 			return // its proof, or its failure, is old news
 		}
 		r.answeredAsk, r.renewing, r.unreachable = asked, asked < r.askedAt, a.Err != nil
+		if r.unreachable {
+			r.site.resume()
+		}
 		r.closed = string(a.Result) == Closed
 		r.hear(a)
 		if site != nil && r.site != site && a.Err == nil {

@@ -16,6 +16,7 @@ type site struct {
 	spool   *spool         // nil until the copy shows the stream open
 	buddies []buddy
 	ending  bool // takes no more writes
+	asked   bool // only because the owner has asked
 	// Writes see all earlier ones. Reads see only those that some client has been told of: a reader
 	// who saw a write that never left this node would have to wait for the node wherever it went next.
 	told         uint64
@@ -104,8 +105,17 @@ func (r *replica) endSite(id streamID) {
 	if r.site.spool == nil { // the copy has yet to show the stream, but only this run can vouch that it is empty
 		r.openSite(id)
 	}
-	r.site.ending = true
+	if s := r.site; !s.ending {
+		s.ending, s.asked = true, true
+	}
 	r.closeIfEnded()
+}
+
+// resume lets a site go on that was asked to end, and has lost the owner before it could. Its stream is still open.
+func (s *site) resume() {
+	if s != nil && s.asked {
+		s.ending, s.asked = false, false
+	}
 }
 
 // closeIfEnded closes a site that is ending once nothing is left to do, and asks for the next one's stream.

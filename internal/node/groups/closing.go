@@ -6,6 +6,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node/copies"
+	"tagalong/internal/node/core"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
@@ -25,6 +26,7 @@ const (
 type closing struct {
 	closingSince, closingUntil time.Duration
 	endAt                      time.Duration // when the sites may next be asked
+	confirming                 bool          // that this node is the owner, before they are
 }
 
 // closeStreams has all of a group's streams ended, and keeps others from opening for a moment.
@@ -38,13 +40,24 @@ func (s *Server) closeStreams(g *group, streams []state.Stream) {
 }
 
 // endStreams asks some streams' sites to take no more writes, and their holders to bring all that they have.
+// It waits for a quorum's word first: an owner that is cut off would stop the sites on its side, and could open them no new stream.
 func (s *Server) endStreams(g *group, streams []state.Stream) {
-	if now := s.Now(); now >= g.endAt {
-		g.endAt = now + askEvery
-		for i := range streams {
-			s.askHolders(g, &streams[i], copies.Asking{Urgent: true, End: true})
-		}
+	if s.Now() < g.endAt || g.confirming {
+		return
 	}
+	g.endAt, g.confirming = s.Now()+askEvery, true
+	freshness := core.Linearizable
+	if mutant.On("a cut-off owner ends streams") {
+		freshness = core.Committed
+	}
+	g.Read(freshness, func(ok bool) {
+		g.confirming = false
+		for i := 0; i < len(streams) && ok && g.Owns() && !g.Header.Deleted; i++ {
+			if stream, open := state.StreamByID(g.Keys(), streams[i].ID); open {
+				s.askHolders(g, &stream, copies.Asking{Urgent: true, End: true})
+			}
+		}
+	})
 }
 
 // awaitedHolder gives a node that keeps one of the streams open: one that is down, if any is. A site that is up speaks for its buddies.

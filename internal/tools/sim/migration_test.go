@@ -10,6 +10,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node"
+	"tagalong/internal/wire"
 )
 
 // The migration of "paying kv" hands a counter to another group, rolls a die for every value, and gives those a lifetime.
@@ -116,6 +117,27 @@ var _ = tell(
 		g.mustRun(s.d, "count", `{"key":"n"}`, 2, nil)
 		s.pass(time.Second)
 		s.expect(s.a.Name, invoking(named("kv", "bank"), "count", `{"key":"n"}`, ""), `{"count":2}`)
+	}, nil},
+
+	story{"an owner with a site is cut off after a deploy, and read at once", causal, func(s *stage) {
+		g := s.asideAt(s.owner)
+		s.deployExport("paying kv")
+		s.pass(time.Second)
+		s.isolate(s.owner)
+		s.callAt(s.owner, invoking(g.Group, "count", `{"key":"n"}`, ""))
+		s.pass(5 * time.Second)
+		g.mustRun(s.owner, "add", `{"key":"n","n":1}`, 1, s.owner)
+	}, []string{"a cut-off owner ends streams"}},
+
+	story{"a site is asked to end its stream, and is cut off before it has", causal, func(s *stage) {
+		g := s.asideAt(s.c)
+		s.drop(anyone, s.c, wire.Update)
+		g.add(s.c)
+		s.deployExport("paying kv")
+		g.mustRun(s.owner, "count", `{"key":"n"}`, 1, nil)
+		s.isolate(s.c)
+		s.pass(6 * time.Second)
+		g.mustRun(s.c, "add", `{"key":"n","n":1}`, 1, s.c)
 	}, nil},
 
 	story{"a group's only write is at a cut-off site when its function is deployed", causal, func(s *stage) {
