@@ -149,3 +149,31 @@ func TestPlainCallsOutlastAChangeOfAddress(t *testing.T) {
 	way.changeAddress()
 	r.call(p, put(""))
 }
+
+func TestAPlainWatchNoticesAChangeOfAddressBeforeItsReadTimesOut(t *testing.T) {
+	r := start(t, client.Config{HTTP: true})
+	way, failures := newRelay(t, r.a.URL), make(chan client.Code, 100)
+	p := r.pool.NewClient(client.Options{Entries: []client.Entry{{URL: way.URL}}, OnAttempt: func(a client.Attempt) {
+		if a.Err != nil {
+			failures <- a.Err.Code
+		}
+	}})
+	r.a.Script(func(req call.Request, done func(call.Reply)) {
+		if !req.Watch {
+			done(call.Reply{Result: []byte{byte(len(r.a.Calls))}})
+		}
+	})
+	changed := false
+	for _, err := range p.Watch(t.Context(), read("g")) {
+		if err != nil || changed {
+			break
+		}
+		r.Await(t, "the next read is held", func() bool { return len(r.a.Calls) > 1 })
+		apitest.Await(t, "the sentinel has connected", func() bool { return way.connections() > 1 })
+		way.changeAddress()
+		changed = true
+	}
+	if code := <-failures; code != client.Unavailable {
+		t.Errorf("the held read ended with %s", code)
+	}
+}

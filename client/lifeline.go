@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"net/http"
 	"time"
 
 	"tagalong/internal/api/record"
@@ -147,16 +146,10 @@ func (l *link) probe(c *connection, asked time.Time) {
 func (l *link) answersAfresh() bool {
 	ctx, cancel := context.WithTimeout(l.alive, connectWithin)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, l.url+"/healthz", nil)
-	if err != nil {
-		return false
-	}
 	l.pool.web.http.CloseIdleConnections() // they may be as dead
-	response, err := l.pool.web.http.Do(request)
-	if err != nil {
+	if l.checkHealth(ctx, l.pool.web.http) != nil {
 		time.Sleep(soundAfter)
 		return false
 	}
-	_ = response.Body.Close()
 	return true
 }

@@ -46,6 +46,7 @@ type link struct {
 	heard    time.Time
 	pinged   time.Time
 	lifeline lifeline
+	guarded  bool // a sentinel stands
 }
 
 // news is what a link knows at one moment. It never changes, so a Client knows only the last that has reached it.

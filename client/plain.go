@@ -13,6 +13,10 @@ func (l *link) sendPlain(a *attempt) {
 	var ctx context.Context
 	if ctx, a.abort = context.WithCancel(l.alive); a.watching {
 		go l.poll(ctx, a, a.request)
+		if !l.guarded {
+			l.guarded = true
+			go l.standSentinel()
+		}
 		return
 	}
 	ahead, started := l.lastPost, make(chan struct{})

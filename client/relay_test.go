@@ -87,3 +87,9 @@ func (r *relay) changeAddress() {
 	r.lost.Store(true)
 	r.lost = new(atomic.Bool)
 }
+
+func (r *relay) connections() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.open) / 2
+}

@@ -22,10 +22,11 @@ import (
 
 // web makes authenticated HTTP requests.
 type web struct {
-	http    *http.Client
-	tokens  tokens
-	clock   clock
-	doubted atomic.Int64 // when its idle connections were last closed, on the clock's own time
+	http      *http.Client
+	transport *http.Transport
+	tokens    tokens
+	clock     clock
+	doubted   atomic.Int64 // when its idle connections were last closed, on the clock's own time
 }
 
 func newWeb(cfg Config) *web {
@@ -35,7 +36,7 @@ func newWeb(cfg Config) *web {
 	}
 	// To follow a redirect would hand the token to another host, and could turn a write into a GET that succeeds.
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	w := &web{http: &http.Client{Transport: transport, CheckRedirect: stay}}
+	w := &web{http: &http.Client{Transport: transport, CheckRedirect: stay}, transport: transport}
 	w.tokens.source, w.tokens.current = cfg.TokenSource, cfg.Token
 	w.clock.start = time.Now()
 	w.clock.set(w.clock.start.UnixMilli())
