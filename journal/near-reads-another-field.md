@@ -8,6 +8,6 @@
 
 **Fix.** The exact names win. Another case counts only if they are absent, which Go's untagged structs need.
 
-**Test.** `TestOtherSpellingsOfAPositionCountOnlyAlone`. The fuzz test holds the quick reader to the slow one.
+**Test.** `TestOtherSpellingsOfAPositionCountOnlyAlone`. The fuzz test holds both readers to one that decodes into a map.
 
 **Cost.** None.

@@ -10,4 +10,4 @@
 
 **Test.** `TestAModuleWithTooManyTypesIsRefused` and `TestModulesWithLargeTablesArePutOut`.
 
-**Cost.** Images have new fields, so each node compiles its functions again once. A deployed module past the new limit would no longer load; compilers emit tens or hundreds of types.
+**Cost.** Images have new fields, so each node compiles its functions again once. Only a deploy is held to the limit, so a module that is past it and deployed already keeps running, at its old price (`TestADeployedModuleWithTooManyTypesStillLoads`). Compilers emit tens or hundreds of types.

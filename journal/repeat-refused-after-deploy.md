@@ -8,7 +8,7 @@
 
 **Fix.** `Server.invoke` has one order: a repeat, then the client's order and its fences, then the method's existence and access, then the migration. Every failure leaves by `Server.refuse`, which fences a firm write and has a quorum confirm the rest.
 
-An entry that would refuse a call with a used ID asks the group first, if some version of the function let that caller use that method as a write. That condition keeps a player from reaching groups that it never had access to. The question creates no group, and the caller gets the entry's own refusal unless the call was a repeat.
+An entry that would refuse a call with a used ID asks the group first, if some version of the function let that caller use that method as a write. That condition keeps a player from reaching groups that it never had access to. The question creates no group, and the caller gets the entry's own refusal unless the call was a repeat. In a causal group with open sites the refusal says `unknown`, since one of them may hold the write.
 
 **Test.** The simulator's story "a write is repeated after a deploy that would refuse it": a failing migration, a removed method, and access taken away.
 

@@ -44,13 +44,20 @@ func Validate(ctx context.Context, cacheDir string, binary []byte) (Module, erro
 		return Module{}, call.Errorf(call.TooLarge, "the module has %d bytes, and the limit is %d", len(binary), MaxModuleBytes)
 	}
 	module := Module{Hash: hashOf(binary)}
-	describe := func(dir string) error {
-		m, err := readMeta(dir)
+	var m meta
+	describe := func(dir string) (err error) {
+		m, err = readMeta(dir)
 		module.Functions = m.Functions
 		return errors.Join(verify(dir), verify(filepath.Join(dir, nativeDir)), err)
 	}
 	haste := min(max(1, cores()-1), 4) // a core is left to the node, and more gain little
 	err := cache(cacheDir).open(ctx, module.Hash, haste, func() ([]byte, error) { return binary, nil }, describe)
+	// Only a deploy is held to these, since earlier releases had no such limit.
+	const maxTypes, maxTypeParts = 10_000, 100_000
+	if err == nil && (m.Types > maxTypes || m.TypeParts > maxTypeParts) {
+		return Module{}, call.Errorf(call.BadRequest, "the module is refused: it has %d function types with %d parameters and results, and the limits are %d and %d",
+			m.Types, m.TypeParts, maxTypes, maxTypeParts)
+	}
 	return module, err
 }
 

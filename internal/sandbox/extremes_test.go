@@ -79,3 +79,10 @@ func TestAPauseOfTheMachineIsNotTheGuestsWork(t *testing.T) {
 		t.Errorf("one pause counts as %v", r.elapsed)
 	}
 }
+
+func TestADeployedModuleWithTooManyTypesStillLoads(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Config{})
+	hash := r.load(handmade(nil, nil, func(m *wasm.Module) { m.Types = append(m.Types, make([]wasm.Type, 11_000)...) }))
+	r.want(r.invocation(hash, "f.m", ""), "")
+}

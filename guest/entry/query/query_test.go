@@ -115,7 +115,7 @@ func FuzzPositionsAreReadAsEncodingJSONDoes(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text []byte) {
 		got, ok := positionOf(text)
-		if want, has := decode(text); json.Valid(text) && (ok != has || has && got != want) {
+		if want, has, plain := positionByMap(text); plain && (ok != has || has && got != want) {
 			t.Errorf("%s gave %v, %v", text, got, ok)
 		}
 	})
@@ -130,4 +130,26 @@ func TestOtherSpellingsOfAPositionCountOnlyAlone(t *testing.T) {
 			t.Errorf("%s gave %v, %v", text, got, ok)
 		}
 	}
+}
+
+// positionByMap reads a position by other means. It isn't plain if the text is no JSON, or has only several other spellings of a name.
+func positionByMap(text []byte) (p position, has, plain bool) {
+	var members map[string]json.RawMessage
+	if json.Unmarshal(text, &members) != nil {
+		return p, false, json.Valid(text)
+	}
+	has = true
+	for name, into := range map[string]*float64{"lat": &p.lat, "lon": &p.lon} {
+		found, exact := members[name]
+		for other, value := range members {
+			if !exact && strings.EqualFold(other, name) {
+				if found != nil {
+					return p, false, false
+				}
+				found = value
+			}
+		}
+		has = has && string(found) != "null" && json.Unmarshal(found, into) == nil
+	}
+	return p, has, true
 }

@@ -50,6 +50,8 @@ func (s *Server) invoke(g *group, c *route.Call) {
 	if refusal != nil {
 		job = &invoke.Job{Version: s.versionOf(g.Group), Deployed: s.versionOf(g.Group)}
 		job.Method, job.Argument, job.Write = c.Method, c.Argument, c.MayWrite && !c.Order.Read
+		// A site may have run it under the earlier code, and have yet to bring it.
+		refusal.Err.MaybeApplied = job.Write && g.Header.Level == call.Causal && !c.ID.Minted() && len(state.Streams(g.Keys())) > 0
 	}
 	// It has waited, or comes back from a worker, and the group has been migrated meanwhile, or has opened a stream.
 	if c.Op == route.Migrate && (!job.Outdated && !mutant.On("a migration runs again") || len(g.streamsInTheWay()) > 0) {

@@ -19,7 +19,7 @@ func (s *Server) timeOf(g *group) time.Time {
 	clock := s.Health.Time()
 	now := clock
 	// A read comes before the slow write that it doesn't see, so it can't have a later time.
-	if g.running && g.Header.Level == call.Strict && g.runningAt.Before(now) && !mutant.On("a read's time passes that of a slow write") {
+	if g.running && g.Header.Level != call.Causal && g.runningAt.Before(now) && !mutant.On("a read's time passes that of a slow write") {
 		now = g.runningAt
 	}
 	if floor := g.Header.Time; floor > now.UnixMilli() && g.Header.Now(clock.UnixMilli()) >= floor {

@@ -15,9 +15,6 @@ func (m *Module) check() error {
 	if len(m.Globals) > maxGlobals {
 		return fmt.Errorf("it has %d globals, and the limit is %d", len(m.Globals), maxGlobals)
 	}
-	if parts := m.TypeParts(); len(m.Types) > maxTypes || parts > maxTypeParts {
-		return fmt.Errorf("it has %d function types with %d parameters and results, and the limits are %d and %d", len(m.Types), parts, maxTypes, maxTypeParts)
-	}
 	functions := len(m.Imports) + len(m.Functions)
 	var r reader
 	for _, each := range m.Imports {

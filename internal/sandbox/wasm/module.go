@@ -17,8 +17,6 @@ const PageBytes = 64 << 10
 const (
 	maxItems     = 200_000
 	maxTableSize = 200_000
-	maxTypes     = 10_000
-	maxTypeParts = 100_000 // parameters and results, in all types
 	maxGlobals   = 1_000
 	maxLocals    = 10_000
 	maxParams    = 128

@@ -154,6 +154,28 @@ var _ = tell(
 		}
 	}, nil},
 
+	story{"a causal write is repeated after its method is removed, while its site is cut off", strict, func(s *stage) {
+		p := purse{s, call.Group{Function: "purse", Name: "ann"}}
+		p.deploy("plain")
+		s.demand("create", func(at *node.Node, done func(*call.Error)) { at.Create(p.name, call.Causal, done) })
+		p.moveTo(s.b)
+		for range 10 {
+			s.callAt(s.c, p.request("buy", "ann", call.Order{}))
+			s.pass(200 * ms)
+		}
+		s.seat(&group{Group: p.name}, s.b, s.byName["r1"], s.byName["r2"])
+		s.pass(2 * time.Second)
+		s.isolate(s.c, s.d, s.a, s.owner)
+		buy := p.request("buy", "ann", call.Order{})
+		if first := s.callAt(s.c, buy); first.Saved != call.SavedYes {
+			s.failf("the write gets %v", first.Err)
+		}
+		p.deploy("without buy")
+		if again := s.callAt(s.b, buy); again.Err != nil && !again.Err.MaybeApplied {
+			s.failf("the repeat of a saved write gets %v, and is told that it was not applied", again.Err)
+		}
+	}, nil},
+
 	story{"an owner is cut off just after a migration has failed", strict, func(s *stage) {
 		p := newPurse(s)
 		p.deploy("broken")

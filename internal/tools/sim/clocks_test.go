@@ -57,9 +57,12 @@ type auctionState struct {
 	Now, Ticks int64
 }
 
-func newAuction(s *stage) auction {
+func newAuction(s *stage) auction { return newAuctionAt(s, call.Strict) }
+
+func newAuctionAt(s *stage, level call.Level) auction {
 	a := auction{s, call.Group{Function: "auction", Name: "lamp"}}
 	s.deployAs("auction", "auction", function.AnyPlayer)
+	s.demand("create", func(at *node.Node, done func(*call.Error)) { at.Create(a.name, level, done) })
 	s.write(a.name, "stop", argument{Key: "none"})
 	s.demand("move", moving(a.name, s.owner))
 	s.pass(time.Second)
@@ -102,7 +105,7 @@ func (s *stage) setClocks(skew time.Duration) {
 
 var _ = tell(
 	story{"a key ends while a slow write renews it", strict, func(s *stage) {
-		a := newAuction(s)
+		a := newAuctionAt(s, pick(s.rand, call.Strict, call.Bounded))
 		a.call(s.owner, "start", argument{Lat: 200})
 		a.beginSlowly("bid", "bid", argument{Lat: 60_000})
 		s.pass(500 * ms)

@@ -48,10 +48,10 @@ var _ = tell(
 		}
 		s.pass(100 * ms)
 		s.openTo(function.NoPlayers)
-		deployed := s.replyTo(s.owner, s.put()).FunctionVersion
+		s.do(s.owner, s.put())
 		s.pass(time.Second)
 		for i, reply := range replies {
-			if forbidden := reply.Err != nil && reply.Err.Code == call.Forbidden; forbidden != (i >= 2) || !forbidden && (reply.Err != nil || reply.FunctionVersion != deployed) {
+			if forbidden := reply.Err != nil && reply.Err.Code == call.Forbidden; forbidden != (i >= 2) || !forbidden && reply.Version <= after {
 				s.failf("watcher %d got %+v", i, reply)
 			}
 		}
