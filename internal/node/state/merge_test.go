@@ -16,15 +16,17 @@ func TestAnAddThatComesAfterTheEndThatItSaw(t *testing.T) {
 		before, late, meanwhile effects
 		want                    string
 	}{
-		"gave the counter its end":         {effects{addTo(5, 0)}, effects{addFor(1, 3000)}, nil, "absent"},
-		"gave it its end, beside an add":   {effects{addTo(5, 0)}, effects{addFor(1, 3000)}, effects{addTo(20, 0)}, "20"},
-		"gave its own put an end":          {nil, effects{putValue("5", 0), addFor(1, 3000)}, nil, "absent"},
-		"gave it its end, beside text":     {effects{addTo(5, 0)}, effects{addFor(1, 3000)}, effects{putValue("lanterns", 0)}, "lanterns"},
-		"began a counter, beside a put":    {nil, effects{addFor(1, 3000)}, effects{putValue("40", 0)}, "40"},
-		"meets a renewed counter":          {effects{addFor(10, 3000)}, effects{addTo(5, 3000)}, effects{putValue("10", 9000)}, "15 until 9000"},
-		"meets one renewed twice":          {effects{addFor(10, 3000)}, effects{addTo(5, 3000)}, effects{putValue("10", 4000), addTo(1, 4000), putValue("11", 9000)}, "16 until 9000"},
-		"meets one that was made to last":  {effects{addFor(10, 3000)}, effects{addFor(5, 3000)}, effects{putValue("10", 0)}, "15"},
-		"meets one renewed after a delete": {effects{addFor(10, 3000)}, effects{addTo(5, 3000)}, effects{deletion, addFor(1, 8000), putValue("1", 9000)}, "1 until 9000"},
+		"gave the counter its end":            {effects{addTo(5, 0)}, effects{addFor(1, 3000)}, nil, "absent"},
+		"gave it its end, beside an add":      {effects{addTo(5, 0)}, effects{addFor(1, 3000)}, effects{addTo(20, 0)}, "20"},
+		"gave its own put an end":             {nil, effects{putValue("5", 0), addFor(1, 3000)}, nil, "absent"},
+		"gave it its end, beside text":        {effects{addTo(5, 0)}, effects{addFor(1, 3000)}, effects{putValue("lanterns", 0)}, "lanterns"},
+		"began a counter, beside a put":       {nil, effects{addFor(1, 3000)}, effects{putValue("40", 0)}, "40"},
+		"gave an end to one that had had one": {effects{putValue("5", 2000), putValue("5", 0)}, effects{addFor(1, 3000)}, nil, "absent"},
+		"follows such an add":                 {effects{putValue("5", 2000), putValue("5", 0)}, effects{addFor(1, 3000), addTo(2, 3000)}, effects{addTo(20, 0)}, "20"},
+		"meets a renewed counter":             {effects{addFor(10, 3000)}, effects{addTo(5, 3000)}, effects{putValue("10", 9000)}, "15 until 9000"},
+		"meets one renewed twice":             {effects{addFor(10, 3000)}, effects{addTo(5, 3000)}, effects{putValue("10", 4000), addTo(1, 4000), putValue("11", 9000)}, "16 until 9000"},
+		"meets one that was made to last":     {effects{addFor(10, 3000)}, effects{addFor(5, 3000)}, effects{putValue("10", 0)}, "15"},
+		"meets one renewed after a delete":    {effects{addFor(10, 3000)}, effects{addTo(5, 3000)}, effects{deletion, addFor(1, 8000), putValue("1", 9000)}, "1 until 9000"},
 	} {
 		g := newCausalGroup(2)
 		a, b := g.sites[0], g.sites[1]

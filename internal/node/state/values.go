@@ -266,6 +266,7 @@ func (d *Draft) overwrite(old held, e *function.Effect, now int64) {
 	now = max(now, e.Seen.Now)
 	next := item{Entry: entryOf(e)}
 	removes := e.Op == function.Delete || next.Ended(now)
+	renews := d.Header.Level == call.Causal && !removes && (old.Expires != 0 || old.firstEnd != 0) && !old.Ended(now) && counts(old.Entry) && counts(next.Entry)
 	if removes {
 		next.Entry = entry.Entry{Expires: old.Expires}
 	}
@@ -275,10 +276,8 @@ func (d *Draft) overwrite(old held, e *function.Effect, now int64) {
 			next, removes = counter(start.plus(unseen.sum()), next.Expires, unseen), false
 		}
 	}
-	if d.Header.Level == call.Causal && !removes && (old.Expires != 0 || old.firstEnd != 0) && !old.Ended(now) && counts(old.Entry) && counts(next.Entry) {
-		if next.firstEnd = old.firstEnd; next.Expires != old.Expires && old.Expires != 0 {
-			next.firstEnd = min(cmp.Or(old.firstEnd, old.Expires), old.Expires)
-		}
+	if renews {
+		next.firstEnd = old.firstEndUnder(next.Expires)
 	}
 	if len(d.counted) > 0 {
 		d.counted = append(d.counted, counted{sum: sum{key: xxhash.Sum64String(e.Key)}, overwrites: true})
@@ -291,15 +290,24 @@ func (d *Draft) overwrite(old held, e *function.Effect, now int64) {
 	}
 }
 
+// firstEndUnder gives a live counter's firstEnd once a put has given it an end, or none.
+func (it item) firstEndUnder(expires int64) int64 {
+	if it.Expires == 0 || it.Expires == expires {
+		return it.firstEnd
+	}
+	return min(cmp.Or(it.firstEnd, it.Expires), it.Expires)
+}
+
 // add applies an add. Its At is the end of the counter that its call added to, which may no longer be the one that is here.
 func (d *Draft) add(old held, e *function.Effect, now int64) {
 	at := e.Seen.Now
 	if e.At != 0 {
 		at = max(at, now)
 	}
-	renewed := old.firstEnd != 0 && old.firstEnd <= e.At && !old.Ended(at) && !mutant.On("add misses its renewed counter")
+	ending := len(e.Seen.Tally) > 0 // so no put has replaced its end, which is its own
+	renewed := !ending && old.firstEnd != 0 && old.firstEnd <= e.At && !old.Ended(at) && !mutant.On("add misses its renewed counter")
 	if outlived(e, at) && !renewed {
-		if len(e.Seen.Tally) > 0 && old.existed && counts(old.Entry) && !mutant.On("counter misses the end that an add gave it") {
+		if ending && old.existed && counts(old.Entry) && !mutant.On("counter misses the end that an add gave it") {
 			d.overwrite(old, &function.Effect{Op: function.Delete, Key: e.Key, Seen: e.Seen}, now)
 		}
 		return
