@@ -9,8 +9,14 @@ So the simulator shows the same message after a clean stop, and none after a kil
 
 The check had once failed at this seed with a `no_quorum` beside a majority. That run's record is gone, so it may or may not have been this.
 
-**Tried.** Waiting 2 s more for the roll call mended the case of a voter that is 2 s late. But the story "two volumes of three go back to a clean stop, and the only node that can tell is slow to be asked" then had two owners, probably since the hearing ran out during the longer stops. So we took it out.
+**Fix.** A peer that is still up, and has stored testimony of this run, counts as present whether it answers or not. Any split between present and away is safe once the farewell has fixed it.
 
-**Open.** A farewell could keep both rolls, and use the one for a kill whenever the watermark is whole. That changes the rules for old disks, and wasn't tried.
+**Tried.** Waiting 2 s more for the roll call mended only a voter that is 2 s late. It also gave two owners in the story "two volumes of three go back to a clean stop, and the only node that can tell is slow to be asked". That is a majority of old disks, which no rule makes safe: only the hearing helps there, and it ran out during the longer stops.
 
-**Test.** `TestACleanStopCostsNoMoreThanAKill`, expected to fail. The story "one of three voters is dead, another is slow, and the third is killed" is its control.
+Keeping both rolls, and using the one for a kill whenever the watermark is whole, is [unsafe](clean-stops-together-stop-group.md).
+
+**Test.** The story "one of three voters is dead, another is slow, and the third is stopped cleanly".
+
+**Cost.** A voter that goes out during the stop, before there is a verdict on it, is awaited if the machine is then booted.
+
+**What stays.** A late voter that was first met in this run has stored no testimony yet, and still counts as away.

@@ -187,7 +187,9 @@ func (g *Guard) Farewell(done func()) {
 		if !g.net.Up(p.id) {
 			p.heardAs = presence{} // its last frame may have crossed the roll call
 		}
-		if p.heardAs.disk == 0 && p.noted && p.leftAt != 0 && g.turns.Now()-p.leftAt < restartLasts && !mutant.On("peer that is restarting is away") {
+		late := g.net.Up(p.id) && !mutant.On("peer that is late for the roll call is away")
+		restarting := p.leftAt != 0 && g.turns.Now()-p.leftAt < restartLasts && !mutant.On("peer that is restarting is away")
+		if p.heardAs.disk == 0 && p.noted && (late || restarting) {
 			p.heardAs = p.notedBy
 		}
 	}
