@@ -131,7 +131,7 @@ func (k *Keeper) isSelf(holder state.SeatID) bool {
 
 func (k *Keeper) onHold(from frames.Sender, h *hold) {
 	// A site that has been removed may still be running, and its stream sealed on this buddy's word.
-	if k.retired(h.Site) && !mutant.On("buddy holds for a retired site") || !k.isSelf(h.Buddy) || len(h.Writes) == 0 && k.spools[h.streamID] == nil {
+	if k.retired(h.Site) && !mutant.On("buddy holds for a retired site") || !k.isSelf(h.Buddy) || (len(h.Writes) == 0 || k.Draining()) && k.spools[h.streamID] == nil {
 		return
 	}
 	sp := k.spool(h.streamID)

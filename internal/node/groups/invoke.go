@@ -89,6 +89,8 @@ func (s *Server) refuse(g *group, c *route.Call, job *invoke.Job, outcome functi
 		s.noteFailedMigration(g, job, err)
 	case err.Code == call.Overloaded: // which is the node's own trouble, and says nothing of the group
 		s.router.Answer(c, &route.Answer{Err: err})
+	case c.Op == route.Deliver && job.Version < job.Deployed: // the new code may take it, so it keeps its place until that can run
+		s.router.Answer(c, route.Refusal(call.Overloaded, "the message has failed under earlier code, and waits for the migration of %q", g.Group))
 	case c.Op == route.Deliver, c.Op == route.Fire:
 		s.fail(g, c, job.Deployed, err, outcome.Overran)
 	case c.Order.Firm && job.Write:
@@ -285,6 +287,9 @@ func (s *Server) draftFor(g *group, c *route.Call, job *invoke.Job, observed int
 	}
 	switch c.Op {
 	case route.Migrate:
+		if d.Header.Postponed { // the retries after the deploy have run the old code
+			d.Retry(func(f state.Failed) bool { return f.Timer != nil }, s.Health.Time().UnixMilli())
+		}
 		d.EndMigration()
 	case route.Deliver:
 		d.FixOutcome(state.Group(c.Caller.ID), c.Count, false, s.Health.Time().UnixMilli())
