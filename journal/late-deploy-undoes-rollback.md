@@ -6,8 +6,8 @@
 
 **Cause.** The tool took a deploy for safe to repeat, since the same code twice in a row changes nothing.
 
-**Fix.** Each attempt names the version that it is to become, and the root refuses any other. After a rival's deploy the tool reads the versions and tries again. `players` and `conditions` had the same mistake, and now make one attempt.
+**Fix.** Each attempt names the version that it is to become, and the root refuses any other. After a rival's deploy the tool reads the versions and tries again. `players` and `conditions` had the same mistake, and now stop at an attempt of unknown outcome.
 
 **Test.** `TestAnAttemptThatACommandGaveUpUndoesNoLaterChange` in `e2e`.
 
-**Cost.** A deploy first lists the functions. `players` and `conditions` no longer go on to another node after a failure.
+**Cost.** A deploy first lists the functions. `players` and `conditions` fail where a repeat might have worked.

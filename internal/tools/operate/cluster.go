@@ -56,11 +56,15 @@ func (c *Cluster) at(i int64) *client.Admin { return c.entries[i%int64(len(c.ent
 
 // Do makes a request that is safe to repeat, and repeats it through other entries if a fault gets in its way.
 func (c *Cluster) Do(ctx context.Context, request func(*client.Admin) error) error {
+	return c.repeat(ctx, request, transient)
+}
+
+func (c *Cluster) repeat(ctx context.Context, request func(*client.Admin) error, mayRepeat func(error) bool) error {
 	var earlier []string
 	for attempt := 1; ; attempt++ {
 		i := c.current.Load()
 		err := request(c.at(i))
-		if !transient(err) {
+		if !mayRepeat(err) {
 			return err
 		}
 		if earlier = slices.DeleteFunc(earlier, func(text string) bool { return text == err.Error() }); attempt == maxAttempts || !pause(ctx) {
@@ -92,9 +96,10 @@ func (c *Cluster) Change(ctx context.Context, request func(*client.Admin) error)
 	return withOutcome(err, unknown)
 }
 
-// ChangeOnce is Change for a request that is not safe to repeat.
+// ChangeOnce is Change for a request that is not safe to repeat. It goes on only past attempts that have applied nothing, and never will.
 func (c *Cluster) ChangeOnce(ctx context.Context, request func(*client.Admin) error) error {
-	err := request(c.Entry(ctx))
+	c.Entry(ctx)
+	err := c.repeat(ctx, request, func(err error) bool { return transient(err) && !maybeApplied(err) })
 	return withOutcome(err, maybeApplied(err))
 }
 
