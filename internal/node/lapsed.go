@@ -35,7 +35,10 @@ func (n *Node) empty(function string, first []state.SeatID, done func(bool)) {
 	})
 }
 
-func (n *Node) mostSurvive(seats []state.SeatID) bool { return 2*len(n.survivors(seats)) > len(seats) }
+// mostSurvive counts a disk that was retired empty as surviving: it can hide nothing.
+func (n *Node) mostSurvive(seats []state.SeatID) bool {
+	return (&state.Config{Seats: seats}).Quorum(func(seat state.SeatID) bool { return !n.table.Retired(seat) || n.catalog.Drained(seat) })
+}
 
 // unused reports whether a lapsed name of some first seats can have no group that the directory lacks.
 func (n *Node) unused(function string, first []state.SeatID, done func(bool)) {

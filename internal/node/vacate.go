@@ -74,6 +74,16 @@ func (n *Node) tickVacancy(now time.Duration) {
 				finish(err.Detail)
 			case slices.ContainsFunc(places, n.catalog.Endangered):
 				finish("names were minted for it, and not all of their nodes have answered a roll call")
+			case len(places) > 0 && n.table.Store.Seats == 0:
+				n.catalog.NoteDrained(self, func(err *call.Error) {
+					if err != nil {
+						finish(err.Detail)
+					} else {
+						finish("")
+					}
+				})
+			case len(places) > 0:
+				finish("it has been given a seat")
 			default:
 				finish("")
 			}

@@ -304,3 +304,17 @@ var _ = tell(story{"a name loses disks in turn, and a roll call after the first 
 	s.loseInTurn(lost...)
 	s.mustWriteAt(s.b, repairWithin)
 }, nil})
+
+var _ = tell(story{"one of a name's edges dies, others are drained and removed, and it is then given up", strict, func(s *stage) {
+	s.settleOn(s.b, s.byName["r1"], s.byName["r2"])
+	seats := s.spare(s.c)
+	s.pass(5 * time.Second)
+	edges := s.edgesOf(seats)[:len(seats)/2+1]
+	edges[0].crash()
+	s.mustDrain(edges[1:]...)
+	s.removeTogether(edges[1:]...)
+	s.pass(3 * time.Second)
+	s.removeTogether(edges[0])
+	s.mustWriteAt(s.b, progressWithin)
+	s.reinstate(edges...)
+}, []string{"drained disk counts as lost"}})
