@@ -219,7 +219,7 @@ func (n *Node) onMember(was, is *member.Member) {
 	if n.membersChanged = true; is.Kind == member.Regional {
 		n.groups.RegionalJoined()
 	}
-	changed := was == nil || was.Incarnation != is.Incarnation || was.Standing != is.Standing
+	changed := was == nil || was.Incarnation != is.Incarnation || was.Revision != is.Revision || was.Standing != is.Standing
 	switch {
 	case changed && (is.Incarnation > 1 || is.Standing != member.Active):
 		n.lapses.diskLeaves()

@@ -318,3 +318,18 @@ var _ = tell(story{"one of a name's edges dies, others are drained and removed, 
 	s.mustWriteAt(s.b, progressWithin)
 	s.reinstate(edges...)
 }, []string{"drained disk counts as lost"}})
+
+var _ = tell(story{"a regional misses that a drain was undone, and the node is drained again", strict, func(s *stage) {
+	s.nemesis.drained = s.c
+	s.mustDrain(s.c)
+	back := s.isolate(s.b)
+	s.setStanding(member.Active, s.c)
+	s.seat(s.g, s.owner, s.a, s.c, s.d, s.byName["r1"])
+	s.pass(2 * time.Second)
+	stays := s.drop(anyone, s.c, wire.Release, wire.Query, wire.QueryAnswer) // until the regional is back
+	s.setStanding(member.Draining, s.c)
+	back()
+	s.pass(2 * time.Second)
+	stays()
+	s.mustDrain(s.c)
+}, nil})
