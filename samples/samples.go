@@ -31,6 +31,11 @@ func Module() []byte {
 	return module
 }
 
+// Outdated reports whether a module is that of the first release's samples, which don't declare their local writes and are to be replaced.
+func Outdated(hash string) bool {
+	return hash == "f89dd147eb5070e10371b5f00ed3561eba0d1ee541f3c2c4db0199f911808980"
+}
+
 func open() *gzip.Reader {
 	reader, err := gzip.NewReader(bytes.NewReader(compressed))
 	if err != nil {

@@ -121,9 +121,6 @@ func (l *life) functions(ctx context.Context) ([]function.Deployment, *call.Erro
 	return api.Look(ctx, l.api, service.Node.Functions)
 }
 
-// firstSamples is the module of the first release's samples, which don't declare their local writes.
-const firstSamples = "f89dd147eb5070e10371b5f00ed3561eba0d1ee541f3c2c4db0199f911808980"
-
 // deploySamples deploys the samples that the cluster lacks or has only from the first release, and tries until it has or the life ends.
 // They are stored like any module, for the day when a node runs a program with other samples built in.
 func (l *life) deploySamples() bool {
@@ -132,7 +129,7 @@ func (l *life) deploySamples() bool {
 		for {
 			deployed, failure := l.functions(l.ctx)
 			versions := slices.DeleteFunc(slices.Clone(deployed), func(d function.Deployment) bool { return d.Name != name })
-			if failure == nil && !slices.ContainsFunc(versions, func(d function.Deployment) bool { return d.Code.Module != firstSamples }) {
+			if failure == nil && !slices.ContainsFunc(versions, func(d function.Deployment) bool { return !samples.Outdated(d.Code.Module) }) {
 				_, failure = l.Deploy(l.ctx, name, uint64(len(versions))+1, samples.Module(), name) // not over a deploy that this node has missed
 			}
 			if failure == nil {

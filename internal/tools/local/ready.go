@@ -73,7 +73,7 @@ func TakesCalls(ctx context.Context, node *client.Admin) error {
 		return err
 	}
 	for _, name := range samples.Names() {
-		if !slices.ContainsFunc(functions, func(d client.Deployment) bool { return d.Name == name }) {
+		if !slices.ContainsFunc(functions, func(d client.Deployment) bool { return d.Name == name && !samples.Outdated(d.Code.Module) }) {
 			return fmt.Errorf("the sample %s is not deployed", name)
 		}
 	}
