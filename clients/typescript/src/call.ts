@@ -203,7 +203,8 @@ export class Call<T> extends Operation implements Holder {
 
   /** Since the last attempt. A long message is first given the time that a modest link takes, since a hedge would only share that link. */
   #waitedMs(now: number): number {
-    return now - Math.max(...this.#open.values()) - carryMs(this.argument) / 4 - this.answerMs;
+    const answerMs = Math.max(...[...this.#open.keys()].map((link) => this.answerMsOn(link.connection)));
+    return now - Math.max(...this.#open.values()) - carryMs(this.argument) / 4 - answerMs;
   }
 
   #needsHedge(now: number): boolean {
@@ -264,7 +265,7 @@ export class Call<T> extends Operation implements Holder {
     this.#sentAsWrite ||= sending?.order.unsure === false;
     this.#attempts++;
     this.#doubtful++;
-    const answer = await connection.call(request, this.answerMs);
+    const answer = await connection.call(request, () => this.answerMsOn(connection));
     if (!this.finished && !(answer instanceof TagalongError) && answer.saved === "local") await this.#place?.head();
     if (this.finished) return answer;
     this.past.absorb(request, answer, link, connection, this.#place ?? { serial: this.#serial });

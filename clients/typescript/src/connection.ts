@@ -99,8 +99,8 @@ export class Connection {
     if (this.#socket.readyState === this.#socket.OPEN) this.#socket.send(record);
   }
 
-  call(request: Request, answerMs = 0): Promise<Answer> {
-    const busyMs = () => carryMs(request.argument) + answerMs;
+  call(request: Request, answerMs = () => 0): Promise<Answer> {
+    const busyMs = () => carryMs(request.argument) + answerMs();
     this.#calls++;
     return new Promise((resolve) => {
       const tag = this.#ask(outgoing.call, request, busyMs, (answer) => {
@@ -154,8 +154,9 @@ export class Connection {
     return lateMs < 0 ? lateMs : lateMs - this.#busyMs;
   }
 
+  /** Any one answer ends the silence. */
   get #busyMs(): number {
-    return [...this.#pending.values()].reduce((sum, pending) => sum + pending.busyMs(), 0);
+    return [...this.#pending.values()].reduce((most, pending) => Math.max(most, pending.busyMs()), 0);
   }
 
   /** Asks for a sign of life, unless it is waiting for one. */

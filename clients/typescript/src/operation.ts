@@ -39,6 +39,7 @@ export abstract class Operation {
   protected repaired = false;
   /** How long its answer may take to carry. A socket shows nothing of a message until it is whole. */
   protected answerMs = 0;
+  #droppedAt = -Infinity;
   #timer: ReturnType<typeof setTimeout> | undefined;
   readonly #abort = () => this.cancel("its signal was aborted");
 
@@ -115,7 +116,13 @@ export abstract class Operation {
 
   /** Gives a connection more time for the next attempt if it may have been dropped for carrying a long answer. */
   protected noteDrop(connection: Connection): void {
-    if (connection.silenced) this.answerMs = Math.max(2 * this.answerMs, firstAnswerMs);
+    if (!connection.silenced || connection.heardAt <= this.#droppedAt) return;
+    [this.answerMs, this.#droppedAt] = [Math.max(2 * this.answerMs, firstAnswerMs), performance.now()];
+  }
+
+  /** A connection that has said nothing since the drop gets no more time: it may have died with the other. */
+  protected answerMsOn(connection: Connection | undefined): number {
+    return connection && connection.heardAt > this.#droppedAt ? this.answerMs : 0;
   }
 
   /** Keeps the group's calls from a node that has refused one. Those refused together don't return together. */

@@ -94,7 +94,11 @@ export class Watch<T> extends Operation {
 
   async #subscribe(link: Link, connection: Connection): Promise<void> {
     this.#at?.stop?.();
-    const at: Subscription = { connection, link, dueAt: performance.now() + firstResultWithinMs + this.answerMs };
+    const at: Subscription = {
+      connection,
+      link,
+      dueAt: performance.now() + firstResultWithinMs + this.answerMsOn(connection),
+    };
     this.#at = at;
     const stumble = (error: TagalongError) => {
       if (this.#at !== at) return;
@@ -119,7 +123,7 @@ export class Watch<T> extends Operation {
     this.#attempts++;
     at.stop = connection.watch(
       request,
-      () => this.answerMs,
+      () => this.answerMsOn(connection),
       (answer) => {
         past.absorb(request, answer, link, connection);
         if (isSessionLost(answer) && this.#at === at) {

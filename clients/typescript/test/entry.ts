@@ -84,6 +84,11 @@ export class Entry {
     for (const socket of this.#sockets.clients) socket.send(record(132, node, Number(up)));
   }
 
+  /** Has the open sockets hear and say nothing more, as after a change of address. */
+  goSilent(): void {
+    for (const socket of this.#sockets.clients) socket.removeAllListeners("message");
+  }
+
   hangUp(): void {
     for (const socket of this.#sockets.clients) socket.terminate();
   }

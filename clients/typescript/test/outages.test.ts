@@ -92,6 +92,19 @@ describe("a slow link", () => {
     expect(attempts).toBeLessThanOrEqual(what === "argument" ? 1 : 6);
   });
 
+  test("is no long excuse for a second socket that dies", async () => {
+    const [a] = await three();
+    const client = await attach([a]);
+    a.goSilent();
+    // The calls go to a new socket when the first is dropped, and that dies with them.
+    a.script = () => {
+      a.goSilent();
+      a.script = serve;
+    };
+    const calls = Array.from({ length: 20 }, (_, i) => call(client, "get", "", { timeoutMs: 60_000 }, `g${i}`));
+    expect(await Promise.all(calls)).toHaveLength(20);
+  });
+
   test.for(["strict", "causal"] as const)("settles a large %s write within what it carries", async (level) => {
     const [a] = await three();
     const client = await attach([a]);
