@@ -8,6 +8,6 @@
 
 **Fix.** A majority in one domain is cause for a repair whenever the owner has a choice. A pass looks for that at each start, and when a member brings a new domain or changes its own. Such groups count as under strength. If the regionals leave no choice, `status` says so.
 
-**Test.** The stories in `domains_test.go`, and `TestDiagnoseNamesWhatNoRepairCanMend`.
+**Test.** The stories in `domains_test.go`, `TestDiagnoseNamesWhatNoRepairCanMend`, and `TestEveryLopsidedGroupHasARepair`. The last found that a regional had no plan if all regionals shared its domain. It now takes two edges.
 
 **Cost.** One more search of a node's seats at each start, beside the loop.

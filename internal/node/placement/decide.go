@@ -57,6 +57,10 @@ func (s *search) repair(voters int) layout {
 			best = s.anywhere()
 		} else if s.offerRefill(&best, voters); best.size == 0 {
 			s.offerMenu(&best, self)
+			// The menu pairs a regional with another, but all of them may share its domain.
+			if l := layoutOf(self); best.size == 0 && !s.regionalsOnly && s.fill(&l, 3, s.atlas().partnersOf(self), 1) {
+				s.offer(&best, l)
+			}
 		}
 		// A new seat on a node that is down would repair nothing.
 		if best.size > 0 && !slices.ContainsFunc(best.nodes(), func(n *node) bool { return !s.up(n) && !s.held.has(n) }) {
