@@ -20,7 +20,10 @@ func (n *Node) Leave() (ready func() bool) {
 		{250 * ms, 500 * ms, func() { handing = n.groups.HandOver(func() { handing-- }) }, func() bool { return handing == 0 }},
 		// Its clients go, each once it has a connection to its next entry.
 		{250 * ms, 250 * ms, func() { m.Health.Unready = true }, quiet},
-		{100 * ms, 400 * ms, func() { m.Host.Health(n.config.Self.Name, false) }, quiet},
+		{100 * ms, 400 * ms, func() {
+			m.Host.Health(n.config.Self.Name, false)
+			n.copies.CloseIdleSites()
+		}, quiet},
 	}
 	if m.Health.Resting() {
 		steps = steps[2:]

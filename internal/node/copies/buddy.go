@@ -125,6 +125,14 @@ func (k *Keeper) Draining() bool {
 	return self != nil && self.Standing != member.Active && !mutant.On("draining node takes causal writes")
 }
 
+// hasDrainingBuddy is true of a site whose stream would need the word of a node that may soon be switched off.
+func (r *replica) hasDrainingBuddy() bool {
+	return r.site != nil && slices.ContainsFunc(r.site.buddies, func(b buddy) bool {
+		m := r.keeper.invoker.Catalog.Member(b.seat.Node)
+		return m != nil && m.Standing == member.Draining
+	})
+}
+
 func (k *Keeper) isSelf(holder state.SeatID) bool {
 	return holder.Node == k.Self && holder.Incarnation == k.Guard.Incarnation
 }

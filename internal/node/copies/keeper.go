@@ -59,6 +59,8 @@ type Keeper struct {
 	opening         []*replica // sites with answers waiting
 	spools          map[streamID]*spool
 	exposedAt       uint64 // a version of the catalog
+	renewedFor      uint64 // the same
+	stopping        bool
 	spooling        []*spool
 	spoolBytes      int
 	lastReads       map[state.Group]time.Duration // of bounded groups with no copy
@@ -296,7 +298,8 @@ func (k *Keeper) Tick() {
 	k.renewAt = now + 3*turn.Tick
 	k.briefStandby(now)
 	wall, keeps, draining := k.Health.Time().UnixNano(), k.places.KeepsCopies(), k.Draining()
-	k.unread = 0
+	news := k.renewedFor != k.Links.CatalogVersion
+	k.unread, k.renewedFor = 0, k.Links.CatalogVersion
 	turn.Visit(&k.inOrder, func(r *replica) bool {
 		if r.site != nil && draining {
 			r.site.ending = true
@@ -305,6 +308,9 @@ func (k *Keeper) Tick() {
 		needed := r.site.occupied() || r.level == call.Causal && r.Header.Exists() && r.ownerOutOfReach() && !draining
 		if !r.dropped && (now > r.wantedUntil || !keeps || r.level == call.Bounded && !r.pays()) && !needed {
 			r.drop()
+		}
+		if news && !r.dropped && r.hasDrainingBuddy() {
+			r.renew(false)
 		}
 		if !r.dropped && (r.unreachable || r.every == 0 || r.period != r.periodAt(wall)) {
 			r.renew(true)

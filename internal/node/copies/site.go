@@ -16,7 +16,7 @@ type site struct {
 	spool   *spool         // nil until the copy shows the stream open
 	buddies []buddy
 	ending  bool // takes no more writes
-	asked   bool // only because the owner has asked
+	asked   bool // but needn't if it is cut off
 	// Writes see all earlier ones. Reads see only those that some client has been told of: a reader
 	// who saw a write that never left this node would have to wait for the node wherever it went next.
 	told         uint64
@@ -35,13 +35,16 @@ func (s *site) occupied() bool {
 // stream describes the site to its owner, making one if need be.
 func (r *replica) stream() *state.Stream {
 	k := r.keeper
+	if r.hasDrainingBuddy() && !r.ownerOutOfReach() {
+		r.site.askToEnd()
+	}
 	if s := r.site; s != nil && (s.ending || slices.ContainsFunc(s.holders, k.retired)) {
 		if s.ending = true; s.occupied() {
 			return nil
 		}
 		r.closeSite()
 	}
-	if r.site == nil && k.Draining() {
+	if r.site == nil && (k.Draining() || k.stopping) {
 		return nil
 	}
 	if r.site == nil {
@@ -105,10 +108,25 @@ func (r *replica) endSite(id streamID) {
 	if r.site.spool == nil { // the copy has yet to show the stream, but only this run can vouch that it is empty
 		r.openSite(id)
 	}
-	if s := r.site; !s.ending {
+	r.site.askToEnd()
+	r.closeIfEnded()
+}
+
+func (s *site) askToEnd() {
+	if !s.ending {
 		s.ending, s.asked = true, true
 	}
-	r.closeIfEnded()
+}
+
+// CloseIdleSites comes before a clean stop. Only this run can end their streams by its word alone: the next would need all their buddies.
+func (k *Keeper) CloseIdleSites() {
+	const most = 4096 // whose last words fit the moment that is left
+	k.stopping = true
+	for _, r := range k.inOrder {
+		if r.site != nil && !r.site.occupied() && !r.ownerOutOfReach() && k.router.InFlight() < most {
+			r.closeSite()
+		}
+	}
 }
 
 // resume lets a site go on that was asked to end, and has lost the owner before it could. Its stream is still open.

@@ -76,7 +76,7 @@ func (d *deliveries) begin(to state.Group, bytes int, now time.Duration) (end fu
 	}
 }
 
-// note takes in whether a receiver has given an attempt an outcome.
+// note takes in whether a receiver has answered an attempt.
 func (d *deliveries) note(to state.Group, heard bool, now time.Duration) {
 	if now >= d.tidyAt {
 		d.tidyAt = now + silentFor

@@ -90,7 +90,7 @@ func (s *Server) refuse(g *group, c *route.Call, job *invoke.Job, outcome functi
 	case err.Code == call.Overloaded: // which is the node's own trouble, and says nothing of the group
 		s.router.Answer(c, &route.Answer{Err: err})
 	case c.Op == route.Deliver && job.Version < job.Deployed: // the new code may take it, so it keeps its place until that can run
-		s.router.Answer(c, route.Refusal(call.Overloaded, "the message has failed under earlier code, and waits for the migration of %q", g.Group))
+		s.putOffLetter(g, c)
 	case c.Op == route.Deliver, c.Op == route.Fire:
 		s.fail(g, c, job.Deployed, err, outcome.Overran)
 	case c.Order.Firm && job.Write:

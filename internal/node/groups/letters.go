@@ -69,10 +69,7 @@ func (s *Server) attempt(g *group, a *state.Attempt) {
 		s.invoker.Resolve(to.Public(), "", call.Caller{}, call.DefaultTimeout, func(err *call.Error) {
 			switch {
 			case err == nil && deployed:
-				s.post(g.Group, a, began, func(bounce *state.Bounce, heard bool) {
-					s.deliveries.note(to, heard, s.Now())
-					finish(bounce, heard)
-				})
+				s.post(g.Group, a, began, finish)
 			case err != nil && (err.Code == call.NotFound || err.Code == call.BadRequest || err.Code == call.TooLarge):
 				finish(&state.Bounce{Cause: err.Detail, Version: s.versionOf(to)}, true)
 			default:
@@ -98,6 +95,7 @@ func (s *Server) post(from state.Group, a *state.Attempt, began uint64, done fun
 		c.FunctionVersion, c.OnlyThatVersion = min(a.Version, d.Version), true
 	}
 	s.router.Send(c, route.Options{Create: d.Manifest.Level, AtDefault: true}, func(answer *route.Answer) {
+		s.deliveries.note(a.Letter.To, answer.Err == nil || answer.Deleted || answer.Level != 0, s.Now())
 		switch {
 		case answer.Deleted:
 			done(&state.Bounce{Cause: answer.Err.Detail + ", perhaps after it took this message", Version: d.Version}, true)

@@ -68,12 +68,21 @@ func (s *Server) migrate(g *group, c *route.Call, job *invoke.Job) (reverted boo
 			g.postpone(state.Postponement{Version: g.closingFor})
 		}
 		refusal := s.invoker.Revert(job, &g.Header)
-		if refusal != nil {
+		if refusal != nil && c.Op == route.Deliver {
+			s.putOffLetter(g, c)
+		} else if refusal != nil {
 			s.router.Answer(c, refusal)
 		}
 		return refusal == nil
 	}
 	return false
+}
+
+// putOffLetter ends an attempt with no outcome, so that its sender's next wake makes it again. The answer shows that the group is in reach.
+func (s *Server) putOffLetter(g *group, c *route.Call) {
+	a := s.answer(g)
+	a.Err = call.Errorf(call.Overloaded, "the message waits for the migration of %q", g.Group)
+	s.router.Answer(c, a)
 }
 
 // closeForMigration takes an outdated group a step toward having no stream in the way of its migration.

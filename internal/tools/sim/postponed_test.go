@@ -24,6 +24,10 @@ func init() {
 		c.emit(function.Effect{Op: function.SetTimer, Key: "snack", Method: "digest", Value: []byte("{}"), At: c.Now.UnixMilli()})
 		return object{}
 	}}
+	kv.methods["tell"] = method{true, func(c *invocation) object {
+		c.emit(function.Effect{Op: function.Send, To: named("kv", "aside"), Method: c.arg.Key, Value: encode(argument{Key: "n", N: 1})})
+		return object{}
+	}}
 	kv.methods = maps.Clone(kv.methods)
 	kv.methods["digest"] = method{true, func(c *invocation) object { return object{"count": c.add("c/n", 10)} }}
 	kv.methods["plus"] = kv.methods["add"]
@@ -44,6 +48,44 @@ var _ = tell(
 		back()
 		s.pass(2 * time.Second)
 		g.mustCount(21)
+	}, nil},
+
+	story{"messages wait for a postponed migration, beside one that the old code takes", causal, func(s *stage) {
+		g := s.asideAt(s.c)
+		s.isolate(s.c)
+		s.deployExport("mended kv")
+		tell := func(sender int, method string) {
+			s.expect(s.a.Name, invoking(named("kv", fmt.Sprint("teller", sender)), "tell", `{"key":"`+method+`"}`, ""), `{}`)
+		}
+		for sender := range 20 {
+			tell(sender, "plus")
+			s.pass(50 * ms)
+		}
+		s.pass(12 * time.Second)
+		tell(20, "add")
+		g.mustCount(2)
+	}, nil},
+
+	story{"a buddy is drained and stopped, and then its site's process is killed", causal, func(s *stage) {
+		g := s.asideAt(s.c)
+		s.setStanding(member.Draining, s.d)
+		s.pass(time.Second)
+		back := s.isolate(s.d)
+		s.restart(s.c)
+		s.pass(5 * time.Second)
+		s.mustWork(g.delete())
+		back()
+		s.setStanding(member.Active, s.d)
+	}, nil},
+
+	story{"a buddy is out, and its site is restarted cleanly", causal, func(s *stage) {
+		g := s.asideAt(s.c)
+		s.isolate(s.d)
+		s.pass(2 * time.Second)
+		s.stopCleanly(s.c)
+		s.c.start()
+		s.pass(5 * time.Second)
+		s.mustWork(g.delete())
 	}, nil},
 
 	story{"a drained buddy's site goes on writing", causal, func(s *stage) {
