@@ -60,13 +60,13 @@ func (d *Draft) rewind(clock int64) {
 type Leap struct{ From, To int64 }
 
 // spares gives the time until which a key that has ended stays on the disk, unseen, so that it is back if the clock is put right.
-// It stays for no longer than it still had to live, or a day, and is looked at again, ever more seldom, in case the dispute is over.
+// It stays for no longer than it still had to live, or a day, and is looked at again every few seconds in case the dispute is over.
 func (l Leap) spares(end, now int64) (until int64) {
 	if end <= l.From || end > l.To || mutant.On("a wrong clock removes keys") {
 		return 0
 	}
 	const day = 24 * 60 * 60_000
-	return min(l.To+min(end-l.From, day), now+max(now-l.To, recheckMillis))
+	return min(l.To+min(end-l.From, day), now+min(max(now-l.To, recheckMillis), 10*recheckMillis))
 }
 
 // recallSpared has the keys that a Leap has spared removed at their ends again, or as many as a write has room for.

@@ -11,3 +11,10 @@ func TestAClockThatIsDecadesSlowSparesAKeyForADay(t *testing.T) {
 		}
 	}
 }
+
+func TestASparedKeyIsSoonLookedAtAgainHoweverLongTheDispute(t *testing.T) {
+	const now = year2030 + 60*60_000
+	if until := (Leap{From: 1, To: year2030}).spares(year2030, now); until <= now || until > now+10_000 {
+		t.Errorf("it is looked at after %d ms", until-now)
+	}
+}
