@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -16,6 +17,9 @@ const (
 	probeEvery   = 2 * time.Second
 	probeWithin  = 4 * time.Second
 	silentProbes = 2 // in a row: one may run out because this process was itself stopped
+	// Probes may queue behind a request's own bytes. An upload shows no progress once it is in the link's buffers,
+	// so that much of it gets the time that a node allows.
+	bufferedBytes, bufferedByte = 4 << 20, 30 * time.Second / (1 << 20)
 )
 
 var errSilent = errors.New("the node has stopped answering")
@@ -25,6 +29,8 @@ type vigil struct {
 	*http.Transport
 	healthURL string
 	probes    singleflight.Group
+	stirred   atomic.Pointer[time.Time] // when bytes last moved, either way
+	uploading atomic.Int64              // the bytes of requests that have no answer yet
 }
 
 func (v *vigil) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -34,17 +40,23 @@ func (v *vigil) RoundTrip(request *http.Request) (*http.Response, error) {
 		slow.Stop()
 		cancel(nil)
 	}
-	response, err := v.Transport.RoundTrip(request.WithContext(ctx))
+	if request = request.WithContext(ctx); request.ContentLength > smallArgument { // a paused node's kernel takes any number of small ones
+		request.Body = watchedBody{request.Body, v, func() {}}
+		v.uploading.Add(request.ContentLength)
+		defer v.uploading.Add(-request.ContentLength)
+	}
+	response, err := v.Transport.RoundTrip(request)
 	if err != nil {
 		end()
 		return nil, err
 	}
-	response.Body = watchedBody{response.Body, end}
+	v.stir()
+	response.Body = watchedBody{response.Body, v, end}
 	return response, nil
 }
 
 func (v *vigil) keep(ctx context.Context, giveUp context.CancelCauseFunc) {
-	for silences := 0; silences < silentProbes && ctx.Err() == nil; {
+	for silences := 0; (silences < silentProbes || v.mayBeBusy()) && ctx.Err() == nil; {
 		if _, err, _ := v.probes.Do("", v.probe); errors.Is(err, context.DeadlineExceeded) {
 			silences++
 			continue
@@ -56,6 +68,14 @@ func (v *vigil) keep(ctx context.Context, giveUp context.CancelCauseFunc) {
 		}
 	}
 	giveUp(errSilent)
+}
+
+func (v *vigil) stir() { v.stirred.Store(new(time.Now())) }
+
+// mayBeBusy reports whether the link's own traffic may explain why the probes get no answer.
+func (v *vigil) mayBeBusy() bool {
+	last := v.stirred.Load()
+	return last != nil && time.Since(*last) < silentProbes*probeWithin+time.Duration(min(v.uploading.Load(), bufferedBytes))*bufferedByte
 }
 
 // probe takes any answer, even a refusal, for a sign of life.
@@ -76,7 +96,16 @@ func (v *vigil) probe() (any, error) {
 
 type watchedBody struct {
 	io.ReadCloser
-	end func()
+	vigil *vigil
+	end   func()
+}
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if n > 0 {
+		b.vigil.stir()
+	}
+	return n, err
 }
 
 func (b watchedBody) Close() error {
