@@ -155,6 +155,10 @@ func oldWritesAreMigrated(t *testing.T, c *localtest.Cluster) {
 	})
 	awaitCount(t, c, group, added.Load()-3, "r2") // the old code serves while e1 holds up the migration
 	c.Fault("heal")
+	// The session has every add at once, whichever code answers.
+	healed := c.MustCall("r2", group, "count", countIt, cutOff.Session()...)
+	euro := map[string]int64{"1": 1, "2": 100}[healed.Header.Get("Tagalong-Function-Version")]
+	wantJSON(t, healed, fmt.Sprintf(`{"count":%d}`, euro*added.Load()))
 	awaitCount(t, c, group, 100*added.Load(), edges...)
 	wantJSON(t, c.MustCall("r2", group, "count", countIt, cutOff.Session()...), fmt.Sprintf(`{"count":%d}`, 100*added.Load()))
 }

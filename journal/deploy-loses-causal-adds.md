@@ -23,7 +23,7 @@ A migration that fails is listed by `failed`, since no caller may be there to se
 
 The merge by difference stays for writes that the second release left late on its disks. Their streams don't hold up a migration, which they may need.
 
-**Test.** The simulator's stories "a pot is moved with a put, and taken, while a cut-off site has an add to it" and "a migration with messages, chance and lifetimes meets a cut-off site's writes". `TestDeploysThatMoveEveryKeyLoseNoCausalWrite` now moves counters by puts too. `TestWritesThatTheSecondReleaseLeftLateArrive` starts from that release's disks.
+**Test.** The simulator's stories "a pot is moved with a put, and taken, while a cut-off site has an add to it" and "a migration with messages, chance and lifetimes meets a cut-off site's writes". `TestDeploysThatMoveEveryKeyLoseNoCausalWrite` now moves counters by puts too. The story "writes that the second release left late arrive" starts from that release's disks.
 
 **What we got wrong.** The first design kept every site closed while one was out, so all calls went to the owner and no cut-off site could write. Our first version was driven only by calls and renewals, which can be 4 s apart: each attempt then ran out of time, and the sites closed and opened for ever.
 It also ran the old code for an impatient call without noting that, and the next deploy dropped the migration.

@@ -51,7 +51,7 @@ func (r *replica) serveCausal(q *Request) {
 		return
 	}
 	// Only the owner can put such writes into the copy's terms.
-	if r.holdsLateWrites() {
+	if r.holdsLateWrites() && !mutant.On("site lays old code's writes over migrated state") {
 		s.spool.hurry()
 		q.Forward(call.SessionBehind)
 		return

@@ -6,6 +6,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 )
@@ -56,7 +57,7 @@ func (s *Server) mergeLate(g *group, c *route.Call, id uint64, writes []state.Wr
 
 // stall lists a stream among the group's failures, unless the cause is the node's or has passed.
 func (s *Server) stall(g *group, id uint64, late *state.Late, version uint64, err *call.Error) {
-	if !g.Owns() || err.Code == call.Overloaded {
+	if !g.Owns() || err.Code == call.Overloaded || mutant.On("stalled stream goes unlisted") {
 		return
 	}
 	d := g.Draft()

@@ -3,6 +3,7 @@ package invoke
 import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 )
@@ -11,7 +12,7 @@ import (
 // Only the data of earlier releases holds such writes, since those migrated a group beside its open streams.
 func (iv *Invoker) Crosses(group state.Group, header *state.Header, keys state.Keys, w *state.Write) bool {
 	ran := w.Record.FunctionVersion
-	if !writtenByOther(header, ran) {
+	if !writtenByOther(header, ran) || mutant.On("old code's write merges as it is") {
 		return false
 	}
 	versions := iv.Catalog.Versions(group.Public().Function)
@@ -28,7 +29,7 @@ func translator(versions []function.Deployment, header *state.Header, keys state
 		return current
 	}
 	// The current code has dropped its migration. Unless it is a rollback to the writer's, it reads what the last one left.
-	if first == 0 || ran > 0 && versions[ran-1].Code == current.Code {
+	if first == 0 || ran > 0 && versions[ran-1].Code == current.Code || mutant.On("only the current code translates") {
 		return nil
 	}
 	for v := header.FunctionVersion; v >= first; v-- {

@@ -8,6 +8,7 @@ import (
 
 	"tagalong/guest/entry"
 	"tagalong/internal/function"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/wire"
 )
 
@@ -45,7 +46,7 @@ func NewLate(live *Draft, writes []Write, now int64) *Late {
 			l.Before = l.After.Fork(former)
 		}
 		// A repeat makes no difference of its own, but the site's next writes build on it.
-		if !repeat || !l.kept.holds(live, counted) {
+		if !repeat || !l.kept.holds(live, counted) && !mutant.On("late write doesn't see the repeat before it") {
 			l.After.Apply(only(w.Effects, onValue), now)
 			l.After.Header.Version++
 		}

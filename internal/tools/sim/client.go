@@ -29,6 +29,8 @@ type group struct {
 
 // client is a player, who knows only what the nodes tell it.
 type client struct {
+	plain bool // as over HTTP with no headers of its own, it tells no time and marks no ID as fresh
+
 	*world
 	id       uint64
 	entry    *machine
@@ -94,6 +96,7 @@ func (w *world) timedID(skew time.Duration) string {
 
 // play makes one call after another, until the time of faults ends.
 func (c *client) play() {
+	c.plain = c.id%3 == 0
 	if c.now >= c.nemesis.until {
 		return
 	}
@@ -229,8 +232,8 @@ func (c *client) attempt(r *request, entry *machine, timeout time.Duration, then
 	req := call.Request{Group: r.Group, Method: r.method, Argument: encode(r.arg), ID: r.id, Session: c.tokens[r.group], Timeout: timeout, NoStandby: r.noStandby, Bulk: c.bulk}
 	// A call begins just after whatever ended in the same instant.
 	op := &history.Op{Group: r.String(), Client: c.id, ID: r.id, Method: r.method, Argument: req.Argument, Start: history.Time(c.now) + 1, Entry: entry.Name}
-	req.FreshID, r.sent = !r.sent && functions[r.Function].methods[r.method].write, true
-	if r.hidesTime {
+	req.FreshID, r.sent = !r.sent && !c.plain && functions[r.Function].methods[r.method].write, true
+	if r.hidesTime || c.plain {
 		req.Sent = untold
 	}
 	if r.watch {

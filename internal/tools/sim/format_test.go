@@ -200,21 +200,22 @@ func TestDisksOfEveryFormatAreRead(t *testing.T) {
 		}
 	}
 	for format := 1; format <= keyspace.Format; format++ {
-		read(storedPath(format), loadStored(t, storedPath(format)))
+		stored, err := loadStored(storedPath(format))
+		if err != nil {
+			t.Fatal(err)
+		}
+		read(storedPath(format), stored)
 	}
 }
 
-func loadStored(t *testing.T, path string) (stored storedCluster) {
+func loadStored(path string) (stored storedCluster, _ error) {
 	file, err := os.ReadFile(path)
 	if err != nil {
-		t.Fatal(err)
+		return stored, err
 	}
 	packed, err := gzip.NewReader(bytes.NewReader(file))
 	if err == nil {
 		err = gob.NewDecoder(packed).Decode(&stored)
 	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	return stored
+	return stored, err
 }
