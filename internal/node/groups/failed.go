@@ -23,7 +23,7 @@ import (
 func (s *Server) fail(g *group, c *route.Call, version uint64, err *call.Error, overran bool) {
 	cause := cmp.Or(err.Detail, string(err.Code))
 	if c.Op == route.Deliver {
-		s.bounce(g, c, &state.Bounce{Cause: cause, Version: version, Overran: overran})
+		s.bounce(g, c, &state.Bounce{Cause: cause, Version: version, Overran: overran, Missing: err.Code == call.NotFound})
 		return
 	}
 	d := g.Draft()

@@ -71,7 +71,7 @@ func (s *Server) attempt(g *group, a *state.Attempt) {
 			case err == nil && deployed:
 				s.post(g.Group, a, began, finish)
 			case err != nil && (err.Code == call.NotFound || err.Code == call.BadRequest || err.Code == call.TooLarge):
-				finish(&state.Bounce{Cause: err.Detail, Version: s.versionOf(to)}, true)
+				finish(&state.Bounce{Cause: err.Detail, Version: s.versionOf(to), Missing: true}, true)
 			default:
 				finish(nil, false)
 			}
@@ -98,7 +98,7 @@ func (s *Server) post(from state.Group, a *state.Attempt, began uint64, done fun
 		s.deliveries.note(a.Letter.To, answer.Err == nil || answer.Deleted || answer.Level != 0, s.Now())
 		switch {
 		case answer.Deleted:
-			done(&state.Bounce{Cause: answer.Err.Detail + ", perhaps after it took this message", Version: d.Version}, true)
+			done(&state.Bounce{Cause: answer.Err.Detail + ", perhaps after it took this message", Version: d.Version, Missing: true}, true)
 		case answer.Err != nil || len(answer.Result) == 0:
 			done(nil, answer.Err == nil)
 		default:

@@ -119,13 +119,29 @@ func (d *Draft) failLetter(ch *channel, l *Letter, bounce *Bounce, now int64) *F
 	if mutant.On("failed letter is dropped") {
 		return l.Failure
 	}
-	if wait := l.Failure.hold(bounce.Overran, now); wait > 0 && !mutant.On("failed letter holds up nothing") {
+	wait := l.Failure.hold(bounce.Overran, now)
+	if bounce.Missing && missingForLong(d, l, now) { // so this letter has been bound to fail ever since it was sent
+		wait = min(wait, int64(l.Number/numbersPerMilli)+holdFor-now)
+	}
+	if wait > 0 && !mutant.On("failed letter holds up nothing") {
 		ch.Held, ch.Young, ch.HeldUntil = l.Number, l.Number, d.planRetry(sentKeys+string(l.To), now, wait)
 	}
 	d.store(l.key(failedKeys), wire.Encode(l))
 	ch.FailedBytes += l.failedBytes()
 	d.countFailed(1)
 	return l.Failure
+}
+
+// missingForLong reports whether an earlier letter has outlasted its hold with the failure that this one has just had.
+func missingForLong(keys Keys, l *Letter, now int64) (found bool) {
+	keys.Scan(queueOf(failedKeys, l.To), l.key(failedKeys), func(_, value []byte) bool {
+		var earlier Letter
+		wire.MustDecode(value, &earlier)
+		f := earlier.Failure
+		found = f.Cause == l.Failure.Cause && f.Version == l.Failure.Version && f.Attempts > heldAttempts && f.Since <= now-holdFor
+		return !found
+	})
+	return found
 }
 
 // hold is how long a letter that has just failed holds up those behind it, if at all.

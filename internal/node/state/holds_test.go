@@ -50,3 +50,25 @@ func TestLongFailingRunsCountTowardAHold(t *testing.T) {
 	}
 	t.Error("the good letter still waits")
 }
+
+func TestLettersToAMissingMethodShareOneHold(t *testing.T) {
+	const to = Group("f/a")
+	sender := newReplica()
+	for range 25 {
+		sender.apply(year2030, sending(to, "bad"))
+	}
+	sender.apply(year2030, sending(to, "good"))
+	for now := int64(year2030); now < year2030+2*holdFor; now += 50 {
+		sender.tend(now)
+		for a := NextAttempt(sender.keys, to); a != nil; a = NextAttempt(sender.keys, to) {
+			if string(a.Letter.Argument) == "good" {
+				if now < year2030+holdFor {
+					t.Errorf("the good letter passes after %d ms", now-year2030)
+				}
+				return
+			}
+			sender.change(0, func(d *Draft) { d.Conclude(a, &Bounce{Cause: "no such method", Version: 1, Missing: true}, now) })
+		}
+	}
+	t.Error("the good letter still waits")
+}

@@ -165,6 +165,7 @@ type Bounce struct {
 	Version uint64 // of the receiver's function
 	Horizon uint64 // the receiver takes no number up to this
 	Overran bool   // the run met the limit on its time
+	Missing bool   // the receiver, its function or the method is, so the letter's argument and the receiver's keys had no part in it
 }
 
 // Code implements wire.Value.
@@ -172,7 +173,7 @@ func (b *Bounce) Code(c *wire.Coder) {
 	wire.String(c, &b.Cause)
 	wire.Uint(c, &b.Version)
 	wire.Uint(c, &b.Horizon)
-	wire.Flags(c, &b.Overran)
+	wire.Flags(c, &b.Overran, &b.Missing)
 }
 
 // Conclude takes in the outcome of an attempt: a bounce, or nil if it ran. It gives the letter's Failure, if that is new.
