@@ -25,6 +25,7 @@ const (
 	surveysPerTick = 64
 	scannedPerTick = 512 // while few need a survey
 
+	maxVoters      = 5 // of one set
 	neverConfirmed = math.MaxUint32
 )
 
@@ -132,8 +133,8 @@ func (t *Table) survey(group state.Group, confirmed uint32, config *state.Config
 		s = &survey{voters: wanted}
 		t.surveys.of[group] = s
 	}
-	// An owner that has yet to vouch may still count an old vote, and so commit what no answer has shown.
-	due, lost := t.Now() >= s.askAt && t.unheard(wanted).none(), false
+	// An owner that has neither vouched nor been excused may still count an old vote, and so commit what no answer has shown.
+	due, lost := t.Now() >= s.askAt && t.vouchedBy(config), false
 	var silent []member.ID
 	for _, seat := range wanted {
 		switch {
@@ -174,8 +175,10 @@ func (t *Table) onPoll(from frames.Sender, p *poll) {
 // unheardOf lists the voters that may hold a write which a seat of this node has led and forgotten.
 func (t *Table) unheardOf(group state.Group, own state.SeatID, voters []state.SeatID) (unheard []member.ID) {
 	doubtful := own.Incarnation != t.Guard.Incarnation || t.floors.of[group] != nil
+	// An excuse shows that the disk has lost nothing since that voter last vouched for it.
+	excused := len(voters) <= maxVoters && t.vouchedBy(&state.Config{Seats: voters})
 	for _, seat := range voters {
-		if doubtful || !t.Guard.VouchedBy(seat.Node) || !t.Fresh && t.Guard.Lost(seat.Node, seat.Incarnation) {
+		if doubtful || !t.Guard.VouchedBy(seat.Node) && !excused || !t.Fresh && t.Guard.Lost(seat.Node, seat.Incarnation) {
 			unheard = append(unheard, seat.Node)
 		}
 	}

@@ -193,13 +193,7 @@ var _ = tell(story{"a minted group loses one of its two disks, and the other is 
 
 var _ = tell(
 	story{"a name is minted, the power is cut, and it is first used when one of its nodes is out", strict, func(s *stage) {
-		seats := s.spare(s.c)
-		s.pass(time.Second)
-		s.keepsMemory = false
-		for _, m := range s.machines {
-			s.restart(m)
-		}
-		s.await(progressWithin, s.weakness)
+		seats := s.spareBeforePowerCut()
 		out := s.rand.IntN(len(seats))
 		seats[out].crash()
 		s.mustWriteAt(seats[(out+1)%len(seats)], failOverWithin)
@@ -217,3 +211,24 @@ var _ = tell(
 		s.startAndPress(3 * time.Second)
 	}, []string{"survey does without any one voter"}},
 )
+
+// spareBeforePowerCut gives the first seats of a name that is still unused once the cluster is healthy again.
+func (s *stage) spareBeforePowerCut() []*machine {
+	seats := s.spare(s.c)
+	s.pass(time.Second)
+	s.keepsMemory = false
+	for _, m := range s.machines {
+		s.restart(m)
+	}
+	s.await(progressWithin, s.weakness)
+	return seats
+}
+
+var _ = tell(story{"a name is minted, the power is cut, and later one of its nodes restarts while another is out", strict, func(s *stage) {
+	seats := s.spareBeforePowerCut()
+	s.remember()
+	seats[2].crash()
+	s.pass(time.Second)
+	s.restartCleanly(seats[1])
+	s.mustWriteAt(seats[0], failOverWithin)
+}, nil})

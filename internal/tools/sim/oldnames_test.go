@@ -1,0 +1,12 @@
+package sim
+
+import "testing"
+
+func TestANameFromBeforeAPowerCutBearsTwoOutages(t *testing.T) {
+	mustShow(t, "old-crash-blocks-minted-names", "stuck: after 6s, put", story{kind: strict, play: func(s *stage) {
+		s.blind = false // which would skip the surveys
+		seats := s.spareBeforePowerCut()
+		s.isolate(s.edgesOf(seats)[1:3]...)
+		s.mustWriteAt(seats[0], failOverWithin)
+	}})
+}
