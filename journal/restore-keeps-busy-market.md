@@ -6,7 +6,7 @@
 
 **Cause.** The lack of a count was taken for the lack of a link.
 
-**Fix.** If a group of another function has forgotten peers, the restore also reads the counts of the backup's functions' groups. If one side has forgotten senders and the other receivers, a link may be hidden: the group and those beyond it are left as they are, and named. A group that has been imported counts as having forgotten, since an earlier restore may have turned its counts back.
+**Fix.** If a group of another function has forgotten peers, the restore also reads the counts of the backup's functions' groups. If one side has forgotten senders and the other receivers, a link may be hidden: the group and those beyond it are left as they are, and named. Such a restore [marks what it imports](restore-freezes-unrelated-function.md) as having forgotten, so that the next has the same doubt.
 
 **Test.** `TestAGroupThatHasForgottenItsPeersIsNotTakenForUnlinked` in `internal/tools/operate`.
 

@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"strings"
 
 	"tagalong/internal/wire"
 )
@@ -20,15 +21,28 @@ func (a *Archive) Forgotten() Forgotten {
 	return Forgotten{Senders: l.Horizon > 0, Receivers: l.floor() > 0}
 }
 
+// MarkForgotten has the group say from now on that its counts may lack peers. No attempt has a number below 1, so that costs one bounce at most.
+func (a *Archive) MarkForgotten() {
+	var l ledger
+	i, has := slices.BinarySearchFunc(a.Keys, ledgerKey, func(ch Change, key string) int { return strings.Compare(ch.Key, key) })
+	if has {
+		wire.MustDecode(a.Keys[i].Value, &l)
+	} else {
+		a.Keys = slices.Insert(a.Keys, i, Change{Key: ledgerKey})
+	}
+	l.Horizon, l.ArchiveFloor = max(l.Horizon, 1), max(l.ArchiveFloor, 1)
+	a.Keys[i].Value = wire.Encode(&l)
+}
+
 // importedEpoch is more than changes of owner can reach. Since the second release an import takes its epoch from the date.
 const importedEpoch = 1 << 32
 
-// OnceImported reports whether an import by the second release or a later one has replaced the group's state.
-func (a *Archive) OnceImported() bool { return a.Epoch >= importedEpoch }
+// onceImported reports whether an import by the second release or a later one has replaced the group's state.
+func (a *Archive) onceImported() bool { return a.Epoch >= importedEpoch }
 
 // NamesNoWriter reports whether the first release wrote the archive, or last filled its group by an import. Neither recorded which code the state is of.
 func (a *Archive) NamesNoWriter() bool {
-	return a.WriterVersion == 0 && (a.Function == "" || a.Version > 0 && !a.OnceImported() && len(a.Keys) > 0 && a.Keys[0].Key < EndOfValues)
+	return a.WriterVersion == 0 && (a.Function == "" || a.Version > 0 && !a.onceImported() && len(a.Keys) > 0 && a.Keys[0].Key < EndOfValues)
 }
 
 // NamesNoWriter reports whether the first release filled the group by an import, and nothing has written it since.

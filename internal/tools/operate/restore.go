@@ -96,7 +96,9 @@ type restore struct {
 	unsure     Unsure
 	held       map[call.Group]bool
 	undeployed map[string]error // functions that can't be turned back
-	result     Restored
+	// dropsTraces says that a group which has forgotten its peers may be linked and is not emptied, so the counts that an import drops are needed.
+	dropsTraces bool
+	result      Restored
 }
 
 func (r *restore) run(ctx context.Context, file io.Reader, deploys []client.Deployment, overwrite bool) error {

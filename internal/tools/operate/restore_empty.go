@@ -83,6 +83,9 @@ func (r *restore) emptyLinked(ctx context.Context, others []call.Group) error {
 			left[g] = left[g] || r.has(g)
 		}
 	}
+	for g := range links.forgotten {
+		r.dropsTraces = r.dropsTraces || left[g] || r.has(g) || slices.Contains(inDoubt, g)
+	}
 	r.result.Kept = len(slices.DeleteFunc(others, func(g call.Group) bool { return linked[g] || r.has(g) }))
 	return nil
 }
@@ -91,7 +94,7 @@ func (r *restore) empty(ctx context.Context, groups []call.Group) error {
 	err := r.each(ctx, groups, func(ctx context.Context, a *client.Admin, g call.Group) error {
 		info, err := a.Inspect(ctx, g.Function, g.Name)
 		if err == nil {
-			err = a.Import(ctx, g.Function, g.Name, (&archives.Archive{Function: g.Function, Level: info.Consistency, Exact: true}).Bytes())
+			err = a.Import(ctx, g.Function, g.Name, r.exact(g, &archives.Archive{Level: info.Consistency}).Bytes())
 		}
 		return unlessGone(err)
 	})

@@ -107,8 +107,15 @@ func (r *restore) prepare(g call.Group, state []byte) (*archives.Archive, error)
 	if archive.NamesNoWriter() {
 		unsure.settle(archive, versionsOf(r.backup.Functions, g.Function))
 	}
-	archive.Function, archive.Exact = g.Function, true
-	return archive, nil
+	return r.exact(g, archive), nil
+}
+
+// exact has an archive replace all of a group. If that drops traces, the group says so to the next restore.
+func (r *restore) exact(g call.Group, archive *archives.Archive) *archives.Archive {
+	if archive.Function, archive.Exact = g.Function, true; r.dropsTraces {
+		archive.MarkForgotten()
+	}
+	return archive
 }
 
 // revive imports a group, after a hold if need be.

@@ -52,12 +52,9 @@ func (l *links) take(g call.Group, state []byte, err error) error {
 	if err == nil {
 		archive, err = archives.Parse(state)
 	}
-	switch {
-	case err != nil:
+	if err != nil {
 		l.add(g, nil, anyPeer)
-	case l.ours(g) && archive.OnceImported(): // perhaps by a restore that left its peers as they were
-		l.add(g, archive.Info().Mail, anyPeer)
-	default:
+	} else {
 		l.add(g, archive.Info().Mail, archive.Forgotten())
 	}
 	return err

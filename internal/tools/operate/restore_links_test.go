@@ -33,12 +33,12 @@ var (
 	forgotReceivers = state.Change{Key: "l", Value: []byte{0, 1, 0, 0, 0, 0, 0, 0, 0}}
 )
 
-// overwrite restores a backup of the group saved/a over a cluster of the given groups, and says which others were emptied.
+// overwrite restores a backup of the group saved/a over a cluster of the given groups, which it changes, and says which others were emptied.
 func overwrite(t *testing.T, groups map[string][]state.Change) (result Restored, emptied []string) {
 	strict := function.Manifest{Level: call.Strict}
 	functions := []client.Deployment{{Name: "later", Version: 1, Manifest: strict}, {Name: "saved", Version: 1, Manifest: strict}}
-	archiveOf := func(group string) []byte {
-		return (&archives.Archive{Function: strings.Split(group, "/")[0], Level: call.Strict, Keys: groups[group]}).Bytes()
+	archiveOf := func(group string) []byte { // as after an earlier restore
+		return (&archives.Archive{Function: strings.Split(group, "/")[0], Level: call.Strict, Epoch: 1 << 41, Keys: groups[group]}).Bytes()
 	}
 	var file bytes.Buffer
 	w, _ := newArchiveWriter(&file)
@@ -52,7 +52,7 @@ func overwrite(t *testing.T, groups map[string][]state.Change) (result Restored,
 	node := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
 		lock.Lock()
 		defer lock.Unlock()
-		_, _ = io.Copy(io.Discard, r.Body)
+		body, _ := io.ReadAll(r.Body)
 		var answer any = map[string]any{"for_ms": 600_000, "consistency": "strict"}
 		name, ofGroups := strings.CutPrefix(r.URL.Path, "/v1/groups/")
 		switch group, isArchive := strings.CutSuffix(name, "/archive"); {
@@ -61,8 +61,13 @@ func overwrite(t *testing.T, groups map[string][]state.Change) (result Restored,
 		case isArchive && r.Method == http.MethodGet:
 			_, _ = out.Write(archiveOf(group))
 			return
-		case isArchive && group != "saved/a":
-			emptied = append(emptied, group)
+		case isArchive:
+			if archive, err := archives.Parse(body); err == nil {
+				groups[group] = archive.Keys
+			}
+			if group != "saved/a" {
+				emptied = append(emptied, group)
+			}
 		case name == "/v1/functions":
 			answer = schema.Functions{Functions: functions}
 		case ofGroups && r.URL.Query().Get("deleted") == "" && !strings.Contains(name, "/"):
@@ -94,11 +99,15 @@ func TestAGroupThatHasForgottenItsPeersIsNotTakenForUnlinked(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			result, emptied := overwrite(t, map[string][]state.Change{
+			groups := map[string][]state.Change{
 				"saved/a": test.ours, "later/market": {forgotReceivers}, "later/vault": {heardFrom("later/market")}, "later/apart": nil,
-			})
+			}
+			result, emptied := overwrite(t, groups)
 			if len(emptied) != test.emptied || len(result.Failed) != test.failed || result.Kept != 3-test.emptied-test.failed {
 				t.Errorf("%v were emptied: %+v", emptied, result)
+			}
+			if again, _ := overwrite(t, groups); len(again.Failed) != test.failed {
+				t.Errorf("a second run gave %+v", again)
 			}
 		})
 	}
