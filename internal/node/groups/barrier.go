@@ -30,8 +30,8 @@ func (s *Server) barrierFor(g *group, c *route.Call) (b state.Barrier) {
 	if c.Op != route.Invoke || g.Header.Restored {
 		b = state.BarrierOf(g.Keys())
 	}
-	// The late call itself may have created the group.
-	if g.Header.Version == 0 && !mutant.On("a late call begins a group") {
+	// The restore may never have seen the group: the late call itself may have created it. A letter loses nothing by being sent again.
+	if (g.Header.Version == 0 || c.Op == route.Deliver) && !mutant.On("a late call begins a group") {
 		b.Version = max(b.Version, s.catalog.Barrier())
 	}
 	return b

@@ -80,6 +80,26 @@ var _ = tell(
 		s.wantVersion(to.Group, restored, "the letter has run again")
 	}, nil},
 
+	story{"a letter that a restore undid comes to a group which that restore never saw", posting, func(s *stage) {
+		to, sender := s.addReceiver(), s.saved(s.g.Group) // the receiver stands for one that is first written after the restore
+		lift := s.hold(s.owner, anyone, wire.Call)
+		s.mail(to, argument{})
+		s.pass(100 * ms)
+		var barrier uint64
+		_ = s.command(s.byName["r1"], func(n *node.Node, done func(*call.Error)) {
+			n.RaiseBarrier("a restore", 1, func(raised uint64, err *call.Error) {
+				barrier = raised
+				done(err)
+			})
+		})
+		if err := s.command(s.a, func(n *node.Node, done func(*call.Error)) { n.Under(barrier).Import(s.g.Group, sender, done) }); err != nil {
+			s.failf("the import gave %v", err)
+		}
+		written := s.versionOf(to.Group)
+		lift()
+		s.wantVersion(to.Group, written, "the letter has run")
+	}, nil},
+
 	story{"a restore's own import and hold come late", strict, func(s *stage) {
 		archive, importing := s.saved(s.g.Group), s.raiseBarrier(1)
 		s.importUnder(importing, s.g.Group, archive)
