@@ -82,12 +82,12 @@ func TestTheFirstReleasesBackupIsRestoredWhole(t *testing.T) {
 		t.Fatalf("the restore doesn't name the groups that may be migrated again: %v", asked)
 	}
 	wantFailure(t, c.Run("inspect", "book/strict"), "no function")
-	c.Must("restore", backup, "--unsure", "keep")
+	c.Must("restore", backup, "--unsure", "migrate")
+	wantRestoredBooks(t, c, clients)
+	c.Must("restore", backup, "--unsure", "keep", "--overwrite")
 	if got := show(c, "dormant-strict"); got["#coins"] != "77" {
 		t.Errorf("a group that was to be kept as it is has %v", got)
 	}
-	c.Must("restore", backup, "--unsure", "migrate", "--overwrite")
-	wantRestoredBooks(t, c, clients)
 }
 
 func wantRestoredBooks(t *testing.T, c *localtest.Cluster, clients map[string]writers) {
