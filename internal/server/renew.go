@@ -30,6 +30,11 @@ func (p *process) inherit() {
 
 // renew returns only if it fails.
 func (p *process) renew() error {
+	if p.cfg.https != nil { // the next image won't have the last good pair
+		if _, err := p.cfg.https.load(); err != nil {
+			return fmt.Errorf("load the HTTPS certificate: %w", err)
+		}
+	}
 	left, err := json.Marshal(legacy{os.Getpid(), p.tenure.held, p.tenure.retired, p.tenure.claimed, p.ports.peers.Addr().String(), p.ports.clients.Addr().String()})
 	if err == nil {
 		err = os.Setenv(legacyVariable, string(left))
