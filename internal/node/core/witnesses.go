@@ -124,7 +124,7 @@ func (r *Replica) mayAccept(u *update) (may, sure bool) {
 	}
 	named := witnesses(shown)
 	// A settled config holds all that earlier voters could testify to, and one of them may be gone for good.
-	if shown.Settled() && shown.Config.Number >= own.Config.Number {
+	if shown.Settled() && shown.Config.Number >= own.Config.Number && !mutant.On("former voter's word is awaited") {
 		sure = r.vouchedFor(named, shown.Born) && r.Sound()
 	} else {
 		sure = r.vouched() && r.vouchedFor(named, shown.Born)

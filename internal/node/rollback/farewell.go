@@ -154,7 +154,7 @@ func (g *Guard) Attests(seat state.SeatID, e Excuse) bool {
 // credible is false, until the hearing is over, of a peer that has restarted since the roll call: its disk may have gone back with this one.
 func (p *peer) credible(weakest Ground) bool {
 	sameRun := p.notedBy.run == p.presentAs.run || mutant.On("restarted peer attests at once")
-	return p.cleared || sameRun && (weakest == WasAway || mutant.On("watermark spares the hearing"))
+	return p.cleared || mutant.On("no hearing is held") || sameRun && (weakest == WasAway || mutant.On("watermark spares the hearing"))
 }
 
 // CallRoll has every fellow voter store testimony of this run, ahead of the Farewell. Any that does then exposes a disk which has never met it.

@@ -76,7 +76,7 @@ var _ = tell(
 		s.startAndUrge(s.b, 3500*ms)
 		asked()
 		s.startAndUrge(s.b, 3*time.Second)
-	}, []string{"hearing awaits no answer", "new run wipes a sighting"}},
+	}, []string{"no hearing is held", "hearing awaits no answer", "new run wipes a sighting"}},
 
 	story{"a machine goes back with its memory, and the only node that can tell has restarted", strict, func(s *stage) {
 		s.goBackWithMemory(func() {}, s.c)

@@ -133,7 +133,6 @@ var _ = tell(
 		s.isolate(out)
 		seats = slices.DeleteFunc(seats, func(m *machine) bool { return m == out })
 		for _, m := range seats {
-			s.pass(300 * ms)
 			s.restart(m)
 			s.mustWriteAt(pick(s.rand, seats...), 3*time.Second)
 		}
@@ -292,6 +291,22 @@ var _ = tell(
 		s.isolate(s.b)
 		s.mustWriteAt(s.owner, failOverWithin)
 	}, nil},
+
+	story{"a dropped voter restarts after the group has moved on without two that are gone for good, and is enlisted again", strict, func(s *stage) {
+		s.settleOn(s.owner, s.a, s.b, s.c, s.d)
+		s.keepsMemory = false
+		unaware := s.drop(anyone, s.a, wire.Update)
+		s.drop(anyone, s.a, wire.Release)
+		s.drop(s.a, anyone, wire.Call, wire.Consultation)
+		r1 := s.byName["r1"]
+		s.moveOff(s.d, s.owner, r1, s.b)
+		s.c.crash()
+		s.d.crash()
+		s.restart(s.a)
+		s.pass(time.Second)
+		unaware()
+		s.moveOff(r1, s.owner, s.a, s.b)
+	}, []string{"former voter's word is awaited"}},
 
 	story{"three voters restart at random, and one goes back", strict, func(s *stage) { s.shuffleRestarts(s.owner, s.a, s.b) }, nil},
 	story{"five voters restart at random, and one goes back", strict, func(s *stage) { s.shuffleRestarts(s.owner, s.a, s.d, s.c, s.b) }, nil},

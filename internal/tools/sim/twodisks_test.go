@@ -240,6 +240,21 @@ var _ = tell(
 		s.mustWriteAt(s.c, failOverWithin)
 	}, []string{"copy never becomes an original"}},
 
+	story{"two folders are moved and vouched for, and later their processes are killed beside an outage", strict, func(s *stage) {
+		s.remember()
+		s.settleOn(s.owner, s.a, s.d, s.c, s.b)
+		for _, m := range []*machine{s.a, s.d} {
+			m.crash()
+			m.disk.birth++
+			m.start()
+		}
+		s.pass(3 * time.Second)
+		s.isolate(s.owner)
+		s.restart(s.a)
+		s.restart(s.d)
+		s.mustWriteAt(s.c, failOverWithin)
+	}, nil},
+
 	story{"one of five voters is out, and two crash, of which one has missed the end of a move", strict, func(s *stage) {
 		unheard := s.drop(s.b, s.owner, wire.Ack) // so that the joint config needs a new seat
 		s.seat(s.g, s.owner, s.a, s.d, s.c, s.b)
