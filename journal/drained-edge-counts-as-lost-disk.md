@@ -11,3 +11,5 @@
 **Test.** The story "one of a name's edges dies, others are drained and removed, and it is then given up".
 
 **Cost.** One small setting for each such node.
+
+A regional always records it. The same tester suspected that one which was drained and switched off would hold up the next regional's drain, and the story "a regional is drained of the root while another is drained and switched off" showed that it did.

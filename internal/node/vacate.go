@@ -74,7 +74,9 @@ func (n *Node) tickVacancy(now time.Duration) {
 				finish(err.Detail)
 			case slices.ContainsFunc(places, n.catalog.Endangered):
 				finish("names were minted for it, and not all of their nodes have answered a roll call")
-			case len(places) > 0 && n.table.Store.Seats == 0:
+			case n.table.Store.Seats > 0:
+				finish("it has been given a seat")
+			case len(places) > 0 || self.Kind == member.Regional:
 				n.catalog.NoteDrained(self, func(err *call.Error) {
 					if err != nil {
 						finish(err.Detail)
@@ -82,8 +84,6 @@ func (n *Node) tickVacancy(now time.Duration) {
 						finish("")
 					}
 				})
-			case len(places) > 0:
-				finish("it has been given a seat")
 			default:
 				finish("")
 			}
@@ -94,7 +94,9 @@ func (n *Node) tickVacancy(now time.Duration) {
 // askRegionals gives those that haven't said that the node is free to go. Each shard has other seats that speak for one that is out.
 // But a regional that is out may hold a config of the root in which this node voted, and no directory could tell it that this is over.
 func (n *Node) askRegionals(self member.Member, done func(unsure []member.Member)) {
-	regionals := slices.DeleteFunc(n.roll(), func(m member.Member) bool { return m.Kind != member.Regional || m.ID == self.ID })
+	regionals := slices.DeleteFunc(n.roll(), func(m member.Member) bool {
+		return m.Kind != member.Regional || m.ID == self.ID || n.catalog.Drained(diskOf(m))
+	})
 	question, vacated := wire.Encode(&vacancyQuestion{self.ID, self.Revision}), map[member.ID]bool{}
 	each := all(len(regionals)+1, func(*call.Error) {
 		excused := func(m member.Member) bool {

@@ -7,7 +7,8 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// A disk that was empty when it was retired took no group with it. A draining node records that it is, if a birthplace still names it.
+// A disk that was empty when it was retired took no group with it. A draining node records that it is,
+// if a birthplace still names it or it is a regional, whose word other drains would await.
 const drainedSettings = "drained/"
 
 type drained struct{ Incarnation, Revision uint32 }

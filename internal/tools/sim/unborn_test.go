@@ -333,3 +333,13 @@ var _ = tell(story{"a regional misses that a drain was undone, and the node is d
 	stays()
 	s.mustDrain(s.c)
 }, nil})
+
+var _ = tell(story{"a regional is drained of the root while another is drained and switched off", strict, func(s *stage) {
+	s.addRegional("r4", "hall4", "m0")
+	s.addRegional("r5", "hall5", "m0")
+	first, second := s.byName["r2"], s.b
+	s.mustDrain(first)
+	first.crash()
+	s.mustDrain(second)
+	s.reinstate(first, second)
+}, nil})
