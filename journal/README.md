@@ -1,6 +1,6 @@
 # Journal
 
-Each entry records one design decision: the problem, the options with their figures, the choice, and the wrong guesses. An entry describes the code as it was when it was written, in the words of that time, which [the glossary](../docs/glossary.md) maps to today's.
+Each entry records a [bug](#bugs), or one design decision: the problem, the options with their figures, the choice, and the wrong guesses. An entry describes the code as it was when it was written, in the words of that time, which [the glossary](../docs/glossary.md) maps to today's.
 [The docs](../README.md#docs) describe today's, and [experiments/](../experiments) keeps the designs that lost.
 
 ## Consensus
@@ -168,3 +168,249 @@ Each entry records one design decision: the problem, the options with their figu
 - [What a whole metro showed that a district had hidden](a-crowded-edge.md)
 - [A commute at three sizes, simulated](commute-at-size.md)
 - [Lanternfield's full size, again](full-size.md)
+- [What the fixes since the second release cost](cost-of-the-fixes.md)
+
+## Bugs
+
+Each says who found the bug, how it showed, its cause, its fix and its test. Those still open are in the [known issues](../README.md#known-issues).
+
+- [An add was lost from a counter that was renewed in time](add-to-renewed-counter-is-lost.md)
+- [An `AddFor` was dropped, and its counter never ended](addfor-lost-counter-stays.md)
+- [An incomplete backup replaced any file named `FILE.partial`](backup-clobbers-partial-file.md)
+- [A backup got small calls refused](backup-gets-small-calls-refused.md)
+- [A command waited for ever on a paused node](backup-hangs-on-paused-node.md)
+- [A backup held old settings](backup-has-old-player-settings.md)
+- [A backup that exited 0 lacked saved causal writes](backup-lacks-saved-causal-writes.md)
+- [Two dead edges make every backup partial (open)](backup-partial-with-two-edges-out.md)
+- [A backup beside many lost groups saved nothing](backup-saves-nothing-beside-many-lost-groups.md)
+- [A bounded read at the owner showed a key as expired beside its renewal](bounded-owner-shows-key-expired-beside-renewal.md)
+- [A bounded read showed a key as ended that was always renewed in time](bounded-read-shows-renewed-key-expired.md)
+- [A cancelled watch sent one more result](cancelled-watch-answers-again.md)
+- [A cancelled watch still answered](cancelled-watch-still-answers.md)
+- [Sixty causal writes jammed an edge's link](causal-burst-jams-link.md)
+- [Presence traffic held strict calls in a domain that was cut off](causal-calls-hold-client-in-cut-off-domain.md)
+- [What a causal group still can't do](causal-limits.md)
+- [A disk may change a block of a loaded module unnoticed](changed-block-of-loaded-module.md)
+- [Two clean stops beside an outage stopped a group](clean-stops-together-stop-group.md)
+- [One strict call took a client from the only site that could serve its session](client-leaves-site-that-holds-its-session.md)
+- [A client stayed with a cut-off entry that said it was back](client-stays-with-cut-off-entry-that-said-back.md)
+- [Commands hid an unknown outcome](commands-hide-unknown-outcome.md)
+- [The console showed old figures as live, and its reads moved groups](console-shows-old-figures.md)
+- [A folder that was moved by copying stopped its groups beside an outage](copied-folder-beside-outage-stops-group.md)
+- [A cut-off node kept a longer bound after a deploy had lowered it](cut-off-copy-keeps-longer-bound.md)
+- [A cut-off entry ignored timeouts](cut-off-entry-ignores-timeouts.md)
+- [A cut-off node threw away its copy after two idle minutes](cut-off-node-drops-idle-causal-group.md)
+- [A cut-off node gave valid requests 403 and 404](cut-off-node-refuses-valid-requests.md)
+- [A cut-off owner closed its own site](cut-off-owner-closes-its-own-site.md)
+- [After a deploy, a cut-off site refused even reads](cut-off-site-refuses-all-after-deploy.md)
+- [A cut-off site's old writes landed on top of a restore](cut-off-site-writes-over-restore.md)
+- [Each damaged store stayed in memory](damaged-stores-stay-in-memory.md)
+- [A step of the date ended a backup's hold on message counts](date-steps-during-backup.md)
+- [A Go client on plain HTTP found dead connections only by timeouts](dead-plain-connections.md)
+- [A dead edge made a later clean restart stop the root](dead-stranger-spoils-restarts.md)
+- [After an import, a site's pending delete took adds that it never saw](delete-after-import-takes-unseen-adds.md)
+- [A delete beside more than 64 repeated adds left some that it had seen](delete-leaves-adds-that-ran-twice.md)
+- [A deleted causal group went on taking writes](deleted-causal-group-still-takes-writes.md)
+- [Deleted keys with a lifetime stayed on disk, uncounted](deleted-keys-pass-group-limit.md)
+- [A deploy that renamed a counter lost acknowledged adds](deploy-loses-causal-adds.md)
+- [A deploy didn't retry the failures of a dead owner's idle groups](deploy-retries-nothing-of-dead-owner.md)
+- [Deploys while a site was down took edges past their memory](deploys-beside-absent-site-pass-memory.md)
+- [A deposed owner refused calls for a migration that had since succeeded](deposed-owner-gives-migration-error.md)
+- [The root stayed in one metro after a regional's reboot](directory-stays-in-one-metro.md)
+- [Some groups stayed away after a starved edge was well](diverted-groups-return-late.md)
+- [A drain through a node that was behind said that it was done](drain-at-lagging-node-says-done.md)
+- [Removing two drained nodes ended groups whose first call had timed out](drain-overlooks-unborn-groups.md)
+- [A drained buddy never looked empty](drained-buddy-never-looks-empty.md)
+- [A drained buddy and a restart made backups partial](drained-buddy-spoils-backups-after-restart.md)
+- [An edge that was removed in good order counted as a lost disk](drained-edge-counts-as-lost-disk.md)
+- [A group stopped with all its voters up, awaiting one that a move had dropped](dropped-voter-is-awaited.md)
+- [A dump of an unused minted name created its group](dump-creates-minted-group.md)
+- [An ended admin token deleted a group](ended-admin-token-deletes-group.md)
+- [A mint under an ended admin token ended the new one's development tokens](ended-admin-token-ends-new-dev-tokens.md)
+- [An ended admin token took the cluster back](ended-admin-token-takes-cluster-back.md)
+- [An ended join token was handed the authority](ended-join-token-gets-authority.md)
+- [Some errors were plain text](errors-that-are-not-problems.md)
+- [A data folder that existed kept its mode](existing-folder-stays-open.md)
+- [A strict key that reads had shown as expired came back](expired-key-comes-back.md)
+- [An expired key was alive at the next owner](expired-key-returns-after-move.md)
+- [Exports side by side took a node past its memory](exports-pass-memory-budget.md)
+- [A refused import left its group created](failed-import-creates-group.md)
+- [Failed messages filled a causal group](failed-messages-fill-causal-group.md)
+- [After a failed migration, a client's old write landed last](failed-migration-lets-old-write-land-last.md)
+- [A first-release backup was migrated twice](first-backup-migrates-twice.md)
+- [A large group of a first-release backup was refused](first-backup-of-large-group-is-refused.md)
+- [A burst of calls locked the first release's Go client out of a causal group](first-go-client-locked-out.md)
+- [The lost attempt of a first read could run as a write](first-read-runs-as-a-write.md)
+- [Flush and close told of one lost local write, and hid the others](flush-hides-lost-local-writes.md)
+- [TypeScript's flush never tried a sound standby](flush-ignores-standby.md)
+- [A forged session ended other players' watches](forged-session-ends-others-watches.md)
+- [A copy of the founder's folder served as the root](founders-first-copy-answers-404.md)
+- [With 1,024 local writes kept, the clients refused reads too](full-client-refuses-reads.md)
+- [A node that couldn't load a function kept its groups](full-disk-strands-groups-after-deploy.md)
+- [On a full tmpfs a read crashed its node](full-tmpfs-crashes-node.md)
+- [The example game hid offers, and staked twice](game-hides-offers.md)
+- [Go's Flush hung if the Client closed while it waited](go-flush-hangs-after-close.md)
+- [A Go client on plain HTTP never renewed its token in time](go-http-client-lets-token-expire.md)
+- [The Go client applied a write with another call's argument](go-http-write-takes-next-calls-argument.md)
+- [Deleting a causal group dropped a saved message](group-delete-drops-saved-messages.md)
+- [Groups went back to a returned edge at five times the budget](groups-return-past-move-budget.md)
+- [Held reads kept no causal site](held-reads-keep-no-causal-site.md)
+- [Some HTTP errors were plain text](http-errors-in-plain-text.md)
+- [`status` blamed the network for a hung disk](hung-disk-is-blamed-on-network.md)
+- [Idle HTTPS connections took a node past its memory](idle-https-connections-pass-memory-budget.md)
+- [Idle replicas could rot one after another](idle-replicas-rot-unseen.md)
+- [Idle watches stopped all calls](idle-watches-block-all-calls.md)
+- [An import under another name swallowed a message](import-swallows-waiting-message.md)
+- [A write within all limits passed the limit of a frame](index-changes-pass-frame-limit.md)
+- [A newer token hid that a session named an undone write](joined-session-hides-undone-write.md)
+- [One `json_encode` froze a node, and no limit ended its call](json-shape-freezes-node.md)
+- [A kill during a node's first sync counted as a crash of its machine](kill-during-start-loses-excuse.md)
+- [Two gaps that stay open](known-tokens-and-manifests.md)
+- [Large results stalled a takeover](large-results-stall-takeover.md)
+- [Writes with large results took a node past its memory](large-write-results-pass-memory-budget.md)
+- [A late add brought back a count that was deleted](late-add-brings-back-deleted-count.md)
+- [A late `AddFor` left a counter for good, if it once had a lifetime](late-addfor-misses-once-renewed-counter.md)
+- [A very late birth left an empty seat behind](late-birth-leaves-empty-seat.md)
+- [A late delete of a key with a lifetime was lost](late-delete-of-expiring-key-is-lost.md)
+- [A late delete took a counter twice](late-delete-takes-counter-twice.md)
+- [A deploy's first attempt undid a later rollback](late-deploy-undoes-rollback.md)
+- [A restore's hold came after its release](late-hold-stops-messages.md)
+- [A late local answer made TypeScript keep a write that was saved](late-local-answer-brings-write-back.md)
+- [A finished restore's batch erased later writes](late-restore-batch-erases-writes.md)
+- [A late write was applied in part](late-write-is-applied-in-part.md)
+- [A late write made a migration send its message again](late-write-repeats-migration-message.md)
+- [One late write undid saved writes to other keys](late-write-undoes-writes-to-other-keys.md)
+- [After a cut and a deploy, sites took minutes to agree](late-writes-take-minutes-to-merge.md)
+- [A command exited 0 when its output was lost](list-exits-0-on-full-disk.md)
+- [One cut-off entry reversed two writes of a client](local-write-jumps-the-line.md)
+- [A key of exactly 1 MiB failed every scan that reached it](longest-key-breaks-scans.md)
+- [Tests that had been loosened after they failed](loosened-tests.md)
+- [One lost session failed every call in flight](lost-session-fails-many-calls.md)
+- [A lost answer froze a watch for 10 s](lost-watch-answer-waits-for-window.md)
+- [A machine crash beside an outage stops a group of three](machine-crash-beside-outage-stops-births.md)
+- [A machine that is put back with its memory can lose a write](machine-put-back-with-its-memory.md)
+- [A majority stayed in one domain](majority-stays-in-one-domain.md)
+- [With huge pages, a call read another call's memory](memory-leaks-between-calls-on-huge-pages.md)
+- [After a postponed migration, a mended message wasn't retried](mended-message-is-passed-after-postponed-migration.md)
+- [A message was passed after one failure](message-passed-after-one-failure.md)
+- [A migration committed twice](migration-commits-twice.md)
+- [One lost disk made a minted name begin a second group](minted-name-begins-two-groups.md)
+- [A clean stop beside an outage stops a group, if the third voter is slow](missed-roll-call-stops-group.md)
+- [A move stopped a group whose voter had restarted beside an outage](move-after-restart-stops-group.md)
+- [`Near` placed a value by another field than its `lat`](near-reads-another-field.md)
+- [A newborn minted group began again, empty](newborn-minted-group-begins-again.md)
+- [No node could join after many deploys](no-node-can-join-after-many-deploys.md)
+- [A node that had only refused or watched kept no site](no-site-after-refusal-or-watch.md)
+- [A node ended or froze with the reader of its log](node-stops-with-its-log-reader.md)
+- [A module within all limits took a node past its memory](odd-module-passes-memory-budget.md)
+- [A restart beside an absent regional put a node's time an hour ahead](old-clock-correction-expires-keys.md)
+- [An edge from an earlier cluster wiped a new one](old-clusters-edge-wipes-new-cluster.md)
+- [A crash that is long over stops an unused name while two of its nodes are out](old-crash-blocks-minted-names.md)
+- [An old disk voted once its witness had been removed](old-disk-votes-after-witness-removed.md)
+- [A session from before a restore made a client forget its own writes](old-session-replaces-newer.md)
+- [One player took a node's memory](one-player-fills-a-node.md)
+- [Another call under a used ID was saved, and then dropped](other-call-under-used-id-is-dropped.md)
+- [The pace made an overload of its own, or stopped altogether](pace-makes-its-own-overload.md)
+- [The pace outlasts a short overload by a few seconds](pace-outlasts-overload.md)
+- [Restoring a partial backup emptied sound groups](partial-restore-empties-old-groups.md)
+- [After the phone's date was set, a hedged write failed as bad_request](phone-clock-step-fails-hedged-write.md)
+- [A player created groups past its allowance](player-births-go-uncharged.md)
+- [Settings couldn't be changed beside a cut-off regional](players-fails-beside-cut-off-regional.md)
+- [A replay's plot drew a median of 7.5 ms at 10](plot-clips-values.md)
+- [While a migration is postponed, a renamed method has no name that works](postponed-migration-stops-renamed-method.md)
+- [Watchers that read promptly lost their sockets](prompt-watchers-lose-their-sockets.md)
+- [A strict read went back in time under a reused request ID](read-with-reused-id-sees-expired-key.md)
+- [A reader went back to a value that it had seen replaced](reader-goes-back-beside-a-retried-put.md)
+- [Reconnections used up a kept write's receipts](reconnections-use-up-receipts.md)
+- [In a heavy overload a refusal may say that the outcome is unknown](refusal-in-doubt-without-fault.md)
+- [A player was shown another's refusal](refusal-shown-to-another-player.md)
+- [A refused restore left old code on live data](refused-restore-leaves-old-code.md)
+- [`remove --dead` didn't say that births would stop](remove-dead-stops-births-unsaid.md)
+- [`remove` discarded saved causal writes](remove-discards-saved-causal-writes.md)
+- [`remove` threw away the writes that `failed` listed as kept](remove-loses-writes-kept-for-migration.md)
+- [A removed credential stayed valid](removed-credential-stays-valid.md)
+- [A removed node was awaited for good](removed-node-is-awaited-for-good.md)
+- [A node that ran itself again would have stopped over a bad certificate](renewal-beside-bad-certificate.md)
+- [A socket forgot a renewal that it could not check](renewed-socket-gets-401.md)
+- [A repair of domains never ended](repair-finds-no-layout-for-regional-owner.md)
+- [Repair missed groups whose first call had timed out](repair-misses-unborn-groups.md)
+- [The repeat of an applied write said "not applied"](repeat-of-applied-write-says-no.md)
+- [The repeat of an applied write was refused after a deploy](repeat-refused-after-deploy.md)
+- [Unfinished heads took a node past its memory](request-heads-pass-memory-budget.md)
+- [A restore that was run again kept linked groups](rerun-restore-keeps-linked-group.md)
+- [After a reconnection, sending 300 local writes again never ended](resending-local-writes-never-ends.md)
+- [A resent local write was overwritten by an earlier one](resent-write-loses-to-earlier-write.md)
+- [A restarted node awaited an absent voter that it had never met](restart-awaits-voter-never-met.md)
+- [A site that restarted while cut off refused reads](restarted-cut-off-site-refuses-reads.md)
+- [A restore erased the messages that its own deploy had set free](restore-erases-delivered-message.md)
+- [A second restore failed over an unrelated function](restore-freezes-unrelated-function.md)
+- [A restore took a busy group for unlinked](restore-keeps-busy-market.md)
+- [A restore missed a link through a deleted group](restore-keeps-linked-group.md)
+- [No group could be restored while the login service was down](restore-needs-login-service.md)
+- [A restore without --overwrite replaced live groups](restore-overwrites-unasked.md)
+- [A retried add survived its own client's delete](retried-add-survives-own-delete.md)
+- [Many writes with large results still take a small node past its memory](retried-large-writes-pass-memory.md)
+- [A revoked edge was offered to players](revoked-edge-offered-to-players.md)
+- [A rollback shipped the wrong code](rollback-at-lagging-node-ships-wrong-code.md)
+- [Three more ways in which a script committed what it didn't mean](script-commits-by-surprise.md)
+- [A script's call committed although its async helper had failed](script-drops-async-failure.md)
+- [A large number arrived from a timer or a message as a bigint](script-float-becomes-bigint.md)
+- [A script's own JSON rounded 64-bit IDs](script-json-rounds-big-ids.md)
+- [A script's add past 2^53 was made although it threw](script-overflow-commits-when-caught.md)
+- [A script's `put` acknowledged values that it couldn't read back](script-put-keeps-unreadable-values.md)
+- [Scripts ran in sloppy mode](script-runs-in-sloppy-mode.md)
+- [A stricter `put` ran out of fuel on a large value](script-with-tojson-runs-out-of-fuel.md)
+- [A second box takes the name of one that is only cut off](second-box-takes-a-cut-off-name.md)
+- [A second box took a name from one that answered](second-box-with-same-address-wins.md)
+- [TypeScript's watches froze on a second dead socket](second-dead-socket-is-excused.md)
+- [A second drain never ended](second-drain-never-ends.md)
+- [A second call to an unborn shard deposed its first owner](shard-birth-deposes-its-owner.md)
+- [An edge that had missed two removals ended directory shards](shard-born-on-removed-regionals.md)
+- [One silent shard left a partial backup empty](silent-shard-empties-backup.md)
+- [Over a slow tunnel, commands took their node for silent](slow-link-is-taken-for-silent-node.md)
+- [A message that passed the time limit was never counted as failed](slow-message-blocks-its-pair-unlisted.md)
+- [Large calls over WebSockets took a node past its memory](socket-uploads-pass-memory-budget.md)
+- [A stalled game server got everyone's large results refused](stalled-backend-blocks-large-answers.md)
+- [One function's stalled writes made a node refuse every causal write](stalled-writes-block-all-causal-writes.md)
+- [A bounded read with no time from its caller could be too old](stopped-clock-serves-stale-read.md)
+- [A node whose loop hung with its disk kept its clients waiting](stuck-loop-answers-nothing.md)
+- [Messages to a group that was out starved a node's others](stuck-messages-starve-the-others.md)
+- [A successor sometimes passed a call on to the owner that was out](successor-ignores-verdict.md)
+- [A takeover was reported to have stalled for 28.7 s](takeover-stall-counts-own-pause.md)
+- [A test took it for granted that a group is born on three regionals](test-assumed-three-regionals.md)
+- [One large write that timed out blocked all later writes to its group](timed-out-large-write-blocks-group.md)
+- [A timer or a retry slept after a clock that was ahead](timer-sleeps-after-wrong-clock.md)
+- [A timer starved behind a repeating one](timer-starves-behind-repeating-timer.md)
+- [A token's check outlasted the call's timeout](token-check-outlasts-timeout.md)
+- [WebSockets with no token took a node past its memory](tokenless-sockets-fill-a-node.md)
+- [Some traces' times were misread](trace-times-misread-silently.md)
+- [Two removals at once stopped all births](two-drains-stop-births.md)
+- [Two copied folders lost a group that was born after the copies](two-old-folders-lose-newborn.md)
+- [Two old volumes lost an acknowledged write](two-old-volumes-lose-write.md)
+- [Two removals ended groups whose first call had timed out](two-removes-kill-unborn-groups.md)
+- [Removing two drained edges lost saved causal writes](two-removes-lose-saved-causal-writes.md)
+- [Added sessions piled up until the TypeScript client could not call the group](typescript-added-sessions-wedge-group.md)
+- [The TypeScript client went back in time after a refusal](typescript-goes-back-after-refusal.md)
+- [The TypeScript client never completed a call that took a second to carry](typescript-long-call-never-completes.md)
+- [The TypeScript client sent null as {}](typescript-sends-null-as-object.md)
+- [A first call that was answered "not applied" made its group](unapplied-first-call-creates-group.md)
+- [A message that a restore had undone ran again](undone-message-runs-after-restore.md)
+- [A write that a restore had undone ran again](undone-write-runs-after-restore.md)
+- [A call from an unlisted origin ran](unlisted-origin-calls-over-http.md)
+- [Writes that close reported came without their session](unsaved-writes-lose-their-session.md)
+- [A write that could not be settled could land behind later ones](unsettled-write-lands-last.md)
+- [`up` never resumed a cluster with a revoked edge](up-hangs-after-revoke.md)
+- [An upgraded cluster was up before its samples were](up-is-ready-before-its-samples.md)
+- [The upgrade migrated groups that the first release had restored](upgrade-migrates-restored-groups.md)
+- [Messages that waited for a migration starved other senders](waiting-messages-starve-a-sound-receiver.md)
+- [A TypeScript write that waited in vain reported another call's refusal](waiting-write-gets-anothers-refusal.md)
+- [A watch froze while its entry's domain was cut off](watch-freezes-when-domain-is-cut-off.md)
+- [A causal watch went on giving results without its client's own write](watch-lacks-own-writes.md)
+- [A watch showed nothing for 9 s at a deposed owner](watch-lags-behind-deposed-owner.md)
+- [A watch showed the old code's result for 9 s after a deploy](watch-shows-old-code.md)
+- [One write to a much-watched group took a node past its memory](watchers-pass-memory-budget.md)
+- [After an app woke, moves and minted names failed as unauthenticated](woken-app-fails-unauthenticated.md)
+- [A node never used a seed that it hadn't met](working-seed-is-never-used.md)
+- [A write in flight makes a takeover miss 50 ms](write-in-flight-slows-takeover.md)
+- [One wrong checksum at an owner reached every replica](wrong-checksum-reaches-every-replica.md)
+- [Wrong clocks on most regionals removed keys for good](wrong-clocks-end-keys.md)

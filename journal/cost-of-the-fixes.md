@@ -1,0 +1,17 @@
+# What the fixes since the second release cost
+
+`replay commute` on `far-32`, as in [the district's method](../docs/performance.md#a-district-on-one-machine). The two builds ran in turn on one 32-core machine, on seeds 9501, 9502 and 9503.
+There were two such sets: one when about half of the fixes were in, and one with nearly all. Every run passed its check.
+
+| build | on time, % | the nodes' CPU a call, µs | stolen, % |
+| --- | --- | --- | --- |
+| 4a0f031, first set | 99.53, 99.28, 99.47 | 531, 498, 531 | 0.1, 0.0, 0.1 |
+| 7a40892 | 99.56, 99.43, 99.27 | 631, 630, 621 | 0.1, 0.1, 0.0 |
+| 4a0f031, second set | 99.70, 99.38, 99.50 | 559, 519, 512 | 0.8, 0.0, 0.0 |
+| 8011c6c | 99.36, 98.18, 99.39 | 736, 755, 691 | 0.2, 1.3, 0.2 |
+
+A call takes 32 to 45% more CPU, and the share on time is lower in all three pairs of the second set, mostly by queueing. No call of that set was refused.
+
+The rise was not profiled or split. Three fixes are known to add to every call or write: [the reset of a guest's memory](memory-leaks-between-calls-on-huge-pages.md),
+[the exact index of ends](deleted-keys-pass-group-limit.md), and [the followers' check of each update](wrong-checksum-reaches-every-replica.md), which came between the two sets.
+Each bug's entry says what its fix costs in service.
