@@ -62,6 +62,6 @@ func TestASocketThatStopsReadingIsDroppedInTime(t *testing.T) {
 	large := make([]byte, call.MaxResultBytes)
 	n.Script(func(_ call.Request, done func(call.Reply)) { done(call.Reply{Result: large}) })
 	login(t, n, apitest.AdminToken).send(slices.Repeat([]record.Record{onGroup(record.Call, 1, "g", "get")}, 20)...)
-	time.Sleep(30 * time.Second) // which it is allowed
+	time.Sleep(5 * time.Second) // it is allowed 30, and the wait below is for as long
 	awaitNothingHeld(t, n)
 }

@@ -232,7 +232,7 @@ func (c *client) attempt(r *request, entry *machine, timeout time.Duration, then
 	req := call.Request{Group: r.Group, Method: r.method, Argument: encode(r.arg), ID: r.id, Session: c.tokens[r.group], Timeout: timeout, NoStandby: r.noStandby, Bulk: c.bulk}
 	// A call begins just after whatever ended in the same instant.
 	op := &history.Op{Group: r.String(), Client: c.id, ID: r.id, Method: r.method, Argument: req.Argument, Start: history.Time(c.now) + 1, Entry: entry.Name}
-	req.FreshID, r.sent = !r.sent && !c.plain && functions[r.Function].methods[r.method].write, true
+	req.FreshID, r.sent = !r.sent && !c.plain && !c.unmarked && functions[r.Function].methods[r.method].write, true
 	if r.hidesTime || c.plain {
 		req.Sent = untold
 	}

@@ -122,7 +122,9 @@ var _ = tell(
 		archive := g.export()
 		back := s.isolate(s.c, s.d)
 		g.add(s.c)
-		if err := g.restore(archive); err == nil || !strings.Contains(err.Detail, s.d.Name) {
+		if err := g.restore(archive); err != nil && strings.Contains(err.Detail, s.d.Name) {
+			s.mustName(err, s.d)
+		} else {
 			s.mustName(err, s.c)
 		}
 		back()
@@ -133,6 +135,22 @@ var _ = tell(
 		if s.pass(time.Second); g.add(s.c) != s.c.Name {
 			s.failf("the site doesn't open again")
 		}
+	}, nil},
+
+	story{"a causal group is imported while a cut-off site holds a delete that missed an add", causal, func(s *stage) {
+		g := s.asideAt(s.c)
+		back := s.isolate(s.c)
+		s.pass(2 * time.Second)
+		if took := s.callAt(s.c, invoking(g.Group, "take", `{"key":"n"}`, "")); took.Saved != call.SavedLocal || string(took.Result) != `{"count":1}` {
+			s.failf("the take gives %s, %v", took.Result, took.Err)
+		}
+		g.add(s.owner)
+		g.add(s.owner)
+		s.mustName(g.restore(g.export()), s.c)
+		back()
+		g.mustCount(2) // the delete takes only the add that it saw
+		s.mustWork(g.restore(g.export()))
+		g.mustCount(2)
 	}, nil},
 
 	story{"a causal group is exported while a site is out, and its buddy has a saved write", causal, func(s *stage) {

@@ -100,6 +100,7 @@ var _ = tell(
 	}, nil},
 
 	story{"a site is cut off, and its function has no local writes", causal, func(s *stage) {
+		s.unmarked = false // or the site would put the second write off, as a possible repeat, and never take it
 		s.beCareful()
 		s.useCopy(s.c)
 		player := s.newClient(s.c)

@@ -26,6 +26,7 @@ var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 type world struct {
 	plan
 	rand        *rand.Rand
+	unmarked    bool // no client marks an ID as fresh
 	now         time.Duration
 	wokeAt      time.Duration // when the whole world last skipped ahead
 	skipped     time.Duration // in all
