@@ -49,7 +49,6 @@ func (s story) take(seed uint64) (failure string) {
 	p := calm(smallCity(city.Near, 1, 3, 4, 1))
 	p.policy, p.blind, p.keepsMemory = placement.Static, seed%2 == 1, seed%4 >= 2
 	w := newWorld(p, rand.New(rand.NewPCG(seed, 1)), traceOf(seed))
-	w.unmarked = seed%3 == 0
 	st := &stage{world: w, owner: w.byName["e4"], a: w.byName["e3"], b: w.byName["r3"], c: w.byName["e1"], d: w.byName["e2"]}
 	return w.try(func() {
 		w.found()

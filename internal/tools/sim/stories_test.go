@@ -20,7 +20,11 @@ func TestStories(t *testing.T) {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
 			for seed := uint64(1); seed <= *takes; seed++ {
-				if failure := s.take(seed); failure != "" {
+				told := story{kind: s.kind, play: func(st *stage) {
+					st.unmarked = seed%3 == 0 // as over plain HTTP
+					s.play(st)
+				}}
+				if failure := told.take(seed); failure != "" {
 					t.Fatalf("take %d: %s", seed, failure)
 				}
 			}
