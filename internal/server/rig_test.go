@@ -36,12 +36,15 @@ func must[T any](value T, err error) T {
 }
 
 // freeAddress is above the ports of local clusters and below those of outgoing connections, so it stays free while its node is down.
+// Holding the same UDP port keeps other tests off it, in other processes too.
 func freeAddress() string {
 	for {
 		address := fmt.Sprintf("127.0.0.1:%d", 16384+rand.IntN(8192))
-		if _, taken := handedOut.LoadOrStore(address, nil); taken {
+		claim, err := net.ListenPacket("udp", address)
+		if err != nil {
 			continue
 		}
+		claims.Store(claim, nil)
 		if listener, err := net.Listen("tcp", address); err == nil {
 			_ = listener.Close()
 			return address
@@ -49,7 +52,8 @@ func freeAddress() string {
 	}
 }
 
-var handedOut sync.Map
+// claims keeps the collector from closing them.
+var claims sync.Map
 
 // box is one node, run in the test's process as an operator would run it.
 type box struct {
