@@ -20,7 +20,7 @@ const (
 
 // allocate also gives the bytes that it has used up, with what it passed over.
 func (a *arena) allocate(size int) (at address, used int) {
-	if size >= chunkBytes/4 {
+	if size >= chunkBytes/2 { // which may use up two numbers, so addresses last for a GiB
 		a.chunks, a.shared = append(a.chunks, make([]byte, size)), false
 		return address(len(a.chunks) << offsetBits), size
 	}

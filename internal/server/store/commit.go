@@ -70,15 +70,12 @@ func (e *engine) pour(l *layer, from mark, to pebbleWriter) error {
 	for _, g := range l.gaps.wide {
 		p.note(to.DeleteRange(g.from, g.to))
 	}
+	p.pourPieces(l.live())
 	for key, value := range l.all {
 		if p.deleteBefore(key); p.err != nil {
 			break
 		}
-		if value == nil {
-			p.note(to.Delete(key))
-		} else {
-			p.note(to.Set(key, value))
-		}
+		p.write(key, pieceAt(value, 0))
 	}
 	p.deleteBefore(nil)
 	return p.err
@@ -93,6 +90,15 @@ type pouring struct {
 }
 
 func (p *pouring) note(err error) { p.err = cmp.Or(p.err, err) }
+
+// write takes nil for a deletion.
+func (p *pouring) write(key, value []byte) {
+	if value == nil {
+		p.note(p.to.Delete(key))
+	} else {
+		p.note(p.to.Set(key, value))
+	}
+}
 
 // deleteBefore deletes the hidden keys that come before one of the layer's own, or all that are left if it is given nil.
 func (p *pouring) deleteBefore(key []byte) {

@@ -21,8 +21,9 @@ type layer struct {
 	families map[family]chain
 	sorted   map[family]*run
 	gaps     gaps
-	sealed   address // a snapshot may see the values below this, so they aren't rewritten in place
-	snapped  bool    // a snapshot has been taken, so others may be reading
+	large    map[address]struct{} // the keys that have had a value of several pieces
+	sealed   address              // a snapshot may see the values below this, so they aren't rewritten in place
+	snapped  bool                 // a snapshot has been taken, so others may be reading
 	bytes    int
 }
 
@@ -44,6 +45,7 @@ func newLayerFor(keys, families int) *layer {
 	return &layer{
 		index: make([]indexed, 1<<max(bits.Len(uint(2*keys)), 10)), seed: maphash.MakeSeed(),
 		families: make(map[family]chain, families), sorted: map[family]*run{}, gaps: gaps{narrow: map[family]gap{}},
+		large: map[address]struct{}{},
 	}
 }
 
@@ -64,6 +66,9 @@ func (l *layer) apply(op op, key, value []byte) {
 		if *place = (indexed{hash, at}); 2*l.keys > len(l.index) {
 			l.growIndex()
 		}
+	}
+	if len(value) > pieceBytes {
+		l.large[at] = struct{}{}
 	}
 	v := l.valueCell(at, len(value))
 	if v.fill(value); op == opDelete {

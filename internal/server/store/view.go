@@ -81,8 +81,16 @@ func (v *view) Get(key []byte) ([]byte, bool) {
 }
 
 func (v *view) storedValue() []byte {
-	value, err := v.iter.ValueAndErr()
-	v.check(err)
+	value := v.valueAt(v.iter)
+	if len(value) == pieceBytes {
+		return v.whole(v.iter.Key(), value)
+	}
+	return value
+}
+
+func (e *engine) valueAt(iter *pebble.Iterator) []byte {
+	value, err := iter.ValueAndErr()
+	e.check(err)
 	return value
 }
 
