@@ -46,6 +46,7 @@ type operation struct {
 	repaired  bool  // the group's unsaved writes have been sent again for it, since its session was lost
 	rewound   bool  // a watch's session was lost, and it has yet to say so
 	resumed   bool  // a watch has had a result
+	chasing   bool  // the session has outrun a watch's last result
 	finished  bool
 }
 
@@ -57,6 +58,7 @@ type attempt struct {
 	sent     time.Time
 	watching bool
 	blamed   bool
+	outrun   bool        // the session has grown elsewhere while a watch awaited its first result
 	needs    *connection // if set, no other will do
 	session  string      // the last that this attempt carried or, for a watch, brought
 	sending  uint64      // in its line
@@ -165,7 +167,9 @@ func (op *operation) send(r *route, session string) {
 	if op.group.unsaved != nil && op.resend == nil {
 		a.needs = r.connection()
 	}
-	op.sentAsWrite = op.sentAsWrite || op.nonce != 0 && !a.request.Order.Unsure
+	if order := &a.request.Order; order.Nonce != 0 {
+		op.sentInLine, op.sentAsWrite = true, op.sentAsWrite || !order.Unsure
+	}
 	op.open, op.clearedAt = append(op.open, a), nil
 	op.attempts++
 	if c.carry != nil {
@@ -321,9 +325,7 @@ func (op *operation) take(a *attempt, reply Reply, from *connection) {
 	}
 	op.noteSaved(a, got)
 	if a.watching && got.Err == nil {
-		reply.SessionLost = op.rewound
-		op.failures, op.rewound, op.repaired, op.resumed = 0, false, false, true
-		op.push(reply)
+		op.takeResult(a, reply)
 		return
 	}
 	op.open = slices.Delete(op.open, i, i+1)

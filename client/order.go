@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxGivenUp is how many given-up calls a line may gather before even a call that may be a read waits for them.
+	// maxGivenUp is how many given-up calls a line may gather before a call that may be a read is sent only as one.
 	maxGivenUp = 64
 	// firstWindow is how many attempts follow a break at first. Each answer allows two more, so a line that keeps breaking wastes few.
 	firstWindow = 8
@@ -45,6 +45,7 @@ type place struct {
 	parked         bool
 	givenUp        bool
 	callOff        bool // it is given up, and asks only to be fenced off
+	sentInLine     bool // an attempt has gone with its place, and so could write
 	sentAsWrite    bool // an attempt has said that the client knows it for one
 	asRead         bool // it has none, and so must not run as a write
 }
@@ -70,7 +71,7 @@ func (op *operation) takePlace(writes, known bool) {
 	if op.before = l.last; l.last != nil {
 		l.last.behind = op
 		// A read must not wait for writes, which may be out of service while it is not.
-		op.parked = known || len(l.givenUp) >= maxGivenUp
+		op.parked = known
 	}
 	l.last = op
 	l.wanted++
@@ -84,15 +85,20 @@ func (op *operation) order() (order call.Order, complete bool) {
 	if writes, _ := op.client.pool.methods.writes(&op.request); op.nonce != 0 {
 		order.Unsure = !writes
 	}
+	complete = true
 	for earlier := op.before; earlier != nil; earlier = earlier.before {
-		if len(order.After) == call.MaxAfter {
-			return order, false
+		if complete = len(order.After) < call.MaxAfter; !complete {
+			break
 		}
 		if order.After = append(order.After, call.Earlier{ID: earlier.request.ID, Nonce: earlier.nonce}); earlier.mintedAt != 0 {
 			break
 		}
 	}
-	return order, true
+	// Only a known write may wait, or have given-up calls settled. Sent as a read, this one is answered or found to be a write.
+	if order.Unsure && !op.givenUp && (!complete || len(op.group.line.givenUp) >= maxGivenUp) {
+		return call.Order{Read: true}, true
+	}
+	return order, complete
 }
 
 // awaitsTurn reports whether an attempt must wait, because it would only be refused.

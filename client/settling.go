@@ -23,7 +23,7 @@ func (op *operation) standIn(end *call.Reply) *operation {
 		if end.Err == nil || !op.curable(end.Err) {
 			return nil
 		}
-	case !op.doubtful(), end.Err != nil && end.Err.Code == RequestExpired:
+	case !op.doubtful(), !op.sentInLine, end.Err != nil && end.Err.Code == RequestExpired:
 		return nil
 	case known && !writes && !op.sentAsWrite:
 		return nil

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"slices"
 	"testing"
 
 	"tagalong/client"
@@ -109,4 +110,43 @@ func TestTheLostAttemptOfAWriteThatIsAnsweredAsAReadIsCalledOff(t *testing.T) {
 			r.Errorf("the entry got %+v", off.Request)
 		}
 	})
+}
+
+// Calls under their caller's IDs are all named by the next, which can name only so many.
+func TestGivenUpCallsHoldUpNoMethodThatIsNew(t *testing.T) {
+	for held, id := range map[int]func() string{64: func() string { return "" }, call.MaxAfter + 1: newID} {
+		bothWays(t, func(r *rig) {
+			r.a.Script(func(req call.Request, done func(call.Reply)) { done(call.Reply{Level: call.Strict}) })
+			p := r.player(r.a)
+			r.call(p, read("g"))
+			r.a.Script(refuse(call.Timeout, true))
+			for range 70 {
+				old := put("old")
+				old.ID, old.Once = id(), true
+				<-begin(p, old)
+			}
+			ended := map[string]bool{}
+			r.a.Script(func(req call.Request, done func(call.Reply)) {
+				switch early := slices.ContainsFunc(req.Order.After, func(e call.Earlier) bool { return !ended[e.ID] }); {
+				case req.Method == "look":
+					done(call.Reply{Level: call.Strict})
+				case req.Order.Read, early:
+					done(refusal(call.OutOfTurn, call.Strict))
+				case req.Order.CallOff:
+					ended[req.ID] = true
+					done(call.Reply{Level: call.Strict})
+				default:
+					if len(ended) != held {
+						r.Errorf("the write ran after %d calls were settled", len(ended))
+					}
+					done(call.Reply{Level: call.Strict, Saved: call.SavedYes})
+				}
+			})
+			for _, method := range []string{"look", "mine"} {
+				req := put("new")
+				req.Method = method
+				r.call(p, req)
+			}
+		})
+	}
 }

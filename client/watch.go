@@ -49,6 +49,19 @@ func (c *Client) Watch(ctx context.Context, req Request) iter.Seq2[Reply, error]
 	}
 }
 
+// takeResult drops a result that the session has outrun, and asks again. If that is outrun too, the session may
+// be growing faster than any answer can come. So it is given, as a read that overlaps the growth would be.
+func (op *operation) takeResult(a *attempt, reply Reply) {
+	if op.failures = 0; !a.outrun || op.chasing {
+		reply.SessionLost = op.rewound
+		op.rewound, op.repaired, op.resumed = false, false, true
+		op.push(reply)
+	}
+	if op.chasing = a.outrun; a.outrun {
+		op.resubscribe()
+	}
+}
+
 // followHome moves a watch to where a new one would go.
 func (op *operation) followHome() {
 	if best, _ := op.client.pick(op.group, nil, nil); best != nil && best.link != op.open[0].link {
@@ -60,7 +73,11 @@ func (op *operation) followHome() {
 // An entry holds a watch only to the session that it began with, and to what that entry has shown since.
 func (g *group) renewWatches(shownBy *link) {
 	for _, op := range g.watches {
-		if len(op.open) > 0 && op.open[0].link != shownBy {
+		switch {
+		case len(op.open) == 0 || op.open[0].link == shownBy:
+		case op.open[0].pushed == 0:
+			op.open[0].outrun = true
+		default:
 			op.resubscribe()
 		}
 	}

@@ -1,9 +1,11 @@
 package client_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tagalong/client"
 	"tagalong/internal/call"
@@ -40,6 +42,34 @@ func TestACausalWatchIsHeldToWhatItsClientHasSeenElsewhere(t *testing.T) {
 			p.AddSession("f", "g", "added")
 			watchedWith("added")
 			break
+		}
+	})
+}
+
+func TestAWatchIsAnsweredThoughSessionsAreAddedFasterThanThat(t *testing.T) {
+	const most = 200
+	bothWays(t, func(r *rig) {
+		p, added, adding := r.player(r.a), 0, true
+		r.a.Script(func(req call.Request, done func(call.Reply)) {
+			if req.Watch {
+				return
+			}
+			if adding && added < most { // each answer is overtaken
+				added++
+				time.Sleep(50 * time.Millisecond)
+				p.AddSession("f", "g", fmt.Sprint("added", added))
+			}
+			done(call.Reply{Level: call.Causal, Session: "seen", Result: []byte(req.Session)})
+		})
+		for reply, err := range p.Watch(r.Context(), client.Request{Function: "f", Group: "g", Method: "get"}) {
+			var last int
+			r.Turn(func() { adding, last = false, added })
+			if err != nil || len(reply.Result) == 0 || last == most {
+				r.Fatalf("after %d sessions the watch gave %q, %v", last, reply.Result, err)
+			}
+			if strings.Contains(string(reply.Result), fmt.Sprint("added", last)) {
+				break
+			}
 		}
 	})
 }

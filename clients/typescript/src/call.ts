@@ -60,6 +60,8 @@ export class Call<T> extends Operation implements Holder {
   #hedged = false;
   /** It has no place, and so must not run as a write. */
   #asRead = false;
+  /** An attempt has gone with its place, and so could write. */
+  #sentInLine = false;
   /** An attempt has said that the client knows it for a write. */
   #sentAsWrite = false;
   /** Attempts that may have changed state, or yet may. */
@@ -262,7 +264,10 @@ export class Call<T> extends Operation implements Holder {
       session: this.#place?.callOff && !this.past.ownerRunsWrites ? "" : this.past.session,
       timeoutMs: Math.ceil(Math.min(Math.max(this.deadline - performance.now(), 1), longestAttemptMs)),
     };
-    this.#sentAsWrite ||= sending?.order.unsure === false;
+    if (typeof request.order === "object") {
+      this.#sentInLine = true;
+      this.#sentAsWrite ||= !request.order.unsure;
+    }
     this.#attempts++;
     this.#doubtful++;
     const answer = await connection.call(request, () => this.answerMsOn(connection));
@@ -327,7 +332,7 @@ export class Call<T> extends Operation implements Holder {
     const { closing, tokens, writes } = this.context;
     if (closing) return false;
     if (this.#place?.givenUp) return tokens.curable(error);
-    const mayWrite = writes.get(this.#kind) !== false || this.#sentAsWrite;
+    const mayWrite = this.#sentAsWrite || (this.#sentInLine && writes.get(this.#kind) !== false);
     return this.#doubtful > 0 && error.code !== "request_expired" && mayWrite;
   }
 

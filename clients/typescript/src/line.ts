@@ -4,7 +4,7 @@ import { advance } from "./session.js";
 
 /** How many earlier calls one attempt may name. */
 const maxAfter = 32;
-/** How many given-up calls a line may gather before even a call that may be a read waits for them. */
+/** How many given-up calls a line may gather before a call that may be a read is sent only as one. */
 const maxGivenUp = 64;
 /** How many attempts follow a break at first. Each answer allows two more, so a line that keeps breaking wastes few. */
 const firstWindow = 8;
@@ -54,7 +54,7 @@ export class Line {
   /** A call that may be a read doesn't wait at first: writes may be out of service while it is not. */
   join(holder: Holder, serial: number, mayRead: boolean): Place {
     this.latest = serial;
-    this.last = new Place(this, holder, serial, !mayRead || this.givenUp.size >= maxGivenUp);
+    this.last = new Place(this, holder, serial, !mayRead);
     this.wanted++;
     this.settle();
     return this.last;
@@ -127,6 +127,12 @@ export class Place {
     return this.#parked ? this.line.lastError : undefined;
   }
 
+  /** Only a known write may wait, or have given-up calls settled. Sent as a read, this one is answered or found to be a write. */
+  get #goesAsRead(): boolean {
+    if (this.holder.writes || this.givenUp) return false;
+    return this.line.givenUp.size >= maxGivenUp || this.#named().length > maxAfter;
+  }
+
   /** Whether an attempt must wait, because it would only be refused. The holder is stepped when that may have changed. */
   awaitsTurn(): boolean {
     const [line, before] = [this.line, this.#before];
@@ -134,28 +140,23 @@ export class Place {
     if (waiting && (before.#parked || !before.holder.underWay || before.#sending <= line.brokenAt)) return true;
     // If calls went on behind given-up ones, an outage would pile those up.
     const early = waiting && ((line.givenUp.size > 0 && !this.givenUp) || line.sendings >= line.allowed);
-    this.#parked = early || this.#named().length > maxAfter;
+    this.#parked = early || (this.#named().length > maxAfter && !this.#goesAsRead);
     if (this.#parked) line.held.add(this);
     return this.#parked;
   }
 
   /** Gives what an attempt says of its place, and a way to tell that it was out of turn. */
-  send(): { order: Order; park(): void } {
+  send(): { order: Order | "read"; park(): void } {
     const { line, givenUp, callOff } = this;
     const sending = ++line.sendings;
     this.#sending = sending;
     line.sent.add(this);
     this.#behind?.release();
     const after = this.#named().map((place): Earlier => ({ id: place.holder.id, nonce: place.#nonce }));
+    const firm = givenUp || !!(this.#before ?? this.#behind);
+    const order = { nonce: this.#nonce, firm, unsure: !this.holder.writes, givenUp, callOff, after };
     return {
-      order: {
-        nonce: this.#nonce,
-        firm: givenUp || !!(this.#before ?? this.#behind),
-        unsure: !this.holder.writes,
-        givenUp,
-        callOff,
-        after,
-      },
+      order: this.#goesAsRead ? "read" : order,
       park: () => {
         if (sending > line.brokenAt) [line.brokenAt, line.allowed] = [line.sendings, line.sendings + firstWindow];
         this.#parked = true;

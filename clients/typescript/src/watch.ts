@@ -17,6 +17,8 @@ interface Subscription {
   readonly link: Link;
   /** Until it has given a result. */
   dueAt: number;
+  /** The session has grown elsewhere while it awaited its first result. */
+  outrun?: boolean;
   stop?: () => void;
 }
 
@@ -32,6 +34,8 @@ export class Watch<T> extends Operation {
   #error: TagalongError | undefined;
   /** Its session was lost, and it has yet to say so. */
   #rewound = false;
+  /** The session has outrun its last result. */
+  #chasing = false;
   #wake = () => {};
 
   constructor(
@@ -75,10 +79,15 @@ export class Watch<T> extends Operation {
     if (best?.connection && best.connection !== this.#at?.connection) void this.#subscribe(best, best.connection);
   }
 
-  /** Subscribes again, with the present session. */
+  /** Subscribes again, with the present session, once it has had a result. */
   renewUnlessAt(link: Link | undefined): void {
     if (!this.#at?.stop || this.#at.link === link) return;
-    this.#at.stop();
+    if (this.#at.dueAt === Infinity) this.#renew();
+    else this.#at.outrun = true;
+  }
+
+  #renew(): void {
+    this.#at?.stop?.();
     [this.#at, this.failedAt] = [undefined, undefined];
     queueMicrotask(() => this.step());
   }
@@ -140,10 +149,20 @@ export class Watch<T> extends Operation {
           at.dueAt = Infinity;
           this.answerMs = carryMs(answer.bytes); // the next may be as long
           this.context.routes.trust(link, answer);
-          this.#push(answer, link);
+          this.#take(answer, at);
         }
       },
     );
+  }
+
+  /**
+   * Drops a result that the session has outrun, and asks again. If that is outrun too, the session may be growing
+   * faster than any answer can come. So it is given, as a read that overlaps the growth would be.
+   */
+  #take(result: Result, { link, outrun = false }: Subscription): void {
+    if (!outrun || this.#chasing) this.#push(result, link);
+    this.#chasing = outrun;
+    if (outrun) this.#renew();
   }
 
   #push(result: Result, link: Link): void {

@@ -188,6 +188,7 @@ test("a causal watch is held to what the client has seen elsewhere", async () =>
   b.script = (attempt) => attempt.argument === "1" && attempt.answer("causal", "yes", "b1");
   await Promise.all([put(client, "1"), a.next("1").then((write) => write.refuse("overloaded"))]);
   await watchedWith("b1");
+  for (const got of [...a.received, ...b.received]) if (got.argument === "watch") got.answer("causal", undefined, "b1");
   group.addSession("added");
   await watchedWith("added");
 });
@@ -207,4 +208,41 @@ test("added sessions are held once each, and no more of them than a call can car
   expect(group.session()).toBe("one,two,three");
   expect(() => group.addSession("x".repeat(1 << 20))).toThrow("too_large");
   expect(group.session()).toBe("one,two,three");
+});
+
+// Calls under their caller's IDs are all named by the next, which can name only so many.
+test.for([
+  [64, () => undefined],
+  [33, v7],
+] as const)("%i given-up calls hold up no method that is new", async ([held, id]) => {
+  const a = await Entry.start("a");
+  const client = await attach([a]);
+  a.script = (attempt) => attempt.answer("strict");
+  await call(client, "get", "");
+  for (let i = 0; i < 70; i++) {
+    const stop = new AbortController();
+    a.script = () => stop.abort();
+    await put(client, "old", { id: id(), signal: stop.signal, timeoutMs: 10_000 }).catch(() => {});
+  }
+  const ended = new Set<string>();
+  a.script = (attempt) => {
+    if (attempt.method === "look") attempt.answer("strict");
+    else if (attempt.asRead || attempt.after.some((id) => !ended.has(id))) attempt.refuse("out_of_turn");
+    else if (attempt.givenUp && ended.add(attempt.id)) attempt.answer("strict");
+    else attempt.answer("strict", "yes");
+  };
+  await call(client, "look", "");
+  expect([(await call(client, "mine", "new")).saved, ended.size]).toEqual(["yes", held]);
+});
+
+test("a watch is answered though sessions are added faster than that", async () => {
+  const a = await Entry.start("a");
+  const group = (await attach([a])).group("f", "g");
+  a.script = (attempt) => {
+    if (a.received.length <= 100) group.addSession(`added${a.received.length}`); // each answer is overtaken
+    attempt.answer("causal");
+  };
+  await group.watch("get").next();
+  expect(a.received.length).toBe(2);
+  await expect.poll(() => a.received.at(-1)?.session, { timeout: 30_000 }).toContain("added100");
 });
