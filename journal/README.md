@@ -175,6 +175,7 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 Each says who found the bug, how it showed, its cause, its fix and its test. Those still open are in the [known issues](../README.md#known-issues).
 
 - [An add was lost from a counter that was renewed in time](add-to-renewed-counter-is-lost.md)
+- [A watch got no result while sessions were being added](added-sessions-starve-watch.md)
 - [An `AddFor` was dropped, and its counter never ended](addfor-lost-counter-stays.md)
 - [An incomplete backup replaced any file named `FILE.partial`](backup-clobbers-partial-file.md)
 - [A backup got small calls refused](backup-gets-small-calls-refused.md)
@@ -249,6 +250,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A node that couldn't load a function kept its groups](full-disk-strands-groups-after-deploy.md)
 - [On a full tmpfs a read crashed its node](full-tmpfs-crashes-node.md)
 - [The example game hid offers, and staked twice](game-hides-offers.md)
+- [After 64 calls had timed out, a client could call no new method](given-up-calls-block-new-methods.md)
 - [Go's Flush hung if the Client closed while it waited](go-flush-hangs-after-close.md)
 - [A Go client on plain HTTP never renewed its token in time](go-http-client-lets-token-expire.md)
 - [The Go client applied a write with another call's argument](go-http-write-takes-next-calls-argument.md)
