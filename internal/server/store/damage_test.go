@@ -25,7 +25,12 @@ func live(t *testing.T, dir string, upgraded bool) (*rig, history) {
 	if upgraded {
 		unpackSample(t, firstCountedFormat-1, dir)
 	}
-	r, s := rand.New(rand.NewPCG(5, 5)), newRig(t, nil, dir)
+	return liveThrough(t, nil, dir, "bbtbfbbrbtbfbb")
+}
+
+// liveThrough takes steps: a layer as a batch or a table, a flush, or a restart.
+func liveThrough(t *testing.T, files vfs.FS, dir, steps string) (*rig, history) {
+	r, s := rand.New(rand.NewPCG(5, 5)), newRig(t, files, dir)
 	m, past := read(s), history{}
 	write := func(bytes int) {
 		key, value := fmt.Sprintf("e%04d", len(past)), strings.Repeat(fmt.Sprint(r.Int()%10), bytes)
@@ -35,7 +40,7 @@ func live(t *testing.T, dir string, upgraded bool) (*rig, history) {
 		s.endRetirement(true)
 		past = append(past, maps.Clone(m))
 	}
-	for i, step := range "bbtbfbbrbtbfbb" {
+	for i, step := range steps {
 		switch step {
 		case 'b':
 			for layers := s.log.Layers; s.log.Layers == layers; {
@@ -49,7 +54,7 @@ func live(t *testing.T, dir string, upgraded bool) (*rig, history) {
 			}
 		case 'r':
 			s.mustClose(t)
-			s = newRig(t, nil, dir)
+			s = newRig(t, files, dir)
 		}
 	}
 	for range 6 {

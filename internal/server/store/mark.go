@@ -8,7 +8,6 @@ import (
 	"io"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/record"
 )
 
 // Pebble takes damage in its manifest, or in its last log, for the end that a power cut leaves. It then opens without
@@ -64,31 +63,6 @@ func (e *engine) readMark(version int) (m mark, err error) {
 		return m, fmt.Errorf("%w: it holds %d of the %d batches that it has flushed", ErrDamaged, kept, m.Layers)
 	}
 	return m, nil
-}
-
-// checkManifest stands in for the tally, the one time that a store without one is opened. It takes even a torn end for damage.
-func (e *engine) checkManifest() error {
-	found, err := pebble.Peek(e.dir, e.files)
-	if err != nil || !found.Exists {
-		return err
-	}
-	file, err := e.files.Open(found.ManifestFilename)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Close() }()
-	for records := record.NewReader(file, 0); ; {
-		edit, err := records.Next()
-		if err == io.EOF {
-			return nil
-		}
-		if err == nil {
-			_, err = io.Copy(io.Discard, edit)
-		}
-		if err != nil {
-			return err
-		}
-	}
 }
 
 func (e *engine) reserved(key []byte) []byte {

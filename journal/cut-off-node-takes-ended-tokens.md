@@ -1,0 +1,19 @@
+# A node that is cut off takes calls under an ended token (no fix)
+
+**Found by** the security review, and stated in the docs.
+
+**How it shows.** A server's token is removed while an edge is cut off. That edge goes on taking method calls under it.
+
+**Why no fix exists.** Take two runs in which the same edge is cut off at the same moment, and the same call then reaches it. In one the token is removed after the cut, and in the other it isn't. The edge has received the same in both, so it answers both alike.
+In the second it must serve the call: a cut-off site goes on reading, for as long as the cut lasts, and after a restart too. So it serves the first.
+
+**The ways round it, and what each gives up.**
+
+| way | gives up |
+| --- | --- |
+| A lease on the credentials, which the removal waits out | Every cut-off site stops when its lease ends, though no token was ended |
+| The removal fails until every node has heard of it | The token is as good at that node as before, and nothing can be ended beside an outage |
+
+**What holds.** A node hears of the change with its first frames from a peer that has it. Requests that change the cluster [read the root](ended-admin-token-takes-cluster-back.md). Players' tokens expire by themselves.
+
+**Test.** `TestANodeThatIsCutOffTakesNoCallUnderAnEndedToken` is expected to fail.
