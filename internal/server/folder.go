@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
@@ -40,12 +41,17 @@ func lockFolder(dir string) (*folder, error) {
 	return &folder{dir, lock}, nil
 }
 
-// makePrivate closes a folder that was made for the node. One that holds other things is the operator's, and stays as it is.
+// makePrivate closes a folder that is the node's alone. One that holds other things is the operator's, and stays as it is.
 func makePrivate(dir string) {
 	entries, err := os.ReadDir(dir)
-	if err == nil && !slices.ContainsFunc(entries, func(e os.DirEntry) bool { return e.Name() != "lost+found" }) {
+	if err == nil && !slices.ContainsFunc(entries, isForeign) {
 		_ = os.Chmod(dir, 0o700) // a volume may be another user's; all that goes in it is private in any case
 	}
+}
+
+func isForeign(e os.DirEntry) bool {
+	name, _, _ := strings.Cut(e.Name(), ".aside-")
+	return !slices.Contains([]string{"lost+found", "lock", "credentials.json", "DISPLACED", "store", "cache"}, name)
 }
 
 func (f *folder) unlock() {

@@ -20,3 +20,16 @@ func TestAFolderThatWasMadeForANodeBecomesPrivate(t *testing.T) {
 		}
 	}
 }
+
+func TestAFolderThatANodeHasUsedBecomesPrivate(t *testing.T) {
+	c := newCluster(t)
+	c.e1.stop()
+	dir := c.e1.cfg.DataDir
+	if err := errors.Join(os.Chmod(dir, 0o755), os.Mkdir(filepath.Join(dir, "store.aside-1"), 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	c.e1.start().awaitReady()
+	if got := must(os.Stat(dir)).Mode().Perm(); got != 0o700 {
+		t.Errorf("it has mode %o", got)
+	}
+}

@@ -41,8 +41,9 @@ func Run(ctx context.Context, cfg Config) error {
 	return untilStopped(ctx, func() error { return run(ctx, cfg) })
 }
 
-func run(ctx context.Context, cfg Config) error {
-	p := &process{cfg: cfg}
+func run(ctx context.Context, cfg Config) error { return (&process{cfg: cfg}).run(ctx) }
+
+func (p *process) run(ctx context.Context) error {
 	p.inherit()
 	ports, err := listen(&p.cfg)
 	if err != nil {
@@ -50,7 +51,7 @@ func run(ctx context.Context, cfg Config) error {
 	}
 	p.ports = ports
 	defer ports.close()
-	if p.folder, err = lockFolder(cfg.DataDir); err != nil {
+	if p.folder, err = lockFolder(p.cfg.DataDir); err != nil {
 		return err
 	}
 	defer p.folder.unlock()
@@ -62,7 +63,7 @@ func run(ctx context.Context, cfg Config) error {
 		Handler:           p,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       5 * time.Minute,
-		ErrorLog:          slog.NewLogLogger(cfg.Log.Handler(), slog.LevelWarn),
+		ErrorLog:          slog.NewLogLogger(p.cfg.Log.Handler(), slog.LevelWarn),
 	}
 	api.Guard(clients)
 	go func() { _ = clients.Serve(ports.clients) }()
