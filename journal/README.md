@@ -202,6 +202,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A cut-off entry ignored timeouts](cut-off-entry-ignores-timeouts.md)
 - [A cut-off node threw away its copy after two idle minutes](cut-off-node-drops-idle-causal-group.md)
 - [A cut-off node gave valid requests 403 and 404](cut-off-node-refuses-valid-requests.md)
+- [A node that is cut off takes calls under an ended token (no fix)](cut-off-node-takes-ended-tokens.md)
 - [A cut-off owner closed its own site](cut-off-owner-closes-its-own-site.md)
 - [After a deploy, a cut-off site refused even reads](cut-off-site-refuses-all-after-deploy.md)
 - [A cut-off site's old writes landed on top of a restore](cut-off-site-writes-over-restore.md)
@@ -267,7 +268,6 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A newer token hid that a session named an undone write](joined-session-hides-undone-write.md)
 - [One `json_encode` froze a node, and no limit ended its call](json-shape-freezes-node.md)
 - [A kill during a node's first sync counted as a crash of its machine](kill-during-start-loses-excuse.md)
-- [Two gaps that stay open](known-tokens-and-manifests.md)
 - [Large results stalled a takeover](large-results-stall-takeover.md)
 - [Writes with large results took a node past its memory](large-write-results-pass-memory-budget.md)
 - [A late add brought back a count that was deleted](late-add-brings-back-deleted-count.md)
@@ -374,6 +374,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Large calls over WebSockets took a node past its memory](socket-uploads-pass-memory-budget.md)
 - [A stalled game server got everyone's large results refused](stalled-backend-blocks-large-answers.md)
 - [One function's stalled writes made a node refuse every causal write](stalled-writes-block-all-causal-writes.md)
+- [A stolen edge can read or change any group (open)](stolen-edge-reaches-any-group.md)
 - [A bounded read with no time from its caller could be too old](stopped-clock-serves-stale-read.md)
 - [A node whose loop hung with its disk kept its clients waiting](stuck-loop-answers-nothing.md)
 - [Messages to a group that was out starved a node's others](stuck-messages-starve-the-others.md)
@@ -385,6 +386,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A timer starved behind a repeating one](timer-starves-behind-repeating-timer.md)
 - [A token's check outlasted the call's timeout](token-check-outlasts-timeout.md)
 - [WebSockets with no token took a node past its memory](tokenless-sockets-fill-a-node.md)
+- [A first-release store with a torn manifest was set aside](torn-manifest-of-first-release.md)
 - [Some traces' times were misread](trace-times-misread-silently.md)
 - [Two removals at once stopped all births](two-drains-stop-births.md)
 - [Two copied folders lost a group that was born after the copies](two-old-folders-lose-newborn.md)

@@ -6,8 +6,8 @@
 
 **Cause.** The mode was set only in making the folder.
 
-**Fix.** A node also closes a folder that it finds empty. It leaves one with other contents alone, since `--data` may name a folder that others use. The docs now say so.
+**Fix.** A node also closes a folder that is empty, or has only a node's files. At first it closed only an empty one, which left open those that earlier releases had used. It leaves one with other contents alone, since `--data` may name a folder that others use. The docs now say so.
 
-**Test.** `TestAFolderThatWasMadeForANodeBecomesPrivate`.
+**Test.** `TestAFolderThatWasMadeForANodeBecomesPrivate` and `TestAFolderThatANodeHasUsedBecomesPrivate`.
 
-**Cost.** None. A folder that a node already uses keeps its mode.
+**Cost.** None.
