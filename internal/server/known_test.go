@@ -40,7 +40,7 @@ func TestAnEdgeChangesNoGroupWithoutAToken(t *testing.T) {
 	go func() { ended <- p.run(ctx) }()
 	select {
 	case <-ready:
-		defer func() { stop(); <-ended }()
+		defer func() { stop(); _ = <-ended }()
 	case err := <-ended:
 		stop()
 		t.Fatal(err)
