@@ -40,7 +40,12 @@ func TestAnEdgeChangesNoGroupWithoutAToken(t *testing.T) {
 	go func() { ended <- p.run(ctx) }()
 	select {
 	case <-ready:
-		defer func() { stop(); _ = <-ended }()
+		defer func() {
+			stop()
+			if err := <-ended; err != nil {
+				t.Error(err)
+			}
+		}()
 	case err := <-ended:
 		stop()
 		t.Fatal(err)
