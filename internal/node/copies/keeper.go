@@ -45,6 +45,8 @@ type Keeper struct {
 	Links  *frames.Links
 	Health *liveness.Detector
 	Guard  *rollback.Guard
+	// Overlooked is a key that first attempts overwrite without waiting, in the simulator.
+	Overlooked *string
 
 	store   *state.Store
 	router  *route.Router

@@ -58,7 +58,8 @@ type spool struct {
 type spooled struct {
 	state.Write
 	at     time.Duration
-	offset int // the bytes of those before it, from some start
+	offset int             // the bytes of those before it, from some start
+	after  []state.Earlier // of its call's order, at its site
 }
 
 // storedWrite is a spooled write on disk.
@@ -125,7 +126,7 @@ func (sp *spool) keep(w state.Write) {
 	if len(sp.writes) > 0 {
 		offset = sp.writes[0].offset + sp.bytes
 	}
-	sp.writes, sp.last = append(sp.writes, spooled{w, sp.keeper.Now(), offset}), w.Position
+	sp.writes, sp.last = append(sp.writes, spooled{Write: w, at: sp.keeper.Now(), offset: offset}), w.Position
 	sp.bytes += w.Size()
 	sp.keeper.spoolBytes += w.Size()
 }
