@@ -12,4 +12,4 @@
 
 **What we didn't do.** Holding back the group's writes would stop them for up to an hour. Trusting no proof for more than 2 s would make a longer bound pointless.
 
-**Cost.** While any node is out, a deploy or rollback that lowers a bound of over 5 s must be repeated once that bound has passed. The lower bound holds from the first try. The wait between two tries goes by the cluster's clock.
+**Cost.** While any node is out, a deploy or rollback that lowers a bound of over 5 s must be repeated once that bound has passed. The lower bound [holds from the first try](refused-deploy-lowers-bound.md). The wait between two tries goes by the cluster's clock.

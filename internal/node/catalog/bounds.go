@@ -13,10 +13,12 @@ import (
 )
 
 // A node that is cut off goes by the bound that it last heard of. So a lower one is first announced for the present version,
-// and deployed only once every node has heard of that, or the old bound has run out.
+// and deployed only once every node has heard of that, or the old bound has run out. The root takes the deploy only while the notice stands.
 const (
 	boundNotices = "bound/"
 	boundWait    = 5 * time.Second // the longest that one deploy waits for either
+	// boundGrace is how long a notice outlasts the old bound, for a deploy that was refused to be repeated.
+	boundGrace = 10 * time.Minute
 )
 
 type boundNotice struct {
@@ -55,29 +57,35 @@ func (k *Catalog) Bound(d *function.Deployment) time.Duration {
 	return declaredBound(d)
 }
 
-// lowersBound gives the current version, if the next has a lower bound.
-func (k *Catalog) lowersBound(next *function.Deployment) *function.Deployment {
-	current := k.Current(next.Name)
-	if current == nil || declaredBound(next) >= declaredBound(current) || mutant.On("a bound is lowered unannounced") {
-		return nil
-	}
-	return current
+func lowersBound(current, next *function.Deployment) bool {
+	return declaredBound(next) < declaredBound(current) && !mutant.On("a bound is lowered unannounced")
 }
 
-// lowerBound tells done once no node can answer by more than a bound, under the current version.
-func (k *Catalog) lowerBound(current *function.Deployment, bound time.Duration, done func(*call.Error)) {
+// withdrawLapsedBounds gives functions their own bounds back, if no deploy has followed the notice of a lower one.
+func (k *Catalog) withdrawLapsedBounds() {
+	for _, name := range k.names {
+		d := k.Current(name)
+		if n, announced := k.boundNotice(d); announced && k.Health.Time().Sub(time.UnixMilli(n.At)) > declaredBound(d)+boundGrace {
+			k.withdraw(boundNotices+name, k.settings[boundNotices+name])
+		}
+	}
+}
+
+// lowerBound tells done once no node can answer by more than a bound, under the current version, and gives it the notice that says so.
+func (k *Catalog) lowerBound(current *function.Deployment, bound time.Duration, done func(notice []byte, err *call.Error)) {
 	if n, announced := k.boundNotice(current); announced && n.Bound <= bound {
-		k.awaitBound(current, n, done)
+		k.awaitBound(current, n, func(err *call.Error) { done(wire.Encode(&n), err) })
 		return
 	}
 	n := boundNotice{current.Version, bound, k.Health.Time().Add(call.DefaultTimeout).UnixMilli()} // by when it has committed
-	k.SetSetting(boundNotices+current.Name, wire.Encode(&n), func(err *call.Error) {
+	notice := wire.Encode(&n)
+	k.SetSetting(boundNotices+current.Name, notice, func(err *call.Error) {
 		if err != nil {
-			done(call.Errorf(err.Code, "the lower bound could not be announced: %s", err.Detail))
+			done(nil, call.Errorf(err.Code, "the lower bound could not be announced: %s", err.Detail))
 			return
 		}
 		n.At = k.Health.Time().UnixMilli()
-		k.awaitBound(current, n, done)
+		k.awaitBound(current, n, func(err *call.Error) { done(notice, err) })
 	})
 }
 
@@ -92,7 +100,7 @@ func (k *Catalog) awaitBound(current *function.Deployment, n boundNotice, done f
 			return
 		}
 		silent := k.Links.Name(slices.Min(slices.Collect(maps.Keys(b.awaited))))
-		done(call.Errorf(call.NoQuorum, "%s is out of reach, and may answer reads of %q by its bound of %v for %v more: bring it back, or deploy the lower bound again then",
-			silent, current.Name, old, (left - boundWait).Round(time.Second)))
+		done(call.Errorf(call.NoQuorum, "%s is out of reach, and may answer reads of %q by its bound of %v for %v more: bring it back, or deploy the lower bound again "+
+			"within %v after that; until then the other nodes keep to the lower bound", silent, current.Name, old, (left - boundWait).Round(time.Second), boundGrace))
 	}
 }

@@ -230,6 +230,7 @@ func (k *Catalog) Tick() {
 	if now := k.Now(); k.self.Kind == member.Regional && now >= k.pollAt {
 		k.pollAt = now + pollEvery
 		k.Refresh(nil)
+		k.withdrawLapsedBounds()
 	}
 }
 

@@ -34,24 +34,24 @@ func (k *Catalog) edit(method string, argument any, done func(result []byte, err
 // Deploy has the nodes load the code first and only then makes it current, so that no call waits for a compiler.
 // A change of the function's level is a Conflict unless its notice still stands.
 func (k *Catalog) Deploy(next function.Deployment, notice []byte, done func(function.Deployment, *call.Error)) {
-	current := k.lowersBound(&next)
-	if current == nil {
-		k.deploy(next, notice, done)
+	current := k.Current(next.Name)
+	if current == nil || !lowersBound(current, &next) || current.Manifest.Level != next.Manifest.Level && notice == nil {
+		k.deploy(deployRequest{next, notice, nil}, done)
 		return
 	}
 	next.Version = cmp.Or(next.Version, current.Version+1) // the announcement holds for no other
-	k.lowerBound(current, declaredBound(&next), func(err *call.Error) {
+	k.lowerBound(current, declaredBound(&next), func(boundNotice []byte, err *call.Error) {
 		if err != nil {
 			done(function.Deployment{}, err)
 		} else {
-			k.deploy(next, notice, done)
+			k.deploy(deployRequest{next, notice, boundNotice}, done)
 		}
 	})
 }
 
-func (k *Catalog) deploy(next function.Deployment, notice []byte, done func(function.Deployment, *call.Error)) {
-	k.spread(next.Code.Module, func() {
-		k.edit(deployMethod, deployRequest{next, notice}, func(result []byte, err *call.Error) {
+func (k *Catalog) deploy(req deployRequest, done func(function.Deployment, *call.Error)) {
+	k.spread(req.Code.Module, func() {
+		k.edit(deployMethod, req, func(result []byte, err *call.Error) {
 			var deployed function.Deployment
 			if err == nil && json.Unmarshal(result, &deployed) != nil {
 				err = &call.Error{Code: call.Timeout, Detail: "the root's answer was unreadable", MaybeApplied: true}

@@ -18,9 +18,13 @@ func (k *Catalog) GiveNotice(function string, done func(notice []byte, err *call
 
 // WithdrawNotice ends a notice, if it still stands. Until the copy shows that, it may be called again.
 func (k *Catalog) WithdrawNotice(function string, notice []byte) {
+	k.withdraw(levelNotices+function, notice)
+}
+
+func (k *Catalog) withdraw(setting string, notice []byte) {
 	if !k.withdrawing[string(notice)] {
 		k.withdrawing[string(notice)] = true
-		k.SwapSetting(levelNotices+function, notice, nil, func(*call.Error) { delete(k.withdrawing, string(notice)) })
+		k.SwapSetting(setting, notice, nil, func(*call.Error) { delete(k.withdrawing, string(notice)) })
 	}
 }
 

@@ -52,7 +52,8 @@ type standingRequest struct {
 
 type deployRequest struct {
 	function.Deployment
-	Notice []byte // of a change of level
+	Notice      []byte // of a change of level
+	BoundNotice []byte // of a lower bound
 }
 
 type storedDeployment struct {
@@ -226,6 +227,11 @@ func (r root) activeRegionals() (n int) {
 	return n
 }
 
+func (r root) stands(name string, notice []byte) bool {
+	stored, _ := r.Get(entryKeys + settingNames + name)
+	return len(notice) > 0 && bytes.Equal(decodeEntry(stored).Value, notice)
+}
+
 func (r root) deploy(req deployRequest) function.Outcome {
 	next := req.Deployment
 	var stored []byte
@@ -248,10 +254,12 @@ func (r root) deploy(req deployRequest) function.Outcome {
 		if req.Notice == nil {
 			return refuse(call.Conflict, "%q is %s, and this version is %s", next.Name, current.Manifest.Level, next.Manifest.Level)
 		}
-		notice, _ := r.Get(entryKeys + settingNames + levelNotices + next.Name)
-		if !bytes.Equal(decodeEntry(notice).Value, req.Notice) && !mutant.On("level changes after its notice is withdrawn") {
+		if !r.stands(levelNotices+next.Name, req.Notice) && !mutant.On("level changes after its notice is withdrawn") {
 			return refuse(call.Conflict, "%q is still %s: a new group, or another deploy, came while its level was being changed", next.Name, current.Manifest.Level)
 		}
+	}
+	if current.Version > 0 && lowersBound(&current, &next) && !r.stands(boundNotices+next.Name, req.BoundNotice) {
+		return refuse(call.NoQuorum, "this version lowers the bound of %q, and not every node has had notice of that: deploy it again", next.Name)
 	}
 	next.Version = current.Version + 1
 	return r.put(fmt.Sprintf("%s%020d", prefix, next.Version), toJSON(storedDeployment{next, true}))

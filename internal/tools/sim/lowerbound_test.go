@@ -1,22 +1,77 @@
 package sim
 
 import (
+	"testing"
 	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node"
+	"tagalong/internal/wire"
 )
 
 func (s *stage) deployBound(bound time.Duration) *call.Error {
+	return s.deployBoundAt(s.owner, bound, functions["kv"].manifest().Level)
+}
+
+func (s *stage) deployBoundAt(m *machine, bound time.Duration, level call.Level) *call.Error {
 	manifest := functions["kv"].manifest()
-	manifest.Bound = bound
-	return s.command(s.owner, func(at *node.Node, done func(*call.Error)) {
+	manifest.Bound, manifest.Level = bound, level
+	return s.command(m, func(at *node.Node, done func(*call.Error)) {
 		at.Deploy("kv", function.Code{Module: "bound " + bound.String(), Export: "kv"}, manifest, func(_ function.Deployment, err *call.Error) { done(err) })
 	})
 }
 
+// readWithinTheLongBound cuts a copy off for longer than the default bound, and reads it.
+func (s *stage) readWithinTheLongBound() error {
+	s.useCopy(s.c)
+	s.isolate(s.c)
+	s.pass(2 * call.DefaultBound)
+	return refused("a read within the function's bound", s.callAt(s.c, invoking(s.g.Group, "dump", `{}`, "")))
+}
+
+func TestADeployThatIsRefusedInAnOutageLowersNoBound(t *testing.T) {
+	showsAt(t, bounded, "refused-deploy-lowers-bound", func(s *stage) error {
+		s.mustWork(s.deployBound(20 * time.Second))
+		s.isolate(s.d)
+		s.mustName(s.deployBound(call.DefaultBound), s.d)
+		return s.readWithinTheLongBound()
+	})
+}
+
 var _ = tell(
+	story{"a deploy that lowers a bound is refused, and never repeated", bounded, func(s *stage) {
+		s.mustWork(s.deployBound(20 * time.Second))
+		back := s.isolate(s.d)
+		s.mustName(s.deployBound(call.DefaultBound), s.d)
+		back()
+		s.sleep(11 * time.Minute)
+		s.pass(5 * time.Second)
+		if err := s.readWithinTheLongBound(); err != nil {
+			s.failf("%v", err)
+		}
+	}, nil},
+
+	story{"a deploy that lowers a bound is refused for its level", bounded, func(s *stage) {
+		s.mustWork(s.deployBound(20 * time.Second))
+		if err := s.deployBoundAt(s.owner, call.DefaultBound, call.Causal); err == nil || err.Code != call.Conflict {
+			s.failf("the deploy gives %v", err)
+		}
+		if err := s.readWithinTheLongBound(); err != nil {
+			s.failf("%v", err)
+		}
+	}, nil},
+
+	story{"a bound is lowered through a node that hasn't heard it raised", bounded, func(s *stage) {
+		s.drop(anyone, s.d, wire.Changes)
+		s.mustWork(s.deployBound(20 * time.Second))
+		s.useCopy(s.c)
+		s.isolate(s.c)
+		if s.deployBoundAt(s.d, 3*time.Second, functions["kv"].manifest().Level) == nil {
+			s.failf("the bound is lowered, and the cut-off copy keeps the old one")
+		}
+	}, nil},
+
 	story{"a bound is lowered while a copy is cut off", bounded, func(s *stage) {
 		s.mustWork(s.deployBound(20 * time.Second))
 		s.useCopy(s.c)
