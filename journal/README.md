@@ -326,6 +326,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Reconnections used up a kept write's receipts](reconnections-use-up-receipts.md)
 - [In a heavy overload a refusal may say that the outcome is unknown](refusal-in-doubt-without-fault.md)
 - [A player was shown another's refusal](refusal-shown-to-another-player.md)
+- [A refused deploy left its lower bound in force](refused-deploy-lowers-bound.md)
 - [A refused restore left old code on live data](refused-restore-leaves-old-code.md)
 - [`remove --dead` didn't say that births would stop](remove-dead-stops-births-unsaid.md)
 - [`remove` discarded saved causal writes](remove-discards-saved-causal-writes.md)
