@@ -18,6 +18,6 @@ A first attempt that is marked fresh need not wait for the writes that its sessi
 **What we got wrong.** Sending repeats to the owner isn't enough: the owner's run may commit before the first site's earlier writes, and send that site's readers back. Nor is it enough to have a repeat gather every site's writes, as the first attempt may still be on its way to one.
 At first we let every fresh attempt through, in the belief that otherwise every overwrite would have to wait. Only those of other clients' writes must.
 
-The simulator marks each write in one shared key, which made rivals of all writes: 100 took 413 syncs. It now has its nodes overlook that key in first attempts, so that its sites hold as many pending writes as before.
+The simulator marks each write in one shared key, which made rivals of all writes: 100 took 413 syncs. It now has its nodes overlook that key in first attempts, so that its sites hold as many pending writes as before. Its district had every player update one presence key, with no session, and 59% of those calls were then late beside a stalling node. Each player now has a key, as in the game.
 
 **Cost.** A put or delete takes a round trip or two to the owner if another client wrote that key at its site in the last half second or so, or any client did and its ID isn't marked fresh. So a key that all players put at once is served at the owner's pace. As a cut begins such a write may wait for up to 2 s.
