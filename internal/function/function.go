@@ -61,6 +61,8 @@ type Deployment struct {
 	Version  uint64   `json:"version"`
 	Code     Code     `json:"code"`
 	Manifest Manifest `json:"manifest"`
+	// Barrier is that of the restore that asks for it, if one does. It isn't kept.
+	Barrier uint64 `json:"-"`
 }
 
 // State is a group's keys as they stood when a call began. The slices it gives are valid until its next use.

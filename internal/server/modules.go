@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"tagalong/internal/api"
+	"tagalong/internal/api/schema"
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/sandbox"
@@ -40,7 +41,7 @@ func (l *life) Deploy(ctx context.Context, name string, version uint64, module [
 	if failure := l.putModule(ctx, checked.Hash, module); failure != nil {
 		return function.Deployment{}, failure
 	}
-	return l.publish(ctx, function.Deployment{Name: name, Version: version, Code: code, Manifest: manifest})
+	return l.publish(ctx, function.Deployment{Name: name, Version: version, Code: code, Manifest: manifest, Barrier: schema.BarrierIn(ctx)})
 }
 
 // asRefusal passes on what is the module's fault. Anything else is the machine's, and worth another try.

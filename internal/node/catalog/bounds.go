@@ -37,6 +37,29 @@ func declaredBound(d *function.Deployment) time.Duration {
 	return cmp.Or(d.Manifest.Bound, call.DefaultBound)
 }
 
+// heldBound keeps a version that a restore deploys to the bound before it, until that step of the restore is over.
+// So a bound that a function once had is never in force again, and the restore need not wait to lower it.
+type heldBound struct {
+	Barrier uint64
+	Bound   time.Duration
+}
+
+// of gives the bound that a version has been let have, as of a barrier.
+func (h heldBound) of(d *function.Deployment, barrier uint64) time.Duration {
+	if h.Barrier == 0 || h.Barrier != barrier || mutant.On("a restore raises a bound at once") {
+		return declaredBound(d)
+	}
+	return min(h.Bound, declaredBound(d))
+}
+
+// highestBound is the most that any node goes by, under a function's current version.
+func (k *Catalog) highestBound(d *function.Deployment) time.Duration {
+	if held, ok := k.heldBounds[d.Name]; ok {
+		return held.of(d, k.Barrier())
+	}
+	return declaredBound(d)
+}
+
 func (k *Catalog) boundNotice(d *function.Deployment) (boundNotice, bool) {
 	stored := k.settings[boundNotices+d.Name]
 	if stored == nil {
@@ -54,11 +77,11 @@ func (k *Catalog) Bound(d *function.Deployment) time.Duration {
 	if n, announced := k.boundNotice(d); announced {
 		return n.Bound
 	}
-	return declaredBound(d)
+	return k.highestBound(d)
 }
 
-func lowersBound(current, next *function.Deployment) bool {
-	return declaredBound(next) < declaredBound(current) && !mutant.On("a bound is lowered unannounced")
+func lowersBound(from time.Duration, next *function.Deployment) bool {
+	return declaredBound(next) < from && !mutant.On("a bound is lowered unannounced")
 }
 
 // withdrawLapsedBounds gives functions their own bounds back, if no deploy has followed the notice of a lower one.
@@ -90,7 +113,7 @@ func (k *Catalog) lowerBound(current *function.Deployment, bound time.Duration, 
 }
 
 func (k *Catalog) awaitBound(current *function.Deployment, n boundNotice, done func(*call.Error)) {
-	old := declaredBound(current)
+	old := k.highestBound(current)
 	left := time.UnixMilli(n.At).Add(old).Sub(k.Health.Time())
 	b := k.broadcast("")
 	b.toAll, b.deadline = true, k.Now()+min(left, boundWait)

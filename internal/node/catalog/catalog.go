@@ -64,8 +64,9 @@ type Catalog struct {
 	members        map[member.ID]*member.Member
 	sorted         []member.Member // nil when out of date
 	functions      map[string][]function.Deployment
-	early          map[string]uint64 // the last version of each that is not Recent
-	names          []string          // of functions, sorted
+	early          map[string]uint64    // the last version of each that is not Recent
+	heldBounds     map[string]heldBound // of current versions
+	names          []string             // of functions, sorted
 	settings       map[string][]byte
 	conditions     call.Conditions
 	leastAllowance time.Duration
@@ -95,7 +96,8 @@ func Open(router *route.Router, self member.Profile, seeds []member.Profile) (*C
 		Turns: router.Turns, Self: router.Self, Links: router.Links, Health: router.Health, Guard: router.Guard,
 		router: router, self: self, seeds: seeds, OnMember: func(_, _ *member.Member) {},
 		members: map[member.ID]*member.Member{}, functions: map[string][]function.Deployment{}, settings: map[string][]byte{},
-		versions: map[string]uint64{}, early: map[string]uint64{}, withdrawing: map[string]bool{}, conditions: call.UsualConditions,
+		versions: map[string]uint64{}, early: map[string]uint64{}, heldBounds: map[string]heldBound{},
+		withdrawing: map[string]bool{}, conditions: call.UsualConditions,
 	}
 	if err := k.openIdentity(); err != nil {
 		return nil, err
@@ -165,6 +167,9 @@ func (k *Catalog) addFunction(value []byte) {
 	}
 	if i, known := slices.BinarySearch(k.names, d.Name); !known {
 		k.names = slices.Insert(k.names, i, d.Name)
+	}
+	if delete(k.heldBounds, d.Name); d.Held.Barrier != 0 {
+		k.heldBounds[d.Name] = d.Held
 	}
 	k.functions[d.Name] = append(k.functions[d.Name], d.Deployment)
 	k.loadedAll = false

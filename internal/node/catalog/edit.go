@@ -35,8 +35,8 @@ func (k *Catalog) edit(method string, argument any, done func(result []byte, err
 // A change of the function's level is a Conflict unless its notice still stands.
 func (k *Catalog) Deploy(next function.Deployment, notice []byte, done func(function.Deployment, *call.Error)) {
 	current := k.Current(next.Name)
-	if current == nil || !lowersBound(current, &next) || current.Manifest.Level != next.Manifest.Level && notice == nil {
-		k.deploy(deployRequest{next, notice, nil}, done)
+	if current == nil || !lowersBound(k.highestBound(current), &next) || current.Manifest.Level != next.Manifest.Level && notice == nil {
+		k.deploy(deployRequest{next, notice, nil, next.Barrier}, done)
 		return
 	}
 	next.Version = cmp.Or(next.Version, current.Version+1) // the announcement holds for no other
@@ -44,7 +44,7 @@ func (k *Catalog) Deploy(next function.Deployment, notice []byte, done func(func
 		if err != nil {
 			done(function.Deployment{}, err)
 		} else {
-			k.deploy(deployRequest{next, notice, boundNotice}, done)
+			k.deploy(deployRequest{next, notice, boundNotice, next.Barrier}, done)
 		}
 	})
 }

@@ -54,12 +54,14 @@ type deployRequest struct {
 	function.Deployment
 	Notice      []byte // of a change of level
 	BoundNotice []byte // of a lower bound
+	Restoring   uint64 // the deployment's Barrier
 }
 
 type storedDeployment struct {
 	function.Deployment
 	// Recent is false of a version that the first or the second release deployed.
-	Recent bool `json:"recent,omitempty"`
+	Recent bool      `json:"recent,omitempty"`
+	Held   heldBound `json:"held,omitzero"`
 }
 
 type settingRequest struct {
@@ -240,10 +242,11 @@ func (r root) deploy(req deployRequest) function.Outcome {
 		stored = append(stored[:0], value...)
 		return true
 	})
-	var current function.Deployment
-	if stored != nil && json.Unmarshal(decodeEntry(stored).Value, &current) != nil {
+	var last storedDeployment
+	if stored != nil && json.Unmarshal(decodeEntry(stored).Value, &last) != nil {
 		return damagedRoot()
 	}
+	current := last.Deployment
 	if stored != nil && current.Code == next.Code {
 		return function.Outcome{Result: toJSON(current)}
 	}
@@ -258,9 +261,15 @@ func (r root) deploy(req deployRequest) function.Outcome {
 			return refuse(call.Conflict, "%q is still %s: a new group, or another deploy, came while its level was being changed", next.Name, current.Manifest.Level)
 		}
 	}
-	if current.Version > 0 && lowersBound(&current, &next) && !r.stands(boundNotices+next.Name, req.BoundNotice) {
+	step, _ := r.Get(entryKeys + settingNames + barrierSetting)
+	bound := last.Held.of(&current, decodeEntry(step).Version)
+	if current.Version > 0 && lowersBound(bound, &next) && !r.stands(boundNotices+next.Name, req.BoundNotice) {
 		return refuse(call.NoQuorum, "this version lowers the bound of %q, and not every node has had notice of that: deploy it again", next.Name)
 	}
 	next.Version = current.Version + 1
-	return r.put(fmt.Sprintf("%s%020d", prefix, next.Version), toJSON(storedDeployment{next, true}))
+	made := storedDeployment{Deployment: next, Recent: true}
+	if req.Restoring != 0 {
+		made.Held = heldBound{req.Restoring, bound}
+	}
+	return r.put(fmt.Sprintf("%s%020d", prefix, next.Version), toJSON(made))
 }

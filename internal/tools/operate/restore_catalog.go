@@ -35,14 +35,15 @@ func (c *Cluster) planDeploys(ctx context.Context, backup *contents, overwrite b
 	return deploys, nil
 }
 
-// restoreCatalog goes on past a function that the cluster refuses, as for a change of its level. Its groups are left as they are.
+// restoreCatalog goes on past a function that the cluster refuses, as for a change of its level, or a lower bound in an outage. Its groups are left as they are.
 func (r *restore) restoreCatalog(ctx context.Context, deploys []client.Deployment) error {
 	for _, d := range deploys {
 		if r.undeployed[d.Name] != nil {
 			continue
 		}
 		if _, err := r.Deploy(ctx, d.Name, r.backup.modules[d.Code.Module], d.Code.Export); err != nil {
-			if err = fmt.Errorf("deploy version %d of %s: %w", d.Version, d.Name, err); client.CodeOf(err) != client.Conflict || errors.Is(err, ErrUnknownOutcome) {
+			err = fmt.Errorf("deploy version %d of %s: %w", d.Version, d.Name, err)
+			if code := client.CodeOf(err); code != client.Conflict && code != client.NoQuorum || errors.Is(err, ErrUnknownOutcome) {
 				return err
 			}
 			r.undeployed[d.Name] = err

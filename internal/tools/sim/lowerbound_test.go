@@ -72,6 +72,30 @@ var _ = tell(
 		}
 	}, nil},
 
+	story{"a restore deploys a long bound, a short one and a long one, beside an outage", bounded, func(s *stage) {
+		s.isolate(s.d)
+		raise := func(step int) (barrier uint64) {
+			s.mustWork(s.command(s.owner, func(at *node.Node, done func(*call.Error)) {
+				at.RaiseBarrier("r", step, func(raised uint64, err *call.Error) { barrier = raised; done(err) })
+			}))
+			return barrier
+		}
+		next := function.Deployment{Name: "kv", Manifest: functions["kv"].manifest(), Barrier: raise(1)}
+		for _, next.Manifest.Bound = range []time.Duration{time.Hour, time.Minute, time.Second, 20 * time.Second} {
+			next.Code = function.Code{Module: "bound " + next.Manifest.Bound.String(), Export: "kv"}
+			s.mustWork(s.command(s.owner, func(at *node.Node, done func(*call.Error)) {
+				at.DeployVersion(next, func(_ function.Deployment, err *call.Error) { done(err) })
+			}))
+		}
+		raise(2)
+		if err := s.readWithinTheLongBound(); err != nil {
+			s.failf("%v", err)
+		}
+		if s.deployBound(call.DefaultBound) == nil {
+			s.failf("the restored bound is lowered, and the cut-off copy keeps it")
+		}
+	}, []string{"a restore raises a bound at once"}},
+
 	story{"a bound is lowered while a copy is cut off", bounded, func(s *stage) {
 		s.mustWork(s.deployBound(20 * time.Second))
 		s.useCopy(s.c)
