@@ -4,6 +4,7 @@ package main
 import (
 	"fmt"
 	"strconv"
+	"time"
 
 	"tagalong/guest"
 )
@@ -11,6 +12,8 @@ import (
 var (
 	_ = define("first", guest.Strict, "gold")
 	_ = define("relaxed", guest.Causal, "gold")
+	_ = define("patient", guest.Bounded, "gold").Bound(time.Hour)
+	_ = define("prompt", guest.Bounded, "gold")
 	_ = define("second", guest.Strict, "coins").Migrate(func(c *guest.Call, from, to uint64) error {
 		c.Add("coins", c.Count("gold"))
 		c.Delete("gold")
