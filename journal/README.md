@@ -351,6 +351,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A restore missed a link through a deleted group](restore-keeps-linked-group.md)
 - [No group could be restored while the login service was down](restore-needs-login-service.md)
 - [A restore without --overwrite replaced live groups](restore-overwrites-unasked.md)
+- [One edge that was out stopped a restore at a lowered bound](restore-stops-at-lowered-bound.md)
 - [A retried add survived its own client's delete](retried-add-survives-own-delete.md)
 - [Many writes with large results still take a small node past its memory](retried-large-writes-pass-memory.md)
 - [A revoked edge was offered to players](revoked-edge-offered-to-players.md)
