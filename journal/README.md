@@ -299,6 +299,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [One lost disk made a minted name begin a second group](minted-name-begins-two-groups.md)
 - [A clean stop beside an outage stops a group, if the third voter is slow](missed-roll-call-stops-group.md)
 - [A move stopped a group whose voter had restarted beside an outage](move-after-restart-stops-group.md)
+- [A drain never ended if a group was just moving to its node](move-lands-on-draining-node.md)
 - [`Near` placed a value by another field than its `lat`](near-reads-another-field.md)
 - [A newborn minted group began again, empty](newborn-minted-group-begins-again.md)
 - [No node could join after many deploys](no-node-can-join-after-many-deploys.md)

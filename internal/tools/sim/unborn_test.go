@@ -343,3 +343,27 @@ var _ = tell(story{"a regional is drained of the root while another is drained a
 	s.mustDrain(second)
 	s.reinstate(first, second)
 }, nil})
+
+// drainBesideMove drains c while it is being enlisted, so that every node has searched its seats before the move names it.
+func drainBesideMove(seats func(*stage) []*machine) func(*stage) {
+	return func(s *stage) {
+		s.nemesis.drained = s.c
+		enlist := s.hold(anyone, s.c, wire.Enlist)
+		s.seat(s.g, seats(s)...)
+		s.pass(100 * ms)
+		s.setStanding(member.Draining, s.c)
+		s.pass(2 * time.Second)
+		enlist()
+		s.pass(2 * time.Second)
+		s.mustDrain(s.c)
+	}
+}
+
+var _ = tell(
+	story{"an edge is drained while an idle group is moving a seat to it", strict,
+		drainBesideMove(func(s *stage) []*machine { return []*machine{s.owner, s.c, s.b} }), []string{"move leaves a seat on a draining node"}},
+	story{"an edge is drained while an idle group is moving a seat to it, and changing its owner", strict,
+		drainBesideMove(func(s *stage) []*machine { return []*machine{s.d, s.c, s.b} }), nil},
+	story{"an edge is drained while an idle group is moving to it", strict,
+		drainBesideMove(func(s *stage) []*machine { return []*machine{s.c, s.a, s.b} }), nil},
+)
