@@ -100,8 +100,9 @@ func (l *Late) Merge(live *Draft, stream *Stream, before, after []function.Effec
 	slices.Sort(migrated)
 	migrated = slices.Compact(migrated)
 	was, is := migrate(l.Before, before, now), migrate(l.After, after, now)
+	summed := !l.overwritesNumber(now)
 	for _, key := range migrated {
-		live.Apply(carry(key, was, is, live, now), now)
+		live.Apply(carry(key, was, is, live, summed, now), now)
 	}
 	// A letter or a timer that both runs made is the first migration's, which has made it.
 	made := only(before, func(e function.Effect) bool { return !onValue(e) })
@@ -118,6 +119,16 @@ func (l *Late) Merge(live *Draft, stream *Stream, before, after []function.Effec
 	}
 	live.SetStream(stream)
 	l.keep(live)
+}
+
+// overwritesNumber reports whether the writes change any number other than by adding to it.
+func (l *Late) overwritesNumber(now int64) bool {
+	return slices.ContainsFunc(l.writes, func(w Write) bool {
+		return slices.ContainsFunc(w.Effects, func(e function.Effect) bool {
+			old, existed := Values{l.Before, now}.Entry(e.Key)
+			return onValue(e) && !isAdd(&e) && (existed && counts(old) || e.Op == function.Put && counts(entryOf(&e)))
+		})
+	})
 }
 
 // keep stores After as the former values, for the late writes still to come.
@@ -146,7 +157,8 @@ func migrate(former *Draft, effects []function.Effect, now int64) *Draft {
 }
 
 // carry gives the effects by which the live key changes as it did from was to is. What has been added to it since stays.
-func carry(key string, was, is, live Keys, now int64) []function.Effect {
+// If numbers have only been summed, so does whatever else has been done to it.
+func carry(key string, was, is, live Keys, summed bool, now int64) []function.Effect {
 	effects := Difference(key, was, is, now)
 	if len(effects) == 0 {
 		return nil
@@ -158,7 +170,11 @@ func carry(key string, was, is, live Keys, now int64) []function.Effect {
 	}
 	from, counted := count(was)
 	to, counts := count(is)
-	if e, _ := (Values{live, now}).Entry(key); counted && counts && e.Kind == entry.Counter && entry.Binary(e.Bytes) != from {
+	e, exists := Values{live, now}.Entry(key)
+	if n, err := e.Count(); counted && counts && (summed || e.Kind == entry.Counter) && (n != from || err != nil) {
+		if !exists {
+			e, _ = Values{is, now}.Entry(key)
+		}
 		return adds(function.Effect{Op: function.Add, Key: key, At: e.Expires, Seen: function.Seen{Now: now}}, from, to)
 	}
 	return effects

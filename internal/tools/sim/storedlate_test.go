@@ -2,13 +2,16 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"strings"
+	"testing"
 	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/env"
 	"tagalong/internal/function"
 	"tagalong/internal/node"
+	"tagalong/internal/wire"
 )
 
 // leftLate plays in a cluster of the second release's making, which migrated groups beside their open streams. There e1 was cut off
@@ -75,6 +78,24 @@ var _ = tell(
 		"site lays old code's writes over migrated state",
 	}},
 
+	story{"a count is taken before the second release's late adds to it arrive", causal, leftLate(func(s *stage, back func()) {
+		late := named("kv", "late")
+		lift := s.drop(s.c, anyone, wire.Call)
+		back()
+		s.expect("e4", invoking(late, "take", `{"key":"n"}`, ""), `{"count":11}`)
+		s.pass(time.Second)
+		lift()
+		s.pass(10 * time.Second)
+		s.expect("e3", invoking(late, "count", `{"key":"n"}`, ""), `{"count":2}`)
+	}), nil},
+
+	story{"a count is moved by a put before the second release's late adds to it arrive", causal, leftLate(func(s *stage, back func()) {
+		s.deployExport("handing kv")
+		back()
+		s.pass(10 * time.Second)
+		s.expectLateWrites()
+	}), nil},
+
 	story{"a deploy drops the migration that the second release's late writes need", causal, leftLate(func(s *stage, back func()) {
 		code := function.Code{Module: "fussy", Export: "settled kv"}
 		s.demand("deploy", func(at *node.Node, done func(*call.Error)) {
@@ -85,3 +106,36 @@ var _ = tell(
 		s.expectLateWrites()
 	}), []string{"only the current code translates"}},
 )
+
+// The migration of "handing kv" also sends the count of kv/late to kv/bank.
+func init() {
+	handing := functions["kv"]
+	handing.methods = maps.Clone(functions["moving kv"].methods)
+	handing.methods[function.MigrateMethod] = method{true, func(c *invocation) object {
+		for key, n := range collect(c, "", function.Counter) {
+			if strings.HasSuffix(key, ":c/n") && c.Group.Name == "late" {
+				c.emit(function.Effect{Op: function.Send, To: named("kv", "bank"), Method: "add", Value: encode(argument{Key: "n", N: n})})
+			}
+		}
+		c.Seed = 1 // so that counters are moved by puts
+		return moveKeys(c)
+	}}
+	functions["handing kv"] = handing
+}
+
+func TestTheSecondReleasesLateWritesRepeatNoMessageOfAMigration(t *testing.T) {
+	shows(t, "stored-late-writes-merge-wrongly", func(outer *stage) (broken error) {
+		leftLate(func(s *stage, back func()) {
+			s.deployExport("handing kv")
+			back()
+			s.pass(10 * time.Second)
+			s.expectLateWrites()
+			reply := s.callAt(s.owner, invoking(named("kv", "bank"), "count", `{"key":"n"}`, ""))
+			s.mustWork(reply.Err)
+			if paid := noise.ReplaceAllString(string(reply.Result), ""); paid != `{"count":13}` {
+				broken = fmt.Errorf("a pot of 13 is paid as %s", paid)
+			}
+		})(outer)
+		return broken
+	})
+}
