@@ -26,6 +26,12 @@ No fix exists within a memory budget: a node can be called for more groups than 
 
 Test: `TestANodeFullOfCopiesServesAGroupThatItHasAnsweredWhenCutOff`.
 
+## A site that is out keeps its groups from forgetting requests
+
+No fix exists. The site may hold an acknowledged run of any request that it hadn't seen. Without that request's record, the owner could only apply it, perhaps twice, or drop it, perhaps unapplied. So records pile up until the site is back or removed, and at 8 million the group refuses writes.
+
+Test: `TestAGroupForgetsRequestsWhileASiteIsOut`.
+
 ## A site that restarts while cut off takes no writes
 
 Open. It [reads again](restarted-cut-off-site-refuses-reads.md). Two ways to let it write were thought through, and neither is safe as it stands:

@@ -8,6 +8,16 @@
 
 **Open.** To run the removed method would keep open what a deploy may have been made to close. Undoing the fix would bring back lost writes. A deploy that keeps the old method beside the new avoids it.
 
-Postponing could be made rarer. Without local writes, an absent site can save nothing once all its buddies have promised, on their disks, to hold no more for it. Its stream could then be sealed. That isn't built.
+**With local writes, the new name has no fix.** The absent site may go on acknowledging writes of the old code, and those must outlast its cut. If the group migrated first, they would have to be [merged afterwards](stored-late-writes-merge-wrongly.md), which can't be made right. Both causal samples declare local writes.
+
+**Without them, we tried a design and didn't build it.** An absent site can save nothing once all its buddies have promised, on their disks, to hold no more for it. Its stream could then be sealed. But the site may still be serving, beside a buddy:
+
+| if | then |
+| --- | --- |
+| that buddy starts from an old copy of its disk | It has forgotten its promise, and the site says `Saved: yes` of a write to a sealed stream. One old disk would lose a saved write |
+| the site hears of a later deploy that declares local writes | It answers `local` on a sealed stream |
+| the promise is replaced by a lease that the site keeps to | A stopped clock loses a saved write |
+
+The first could be closed if a site counted a buddy's word only from the [lineage](crashed-site-waits-for-absent-buddy.md) that it had before the stream opened. Then each boot of a node would have to end all the streams that it is a buddy of, and it would keep each promise for good.
 
 **Test.** `TestARenamedMethodCanBeCalledWhileASiteIsOut` in the simulator is expected to fail.

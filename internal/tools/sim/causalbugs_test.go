@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"strconv"
 	"testing"
@@ -104,5 +105,44 @@ func TestAWriteThatIsSentAgainAfterALossComesWithItsCauses(t *testing.T) {
 		}
 		g.callWith(lost.Session, s.owner, "put", putEffect, "kept") // as the clients do
 		return g.lacksCause(s.owner)
+	})
+}
+
+func TestAnotherCallUnderAUsedIDIsRefusedAtACutOffSite(t *testing.T) {
+	shows(t, "other-call-under-used-id-gets-no-409", func(s *stage) error {
+		g := s.asideAt(s.c)
+		s.isolate(s.c)
+		s.mustWork(g.callWith("", s.owner, "put", putCause, "used").Err)
+		if reply := g.callWith("", s.c, "put", putEffect, "used"); reply.Err == nil {
+			return fmt.Errorf("the second call gives %s", reply.Result)
+		}
+		return nil
+	})
+}
+
+// repeatMuchLater gives the answer to a write's repeat, once its group has had time and cause to forget it.
+func (g aside) repeatMuchLater() call.Reply {
+	id := g.timedID(0)
+	g.mustWork(g.callWith("", g.owner, "put", putCause, id).Err)
+	for range 3 {
+		g.sleep(11 * time.Minute)
+		g.pass(10 * time.Second)
+		g.add(g.owner)
+		g.pass(time.Second)
+	}
+	return g.callWith("", g.owner, "put", putCause, id)
+}
+
+func TestAGroupForgetsRequestsWhileASiteIsOut(t *testing.T) {
+	story{kind: causal, play: func(s *stage) { s.mustGet(call.RequestExpired, s.asideAt(s.c).repeatMuchLater()) }}.takeAll(t)
+	shows(t, "absent-site-pins-request-records", func(s *stage) error {
+		g := s.asideAt(s.c)
+		s.isolate(s.c)
+		reply := g.repeatMuchLater()
+		if reply.Err == nil {
+			return errors.New("the record is still kept after half an hour")
+		}
+		s.mustGet(call.RequestExpired, reply)
+		return nil
 	})
 }
