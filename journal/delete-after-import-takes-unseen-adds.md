@@ -8,6 +8,6 @@
 
 **Fix.** [None can any more](cut-off-site-writes-over-restore.md): the import is refused while the site is out. The case that first showed this now ends at that refusal.
 
-**Test.** The simulator's stories "a causal group is imported while a cut-off site holds a saved write" and "…holds a delete that missed an add".
+**Test.** The simulator's stories "a causal group is imported while a cut-off site holds a saved write" and "…holds a delete that missed an add". Without the refusal the second ends at 0, not 2, and a mutant holds it to that.
 
 **Cost.** See that entry.

@@ -13,8 +13,9 @@ func (k *Keeper) onFlush(from frames.Sender, f *Flush) {
 		ended = r == nil || r.site == nil || r.site.nonce != f.Nonce
 	}
 	writing := f.ToSite && !ended
-	if ended || k.spools[f.streamID] != nil {
+	if known := k.spools[f.streamID] != nil; ended || known {
 		sp := k.spool(f.streamID)
+		sp.inherited = sp.inherited || f.ToSite && !known
 		if sp.final = sp.final || ended; f.Urgent {
 			sp.awaited = sp.last
 		}

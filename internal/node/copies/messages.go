@@ -30,9 +30,10 @@ const Closed = "closed"
 type Push struct {
 	Stream, Nonce uint64
 	Writes        []state.Write
-	// With Final, the sender holds nothing past Through and never will. With Clean, nor does anyone else.
-	Through      uint64
-	Final, Clean bool
+	// With Final, the sender holds nothing past Through and never will.
+	Through uint64
+	Final   bool
+	Lineage uint64 // of the sender's disk, with Final
 }
 
 // Code implements wire.Value.
@@ -41,7 +42,9 @@ func (p *Push) Code(c *wire.Coder) {
 	wire.Fixed64(c, &p.Nonce)
 	wire.Slice(c, &p.Writes)
 	wire.Uint(c, &p.Through)
-	wire.Flags(c, &p.Final, &p.Clean)
+	if wire.Flags(c, &p.Final); p.Final {
+		wire.Fixed64(c, &p.Lineage)
+	}
 }
 
 // Pushed says how far a stream has committed.

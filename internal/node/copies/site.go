@@ -56,7 +56,7 @@ func (r *replica) stream() *state.Stream {
 	}
 	s := r.site
 	if s.spool == nil {
-		return &state.Stream{Nonce: s.nonce, Holders: s.holders}
+		return &state.Stream{Nonce: s.nonce, Holders: s.holders, Lineage: k.Guard.Lineage()}
 	}
 	stream := &state.Stream{ID: s.spool.Stream, Nonce: s.spool.Nonce, Seen: r.Header.Requests.Age}
 	if len(s.spool.writes) > 0 {
@@ -118,7 +118,7 @@ func (s *site) askToEnd() {
 	}
 }
 
-// CloseIdleSites comes before a clean stop. Only this run can end their streams by its word alone: the next would need all their buddies.
+// CloseIdleSites comes before a clean stop. If the machine is booted, the next run would need all their buddies to end their streams.
 func (k *Keeper) CloseIdleSites() {
 	const most = 4096 // whose last words fit the moment that is left
 	k.stopping = true
@@ -148,7 +148,7 @@ func (r *replica) closeSite() {
 	s := r.site
 	r.site = nil
 	if sp := s.spool; sp != nil {
-		sp.site, sp.final, sp.clean = nil, true, len(s.holders) > 0
+		sp.site, sp.final = nil, true
 		sp.hurry()
 	}
 	for _, u := range s.unsaved {

@@ -47,12 +47,13 @@ type spool struct {
 	awaited, hurried uint64
 	exposed          uint64 // the writes up to this may have lost their other disk
 
-	pushes       int
-	pushAt       time.Duration
-	movedAt      time.Duration // at a buddy, when the site last told of a commit
-	placed       bool          // the owner has answered the last push, so it is known what it lacks
-	final, clean bool          // to be said to the owner
-	listed       bool
+	pushes    int
+	pushAt    time.Duration
+	movedAt   time.Duration // at a buddy, when the site last told of a commit
+	placed    bool          // the owner has answered the last push, so it is known what it lacks
+	final     bool          // to be said to the owner
+	inherited bool          // an earlier run of this node may have been its site
+	listed    bool
 }
 
 type spooled struct {
@@ -92,7 +93,7 @@ func (k *Keeper) openSpools() {
 			return true
 		}
 		sp.keep(w.Write)
-		sp.synced = sp.last
+		sp.synced, sp.inherited = sp.last, w.own
 		if sp.site != nil {
 			sp.site.site.told = sp.last
 		}
@@ -233,18 +234,18 @@ func (sp *spool) push() {
 	if sp.hurried < sp.awaited && flying <= smallBytes {
 		from = max(min(sp.hurried, sp.pushed), sp.committed)
 	}
-	p := Push{Stream: sp.Stream, Nonce: sp.Nonce, Through: sp.last}
+	p := Push{Stream: sp.Stream, Nonce: sp.Nonce, Through: sp.last, Lineage: k.Guard.Lineage()}
+	p.Final = sp.final && (!sp.inherited || !k.Guard.LineageInDoubt())
 	if asks {
 		sp.pushed = sp.committed
 	} else if p.Writes = sp.batch(from); len(p.Writes) > 0 {
 		sp.pushed = p.Writes[len(p.Writes)-1].Position
-	} else if !sp.final || sp.pushes > 0 {
+	} else if !p.Final || sp.pushes > 0 {
 		return
 	}
 	if urgent {
 		sp.hurried = sp.pushed
 	}
-	p.Final, p.Clean = sp.final, sp.clean
 	sent, final, through := sp.pushed, p.Final, p.Through
 	sp.pushes++
 	c := &route.Call{Group: sp.Group, Op: route.Push, Argument: k.encode(&p), Lazy: !urgent}

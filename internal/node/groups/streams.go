@@ -59,7 +59,7 @@ func (s *Server) noteStream(g *group, theirs *state.Stream) {
 	d := g.Draft()
 	if theirs.ID == 0 {
 		if len(theirs.Holders) > 0 && !slices.ContainsFunc(state.Streams(d), func(open state.Stream) bool { return open.Nonce == theirs.Nonce }) {
-			d.Open(&state.Stream{ID: g.Header.Stamp.Seq + 1, Nonce: theirs.Nonce, Holders: theirs.Holders}, s.versionOf(g.Group))
+			d.Open(&state.Stream{ID: g.Header.Stamp.Seq + 1, Nonce: theirs.Nonce, Holders: theirs.Holders, Lineage: theirs.Lineage}, s.versionOf(g.Group))
 		}
 	} else if stream, open := state.StreamByID(d, theirs.ID); open && (theirs.Seen > stream.Seen+seenStep || stream.Seen < g.mustBeSeen && theirs.Seen >= g.mustBeSeen) {
 		stream.Seen = theirs.Seen
@@ -122,8 +122,8 @@ func (s *Server) push(g *group, c *route.Call) {
 			stream.Drained |= 1 << i
 		}
 	}
-	// Only the run that made the writes knows the last of them: a later one may have started from an old copy of its disk.
-	sealed := drained && (p.Clean || mutant.On("a restarted site knows its last write") && stream.Holders[0].Node == c.Entry)
+	// A site syncs each write before it answers. So it knows the last that counts, unless it may have started since from an old copy of its disk.
+	sealed := drained && (stream.Lineage != 0 && p.Lineage == stream.Lineage || mutant.On("a restarted site knows its last write") && stream.Holders[0].Node == c.Entry)
 	if sealed {
 		d.Seal(stream.ID)
 	} else {

@@ -15,6 +15,7 @@ type breaks struct {
 	count    uint32
 	since    uint64 // the version of the catalog that first told of a run after the last
 	surveyed bool
+	lineage  uint64 // see Lineage
 }
 
 const unpublished = math.MaxUint64
@@ -22,7 +23,9 @@ const unpublished = math.MaxUint64
 func (b *breaks) Code(c *wire.Coder) {
 	wire.Uint(c, &b.count)
 	wire.Uint(c, &b.since)
-	wire.Flags(c, &b.surveyed)
+	if wire.Flags(c, &b.surveyed); wire.More(c, true) {
+		wire.Fixed64(c, &b.lineage)
+	}
 }
 
 func (g *Guard) openBreaks(whole bool) {
@@ -33,7 +36,14 @@ func (g *Guard) openBreaks(whole bool) {
 		g.breaksBefore = g.breaks
 		g.setBreaks(breaks{count: g.breaks.count + 1, since: unpublished})
 	}
+	if g.breaks.lineage == 0 {
+		g.breaks.lineage = g.turns.Run
+		g.setBreaks(g.breaks)
+	}
 }
+
+// Lineage names the runs since the last break, and is never zero. The disk holds all that any of them has synced.
+func (g *Guard) Lineage() uint64 { return g.breaks.lineage }
 
 func (g *Guard) setBreaks(b breaks) {
 	g.breaks = b
@@ -61,4 +71,7 @@ func (g *Guard) WholeAtStop(confirmed uint32) bool {
 func (g *Guard) SurveyDue() bool { return g.breaks.count > 0 && !g.breaks.surveyed }
 
 // EndSurvey says that none has.
-func (g *Guard) EndSurvey() { g.setBreaks(breaks{g.breaks.count, g.breaks.since, true}) }
+func (g *Guard) EndSurvey() {
+	g.breaks.surveyed = true
+	g.setBreaks(g.breaks)
+}

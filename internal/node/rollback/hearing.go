@@ -20,6 +20,7 @@ const (
 type hearing struct {
 	begun, canvassed bool // all who were asked have answered, or are down
 	published        bool
+	held             bool // some peer's time has run
 	publishedAt      time.Duration
 	unheard          []*peer // asked, and yet to vouch
 	answered         []*peer // whose time is running
@@ -28,10 +29,16 @@ type hearing struct {
 // Canvassed reports whether all who were asked have answered or are down, so that it is time to summon the rest.
 func (g *Guard) Canvassed() bool { return g.hearing.canvassed }
 
+// LineageInDoubt is true until the hearing of a run that follows others in its Lineage: the machine may have gone back with its memory.
+func (g *Guard) LineageInDoubt() bool {
+	return g.Lineage() != g.turns.Run && !g.hearing.held && !mutant.On("lineage needs no hearing")
+}
+
 // Published says that a version of the catalog records this restart, so that the summons is on its way.
 func (g *Guard) Published(version uint64) {
 	if b := g.breaks; b.since == unpublished {
-		g.setBreaks(breaks{b.count, version, b.surveyed})
+		b.since = version
+		g.setBreaks(b)
 	}
 	if h := &g.hearing; !h.published {
 		h.published, h.publishedAt = true, g.turns.Now()
@@ -73,6 +80,7 @@ func (g *Guard) tickHearing() {
 	}
 	turn.Visit(&g.hearing.answered, func(p *peer) bool {
 		p.cleared = now-p.vouchedAt >= lasts
+		h.held = h.held || p.cleared
 		return !p.cleared
 	})
 }

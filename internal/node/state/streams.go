@@ -16,7 +16,8 @@ type Stream struct {
 	Holders  []SeatID // the site, then its buddies
 	Drained  uint64   // bit i: holder i will bring nothing more
 	Position uint64
-	Seen     int64 // every write still to come was run on a state of at least this Age
+	Seen     int64  // every write still to come was run on a state of at least this Age
+	Lineage  uint64 // of the site's disk, or zero if an earlier release opened it
 }
 
 // Code implements wire.Value.
@@ -26,7 +27,9 @@ func (s *Stream) Code(c *wire.Coder) {
 	codeSeats(c, &s.Holders)
 	wire.Uint(c, &s.Drained)
 	wire.Uint(c, &s.Position)
-	wire.Int(c, &s.Seen)
+	if wire.Int(c, &s.Seen); wire.More(c, s.Lineage != 0) {
+		wire.Fixed64(c, &s.Lineage)
+	}
 }
 
 // StreamByID finds an open stream.

@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"tagalong/internal/call"
+)
+
+// crashBesideAbsentBuddy has a site take a saved write, and restart some times while its buddy is out.
+func (s *stage) crashBesideAbsentBuddy(keepsMemory bool, times int) aside {
+	s.keepsMemory = keepsMemory
+	g := s.asideAt(s.c)
+	back := s.isolate(s.c, s.d)
+	g.add(s.c)
+	s.isolate(s.d)
+	for range times {
+		s.restart(s.c)
+		s.pass(time.Second)
+	}
+	back()
+	s.pass(6 * time.Second)
+	return g
+}
+
+// goBackBesideAbsentBuddy puts a site's disk back to before a write that only its buddy shares. Nothing may end the stream until that is back.
+func (s *stage) goBackBesideAbsentBuddy(withMemory bool) {
+	s.keepsMemory = true
+	g := s.asideAt(s.c)
+	s.pass(2 * time.Second)
+	back := s.isolate(s.c, s.d, s.a)
+	copied, memory := s.c.disk.afterCrash(0), s.c.watermark
+	g.add(s.c)
+	buddyBack := s.isolate(s.d)
+	if withMemory {
+		s.pass(2 * time.Second) // for a, alone of those in reach, to hear from the later disk
+		s.after(1700*ms, s.drop(s.a, s.c))
+	}
+	if s.c.replaceDisk(copied); withMemory {
+		s.c.watermark, s.blind = memory, false
+	}
+	s.pass(time.Second) // for its last frames to vanish
+	back()
+	s.c.start()
+	s.deployExport("mended kv")
+	for range 20 {
+		g.callWith("", s.owner, "count", `{"key":"n"}`, "")
+		s.pass(500 * ms)
+	}
+	buddyBack()
+	s.c.start()
+	s.await(repairWithin, s.weakness)
+	g.mustCount(2)
+}
+
+var _ = tell(
+	story{"a site is killed twice while its buddy is out", causal, func(s *stage) {
+		g := s.crashBesideAbsentBuddy(true, 2)
+		archive := g.export()
+		if archive.Lack() != nil {
+			s.failf("%v", archive.Lack())
+		}
+		s.mustWork(g.restore(archive))
+		g.mustCount(2)
+		s.deployExport("mended kv")
+		g.mustRun(s.owner, "plus", `{"key":"n","n":1}`, 2, nil)
+		s.mustWork(g.delete())
+	}, nil},
+
+	story{"a site goes back to before a write that only its absent buddy holds", causal, func(s *stage) {
+		s.goBackBesideAbsentBuddy(false)
+	}, nil},
+
+	story{"a site's machine goes back with its memory, to before such a write", causal, func(s *stage) {
+		s.goBackBesideAbsentBuddy(true)
+	}, []string{"lineage needs no hearing"}},
+)
+
+func TestASitesPowerCutBesideAnAbsentBuddyHoldsNothingUp(t *testing.T) {
+	shows(t, "crashed-site-waits-for-absent-buddy", func(s *stage) error {
+		return refused("a delete", call.Reply{Err: s.crashBesideAbsentBuddy(false, 1).delete()})
+	})
+}
