@@ -9,15 +9,13 @@ import (
 var (
 	platform abi.Platform
 	theCall  = Call{&platform}
-	// runtimeRandomness is filled afresh for each call, if the build can find it.
-	runtimeRandomness []byte
+	// reseed gives the runtime fresh randomness for each call, if the build can.
+	reseed = func() {}
 )
 
 //go:wasmexport tagalong_call
 func exportCall() {
-	if runtimeRandomness != nil {
-		abi.Randomize(runtimeRandomness)
-	}
+	reseed()
 	export, method := platform.Open()
 	abi.Finish(find(export).serve(&theCall, method))
 }

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"unsafe"
+
+	"tagalong/guest/internal/abi"
 )
 
 // The Go runtime seeds math/rand once, before the snapshot, so rand.IntN would give the same numbers in every call.
@@ -29,7 +31,12 @@ func (source) Seed(int64)     {}
 func init() {
 	globalRand = rand.New(source{})
 	oldGlobalRand.Store(old.New(source{}))
-	runtimeRandomness = findRuntimeRandomness()
+	if general, cheap := findRuntimeRandomness(), findCheapRandomness(); general != nil {
+		reseed = func() {
+			abi.Randomize(general)
+			*cheap = runtimeRand()
+		}
+	}
 }
 
 //go:linkname runtimeRand runtime.rand
@@ -52,4 +59,20 @@ func findRuntimeRandomness() []byte {
 		}
 	}
 	return nil
+}
+
+//go:linkname cheapRand runtime.cheaprand
+func cheapRand() uint32
+
+// findCheapRandomness finds the generator behind select, as the word of the runtime's thread that a draw changes. Failing that it gives a spare word.
+func findCheapRandomness() *uint64 {
+	words := thread()
+	before := *words
+	cheapRand()
+	for i := range words {
+		if words[i] != before[i] {
+			return &words[i]
+		}
+	}
+	return new(uint64)
 }

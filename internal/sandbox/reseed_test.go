@@ -5,11 +5,11 @@ import (
 	"testing"
 )
 
-func TestMapOrderAndHashSeedsDifferFromCallToCall(t *testing.T) {
+func TestMapOrderSelectAndHashSeedsDifferFromCallToCall(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, Config{})
 	hash := r.load(build(t, "testdata/shuffle"))
-	for _, c := range [][2]string{{"first", ""}, {"hash", ""}, {"hash", strings.Repeat("x", 500)}} {
+	for _, c := range [][2]string{{"first", ""}, {"select", ""}, {"hash", ""}, {"hash", strings.Repeat("x", 500)}} {
 		results := map[string]bool{}
 		for seed := range uint64(40) {
 			inv := r.invocation(hash, "shuffle."+c[0], c[1])

@@ -17,6 +17,20 @@ var _ = guest.Define("shuffle", guest.Strict).
 		}
 		return nil, nil
 	}).
+	Read("select", guest.NoPlayers, func(*guest.Call) (chosen []byte, _ error) {
+		left, right := make(chan bool), make(chan bool)
+		close(left)
+		close(right)
+		for range 8 {
+			select {
+			case <-left:
+				chosen = append(chosen, 'l')
+			case <-right:
+				chosen = append(chosen, 'r')
+			}
+		}
+		return chosen, nil
+	}).
 	Read("hash", guest.NoPlayers, func(c *guest.Call) ([]byte, error) {
 		for range len(c.Argument()) {
 			maphash.MakeSeed()
