@@ -1,7 +1,9 @@
 package state
 
 import (
+	"cmp"
 	"encoding/binary"
+	"slices"
 	"strings"
 
 	"tagalong/internal/wire"
@@ -119,13 +121,14 @@ func (d *Draft) ExpireAfter(leap Leap, now int64) (timers []string) {
 	const batch = 256
 	var entries []string
 	var room partRoom
-	spared := false
+	spared, behind := false, false
 	d.Reach(now, now)
 	d.Header.Wake, d.Header.Busy = 0, false
 	d.Scan(dueKeys, after(dueKeys), func(entry, _ []byte) bool {
 		at := int64(binary.BigEndian.Uint64(entry[len(dueKeys):]))
 		if at > now || len(entries) == batch || !room.take(len(entry)) {
 			d.Header.WakeBy(at)
+			behind = at <= now
 			return false
 		}
 		entries = append(entries, string(entry))
@@ -159,6 +162,9 @@ func (d *Draft) ExpireAfter(leap Leap, now int64) (timers []string) {
 			d.remove(key)
 		}
 	}
+	if behind && len(timers) == 0 {
+		timers = d.dueTimers(now, batch)
+	}
 	if spared { // calls see no more of those keys, and watchers must hear of that
 		d.Header.Version++
 	}
@@ -166,6 +172,29 @@ func (d *Draft) ExpireAfter(leap Leap, now int64) (timers []string) {
 		d.Header.recheck(now)
 	}
 	return timers
+}
+
+// dueTimers finds the timers that are due without the index, where they may be seconds behind keys that no call sees any more.
+// It gives them in their order, and so none if the group has too many to look at.
+func (d *Draft) dueTimers(now int64, most int) (names []string) {
+	var due []Timer
+	var room partRoom
+	d.Scan(timerKeys, after(timerKeys), func(_, value []byte) bool {
+		if most--; most < 0 || !room.take(len(value)) {
+			due = nil
+			return false
+		}
+		var t Timer
+		if wire.MustDecode(slices.Clone(value), &t); t.Due() <= now {
+			due = append(due, t)
+		}
+		return true
+	})
+	slices.SortStableFunc(due, func(a, b Timer) int { return cmp.Compare(a.Due(), b.Due()) })
+	for _, t := range due {
+		names = append(names, t.Name)
+	}
+	return names
 }
 
 func (d *Draft) dueAt(key, name string, isTimer bool) (at int64, ok bool) {

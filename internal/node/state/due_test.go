@@ -113,3 +113,16 @@ func TestTimesAtTheEndsOfTheRangeDoNotWrap(t *testing.T) {
 		}
 	}
 }
+
+func TestATimerDoesNotWaitForTheKeysThatEndedBeforeIt(t *testing.T) {
+	group := newReplica()
+	for i := range 1000 {
+		group.apply(1000, function.Effect{Op: function.Put, Key: strconv.Itoa(i), At: 2000})
+	}
+	for name, at := range map[string]int64{"second": 2002, "the first": 2001, "not yet": 4000} {
+		group.apply(1000, function.Effect{Op: function.SetTimer, Key: name, At: at})
+	}
+	if due := group.draft().Expire(3000); !slices.Equal(due, []string{"the first", "second"}) {
+		t.Fatalf("the timers that are due are %q", due)
+	}
+}
