@@ -95,9 +95,10 @@ func (p *program) meter(index, depth int) {
 	}
 	s.begun = true
 	locals := int64(p.module.LocalCount(*f))
-	size, below, mayRecur := locals, int64(0), false
+	size, below, values, mayRecur := locals, int64(0), locals, false
 	for in := range f.Body.Instructions() {
-		size++
+		many := p.manyValues(in)
+		size, values = size+1+many, values+many
 		if callee := int(in.Index) - len(p.module.Imports); in.Op == wasm.Call && callee >= 0 {
 			p.meter(callee, depth+1)
 			below, mayRecur = max(below, p.summaries[callee].size), mayRecur || !p.summaries[callee].done
@@ -106,7 +107,7 @@ func (p *program) meter(index, depth int) {
 	}
 	r := rewriter{program: p, in: f.Body, out: make(wasm.Code, 0, len(f.Body)*11/8+64), blocks: []block{{}}}
 	checks := mayRecur || size+below > maxSmallSize
-	if frame := 64 + 8*locals + size/4; size > maxSmallSize {
+	if frame := 64 + 8*values + size/4; size > maxSmallSize {
 		r.enterLarge(f, frame)
 	} else if checks {
 		r.check(checkCost)
@@ -116,6 +117,30 @@ func (p *program) meter(index, depth int) {
 	if f.Body, s.done = r.out, true; !checks {
 		s.arrears, s.size = r.arrears, size+below
 	}
+}
+
+// manyValues is how many values an instruction may put in its frame, if that is more than one.
+func (p *program) manyValues(in *wasm.Instruction) int64 {
+	m, index := p.module, int64(-1)
+	switch callee := int(in.Index) - len(m.Imports); {
+	case in.Op == wasm.Call && callee >= 0:
+		index = int64(m.Functions[callee].Type)
+	case in.Op == wasm.CallIndirect:
+		index = int64(in.Index)
+	case in.Op == wasm.Block, in.Op == wasm.If, in.Op == wasm.Loop:
+		index = in.Value
+	}
+	if index < 0 || index >= int64(len(m.Types)) {
+		return 0
+	}
+	values := m.Types[index].Results
+	if in.Op == wasm.Loop && len(m.Types[index].Params) > len(values) { // which each round may change
+		values = m.Types[index].Params
+	}
+	if len(values) <= 1 {
+		return 0
+	}
+	return int64(len(values))
 }
 
 // rewriter meters one function.
