@@ -112,7 +112,7 @@ func (im *image) tryAside(inv *function.Invocation) report {
 }
 
 func (r *Runner) cameBack(c *asideCall) {
-	if c.module.running--; c.module.retired {
+	if c.module.running--; c.module.retired || r.crowded {
 		r.trim()
 	}
 	m, now := r.method(c.inv), monotonic()

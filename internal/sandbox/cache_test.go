@@ -101,8 +101,6 @@ func TestChangingTheCacheDoesNotReachALoadedModule(t *testing.T) {
 			t.Fatal(err)
 		}
 		r.want(inv, "6")
-		r.cool(r.modules[inv.Code.Module])
-		r.want(inv, "6")
 		r.unload(r.modules[inv.Code.Module])
 		r.want(inv, "6")
 	}

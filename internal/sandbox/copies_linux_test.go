@@ -2,14 +2,15 @@ package sandbox
 
 import (
 	"bytes"
-	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
-	"tagalong/internal/knownbug"
+	"tagalong/internal/sandbox/wasm"
 )
 
 // To read a hole of a mapped file takes room on a tmpfs, and ends the process if there is none.
@@ -39,29 +40,53 @@ func TestAChangedBlockOfALoadedModuleChangesNoAnswer(t *testing.T) {
 	r := newRig(t, Config{CacheDir: t.TempDir()})
 	inv := r.deploy(numbered(7654321))[0]
 	r.want(inv, number)
-	// The copy has no name, so its descriptor stands in for a disk that changes a block.
+	// A copy has no name, so its descriptor stands in for a disk that changes a block.
 	descriptors, _ := filepath.Glob("/proc/self/fd/*")
-	changed := false
+	found := false
 	for _, path := range descriptors {
 		var stat unix.Stat_t
 		if unix.Stat(path, &stat) != nil || stat.Nlink > 0 || stat.Mode&unix.S_IFMT != unix.S_IFREG {
 			continue
 		}
 		contents, _ := os.ReadFile(path)
-		if at := bytes.Index(contents, []byte(number)); at >= 0 {
-			var fd int
-			_, _ = fmt.Sscan(filepath.Base(path), &fd)
-			_, err := unix.Pwrite(fd, []byte("1"), int64(at))
-			changed = err == nil
+		at := bytes.Index(contents, []byte(number))
+		if found = found || at >= 0; at < 0 {
+			continue
+		}
+		if target, _ := os.Readlink(path); !strings.HasPrefix(target, "/memfd:") {
+			fd, _ := strconv.Atoi(filepath.Base(path))
+			if _, err := unix.Pwrite(fd, []byte("1"), int64(at)); err != nil {
+				t.Fatal(err)
+			}
 		}
 	}
-	if !changed {
+	if !found {
 		t.Fatal("the module's copy can't be found")
 	}
-	knownbug.Shows(t, "changed-block-of-loaded-module", func() error {
-		if outcome := r.call(inv); outcome.Err == nil && string(outcome.Result) != number {
-			return fmt.Errorf("the call gives %s", outcome.Result)
+	r.want(inv, number)
+	if mapped, _ := os.ReadFile("/proc/self/maps"); bytes.Contains(mapped, []byte(r.cfg.CacheDir)) {
+		t.Error("some of the module is mapped from the cache's disk")
+	}
+}
+
+func TestModulesWithLargeMemoriesKeepToTheBudget(t *testing.T) {
+	t.Parallel()
+	const budget, pages = 64 << 20, 24 << 20 / wasm.PageBytes
+	r := newRig(t, Config{ModuleBytes: budget, CacheDir: t.TempDir()})
+	var modules [][]byte
+	for i := range uint32(6) {
+		modules = append(modules, handmade(nil, nil, func(m *wasm.Module) { m.Pages = pages + i }))
+	}
+	for _, inv := range r.deploy(modules...) {
+		r.want(inv, "")
+		held := 0
+		for _, m := range r.modules {
+			if m.image != nil {
+				held += m.image.snapshot.Size()
+			}
 		}
-		return nil
-	})
+		if held > budget {
+			t.Fatalf("the open modules' memories have %d MiB", held>>20)
+		}
+	}
 }

@@ -48,7 +48,7 @@ func TestModulesWithLargeTablesArePutOut(t *testing.T) {
 	for _, inv := range r.deploy(modules...) {
 		r.want(inv, "")
 	}
-	if _, open, _ := r.census(func(*module) bool { return true }, openBytes); open > 8 {
+	if _, open, _ := r.census(); open > 8 {
 		t.Errorf("%d modules of 10 MiB are open", open)
 	}
 }

@@ -22,20 +22,11 @@ func runInBackground() {
 	}
 }
 
-// fileInMemory is for a node whose disk has no room for a copy.
-func fileInMemory() (*os.File, error) {
+// namelessFile makes a file in memory. The system would drop the pages of one on a disk, and read them again unchecked.
+func namelessFile() (*os.File, error) {
 	fd, err := unix.MemfdCreate("image", unix.MFD_CLOEXEC)
 	if err != nil {
 		return nil, err
 	}
 	return os.NewFile(uintptr(fd), "image"), nil
-}
-
-// namelessFile makes a file on a folder's disk that no path has ever led to.
-func namelessFile(dir string) (*os.File, error) {
-	// A tmpfs is memory too, but one that is full would end the process when a hole of the mapped file is read.
-	if fs := new(unix.Statfs_t); unix.Statfs(dir, fs) == nil && fs.Type == unix.TMPFS_MAGIC {
-		return fileInMemory()
-	}
-	return os.OpenFile(dir, os.O_RDWR|os.O_EXCL|unix.O_TMPFILE, 0o400)
 }

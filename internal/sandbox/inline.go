@@ -1,7 +1,6 @@
 package sandbox
 
 import (
-	"slices"
 	"strings"
 
 	"tagalong/internal/function"
@@ -44,20 +43,6 @@ func (im *image) try(inv *function.Invocation, fuel int64) (done report) {
 		all.own, all.common = append(all.own, ownInstance{strings.Clone(inv.Code.Export), strings.Clone(inv.Method), all.common}), nil
 	}
 	return done
-}
-
-// cool gives back all the pages that it can.
-func (all *inlineInstances) cool() {
-	for _, own := range all.own {
-		if all.common == nil {
-			all.common = own.instance
-		} else {
-			own.close()
-		}
-	}
-	if all.own = slices.Delete(all.own, 0, len(all.own)); all.common != nil && all.common.memory.Cool() != nil {
-		all.close()
-	}
 }
 
 func (all *inlineInstances) close() {

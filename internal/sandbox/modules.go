@@ -17,7 +17,6 @@ type module struct {
 	asked   atomic.Uint64 // how often, while it was loading
 	lastUse uint64
 	running int
-	warm    bool // calls have made pages of its files resident
 
 	current  bool // some function's present version is in it
 	retired  bool // it was, and is no more
@@ -135,7 +134,7 @@ func (r *Runner) unload(m *module) {
 	if m.image != nil {
 		r.background.Go(m.image.close)
 	}
-	m.image, m.opened, m.warm = nil, nil, false
+	m.image, m.opened = nil, nil
 }
 
 func (r *Runner) forget(hash string) {

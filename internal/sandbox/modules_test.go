@@ -67,8 +67,8 @@ func TestADeployedModuleThatWasPutOutStillTakesCalls(t *testing.T) {
 			r.want(inv, fmt.Sprint(100+i))
 		}
 	}
-	if _, warm, _ := r.census(func(m *module) bool { return m.warm }, residentBytes); warm != minWarm {
-		t.Errorf("%d modules are warm", warm)
+	if _, open, _ := r.census(); open != minOpen {
+		t.Errorf("%d modules are open", open)
 	}
 	for _, f := range r.Usage().Functions {
 		if f.Reloads == 0 || len(f.Methods) != 1 || f.Methods[0].Runs != 2 || f.Methods[0].Fuel == 0 || f.Methods[0].CPU == 0 {

@@ -29,7 +29,7 @@ type Config struct {
 	Fetch func(ctx context.Context, module string) ([]byte, error)
 	// CacheDir holds compiled modules. The nodes of one machine should share it.
 	CacheDir string
-	// MemoryBytes is for the calls on workers. ModuleBytes is for the pages of modules in use, and half as much again for their tables.
+	// MemoryBytes is for the calls on workers. ModuleBytes is for the open modules.
 	// Zero means 256 MiB.
 	MemoryBytes, ModuleBytes int64
 	// Workers is how many calls may compute beside the node at once. Zero means as many as it has cores for.
@@ -54,6 +54,7 @@ type Runner struct {
 	deployed map[string]function.Deployment
 	modules  map[string]*module
 	uses     uint64
+	crowded  bool // the open modules pass their budget, and all are running
 	methods  map[methodName]*method
 	forecast forecast
 	medium   ration
@@ -117,7 +118,6 @@ func (r *Runner) Try(inv *function.Invocation) (function.Outcome, bool) {
 	if module == nil {
 		return function.Outcome{}, false
 	}
-	r.warm(module)
 	m, start := r.method(inv), monotonic()
 	if r.setsAside(inv, m, start) {
 		return function.Outcome{}, false
@@ -214,14 +214,13 @@ func (r *Runner) start(j *job) {
 		return
 	}
 	module.running++
-	r.warm(module)
 	im := module.image
 	r.background.Go(func() {
 		s := r.queue.begin(r.ctx, j)
 		done := im.work(j.inv, s)
 		s.end()
 		r.post(func() {
-			if module.running--; module.retired {
+			if module.running--; module.retired || r.crowded {
 				r.trim()
 			}
 			r.worked(j, done, s.worked)

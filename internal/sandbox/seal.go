@@ -93,21 +93,16 @@ func (s sealed) decode(name string, into any) error {
 	return json.Unmarshal(text, into)
 }
 
-// copy gives a file's contents in one that has no name, so that nobody can change it. Unlike memory, the system can take its pages back.
+// copy gives a file's contents in one that has no name, so that nobody can change it.
 func (s sealed) copy(name string) (*os.File, error) {
-	onDisk := func() (*os.File, error) { return namelessFile(s.dir) }
-	var failures error
-	for _, create := range []func() (*os.File, error){onDisk, fileInMemory} {
-		file, err := create()
-		if err == nil {
-			if err = s.read(name, func(r io.Reader) error { return memory.Save(file, r) }); err == nil {
-				return file, nil
-			}
-			_ = file.Close()
-		}
-		failures = errors.Join(failures, err)
+	file, err := namelessFile()
+	if err != nil {
+		return nil, err
 	}
-	return nil, failures
+	if err := s.read(name, func(r io.Reader) error { return memory.Save(file, r) }); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }
 
 func checksum(path string, take func(io.Reader) error) (uint32, error) {

@@ -13,13 +13,10 @@ import (
 const runnable = unix.PROT_READ | unix.PROT_EXEC
 
 // Code is native code that may be run.
-type Code struct {
-	Bytes  []byte
-	mapped bool
-}
+type Code struct{ Bytes []byte }
 
-// MapCode maps a file of native code, which it closes, and which nothing may change. Only the pages in use take memory.
-// Where files may not be run, as on macOS or under the mount option noexec, it reads a private copy.
+// MapCode maps a file of native code, which it closes, and which nothing may change.
+// Where files may not be run, as on macOS, it reads a private copy.
 func MapCode(file *os.File) (Code, error) {
 	defer func() { _ = file.Close() }()
 	info, err := file.Stat()
@@ -28,8 +25,8 @@ func MapCode(file *os.File) (Code, error) {
 	}
 	if runtime.GOOS == "linux" {
 		if code, err := unix.Mmap(int(file.Fd()), 0, int(info.Size()), runnable, unix.MAP_PRIVATE); err == nil {
-			_ = unix.Madvise(code, unix.MADV_RANDOM)
-			return Code{code, true}, nil
+			countAsResident(code)
+			return Code{code}, nil
 		}
 	}
 	return readCode(file, int(info.Size()))
@@ -51,9 +48,8 @@ func readCode(from io.Reader, size int) (Code, error) {
 // Close must follow the code's last run.
 func (c Code) Close() { _ = unix.Munmap(c.Bytes) }
 
-// Cool gives back the pages that a file can supply again. The code may be running.
-func (c Code) Cool() {
-	if c.mapped {
-		_ = unix.Madvise(c.Bytes, unix.MADV_DONTNEED)
-	}
+// countAsResident maps every page now. The file holds them in memory anyway, and the node's budget goes by what is mapped.
+func countAsResident(code []byte) {
+	const populateRead = 22 // MADV_POPULATE_READ, which only Linux has
+	_ = unix.Madvise(code, populateRead)
 }

@@ -158,12 +158,6 @@ func (m *Memory) Reset(keep int) error {
 	return nil
 }
 
-// Cool gives back all the pages of a memory that has been reset, and those of its snapshot. They return when they are touched.
-func (m *Memory) Cool() error {
-	_ = unix.Madvise(m.snapshot.bytes, unix.MADV_DONTNEED)
-	return m.remap()
-}
-
 // remap gives back the private pages.
 func (m *Memory) remap() error {
 	m.private, m.held = m.private[:0], 0

@@ -69,8 +69,6 @@ func TestCodeIsTheSameMappedOrRead(t *testing.T) {
 	want := bytes.Repeat([]byte("code"), 3000)
 	mapped, errMapped := MapCode(saved(t, want))
 	read, errRead := readCode(bytes.NewReader(want), len(want))
-	mapped.Cool()
-	read.Cool()
 	if errMapped != nil || errRead != nil || !bytes.Equal(mapped.Bytes, want) || !bytes.Equal(read.Bytes, want) {
 		t.Fatalf("mapped %.8q, %v; read %.8q, %v", mapped.Bytes, errMapped, read.Bytes, errRead)
 	}
