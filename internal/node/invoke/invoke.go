@@ -90,6 +90,9 @@ func (iv *Invoker) Prepare(c *route.Call, header *state.Header) (*Job, *route.An
 	if header.Importing && !mutant.On("copy shows half an import") {
 		return nil, route.NotNow(call.Timeout, "%q is being imported", c.Group)
 	}
+	if iv.Catalog.Health.AwaitsTime(header.Wake) && !mutant.On("a call runs by an unchecked clock") {
+		return nil, route.NotNow(call.Timeout, "the group's node has just started, and has yet to check its clock")
+	}
 	d := iv.Catalog.Current(job.Group.Function)
 	if d == nil || d.Version < max(c.FunctionVersion, header.FunctionVersion) {
 		iv.Catalog.Refresh(nil)

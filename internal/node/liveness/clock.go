@@ -17,6 +17,9 @@ type clock struct {
 	readings []reading // the latest from each of a few regionals
 	// The median of those and this node's own is its own, if that lies between these, and otherwise the nearer of them.
 	earliest, latest int64
+	// agreed is the median of their corrected times, or zero.
+	agreed int64
+	warnAt time.Duration // of a holdout
 	// stored is the last correction, kept on disk for a restart to go by until the regionals have answered.
 	stored time.Duration
 	pauses pauses
@@ -25,6 +28,7 @@ type clock struct {
 
 type reading struct {
 	peer member.ID
+	at   time.Duration
 	zero int64 // the peer's Unix nanoseconds when this node's monotonic clock read zero
 	// agreed is the same by the peer's corrected time, or zero if it has heard too few clocks itself.
 	agreed int64
@@ -37,12 +41,20 @@ const (
 )
 
 func (d *Detector) compareClocks(id member.ID, theirs time.Time, reply *pong) {
-	latest := reading{peer: id, zero: theirs.UnixNano() - int64(d.turns.Now())}
+	latest := reading{peer: id, at: d.turns.Now(), zero: theirs.UnixNano() - int64(d.turns.Now())}
 	if reply.sure {
 		latest.agreed = latest.zero + int64(reply.correction)
 	}
 	d.readings = slices.DeleteFunc(d.readings, func(r reading) bool { return r.peer == id })
-	d.readings = append(d.readings[max(0, len(d.readings)+1-clockPeers):], latest)
+	if len(d.readings) == clockPeers {
+		oldest := 0
+		if d.lastHoldout() == 0 {
+			oldest = 1
+		}
+		d.readings = slices.Delete(d.readings, oldest, oldest+1)
+	}
+	d.readings = append(d.readings, latest)
+	d.findAgreed()
 	zeros := append(make([]int64, 0, clockPeers+2), math.MinInt64, math.MaxInt64)
 	for _, r := range d.readings {
 		zeros = append(zeros, r.zero)
@@ -66,6 +78,16 @@ func (d *Detector) TimeKnown() bool {
 	return !doubtful && d.ticks > uint64(clockTimeout/turn.Tick)
 }
 
+// AwaitsTime reports whether a node that has just started should run no call yet, in a group with work due at wake or none.
+// Any regional that shows the same time will do, unless that time would end something.
+func (d *Detector) AwaitsTime(wake int64) bool {
+	if d.ticks > uint64(clockTimeout/turn.Tick) || d.agreed != 0 || d.outvotes() || d.isolated || len(d.Geography.Neighbours()) == 0 {
+		return false
+	}
+	_, doubtful := d.guess(d.zeroOf(d.turns.Clock.Wall()))
+	return doubtful || len(d.readings) == 0 || wake != 0 && wake <= d.Time().UnixMilli()
+}
+
 func (d *Detector) openClock() {
 	if value, ok := d.turns.Disk.Get(keyspace.Clock.Start()); ok {
 		n, _ := binary.Varint(value)
@@ -76,6 +98,7 @@ func (d *Detector) openClock() {
 
 func (d *Detector) tickClock() {
 	d.Leap()
+	d.tickHoldout()
 	if offset := d.offset(d.turns.Clock.Wall()); (offset-d.stored).Abs() >= clockTolerance/2 && d.outvotes() {
 		d.stored = offset
 		d.turns.Disk.Set(keyspace.Clock.Start(), binary.AppendVarint(nil, int64(offset)))
@@ -93,8 +116,10 @@ func (d *Detector) zeroOf(wall time.Time) int64 { return wall.UnixNano() - int64
 
 func (d *Detector) offset(wall time.Time) time.Duration {
 	own := d.zeroOf(wall)
-	zero := min(max(own, d.earliest), d.latest)
-	if !d.outvotes() {
+	var zero int64
+	if d.outvotes() {
+		zero = d.holdBack(d.most(own), own)
+	} else {
 		zero, _ = d.guess(own)
 	}
 	if agree(zero, own) {
@@ -102,6 +127,9 @@ func (d *Detector) offset(wall time.Time) time.Duration {
 	}
 	return time.Duration(zero - own)
 }
+
+// most is the median of the clocks that have a vote.
+func (d *Detector) most(own int64) int64 { return min(max(own, d.earliest), d.latest) }
 
 func agree(a, b int64) bool { return time.Duration(a-b).Abs() < clockTolerance }
 

@@ -103,7 +103,7 @@ var faults = map[string]fault{
 		})
 	},
 	"step clock": func(n *nemesis, m *machine) func() {
-		m.skew = n.drawSkew()
+		n.setClock(m, n.drawSkew())
 		return nil
 	},
 	"move": (*nemesis).move,

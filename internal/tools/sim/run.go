@@ -98,7 +98,8 @@ func (w *world) try(story func()) (failed string) {
 func (w *world) found() {
 	for _, m := range w.machines {
 		if w.wrongClocks {
-			m.rate, m.skew = pick(w.rand, 0.99, 1.01, 0.99+0.02*w.rand.Float64()), pick(w.rand, 0, w.drawSkew())
+			m.rate = pick(w.rand, 0.99, 1.01, 0.99+0.02*w.rand.Float64())
+			w.setClock(m, pick(w.rand, 0, w.drawSkew()))
 		}
 		m.boot(m.Name == w.seeds[0].Name)
 	}
@@ -259,6 +260,7 @@ func (w *world) conclude() {
 		report := w.judge()
 		if report.Passed() {
 			w.tally(report)
+			w.outwaitSpared()
 			return
 		}
 		for _, op := range finals {

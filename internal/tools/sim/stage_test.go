@@ -153,14 +153,6 @@ func (s *stage) isolate(inside ...*machine) (lift func()) {
 	return s.once(s.sever(&cut{blocks: func(from, to *machine) bool { return slices.Contains(inside, from) != slices.Contains(inside, to) }}))
 }
 
-// sleep lets a long time pass at no cost.
-func (s *stage) sleep(d time.Duration) {
-	for _, m := range s.machines {
-		s.after(d, m.pause())
-	}
-	s.pass(d + 2*time.Second)
-}
-
 // put makes a write to a key of its own, so that no later one can hide its loss.
 func (s *stage) put() *request {
 	n := s.unique()
