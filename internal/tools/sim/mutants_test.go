@@ -53,6 +53,17 @@ func TestEveryMutantIsCaught(t *testing.T) {
 	}
 }
 
+// A story shows that a rule is needed. Only seeds would find another way to break it.
+func TestEveryMutantOfMigrationsAndExpiryIsCaughtBySeeds(t *testing.T) {
+	defer mutant.Set("")
+	for _, name := range []string{"a migration runs again", "a read's time passes that of a slow write", "a new owner goes by its own clock", "a read keeps its time to itself"} {
+		t.Run(name, func(t *testing.T) {
+			mutant.Set(name)
+			catchBySeed(t)
+		})
+	}
+}
+
 func catchByStory(t *testing.T, s story) {
 	for seed := uint64(1); seed <= 100; seed++ {
 		if failure := s.take(seed); failure != "" {

@@ -73,6 +73,9 @@ func Run(seed uint64, trace io.Writer) Result {
 			w.serveThrough(name, pick(rng, w.machines...))
 		}
 		w.conclude()
+		if seed%lotteryEvery == 0 {
+			w.playLottery(pick(rng, w.machines...), pick(rng, w.machines...))
+		}
 	})
 	return Result{Seed: seed, Failure: failure, Simulated: w.now - w.skipped, Stats: w.stats, Digest: w.digest}
 }
