@@ -1,17 +1,27 @@
 # Wrong clocks on most regionals removed keys for good
 
-**Found by** the project's own earlier work, which [stated it](wrong-clocks.md).
+**Fixed, unless every regional's clock jumps.** Found by the project's own earlier work, which [stated it](wrong-clocks.md).
 
-**How it showed.** Two of three regionals go three hours ahead. Every node follows their median, and removes the keys that would end in those hours.
+**How it showed.** Two of three regionals go three hours ahead. Every node follows their median. It removes the keys that would end in those hours, lets writes find them absent, and rings timers.
 
-**Cause.** Removal can't be undone, and went by the majority alone.
+**Cause.** None of that can be undone, and it went by the majority alone.
 
-**Fix.** In part. While some clock that a node hears is over 10 s behind its corrected time, the keys whose ends lie between the two are hidden but stay on the disk, for no longer than they still had to live, or a day. They are looked at again every 10 s at least, and are back once the time is put right.
+**Fix.** Three rules.
 
-The first try spared keys after any jump against the monotonic clock. Nine seeds of 1,000 then failed: a slow clock that is put right jumps in just the same way, and its keys lingered. So does a machine that has slept. Only another clock's dissent is evidence. The looks first came at doubling intervals with no end, and a later seed had a key linger for 48 s after a dispute.
+| when | rule |
+| --- | --- |
+| Most regionals' clocks are 10 s or more ahead of the time that the regionals have agreed on, and one still shows it | The time goes by that one, so nothing ends early. A node that restarts learns the agreed time from the others |
+| All have jumped | The time follows. The keys that it jumps over are hidden but stay on the disk, for no longer than they still had to live, or a day, and are back once the time is put right. The evidence is an edge's clock that is still behind, or the node's own monotonic clock |
+| A node has just started | It runs no call until a regional has confirmed its clock, for 2 s at most. An owner that booted with its clock ahead let a write find a live key absent: one wrong clock was enough |
 
-**Test.** The story "most regionals' clocks jump past a key's end, and are put right", with and without their restart, and its mutant.
+A jump back to the time that the regionals left earlier is followed at once. Otherwise one clock that is always slow, joined by a second for a moment, would keep the cluster in the past.
 
-**Still open.** If every clock jumps, a node sees what it would after a power cut of that length, when it must remove the keys; no rule can serve both. A key that is written during the fault is overwritten as if absent, and one whose end the wrong clock reaches later goes early. Timers ring early too. To refuse all that while one clock dissents would let a single slow clock stop the cluster. `TestAKeyOutlivesAJumpOfEveryClock` is expected to fail.
+**Wrong guesses.** The first fix only spared keys, and only on another clock's dissent. It argued that a jump of every clock looks like a power cut, which is true only of a node that has restarted. Its first try did use the monotonic clock, and was dropped because nine seeds of 1,000 then had a key linger. But those seeds put slow clocks right, which no node can tell from the fault, so their check demanded the loss. It now lets an ended key stay unseen only in a run where two regionals' clocks were slow, and demands its removal once that much time has passed.
 
-**Cost.** A key that calls have seen as ended is back after such a fault. Spared keys count in their group's size, and cost it a write every 10 s.
+**Tests.** The stories in `leaps_test.go`, and their four mutants.
+
+**What has no fix.** Take two runs in which every regional's clock jumps three hours ahead of its monotonic one. In the first they have gone wrong. In the second they were slow and are now right, or the machines have slept. Every node sees the same in both, and the second may go on for ever. There a call must find a ten-minute key absent and a timer must ring, so they do in the first too; and a write that has been answered on that footing stands. To refuse or hold those calls until the keys' ends by the monotonic clock would stop the second cluster for up to the length of the jump. `TestNothingEndsEarlyWhileEveryClockIsAhead` is expected to fail.
+
+Nothing is spared at a node that restarts into such a jump, which is then a power cut for all it knows; nor is a key whose end the wrong clock reaches later. To spare those would keep every ended key for hours after each true correction, in its group's 8 MiB.
+
+**Cost.** A cluster whose time was slow from its start stays so until every running regional's clock is right, or the last slow one has been silent for a minute; the log names it. After a jump that is followed, a pause of a machine included, spared keys count in their group's size and cost it a write every 10 s. A key that calls have seen as ended is back if the clocks go back. A restarted node's first calls wait a round trip.
