@@ -191,7 +191,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Sixty causal writes jammed an edge's link](causal-burst-jams-link.md)
 - [Presence traffic held strict calls in a domain that was cut off](causal-calls-hold-client-in-cut-off-domain.md)
 - [What a causal group still can't do](causal-limits.md)
-- [A disk may change a block of a loaded module unnoticed](changed-block-of-loaded-module.md)
+- [A disk could change a block of a loaded module unnoticed](changed-block-of-loaded-module.md)
 - [Two clean stops beside an outage stopped a group](clean-stops-together-stop-group.md)
 - [One strict call took a client from the only site that could serve its session](client-leaves-site-that-holds-its-session.md)
 - [A client stayed with a cut-off entry that said it was back](client-stays-with-cut-off-entry-that-said-back.md)
@@ -369,6 +369,8 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A second box took a name from one that answered](second-box-with-same-address-wins.md)
 - [TypeScript's watches froze on a second dead socket](second-dead-socket-is-excused.md)
 - [A second drain never ended](second-drain-never-ends.md)
+- [The simulator's seeds missed a migration that runs twice, and a key that comes back](seeds-miss-slow-runs.md)
+- [Go's `select` chose alike in every call](select-chooses-alike.md)
 - [A second call to an unborn shard deposed its first owner](shard-birth-deposes-its-owner.md)
 - [An edge that had missed two removals ended directory shards](shard-born-on-removed-regionals.md)
 - [One silent shard left a partial backup empty](silent-shard-empties-backup.md)
@@ -387,6 +389,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [One large write that timed out blocked all later writes to its group](timed-out-large-write-blocks-group.md)
 - [A timer or a retry slept after a clock that was ahead](timer-sleeps-after-wrong-clock.md)
 - [A timer starved behind a repeating one](timer-starves-behind-repeating-timer.md)
+- [A timer rang ten seconds late behind keys that had ended](timer-waits-behind-ended-keys.md)
 - [A token's check outlasted the call's timeout](token-check-outlasts-timeout.md)
 - [WebSockets with no token took a node past its memory](tokenless-sockets-fill-a-node.md)
 - [A first-release store with a torn manifest was set aside](torn-manifest-of-first-release.md)
@@ -416,6 +419,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A watch showed nothing for 9 s at a deposed owner](watch-lags-behind-deposed-owner.md)
 - [A watch showed the old code's result for 9 s after a deploy](watch-shows-old-code.md)
 - [One write to a much-watched group took a node past its memory](watchers-pass-memory-budget.md)
+- [Recursion with wide frames ran far past the stack's limit](wide-frames-pass-stack-limit.md)
 - [After an app woke, moves and minted names failed as unauthenticated](woken-app-fails-unauthenticated.md)
 - [A node never used a seed that it hadn't met](working-seed-is-never-used.md)
 - [A write in flight makes a takeover miss 50 ms](write-in-flight-slows-takeover.md)

@@ -55,6 +55,6 @@ and `status` is not healthy. Otherwise the disk goes, one round trip after it wo
 ## What is left
 
 - A replica stored in disk format 2 has no sum, and takes that of the keys that it holds at its first load. Damage from before the upgrade is not found.
-- A key that changes beneath a running node is served until the replica is next copied or the node restarts. The store's block checksums are the only guard there.
+- A key that changes in a running node's memory is served until the replica is next copied or the node restarts. One that changes on its disk [is found](changed-block-of-loaded-module.md) by the store's block checksums.
 - Testimony, claims, the wake index and a site's pending writes have only the store's checks.
 - A group with the same fault everywhere can't be mended or deleted in place.

@@ -1,5 +1,7 @@
 # A hundred modules on one edge
 
+Modules have since been [moved into memory](changed-block-of-loaded-module.md), and an edge keeps fewer than this says.
+
 ## The problem
 `tagalong init` leads to one module for each function. An edge of 2 GB kept eight in Go and ten in TypeScript, and a miss took 40 to 90 ms:
 with 20 called evenly, 2% of calls were in time. A start with 50 functions and an empty cache took 51 s.
