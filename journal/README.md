@@ -198,6 +198,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Commands hid an unknown outcome](commands-hide-unknown-outcome.md)
 - [The console showed old figures as live, and its reads moved groups](console-shows-old-figures.md)
 - [A folder that was moved by copying stopped its groups beside an outage](copied-folder-beside-outage-stops-group.md)
+- [A crashed site with an absent buddy held up backups, deletes and migrations](crashed-site-waits-for-absent-buddy.md)
 - [A cut-off node kept a longer bound after a deploy had lowered it](cut-off-copy-keeps-longer-bound.md)
 - [A cut-off entry ignored timeouts](cut-off-entry-ignores-timeouts.md)
 - [A cut-off node threw away its copy after two idle minutes](cut-off-node-drops-idle-causal-group.md)
@@ -381,6 +382,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [One function's stalled writes made a node refuse every causal write](stalled-writes-block-all-causal-writes.md)
 - [A stolen edge can read or change any group (open)](stolen-edge-reaches-any-group.md)
 - [A bounded read with no time from its caller could be too old](stopped-clock-serves-stale-read.md)
+- [Writes that the second release left late may be merged wrongly](stored-late-writes-merge-wrongly.md)
 - [A node whose loop hung with its disk kept its clients waiting](stuck-loop-answers-nothing.md)
 - [Messages to a group that was out starved a node's others](stuck-messages-starve-the-others.md)
 - [A successor sometimes passed a call on to the owner that was out](successor-ignores-verdict.md)
