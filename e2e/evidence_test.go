@@ -5,7 +5,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"tagalong/internal/archives"
 	"tagalong/internal/tools/localtest"
 )
 
@@ -73,4 +75,51 @@ func TestAnImportUnderAnotherNameLetsWaitingMessagesRun(t *testing.T) {
 	c.Must("import", "wallet/bob", file)
 	hold(`{"for_ms":0}`)
 	awaitWallet(t, c, "wallet/bob", "30")
+}
+
+func TestAnArchiveOfUnknownOriginStopsOnlyTheMessagesThatWereImportedToo(t *testing.T) {
+	c := up(t)
+	c.Must("deploy", walletSource(t), "--export", "first")
+	do := func(method, group, what, body string) string {
+		r := c.Do("r1", method, "/v1/groups/wallet/"+group+"/"+what, body)
+		if r.Failure() != nil {
+			t.Fatal(r)
+		}
+		return r.Body
+	}
+	// As an earlier release would have exported it.
+	nameless := func(group string) string {
+		archive, err := archives.Parse([]byte(do(http.MethodGet, group, "archive", "")))
+		if err != nil {
+			t.Fatal(err)
+		}
+		archive.Source, archive.Born = "", 0
+		return string(archive.Bytes())
+	}
+	for _, group := range []string{"bob", "cat"} {
+		c.Create("r1", "wallet/"+group, "strict")
+		do(http.MethodPut, group, "hold", `{"for_ms":600000}`)
+	}
+	c.MustCall("e1", "wallet/shop", "pay", "bob")
+	c.MustCall("e1", "wallet/stall", "pay", "cat")
+	stall := nameless("stall")
+	c.MustCall("e1", "wallet/shop", "pay", "ann") // a later letter has a higher number
+	awaitWallet(t, c, "wallet/ann", "10")
+	do(http.MethodPut, "bob", "archive", nameless("ann"))
+	do(http.MethodPut, "bob", "hold", `{"for_ms":0}`)
+	awaitWallet(t, c, "wallet/bob", "20")
+
+	// A pair that moves to another cluster, with a letter that ran between the two exports.
+	do(http.MethodPut, "cat", "hold", `{"for_ms":0}`)
+	awaitWallet(t, c, "wallet/cat", "10")
+	cat := nameless("cat")
+	c = localtest.Up(t, "", "--placement", "static")
+	c.Must("deploy", walletSource(t), "--export", "first")
+	do(http.MethodPut, "cat", "archive", cat)
+	do(http.MethodPut, "stall", "archive", stall)
+	c.MustCall("e1", "wallet/stall", "pay", "cat")
+	c.MustCall("e1", "wallet/stall", "pay", "cat")
+	awaitWallet(t, c, "wallet/cat", "30")
+	time.Sleep(time.Second) // a third letter would follow at once
+	wantWallet(t, c, "wallet/cat", "30")
 }

@@ -8,6 +8,9 @@
 
 **Fix.** Archives, now of format 3, name their group and its birth. An import that is no restore takes receipts only from the same group. From the same name in another cluster, or from an archive with no name, it takes them only into a group that has had no mail, since its senders may be imported with it.
 
-**Test.** `TestAnImportUnderAnotherNameLetsWaitingMessagesRun` in `e2e`.
+Those receipts at first still swallowed a message that was waiting for such a group. The receiver can't tell it from one that ran before the export, but its sender can: only a letter that came in an archive can have run elsewhere.
+So an import marks the letters and the receipts that it brings, and a marked receipt stops only a marked letter.
 
-**Cost.** Earlier releases can't read the new archives. Such an archive of unknown origin can still hide a message that waits for a group which has never been sent one: that can't be told from a message which ran before the export.
+**Test.** `TestAnImportUnderAnotherNameLetsWaitingMessagesRun` and `TestAnArchiveOfUnknownOriginStopsOnlyTheMessagesThatWereImportedToo` in `e2e`.
+
+**Cost.** Earlier releases can't read the new archives. An archive of an earlier release has no name, so if its sender's archive is imported too, it is taken for the receiver's own.

@@ -25,7 +25,7 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 		return
 	}
 	d := g.Draft()
-	part.DropForeignReceipts(g.Group, &g.Header, g.Keys())
+	part.SortOutMail(g.Group, &g.Header, g.Keys())
 	if err := d.Import(part, c.FunctionVersion, s.Health.Time().UnixMilli()); err != nil {
 		s.replyAfterRead(g, c, core.Linearizable, route.Refusal(call.Conflict, "%v", err))
 		return

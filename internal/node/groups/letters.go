@@ -89,7 +89,7 @@ func (s *Server) post(from state.Group, a *state.Attempt, began uint64, done fun
 	d := s.catalog.Current(a.Letter.To.Public().Function)
 	c := &route.Call{
 		Group: a.Letter.To, Op: route.Deliver, Method: a.Letter.Method, Argument: a.Letter.Argument,
-		Caller: call.Caller{Kind: call.FromGroup, ID: string(from)}, Count: a.Number, FunctionVersion: d.Version, Began: began,
+		Caller: call.Caller{Kind: call.FromGroup, ID: string(from)}, Count: a.Number, FunctionVersion: d.Version, Began: began, Imported: a.Letter.Imported,
 	}
 	if a.Passes && !mutant.On("letter passes those that a deploy has mended") {
 		c.FunctionVersion, c.OnlyThatVersion = min(a.Version, d.Version), true
@@ -122,7 +122,7 @@ func (s *Server) concludeAttempt(g *group, a *state.Attempt, bounce *state.Bounc
 
 // answerOldAttempt answers an attempt whose outcome is fixed, or that its sender has tied to another version, and reports whether it did.
 func (s *Server) answerOldAttempt(g *group, c *route.Call, version uint64) bool {
-	if bounce, fixed := state.Outcome(g.Keys(), state.Group(c.Caller.ID), c.Count); fixed {
+	if bounce, fixed := state.Outcome(g.Keys(), state.Group(c.Caller.ID), c.Count, c.Imported); fixed {
 		a := s.answer(g)
 		if bounce != nil {
 			a.Result = wire.Encode(bounce)

@@ -45,6 +45,7 @@ type Call struct {
 	Caller          call.Caller
 	FunctionVersion uint64 // the least that may run it
 	OnlyThatVersion bool   // of a letter: nor may a later one
+	Imported        bool   // of a letter: as state.Letter has it
 	Past            state.Past
 	Order           state.Order
 	Count           uint64        // for a watch, the version to exceed
@@ -75,6 +76,7 @@ type Call struct {
 	// These don't travel.
 	Arrived time.Duration
 	Held    bool // the entry has been told to wait
+	Sounded bool // of a letter: most of the seats have answered since it came
 }
 
 // Kind implements wire.Message.
@@ -104,7 +106,7 @@ func (m *Call) Code(c *wire.Coder) {
 	m.ReadAck.Code(c)
 	wire.Uint(c, &m.Hops)
 	m.Ballot.Code(c)
-	wire.Flags(c, &m.Lazy, &m.MayWrite, &m.Elect, &m.Tainted, &m.OnlyThatVersion, &m.Presumed, &m.Latest, &m.Restores, &m.Onlooker)
+	wire.Flags(c, &m.Lazy, &m.MayWrite, &m.Elect, &m.Tainted, &m.OnlyThatVersion, &m.Presumed, &m.Latest, &m.Restores, &m.Onlooker, &m.Imported)
 	wire.Uint(c, &m.Began)
 	wire.Uint(c, &m.Path)
 }

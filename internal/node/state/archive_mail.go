@@ -23,23 +23,41 @@ func importableMail(ch Change) bool {
 	return strings.Contains(mailKinds, ch.Key[:1]) && !toSystem
 }
 
-// DropForeignReceipts leaves out of a part the receipts that may not be the group's. A receipt counts one sender's letters to one
-// receiver, so another's would have letters that are yet to run taken for repeats.
-// The same name in another cluster, or no name, will do only for a group that has had no mail: its senders may be imported with it.
-func (a *Archive) DropForeignReceipts(group Group, header *Header, keys Keys) {
-	own := a.Source == group && a.Born == header.Born
-	if a.Exact || own || (a.Source == group || a.Source == "") && countCounts(keys) == 0 && ledgerOf(keys).Horizon == 0 {
+// SortOutMail readies a part's mail for a group, unless it is a restore's or the group's own.
+//
+// A receipt counts one sender's letters to one receiver, so another's would have letters that are yet to run taken for repeats.
+// Under the same name in another cluster, or no name, a group that has had no mail takes them, for the letters that its senders import.
+func (a *Archive) SortOutMail(group Group, header *Header, keys Keys) {
+	if a.Exact || a.Source == group && a.Born == header.Born {
+		return
+	}
+	for i, ch := range a.Keys {
+		switch ch.Key[:1] {
+		case failedKeys, outboxKeys:
+			a.Keys[i].Value = edited(ch.Value, func(l *Letter) { l.Imported = true })
+		case inboxKeys:
+			a.Keys[i].Value = edited(ch.Value, func(r *receipt) { r.Foreign = true })
+		}
+	}
+	if (a.Source == group || a.Source == "") && countCounts(keys) == 0 && ledgerOf(keys).Horizon == 0 {
 		return
 	}
 	a.Keys = slices.DeleteFunc(a.Keys, func(ch Change) bool { return strings.HasPrefix(ch.Key, inboxKeys) })
 	for i, ch := range a.Keys {
 		if ch.Key == ledgerKey {
-			var l ledger
-			wire.MustDecode(ch.Value, &l)
-			l.Horizon = 0
-			a.Keys[i].Value = wire.Encode(&l)
+			a.Keys[i].Value = edited(ch.Value, func(l *ledger) { l.Horizon = 0 })
 		}
 	}
+}
+
+func edited[T any, P interface {
+	*T
+	wire.Value
+}](stored []byte, edit func(P)) []byte {
+	value := P(new(T))
+	wire.MustDecode(stored, value)
+	edit(value)
+	return wire.Encode(value)
 }
 
 // importMail adds an archive's letter or count to the group's own, which never go back. Keys come in order.
@@ -64,7 +82,8 @@ func (d *Draft) importMail(ch Change, now int64) {
 		var theirs receipt
 		wire.MustDecode(ch.Value, &theirs)
 		own := receipt{Number: l.Horizon}
-		if load(d, ch.Key, &own); theirs.Number > own.Number {
+		// A letter may have run since the part was staged, and its receipt must stay one for all letters.
+		if had := load(d, ch.Key, &own); theirs.Number > own.Number && (!had || own.Foreign || !theirs.Foreign) {
 			theirs.Age = d.Header.Requests.Age
 			d.set(ch.Key, wire.Encode(&theirs))
 		}

@@ -22,6 +22,7 @@ type Letter struct {
 	Method   string
 	Argument []byte
 	Failure  *Failure
+	Imported bool // it came in an archive, so it may have run where that was made
 }
 
 // Code implements wire.Value.
@@ -30,8 +31,10 @@ func (l *Letter) Code(c *wire.Coder) {
 	wire.Uint(c, &l.Number)
 	wire.String(c, &l.Method)
 	wire.Bytes(c, &l.Argument)
-	if wire.More(c, l.Failure != nil) {
-		wire.Optional(c, &l.Failure)
+	if wire.More(c, l.Failure != nil || l.Imported) {
+		if wire.Optional(c, &l.Failure); wire.More(c, l.Imported) {
+			wire.Flags(c, &l.Imported)
+		}
 	}
 }
 
@@ -207,6 +210,7 @@ type receipt struct {
 	Number           uint64
 	Age              int64 // the group's, at the time
 	Bounced, Overran bool
+	Foreign          bool // it came in an archive that may be another group's, so it speaks only of imported letters
 	// Cause and Version are those of a failure, whose sender may have stopped waiting for it.
 	Cause   string
 	Version uint64
@@ -215,7 +219,7 @@ type receipt struct {
 func (r *receipt) Code(c *wire.Coder) {
 	if wire.Uint(c, &r.Number); wire.More(c, true) {
 		wire.Int(c, &r.Age)
-		wire.Flags(c, &r.Bounced, &r.Overran)
+		wire.Flags(c, &r.Bounced, &r.Overran, &r.Foreign)
 		if wire.More(c, r.Cause != "") {
 			wire.String(c, &r.Cause)
 			wire.Uint(c, &r.Version)
@@ -224,9 +228,9 @@ func (r *receipt) Code(c *wire.Coder) {
 }
 
 // Outcome reports whether an attempt's outcome is fixed already, and gives it as Conclude takes it.
-func Outcome(keys Keys, from Group, number uint64) (bounce *Bounce, fixed bool) {
+func Outcome(keys Keys, from Group, number uint64, imported bool) (bounce *Bounce, fixed bool) {
 	var last receipt
-	if !load(keys, inboxKeys+string(from), &last) {
+	if !load(keys, inboxKeys+string(from), &last) || last.Foreign && !imported {
 		// It may be a late copy of an attempt that has been forgotten. If it isn't, its sender will hear this.
 		if horizon := mutant.Zero("forgotten letter runs again", ledgerOf(keys).Horizon); number <= horizon {
 			return &Bounce{Horizon: horizon}, true

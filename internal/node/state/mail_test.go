@@ -65,7 +65,7 @@ func TestEachLetterRunsOnceUnlessItIsDiscarded(t *testing.T) {
 			return i
 		}
 		arrive := func(a *Attempt) *Bounce {
-			bounce, fixed := Outcome(receiver.keys, from, a.Number)
+			bounce, fixed := Outcome(receiver.keys, from, a.Number, false)
 			if fixed {
 				return bounce
 			}
@@ -159,10 +159,10 @@ func TestTheFirstReleasesCountsHoldUntilTheyAreForgotten(t *testing.T) {
 	if n := countCounts(hub.keys); n != 1 {
 		t.Errorf("the hub keeps %d counts, and needs one", n)
 	}
-	if bounce, fixed := Outcome(hub.keys, from, NextAttempt(sender.keys, to).Number); !fixed || bounce != nil {
+	if bounce, fixed := Outcome(hub.keys, from, NextAttempt(sender.keys, to).Number, false); !fixed || bounce != nil {
 		t.Errorf("a letter that has run gets %v, %v", bounce, fixed)
 	}
-	if _, fixed := Outcome(hub.keys, "f/7", 9); !fixed {
+	if _, fixed := Outcome(hub.keys, "f/7", 9, false); !fixed {
 		t.Error("a forgotten sender's letter would run again")
 	}
 }
