@@ -27,6 +27,10 @@ func (k *Catalog) Admit(birth *directory.Request) bool {
 	if b, shaped := minted.Parse(birth.Group); shaped && state.BornMinted(first.Born) {
 		return !byDefault || !k.lapsed(d.Name, b)
 	}
+	// A restore can't have seen this group, so its first seats must learn of the barrier from the entry.
+	if !birth.Group.System() && (state.BornBefore(first.Born, k.Barrier()) || k.MayLackBarrier(state.BornAfter(first.Born))) && !mutant.On("birth passes a barrier") {
+		return false
+	}
 	if byDefault {
 		first.Level = d.Manifest.Level
 	}

@@ -13,7 +13,13 @@ type restoreStep struct {
 // Barrier is that of the latest step which this copy knows, or zero.
 func (k *Catalog) Barrier() uint64 { return k.versions[settingNames+barrierSetting] }
 
+// MayLackBarrier reports whether a peer has shown a catalog that is newer than both this copy and a version, and so may have a barrier above it.
+func (k *Catalog) MayLackBarrier(above uint64) bool {
+	return k.Links.NewestCatalog > max(k.Links.CatalogVersion, above)
+}
+
 // RaiseBarrier begins a step of a restore, unless that or a later one has begun. Only a first step may follow another restore's.
+// It ends once every node in reach has heard of it, since groups that the restore never sees have only their nodes' word for it.
 func (k *Catalog) RaiseBarrier(restore string, step int, done func(uint64, *call.Error)) {
 	k.Refresh(func(unread *call.Error) {
 		var last restoreStep
@@ -22,7 +28,8 @@ func (k *Catalog) RaiseBarrier(restore string, step int, done func(uint64, *call
 		case unread != nil:
 			done(0, unread)
 		case last.Restore == restore && last.Step >= step:
-			done(k.Barrier(), nil)
+			barrier := k.Barrier()
+			k.spread("", func() { done(barrier, nil) })
 		case last.Restore != restore && step > 1:
 			done(0, call.Errorf(call.Conflict, "another restore has begun"))
 		default:

@@ -44,6 +44,8 @@ type Links struct {
 	Pressed        bool
 	OwnStrain      time.Duration
 
+	NewestCatalog uint64 // the highest CatalogVersion that a peer has shown
+
 	OnCatalog func(peer member.ID, version uint64)
 	OnGap     func(peer member.ID) // a frame has come before an earlier one, which is probably lost
 	Frames    uint64               // received

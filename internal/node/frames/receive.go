@@ -42,6 +42,7 @@ func (l *Links) Receive(from string, frame []byte) {
 	l.gate.Sight(sender)
 	l.watcher.HeardFrom(p.id, h.promise)
 	if h.catalog > l.CatalogVersion {
+		l.NewestCatalog = max(l.NewestCatalog, h.catalog)
 		l.OnCatalog(p.id, h.catalog)
 	}
 	if l.OnGap != nil && skips {

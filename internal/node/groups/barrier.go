@@ -16,10 +16,29 @@ func (s *Server) answerIfBarred(g *group, c *route.Call) bool {
 		s.router.Answer(c, route.Refusal(call.Stale, "the request began before a step of a restore that has reached %q, or at a node that had yet to hear of it", g.Group))
 	case c.Op == route.Import && c.Restores && b == state.Barrier{Version: c.Began, Imported: true} && !mutant.On("a restore's import runs twice"):
 		s.replyAfterRead(g, c, core.Committed, s.answer(g))
+	case c.Op != route.Deliver:
+		return false
+	case s.catalog.MayLackBarrier(c.Began) && !mutant.On("letter runs at a node that is behind"):
+		s.catalog.Refresh(nil)
+		s.wait(g, c, call.Timeout, "its node to catch up with the cluster")
+	case g.Header.Published == 0 && state.BornMinted(g.Header.Born) && !c.Sounded && !mutant.On("letter runs in an unlisted group unasked"):
+		s.sound(g, c)
 	default:
 		return false
 	}
 	return true
+}
+
+// sound serves a letter again once most seats have answered. Their frames show this node any barrier that it has missed:
+// a restore has called the roll of most of them, though it may not have seen the group.
+func (s *Server) sound(g *group, c *route.Call) {
+	g.Read(core.Linearizable, func(ok bool) {
+		if c.Sounded = ok; ok {
+			s.Serve(c)
+		} else {
+			s.router.Answer(c, s.noQuorum(g))
+		}
+	})
 }
 
 func (s *Server) barrierFor(g *group, c *route.Call) (b state.Barrier) {

@@ -13,7 +13,7 @@ import (
 // youth is how long a minted name's group is likelier than not to be on its first seats. Clients drop spare names before then.
 const youth = 15 * time.Minute
 
-var errPutOff = call.Errorf(call.NoQuorum, "the directory has put off the group's birth, since its function's level or its nodes are changing")
+var errPutOff = call.Errorf(call.NoQuorum, "the directory has put off the group's birth, since its function's level or its nodes are changing, or a restore has begun")
 
 // presumeNewborn sends a call with no route to the seats that its group's name was lately minted for, and reports whether it did.
 // They bring the group into being if need be. If it has left them they say so, and the directory knows.

@@ -29,6 +29,12 @@ func BornAfter(born uint64) uint64 {
 	return born >> dateShift & (1<<dateBits - 1)
 }
 
+// BornBefore reports whether a Born was dated by a catalog below a version.
+func BornBefore(born, catalog uint64) bool {
+	date := BornAfter(born)
+	return date != 0 && date < min(catalog, 1<<dateBits-1)
+}
+
 func nameMark(group Group) uint64 { return xxhash.Sum64String(string(group)) >> 48 }
 
 // bornAs reports whether a Born may be that of a group of this name. An odd one, from disk format 2, has no mark.

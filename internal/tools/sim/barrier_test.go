@@ -33,6 +33,25 @@ func (s *stage) raiseBarrier(step int) (barrier uint64) {
 	return barrier
 }
 
+// beginRestore raises a barrier, without waiting for nodes that can't hear of it.
+func (s *stage) beginRestore() (barrier uint64) {
+	r1 := s.byName["r1"]
+	r1.process.post(func() { r1.process.node.RaiseBarrier("a restore", 1, func(uint64, *call.Error) {}) })
+	s.pass(500 * ms)
+	_ = s.command(r1, func(n *node.Node, done func(*call.Error)) {
+		barrier = n.Barrier()
+		done(nil)
+	})
+	return barrier
+}
+
+func (s *stage) restoreSender(archive []byte) {
+	barrier := s.beginRestore()
+	if err := s.command(s.a, func(n *node.Node, done func(*call.Error)) { n.Under(barrier).Import(s.g.Group, archive, done) }); err != nil || barrier == 0 {
+		s.failf("the import under barrier %d gave %v", barrier, err)
+	}
+}
+
 func (s *stage) importUnder(barrier uint64, g call.Group, archive []byte) {
 	s.demand("import", func(n *node.Node, done func(*call.Error)) { n.Under(barrier).Import(g, archive, done) })
 }
@@ -82,6 +101,7 @@ var _ = tell(
 
 	story{"a letter that a restore undid comes to a group which that restore never saw", posting, func(s *stage) {
 		to, sender := s.addReceiver(), s.saved(s.g.Group) // the receiver stands for one that is first written after the restore
+		written := s.versionOf(to.Group)
 		lift := s.hold(s.owner, anyone, wire.Call)
 		s.mail(to, argument{})
 		s.pass(100 * ms)
@@ -95,10 +115,62 @@ var _ = tell(
 		if err := s.command(s.a, func(n *node.Node, done func(*call.Error)) { n.Under(barrier).Import(s.g.Group, sender, done) }); err != nil {
 			s.failf("the import gave %v", err)
 		}
-		written := s.versionOf(to.Group)
 		lift()
 		s.wantVersion(to.Group, written, "the letter has run")
 	}, nil},
+
+	story{"a letter that a restore undid comes to a node which has yet to hear of that restore", posting, func(s *stage) {
+		to, sender := s.addReceiver(), s.saved(s.g.Group)
+		written := s.versionOf(to.Group)
+		lift := s.hold(s.owner, anyone, wire.Call)
+		s.mail(to, argument{})
+		s.pass(100 * ms)
+		s.drop(anyone, s.c, wire.Changes)
+		s.restoreSender(sender)
+		lift()
+		s.wantVersion(to.Group, written, "the letter has run")
+	}, []string{"letter runs at a node that is behind"}},
+
+	story{"a letter that a restore undid would begin a minted group at a node that was paused", posting, func(s *stage) {
+		to := call.Group{Function: "post", Name: s.mint(s.c, "post")}
+		s.pass(time.Second)
+		sender := s.saved(s.g.Group)
+		// The letter is on its way to the first seat, and nothing else reaches that.
+		deliver := s.delay(s.owner, s.c, wire.Call, func() { s.write(s.g.Group, "send", argument{Key: to.Name}) })
+		for _, m := range s.machines {
+			if m != s.c {
+				s.drop(s.owner, m, wire.Call)
+			}
+		}
+		back := s.drop(anyone, s.c)
+		s.restoreSender(sender)
+		back()
+		deliver()
+		s.pass(2 * time.Second)
+		if got := s.countIn(to, "got/"+s.g.Name); got != 0 {
+			s.failf("the letter has run")
+		}
+	}, []string{"letter runs in an unlisted group unasked"}},
+
+	story{"a restore's step begins among idle nodes", strict, func(s *stage) {
+		s.pass(5 * time.Second)
+		barrier := s.raiseBarrier(1)
+		for _, m := range s.machines {
+			if known := m.process.node.Barrier(); known != barrier {
+				s.failf("%s has barrier %d, not %d", m.Name, known, barrier)
+			}
+		}
+	}, nil},
+
+	story{"a node that has missed a restore gives birth", strict, func(s *stage) {
+		s.drop(anyone, s.c, wire.Changes)
+		barrier, fresh := s.beginRestore(), call.Group{Function: s.g.Function, Name: "fresh"}
+		_ = s.command(s.c, func(n *node.Node, done func(*call.Error)) { n.Create(fresh, call.Strict, done) })
+		s.demand("create", func(n *node.Node, done func(*call.Error)) { n.Create(fresh, call.Strict, done) })
+		if archive, _ := state.ParseArchive(s.saved(fresh)); state.BornAfter(archive.Born) < barrier {
+			s.failf("the group was born under version %d of the catalog, after a barrier of %d", state.BornAfter(archive.Born), barrier)
+		}
+	}, []string{"birth passes a barrier"}},
 
 	story{"a restore's own import and hold come late", strict, func(s *stage) {
 		archive, importing := s.saved(s.g.Group), s.raiseBarrier(1)
