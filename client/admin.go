@@ -121,6 +121,11 @@ func (a *Admin) Export(ctx context.Context, function, group string) ([]byte, err
 	return exchange[[]byte](ctx, a.web, http.MethodGet, a.groupURL(function, group)+"/archive", nil)
 }
 
+// ExportPartial is Export, but where a silent causal site may hold saved writes, it gives an archive that says so in place of NoQuorum.
+func (a *Admin) ExportPartial(ctx context.Context, function, group string) ([]byte, error) {
+	return exchange[[]byte](ctx, a.web, http.MethodGet, a.groupURL(function, group)+"/archive?partial=true", nil)
+}
+
 // Import replaces a group's state with an archive's.
 func (a *Admin) Import(ctx context.Context, function, group string, archive []byte) error {
 	return a.do(ctx, http.MethodPut, a.groupURL(function, group)+"/archive", archive)

@@ -183,6 +183,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A backup held old settings](backup-has-old-player-settings.md)
 - [A backup that exited 0 lacked saved causal writes](backup-lacks-saved-causal-writes.md)
 - [Two dead edges make every backup partial (open)](backup-partial-with-two-edges-out.md)
+- [A backup's own exports crowded each other out](backup-refuses-its-own-exports.md)
 - [A backup beside many lost groups saved nothing](backup-saves-nothing-beside-many-lost-groups.md)
 - [A bounded read at the owner showed a key as expired beside its renewal](bounded-owner-shows-key-expired-beside-renewal.md)
 - [A bounded read showed a key as ended that was always renewed in time](bounded-read-shows-renewed-key-expired.md)
@@ -236,6 +237,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A data folder that existed kept its mode](existing-folder-stays-open.md)
 - [A strict key that reads had shown as expired came back](expired-key-comes-back.md)
 - [An expired key was alive at the next owner](expired-key-returns-after-move.md)
+- [An export over HTTP that lacked saved writes answered 200](export-over-http-hides-lack.md)
 - [Exports side by side took a node past its memory](exports-pass-memory-budget.md)
 - [A refused import left its group created](failed-import-creates-group.md)
 - [Failed messages filled a causal group](failed-messages-fill-causal-group.md)
@@ -284,6 +286,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A late write made a migration send its message again](late-write-repeats-migration-message.md)
 - [One late write undid saved writes to other keys](late-write-undoes-writes-to-other-keys.md)
 - [After a cut and a deploy, sites took minutes to agree](late-writes-take-minutes-to-merge.md)
+- [A message from before a restore ran at a node that hadn't heard of it](letter-passes-unheard-barrier.md)
 - [A command exited 0 when its output was lost](list-exits-0-on-full-disk.md)
 - [One cut-off entry reversed two writes of a client](local-write-jumps-the-line.md)
 - [A key of exactly 1 MiB failed every scan that reached it](longest-key-breaks-scans.md)

@@ -3,6 +3,7 @@ package api
 import (
 	"net/http"
 
+	"tagalong/internal/archives"
 	"tagalong/internal/call"
 	"tagalong/internal/service"
 )
@@ -17,12 +18,21 @@ func (s *Server) sendArchive(get func(service.Node, call.Group, func([]byte, *ca
 		after := func(part []byte) ([]byte, *call.Error) {
 			return Ask(x.Context(), s, func(n service.Node, done func([]byte, *call.Error)) { n.ContinueExport(group, part, done) })
 		}
+		var partial bool
+		if err := x.query("partial", &partial); err != nil {
+			return err
+		}
 		if err := x.takeSpare(exportBytes); err != nil {
 			return err
 		}
 		first, err := Ask(x.Context(), s, func(n service.Node, done func([]byte, *call.Error)) { get(n, group, done) })
 		if err != nil {
 			return err
+		}
+		if !partial {
+			if lack := archives.Lack(first); lack != nil {
+				return call.Errorf(call.NoQuorum, "%v: bring that node back, or ask with partial=true", lack)
+			}
 		}
 		part, err := after(first)
 		if err == nil {

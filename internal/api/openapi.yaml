@@ -151,6 +151,8 @@ paths:
       operationId: exportGroup
       tags: [admin]
       summary: Give a group's state at one point.
+      parameters:
+        - {name: partial, in: query, schema: {type: boolean}, description: "Take an archive that may lack the saved writes of a silent causal site, in place of a 503."}
       responses:
         "200": {description: The archive., content: {application/octet-stream: {schema: {$ref: "#/components/schemas/Bytes"}}}}
         default: {$ref: "#/components/responses/Problem"}

@@ -39,6 +39,14 @@ type Span = state.Span
 // SpanOf reads a part's span, and checks nothing.
 func SpanOf(part []byte) Span { return state.LastSpan(part) }
 
+// Lack is Archive.Lack for a part, and nil for one that can't be read.
+func Lack(part []byte) error {
+	if a, err := state.ParsePart(part); err == nil {
+		return a.Lack()
+	}
+	return nil
+}
+
 // CheckPart checks the part that must follow a span, and gives its own. The first follows the zero Span.
 func CheckPart(last Span, data []byte) (Span, error) {
 	part, err := state.ParsePartAfter(last, data)

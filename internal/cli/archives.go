@@ -17,7 +17,7 @@ import (
 func init() { register(exportCommand, importCommand, dumpCommand) }
 
 func export(cmd *cobra.Command, cluster *operate.Cluster, g call.Group) ([]byte, error) {
-	return operate.Get(cmd.Context(), cluster, func(a *client.Admin) ([]byte, error) { return a.Export(cmd.Context(), g.Function, g.Name) })
+	return operate.Get(cmd.Context(), cluster, func(a *client.Admin) ([]byte, error) { return a.ExportPartial(cmd.Context(), g.Function, g.Name) })
 }
 
 func exportCommand() *cobra.Command {

@@ -68,6 +68,7 @@ type Node struct {
 	Approaches []call.Request
 
 	OnContinueExport func(done func([]byte, *call.Error)) // by default, an archive has one part
+	Exported         []byte                               // if set, every group's archive
 	OnCatchUp        func() error                         // runs outside turns; by default, there is no news
 }
 
@@ -279,7 +280,11 @@ func (n inner) List(_, _ string, _ bool, done func([]string, string, *call.Error
 }
 
 func (n inner) Export(group call.Group, done func([]byte, *call.Error)) {
-	done([]byte{byte(n.groups[group])}, n.find(group))
+	archive := n.Exported
+	if archive == nil {
+		archive = []byte{byte(n.groups[group])}
+	}
+	done(archive, n.find(group))
 }
 
 func (n inner) ContinueExport(_ call.Group, _ []byte, done func([]byte, *call.Error)) {

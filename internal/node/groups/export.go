@@ -7,6 +7,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/env"
 	"tagalong/internal/node/core"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/wire"
@@ -39,7 +40,7 @@ func (open *exports) expire(now time.Duration) {
 }
 
 // export answers with the first part of the group's archive, or with the one after the span in the argument.
-// The call's Count, unless it is zero, bounds the archive.
+// The call's Count, unless it is zero, bounds the archive, which must then lack nothing.
 func (s *Server) export(g *group, c *route.Call) {
 	if len(c.Argument) > 0 {
 		s.continueExport(g, c)
@@ -63,6 +64,10 @@ func (s *Server) export(g *group, c *route.Call) {
 	archive.Source, archive.Born = g.Group, g.Header.Born
 	if unheard != 0 {
 		archive.Unheard = s.Links.Name(unheard)
+	}
+	if lack := archive.Lack(); lack != nil && c.Count > 0 && !mutant.On("bulk export counts a partial archive as done") {
+		s.router.Answer(c, route.Refusal(call.NoQuorum, "%v", lack))
+		return
 	}
 	archive.Function, archive.Lineage = g.Group.Public().Function, state.LineageOf(&g.Header, g.Keys())
 	if versions := s.catalog.Versions(archive.Function); archive.WriterVersion > uint64(len(versions)) {

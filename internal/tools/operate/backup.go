@@ -92,24 +92,41 @@ func (c *Cluster) Backup(ctx context.Context, w io.Writer) (Summary, error) {
 // export gives a group's archive, or its remains if it is deleted, or nil if there never was such a group.
 func (c *Cluster) export(ctx context.Context, g call.Group, hold time.Duration) (state []byte, deleted bool, err error) {
 	for began := time.Now(); ; {
-		state, err = Get(ctx, c, func(a *client.Admin) ([]byte, error) {
+		state, err = c.fetchArchive(ctx, func(a *client.Admin) ([]byte, error) {
 			if hold > 0 {
 				if err := a.HoldMessages(ctx, g.Function, g.Name, hold); err != nil {
 					return nil, err
 				}
 			}
-			return a.Export(ctx, g.Function, g.Name)
+			return a.ExportPartial(ctx, g.Function, g.Name)
 		})
 		if client.CodeOf(err) != client.NotFound {
 			return state, false, err
 		}
-		state, err = Get(ctx, c, func(a *client.Admin) ([]byte, error) { return a.Remains(ctx, g.Function, g.Name) })
+		state, err = c.fetchArchive(ctx, func(a *client.Admin) ([]byte, error) { return a.Remains(ctx, g.Function, g.Name) })
 		if client.CodeOf(err) == client.NotFound {
 			return nil, false, nil
 		}
 		// A conflict says that the group was born just now, or that the directory has yet to hear of its end.
 		if client.CodeOf(err) != client.Conflict || time.Since(began) > deletionTime || !pause(ctx) {
 			return state, true, err
+		}
+	}
+}
+
+// fetchArchive waits for room for as long as other archives come, since a small node serves only a few at once.
+func (c *Cluster) fetchArchive(ctx context.Context, request func(*client.Admin) ([]byte, error)) (state []byte, err error) {
+	for {
+		before := c.fetched.Load()
+		err = whenThereIsRoom(ctx, func() (err error) {
+			state, err = Get(ctx, c, request)
+			return err
+		})
+		if err == nil {
+			c.fetched.Add(1)
+		}
+		if client.CodeOf(err) != client.Overloaded || c.fetched.Load() == before || ctx.Err() != nil {
+			return state, err
 		}
 	}
 }

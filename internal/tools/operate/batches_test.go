@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -31,6 +32,9 @@ type warehouse struct {
 	// fickle has it refuse some bulk requests, fail others, and leave groups out of the rest.
 	fickle   bool
 	requests atomic.Int32
+	// crowded has it do no group in bulk, and refuse so many requests for each one's archive.
+	crowded int32
+	refused sync.Map
 }
 
 func newWarehouse(t testing.TB, groups int, fickle bool) (*warehouse, *Cluster) {
@@ -69,6 +73,10 @@ func (w *warehouse) ServeHTTP(out http.ResponseWriter, r *http.Request) {
 		w.serveBulk(out, body)
 		return
 	case strings.HasSuffix(path, "/archive"):
+		if count, _ := w.refused.LoadOrStore(path, new(atomic.Int32)); count.(*atomic.Int32).Add(1) <= w.crowded {
+			refuse(out, call.Overloaded)
+			return
+		}
 		_, _ = out.Write(w.trade(strings.Split(path, "/")[4], body))
 		return
 	case path == "/v1/members":
@@ -89,13 +97,20 @@ func (w *warehouse) ServeHTTP(out http.ResponseWriter, r *http.Request) {
 	_ = json.NewEncoder(out).Encode(answer)
 }
 
+func refuse(out http.ResponseWriter, code call.Code) {
+	problem := schema.ProblemOf(call.Errorf(code, "not now"))
+	out.WriteHeader(problem.Status)
+	_ = json.NewEncoder(out).Encode(problem)
+}
+
 func (w *warehouse) serveBulk(out http.ResponseWriter, body []byte) {
 	items, _ := schema.ParseBulk(body)
+	if w.crowded > 0 {
+		items = nil
+	}
 	if w.fickle {
 		if code := []call.Code{"", call.Overloaded, "", call.Timeout, call.NotFound}[w.requests.Add(1)%5]; code != "" {
-			problem := schema.ProblemOf(call.Errorf(code, "not now"))
-			out.WriteHeader(problem.Status)
-			_ = json.NewEncoder(out).Encode(problem)
+			refuse(out, code)
 			return
 		}
 		items = items[len(items)/3:]
@@ -131,6 +146,12 @@ func (w *warehouse) restore(t testing.TB, c *Cluster, file []byte) {
 func TestWhatABatchLeavesUndoneIsDoneSingly(t *testing.T) {
 	w, c := newWarehouse(t, 1500, true)
 	w.restore(t, c, w.backUp(t, c))
+}
+
+func TestABackupWaitsForRoomForItsExports(t *testing.T) {
+	w, c := newWarehouse(t, 10, false)
+	w.crowded = 2 * maxAttempts
+	w.backUp(t, c)
 }
 
 // The benchmarks show how fast one operator's machine can go, however large the cluster.

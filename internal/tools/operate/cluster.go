@@ -24,6 +24,7 @@ const (
 type Cluster struct {
 	entries []*client.Admin
 	current atomic.Int64 // the entry that worked last
+	fetched atomic.Int64 // archives
 }
 
 // Connect prefers the URLs in their order. There must be at least one.
