@@ -128,11 +128,12 @@ export class Watch<T> extends Operation {
       timeoutMs: 0,
       resumed: !!this.#last,
     };
-    const { mendings } = past;
+    const [{ mendings }, askedAt] = [past, performance.now()];
+    let byteMs: number | undefined;
     this.#attempts++;
     at.stop = connection.watch(
       request,
-      () => this.answerMsOn(connection),
+      (doubted) => (doubted && at.dueAt === Infinity ? 0 : this.answerMsOn(connection)),
       (answer) => {
         past.absorb(request, answer, link, connection);
         if (isSessionLost(answer) && this.#at === at) {
@@ -147,7 +148,9 @@ export class Watch<T> extends Operation {
         } else {
           request.session = answer.session; // which the next result's token covers
           at.dueAt = Infinity;
-          this.answerMs = carryMs(answer.bytes); // the next may be as long
+          // The next may be as long, and the first has shown what the link carries.
+          byteMs ??= (performance.now() - askedAt) / (answer.bytes.length + 1);
+          this.answerMs = Math.min(carryMs(answer.bytes), 2 * byteMs * answer.bytes.length);
           this.context.routes.trust(link, answer);
           this.#take(answer, at);
         }

@@ -21,7 +21,7 @@ export interface Attempt {
   readonly unsure: boolean;
   readonly givenUp: number;
   readonly after: readonly string[];
-  answer(level: Level, saved?: "yes" | "local", session?: string): void;
+  answer(level: Level, saved?: "yes" | "local", session?: string, result?: string): void;
   refuse(code: string, more?: { maybe?: boolean; level?: Level; session?: string }): void;
 }
 
@@ -140,7 +140,7 @@ function readAttempt(f: Fields, tag: number, node: string, send: (answer: Uint8A
     ...{ group, method, id, session, argument, timeoutMs, givenUp, after },
     asRead: nonce === 0 && flag === 1,
     unsure: flag >= 2,
-    answer: (level, saved, token = "") =>
+    answer: (level, saved, token = "", result = node) =>
       send(
         record(
           130,
@@ -154,7 +154,7 @@ function readAttempt(f: Fields, tag: number, node: string, send: (answer: Uint8A
           1,
           node,
           token,
-          node,
+          result,
         ),
       ),
     refuse: (code, { maybe, level = "", session = "" } = {}) =>
