@@ -96,6 +96,23 @@ func TestNamesAndLargeArguments(t *testing.T) {
 	})
 }
 
+func TestARequestIDArrivesAsItIsOrIsRefused(t *testing.T) {
+	for id, fitsHTTP := range map[string]bool{"a b\tc": true, "\u00a0a\u3000": true, " a": false, "a\t": false, " ": false, "a\nb": false} {
+		for _, plain := range []bool{false, true} {
+			r, req := start(t, client.Config{HTTP: plain}), put("")
+			req.ID = id
+			_, err := r.player(r.a).Call(r.Context(), req)
+			if calls := r.a.Received(); plain && !fitsHTTP {
+				if client.CodeOf(err) != client.BadRequest || len(calls) > 0 {
+					t.Errorf("%q gave %v, and was sent %d times", id, err, len(calls))
+				}
+			} else if err != nil || calls[0].ID != id {
+				t.Errorf("%q gave %v, and arrived in %+v", id, err, calls)
+			}
+		}
+	}
+}
+
 func TestOverTLS(t *testing.T) {
 	a := apitest.Start(t, "a").Nodes[0]
 	url, trusting := a.ServeTLS(t)

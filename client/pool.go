@@ -2,14 +2,10 @@ package client
 
 import (
 	"context"
-	"encoding/binary"
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"github.com/google/uuid"
 )
 
 const (
@@ -121,22 +117,4 @@ func (p *Pool) keepHouse() {
 		}
 		last, pause = now, min(max(remindEvery/time.Duration(count+1), 20*time.Millisecond), 3*time.Second)
 	}
-}
-
-// A clock tells the cluster's time, whatever this device's clock says.
-type clock struct {
-	start   time.Time
-	startMs atomic.Int64 // the cluster's time at start
-}
-
-func (c *clock) set(unixMs int64) { c.startMs.Store(unixMs - time.Since(c.start).Milliseconds()) }
-func (c *clock) now() time.Time {
-	return time.UnixMilli(c.startMs.Load() + time.Since(c.start).Milliseconds())
-}
-
-// newID mints a UUIDv7 on the cluster's clock, which uuid.NewV7 can't be given.
-func (c *clock) newID() string {
-	id := uuid.New()
-	binary.BigEndian.PutUint64(id[:], uint64(c.now().UnixMilli())<<16|0x7000|binary.BigEndian.Uint64(id[:])&0xfff)
-	return id.String()
 }

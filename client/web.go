@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"net/textproto"
 	"net/url"
 	"strconv"
 	"strings"
@@ -38,7 +39,7 @@ func newWeb(cfg Config) *web {
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	w := &web{http: &http.Client{Transport: transport, CheckRedirect: stay}, transport: transport}
 	w.tokens.source, w.tokens.current = cfg.TokenSource, cfg.Token
-	w.clock.start = time.Now()
+	w.clock.start, w.clock.uptime = time.Now(), uptime
 	w.clock.set(w.clock.start.UnixMilli())
 	return w
 }
@@ -145,6 +146,9 @@ const grace = 250 * time.Millisecond
 func (w *web) call(ctx context.Context, base string, req *call.Request) (reply call.Reply) {
 	timeout := cmp.Or(req.Timeout, call.DefaultTimeout)
 	header := http.Header{"Content-Type": {"application/octet-stream"}, schema.TimeoutMs: {strconv.FormatInt(timeout.Milliseconds(), 10)}}
+	if !fitsHeader(req.ID) {
+		return call.Reply{Err: call.Errorf(BadRequest, "plain HTTP can't carry a request ID with a control character, or a space at either end")}
+	}
 	if req.ID != "" {
 		header.Set(schema.RequestID, req.ID)
 	}
@@ -175,6 +179,11 @@ func (w *web) call(ctx context.Context, base string, req *call.Request) (reply c
 		return call.Reply{Err: lost(errNoNode, true)}
 	}
 	return reply
+}
+
+// fitsHeader reports whether text would arrive as it is.
+func fitsHeader(text string) bool {
+	return textproto.TrimString(text) == text && !strings.ContainsFunc(text, func(r rune) bool { return r < ' ' && r != '\t' || r == 0x7f })
 }
 
 // exchange sends bytes as they are and anything else as JSON, and reads the answer likewise.

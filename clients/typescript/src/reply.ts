@@ -5,6 +5,8 @@ import { fromUtf8, type Result, utf8 } from "./records.js";
 const maxNameBytes = 512;
 const maxIdBytes = 8 << 10;
 const maxArgumentBytes = 1 << 20;
+/** It would be sent as U+FFFD, and two names or IDs would become one. */
+const loneSurrogate = /\p{Surrogate}/u;
 
 /** The outcome of a call, or one state of a watch. */
 export interface Reply<T = unknown> extends Result {
@@ -39,8 +41,7 @@ export function replyOf<T>(result: Result, id: string, entry: string, attempts: 
 
 export function checkNames(names: Record<string, string>): void {
   for (const [what, text] of Object.entries(names)) {
-    // A lone surrogate would be sent as U+FFFD, and two names would become one.
-    if (typeof text !== "string" || /\p{Surrogate}/u.test(text) || utf8.encode(text).length > maxNameBytes) {
+    if (typeof text !== "string" || loneSurrogate.test(text) || utf8.encode(text).length > maxNameBytes) {
       throw new TagalongError("bad_request", `the ${what}'s name must be text of at most ${maxNameBytes} bytes`);
     }
   }
@@ -49,6 +50,7 @@ export function checkNames(names: Record<string, string>): void {
 /** Encodes an argument, and refuses a call that would cost the others on its socket their connection. */
 export function prepare(method: string, argument: unknown, id = ""): Uint8Array {
   checkNames({ method });
+  if (loneSurrogate.test(id)) throw new TagalongError("bad_request", "the request ID is not well-formed text");
   if (utf8.encode(id).length > maxIdBytes) {
     throw new TagalongError("too_large", `the request ID is larger than ${maxIdBytes} bytes`);
   }

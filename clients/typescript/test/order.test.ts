@@ -193,6 +193,15 @@ test("a causal watch is held to what the client has seen elsewhere", async () =>
   await watchedWith("added");
 });
 
+test("a request ID that would arrive as another is refused", async () => {
+  const a = await Entry.start("a");
+  const client = await attach([a]);
+  a.saves("yes");
+  await expect(put(client, "", { id: "😀".slice(0, 1) })).rejects.toMatchObject({ code: "bad_request" });
+  await put(client, "", { id: " 😀 " });
+  expect(a.received.map(({ id }) => id)).toEqual([" 😀 "]);
+});
+
 test("null is an argument", async () => {
   const a = await Entry.start("a");
   const group = (await attach([a])).group("f", "g");
