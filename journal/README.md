@@ -255,6 +255,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [On a full tmpfs a read crashed its node](full-tmpfs-crashes-node.md)
 - [The example game hid offers, and staked twice](game-hides-offers.md)
 - [After 64 calls had timed out, a client could call no new method](given-up-calls-block-new-methods.md)
+- [The Go client's clock fell behind while its machine slept](go-clock-stops-in-sleep.md)
 - [Go's Flush hung if the Client closed while it waited](go-flush-hangs-after-close.md)
 - [A Go client on plain HTTP never renewed its token in time](go-http-client-lets-token-expire.md)
 - [The Go client applied a write with another call's argument](go-http-write-takes-next-calls-argument.md)
@@ -345,6 +346,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [The repeat of an applied write said "not applied"](repeat-of-applied-write-says-no.md)
 - [The repeat of an applied write was refused after a deploy](repeat-refused-after-deploy.md)
 - [Unfinished heads took a node past its memory](request-heads-pass-memory-budget.md)
+- [A request ID could arrive as another](request-id-changes-on-the-way.md)
 - [A restore that was run again kept linked groups](rerun-restore-keeps-linked-group.md)
 - [After a reconnection, sending 300 local writes again never ended](resending-local-writes-never-ends.md)
 - [A resent local write was overwritten by an earlier one](resent-write-loses-to-earlier-write.md)
@@ -406,6 +408,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Removing two drained edges lost saved causal writes](two-removes-lose-saved-causal-writes.md)
 - [Added sessions piled up until the TypeScript client could not call the group](typescript-added-sessions-wedge-group.md)
 - [The TypeScript client went back in time after a refusal](typescript-goes-back-after-refusal.md)
+- [Large messages, or many, hid a change of address](typescript-large-watch-misses-address-change.md)
 - [The TypeScript client never completed a call that took a second to carry](typescript-long-call-never-completes.md)
 - [The TypeScript client sent null as {}](typescript-sends-null-as-object.md)
 - [A first call that was answered "not applied" made its group](unapplied-first-call-creates-group.md)

@@ -16,7 +16,21 @@ Test: `TestAWriteThatSeveralClientsSendFollowsAllThatEachHasSeen`.
 
 ## A write that is sent again after `session_lost` comes without its lost causes
 
-The causes were `local` writes, and are gone with their disk. Either the client's own write is dropped with them, or it runs without them. The clients promise to keep it, and it runs afresh on what is there, so its effects rest on nothing that is lost. We left that choice as it is.
+No fix exists while a cut-off site takes `local` writes and answers in a bounded size. Alice writes C at such a site, and leaves for good. Bob's session takes it in, and he writes E. The disk is lost.
+C can be a megabyte that doesn't compress, and Bob has only his results and a token, so nothing that is left can bring C back. From then on, Bob's reads have three possible answers:
+
+| answer | breaks |
+| --- | --- |
+| E without C | causal order |
+| no E | a client's own writes, and the promise to keep a `local` write and send it again. It also destroys the last copy of an acknowledged write |
+| a refusal, for ever | the same, and the service |
+
+Waiting for Alice to send C again is the third answer, since nobody can tell whether she will. To prevent the case, the site would have to refuse E, and so most writes to a shared group while it is cut off.
+Or it would have to hand each writer all the others' unsaved writes, sealed, which no token holds.
+
+We tried the second answer in the Go client: a kept write that gets `session_lost` is dropped, and `Flush` names it. Two clients took turns to add to a counter at a cut-off site, ten times in all, and its disk was wiped.
+Seven of the ten acknowledged adds were lost, though both clients still held all theirs. A writer counts as having seen all earlier writes at its site, so most writes have another's as a cause.
+With the first answer all ten count, and we kept it. The write runs afresh, so only its argument can rest on what is lost.
 
 Test: `TestAWriteThatIsSentAgainAfterALossComesWithItsCauses`.
 
