@@ -33,7 +33,7 @@ func (s *Server) deploy(x *exchange) *call.Error {
 	if err != nil {
 		return err
 	}
-	return x.send(s.cfg.Host.Deploy(schema.WithBarrier(x.Context(), x.barrier()), name, version, module, x.URL.Query().Get("export")))
+	return x.send(s.cfg.Host.Deploy(x.Context(), name, version, x.barrier(), module, x.URL.Query().Get("export")))
 }
 
 func (s *Server) rollBack(x *exchange) *call.Error {

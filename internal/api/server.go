@@ -46,7 +46,8 @@ type Host interface {
 	// CatchUp learns every change of credentials and settings that was made before now.
 	CatchUp(ctx context.Context) error
 	// Deploy checks a module, stores it and makes its export the next version of a function: the given one, unless that is zero.
-	Deploy(ctx context.Context, name string, version uint64, module []byte, export string) (function.Deployment, *call.Error)
+	// The barrier is zero unless a restore asks.
+	Deploy(ctx context.Context, name string, version, barrier uint64, module []byte, export string) (function.Deployment, *call.Error)
 	Module(ctx context.Context, hash string) ([]byte, *call.Error)
 	// CertificateExpires is the end of the certificate that clients are served with, or zero. It never blocks.
 	CertificateExpires() time.Time

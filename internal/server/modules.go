@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"tagalong/internal/api"
-	"tagalong/internal/api/schema"
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/sandbox"
@@ -26,7 +25,7 @@ import (
 func blobName(hash string, part int) string { return fmt.Sprintf("module/%s/%d", hash, part) }
 
 // Deploy checks a module, stores it and makes its export the next version of a function: the given one, unless that is zero.
-func (l *life) Deploy(ctx context.Context, name string, version uint64, module []byte, export string) (function.Deployment, *call.Error) {
+func (l *life) Deploy(ctx context.Context, name string, version, barrier uint64, module []byte, export string) (function.Deployment, *call.Error) {
 	checked, err := sandbox.Validate(ctx, l.cfg.CacheDir, module)
 	if err != nil {
 		return function.Deployment{}, asRefusal(err)
@@ -41,7 +40,7 @@ func (l *life) Deploy(ctx context.Context, name string, version uint64, module [
 	if failure := l.putModule(ctx, checked.Hash, module); failure != nil {
 		return function.Deployment{}, failure
 	}
-	return l.publish(ctx, function.Deployment{Name: name, Version: version, Code: code, Manifest: manifest, Barrier: schema.BarrierIn(ctx)})
+	return l.publish(ctx, function.Deployment{Name: name, Version: version, Code: code, Manifest: manifest, Barrier: barrier})
 }
 
 // asRefusal passes on what is the module's fault. Anything else is the machine's, and worth another try.
@@ -131,7 +130,7 @@ func (l *life) deploySamples() bool {
 			deployed, failure := l.functions(l.ctx)
 			versions := slices.DeleteFunc(slices.Clone(deployed), func(d function.Deployment) bool { return d.Name != name })
 			if failure == nil && !slices.ContainsFunc(versions, func(d function.Deployment) bool { return !samples.Outdated(d.Code.Module) }) {
-				_, failure = l.Deploy(l.ctx, name, uint64(len(versions))+1, samples.Module(), name) // not over a deploy that this node has missed
+				_, failure = l.Deploy(l.ctx, name, uint64(len(versions))+1, 0, samples.Module(), name) // not over a deploy that this node has missed
 			}
 			if failure == nil {
 				break

@@ -188,7 +188,7 @@ func (n *Node) Credentials() map[string]int64 {
 	return all
 }
 
-func (n *Node) Deploy(_ context.Context, name string, _ uint64, module []byte, export string) (d function.Deployment, _ *call.Error) {
+func (n *Node) Deploy(_ context.Context, name string, _, _ uint64, module []byte, export string) (d function.Deployment, _ *call.Error) {
 	n.Do(func(node service.Node) {
 		node.Deploy(name, function.Code{Module: fmt.Sprintf("%x", module), Export: export}, n.functions[0].Manifest, func(made function.Deployment, _ *call.Error) { d = made })
 	})
