@@ -129,6 +129,7 @@ func New(router *route.Router, store *state.Store, invoker *invoke.Invoker, plac
 		}
 	}
 	k.openSpools()
+	k.resumeSites()
 	k.startStandby()
 	frames.HandleInPlace(k.Links.Inbox, k.onHold)
 	frames.HandleInPlace(k.Links.Inbox, k.onHeld)
@@ -306,6 +307,7 @@ func (k *Keeper) Tick() {
 		if r.site != nil && draining {
 			r.site.ending = true
 		}
+		r.noteIfCutOff()
 		// A causal copy that can't be fetched again is all that its callers have.
 		needed := r.site.occupied() || r.level == call.Causal && r.Header.Exists() && r.ownerOutOfReach() && !draining
 		if !r.dropped && (now > r.wantedUntil || !keeps || r.level == call.Bounded && !r.pays()) && !needed {

@@ -9,7 +9,7 @@ import (
 	"tagalong/internal/node/turn"
 )
 
-// site is a causal copy's own stream of writes. A stream belongs to one run: after a restart it is only drained.
+// site is a causal copy's own stream of writes. After a restart a stream is only drained, unless it is resumable.
 type site struct {
 	nonce   uint64
 	holders []state.SeatID // this node, then its buddies
@@ -26,6 +26,14 @@ type site struct {
 	queued  []*Request
 	unsaved []unsaved
 	listed  bool // in the keeper's busy list
+}
+
+func newSite(nonce uint64, holders []state.SeatID) *site {
+	s := &site{nonce: nonce, holders: holders}
+	for _, seat := range holders[1:] {
+		s.buddies = append(s.buddies, buddy{seat: seat})
+	}
+	return s
 }
 
 func (s *site) occupied() bool {
@@ -49,10 +57,7 @@ func (r *replica) stream() *state.Stream {
 	}
 	if r.site == nil {
 		self := state.SeatID{Node: k.Self, Incarnation: k.Guard.Incarnation}
-		r.site = &site{nonce: k.Rand.Uint64(), holders: append([]state.SeatID{self}, k.places.Buddies()...)}
-		for _, seat := range r.site.holders[1:] {
-			r.site.buddies = append(r.site.buddies, buddy{seat: seat})
-		}
+		r.site = newSite(k.Rand.Uint64(), append([]state.SeatID{self}, k.places.Buddies()...))
 	}
 	s := r.site
 	if s.spool == nil {
@@ -62,7 +67,7 @@ func (r *replica) stream() *state.Stream {
 	if len(s.spool.writes) > 0 {
 		stream.Seen = s.spool.writes[0].Record.Age
 	}
-	if s.running {
+	if s.running || s.spool.resumable() {
 		stream.Seen = 0
 	}
 	return stream
@@ -149,6 +154,7 @@ func (r *replica) closeSite() {
 	r.site = nil
 	if sp := s.spool; sp != nil {
 		sp.site, sp.final = nil, true
+		sp.setNoted(false)
 		sp.hurry()
 	}
 	for _, u := range s.unsaved {

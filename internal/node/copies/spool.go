@@ -54,6 +54,9 @@ type spool struct {
 	final     bool          // to be said to the owner
 	inherited bool          // an earlier run of this node may have been its site
 	listed    bool
+
+	noted   bool      // see resuming.go
+	unnoted turn.Mark // covers the note's removal
 }
 
 type spooled struct {
@@ -83,7 +86,7 @@ func (sp *spool) key(position uint64) []byte {
 	return k.key
 }
 
-// openSpools resumes the pushing of what an earlier run held. A site goes on showing its own writes, but adds none to that stream.
+// openSpools resumes the pushing of what an earlier run held. A site goes on showing its own writes.
 func (k *Keeper) openSpools() {
 	k.Disk.Scan(keyspace.Effect.Start(), keyspace.Effect.End(), func(_, value []byte) bool {
 		var w storedWrite
@@ -187,7 +190,7 @@ func (sp *spool) batch(position uint64) []state.Write {
 	clear(k.batched)
 	k.batched = k.batched[:0]
 	for _, w := range sp.after(position) {
-		if size > batchBytes {
+		if size > batchBytes || w.Position > sp.synced && sp.resumable() && !mutant.On("resumable site sends a write before its sync") {
 			break
 		}
 		k.batched, size = append(k.batched, w.Write), size+w.Size()
@@ -235,7 +238,7 @@ func (sp *spool) push() {
 		from = max(min(sp.hurried, sp.pushed), sp.committed)
 	}
 	p := Push{Stream: sp.Stream, Nonce: sp.Nonce, Through: sp.last, Lineage: k.Guard.Lineage()}
-	p.Final = sp.final && (!sp.inherited || !k.Guard.LineageInDoubt())
+	p.Final = sp.final && (!sp.inherited || !k.Guard.LineageInDoubt()) && (!sp.resumable() || mutant.On("resumable site ends its stream"))
 	if asks {
 		sp.pushed = sp.committed
 	} else if p.Writes = sp.batch(from); len(p.Writes) > 0 {
@@ -288,6 +291,7 @@ func (sp *spool) end() {
 		r.closeSite()
 	}
 	sp.final = false
+	sp.setNoted(false)
 	sp.dropThrough(sp.last)
 }
 
