@@ -104,7 +104,7 @@ var _ = tell(
 		s.mustName(g.delete(), s.c)
 		back()
 		g.mustCount(2)
-	}, []string{"group is replaced beside open streams"}},
+	}, nil},
 
 	story{"a causal group's sites are called right after its delete", causal, func(s *stage) {
 		g := s.asideAt(s.c, s.d)
@@ -146,12 +146,13 @@ var _ = tell(
 		}
 		g.add(s.owner)
 		g.add(s.owner)
-		s.mustName(g.restore(g.export()), s.c)
+		refusal := g.restore(g.export())
 		back()
 		g.mustCount(2) // the delete takes only the add that it saw
+		s.mustName(refusal, s.c)
 		s.mustWork(g.restore(g.export()))
 		g.mustCount(2)
-	}, nil},
+	}, []string{"group is replaced beside open streams"}},
 
 	story{"a causal group is exported while a site is out, and its buddy has a saved write", causal, func(s *stage) {
 		g := s.asideAt(s.c)
