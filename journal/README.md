@@ -352,6 +352,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A resent local write was overwritten by an earlier one](resent-write-loses-to-earlier-write.md)
 - [A restarted node awaited an absent voter that it had never met](restart-awaits-voter-never-met.md)
 - [A site that restarted while cut off refused reads](restarted-cut-off-site-refuses-reads.md)
+- [A site that restarted while cut off took no writes](restarted-cut-off-site-refuses-writes.md)
 - [A restore erased the messages that its own deploy had set free](restore-erases-delivered-message.md)
 - [A second restore failed over an unrelated function](restore-freezes-unrelated-function.md)
 - [A restore took a busy group for unlinked](restore-keeps-busy-market.md)
