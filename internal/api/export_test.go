@@ -3,6 +3,8 @@ package api
 import (
 	"net/http"
 	"strings"
+
+	"tagalong/internal/call"
 )
 
 // Endpoints lists the routes as "METHOD /path".
@@ -34,3 +36,16 @@ var KnownHeaders = knownHeaders
 
 // DropPoller has later connections read as on a system that has none.
 func (s *Server) DropPoller() { s.poller = nil }
+
+// DivertNow is Divert, and returns once the sockets have been told.
+func (s *Server) DivertNow(d call.Diversion) {
+	s.diverted.Store(&d)
+	s.notify((*socket).tellDiversion)
+}
+
+// Hold fills a player's share as an unread answer does.
+func (s *Server) Hold(player string, bytes int64) (free func()) {
+	held := &s.rules().limits.Of(player).Held
+	held.Add(bytes)
+	return func() { held.Add(-bytes) }
+}

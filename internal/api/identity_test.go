@@ -258,3 +258,18 @@ func TestALongExportEndsWithItsToken(t *testing.T) {
 		read(t, response).want(t, 401) // or its connection breaks
 	}
 }
+
+func TestAnEndedTokenIsToldOfNoDiversion(t *testing.T) {
+	n := apitest.Start(t, "a").Nodes[0]
+	k := login(t, n, apitest.ServerToken)
+	var next schema.Token
+	request(t, n, "POST /v1/credentials/server/rotate", "").into(t, &next)
+	n.API.DivertNow(call.Diversion{Own: 50})
+	k.settle()
+	k.send(record.Record{Type: record.Auth, Token: next.Token})
+	k.next(record.Welcome)
+	k.next(record.Health)
+	if r := k.next(record.Divert); r.Diverted.Own != 50 {
+		t.Errorf("the withheld diversion came as %+v", r.Diverted)
+	}
+}

@@ -108,7 +108,7 @@ func (s *inflow) claim(news uint32) bool { return s.state.Or(beingRead|news)&bei
 
 // resume goes on reading where it may block.
 func (s *inflow) resume(slowly func()) {
-	for slowly != nil {
+	for hasRead := false; slowly != nil; {
 		if slowly(); s.stopped {
 			s.timer.Stop()
 			s.protocol.ended()
@@ -116,7 +116,10 @@ func (s *inflow) resume(slowly func()) {
 			return
 		}
 		if slowly = s.feed(nil); slowly == nil {
-			slowly = s.read(len(scratch{}))
+			if hasRead && s.state.Load()&timerRang != 0 { // or a client that never pauses would have no deadline
+				s.checkDeadline()
+			}
+			slowly, hasRead = s.read(len(scratch{})), true
 		}
 		s.server.cfg.Host.Flush()
 	}

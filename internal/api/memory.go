@@ -44,6 +44,13 @@ func (b *budget) takeWithin(n int, limit int64) bool {
 	return true
 }
 
+func (b *budget) takeLarge(n int) *call.Error {
+	if !b.takeWithin(n, b.limit/4*3) {
+		return b.errFull()
+	}
+	return nil
+}
+
 func (b *budget) give(n int) { b.used.Add(-int64(n)) }
 
 func (b *budget) errFull() *call.Error {
@@ -105,15 +112,36 @@ func (a account) in(b *budget) account { return account{b, a.player} }
 
 // takeLarge leaves a quarter of the budget to what is small. It lets a player pass its share once, or the largest result would never fit.
 func (a account) takeLarge(n int) *call.Error {
-	if a.player != nil && a.player.Held.Add(int64(n)) > int64(playerBytes+n) {
-		a.giveShare(n)
-		return errShareIsFull()
+	if a.player == nil {
+		return a.node.takeLarge(n)
 	}
-	if !a.node.takeWithin(n, a.node.limit/4*3) {
-		a.giveShare(n)
-		return a.node.errFull()
+	return a.takeLargeFrom(&a.player.Held, n)
+}
+
+// takeUpload is takeLarge for a message that has begun to come.
+func (a account) takeUpload(n int) *call.Error {
+	if a.player == nil {
+		return a.node.takeLarge(n)
 	}
-	return nil
+	return a.takeLargeFrom(&a.player.Uploading, n)
+}
+
+func (a account) giveUpload(n int) {
+	if a.node.give(n); a.player != nil {
+		a.player.Uploading.Add(-int64(n))
+	}
+}
+
+func (a account) takeLargeFrom(share *atomic.Int64, n int) (err *call.Error) {
+	if share.Add(int64(n)) > int64(playerBytes+n) {
+		err = errShareIsFull()
+	} else {
+		err = a.node.takeLarge(n)
+	}
+	if err != nil {
+		share.Add(-int64(n))
+	}
+	return err
 }
 
 // overdraw takes from that last quarter, up to a level, whatever the player holds. The caller bounds how much.

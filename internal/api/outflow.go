@@ -37,6 +37,14 @@ func (o *outflow) reserve(payer account, n int) *call.Error {
 	return o.take(payer, n, overdraft{smallAnswerBytes, payer.node.limit / 8 * 7})
 }
 
+func (o *outflow) hasRoom(payer account, n int) bool {
+	if o.reserve(payer, n) != nil {
+		return false
+	}
+	o.written(n)
+	return true
+}
+
 // insist takes room for what must be sent, and fails only if this very client has left much unread.
 func (o *outflow) insist(payer account, n int) bool {
 	most := playerSocketBytes // which its share has paid for

@@ -3,10 +3,12 @@ package api_test
 import (
 	"bufio"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -291,4 +293,55 @@ func TestExportsReserveTheirParts(t *testing.T) {
 	}
 	answerOn(t, connect(t, n, export)).want(t, 429)
 	serveQuietPlayer(t, n, mint(t, n, "bob"))
+}
+
+func TestAnUnreadAnswerDoesNotEndAnUpload(t *testing.T) {
+	n := apitest.Start(t, "a").Nodes[0]
+	alice := mint(t, n, "alice")
+	k, upload := login(t, n, alice), onGroup(record.Call, 1, "alice", "put")
+	defer n.API.Hold("alice", 9*mebibyte)()
+	upload.Request.Argument = make([]byte, mebibyte/2)
+	k.send(upload)
+	if r := k.next(record.Error); r.Tag != 1 || r.Reply.Err.Code != call.Overloaded {
+		t.Errorf("got %+v", r.Reply.Err)
+	}
+	k.settle()
+}
+
+func TestAWatchThatFindsNoRoomSeldomReadsAgain(t *testing.T) {
+	n := apitest.Start(t, "a").Nodes[0]
+	k := login(t, n, mint(t, n, "alice"))
+	var free func()
+	var readAt []time.Time
+	n.Script(func(_ call.Request, done func(call.Reply)) {
+		switch readAt = append(readAt, time.Now()); len(readAt) {
+		case 1:
+			free = n.API.Hold("alice", 9*mebibyte)
+		case 2:
+			defer free()
+		case 4:
+			return
+		}
+		done(call.Reply{Result: make([]byte, mebibyte)})
+	})
+	k.send(onGroup(record.Watch, 1, "alice", "get"))
+	k.next(record.Result)
+	n.Turn(func() {
+		if rested := readAt[1].Sub(readAt[0]); rested < time.Second {
+			t.Errorf("it read again after %v, with no more room", rested)
+		}
+	})
+}
+
+func TestASocketThatNeverPausesMustStillShowAToken(t *testing.T) {
+	t.Parallel()
+	conn := bareSocket(t, apitest.Start(t, "a").Nodes[0], "")
+	messages := slices.Repeat(frameHead(true, 0), 100_000)
+	for {
+		if _, err := conn.Write(messages); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Fatal("it is still open")
+		} else if err != nil {
+			return
+		}
+	}
 }

@@ -103,7 +103,7 @@ func (k *socket) screen(r *record.Record) bool {
 			r.Type = record.Error
 			delete(k.watches, r.Tag)
 		}
-	case r.Type == record.Health && k.server.lapsed(&k.grant) != nil:
+	case (r.Type == record.Health || r.Type == record.Divert) && k.server.lapsed(&k.grant) != nil:
 		k.unnotified = true
 		return false
 	}

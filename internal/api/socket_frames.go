@@ -72,7 +72,7 @@ func (k *socket) makeRoom(head frame.Head) bool {
 	case size > record.MaxMessageBytes:
 		k.fail(frame.TooBig, fmt.Sprintf("a message is larger than %d bytes", record.MaxMessageBytes))
 	case size > m.reserved:
-		if err := k.payer(&k.server.incoming).takeLarge(size - m.reserved); err != nil {
+		if err := k.payer(&k.server.incoming).takeUpload(size - m.reserved); err != nil {
 			k.fail(frame.TryLater, err.Detail)
 			break
 		}
@@ -104,7 +104,7 @@ func (k *socket) assemble(head frame.Head, message []byte) (slowly func()) {
 
 func (k *socket) endMessage() {
 	if k.incoming.reserved > 0 {
-		k.payer(&k.server.incoming).give(k.incoming.reserved)
+		k.payer(&k.server.incoming).giveUpload(k.incoming.reserved)
 	}
 	k.incoming = assembly{}
 }

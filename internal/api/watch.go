@@ -14,6 +14,8 @@ const (
 	watchTimeout = call.WatchWindow + call.DefaultTimeout
 	// watchRest gives an answer time to be written. The group's owner sets the pace of runs.
 	watchRest = 10 * time.Millisecond
+	// starvedRest is how long a watch waits for room before it reads again all the same, since its result may have shrunk.
+	starvedRest = time.Second
 )
 
 // A watch turns a chain of held-back reads into pushed results. One read, or one rest, is under way at a time.
@@ -23,6 +25,9 @@ type watch struct {
 	tag    uint64
 	share  int
 	last   *[sha256.Size]byte // of the result last pushed
+
+	needs     int // the bytes of a result that found no room
+	starvedAt time.Time
 }
 
 func (k *socket) watch(who identity, tag uint64, req call.Request) func(service.Node) {
@@ -67,6 +72,7 @@ func (k *socket) cancelWatch(tag uint64) {
 
 func (w *watch) read(n service.Node) {
 	req := w.Request
+	w.needs = 0
 	if req.Watch, req.Timeout = w.last != nil, call.DefaultTimeout; req.Watch {
 		req.Timeout = watchTimeout
 	}
@@ -91,6 +97,7 @@ func (w *watch) push(reply call.Reply) (starved bool) {
 	}
 	if digest := w.socket.server.watches.digestOf(reply.Result); w.last == nil || digest != *w.last {
 		if w.offer(reply) != nil {
+			w.needs, w.starvedAt = len(reply.Result), time.Now()
 			return true
 		}
 		w.last = &digest
@@ -151,14 +158,15 @@ func (w *watch) again(n service.Node, busy bool) {
 	k := w.socket
 	k.mu.Lock()
 	wanted, behind, lapse := k.watches[w.tag] == w, k.tcp.Waiting() > 0, k.server.lapsed(&k.grant)
+	starved := w.needs > 0 && time.Since(w.starvedAt) < starvedRest && !k.outgoing.hasRoom(k.payer(&k.server.answers), w.needs)
 	k.mu.Unlock()
 	switch {
 	case !wanted:
 		w.release(&call.Reply{})
 	case lapse != nil:
 		w.end(call.Reply{Err: lapse})
-	case behind || busy: // a slow client or a busy node skips versions
-		w.rest(false)
+	case behind || busy || starved: // a slow client or a busy node skips versions
+		w.rest(starved)
 	default:
 		w.read(n)
 	}

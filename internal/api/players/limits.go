@@ -26,6 +26,8 @@ type Limits struct {
 type Allowance struct {
 	// Held is the entry's memory that the player is using, in bytes.
 	Held atomic.Int64
+	// Uploading is what its sockets' unfinished messages take. They have a share of their own, since one that finds no room ends its socket.
+	Uploading atomic.Int64
 
 	calls, births *rate.Limiter
 	refusals      Streak
