@@ -277,7 +277,10 @@ func (l *life) Condemn(reason string) {
 }
 
 // Health passes a verdict on to the API, which tells its clients.
-func (l *life) Health(node string, up bool) { l.api.Health(node, up) }
+func (l *life) Health(node string, up bool) {
+	l.network.Health(node, up)
+	l.api.Health(node, up)
+}
 
 // Do runs f within a turn.
 func (l *life) Do(f func(service.Node)) { l.loop.Do(func() { f(l.node) }) }

@@ -29,7 +29,6 @@ const (
 	redialAfter       = 40 * time.Millisecond
 	redialAfterNo     = time.Second // one of the two refuses the other, or the peer's host has no address
 	unacknowledgedFor = 3 * time.Second
-	maxHandshakes     = 512
 )
 
 // tlsConfig presents the node's certificate, and accepts a peer's only if it is the cluster's and passes check.
@@ -76,7 +75,7 @@ func (n *Network) shake(ctx context.Context, tcp net.Conn, dialed *link) (*conn,
 	if dialed != nil {
 		c.tls = tls.Client(socket, tlsConfig(id, laneProtocols[dialed.lane:][:1], check))
 	} else {
-		c.tls = tls.Server(socket, n.withStrangers(tlsConfig(id, laneProtocols, check)))
+		c.tls = tls.Server(socket, n.withStrangers(tcp, tlsConfig(id, laneProtocols, check)))
 	}
 	if err := c.tls.Handshake(); err != nil {
 		return nil, err
@@ -96,8 +95,9 @@ func (n *Network) shake(ctx context.Context, tcp net.Conn, dialed *link) (*conn,
 }
 
 // withStrangers lets in those who need show no certificate.
-func (n *Network) withStrangers(config *tls.Config) *tls.Config {
+func (n *Network) withStrangers(tcp net.Conn, config *tls.Config) *tls.Config {
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		n.handshakes.hear(tcp)
 		asks := func(protocol string) bool { return slices.Equal(hello.SupportedProtos, []string{protocol}) }
 		if hello.ServerName == n.nonce {
 			return nil, errOwnCall
@@ -112,15 +112,13 @@ func (n *Network) withStrangers(config *tls.Config) *tls.Config {
 
 // Accept takes over a TCP connection that a peer opened, and returns at once.
 func (n *Network) Accept(tcp net.Conn) {
-	select {
-	case n.handshakes <- struct{}{}:
-	default:
+	if !n.handshakes.begin(tcp) {
 		_ = tcp.Close()
 		return
 	}
 	go func() {
 		c, err := n.shake(n.ctx, tcp, nil)
-		<-n.handshakes
+		n.handshakes.end(tcp)
 		if c != nil {
 			n.serve(c, func() {})
 			return

@@ -63,7 +63,7 @@ type Network struct {
 	beat        beat
 	inbox       [lanes]*semaphore.Weighted // bytes received and not yet delivered
 	unsent      [lanes]atomic.Int64        // bytes that wait for a dial or a full socket
-	handshakes  chan struct{}
+	handshakes  handshakes
 	complaints  complaints
 	nonce       string // marks this network's own roll calls
 
@@ -78,6 +78,8 @@ type peer struct {
 	name, address  string
 	cutTo, cutFrom *byte
 	links          [lanes]link
+	down           bool
+	downAt         time.Duration
 	sent, received atomic.Uint64
 }
 
@@ -88,6 +90,7 @@ type link struct {
 	conn     *conn
 	chosenAt time.Duration
 	out      []byte // frames of this turn or, during a dial, of earlier ones too
+	largest  int64  // no frame that waits is larger
 	dialing  bool
 	redialAt time.Duration
 
@@ -97,14 +100,13 @@ type link struct {
 // New makes a network that dials on demand. The caller listens, and hands connections to Accept.
 func New(cfg Config) (*Network, error) {
 	n := &Network{
-		cfg:        cfg,
-		uplink:     newPipe(cfg.Conditions.LinkMbit),
-		downlink:   newPipe(cfg.Conditions.LinkMbit),
-		beat:       beat{period: cfg.Conditions.Jitter / 2, seed: maphash.MakeSeed()},
-		nonce:      rand.Text(),
-		handshakes: make(chan struct{}, maxHandshakes),
-		peers:      map[string]*peer{},
-		conns:      map[*conn]struct{}{},
+		cfg:      cfg,
+		uplink:   newPipe(cfg.Conditions.LinkMbit),
+		downlink: newPipe(cfg.Conditions.LinkMbit),
+		beat:     beat{period: cfg.Conditions.Jitter / 2, seed: maphash.MakeSeed()},
+		nonce:    rand.Text(),
+		peers:    map[string]*peer{},
+		conns:    map[*conn]struct{}{},
 	}
 	if path := cfg.Conditions.Switchboard; path != "" {
 		var err error
@@ -133,7 +135,7 @@ func (n *Network) Send(name string, lane env.Lane, frame []byte) {
 		n.cfg.Log.Error("dropped a frame that is over the limit", "peer", name, "bytes", len(frame))
 		return
 	}
-	if *l.peer.cutTo != 0 || !n.hasRoom(l) {
+	if *l.peer.cutTo != 0 || !n.hasRoom(l, len(frame)) {
 		return
 	}
 	h := header{length: len(frame)}
@@ -147,18 +149,29 @@ func (n *Network) Send(name string, lane env.Lane, frame []byte) {
 	if len(l.out) == 0 {
 		n.dirty = append(n.dirty, l)
 	}
-	l.out = append(h.append(l.out), frame...)
+	l.out, l.largest = append(h.append(l.out), frame...), max(l.largest, int64(len(frame)))
 	n.unsent[lane].Add(int64(headerBytes + len(frame)))
 	l.peer.sent.Add(uint64(headerBytes + len(frame)))
 }
 
 // hasRoom gives a link half the lane's budget at most, and a small share even when stopped peers hold all of it.
-func (n *Network) hasRoom(l *link) bool {
+// One frame may pass that, and mustn't cost the small ones behind it their room: they carry votes, beats and refusals.
+func (n *Network) hasRoom(l *link, bytes int) bool {
 	waiting := int64(len(l.out))
 	if l.conn != nil {
 		waiting += int64(l.conn.handed.Len()) + l.conn.socket.Waiting()
 	}
-	return waiting < keptBufferBytes || waiting < n.cfg.QueueBytes/2 && n.unsent[l.lane].Load() < n.cfg.QueueBytes
+	fits := func(waiting, unsent int64) bool {
+		return waiting < keptBufferBytes || waiting < n.cfg.QueueBytes/2 && unsent < n.cfg.QueueBytes
+	}
+	unsent := n.unsent[l.lane].Load()
+	l.largest = min(l.largest, waiting)
+	return fits(waiting, unsent) || bytes < keptBufferBytes && fits(waiting-l.largest, unsent-l.largest)
+}
+
+// HasRoom reports whether a large Prompt frame to a peer would be queued now.
+func (n *Network) HasRoom(name string) bool {
+	return n.hasRoom(&n.peer(name).links[env.Prompt], env.MaxFrameBytes)
 }
 
 // EndTurn sends the turn's frames.
@@ -168,16 +181,24 @@ func (n *Network) EndTurn() {
 		case len(l.out) == 0:
 		case l.conn != nil:
 			l.conn.used = true
-			n.write(l)
+			if n.write(l); l.doubts() {
+				n.startDial(l)
+			}
 		case l.peer.address == "":
 			n.empty(l)
-		case !l.dialing:
-			l.dialing = true
-			go n.dial(l, l.peer.address, l.redialAt)
+		default:
+			n.startDial(l)
 		}
 	}
 	n.dirty = n.dirty[:0]
 	n.handOver()
+}
+
+func (n *Network) startDial(l *link) {
+	if !l.dialing && l.peer.address != "" {
+		l.dialing = true
+		go n.dial(l, l.peer.address, l.redialAt)
+	}
 }
 
 func (n *Network) empty(l *link) {

@@ -149,7 +149,7 @@ func TestAConnectionThatArrivesAfterTheLastTurnIsClosed(t *testing.T) {
 	b.cfg.Loop.Stop()
 	a.meet(b)
 	a.say("b", "hello")
-	a.until("it is connected", func() bool { return len(a.conns) == 1 && len(b.handshakes) == 0 })
+	a.until("it is connected", func() bool { return len(a.conns) == 1 && b.shaking() == 0 })
 	b.Close()
 	a.until("the connection ends", func() bool { return len(a.conns) == 0 })
 }
@@ -262,7 +262,7 @@ func TestAStoppedPeerHoldsUpNoTurnAndNoOtherPeer(t *testing.T) {
 		close(resume)
 		// A frame is dropped while the backlog still counts, which may be after b has read all of it.
 		a.until("the backlog has drained", func() bool {
-			return a.unsent[env.Prompt].Load() == 0 && a.hasRoom(&a.peer("b").links[env.Prompt])
+			return a.unsent[env.Prompt].Load() == 0 && a.HasRoom("b")
 		})
 		a.say("b", "back")
 		for b.next().frame != "back" {

@@ -1,0 +1,86 @@
+package transport
+
+import (
+	"io"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"tagalong/internal/env"
+)
+
+func (s *station) shaking() int {
+	s.handshakes.mu.Lock()
+	defer s.handshakes.mu.Unlock()
+	return len(s.handshakes.silent) + len(s.handshakes.heard)
+}
+
+func TestSilentConnectionsKeepNoPeerOut(t *testing.T) {
+	a, b := newStation(t, "a"), newStation(t, "b")
+	silent := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer func() { _ = silent.Close() }()
+	for range maxHandshakes {
+		conn := must(net.Dial("tcp", silent.Addr().String()))
+		t.Cleanup(func() { _ = conn.Close() })
+		b.Accept(must(silent.Accept()))
+	}
+	a.meet(b)
+	a.say("b", "hello")
+	b.expect("a", "hello")
+}
+
+func TestSmallFramesFollowOneThatFillsItsLink(t *testing.T) {
+	a, b := pair(t)
+	large := strings.Repeat("x", int(a.cfg.QueueBytes))
+	a.inTurn(func() {
+		a.Send("b", env.Prompt, []byte(large))
+		if a.HasRoom("b") {
+			t.Error("the link has room for another large frame")
+		}
+		a.Send("b", env.Prompt, []byte("vote"))
+	})
+	b.expect("a", large)
+	b.expect("a", "vote")
+}
+
+// A wedge is a way through a proxy, which swallows all once it is shut.
+type wedge struct {
+	to   io.Writer
+	shut *atomic.Bool
+}
+
+func (w wedge) Write(data []byte) (int, error) {
+	if w.shut.Load() {
+		return len(data), nil
+	}
+	return w.to.Write(data)
+}
+
+func TestAPeerBehindAWedgedConnectionIsDialledAgain(t *testing.T) {
+	a, b := newStation(t, "a"), newStation(t, "b")
+	proxy, first := must(net.Listen("tcp", "127.0.0.1:0")), new(atomic.Bool)
+	defer func() { _ = proxy.Close() }()
+	go func() {
+		for shut := first; ; shut = new(atomic.Bool) {
+			near, err := proxy.Accept()
+			if err != nil {
+				return
+			}
+			far := must(net.Dial("tcp", b.address))
+			go func() { _, _ = io.Copy(wedge{far, shut}, near); _ = far.Close() }()
+			go func() { _, _ = io.Copy(wedge{near, shut}, far); _ = near.Close() }()
+		}
+	}()
+	a.inTurn(func() { a.Learn("b", proxy.Addr().String()) })
+	a.say("b", "hello")
+	b.expect("a", "hello")
+	first.Store(true)
+	a.inTurn(func() { a.Health("b", false) })
+	a.until("a ping gets through", func() bool {
+		a.Send("b", env.Prompt, []byte("ping"))
+		return len(b.arrivals) > 0
+	})
+	b.say("a", "pong")
+	a.expect("b", "pong")
+}
