@@ -71,8 +71,10 @@ func (n *Node) Call(req call.Request, done func(call.Reply)) {
 	a.job = intake.Job{Work: a, Source: intake.Client, Group: req.Group, Bytes: waitingCallBytes, Arrived: arrived, Deadline: arrived + req.Timeout}
 	a.job.Player = req.Caller.Player()
 	if req.Bulk { // it goes behind players' calls, and a queue of its kind is no overload
-		n.mesh.Health.NoteBulk()
 		a.job.Source = intake.Letter
+		if a.job.Player == "" { // or any player could keep the node from diverting
+			n.mesh.Health.NoteBulk()
+		}
 	}
 	if group := n.coldGroup(req.Group); group != "" {
 		n.table.Prefetch(group, func() { n.intake.Add(&a.job) })

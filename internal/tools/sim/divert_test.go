@@ -81,3 +81,23 @@ func TestABulkLoadNeitherPressesAnEdgeNorDivertsItsClients(t *testing.T) {
 		})
 	}
 }
+
+func TestAPlayersCallsInBulkStopNoDiverting(t *testing.T) {
+	t.Parallel()
+	d := newDistrict("far-6-dense", 1)
+	d.must(t, func() {
+		c := d.cells[1]
+		c.edge.diskLag = 60 * ms
+		for i := range 3000 {
+			req := invoking(c.personal[i%len(c.personal)].group, "add", `{"key":"n","n":1}`, "")
+			if i%2 == 0 {
+				req.Bulk, req.Caller = true, playerNumber(1)
+			}
+			d.send(c.edge, req, func(call.Reply) {})
+			d.pass(2 * ms)
+		}
+		if d.owned(c) == 10 && d.diverted[c.edge].Own == 0 {
+			d.failf("an edge with a slow disk keeps its groups and its clients")
+		}
+	})
+}
