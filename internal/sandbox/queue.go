@@ -32,8 +32,12 @@ type job struct {
 
 // overdue reports whether a job has waited too long. A refusal must reach its caller before the call times out.
 func (j *job) overdue() bool {
-	waited := monotonic() - j.queued
-	return waited > maxWait || j.inv.Patience > 0 && waited > j.inv.Patience/2
+	now := monotonic()
+	return now-j.queued > maxWait || j.urgent(now)
+}
+
+func (j *job) urgent(now time.Duration) bool {
+	return j.inv.Patience > 0 && now-j.queued > j.inv.Patience/2
 }
 
 // queue shares memory and workers evenly among functions, and each function's part among its callers.
@@ -142,10 +146,34 @@ func (q *queue) count(j *job, waiting, used int) {
 }
 
 // next sets memory aside for the job whose turn it is, or returns nil. Smaller jobs don't pass it, or it might wait for ever.
-// One that needs more than there is runs alone.
-func (q *queue) next() (best *job) {
+// One that needs more than there is runs alone. One whose caller's time runs short goes first, to be refused.
+func (q *queue) next() *job {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	j := q.firstUrgent()
+	if j == nil {
+		j = q.inTurn()
+	}
+	if j != nil {
+		j.flow.jobs[0], j.flow.jobs = nil, j.flow.jobs[1:]
+		q.count(j, -1, j.room)
+	}
+	return j
+}
+
+func (q *queue) firstUrgent() *job {
+	now := monotonic()
+	for _, l := range q.lines {
+		for _, f := range l.flows {
+			if len(f.jobs) > 0 && f.jobs[0].urgent(now) {
+				return f.jobs[0]
+			}
+		}
+	}
+	return nil
+}
+
+func (q *queue) inTurn() (best *job) {
 	for _, l := range q.lines {
 		if j := q.nextOf(l); j != nil && q.startsBefore(j, best) {
 			best = j
@@ -154,8 +182,6 @@ func (q *queue) next() (best *job) {
 	if best == nil || q.used > 0 && q.used+best.room > q.room {
 		return nil
 	}
-	best.flow.jobs[0], best.flow.jobs = nil, best.flow.jobs[1:]
-	q.count(best, -1, best.room)
 	return best
 }
 

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
@@ -139,5 +140,15 @@ func TestMemoryThatAnEarlierCallGrewIsOutOfBounds(t *testing.T) {
 	for range 3 {
 		r.want(r.invocation(hash, "f.m", "x"), "")
 		r.wantFailure(r.invocation(hash, "f.m", ""), "out of bounds")
+	}
+}
+
+func TestAJobIsGivenUpInTimeThoughItsTurnNeverComes(t *testing.T) {
+	q, running, late := &queue{room: usualMemoryBytes}, jobOf("f", "ann"), jobOf("f", "bob")
+	late.inv.Patience, late.queued = 3*time.Second, monotonic()-2*time.Second
+	q.add(running)
+	q.next()
+	if q.add(late); q.next() != late || !late.overdue() {
+		t.Error("it goes on waiting")
 	}
 }

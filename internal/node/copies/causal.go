@@ -148,7 +148,7 @@ func (r *replica) enqueue(q *Request) {
 
 // admit answers a write that may not run, and reports whether it may.
 func (r *replica) admit(q *Request, a *route.Answer) bool {
-	k, sp := r.keeper, r.site.spool
+	sp := r.site.spool
 	latest := r.extend(&r.site.latest, sp.last)
 	record, err := latest.Header.Requests.Admit(latest, q.Call.ID, state.Digest(q.Call.Method, q.Call.Argument), q.Call.Player())
 	if record != nil {
@@ -162,12 +162,8 @@ func (r *replica) admit(q *Request, a *route.Answer) bool {
 	if err == nil {
 		err = latest.Header.Requests.CheckOrder(latest, q.Call.ID, q.Call.Player(), &q.Call.Order)
 	}
-	if err == nil && (sp.bytes > maxSpoolBytes || k.spoolBytes > k.limits.SpoolBytes) {
-		if !r.ownerOutOfReach() { // the room may be taken by other groups' writes, which can't commit
-			q.Forward("")
-			return false
-		}
-		err = call.Errorf(call.Overloaded, "this node holds as many uncommitted writes as it may")
+	if err == nil && !r.findsRoom(q, a) {
+		return false
 	}
 	if err == nil && r.cutOff() && !r.savesLocally() {
 		r.refuseAlone(q)
@@ -179,13 +175,30 @@ func (r *replica) admit(q *Request, a *route.Answer) bool {
 	return err == nil
 }
 
+// findsRoom forwards or refuses a write that may not be spooled. It is asked after the run too, since many may begin before any has shown its size.
+func (r *replica) findsRoom(q *Request, a *route.Answer) bool {
+	k := r.keeper
+	full := r.site.spool.bytes > maxSpoolBytes || k.spoolBytes > k.limits.SpoolBytes
+	fills := k.spoolBytes > 0 && k.spoolBytes+len(a.Result) > k.limits.SpoolBytes
+	switch {
+	case (full || fills) && !r.ownerOutOfReach(): // the room may be taken by other groups' writes, which can't commit
+		q.Forward("")
+	case full:
+		a.Result, a.Err = nil, call.Errorf(call.Overloaded, "this node holds as many uncommitted writes as it may")
+		r.show(q, a)
+	default:
+		return true
+	}
+	return false
+}
+
 func (r *replica) finish(q *Request, job *invoke.Job, a *route.Answer, age int64, outcome function.Outcome) {
 	k, sp := r.keeper, r.site.spool
 	a.Result, a.Err, a.Shareable = outcome.Result, outcome.Err, outcome.Shareable
 	if !job.Write && a.Err != nil {
 		a.Err = r.Header.Requests.Excuse(r, q.Call.ID, a.Err)
 	}
-	if job.Write && a.Err == nil && r.putsOff(q, outcome.Effects) {
+	if job.Write && a.Err == nil && (r.putsOff(q, outcome.Effects) || !r.findsRoom(q, a)) {
 		return
 	}
 	if job.Write && a.Err == nil {

@@ -62,12 +62,15 @@ func (r *Replica) feedCopies() {
 			r.sendPiece(k)
 		case k.sentSeq >= l.committed.Stamp.Seq:
 			k.feedAt = 0
-		case k.sentSeq == 0 || k.feedAt != 0 && now >= k.feedAt:
-			k.feedAt = 0
-			r.send(k, l.committed, true)
-		default:
+		case k.sentSeq != 0 && (k.feedAt == 0 || now < k.feedAt):
 			k.feedAt = now - now%feedEvery + feedEvery
 			r.atNextTick()
+		case r.copyMustWait(k):
+			k.feedAt = now
+			r.atNextTick()
+		default:
+			k.feedAt = 0
+			r.send(k, l.committed, true)
 		}
 	}
 }

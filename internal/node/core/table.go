@@ -86,6 +86,7 @@ type Table struct {
 	bytes, budget      int64
 	pending            []*Replica // with work for the end of this turn
 	active             []*Replica // with work for the next tick
+	outsized           []outsized
 	skipped            map[member.ID][]state.Group
 	floors             notes[floor, *floor]
 	vetted             map[state.Group]vetting

@@ -82,6 +82,7 @@ func (r *Replica) cutPiece(k *link, p *piece) {
 		c.snapshot = wholeSnapshot{r.Header.Base, p.Changes}
 	}
 	*tr = transfer{piece: p, header: r.Header, cursor: tr.cursor}
+	r.noteSize(k, p)
 	for _, ch := range p.Changes {
 		r.table.BytesCopied += uint64(copiedBytes(ch))
 	}

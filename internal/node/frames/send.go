@@ -130,3 +130,9 @@ func (l *Links) transmit(p *peer, lane env.Lane, messages []byte) {
 		l.frame = nil
 	}
 }
+
+// HasRoom reports whether a large message to a peer would be sent, as far as the network can tell.
+func (l *Links) HasRoom(to member.ID) bool {
+	network, tells := l.turns.Network.(interface{ HasRoom(peer string) bool })
+	return !tells || to == l.Self || l.Name(to) == "" || network.HasRoom(l.Name(to))
+}

@@ -90,7 +90,7 @@ func New(m *mesh.Mesh, routes int) *Router {
 	})
 	frames.HandleInPlace(m.Links.Inbox, func(from frames.Sender, a *Answer) {
 		if a.Entry != m.Self && !from.Repeated {
-			m.Links.Send(a.Entry, a)
+			m.Links.Send(a.Entry, r.fit(a, a.Entry))
 		} else if !from.Repeated {
 			r.onAnswer(a)
 		}
@@ -226,6 +226,9 @@ func (r *Router) Forward(c *Call, to member.ID) {
 // Answer answers a call. Calls that an owner makes to itself have no entry, and get none.
 func (r *Router) Answer(c *Call, a *Answer) {
 	a.Entry, a.Number, a.Tainted, a.Path = c.Entry, c.Number, c.Tainted, c.Path
+	if a.large() && (c.MayWrite || a.Saved != 0) { // a refusal may take its place on the way
+		a.Tainted = true
+	}
 	switch {
 	case c.Entry == 0:
 	case c.Entry == r.Self && a.Outcome == Final:
@@ -233,11 +236,23 @@ func (r *Router) Answer(c *Call, a *Answer) {
 	case c.Entry == r.Self: // it may start another attempt
 		r.Later(func() { r.onAnswer(a) })
 	case c.Via != 0 && c.Via != r.Self:
-		r.Links.Send(c.Via, a)
+		r.Links.Send(c.Via, r.fit(a, c.Via))
 	default:
-		r.Links.Post(c.Entry, a, c.Lazy)
+		r.Links.Post(c.Entry, r.fit(a, c.Entry), c.Lazy)
 	}
 }
+
+// fit has the entry try again if a large answer would be dropped. It may have been told to wait, and would then hear nothing.
+func (r *Router) fit(a *Answer, to member.ID) *Answer {
+	if !a.large() || r.Links.HasRoom(to) {
+		return a
+	}
+	again := NotNow(call.Overloaded, "large results fill the link from %s to %s", r.Links.Name(r.Self), r.Links.Name(to))
+	again.Entry, again.Number, again.Path, again.Tainted = a.Entry, a.Number, a.Path, a.Tainted
+	return again
+}
+
+func (a *Answer) large() bool { return len(a.Result) >= 32<<10 }
 
 // Miss answers a call for a group that has no seat here.
 func (r *Router) Miss(c *Call) {

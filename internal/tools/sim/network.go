@@ -48,6 +48,7 @@ type network struct {
 	weather
 	streams *streams // if set, they carry the frames
 	lossy   bool     // nodes are told that packets are being lost
+	full    bool     // nodes are told that no link has room for a large frame
 	cuts    []*cut
 	tap     func(from, to *machine, frame []byte) // if set, sees each frame that leaves
 }
@@ -57,6 +58,9 @@ func (p *process) Learn(peer, address string) {
 	p.mustBeInTurn()
 	p.known[peer] = p.known[peer] || address == peer
 }
+
+// HasRoom is what a real network tells its node.
+func (p *process) HasRoom(string) bool { return !p.world.net.full }
 
 // Send is part of env.Network.
 func (p *process) Send(peer string, lane env.Lane, frame []byte) {

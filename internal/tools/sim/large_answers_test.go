@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/wire"
+)
+
+func (s *stage) putLarge() *request {
+	large := s.put()
+	large.arg.Value = new(strings.Repeat("x", 500_000))
+	return large
+}
+
+// addGroups gives groups like the stage's, each after a write.
+func (s *stage) addGroups(count int, write func() *request) (groups []*group) {
+	for range count {
+		s.g = s.addGroup(s.g.Function, s.g.level)
+		s.do(s.owner, write())
+		s.settleOn(s.owner, s.a, s.b)
+		groups = append(groups, s.g)
+	}
+	return groups
+}
+
+func TestALargeResultThatFindsItsLinkFullIsTriedAgainAndThenRefused(t *testing.T) {
+	playOnce(t, strict, func(s *stage) {
+		s.do(s.owner, s.putLarge())
+		s.slowCalls, s.slowTime, s.net.full = 1, 40*ms, true // so that the entry is told to wait
+		if err := s.callAt(s.c, s.reading(s.g, time.Second)).Err; err == nil || err.Code != call.Overloaded || err.MaybeApplied {
+			s.failf("a read got %v", err)
+		}
+		s.after(200*ms, func() { s.net.full = false })
+		if err := s.callAt(s.c, s.reading(s.g, time.Second)).Err; err != nil {
+			s.failf("once there was room, a read got %v", err)
+		}
+	})
+}
+
+func TestASiteSpoolsNoMoreThanItMayOfWritesThatRanTogether(t *testing.T) {
+	playOnce(t, causal, func(s *stage) {
+		s.shrink(s.c)
+		groups := s.addGroups(30, s.put)
+		for _, s.g = range groups {
+			s.useCopy(s.c)
+		}
+		for _, s.g = range groups {
+			s.do(s.c, s.put())
+		}
+		s.pass(time.Second)
+		s.slowCalls, s.slowTime = 1, 40*ms
+		lift, answered := s.hold(s.c, s.owner, wire.Call), 0
+		for _, s.g = range groups {
+			s.stranger().attempt(s.putLarge(), s.c, 10*time.Second, func(reply call.Reply) {
+				if reply.Err == nil {
+					answered++
+				}
+			})
+		}
+		if s.pass(150 * ms); answered < 5 || answered > 14 {
+			s.failf("a site with 6 MiB for them took %d writes of 500 kB", answered)
+		}
+		lift()
+		if s.pass(10 * time.Second); answered < len(groups) {
+			s.failf("only %d were answered in the end", answered)
+		}
+	})
+}
+
+func TestCopiesTakeTurnsAtOutsizedSnapshots(t *testing.T) {
+	playOnce(t, causal, func(s *stage) {
+		s.shrink(s.owner)
+		groups := s.addGroups(30, s.putLarge)
+		copied := func() uint64 { return s.owner.status().Counters.BytesCopied }
+		before, lift := copied(), s.hold(s.owner, s.c, wire.Update)
+		for _, g := range groups {
+			read := s.reading(g, 5*time.Second)
+			read.NoStandby = true
+			s.start(s.c, read)
+		}
+		if s.pass(300 * ms); copied()-before > 6<<20 {
+			s.failf("an owner with 5 MiB for them has %d bytes of snapshots on their way", copied()-before)
+		}
+		lift()
+		s.pass(5 * time.Second)
+		s.isolate(s.c)
+		for _, g := range groups {
+			if err := s.callAt(s.c, s.reading(g, time.Second)).Err; err != nil {
+				s.failf("no site of %s has opened in the end: %v", g.Group, err)
+			}
+		}
+	})
+}
