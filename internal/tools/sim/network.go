@@ -60,7 +60,7 @@ func (p *process) Learn(peer, address string) {
 }
 
 // HasRoom is what a real network tells its node.
-func (p *process) HasRoom(string) bool { return !p.world.net.full }
+func (p *process) HasRoom(string) bool { return !p.net.full }
 
 // Send is part of env.Network.
 func (p *process) Send(peer string, lane env.Lane, frame []byte) {
