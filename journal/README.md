@@ -420,6 +420,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A write that could not be settled could land behind later ones](unsettled-write-lands-last.md)
 - [`up` never resumed a cluster with a revoked edge](up-hangs-after-revoke.md)
 - [An upgraded cluster was up before its samples were](up-is-ready-before-its-samples.md)
+- [Clean stops far apart, or by the second release, stop a group beside an outage (open)](upgrade-beside-outage-stops-groups.md)
 - [The upgrade migrated groups that the first release had restored](upgrade-migrates-restored-groups.md)
 - [Messages that waited for a migration starved other senders](waiting-messages-starve-a-sound-receiver.md)
 - [A TypeScript write that waited in vain reported another call's refusal](waiting-write-gets-anothers-refusal.md)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"testing"
 	"time"
 
 	"tagalong/internal/member"
@@ -128,3 +129,18 @@ var _ = tell(
 		})
 	}, nil},
 )
+
+// The second release's farewell says the same however soon the second stop follows.
+func TestTwoCleanStopsAMinuteApartBesideAnOutageStopNoGroup(t *testing.T) {
+	mustShow(t, "upgrade-beside-outage-stops-groups", "stuck: after 6s, put", story{kind: strict, play: func(s *stage) {
+		s.keepsMemory = true
+		s.owner.crash()
+		s.pass(time.Second)
+		s.stopCleanly(s.a)
+		s.pass(time.Minute)
+		s.stopCleanly(s.b)
+		s.a.start()
+		s.b.start()
+		s.mustWriteAt(s.c, failOverWithin)
+	}})
+}
