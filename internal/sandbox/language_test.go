@@ -58,5 +58,6 @@ func TestAScriptComputesWhatNodeWouldOrFails(t *testing.T) {
 	})
 	part("a caught overflow of the stack", func() { r.wantFailure(method("descend", ``), "nest too deeply") })
 	part("a large value with one odd part", func() { r.want(method("stock", ``), `{}`) })
+	part("a long joined string", func() { r.want(method("joined", ``), `[]`) })
 	part("a logged cycle", func() { r.want(method("logCycle", ``), `{}`) })
 }

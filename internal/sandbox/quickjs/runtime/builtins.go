@@ -9,7 +9,7 @@ func parseSlowly(r *realm, this value, count uint32, a *values) value
 
 //wasm:replace 934
 func parse(r *realm, this value, count uint32, a *values) value {
-	if count == 1 && uint32(a[0].tag()-tagString) <= tagRope-tagString {
+	if count == 1 && a[0].isString() {
 		start, length := borrow(a[0])
 		v := tryDecode(start, length, false)
 		if freeUTF8(r, start); v != exception {
@@ -37,5 +37,30 @@ func hashKeyPoorly(*realm, value) uint32
 //
 //wasm:replace 518
 func hashKey(r *realm, key value) uint32 {
+	if key.tag() == tagRope {
+		flat := toString(r, key)
+		hash := hashKey(r, flat)
+		release(r, flat)
+		return hash
+	}
 	return uint32(uint64(hashKeyPoorly(r, key)) * 0x9e3779b97f4a7c15 >> 32)
+}
+
+//wasm:call JS_ToObject
+func toObject(*realm, value) value
+
+//wasm:call 133
+func spreadObject(r *realm, into, from, except value, assign bool) int32
+
+// spread is {...from}, which the engine takes to be empty for a string.
+//
+//wasm:replace 133
+func spread(r *realm, into, from, except value, assign bool) int32 {
+	if !from.isString() {
+		return spreadObject(r, into, from, except, assign)
+	}
+	wrapped := toObject(r, from)
+	status := spreadObject(r, into, wrapped, except, assign)
+	release(r, wrapped)
+	return status
 }

@@ -81,6 +81,22 @@ define("language", {
       const items = Array.from({ length: 14_000 }, (_, id) => ({ id, name: "x", at: { shelf: 1, box: [1, 2] } }));
       call.put("k", { items, total: { toJSON: () => 5 } });
     }),
+    // It names the checks that fail. The engine keeps a long string that was joined as its parts.
+    joined: read("any", () => {
+      const digits = "0".repeat(600);
+      const join = (n: number) => `${n}${digits}`;
+      const whole = Array.from({ length: 64 }, (_, n) => [...join(n)].join(""));
+      // biome-ignore lint/suspicious/noDoubleEquals: it is what is tested
+      const loosely = (a: unknown, b: unknown) => a == b;
+      const checks = {
+        set: whole.every((_, n) => new Set(whole).has(join(n))),
+        equal: loosely(join(1), whole[1]) && loosely(whole[1], join(1)) && !loosely(join(1), whole[2]),
+        object: loosely(join(1), [whole[1]]) && loosely(whole[1], { toString: () => join(1) }),
+        bigint: (join(1) as unknown as bigint) <= 10n ** 600n,
+        spread: Object.keys({ ...(join(1) as unknown as object) }).length === 601 && "1" in { ...("ab" as unknown as object) },
+      };
+      return Object.entries(checks).flatMap(([name, holds]) => (holds ? [] : [name]));
+    }),
     logCycle: read("any", () => {
       const loop: unknown[] = [];
       loop.push(loop);
