@@ -3,6 +3,7 @@ package sandbox
 import (
 	"maps"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,7 +19,7 @@ type module struct {
 	lastUse uint64
 	running int
 
-	current  bool // some function's present version is in it
+	current  bool // some function's version in use is in it
 	retired  bool // it was, and is no more
 	loads    uint64
 	loadTime time.Duration
@@ -28,13 +29,24 @@ type module struct {
 	pinned *os.File // the folder of its image
 }
 
-// SetDeployed tells the Runner the present version of each function. It loads those ahead of their first call, and frees the rest.
+// keptBeforeMigrations is how many of a function's versions that a migration has followed stay loaded.
+// A causal site that is cut off goes on with such code, and couldn't fetch it.
+const keptBeforeMigrations = 3
+
+// SetDeployed tells the Runner each function's versions, oldest first. It loads those in use ahead of their first call, and frees the rest.
 func (r *Runner) SetDeployed(deployments []function.Deployment) {
 	current := map[string]bool{}
 	clear(r.deployed)
-	for _, d := range deployments {
-		r.deployed[d.Name], current[d.Code.Module] = d, true
-		if r.modules[d.Code.Module] == nil {
+	kept := map[string]int{}
+	for i, d := range slices.Backward(deployments) {
+		if _, superseded := r.deployed[d.Name]; !superseded {
+			r.deployed[d.Name] = d
+		} else if kept[d.Name] < keptBeforeMigrations && deployments[i+1].Migrates() {
+			kept[d.Name]++
+		} else {
+			continue
+		}
+		if current[d.Code.Module] = true; r.modules[d.Code.Module] == nil {
 			r.Load(d.Code.Module, func(error) {}) // the first call will ask again
 		}
 	}

@@ -129,3 +129,29 @@ func TestTheModuleThatIsAskedForIsBuiltFirst(t *testing.T) {
 		t.Fatalf("the modules were loaded in the order %v", order)
 	}
 }
+
+func TestOnlyTheVersionsThatMayRunAreLoaded(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Config{CacheDir: t.TempDir()})
+	var versions []function.Deployment
+	for n, module := range numberedFrom(10, 9) {
+		d := function.Deployment{Name: "f", Code: function.Code{Module: hashOf(module), Export: "f"}}
+		if n != 7 {
+			d.Manifest.Methods = map[string]function.Method{function.MigrateMethod: {Write: true}}
+		}
+		r.uploads.Store(d.Code.Module, module)
+		versions = append(versions, d)
+	}
+	r.SetDeployed(versions)
+	r.until(func() bool { return r.Usage().Loading == 0 })
+	var loaded []int
+	for n, d := range versions {
+		if r.Loaded(d.Code.Module) {
+			loaded = append(loaded, n)
+		}
+	}
+	if want := []int{4, 5, 7, 8}; !slices.Equal(loaded, want) {
+		t.Fatalf("versions %v are loaded, want %v", loaded, want)
+	}
+	r.want(r.invocation(r.load(numbered(10)), "f.m", ""), "10")
+}
