@@ -32,6 +32,7 @@ type watches struct {
 	checked  time.Duration // the last period in which checkOwnership ran
 
 	shownBy   uint64        // the function's version, as of the watchers' results
+	followed  uint64        // the last for which followDeploy has raised the version here
 	heldUntil time.Duration // until when watchers may be between two reads
 	deployAt  time.Duration // see followDeploy
 }
@@ -85,6 +86,10 @@ func (s *Server) watch(g *group, c *route.Call) {
 	s.hold(c, c.Watch+turn.Tick)
 	if len(g.watching) == 0 && (g.shownBy == 0 || s.Now() > g.heldUntil) {
 		g.shownBy, g.deployAt = s.versionOf(g.Group), 0
+	}
+	// A read that began before a deploy may come from an owner that hadn't followed it yet.
+	if c.FunctionVersion < g.shownBy && g.shownBy != g.followed && !mutant.On("a new owner overlooks a deploy") {
+		g.shownBy = c.FunctionVersion
 	}
 	g.watching, g.heldUntil = append(g.watching, c), s.Now()+c.Watch+time.Second
 	s.attend(g)
@@ -141,7 +146,7 @@ func (s *Server) followDeploy(g *group, now time.Duration) {
 	case g.deployAt == 0:
 		g.deployAt = now + time.Duration(1+s.Rand.Int64N(int64(time.Second)))
 	case now >= g.deployAt && g.Owns() && !g.running && !g.Header.Importing && !g.Header.Deleted && g.QuorumInReach() && !g.Congested():
-		g.shownBy, g.deployAt = s.versionOf(g.Group), 0
+		g.shownBy, g.followed, g.deployAt = s.versionOf(g.Group), s.versionOf(g.Group), 0
 		d := g.Draft()
 		d.Header.Version++
 		s.commit(g, &route.Call{Group: g.Group, Op: route.Touch}, d, nil)
