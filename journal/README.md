@@ -310,6 +310,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [No node could join after many deploys](no-node-can-join-after-many-deploys.md)
 - [A node that had only refused or watched kept no site](no-site-after-refusal-or-watch.md)
 - [A node ended or froze with the reader of its log](node-stops-with-its-log-reader.md)
+- [Every node compiled and kept every version that had ever been deployed](nodes-load-every-old-version.md)
 - [A module within all limits took a node past its memory](odd-module-passes-memory-budget.md)
 - [A restart beside an absent regional put a node's time an hour ahead](old-clock-correction-expires-keys.md)
 - [An edge from an earlier cluster wiped a new one](old-clusters-edge-wipes-new-cluster.md)
@@ -368,6 +369,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A script's call committed although its async helper had failed](script-drops-async-failure.md)
 - [A large number arrived from a timer or a message as a bigint](script-float-becomes-bigint.md)
 - [A script's own JSON rounded 64-bit IDs](script-json-rounds-big-ids.md)
+- [In a script, a long joined string differed from its equal](script-long-joined-strings-differ.md)
 - [A script's add past 2^53 was made although it threw](script-overflow-commits-when-caught.md)
 - [A script's `put` acknowledged values that it couldn't read back](script-put-keeps-unreadable-values.md)
 - [Scripts ran in sloppy mode](script-runs-in-sloppy-mode.md)
@@ -427,6 +429,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A watch froze while its entry's domain was cut off](watch-freezes-when-domain-is-cut-off.md)
 - [A causal watch went on giving results without its client's own write](watch-lacks-own-writes.md)
 - [A watch showed nothing for 9 s at a deposed owner](watch-lags-behind-deposed-owner.md)
+- [A watch missed a deploy if its group moved just after it](watch-misses-deploy-after-move.md)
 - [A watch showed the old code's result for 9 s after a deploy](watch-shows-old-code.md)
 - [One write to a much-watched group took a node past its memory](watchers-pass-memory-budget.md)
 - [Recursion with wide frames ran far past the stack's limit](wide-frames-pass-stack-limit.md)
