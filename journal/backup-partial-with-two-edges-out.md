@@ -1,13 +1,14 @@
-# Two dead edges make every backup partial (open)
+# Two dead edges made every backup partial
 
 **Found by** an independent tester (a model), working on backups.
 
 **How it showed.** An edge had minted a name, which was never used. It and its neighbour were killed. `backup` exited 1 with `trade/*`, though every group answered.
 
-**Cause.** Two edges may bear a group under a minted name, and answer its calls, before any regional hears of it. If both then fall silent, the other nodes hold exactly what they would if the name were unused.
-So while such births are allowed, no backup can be called whole: it would sometimes lack an acknowledged write.
+**Cause.** The name's first seats were those two edges and a regional. Two of three may bear a group, and answer its calls, before any regional hears of it. So their silence left the list in doubt.
 
-**What was considered, and not built.** A lease on bearing unlisted groups, with a report at each renewal, leaves the same doubt for edges that die within a lease, as these do. Having a first call wait for a regional would end the doubt.
-It would also end births beside a cut, and the quick first call that minted names exist for.
+**Fix.** Names are no longer minted for two edges and a regional, if the cluster has any other set. They get five seats, or an edge and two regionals. No two edges are then most of a name's seats.
+Where regionals are far and edges many, the planner chose five already. [More outages](list-partial-beside-most-first-seats.md) still leave the doubt.
 
-**What holds.** The backup says that it is partial, and [a restore of it](partial-restore-empties-old-groups.md) empties nothing that it couldn't list. `remove --dead` ends the doubt for edges that are gone.
+**Test.** `TestAListIsWholeBesideAnyTwoEdgesThatAreOut`.
+
+**Cost.** Where a metro has too few edges for five seats, a minted group's writes wait for a regional until placement moves it, and stop if its edge is cut off from the regionals. Sets that earlier releases recorded last for up to two hours after the upgrade.

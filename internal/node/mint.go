@@ -26,7 +26,7 @@ func (n *Node) Mint(function, prefix string, count int, caller call.Caller, done
 			return
 		}
 		n.catalog.NeedMintKey(func(err *call.Error) {
-			seats := places{n}.seats(n.planner.BirthFor(n.catalog.Deadline(function)))
+			seats := places{n}.seats(n.planner.Birthplace(n.catalog.Deadline(function)))
 			if err != nil || seats == nil {
 				done(nil, cmp.Or(err, call.Errorf(call.NoQuorum, "a new group needs three regionals in reach")))
 				return

@@ -36,6 +36,7 @@ type search struct {
 	regionalsOnly bool
 	spreadMetros  bool
 	causal        bool
+	noEdgePair    bool // no two edges may be most of the seats
 	desperate     bool // nodes that are down or full will do
 }
 
@@ -144,7 +145,7 @@ type choice struct {
 }
 
 func (s *search) offer(best *choice, l layout) {
-	if !s.sound(&l) {
+	if !s.sound(&l) || s.noEdgePair && l.edgePairIsMost() {
 		return
 	}
 	s.order(&l)

@@ -1,0 +1,30 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"tagalong/internal/member"
+)
+
+// Birthplace is BirthFor for minted names. Most of their first seats must answer before any list is whole, used or not,
+// so if the cluster leaves a choice, no two edges are most of them.
+func (p *Planner) Birthplace(deadline time.Duration) []member.ID {
+	seats, a := p.BirthFor(deadline), p.atlas()
+	var best layout
+	for _, id := range seats {
+		best.add(a.byID[id])
+	}
+	if a.self == nil || !best.edgePairIsMost() {
+		return seats
+	}
+	s := search{Planner: p, demand: demandAt(a.self), deadline: deadline, noEdgePair: true}
+	if other := s.around(best.owner()); other.size > 0 {
+		return other.ids()
+	}
+	return seats
+}
+
+func (l *layout) edgePairIsMost() bool {
+	return l.size == 3 && len(slices.DeleteFunc(slices.Clone(l.nodes()), func(n *node) bool { return !n.edge })) == 2
+}

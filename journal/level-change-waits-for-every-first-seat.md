@@ -1,0 +1,12 @@
+# A change of level is refused while one first seat is out (open)
+
+**Found by** the review of lists and backups, and stated in the docs.
+
+**How it shows.** A function has had names minted and has no groups. A deploy that changes its level gets `no_quorum` while any node of those names, or any regional, is out.
+
+**Cause.** One first seat that lacks the notice of the change can begin a group at the old level. The others follow an owner without asking whether they would have begun it.
+
+**What was considered, and not built.** Most of each set's word would do if a seat that has the notice refused to follow an unlisted newborn. But the one that began it keeps its seat, and any later roll call enters that group, at the old level, since it can't tell
+a birth that never committed from one that did. Undoing such a birth needs a new rule in the consensus core, whose failure would lose a write. The refusal loses nothing, and the code can be deployed under another name.
+
+**Test.** `TestALevelChangesBesideAnEdgeThatIsOut` is expected to fail.
