@@ -53,8 +53,9 @@ func (s *Server) setPlayerSettings(x *exchange) *call.Error {
 		if err != nil {
 			return call.Errorf(call.BadRequest, "%v", err)
 		}
+		barrier := x.barrier()
 		failure = s.Order(x.Context(), func(n service.Node, done func(*call.Error)) {
-			n.SwapSetting(playersSetting, stored, mustJSON(settings), done)
+			n.Under(barrier).SwapSetting(playersSetting, stored, mustJSON(settings), done)
 		})
 		if failure == nil || failure.Code != call.Conflict || failure.MaybeApplied {
 			return x.send(players.WithDefaults(settings), failure)

@@ -97,6 +97,11 @@ func (n importer) importPart(group call.Group, data []byte, part *state.Archive,
 	}
 }
 
+// SwapSetting implements service.Importer.
+func (n importer) SwapSetting(name string, old, value []byte, done func(*call.Error)) {
+	n.catalog.SwapSettingUnder(n.barrier, name, old, value, done)
+}
+
 // HoldMessages implements service.Importer.
 func (n importer) HoldMessages(group call.Group, d time.Duration, done func(*call.Error)) {
 	n.hold(group, d, route.Options{Writes: true}, done)

@@ -1,6 +1,9 @@
 package catalog
 
-import "tagalong/internal/call"
+import (
+	"tagalong/internal/call"
+	"tagalong/internal/node/mutant"
+)
 
 // Each step of a restore begins by changing a setting, and is known by that setting's version: its barrier.
 const barrierSetting = "restore"
@@ -12,6 +15,14 @@ type restoreStep struct {
 
 // Barrier is that of the latest step which this copy knows, or zero.
 func (k *Catalog) Barrier() uint64 { return k.versions[settingNames+barrierSetting] }
+
+// overtaken reports whether a change is a restore's, of a step that is over.
+func (r root) overtaken(barrier uint64) bool {
+	step, _ := r.Get(entryKeys + settingNames + barrierSetting)
+	return barrier != 0 && barrier != decodeEntry(step).Version && !mutant.On("root takes a stopped restore's change")
+}
+
+const stepIsOver = "that step of a restore is over, or another restore has begun"
 
 // MayLackBarrier reports whether a peer has shown a catalog that is newer than both this copy and a version, and so may have a barrier above it.
 func (k *Catalog) MayLackBarrier(above uint64) bool {

@@ -235,6 +235,9 @@ func (r root) stands(name string, notice []byte) bool {
 }
 
 func (r root) deploy(req deployRequest) function.Outcome {
+	if r.overtaken(req.Restoring) {
+		return refuse(call.Conflict, stepIsOver)
+	}
 	next := req.Deployment
 	var stored []byte
 	prefix := functionNames + next.Name + "/"

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/function"
 	"tagalong/internal/node"
 	"tagalong/internal/node/state"
 	"tagalong/internal/wire"
@@ -186,6 +187,22 @@ var _ = tell(
 			s.failf("a hold that follows its release gave %v", err)
 		}
 	}, []string{"a restore's import runs twice"}},
+
+	story{"a restore's deploy and setting reach the root after its step", strict, func(s *stage) {
+		over := s.raiseBarrier(1)
+		s.raiseBarrier(2)
+		late := function.Deployment{Name: "late", Code: function.Code{Module: "kv", Export: "kv"}, Manifest: functions["kv"].manifest(), Barrier: over}
+		for i, change := range []func(*node.Node, func(*call.Error)){
+			func(n *node.Node, done func(*call.Error)) {
+				n.DeployVersion(late, func(_ function.Deployment, err *call.Error) { done(err) })
+			},
+			func(n *node.Node, done func(*call.Error)) { n.Under(over).SwapSetting("late", nil, []byte("1"), done) },
+		} {
+			if err := s.command(s.a, change); err == nil || err.Code != call.Conflict {
+				s.failf("change %d gave %v", i, err)
+			}
+		}
+	}, []string{"root takes a stopped restore's change"}},
 
 	story{"a first call comes after a restore", strict, func(s *stage) {
 		unused := call.Group{Function: s.g.Function, Name: "unused"}
