@@ -90,3 +90,17 @@ func TestAMessageThatWaitsForARestoredFunctionRunsOnItsState(t *testing.T) {
 	}
 	awaitWallet(t, fresh, "wallet/ann", "110")
 }
+
+func TestOverwritingKeepsAGroupWhoseMessagesToTheBackupsHaveNeverRun(t *testing.T) {
+	c, source, file := up(t), walletSource(t), filepath.Join(t.TempDir(), "backup")
+	c.Must("deploy", source, "--export", "first")
+	c.MustCall("e1", "wallet/ann", "credit", "100")
+	c.Must("backup", file)
+	fresh := localtest.Up(t, "", "--placement", "static")
+	fresh.Must("deploy", source, "--export", "first", "--name", "shop")
+	fresh.MustCall("e1", "shop/main", "pay", "ann")
+	if out := fresh.Must("restore", file, "--overwrite"); strings.Contains(out, "Emptied 1") {
+		t.Error(out)
+	}
+	awaitWallet(t, fresh, "wallet/ann", "110")
+}

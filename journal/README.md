@@ -182,11 +182,12 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A command waited for ever on a paused node](backup-hangs-on-paused-node.md)
 - [A backup held old settings](backup-has-old-player-settings.md)
 - [A backup that exited 0 lacked saved causal writes](backup-lacks-saved-causal-writes.md)
-- [Two dead edges make every backup partial (open)](backup-partial-with-two-edges-out.md)
+- [Two dead edges made every backup partial](backup-partial-with-two-edges-out.md)
 - [A backup's own exports crowded each other out](backup-refuses-its-own-exports.md)
 - [A backup beside many lost groups saved nothing](backup-saves-nothing-beside-many-lost-groups.md)
 - [A bounded read at the owner showed a key as expired beside its renewal](bounded-owner-shows-key-expired-beside-renewal.md)
 - [A bounded read showed a key as ended that was always renewed in time](bounded-read-shows-renewed-key-expired.md)
+- [An import that broke off left its parts in the group for good](broken-import-leaves-parts.md)
 - [A cancelled watch sent one more result](cancelled-watch-answers-again.md)
 - [A cancelled watch still answered](cancelled-watch-still-answers.md)
 - [Sixty causal writes jammed an edge's link](causal-burst-jams-link.md)
@@ -288,7 +289,9 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [One late write undid saved writes to other keys](late-write-undoes-writes-to-other-keys.md)
 - [After a cut and a deploy, sites took minutes to agree](late-writes-take-minutes-to-merge.md)
 - [A message from before a restore ran at a node that hadn't heard of it](letter-passes-unheard-barrier.md)
+- [A change of level is refused while one first seat is out (open)](level-change-waits-for-every-first-seat.md)
 - [A command exited 0 when its output was lost](list-exits-0-on-full-disk.md)
+- [A list is partial while most of some first seats are out (no fix)](list-partial-beside-most-first-seats.md)
 - [One cut-off entry reversed two writes of a client](local-write-jumps-the-line.md)
 - [A key of exactly 1 MiB failed every scan that reached it](longest-key-breaks-scans.md)
 - [Tests that had been loosened after they failed](loosened-tests.md)
@@ -348,12 +351,14 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [The repeat of an applied write was refused after a deploy](repeat-refused-after-deploy.md)
 - [Unfinished heads took a node past its memory](request-heads-pass-memory-budget.md)
 - [A request ID could arrive as another](request-id-changes-on-the-way.md)
+- [Finishing a restore emptied a group whose message had never run](rerun-restore-empties-live-function.md)
 - [A restore that was run again kept linked groups](rerun-restore-keeps-linked-group.md)
 - [After a reconnection, sending 300 local writes again never ended](resending-local-writes-never-ends.md)
 - [A resent local write was overwritten by an earlier one](resent-write-loses-to-earlier-write.md)
 - [A restarted node awaited an absent voter that it had never met](restart-awaits-voter-never-met.md)
 - [A site that restarted while cut off refused reads](restarted-cut-off-site-refuses-reads.md)
 - [A site that restarted while cut off took no writes](restarted-cut-off-site-refuses-writes.md)
+- [An archive forgot that its group's migration was postponed](restore-drops-postponed-migration.md)
 - [A restore erased the messages that its own deploy had set free](restore-erases-delivered-message.md)
 - [A second restore failed over an unrelated function](restore-freezes-unrelated-function.md)
 - [A restore took a busy group for unlinked](restore-keeps-busy-market.md)
@@ -390,6 +395,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [One function's stalled writes made a node refuse every causal write](stalled-writes-block-all-causal-writes.md)
 - [A stolen edge can read or change any group (open)](stolen-edge-reaches-any-group.md)
 - [A bounded read with no time from its caller could be too old](stopped-clock-serves-stale-read.md)
+- [A restore that another had stopped still deployed its code](stopped-restore-deploys-after-the-next.md)
 - [Writes that the second release left late may be merged wrongly](stored-late-writes-merge-wrongly.md)
 - [A node whose loop hung with its disk kept its clients waiting](stuck-loop-answers-nothing.md)
 - [Messages to a group that was out starved a node's others](stuck-messages-starve-the-others.md)

@@ -31,6 +31,8 @@ type Archive struct {
 	Exact bool
 	// HandedOver says that the state is another function's, whose level need not suit this one.
 	HandedOver bool
+	// Postponed says that the state has yet to get a migration, even if a later version has dropped that.
+	Postponed bool
 	// Unheard names a node that may hold saved causal writes which the archive lacks.
 	Unheard string
 	Keys    []Change
@@ -68,7 +70,7 @@ func (a *Archive) Code(c *wire.Coder) {
 	a.Lineage.Code(c)
 	wire.Optional(c, &a.Home)
 	lacking, named := a.Unheard != "", a.Source != ""
-	if wire.Flags(c, &a.Exact, &a.HandedOver, &lacking, &named); lacking {
+	if wire.Flags(c, &a.Exact, &a.HandedOver, &lacking, &named, &a.Postponed); lacking {
 		wire.String(c, &a.Unheard)
 	}
 	if named {
@@ -99,7 +101,7 @@ func (a *Archive) Lack() error {
 
 // NewArchive begins an archive with what a header says.
 func NewArchive(header *Header) Archive {
-	return Archive{WriterVersion: header.FunctionVersion, Level: header.Level, Epoch: header.Epoch, Version: header.Version, Horizon: header.Requests.Horizon}
+	return Archive{WriterVersion: header.FunctionVersion, Level: header.Level, Epoch: header.Epoch, Version: header.Version, Horizon: header.Requests.Horizon, Postponed: header.Postponed}
 }
 
 // Part gives the archive with a part's worth of a state's keys, from the given one on.

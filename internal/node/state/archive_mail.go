@@ -96,12 +96,12 @@ func (d *Draft) importMail(ch Change, now int64) {
 		wire.MustDecode(ch.Value, &theirs)
 		own, exists := channelTo(d, peer)
 		if !exists {
-			own = channel{Sent: l.Floor, Used: max(theirs.Used, l.Floor), Version: theirs.Version}
+			own = channel{Sent: l.Floor, Used: max(theirs.Used, l.Floor), Version: theirs.Version, Untaken: true}
 			if firstLetter(d, failedKeys, peer, 0) != nil {
 				own.Held = theirs.Held
 			}
 		}
-		own.Own, own.Sent = own.Sent, max(own.Sent, theirs.Sent)
+		own.Own, own.Sent, own.Untaken = own.Sent, max(own.Sent, theirs.Sent), own.Untaken && theirs.Untaken
 		d.setChannel(peer, &own)
 	}
 	l.Counts = max(l.Counts, 1) // or each key would count them again
@@ -129,7 +129,10 @@ func (d *Draft) recountMail(now int64) {
 }
 
 // Counts are the numbers of a group's last attempts to and from one other. Delivered is the last whose outcome it has heard.
-type Counts struct{ Sent, Delivered, Received uint64 }
+type Counts struct {
+	Sent, Delivered, Received uint64
+	Untaken                   bool // the group has yet to hear that any of its letters has run
+}
 
 // Mail has a group's Counts for each peer.
 type Mail map[call.Group]Counts
@@ -165,7 +168,9 @@ func (a *Archive) Info() ArchiveInfo {
 			if wire.MustDecode(ch.Value, &sent); sent.Held == 0 {
 				open[peer] = sent
 			}
-			count(peer, func(c *Counts) { c.Sent, c.Delivered = cmp.Or(sent.Used, sent.Sent), sent.Used })
+			count(peer, func(c *Counts) {
+				c.Sent, c.Delivered, c.Untaken = cmp.Or(sent.Used, sent.Sent), sent.Used, sent.Untaken
+			})
 		case outboxKeys:
 			var l Letter
 			wire.MustDecode(ch.Value, &l)

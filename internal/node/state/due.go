@@ -141,6 +141,11 @@ func (d *Draft) ExpireAfter(leap Leap, now int64) (timers []string) {
 			d.retryIfDue(Group(to), now)
 			continue
 		}
+		if key == importKey {
+			d.delete(entry)
+			d.giveUpImport(now)
+			continue
+		}
 		name, isTimer := strings.CutPrefix(key, timerKeys)
 		at, ok := d.dueAt(key, name, isTimer)
 		if ok && at <= now && (isTimer || key == ledgerKey) {

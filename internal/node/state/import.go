@@ -13,18 +13,24 @@ import (
 const (
 	importKey  = holdKey + "i" // its progress
 	stagedKeys = holdKey + "p" // the part's From
+
+	// stagedLast is how many milliseconds parts wait for the next. Their entry hands them on one after another.
+	stagedLast = 10 * 60_000
 )
 
 type importProgress struct {
 	Span      // of the last part staged
 	Exact     bool
 	ClearFrom string // the old keys below it are gone
+	Until     int64  // when the parts are given up, unless the last has come
 }
 
 func (p *importProgress) Code(c *wire.Coder) {
 	p.Span.Code(c)
 	wire.Flags(c, &p.Exact)
-	wire.String(c, &p.ClearFrom)
+	if wire.String(c, &p.ClearFrom); wire.More(c, p.Until != 0) {
+		wire.Int(c, &p.Until)
+	}
 }
 
 // wellFormedImport is wellFormed for the keys of an import or a restore.
@@ -48,8 +54,12 @@ func (d *Draft) Import(part *Archive, functionVersion uint64, now int64) error {
 		return errors.New("the archive's parts are out of order, or another import of the group has begun")
 	}
 	d.set(stagedKeys+part.From, wire.Encode(part))
-	d.set(importKey, wire.Encode(&importProgress{Span: part.Span, Exact: part.Exact}))
-	if part.Next != "" {
+	d.unschedule(progress.Until, importKey)
+	if progress = (importProgress{Span: part.Span, Exact: part.Exact}); part.Next != "" {
+		progress.Until = now + stagedLast
+		d.schedule(progress.Until, importKey)
+	}
+	if d.set(importKey, wire.Encode(&progress)); part.Next != "" {
 		return nil
 	}
 	h, r := &d.Header, &d.Header.Requests
@@ -58,9 +68,20 @@ func (d *Draft) Import(part *Archive, functionVersion uint64, now int64) error {
 	h.Epoch, h.Version = max(h.Epoch, part.Epoch, uint64(max(now, 0)))+1, max(h.Version, part.Version, uint64(max(now, 0))*1000)+1
 	r.Horizon, r.MintedHorizon = max(r.Horizon, part.Horizon), max(r.MintedHorizon, part.Horizon)
 	d.Descend(part.Lineage)
-	d.EndMigration()
+	if d.EndMigration(); part.Postponed && !part.HandedOver && functionVersion != 0 {
+		d.Postpone(Postponement{})
+	}
 	d.Install(now)
 	return nil
+}
+
+// giveUpImport drops parts whose time is up.
+func (d *Draft) giveUpImport(now int64) {
+	var progress importProgress
+	if load(d, importKey, &progress); progress.Until != 0 && progress.Until <= now {
+		d.dropStaged()
+		d.delete(importKey)
+	}
 }
 
 // dropStaged deletes what an import that was broken off has left.

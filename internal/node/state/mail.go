@@ -75,6 +75,7 @@ type channel struct {
 	Resume      uint64 // unless zero, a round goes on from this number after the new letter that is under way
 	Young       uint64 // unless zero, no new letter may pass this failed one yet, though a round has ended its hold
 	Waiting     int64  // bytes of the letters that were sent behind failed ones, and have yet to be tried
+	Untaken     bool   // it has yet to hear that any letter has run
 }
 
 func (ch *channel) Code(c *wire.Coder) {
@@ -91,9 +92,11 @@ func (ch *channel) Code(c *wire.Coder) {
 		wire.Uint(c, &ch.Held)
 		wire.Int(c, &ch.HeldUntil)
 		wire.Uint(c, &ch.Resume)
-		if wire.More(c, ch.Young != 0 || ch.Waiting != 0) {
+		if wire.More(c, ch.Young != 0 || ch.Waiting != 0 || ch.Untaken) {
 			wire.Uint(c, &ch.Young)
-			wire.Int(c, &ch.Waiting)
+			if wire.Int(c, &ch.Waiting); wire.More(c, ch.Untaken) {
+				wire.Flags(c, &ch.Untaken)
+			}
 		}
 	}
 }
@@ -114,7 +117,7 @@ func (ch *channel) numberOf(first *Letter) uint64 { return max(first.Number, ch.
 func (d *Draft) send(to Group, method string, argument []byte, now int64) {
 	ch, exists := channelTo(d, to)
 	if !exists {
-		ch.Sent = d.addCount(now).floor()
+		ch.Sent, ch.Untaken = d.addCount(now).floor(), true
 	}
 	ch.Sent = max(ch.Sent+1, uint64(min(max(now, 0), endOfTime))*numbersPerMilli)
 	letter := Letter{To: to, Number: ch.Sent, Method: method, Argument: argument}
@@ -186,6 +189,7 @@ func (d *Draft) Conclude(a *Attempt, bounce *Bounce, now int64) (failure *Failur
 	ch.Used = a.Number
 	switch {
 	case bounce == nil:
+		ch.Untaken = false
 		d.removeLetter(&ch, outboxKeys, &letter)
 	case bounce.Cause == "":
 		ch.Used = max(ch.Used, bounce.Horizon)

@@ -31,8 +31,9 @@ func either(a, b archives.Forgotten) archives.Forgotten {
 func (l *links) add(g call.Group, mail archives.Mail, forgotten archives.Forgotten) {
 	l.lock.Lock()
 	defer l.lock.Unlock()
-	for peer := range mail {
-		if !l.ours(g) || !l.ours(peer) {
+	for peer, counts := range mail {
+		// A sender keeps each letter until it hears that it has run, so until then a receiver that is turned back costs it nothing.
+		if (!l.ours(g) || !l.ours(peer)) && (!counts.Untaken || counts.Received != 0) {
 			l.peers[g], l.peers[peer] = append(l.peers[g], peer), append(l.peers[peer], g)
 		}
 	}
