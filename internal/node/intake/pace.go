@@ -71,6 +71,7 @@ func (p *pace) adjust(node Node, t *trend) {
 	if p.lateInARow++; excess <= mostlyLate {
 		p.lateInARow = 0
 	}
+	shown := max(rate, t.quickest) // a sample may span a stall, or a time when refused callers stayed away
 	switch {
 	case !t.strained(now):
 		p.until, p.rate, p.mean, p.fastest = 0, 0, rate, 0
@@ -78,12 +79,12 @@ func (p *pace) adjust(node Node, t *trend) {
 		return
 	case !p.on(now) && t.pressed(now) && (p.congested(now, t) && p.lateInARow > 0 || now >= p.notBefore && p.lateInARow >= lateToPace):
 		p.until = now + lease - time.Duration(node.Time().UnixNano())%lease
-		p.rate = min(cmp.Or(p.rate, rate), rate*(1-excess/4))
+		p.rate = min(cmp.Or(p.rate, shown), shown*(1-excess/4))
 	case !p.on(now):
 	case p.lateInARow > lateToPace && p.rate <= slowestPace*p.fastest && !t.overloaded(now):
 		p.until, p.notBefore, p.rate = 0, now+inVainFor, 0
 	case t.pressed(now) && excess > oftenLate:
-		p.rate = min(p.rate, rate) * (1 - excess/4)
+		p.rate = min(p.rate, shown) * (1 - excess/4)
 	case excess < oftenLate/5:
 		p.rate *= 1.2
 	default:

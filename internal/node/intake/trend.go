@@ -8,6 +8,8 @@ const (
 	bearable = time.Second
 	// risesToOverload is how many intervals in a row a queue must grow. After a stall it grows once, and then shrinks.
 	risesToOverload = 3
+	// risesAfterRefusals outlasts the return of refused callers, which is spread over their pause.
+	risesAfterRefusals = 3 * risesToOverload
 	// overloadLasts outlasts the longest pause, so that callers who come back together find the node ready.
 	overloadLasts = 2 * longestPause
 	// proofLasts is how long refusals can keep overload going before the queue must grow again. Callers who wait for answers would keep it for good.
@@ -38,7 +40,7 @@ func (t *trend) note(now time.Duration, waiting int, long bool) {
 		return
 	}
 	if waiting > t.highest+t.started/32 && now >= t.excusedUntil {
-		t.rises = min(t.rises+1, 2*risesToOverload)
+		t.rises = min(t.rises+1, risesAfterRefusals)
 	} else {
 		t.rises = max(t.rises-2, 0)
 	}
@@ -48,7 +50,7 @@ func (t *trend) note(now time.Duration, waiting int, long bool) {
 	}
 	// When refusals end, those who were being refused fill the queue again. Only growth that outlasts that is fresh proof.
 	refilling := t.provenUntil > 0 && now >= t.provenUntil && now < t.provenUntil+overloadLasts
-	if long && (t.rises >= 2*risesToOverload || t.rises >= risesToOverload && !refilling) {
+	if long && (t.rises >= risesAfterRefusals || t.rises >= risesToOverload && !refilling) {
 		t.overloadedUntil, t.provenUntil = now+overloadLasts, now+proofLasts
 	}
 	t.quickest = t.rate(now) * 7 / 8

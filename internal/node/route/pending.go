@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	leastRepeat = 200 * time.Millisecond
 	// An entry hears this often from an owner that holds its watches, since only a later frame shows that an answer was lost.
 	heldProbePace = 2 * time.Second
+	// settleWithin is how long a refusal waits for a write's other attempts. They may lie in an overloaded node's queue, or be lost.
+	settleWithin = 2 * time.Second
 )
 
 // pendingCall is a call at its entry, from the first attempt to the final answer.
@@ -49,6 +52,9 @@ type pendingCall struct {
 	doubled                         bool // it was repeated with no fault, so both attempts will be answered
 	count                           count
 	lastError                       *call.Error
+
+	refusal  *call.Error // of one attempt at a write, while others are unanswered
+	refuseAt time.Duration
 }
 
 // attempt sends the call to the most promising node, or asks where the group is.
@@ -139,7 +145,10 @@ func (e *pendingCall) onAnswer(a *Answer) {
 		e.route.Owner = a.Node // which a seat may have passed the call to
 		return
 	}
-	e.unanswered--
+	if e.unanswered--; e.refusal != nil && a.Outcome != Final {
+		e.refuseIfSettled()
+		return
+	}
 	switch a.Outcome {
 	case Final:
 		if !a.Token.Route.Equal(&e.remembered) {
@@ -155,6 +164,10 @@ func (e *pendingCall) onAnswer(a *Answer) {
 		// The other attempt may yet succeed, so this refusal couldn't say that nothing was applied.
 		if a.Err != nil && e.doubled && e.unanswered > 0 {
 			e.doubled, e.lastError = false, a.Err
+			return
+		}
+		if a.Err != nil && a.Err.Code == call.Overloaded && e.options.Writes && e.unanswered > 0 && !e.tainted {
+			e.refusal, e.refuseAt = a.Err, cmp.Or(e.refuseAt, r.Now()+settleWithin)
 			return
 		}
 		e.finish(a)
@@ -201,6 +214,8 @@ func (e *pendingCall) tick(now time.Duration) {
 		}
 	}
 	switch {
+	case e.refusal != nil:
+		e.refuseIfSettled()
 	case now >= e.began+e.options.Timeout:
 		e.tainted = e.tainted || e.options.Writes && e.mayHaveBorne()
 		e.finish(&Answer{Err: e.timedOut(), MayHaveCreated: e.bearing && !r.Health.Isolated()})
@@ -217,6 +232,13 @@ func (e *pendingCall) tick(now time.Duration) {
 		if r.Health.Probe(e.target); e.route.Owner != 0 {
 			r.Health.Probe(e.route.Owner)
 		}
+	}
+}
+
+// refuseIfSettled ends a refused write once it can say that nothing was applied, or can wait no longer.
+func (e *pendingCall) refuseIfSettled() {
+	if e.unanswered == 0 || e.tainted || e.router.Now() >= min(e.refuseAt, e.began+e.options.Timeout) {
+		e.finish(&Answer{Err: e.refusal})
 	}
 }
 
