@@ -23,6 +23,7 @@ type ticket struct {
 	bytes     int // zero unless admitted
 	arrived   time.Time
 	allowance *players.Allowance // set while the call may create a group at a player's cost
+	asksLate  bool               // for a birth: only once it has found its group absent
 }
 
 // admit makes every check that needs no turn. Whatever it says, finish must follow.
@@ -30,18 +31,24 @@ func (s *Server) admit(t *ticket, who *identity, overhead int) *call.Error {
 	if t.Caller, t.account = who.Caller, who.account; t.Watch {
 		t.account = who.in(&s.watching)
 	}
-	if err := cmp.Or(schema.FitSession(&t.Request, func() *call.Error { return who.player.Spend(t.arrived) }), checkRequest(&t.Request)); err != nil {
+	// Calls aren't admitted in the order of their arrival, and an allowance that went back in time would earn it twice.
+	if err := cmp.Or(schema.FitSession(&t.Request, func() *call.Error { return who.player.Spend(time.Now()) }), checkRequest(&t.Request)); err != nil {
 		return err
 	}
 	if t.Sent.IsZero() && t.FreshID {
 		t.Sent, _ = schema.TimeOfID(t.ID)
 	}
 	if t.Caller.Kind == call.Player {
-		if err := cmp.Or(players.CheckRequestID(t.ID, s.now()), who.player.Spend(t.arrived)); err != nil {
+		now := time.Now()
+		if err := cmp.Or(players.CheckRequestID(t.ID, s.onClusterClock(now)), who.player.Spend(now)); err != nil {
 			return err
 		}
-		t.allowance = who.player
-		t.allowance.Begin(&t.Request, t.arrived)
+		// A held read would keep a birth for seconds, and its group nearly always exists.
+		if t.allowance = who.player; t.asksLate {
+			t.NoCreate = true
+		} else {
+			t.allowance.Begin(&t.Request, now)
+		}
 	}
 	bytes := overhead + len(t.Argument) + len(t.Session)
 	for _, earlier := range t.Order.After {

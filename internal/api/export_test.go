@@ -3,6 +3,7 @@ package api
 import (
 	"net/http"
 	"strings"
+	"time"
 
 	"tagalong/internal/call"
 )
@@ -48,4 +49,15 @@ func (s *Server) Hold(player string, bytes int64) (free func()) {
 	held := &s.rules().limits.Of(player).Held
 	held.Add(bytes)
 	return func() { held.Add(-bytes) }
+}
+
+// AdmitArrivedAt admits and ends a call that has waited in its connection.
+func (s *Server) AdmitArrivedAt(token string, arrived time.Time) *call.Error {
+	who, err := s.identify(token, time.Now().Add(call.DefaultTimeout))
+	if err != nil {
+		return err
+	}
+	t := ticket{Request: call.Request{Group: call.Group{Function: "f", Name: "g"}, Method: "get"}, arrived: arrived}
+	defer s.finish(&t, &call.Reply{})
+	return s.admit(&t, &who, 0)
 }

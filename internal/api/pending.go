@@ -34,7 +34,7 @@ func (s *Server) newCall(req *call.Request, arrived time.Time) *pendingCall {
 		c = new(pendingCall)
 		c.start, c.done = c.begin, c.answered
 	}
-	c.server, c.Request, c.arrived = s, *req, arrived
+	c.server, c.Request, c.arrived, c.asksLate = s, *req, arrived, req.Watch
 	return c
 }
 
@@ -48,6 +48,12 @@ func (c *pendingCall) begin(n service.Node) {
 
 // answered does no more than a turn must. The reply is delivered at the turn's end, perhaps on another core.
 func (c *pendingCall) answered(reply call.Reply) {
+	if reply.Absent && c.asksLate && c.allowance != nil {
+		c.asksLate, c.NoCreate = false, false
+		c.allowance.Begin(&c.Request, time.Now())
+		go c.server.inTurn(c.start)
+		return
+	}
 	if c.newer != nil {
 		c.server.punctuality.ended(c, time.Since(c.arrived))
 	}

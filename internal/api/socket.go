@@ -104,7 +104,10 @@ func (k *socket) close() {
 func (k *socket) silence() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.closed, k.watches = true, nil
+	k.closed = true
+	for tag := range k.watches {
+		k.dropWatch(tag)
+	}
 }
 
 // A socketSet holds the open sockets.

@@ -101,7 +101,7 @@ func (k *socket) screen(r *record.Record) bool {
 	case r.Type == record.Result || r.Type == record.Error && r.Tag != 0:
 		if k.server.screen(&k.grant, &r.Reply) {
 			r.Type = record.Error
-			delete(k.watches, r.Tag)
+			k.dropWatch(r.Tag)
 		}
 	case (r.Type == record.Health || r.Type == record.Divert) && k.server.lapsed(&k.grant) != nil:
 		k.unnotified = true

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"crypto/sha256"
+	"sync/atomic"
 	"time"
 
 	"tagalong/internal/api/record"
@@ -23,7 +24,7 @@ type watch struct {
 	ticket
 	socket *socket
 	tag    uint64
-	share  int
+	share  atomic.Int64
 	last   *[sha256.Size]byte // of the result last pushed
 
 	needs     int // the bytes of a result that found no room
@@ -45,6 +46,7 @@ func (k *socket) watch(who identity, tag uint64, req call.Request) func(service.
 		if k.watches == nil {
 			k.watches = map[uint64]*watch{}
 		}
+		k.dropWatch(tag)
 		k.watches[tag] = w
 	}
 	return w.read
@@ -53,21 +55,32 @@ func (k *socket) watch(who identity, tag uint64, req call.Request) func(service.
 func (w *watch) takeShare() *call.Error {
 	err := w.account.takeShare(playerWatchBytes)
 	if err == nil {
-		w.share = playerWatchBytes
+		w.share.Store(playerWatchBytes)
 	}
 	return err
 }
 
+// giveShare needn't wait for the watch's last read, which may be held for seconds. Its ticket pays for that.
+func (w *watch) giveShare() { w.account.giveShare(int(w.share.Swap(0))) }
+
 func (w *watch) release(reply *call.Reply) {
 	w.socket.server.watchCount.Add(-1)
-	w.account.giveShare(w.share)
+	w.giveShare()
 	w.socket.server.finish(&w.ticket, reply)
 }
 
 func (k *socket) cancelWatch(tag uint64) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	delete(k.watches, tag)
+	k.dropWatch(tag)
+}
+
+// dropWatch needs the socket's lock.
+func (k *socket) dropWatch(tag uint64) {
+	if w := k.watches[tag]; w != nil {
+		w.giveShare()
+		delete(k.watches, tag)
+	}
 }
 
 func (w *watch) read(n service.Node) {

@@ -141,6 +141,7 @@ type Reply struct {
 	FunctionVersion uint64
 	Created         bool // this call gave birth to the group
 	MayHaveCreated  bool // it asked for a birth, and ended before it heard what came of that
+	Absent          bool // its group doesn't exist, and it might not create one
 	Path            Path
 	Allowance       time.Duration // for being on time, at the entry; zero stands for UsualAllowance
 }

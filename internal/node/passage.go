@@ -64,7 +64,7 @@ func (p *passage) reply(a *route.Answer) call.Reply {
 func (n *Node) reply(a *route.Answer) call.Reply {
 	reply := call.Reply{
 		Err: a.Err, Result: a.Result, Node: n.mesh.Links.Name(a.Node), Level: a.Level, Epoch: a.Epoch, Version: a.Version,
-		Saved: a.Saved, FunctionVersion: a.FunctionVersion, Created: a.Created, MayHaveCreated: a.MayHaveCreated, Path: a.Path,
+		Saved: a.Saved, FunctionVersion: a.FunctionVersion, Created: a.Created, MayHaveCreated: a.MayHaveCreated, Absent: a.Absent, Path: a.Path,
 	}
 	if a.Token.Route.Known() {
 		reply.Session = n.tokens.Format(&a.Token)
