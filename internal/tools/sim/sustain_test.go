@@ -4,11 +4,8 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"testing"
 	"time"
-
-	"tagalong/internal/knownbug"
 )
 
 var crushes = flag.Uint64("crushes", 2, "how many overloads to search for one that sustains itself")
@@ -51,27 +48,16 @@ func TestNoOverloadSustainsItself(t *testing.T) {
 	}
 }
 
-// These plans fail on nearly every seed. Which ones changes with the code, so seeds are tried until one does.
+// The first plan once left the pace far too slow, and the second left refusals in doubt, on every seed.
 func TestTheHardestSpikesPassToo(t *testing.T) {
-	for _, bug := range []struct {
-		name, failure string
-		plan          uint64
-	}{
-		{"pace-outlasts-overload", slowToRecover, 205},
-		{"refusal-in-doubt-without-fault", refusedInDoubt, 125},
-	} {
-		t.Run(bug.name, func(t *testing.T) {
-			t.Parallel()
-			knownbug.Shows(t, bug.name, func() error {
-				for seed := uint64(1); seed <= 20; seed++ {
-					if failure := spike(bug.plan, seed); strings.Contains(failure, bug.failure) {
-						return fmt.Errorf("seed %d: %s", seed, failure)
-					} else if failure != "" {
-						t.Fatalf("seed %d: %s", seed, failure)
-					}
+	for _, plan := range []uint64{205, 125} {
+		for seed := uint64(1); seed <= 4; seed++ {
+			t.Run(fmt.Sprint(plan, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				if failure := spike(plan, seed); failure != "" {
+					t.Fatal(failure)
 				}
-				return nil
 			})
-		})
+		}
 	}
 }
