@@ -202,6 +202,9 @@ func (a *Admin) ChangeStanding(ctx context.Context, seen Member, standing Standi
 	if standing != member.Active {
 		body.IfIncarnation = &seen.Incarnation
 	}
+	if standing == member.RemovedDrained {
+		body.Standing, body.Drained = member.Removed, true
+	}
 	return a.do(ctx, http.MethodPut, join(a.url+"/v1/members", seen.Name, "standing"), body)
 }
 

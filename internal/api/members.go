@@ -48,6 +48,8 @@ func (s *Server) setStanding(x *exchange) *call.Error {
 	return x.send(body, s.Order(x.Context(), func(n service.Node, done func(*call.Error)) {
 		if slices.ContainsFunc(n.Members(), func(m member.Member) bool { return m.Name == node && !expected(&m, &body) }) {
 			done(call.Errorf(call.Conflict, "node %q has changed since this request was made", node))
+		} else if body.Drained && body.Standing == member.Removed {
+			n.SetStanding(node, member.RemovedDrained, done)
 		} else {
 			n.SetStanding(node, body.Standing, done)
 		}

@@ -655,6 +655,7 @@ components:
             address: {type: string, description: For peers.}
             incarnation: {type: integer, format: int64, description: Rises with each new disk.}
             revision: {type: integer, format: int64, description: Rises with each change of standing.}
+            handed_over: {type: integer, format: int64, description: The last incarnation that was removed after a whole drain.}
             standing: {$ref: "#/components/schemas/Standing"}
     Members: {type: object, required: [members], properties: {members: {type: array, items: {$ref: "#/components/schemas/Member"}}}}
     NewStanding:
@@ -664,6 +665,7 @@ components:
         standing: {$ref: "#/components/schemas/Standing"}
         if_incarnation: {type: integer, format: int64, description: Refuse with 409 unless the member still has this incarnation.}
         if_revision: {type: integer, format: int64, description: Refuse with 409 unless the member still has this revision.}
+        drained: {type: boolean, description: "With a removal: the node's status has shown that it is draining and holds nothing, so no backup need doubt what it held."}
     Tally: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
     ClusterStatus:
       type: object

@@ -47,6 +47,8 @@ const (
 	Active   Standing = "active"
 	Draining Standing = "draining"
 	Removed  Standing = "removed"
+	// RemovedDrained is only ever asked for. It is Removed, for a node that has said that its drain is over.
+	RemovedDrained Standing = "removed drained"
 )
 
 // Member is a node as the cluster records it.
@@ -57,6 +59,8 @@ type Member struct {
 	DiskID      uint64   `json:"disk_id"`
 	Standing    Standing `json:"standing"`
 	Revision    uint32   `json:"revision"` // rises with each change of standing
+	// HandedOver is the last incarnation that was removed with nothing left on its disk.
+	HandedOver uint32 `json:"handed_over,omitempty"`
 }
 
 // Kilometres is the great-circle distance between two points.

@@ -151,7 +151,7 @@ func (n *Node) DeployVersion(next function.Deployment, done func(function.Deploy
 
 // SetStanding implements service.Node.
 func (n *Node) SetStanding(node string, standing member.Standing, done func(*call.Error)) {
-	if standing != member.Active && standing != member.Draining && standing != member.Removed {
+	if standing != member.Active && standing != member.Draining && standing != member.Removed && standing != member.RemovedDrained {
 		done(call.Errorf(call.BadRequest, "a node's standing is active, draining or removed, not %q", standing))
 		return
 	}

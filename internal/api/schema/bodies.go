@@ -69,6 +69,8 @@ type Standing struct {
 	// IfIncarnation and IfRevision, as in the list of members, keep a delayed request from undoing what has happened since.
 	IfIncarnation *uint32 `json:"if_incarnation,omitempty"`
 	IfRevision    *uint32 `json:"if_revision,omitempty"`
+	// Drained says, with a removal, that the node's status has shown its drain to be over.
+	Drained bool `json:"drained,omitempty"`
 }
 
 // ClusterStatus is what the nodes say of themselves.

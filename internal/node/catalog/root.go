@@ -195,6 +195,11 @@ func (r root) join(req joinRequest) function.Outcome {
 
 func (r root) setStanding(req standingRequest) function.Outcome {
 	m, known := r.member(req.Node)
+	if req.Standing == member.RemovedDrained {
+		if req.Standing = member.Removed; m.Standing == member.Draining {
+			m.HandedOver = m.Incarnation
+		}
+	}
 	switch {
 	case known && m.Name == "":
 		return damagedRoot()

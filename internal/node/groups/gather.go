@@ -103,7 +103,7 @@ func (s *Server) silentHolders(ga *gathering, stream *state.Stream) (silent []me
 		switch {
 		case brought && h.Last:
 			return nil, true
-		case brought, stream.Drained&(1<<i) != 0:
+		case brought, stream.Drained&(1<<i) != 0, s.handedOver(holder):
 			continue
 		case !s.table.Retired(holder):
 			silent = append(silent, holder.Node)
@@ -111,4 +111,10 @@ func (s *Server) silentHolders(ga *gathering, stream *state.Stream) (silent []me
 		saved = saved && i == 0
 	}
 	return silent, saved
+}
+
+// handedOver reports whether a disk was removed after a drain, which ends only once all the writes on it have committed.
+func (s *Server) handedOver(holder state.SeatID) bool {
+	m := s.catalog.Member(holder.Node)
+	return m != nil && m.HandedOver != 0 && m.HandedOver == holder.Incarnation && !mutant.On("drained buddy counts as a lost disk")
 }

@@ -50,7 +50,7 @@ func (c *Cluster) Remove(ctx context.Context, node string, progress func(seats i
 	if err != nil {
 		return err
 	}
-	if err := c.setStanding(ctx, drained, member.Removed); err != nil {
+	if err := c.setStanding(ctx, drained, member.RemovedDrained); err != nil {
 		return fmt.Errorf("%s is drained, but removing it failed: %w", node, err)
 	}
 	return nil

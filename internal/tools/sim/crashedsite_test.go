@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/member"
 )
 
 // crashBesideAbsentBuddy has a site take a saved write, and restart some times while its buddy is out.
@@ -53,7 +54,33 @@ func (s *stage) goBackBesideAbsentBuddy(withMemory bool) {
 	g.mustCount(2)
 }
 
+// exportWithoutBuddy exports a group whose site is out, once a buddy of that has been drained and then given a standing.
+func (s *stage) exportWithoutBuddy(removed member.Standing) (lack error) {
+	g := s.asideAt(s.c)
+	s.isolate(s.c)
+	s.setStanding(member.Draining, s.d)
+	s.pass(3 * time.Second)
+	s.d.replaceDisk(newDisk()) // it is switched off
+	s.setStanding(removed, s.d)
+	s.pass(time.Second)
+	lack = g.export().Lack()
+	s.setStanding(member.Active, s.d)
+	return lack
+}
+
 var _ = tell(
+	story{"a site is out, and its buddy is removed after a drain", causal, func(s *stage) {
+		if lack := s.exportWithoutBuddy(member.RemovedDrained); lack != nil {
+			s.failf("%v", lack)
+		}
+	}, []string{"drained buddy counts as a lost disk"}},
+
+	story{"a site is out, and its buddy is removed as dead during a drain", causal, func(s *stage) {
+		if s.exportWithoutBuddy(member.Removed) == nil {
+			s.failf("the archive passes for whole")
+		}
+	}, nil},
+
 	story{"a site is killed twice while its buddy is out", causal, func(s *stage) {
 		g := s.crashBesideAbsentBuddy(true, 2)
 		archive := g.export()
