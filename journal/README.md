@@ -194,6 +194,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Presence traffic held strict calls in a domain that was cut off](causal-calls-hold-client-in-cut-off-domain.md)
 - [What a causal group still can't do](causal-limits.md)
 - [A disk could change a block of a loaded module unnoticed](changed-block-of-loaded-module.md)
+- [Removing a dead site's buddy made every backup partial](clean-remove-spoils-backups-beside-outage.md)
 - [Two clean stops beside an outage stopped a group](clean-stops-together-stop-group.md)
 - [One strict call took a client from the only site that could serve its session](client-leaves-site-that-holds-its-session.md)
 - [A client stayed with a cut-off entry that said it was back](client-stays-with-cut-off-entry-that-said-back.md)
