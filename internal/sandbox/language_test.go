@@ -59,5 +59,6 @@ func TestAScriptComputesWhatNodeWouldOrFails(t *testing.T) {
 	part("a caught overflow of the stack", func() { r.wantFailure(method("descend", ``), "nest too deeply") })
 	part("a large value with one odd part", func() { r.want(method("stock", ``), `{}`) })
 	part("a long joined string", func() { r.want(method("joined", ``), `[]`) })
+	part("a bigint beside a number", func() { r.want(method("mixed", ``), `[]`) })
 	part("a logged cycle", func() { r.want(method("logCycle", ``), `{}`) })
 }

@@ -64,3 +64,36 @@ func spread(r *realm, into, from, except value, assign bool) int32 {
 	release(r, wrapped)
 	return status
 }
+
+// bigInt is JSBigInt: a number in two's complement, low digits first.
+type bigInt struct {
+	length uint32
+	digits [1 << 24]uint32
+}
+
+//wasm:call 378
+func compareUnlessNegative(a *bigInt, b float64) int32
+
+// compareWithFloat gives -1, 0 or 1, or 2 for NaN. The engine is wrong if both are negative, so it is given their opposites.
+//
+//wasm:replace 378
+func compareWithFloat(a *bigInt, b float64) int32 {
+	if int32(a.digits[a.length-1]) >= 0 || !(b < 0) {
+		return compareUnlessNegative(a, b)
+	}
+	opposite := at[bigInt](allocate(engine, 4*(a.length+2)))
+	carry := uint64(1)
+	for i := uint32(0); i < a.length; i++ {
+		carry += uint64(a.digits[i] ^ 0xffffffff)
+		opposite.digits[i] = uint32(carry)
+		carry >>= 32
+	}
+	opposite.length = a.length
+	if int32(opposite.digits[a.length-1]) < 0 { // it needs a digit for its sign
+		opposite.digits[a.length] = 0
+		opposite.length++
+	}
+	order := compareUnlessNegative(opposite, 0-b)
+	deallocate(engine, addressOf(opposite))
+	return 0 - order
+}

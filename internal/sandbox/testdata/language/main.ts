@@ -97,6 +97,17 @@ define("language", {
       };
       return Object.entries(checks).flatMap(([name, holds]) => (holds ? [] : [name]));
     }),
+    // It names the pairs that compare otherwise than two bigints do.
+    mixed: read("any", () => {
+      const powers = [0, 1, 30, 31, 32, 33, 52, 53, 62, 63, 64, 65, 96, 200];
+      const all = powers.flatMap((p) => [-1n, 0n, 1n].flatMap((off) => [2n ** BigInt(p) + off, -(2n ** BigInt(p)) - off]));
+      const numbers = all.flatMap((n) => [Number(n), Number(n) + 0.5]);
+      const right = (a: bigint, b: number) => {
+        const [x, y] = [2n * a, BigInt(2 * b)];
+        return a < b === x < y && a <= b === x <= y && b < a === y < x && b <= a === y <= x;
+      };
+      return all.flatMap((a) => numbers.filter((b) => !right(a, b)).map((b) => `${a} ${b}`)).slice(0, 3);
+    }),
     logCycle: read("any", () => {
       const loop: unknown[] = [];
       loop.push(loop);
