@@ -94,14 +94,7 @@ func (n *Node) readPage(method, function string, except call.Level, at cursor, d
 
 // Remains implements service.Node.
 func (n *Node) Remains(group call.Group, done func([]byte, *call.Error)) {
-	request := directory.Request{Group: state.GroupOf(group)}
-	c := &route.Call{Group: directory.Parent(request.Group), Method: directory.Remains, Argument: wire.Encode(&request)}
-	n.router.Send(c, route.Options{}, func(a *route.Answer) {
-		if a.Absent || a.Err == nil && len(a.Result) == 0 {
-			a.Err = call.Errorf(call.NotFound, "there never was a group %q", group)
-		}
-		done(a.Result, a.Err)
-	})
+	n.router.Remains(state.GroupOf(group), done)
 }
 
 // joinPages keeps the names before the first that any shard has left unread, so one name says where they all go on.

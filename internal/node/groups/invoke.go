@@ -244,6 +244,9 @@ func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome func
 	now := s.Health.Time().UnixMilli()
 	d := s.draftFor(g, c, job, outcome.Observed)
 	d.Apply(outcome.Effects, now)
+	if s.awaitsExpiry(g, c, job, d, now) {
+		return
+	}
 	if err := cmp.Or(invoke.CheckSize(g.Group, &g.Header, &d.Header), invoke.CheckSends(g.Group, &g.Header, g.Keys(), outcome.Effects)); err != nil {
 		s.refuse(g, c, job, function.Outcome{Err: err})
 		return

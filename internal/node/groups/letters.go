@@ -98,12 +98,27 @@ func (s *Server) post(from state.Group, a *state.Attempt, began uint64, done fun
 		s.deliveries.note(a.Letter.To, answer.Err == nil || answer.Deleted || answer.Level != 0, s.Now())
 		switch {
 		case answer.Deleted:
-			done(&state.Bounce{Cause: answer.Err.Detail + ", perhaps after it took this message", Version: d.Version, Missing: true}, true)
+			s.askRemains(from, a, &state.Bounce{Cause: answer.Err.Detail, Version: d.Version, Missing: true}, done)
 		case answer.Err != nil || len(answer.Result) == 0:
 			done(nil, answer.Err == nil)
 		default:
 			bounce := new(state.Bounce)
 			done(bounce, wire.Decode(answer.Result, bounce) == nil)
+		}
+	})
+}
+
+// askRemains bounces an attempt whose receiver has been deleted, unless it had run by then.
+func (s *Server) askRemains(from state.Group, a *state.Attempt, bounce *state.Bounce, done func(bounce *state.Bounce, heard bool)) {
+	s.router.Remains(a.Letter.To, func(data []byte, err *call.Error) {
+		remains, unreadable := state.ParseArchive(data)
+		switch {
+		case err != nil && err.Code != call.NotFound:
+			done(nil, false)
+		case unreadable == nil && remains != nil && remains.Took(from, a) && !mutant.On("a deleted receiver forgets what it took"):
+			done(nil, true)
+		default:
+			done(bounce, true)
 		}
 	})
 }

@@ -185,3 +185,14 @@ func (a *Archive) Info() ArchiveInfo {
 	}
 	return info
 }
+
+// Took reports whether an attempt had run at a group of which only its Remains are left.
+func (a *Archive) Took(from Group, attempt *Attempt) bool {
+	for _, ch := range a.Keys {
+		var last receipt
+		if ch.Key == inboxKeys+string(from) && wire.Decode(ch.Value, &last) == nil {
+			return last.Number == attempt.Number && !last.Bounced && (!last.Foreign || attempt.Letter.Imported)
+		}
+	}
+	return false
+}

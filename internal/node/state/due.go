@@ -113,12 +113,14 @@ func (d *Draft) unschedule(at int64, key string) {
 	}
 }
 
+// expiryBatch is how many entries of the index a group does at one wake.
+const expiryBatch = 256
+
 // Expire deletes some keys whose time has come, names the timers that are due, begins retries, and works out the next Wake.
 func (d *Draft) Expire(now int64) (timers []string) { return d.ExpireAfter(Leap{}, now) }
 
 // ExpireAfter is Expire by a clock that may have jumped.
 func (d *Draft) ExpireAfter(leap Leap, now int64) (timers []string) {
-	const batch = 256
 	var entries []string
 	var room partRoom
 	spared, behind := false, false
@@ -126,7 +128,7 @@ func (d *Draft) ExpireAfter(leap Leap, now int64) (timers []string) {
 	d.Header.Wake, d.Header.Busy = 0, false
 	d.Scan(dueKeys, after(dueKeys), func(entry, _ []byte) bool {
 		at := int64(binary.BigEndian.Uint64(entry[len(dueKeys):]))
-		if at > now || len(entries) == batch || !room.take(len(entry)) {
+		if at > now || len(entries) == expiryBatch || !room.take(len(entry)) {
 			d.Header.WakeBy(at)
 			behind = at <= now
 			return false
@@ -168,7 +170,7 @@ func (d *Draft) ExpireAfter(leap Leap, now int64) (timers []string) {
 		}
 	}
 	if behind && len(timers) == 0 {
-		timers = d.dueTimers(now, batch)
+		timers = d.dueTimers(now, expiryBatch)
 	}
 	if spared { // calls see no more of those keys, and watchers must hear of that
 		d.Header.Version++

@@ -1,0 +1,24 @@
+package groups
+
+import (
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/node/invoke"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+)
+
+// awaitsExpiry puts off a write that may fit its group once the keys that have ended are removed, and reports whether it did.
+func (s *Server) awaitsExpiry(g *group, c *route.Call, job *invoke.Job, d *state.Draft, now int64) bool {
+	if invoke.CheckSize(g.Group, &g.Header, &d.Header) == nil || !state.MayFree(d, now, d.Header.Bytes-call.MaxGroupBytes) || mutant.On("ended keys fill a group") {
+		return false
+	}
+	later := route.NotNow(call.Overloaded, "%q is full until its keys that have ended are removed", g.Group)
+	if c.Op == route.Invoke {
+		s.router.Answer(c, later)
+	} else {
+		s.refuse(g, c, job, function.Outcome{Err: later.Err})
+	}
+	return true
+}
