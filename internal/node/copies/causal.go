@@ -221,6 +221,11 @@ func (r *replica) finish(q *Request, job *invoke.Job, a *route.Answer, age int64
 			return
 		}
 		a.Result, r.site.latest = nil, view{}
+		// The room may be taken by keys that have ended, which only the owner removes.
+		if wake := r.Header.Wake; wake != 0 && wake <= job.Now.UnixMilli() && !r.ownerOutOfReach() && !mutant.On("ended keys fill a site") {
+			q.Forward("")
+			return
+		}
 	}
 	r.show(q, a)
 }
