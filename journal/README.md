@@ -235,6 +235,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A mint under an ended admin token ended the new one's development tokens](ended-admin-token-ends-new-dev-tokens.md)
 - [An ended admin token took the cluster back](ended-admin-token-takes-cluster-back.md)
 - [An ended join token was handed the authority](ended-join-token-gets-authority.md)
+- [Keys that had ended still filled their group](ended-keys-hold-up-timers-and-room.md)
 - [Some errors were plain text](errors-that-are-not-problems.md)
 - [A data folder that existed kept its mode](existing-folder-stays-open.md)
 - [A strict key that reads had shown as expired came back](expired-key-comes-back.md)
@@ -304,6 +305,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [With huge pages, a call read another call's memory](memory-leaks-between-calls-on-huge-pages.md)
 - [After a postponed migration, a mended message wasn't retried](mended-message-is-passed-after-postponed-migration.md)
 - [A message was passed after one failure](message-passed-after-one-failure.md)
+- [A message that had run was kept as failed once its receiver was deleted](message-that-ran-is-listed-as-failed.md)
 - [A migration committed twice](migration-commits-twice.md)
 - [One lost disk made a minted name begin a second group](minted-name-begins-two-groups.md)
 - [A clean stop beside an outage stops a group, if the third voter is slow](missed-roll-call-stops-group.md)
@@ -376,6 +378,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A large number arrived from a timer or a message as a bigint](script-float-becomes-bigint.md)
 - [A script's own JSON rounded 64-bit IDs](script-json-rounds-big-ids.md)
 - [In a script, a long joined string differed from its equal](script-long-joined-strings-differ.md)
+- [In a script, a negative bigint and a negative number compared the wrong way round](script-negative-bigint-compares-backwards.md)
 - [A script's add past 2^53 was made although it threw](script-overflow-commits-when-caught.md)
 - [A script's `put` acknowledged values that it couldn't read back](script-put-keeps-unreadable-values.md)
 - [Scripts ran in sloppy mode](script-runs-in-sloppy-mode.md)
