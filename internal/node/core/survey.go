@@ -159,8 +159,13 @@ func (t *Table) onPoll(from frames.Sender, p *poll) {
 	reply, written := &polled{report: report{address: p.address, Verdict: unknown}}, t.Synced()
 	reply.Unheard = t.unheardOf(p.Group, p.Seat, p.Voters)
 	describe := func(seat *Seat) {
-		if seat.ID == p.Seat {
-			reply.Verdict, reply.Promised, reply.Stamp = holds, seat.Promised, seat.Header.Stamp
+		if seat.ID != p.Seat {
+			return
+		}
+		// A learner can't win, so no candidate might ever reach its stamp. If it was once a voter, the directory tells what it would.
+		learner := seat.Header.Settled() && !seat.Header.Config.Has(seat.ID) && !mutant.On("learner's stamp is a floor")
+		if reply.Promised = seat.Promised; !learner {
+			reply.Verdict, reply.Stamp = holds, seat.Header.Stamp
 		}
 	}
 	if r := t.Resident(p.Group); r != nil {
@@ -194,7 +199,7 @@ func (t *Table) onPolled(from frames.Sender, a *polled) {
 	s.needed = append(s.needed, a.Unheard...)
 	behind := t.Resident(a.Group) != nil
 	t.Peek(a.Group, func(seat *Seat) { behind = behind || seat.Header.Stamp.Less(a.Stamp) || seat.Promised.Less(a.Promised) })
-	if behind && a.Verdict == holds {
+	if behind {
 		r := t.Get(a.Group)
 		t.onClaims(a.Seat, []rollback.Claim{{Group: r.Group, Seat: r.ID, Stamp: a.Stamp}})
 		r.promise(a.Promised) // which may have been its own too

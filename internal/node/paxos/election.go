@@ -53,5 +53,15 @@ func (c *Candidate) Tally(config *state.Config, answer func(state.SeatID) (Promi
 	if hopeful && config.Quorum(func(seat state.SeatID) bool { return seat == c.Seat || vote(seat) || awaited(seat) }) {
 		return Undecided
 	}
+	gave := func(v Verdict) bool {
+		return slices.ContainsFunc(config.Voters(), func(seat state.SeatID) bool {
+			p, answered := answer(seat)
+			return answered && p.Verdict == v
+		})
+	}
+	// Voters with floors don't say who can win. The one that is ahead does, and may be the last to answer.
+	if hopeful && gave(Unsure) && !gave(Mismatch) {
+		return Undecided
+	}
 	return Lost
 }
