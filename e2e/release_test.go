@@ -221,7 +221,7 @@ func TestGroupsThatTheFirstReleaseRestoredAreNotMigratedAgain(t *testing.T) {
 	c.Must("backup", backup)
 	c.Must("deploy", walletSource(t), "--export", "second") // as built today, so it is a third version
 	wantWallet(t, c, "wallet/written", "78 1>2 2>3")
-	for group, test := range map[string]struct{ answer, want string }{"wallet/read": {"keep", "77 1>2"}, "wallet/dormant": {"migrate", "77 1>3"}} {
+	for group, test := range map[string]struct{ answer, want string }{"wallet/read": {"keep", "77 1>2 2>3"}, "wallet/dormant": {"migrate", "77 1>3"}} {
 		wantRefusal(t, c.Insist("e1", group, "show", ""), http.StatusUnprocessableEntity, "function_error")
 		file := localtest.WriteFile(t, "export", c.Must("export", group, "-"))
 		wantFailure(t, c.Run("import", group, file), "--unsure")

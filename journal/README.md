@@ -430,6 +430,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A call from an unlisted origin ran](unlisted-origin-calls-over-http.md)
 - [Writes that close reported came without their session](unsaved-writes-lose-their-session.md)
 - [A write that could not be settled could land behind later ones](unsettled-write-lands-last.md)
+- [`--unsure keep` skipped a migration that can't have run](unsure-keep-skips-later-migration.md)
 - [`up` never resumed a cluster with a revoked edge](up-hangs-after-revoke.md)
 - [An upgraded cluster was up before its samples were](up-is-ready-before-its-samples.md)
 - [Clean stops far apart, or by the second release, stop a group beside an outage (open)](upgrade-beside-outage-stops-groups.md)

@@ -627,6 +627,7 @@ components:
       properties:
         name: {type: string}
         version: {$ref: "#/components/schemas/Count"}
+        recent: {type: boolean, description: Absent from a version that the first or the second release deployed.}
         code: {type: object, required: [module, export], properties: {module: {type: string}, export: {type: string}}}
         manifest:
           type: object

@@ -61,6 +61,8 @@ type Deployment struct {
 	Version  uint64   `json:"version"`
 	Code     Code     `json:"code"`
 	Manifest Manifest `json:"manifest"`
+	// Recent is false of a version that the first or the second release deployed.
+	Recent bool `json:"recent,omitempty"`
 	// Barrier is that of the restore that asks for it, if one does. It isn't kept.
 	Barrier uint64 `json:"-"`
 }

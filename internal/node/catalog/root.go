@@ -59,9 +59,7 @@ type deployRequest struct {
 
 type storedDeployment struct {
 	function.Deployment
-	// Recent is false of a version that the first or the second release deployed.
-	Recent bool      `json:"recent,omitempty"`
-	Held   heldBound `json:"held,omitzero"`
+	Held heldBound `json:"held,omitzero"`
 }
 
 type settingRequest struct {
@@ -274,8 +272,8 @@ func (r root) deploy(req deployRequest) function.Outcome {
 	if current.Version > 0 && lowersBound(bound, &next) && !r.stands(boundNotices+next.Name, req.BoundNotice) {
 		return refuse(call.NoQuorum, "this version lowers the bound of %q, and not every node has had notice of that: deploy it again", next.Name)
 	}
-	next.Version = current.Version + 1
-	made := storedDeployment{Deployment: next, Recent: true}
+	next.Version, next.Recent = current.Version+1, true
+	made := storedDeployment{Deployment: next}
 	if req.Restoring != 0 {
 		made.Held = heldBound{req.Restoring, bound}
 	}

@@ -35,7 +35,9 @@ func (e *UnsureError) Error() string {
 // settle names the writer of an archive that names none, among a function's versions.
 func (u Unsure) settle(archive *archives.Archive, versions []client.Deployment) {
 	recorded, latest := archive.LastRecordedVersion(), uint64(len(versions))
-	if u == Keep {
+	if early := earlyVersions(versions); u == Keep && function.MayHaveMigrated(early, recorded) {
+		recorded = uint64(len(early))
+	} else if u == Keep {
 		recorded = latest
 	}
 	archive.WriterVersion = recorded
@@ -44,9 +46,18 @@ func (u Unsure) settle(archive *archives.Archive, versions []client.Deployment) 
 	}
 }
 
+// earlyVersions leaves out those that were deployed after an upgrade, since they migrate no state that names no writer.
+// In a cluster that has only such versions, any may stand for an earlier cluster's.
+func earlyVersions(versions []client.Deployment) []client.Deployment {
+	if i := slices.IndexFunc(versions, func(d client.Deployment) bool { return d.Recent }); i > 0 {
+		return versions[:i]
+	}
+	return versions
+}
+
 // mayMigrateAgain reports whether a migration may have run on a saved group since the last call that it has a record of.
 func (c *contents) mayMigrateAgain(g call.Group, archive *archives.Archive) bool {
-	return archive.NamesNoWriter() && function.MayHaveMigrated(versionsOf(c.Functions, g.Function), archive.LastRecordedVersion())
+	return archive.NamesNoWriter() && function.MayHaveMigrated(earlyVersions(versionsOf(c.Functions, g.Function)), archive.LastRecordedVersion())
 }
 
 // AskWriter settles the writer of an archive that is to be imported. It may be from any cluster, so the numbers in its records prove nothing.

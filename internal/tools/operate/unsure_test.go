@@ -1,0 +1,36 @@
+package operate
+
+import (
+	"strconv"
+	"testing"
+
+	"tagalong/client"
+	"tagalong/internal/archives"
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/node/state"
+)
+
+func TestKeepSkipsOnlyTheMigrationsThatMayHaveRun(t *testing.T) {
+	// A letter for each version: "m" if it has a migration, and a capital if it was deployed after the upgrade.
+	for history, want := range map[string]struct {
+		inDoubt bool
+		kept    uint64
+	}{"pm": {true, 2}, "pmM": {true, 2}, "pmpMM": {true, 3}, "PM": {true, 2}, "pM": {false, 2}} {
+		backup := new(contents)
+		for i, kind := range history {
+			d := client.Deployment{Name: "f", Version: uint64(i + 1), Code: function.Code{Module: strconv.Itoa(i)}, Recent: kind < 'a'}
+			if kind == 'm' || kind == 'M' {
+				d.Manifest.Methods = map[string]function.Method{function.MigrateMethod: {}}
+			}
+			backup.Functions = append(backup.Functions, d)
+		}
+		archive := &archives.Archive{Function: "f", Level: call.Strict, Version: 1, Keys: []state.Change{{Key: "ak"}}}
+		if got := backup.mayMigrateAgain(call.Group{Function: "f", Name: "g"}, archive); got != want.inDoubt {
+			t.Errorf("%s: in doubt is %v", history, got)
+		}
+		if Keep.settle(archive, backup.Functions); archive.WriterAmong(backup.Functions) != want.kept {
+			t.Errorf("%s: it is kept as written by version %d", history, archive.WriterVersion)
+		}
+	}
+}
