@@ -7,6 +7,7 @@ package catalog
 import (
 	"cmp"
 	"encoding/json"
+	"maps"
 	"slices"
 	"time"
 
@@ -121,13 +122,14 @@ func Open(router *route.Router, self member.Profile, seeds []member.Profile) (*C
 
 func (k *Catalog) add(news []entry) {
 	slices.SortFunc(news, byVersion)
-	for _, e := range news {
+	for i, e := range news {
 		k.versions[e.Name], k.Links.CatalogVersion = e.Version, e.Version
 		switch e.Name[:min(1, len(e.Name))] {
 		case memberNames:
 			k.addMember(e.Value)
 		case functionNames:
 			k.addFunction(e.Value)
+			news[i].Value = nil // there is no end to these, so a page reads them from the disk
 		case settingNames:
 			k.settings[e.Name[1:]] = e.Value
 			k.addRestart(e)
@@ -170,6 +172,9 @@ func (k *Catalog) addFunction(value []byte) {
 	}
 	if delete(k.heldBounds, d.Name); d.Held.Barrier != 0 {
 		k.heldBounds[d.Name] = d.Held
+	}
+	if last := k.Current(d.Name); last != nil && maps.Equal(last.Manifest.Methods, d.Manifest.Methods) {
+		d.Manifest.Methods = last.Manifest.Methods
 	}
 	k.functions[d.Name] = append(k.functions[d.Name], d.Deployment)
 	k.loadedAll = false

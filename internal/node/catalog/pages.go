@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"tagalong/internal/member"
 	"tagalong/internal/node/frames"
@@ -33,11 +34,25 @@ func (m *changes) Code(c *wire.Coder) {
 
 // pageOf takes entries in the order of their versions. The first always fits.
 func pageOf(since, head uint64, entries []entry) *changes {
-	n := 0
-	for bytes := 0; n < len(entries) && bytes < pageBytes; n++ {
-		bytes += len(entries[n].Name) + len(entries[n].Value)
+	return pageBy(since, head, entries, func(e entry) entry { return e })
+}
+
+func pageBy(since, head uint64, entries []entry, whole func(entry) entry) *changes {
+	page := &changes{Since: since, Head: head}
+	for n, bytes := 0, 0; n < len(entries) && bytes < pageBytes; n++ {
+		e := whole(entries[n])
+		page.Entries, bytes = append(page.Entries, e), bytes+len(e.Name)+len(e.Value)
 	}
-	return &changes{since, head, entries[:n]}
+	return page
+}
+
+// stored gives an entry with its value.
+func (k *Catalog) stored(e entry) entry {
+	if strings.HasPrefix(e.Name, functionNames) {
+		value, _ := k.Disk.Get(keyspace.Catalog.Key(e.Name))
+		wire.MustDecode(slices.Clone(value), &e)
+	}
+	return e
 }
 
 func byVersion(a, b entry) int { return cmp.Compare(a.Version, b.Version) }
@@ -59,7 +74,7 @@ func (k *Catalog) pullFrom(peer member.ID, _ uint64) {
 
 func (k *Catalog) onPull(from frames.Sender, p *pull) {
 	first, _ := slices.BinarySearchFunc(k.entries, entry{Version: p.Since + 1}, byVersion)
-	k.Links.Send(from.ID, pageOf(p.Since, k.Links.CatalogVersion, k.entries[first:]))
+	k.Links.Send(from.ID, pageBy(p.Since, k.Links.CatalogVersion, k.entries[first:], k.stored))
 }
 
 // apply uses no page until it has all, up to the highest head that one was cut from: a page lacks the entries that later ones have replaced.

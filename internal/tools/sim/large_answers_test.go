@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/knownbug"
 	"tagalong/internal/wire"
 )
 
@@ -92,5 +94,24 @@ func TestCopiesTakeTurnsAtOutsizedSnapshots(t *testing.T) {
 				s.failf("no site of %s has opened in the end: %v", g.Group, err)
 			}
 		}
+	})
+}
+
+func TestAMoveOfASmallGroupCopiesLittleHoweverBusyItWas(t *testing.T) {
+	var copied uint64
+	playOnce(t, strict, func(s *stage) {
+		for range 1000 {
+			s.callAt(s.owner, invoking(s.g.Group, "add", `{"key":"n","n":1}`, ""))
+		}
+		s.settleOn(s.c, s.byName["r1"], s.byName["r2"])
+		for _, m := range s.machines {
+			copied += m.status().Counters.BytesCopied
+		}
+	})
+	knownbug.Shows(t, "records-travel-with-each-move", func() error {
+		if copied > 32<<10 {
+			return fmt.Errorf("a group of one counter moved with %d bytes", copied)
+		}
+		return nil
 	})
 }
