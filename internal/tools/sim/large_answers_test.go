@@ -101,7 +101,7 @@ func TestAMoveOfASmallGroupCopiesLittleHoweverBusyItWas(t *testing.T) {
 	var copied uint64
 	playOnce(t, strict, func(s *stage) {
 		for range 1000 {
-			s.callAt(s.owner, invoking(s.g.Group, "add", `{"key":"n","n":1}`, ""))
+			s.do(s.owner, s.add(0))
 		}
 		s.settleOn(s.c, s.byName["r1"], s.byName["r2"])
 		for _, m := range s.machines {
