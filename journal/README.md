@@ -188,8 +188,11 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A bounded read at the owner showed a key as expired beside its renewal](bounded-owner-shows-key-expired-beside-renewal.md)
 - [A bounded read showed a key as ended that was always renewed in time](bounded-read-shows-renewed-key-expired.md)
 - [An import that broke off left its parts in the group for good](broken-import-leaves-parts.md)
+- [A socket that never paused needed no token](busy-socket-has-no-deadline.md)
+- [Held reads used up a player's new groups](calls-in-flight-block-players-births.md)
 - [A cancelled watch sent one more result](cancelled-watch-answers-again.md)
 - [A cancelled watch still answered](cancelled-watch-still-answers.md)
+- [Cancelled watches filled their player's share](cancelled-watches-fill-players-share.md)
 - [Sixty causal writes jammed an edge's link](causal-burst-jams-link.md)
 - [Presence traffic held strict calls in a domain that was cut off](causal-calls-hold-client-in-cut-off-domain.md)
 - [What a causal group still can't do](causal-limits.md)
@@ -224,6 +227,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A deposed owner refused calls for a migration that had since succeeded](deposed-owner-gives-migration-error.md)
 - [The root stayed in one metro after a regional's reboot](directory-stays-in-one-metro.md)
 - [Some groups stayed away after a starved edge was well](diverted-groups-return-late.md)
+- [Ended tokens heard of diversions, and a player could stop them](diverting-and-players.md)
 - [A drain through a node that was behind said that it was done](drain-at-lagging-node-says-done.md)
 - [Removing two drained nodes ended groups whose first call had timed out](drain-overlooks-unborn-groups.md)
 - [A drained buddy never looked empty](drained-buddy-never-looks-empty.md)
@@ -275,6 +279,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A newer token hid that a session named an undone write](joined-session-hides-undone-write.md)
 - [One `json_encode` froze a node, and no limit ended its call](json-shape-freezes-node.md)
 - [A kill during a node's first sync counted as a crash of its machine](kill-during-start-loses-excuse.md)
+- [In a flood of reads with large results some time out](large-reads-time-out.md)
 - [Large results stalled a takeover](large-results-stall-takeover.md)
 - [Writes with large results took a node past its memory](large-write-results-pass-memory-budget.md)
 - [A late add brought back a count that was deleted](late-add-brings-back-deleted-count.md)
@@ -290,6 +295,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A late write made a migration send its message again](late-write-repeats-migration-message.md)
 - [One late write undid saved writes to other keys](late-write-undoes-writes-to-other-keys.md)
 - [After a cut and a deploy, sites took minutes to agree](late-writes-take-minutes-to-merge.md)
+- [A layer's addresses could overflow at a restart](layer-addresses-overflow.md)
 - [A message from before a restore ran at a node that hadn't heard of it](letter-passes-unheard-barrier.md)
 - [A change of level is refused while one first seat is out (open)](level-change-waits-for-every-first-seat.md)
 - [A command exited 0 when its output was lost](list-exits-0-on-full-disk.md)
@@ -322,13 +328,15 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [An edge from an earlier cluster wiped a new one](old-clusters-edge-wipes-new-cluster.md)
 - [A crash that is long over stops an unused name while two of its nodes are out](old-crash-blocks-minted-names.md)
 - [An old disk voted once its witness had been removed](old-disk-votes-after-witness-removed.md)
+- [Every node keeps the methods of each old version in memory](old-manifests-stay-in-memory.md)
 - [A session from before a restore made a client forget its own writes](old-session-replaces-newer.md)
 - [One player took a node's memory](one-player-fills-a-node.md)
 - [Another call under a used ID was saved, and then dropped](other-call-under-used-id-is-dropped.md)
 - [The pace made an overload of its own, or stopped altogether](pace-makes-its-own-overload.md)
-- [The pace outlasts a short overload by a few seconds](pace-outlasts-overload.md)
+- [The pace outlasted a short overload by a few seconds](pace-outlasts-overload.md)
 - [Restoring a partial backup emptied sound groups](partial-restore-empties-old-groups.md)
 - [After the phone's date was set, a hedged write failed as bad_request](phone-clock-step-fails-hedged-write.md)
+- [A pipelined call refilled its player's allowance](pipelined-calls-refill-players-allowance.md)
 - [A player created groups past its allowance](player-births-go-uncharged.md)
 - [Settings couldn't be changed beside a cut-off regional](players-fails-beside-cut-off-regional.md)
 - [A replay's plot drew a median of 7.5 ms at 10](plot-clips-values.md)
@@ -337,7 +345,8 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A strict read went back in time under a reused request ID](read-with-reused-id-sees-expired-key.md)
 - [A reader went back to a value that it had seen replaced](reader-goes-back-beside-a-retried-put.md)
 - [Reconnections used up a kept write's receipts](reconnections-use-up-receipts.md)
-- [In a heavy overload a refusal may say that the outcome is unknown](refusal-in-doubt-without-fault.md)
+- [Request records travel whole with each move](records-travel-with-each-move.md)
+- [In a heavy overload a refusal said that the outcome is unknown](refusal-in-doubt-without-fault.md)
 - [A player was shown another's refusal](refusal-shown-to-another-player.md)
 - [A refused deploy left its lower bound in force](refused-deploy-lowers-bound.md)
 - [A refused restore left old code on live data](refused-restore-leaves-old-code.md)
@@ -370,7 +379,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A restore without --overwrite replaced live groups](restore-overwrites-unasked.md)
 - [One edge that was out stopped a restore at a lowered bound](restore-stops-at-lowered-bound.md)
 - [A retried add survived its own client's delete](retried-add-survives-own-delete.md)
-- [Many writes with large results still take a small node past its memory](retried-large-writes-pass-memory.md)
+- [Many writes with large results took a small node past its memory](retried-large-writes-pass-memory.md)
 - [A revoked edge was offered to players](revoked-edge-offered-to-players.md)
 - [A rollback shipped the wrong code](rollback-at-lagging-node-ships-wrong-code.md)
 - [Three more ways in which a script committed what it didn't mean](script-commits-by-surprise.md)
@@ -391,12 +400,14 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Go's `select` chose alike in every call](select-chooses-alike.md)
 - [A second call to an unborn shard deposed its first owner](shard-birth-deposes-its-owner.md)
 - [An edge that had missed two removals ended directory shards](shard-born-on-removed-regionals.md)
+- [Silent connections kept peers out](silent-connections-keep-peers-out.md)
 - [One silent shard left a partial backup empty](silent-shard-empties-backup.md)
 - [Over a slow tunnel, commands took their node for silent](slow-link-is-taken-for-silent-node.md)
 - [A message that passed the time limit was never counted as failed](slow-message-blocks-its-pair-unlisted.md)
 - [Large calls over WebSockets took a node past its memory](socket-uploads-pass-memory-budget.md)
 - [A stalled game server got everyone's large results refused](stalled-backend-blocks-large-answers.md)
 - [One function's stalled writes made a node refuse every causal write](stalled-writes-block-all-causal-writes.md)
+- [A watch with no room ran again every 10 ms](starved-watch-spins.md)
 - [A stolen edge can read or change any group (open)](stolen-edge-reaches-any-group.md)
 - [A bounded read with no time from its caller could be too old](stopped-clock-serves-stale-read.md)
 - [A restore that another had stopped still deployed its code](stopped-restore-deploys-after-the-next.md)
@@ -428,6 +439,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A message that a restore had undone ran again](undone-message-runs-after-restore.md)
 - [A write that a restore had undone ran again](undone-write-runs-after-restore.md)
 - [A call from an unlisted origin ran](unlisted-origin-calls-over-http.md)
+- [An unread answer closed a socket at its next upload](unread-answer-ends-upload.md)
 - [Writes that close reported came without their session](unsaved-writes-lose-their-session.md)
 - [A write that could not be settled could land behind later ones](unsettled-write-lands-last.md)
 - [`--unsure keep` skipped a migration that can't have run](unsure-keep-skips-later-migration.md)
@@ -443,6 +455,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A watch missed a deploy if its group moved just after it](watch-misses-deploy-after-move.md)
 - [A watch showed the old code's result for 9 s after a deploy](watch-shows-old-code.md)
 - [One write to a much-watched group took a node past its memory](watchers-pass-memory-budget.md)
+- [A connection that a proxy had wedged was kept for good](wedged-connection-is-kept.md)
 - [Recursion with wide frames ran far past the stack's limit](wide-frames-pass-stack-limit.md)
 - [After an app woke, moves and minted names failed as unauthenticated](woken-app-fails-unauthenticated.md)
 - [A node never used a seed that it hadn't met](working-seed-is-never-used.md)

@@ -239,3 +239,8 @@ from the seventh second, at a capacity of 5,062 calls/s; an earlier run had the 
 
 The edge's peak seemed to have grown by 6 MiB, in six runs against six. It was the mapped pages of a binary that the linker had just written:
 with both builds copied first, two runs each gave 111 and 114 against 113 and 114. A fresh binary has reached 126.
+
+## Seeds 951 and 908 again
+
+Seed 951 had once given three 429s at a cut-off site, in a run whose record is gone. At 1762d9c it passed in `crowded`, `default`, `instant`, `minimal` and `far`, and seed 908 passed in `busy`, without the race detector.
+Each ran once, on a machine with about twice as much work as cores. Nothing showed, so nothing was traced.

@@ -12,4 +12,4 @@
 
 **Cost.** A refused write has run for nothing. About 62 MiB of large writes may be committing at once at 2 GiB.
 
-It is [not a whole fix](retried-large-writes-pass-memory.md): callers who repeat their writes can still take a small node past its memory.
+It was [not a whole fix](retried-large-writes-pass-memory.md): callers who repeated their writes could still take a small node past its memory.

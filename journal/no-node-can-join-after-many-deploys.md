@@ -12,4 +12,4 @@ The first plan was to apply each page as it came. That is wrong: a page lacks th
 
 **Test.** `TestANodeJoinsACatalogThatIsLargerThanAFrame`, which also watches for a catalog that is used in part.
 
-**Cost.** The root sorts its entries for each page. Every node still keeps the manifest of every version in memory, outside its budgets.
+**Cost.** The root sorts its entries for each page. Every node still keeps [a part of every version](old-manifests-stay-in-memory.md) in memory.

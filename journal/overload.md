@@ -74,7 +74,6 @@ DAGOR's steps are its paper's, 5% down and 1% up, and they are too slow for 5x. 
 
 - A closed loop of 1,000 calls at one edge, over 3,000 sockets, had 12% refused with a count of 512 or 1,024, and was not tried at 2,048; I have not found why. One of 300 has none, nor has `bench` with 1,024 callers over three entries.
 - Pacing answers about a third fewer calls, to have more in time.
-- A few spikes leave calls refused [for a few seconds more](pace-outlasts-overload.md).
 - Quiet calls beside 4,000 of 0.9 ms are 99.6 to 100% in time in the simulator, but beside a storm of messages only 91 to 94%: its lazy updates come in batches that fill a turn.
 - On one core, a function that fills every node's workers takes the processor from the other nodes, and most quiet calls are late.
 - Time on the way between nodes isn't taken off a deadline, and on a slow link beats wait behind calls.

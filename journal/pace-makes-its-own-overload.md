@@ -14,4 +14,4 @@ and the fixed one in none of four. That is too few to prove the cause. Two of th
 
 **Cost.** If calls suddenly become dearer while a queue already stands, refusals begin later. `TestOverloadIsShedAndPasses` is unchanged, and passes.
 
-Two more faults showed in 240 spikes, and are open: [a slow recovery](pace-outlasts-overload.md), and [refusals in doubt](refusal-in-doubt-without-fault.md).
+Two more faults showed in 240 spikes, and have been fixed since: [a slow recovery](pace-outlasts-overload.md), and [refusals in doubt](refusal-in-doubt-without-fault.md).

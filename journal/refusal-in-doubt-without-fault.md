@@ -1,11 +1,13 @@
-# In a heavy overload a refusal may say that the outcome is unknown
+# In a heavy overload a refusal said that the outcome is unknown
 
 **Found by** a maintainer, with `TestNoOverloadSustainsItself -crushes 240`.
 
 **How it shows.** On 13 seeds, with no fault, a write ends in `overloaded` with `applied: "unknown"`. That is never untrue, but the caller must repeat the write under its ID to learn more.
 
-**Cause,** by reading. An entry repeats a call that is slow. When one attempt is refused while another is unanswered, the entry can't say that nothing was applied. It waits for the second only in some cases, and never for a third.
+**Cause,** by reading. An entry repeats a call that is slow. When one attempt is refused while another is unanswered, the entry can't say that nothing was applied. It waited for the second only in some cases, and never for a third.
 
-**Open.** No fix was tried. Waiting for every attempt would hold refused calls at a node that is overloaded.
+**Fix.** An entry keeps such a refusal, makes no further attempt, and answers once the others have ended, or after 2 s. If one of them succeeds, so does the call.
 
-**Test.** `TestTheHardestSpikesPassToo/refusal-in-doubt-without-fault`, expected to fail. Its plan failed on 12 seeds of 12.
+**Test.** `TestTheHardestSpikesPassToo`. Its plan 125 had failed on 12 seeds of 12. All 240 spikes now pass.
+
+**Cost.** The 429 comes up to 2 s later, within the call's timeout, and the call keeps its place meanwhile. After a lost attempt it still says `unknown`.
