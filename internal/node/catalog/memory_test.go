@@ -19,7 +19,7 @@ func checkOldVersions(firstMethod func(version uint64) string) error {
 		runtime.ReadMemStats(&stats)
 		return int64(stats.HeapAlloc)
 	}
-	k := &Catalog{Links: new(frames.Links), functions: map[string][]function.Deployment{}, versions: map[string]uint64{}}
+	k := &Catalog{Links: new(frames.Links), functions: map[string][]function.Deployment{}, versions: map[string]uint64{}, early: map[string]uint64{}}
 	before := live()
 	for version := uint64(1); version <= 1000; version++ {
 		methods := map[string]function.Method{firstMethod(version): {}}
@@ -27,7 +27,7 @@ func checkOldVersions(firstMethod func(version uint64) string) error {
 			methods[fmt.Sprint("method", i)] = function.Method{}
 		}
 		d := function.Deployment{Name: "f", Version: version, Manifest: function.Manifest{Level: call.Strict, Methods: methods}}
-		k.add([]entry{{fmt.Sprint(functionNames, "f/", version), version, toJSON(storedDeployment{Deployment: d, Recent: true})}})
+		k.add([]entry{{fmt.Sprint(functionNames, "f/", version), version, toJSON(storedDeployment{Deployment: d})}})
 	}
 	if kept := live() - before; kept > 1<<20 || len(k.Versions("f")) != 1000 {
 		return fmt.Errorf("%d versions take %d KiB", len(k.Versions("f")), kept>>10)
