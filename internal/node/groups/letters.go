@@ -15,14 +15,34 @@ const maxLooks = 256 // at receivers, in one search for letters to send
 
 // deliver sends each receiver the group's next letter for it. It goes round them, so that none can starve the others.
 func (s *Server) deliver(g *group) {
+	g.laps = 2 // the rest of this one, and then a whole one
+	s.search(g)
+}
+
+// tickSearches lets one group go on that has more receivers than it could look at.
+func (s *Server) tickSearches() {
+	if len(s.searches) == 0 {
+		return
+	}
+	g := s.searches[0]
+	s.searches, g.searching = s.searches[1:], false
+	if g.Pins--; g.Owns() {
+		s.search(g)
+	}
+}
+
+func (s *Server) search(g *group) {
 	if g.Header.Importing || g.Header.Deleted {
 		return
 	}
 	var first state.Group
-	for looks := 0; looks < maxLooks && s.deliveries.roomFor(g.delivering, s.Now()); looks++ {
+	for looks := range maxLooks {
+		if !s.deliveries.roomFor(g.delivering, s.Now()) {
+			return
+		}
 		to := state.NextReceiver(g.Keys(), g.lastReceiver)
 		if to == "" && g.lastReceiver != "" {
-			to = state.NextReceiver(g.Keys(), "")
+			to, g.laps = state.NextReceiver(g.Keys(), ""), g.laps-1
 		}
 		if to == "" {
 			g.lastReceiver = ""
@@ -38,6 +58,10 @@ func (s *Server) deliver(g *group) {
 				s.attempt(g, attempt)
 			}
 		}
+	}
+	if g.laps > 0 && !g.searching && !mutant.On("a search for letters waits for the next wake") {
+		g.searching, s.searches = true, append(s.searches, g)
+		g.Pins++
 	}
 }
 

@@ -48,6 +48,7 @@ type Server struct {
 	sampleAt             time.Duration // of the next takeover to note
 	audits, publications int
 	deliveries           deliveries
+	searches             []*group         // for letters, that go on in later ticks
 	unplaced             [2][]state.Group // see putOff
 	reviewed             uint64           // Verdicts, as of the last review
 	troubledUntil        time.Duration    // until when any call may show that its group needs other seats
@@ -90,6 +91,8 @@ type group struct {
 	doubted              bool // the audit follows a takeover that failed
 	delivering           []state.Group
 	lastReceiver         state.Group // that deliver has looked at
+	laps                 int8        // how often the search for letters has yet to pass the last receiver
+	searching            bool        // it is among the searches
 	afterRun             []func()    // see betweenRuns
 	slowReads            []*slowRead
 	flushAt, tidyAt      time.Duration
@@ -273,6 +276,7 @@ func (s *Server) Tick() {
 	s.allowance = s.throttled(returnsPerTick)
 	s.exports.expire(now)
 	s.gatherings.expire(now)
+	s.tickSearches()
 	s.tickSweeper()
 	s.tickFailing()
 	s.tickRewinder()
