@@ -249,6 +249,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A refused import left its group created](failed-import-creates-group.md)
 - [Failed messages filled a causal group](failed-messages-fill-causal-group.md)
 - [After a failed migration, a client's old write landed last](failed-migration-lets-old-write-land-last.md)
+- [A broadcast that failed held up its sender's other messages](failing-broadcast-holds-up-other-messages.md)
 - [A first-release backup was migrated twice](first-backup-migrates-twice.md)
 - [A large group of a first-release backup was refused](first-backup-of-large-group-is-refused.md)
 - [A burst of calls locked the first release's Go client out of a causal group](first-go-client-locked-out.md)
