@@ -243,4 +243,4 @@ with both builds copied first, two runs each gave 111 and 114 against 113 and 11
 ## Seeds 951 and 908 again
 
 Seed 951 had once given three 429s at a cut-off site, in a run whose record is gone. At 1762d9c it passed in `crowded`, `default`, `instant`, `minimal` and `far`, and seed 908 passed in `busy`, without the race detector.
-Each ran once, on a machine with about twice as much work as cores. Nothing showed, so nothing was traced.
+Each ran once, on a machine with about twice as much work as cores. With the race detector, seed 908 left five calls unanswered, four of them [in bulk](bulk-call-outlasts-timeout.md).

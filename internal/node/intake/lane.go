@@ -49,3 +49,15 @@ func (l *lane) next(now time.Duration, t *trend) *Job {
 	}
 	return l.jobs.PopFront()
 }
+
+// takeExpired leaves the other jobs in their order.
+func (l *lane) takeExpired(now time.Duration, most int) (expired []*Job) {
+	for range l.jobs.Len() {
+		if j := l.jobs.PopFront(); now >= j.Deadline && len(expired) < most {
+			expired = append(expired, j)
+		} else {
+			l.jobs.PushBack(j)
+		}
+	}
+	return expired
+}

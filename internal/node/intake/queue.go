@@ -84,6 +84,7 @@ type Queue struct {
 	spentOnLetters time.Duration
 	calledAt       time.Duration // when a job that is no letter last started
 	turnedAt       time.Duration // when the last turn ended
+	sweepAt        time.Duration
 	shares         shares
 	trend          trend
 	pace           pace
@@ -265,5 +266,22 @@ func (q *Queue) shed() bool {
 			}
 		}
 	}
+	q.sweep(now)
 	return q.waiting < before
+}
+
+// sweep ends the jobs whose time has run out behind one that has more.
+func (q *Queue) sweep(now time.Duration) {
+	if now < q.sweepAt || q.mayShed <= 0 {
+		return
+	}
+	for i := range q.lanes {
+		for _, j := range q.lanes[i].takeExpired(now, q.mayShed) {
+			q.mayShed--
+			q.expire(q.left(j))
+		}
+	}
+	if q.mayShed > 0 {
+		q.sweepAt = now + interval
+	}
 }
