@@ -101,6 +101,10 @@ func (r *Runner) Load(hash string, done func(error)) {
 	began := monotonic()
 	r.background.Go(func() {
 		err := r.open(hash, m)
+		trimmed := make(chan chan struct{}, 1)
+		if err == nil {
+			defer r.leaveOpens(trimmed)
+		}
 		r.post(func() {
 			waiting := m.waiting
 			m.image, m.loading, m.waiting = m.opened, false, nil
@@ -113,11 +117,22 @@ func (r *Runner) Load(hash string, done func(error)) {
 				done(err)
 			}
 			r.trim()
+			trimmed <- r.closed
 		})
 	})
 }
 
-// open is the part of a load that may block.
+// leaveOpens lets the next load begin, once the modules that had to make room for the last are gone.
+func (r *Runner) leaveOpens(trimmed chan chan struct{}) {
+	defer r.opens.leave()
+	select {
+	case closed := <-trimmed:
+		<-closed
+	case <-r.ctx.Done():
+	}
+}
+
+// open is the part of a load that may block. If it succeeds, it is still inside r.opens.
 func (r *Runner) open(hash string, m *module) error {
 	building := false
 	fetch := func() ([]byte, error) {
@@ -130,9 +145,11 @@ func (r *Runner) open(hash string, m *module) error {
 		m.pinned = pin(dir)
 		_ = before.Close()
 		r.opens.enter(m)
-		defer r.opens.leave()
 		if err = r.ctx.Err(); err == nil {
 			m.opened, err = r.shelf.open(r.ctx, dir)
+		}
+		if err != nil {
+			r.opens.leave()
 		}
 		return err
 	})
@@ -143,8 +160,13 @@ func (r *Runner) open(hash string, m *module) error {
 }
 
 func (r *Runner) unload(m *module) {
-	if m.image != nil {
-		r.background.Go(m.image.close)
+	if im, before, closed := m.image, r.closed, make(chan struct{}); im != nil {
+		r.closed = closed
+		r.background.Go(func() {
+			im.close()
+			<-before
+			close(closed)
+		})
 	}
 	m.image, m.opened = nil, nil
 }

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"tagalong/internal/function"
 	"tagalong/internal/sandbox/wasm"
@@ -154,4 +155,27 @@ func TestOnlyTheVersionsThatMayRunAreLoaded(t *testing.T) {
 		t.Fatalf("versions %v are loaded, want %v", loaded, want)
 	}
 	r.want(r.invocation(r.load(numbered(10)), "f.m", ""), "10")
+}
+
+func TestLoadsDoNotOutrunTheRoomThatIsMadeForThem(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Config{ModuleBytes: 1, Workers: 4, CacheDir: t.TempDir()})
+	var modules [][]byte
+	for n := range 12 { // each has its own code, and so its own engine
+		modules = append(modules, handmade(wasm.Code{}.I32(int32(n)).Op(wasm.Drop), nil))
+	}
+	calls, left, most := r.deploy(modules...), 0, 0
+	r.background.Wait()
+	for _, inv := range calls {
+		left++
+		r.Load(inv.Code.Module, func(error) {
+			time.Sleep(10 * time.Millisecond) // a slow turn, which other loads could use
+			r.shelf.mu.Lock()
+			defer r.shelf.mu.Unlock()
+			left, most = left-1, max(most, len(r.shelf.engines))
+		})
+	}
+	if r.until(func() bool { return left == 0 }); most > minOpen+1 {
+		t.Errorf("%d modules were in memory at once", most)
+	}
 }

@@ -3,7 +3,7 @@ package sandbox
 // An open module is held in memory whole, so a node that is short of room closes some, and a call opens one again.
 // So many of the usual size stay open, however small the budget.
 const (
-	minOpen        = 4
+	minOpen        = 3
 	usualOpenBytes = 15 << 20
 )
 

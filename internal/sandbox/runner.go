@@ -54,7 +54,8 @@ type Runner struct {
 	deployed map[string]function.Deployment
 	modules  map[string]*module
 	uses     uint64
-	crowded  bool // the open modules pass their budget, and all are running
+	closed   chan struct{} // once every module that has been put out is gone
+	crowded  bool          // the open modules pass their budget, and all are running
 	methods  map[methodName]*method
 	forecast forecast
 	medium   ration
@@ -92,9 +93,11 @@ func New(cfg Config) (*Runner, error) {
 		forecast: forecast{seed: maphash.MakeSeed()},
 		queue:    queue{room: max(int(cfg.MemoryBytes*3/4), 2*usualMemoryBytes), idle: cfg.Workers, takesLastCore: takeLastCore},
 		shelf:    shelf{spares: spares{room: int(cfg.MemoryBytes / 4)}, engines: map[string]*sharedEngine{}},
-		opens:    gate{free: cfg.Workers},
+		opens:    gate{free: min(cfg.Workers, max(1, int(cfg.ModuleBytes/(4*usualOpenBytes))))}, // each is a module beyond the budget
+		closed:   make(chan struct{}),
 		builds:   gate{free: buildsAtOnce(cfg)},
 	}
+	close(r.closed)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	return r, nil
 }
