@@ -116,6 +116,10 @@ func (iv *Invoker) Prepare(c *route.Call, header *state.Header) (*Job, *route.An
 		return job, nil
 	}
 	method, err := Check(d, job.Group, c.Method, c.Caller)
+	// The migration may set the timer again for a method of the new code, and the timer is read afresh after it.
+	if err != nil && c.Op == route.Fire && job.Outdated && !mutant.On("a renamed timer begins no migration") {
+		method, err = function.Method{Write: true}, nil
+	}
 	if err != nil {
 		return nil, &route.Answer{Err: err}
 	}

@@ -74,10 +74,16 @@ func (d *Draft) Seal(id uint64) {
 	d.delete(streamKeys + bigEndian(id))
 	d.endStall(Position{Stream: id, At: whole})
 	d.ForgetFormer()
-	if d.Header.Version == 0 && len(Streams(d)) == 0 { // it is new again, and has nothing to migrate
+	if d.Header.unwritten() && len(Streams(d)) == 0 { // it is new again, and has nothing to migrate
 		d.Header.FunctionVersion = 0
 		d.endPostponement()
 	}
+}
+
+// unwritten reports whether no call has left anything in a group. A deploy raises the version of one that is only watched.
+func (h *Header) unwritten() bool {
+	r := &h.Requests
+	return h.Version == 0 || h.Bytes == 0 && r.Count == 0 && r.Horizon == 0 && r.MintedHorizon == 0 && !mutant.On("a watch makes a group old")
 }
 
 // SealShort ends a stream whose site may have made more writes than it could bring. Where it ended is kept for good,
