@@ -310,6 +310,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A machine crash beside an outage stops a group of three](machine-crash-beside-outage-stops-births.md)
 - [A machine that is put back with its memory can lose a write](machine-put-back-with-its-memory.md)
 - [A majority stayed in one domain](majority-stays-in-one-domain.md)
+- [Eight Go functions took a 128 MiB edge past its memory](many-modules-pass-small-edges-memory.md)
 - [With huge pages, a call read another call's memory](memory-leaks-between-calls-on-huge-pages.md)
 - [After a postponed migration, a mended message wasn't retried](mended-message-is-passed-after-postponed-migration.md)
 - [A message was passed after one failure](message-passed-after-one-failure.md)
@@ -357,6 +358,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [`remove` threw away the writes that `failed` listed as kept](remove-loses-writes-kept-for-migration.md)
 - [A removed credential stayed valid](removed-credential-stays-valid.md)
 - [A removed node was awaited for good](removed-node-is-awaited-for-good.md)
+- [A timer whose method a deploy had renamed never began the migration that mends it](renamed-timer-method-never-migrates.md)
 - [A node that ran itself again would have stopped over a bad certificate](renewal-beside-bad-certificate.md)
 - [A socket forgot a renewal that it could not check](renewed-socket-gets-401.md)
 - [A repair of domains never ended](repair-finds-no-layout-for-regional-owner.md)
@@ -456,6 +458,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A watch showed nothing for 9 s at a deposed owner](watch-lags-behind-deposed-owner.md)
 - [A watch missed a deploy if its group moved just after it](watch-misses-deploy-after-move.md)
 - [A watch showed the old code's result for 9 s after a deploy](watch-shows-old-code.md)
+- [A watched causal group that nobody had written was migrated](watched-empty-causal-group-migrates.md)
 - [One write to a much-watched group took a node past its memory](watchers-pass-memory-budget.md)
 - [A connection that a proxy had wedged was kept for good](wedged-connection-is-kept.md)
 - [Recursion with wide frames ran far past the stack's limit](wide-frames-pass-stack-limit.md)
