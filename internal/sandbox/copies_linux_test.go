@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tagalong/internal/sandbox/memory"
 	"tagalong/internal/sandbox/wasm"
 )
 
@@ -88,5 +89,28 @@ func TestModulesWithLargeMemoriesKeepToTheBudget(t *testing.T) {
 		if held > budget {
 			t.Fatalf("the open modules' memories have %d MiB", held>>20)
 		}
+	}
+}
+
+func TestASnapshotCountsAsResidentThoughNoCallHasReadIt(t *testing.T) {
+	const data = 24 << 20
+	resident := func() int {
+		status, _ := os.ReadFile("/proc/self/status")
+		_, line, _ := strings.Cut(string(status), "RssShmem:")
+		kib, _ := strconv.Atoi(strings.Fields(line)[0])
+		return kib << 10
+	}
+	file, err := namelessFile()
+	if err != nil || memory.Save(file, bytes.NewReader(append(make([]byte, data), bytes.Repeat([]byte{1}, data)...))) != nil {
+		t.Fatal("can't make a snapshot")
+	}
+	before := resident()
+	snapshot, err := memory.Map(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer snapshot.Close()
+	if grown := resident() - before; grown < data/2 || grown > data*3/2 {
+		t.Errorf("24 MiB of data and as many blank count as %d", grown>>20)
 	}
 }

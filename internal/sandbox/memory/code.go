@@ -25,7 +25,7 @@ func MapCode(file *os.File) (Code, error) {
 	}
 	if runtime.GOOS == "linux" {
 		if code, err := unix.Mmap(int(file.Fd()), 0, int(info.Size()), runnable, unix.MAP_PRIVATE); err == nil {
-			countAsResident(code)
+			countAsResident(file, code)
 			return Code{code}, nil
 		}
 	}
@@ -47,9 +47,3 @@ func readCode(from io.Reader, size int) (Code, error) {
 
 // Close must follow the code's last run.
 func (c Code) Close() { _ = unix.Munmap(c.Bytes) }
-
-// countAsResident maps every page now. The file holds them in memory anyway, and the node's budget goes by what is mapped.
-func countAsResident(code []byte) {
-	const populateRead = 22 // MADV_POPULATE_READ, which only Linux has
-	_ = unix.Madvise(code, populateRead)
-}

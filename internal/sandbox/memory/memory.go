@@ -40,7 +40,22 @@ func Map(file *os.File) (*Snapshot, error) {
 		return nil, fmt.Errorf("mapping a snapshot: %w", err)
 	}
 	_ = unix.Madvise(s.bytes, unix.MADV_RANDOM) // no reading ahead, which also makes large pages
+	countAsResident(file, s.bytes)
 	return s, nil
+}
+
+// countAsResident maps all of a file but its holes now. It is in memory anyway, and the node's budget goes by what is mapped.
+func countAsResident(file *os.File, mapped []byte) {
+	const populateRead = 22 // MADV_POPULATE_READ, which only Linux has
+	for at := int64(0); ; {
+		from, err := file.Seek(at, unix.SEEK_DATA)
+		if err != nil {
+			return
+		}
+		if at, err = file.Seek(from, unix.SEEK_HOLE); err != nil || unix.Madvise(mapped[from:at], populateRead) != nil {
+			return
+		}
+	}
 }
 
 // Save fills an empty file that will be mapped. Zeros take no room on the disk. It writes small pieces, since Linux
