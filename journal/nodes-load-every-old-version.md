@@ -10,4 +10,4 @@
 
 **Test.** `TestOnlyTheVersionsThatMayRunAreLoaded`.
 
-**Cost.** A site whose group has missed over three migrations passes a call on while it loads that code, and can't load it during a cut unless its cache has it.
+**Cost.** A cut-off site whose group has missed over three migrations can serve it only while [its cache has that code](cut-off-site-drops-old-code.md).

@@ -37,6 +37,7 @@ const keptBeforeMigrations = 3
 func (r *Runner) SetDeployed(deployments []function.Deployment) {
 	current := map[string]bool{}
 	clear(r.deployed)
+	clear(r.superseded)
 	kept := map[string]int{}
 	for i, d := range slices.Backward(deployments) {
 		if _, superseded := r.deployed[d.Name]; !superseded {
@@ -44,12 +45,14 @@ func (r *Runner) SetDeployed(deployments []function.Deployment) {
 		} else if kept[d.Name] < keptBeforeMigrations && deployments[i+1].Migrates() {
 			kept[d.Name]++
 		} else {
+			r.superseded[d.Code.Module] = true
 			continue
 		}
 		if current[d.Code.Module] = true; r.modules[d.Code.Module] == nil {
 			r.Load(d.Code.Module, func(error) {}) // the first call will ask again
 		}
 	}
+	maps.DeleteFunc(r.superseded, func(hash string, _ bool) bool { return current[hash] })
 	for hash, m := range r.modules {
 		m.retired, m.current = (m.retired || m.current) && !current[hash], current[hash]
 	}
@@ -61,8 +64,14 @@ func (r *Runner) SetDeployed(deployments []function.Deployment) {
 }
 
 // Loaded reports whether the module can run at once. One that was put out can: Run opens it again in a few milliseconds.
+// So can an old version that is still in the cache.
 func (r *Runner) Loaded(hash string) bool {
 	m := r.modules[hash]
+	if r.superseded[hash] && (m == nil || m.loads == 0) {
+		if _, err := os.Stat(cache(r.cfg.CacheDir).dir(hash)); err == nil {
+			return true
+		}
+	}
 	if m != nil && m.loads == 0 {
 		m.asked.Add(1)
 	}

@@ -179,3 +179,21 @@ func TestLoadsDoNotOutrunTheRoomThatIsMadeForThem(t *testing.T) {
 		t.Errorf("%d modules were in memory at once", most)
 	}
 }
+
+func TestAnOldVersionThatTheCacheHasTakesCallsAtOnce(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Config{CacheDir: t.TempDir()})
+	var versions []function.Deployment
+	for _, module := range numberedFrom(10, 2) {
+		r.uploads.Store(hashOf(module), module)
+		versions = append(versions, function.Deployment{Name: "f", Code: function.Code{Module: hashOf(module), Export: "f"}})
+		r.SetDeployed(versions)
+		r.until(func() bool { return r.Usage().Loading == 0 })
+	}
+	r.uploads.Clear()
+	old := versions[0].Code.Module
+	if r.modules[old] != nil || !r.Loaded(old) {
+		t.Fatal("the old version is still open, or its calls would have to wait")
+	}
+	r.want(&function.Invocation{Code: versions[0].Code, Method: "m", State: &r.state}, "10")
+}

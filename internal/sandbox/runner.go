@@ -50,16 +50,17 @@ type LogLine struct {
 
 // Runner implements function.Runner. Like the node, it is used only within turns, so its fields need no lock.
 type Runner struct {
-	cfg      Config
-	deployed map[string]function.Deployment
-	modules  map[string]*module
-	uses     uint64
-	closed   chan struct{} // once every module that has been put out is gone
-	crowded  bool          // the open modules pass their budget, and all are running
-	methods  map[methodName]*method
-	forecast forecast
-	medium   ration
-	aside    aside
+	cfg        Config
+	deployed   map[string]function.Deployment
+	modules    map[string]*module
+	superseded map[string]bool // modules that only versions out of use have
+	uses       uint64
+	closed     chan struct{} // once every module that has been put out is gone
+	crowded    bool          // the open modules pass their budget, and all are running
+	methods    map[methodName]*method
+	forecast   forecast
+	medium     ration
+	aside      aside
 
 	// These are shared with other goroutines.
 	queue         queue
@@ -86,16 +87,17 @@ func New(cfg Config) (*Runner, error) {
 		cfg.Workers, takeLastCore = usualWorkers()
 	}
 	r := &Runner{
-		cfg:      cfg,
-		deployed: map[string]function.Deployment{},
-		modules:  map[string]*module{},
-		methods:  map[methodName]*method{},
-		forecast: forecast{seed: maphash.MakeSeed()},
-		queue:    queue{room: max(int(cfg.MemoryBytes*3/4), 2*usualMemoryBytes), idle: cfg.Workers, takesLastCore: takeLastCore},
-		shelf:    shelf{spares: spares{room: int(cfg.MemoryBytes / 4)}, engines: map[string]*sharedEngine{}},
-		opens:    gate{free: min(cfg.Workers, max(1, int(cfg.ModuleBytes/(4*usualOpenBytes))))}, // each is a module beyond the budget
-		closed:   make(chan struct{}),
-		builds:   gate{free: buildsAtOnce(cfg)},
+		cfg:        cfg,
+		deployed:   map[string]function.Deployment{},
+		modules:    map[string]*module{},
+		superseded: map[string]bool{},
+		methods:    map[methodName]*method{},
+		forecast:   forecast{seed: maphash.MakeSeed()},
+		queue:      queue{room: max(int(cfg.MemoryBytes*3/4), 2*usualMemoryBytes), idle: cfg.Workers, takesLastCore: takeLastCore},
+		shelf:      shelf{spares: spares{room: int(cfg.MemoryBytes / 4)}, engines: map[string]*sharedEngine{}},
+		opens:      gate{free: min(cfg.Workers, max(1, int(cfg.ModuleBytes/(4*usualOpenBytes))))}, // each is a module beyond the budget
+		closed:     make(chan struct{}),
+		builds:     gate{free: buildsAtOnce(cfg)},
 	}
 	close(r.closed)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
