@@ -212,6 +212,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A cut-off node gave valid requests 403 and 404](cut-off-node-refuses-valid-requests.md)
 - [A node that is cut off takes calls under an ended token (no fix)](cut-off-node-takes-ended-tokens.md)
 - [A cut-off owner closed its own site](cut-off-owner-closes-its-own-site.md)
+- [A cut-off site refused a group that had been idle through four deploys](cut-off-site-drops-old-code.md)
 - [After a deploy, a cut-off site refused even reads](cut-off-site-refuses-all-after-deploy.md)
 - [A cut-off site's old writes landed on top of a restore](cut-off-site-writes-over-restore.md)
 - [Each damaged store stayed in memory](damaged-stores-stay-in-memory.md)
