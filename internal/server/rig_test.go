@@ -47,8 +47,20 @@ func freeAddress() string {
 		claims.Store(claim, nil)
 		if listener, err := net.Listen("tcp", address); err == nil {
 			_ = listener.Close()
+			awaitClosed(address)
 			return address
 		}
+	}
+}
+
+// awaitClosed waits for a port that this process has closed. A child that another test is starting holds it too, until it runs its program.
+func awaitClosed(address string) {
+	for end := time.Now().Add(time.Second); time.Now().Before(end); time.Sleep(time.Millisecond) {
+		conn, err := net.Dial("tcp", address)
+		if err != nil {
+			return
+		}
+		_ = conn.Close()
 	}
 }
 
@@ -116,11 +128,16 @@ func (b *box) start() *box {
 		}
 		ended <- err
 	}()
+	var closed sync.Once
 	b.stop = func() {
 		cancel()
 		if err := <-ended; err != nil {
 			b.t.Errorf("%s: %v", cfg.Self.Name, err)
 		}
+		closed.Do(func() {
+			awaitClosed(cfg.PeerListen)
+			awaitClosed(cfg.ClientListen)
+		})
 	}
 	b.t.Cleanup(b.stop)
 	return b
