@@ -299,6 +299,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [One late write undid saved writes to other keys](late-write-undoes-writes-to-other-keys.md)
 - [After a cut and a deploy, sites took minutes to agree](late-writes-take-minutes-to-merge.md)
 - [A layer's addresses could overflow at a restart](layer-addresses-overflow.md)
+- [A learner's stamp became a floor that no voter could reach](learners-stamp-stops-group.md)
 - [A message from before a restore ran at a node that hadn't heard of it](letter-passes-unheard-barrier.md)
 - [A change of level is refused while one first seat is out (open)](level-change-waits-for-every-first-seat.md)
 - [A command exited 0 when its output was lost](list-exits-0-on-full-disk.md)
