@@ -22,6 +22,6 @@ A jump back to the time that the regionals left earlier is followed at once. Oth
 
 **What has no fix.** Take two runs in which every regional's clock jumps three hours ahead of its monotonic one. In the first they have gone wrong. In the second they were slow and are now right, or the machines have slept. Every node sees the same in both, and the second may go on for ever. There a call must find a ten-minute key absent and a timer must ring, so they do in the first too; and a write that has been answered on that footing stands. To refuse or hold those calls until the keys' ends by the monotonic clock would stop the second cluster for up to the length of the jump. `TestNothingEndsEarlyWhileEveryClockIsAhead` is expected to fail.
 
-Nothing is spared at a node that restarts into such a jump, which is then a power cut for all it knows; nor is a key whose end the wrong clock reaches later. To spare those would keep every ended key for hours after each true correction, in its group's 8 MiB.
+Nothing is spared at a node that restarts into such a jump, which is then a power cut for all it knows; nor is a key whose end the wrong clock reaches later. To spare those would keep every ended key for hours after each true correction, in its group's 8 MiB. `TestAKeyOutlivesARestartWhileEveryClockIsAhead` is expected to fail too.
 
 **Cost.** A cluster whose time was slow from its start stays so until every running regional's clock is right, or the last slow one has been silent for a minute; the log names it. After a jump that is followed, a pause of a machine included, spared keys count in their group's size and cost it a write every 10 s. A key that calls have seen as ended is back if the clocks go back. A restarted node's first calls wait a round trip.

@@ -135,3 +135,16 @@ func TestNothingEndsEarlyWhileEveryClockIsAhead(t *testing.T) {
 	}}.takeAll(t)
 	knownbug.Shows(t, "wrong-clocks-end-keys", func() error { return early })
 }
+
+// A node that restarts into the jump spares nothing.
+func TestAKeyOutlivesARestartWhileEveryClockIsAhead(t *testing.T) {
+	t.Parallel()
+	var lost error
+	story{kind: strict, play: func(s *stage) {
+		a := newAuction(s).meetWrongClocks(s.machines, true)
+		if s.setClocks(0); !a.call(s.a, "look", argument{}).Open {
+			lost = errors.New("a key that was saved for ten minutes is gone after twenty seconds")
+		}
+	}}.takeAll(t)
+	knownbug.Shows(t, "wrong-clocks-end-keys", func() error { return lost })
+}

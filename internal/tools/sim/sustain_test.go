@@ -51,7 +51,7 @@ func TestNoOverloadSustainsItself(t *testing.T) {
 // The first plan once left the pace far too slow, and the second left refusals in doubt, on every seed.
 func TestTheHardestSpikesPassToo(t *testing.T) {
 	for _, plan := range []uint64{205, 125} {
-		for seed := uint64(1); seed <= 4; seed++ {
+		for seed := uint64(1); seed <= 20; seed++ {
 			t.Run(fmt.Sprint(plan, "/", seed), func(t *testing.T) {
 				t.Parallel()
 				if failure := spike(plan, seed); failure != "" {
