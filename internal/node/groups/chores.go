@@ -131,6 +131,10 @@ func (s *Server) runDue(g *group) {
 	if g.Header.Wake == 0 || g.Header.Deleted || g.Congested() || !s.Health.TimeKnown() {
 		return
 	}
+	if g.dueInDoubt = s.doubtsClock(g); g.dueInDoubt {
+		s.attend(g)
+		return
+	}
 	if g.overdue = g.running; g.overdue {
 		return
 	}

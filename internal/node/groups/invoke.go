@@ -20,6 +20,10 @@ import (
 // What a request has already done doesn't depend on the present code. So a write is first held against the group's records
 // and its client's order, and only then against the function's methods and its migration.
 func (s *Server) invoke(g *group, c *route.Call) {
+	if s.doubtsClock(g) {
+		s.wait(g, c, call.Timeout, "its node to check the time")
+		return
+	}
 	var skippedTicks int64
 	now := s.timeOf(g)
 	if c.Op == route.Fire {

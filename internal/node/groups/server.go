@@ -70,6 +70,7 @@ type group struct {
 	watches
 	closing
 	migrating
+	clockDoubt
 	waiting   []*route.Call
 	attended  bool
 	overdue   bool      // timers wait for the slow write, and go before the calls that do
@@ -264,7 +265,8 @@ func (s *Server) Tick() {
 		}
 		s.expireWatches(g, now)
 		s.tickMigration(g)
-		if g.attended = len(g.waiting)+len(g.watching) > 0 || g.closingFor != 0; !g.attended {
+		s.tickClockDoubt(g)
+		if g.attended = len(g.waiting)+len(g.watching) > 0 || g.closingFor != 0 || g.dueInDoubt; !g.attended {
 			g.Pins--
 		}
 		return g.attended

@@ -28,6 +28,32 @@ func (s *Server) timeOf(g *group) time.Time {
 	return now
 }
 
+// clockDoubt is about a group's time that is far beyond the clock.
+type clockDoubt struct {
+	doubtedTime  int64
+	doubtedSince time.Duration
+	dueInDoubt   bool // its due work waits for the outcome
+}
+
+// doubtsClock reports whether a group must wait before its time goes back: its last owner may only have heard of a jump ahead sooner.
+func (s *Server) doubtsClock(g *group) bool {
+	if g.Header.Time == 0 || g.Header.Level == call.Causal || g.Group.System() || !g.Header.Ahead(s.Health.Time().UnixMilli()) {
+		return false
+	}
+	if g.doubtedTime != g.Header.Time {
+		g.doubtedTime, g.doubtedSince = g.Header.Time, s.Now()
+	}
+	return !s.Health.Rechecked(g.doubtedSince) && !mutant.On("a group goes back by old readings of the clocks")
+}
+
+func (s *Server) tickClockDoubt(g *group) {
+	if g.dueInDoubt {
+		if g.dueInDoubt = false; g.Owns() {
+			s.runDue(g)
+		}
+	}
+}
+
 // try runs a job within the turn, at the group's time, unless it is slow.
 func (s *Server) try(g *group, job *invoke.Job) (function.Outcome, bool) {
 	if job.Now.IsZero() {

@@ -27,9 +27,9 @@ type clock struct {
 }
 
 type reading struct {
-	peer member.ID
-	at   time.Duration
-	zero int64 // the peer's Unix nanoseconds when this node's monotonic clock read zero
+	peer        member.ID
+	askedAt, at time.Duration
+	zero        int64 // the peer's Unix nanoseconds when this node's monotonic clock read zero
 	// agreed is the same by the peer's corrected time, or zero if it has heard too few clocks itself.
 	agreed int64
 }
@@ -41,7 +41,7 @@ const (
 )
 
 func (d *Detector) compareClocks(id member.ID, theirs time.Time, reply *pong) {
-	latest := reading{peer: id, at: d.turns.Now(), zero: theirs.UnixNano() - int64(d.turns.Now())}
+	latest := reading{peer: id, askedAt: reply.sent, at: d.turns.Now(), zero: theirs.UnixNano() - int64(d.turns.Now())}
 	if reply.sure {
 		latest.agreed = latest.zero + int64(reply.correction)
 	}

@@ -10,7 +10,7 @@ import (
 // To a node, slow clocks that are put right are just like right ones that go wrong. So it keeps the keys that they
 // have jumped over, unseen, for as long as those still had to live. In any other run an ended key must go at once.
 
-// setClock sets a machine's wall clock, and notes how slow any two regionals' have been together.
+// setClock sets a machine's wall clock, and notes how slow or fast any two regionals' have been together.
 func (w *world) setClock(m *machine, skew time.Duration) {
 	m.skew = skew
 	var skews []time.Duration
@@ -23,6 +23,7 @@ func (w *world) setClock(m *machine, skew time.Duration) {
 	if slices.Sort(skews); len(skews) > 1 && skews[1] <= -leastLeap {
 		w.post.sparedFor = max(w.post.sparedFor, -skews[1])
 	}
+	w.clockWasAhead = w.clockWasAhead || len(skews) > 1 && skews[len(skews)-2] > timeSlack
 }
 
 // outwaitSpared demands that the keys which the audit has let pass are removed in their time.

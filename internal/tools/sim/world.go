@@ -48,6 +48,8 @@ type world struct {
 	stats       Stats
 	serial      int // the last unique number
 
+	clockWasAhead bool // at two regionals together, by more than timeSlack
+
 	trace  io.Writer
 	digest uint32 // of every frame and its time
 }

@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"time"
+
+	"tagalong/internal/wire"
+)
+
+// outrunNewOwner has every clock jump past a key's end, and moves its group from a node that knows to one that doesn't.
+func (s *stage) outrunNewOwner(atTheMove func()) {
+	a := newAuction(s)
+	a.call(s.owner, "start", argument{Lat: 30_000})
+	if s.chance(0.5) {
+		a.withAlarm()
+	}
+	deaf := s.drop(anyone, s.a, wire.Pong)
+	for _, m := range s.machines {
+		m.skew = time.Minute
+	}
+	s.await(progressWithin, func() string {
+		if a.call(s.owner, "look", argument{}).Open {
+			return "the owner doesn't follow the clocks"
+		}
+		return ""
+	})
+	before := a.call(s.owner, "now", argument{})
+	deaf()
+	atTheMove()
+	s.demand("move", moving(a.name, s.a))
+	if after := a.call(s.a, "now", argument{}); after.Now < before.Now {
+		s.failf("the time has gone back by %d ms", before.Now-after.Now)
+	}
+	if a.call(s.a, "look", argument{}).Open {
+		s.failf("an auction was over, and is open again")
+	}
+	a.call(s.a, "stop", argument{Key: "alarm"})
+	s.setClocks(0)
+}
+
+var _ = tell(
+	story{"a group moves to a node that has yet to hear of a jump ahead", strict, func(s *stage) {
+		s.outrunNewOwner(func() {})
+	}, []string{"a group goes back by old readings of the clocks"}},
+
+	story{"a group moves to a node that can't hear that the last slow clock is put right", strict, func(s *stage) {
+		s.outrunNewOwner(func() { s.after(2500*ms, s.drop(s.byName["r1"], s.a)) })
+	}, []string{"a group goes back by old readings of the clocks"}},
+)
