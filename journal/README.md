@@ -426,6 +426,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A test took it for granted that a group is born on three regionals](test-assumed-three-regionals.md)
 - [One large write that timed out blocked all later writes to its group](timed-out-large-write-blocks-group.md)
 - [A timer or a retry slept after a clock that was ahead](timer-sleeps-after-wrong-clock.md)
+- [A strict group's time went back after the cluster's clock had gone ahead](time-goes-back-after-jump-ahead.md)
 - [A timer starved behind a repeating one](timer-starves-behind-repeating-timer.md)
 - [A timer rang ten seconds late behind keys that had ended](timer-waits-behind-ended-keys.md)
 - [A token's check outlasted the call's timeout](token-check-outlasts-timeout.md)
