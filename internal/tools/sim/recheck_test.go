@@ -7,13 +7,14 @@ import (
 )
 
 // outrunNewOwner has every clock jump past a key's end, and moves its group from a node that knows to one that doesn't.
-func (s *stage) outrunNewOwner(atTheMove func()) {
+// Deafen keeps the news from the second, and gives what is done at the move.
+func (s *stage) outrunNewOwner(deafen func() (atTheMove func())) {
 	a := newAuction(s)
 	a.call(s.owner, "start", argument{Lat: 30_000})
 	if s.chance(0.5) {
 		a.withAlarm()
 	}
-	deaf := s.drop(anyone, s.a, wire.Pong)
+	atTheMove := deafen()
 	for _, m := range s.machines {
 		m.skew = time.Minute
 	}
@@ -24,7 +25,6 @@ func (s *stage) outrunNewOwner(atTheMove func()) {
 		return ""
 	})
 	before := a.call(s.owner, "now", argument{})
-	deaf()
 	atTheMove()
 	s.demand("move", moving(a.name, s.a))
 	if after := a.call(s.a, "now", argument{}); after.Now < before.Now {
@@ -39,10 +39,14 @@ func (s *stage) outrunNewOwner(atTheMove func()) {
 
 var _ = tell(
 	story{"a group moves to a node that has yet to hear of a jump ahead", strict, func(s *stage) {
-		s.outrunNewOwner(func() {})
+		s.outrunNewOwner(func() func() { return s.drop(anyone, s.a, wire.Pong) })
 	}, []string{"a group goes back by old readings of the clocks"}},
 
 	story{"a group moves to a node that can't hear that the last slow clock is put right", strict, func(s *stage) {
-		s.outrunNewOwner(func() { s.after(2500*ms, s.drop(s.byName["r1"], s.a)) })
+		s.outrunNewOwner(func() func() {
+			unheard := &cut{only: kindsOf(wire.Pong), blocks: func(from, to *machine) bool { return from.Name == "r1" && to != s.owner }}
+			lift := s.once(s.sever(unheard))
+			return func() { s.after(4*time.Second, lift) }
+		})
 	}, []string{"a group goes back by old readings of the clocks"}},
 )
