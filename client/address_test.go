@@ -8,6 +8,7 @@ import (
 	"tagalong/client"
 	"tagalong/internal/api/apitest"
 	"tagalong/internal/call"
+	"tagalong/internal/knownbug"
 )
 
 // roaming gives a client whose connections have just died in silence. Its calls time out before those would be given up unprobed.
@@ -31,21 +32,27 @@ func TestAStreamOfCallsHidesNoChangeOfAddress(t *testing.T) {
 	r := start(t, client.Config{})
 	p, later := r.roaming(r.a), put(strings.Repeat("x", 3000))
 	later.Unordered, later.Timeout = true, time.Second
-	for first := begin(p, put("first")); ; begin(p, later) {
-		select {
-		case reply := <-first:
-			if reply.Err != nil {
-				t.Error(reply.Err)
+	knownbug.Shows(t, "typescript-large-watch-misses-address-change", func() error {
+		for first := begin(p, put("first")); ; begin(p, later) {
+			select {
+			case reply := <-first:
+				if reply.Err != nil {
+					return reply.Err
+				}
+				return nil
+			case <-time.After(50 * time.Millisecond):
 			}
-			return
-		case <-time.After(50 * time.Millisecond):
 		}
-	}
+	})
 }
 
 func TestALargeCallHidesNoChangeOfAddressFromTheStandby(t *testing.T) {
 	r := start(t, client.Config{})
 	large := put(strings.Repeat("x", call.MaxArgumentBytes))
 	large.Timeout = 14 * time.Second // too short for a hedge
-	r.call(r.roaming(r.a, r.b), large)
+	p := r.roaming(r.a, r.b)
+	knownbug.Shows(t, "typescript-large-watch-misses-address-change", func() error {
+		_, err := p.Call(t.Context(), large)
+		return err
+	})
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tagalong/internal/api/record"
-	"tagalong/internal/call"
 )
 
 const (
@@ -31,10 +30,7 @@ type lifeline struct {
 	asked     time.Time // of the ping that nothing has followed, if there is one
 	roundTrip time.Duration
 	rest      time.Duration // that a crowded entry has asked of those who only watch
-	unheard   int           // bytes sent since the entry last spoke, up to the ping
-	lastAhead uint64        // the tag of the last attempt before the ping
-	doubted   bool          // another of the Pool's connections has died since the entry last spoke
-	doubtedAt time.Time
+	unheard   int           // bytes sent since the entry last spoke
 	probing   bool
 }
 
@@ -55,7 +51,7 @@ func (l *link) noteHeard() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	line := &l.lifeline
-	if l.heard, line.unheard, line.doubted = time.Now(), 0, false; !line.asked.IsZero() {
+	if l.heard, line.unheard = time.Now(), 0; !line.asked.IsZero() {
 		line.roundTrip, line.asked = min(l.heard.Sub(line.asked), time.Second), time.Time{}
 	}
 }
@@ -77,36 +73,19 @@ func (l *link) sound() {
 	case l.pongIsLate():
 		line.probing = true
 		go l.probe(c, line.asked)
-	case line.lateBy() >= 0: // only its load excuses it, so a connection with less must tell
-		go l.pool.soundQuietLinks()
 	}
 	line.timer.Reset(soundEvery)
-}
-
-// doubt takes in that another connection has died, so that no load excuses this one's silence. That may mislead on a
-// choked link, so the next attempt has the time that the largest argument needs.
-func (line *lifeline) doubt() {
-	if time.Since(line.doubtedAt) > call.MaxArgumentBytes*slowestByte {
-		line.doubted, line.doubtedAt = true, time.Now()
-	}
-}
-
-func (line *lifeline) lateBy() time.Duration {
-	return time.Since(line.asked) - max(pongWithin, 2*line.roundTrip)
 }
 
 // pongIsLate needs the link's lock. An argument may still be on its way although the entry has spoken since, as to a watch.
 func (l *link) pongIsLate() bool {
 	line := &l.lifeline
-	late, ahead := line.lateBy(), 0
-	if line.doubted {
-		return late >= 0
-	}
+	late, ahead := time.Since(line.asked)-max(pongWithin, 2*line.roundTrip), 0
 	if late < time.Duration(line.unheard)*slowestByte {
 		return false
 	}
 	for _, a := range l.pending {
-		if !a.watching && a.tag <= line.lastAhead {
+		if !a.watching {
 			ahead += max(len(a.request.Argument)-smallArgument, 0)
 		}
 	}
@@ -135,19 +114,9 @@ func (l *link) silenceBorne() time.Duration {
 // ask needs the link's lock.
 func (l *link) ask() {
 	if l.news.connection != nil && l.lifeline.asked.IsZero() {
-		l.lifeline.asked, l.lifeline.lastAhead = time.Now(), l.lastTag
+		l.lifeline.asked = time.Now()
 		l.queue(&record.Record{Type: record.Ping})
 		l.expectAnswers()
-	}
-}
-
-func (p *Pool) soundQuietLinks() {
-	for _, l := range p.allLinks() {
-		l.mu.Lock()
-		if time.Since(l.heard) >= soundAfter {
-			l.ask()
-		}
-		l.mu.Unlock()
 	}
 }
 
@@ -163,7 +132,6 @@ func (l *link) probe(c *connection, asked time.Time) {
 			c.drop()
 			for _, other := range l.pool.allLinks() {
 				other.mu.Lock()
-				other.lifeline.doubt()
 				other.ask()
 				other.mu.Unlock()
 			}

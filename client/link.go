@@ -209,9 +209,7 @@ func (l *link) queue(r *record.Record) {
 	before := len(*last)
 	*last = r.Append(*last)
 	l.bytes += len(*last) - before
-	if l.lifeline.asked.IsZero() {
-		l.lifeline.unheard += len(*last) - before
-	}
+	l.lifeline.unheard += len(*last) - before
 	select {
 	case l.wake <- struct{}{}:
 	default:

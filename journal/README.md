@@ -269,6 +269,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Go's Flush hung if the Client closed while it waited](go-flush-hangs-after-close.md)
 - [A Go client on plain HTTP never renewed its token in time](go-http-client-lets-token-expire.md)
 - [The Go client applied a write with another call's argument](go-http-write-takes-next-calls-argument.md)
+- [The Go client dropped sound sockets on a slow link](go-uploads-fail-on-slow-link.md)
 - [Deleting a causal group dropped a saved message](group-delete-drops-saved-messages.md)
 - [Groups went back to a returned edge at five times the budget](groups-return-past-move-budget.md)
 - [Held reads kept no causal site](held-reads-keep-no-causal-site.md)
@@ -333,6 +334,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [An edge from an earlier cluster wiped a new one](old-clusters-edge-wipes-new-cluster.md)
 - [A crash that is long over stops an unused name while two of its nodes are out](old-crash-blocks-minted-names.md)
 - [An old disk voted once its witness had been removed](old-disk-votes-after-witness-removed.md)
+- [An old folder went on with a sealed stream, and lost local writes](old-folder-at-its-own-path-resumes-sealed-stream.md)
 - [Every node keeps the methods of each old version in memory](old-manifests-stay-in-memory.md)
 - [A session from before a restore made a client forget its own writes](old-session-replaces-newer.md)
 - [One player took a node's memory](one-player-fills-a-node.md)
@@ -376,7 +378,6 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A resent local write was overwritten by an earlier one](resent-write-loses-to-earlier-write.md)
 - [A restarted node awaited an absent voter that it had never met](restart-awaits-voter-never-met.md)
 - [A site that restarted while cut off refused reads](restarted-cut-off-site-refuses-reads.md)
-- [A site that restarted while cut off took no writes](restarted-cut-off-site-refuses-writes.md)
 - [An archive forgot that its group's migration was postponed](restore-drops-postponed-migration.md)
 - [A restore erased the messages that its own deploy had set free](restore-erases-delivered-message.md)
 - [A second restore failed over an unrelated function](restore-freezes-unrelated-function.md)
@@ -407,6 +408,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Go's `select` chose alike in every call](select-chooses-alike.md)
 - [A second call to an unborn shard deposed its first owner](shard-birth-deposes-its-owner.md)
 - [An edge that had missed two removals ended directory shards](shard-born-on-removed-regionals.md)
+- [Players who put one key were locked out of a cut-off site](shared-key-locks-players-out-of-cut-off-site.md)
 - [Silent connections kept peers out](silent-connections-keep-peers-out.md)
 - [One silent shard left a partial backup empty](silent-shard-empties-backup.md)
 - [Over a slow tunnel, commands took their node for silent](slow-link-is-taken-for-silent-node.md)
@@ -443,6 +445,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Large messages, or many, hid a change of address](typescript-large-watch-misses-address-change.md)
 - [The TypeScript client never completed a call that took a second to carry](typescript-long-call-never-completes.md)
 - [The TypeScript client sent null as {}](typescript-sends-null-as-object.md)
+- [A TypeScript watch froze when its link slowed](typescript-watch-freezes-when-link-slows.md)
 - [A first call that was answered "not applied" made its group](unapplied-first-call-creates-group.md)
 - [A message that a restore had undone ran again](undone-message-runs-after-restore.md)
 - [A write that a restore had undone ran again](undone-write-runs-after-restore.md)

@@ -45,3 +45,17 @@ Test: `TestANodeFullOfCopiesServesAGroupThatItHasAnsweredWhenCutOff`.
 No fix exists. The site may hold an acknowledged run of any request that it hadn't seen. Without that request's record, the owner could only apply it, perhaps twice, or drop it, perhaps unapplied. So records pile up until the site is back or removed, and at 8 million the group refuses writes.
 
 Test: `TestAGroupForgetsRequestsWhileASiteIsOut`.
+
+## A site that restarts while cut off takes no writes
+
+Open. It [reads again](restarted-cut-off-site-refuses-reads.md). Two ways to let it write were thought through, and neither is safe as it stands:
+
+| way | against it |
+| --- | --- |
+| go on with the old stream | A write leaves for its buddy before it is synced, and the disk may be an old copy. So one position could be given to two writes |
+| begin a stream that the owner hasn't opened | A migration, a delete or an import [commits when it sees no open stream](deploy-loses-causal-adds.md), and a session token needs the stream's number |
+
+The first was built, with a note on the disk, writes held back until synced, and the watermark as proof of the disk. It [lost `local` writes](old-folder-at-its-own-path-resumes-sealed-stream.md), and was undone.
+A spare stream, opened ahead and used by one later run, would do if the node could prove that its disk is no old copy. Cut off, it often can't.
+
+Test: `TestASiteThatRestartsWhileCutOffTakesLocalWrites`.

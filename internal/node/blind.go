@@ -5,6 +5,3 @@ func (n *Node) IgnoreSightings() { n.mesh.Guard.Blind = true }
 
 // SkipSurveys lets it show the same of surveys, which are only for a second old disk.
 func (n *Node) SkipSurveys() { n.table.SkipsSurveys = true }
-
-// OverlookKey lets it mark every write in one key, without making rivals of all first attempts at a site.
-func (n *Node) OverlookKey(key string) { n.copies.Overlooked = &key }

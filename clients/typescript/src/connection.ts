@@ -24,11 +24,9 @@ export function carryMs({ length }: Uint8Array): number {
 /** A call or a watch that awaits an answer. */
 interface Pending {
   hear(answer: Answer): void;
-  readonly busyMs: Busy;
+  /** For how long it may keep the connection silent, with a long message either way. */
+  busyMs(): number;
 }
-
-/** For how long a long message either way may keep a connection silent. If that is doubted, only what a drop has taught counts. */
-type Busy = (doubted: boolean) => number;
 
 /** What all of a client's connections share. */
 export interface Shared {
@@ -62,8 +60,6 @@ export class Connection {
   dead = false;
   /** It was ended for its silence. */
   silenced = false;
-  /** Another connection has died since this one last spoke. */
-  doubted = false;
 
   readonly #socket: WebSocket;
   readonly #pending = new Map<number, Pending>();
@@ -75,8 +71,6 @@ export class Connection {
   #pingedAt = performance.now();
   /** Of the sounding that nothing has followed. */
   #soundedAt: number | undefined;
-  /** The tag of the last call or watch before it. */
-  #lastAhead = 0;
   #roundTripMs = 0;
   #probedAt = -Infinity;
   #probe: WebSocket | undefined;
@@ -106,7 +100,7 @@ export class Connection {
   }
 
   call(request: Request, answerMs = () => 0): Promise<Answer> {
-    const busyMs: Busy = (doubted) => (doubted ? 0 : carryMs(request.argument)) + answerMs();
+    const busyMs = () => carryMs(request.argument) + answerMs();
     this.#calls++;
     return new Promise((resolve) => {
       const tag = this.#ask(outgoing.call, request, busyMs, (answer) => {
@@ -118,7 +112,7 @@ export class Connection {
   }
 
   /** Passes on every result, and at most one error. Gives a way to stop. */
-  watch(request: Request, busyMs: Busy, hear: (answer: Answer) => void): () => void {
+  watch(request: Request, busyMs: () => number, hear: (answer: Answer) => void): () => void {
     const tag = this.#ask(outgoing.watch, request, busyMs, hear);
     return () => {
       if (this.#pending.delete(tag)) this.send(outgoing.cancel(tag));
@@ -155,32 +149,25 @@ export class Connection {
   }
 
   /** How late the answer to its sounding is. Negative if it isn't. */
-  get lateMs(): number {
-    return performance.now() - (this.#soundedAt ?? Infinity) - Math.max(pongWithinMs, 2 * this.#roundTripMs);
-  }
-
-  /** How much later than a long message could make it. */
   get overdueMs(): number {
-    return this.lateMs - this.#busyMs(this.#lastAhead);
+    const lateMs = performance.now() - (this.#soundedAt ?? Infinity) - Math.max(pongWithinMs, 2 * this.#roundTripMs);
+    return lateMs < 0 ? lateMs : lateMs - this.#busyMs;
   }
 
   /** Any one answer ends the silence. */
-  #busyMs(upToTag: number): number {
-    return [...this.#pending].reduce(
-      (most, [tag, { busyMs }]) => Math.max(most, tag <= upToTag ? busyMs(this.doubted) : 0),
-      0,
-    );
+  get #busyMs(): number {
+    return [...this.#pending.values()].reduce((most, pending) => Math.max(most, pending.busyMs()), 0);
   }
 
   /** Asks for a sign of life, unless it is waiting for one. */
   sound(): void {
     if (this.#soundedAt !== undefined) return;
-    [this.#soundedAt, this.#lastAhead] = [performance.now(), this.#lastTag];
+    this.#soundedAt = performance.now();
     this.send(outgoing.ping(0));
   }
 
   /** Ends the connection if it is still silent after the entry has answered on another. */
-  probe(onDead: () => void): void {
+  probe(): void {
     const soundedAt = this.#soundedAt;
     if (performance.now() - this.#probedAt < probeEveryMs) return;
     hangUp(this.#probe);
@@ -194,9 +181,7 @@ export class Connection {
       // An entry that has just resumed answers both at once.
       setTimeout(() => {
         this.dead = this.#soundedAt === soundedAt;
-        if (!this.dead) return;
-        onDead();
-        this.#loseForSilence("it went silent");
+        if (this.dead) this.#loseForSilence("it went silent");
       }, pongWithinMs / 2);
     };
   }
@@ -214,7 +199,7 @@ export class Connection {
     this.#pending.clear();
   }
 
-  #ask(encode: typeof outgoing.call, request: Request, busyMs: Busy, hear: (answer: Answer) => void): number {
+  #ask(encode: typeof outgoing.call, request: Request, busyMs: () => number, hear: (answer: Answer) => void): number {
     const tag = ++this.#lastTag;
     const full = this.#pending.size >= maxPending || this.#socket.bufferedAmount >= maxUnsentBytes;
     const refusal = this.ended ?? (full && new TagalongError("overloaded", `too many calls wait for ${this.node}`));
@@ -228,9 +213,9 @@ export class Connection {
   }
 
   #expectAnswer(): void {
-    const [askedAt, lastAhead] = [performance.now(), this.#lastTag];
+    const askedAt = performance.now();
     const check = () => {
-      const leftMs = askedAt + answerWithinMs + this.#busyMs(lastAhead) - performance.now();
+      const leftMs = askedAt + answerWithinMs + this.#busyMs - performance.now();
       if (leftMs > 0) this.#overdue = setTimeout(check, Math.min(leftMs, answerWithinMs));
       else this.#loseForSilence("it stopped answering");
     };
@@ -251,7 +236,7 @@ export class Connection {
     clearTimeout(this.#overdue);
     [this.#overdue, this.heardAt] = [undefined, performance.now()];
     if (this.#soundedAt !== undefined) this.#roundTripMs = Math.min(this.heardAt - this.#soundedAt, 1000);
-    [this.#soundedAt, this.doubted] = [undefined, false];
+    this.#soundedAt = undefined;
     let records: Incoming[];
     try {
       records = parse(new Uint8Array(message));

@@ -33,18 +33,14 @@ export class Lifeline {
   #sound(context: Context): void {
     const now = performance.now();
     const connections = context.routes.links.flatMap((link) => link.connection ?? []);
-    const late = connections.filter((connection) => connection.lateMs >= 0);
+    const late = connections.filter((connection) => connection.overdueMs >= 0);
     for (const connection of connections) {
       const silentMs = now - Math.max(connection.heardAt, this.#since);
       const quiet = connection.owesAnswers && silentMs >= Math.max(soundAfterMs, connection.restMs);
       if (quiet || late.length > 0) connection.sound();
     }
-    const doubtAll = () => {
-      for (const connection of connections) connection.doubted = true;
-    };
     for (const connection of late) {
-      if (connection.overdueMs >= (late.length > 1 || connection.doubted ? 0 : aloneAfterMs))
-        connection.probe(doubtAll);
+      if (late.length > 1 || connection.overdueMs >= aloneAfterMs) connection.probe();
     }
     if (context.operations.size > 0) this.#soundLater(context);
     else this.stop();

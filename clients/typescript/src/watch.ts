@@ -128,12 +128,11 @@ export class Watch<T> extends Operation {
       timeoutMs: 0,
       resumed: !!this.#last,
     };
-    const [{ mendings }, askedAt] = [past, performance.now()];
-    let byteMs: number | undefined;
+    const { mendings } = past;
     this.#attempts++;
     at.stop = connection.watch(
       request,
-      (doubted) => (doubted && at.dueAt === Infinity ? 0 : this.answerMsOn(connection)),
+      () => this.answerMsOn(connection),
       (answer) => {
         past.absorb(request, answer, link, connection);
         if (isSessionLost(answer) && this.#at === at) {
@@ -148,9 +147,7 @@ export class Watch<T> extends Operation {
         } else {
           request.session = answer.session; // which the next result's token covers
           at.dueAt = Infinity;
-          // The next may be as long, and the first has shown what the link carries.
-          byteMs ??= (performance.now() - askedAt) / (answer.bytes.length + 1);
-          this.answerMs = Math.min(carryMs(answer.bytes), 2 * byteMs * answer.bytes.length);
+          this.answerMs = carryMs(answer.bytes); // the next may be as long
           this.context.routes.trust(link, answer);
           this.#take(answer, at);
         }

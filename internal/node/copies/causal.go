@@ -216,7 +216,6 @@ func (r *replica) finish(q *Request, job *invoke.Job, a *route.Answer, age int64
 			if sp.append(w, true); slices.ContainsFunc(w.Effects, actsOnCommit) {
 				sp.awaited = sp.last
 			}
-			sp.writes[len(sp.writes)-1].after = q.Call.Order.After
 			r.save(unsaved{w.Position, q, a, true})
 			return
 		}

@@ -45,8 +45,6 @@ type Keeper struct {
 	Links  *frames.Links
 	Health *liveness.Detector
 	Guard  *rollback.Guard
-	// Overlooked is a key that first attempts overwrite without waiting, in the simulator.
-	Overlooked *string
 
 	store   *state.Store
 	router  *route.Router
@@ -129,7 +127,6 @@ func New(router *route.Router, store *state.Store, invoker *invoke.Invoker, plac
 		}
 	}
 	k.openSpools()
-	k.resumeSites()
 	k.startStandby()
 	frames.HandleInPlace(k.Links.Inbox, k.onHold)
 	frames.HandleInPlace(k.Links.Inbox, k.onHeld)
@@ -307,7 +304,6 @@ func (k *Keeper) Tick() {
 		if r.site != nil && draining {
 			r.site.ending = true
 		}
-		r.noteIfCutOff()
 		// A causal copy that can't be fetched again is all that its callers have.
 		needed := r.site.occupied() || r.level == call.Causal && r.Header.Exists() && r.ownerOutOfReach() && !draining
 		if !r.dropped && (now > r.wantedUntil || !keeps || r.level == call.Bounded && !r.pays()) && !needed {

@@ -8,14 +8,14 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// A write with a caller's ID may run at another site too. If that run commits first, this one is skipped, and a pending write
-// that it had overwritten here comes back. So while the owner is in reach, it overwrites only what all its runs must follow.
+// A write whose ID may have been used may have run at another site too. If that run commits first, this one is skipped,
+// and a pending write that it had overwritten here comes back. So it overwrites only what has committed, while the owner is in reach.
 // See journal/reader-goes-back-beside-a-retried-put.md.
 
 // putsOff reports whether it has kept or forwarded such a write, whose run is then void.
 func (r *replica) putsOff(q *Request, effects []function.Effect) bool {
 	sp := r.site.spool
-	if q.Call.ID.Minted() || !r.mayPutOff(q) || !r.overwritesUnseen(q, effects) || mutant.On("a repeat overwrites a pending write") {
+	if !q.UsedID || !r.mayPutOff(q) || !sp.writesAnyOf(effects) || mutant.On("a repeat overwrites a pending write") {
 		return false
 	}
 	if q.follows == 0 {
@@ -40,41 +40,15 @@ func (r *replica) isPutOff(q *Request) bool {
 	return len(pending) > 0 && pending[0].Position <= q.follows && r.mayPutOff(q)
 }
 
-// overwritesUnseen reports whether a call's effects put or delete a key of a pending write that another run of the call might precede.
-// The repeats of a first attempt bring its session and its order, so they follow the writes that those name.
-func (r *replica) overwritesUnseen(q *Request, effects []function.Effect) bool {
-	sp := r.site.spool
-	latest := r.extend(&r.site.latest, sp.last)
+// writesAnyOf reports whether a pending write has a key that some effects put or delete.
+func (sp *spool) writesAnyOf(effects []function.Effect) bool {
 	overwritten := map[string]bool{}
 	for i := range effects {
-		if e := &effects[i]; (e.Op == function.Put || e.Op == function.Delete) && latest.Wrote(e.Key) {
+		if e := &effects[i]; e.Op == function.Put || e.Op == function.Delete {
 			overwritten[e.Key] = true
 		}
 	}
-	if key := r.keeper.Overlooked; key != nil && !q.UsedID {
-		delete(overwritten, *key)
-	}
-	if len(overwritten) == 0 || !q.UsedID && mutant.On("a first attempt overwrites another's pending write") {
-		return false
-	}
-	unseen, earlier := sp.writes, map[state.RequestID]bool{}
-	follow := func(after []state.Earlier) {
-		for _, e := range after {
-			earlier[e.ID] = true
-		}
-	}
-	if !q.UsedID {
-		follow(q.Call.Order.After)
-		if i := slices.IndexFunc(q.Call.Past.Pending, func(p state.Position) bool { return p.Stream == sp.Stream }); i >= 0 {
-			unseen = sp.after(q.Call.Past.Pending[i].At)
-		}
-	}
-	for i := len(unseen) - 1; i >= 0; i-- {
-		if w := &unseen[i]; earlier[w.ID] {
-			follow(w.after)
-		} else if slices.ContainsFunc(w.Effects, func(e function.Effect) bool { return overwritten[e.Key] && !actsOnCommit(e) }) {
-			return true
-		}
-	}
-	return false
+	return len(overwritten) > 0 && slices.ContainsFunc(sp.writes, func(w spooled) bool {
+		return slices.ContainsFunc(w.Effects, func(e function.Effect) bool { return overwritten[e.Key] && !actsOnCommit(e) })
+	})
 }

@@ -39,17 +39,14 @@ func (r *replica) save(u unsaved) {
 	s.unsaved = append(s.unsaved, u)
 	r.markBusy()
 	r.keeper.HurrySparing(s.spool.written, r.buddyTrip())
-	heldBack := s.spool.resumable()
 	r.keeper.AwaitLazily(mutant.Zero("site answers before its sync", s.spool.written), func() {
 		if r.site != s {
 			return
 		}
-		if s.spool.synced = max(s.spool.synced, u.position); heldBack {
-			r.keeper.Later(func() { r.spread(s) })
-		}
+		s.spool.synced = max(s.spool.synced, u.position)
 		r.acknowledge()
 	})
-	// A write may leave before it is synced here, unless a later run may add to this stream.
+	// A write may leave before it is synced here, since no later run adds to this stream.
 	r.keeper.Later(func() { r.spread(s) })
 }
 

@@ -9,7 +9,7 @@ import (
 	"tagalong/internal/node/turn"
 )
 
-// site is a causal copy's own stream of writes. After a restart a stream is only drained, unless it is resumable.
+// site is a causal copy's own stream of writes. A stream belongs to one run: after a restart it is only drained.
 type site struct {
 	nonce   uint64
 	holders []state.SeatID // this node, then its buddies
@@ -26,14 +26,6 @@ type site struct {
 	queued  []*Request
 	unsaved []unsaved
 	listed  bool // in the keeper's busy list
-}
-
-func newSite(nonce uint64, holders []state.SeatID) *site {
-	s := &site{nonce: nonce, holders: holders}
-	for _, seat := range holders[1:] {
-		s.buddies = append(s.buddies, buddy{seat: seat})
-	}
-	return s
 }
 
 func (s *site) occupied() bool {
@@ -57,7 +49,10 @@ func (r *replica) stream() *state.Stream {
 	}
 	if r.site == nil {
 		self := state.SeatID{Node: k.Self, Incarnation: k.Guard.Incarnation}
-		r.site = newSite(k.Rand.Uint64(), append([]state.SeatID{self}, k.places.Buddies()...))
+		r.site = &site{nonce: k.Rand.Uint64(), holders: append([]state.SeatID{self}, k.places.Buddies()...)}
+		for _, seat := range r.site.holders[1:] {
+			r.site.buddies = append(r.site.buddies, buddy{seat: seat})
+		}
 	}
 	s := r.site
 	if s.spool == nil {
@@ -67,7 +62,7 @@ func (r *replica) stream() *state.Stream {
 	if len(s.spool.writes) > 0 {
 		stream.Seen = s.spool.writes[0].Record.Age
 	}
-	if s.running || s.spool.resumable() {
+	if s.running {
 		stream.Seen = 0
 	}
 	return stream
@@ -154,7 +149,6 @@ func (r *replica) closeSite() {
 	r.site = nil
 	if sp := s.spool; sp != nil {
 		sp.site, sp.final = nil, true
-		sp.setNoted(false)
 		sp.hurry()
 	}
 	for _, u := range s.unsaved {

@@ -54,16 +54,12 @@ type spool struct {
 	final     bool          // to be said to the owner
 	inherited bool          // an earlier run of this node may have been its site
 	listed    bool
-
-	noted   bool      // see resuming.go
-	unnoted turn.Mark // covers the note's removal
 }
 
 type spooled struct {
 	state.Write
 	at     time.Duration
-	offset int             // the bytes of those before it, from some start
-	after  []state.Earlier // of its call's order, at its site
+	offset int // the bytes of those before it, from some start
 }
 
 // storedWrite is a spooled write on disk.
@@ -86,7 +82,7 @@ func (sp *spool) key(position uint64) []byte {
 	return k.key
 }
 
-// openSpools resumes the pushing of what an earlier run held. A site goes on showing its own writes.
+// openSpools resumes the pushing of what an earlier run held. A site goes on showing its own writes, but adds none to that stream.
 func (k *Keeper) openSpools() {
 	k.Disk.Scan(keyspace.Effect.Start(), keyspace.Effect.End(), func(_, value []byte) bool {
 		var w storedWrite
@@ -130,7 +126,7 @@ func (sp *spool) keep(w state.Write) {
 	if len(sp.writes) > 0 {
 		offset = sp.writes[0].offset + sp.bytes
 	}
-	sp.writes, sp.last = append(sp.writes, spooled{Write: w, at: sp.keeper.Now(), offset: offset}), w.Position
+	sp.writes, sp.last = append(sp.writes, spooled{w, sp.keeper.Now(), offset}), w.Position
 	sp.bytes += w.Size()
 	sp.keeper.spoolBytes += w.Size()
 }
@@ -190,7 +186,7 @@ func (sp *spool) batch(position uint64) []state.Write {
 	clear(k.batched)
 	k.batched = k.batched[:0]
 	for _, w := range sp.after(position) {
-		if size > batchBytes || w.Position > sp.synced && sp.resumable() && !mutant.On("resumable site sends a write before its sync") {
+		if size > batchBytes {
 			break
 		}
 		k.batched, size = append(k.batched, w.Write), size+w.Size()
@@ -238,7 +234,7 @@ func (sp *spool) push() {
 		from = max(min(sp.hurried, sp.pushed), sp.committed)
 	}
 	p := Push{Stream: sp.Stream, Nonce: sp.Nonce, Through: sp.last, Lineage: k.Guard.Lineage()}
-	p.Final = sp.final && (!sp.inherited || !k.Guard.LineageInDoubt()) && (!sp.resumable() || mutant.On("resumable site ends its stream"))
+	p.Final = sp.final && (!sp.inherited || !k.Guard.LineageInDoubt())
 	if asks {
 		sp.pushed = sp.committed
 	} else if p.Writes = sp.batch(from); len(p.Writes) > 0 {
@@ -291,7 +287,6 @@ func (sp *spool) end() {
 		r.closeSite()
 	}
 	sp.final = false
-	sp.setNoted(false)
 	sp.dropThrough(sp.last)
 }
 

@@ -23,7 +23,6 @@ const (
 	Seat      Space = 'g'           // group
 	Sightings Space = 'h'           // peer
 	Identity  Space = 'i'
-	Resumable Space = 'j' // group
 	Catalog   Space = 'k' // name
 	Claims    Space = 'l' // peer, batch
 	Flights   Space = 'm'

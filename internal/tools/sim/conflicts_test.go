@@ -56,7 +56,6 @@ func TestLocalWritesOutliveASecondBoxUnderTheirName(t *testing.T) {
 		}
 		s.c.crash()
 		first := s.c.disk
-		s.pass(time.Second) // for its last frames to vanish
 		back()
 		s.loseInTurn(s.c)
 		s.putBack(s.c, first) // which is then back in reach

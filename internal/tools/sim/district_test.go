@@ -26,11 +26,7 @@ type district struct {
 	diverted map[*machine]call.Diversion
 }
 
-// playersPerHood take turns to update their presence.
-const playersPerHood = 256
-
 type cell struct {
-	updates       int
 	edge, standby *machine
 	personal      []*player
 	teams         []*player
@@ -178,10 +174,6 @@ func (d *district) makeCall(c *cell) {
 		}
 	}
 	req := call.Request{Group: p.group, Method: method, Argument: []byte(`{"key":"n","n":1,"player":"p"}`), Session: p.session, ID: d.timedID(0), FreshID: true}
-	if method == "update" { // each player has a key of their own
-		c.updates++
-		req.Argument = encode(argument{Key: "n", N: 1, Player: strconv.Itoa(c.updates % playersPerHood)})
-	}
 	score, lots := d.score, d.callers.IntN(700)
 	if p.group.Function == "kv" {
 		lots = int(crc32.ChecksumIEEE([]byte(p.group.Name)))

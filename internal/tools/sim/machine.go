@@ -88,7 +88,6 @@ func (m *machine) boot(found bool) {
 	if p.node, err = node.New(config, e); err != nil {
 		m.failf("%s doesn't start: %v", m.Name, err)
 	}
-	p.node.OverlookKey(tagKey)
 	if m.blind {
 		p.node.IgnoreSightings()
 		if bits.OnesCount64(m.badDisks) < 2 {
