@@ -42,3 +42,16 @@ func TestAPongMayWaitBehindALargeArgumentThoughTheEntryHasSpokenSince(t *testing
 		}
 	}
 }
+
+// On a choked link, what was sent after the ping competes with it too.
+func TestAPongMayWaitForALargeArgumentThatWasSentAfterThePing(t *testing.T) {
+	l := &link{pool: new(Pool), news: new(news)}
+	l.lifeline.asked = time.Now().Add(-time.Second)
+	if !l.pongIsLate() {
+		t.Error("with nothing sent, the pong is not late")
+	}
+	l.queue(&record.Record{Type: record.Call, Request: call.Request{Argument: make([]byte, call.MaxArgumentBytes)}})
+	if l.pongIsLate() {
+		t.Error("beside a large argument, the pong is late")
+	}
+}

@@ -8,4 +8,4 @@
 
 **Fix.** That change was undone before any release, so its bug is open again.
 
-**Test.** None of its own: the tester's script on real processes was run again.
+**Test.** `TestAPongMayWaitForALargeArgumentThatWasSentAfterThePing`. The standby's part has no test of its own: only the tester's script on real processes shows it.

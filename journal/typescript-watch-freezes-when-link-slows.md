@@ -8,4 +8,4 @@
 
 **Fix.** That change was undone before any release, so its bug is open again.
 
-**Test.** None of its own: the tester's script on real processes was run again.
+**Test.** "carries a watch's long result, though the one before came at once" in TypeScript.

@@ -92,6 +92,21 @@ describe("a slow link", () => {
     expect(attempts).toBeLessThanOrEqual(what === "argument" ? 1 : 6);
   });
 
+  test("carries a watch's long result, though the one before came at once", async () => {
+    const [a, b] = await three();
+    const client = await attach([a, b]);
+    await expect.poll(() => b.count).toBe(1);
+    const watch = client.group("f", "g").watch("get", Buffer.from("all"));
+    const [first, attempt] = [watch.next(), await a.next("all")];
+    attempt.answer("strict", undefined, "", "x".repeat(1_000_000));
+    await first;
+    a.busy = b.busy = true;
+    await setTimeout(4000);
+    expect([a.count, b.count]).toEqual([1, 1]);
+    attempt.answer("strict", undefined, "", "y".repeat(1_000_000));
+    expect((await watch.next()).done).toBe(false);
+  });
+
   test("is no long excuse for a second socket that dies", async () => {
     const [a] = await three();
     const client = await attach([a]);
