@@ -198,7 +198,9 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Presence traffic held strict calls in a domain that was cut off](causal-calls-hold-client-in-cut-off-domain.md)
 - [What a causal group still can't do](causal-limits.md)
 - [A disk could change a block of a loaded module unnoticed](changed-block-of-loaded-module.md)
+- [After a clean removal beside an outage, a group is said to be under strength (open)](clean-remove-beside-outage-leaves-under-strength.md)
 - [Removing a dead site's buddy made every backup partial](clean-remove-spoils-backups-beside-outage.md)
+- [Two clean removals beside one outage make lists and backups partial (open)](clean-removes-spoil-lists-beside-one-outage.md)
 - [Two clean stops beside an outage stopped a group](clean-stops-together-stop-group.md)
 - [One strict call took a client from the only site that could serve its session](client-leaves-site-that-holds-its-session.md)
 - [A client stayed with a cut-off entry that said it was back](client-stays-with-cut-off-entry-that-said-back.md)
@@ -249,6 +251,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [An export over HTTP that lacked saved writes answered 200](export-over-http-hides-lack.md)
 - [Exports side by side took a node past its memory](exports-pass-memory-budget.md)
 - [A refused import left its group created](failed-import-creates-group.md)
+- [A message that had only failed got its receiver emptied](failed-message-gets-group-emptied.md)
 - [Failed messages filled a causal group](failed-messages-fill-causal-group.md)
 - [After a failed migration, a client's old write landed last](failed-migration-lets-old-write-land-last.md)
 - [A broadcast that failed held up its sender's other messages](failing-broadcast-holds-up-other-messages.md)
@@ -293,6 +296,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A late delete took a counter twice](late-delete-takes-counter-twice.md)
 - [A deploy's first attempt undid a later rollback](late-deploy-undoes-rollback.md)
 - [A restore's hold came after its release](late-hold-stops-messages.md)
+- [Finishing a restore that was all but over empties groups that it had kept (open)](late-interrupted-restore-empties-live-function.md)
 - [A late local answer made TypeScript keep a write that was saved](late-local-answer-brings-write-back.md)
 - [A finished restore's batch erased later writes](late-restore-batch-erases-writes.md)
 - [A late write was applied in part](late-write-is-applied-in-part.md)
@@ -394,6 +398,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A script's call committed although its async helper had failed](script-drops-async-failure.md)
 - [A large number arrived from a timer or a message as a bigint](script-float-becomes-bigint.md)
 - [A script's own JSON rounded 64-bit IDs](script-json-rounds-big-ids.md)
+- [A script's localeCompare differs from Node's (open)](script-locale-compare-differs.md)
 - [In a script, a long joined string differed from its equal](script-long-joined-strings-differ.md)
 - [In a script, a negative bigint and a negative number compared the wrong way round](script-negative-bigint-compares-backwards.md)
 - [A script's add past 2^53 was made although it threw](script-overflow-commits-when-caught.md)

@@ -11,6 +11,7 @@ import (
 
 var (
 	_ = define("first", guest.Strict, "gold")
+	_ = define("picky", guest.Strict, "gold")
 	_ = define("relaxed", guest.Causal, "gold")
 	_ = define("patient", guest.Bounded, "gold").Bound(time.Hour)
 	_ = define("prompt", guest.Bounded, "gold")
@@ -27,6 +28,9 @@ func define(name string, level guest.Level, key string) *guest.Function {
 	return guest.Define(name, level).
 		Write("credit", guest.NoPlayers, func(c *guest.Call) ([]byte, error) {
 			n, err := strconv.ParseInt(string(c.Argument()), 10, 64)
+			if name == "picky" && n == 10 {
+				return nil, fmt.Errorf("%d is too much", n)
+			}
 			c.Add(key, n)
 			return nil, err
 		}).

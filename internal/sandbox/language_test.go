@@ -1,11 +1,13 @@
 package sandbox
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"testing"
 
 	"tagalong/internal/function"
+	"tagalong/internal/knownbug"
 )
 
 func TestAScriptComputesWhatNodeWouldOrFails(t *testing.T) {
@@ -61,4 +63,16 @@ func TestAScriptComputesWhatNodeWouldOrFails(t *testing.T) {
 	part("a long joined string", func() { r.want(method("joined", ``), `[]`) })
 	part("a bigint beside a number", func() { r.want(method("mixed", ``), `[]`) })
 	part("a logged cycle", func() { r.want(method("logCycle", ``), `{}`) })
+}
+
+func TestAScriptSortsByLocaleAsNodeWouldOrFails(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Config{})
+	outcome := r.call(r.invocation(r.loadScript("testdata/language"), "language.roster", ``))
+	knownbug.Shows(t, "script-locale-compare-differs", func() error {
+		if outcome.Err == nil && string(outcome.Result) != `["alice","bob","Zoe"]` {
+			return fmt.Errorf("got %s", outcome.Result)
+		}
+		return nil
+	})
 }

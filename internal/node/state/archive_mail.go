@@ -84,7 +84,7 @@ func (d *Draft) importMail(ch Change, now int64) {
 		own := receipt{Number: l.Horizon}
 		// A letter may have run since the part was staged, and its receipt must stay one for all letters.
 		if had := load(d, ch.Key, &own); theirs.Number > own.Number && (!had || own.Foreign || !theirs.Foreign) {
-			theirs.Age = d.Header.Requests.Age
+			theirs.Age, theirs.Untaken = d.Header.Requests.Age, theirs.Untaken && (!had || own.Untaken)
 			d.set(ch.Key, wire.Encode(&theirs))
 		}
 	case ledgerKey:
@@ -131,7 +131,7 @@ func (d *Draft) recountMail(now int64) {
 // Counts are the numbers of a group's last attempts to and from one other. Delivered is the last whose outcome it has heard.
 type Counts struct {
 	Sent, Delivered, Received uint64
-	Untaken                   bool // the group has yet to hear that any of its letters has run
+	Untaken                   bool // the group knows of no letter between the two that has run
 }
 
 // Mail has a group's Counts for each peer.
@@ -152,7 +152,8 @@ func (a *Archive) Info() ArchiveInfo {
 		if info.Mail == nil {
 			info.Mail = Mail{}
 		}
-		counts := info.Mail[peer.Public()]
+		counts, known := info.Mail[peer.Public()]
+		counts.Untaken = counts.Untaken || !known
 		change(&counts)
 		info.Mail[peer.Public()] = counts
 	}
@@ -162,14 +163,14 @@ func (a *Archive) Info() ArchiveInfo {
 		case inboxKeys:
 			var r receipt
 			wire.MustDecode(ch.Value, &r)
-			count(peer, func(c *Counts) { c.Received = r.Number })
+			count(peer, func(c *Counts) { c.Received, c.Untaken = r.Number, c.Untaken && r.Untaken })
 		case sentKeys:
 			var sent channel
 			if wire.MustDecode(ch.Value, &sent); sent.Held == 0 {
 				open[peer] = sent
 			}
 			count(peer, func(c *Counts) {
-				c.Sent, c.Delivered, c.Untaken = cmp.Or(sent.Used, sent.Sent), sent.Used, sent.Untaken
+				c.Sent, c.Delivered, c.Untaken = cmp.Or(sent.Used, sent.Sent), sent.Used, c.Untaken && sent.Untaken
 			})
 		case outboxKeys:
 			var l Letter

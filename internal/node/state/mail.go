@@ -215,6 +215,7 @@ type receipt struct {
 	Age              int64 // the group's, at the time
 	Bounced, Overran bool
 	Foreign          bool // it came in an archive that may be another group's, so it speaks only of imported letters
+	Untaken          bool // every attempt so far has bounced
 	// Cause and Version are those of a failure, whose sender may have stopped waiting for it.
 	Cause   string
 	Version uint64
@@ -223,7 +224,7 @@ type receipt struct {
 func (r *receipt) Code(c *wire.Coder) {
 	if wire.Uint(c, &r.Number); wire.More(c, true) {
 		wire.Int(c, &r.Age)
-		wire.Flags(c, &r.Bounced, &r.Overran, &r.Foreign)
+		wire.Flags(c, &r.Bounced, &r.Overran, &r.Foreign, &r.Untaken)
 		if wire.More(c, r.Cause != "") {
 			wire.String(c, &r.Cause)
 			wire.Uint(c, &r.Version)
@@ -261,10 +262,14 @@ func (d *Draft) FixBounce(from Group, number uint64, bounce *Bounce, now int64) 
 
 func (d *Draft) setReceipt(from Group, r receipt, now int64) {
 	key := inboxKeys + string(from)
-	if _, known := d.Get(key); !known {
+	last := receipt{Untaken: true}
+	if value, known := d.Get(key); known {
+		last = receipt{}
+		wire.MustDecode(value, &last)
+	} else {
 		d.addCount(now)
 	}
-	r.Age = d.Header.Requests.Age
+	r.Age, r.Untaken = d.Header.Requests.Age, r.Bounced && last.Untaken
 	d.set(key, wire.Encode(&r))
 }
 

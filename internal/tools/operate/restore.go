@@ -60,7 +60,9 @@ func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, overwrite boo
 	if unsure == Migrate {
 		r.result.MayMigrateAgain = inDoubt
 	}
-	if err := cmp.Or(r.run(ctx, file, deploys, overwrite), endKeeping()); err != nil {
+	if err := cmp.Or(r.run(ctx, file, deploys, overwrite), endKeeping()); errors.Is(err, errHoldsLeft) {
+		return Restored{}, fmt.Errorf("%w; running it again with --overwrite would empty any other function's group whose messages have run since", err)
+	} else if err != nil {
 		return Restored{}, fmt.Errorf("%w; the restore is unfinished, so run it again with --overwrite", err)
 	}
 	r.result.Failed = r.list()
@@ -128,8 +130,13 @@ func (r *restore) run(ctx context.Context, file io.Reader, deploys []client.Depl
 		return err
 	}
 	// A group that failed stays held: its mail no longer agrees with its peers'.
-	return r.holdEach(ctx, slices.DeleteFunc(slices.Collect(maps.Keys(r.held)), r.has), 0)
+	if err := r.holdEach(ctx, slices.DeleteFunc(slices.Collect(maps.Keys(r.held)), r.has), 0); err != nil {
+		return fmt.Errorf("%w; %w", err, errHoldsLeft)
+	}
+	return nil
 }
+
+var errHoldsLeft = errors.New("the restore is unfinished only in that some groups' messages may be held for a day")
 
 // raiseBarrier gives the context of the next stage.
 func (r *restore) raiseBarrier(ctx context.Context) (context.Context, error) {

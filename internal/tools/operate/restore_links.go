@@ -33,7 +33,7 @@ func (l *links) add(g call.Group, mail archives.Mail, forgotten archives.Forgott
 	defer l.lock.Unlock()
 	for peer, counts := range mail {
 		// A sender keeps each letter until it hears that it has run, so until then a receiver that is turned back costs it nothing.
-		if (!l.ours(g) || !l.ours(peer)) && (!counts.Untaken || counts.Received != 0) {
+		if (!l.ours(g) || !l.ours(peer)) && !counts.Untaken {
 			l.peers[g], l.peers[peer] = append(l.peers[g], peer), append(l.peers[peer], g)
 		}
 	}

@@ -27,6 +27,7 @@ define("language", {
   consistency: "strict",
   methods: {
     ready: read("any", () => ready),
+    roster: read("any", () => ["bob", "Zoe", "alice"].sort((a, b) => a.localeCompare(b))),
     buy: write("any", (call) => {
       pay(call, 10);
       call.add("sword", 1);
