@@ -65,7 +65,10 @@ func (r *replica) serveCausal(q *Request) {
 		return
 	}
 	view := r.extend(v, shown.At)
-	job := r.prepare(q, &view.Header)
+	job, waits := r.prepare(q, &view.Header)
+	if waits {
+		return
+	}
 	if job == nil || job.Write && (s.ending || s.running || !q.Writes) {
 		q.Forward("")
 		return
@@ -99,16 +102,27 @@ func (r *replica) serveCausal(q *Request) {
 
 // prepare binds a call to code that may run on a state of this copy, or gives nil. The old code goes on while the owner
 // can't be asked for a migration, or has postponed it. No migration commits while the site's stream is open.
-func (r *replica) prepare(q *Request, header *state.Header) *invoke.Job {
+func (r *replica) prepare(q *Request, header *state.Header) (job *invoke.Job, waits bool) {
 	iv := r.keeper.invoker
-	job, _ := iv.Prepare(q.Call, header)
-	if job == nil || !job.Doubtful {
-		return job
+	job, refusal := iv.Prepare(q.Call, header)
+	if job == nil {
+		return nil, refusal.Outcome == route.Again && r.triesAgain(q, header)
 	}
-	if !header.Postponed && !r.ownerOutOfReach() || iv.Revert(job, header) != nil {
-		return nil
+	if job.Doubtful && (!header.Postponed && !r.ownerOutOfReach() || iv.Revert(job, header) != nil) {
+		return nil, false
 	}
-	return job
+	return job, false
+}
+
+// triesAgain keeps a call that can't run yet for the next tick, if the owner is out of reach: a forwarded call never comes back.
+func (r *replica) triesAgain(q *Request, header *state.Header) bool {
+	k := r.keeper
+	awaitsTime := k.Health.AwaitsTime(header.Wake) && k.Now()-q.arrived < q.Timeout
+	if !r.ownerOutOfReach() || k.outwaited(q) && !awaitsTime {
+		return false
+	}
+	r.awaitOpening(k.Now(), func() { r.serveCausal(q) })
+	return true
 }
 
 func (r *replica) ownerOutOfReach() bool { return r.unreachable || r.keeper.Health.Isolated() }

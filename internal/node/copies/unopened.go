@@ -27,7 +27,10 @@ func (r *replica) serveUnopened(q *Request) {
 		q.Forward(call.SessionBehind)
 		return
 	}
-	job := r.prepare(q, &r.Header)
+	job, waits := r.prepare(q, &r.Header)
+	if waits {
+		return
+	}
 	if job == nil || job.Write {
 		q.Forward("")
 		return

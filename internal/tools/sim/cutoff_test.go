@@ -11,6 +11,13 @@ func init() { functions["kv"].methods["balk"] = method{false, func(*invocation) 
 // mustReadAt demands that one call is answered by the node that it enters at.
 func (g aside) mustReadAt(m *machine) { g.mustRun(m, "count", `{"key":"n"}`, 1, m) }
 
+// mustReadAfterRestart calls a node before it has given up on checking its clock.
+func (g aside) mustReadAfterRestart(m *machine) {
+	g.restart(m)
+	g.pass(200 * ms)
+	g.mustReadAt(m)
+}
+
 var _ = tell(
 	story{"a site with no pending write restarts while it is cut off", causal, func(s *stage) {
 		g := s.asideAt(s.c)
@@ -19,6 +26,21 @@ var _ = tell(
 		s.restart(s.c)
 		s.pass(200 * ms)
 		g.mustReadAt(s.c)
+	}, nil},
+
+	story{"a site with no pending write restarts while it is cut off with a neighbour", causal, func(s *stage) {
+		g := s.asideAt(s.c)
+		s.pass(2 * time.Second)
+		s.isolate(s.c, s.d)
+		g.mustReadAfterRestart(s.c)
+	}, nil},
+
+	story{"a site with a pending write restarts while it is cut off with a neighbour", causal, func(s *stage) {
+		g := s.asideAt(s.c)
+		s.isolate(s.c, s.d)
+		s.pass(4 * time.Second)
+		g.add(s.c)
+		g.mustReadAfterRestart(s.c)
 	}, nil},
 
 	story{"nodes that have only refused or watched a causal group are cut off", causal, func(s *stage) {
