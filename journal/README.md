@@ -382,6 +382,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A resent local write was overwritten by an earlier one](resent-write-loses-to-earlier-write.md)
 - [A restarted node awaited an absent voter that it had never met](restart-awaits-voter-never-met.md)
 - [A site that restarted while cut off refused reads](restarted-cut-off-site-refuses-reads.md)
+- [A site that restarted in a cut-off domain let its first calls hang](restarted-site-forwards-instead-of-waiting.md)
 - [An archive forgot that its group's migration was postponed](restore-drops-postponed-migration.md)
 - [A restore erased the messages that its own deploy had set free](restore-erases-delivered-message.md)
 - [A second restore failed over an unrelated function](restore-freezes-unrelated-function.md)
