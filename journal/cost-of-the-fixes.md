@@ -1,7 +1,7 @@
 # What the fixes since the second release cost
 
 `replay commute` on `far-32`, as in [the district's method](../docs/performance.md#a-district-on-one-machine). The two builds ran in turn on one 32-core machine, on seeds 9501, 9502 and 9503.
-There were two such sets: one when about half of the fixes were in, and one with nearly all. Every run passed its check.
+There were four such sets, as the fixes came in. Every run passed its check.
 
 | build | on time, % | the nodes' CPU a call, µs | stolen, % |
 | --- | --- | --- | --- |
@@ -9,8 +9,14 @@ There were two such sets: one when about half of the fixes were in, and one with
 | 7a40892 | 99.56, 99.43, 99.27 | 631, 630, 621 | 0.1, 0.1, 0.0 |
 | 4a0f031, second set | 99.70, 99.38, 99.50 | 559, 519, 512 | 0.8, 0.0, 0.0 |
 | 8011c6c | 99.36, 98.18, 99.39 | 736, 755, 691 | 0.2, 1.3, 0.2 |
+| 4a0f031, third set | 99.03, 99.00, 99.47 | not kept | up to 7.7, 0.1, 0.1 |
+| ca71085 | 98.92, 98.57, 99.34 | not kept | up to 0.3, 0.1, 0.1 |
+| 4a0f031, fourth set | 99.73, 99.40, 92.02 | 514, 501, 628 | 0.1, 0.0, 22.2 |
+| 424b7f3 | 99.40, 90.42, 99.10 | 653, 664, 694 | 0.1, 6.9, 0.6 |
 
 A call takes 32 to 45% more CPU, and the share on time is lower in all three pairs of the second set, mostly by queueing. No call of that set was refused.
+Of the third set only the progress lines were kept, so its shares are those after 55 to 59 of the 60 s.
+In the fourth, a busy host spoiled one run of each build. In the other runs a call takes about 30% more CPU. The p99 of a call whose owner was out has doubled, from 90 and 95 ms to 205 and 176, which wasn't traced. No call was refused.
 
 The rise was not profiled or split. Three fixes are known to add to every call or write: [the reset of a guest's memory](memory-leaks-between-calls-on-huge-pages.md),
 [the exact index of ends](deleted-keys-pass-group-limit.md), and [the followers' check of each update](wrong-checksum-reaches-every-replica.md), which came between the two sets.
