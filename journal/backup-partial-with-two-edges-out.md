@@ -6,9 +6,11 @@
 
 **Cause.** The name's first seats were those two edges and a regional. Two of three may bear a group, and answer its calls, before any regional hears of it. So their silence left the list in doubt.
 
-**Fix.** Names are no longer minted for two edges and a regional, if the cluster has any other set. They get five seats, or an edge and two regionals. No two edges are then most of a name's seats.
+**Fix,** in part. A name gets five seats in place of two edges and a regional, if its metro has the edges for that. No two edges are then most of its seats.
 Where regionals are far and edges many, the planner chose five already. [More outages](list-partial-beside-most-first-seats.md) still leave the doubt.
 
-**Test.** `TestAListIsWholeBesideAnyTwoEdgesThatAreOut`.
+**What was undone.** Smaller metros at first got an edge and two regionals, which [refused calls beside a cut](minted-group-stops-when-edges-are-cut-off.md). There the bug remains, and so does its script's case.
 
-**Cost.** Where a metro has too few edges for five seats, a minted group's writes wait for a regional until placement moves it, and stop if its edge is cut off from the regionals. Sets that earlier releases recorded last for up to two hours after the upgrade.
+**Test.** `TestAListIsWholeBesideAnyTwoEdgesOfFourThatAreOut`.
+
+**Cost.** Two more replicas for a minted group where three would do, until placement moves it.

@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model), working on backups. It is what remains of [two dead edges](backup-partial-with-two-edges-out.md).
 
-**How it shows.** Names are minted for five nodes, and three of them stay silent for 40 s; or for an edge and two regionals, and two of those do. Lists and backups of that function are partial, though no name was used.
+**How it shows.** Names are minted for five nodes, and three of them stay silent for 40 s; or for three, in a metro with too few edges for five, and two of those do. Lists and backups of that function are partial, though no name was used.
 
 **Why no fix exists.** Most of the first seats may bear a group, and acknowledge its writes, before any other node hears of it. If they then fall silent, the others hold exactly what they would if the names were unused.
 So a backup that called itself whole would sometimes lack an acknowledged write. No rule on the seats that answer can tell the two apart.
@@ -11,4 +11,4 @@ So a backup that called itself whole would sometimes lack an acknowledged write.
 
 **What holds.** The backup says that it is partial, and [a restore of it](partial-restore-empties-old-groups.md) empties nothing that it couldn't list. `remove --dead` ends the doubt for nodes that are gone.
 
-**Test.** `TestAListIsWholeBesideMostOfAnUnusedNamesSeatsThatAreOut` is expected to fail.
+**Test.** `TestAListIsWholeBesideMostOfAnUnusedNamesSeatsThatAreOut` and `TestAListIsWholeBesideAMetrosOnlyTwoEdgesThatAreOut` are expected to fail.

@@ -8,7 +8,7 @@ import (
 )
 
 // Birthplace is BirthFor for minted names. Most of their first seats must answer before any list is whole, used or not,
-// so if the cluster leaves a choice, no two edges are most of them.
+// so it takes five seats over two edges and a regional. Where edges are too few for that, it keeps the two: calls come before lists.
 func (p *Planner) Birthplace(deadline time.Duration) []member.ID {
 	seats, a := p.BirthFor(deadline), p.atlas()
 	var best layout
@@ -18,9 +18,9 @@ func (p *Planner) Birthplace(deadline time.Duration) []member.ID {
 	if a.self == nil || !best.edgePairIsMost() {
 		return seats
 	}
-	s := search{Planner: p, demand: demandAt(a.self), deadline: deadline, noEdgePair: true}
-	if other := s.around(best.owner()); other.size > 0 {
-		return other.ids()
+	s := search{Planner: p, demand: demandAt(a.self), deadline: deadline, leastSeats: 5}
+	if five := s.around(best.owner()); five.size > 0 {
+		return five.ids()
 	}
 	return seats
 }

@@ -36,7 +36,7 @@ type search struct {
 	regionalsOnly bool
 	spreadMetros  bool
 	causal        bool
-	noEdgePair    bool // no two edges may be most of the seats
+	leastSeats    int
 	desperate     bool // nodes that are down or full will do
 }
 
@@ -145,7 +145,7 @@ type choice struct {
 }
 
 func (s *search) offer(best *choice, l layout) {
-	if !s.sound(&l) || s.noEdgePair && l.edgePairIsMost() {
+	if l.size < s.leastSeats || !s.sound(&l) {
 		return
 	}
 	s.order(&l)

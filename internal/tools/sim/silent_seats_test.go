@@ -2,27 +2,61 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/knownbug"
+	"tagalong/internal/member"
 	"tagalong/internal/tools/city"
 )
 
-func TestAListIsWholeBesideAnyTwoEdgesThatAreOut(t *testing.T) {
-	w := newWorld(calm(smallCity(city.Near, 1, 3, 2, 1)), rand.New(rand.NewPCG(1, 1)), nil)
+// mintAmong mints a name at e1, in a metro of some edges, and goes on from there.
+func mintAmong(t *testing.T, edges int, play func(*stage)) {
+	t.Helper()
+	w := newWorld(calm(smallCity(city.Near, 1, 3, edges, 1)), rand.New(rand.NewPCG(1, 1)), nil)
 	failure := w.try(func() {
 		w.found()
 		s := &stage{world: w, g: w.addGroup("kv", call.Strict)}
-		s.mint(s.byName["e1"], "kv")
+		s.spare(s.byName["e1"])
 		s.pass(time.Second)
-		s.isolate(s.byName["e1"], s.byName["e2"])
-		if _, err := s.list(s.byName["r1"]); err != nil {
-			s.failf("%v", err)
-		}
+		play(s)
 	})
 	if failure != "" {
 		t.Fatal(failure)
+	}
+}
+
+func TestAListIsWholeBesideAnyTwoEdgesOfFourThatAreOut(t *testing.T) {
+	for _, other := range []string{"e2", "e3", "e4"} {
+		mintAmong(t, 4, func(s *stage) {
+			s.isolate(s.byName["e1"], s.byName[other])
+			if _, err := s.list(s.byName["r1"]); err != nil {
+				s.failf("%v", err)
+			}
+		})
+	}
+}
+
+func TestAListIsWholeBesideAMetrosOnlyTwoEdgesThatAreOut(t *testing.T) {
+	knownbug.Shows(t, "list-partial-beside-most-first-seats", func() (broken error) {
+		mintAmong(t, 2, func(s *stage) {
+			s.isolate(s.byName["e1"], s.byName["e2"])
+			if _, err := s.list(s.byName["r1"]); err != nil {
+				broken = err
+			}
+		})
+		return broken
+	})
+}
+
+func TestAMintedGroupIsServedWhileItsMetrosEdgesAreCutOff(t *testing.T) {
+	for edges := 2; edges <= 4; edges++ {
+		mintAmong(t, edges, func(s *stage) {
+			s.isolate(slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m.Kind == member.Regional })...)
+			s.mustWriteAt(s.byName["e1"], progressWithin)
+		})
 	}
 }
 
