@@ -63,15 +63,23 @@ type note struct {
 func (*note) Kind() wire.Kind      { return wire.Note }
 func (n *note) Code(c *wire.Coder) { wire.Flags(c, &n.stored, &n.leaving) }
 
-// openFarewell uses the farewell up. No frame leaves before that is durable.
-func (g *Guard) openFarewell() {
-	whole := g.wholeRun
+// storedFarewell gives the last run's, or nil.
+func (g *Guard) storedFarewell() *farewell {
 	value, ok := g.turns.Disk.Get(keyspace.Farewell.Start())
 	if !ok {
+		return nil
+	}
+	last := new(farewell)
+	wire.MustDecode(value, last)
+	return last
+}
+
+// openFarewell uses the farewell up. No frame leaves before that is durable.
+func (g *Guard) openFarewell(last *farewell) {
+	if last == nil {
 		return
 	}
-	var last farewell
-	wire.MustDecode(value, &last)
+	whole := g.wholeRun
 	if mutant.On("crash needs no watermark") {
 		whole = last.needs
 	}

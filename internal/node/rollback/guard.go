@@ -82,9 +82,10 @@ func New(t *turn.Turns, self member.ID, net Network, inbox *frames.Inbox) *Guard
 	g.openSightings()
 	g.openBirth()
 	var synced bool
-	g.wholeRun, synced = g.openWatermark()
+	last := g.storedFarewell()
+	g.wholeRun, synced = g.openWatermark(last)
 	g.openBreaks(synced)
-	g.openFarewell()
+	g.openFarewell(last)
 	g.farewellStale = true
 	g.tickWatermark()
 	return g

@@ -161,6 +161,25 @@ func TestWhoIsExcused(t *testing.T) {
 	}
 }
 
+func TestOnlyTheWatermarkOfTheLastRunKeepsALineage(t *testing.T) {
+	a, _, _ := trio()
+	lineage, first := a.Lineage(), a.memory
+	for range 2 {
+		a.start()
+		a.turns.Sync() // and it is killed before the sync is noted
+	}
+	if a.start(); a.Lineage() != lineage || a.Breaks() != 0 {
+		t.Error("a kill in a start is a break")
+	}
+	a.memory = env.Watermark{} // of another machine
+	a.start()
+	a.settle()
+	lineage, a.memory = a.Lineage(), first
+	if a.start(); a.Lineage() == lineage || a.Breaks() != 2 {
+		t.Errorf("back on the first machine, the disk passes for whole: %d breaks", a.Breaks())
+	}
+}
+
 func TestAMachineThatIsPutBackWithItsMemoryIsExposed(t *testing.T) {
 	a, b, _ := trio()
 	copied, earlier := maps.Clone(a.keys), a.sender(b.id)

@@ -14,7 +14,7 @@ import (
 // and every peer whose word that run had can be excused. The run keeps a farewell ready for that, which counts only beside the watermark.
 
 // openWatermark gives the last run, if the disk holds all that it has said, or zero. Synced is true if it lacks at most an early promise.
-func (g *Guard) openWatermark() (whole uint64, synced bool) {
+func (g *Guard) openWatermark(f *farewell) (whole uint64, synced bool) {
 	if g.watermark = g.turns.Host.Watermark(); g.watermark == nil {
 		return 0, false
 	}
@@ -29,6 +29,10 @@ func (g *Guard) openWatermark() (whole uint64, synced bool) {
 	reached, known := g.turns.Reached(last.Run)
 	if !known || uint64(reached) < last.Synced {
 		g.copied = g.copied || !mutant.On("disk behind its watermark passes for its original") // it was put back within its own files
+		return 0, false
+	}
+	// A later run on this machine would have moved it, unless that was killed in its start. One elsewhere may have said more than the disk holds.
+	if reached < g.from && (f == nil || f.orNeeds != last.Run) && !mutant.On("watermark speaks for a run elsewhere") {
 		return 0, false
 	}
 	if uint64(reached) < last.Promised && !mutant.On("watermark ignores an early promise") {

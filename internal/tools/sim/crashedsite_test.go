@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/env"
 	"tagalong/internal/member"
 )
 
@@ -25,7 +26,8 @@ func (s *stage) crashBesideAbsentBuddy(keepsMemory bool, times int) aside {
 }
 
 // goBackBesideAbsentBuddy puts a site's disk back to before a write that only its buddy shares. Nothing may end the stream until that is back.
-func (s *stage) goBackBesideAbsentBuddy(withMemory bool) {
+// Meanwhile is called while the site is down.
+func (s *stage) goBackBesideAbsentBuddy(withMemory bool, meanwhile func()) {
 	s.keepsMemory = true
 	g := s.asideAt(s.c)
 	s.pass(2 * time.Second)
@@ -40,6 +42,7 @@ func (s *stage) goBackBesideAbsentBuddy(withMemory bool) {
 	if s.c.replaceDisk(copied); withMemory {
 		s.c.watermark, s.blind = memory, false
 	}
+	meanwhile()
 	s.pass(time.Second) // for its last frames to vanish
 	back()
 	s.c.start()
@@ -95,11 +98,21 @@ var _ = tell(
 	}, nil},
 
 	story{"a site goes back to before a write that only its absent buddy holds", causal, func(s *stage) {
-		s.goBackBesideAbsentBuddy(false)
+		s.goBackBesideAbsentBuddy(false, func() {})
 	}, nil},
 
+	story{"a site's volume moves, and a copy from before such a write is started on the first machine", causal, func(s *stage) {
+		s.remember()
+		s.c.crash()
+		first := s.c.watermark
+		s.c.watermark = env.Watermark{}
+		s.c.start()
+		s.await(repairWithin, s.weakness)
+		s.goBackBesideAbsentBuddy(false, func() { s.c.watermark = first })
+	}, []string{"watermark speaks for a run elsewhere"}},
+
 	story{"a site's machine goes back with its memory, to before such a write", causal, func(s *stage) {
-		s.goBackBesideAbsentBuddy(true)
+		s.goBackBesideAbsentBuddy(true, func() {})
 	}, []string{"lineage needs no hearing"}},
 )
 
