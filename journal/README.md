@@ -323,6 +323,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A message was passed after one failure](message-passed-after-one-failure.md)
 - [A message that had run was kept as failed once its receiver was deleted](message-that-ran-is-listed-as-failed.md)
 - [A migration committed twice](migration-commits-twice.md)
+- [A minted group stopped when a small metro's edges were cut off](minted-group-stops-when-edges-are-cut-off.md)
 - [One lost disk made a minted name begin a second group](minted-name-begins-two-groups.md)
 - [A clean stop beside an outage stops a group, if the third voter is slow](missed-roll-call-stops-group.md)
 - [A move stopped a group whose voter had restarted beside an outage](move-after-restart-stops-group.md)
@@ -420,6 +421,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Over a slow tunnel, commands took their node for silent](slow-link-is-taken-for-silent-node.md)
 - [A message that passed the time limit was never counted as failed](slow-message-blocks-its-pair-unlisted.md)
 - [Large calls over WebSockets took a node past its memory](socket-uploads-pass-memory-budget.md)
+- [A machine's stale watermark passed an old copy for whole, and a saved write was lost](stale-watermark-passes-old-copy.md)
 - [A stalled game server got everyone's large results refused](stalled-backend-blocks-large-answers.md)
 - [One function's stalled writes made a node refuse every causal write](stalled-writes-block-all-causal-writes.md)
 - [A watch with no room ran again every 10 ms](starved-watch-spins.md)

@@ -9,7 +9,7 @@
 **Fix,** in part. A name gets five seats in place of two edges and a regional, if its metro has the edges for that. No two edges are then most of its seats.
 Where regionals are far and edges many, the planner chose five already. [More outages](list-partial-beside-most-first-seats.md) still leave the doubt.
 
-**What was undone.** Smaller metros at first got an edge and two regionals, which [refused calls beside a cut](minted-group-stops-when-edges-are-cut-off.md). There the bug remains, and so does its script's case.
+**What was undone.** Smaller metros at first got an edge and two regionals, which [refused calls beside a cut](minted-group-stops-when-edges-are-cut-off.md). There the bug remains.
 
 **Test.** `TestAListIsWholeBesideAnyTwoEdgesOfFourThatAreOut`.
 
