@@ -13,3 +13,16 @@ func (a *Admin) RaiseBarrier(ctx context.Context, restore string, step int) (con
 	raised, err := exchange[schema.Raised](schema.WithBarrier(ctx, 0), a.web, http.MethodPost, a.url+"/v1/barrier", schema.RestoreStep{Restore: restore, Step: step})
 	return schema.WithBarrier(ctx, raised.Barrier), err
 }
+
+// RestoreProgress is how far the latest restore has come.
+type RestoreProgress = schema.RestoreProgress
+
+// RestoreProgress gives what the latest restore has noted.
+func (a *Admin) RestoreProgress(ctx context.Context) (RestoreProgress, error) {
+	return exchange[RestoreProgress](ctx, a.web, http.MethodGet, a.url+"/v1/restore", nil)
+}
+
+// NoteRestoreProgress needs a context from RaiseBarrier.
+func (a *Admin) NoteRestoreProgress(ctx context.Context, p RestoreProgress) error {
+	return a.do(ctx, http.MethodPut, a.url+"/v1/restore", p)
+}

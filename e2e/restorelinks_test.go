@@ -1,12 +1,17 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"net/http"
+	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
-	"tagalong/internal/knownbug"
 	"tagalong/internal/tools/localtest"
 )
 
@@ -33,23 +38,84 @@ func TestOverwritingKeepsAGroupAtWhichAMessageHasOnlyFailed(t *testing.T) {
 	awaitWallet(t, c, "wallet/ann", "17")
 }
 
-// The first restore stands for one that is killed just as it has ended the last hold.
-func TestFinishingARestoreEmptiesNoGroupThatItHadKept(t *testing.T) {
+// besideAShop gives a backup of wallets, and a cluster without them in which two shops have paid Ann.
+func besideAShop(t *testing.T) (live *localtest.Cluster, file string) {
 	c, source, file := up(t), walletSource(t), filepath.Join(t.TempDir(), "backup")
 	c.Must("deploy", source, "--export", "first")
 	c.MustCall("e1", "wallet/ann", "credit", "100")
 	c.Must("backup", file)
-	live := localtest.Up(t, "", "--placement", "static")
+	live = localtest.Up(t, "", "--placement", "static")
 	live.Must("deploy", source, "--export", "first", "--name", "shop")
 	live.MustCall("e1", "shop/main", "pay", "ann")
+	live.MustCall("e1", "shop/late", "pay", "ann")
+	return live, file
+}
+
+func TestFinishingARestoreEmptiesNoGroupThatItHadKept(t *testing.T) {
+	for _, flags := range [][]string{nil, {"--overwrite"}} {
+		t.Run(fmt.Sprint(flags), func(t *testing.T) {
+			live, file := besideAShop(t)
+			var releasing atomic.Bool
+			ending := inFrontOf(t, live.Node("r1").URL, func(w http.ResponseWriter, r *http.Request) bool {
+				if r.URL.Path == "/v1/bulk/hold" && r.URL.Query().Get("hold_ms") == "0" {
+					leaveOut(r, func(group string) bool { return group == "shop/late" })
+					releasing.Store(true)
+					return false
+				}
+				return releasing.Load() && r.URL.Path == "/v1/groups/shop/late/hold" && stall(r)
+			})
+			first := exec.Command(localtest.Binary(t), append([]string{"restore", file, "--url", ending, "--token", live.Token}, flags...)...)
+			if err := first.Start(); err != nil {
+				t.Fatal(err)
+			}
+			kill := sync.OnceFunc(func() { _, _ = first.Process.Kill(), first.Wait() })
+			defer kill()
+			localtest.Eventually(t, func() error {
+				if !releasing.Load() {
+					return errors.New("the restore has yet to end a hold")
+				}
+				return nil
+			})
+			awaitWallet(t, live, "wallet/ann", "110")
+			kill()
+			if out := live.Run("status").Stdout; !strings.Contains(out, "is unfinished") {
+				t.Errorf("status says: %s", out)
+			}
+			live.Must("restore", file, "--overwrite")
+			wantWallet(t, live, "shop/main", "-10")
+			wantWallet(t, live, "shop/late", "-10")
+			awaitWallet(t, live, "wallet/ann", "120")
+			if out := live.Run("status").Stdout; strings.Contains(out, "restore") {
+				t.Errorf("status says: %s", out)
+			}
+		})
+	}
+}
+
+// stall keeps a request until its sender has gone.
+func stall(r *http.Request) bool {
+	_, _ = io.Copy(io.Discard, r.Body)
+	<-r.Context().Done()
+	return true
+}
+
+// The first restore also stands for one that is killed just before it exits, and for one in which some group failed.
+func TestASecondRestoreAsksBeforeItEmptiesAFunctionThatTheFirstKept(t *testing.T) {
+	live, file := besideAShop(t)
 	live.Must("restore", file)
+	awaitWallet(t, live, "wallet/ann", "120")
+	wantFailure(t, live.Run("restore", file, "--overwrite"), "--linked keep")
+	wantWallet(t, live, "shop/main", "-10")
+	live.MustCall("e1", "shop/main", "pay", "ann") // nothing is held
+	awaitWallet(t, live, "wallet/ann", "130")
+
+	live.Must("restore", file, "--overwrite", "--linked", "keep")
+	wantWallet(t, live, "wallet/ann", "100")
+	live.MustCall("e1", "shop/main", "pay", "ann")
 	awaitWallet(t, live, "wallet/ann", "110")
-	live.Must("restore", file, "--overwrite")
-	got := live.MustCall("e1", "shop/main", "show", "").Body
-	knownbug.Shows(t, "late-interrupted-restore-empties-live-function", func() error {
-		if got != "-10" {
-			return fmt.Errorf("shop/main shows %s, want -10", got)
-		}
-		return nil
-	})
+	wantWallet(t, live, "shop/main", "-30")
+
+	live.Must("restore", file, "--overwrite", "--linked", "empty")
+	wantWallet(t, live, "wallet/ann", "100")
+	wantWallet(t, live, "shop/main", "0")
 }

@@ -287,6 +287,22 @@ paths:
           description: The step's barrier.
           content: {application/json: {schema: {type: object, required: [barrier], properties: {barrier: {type: integer}}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/restore:
+    get:
+      operationId: getRestoreProgress
+      tags: [admin]
+      summary: Say how far the latest restore has come.
+      responses:
+        "200": {description: Its progress., content: {application/json: {schema: {$ref: "#/components/schemas/RestoreProgress"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: noteRestoreProgress
+      tags: [admin]
+      summary: Record how far a restore has come. It needs a Tagalong-Barrier, under which the stage never goes back.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/RestoreProgress"}}}}
+      responses:
+        "200": {description: What is recorded., content: {application/json: {schema: {$ref: "#/components/schemas/RestoreProgress"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/functions:
     get:
       operationId: listFunctions
@@ -674,6 +690,15 @@ components:
       properties:
         time: {$ref: "#/components/schemas/Time"}
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
+        restore: {$ref: "#/components/schemas/RestoreProgress"}
+    RestoreProgress:
+      type: object
+      description: All but `spared` lapses after a day, as a restore's holds do.
+      properties:
+        backup: {$ref: "#/components/schemas/Time"}
+        stage: {type: string, enum: [importing, releasing, ended]}
+        failed: {$ref: "#/components/schemas/Count"}
+        spared: {$ref: "#/components/schemas/Names"}
     FunctionUsage:
       type: object
       description: What a function has cost a node since that started.

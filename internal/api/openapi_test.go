@@ -107,6 +107,10 @@ func TestOpenAPIDescribesTheServer(t *testing.T) {
 	step, err := admin.RaiseBarrier(ctx, "a restore", 1)
 	check(true, err)
 	check(true, admin.HoldMessages(step, "f", "g", 0))
+	check(true, admin.NoteRestoreProgress(step, client.RestoreProgress{Backup: time.Now(), Stage: "ended", Failed: 1, Spared: []string{"f"}}))
+	check(true, admin.NoteRestoreProgress(step, client.RestoreProgress{Stage: "releasing"})) // as if it came late
+	progress, err := admin.RestoreProgress(ctx)
+	check(progress.Stage == "ended" && progress.Failed == 1, err)
 	check(true, admin.Delete(ctx, "f", "g"))
 	info, err := admin.Inspect(ctx, "f", "h")
 	check(info.Consistency == client.Causal, err)

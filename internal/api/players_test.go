@@ -139,7 +139,7 @@ func TestBrowsersOfListedOrigins(t *testing.T) {
 	n := apitest.Start(t, "a").Nodes[0]
 	allowed := func(origin string) bool {
 		a := request(t, n, "OPTIONS /v1/call/f/g/get", "", "Authorization", "", "Origin", origin,
-			"Access-Control-Request-Method", "POST", "Access-Control-Request-Headers", "authorization,idempotency-key,tagalong-session")
+			"Access-Control-Request-Method", "POST", "Access-Control-Request-Headers", "authorization,idempotency-key,tagalong-bulk,tagalong-session")
 		return a.want(t, 204).Header.Get("Access-Control-Allow-Origin") != ""
 	}
 	if !allowed("https://other.example") {

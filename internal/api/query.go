@@ -153,6 +153,9 @@ func (s *Server) status(x *exchange) *call.Error {
 		return err
 	}
 	status := schema.ClusterStatus{Time: s.now().UTC(), Nodes: make([]schema.NodeStatus, len(members))}
+	if status.Restore, err = s.restoreProgress(x); err != nil {
+		return err
+	}
 	answers := s.gather(x.Context(), present(members), func(string) question { return question{Report: &q} }, statusWait)
 	for i, m := range members {
 		node := &status.Nodes[i]

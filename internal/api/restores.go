@@ -1,7 +1,10 @@
 package api
 
 import (
+	"encoding/json"
+	"slices"
 	"strconv"
+	"time"
 
 	"tagalong/internal/api/schema"
 	"tagalong/internal/call"
@@ -36,4 +39,59 @@ func (s *Server) checkBarrier(x *exchange) *call.Error {
 		return call.Errorf(call.Conflict, "that step of a restore is over, or another restore has begun")
 	}
 	return err
+}
+
+const progressSetting = "api/restore"
+
+type storedProgress struct {
+	schema.RestoreProgress
+	Barrier uint64    `json:"barrier"`
+	Lapses  time.Time `json:"lapses"`
+}
+
+func decodeProgress(stored []byte) (p storedProgress) {
+	_ = json.Unmarshal(stored, &p) // it is empty until the first restore
+	return p
+}
+
+func (s *Server) restoreProgress(x *exchange) (schema.RestoreProgress, *call.Error) {
+	stored, err := s.setting(x, progressSetting)
+	p := decodeProgress(stored)
+	if s.now().After(p.Lapses) {
+		return schema.RestoreProgress{Spared: p.Spared}, err
+	}
+	return p.RestoreProgress, err
+}
+
+func (s *Server) showProgress(x *exchange) *call.Error { return x.send(s.restoreProgress(x)) }
+
+func (s *Server) noteProgress(x *exchange) *call.Error {
+	next := storedProgress{Barrier: x.barrier()}
+	if err := x.decode(&next.RestoreProgress); err != nil {
+		return err
+	}
+	stages := []schema.RestoreStage{schema.Importing, schema.Releasing, schema.Restored}
+	if next.Barrier == 0 || !slices.Contains(stages, next.Stage) {
+		return call.Errorf(call.BadRequest, `the request must have a %s, and give "stage": one of %v`, schema.Barrier, stages)
+	}
+	for {
+		stored, err := s.setting(x, progressSetting)
+		if err != nil {
+			return err
+		}
+		if last := decodeProgress(stored); last.Barrier == next.Barrier && slices.Index(stages, last.Stage) >= slices.Index(stages, next.Stage) {
+			return x.send(last.RestoreProgress, nil) // a repeat, perhaps a late one
+		}
+		next.Lapses = s.now().Add(call.MaxHold)
+		value := mustJSON(next)
+		err = s.Order(x.Context(), func(n service.Node, done func(*call.Error)) {
+			n.Under(next.Barrier).SwapSetting(progressSetting, stored, value, done)
+		})
+		if err == nil || err.Code != call.Conflict || err.MaybeApplied {
+			return x.send(next.RestoreProgress, err)
+		}
+		if err := s.readRoot(x); err != nil { // as when the step is over
+			return err
+		}
+	}
 }

@@ -75,6 +75,8 @@ func (s *Server) endpoints() []route {
 		at("GET /v1/failed", adminOnly, s.listFailing),
 		at("POST /v1/keep-counts", adminOnly, s.keepCounts),
 		at("POST /v1/barrier", adminOnly, s.raiseBarrier),
+		at("GET /v1/restore", adminOnly, s.showProgress),
+		at("PUT /v1/restore", adminOnly, s.noteProgress),
 
 		at("GET /v1/functions", adminOnly, s.listFunctions),
 		at("PUT /v1/functions/{function}", adminOnly, s.deploy),

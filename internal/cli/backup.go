@@ -90,13 +90,23 @@ func restoreCommand() *cobra.Command {
 		Long: `Put a backup into a cluster of any shape that has no groups of its functions. Keep players away until it ends.
 
 With --overwrite it turns a cluster back to the backup. Groups that are newer are emptied, and their names stay usable.
-Groups of functions that the backup lacks are kept, unless messages link them to its own.
+Groups of functions that the backup lacks are kept, unless messages link them to its own. Then they are emptied too,
+but if an earlier restore has kept their function, it stops and asks for --linked.
+
+--overwrite also finishes a restore that was interrupted.
 
 If some groups can't be restored, it restores the rest, names them, and exits 1.`,
 		Args: operands(1, 1),
 	}
 	asJSON := jsonFlag(cmd)
-	overwrite := cmd.Flags().Bool("overwrite", false, "replace the groups that the cluster has, and empty the newer ones")
+	var options operate.RestoreOptions
+	cmd.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace the groups that the cluster has, and empty the newer ones")
+	cmd.Flags().Func("linked", "with --overwrite, `keep|empty` other functions' groups that messages link to the backup's", func(text string) error {
+		if options.Linked = operate.Linked(text); options.Linked != operate.KeepLinked && options.Linked != operate.EmptyLinked {
+			return errors.New("give keep or empty")
+		}
+		return nil
+	})
 	unsure := unsureFlag(cmd)
 	cmd.RunE = targetFlags(cmd).run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
 		file, err := os.Open(args[0])
@@ -104,21 +114,26 @@ If some groups can't be restored, it restores the rest, names them, and exits 1.
 			return err
 		}
 		defer func() { _ = file.Close() }()
-		result, err := cluster.Restore(cmd.Context(), file, *overwrite, *unsure)
+		options.Unsure = *unsure
+		result, err := cluster.Restore(cmd.Context(), file, options)
 		if question, ok := errors.AsType[*operate.UnsureError](err); ok && *asJSON {
 			return errors.Join(err, printJSON(cmd, question))
 		}
 		if err != nil {
 			return err
 		}
-		err = printSummary(cmd, "Restored", result.Summary, result, *asJSON)
+		if result.OnlyReleased && !*asJSON {
+			printf(cmd, "Ended the holds of an interrupted restore, which had put all %d groups in place. None was turned back again.\n", result.Groups)
+		} else {
+			err = printSummary(cmd, "Restored", result.Summary, result, *asJSON)
+		}
 		if result.Emptied+result.Kept > 0 && !*asJSON {
 			printf(cmd, "Emptied %d newer groups, and kept %d of functions that the backup lacks.\n", result.Emptied, result.Kept)
 		}
 		if err != nil || len(result.Failed) == 0 {
 			return err
 		}
-		return fmt.Errorf("%d groups were not restored, and their messages may be held for a day; --overwrite tries all again%s",
+		return fmt.Errorf("%d groups were not restored, and their messages may be held for a day; --overwrite tries again%s",
 			len(result.Failed), listFailures(result.Failed))
 	})
 	return cmd

@@ -77,6 +77,8 @@ type Standing struct {
 type ClusterStatus struct {
 	Time  time.Time    `json:"time"`
 	Nodes []NodeStatus `json:"nodes"`
+	// Restore is as the node that was asked knows it.
+	Restore RestoreProgress `json:"restore,omitzero"`
 }
 
 // NodeStatus has either an Error, which says why the node didn't answer, or a Status.

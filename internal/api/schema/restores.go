@@ -1,6 +1,9 @@
 package schema
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // Barrier is the header that makes a request part of a step of a restore.
 const Barrier = "Tagalong-Barrier"
@@ -14,6 +17,26 @@ type RestoreStep struct {
 // Raised is the barrier of a step.
 type Raised struct {
 	Barrier uint64 `json:"barrier"`
+}
+
+// RestoreStage is how far a restore has come.
+type RestoreStage string
+
+// The stages, in order.
+const (
+	Importing RestoreStage = "importing"
+	Releasing RestoreStage = "releasing" // only its holds are left to end
+	Restored  RestoreStage = "ended"
+)
+
+// RestoreProgress is what the latest restore has told the cluster, for the next one and for the operator.
+// It lapses with that restore's holds, all but Spared.
+type RestoreProgress struct {
+	Backup time.Time    `json:"backup,omitzero"` // when that began
+	Stage  RestoreStage `json:"stage,omitempty"`
+	Failed int          `json:"failed,omitempty"` // groups, which stay held
+	// Spared are the functions that a restore has left beside its backup's, so they are not just newer than a backup.
+	Spared []string `json:"spared,omitempty"`
 }
 
 type barrierKey struct{}

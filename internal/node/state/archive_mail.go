@@ -132,6 +132,7 @@ func (d *Draft) recountMail(now int64) {
 type Counts struct {
 	Sent, Delivered, Received uint64
 	Untaken                   bool // the group knows of no letter between the two that has run
+	Unproven                  bool // or all that says otherwise is a count with a failed letter, in which earlier releases never set Untaken
 }
 
 // Mail has a group's Counts for each peer.
@@ -153,7 +154,7 @@ func (a *Archive) Info() ArchiveInfo {
 			info.Mail = Mail{}
 		}
 		counts, known := info.Mail[peer.Public()]
-		counts.Untaken = counts.Untaken || !known
+		counts.Untaken, counts.Unproven = counts.Untaken || !known, counts.Unproven || !known
 		change(&counts)
 		info.Mail[peer.Public()] = counts
 	}
@@ -163,7 +164,9 @@ func (a *Archive) Info() ArchiveInfo {
 		case inboxKeys:
 			var r receipt
 			wire.MustDecode(ch.Value, &r)
-			count(peer, func(c *Counts) { c.Received, c.Untaken = r.Number, c.Untaken && r.Untaken })
+			count(peer, func(c *Counts) {
+				c.Received, c.Untaken, c.Unproven = r.Number, c.Untaken && r.Untaken, c.Unproven && r.Bounced
+			})
 		case sentKeys:
 			var sent channel
 			if wire.MustDecode(ch.Value, &sent); sent.Held == 0 {
@@ -171,6 +174,7 @@ func (a *Archive) Info() ArchiveInfo {
 			}
 			count(peer, func(c *Counts) {
 				c.Sent, c.Delivered, c.Untaken = cmp.Or(sent.Used, sent.Sent), sent.Used, c.Untaken && sent.Untaken
+				c.Unproven = c.Unproven && (sent.Untaken || sent.FailedBytes > 0)
 			})
 		case outboxKeys:
 			var l Letter

@@ -132,7 +132,7 @@ func (w *warehouse) backUp(t testing.TB, c *Cluster) []byte {
 func (w *warehouse) restore(t testing.TB, c *Cluster, file []byte) {
 	groups := w.groups
 	w.groups = 0
-	if result, err := c.Restore(t.Context(), bytes.NewReader(file), false, Unasked); err != nil || len(result.Failed) > 0 {
+	if result, err := c.Restore(t.Context(), bytes.NewReader(file), RestoreOptions{}); err != nil || len(result.Failed) > 0 {
 		t.Fatalf("%d groups failed: %v", len(result.Failed), err)
 	}
 	w.groups = groups

@@ -46,7 +46,7 @@ func TestOnlyAnOutageOfTheClusterEndsWorkOnItsGroups(t *testing.T) {
 			if err != nil || summary.Groups != sound || len(summary.Failed) != groups-sound {
 				t.Errorf("%d groups were saved, and %d failed: %v", summary.Groups, len(summary.Failed), err)
 			}
-			if restored, err := c.Restore(t.Context(), bytes.NewReader(file), true, ""); err != nil || len(restored.Failed) != groups-sound {
+			if restored, err := c.Restore(t.Context(), bytes.NewReader(file), RestoreOptions{Overwrite: true}); err != nil || len(restored.Failed) != groups-sound {
 				t.Errorf("%d groups were not restored: %v", len(restored.Failed), err)
 			}
 		})

@@ -133,6 +133,7 @@ func Diagnose(status client.ClusterStatus, remedy Remedy) Health {
 	if h.Healthy = len(h.Problems) == 0; h.Failed > 0 {
 		h.note(fmt.Sprintf("%d messages or timers have failed, and are kept", h.Failed), "they are tried again, and at once after a deploy; see why: tagalong failed")
 	}
+	h.noteRestore()
 	h.noteStranded()
 	h.noteDomains(members)
 	h.notePostponedMigrations()

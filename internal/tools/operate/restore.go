@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tagalong/client"
+	"tagalong/internal/api/schema"
 	"tagalong/internal/archives"
 	"tagalong/internal/call"
 )
@@ -23,46 +24,45 @@ type Restored struct {
 	Summary
 	Emptied int `json:"emptied"` // groups that are newer than the backup
 	Kept    int `json:"kept"`    // groups of other functions, which have had nothing to do with the backup's
+	// OnlyReleased says that an interrupted restore had put every group in place, so this one only ended its holds.
+	OnlyReleased bool `json:"only_released,omitempty"`
 	// MayMigrateAgain are groups from the first release that will be migrated, and may have been before.
 	MayMigrateAgain []call.Group `json:"may_migrate_again,omitempty"`
 }
 
+// RestoreOptions are the operator's answers.
+type RestoreOptions struct {
+	Overwrite bool // or else a cluster that has groups of the backup's functions is refused
+	Unsure    Unsure
+	Linked    Linked
+}
+
 // Restore puts a backup into the cluster, whatever its nodes. It checks the whole file before it changes anything.
-// Unless overwrite is set, it refuses a cluster that has groups of the backup's functions. The result names any group that failed.
-func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, overwrite bool, unsure Unsure) (Restored, error) {
+// The result names any group that failed.
+func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, options RestoreOptions) (Restored, error) {
 	backup, inDoubt, err := check(file)
 	if err != nil {
 		return Restored{}, err
 	}
-	if len(inDoubt) > 0 && unsure == Unasked {
+	if len(inDoubt) > 0 && options.Unsure == Unasked {
 		return Restored{}, &UnsureError{inDoubt}
 	}
 	if _, err := file.Seek(0, io.SeekStart); err != nil {
 		return Restored{}, err
 	}
-	deploys, err := c.planDeploys(ctx, backup, overwrite)
-	if err != nil {
-		return Restored{}, err
-	}
-	regionals, err := c.countRegionals(ctx)
-	if err != nil {
-		return Restored{}, err
-	}
-	endKeeping, err := c.keepCounts(ctx)
-	if err != nil {
-		return Restored{}, err
-	}
 	r := &restore{
 		failures: failures{cluster: c},
-		Cluster:  c, name: rand.Text(), backup: backup, regionals: regionals, unsure: unsure,
+		Cluster:  c, RestoreOptions: options, name: rand.Text(), backup: backup,
 		held: map[call.Group]bool{}, undeployed: map[string]error{}, result: Restored{Summary: backup.summary},
 	}
-	if unsure == Migrate {
+	if options.Unsure == Migrate {
 		r.result.MayMigrateAgain = inDoubt
 	}
-	if err := cmp.Or(r.run(ctx, file, deploys, overwrite), endKeeping()); errors.Is(err, errHoldsLeft) {
-		return Restored{}, fmt.Errorf("%w; running it again with --overwrite would empty any other function's group whose messages have run since", err)
-	} else if err != nil {
+	deploys, err := r.plan(ctx)
+	if err != nil {
+		return Restored{}, err
+	}
+	if err := r.run(ctx, file, deploys); err != nil {
 		return Restored{}, fmt.Errorf("%w; the restore is unfinished, so run it again with --overwrite", err)
 	}
 	r.result.Failed = r.list()
@@ -91,11 +91,12 @@ func check(file io.Reader) (_ *contents, inDoubt []call.Group, _ error) {
 type restore struct {
 	*Cluster
 	failures
+	RestoreOptions
 	name       string
 	barriers   int // that it has raised
 	backup     *contents
 	regionals  int
-	unsure     Unsure
+	progress   client.RestoreProgress // the cluster's, and then this restore's
 	held       map[call.Group]bool
 	undeployed map[string]error // functions that can't be turned back
 	// dropsTraces says that a group which has forgotten its peers may be linked and is not emptied, so the counts that an import drops are needed.
@@ -103,40 +104,95 @@ type restore struct {
 	result      Restored
 }
 
-func (r *restore) run(ctx context.Context, file io.Reader, deploys []client.Deployment, overwrite bool) error {
-	for _, f := range r.backup.summary.Failed {
-		r.add(f.Group, errors.New("the backup could not save it: "+f.Cause))
+// plan says what to deploy, or why the restore can't begin. It changes nothing.
+func (r *restore) plan(ctx context.Context) (deploys []client.Deployment, err error) {
+	if err = r.readProgress(ctx); err != nil {
+		return nil, err
 	}
+	if r.onlyHoldsAreLeft() && !r.Overwrite {
+		return nil, errors.New("this backup's restore was interrupted with every group in place: give --overwrite, which then only ends its holds")
+	}
+	if deploys, err = r.planDeploys(ctx, r.backup, r.Overwrite); err != nil {
+		return nil, err
+	}
+	if r.regionals, err = r.countRegionals(ctx); err != nil {
+		return nil, err
+	}
+	return deploys, r.askAboutLinked(ctx)
+}
+
+func (r *restore) run(ctx context.Context, file io.Reader, deploys []client.Deployment) error {
 	ctx, err := r.raiseBarrier(ctx)
 	if err != nil {
 		return err
 	}
-	// Other functions' groups too, and before the deploys: their messages may be waiting for the backup's functions.
-	if ctx, err = r.holdAll(ctx); err != nil {
+	if err := r.readProgress(ctx); err != nil { // an earlier restore may have gone on until the barrier
 		return err
 	}
-	if err := r.restoreCatalog(ctx, deploys); err != nil {
-		return err
-	}
-	if overwrite {
-		if err := r.emptyNewer(ctx); err != nil {
+	if r.onlyHoldsAreLeft() { // so messages have run, which another import would undo
+		r.result.OnlyReleased = true
+		groups, err := r.allGroups(ctx)
+		if err != nil {
 			return err
 		}
+		return r.release(ctx, groups)
 	}
-	if err := r.importAll(ctx, file); err != nil {
+	// Under no barrier, since the renewals outlast each step.
+	endKeeping, err := r.keepCounts(schema.WithBarrier(ctx, 0))
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(r.putBack(ctx, file, deploys), endKeeping()); err != nil {
 		return err
 	}
 	if ctx, err = r.raiseBarrier(ctx); err != nil {
 		return err
 	}
 	// A group that failed stays held: its mail no longer agrees with its peers'.
-	if err := r.holdEach(ctx, slices.DeleteFunc(slices.Collect(maps.Keys(r.held)), r.has), 0); err != nil {
-		return fmt.Errorf("%w; %w", err, errHoldsLeft)
-	}
-	return nil
+	return r.release(ctx, slices.DeleteFunc(slices.Collect(maps.Keys(r.held)), r.has))
 }
 
-var errHoldsLeft = errors.New("the restore is unfinished only in that some groups' messages may be held for a day")
+func (r *restore) putBack(ctx context.Context, file io.Reader, deploys []client.Deployment) error {
+	for _, f := range r.backup.summary.Failed {
+		r.add(f.Group, errors.New("the backup could not save it: "+f.Cause))
+	}
+	if !r.Overwrite || r.Linked == KeepLinked {
+		if err := r.spareAllBut(ctx, nil); err != nil {
+			return err
+		}
+	}
+	if err := r.noteProgress(ctx, schema.Importing); err != nil {
+		return err
+	}
+	// Other functions' groups too, and before the deploys: their messages may be waiting for the backup's functions.
+	ctx, err := r.holdAll(ctx)
+	if err != nil {
+		return err
+	}
+	if err := r.restoreCatalog(ctx, deploys); err != nil {
+		return err
+	}
+	if r.Overwrite {
+		if err := r.emptyNewer(ctx); err != nil {
+			return err
+		}
+	}
+	return r.importAll(ctx, file)
+}
+
+func (r *restore) release(ctx context.Context, groups []call.Group) error {
+	if err := r.noteProgress(ctx, schema.Releasing); err != nil {
+		return err
+	}
+	if err := r.holdEach(ctx, groups, 0); err != nil {
+		return err
+	}
+	// Holds that failed to end get one more run to themselves. No more, or a lost group would block every restore of this backup.
+	if r.progress.Failed == 0 && len(r.list()) > 0 && !r.result.OnlyReleased {
+		return nil
+	}
+	return r.noteProgress(ctx, schema.Restored)
+}
 
 // raiseBarrier gives the context of the next stage.
 func (r *restore) raiseBarrier(ctx context.Context) (context.Context, error) {
@@ -203,23 +259,16 @@ func unlessGone(err error) error {
 // A message that left before its sender was held may create another group. One that does so after the last look meets the barrier.
 func (r *restore) holdAll(ctx context.Context) (context.Context, error) {
 	const maxLooks = 20
-	functions, err := r.Functions(ctx)
-	if err != nil {
-		return nil, err
-	}
 	for range maxLooks {
-		var found []call.Group
-		for _, f := range Latest(functions) {
-			err := r.Groups(ctx, f.Name, func(name string) error {
-				if g := (call.Group{Function: f.Name, Name: name}); !r.held[g] {
-					r.held[g], found = true, append(found, g)
-				}
-				return nil
-			})
-			if err != nil {
-				return nil, err
-			}
+		found, err := r.allGroups(ctx)
+		if err != nil {
+			return nil, err
 		}
+		found = slices.DeleteFunc(found, func(g call.Group) bool {
+			known := r.held[g]
+			r.held[g] = true
+			return known
+		})
 		if len(found) == 0 {
 			break
 		}
@@ -231,4 +280,21 @@ func (r *restore) holdAll(ctx context.Context) (context.Context, error) {
 		}
 	}
 	return ctx, nil // what is still being born is players' doing, and as if it came after the restore
+}
+
+func (c *Cluster) allGroups(ctx context.Context) (groups []call.Group, _ error) {
+	functions, err := c.Functions(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, f := range Latest(functions) {
+		err := c.Groups(ctx, f.Name, func(name string) error {
+			groups = append(groups, call.Group{Function: f.Name, Name: name})
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return groups, nil
 }

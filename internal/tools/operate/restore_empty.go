@@ -3,6 +3,8 @@ package operate
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
 
 	"tagalong/client"
@@ -16,11 +18,51 @@ var (
 	errUndeployed = errors.New("its function could not be turned back")
 	errInDoubt    = errors.New("messages may link it to the backup's groups, but the counts that would show it are forgotten, or lead to a group that failed: check what it holds")
 	errLastTrace  = errors.New("its message counts lead to a group that is yet to be emptied")
+	errSpared     = errors.New("messages link it to the backup's groups, but an earlier restore had kept its function: give --linked keep or --linked empty")
+	errUnproven   = errors.New("only messages that have failed show a link to the backup's groups, and earlier ones may have run: give --linked keep or --linked empty")
+)
+
+// Linked is the operator's word on the groups of other functions that messages link to the backup's.
+// Without it, they are emptied only if no earlier restore has spared their function.
+type Linked string
+
+// The answers.
+const (
+	KeepLinked  Linked = "keep"
+	EmptyLinked Linked = "empty"
 )
 
 // ours reports whether the backup has a group's function.
-func (r *restore) ours(g call.Group) bool {
-	return slices.ContainsFunc(r.backup.Functions, func(d client.Deployment) bool { return d.Name == g.Function })
+func (r *restore) ours(g call.Group) bool { return r.hasFunction(g.Function) }
+
+func (r *restore) hasFunction(name string) bool {
+	return slices.ContainsFunc(r.backup.Functions, func(d client.Deployment) bool { return d.Name == name })
+}
+
+// askAboutLinked refuses a restore that would have to empty groups of a spared function, or else undo their messages.
+func (r *restore) askAboutLinked(ctx context.Context) error {
+	if !r.Overwrite || r.Linked != "" || r.onlyHoldsAreLeft() || !slices.ContainsFunc(r.progress.Spared, r.spared) {
+		return nil
+	}
+	groups, err := r.allGroups(ctx)
+	if err != nil {
+		return err
+	}
+	look := &restore{Cluster: r.Cluster, failures: failures{cluster: r.Cluster}, backup: r.backup, regionals: r.regionals} // its failures don't count
+	links, err := look.readLinks(ctx, groups)
+	if err != nil {
+		return err
+	}
+	rings, _ := links.trace(look.has)
+	linked := map[call.Group]bool{}
+	for _, g := range slices.Concat(rings...) {
+		linked[g] = r.spared(g.Function)
+	}
+	if groups = slices.DeleteFunc(groups, func(g call.Group) bool { return !linked[g] }); len(groups) == 0 {
+		return nil
+	}
+	return fmt.Errorf("messages have linked %d groups, such as %q, to this backup's since a restore kept their functions, and the backup doesn't hold them, so nothing was changed. "+
+		"Give --linked keep to leave them as they are, though the backup's groups then lose what those messages did, or --linked empty to empty them", len(groups), groups[0])
 }
 
 // emptyNewer empties the groups that are known to be newer than the backup, or to hold what it gives back. Deleting them would end their names too.
@@ -39,24 +81,32 @@ func (r *restore) emptyNewer(ctx context.Context) error {
 			newer = append(newer, g)
 		}
 	}
-	if len(others) > 0 {
-		if err := r.emptyLinked(ctx, others); err != nil {
+	turnedBack := map[string]bool{}
+	if r.Linked == KeepLinked {
+		r.result.Kept = len(others)
+	} else if len(others) > 0 {
+		if err := r.emptyLinked(ctx, others, turnedBack); err != nil {
 			return err
 		}
+	}
+	if err := r.spareAllBut(ctx, turnedBack); err != nil {
+		return err
 	}
 	return r.empty(ctx, newer)
 }
 
 // emptyLinked empties those groups of other functions that a chain of messages links to the backup's.
 // An emptied group has no counts, so the farthest go first, and a restore that is run again still finds the chain.
-func (r *restore) emptyLinked(ctx context.Context, others []call.Group) error {
-	links, err := r.readLinks(ctx, others)
+func (r *restore) emptyLinked(ctx context.Context, others []call.Group, turnedBack map[string]bool) error {
+	links, err := r.readLinks(ctx, slices.Collect(maps.Keys(r.held)))
 	if err != nil {
 		return err
 	}
 	rings, inDoubt := links.trace(r.has)
 	for _, g := range inDoubt {
-		if r.held[g] {
+		if r.held[g] && len(links.unproven[g]) > 0 {
+			r.add(g, errUnproven)
+		} else if r.held[g] {
 			r.add(g, errInDoubt)
 		}
 	}
@@ -64,7 +114,10 @@ func (r *restore) emptyLinked(ctx context.Context, others []call.Group) error {
 	for _, ring := range slices.Backward(rings) {
 		var due, needed []call.Group
 		for _, g := range ring {
-			linked[g] = true
+			linked[g], turnedBack[g.Function] = true, true
+			if r.held[g] && r.Linked == "" && r.spared(g.Function) { // since askAboutLinked looked
+				r.add(g, errSpared)
+			}
 			if slices.ContainsFunc(links.peers[g], func(farther call.Group) bool { return left[farther] }) {
 				needed = append(needed, g)
 			} else if r.held[g] && !r.has(g) {

@@ -102,7 +102,7 @@ func (r *restore) prepare(g call.Group, state []byte) (*archives.Archive, error)
 	}
 	unsure := Unasked
 	if r.backup.mayMigrateAgain(g, archive) {
-		unsure = r.unsure
+		unsure = r.Unsure
 	}
 	if archive.NamesNoWriter() {
 		unsure.settle(archive, versionsOf(r.backup.Functions, g.Function))

@@ -15,9 +15,12 @@ import (
 // Either side of a pair shows a link, so one is hidden only if both have forgotten.
 type links struct {
 	ours func(call.Group) bool
+	// trusting takes unproven links for real ones.
+	trusting bool
 
 	lock      sync.Mutex
 	peers     map[call.Group][]call.Group
+	unproven  map[call.Group][]call.Group       // an earlier release's counts don't say whether any message ran before one that failed
 	forgotten map[call.Group]archives.Forgotten // by other functions' groups
 	oursLack  archives.Forgotten                // by any of the backup's functions'
 }
@@ -34,7 +37,11 @@ func (l *links) add(g call.Group, mail archives.Mail, forgotten archives.Forgott
 	for peer, counts := range mail {
 		// A sender keeps each letter until it hears that it has run, so until then a receiver that is turned back costs it nothing.
 		if (!l.ours(g) || !l.ours(peer)) && !counts.Untaken {
-			l.peers[g], l.peers[peer] = append(l.peers[g], peer), append(l.peers[peer], g)
+			peers := l.peers
+			if counts.Unproven && !l.trusting {
+				peers = l.unproven
+			}
+			peers[g], peers[peer] = append(peers[g], peer), append(peers[peer], g)
 		}
 	}
 	if l.ours(g) {
@@ -72,20 +79,21 @@ func (l *links) trace(failed func(call.Group) bool) (rings [][]call.Group, inDou
 		}
 		return found
 	}
-	peersOf := func(groups []call.Group, chosen func(call.Group) bool) (peers []call.Group) {
+	peersOf := func(by map[call.Group][]call.Group, chosen func(call.Group) bool, groups ...call.Group) (peers []call.Group) {
 		for _, g := range groups {
 			if chosen(g) {
-				peers = append(peers, l.peers[g]...)
+				peers = append(peers, by[g]...)
 			}
 		}
 		return peers
 	}
 	all, every := slices.Collect(maps.Keys(l.peers)), func(call.Group) bool { return true }
-	for ring := reach(peersOf(all, func(g call.Group) bool { return l.ours(g) && !failed(g) })); len(ring) > 0; ring = reach(peersOf(ring, every)) {
+	for ring := reach(peersOf(l.peers, func(g call.Group) bool { return l.ours(g) && !failed(g) }, all...)); len(ring) > 0; ring = reach(peersOf(l.peers, every, ring...)) {
 		rings = append(rings, ring)
 	}
+	doubtful := peersOf(l.unproven, func(g call.Group) bool { return l.ours(g) || seen[g] }, slices.Collect(maps.Keys(l.unproven))...)
 	// A group that failed isn't turned back, so what it gave may be nowhere else.
-	for next := peersOf(all, l.ours); ; {
+	for next := append(doubtful, peersOf(l.peers, l.ours, all...)...); ; {
 		for g, own := range l.forgotten {
 			if own.Senders && lacking.Receivers || own.Receivers && lacking.Senders {
 				next = append(next, g)
@@ -95,22 +103,25 @@ func (l *links) trace(failed func(call.Group) bool) (rings [][]call.Group, inDou
 		if len(found) == 0 {
 			return rings, inDoubt
 		}
-		inDoubt, next = append(inDoubt, found...), peersOf(found, every)
+		inDoubt, next = append(inDoubt, found...), append(peersOf(l.peers, every, found...), peersOf(l.unproven, every, found...)...)
 	}
 }
 
-// readLinks reads the other functions' groups and, if any of those has forgotten a peer, the backup's functions' too.
-func (r *restore) readLinks(ctx context.Context, others []call.Group) (*links, error) {
-	l := &links{ours: r.ours, peers: map[call.Group][]call.Group{}, forgotten: map[call.Group]archives.Forgotten{}}
-	if err := r.readCounts(ctx, l, others, false); err != nil || len(l.forgotten) == 0 {
+// readLinks reads the other functions' groups and, if any of those leaves a doubt, the backup's functions' too.
+func (r *restore) readLinks(ctx context.Context, living []call.Group) (*links, error) {
+	l := &links{
+		ours: r.ours, trusting: r.Linked == EmptyLinked,
+		peers: map[call.Group][]call.Group{}, unproven: map[call.Group][]call.Group{}, forgotten: map[call.Group]archives.Forgotten{},
+	}
+	if err := r.readCounts(ctx, l, living, false); err != nil || len(l.forgotten)+len(l.unproven) == 0 {
 		return l, err
 	}
-	ours := slices.DeleteFunc(slices.Collect(maps.Keys(r.held)), func(g call.Group) bool { return !r.ours(g) })
-	return l, r.readCounts(ctx, l, ours, true)
+	return l, r.readCounts(ctx, l, living, true)
 }
 
-// readCounts reads some living groups, and the deleted ones of the backup's functions or of the others.
+// readCounts reads the living groups and the deleted ones, of the backup's functions or of the others.
 func (r *restore) readCounts(ctx context.Context, l *links, living []call.Group, ours bool) error {
+	living = slices.DeleteFunc(slices.Clone(living), func(g call.Group) bool { return r.ours(g) != ours })
 	functions, err := r.Functions(ctx)
 	if err != nil {
 		return err

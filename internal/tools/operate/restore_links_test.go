@@ -82,7 +82,7 @@ func overwrite(t *testing.T, groups map[string][]state.Change) (result Restored,
 		_ = json.NewEncoder(out).Encode(answer)
 	}))
 	defer node.Close()
-	if result, err = Connect([]string{node.URL}, "token").Restore(t.Context(), bytes.NewReader(file.Bytes()), true, Unasked); err != nil {
+	if result, err = Connect([]string{node.URL}, "token").Restore(t.Context(), bytes.NewReader(file.Bytes()), RestoreOptions{Overwrite: true}); err != nil {
 		t.Fatal(err)
 	}
 	return result, slices.Sorted(slices.Values(emptied))
@@ -108,6 +108,21 @@ func TestAGroupThatHasForgottenItsPeersIsNotTakenForUnlinked(t *testing.T) {
 			}
 			if again, _ := overwrite(t, groups); len(again.Failed) != test.failed {
 				t.Errorf("a second run gave %+v", again)
+			}
+		})
+	}
+}
+
+func TestAGroupIsNotEmptiedForAFailedMessageThatAnEarlierReleaseCounted(t *testing.T) {
+	for name, count := range map[string]state.Change{
+		"a receipt": {Key: "isaved/a", Value: []byte{1, 0, 1}},                       // a number, an age, and "bounced"
+		"a channel": {Key: "nsaved/a", Value: []byte{1, 1, 0, 0, 80, 0, 0, 0, 0, 0}}, // with 40 bytes of failed letters
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			result, emptied := overwrite(t, map[string][]state.Change{"saved/a": nil, "later/shop": {count}})
+			if len(emptied) > 0 || len(result.Failed) != 1 || result.Failed[0].Cause != errUnproven.Error() {
+				t.Errorf("%v were emptied: %+v", emptied, result)
 			}
 		})
 	}

@@ -43,7 +43,7 @@ func TestARestoreFitsTheSmallestNodesMemory(t *testing.T) {
 		_, _ = io.WriteString(w, `{"for_ms":600000}`) // how long counts are kept; other answers may be empty
 	}))
 	defer node.Close()
-	result, err := Connect([]string{node.URL}, "token").Restore(t.Context(), bytes.NewReader(file.Bytes()), false, Unasked)
+	result, err := Connect([]string{node.URL}, "token").Restore(t.Context(), bytes.NewReader(file.Bytes()), RestoreOptions{})
 	if err != nil || len(result.Failed) > 0 || imported.Load() != groups {
 		t.Errorf("%d imports, and %+v, %v", imported.Load(), result, err)
 	}
