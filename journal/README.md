@@ -296,7 +296,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A late delete took a counter twice](late-delete-takes-counter-twice.md)
 - [A deploy's first attempt undid a later rollback](late-deploy-undoes-rollback.md)
 - [A restore's hold came after its release](late-hold-stops-messages.md)
-- [Finishing a restore that was all but over empties groups that it had kept (open)](late-interrupted-restore-empties-live-function.md)
+- [Finishing a restore that was all but over emptied groups that it had kept](late-interrupted-restore-empties-live-function.md)
 - [A late local answer made TypeScript keep a write that was saved](late-local-answer-brings-write-back.md)
 - [A finished restore's batch erased later writes](late-restore-batch-erases-writes.md)
 - [A late write was applied in part](late-write-is-applied-in-part.md)
@@ -339,6 +339,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [An edge from an earlier cluster wiped a new one](old-clusters-edge-wipes-new-cluster.md)
 - [A crash that is long over stops an unused name while two of its nodes are out](old-crash-blocks-minted-names.md)
 - [An old disk voted once its witness had been removed](old-disk-votes-after-witness-removed.md)
+- [An earlier release's count of a failed message got its group emptied](old-failed-count-gets-group-emptied.md)
 - [An old folder went on with a sealed stream, and lost local writes](old-folder-at-its-own-path-resumes-sealed-stream.md)
 - [Every node keeps the methods of each old version in memory](old-manifests-stay-in-memory.md)
 - [A session from before a restore made a client forget its own writes](old-session-replaces-newer.md)
@@ -347,6 +348,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Another call under a used ID was saved, and then dropped](other-call-under-used-id-is-dropped.md)
 - [The pace made an overload of its own, or stopped altogether](pace-makes-its-own-overload.md)
 - [The pace outlasted a short overload by a few seconds](pace-outlasts-overload.md)
+- [A page couldn't send Tagalong-Bulk](page-cannot-send-bulk.md)
 - [Restoring a partial backup emptied sound groups](partial-restore-empties-old-groups.md)
 - [After the phone's date was set, a hedged write failed as bad_request](phone-clock-step-fails-hedged-write.md)
 - [A pipelined call refilled its player's allowance](pipelined-calls-refill-players-allowance.md)

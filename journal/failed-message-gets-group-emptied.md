@@ -10,4 +10,4 @@
 
 **Test.** `TestOverwritingKeepsAGroupAtWhichAMessageHasOnlyFailed` in `e2e`.
 
-**Cost.** One bit. Receipts that an earlier release wrote lack it, and still link their groups.
+**Cost.** One bit. Receipts that an earlier release wrote lack it, which needed [another fix](old-failed-count-gets-group-emptied.md).

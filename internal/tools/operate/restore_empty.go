@@ -62,7 +62,7 @@ func (r *restore) askAboutLinked(ctx context.Context) error {
 		return nil
 	}
 	return fmt.Errorf("messages have linked %d groups, such as %q, to this backup's since a restore kept their functions, and the backup doesn't hold them, so nothing was changed. "+
-		"Give --linked keep to leave them as they are, though the backup's groups then lose what those messages did, or --linked empty to empty them", len(groups), groups[0])
+		"Give --linked keep to leave them as they are, though messages between them and the backup's groups may then be lost, or --linked empty to empty them", len(groups), groups[0])
 }
 
 // emptyNewer empties the groups that are known to be newer than the backup, or to hold what it gives back. Deleting them would end their names too.
