@@ -16,4 +16,9 @@ A candidate that meets floors waits for the other voters in reach, until one is 
 
 **Test.** The story "two of five disks are lost in a move, and only its learner has their last write", with the mutant "learner's stamp is a floor". `TestACandidateThatMeetsFloorsAwaitsTheVoterThatIsAhead`.
 
-**Cost.** A question to the directory, for a survey that meets a learner. A learner that was fed before its group's last config was published still gives its stamp; no seed has shown that.
+**Cost.** A question to the directory, for a survey that meets a learner.
+
+**The first fix had a gap,** which a story then showed: a learner that was fed before the move before had been published still gave its stamp, and the group stopped in the same way.
+A header lists each dropped voter until a config without it is published. So a seat that its config leaves out now gives a stamp only if its node is on that list, since only then may the directory not know.
+The stories are "only a learner has the last write, and the move before is yet to be published", and "two volumes go back to before a move that isn't published…" with the mutant "dropped voter passes for a learner".
+A voter that is dropped, and enlisted again before that is published, must still give its stamp: the second story forks the group otherwise.

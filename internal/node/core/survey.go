@@ -162,10 +162,13 @@ func (t *Table) onPoll(from frames.Sender, p *poll) {
 		if seat.ID != p.Seat {
 			return
 		}
-		// A learner can't win, so no candidate might ever reach its stamp. If it was once a voter, the directory tells what it would.
-		learner := seat.Header.Settled() && !seat.Header.Config.Has(seat.ID) && !mutant.On("learner's stamp is a floor")
+		// A learner can't win, so no candidate might ever reach its stamp. If it was once a voter, the directory tells what it would:
+		// a dropped voter is among the former ones until then.
+		h := &seat.Header
+		unlisted := slices.Contains(h.Former, t.Self) && !mutant.On("dropped voter passes for a learner")
+		learner := h.Exists() && !h.Config.Has(seat.ID) && !unlisted && !mutant.On("learner's stamp is a floor")
 		if reply.Promised = seat.Promised; !learner {
-			reply.Verdict, reply.Stamp = holds, seat.Header.Stamp
+			reply.Verdict, reply.Stamp = holds, h.Stamp
 		}
 	}
 	if r := t.Resident(p.Group); r != nil {
