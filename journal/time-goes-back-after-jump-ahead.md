@@ -14,6 +14,11 @@
 
 **A check that was replaced.** In seed 28005208 the cluster's clock was 6.6 s ahead and was truly put back, which the promise allows for. The lottery began before every node had heard. Now, only in a run where two regionals' clocks were over 3 s ahead, a call that begins while some node still goes by such a time sets no floor for later calls. All other calls are checked as before.
 
-**What it doesn't cover.** Nodes that still differ by over 3 s after reading the clocks again, as when two of four regionals are wrong. The cluster then has no one clock, and a group goes by its owner's.
+**A gap that a story then showed.** Two of four regionals fall 3 to 10 s behind. Each of the four then goes by its own clock, so a group that moved to a slow one went back by that much, though the cluster's clock had not.
+A group now goes back only if most of the regionals that its owner has read go by an earlier time. While half go by its time it waits, and asks again twice a second. The story is "half of the regionals' clocks fall behind…", with the mutant "a group goes back by half of the clocks".
+The first try counted their raw clocks. But when two fall 10 s or more behind, all four settle on the slow time, and every group then waited. That is the cluster's clock going back, as before.
+Holding the group's time still would have served its calls, but with no key ever ending, and each use of the clock would have needed the rule.
 
-**Cost.** Only for a group whose time is over 3 s beyond its owner's: a round trip to the regionals and a tick. Such a group isn't served while its owner can't hear half of those regionals, or a holdout.
+**What it doesn't cover.** A node reads eight regionals at most. Where there are more, and so many are wrong that they are most of one node's eight, that node goes by them.
+
+**Cost.** Only for a group whose time is over 3 s beyond its owner's: a round trip to the regionals and a tick. Such a group isn't served while its owner can't hear half of those regionals, or a holdout; nor while those are evenly split and its owner is on the slow side, which lasts until the slow ones are within 3 s of its time: some seconds.

@@ -28,6 +28,8 @@ func (s *Server) timeOf(g *group) time.Time {
 	return now
 }
 
+const recheckSplitEvery = 500 * time.Millisecond
+
 // clockDoubt is about a group's time that is far beyond the clock.
 type clockDoubt struct {
 	doubtedTime  int64
@@ -35,7 +37,8 @@ type clockDoubt struct {
 	dueInDoubt   bool // its due work waits for the outcome
 }
 
-// doubtsClock reports whether a group must wait before its time goes back: its last owner may only have heard of a jump ahead sooner.
+// doubtsClock reports whether a group must wait before its time goes back: its last owner may only have heard of a jump ahead sooner,
+// or the regionals may be split.
 func (s *Server) doubtsClock(g *group) bool {
 	if g.Header.Time == 0 || g.Header.Level == call.Causal || g.Group.System() || !g.Header.Ahead(s.Health.Time().UnixMilli()) {
 		return false
@@ -43,7 +46,14 @@ func (s *Server) doubtsClock(g *group) bool {
 	if g.doubtedTime != g.Header.Time {
 		g.doubtedTime, g.doubtedSince = g.Header.Time, s.Now()
 	}
-	return !s.Health.Rechecked(g.doubtedSince) && !mutant.On("a group goes back by old readings of the clocks")
+	if !s.Health.Rechecked(g.doubtedSince) {
+		return !mutant.On("a group goes back by old readings of the clocks")
+	}
+	split := s.Health.HalfShow(time.UnixMilli(g.Header.LeastClock())) && !mutant.On("a group goes back by half of the clocks")
+	if split && s.Now()-g.doubtedSince > recheckSplitEvery {
+		g.doubtedSince = s.Now()
+	}
+	return split
 }
 
 func (s *Server) tickClockDoubt(g *group) {

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -28,20 +29,29 @@ func (d *Detector) Rechecked(since time.Duration) bool {
 	return len(d.readings) == 0 || d.heardHalf(since) && !d.heldBackUnheard(since)
 }
 
+// HalfShow reports whether at least half of the regionals go by a time that this node has yet to reach, or a later one.
+func (d *Detector) HalfShow(at time.Time) bool {
+	wall := d.turns.Clock.Wall()
+	own, ahead := d.zeroOf(wall), at.Sub(wall)
+	return d.outvotes() && d.half(false, func(r reading) bool { return time.Duration(cmp.Or(r.agreed, r.zero)-own) >= ahead })
+}
+
 // heardHalf reports whether at least half of the clocks that have a vote have been read since a moment.
 func (d *Detector) heardHalf(since time.Duration) bool {
-	lead := 0
+	return d.half(true, func(r reading) bool { return r.askedAt >= since })
+}
+
+// half reports whether at least half of the clocks that have a vote pass a test. Own is the result for this node's.
+func (d *Detector) half(own bool, passes func(reading) bool) bool {
+	var votes []bool
 	if d.Regional {
-		lead++
+		votes = append(votes, own)
 	}
 	for _, r := range d.current() {
-		if r.askedAt >= since {
-			lead++
-		} else {
-			lead--
-		}
+		votes = append(votes, passes(r))
 	}
-	return lead >= 0
+	all := len(votes)
+	return 2*len(slices.DeleteFunc(votes, func(vote bool) bool { return !vote })) >= all
 }
 
 // heldBackUnheard reports whether the time waits for a holdout that hasn't answered since a moment, and may have been put right.

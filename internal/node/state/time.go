@@ -15,7 +15,10 @@ import (
 const timeSlack = 3000
 
 // Ahead reports whether a clock that was ahead has left its time in the group.
-func (h *Header) Ahead(clock int64) bool { return h.Time > clock+timeSlack }
+func (h *Header) Ahead(clock int64) bool { return clock < h.LeastClock() }
+
+// LeastClock is the earliest that the group's time isn't Ahead of.
+func (h *Header) LeastClock() int64 { return h.Time - timeSlack }
 
 // Now is the group's time.
 func (h *Header) Now(clock int64) int64 {

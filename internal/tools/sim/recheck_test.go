@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"tagalong/internal/tools/city"
 	"tagalong/internal/wire"
 )
 
@@ -49,4 +50,20 @@ var _ = tell(
 			return func() { s.after(4*time.Second, lift) }
 		})
 	}, []string{"a group goes back by old readings of the clocks"}},
+
+	story{"half of the regionals' clocks fall behind, and a group moves to one of those", strict, func(s *stage) {
+		slow := s.addMachine(smallCity(city.Near, 1, 4, 0, 1).Nodes[3])
+		slow.start()
+		s.await(progressWithin, s.weakness)
+		a := newAuction(s)
+		a.call(s.owner, "start", argument{Lat: 5000})
+		slow.skew, s.b.skew = -8*time.Second, -8*time.Second // by more, and the others would follow
+		s.pass(10 * time.Second)
+		before := a.call(s.owner, "now", argument{})
+		s.demand("move", moving(a.name, slow))
+		if after := a.call(s.owner, "now", argument{}); after.Now < before.Now {
+			s.failf("the time has gone back by %d ms", before.Now-after.Now)
+		}
+		s.setClocks(0)
+	}, []string{"a group goes back by half of the clocks"}},
 )
