@@ -19,7 +19,7 @@ type lapses struct {
 	bearing map[state.Group]bool
 	tidyDue bool // a birthplace may be spent
 	tidying bool
-	routine bool // the last attempt left only birthplaces whose disks are all there
+	routine bool // the last attempt left only birthplaces that have lost no disk
 	tidyAt  time.Duration
 }
 
@@ -35,9 +35,11 @@ func (n *Node) empty(function string, first []state.SeatID, done func(bool)) {
 	})
 }
 
-// mostSurvive counts a disk that was retired empty as surviving: it can hide nothing.
+// lost is false of a disk that was retired empty: it can hide nothing.
+func (n *Node) lost(seat state.SeatID) bool { return n.table.Retired(seat) && !n.catalog.Drained(seat) }
+
 func (n *Node) mostSurvive(seats []state.SeatID) bool {
-	return (&state.Config{Seats: seats}).Quorum(func(seat state.SeatID) bool { return !n.table.Retired(seat) || n.catalog.Drained(seat) })
+	return (&state.Config{Seats: seats}).Quorum(func(seat state.SeatID) bool { return !n.lost(seat) })
 }
 
 // unused reports whether a lapsed name of some first seats can have no group that the directory lacks.
@@ -107,7 +109,7 @@ func (n *Node) tidyBirthplaces(now time.Duration) {
 		return
 	}
 	n.catalog.SpentBirthplaces(func(places []catalog.Birthplace, unread *call.Error) {
-		short := unread != nil || slices.ContainsFunc(places, func(p catalog.Birthplace) bool { return len(n.survivors(p.Seats)) < len(p.Seats) })
+		short := unread != nil || slices.ContainsFunc(places, func(p catalog.Birthplace) bool { return slices.ContainsFunc(p.Seats, n.lost) })
 		n.dropEach(places, unread, func(err *call.Error) {
 			if l.tidying = false; err != nil && !l.tidyDue {
 				if l.tidyDue, l.routine = true, !short; l.routine {

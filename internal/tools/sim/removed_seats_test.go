@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -21,16 +20,31 @@ func (s *stage) removeBesideOutage(count int) []*machine {
 	return slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return slices.Contains(edges[:1+count], m) })
 }
 
-func TestACleanRemovalBesideAnOutageLeavesNoNodeUnderStrength(t *testing.T) {
-	showsAt(t, strict, "clean-remove-beside-outage-leaves-under-strength", func(s *stage) error {
+var _ = tell(
+	story{"one of an unused name's edges is out, and another is removed after a drain", strict, func(s *stage) {
 		left := s.removeBesideOutage(1)
 		weak := func(m *machine) bool { return m.status().UnderStrength > 0 }
 		if !s.within(repairWithin, func() bool { return !slices.ContainsFunc(left, weak) }) {
-			return errors.New("a node stays under strength")
+			s.failf("a node stays under strength")
 		}
-		return nil
-	})
-}
+	}, nil},
+
+	story{"an edge that has missed two drains bears a name on the drained nodes, just before their removal", strict, func(s *stage) {
+		seats := s.spare(s.c)
+		s.pass(time.Second)
+		s.keepInTheDark(seats[0])
+		back := s.isolate(seats[0])
+		drained := s.edgesOf(seats[1:])[:2]
+		s.mustDrain(drained...)
+		s.isolate(append(drained, seats[0])...)
+		back()
+		s.mustWriteAt(seats[0], progressWithin)
+		s.removeTogether(drained...)
+		s.pass(time.Second)
+		s.mustNotListAsWhole(s.byName["r1"])
+		s.reinstate(drained...)
+	}, nil},
+)
 
 func TestAListIsWholeAfterTwoCleanRemovalsBesideAnOutage(t *testing.T) {
 	showsAt(t, strict, "clean-removes-spoil-lists-beside-one-outage", func(s *stage) error {
