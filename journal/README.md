@@ -198,7 +198,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Presence traffic held strict calls in a domain that was cut off](causal-calls-hold-client-in-cut-off-domain.md)
 - [What a causal group still can't do](causal-limits.md)
 - [A disk could change a block of a loaded module unnoticed](changed-block-of-loaded-module.md)
-- [After a clean removal beside an outage, a group is said to be under strength (open)](clean-remove-beside-outage-leaves-under-strength.md)
+- [After a clean removal beside an outage, `status` said that a group was under strength](clean-remove-beside-outage-leaves-under-strength.md)
 - [Removing a dead site's buddy made every backup partial](clean-remove-spoils-backups-beside-outage.md)
 - [Two clean removals beside one outage make lists and backups partial (open)](clean-removes-spoil-lists-beside-one-outage.md)
 - [Two clean stops beside an outage stopped a group](clean-stops-together-stop-group.md)
