@@ -67,7 +67,7 @@ func (s *Server) search(g *group) {
 
 // attempt posts a letter once it is committed. If no outcome comes, the group's next wake makes the same attempt again.
 func (s *Server) attempt(g *group, a *state.Attempt) {
-	to, epoch := a.Letter.To, g.Header.Epoch
+	to, epoch, barrier := a.Letter.To, g.Header.Epoch, state.BarrierOf(g.Keys())
 	began := s.Links.CatalogVersion // before the read, which shows that no restore has held the group since
 	g.delivering = append(g.delivering, to)
 	g.Pins++
@@ -77,7 +77,11 @@ func (s *Server) attempt(g *group, a *state.Attempt) {
 		s.betweenRuns(g, func() {
 			g.Pins--
 			g.delivering = slices.DeleteFunc(g.delivering, func(other state.Group) bool { return other == to })
-			if heard && g.Owns() && g.Header.Epoch == epoch {
+			switch {
+			case !heard || !g.Owns() || g.Header.Epoch != epoch:
+			case state.BarrierOf(g.Keys()) != barrier && !mutant.On("sender drops a letter under a restore's hold"):
+				s.deliver(g) // that restore may turn the receiver back, and counts on the sender to keep the letter
+			default:
 				s.concludeAttempt(g, a, bounce)
 			}
 		})

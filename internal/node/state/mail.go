@@ -245,6 +245,9 @@ func Outcome(keys Keys, from Group, number uint64, imported bool) (bounce *Bounc
 	if number == last.Number && last.Bounced && !mutant.On("repeat of a bounce counts as taken") {
 		return &Bounce{Cause: last.Cause, Version: last.Version, Overran: last.Overran}, true
 	}
+	if number < last.Number && last.Untaken { // its sender may have been turned back by a restore
+		return &Bounce{Horizon: last.Number}, true
+	}
 	return nil, number <= mutant.Zero("letter is taken twice", last.Number)
 }
 

@@ -210,3 +210,19 @@ func TestNewLettersTakeTurnsWithALongRoundOfRetries(t *testing.T) {
 		t.Errorf("the letters went in the order %s", order)
 	}
 }
+
+func TestALetterThatHasOnlyBouncedStillRunsAfterItsSenderIsTurnedBack(t *testing.T) {
+	const from, to, now = Group("f/sender"), Group("f/receiver"), year2030
+	sender, receiver := newReplica(), newReplica()
+	sender.change(0, func(d *Draft) { d.send(to, "m", nil, now) })
+	first := NextAttempt(sender.keys, to)
+	receiver.change(0, func(d *Draft) { d.FixBounce(from, first.Number+3, &Bounce{Cause: "not now"}, now) })
+	bounce, fixed := Outcome(receiver.keys, from, first.Number, false)
+	if !fixed || bounce == nil {
+		t.Fatalf("a letter that has never run gets %v, %v", bounce, fixed)
+	}
+	sender.change(0, func(d *Draft) { d.Conclude(first, bounce, now) })
+	if bounce, fixed := Outcome(receiver.keys, from, NextAttempt(sender.keys, to).Number, false); fixed {
+		t.Errorf("its next attempt gets %v", bounce)
+	}
+}

@@ -100,6 +100,28 @@ var _ = tell(
 		s.wantVersion(to.Group, restored, "the letter has run again")
 	}, nil},
 
+	story{"a kept sender hears late of a letter that a restore has undone", posting, func(s *stage) {
+		to := s.addReceiver()
+		receiver := s.saved(to.Group)
+		lift := s.hold(anyone, s.owner, wire.Answer)
+		s.mail(to, argument{})
+		s.awaitGot(to.Group, 1, time.Second)
+		barrier := s.raiseBarrier(1)
+		if err := s.holdUnder(barrier, time.Hour); err != nil {
+			s.failf("the hold gave %v", err)
+		}
+		if sender, _ := state.ParseArchive(s.saved(s.g.Group)); !sender.Info().Mail[to.Group].Untaken {
+			s.failf("the sender has heard too soon")
+		}
+		lift()
+		s.pass(time.Second)
+		s.importUnder(barrier, to.Group, receiver)
+		if err := s.holdUnder(s.raiseBarrier(2), 0); err != nil {
+			s.failf("the release gave %v", err)
+		}
+		s.awaitGot(to.Group, 1, progressWithin)
+	}, []string{"sender drops a letter under a restore's hold"}},
+
 	story{"a letter that a restore undid comes to a group which that restore never saw", posting, func(s *stage) {
 		to, sender := s.addReceiver(), s.saved(s.g.Group) // the receiver stands for one that is first written after the restore
 		written := s.versionOf(to.Group)
