@@ -41,3 +41,26 @@ func TestAStoreStaysInItsCluster(t *testing.T) {
 	forgetCredentials()
 	c.e1.refuses("may belong to another cluster")
 }
+
+func TestAClusterThatIsFoundedFromTheSameSecretsIsAnother(t *testing.T) {
+	c := newCluster(t)
+	c.add(c.e1, "team", 1)
+	c.e1.stop()
+	again := newBox(t, "r1")
+	must(0, Found(again.cfg, c.Secrets))
+	again.start().awaitReady()
+	keys := func(b *box) *keyring {
+		k, _, err := loadKeyring(&folder{dir: b.cfg.DataDir})
+		return must(k, err)
+	}
+	edge := must(keys(c.e1).Identity().Holder())
+	if old, fresh := keys(c.r1).Admits(edge), keys(again).Admits(edge); old != nil || fresh == nil {
+		t.Errorf("the edge's own cluster says %v to it, and the other %v", old, fresh)
+	}
+
+	must(0, os.Remove(filepath.Join(c.e1.cfg.DataDir, "credentials.json")))
+	c.e1.cfg.Seeds = append(c.e1.cfg.Seeds[:0:0], again.cfg.Self)
+	c.e1.cfg.Seeds[0].Address = again.cfg.PeerListen
+	c.e1.refuses("belongs to another cluster")
+	again.wantFirstStore()
+}

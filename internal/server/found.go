@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 
@@ -33,7 +34,7 @@ func Found(cfg Config, secrets Secrets) (err error) {
 		return err
 	}
 	defer p.folder.unlock()
-	if p.keys, err = secrets.enroll(p.folder, cfg.Self); err != nil {
+	if p.keys, err = secrets.enroll(p.folder, cfg.Self, rand.Text()); err != nil {
 		return err
 	}
 	if p.keys.get().HadStore {

@@ -132,7 +132,7 @@ func (l *life) serveJoiner(conn net.Conn) {
 }
 
 func (r joinRequest) grant(own *credentials, members []member.Member) (credentials, error) {
-	holder := pki.Holder{Name: r.Name, Kind: r.Kind, Serial: own.Trust.Serial}
+	holder := pki.Holder{Name: r.Name, Kind: r.Kind, Serial: own.Trust.Serial, Founding: own.Identity.Founding()}
 	if !own.Trust.Accepts(pki.JoinAs(r.Kind), r.Token) {
 		return credentials{}, errors.New("the join token is wrong, or has been rotated")
 	}

@@ -122,4 +122,10 @@ func (k *keyring) save() error {
 
 func (k *keyring) Identity() pki.Identity { return k.get().Identity }
 
-func (k *keyring) Admits(holder pki.Holder) error { return k.get().Trust.Admits(holder) }
+func (k *keyring) Admits(holder pki.Holder) error {
+	own := k.get()
+	if holder.Founding != own.Identity.Founding() {
+		return fmt.Errorf("%q belongs to another cluster, which was founded from the same secrets", holder.Name)
+	}
+	return own.Trust.Admits(holder)
+}

@@ -32,6 +32,7 @@ func NewSecrets() (Secrets, error) {
 }
 
 // Enroll gives the node's folder its credentials, unless it has them, without asking any other node.
+// They name no founding, so the founder must be enrolled too, before it founds.
 func Enroll(cfg Config, secrets Secrets) error {
 	if err := cfg.complete(); err != nil {
 		return err
@@ -41,11 +42,11 @@ func Enroll(cfg Config, secrets Secrets) error {
 		return err
 	}
 	defer f.unlock()
-	_, err = secrets.enroll(f, cfg.Self)
+	_, err = secrets.enroll(f, cfg.Self, "")
 	return err
 }
 
-func (s Secrets) enroll(f *folder, self member.Profile) (*keyring, error) {
+func (s Secrets) enroll(f *folder, self member.Profile, founding string) (*keyring, error) {
 	k, err := loadKeyringOf(f, self)
 	if err == nil && !bytes.Equal(k.Identity().Root, s.Authority.Root) {
 		return nil, fmt.Errorf("%s belongs to another cluster", f.dir)
@@ -61,7 +62,7 @@ func (s Secrets) enroll(f *folder, self member.Profile) (*keyring, error) {
 	if self.Kind == member.Regional {
 		c.Authority = &s.Authority
 	}
-	if c.Identity, err = s.Authority.NewIdentity(pki.Holder{Name: self.Name, Kind: self.Kind, Serial: nextSerial(c.Trust)}); err != nil {
+	if c.Identity, err = s.Authority.NewIdentity(pki.Holder{Name: self.Name, Kind: self.Kind, Serial: nextSerial(c.Trust), Founding: founding}); err != nil {
 		return nil, err
 	}
 	return newKeyring(f, c)

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"tagalong/internal/member"
@@ -60,6 +61,8 @@ type Holder struct {
 	Name   string
 	Kind   member.Kind
 	Serial uint64 // of the Trust at the time of issue
+	// Founding tells apart clusters that were founded from the same secrets. Earlier releases' clusters have none.
+	Founding string
 }
 
 // Issue certifies that key belongs to holder, and gives the certificate in DER.
@@ -74,6 +77,7 @@ func (a Authority) Issue(holder Holder, key ed25519.PublicKey) ([]byte, error) {
 	return x509.CreateCertificate(rand.Reader, &x509.Certificate{
 		Subject: pkix.Name{
 			CommonName:         holder.Name,
+			Organization:       strings.Fields(holder.Founding),
 			OrganizationalUnit: []string{string(holder.Kind)},
 			SerialNumber:       strconv.FormatUint(holder.Serial, 10),
 		},
@@ -105,7 +109,7 @@ func HolderOf(leaf *x509.Certificate) (Holder, error) {
 	if err != nil || len(leaf.Subject.OrganizationalUnit) != 1 {
 		return Holder{}, fmt.Errorf("the certificate of %q is not a node's", leaf.Subject.CommonName)
 	}
-	return Holder{leaf.Subject.CommonName, member.Kind(leaf.Subject.OrganizationalUnit[0]), serial}, nil
+	return Holder{leaf.Subject.CommonName, member.Kind(leaf.Subject.OrganizationalUnit[0]), serial, strings.Join(leaf.Subject.Organization, "")}, nil
 }
 
 // Identity is one node's certificate and key, and the root that it trusts.
@@ -133,6 +137,16 @@ func (id Identity) Holder() (Holder, error) {
 		return Holder{}, errors.New("the key is not the certificate's")
 	}
 	return id.Root.Verify(id.Certificate)
+}
+
+// Founding is that of an identity which Holder has checked.
+func (id Identity) Founding() string {
+	leaf, err := x509.ParseCertificate(id.Certificate)
+	if err != nil {
+		return ""
+	}
+	holder, _ := HolderOf(leaf)
+	return holder.Founding
 }
 
 // TLS gives the identity as TLS presents it. The root goes along for joiners, which know only its fingerprint.

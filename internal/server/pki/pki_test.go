@@ -18,7 +18,7 @@ func must[T any](value T, err error) T {
 
 func TestOnlyTheClustersCertificatesVerify(t *testing.T) {
 	ours, theirs := must(NewAuthority()), must(NewAuthority())
-	holder := Holder{"nörd e01", member.Edge, 7}
+	holder := Holder{"nörd e01", member.Edge, 7, "FOUNDING"}
 	id := must(ours.NewIdentity(holder))
 	if got, err := id.Holder(); err != nil || got != holder {
 		t.Fatalf("got %v, %v", got, err)
@@ -29,7 +29,7 @@ func TestOnlyTheClustersCertificatesVerify(t *testing.T) {
 	if _, err := ours.Root.Verify(ours.Root); err == nil {
 		t.Error("the root passed for a node")
 	}
-	selfMade := must(Authority{Root: id.Certificate, Key: id.Key}.NewIdentity(Holder{"r1", member.Regional, 7}))
+	selfMade := must(Authority{Root: id.Certificate, Key: id.Key}.NewIdentity(Holder{"r1", member.Regional, 7, ""}))
 	if _, err := ours.Root.Verify(selfMade.Certificate); err == nil {
 		t.Error("an edge issued a certificate")
 	}

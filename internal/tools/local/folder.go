@@ -152,6 +152,9 @@ func (f folder) foundOnce(founder server.Config, secrets server.Secrets) error {
 	if f.has(privateDir, "founded") {
 		return nil
 	}
+	if err := server.Enroll(founder, secrets); err != nil { // as the others will be
+		return err
+	}
 	if err := server.Found(founder, secrets); err != nil && !errors.Is(err, server.ErrFounded) {
 		return err
 	}
