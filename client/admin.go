@@ -132,6 +132,7 @@ func (a *Admin) Import(ctx context.Context, function, group string, archive []by
 }
 
 // HoldMessages keeps a group's messages from leaving or arriving for a time, in place of any earlier hold. Its calls go on.
+// A restore's hold can be ended, but not shortened.
 func (a *Admin) HoldMessages(ctx context.Context, function, group string, d time.Duration) error {
 	return a.do(ctx, http.MethodPut, a.groupURL(function, group)+"/hold", schema.Hold{ForMs: d.Milliseconds()})
 }

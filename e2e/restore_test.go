@@ -284,9 +284,12 @@ func levelStaysTrue(t *testing.T, c *localtest.Cluster) {
 	wantFailure(t, c.Run("deploy", source, "--export", "second"), `"wallet/ann" is not strict`)
 	wantFailure(t, c.Run("rollback", "wallet"), `"wallet/ann" is not strict`)
 	wantWallet(t, c, "wallet/ann", "10")
+	causal := localtest.WriteFile(t, "ann", c.Must("export", "wallet/ann", "-"))
 	c.Must("delete", "wallet/ann")
 	c.Create("r1", "wallet/bob", "strict")
 	c.Must("rollback", "wallet")
+	wantFailure(t, c.Run("import", "wallet/cat", causal), "is strict")
+	wantFailure(t, c.Run("inspect", "wallet/cat"), "not_found")
 }
 
 func redirectsFail(t *testing.T, c *localtest.Cluster) {

@@ -179,7 +179,7 @@ paths:
     put:
       operationId: holdMessages
       tags: [admin]
-      summary: Keep a group's messages from leaving or arriving for a time, in place of any earlier hold.
+      summary: Keep a group's messages from leaving or arriving for a time, in place of any earlier hold. A restore's can be ended, but not shortened.
       parameters:
         - $ref: "#/components/parameters/function"
         - $ref: "#/components/parameters/group"
@@ -693,11 +693,12 @@ components:
         restore: {$ref: "#/components/schemas/RestoreProgress"}
     RestoreProgress:
       type: object
-      description: All but `spared` lapses after a day, as a restore's holds do.
+      description: All but `spared` and `barrier` lapses after a day, as a restore's holds do.
       properties:
         backup: {$ref: "#/components/schemas/Time"}
         stage: {type: string, enum: [importing, releasing, ended]}
         failed: {$ref: "#/components/schemas/Count"}
+        barrier: {type: integer, description: That of the step which noted this. The node sets it.}
         spared: {$ref: "#/components/schemas/Names"}
     FunctionUsage:
       type: object

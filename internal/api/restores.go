@@ -45,8 +45,7 @@ const progressSetting = "api/restore"
 
 type storedProgress struct {
 	schema.RestoreProgress
-	Barrier uint64    `json:"barrier"`
-	Lapses  time.Time `json:"lapses"`
+	Lapses time.Time `json:"lapses"`
 }
 
 func decodeProgress(stored []byte) (p storedProgress) {
@@ -58,7 +57,7 @@ func (s *Server) restoreProgress(x *exchange) (schema.RestoreProgress, *call.Err
 	stored, err := s.setting(x, progressSetting)
 	p := decodeProgress(stored)
 	if s.now().After(p.Lapses) {
-		return schema.RestoreProgress{Spared: p.Spared}, err
+		return schema.RestoreProgress{Barrier: p.Barrier, Spared: p.Spared}, err
 	}
 	return p.RestoreProgress, err
 }
@@ -66,12 +65,12 @@ func (s *Server) restoreProgress(x *exchange) (schema.RestoreProgress, *call.Err
 func (s *Server) showProgress(x *exchange) *call.Error { return x.send(s.restoreProgress(x)) }
 
 func (s *Server) noteProgress(x *exchange) *call.Error {
-	next := storedProgress{Barrier: x.barrier()}
+	var next storedProgress
 	if err := x.decode(&next.RestoreProgress); err != nil {
 		return err
 	}
 	stages := []schema.RestoreStage{schema.Importing, schema.Releasing, schema.Restored}
-	if next.Barrier == 0 || !slices.Contains(stages, next.Stage) {
+	if next.Barrier = x.barrier(); next.Barrier == 0 || !slices.Contains(stages, next.Stage) {
 		return call.Errorf(call.BadRequest, `the request must have a %s, and give "stage": one of %v`, schema.Barrier, stages)
 	}
 	for {

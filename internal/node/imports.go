@@ -75,7 +75,7 @@ func (n importer) importPart(group call.Group, data []byte, part *state.Archive,
 		c := &route.Call{Op: route.Import, Argument: data, FunctionVersion: writer(), ID: state.NewRequestID(n.Time().UnixMilli(), n.mesh.Rand), Lazy: options.Bulk}
 		c.Began, c.Restores = n.barrier, n.barrier != 0
 		d := n.catalog.Current(group.Function)
-		if part.HandedOver && d != nil && d.Manifest.Level != part.Level {
+		if d != nil && d.Manifest.Level != part.Level && !c.Restores && n.mayBeFunctionsLevel(group.Function, part) {
 			options.Create = 0
 		}
 		n.manage(group, c, options, func(a *route.Answer) {
@@ -95,6 +95,13 @@ func (n importer) importPart(group call.Group, data []byte, part *state.Archive,
 	} else {
 		send(nil)
 	}
+}
+
+// mayBeFunctionsLevel reports whether an archive may have its level from another function or version, rather than by choice for its group.
+func (n *Node) mayBeFunctionsLevel(name string, part *state.Archive) bool {
+	versions := n.catalog.Versions(name)
+	return part.HandedOver || part.WriterVersion != 0 && part.WriterAmong(versions) == 0 ||
+		slices.ContainsFunc(versions, func(d function.Deployment) bool { return d.Manifest.Level == part.Level })
 }
 
 // SwapSetting implements service.Importer.

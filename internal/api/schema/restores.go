@@ -30,11 +30,13 @@ const (
 )
 
 // RestoreProgress is what the latest restore has told the cluster, for the next one and for the operator.
-// It lapses with that restore's holds, all but Spared.
+// It lapses with that restore's holds, all but Barrier and Spared.
 type RestoreProgress struct {
 	Backup time.Time    `json:"backup,omitzero"` // when that began
 	Stage  RestoreStage `json:"stage,omitempty"`
 	Failed int          `json:"failed,omitempty"` // groups, which stay held
+	// Barrier is that of the step which noted this. The node sets it.
+	Barrier uint64 `json:"barrier,omitempty"`
 	// Spared are the functions that a restore has left beside its backup's, so they are not just newer than a backup.
 	Spared []string `json:"spared,omitempty"`
 }

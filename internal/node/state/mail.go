@@ -277,11 +277,17 @@ func (d *Draft) setReceipt(from Group, r receipt, now int64) {
 }
 
 // HoldLetters lets no letter leave or arrive until a time. Zero ends the hold.
-func (d *Draft) HoldLetters(until int64) {
-	if until == 0 {
+// Otherwise only a restore shortens a restore's hold, since a backup may take its brief ones meanwhile.
+func (d *Draft) HoldLetters(until int64, restores bool) {
+	old, _ := d.Get(holdKey)
+	oldUntil, size := binary.Uvarint(old)
+	switch value := binary.AppendUvarint(nil, uint64(until)); {
+	case until == 0:
 		d.delete(holdKey)
-	} else {
-		d.set(holdKey, binary.AppendUvarint(nil, uint64(until)))
+	case restores:
+		d.set(holdKey, append(value, 1)) // the mark
+	case size == len(old) || until > int64(oldUntil):
+		d.set(holdKey, value)
 	}
 }
 

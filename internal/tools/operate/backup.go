@@ -9,10 +9,13 @@ import (
 	"time"
 
 	"tagalong/client"
+	"tagalong/internal/api/schema"
 	"tagalong/internal/call"
 )
 
 const deletionTime = 30 * time.Second
+
+var errBesideRestore = errors.New("a restore ran meanwhile, or is unfinished, so some groups may be saved as it found them and others as it left them")
 
 // Summary describes a backup. Each group is in it as it stood at some moment from Began to Ended,
 // and all agree on the messages between them.
@@ -29,6 +32,10 @@ type Summary struct {
 func (c *Cluster) Backup(ctx context.Context, w io.Writer) (Summary, error) {
 	summary := Summary{Began: time.Now()}
 	archive, err := newArchiveWriter(w)
+	if err != nil {
+		return summary, err
+	}
+	restore, err := c.restoreProgress(ctx)
 	if err != nil {
 		return summary, err
 	}
@@ -81,6 +88,13 @@ func (c *Cluster) Backup(ctx context.Context, w io.Writer) (Summary, error) {
 	}
 	if len(after) != len(functions) {
 		return summary, errors.New("a function was deployed during the backup: run it again")
+	}
+	if now, err := c.restoreProgress(ctx); err != nil {
+		return summary, err
+	} else if restore.Stage == schema.Importing || now.Barrier != restore.Barrier {
+		for _, f := range Latest(functions) {
+			groups.add(call.Group{Function: f.Name, Name: everyOther}, errBesideRestore)
+		}
 	}
 	if err := endKeeping(); err != nil {
 		return summary, err

@@ -10,8 +10,12 @@ import (
 	"tagalong/internal/api/schema"
 )
 
+func (c *Cluster) restoreProgress(ctx context.Context) (client.RestoreProgress, error) {
+	return Get(ctx, c, func(a *client.Admin) (client.RestoreProgress, error) { return a.RestoreProgress(ctx) })
+}
+
 func (r *restore) readProgress(ctx context.Context) (err error) {
-	r.progress, err = Get(ctx, r.Cluster, func(a *client.Admin) (client.RestoreProgress, error) { return a.RestoreProgress(ctx) })
+	r.progress, err = r.restoreProgress(ctx)
 	return err
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"tagalong/internal/call"
@@ -121,6 +122,22 @@ var _ = tell(
 		}
 		s.awaitGot(to.Group, 1, progressWithin)
 	}, []string{"sender drops a letter under a restore's hold"}},
+
+	story{"a backup's short hold comes amid a restore's", posting, func(s *stage) {
+		to := s.addReceiver()
+		if err := cmp.Or(s.holdUnder(s.raiseBarrier(1), time.Hour), s.holdUnder(0, time.Second)); err != nil {
+			s.failf("a hold gave %v", err)
+		}
+		s.mail(to, argument{})
+		s.pass(5 * time.Second)
+		if s.countIn(to.Group, "got/"+s.g.Name) != 0 {
+			s.failf("the restore's hold has ended")
+		}
+		if err := s.holdUnder(0, 0); err != nil {
+			s.failf("the operator's release gave %v", err)
+		}
+		s.awaitGot(to.Group, 1, progressWithin)
+	}, nil},
 
 	story{"a letter that a restore undid comes to a group which that restore never saw", posting, func(s *stage) {
 		to, sender := s.addReceiver(), s.saved(s.g.Group) // the receiver stands for one that is first written after the restore
