@@ -178,6 +178,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A watch got no result while sessions were being added](added-sessions-starve-watch.md)
 - [An `AddFor` was dropped, and its counter never ended](addfor-lost-counter-stays.md)
 - [An incomplete backup replaced any file named `FILE.partial`](backup-clobbers-partial-file.md)
+- [A backup beside a restore passed for a whole one](backup-during-restore-loses-items.md)
 - [A backup got small calls refused](backup-gets-small-calls-refused.md)
 - [A command waited for ever on a paused node](backup-hangs-on-paused-node.md)
 - [A backup held old settings](backup-has-old-player-settings.md)
@@ -281,10 +282,12 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Idle HTTPS connections took a node past its memory](idle-https-connections-pass-memory-budget.md)
 - [Idle replicas could rot one after another](idle-replicas-rot-unseen.md)
 - [Idle watches stopped all calls](idle-watches-block-all-calls.md)
+- [An import made a causal group of a function that had become strict](import-makes-causal-group-of-strict-function.md)
 - [An import under another name swallowed a message](import-swallows-waiting-message.md)
 - [A write within all limits passed the limit of a frame](index-changes-pass-frame-limit.md)
 - [A newer token hid that a session named an undone write](joined-session-hides-undone-write.md)
 - [One `json_encode` froze a node, and no limit ended its call](json-shape-freezes-node.md)
+- [A sender that a restore kept dropped a message that it had undone](kept-sender-drops-undone-message.md)
 - [A kill during a node's first sync counted as a crash of its machine](kill-during-start-loses-excuse.md)
 - [In a flood of reads with large results some time out](large-reads-time-out.md)
 - [Large results stalled a takeover](large-results-stall-takeover.md)
@@ -339,6 +342,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [An edge from an earlier cluster wiped a new one](old-clusters-edge-wipes-new-cluster.md)
 - [A crash that is long over stops an unused name while two of its nodes are out](old-crash-blocks-minted-names.md)
 - [An old disk voted once its witness had been removed](old-disk-votes-after-witness-removed.md)
+- [An old edge wiped a cluster that was founded from the same secrets](old-edge-wipes-cluster-refounded-from-same-secrets.md)
 - [An earlier release's count of a failed message got its group emptied](old-failed-count-gets-group-emptied.md)
 - [An old folder went on with a sealed stream, and lost local writes](old-folder-at-its-own-path-resumes-sealed-stream.md)
 - [Every node keeps the methods of each old version in memory](old-manifests-stay-in-memory.md)
@@ -391,6 +395,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A second restore failed over an unrelated function](restore-freezes-unrelated-function.md)
 - [A restore took a busy group for unlinked](restore-keeps-busy-market.md)
 - [A restore missed a link through a deleted group](restore-keeps-linked-group.md)
+- [A restore lost a message whose receiver had only refused it](restore-loses-failed-message.md)
 - [No group could be restored while the login service was down](restore-needs-login-service.md)
 - [A restore without --overwrite replaced live groups](restore-overwrites-unasked.md)
 - [One edge that was out stopped a restore at a lowered bound](restore-stops-at-lowered-bound.md)
