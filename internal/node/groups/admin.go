@@ -71,7 +71,7 @@ func (s *Server) holdLetters(g *group, c *route.Call) {
 	if c.Count == 0 {
 		d.HoldLetters(0, c.Restores)
 	} else {
-		d.HoldLetters(s.Health.Time().UnixMilli() + int64(c.Count), c.Restores)
+		d.HoldLetters(s.Health.Time().UnixMilli()+int64(c.Count), c.Restores)
 	}
 	if c.Restores {
 		d.Raise(state.Barrier{Version: c.Began})
