@@ -49,6 +49,7 @@ var abi = map[string]hostFunction{
 	"cancel_timer":  {"ii", "", (*instance).cancelTimer},
 	"json_decode":   {"iiiii", "i", (*instance).decodeJSON},
 	"json_encode":   {"iii", "i", (*instance).encodeJSON},
+	"collate":       {"iiiii", "i", (*instance).collate},
 	"log":           {"ii", "", func(in *instance, a []uint64) { in.print(in.bytes(a[0], a[1])); in.print([]byte{'\n'}) }},
 	"result":        {"ii", "", (*instance).setResult},
 	"fail":          {"ii", "", (*instance).refuse},

@@ -1,7 +1,9 @@
 package sandbox
 
 import (
+	"encoding/json"
 	"fmt"
+	"os/exec"
 	"slices"
 	"strconv"
 	"testing"
@@ -48,6 +50,9 @@ func TestAScriptComputesWhatNodeWouldOrFails(t *testing.T) {
 			r.Fatalf("sent %q, want %q", sent, want)
 		}
 	})
+	part("a number past 2^53 in a result", func() {
+		r.want(method("hoard", ``), `[1.152921504606847e+18,-9.007199254740992e+15,1e+21,null,1152921504606846976]`)
+	})
 	part("a script's own JSON", func() {
 		r.want(method("pack", ``), `"{\"id\":\"76561198000000001\"}"`)
 		r.wantFailure(method("copy", ``), "TypeError")
@@ -62,17 +67,71 @@ func TestAScriptComputesWhatNodeWouldOrFails(t *testing.T) {
 	part("a large value with one odd part", func() { r.want(method("stock", ``), `{}`) })
 	part("a long joined string", func() { r.want(method("joined", ``), `[]`) })
 	part("a bigint beside a number", func() { r.want(method("mixed", ``), `[]`) })
+	part("names in order", func() { r.want(method("roster", ``), `["alice","bob","Zoe"]`) })
+	part("what only Node can answer, even if it is caught", func() {
+		for _, name := range []string{"order", "caseFirst", "date", "capitals", "digits", "currency", "zone", "month", "capture"} {
+			r.wantFailure(method("attempt", strconv.Quote(name)), "is not supported")
+		}
+	})
 	part("a logged cycle", func() { r.want(method("logCycle", ``), `{}`) })
 }
 
-func TestAScriptSortsByLocaleAsNodeWouldOrFails(t *testing.T) {
+func TestAScriptSortsRareCharactersAsNodeWould(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, Config{})
-	outcome := r.call(r.invocation(r.loadScript("testdata/language"), "language.roster", ``))
+	hash := r.loadScript("testdata/language")
 	knownbug.Shows(t, "script-locale-compare-differs", func() error {
-		if outcome.Err == nil && string(outcome.Result) != `["alice","bob","Zoe"]` {
-			return fmt.Errorf("got %s", outcome.Result)
+		for _, ordered := range []string{`["马","騎"]`, `["₿","a"]`} {
+			if outcome := r.call(r.invocation(hash, "language.compare", ordered)); outcome.Err == nil && string(outcome.Result) != "-1" {
+				return fmt.Errorf("%s gave %s", ordered, outcome.Result)
+			}
 		}
 		return nil
 	})
+}
+
+// A guest may pass any bytes.
+func FuzzCollate(f *testing.F) {
+	f.Add([]byte("и\u0323\u0306 007🤣"), []byte("\u0fb2\u0f71\u0f80\xed\xa0\xbd"), uint32(6))
+	f.Fuzz(func(t *testing.T, a, b []byte, options uint32) {
+		if order, opposite := compareTexts(a, b, options), compareTexts(b, a, options); order != -opposite {
+			t.Fatalf("one way gave %d, and the other %d", order, opposite)
+		}
+	})
+}
+
+func TestAScriptsBuiltinsAnswerAsNodesDo(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Config{})
+	hash := r.loadScript("testdata/builtins")
+	const program = `const { cases } = await import("./testdata/builtins/cases.mjs");
+		await new Promise(setImmediate);
+		console.log(JSON.stringify(Object.fromEntries(Object.entries(cases).map(([name, run]) =>
+			[name, Array.from({ length: run.length ? process.argv[1] : 1 }, (_, seed) => run(seed))]))))`
+	node := exec.CommandContext(t.Context(), "node", "--input-type=module", "-e", program, strconv.Itoa(*scriptSeeds))
+	node.Env = append(node.Environ(), "TZ=UTC", "LC_ALL=en_US.UTF-8")
+	printed, err := node.Output()
+	var answers map[string][][]string
+	if err != nil || json.Unmarshal(printed, &answers) != nil || len(answers) == 0 {
+		t.Fatal("node gave no answers: ", err)
+	}
+	for name, seeds := range answers {
+		t.Run(name, func(t *testing.T) {
+			for seed, want := range seeds {
+				var got []string
+				outcome := r.call(r.invocation(hash, "builtins."+name, strconv.Itoa(seed)))
+				if outcome.Err != nil || json.Unmarshal(outcome.Result, &got) != nil || len(got) != len(want) {
+					t.Fatalf("seed %d gave %.200s, %v", seed, outcome.Result, outcome.Err)
+				}
+				for i := range got {
+					if got[i] != want[i] {
+						t.Errorf("seed %d: got %q, want %q", seed, got[i], want[i])
+					}
+				}
+				if t.Failed() {
+					return
+				}
+			}
+		})
+	}
 }

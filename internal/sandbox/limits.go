@@ -17,7 +17,7 @@ const (
 	maxEffectBytes = 2 * call.MaxGroupBytes // enough to rewrite a whole group
 	maxLogBytes    = 16 << 10               // of one call; the rest is dropped
 	maxDetailBytes = 4 << 10
-	minTimerPeriod = 100 * time.Millisecond
+	minTimerPeriod = 500 * time.Millisecond
 
 	maxCompileTime  = 20 * time.Second // of CPU
 	maxCompileBytes = 768 << 20
@@ -52,6 +52,7 @@ const (
 	hostCallFuel = 200
 	stateFuel    = 2_000 // to look up a key or start a scan
 	entryFuel    = 300   // for each key that a scan passes
+	collateFuel  = 100   // for each byte of two texts that are compared
 )
 
 // A guest calls the host after each slice of fuel, or of frames.

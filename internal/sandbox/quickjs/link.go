@@ -29,6 +29,11 @@ const (
 //go:embed tagalong.ts
 var SDK string
 
+// Builtins holds scripts that mend the engine's built-in functions. builtins/main.ts must run first in a bundle.
+//
+//go:embed builtins/*.ts
+var Builtins embed.FS
+
 // ScriptName is the script's name in the engine's stack traces.
 const ScriptName = "bundle.js"
 
@@ -51,6 +56,7 @@ func Link(engine, script []byte) ([]byte, error) {
 		return nil, err
 	}
 	dropTracing(m)
+	mendContinue(m)
 	theirs := len(m.Exports)
 	source, _ := fs.Sub(runtimeSource, "runtime")
 	if err := subgo.Compile(m, source, busy...); err != nil {

@@ -8,9 +8,12 @@ import (
 	"io/fs"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
+	"unicode/utf16"
 
 	esbuild "github.com/evanw/esbuild/pkg/api"
 	"github.com/go-sourcemap/sourcemap"
@@ -42,8 +45,8 @@ func compileScript(ctx context.Context, dir string) ([]byte, error) {
 
 // readEngine installs the folder's packages if the engine, which is one of them, is missing.
 func readEngine(ctx context.Context, dir string) ([]byte, error) {
-	path := filepath.Join(dir, "node_modules", quickjs.Package, quickjs.File)
-	if engine, err := os.ReadFile(path); !errors.Is(err, fs.ErrNotExist) {
+	file := filepath.Join(dir, "node_modules", quickjs.Package, quickjs.File)
+	if engine, err := os.ReadFile(file); !errors.Is(err, fs.ErrNotExist) {
 		return engine, err
 	}
 	install := exec.CommandContext(ctx, "npm", "install", "--prefix", ".", "--ignore-scripts", "--no-audit", "--no-fund",
@@ -52,20 +55,21 @@ func readEngine(ctx context.Context, dir string) ([]byte, error) {
 	if err := runTool(install); err != nil {
 		return nil, err
 	}
-	return os.ReadFile(path)
+	return os.ReadFile(file)
 }
 
 // bundle joins a folder's scripts and the SDK into one script, and notes where each of its lines came from.
 func bundle(dir string) ([]byte, error) {
 	built := esbuild.Build(esbuild.BuildOptions{
 		AbsWorkingDir: dir,
-		Stdin:         &esbuild.StdinOptions{Contents: `import "tagalong"; import "./` + entryPoint(dir) + `"`, ResolveDir: dir},
+		Stdin:         &esbuild.StdinOptions{Contents: `import "tagalong/builtins"; import "tagalong"; import "./` + entryPoint(dir) + `"`, ResolveDir: dir},
 		Bundle:        true,
 		Format:        esbuild.FormatIIFE,
 		Target:        esbuild.ES2023,
+		KeepNames:     true,
 		Outfile:       quickjs.ScriptName,
 		Sourcemap:     esbuild.SourceMapExternal,
-		Plugins:       []esbuild.Plugin{{Name: "sdk", Setup: provideSDK}},
+		Plugins:       []esbuild.Plugin{{Name: "sdk", Setup: provideSDK}, {Name: "builtins", Setup: provideBuiltins}},
 	})
 	if len(built.Errors) > 0 {
 		messages := esbuild.FormatMessages(built.Errors, esbuild.FormatMessagesOptions{Kind: esbuild.ErrorMessage})
@@ -81,13 +85,35 @@ func bundle(dir string) ([]byte, error) {
 		return nil, err
 	}
 	var origins strings.Builder
+	textAt := originalText(sources)
 	for i, line := range bytes.Split(script, []byte("\n")) {
-		if file, _, number, _, ok := sources.Source(i+1, len(line)-len(bytes.TrimLeft(line, " "))); ok {
+		if file, _, number, column, ok := sources.Source(i+1, len(line)-len(bytes.TrimLeft(line, " "))); ok {
 			fmt.Fprintf(&origins, "%s:%d", file, number)
+			// The bundler declares all of a file's top level by var, which may be read as undefined before it is defined.
+			if bytes.HasPrefix(line, []byte("  var ")) && lexical.MatchString(textAt(file, number, column)) {
+				copy(line, "  let ")
+			}
 		}
 		origins.WriteByte('\n')
 	}
 	return append(script, "globalThis.__tagalong_origins = "+strconv.Quote(origins.String())...), nil
+}
+
+var lexical = regexp.MustCompile(`^(export\s+)?(const|let|default|(abstract\s+)?class)\b`)
+
+// originalText gives a function that finds the rest of a line in the folder's own files. A package's map may lead to other code than it ships.
+func originalText(sources *sourcemap.Consumer) func(file string, line, column int) string {
+	files := map[string][]string{}
+	return func(file string, line, column int) string {
+		if files[file] == nil && !strings.Contains(file, "node_modules/") {
+			files[file] = strings.Split(sources.SourceContent(file), "\n")
+		}
+		if line < 1 || line > len(files[file]) {
+			return ""
+		}
+		units := utf16.Encode([]rune(files[file][line-1]))
+		return string(utf16.Decode(units[min(column, len(units)):]))
+	}
 }
 
 // provideSDK resolves the module "tagalong" to this build's SDK, which matches its bridge. A scaffold's copy is for editors.
@@ -97,5 +123,18 @@ func provideSDK(build esbuild.PluginBuild) {
 	})
 	build.OnLoad(esbuild.OnLoadOptions{Filter: `.`, Namespace: "sdk"}, func(esbuild.OnLoadArgs) (esbuild.OnLoadResult, error) {
 		return esbuild.OnLoadResult{Contents: &quickjs.SDK, Loader: esbuild.LoaderTS}, nil
+	})
+}
+
+func provideBuiltins(build esbuild.PluginBuild) {
+	build.OnResolve(esbuild.OnResolveOptions{Filter: `^tagalong/builtins$`}, func(esbuild.OnResolveArgs) (esbuild.OnResolveResult, error) {
+		return esbuild.OnResolveResult{Path: "main.ts", Namespace: "builtins"}, nil
+	})
+	build.OnResolve(esbuild.OnResolveOptions{Filter: `.`, Namespace: "builtins"}, func(args esbuild.OnResolveArgs) (esbuild.OnResolveResult, error) {
+		return esbuild.OnResolveResult{Path: path.Base(args.Path) + ".ts", Namespace: "builtins"}, nil
+	})
+	build.OnLoad(esbuild.OnLoadOptions{Filter: `.`, Namespace: "builtins"}, func(args esbuild.OnLoadArgs) (esbuild.OnLoadResult, error) {
+		source, err := quickjs.Builtins.ReadFile("builtins/" + args.Path)
+		return esbuild.OnLoadResult{Contents: new(string(source)), Loader: esbuild.LoaderTS}, err
 	})
 }

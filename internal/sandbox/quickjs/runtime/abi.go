@@ -69,3 +69,6 @@ func topCounts(prefix, prefixBytes uint32, limit int32) uint32
 
 //wasm:import tagalong_v1 near_values
 func nearValues(prefix, prefixBytes uint32, lat, lon, radius int64, limit int32) uint32
+
+//wasm:import tagalong_v1 collate
+func collate(a, aBytes, b, bBytes, options uint32) int32

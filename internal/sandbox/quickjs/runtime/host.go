@@ -15,6 +15,7 @@ func newHost() value {
 	offer(host, cString("setReplacers"), 2, functionPointer(hostSetReplacers))
 	offer(host, cString("replaceResult"), 2, functionPointer(hostReplaceResult))
 	offer(host, cString("replaceStored"), 2, functionPointer(hostReplaceStored))
+	offer(host, cString("setDateParser"), 1, functionPointer(hostSetDateParser))
 	offer(host, cString("hasLongDigits"), 1, functionPointer(hostHasLongDigits))
 	offer(host, cString("input"), 1, functionPointer(hostInput))
 	offer(host, cString("argument"), 0, functionPointer(hostArgument))
@@ -34,6 +35,7 @@ func newHost() value {
 	offer(host, cString("send"), 4, functionPointer(hostSend))
 	offer(host, cString("setTimer"), 5, functionPointer(hostSetTimer))
 	offer(host, cString("cancelTimer"), 1, functionPointer(hostCancelTimer))
+	offer(host, cString("collate"), 3, functionPointer(hostCollate))
 	offer(host, cString("log"), 1, functionPointer(hostLog))
 	offer(host, cString("settle"), 0, functionPointer(hostSettle))
 	offer(host, cString("result"), 1, functionPointer(hostResult))
@@ -227,6 +229,15 @@ func hostCancelTimer(_ *realm, _ value, _ uint32, a *values) value {
 	cancelTimer(name, nameBytes)
 	freeUTF8(js, name)
 	return undefined
+}
+
+func hostCollate(_ *realm, _ value, _ uint32, a *values) value {
+	first, firstBytes := borrow(a[0])
+	second, secondBytes := borrow(a[1])
+	order := collate(first, firstBytes, second, secondBytes, uint32(a[2]))
+	freeUTF8(js, first)
+	freeUTF8(js, second)
+	return value(uint32(order))
 }
 
 func hostLog(_ *realm, _ value, _ uint32, a *values) value {

@@ -23,11 +23,31 @@ const unreadable: Record<string, () => unknown> = {
   nan: () => ({ toJSON: () => NaN }),
 };
 
+const nodeOnly: Record<string, () => unknown> = {
+  order: () => "ä".localeCompare("z", "sv"),
+  caseFirst: () => "a".localeCompare("A", "en", { caseFirst: "upper" }),
+  date: () => new Date("level 5"),
+  capitals: () => "i".toLocaleUpperCase("tr"),
+  digits: () => (1234.5).toLocaleString("de"),
+  currency: () => [5].toLocaleString("en", { style: "currency", currency: "EUR" }),
+  zone: () => new Date(0).toLocaleDateString("en-US", { timeZone: "Asia/Tokyo" }),
+  month: () => new Date(0).toLocaleString(undefined, { month: "long" }),
+  capture: () => /(a)/.test("a") && RegExp.$1,
+};
+
 define("language", {
   consistency: "strict",
   methods: {
     ready: read("any", () => ready),
     roster: read("any", () => ["bob", "Zoe", "alice"].sort((a, b) => a.localeCompare(b))),
+    compare: read("any", (_, [a, b]: string[]) => a!.localeCompare(b!)),
+    attempt: write("any", (call, name: string) => {
+      try {
+        nodeOnly[name]!();
+      } catch {}
+      call.add("sword", 1);
+    }),
+    hoard: read("any", () => [2 ** 60, -(2 ** 53), 1e21, Infinity, 2n ** 60n]),
     buy: write("any", (call) => {
       pay(call, 10);
       call.add("sword", 1);

@@ -1,0 +1,28 @@
+// These files bring the engine's built-in functions into line with Node's. They run before the script.
+import "./dates";
+import "./locales";
+import { patch, unsupported } from "./patch";
+
+// The engine keeps no last match, and to keep one would slow every other.
+for (const name of "$1 $2 $3 $4 $5 $6 $7 $8 $9 $_ $& $+ $` $' input lastMatch lastParen leftContext rightContext".split(" ")) {
+  Object.defineProperty(RegExp, name, { get: () => unsupported(`RegExp.${name}`), set() {}, configurable: true });
+}
+
+patch(Math, {
+  // The engine rounds after each part, so that the length of (6, 2, 3) isn't 7. This is Kahan's sum, scaled as Node scales it.
+  hypot(...parts: number[]) {
+    let [largest, sum, lost] = [0, 0, 0];
+    for (let i = 0; i < parts.length; i++) {
+      const size = (parts[i] = Math.abs(parts[i]!));
+      if (size > largest) largest = size;
+    }
+    if (largest === Infinity) return largest;
+    for (const size of parts) {
+      const scaled = size / (largest || 1);
+      const term = scaled * scaled - lost;
+      lost = sum + term - sum - term;
+      sum += term;
+    }
+    return Math.sqrt(sum) * largest;
+  },
+});
