@@ -403,11 +403,18 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Many writes with large results took a small node past its memory](retried-large-writes-pass-memory.md)
 - [A revoked edge was offered to players](revoked-edge-offered-to-players.md)
 - [A rollback shipped the wrong code](rollback-at-lagging-node-ships-wrong-code.md)
+- [An async generator left its last requests unanswered](script-async-generator-stops-halfway.md)
+- [Four of a script's built-in functions quietly differed from Node's](script-builtins-differ-quietly.md)
+- [The bundler renamed a script's classes](script-class-names-change.md)
 - [Three more ways in which a script committed what it didn't mean](script-commits-by-surprise.md)
+- [A script read a constant before its definition as undefined](script-constant-before-its-definition.md)
+- [After continue, a loop's closures shared one variable](script-continue-shares-loop-variable.md)
+- [A script misread a date with an offset west of UTC](script-date-misreads-western-offset.md)
 - [A script's call committed although its async helper had failed](script-drops-async-failure.md)
+- [In a script, length = 0 left items in an array with gaps](script-emptied-array-keeps-items.md)
 - [A large number arrived from a timer or a message as a bigint](script-float-becomes-bigint.md)
 - [A script's own JSON rounded 64-bit IDs](script-json-rounds-big-ids.md)
-- [A script's localeCompare differs from Node's (open)](script-locale-compare-differs.md)
+- [A script's localeCompare differed from Node's](script-locale-compare-differs.md)
 - [In a script, a long joined string differed from its equal](script-long-joined-strings-differ.md)
 - [In a script, a negative bigint and a negative number compared the wrong way round](script-negative-bigint-compares-backwards.md)
 - [A script's add past 2^53 was made although it threw](script-overflow-commits-when-caught.md)
