@@ -3,7 +3,6 @@ package api
 import (
 	"bytes"
 	"cmp"
-	"crypto/ed25519"
 	"maps"
 	"slices"
 	"time"
@@ -150,12 +149,7 @@ func (s *Server) rotate(x *exchange) (err *call.Error) {
 	switch name := x.names[0]; {
 	case schema.IsLimited(name):
 		err = s.checkLimited(name, true)
-	case name == schema.AdminCredential:
-		var stored []byte
-		if stored, err = s.setting(x, devKeySetting); len(stored) == ed25519.PublicKeySize {
-			err = s.publishDevKey(x)
-		}
-	case !slices.Contains([]string{"edge-join", "regional-join", "certificates"}, name):
+	case !slices.Contains([]string{schema.AdminCredential, "edge-join", "regional-join", "certificates"}, name):
 		err = call.Errorf(call.NotFound, "there is no credential %.200q: use admin, edge-join, regional-join, certificates or one that was added", name)
 	}
 	if err != nil {

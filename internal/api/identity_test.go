@@ -242,6 +242,20 @@ func TestAnUndatedDevelopmentKeyEndsWithItsAdminToken(t *testing.T) {
 	callAs(t, n, token).want(t, 401)
 }
 
+func TestAnUndatedDevelopmentKeyEndsWithAnAdminTokenThatIsResetOnADisk(t *testing.T) {
+	n := apitest.Start(t, "a").Nodes[0]
+	n.Do(func(node service.Node) {
+		node.SetSetting("api/development-key", players.DevelopmentKey(apitest.AdminToken), func(*call.Error) {})
+	})
+	token, _ := players.Mint(apitest.AdminToken, "alice", time.Now().Add(time.Hour))
+	callAs(t, n, token).want(t, 200)
+	if _, err := n.Rotate(t.Context(), "admin", apitest.AdminToken); err != nil { // behind the API's back
+		t.Fatal(err)
+	}
+	n.Do(n.API.CredentialsChanged)
+	callAs(t, n, token).want(t, 401)
+}
+
 func TestALongExportEndsWithItsToken(t *testing.T) {
 	n := apitest.Start(t, "a").Nodes[0]
 	request(t, n, "PUT /v1/groups/f/g", `{"consistency":"strict"}`).want(t, 200)

@@ -88,10 +88,10 @@ func sealDevKey(key ed25519.PublicKey, adminSince uint64) []byte {
 	return binary.BigEndian.AppendUint64(key, adminSince)
 }
 
-// openDevKey gives nil for a key whose admin token has ended. One that was stored undated gets its date before a rotation.
+// openDevKey gives nil for a key whose admin token has ended. The first release stored no date, so its key goes with the first admin token.
 func (s *Server) openDevKey(stored []byte) []byte {
 	const size = ed25519.PublicKeySize
-	if len(stored) == size || len(stored) == size+8 && binary.BigEndian.Uint64(stored[size:]) >= s.adminSince() {
+	if len(stored) == size && s.adminSince() == 0 || len(stored) == size+8 && binary.BigEndian.Uint64(stored[size:]) >= s.adminSince() {
 		return stored[:size]
 	}
 	return nil
