@@ -387,6 +387,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A restore that was run again kept linked groups](rerun-restore-keeps-linked-group.md)
 - [After a reconnection, sending 300 local writes again never ended](resending-local-writes-never-ends.md)
 - [A resent local write was overwritten by an earlier one](resent-write-loses-to-earlier-write.md)
+- [A reset of the admin token left its development tokens good](reset-admin-token-keeps-old-dev-tokens.md)
 - [A restarted node awaited an absent voter that it had never met](restart-awaits-voter-never-met.md)
 - [A site that restarted while cut off refused reads](restarted-cut-off-site-refuses-reads.md)
 - [A site that restarted in a cut-off domain let its first calls hang](restarted-site-forwards-instead-of-waiting.md)
