@@ -7,8 +7,12 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/member"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/placement"
+	"tagalong/internal/node/state"
 	"tagalong/internal/tools/city"
+	"tagalong/internal/wire"
 )
 
 // TwoDisksFrom is the first of the seeds in which every user's group keeps five voters, and two disks at a time may go back or be lost.
@@ -57,11 +61,31 @@ func (n *nemesis) accomplice(m *machine) *machine {
 	})...)
 }
 
+// mostOfAGroup reports whether two machines are no minority of some group, by the newest config on any disk.
+// A repair gives a group three voters if too few nodes are in reach for five.
+func (w *world) mostOfAGroup(a, b *machine) bool {
+	return slices.ContainsFunc(w.groups, func(g *group) bool {
+		var newest state.Config
+		for _, m := range w.machines {
+			var seat core.Seat
+			record, _ := m.disk.Get(keyspace.Seat.Key(g.String()))
+			if wire.Decode(record, &seat) == nil && seat.Header.Config.Number > newest.Number { // it may be damaged
+				newest = seat.Header.Config
+			}
+		}
+		return !newest.Quorum(func(seat state.SeatID) bool { return seat.Node != member.IDOf(a.Name) && seat.Node != member.IDOf(b.Name) })
+	})
+}
+
 // loseSecondDisk puts back a copy of another machine's disk, or wipes it. Either machine may have been booted.
 func (n *nemesis) loseSecondDisk(first *machine) (start func()) {
 	m, replacement := n.accomplice(first), newDisk()
 	if copies := n.copies[m]; n.chance(0.85) {
 		replacement = pick(n.rand, copies[0], copies[len(copies)-1], pick(n.rand, copies...)).afterCrash(0)
+	}
+	if n.mostOfAGroup(first, m) {
+		n.stats["second disks spared"]++
+		return first.start
 	}
 	n.stats["pairs of disks lost"]++
 	m.replaceDisk(replacement)
