@@ -16,8 +16,17 @@ There were four such sets, as the fixes came in. Every run passed its check.
 
 A call takes 32 to 45% more CPU, and the share on time is lower in all three pairs of the second set, mostly by queueing. No call of that set was refused.
 Of the third set only the progress lines were kept, so its shares are those after 55 to 59 of the 60 s.
-In the fourth, a busy host spoiled one run of each build. In the other runs a call takes about 30% more CPU. The p99 of a call whose owner was out has doubled, from 90 and 95 ms to 205 and 176, which wasn't traced. No call was refused.
+In the fourth, a busy host spoiled one run of each build. In the other runs a call takes about 30% more CPU. The p99 of a call whose owner was out was 90 and 95 ms, against 205 and 176. No call was refused.
 
-The rise was not profiled or split. Three fixes are known to add to every call or write: [the reset of a guest's memory](memory-leaks-between-calls-on-huge-pages.md),
+A fifth set looked for a new wait behind that p99, by halving the players and the rate. There is none: at half the load the builds differ little, and at the full load both vary widely. So it is queueing, which the added CPU makes worse.
+
+| build | calls a second | on time, % | CPU a call, µs | p99 with the owner out, ms |
+| --- | --- | --- | --- | --- |
+| 4a0f031 | 8,000 | 99.90, 99.92, 99.94 | 673, 657, 616 | 62, 59, 64 |
+| 097e661 | 8,000 | 99.92, 99.89, 99.91 | 743, 865, 805 | 61, 62, 75 |
+| 4a0f031 | 16,000 | 99.41, 98.80, 99.41 | 536, 595, 532 | 124, 103, 229 |
+| 097e661 | 16,000 | 99.24, 97.31, 99.18 | 690, 762, 704 | 142, 400, 240 |
+
+The rise in CPU was not profiled or split. Three fixes are known to add to every call or write: [the reset of a guest's memory](memory-leaks-between-calls-on-huge-pages.md),
 [the exact index of ends](deleted-keys-pass-group-limit.md), and [the followers' check of each update](wrong-checksum-reaches-every-replica.md), which came between the two sets.
 Each bug's entry says what its fix costs in service.
