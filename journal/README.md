@@ -315,6 +315,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [One cut-off entry reversed two writes of a client](local-write-jumps-the-line.md)
 - [A key of exactly 1 MiB failed every scan that reached it](longest-key-breaks-scans.md)
 - [Tests that had been loosened after they failed](loosened-tests.md)
+- [One lost group held up every rolling restart, and its last voter's removal](lost-group-blocks-status-wait-and-remove.md)
 - [One lost session failed every call in flight](lost-session-fails-many-calls.md)
 - [A lost answer froze a watch for 10 s](lost-watch-answer-waits-for-window.md)
 - [A machine crash beside an outage stops a group of three](machine-crash-beside-outage-stops-births.md)
@@ -458,6 +459,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [WebSockets with no token took a node past its memory](tokenless-sockets-fill-a-node.md)
 - [A first-release store with a torn manifest was set aside](torn-manifest-of-first-release.md)
 - [Some traces' times were misread](trace-times-misread-silently.md)
+- [The simulator took two disks from a group of three](two-bad-disks-were-a-majority.md)
 - [Two removals at once stopped all births](two-drains-stop-births.md)
 - [Two copied folders lost a group that was born after the copies](two-old-folders-lose-newborn.md)
 - [Two old volumes lost an acknowledged write](two-old-volumes-lose-write.md)

@@ -130,6 +130,8 @@ type Status struct {
 	// Stranded counts the groups, in its shards of the directory, most of whose disks are retired.
 	Stranded     int      `json:"stranded,omitempty"`
 	SomeStranded []string `json:"some_stranded,omitempty"`
+	// Remnants counts its Seats and Streams in such groups, which nobody can take over.
+	Remnants int64 `json:"remnants,omitempty"`
 
 	Unloadable []LoadFailure `json:"unloadable,omitempty"`
 

@@ -131,7 +131,7 @@ func (s *Server) searchShard(shard *group, found *findings, done func([]state.Gr
 
 // note reports whether a listed group can be repaired.
 func (s *Server) note(found *findings, name state.Group, config *state.Config) bool {
-	if !config.Quorum(func(seat state.SeatID) bool { return !s.table.Retired(seat) }) {
+	if s.router.Stranded(config) {
 		if found.stranded++; len(found.named) < strandedNamed {
 			found.named = append(found.named, string(name))
 		}

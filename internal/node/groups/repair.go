@@ -25,6 +25,7 @@ type repairer struct {
 	rootGrown    bool
 	found        int64 // by the last pass
 	mine         int64 // of those, the ones that this node must see to
+	remnants     int64 // the seats of stranded groups, which count as neither
 	stalled      bool  // the last pass found no fewer than the one before
 }
 
@@ -51,6 +52,9 @@ func (s *Server) UnderStrength() int64 {
 	}
 	return s.mine
 }
+
+// Remnants counts this node's seats in groups that can never have a quorum again.
+func (s *Server) Remnants() int64 { return s.remnants }
 
 // weak reports whether a seat should be replaced.
 func (s *Server) weak(seat state.SeatID) bool {
@@ -85,14 +89,16 @@ func (s *Server) tickRepair() {
 		return
 	}
 	s.due, s.passing = false, true
-	var found, mine int64
+	var found, mine, remnants int64
 	s.sweeps = append(s.sweeps, &sweep{
 		atOnce: repairsAtOnce, sieve: s.mayNeedRepair,
 		pick: func(name state.Group, seat *core.Seat) bool {
 			if h := &seat.Header; !s.misplaced(name, &h.Config, seat.Promised.Owner) && !movedUnlisted(h) {
 				return false
 			}
-			if found++; s.responsible(seat) {
+			if found++; s.router.Stranded(&seat.Header.Config) {
+				return true
+			} else if s.responsible(seat) {
 				mine++
 				s.mine = max(s.mine, mine)
 				return true
@@ -101,17 +107,37 @@ func (s *Server) tickRepair() {
 			return s.stalled
 		},
 		start: func(g *group, done func()) {
-			if s.stalled {
-				s.audit(g, nil)
-			}
-			s.router.Send(&route.Call{Group: g.Group, Op: route.Touch}, route.Options{}, func(*route.Answer) { done() })
+			s.checkStranded(g, func(stranded bool) {
+				if stranded {
+					found, remnants = found-1, remnants+1
+					done()
+					return
+				}
+				if s.stalled {
+					s.audit(g, nil)
+				}
+				s.router.Send(&route.Call{Group: g.Group, Op: route.Touch}, route.Options{}, func(*route.Answer) { done() })
+			})
 		},
 		end: func() {
 			s.stalled = s.found > 0 && found >= s.found
-			if s.passing, s.found, s.mine = false, found, mine; s.stalled {
+			if s.passing, s.found, s.mine, s.remnants = false, found, mine, remnants; s.stalled {
 				s.pause = min(2*s.pause, maxRepairPause)
 			}
 			s.due, s.passAt = s.due || found > 0, s.Now()+s.pause
 		},
+	})
+}
+
+// checkStranded takes the directory's word too, since the seat may only be out of date.
+func (s *Server) checkStranded(g *group, then func(stranded bool)) {
+	if !s.router.Stranded(&g.Header.Config) {
+		then(false)
+		return
+	}
+	g.Pins++
+	s.router.ListedAsStranded(g.Group, func(stranded bool) {
+		g.Pins--
+		then(stranded)
 	})
 }
