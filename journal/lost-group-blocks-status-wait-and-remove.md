@@ -9,7 +9,7 @@
 **Fix.** A seat whose own config can have no quorum asks the directory, since it may only be out of date. So does a holder of causal writes whose pushes fail while they matter to a repair or a drain.
 If the directory agrees, what is held counts as a remnant and not as under strength. A drain hands over all else, and then fails with the cause and the way out.
 
-**Considered.** The drain could succeed and leave the remnant behind. But a clean removal testifies that the disk held nothing, and the remnant may be the only copy of its data.
+**Considered.** The drain could succeed and leave the remnant behind. But a clean removal testifies that the disk held nothing, and the remnant may be the only copy of its data. So the tester's script, which wants `remove` to succeed, passes its waits and still exits 1.
 
 **Test.** `TestAGroupThatIsLostForGoodHoldsNothingUp`, at all three levels, and `TestADrainEndsWhenOnlyRemnantsOfLostGroupsAreLeft`.
 

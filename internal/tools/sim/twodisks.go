@@ -73,7 +73,9 @@ func (w *world) mostOfAGroup(a, b *machine) bool {
 				newest = seat.Header.Config
 			}
 		}
-		return !newest.Quorum(func(seat state.SeatID) bool { return seat.Node != member.IDOf(a.Name) && seat.Node != member.IDOf(b.Name) })
+		return !newest.Quorum(func(seat state.SeatID) bool {
+			return seat.Node != member.IDOf(a.Name) && seat.Node != member.IDOf(b.Name)
+		})
 	})
 }
 
