@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
@@ -202,13 +203,36 @@ func nameSeeds(ctx context.Context, cfg Config, keys *keyring, needOne bool) ([]
 // for as long as the node has not reached the root.
 func (l *life) seekSeed(address string) {
 	for sleep(l.ctx, 2*seedRetryAfter) {
-		if held, _ := api.Look(l.ctx, l.api, func(service.Node) bool { return l.tenure.held }); held {
+		if l.reachedRoot() {
 			return
 		}
 		if name := askName(l.ctx, address, l.keys.Identity().Root); name != "" && name != l.cfg.Self.Name {
 			l.loop.Do(func() { l.node.MeetSeed(name, address) })
 		}
 	}
+}
+
+func (l *life) reachedRoot() bool {
+	held, _ := api.Look(l.ctx, l.api, func(service.Node) bool { return l.tenure.held })
+	return held
+}
+
+// replaceEndedCertificate is for a node that has missed a rotation, to which its peers' refusals look like a cut. It needs a join token.
+func (l *life) replaceEndedCertificate() {
+	if l.cfg.JoinToken == "" || len(l.cfg.Seeds) == 0 || !sleep(l.ctx, joinTimeout) || l.reachedRoot() {
+		return
+	}
+	granted, err := join(l.ctx, l.cfg)
+	if err != nil {
+		return // the token may have been rotated since a node that is merely cut off needed it
+	}
+	own := l.keys.Identity()
+	holder, err := own.Holder()
+	if err != nil || holder.Serial >= granted.Trust.RefuseBelow || !bytes.Equal(granted.Identity.Root, own.Root) || granted.Identity.Founding() != holder.Founding {
+		return
+	}
+	l.keys.change(func(c *credentials) { c.Identity = granted.Identity })
+	l.cfg.Log.Warn("a rotation had ended the node's certificate, so it has joined again with its token", "unsaved", l.keys.save())
 }
 
 func askName(ctx context.Context, address string, root pki.Root) string {

@@ -191,6 +191,7 @@ func (l *life) start(seeds []member.Profile) error {
 		go l.followCores()
 		go l.followTrust()
 		go l.becomeReady()
+		go l.replaceEndedCertificate()
 		for _, seed := range l.cfg.Seeds {
 			if seed.Name == "" && seed.Address != l.cfg.Self.Address {
 				go l.seekSeed(seed.Address)

@@ -222,6 +222,18 @@ func TestRotatingCertificatesEndsTheOldOnes(t *testing.T) {
 	c.r1.awaitLog("ended by a rotation")
 }
 
+func TestANodeThatMissedARotationJoinsAgainWithItsToken(t *testing.T) {
+	c := newCluster(t)
+	path := filepath.Join(c.e1.cfg.DataDir, "credentials.json")
+	copied := must(os.ReadFile(path))
+	must(c.r1.admin(c.AdminToken).Rotate(t.Context(), "certificates"))
+	c.e1.stop()
+	must(0, os.WriteFile(path, copied, 0o600))
+	c.e1.start().awaitLog("has joined again")
+	c.add(c.e1.awaitReady(), "team", 1)
+	c.e1.wantFirstStore()
+}
+
 func TestARevokedEdgeIsLockedOut(t *testing.T) {
 	c := newCluster(t)
 	c.add(c.e1, "team", 1)
