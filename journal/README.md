@@ -403,6 +403,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [One edge that was out stopped a restore at a lowered bound](restore-stops-at-lowered-bound.md)
 - [A retried add survived its own client's delete](retried-add-survives-own-delete.md)
 - [Many writes with large results took a small node past its memory](retried-large-writes-pass-memory.md)
+- [A node that had missed a rotation of certificates was locked out](returned-node-is-locked-out-after-rotation.md)
 - [A revoked edge was offered to players](revoked-edge-offered-to-players.md)
 - [A rollback shipped the wrong code](rollback-at-lagging-node-ships-wrong-code.md)
 - [An async generator left its last requests unanswered](script-async-generator-stops-halfway.md)
