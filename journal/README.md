@@ -330,6 +330,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A minted group stopped when a small metro's edges were cut off](minted-group-stops-when-edges-are-cut-off.md)
 - [One lost disk made a minted name begin a second group](minted-name-begins-two-groups.md)
 - [A clean stop beside an outage stops a group, if the third voter is slow](missed-roll-call-stops-group.md)
+- [On a small edge some functions were never opened again](module-starves-at-load-gate.md)
 - [A move stopped a group whose voter had restarted beside an outage](move-after-restart-stops-group.md)
 - [A drain never ended if a group was just moving to its node](move-lands-on-draining-node.md)
 - [`Near` placed a value by another field than its `lat`](near-reads-another-field.md)

@@ -6,11 +6,15 @@ import (
 	"sync"
 )
 
-// gate lets so many loads pass at once. Of those that wait, the module that is asked for most goes first.
+const maxOvertaken = 4
+
+// gate lets so many loads pass at once. Of those that wait, the module that is asked for most goes first,
+// unless the one at the head has been overtaken too often.
 type gate struct {
-	mu      sync.Mutex
-	free    int
-	waiting []waiter
+	mu        sync.Mutex
+	free      int
+	waiting   []waiter
+	overtaken int
 }
 
 type waiter struct {
@@ -37,6 +41,9 @@ func (g *gate) leave() {
 func (g *gate) admit() {
 	if g.free > 0 && len(g.waiting) > 0 {
 		next := slices.MaxFunc(g.waiting, func(a, b waiter) int { return cmp.Compare(a.module.asked.Load(), b.module.asked.Load()) })
+		if g.overtaken++; next == g.waiting[0] || g.overtaken > maxOvertaken {
+			next, g.overtaken = g.waiting[0], 0
+		}
 		g.free, g.waiting = g.free-1, without(g.waiting, next)
 		close(next.pass)
 	}

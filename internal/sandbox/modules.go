@@ -15,7 +15,7 @@ type module struct {
 	image   *image // nil until the turn that ends a load
 	loading bool
 	waiting []func(error)
-	asked   atomic.Uint64 // how often, while it was loading
+	asked   atomic.Uint64 // how often, before it was first loaded
 	lastUse uint64
 	running int
 
@@ -121,6 +121,7 @@ func (r *Runner) Load(hash string, done func(error)) {
 				r.forget(hash)
 			} else {
 				m.loads, m.loadTime = m.loads+1, m.loadTime+monotonic()-began
+				m.asked.Store(1) // from now on only a call has it opened, and such loads take turns
 			}
 			for _, done := range waiting {
 				done(err)
