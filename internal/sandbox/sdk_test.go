@@ -65,7 +65,7 @@ func TestTypeScriptSDK(t *testing.T) {
 	keep := func(code string) *function.Invocation {
 		return r.invocation(hash, "probe.keepCode", strconv.Quote(code))
 	}
-	r.want(keep("2 ** 60"), `["number",1152921504606847000]`)
+	r.want(keep("2 ** 60"), `["number",1.152921504606847e+18]`)
 	r.want(keep("2n ** 60n"), `["bigint",1152921504606846976]`)
 	r.want(keep("[null, {}]"), `["object",[null,{}]]`)
 	for _, code := range []string{"() => 1", "undefined", "Symbol()", "{gold: NaN}", "[1 / 0]", "{items: new Map([[1, 2]])}"} {

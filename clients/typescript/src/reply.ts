@@ -23,6 +23,12 @@ export interface Reply<T = unknown> extends Result {
 
 const exactly = (digits: string) => (isInteger(digits) && !Number.isSafeInteger(+digits) ? BigInt(digits) : +digits);
 
+/** Their digits alone would be read as a bigint, and of another value. */
+const largeNumbers = {
+  test: (n: unknown) => Number.isInteger(n) && !Number.isSafeInteger(n),
+  stringify: (n: unknown) => (n as number).toExponential(),
+};
+
 export function replyOf<T>(result: Result, id: string, entry: string, attempts: number): Reply<T> {
   let value: T | undefined;
   return {
@@ -58,7 +64,7 @@ export function prepare(method: string, argument: unknown, id = ""): Uint8Array 
   const bytes =
     argument instanceof Uint8Array
       ? new Uint8Array(argument)
-      : utf8.encode(stringify(argument === undefined ? {} : argument));
+      : utf8.encode(stringify(argument === undefined ? {} : argument, undefined, undefined, [largeNumbers]));
   if (bytes.length > maxArgumentBytes) {
     throw new TagalongError("too_large", `the argument is larger than ${maxArgumentBytes} bytes`);
   }

@@ -58,7 +58,7 @@ test("JSON keeps 64-bit integers, and text that looks like them", () => {
   );
   const word = fc.string({ unit: awkward, maxLength: 6 });
   const big = fc.bigInt({ min: 2n ** 53n, max: 2n ** 63n - 1n }).chain((n) => fc.constantFrom(n, -n));
-  const plain = fc.oneof(word, big, fc.maxSafeInteger(), fc.constantFrom(0.5, 1e300, 1e-7, null));
+  const plain = fc.oneof(word, big, fc.maxSafeInteger(), fc.constantFrom(0.5, 2 ** 60, -(2 ** 53), 1e300, 1e-7, null));
   fc.assert(
     fc.property(fc.dictionary(word, fc.oneof(plain, fc.array(plain)), { noNullPrototype: true }), (value) => {
       const back = replyOf<object>({ bytes: prepare("m", value) } as Result, "", "", 1).value;

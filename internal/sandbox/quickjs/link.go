@@ -56,7 +56,7 @@ func Link(engine, script []byte) ([]byte, error) {
 		return nil, err
 	}
 	dropTracing(m)
-	mendContinue(m)
+	mendLoops(m)
 	theirs := len(m.Exports)
 	source, _ := fs.Sub(runtimeSource, "runtime")
 	if err := subgo.Compile(m, source, busy...); err != nil {

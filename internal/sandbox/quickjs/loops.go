@@ -2,21 +2,28 @@ package quickjs
 
 import (
 	"bytes"
+	"slices"
 
 	"tagalong/internal/sandbox/wasm"
 )
 
-// mendContinue has `continue` give the next pass of a `for (let ...; ...; ...)` loop variables of its own, as the end of the body does.
-// A jump leaves the scopes that lie within the one noted for its loop. The compiler notes the loop's own, and this the one around it.
-func mendContinue(m *wasm.Module) {
+// mendLoops changes the engine's compiler in two places, so that each pass of a loop has variables of its own. runtime/scopes.go does the rest.
+func mendLoops(m *wasm.Module) {
 	const (
-		parseStatement = 1009 // js_parse_statement_or_decl
-		outerScope     = 10   // its local block_scope_level
-		aligned        = 2
+		beginScope, emitLabel, parseStatement = 686, 696, 1009
+		parser, catchLabel, outerScope        = 0, 2, 10 // locals of the last
+		aligned                               = 2
 	)
-	note := wasm.Code{}.Op(wasm.I32Store, aligned, 48)
-	own := wasm.Code{}.Op(wasm.I32Load, aligned, 124)
-	outer := wasm.Code{}.Op(wasm.Drop).Op(wasm.LocalGet, outerScope)
 	f := &m.Functions[parseStatement-len(m.Imports)]
-	f.Body = bytes.Replace(f.Body, append(own, note...), append(outer, note...), 1)
+	replace := func(old, with []byte) { f.Body = bytes.Replace(f.Body, old, with, 1) }
+
+	// A jump leaves the scopes within the one that is noted for its loop. For `for (let ...; ...; ...)`, that must be the one around it.
+	note := wasm.Code{}.Op(wasm.I32Store, aligned, 48)
+	own, outer := wasm.Code{}.Op(wasm.I32Load, aligned, 124), wasm.Code{}.Op(wasm.Drop).Op(wasm.LocalGet, outerScope)
+	replace(slices.Concat(own, note), slices.Concat(outer, note))
+
+	// The scope of a catch's parameter began before its label, where no code runs.
+	begin := wasm.Code{}.Op(wasm.LocalGet, parser).Op(wasm.Call, beginScope).Op(wasm.Drop)
+	label := wasm.Code{}.Op(wasm.LocalGet, parser).Op(wasm.LocalGet, catchLabel).Op(wasm.Call, emitLabel)
+	replace(slices.Concat(begin, label), slices.Concat(label, begin))
 }

@@ -243,7 +243,11 @@ function parse<Value>(text: string): Value {
   );
 }
 
-const exactly = (part: unknown) => (typeof part === "bigint" ? lossless.rawJSON(`${part}`) : part);
+function exactly(part: unknown): unknown {
+  if (typeof part === "bigint") return lossless.rawJSON(`${part}`);
+  // A large number's digits alone would come back as a bigint.
+  return typeof part === "number" && Number.isFinite(part) && Math.abs(part) > Number.MAX_SAFE_INTEGER ? lossless.rawJSON(part.toExponential()) : part;
+}
 
 const json = (value: unknown) => JSON.stringify(value, host.replaceResult) ?? "";
 
@@ -264,9 +268,7 @@ function storablePart(this: Record<string, unknown>, key: string, found: unknown
     case "symbol":
       return unstorable(`a ${typeof part}`);
     case "number":
-      if (!Number.isFinite(part)) unstorable(part);
-      // Its digits alone would come back as a bigint.
-      return Math.abs(part) <= Number.MAX_SAFE_INTEGER ? part : lossless.rawJSON(part.toExponential());
+      return Number.isFinite(part) ? exactly(part) : unstorable(part);
     case "object": {
       if (part === null && this[key] instanceof Date) unstorable("an invalid Date");
       const kind = opaque[opaqueClasses.findIndex((each) => part instanceof each)];

@@ -132,6 +132,8 @@ func writeFloat(v value) bool {
 		return false
 	case f-f != 0:
 		writeWord(nullWord, 4)
+	case !safe && encoding == forResult && f > -1e21 && f < 1e21: // from there on, the engine writes an exponent
+		return false
 	case safe && f == float64(int64(f)):
 		writeInteger(int64(f))
 	case !safe || !writeFraction(f):

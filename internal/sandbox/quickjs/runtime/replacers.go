@@ -13,7 +13,7 @@ func hostSetReplacers(_ *realm, _ value, _ uint32, a *values) value {
 }
 
 func hostReplaceResult(_ *realm, holder value, _ uint32, a *values) value {
-	if tag := a[1].tag(); tag != tagBigInt && tag != tagShortBigInt {
+	if tag := a[1].tag(); tag != tagBigInt && tag != tagShortBigInt && (!a[1].isFloat() || isPlain(a[1])) {
 		return retain(js, a[1])
 	}
 	return call(js, replaceOddResult, holder, 2, a)
