@@ -409,6 +409,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A rollback shipped the wrong code](rollback-at-lagging-node-ships-wrong-code.md)
 - [An async generator left its last requests unanswered](script-async-generator-stops-halfway.md)
 - [Four of a script's built-in functions quietly differed from Node's](script-builtins-differ-quietly.md)
+- [After a caught error, a block's closures saw a later pass's variable](script-caught-error-shares-block-variable.md)
 - [The bundler renamed a script's classes](script-class-names-change.md)
 - [Three more ways in which a script committed what it didn't mean](script-commits-by-surprise.md)
 - [A script read a constant before its definition as undefined](script-constant-before-its-definition.md)
@@ -471,6 +472,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [The TypeScript client went back in time after a refusal](typescript-goes-back-after-refusal.md)
 - [Large messages, or many, hid a change of address](typescript-large-watch-misses-address-change.md)
 - [The TypeScript client never completed a call that took a second to carry](typescript-long-call-never-completes.md)
+- [A number past 2^53 arrived as a bigint of another value](typescript-number-arrives-as-other-bigint.md)
 - [The TypeScript client sent null as {}](typescript-sends-null-as-object.md)
 - [A TypeScript watch froze when its link slowed](typescript-watch-freezes-when-link-slows.md)
 - [A first call that was answered "not applied" made its group](unapplied-first-call-creates-group.md)
