@@ -44,5 +44,5 @@ A disk that is *behind* its watermark doesn't condemn itself. A whole cluster th
 ## What still stops
 
 - Three voters, one absent, and another whose *machine* has crashed, or whose container has lost its `/dev/shm`. The proof above holds there.
-- A process that is killed between an early promise and its sync, a few milliseconds in each takeover.
+- A process that is killed with more early promises awaiting one sync than [their log](kill-amid-takeovers-stops-groups.md) holds: some hundreds.
 - A peer that was first met in the last tenth of a second before the kill.

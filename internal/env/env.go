@@ -111,6 +111,15 @@ type Title interface {
 // Watermark is how far a run has relied on its disk. A crash may come between the writes of two fields.
 type Watermark struct{ Run, Synced, Promised uint64 }
 
+// PromiseLog holds the promises that a run has made ahead of its disk, in a page for each sync that they await.
+type PromiseLog struct {
+	Run, Unlogged uint64 // the second is the last sync that some await for which there was no room
+	Pages         [2]struct {
+		Mark, Length uint64
+		Claims       [16 << 10]byte
+	}
+}
+
 // Host is the program around the node.
 type Host interface {
 	// Condemn says that the disk is an old copy or was retired. The node has stopped;
@@ -120,6 +129,8 @@ type Host interface {
 	DiskBirth() uint64
 	// Watermark gives memory that outlasts the process, and is never copied with the disk, or nil. It is zero at first, and after a boot.
 	Watermark() *Watermark
+	// PromiseLog gives more such memory, or nil. Either may be lost without the other.
+	PromiseLog() *PromiseLog
 	// Health reports a change in the verdict on a peer or, under the node's own name, on whether it hears any peer.
 	Health(node string, up bool)
 	// Backlog is how long the oldest event has waited for its turn.

@@ -88,6 +88,7 @@ func New(config Config, e env.Env) (*Node, error) {
 	n.openDoor()
 	n.startQueries()
 	n.lapses = lapses{bearing: map[state.Group]bool{}, tidyDue: true}
+	n.table.RenewPromises()
 	return n, nil
 }
 

@@ -149,6 +149,11 @@ func (t *Table) onClaims(claimant state.SeatID, claims []rollback.Claim) (writte
 	return written
 }
 
+// RenewPromises makes those again that the last run was killed before storing. It is for the first turn, once Listener and Copies are set.
+func (t *Table) RenewPromises() {
+	t.onClaims(state.SeatID{}, mutant.Zero("logged promise isn't made again", t.Guard.ForgottenPromises()))
+}
+
 // binds is false once the claimant's disk is lost, since no candidate might ever reach the floor.
 func (t *Table) binds(f floor, stamp state.Stamp) bool {
 	return stamp.Less(f.Stamp) && !t.Retired(f.Claimant)

@@ -2,7 +2,7 @@
 //
 // A node that starts from one can't tell, so its peers do. Whoever relies on a vote first stores how far the voter's disk was
 // synced (testimony.go), or a claim in its place (claims.go), and a restarted node votes only once they have vouched for it.
-// Those that it has forgotten are summoned (summons.go). One that is away may be excused (farewell.go, watermark.go). A witness may go back
+// Those that it has forgotten are summoned (summons.go). One that is away may be excused (farewell.go, watermark.go, promises.go). A witness may go back
 // too (breaks.go). Sightings.go, hearing.go and copied.go narrow what a majority of old disks, or old memory, can do. docs/protocol.md has the argument.
 package rollback
 
@@ -57,9 +57,9 @@ type Guard struct {
 	copied, broken, stoppedCleanly bool // of this run's start
 
 	watermark              *env.Watermark // may be nil
-	promised               turn.Mark      // covers this run's early promises
-	ready                  *farewell      // as stored for a crash
-	wholeRun               uint64         // the last, if the disk holds all that it has said
+	promises               promises
+	ready                  *farewell // as stored for a crash
+	wholeRun               uint64    // the last, if the disk holds all that it has said
 	farewellStale, stopped bool
 
 	introducedAt, saveSightingsAt time.Duration

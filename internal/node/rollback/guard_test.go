@@ -26,6 +26,7 @@ type box struct {
 	all       map[member.ID]*box
 	keys      map[string][]byte
 	memory    env.Watermark
+	log       env.PromiseLog
 	inbox     *frames.Inbox
 	passes    map[member.ID]uint64
 	due       []func()
@@ -105,6 +106,7 @@ func (x *box) Near() []member.ID                 { return nil }
 func (x *box) Now() time.Duration                { return x.now }
 func (x *box) DiskBirth() uint64                 { return 0 }
 func (x *box) Watermark() *env.Watermark         { return &x.memory }
+func (x *box) PromiseLog() *env.PromiseLog       { return &x.log }
 func (x *box) Set(key, value []byte)             { x.keys[string(key)] = bytes.Clone(value) }
 func (x *box) Delete(key []byte)                 { delete(x.keys, string(key)) }
 func (x *box) Sync(done func())                  { x.due = append(x.due, done) }
@@ -129,14 +131,48 @@ func (x *box) work(heardBy *box) {
 	heardBy.Sight(x.sender(heardBy.id))
 }
 
+// promise tells of some promises that the next sync will hold.
+func (x *box) promise(count int) (made []Claim) {
+	for range count {
+		made = append(made, Claim{Group: "kv/g", Stamp: state.Stamp{Ballot: state.Ballot{Round: 1, Run: x.turns.Rand.Uint64(), Owner: x.id}}})
+		x.PromiseEarly(&made[len(made)-1], x.turns.Dirty())
+	}
+	return made
+}
+
+func TestTheLogGivesBackThePromisesOfBothSyncsThatWereAwaited(t *testing.T) {
+	a, _, _ := trio()
+	for range 1000 { // which fill the log many times over
+		a.promise(10)
+		a.step()
+	}
+	a.settle()
+	synced := maps.Clone(a.keys)
+	want := a.promise(2)
+	a.turns.Sync()
+	want = append(want, a.promise(3)...)
+	for range 2 { // the first start is killed too
+		a.keys = maps.Clone(synced)
+		a.start()
+		if got := a.ForgottenPromises(); len(got) != len(want) || slices.ContainsFunc(want, func(c Claim) bool { return !slices.Contains(got, c) }) {
+			t.Fatalf("it gives %v, want %v", got, want)
+		}
+	}
+}
+
 func TestWhoIsExcused(t *testing.T) {
 	for name, test := range map[string]struct {
 		end  func(a, c *box)
 		want bool
 	}{
-		"a killed process":    {func(_, _ *box) {}, true},
-		"a power cut":         {func(a, _ *box) { a.memory = env.Watermark{} }, false},
-		"an unsynced promise": {func(a, _ *box) { a.PromiseEarly(a.turns.Unsynced()) }, false},
+		"a killed process":                {func(_, _ *box) {}, true},
+		"a power cut":                     {func(a, _ *box) { a.memory = env.Watermark{} }, false},
+		"an unsynced promise":             {func(a, _ *box) { a.promise(1) }, true},
+		"more of them than the log holds": {func(a, _ *box) { a.promise(10_000) }, false},
+		"one whose log is lost": {func(a, _ *box) {
+			a.promise(1)
+			a.log = env.PromiseLog{}
+		}, false},
 		"a disk that went back": {func(a, c *box) {
 			copied := maps.Clone(a.keys)
 			a.work(c)

@@ -5,7 +5,6 @@ import (
 
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/mutant"
-	"tagalong/internal/node/turn"
 	"tagalong/internal/wire"
 )
 
@@ -13,14 +12,15 @@ import (
 // any copy. So each sync is noted there too. A disk that has reached its watermark holds all that its last run has said to anyone,
 // and every peer whose word that run had can be excused. The run keeps a farewell ready for that, which counts only beside the watermark.
 
-// openWatermark gives the last run, if the disk holds all that it has said, or zero. Synced is true if it lacks at most an early promise.
+// openWatermark gives the last run, if the disk and the log of promises hold all that it has said, or zero. Synced is true if it lacks at most an early promise.
 func (g *Guard) openWatermark(f *farewell) (whole uint64, synced bool) {
 	if g.watermark = g.turns.Host.Watermark(); g.watermark == nil {
 		return 0, false
 	}
+	g.openPromises()
 	g.turns.AfterSync = func() {
 		g.watermark.Run, g.watermark.Synced = g.turns.Run, uint64(mutant.Zero("watermark stands still", g.turns.Synced()))
-		g.watermark.Promised = uint64(g.promised)
+		g.notePromises()
 	}
 	last := *g.watermark
 	if last.Run == 0 || g.turns.Fresh {
@@ -35,17 +35,10 @@ func (g *Guard) openWatermark(f *farewell) (whole uint64, synced bool) {
 	if reached < g.from && (f == nil || f.orNeeds != last.Run) && !mutant.On("watermark speaks for a run elsewhere") {
 		return 0, false
 	}
-	if uint64(reached) < last.Promised && !mutant.On("watermark ignores an early promise") {
+	if uint64(reached) < last.Promised && !mutant.On("watermark ignores an early promise") && !g.recallPromises(last.Run, reached) {
 		return 0, true
 	}
 	return last.Run, true
-}
-
-// PromiseEarly comes before the node tells of a promise that its disk will hold only from a mark.
-func (g *Guard) PromiseEarly(mark turn.Mark) {
-	if g.promised = max(g.promised, mark); g.watermark != nil {
-		g.watermark.Promised = max(g.watermark.Promised, uint64(mark))
-	}
 }
 
 // tickWatermark keeps the farewell for a crash up to date. One that lags only excuses fewer peers.

@@ -29,7 +29,8 @@ type machine struct {
 	stalledSync func()        // the sync that they hold up
 	cpu         *cpu          // nil if work takes no time
 	watermark   env.Watermark
-	oldDisk     bool // the disk is an old copy, which the node may condemn
+	promises    env.PromiseLog // counts only beside the watermark
+	oldDisk     bool           // the disk is an old copy, which the node may condemn
 
 	// If set, these hear what the node tells its clients.
 	onHealth func(peer string, up bool)
@@ -301,6 +302,9 @@ func (p *process) Condemn(reason string) {
 
 // Watermark is part of env.Host.
 func (p *process) Watermark() *env.Watermark { return &p.watermark }
+
+// PromiseLog is part of env.Host.
+func (p *process) PromiseLog() *env.PromiseLog { return &p.promises }
 
 // Health is part of env.Host.
 func (p *process) Health(peer string, up bool) {

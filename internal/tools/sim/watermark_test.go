@@ -114,7 +114,24 @@ var _ = tell(
 			s.do(s.owner, s.put())
 		}
 		s.leaveTo(s.a, s.owner)
-	}, []string{"watermark ignores an early promise"}},
+	}, []string{"watermark ignores an early promise", "logged promise isn't made again"}},
+
+	story{"a process is killed as it takes over from a dead owner", strict, func(s *stage) {
+		s.remember()
+		s.cutFromOwner()
+		s.owner.crash()
+		killed := pick(s.rand, s.a, s.b)
+		free := s.once(killed.stallDisk())
+		s.begin(s.a, s.put())
+		s.pass(30 * ms)
+		if killed.watermark.Promised <= killed.watermark.Synced {
+			s.failf("%s has made no early promise", killed.Name)
+		}
+		killed.crashKeeping(0)
+		free()
+		killed.start()
+		s.mustWriteAt(s.c, failOverWithin)
+	}, nil},
 
 	story{"two disks go back beneath their watermarks, and no node in reach can tell", strict, func(s *stage) {
 		s.setApart()

@@ -1,0 +1,86 @@
+package rollback
+
+import (
+	"slices"
+
+	"tagalong/internal/env"
+	"tagalong/internal/node/turn"
+)
+
+// An early promise is all that a run says before its disk holds it. Each raises the watermark above the disk, and is logged beside it
+// as a claim. The next run makes the logged ones again, and has then lost nothing that an absent peer could give back.
+
+type promises struct {
+	log *env.PromiseLog // may be nil
+	// These marks cover this run's early promises, and those of them that the log had no room for.
+	latest, unlogged turn.Mark
+	forgotten        []Claim // the last run's
+}
+
+func (g *Guard) openPromises() {
+	log := g.turns.Host.PromiseLog()
+	if g.promises.log = log; log != nil && g.turns.Fresh { // it is another disk's
+		log.Run = 0
+		clear(log.Pages[:])
+	}
+}
+
+// PromiseEarly comes before the node tells of a promise that its disk will hold only from a mark.
+func (g *Guard) PromiseEarly(promise *Claim, mark turn.Mark) {
+	p := &g.promises
+	if g.watermark == nil || mark <= g.turns.Synced() {
+		return
+	}
+	if g.record = g.coder.Append(g.record[:0], promise); p.log != nil && !p.add(g.record, mark) {
+		p.unlogged = max(p.unlogged, mark)
+		p.log.Unlogged = max(p.log.Unlogged, uint64(mark))
+	}
+	p.latest = max(p.latest, mark)
+	g.watermark.Promised = max(g.watermark.Promised, uint64(mark))
+}
+
+// add reuses the page of an earlier mark. That is synced, since only one sync is in flight and one to come.
+func (p *promises) add(claim []byte, mark turn.Mark) (logged bool) {
+	page := &p.log.Pages[int(mark)%len(p.log.Pages)]
+	if page.Mark != uint64(mark) {
+		page.Length, page.Mark = 0, uint64(mark)
+	}
+	if page.Length+uint64(len(claim)) > uint64(len(page.Claims)) {
+		return false
+	}
+	page.Length += uint64(copy(page.Claims[page.Length:], claim))
+	return true
+}
+
+// notePromises follows each sync.
+func (g *Guard) notePromises() {
+	p := &g.promises
+	if g.watermark.Promised = uint64(p.latest); p.log != nil {
+		p.log.Run, p.log.Unlogged = g.turns.Run, uint64(p.unlogged)
+	}
+}
+
+// recallPromises reports whether the log has all that a run promised beyond a mark.
+func (g *Guard) recallPromises(run uint64, reached turn.Mark) bool {
+	log := g.promises.log
+	if log == nil || log.Run != run || log.Unlogged > uint64(reached) {
+		return false
+	}
+	var all []Claim
+	for i := range log.Pages {
+		page := &log.Pages[i]
+		rest := slices.Clone(page.Claims[:min(page.Length, uint64(len(page.Claims)))])
+		for page.Mark > uint64(reached) && len(rest) > 0 {
+			var err error
+			all = append(all, Claim{})
+			if rest, err = g.coder.Next(rest, &all[len(all)-1]); err != nil {
+				return false
+			}
+		}
+	}
+	g.promises.forgotten = all
+	return true
+}
+
+// ForgottenPromises gives those of the last run that the disk lacks. The caller must make them again before the first turn ends.
+func (g *Guard) ForgottenPromises() []Claim { return g.promises.forgotten }
