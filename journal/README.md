@@ -288,6 +288,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A newer token hid that a session named an undone write](joined-session-hides-undone-write.md)
 - [One `json_encode` froze a node, and no limit ended its call](json-shape-freezes-node.md)
 - [A sender that a restore kept dropped a message that it had undone](kept-sender-drops-undone-message.md)
+- [A kill amid takeovers stopped every group that was shared with the absent node](kill-amid-takeovers-stops-groups.md)
 - [A kill during a node's first sync counted as a crash of its machine](kill-during-start-loses-excuse.md)
 - [In a flood of reads with large results some time out](large-reads-time-out.md)
 - [Large results stalled a takeover](large-results-stall-takeover.md)
