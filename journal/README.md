@@ -420,7 +420,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [In a script, length = 0 left items in an array with gaps](script-emptied-array-keeps-items.md)
 - [A large number arrived from a timer or a message as a bigint](script-float-becomes-bigint.md)
 - [A script's own JSON rounded 64-bit IDs](script-json-rounds-big-ids.md)
-- [A script's localeCompare differed from Node's](script-locale-compare-differs.md)
+- [A script's localeCompare differed from Node's (open for rare characters)](script-locale-compare-differs.md)
 - [In a script, a long joined string differed from its equal](script-long-joined-strings-differ.md)
 - [In a script, a negative bigint and a negative number compared the wrong way round](script-negative-bigint-compares-backwards.md)
 - [A script's add past 2^53 was made although it threw](script-overflow-commits-when-caught.md)

@@ -6,8 +6,8 @@
 
 **Cause.** The language fixes only the ISO form. The engine's parser for the rest takes `-` for a separator, and any number out of range for the year.
 
-**Fix.** A parser in the script's bundle follows Node's rules, for `Date.parse` and the constructor. The engine still reads well-formed ISO texts. To refuse all other forms would have stopped `Thu, 07 Jan 2027`, which was read rightly.
+**Fix.** The engine now reads only well-formed ISO texts. The bundle has a list of the other forms that programs write, such as `Thu, 07 Jan 2027`, and two rules for texts that are no date. Any other text fails the call. A first fix took every text as Node does, but only by following that engine's own parser, so it was replaced.
 
-**Test.** `TestAScriptsBuiltinsAnswerAsNodesDo`, "dateTexts". It damages texts at random; 90,000 gave Node's answer.
+**Test.** `TestAScriptsBuiltinsAnswerAsNodesDo`, "dateTexts". Once, 12,000 damaged texts each gave Node's answer or failed.
 
-**Cost.** A text that isn't ISO takes about 0.1 ms to read.
+**Cost.** A text in no known form, such as `level 5`, fails the call even where it used to give `NaN`.

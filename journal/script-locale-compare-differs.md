@@ -1,4 +1,4 @@
-# A script's `localeCompare` differed from Node's
+# A script's `localeCompare` differed from Node's (open for rare characters)
 
 **Found by** an independent tester (a model), comparing scripts with Node.
 
@@ -6,12 +6,12 @@
 
 **Cause.** The engine has no tables of locales, which the language allows.
 
-**Fix.** The host collates, through a new import, by Unicode's root order. Only a call's effects are replicated, so nodes needn't agree on the table. Numbers and dates are formatted in the script, for American English. Any other locale or option fails the call, even if the script catches the error. `normalize` was right already, and `Intl` stays undefined: a part of it would break packages that test for it.
+**Fix.** The host collates with `golang.org/x/text/collate`, through a new import. Only a call's effects are replicated, so nodes needn't agree on its tables. Texts are first respelled where everyday names would sort otherwise than under Node: newer emoji, Cyrillic letters such as ї, and numbers. Numbers and dates are formatted in the script, for American English. Any other locale or option fails the call, even if the script catches the error. `normalize` was right already, and `Intl` stays undefined: a part of it would break packages that test for it.
 
-I tried `golang.org/x/text/collate` first. Its tables are of Unicode 6.2, and of the 55,639 characters that I compared it put 2,197 elsewhere than Node, among them Ł and Đ. It knows no newer emoji. To fail on all those would let one player's name stop a leaderboard. So `generate.mjs` derives a table from Node's own answers: it sorts all characters, and finds each one's letters and accents by bisection.
+**Open.** The library's tables are of Unicode 6.2. Of 55,639 characters of that age it puts 2,197 elsewhere than Node: above all Chinese ones, such as the simplified radicals, and digits of other scripts. It puts newer characters after all letters. To fail on those would let one player's name stop a leaderboard.
 
-Two million random pairs then showed three things. Node's order for one Tibetan vowel, and for digits beyond U+FFFF in numeric order, doesn't follow from the characters' weights, so those fail. And Thai spells the same letters in two ways, so variants are compared over spans and not character by character. Now no pair differs, and 2,029 fail, all among the rare characters.
+I first derived a whole table from Node's answers, with a collator of my own. It got none of two million random pairs wrong, and was unsure of 2,029. It went because it was ICU's data in another encoding, which this project doesn't hold, and 400 lines where a library exists.
 
-**Test.** `TestTextsCompareAsUnderNode`; `TestAScriptComputesWhatNodeWouldOrFails`, "names in order" and "what only Node can answer"; `TestAScriptsBuiltinsAnswerAsNodesDo`, "order", "numbers" and "dateFormats".
+**Test.** `TestAScriptComputesWhatNodeWouldOrFails`, "names in order" and "what only Node can answer"; `TestAScriptsBuiltinsAnswerAsNodesDo`, "order", "numbers" and "dateFormats". `TestAScriptSortsRareCharactersAsNodeWould` is expected to fail.
 
-**Cost.** 105 KB in the binary, and 1 MB in a node once a script compares. A script that names another locale, such as `sv`, now fails where it got a wrong order. A module that is built now needs a node that has the import.
+**Cost.** 1.3 MB in the binary. A script that names another locale, such as `sv`, or compares a text of over 64 KiB, now fails. A module that is built now needs a node that has the import.
