@@ -69,9 +69,13 @@ func TestAScriptComputesWhatNodeWouldOrFails(t *testing.T) {
 	part("a bigint beside a number", func() { r.want(method("mixed", ``), `[]`) })
 	part("names in order", func() { r.want(method("roster", ``), `["alice","bob","Zoe"]`) })
 	part("what only Node can answer, even if it is caught", func() {
-		for _, name := range []string{"order", "caseFirst", "date", "capitals", "digits", "currency", "zone", "month", "capture"} {
+		for _, name := range []string{"order", "caseFirst", "date", "capitals", "digits", "currency", "zone", "month", "capture", "arguments", "bigint", "groups"} {
 			r.wantFailure(method("attempt", strconv.Quote(name)), "is not supported")
 		}
+	})
+	part("writes ahead of a scan", func() {
+		r.want(method("pairUp", `false`), `[204,[594,597,0,13,13,23]]`)
+		r.want(method("pairUp", `true`), `[204,[594,597,0,13,13,23]]`)
 	})
 	part("a logged cycle", func() { r.want(method("logCycle", ``), `{}`) })
 }

@@ -5,6 +5,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+
+	"tagalong/guest/entry"
 )
 
 func loadRustExample(t testing.TB) (*rig, string) {
@@ -27,6 +29,8 @@ func TestRustExample(t *testing.T) {
 	r.want(r.invocation(hash, "counter.add", "5"), "5")
 	r.wantFailure(r.invocation(hash, "counter.add", "five"), "must be an integer")
 	r.want(r.invocation(hash, "counter.get", ""), "5")
+	r.state.values["count"] = entry.Entry{Bytes: []byte("500")}
+	r.want(r.invocation(hash, "counter.get", ""), "500")
 }
 
 func BenchmarkRust(b *testing.B) {

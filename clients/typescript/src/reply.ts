@@ -39,7 +39,10 @@ export function replyOf<T>(result: Result, id: string, entry: string, attempts: 
     // Read on first use, so that a result need not be JSON.
     get value() {
       if (value === undefined && result.bytes.length > 0)
-        value = parse(fromUtf8.decode(result.bytes), null, exactly) as T;
+        value = parse(fromUtf8.decode(result.bytes), null, {
+          parseNumber: exactly,
+          onDuplicateKey: ({ newValue }) => newValue,
+        }) as T;
       return value as T;
     },
   };

@@ -67,6 +67,11 @@ test("JSON keeps 64-bit integers, and text that looks like them", () => {
   );
 });
 
+test("of a key that a result repeats, the last value counts, as in JSON.parse", () => {
+  const bytes = new TextEncoder().encode('{"n":1,"n":2}');
+  expect(replyOf({ bytes } as Result, "", "", 1).value).toEqual({ n: 2 });
+});
+
 test("a reply's session replaces only the tokens that its call carried", () => {
   expect(advance("", "", "a")).toBe("a");
   expect(advance("a", "a", "b")).toBe("b");

@@ -5,7 +5,7 @@ mod abi {
     extern "C" {
         pub fn input(field: u32) -> i32;
         pub fn take(to: *mut u8);
-        pub fn get(key: *const u8, key_len: usize) -> i32;
+        pub fn count(key: *const u8, key_len: usize) -> i64;
         pub fn add(key: *const u8, key_len: usize, n: i64) -> i64;
         pub fn result(bytes: *const u8, len: usize);
         pub fn fail(text: *const u8, len: usize);
@@ -27,9 +27,8 @@ pub fn argument() -> Vec<u8> {
     take(unsafe { abi::input(2) })
 }
 
-pub fn get(key: &str) -> Option<Vec<u8>> {
-    let len = unsafe { abi::get(key.as_ptr(), key.len()) };
-    (len >= 0).then(|| take(len))
+pub fn count(key: &str) -> i64 {
+    unsafe { abi::count(key.as_ptr(), key.len()) }
 }
 
 pub fn add(key: &str, n: i64) -> i64 {

@@ -20,7 +20,7 @@ pub extern "C" fn tagalong_manifest() {
 pub extern "C" fn tagalong_call() {
     host::finish(match host::method().as_slice() {
         b"add" => add(&host::argument()),
-        b"get" => Ok(count().to_string()),
+        b"get" => Ok(host::count("count").to_string()),
         _ => Err("there is no such method".into()),
     });
 }
@@ -31,10 +31,4 @@ fn add(argument: &[u8]) -> Result<String, String> {
         .parse()
         .map_err(|error| format!("the argument must be an integer: {error}"))?;
     Ok(host::add("count", n).to_string())
-}
-
-fn count() -> i64 {
-    host::get("count")
-        .and_then(|value| value.try_into().ok())
-        .map_or(0, i64::from_le_bytes)
 }

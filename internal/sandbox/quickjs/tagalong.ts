@@ -109,7 +109,7 @@ export class Call {
     return host.count(text(key));
   }
 
-  /** Visits the values whose keys have a prefix, in the byte order of the keys' UTF-8. */
+  /** Visits the values whose keys have a prefix, in the byte order of the keys' UTF-8. A key that is added meanwhile may or may not be visited. */
   scan<Value>(prefix: string, range: Range = {}): Generator<[key: string, value: Value]> {
     return entries(prefix, range, false);
   }

@@ -26,3 +26,14 @@ patch(Math, {
     return Math.sqrt(sum) * largest;
   },
 });
+
+// Node keeps a target until the job ends, and no memory outlasts a call. The engine would drop it at once.
+const targets: object[] = [];
+patch(globalThis, {
+  WeakRef: class WeakRef extends globalThis.WeakRef<object> {
+    constructor(target: object) {
+      super(target);
+      targets.push(target);
+    }
+  },
+});

@@ -77,20 +77,6 @@ func number(v value) float64 {
 	return floatOf(uint64(v) + floatOffset)
 }
 
-//wasm:call JS_ThrowRangeError
-func throwRangeError(r *realm, format, arguments address) value
-
-// noteRangeError fails a call that has overflowed the engine's stack. A script could catch that, and go on to commit what Node, with more stack, wouldn't.
-//
-//wasm:replace JS_ThrowRangeError
-func noteRangeError(r *realm, format, arguments address) value {
-	const messageBytes = 36
-	if overflow := cString("Maximum call stack size exceeded"); wordAt(format) == wordAt(overflow) && wordAt(format+8) == wordAt(overflow+8) {
-		fail(cString("the function's calls nest too deeply"), messageBytes)
-	}
-	return throwRangeError(r, format, arguments)
-}
-
 func exactly(n int64) value {
 	if n < -maxSafeInteger || n > maxSafeInteger {
 		scratch.word = uint64(n)
@@ -146,7 +132,13 @@ func hostRandom(*realm, value, uint32, *values) value {
 func hostGet(_ *realm, _ value, _ uint32, a *values) value {
 	key, keyBytes := borrow(a[0])
 	length := getValue(key, keyBytes)
-	if freeUTF8(js, key); length < 0 {
+	freeUTF8(js, key)
+	return takeValue(length)
+}
+
+// takeValue decodes what getValue has found.
+func takeValue(length int32) value {
+	if length < 0 {
 		return undefined
 	}
 	block := answer(uint32(length))
@@ -160,6 +152,7 @@ func hostPut(_ *realm, _ value, _ uint32, a *values) value {
 		return exception
 	}
 	key, keyBytes := borrow(a[0])
+	writes++
 	putValue(key, keyBytes, outStart, out-outStart, int64(number(a[2])))
 	freeUTF8(js, key)
 	return undefined
@@ -167,6 +160,7 @@ func hostPut(_ *realm, _ value, _ uint32, a *values) value {
 
 func hostDelete(_ *realm, _ value, _ uint32, a *values) value {
 	key, keyBytes := borrow(a[0])
+	writes++
 	deleteKey(key, keyBytes)
 	freeUTF8(js, key)
 	return undefined
@@ -174,6 +168,7 @@ func hostDelete(_ *realm, _ value, _ uint32, a *values) value {
 
 func hostAdd(_ *realm, _ value, _ uint32, a *values) value {
 	key, keyBytes := borrow(a[0])
+	writes++
 	sum := add(key, keyBytes, int64(number(a[1])), int64(number(a[2])))
 	freeUTF8(js, key)
 	v := exactly(sum)

@@ -9,15 +9,19 @@ type scan struct {
 	key          *entry // the last read
 	next, end    address
 	left         uint32 // of the limit
+	writes       uint32 // when the page was read
 	counts, more bool
 }
+
+// writes counts a call's changes to keys.
+var writes uint32
 
 // An entry is followed by its key and its value.
 type entry struct{ keyBytes, valueBytes uint32 }
 
 const (
 	entryBytes  = 8
-	scanBytes   = 40
+	scanBytes   = 48
 	pageEntries = 256
 )
 
@@ -79,33 +83,52 @@ func nextEntry(_ *realm, this value, _ uint32, _ *values, done *uint32, _ uint32
 	if *done = 1; s == nil {
 		return exception
 	}
-	if s.next == s.end && s.more && s.left > 0 {
-		s.turnPage()
+	for {
+		if s.next == s.end && s.more && s.left > 0 {
+			s.turnPage()
+		}
+		if s.next == s.end || s.left == 0 {
+			return undefined
+		}
+		s.key = at[entry](s.next)
+		s.next = s.key.end()
+		if v := s.current(); v != undefined {
+			pair := s.key.pairWith(v)
+			if s.left, *done = s.left-1, 0; pair == exception {
+				s.left = 0
+			}
+			return pair
+		}
 	}
-	if s.next == s.end || s.left == 0 {
-		return undefined
+}
+
+// current gives the value of the last key read, which the call may have changed since, or undefined if it has deleted the key.
+func (s *scan) current() value {
+	if s.writes == writes {
+		return s.key.value(s.counts)
 	}
-	s.key = at[entry](s.next)
-	s.next, s.left, *done = s.key.end(), s.left-1, 0
-	pair := s.key.pair(s.counts)
-	if pair == exception {
-		s.left = 0
+	key := addressOf(s.key) + entryBytes
+	length := getValue(key, s.key.keyBytes)
+	if length >= 0 && s.counts {
+		return exactly(count(key, s.key.keyBytes))
 	}
-	return pair
+	return takeValue(length)
 }
 
 //wasm:inline
 func (e *entry) end() address { return addressOf(e) + entryBytes + e.keyBytes + e.valueBytes }
 
-// pair gives [key, value].
-func (e *entry) pair(counts bool) value {
-	key := addressOf(e) + entryBytes
-	v := undefined
+func (e *entry) value(counts bool) value {
+	start := addressOf(e) + entryBytes + e.keyBytes
 	if counts {
-		v = exactly(int64(wordAt(key + e.keyBytes)))
-	} else {
-		v = decode(key+e.keyBytes, e.valueBytes)
+		return exactly(int64(wordAt(start)))
 	}
+	return decode(start, e.valueBytes)
+}
+
+// pairWith gives [key, v], and takes v over.
+func (e *entry) pairWith(v value) value {
+	key := addressOf(e) + entryBytes
 	if v == exception {
 		return v
 	}
@@ -133,7 +156,7 @@ func (s *scan) turnPage() {
 	freeUTF8(js, prefix)
 	freeUTF8(js, first)
 	deallocate(engine, s.page)
-	s.page = answer(length)
+	s.page, s.writes = answer(length), writes
 	s.next, s.end, s.more = s.page+1, s.page+length, length > 1 && byteAt(s.page) != 0
 }
 
@@ -155,7 +178,7 @@ func hostNear(_ *realm, _ value, _ uint32, a *values) value {
 func wholePage(length uint32, counts bool) value {
 	page, pairs := answer(length), newArray(0).value()
 	for next := page + 1; next < page+length; next = at[entry](next).end() {
-		pair := at[entry](next).pair(counts)
+		pair := at[entry](next).pairWith(at[entry](next).value(counts))
 		if pair == exception {
 			release(js, pairs)
 			pairs = exception

@@ -45,6 +45,7 @@ for (let mix = 0; mix < 3 ** 6; mix++) {
 export const cases = {
   requests: () => answers,
   early: () => [...early, quoted],
+  weakly: () => [`${new WeakRef([1]).deref()}`, `${new WeakRef([])}`],
   names: () => [new Sword().constructor.name, Call.name, parse.name],
 
   order: (seed) =>

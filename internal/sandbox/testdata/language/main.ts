@@ -32,6 +32,9 @@ const nodeOnly: Record<string, () => unknown> = {
   currency: () => [5].toLocaleString("en", { style: "currency", currency: "EUR" }),
   zone: () => new Date(0).toLocaleDateString("en-US", { timeZone: "Asia/Tokyo" }),
   month: () => new Date(0).toLocaleString(undefined, { month: "long" }),
+  arguments: () => Math.max(...new Array(70_000).fill(1)),
+  bigint: () => 1n << 2_000_000n,
+  groups: () => new RegExp("(a)".repeat(300)),
   capture: () => /(a)/.test("a") && RegExp.$1,
 };
 
@@ -41,6 +44,19 @@ define("language", {
     ready: read("any", () => ready),
     roster: read("any", () => ["bob", "Zoe", "alice"].sort((a, b) => a.localeCompare(b))),
     compare: read("any", (_, [a, b]: string[]) => a!.localeCompare(b!)),
+    // Each of the first keys takes one further on, across the ends of pages.
+    pairUp: write("any", (call, counts: boolean) => {
+      const key = (n: number) => `waiting/${1000 + n}`;
+      for (let n = 0; n < 600; n++) call.put(key(n), n);
+      const seen = [];
+      for (const [, n] of counts ? call.scanCounts("waiting/", { limit: 200 }) : call.scan<number>("waiting/", { limit: 200 })) {
+        call.delete(key(n + 1));
+        call.delete(key(n + 2));
+        seen.push(n);
+      }
+      for (const [, n] of call.scanCounts("waiting/", { limit: 2 })) seen.push(n, call.add(key(3), 10));
+      return [seen.length, seen.slice(198)];
+    }),
     attempt: write("any", (call, name: string) => {
       try {
         nodeOnly[name]!();
