@@ -408,8 +408,10 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A node that had missed a rotation of certificates was locked out](returned-node-is-locked-out-after-rotation.md)
 - [A revoked edge was offered to players](revoked-edge-offered-to-players.md)
 - [A rollback shipped the wrong code](rollback-at-lagging-node-ships-wrong-code.md)
+- [The Rust example read a counter of 500 as 0](rust-example-reads-zero.md)
 - [An async generator left its last requests unanswered](script-async-generator-stops-halfway.md)
 - [Four of a script's built-in functions quietly differed from Node's](script-builtins-differ-quietly.md)
+- [A script could catch a limit that Node hasn't, and commit](script-catches-engines-limits.md)
 - [After a caught error, a block's closures saw a later pass's variable](script-caught-error-shares-block-variable.md)
 - [The bundler renamed a script's classes](script-class-names-change.md)
 - [Three more ways in which a script committed what it didn't mean](script-commits-by-surprise.md)
@@ -426,6 +428,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A script's add past 2^53 was made although it threw](script-overflow-commits-when-caught.md)
 - [A script's `put` acknowledged values that it couldn't read back](script-put-keeps-unreadable-values.md)
 - [Scripts ran in sloppy mode](script-runs-in-sloppy-mode.md)
+- [A script's scan visited a key that the call had deleted](script-scan-shows-deleted-key.md)
 - [A stricter `put` ran out of fuel on a large value](script-with-tojson-runs-out-of-fuel.md)
 - [A second box takes the name of one that is only cut off](second-box-takes-a-cut-off-name.md)
 - [A second box took a name from one that answered](second-box-with-same-address-wins.md)
@@ -475,6 +478,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [The TypeScript client never completed a call that took a second to carry](typescript-long-call-never-completes.md)
 - [A number past 2^53 arrived as a bigint of another value](typescript-number-arrives-as-other-bigint.md)
 - [The TypeScript client sent null as {}](typescript-sends-null-as-object.md)
+- [The TypeScript client threw at a result with a repeated key](typescript-throws-at-repeated-key.md)
 - [A TypeScript watch froze when its link slowed](typescript-watch-freezes-when-link-slows.md)
 - [A first call that was answered "not applied" made its group](unapplied-first-call-creates-group.md)
 - [A message that a restore had undone ran again](undone-message-runs-after-restore.md)
