@@ -408,6 +408,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A node that had missed a rotation of certificates was locked out](returned-node-is-locked-out-after-rotation.md)
 - [A revoked edge was offered to players](revoked-edge-offered-to-players.md)
 - [A rollback shipped the wrong code](rollback-at-lagging-node-ships-wrong-code.md)
+- [A running backup cut a restore's holds short](running-backup-spoils-restore.md)
 - [The Rust example read a counter of 500 as 0](rust-example-reads-zero.md)
 - [An async generator left its last requests unanswered](script-async-generator-stops-halfway.md)
 - [Four of a script's built-in functions quietly differed from Node's](script-builtins-differ-quietly.md)
