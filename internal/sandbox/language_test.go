@@ -94,6 +94,21 @@ func TestAScriptSortsRareCharactersAsNodeWould(t *testing.T) {
 	})
 }
 
+func TestAThrowFromForAwaitWaitsForItsGenerator(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Config{})
+	hash := r.loadScript("testdata/language")
+	knownbug.Shows(t, "script-for-await-skips-clean-up", func() error {
+		if r.call(r.invocation(hash, "language.abandon", ``)).Err != nil {
+			return nil
+		}
+		if last := r.call(r.invocation(hash, "language.last", ``)).Result; string(last) != `"caught"` {
+			return fmt.Errorf("the last step was %s", last)
+		}
+		return nil
+	})
+}
+
 // A guest may pass any bytes.
 func FuzzCollate(f *testing.F) {
 	f.Add([]byte("и\u0323\u0306 007🤣"), []byte("\u0fb2\u0f71\u0f80\xed\xa0\xbd"), uint32(6))

@@ -57,6 +57,20 @@ define("language", {
       for (const [, n] of call.scanCounts("waiting/", { limit: 2 })) seen.push(n, call.add(key(3), 10));
       return [seen.length, seen.slice(198)];
     }),
+    abandon: write("any", (call) => {
+      async function* guarded() {
+        try {
+          yield 1;
+        } finally {
+          for (let n = 0; n < 9; n++) await n;
+          call.put("last", "released");
+        }
+      }
+      (async () => {
+        for await (const n of guarded()) throw n;
+      })().catch(() => call.put("last", "caught"));
+    }),
+    last: read("any", (call) => call.get("last")),
     attempt: write("any", (call, name: string) => {
       try {
         nodeOnly[name]!();
