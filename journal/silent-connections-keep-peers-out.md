@@ -8,6 +8,8 @@
 
 **Fix.** The one that has been silent longest gives up its place. One that has sent its hello keeps it, or a crowd of real peers could end each other's handshakes for ever.
 
-**Test.** `TestSilentConnectionsKeepNoPeerOut`.
+Connections that sent a hello and then stopped could still fill the places. So once all are taken by such, the host that has most gives up its oldest to a host that has at least two fewer.
 
-**Cost.** None known. Connections that send a hello and then stop can still fill the places.
+**Test.** `TestSilentConnectionsKeepNoPeerOut`, `TestStalledHandshakesKeepNoOtherMachineOut`.
+
+**Cost.** None known. Stalled hellos from 512 hosts, or from a peer's own address, can still fill the places.

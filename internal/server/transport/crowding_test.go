@@ -30,6 +30,32 @@ func TestSilentConnectionsKeepNoPeerOut(t *testing.T) {
 	b.expect("a", "hello")
 }
 
+// elsewhere is a connection that seems to come from another machine.
+type elsewhere struct {
+	net.Conn
+	closed bool
+}
+
+func (*elsewhere) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)} }
+
+func (c *elsewhere) Close() error { c.closed = true; return nil }
+
+func TestStalledHandshakesKeepNoOtherMachineOut(t *testing.T) {
+	a, b := newStation(t, "a"), newStation(t, "b")
+	var stalled []*elsewhere
+	for range maxHandshakes {
+		stalled = append(stalled, &elsewhere{})
+		b.handshakes.begin(stalled[len(stalled)-1])
+		b.handshakes.hear(stalled[len(stalled)-1])
+	}
+	if b.handshakes.begin(&elsewhere{}) || stalled[0].closed {
+		t.Error("one machine's handshakes end each other")
+	}
+	a.meet(b)
+	a.say("b", "hello")
+	b.expect("a", "hello")
+}
+
 func TestSmallFramesFollowOneThatFillsItsLink(t *testing.T) {
 	a, b := pair(t)
 	large := strings.Repeat("x", int(a.cfg.QueueBytes))

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 )
@@ -18,7 +19,7 @@ type handshakes struct {
 func (h *handshakes) begin(tcp net.Conn) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if len(h.heard) == maxHandshakes {
+	if len(h.heard) == maxHandshakes && !h.takeFromCrowd(hostOf(tcp)) {
 		return false
 	}
 	if len(h.silent)+len(h.heard) == maxHandshakes {
@@ -28,6 +29,26 @@ func (h *handshakes) begin(tcp net.Conn) bool {
 	h.silent = append(h.silent, tcp)
 	return true
 }
+
+// takeFromCrowd ends the oldest handshake of the host that has most, unless the newcomer's would then have more.
+// So a host that stalls after its hellos keeps no other out, and a crowd of real peers don't end each other's for ever.
+func (h *handshakes) takeFromCrowd(newcomer netip.Addr) bool {
+	held, most := map[netip.Addr]int{}, newcomer
+	for _, tcp := range h.heard {
+		host := hostOf(tcp)
+		if held[host]++; held[host] > held[most] {
+			most = host
+		}
+	}
+	if held[most] <= held[newcomer]+1 {
+		return false
+	}
+	oldest := h.heard[slices.IndexFunc(h.heard, func(tcp net.Conn) bool { return hostOf(tcp) == most })]
+	_ = oldest.Close()
+	return remove(&h.heard, oldest)
+}
+
+func hostOf(tcp net.Conn) netip.Addr { return tcp.RemoteAddr().(*net.TCPAddr).AddrPort().Addr() }
 
 // hear follows a connection's hello.
 func (h *handshakes) hear(tcp net.Conn) {
