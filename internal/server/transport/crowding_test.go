@@ -33,12 +33,12 @@ func TestSilentConnectionsKeepNoPeerOut(t *testing.T) {
 // elsewhere is a connection that seems to come from another machine.
 type elsewhere struct {
 	net.Conn
-	closed bool
+	closed atomic.Bool
 }
 
 func (*elsewhere) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)} }
 
-func (c *elsewhere) Close() error { c.closed = true; return nil }
+func (c *elsewhere) Close() error { c.closed.Store(true); return nil }
 
 func TestStalledHandshakesKeepNoOtherMachineOut(t *testing.T) {
 	a, b := newStation(t, "a"), newStation(t, "b")
@@ -48,7 +48,7 @@ func TestStalledHandshakesKeepNoOtherMachineOut(t *testing.T) {
 		b.handshakes.begin(stalled[len(stalled)-1])
 		b.handshakes.hear(stalled[len(stalled)-1])
 	}
-	if b.handshakes.begin(&elsewhere{}) || stalled[0].closed {
+	if b.handshakes.begin(&elsewhere{}) || stalled[0].closed.Load() {
 		t.Error("one machine's handshakes end each other")
 	}
 	a.meet(b)
