@@ -43,11 +43,12 @@ func (n *Node) mostSurvive(seats []state.SeatID) bool {
 }
 
 // unused reports whether a lapsed name of some first seats can have no group that the directory lacks.
+// Their word when the birthplace was dropped will do for their word now.
 func (n *Node) unused(function string, first []state.SeatID, done func(bool)) {
 	most := n.mostSurvive(first)
 	n.empty(function, first, func(emptied bool) {
-		if !emptied || most || mutant.On("a minority's word shows that a name is unused") {
-			done(emptied)
+		if emptied && (most || mutant.On("a minority's word shows that a name is unused")) {
+			done(true)
 		} else {
 			n.catalog.Cleared(first, done)
 		}

@@ -36,3 +36,8 @@ func (n *Node) Reseat(group call.Group, names []string) {
 	}
 	r.Reseat(nodes, "a whim", false, func(bool) {})
 }
+
+// AddBirthplace has the root record some first seats, as if the planner had chosen them for a function's names.
+func (n *Node) AddBirthplace(function string, seats []state.SeatID, done func(*call.Error)) {
+	n.catalog.AddBirthplace(function, seats, done)
+}

@@ -49,6 +49,11 @@ type birthplaceRequest struct {
 	Lost     bool // of a drop; a search is then among the lost ones too
 }
 
+// AddBirthplace has the root record some seats in the present era.
+func (k *Catalog) AddBirthplace(function string, seats []state.SeatID, done func(*call.Error)) {
+	k.askRoot(addBirthplaceMethod, birthplaceRequest{Birthplace: Birthplace{k.eraOn(seats), seats}, Function: function}, func(a *route.Answer) { done(a.Err) })
+}
+
 // DropBirthplace is for one that hides no group, and can bear no more. If it is lost, the groups that it hid may have been lost with it.
 func (k *Catalog) DropBirthplace(b Birthplace, lost bool, done func(*call.Error)) {
 	k.askRoot(dropBirthplaceMethod, birthplaceRequest{Birthplace: b, Lost: lost}, func(a *route.Answer) { done(a.Err) })

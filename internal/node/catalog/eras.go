@@ -6,7 +6,6 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/node/mutant"
-	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 )
 
@@ -126,9 +125,9 @@ func (k *Catalog) record(function string, seats []state.SeatID) *minting {
 		}
 		m.awaiting = nil
 	}
-	k.askRoot(addBirthplaceMethod, m.birthplaceRequest, func(a *route.Answer) {
-		if a.Err != nil {
-			finish(a.Err)
+	k.AddBirthplace(function, seats, func(err *call.Error) {
+		if err != nil {
+			finish(err)
 		} else {
 			k.Refresh(finish)
 		}

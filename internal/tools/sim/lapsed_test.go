@@ -123,6 +123,14 @@ var _ = tell(
 		}
 	}, []string{"lapsed name is born again beside a silent seat"}},
 
+	story{"a name lapses, and one of its other nodes goes out after the repair", strict, func(s *stage) {
+		seats := s.spareOnThree()
+		s.loseInTurn(seats[0])
+		s.pass(5 * time.Second)
+		seats[1+s.rand.IntN(2)].crash()
+		s.mustWriteAt(s.c, failOverWithin)
+	}, nil},
+
 	story{"an entry hasn't heard that a name has lapsed, and been born elsewhere", strict, func(s *stage) {
 		seats := s.spareOnThree()
 		s.keepInTheDark(s.d)

@@ -36,6 +36,7 @@ func (s *stage) spareOn(seats ...*machine) []*machine {
 	for _, m := range seats {
 		birth.Seats = append(birth.Seats, state.SeatID{Node: member.IDOf(m.Name), Incarnation: 1})
 	}
+	s.demand("record", func(at *node.Node, done func(*call.Error)) { at.AddBirthplace("kv", birth.Seats, done) })
 	key := ask(s.owner.process, func(n *node.Node) []byte { return n.Setting("mint-key") })
 	s.g = s.addNamed(birth.Name(key, "kv", "g").Public(), call.Strict)
 	return seats
