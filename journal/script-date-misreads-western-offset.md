@@ -10,4 +10,4 @@
 
 **Test.** `TestAScriptsBuiltinsAnswerAsNodesDo`, "dateTexts". Once, 12,000 damaged texts each gave Node's answer or failed.
 
-**Cost.** A text in no known form, such as `level 5`, fails the call even where it used to give `NaN`.
+**Cost.** A text in no known form, such as `level 5`, fails the call even where it used to give `NaN`. A call's fuel reads over 25,000 ISO dates, or 5,000 in another form, where it read over 80,000.

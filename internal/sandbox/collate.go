@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/text/collate"
 	"golang.org/x/text/language"
+	"golang.org/x/text/unicode/norm"
 )
 
 const maxCollatedBytes = 64 << 10
@@ -57,7 +58,7 @@ func modernize(text []byte) []byte {
 	if utf8.RuneCount(text) == len(text) {
 		return text
 	}
-	text = accentedCyrillic.ReplaceAll(text, []byte("$1\x01$2")) // й is a letter of its own, but not ї or ў
+	text = accentedCyrillic.ReplaceAll(norm.NFD.Bytes(text), []byte("$1\x01$2")) // й is a letter of its own, but not ї or ў
 	return emoji.ReplaceAllFunc(text, spellEmoji)
 }
 

@@ -21,7 +21,7 @@ function requireOptions(method: string, options: Options, supported: Record<stri
   }
 }
 
-const { normalize, toLowerCase, toUpperCase } = String.prototype;
+const { concat, toLowerCase, toUpperCase } = String.prototype;
 const sortedAsEnglish = /^(?!fr-ca)(en|de|fr|it|nl|pt|id|ms)(-[a-z]{2})?$/;
 const casedAsEnglish = /^(?!(az|el|hy|lt|tr)\b)[a-z]{2}(-[a-z]{4})?(-[a-z]{2})?$/;
 const [accents, variants, numeric] = [1, 2, 4];
@@ -42,7 +42,7 @@ patch(String.prototype, {
       requireOptions("localeCompare", options, compareOptions);
       kind = sensitivities[options.sensitivity ?? "variant"] | (options.numeric ? numeric : 0);
     }
-    return host.collate(normalize.call(this, "NFD"), normalize.call(`${other}`, "NFD"), kind);
+    return host.collate(concat.call(this), `${other}`, kind); // concat makes a string of its this, or throws
   },
   toLocaleLowerCase(locales?: Locales) {
     requireLocale("toLocaleLowerCase", locales, casedAsEnglish);
