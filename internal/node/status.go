@@ -38,7 +38,7 @@ func (n *Node) Status() service.Status {
 	}
 	stranded, someStranded := n.groups.Stranded()
 	return service.Status{
-		DrainAwaits: n.drainAwaits(), Stranded: stranded, SomeStranded: someStranded, Remnants: n.groups.Remnants(),
+		DrainAwaits: n.drainAwaits(), Stranded: stranded, SomeStranded: someStranded, Remnants: n.groups.Remnants() + int64(n.copies.Remnants()),
 		Name: n.config.Self.Name, Ready: n.catalog.Ready() && n.mesh.Links.Started() && n.mesh.Guard.Introduced() && !n.mesh.Guard.Leaving && !n.condemned && !n.membersChanged, Isolated: n.mesh.Health.Isolated(),
 		Down: slices.DeleteFunc(n.mesh.Health.Down(), n.removed), Awaiting: slices.DeleteFunc(slices.Compact(awaiting), n.removed),
 		Seats: n.table.Store.Seats, Owned: n.table.Store.Owned, Resident: int64(n.table.Residents()), Copies: int64(n.copies.Count()),

@@ -54,6 +54,9 @@ type spool struct {
 	final     bool          // to be said to the owner
 	inherited bool          // an earlier run of this node may have been its site
 	listed    bool
+
+	stranded bool          // its group is lost for good
+	askAt    time.Duration // whether it is
 }
 
 type spooled struct {
@@ -262,10 +265,12 @@ func (sp *spool) push() {
 			}
 		}
 		if sp.placed = !failed; !failed {
+			sp.stranded = false
 			sp.noteCommitted(result.Position)
 		}
 		if failed {
 			sp.pushed, sp.pushAt = sp.committed, k.Now()+pushAgain
+			sp.checkStranded()
 		} else if sp.committed < sent { // it overtook an earlier push
 			sp.pushed = sp.committed
 			return
@@ -318,7 +323,7 @@ func (k *Keeper) Streams() int { return len(k.spools) }
 func (k *Keeper) AtRisk() (streams int) {
 	k.expose()
 	for _, sp := range k.spooling {
-		if sp.atRisk() {
+		if sp.atRisk() && !sp.stranded {
 			streams++
 		}
 	}

@@ -182,7 +182,7 @@ func (w *world) weakness() string {
 			return m.Name + " is down"
 		}
 		status := ask(m.process, (*node.Node).Status)
-		if !status.Ready || status.Isolated || status.UnderStrength > 0 || len(status.Awaiting) > 0 {
+		if !status.Ready || status.Isolated || status.UnderStrength > 0 || status.Remnants > 0 || len(status.Awaiting) > 0 {
 			return fmt.Sprintf("%s has status %+v", m.Name, status)
 		}
 		known := ask(m.process, (*node.Node).Members)

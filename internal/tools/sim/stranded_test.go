@@ -17,8 +17,10 @@ func TestAGroupThatIsLostForGoodHoldsNothingUp(t *testing.T) {
 				e1, e2, r4 := s.byName["e1"], s.byName["e2"], s.byName["r4"]
 				s.mustWriteAt(e1, progressWithin)
 				s.settleOn(e1, e2, r4)
-				s.mustWriteAt(s.byName["e3"], progressWithin)
-				s.settleOn(e1, e2, r4)
+				e3 := s.byName["e3"]
+				for range 5 {
+					s.mustWriteAt(e3, progressWithin) // a causal group's last are still at their site
+				}
 				s.removeTogether(e1, e2)
 				s.pass(repairWithin / 4)
 				s.await(repairWithin, func() string {
@@ -29,13 +31,19 @@ func TestAGroupThatIsLostForGoodHoldsNothingUp(t *testing.T) {
 					}
 					return ""
 				})
-				s.setStanding(member.Draining, r4)
-				s.await(repairWithin, func() string {
-					if status := r4.status(); status.Seats != 1 || status.Remnants != 1 {
-						return "the last voter doesn't say what it can't hand over"
-					}
-					return ""
-				})
+				holders := []*machine{r4}
+				if level == call.Causal {
+					holders = append(holders, e3)
+				}
+				for _, m := range holders {
+					s.setStanding(member.Draining, m)
+					s.await(repairWithin, func() string {
+						if status := m.status(); status.Seats+status.Streams != status.Remnants || status.Remnants == 0 {
+							return m.Name + " doesn't say what it can't hand over"
+						}
+						return ""
+					})
+				}
 			})
 		})
 	}
