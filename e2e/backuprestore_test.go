@@ -38,4 +38,10 @@ func TestABackupThatOverlapsARestoreIsPartial(t *testing.T) {
 		t.Error(restored, again)
 	}
 	c.Must(backup...)
+
+	// To run the first of two restores again would undo the second.
+	overtaken, _ := through("/v1/bulk/import", restore, restore)
+	if wantFailure(t, overtaken, "another restore has begun"); strings.Contains(overtaken.Stderr, "run it again") {
+		t.Error(overtaken)
+	}
 }

@@ -8,6 +8,8 @@ import (
 	"os"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"tagalong/internal/member"
 	"tagalong/internal/server/pki"
 )
@@ -75,7 +77,7 @@ func nextSerial(trust pki.Trust) uint64 {
 
 // ResetAdminToken replaces a lost admin token. It needs the folder of a stopped regional,
 // which tells the cluster when it starts again.
-func ResetAdminToken(dataDir string) (string, error) {
+func ResetAdminToken(dataDir string) (_ string, err error) {
 	if _, err := os.Stat(dataDir); err != nil {
 		return "", err
 	}
@@ -84,6 +86,11 @@ func ResetAdminToken(dataDir string) (string, error) {
 		return "", err
 	}
 	defer f.unlock()
+	// Saving replaces the file, and the node's user must still read it if root runs this.
+	var was unix.Stat_t
+	if os.Geteuid() == 0 && unix.Stat(f.credentials(), &was) == nil {
+		defer func() { err = errors.Join(err, os.Chown(f.credentials(), int(was.Uid), int(was.Gid))) }()
+	}
 	k, holder, err := loadKeyring(f)
 	if err != nil {
 		return "", err

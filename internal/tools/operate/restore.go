@@ -62,7 +62,9 @@ func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, options Resto
 	if err != nil {
 		return Restored{}, err
 	}
-	if err := r.run(ctx, file, deploys); err != nil {
+	if err := r.run(ctx, file, deploys); client.CodeOf(err) == client.Conflict && !errors.Is(err, ErrUnknownOutcome) {
+		return Restored{}, fmt.Errorf("%w; this restore has stopped, and the later one takes its place", err)
+	} else if err != nil {
 		return Restored{}, fmt.Errorf("%w; the restore is unfinished, so run it again with --overwrite", err)
 	}
 	r.result.Failed = r.list()
