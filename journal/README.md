@@ -353,6 +353,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [One player took a node's memory](one-player-fills-a-node.md)
 - [Functions with large tables took an edge past its memory, unseen](open-modules-hide-from-memory-budget.md)
 - [Another call under a used ID was saved, and then dropped](other-call-under-used-id-is-dropped.md)
+- [A restore that another had stopped advised running it again](overtaken-restore-advises-rerun.md)
 - [The pace made an overload of its own, or stopped altogether](pace-makes-its-own-overload.md)
 - [The pace outlasted a short overload by a few seconds](pace-outlasts-overload.md)
 - [A page couldn't send Tagalong-Bulk](page-cannot-send-bulk.md)
@@ -392,6 +393,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [After a reconnection, sending 300 local writes again never ended](resending-local-writes-never-ends.md)
 - [A resent local write was overwritten by an earlier one](resent-write-loses-to-earlier-write.md)
 - [A reset of the admin token left its development tokens good](reset-admin-token-keeps-old-dev-tokens.md)
+- [A reset by root left credentials that the node couldn't read](reset-by-root-locks-node-out.md)
 - [A restarted node awaited an absent voter that it had never met](restart-awaits-voter-never-met.md)
 - [A site that restarted while cut off refused reads](restarted-cut-off-site-refuses-reads.md)
 - [A site that restarted in a cut-off domain let its first calls hang](restarted-site-forwards-instead-of-waiting.md)
