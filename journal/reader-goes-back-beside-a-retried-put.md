@@ -6,18 +6,26 @@
 
 **Cause.** The second site showed its pending writes in its own order. But Ann's first run committed first, so her repeat was skipped, and Bob's put ended on top.
 
-**Fix.** A write whose ID may have been used doesn't overwrite a key that its site has a pending write of. It waits until the copy shows those. By then the copy has the first run's record if that came earlier, and otherwise the order that the site shows is the real one.
-If the key has been written again meanwhile, the write goes to the owner. This covers our clients' repeats, and every call with an ID that isn't marked fresh.
+The same happens at the first site, if Ann's first attempt overwrites Bob's pending put there, and her repeat commits before either.
 
-**Two cases remain.**
+**Fix.** Both parts hold while the owner is in reach.
 
-1. The second site is cut off, or has waited 2 s. No design avoids this one. Let a reader at the first site see `ann`, and then Bob's put. The second site must take Ann's repeat, and can't tell it from a first attempt, so its reader sees `bob` and then `ann`. Either final value sends one of them back. Applying her put again only changes the victim, and applies it twice.
-2. The *first* attempt, marked fresh, overwrote a pending write, and the repeat commits before that does. To rule that out, every overwrite of a pending write would have to wait for the owner, which is what a causal group is there to avoid.
+1. A write whose ID may have been used doesn't overwrite a key that its site has a pending write of. It waits, once, until the copy shows those.
+2. Any other write that does overwrite one, which its session and its order don't name, runs at once, and the site notes that write as its *rival*. Only a session that has seen the rival, and not the overwrite, can be sent back. Its next call waits until the copy shows all that it has seen. By then the copy has the other run's record if that came earlier, and otherwise the order that the site shows is the real one.
 
-**Test.** The simulator's story "a put is repeated at a site that has another pending". `TestNoReaderGoesBackBesideAPutThatIsRepeatedAtACutOffSite` and `TestNoReaderGoesBackWhenARepeatOvertakesItsFirstAttempt` are expected to fail.
+The wait is for a position that the session already names, so a key in demand can't prolong it, and no call is forwarded.
 
-**What we got wrong.** Sending repeats to the owner isn't enough: the owner's run may commit before the first site's earlier writes, and send that site's readers back.
+**What remains has no fix:** one of the two sites can't reach the owner, or a call there has waited 2 s. Let Ann's and Bob's puts both run at a cut-off site, where a reader sees one and then the other. Both answers are lost, and both repeat outside, where a reader sees the same. Neither side can learn the other's order, and each must take the puts, so the orders may differ. Either final value then sends one reader back. Applying a put again only changes the victim, and applies it twice.
 
-**Tried, and undone.** The second case goes away if a first attempt also waits for other clients' pending writes of its key. But that [stalled and locked out players who share a key](shared-key-locks-players-out-of-cut-off-site.md). A rule that makes only the repeat pay has yet to be found: having it gather every site's writes fails while the first attempt is still on its way to one.
+**Test.** The simulator's stories "a put is repeated at a site that has another pending", "a repeat overtakes…" and "a client overwrites its own pending puts…". The two `TestNoReaderGoesBack…` tests, with either site cut off, are expected to fail.
 
-**Cost.** A put or delete with an ID that isn't marked fresh takes a round trip or two to the owner, if its site wrote that key in the last half second or so. As a cut begins it may wait for up to 2 s.
+**What we got wrong.** Sending repeats to the owner isn't enough: the owner's run may commit before the first site's earlier writes, and send that site's readers back. And we long looked for a rule that makes one of the two attempts pay, where it is the reader who must.
+
+| tried | against it |
+| --- | --- |
+| A first attempt waits for others' pending writes of its key, and then goes to the owner | Built and undone: it [stalled and locked out players who share a key](shared-key-locks-players-out-of-cut-off-site.md) |
+| It runs at once, and its answer waits | Each put of a shared key takes a trip to the owner, and later writes see it meanwhile |
+| The repeat gathers every site's writes | It fails while the first attempt is still on its way to one |
+| The merge drops Bob's put of that key | It tears a write of several keys, and comes too late if Bob's put travels alone |
+
+**Cost.** A round trip or two to the owner, in two cases: for a put or delete with an ID that isn't marked fresh, if its site wrote that key in the last half second or so; and for a client's call within that time of its last, if another client has overwritten a pending write in between. As a cut begins such a call may wait for up to 2 s. Clients that keep to their own keys and mark their IDs fresh never wait.

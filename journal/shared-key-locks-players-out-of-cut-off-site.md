@@ -6,6 +6,6 @@
 
 **Cause.** A first attempt waited for other clients' pending writes of its key, and then went to the owner. It never came back to the site, and the owner's answer put the session ahead of the site's copy.
 
-**Fix.** That change was undone before any release, so the race that it closed is open again.
+**Fix.** That change was undone before any release. The same script without `Tagalong-Fresh-Key` still lost 15 puts in three cuts, since writes with unmarked IDs were forwarded in the same way. Now neither kind is, and [a reader waits at the site](reader-goes-back-beside-a-retried-put.md) instead.
 
-**Test.** The simulator's district, in which all players put one key. Two of its tests had failed under the change, and we had wrongly given each player a key. Their workload is as it was before.
+**Test.** The simulator's two stories in which players "share a key at a site that is cut off", and its district, in which all players put one key. Two of its tests had failed under the change, and we had wrongly given each player a key. Their workload is as it was before.

@@ -46,7 +46,7 @@ func (r *replica) serveCausal(q *Request) {
 		return
 	}
 	awaitsOwner := !r.fresh(siteTrust) && !r.ownerOutOfReach()
-	if awaitsOwner || q.Writes && !s.ending && (s.running || k.Swamped() || r.isPutOff(q)) {
+	if awaitsOwner || r.isPutOff(q) || q.Writes && !s.ending && (s.running || k.Swamped()) {
 		r.enqueue(q)
 		return
 	}
@@ -62,6 +62,9 @@ func (r *replica) serveCausal(q *Request) {
 	}
 	if !r.meets(&q.Call.Past, shown) && !mutant.On("site ignores the token") {
 		q.Forward(call.SessionBehind)
+		return
+	}
+	if r.awaitsRival(q, shown.At) {
 		return
 	}
 	view := r.extend(v, shown.At)
@@ -212,10 +215,11 @@ func (r *replica) finish(q *Request, job *invoke.Job, a *route.Answer, age int64
 	if !job.Write && a.Err != nil {
 		a.Err = r.Header.Requests.Excuse(r, q.Call.ID, a.Err)
 	}
-	if job.Write && a.Err == nil && (r.putsOff(q, outcome.Effects) || !r.findsRoom(q, a)) {
-		return
-	}
 	if job.Write && a.Err == nil {
+		rival := r.rivalOf(q, outcome.Effects)
+		if r.putsOff(q, rival) || !r.findsRoom(q, a) {
+			return
+		}
 		w := state.Write{Position: sp.last + 1, ID: q.Call.ID, Effects: outcome.Effects, Record: state.Record{
 			Age: age, Digest: state.Digest(q.Call.Method, q.Call.Argument), Player: q.Call.Player(),
 			Node: k.Self, Epoch: a.Epoch, Version: a.Version + 1, FunctionVersion: job.Version, Result: outcome.Result,
@@ -230,6 +234,8 @@ func (r *replica) finish(q *Request, job *invoke.Job, a *route.Answer, age int64
 			if sp.append(w, true); slices.ContainsFunc(w.Effects, actsOnCommit) {
 				sp.awaited = sp.last
 			}
+			kept := &sp.writes[len(sp.writes)-1]
+			kept.rival, kept.after = rival, q.Call.Order.After
 			r.save(unsaved{w.Position, q, a, true})
 			return
 		}

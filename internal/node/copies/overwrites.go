@@ -8,47 +8,91 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// A write whose ID may have been used may have run at another site too. If that run commits first, this one is skipped,
-// and a pending write that it had overwritten here comes back. So it overwrites only what has committed, while the owner is in reach.
+// A write with a caller's ID may run at another site too. If that run commits first, this one is skipped, and a pending write that it
+// had overwritten here, its rival, comes back. So while the owner is in reach, a session that has seen the rival goes no further until
+// the copy shows how that committed. Such calls wait here: one that was forwarded would never come back in a cut.
 // See journal/reader-goes-back-beside-a-retried-put.md.
 
-// putsOff reports whether it has kept or forwarded such a write, whose run is then void.
-func (r *replica) putsOff(q *Request, effects []function.Effect) bool {
+// awaitsRival reports whether it has kept a call whose session has seen a pending write, and would now see that replaced by such a write.
+func (r *replica) awaitsRival(q *Request, shown uint64) bool {
 	sp := r.site.spool
-	if !q.UsedID || !r.mayPutOff(q) || !sp.writesAnyOf(effects) || mutant.On("a repeat overwrites a pending write") {
+	seen := sp.seenBy(q)
+	replaces := func(w spooled) bool { return w.rival != 0 && w.rival <= seen && w.Position <= shown }
+	if !sp.pending(seen) || !r.mayPutOff(q) || !slices.ContainsFunc(sp.after(seen), replaces) || mutant.On("a session sees both of two rival writes") {
 		return false
 	}
-	if q.follows == 0 {
-		q.follows = sp.last
-		sp.hurry()
-		r.enqueue(q)
-		r.renew(false) // which finds out whether the owner is in reach
-		return true
-	}
-	// The key is in demand, and the owner has just been heard from.
-	q.Call.Past = r.Header.Past()
-	q.Call.Past.Pending = []state.Position{{Stream: sp.Stream, At: sp.last}}
-	q.Forward("")
+	r.putOff(q, seen)
 	return true
+}
+
+// putsOff reports whether it has kept a write that may be the second run itself, and has a rival. Its run is then void.
+func (r *replica) putsOff(q *Request, rival uint64) bool {
+	if rival == 0 || !q.UsedID || q.follows != 0 || !r.mayPutOff(q) || mutant.On("a repeat overwrites a pending write") {
+		return false
+	}
+	r.putOff(q, r.site.spool.last)
+	return true
+}
+
+// putOff keeps a call until the copy shows a position.
+func (r *replica) putOff(q *Request, position uint64) {
+	q.follows = position
+	r.site.spool.hurry()
+	r.enqueue(q)
+	r.renew(false) // which finds out whether the owner is in reach
 }
 
 func (r *replica) mayPutOff(q *Request) bool { return !r.ownerOutOfReach() && !r.keeper.outwaited(q) }
 
-// isPutOff reports whether a write still waits for the copy to show those before it.
-func (r *replica) isPutOff(q *Request) bool {
-	pending := r.site.spool.writes
-	return len(pending) > 0 && pending[0].Position <= q.follows && r.mayPutOff(q)
+func (r *replica) isPutOff(q *Request) bool { return r.site.spool.pending(q.follows) && r.mayPutOff(q) }
+
+// pending reports whether the copy has yet to show a position.
+func (sp *spool) pending(position uint64) bool {
+	return len(sp.writes) > 0 && sp.writes[0].Position <= position
 }
 
-// writesAnyOf reports whether a pending write has a key that some effects put or delete.
-func (sp *spool) writesAnyOf(effects []function.Effect) bool {
-	overwritten := map[string]bool{}
+// seenBy gives the last position of this stream that a call's session names, or zero.
+func (sp *spool) seenBy(q *Request) (position uint64) {
+	for _, p := range q.Call.Past.Pending {
+		if p.Stream == sp.Stream {
+			position = max(position, p.At)
+		}
+	}
+	return position
+}
+
+// rivalOf gives the position of the first pending write that a call's effects overwrite, and that another run of it might precede, or zero.
+// The repeats of a first attempt bring its session and its order, so they follow the writes that those name.
+func (r *replica) rivalOf(q *Request, effects []function.Effect) (rival uint64) {
+	sp := r.site.spool
+	if q.Call.ID.Minted() || r.ownerOutOfReach() {
+		return 0
+	}
+	latest, overwritten := r.extend(&r.site.latest, sp.last), map[string]bool{}
 	for i := range effects {
-		if e := &effects[i]; e.Op == function.Put || e.Op == function.Delete {
+		if e := &effects[i]; (e.Op == function.Put || e.Op == function.Delete) && latest.Wrote(e.Key) {
 			overwritten[e.Key] = true
 		}
 	}
-	return len(overwritten) > 0 && slices.ContainsFunc(sp.writes, func(w spooled) bool {
-		return slices.ContainsFunc(w.Effects, func(e function.Effect) bool { return overwritten[e.Key] && !actsOnCommit(e) })
-	})
+	if len(overwritten) == 0 {
+		return 0
+	}
+	unseen, earlier := sp.writes, map[state.RequestID]bool{}
+	follow := func(after []state.Earlier) {
+		for _, e := range after {
+			earlier[e.ID] = true
+		}
+	}
+	if !q.UsedID {
+		unseen = sp.after(sp.seenBy(q))
+		follow(q.Call.Order.After)
+	}
+	for i := len(unseen) - 1; i >= 0; i-- {
+		if w := &unseen[i]; earlier[w.ID] {
+			follow(w.after)
+		} else if slices.ContainsFunc(w.Effects, func(e function.Effect) bool { return overwritten[e.Key] && !actsOnCommit(e) }) {
+			rival = w.Position
+		}
+	}
+	return rival
 }

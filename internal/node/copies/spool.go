@@ -63,6 +63,10 @@ type spooled struct {
 	state.Write
 	at     time.Duration
 	offset int // the bytes of those before it, from some start
+
+	// Only its site knows these: see overwrites.go.
+	rival uint64
+	after []state.Earlier
 }
 
 // storedWrite is a spooled write on disk.
@@ -95,6 +99,7 @@ func (k *Keeper) openSpools() {
 			return true
 		}
 		sp.keep(w.Write)
+		sp.writes[len(sp.writes)-1].rival = 1 // any earlier write may be
 		sp.synced, sp.inherited = sp.last, w.own
 		if sp.site != nil {
 			sp.site.site.told = sp.last
@@ -129,7 +134,7 @@ func (sp *spool) keep(w state.Write) {
 	if len(sp.writes) > 0 {
 		offset = sp.writes[0].offset + sp.bytes
 	}
-	sp.writes, sp.last = append(sp.writes, spooled{w, sp.keeper.Now(), offset}), w.Position
+	sp.writes, sp.last = append(sp.writes, spooled{Write: w, at: sp.keeper.Now(), offset: offset}), w.Position
 	sp.bytes += w.Size()
 	sp.keeper.spoolBytes += w.Size()
 }

@@ -26,6 +26,12 @@ func (d *Draft) Fork(base Keys) *Draft {
 // Changes lists the draft's changes. The list is valid until the next is made.
 func (d *Draft) Changes() []Change { return d.changes.all() }
 
+// Wrote reports whether the draft has changed a function's key.
+func (d *Draft) Wrote(key string) bool {
+	_, changed := d.changes.get(valueKeys + key)
+	return changed
+}
+
 // Get implements Keys.
 func (d *Draft) Get(key string) ([]byte, bool) {
 	if ch, ok := d.changes.get(key); ok {

@@ -73,7 +73,121 @@ var _ = tell(story{"a put is repeated at a site that has another pending", causa
 	if err := readBesideARepeat(s, late); err != nil {
 		s.failf("%v", err)
 	}
+}, nil})
+
+var _ = tell(story{"a put is repeated over a pending one that its own client has read", causal, func(s *stage) {
+	g := s.asideAt(s.c, s.d)
+	ann := &onlooker{aside: g, entry: s.d}
+	s.after(600*ms, s.hold(anyone, s.d, wire.Update))
+	g.putAs("ann", s.c)
+	s.pass(400 * ms)
+	g.putAs("bob", s.d)
+	ann.read()
+	repeat := invoking(g.Group, "put", `{"key":"k","value":"ann"}`, "ann")
+	repeat.Session = ann.session
+	ann.session = s.callAt(s.d, repeat).Session
+	ann.read()
+	s.pass(5 * time.Second)
+	if ann.read(); ann.wentBack() != nil {
+		s.failf("%v", ann.wentBack())
+	}
 }, []string{"a repeat overwrites a pending write"}})
+
+// putFresh is the first attempt of a put that has its name for an ID.
+func (g aside) putFresh(name string, at *machine, session string, after ...call.Earlier) call.Reply {
+	req := invoking(g.Group, "put", `{"key":"k","value":"`+name+`"}`, name)
+	req.FreshID, req.Session, req.Order = true, session, call.Order{Nonce: 1, After: after}
+	reply := g.callAt(at, req)
+	g.mustWork(reply.Err)
+	return reply
+}
+
+// readBesideAFirstAttempt has Bob and then Ann put at c, which the owner hears nothing of for a while. Ann repeats at the owner.
+func readBesideAFirstAttempt(s *stage, mute func() (lift func()), look func(*onlooker)) error {
+	g := s.asideAt(s.c, s.d)
+	r := &onlooker{aside: g, entry: s.c}
+	lift := mute()
+	g.putAs("bob", s.c)
+	r.read()
+	g.putFresh("ann", s.c, "")
+	look(r)
+	g.putAs("ann", s.owner)
+	s.pass(300 * ms)
+	lift()
+	s.pass(5 * time.Second)
+	r.read()
+	return r.wentBack()
+}
+
+func overtakenBefore(look func(*onlooker)) func(*stage) {
+	return func(s *stage) {
+		if err := readBesideAFirstAttempt(s, func() func() { return s.hold(s.c, s.owner, wire.Call) }, look); err != nil {
+			s.failf("%v", err)
+		}
+	}
+}
+
+// shareAKey has twelve players put one key at c, each with their session, while it is cut off. All must be answered there.
+func shareAKey(s *stage, fresh bool) {
+	g := s.asideAt(s.c)
+	playing, until := 12, s.now+4*time.Second
+	var play func(session string)
+	play = func(session string) {
+		req := invoking(g.Group, "put", `{"key":"k","value":"x"}`, s.timedID(0))
+		req.FreshID, req.Session, req.Timeout = fresh, session, 5*time.Second
+		s.c.process.post(func() {
+			s.c.process.node.Call(req, func(reply call.Reply) {
+				if reply.Err != nil || reply.Node != s.c.Name {
+					s.failf("a put gives %v, from %q", reply.Err, reply.Node)
+				}
+				if s.now > until {
+					playing--
+				} else {
+					s.after(time.Duration(s.rand.Int64N(40))*ms, func() { play(reply.Session) })
+				}
+			})
+		})
+	}
+	for range playing {
+		play("")
+	}
+	s.pass(time.Second)
+	s.isolate(s.c)
+	if s.pass(6 * time.Second); playing > 0 {
+		s.failf("%d puts still wait", playing)
+	}
+}
+
+var _ = tell(
+	story{"a repeat overtakes a first attempt whose site has another put pending", causal, overtakenBefore((*onlooker).read),
+		[]string{"a session sees both of two rival writes"}},
+
+	story{"a repeat overtakes such an attempt, and the reader writes another key first", causal, overtakenBefore(func(r *onlooker) {
+		req := invoking(r.Group, "add", `{"key":"n","n":1}`, "")
+		req.Session = r.session
+		r.session = r.callAt(r.entry, req).Session
+		r.read()
+	}), nil},
+
+	story{"a client overwrites its own pending puts, by its session and by its order", causal, func(s *stage) {
+		g := s.asideAt(s.c)
+		s.hold(s.c, s.owner, wire.Call)
+		began := s.now
+		r := &onlooker{aside: g, entry: s.c}
+		first := g.putFresh("1", s.c, "").Session
+		r.read()
+		g.putFresh("2", s.c, first)
+		r.read()
+		g.putFresh("3", s.c, first, call.Earlier{ID: "2", Nonce: 1})
+		g.putFresh("4", s.c, first, call.Earlier{ID: "3", Nonce: 1})
+		if r.read(); s.now-began > 500*ms {
+			s.failf("the calls wait %v for the owner", s.now-began)
+		}
+	}, nil},
+
+	story{"players share a key at a site that is cut off", causal, func(s *stage) { shareAKey(s, true) }, nil},
+	story{"players who don't mark their IDs fresh share a key at a site that is cut off", causal, func(s *stage) { shareAKey(s, false) }, nil},
+)
 
 // shows plays a story whose check is expected to fail.
 func shows(t *testing.T, name string, play func(*stage) error) { showsAt(t, causal, name, play) }
@@ -93,22 +207,8 @@ func TestNoReaderGoesBackBesideAPutThatIsRepeatedAtACutOffSite(t *testing.T) {
 	})
 }
 
-func TestNoReaderGoesBackWhenARepeatOvertakesItsFirstAttempt(t *testing.T) {
+func TestNoReaderGoesBackWhenARepeatOvertakesAFirstAttemptAtACutOffSite(t *testing.T) {
 	shows(t, "reader-goes-back-beside-a-retried-put", func(s *stage) error {
-		g := s.asideAt(s.c, s.d)
-		r := &onlooker{aside: g, entry: s.c}
-		lift := s.hold(s.c, s.owner, wire.Call)
-		g.putAs("bob", s.c)
-		r.read()
-		first := invoking(g.Group, "put", `{"key":"k","value":"ann"}`, "ann")
-		first.FreshID = true
-		s.mustWork(s.callAt(s.c, first).Err)
-		r.read()
-		g.putAs("ann", s.owner)
-		s.pass(300 * ms)
-		lift()
-		s.pass(5 * time.Second)
-		r.read()
-		return r.wentBack()
+		return readBesideAFirstAttempt(s, func() func() { return s.isolate(s.c) }, (*onlooker).read)
 	})
 }
