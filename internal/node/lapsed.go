@@ -55,24 +55,32 @@ func (n *Node) unused(function string, first []state.SeatID, done func(bool)) {
 	})
 }
 
-// Missing implements route.Places. A lapsed name that is unused is born as a chosen one is.
+// thinned reports whether a name that hasn't lapsed has lost one of five disks. The rest may not outlast the loss of a domain.
+func (n *Node) thinned(first *directory.Entry) bool {
+	return first != nil && len(first.Config.Seats) > 3 && slices.ContainsFunc(first.Config.Seats, n.table.Retired)
+}
+
+// Missing implements route.Places. A lapsed or thinned name that is unused is born as a chosen one is. Failing that, a thinned one keeps its seats.
 func (p places) Missing(group state.Group) {
 	function := group.Public().Function
 	minted, lapsed := p.catalog.Lapsed(group)
-	if !lapsed || p.lapses.bearing[group] || mutant.On("lapsed name is never born") {
+	own, _, _ := p.catalog.FirstEntry(group)
+	if !lapsed && (minted == nil || !p.thinned(own)) || p.lapses.bearing[group] || mutant.On("lapsed name is never born") {
 		return
 	}
 	p.lapses.bearing[group] = true
 	p.unused(function, minted, func(unused bool) {
-		seats := p.FirstSeats(group)
-		if !unused && !mutant.On("lapsed name is born again beside a silent seat") || seats == nil {
+		first := own
+		if seats := p.FirstSeats(group); seats != nil && (unused || mutant.On("lapsed name is born again beside a silent seat")) {
+			first = &directory.Entry{Born: state.Dated(state.NewBorn(group, p.mesh.Rand), p.mesh.Links.CatalogVersion), Config: state.Config{Number: 1, Seats: seats}}
+			first.Level = p.catalog.Current(function).Manifest.Level
+		}
+		if first == nil {
 			delete(p.lapses.bearing, group)
 			return
 		}
-		first := directory.Entry{Born: state.Dated(state.NewBorn(group, p.mesh.Rand), p.mesh.Links.CatalogVersion), Config: state.Config{Number: 1, Seats: seats}}
-		first.Level = p.catalog.Current(function).Manifest.Level
-		p.router.Consult(directory.Birth, &directory.Request{Group: group, Entry: first, AtDefault: true}, 0, func(stored *directory.Entry, _ *call.Error) {
-			if delete(p.lapses.bearing, group); stored != nil && stored.Born == first.Born {
+		p.router.Consult(directory.Birth, &directory.Request{Group: group, Entry: *first, AtDefault: true}, 0, func(stored *directory.Entry, _ *call.Error) {
+			if delete(p.lapses.bearing, group); stored != nil && stored.Born == first.Born && first != own { // whose owner counts it
 				p.router.Births++
 			}
 		})

@@ -43,7 +43,11 @@ func (n *Node) Mint(function, prefix string, count int, caller call.Caller, done
 }
 
 func (p places) FirstEntry(group state.Group) (*directory.Entry, int64, *call.Error) {
-	return p.catalog.FirstEntry(group)
+	first, at, err := p.catalog.FirstEntry(group)
+	if p.thinned(first) {
+		return nil, 0, call.Errorf(call.NoQuorum, "%q has lost a disk that it was minted for, and its other nodes have yet to say whether it is unused", group)
+	}
+	return first, at, err
 }
 
 // acquaint has some first seats meet before any group is born on them. One that restarts can excuse only a voter that it has met.

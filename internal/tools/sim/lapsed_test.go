@@ -131,6 +131,37 @@ var _ = tell(
 		s.mustWriteAt(s.c, failOverWithin)
 	}, nil},
 
+	story{"a name loses one of five disks, and two more of its nodes go out after the repair", strict, func(s *stage) {
+		seats := s.spareOn(s.owner, s.a, s.d, s.c, s.b)
+		s.loseInTurn(s.d)
+		s.pass(5 * time.Second)
+		s.isolate(seats[:2]...)
+		s.mustWriteAt(s.byName["r1"], failOverWithin)
+	}, nil},
+
+	story{"a name loses one of five disks while another of its nodes is out", strict, func(s *stage) {
+		s.spareOn(s.owner, s.a, s.d, s.c, s.b)
+		s.pass(time.Second)
+		s.isolate(s.c)
+		s.d.replaceDisk(newDisk())
+		s.d.start()
+		s.pass(2 * time.Second)
+		s.mustWriteAt(s.byName["r1"], failOverWithin)
+	}, nil},
+
+	story{"a name loses one of five disks while the other two that hold its group are out", strict, func(s *stage) {
+		holders := s.bearUnlisted(s.spareOn(s.a, s.d, s.c, s.byName["r1"], s.b))
+		holders[1].crash()
+		holders[2].crash()
+		holders[0].replaceDisk(newDisk())
+		s.undo[len(s.undo)-1]()
+		holders[0].start()
+		s.pass(3 * time.Second)
+		for range 3 {
+			s.do(s.owner, s.dump())
+		}
+	}, nil},
+
 	story{"an entry hasn't heard that a name has lapsed, and been born elsewhere", strict, func(s *stage) {
 		seats := s.spareOnThree()
 		s.keepInTheDark(s.d)
