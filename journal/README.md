@@ -383,6 +383,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A socket forgot a renewal that it could not check](renewed-socket-gets-401.md)
 - [A repair of domains never ended](repair-finds-no-layout-for-regional-owner.md)
 - [Repair missed groups whose first call had timed out](repair-misses-unborn-groups.md)
+- [After a finished repair, the loss of one domain blocked unused minted names](repaired-disk-and-domain-block-minted-names.md)
 - [After a finished repair, one outage blocked unused minted names](repaired-disk-blocks-minted-names.md)
 - [The repeat of an applied write said "not applied"](repeat-of-applied-write-says-no.md)
 - [The repeat of an applied write was refused after a deploy](repeat-refused-after-deploy.md)
