@@ -52,7 +52,7 @@ const (
 	hostCallFuel = 200
 	stateFuel    = 2_000 // to look up a key or start a scan
 	entryFuel    = 300   // for each key that a scan passes
-	collateFuel  = 100   // for each byte of two texts that are compared
+	collateFuel  = 500   // for each byte of two texts that are compared
 )
 
 // A guest calls the host after each slice of fuel, or of frames.
