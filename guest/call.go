@@ -12,7 +12,12 @@ import (
 
 // Call is one run of a method on one group. It reads its own writes, which take effect all together or not at all.
 // Passing a limit, or making an effect in a read, ends the call with an error that the handler can't intercept.
-type Call struct{ host abi.Host }
+type Call struct {
+	host abi.Host
+	// These tell a scan which of the keys that it has read ahead may have changed.
+	writes   int
+	furthest string
+}
 
 // CallerKind says on whose authority a call runs.
 type CallerKind int
@@ -74,25 +79,32 @@ func (c *Call) Log(line string) { c.host.Log(line) }
 func (c *Call) Get(key string) (value []byte, ok bool) { return c.host.Get(key) }
 
 // Put stores a key for good.
-func (c *Call) Put(key string, value []byte) { c.host.Put(key, value, 0) }
+func (c *Call) Put(key string, value []byte) { c.host.Put(c.changing(key), value, 0) }
 
 // PutFor stores a key that expires. No call sees it once its Now has reached the end.
 func (c *Call) PutFor(key string, value []byte, lifetime time.Duration) {
-	c.host.Put(key, value, c.end(lifetime))
+	c.host.Put(c.changing(key), value, c.end(lifetime))
 }
 
 // Delete removes a key. In a causal group, a counter keeps the adds that this call has not seen.
-func (c *Call) Delete(key string) { c.host.Delete(key) }
+func (c *Call) Delete(key string) { c.host.Delete(c.changing(key)) }
 
 // Add changes a counter, and gives its new value. The key keeps its lifetime, if it has one.
 // A value that is an integer in decimal is a counter too. Any other value ends the call, as does an overflow.
 // In a causal group concurrent adds sum, where a Get and a Put would lose one.
-func (c *Call) Add(key string, n int64) int64 { return c.host.Add(key, n, 0) }
+func (c *Call) Add(key string, n int64) int64 { return c.host.Add(c.changing(key), n, 0) }
 
 // AddFor is Add for a counter that expires. A counter with no lifetime gets this one, and later adds don't prolong it,
 // so c.AddFor("hits", 1, time.Minute) counts each minute's calls afresh.
 func (c *Call) AddFor(key string, n int64, lifetime time.Duration) int64 {
-	return c.host.Add(key, n, c.end(lifetime))
+	return c.host.Add(c.changing(key), n, c.end(lifetime))
+}
+
+func (c *Call) changing(key string) string {
+	if c.writes++; key > c.furthest {
+		c.furthest = key
+	}
+	return key
 }
 
 // Count reads a counter. An absent one is zero, and a value that Add would refuse ends the call.
@@ -113,27 +125,41 @@ func Counter(value []byte) int64 {
 // ScanCounts is Scan over counters. A value that Add would refuse ends the call.
 func (c *Call) ScanCounts(prefix string) iter.Seq2[string, int64] {
 	return func(yield func(string, int64) bool) {
-		c.scan(abi.Host.ScanCounts, prefix, "", math.MaxInt, func(key string, count []byte) bool { return yield(key, entry.Binary(count)) })
+		c.scan(abi.Host.ScanCounts, getCount, prefix, "", math.MaxInt, func(key string, count []byte) bool { return yield(key, entry.Binary(count)) })
 	}
 }
 
-// Scan visits the keys that have a prefix, in byte order. Writes made during a scan may or may not be visited.
+func getCount(host abi.Host, key string) (count []byte, ok bool) {
+	if _, ok = host.Get(key); ok {
+		count = entry.AppendBinary(nil, host.Count(key))
+	}
+	return count, ok
+}
+
+// Scan visits the keys that have a prefix, in byte order. It shows the call's changes and deletes, but may miss a key that is added meanwhile.
 func (c *Call) Scan(prefix string) iter.Seq2[string, []byte] {
 	return c.ScanFrom(prefix, "", math.MaxInt)
 }
 
 // ScanFrom is Scan over at most limit keys, none less than from. It costs what it visits.
 func (c *Call) ScanFrom(prefix, from string, limit int) iter.Seq2[string, []byte] {
-	return func(yield func(string, []byte) bool) { c.scan(abi.Host.Scan, prefix, from, limit, yield) }
+	return func(yield func(string, []byte) bool) { c.scan(abi.Host.Scan, abi.Host.Get, prefix, from, limit, yield) }
 }
 
-func (c *Call) scan(read func(abi.Host, string, string, int) abi.Page, prefix, from string, left int, yield func(string, []byte) bool) {
+func (c *Call) scan(read func(abi.Host, string, string, int) abi.Page, reread func(abi.Host, string) ([]byte, bool),
+	prefix, from string, left int, yield func(string, []byte) bool) {
 	const maxPage = 256
 	for left > 0 {
-		page := read(c.host, prefix, from, min(left, maxPage))
-		for rest := page[1:]; len(rest) > 0; left-- {
+		page, writes := read(c.host, prefix, from, min(left, maxPage)), c.writes
+		for rest := page[1:]; len(rest) > 0; {
 			var value []byte
-			if from, value, rest = abi.Pair(rest); !yield(from, value) {
+			if from, value, rest = abi.Pair(rest); c.writes != writes && from <= c.furthest {
+				var exists bool
+				if value, exists = reread(c.host, from); !exists {
+					continue
+				}
+			}
+			if left--; !yield(from, value) {
 				return
 			}
 		}

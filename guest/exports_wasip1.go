@@ -8,7 +8,7 @@ import (
 
 var (
 	platform abi.Platform
-	theCall  = Call{&platform}
+	theCall  = Call{host: &platform}
 	// reseed gives the runtime fresh randomness for each call, if the build can.
 	reseed = func() {}
 )

@@ -140,7 +140,7 @@ func (f *Function) method(name string) *method {
 
 // Serve runs one call for package guesttest.
 func (f *Function) Serve(host abi.Host) ([]byte, error) {
-	return f.serve(&Call{host}, string(host.Input(abi.Method)))
+	return f.serve(&Call{host: host}, string(host.Input(abi.Method)))
 }
 
 func (f *Function) serve(c *Call, name string) ([]byte, error) {
