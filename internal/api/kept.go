@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tagalong/internal/api/players"
 	"tagalong/internal/call"
 	"tagalong/internal/eager"
 )
@@ -17,6 +18,8 @@ const (
 	idleAllowed   = 5 * time.Minute // as the node's http.Server has it
 	wholeWithin   = time.Second
 	maxStrayBytes = 4 // of line ends after a body, which old clients send
+	// maxKept is for each player. Its further connections stay with net/http, where the longest idle makes room.
+	maxKept = 64
 )
 
 // A keptConn is an HTTP/1.1 connection, taken from net/http for as long as it brings only plain calls.
@@ -27,6 +30,7 @@ const (
 type keptConn struct {
 	inflow
 	home      *http.Server
+	opener    *players.Allowance // nil for the admin
 	abandoned chan struct{}
 	forget    func() bool // stops waiting for the node to stop
 	// free holds a token while no request is being served. Whoever has taken it owns the last three fields.
@@ -55,18 +59,29 @@ func (s *Server) keep(x *exchange) *keptConn {
 	if home == nil || !plain(x.Request) {
 		return nil
 	}
-	conn, err := takeConn(x.w)
-	if err != nil {
+	k := &keptConn{inflow: inflow{server: s}, home: home, opener: x.who.player, payer: x.who.account, grant: x.who.grant}
+	if k.count(1) <= maxKept {
+		k.clientConn, _ = takeConn(x.w)
+	}
+	if k.clientConn == nil {
+		k.count(-1)
 		return nil
 	}
-	k := &keptConn{inflow: inflow{clientConn: conn, server: s}, home: home, payer: x.who.account, grant: x.who.grant}
 	k.free, k.abandoned = make(chan struct{}, 1), make(chan struct{})
-	conn.tcp.Open(eager.Options{Direct: true, Unsent: k.outgoing.unsent})
+	k.tcp.Open(eager.Options{Direct: true, Unsent: k.outgoing.unsent})
 	k.atNode.Store(true)
 	k.open(k, idleAllowed)
 	k.forget = context.AfterFunc(s.alive, k.abandon)
 	k.begin()
 	return k
+}
+
+// count changes how many kept connections the opener has, and gives that.
+func (k *keptConn) count(by int64) int64 {
+	if k.opener == nil {
+		return 0
+	}
+	return k.opener.Kept.Add(by)
 }
 
 // consume takes one request, once it is whole and the last has been answered.
@@ -133,6 +148,7 @@ func (k *keptConn) buffers(unread int) (*budget, int) { return &k.server.incomin
 
 func (k *keptConn) ended() {
 	answered := k.awaitAnswer()
+	k.count(-1)
 	if k.forget() && answered && (k.handsBack || k.partial) {
 		k.giveBack(k.home)
 	} else {

@@ -32,7 +32,7 @@ type listener struct {
 
 	mu      sync.Mutex
 	all     map[*eager.Conn]struct{}
-	idle    list.List // of net/http's connections that serve no token's request, longest idle first
+	idle    list.List // of net/http's connections that serve no token's request, and sockets that have no token yet, longest idle first
 	maxIdle int
 }
 

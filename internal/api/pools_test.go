@@ -345,3 +345,52 @@ func TestASocketThatNeverPausesMustStillShowAToken(t *testing.T) {
 		}
 	}
 }
+
+func TestSocketsWithNoTokenLeavePlacesForPlayers(t *testing.T) {
+	n := apitest.Start(t, "a").Nodes[0]
+	bob := mint(t, n, "bob")
+	early := login(t, n, bob)
+	for range 2100 { // the node has places for 2,048
+		bareSocket(t, n, "")
+	}
+	serveQuietPlayer(t, n, bob)
+	early.settle()
+}
+
+func TestOnePlayersSocketsLeavePlacesForOthers(t *testing.T) {
+	n := apitest.Start(t, "a").Nodes[0]
+	alice, bob := mint(t, n, "alice"), mint(t, n, "bob")
+	for range 2100 {
+		bareSocket(t, n, alice)
+	}
+	serveQuietPlayer(t, n, bob)
+}
+
+func TestOnePlayersIdleConnectionsLeavePlacesForOthers(t *testing.T) {
+	n := apitest.Start(t, "a").Nodes[0]
+	alice, bob := mint(t, n, "alice"), mint(t, n, "bob")
+	request(t, n, "PUT /v1/players", `{"call_burst":5000}`).want(t, 200)
+	for range 2800 { // the node has places for 2,730
+		answerOn(t, connect(t, n, "POST /v1/call/f/alice/get HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer "+alice+"\r\n\r\n")).want(t, 200)
+	}
+	serveQuietPlayer(t, n, bob)
+}
+
+func TestOnePlayersCallsInFlightLeaveRoomForOthers(t *testing.T) {
+	n := apitest.Start(t, "a").Nodes[0]
+	alice, bob := mint(t, n, "alice"), mint(t, n, "bob")
+	n.Script(func(req call.Request, done func(call.Reply)) {
+		if req.Caller.ID == "bob" {
+			done(call.Reply{Result: req.Argument})
+		}
+	})
+	k, large := login(t, n, alice), onGroup(record.Call, 1, "alice", "put")
+	large.Request.Argument = make([]byte, mebibyte/4)
+	for large.Tag = 1; large.Tag <= 80; large.Tag++ { // the node has 16 MiB for them
+		k.send(large)
+	}
+	if err := k.next(record.Error).Reply.Err; err.Code != call.Overloaded || err.MaybeApplied {
+		t.Errorf("a call past her share got %+v", err)
+	}
+	serveQuietPlayer(t, n, bob)
+}

@@ -68,6 +68,7 @@ func (s *Server) openSocket(x *exchange) *call.Error {
 	_ = dummy.CloseNow()
 	k := &socket{inflow: inflow{clientConn: taker.conn, server: s}, origin: x.header("Origin")}
 	k.tcp.Open(eager.Options{Direct: true, Unsent: k.outgoing.unsent})
+	k.listener.noteIdle(k.clientConn, true) // until it is welcomed
 	k.open(k, authWithin)
 	s.sockets.add(k)
 	if k.begin(); s.alive.Err() != nil || !s.rules().lists(k.origin) { // Close or closeUnlisted may have missed it
@@ -88,6 +89,7 @@ func (s *Server) closeUnlisted() {
 func (k *socket) ended() {
 	k.close()
 	k.endMessage()
+	k.listener.noteIdle(k.clientConn, false)
 	k.server.sockets.remove(k)
 	if k.who != nil {
 		k.who.giveShare(playerSocketBytes)

@@ -72,6 +72,7 @@ func (k *socket) welcome(who identity) *call.Error {
 			return err
 		}
 		k.who, k.token = &who, ""
+		k.listener.noteIdle(k.clientConn, false)
 	} else if k.who.Caller != who.Caller {
 		return call.Errorf(call.Forbidden, "a socket serves one caller: open another")
 	}

@@ -28,6 +28,8 @@ type Allowance struct {
 	Held atomic.Int64
 	// Uploading is what its sockets' unfinished messages take. They have a share of their own, since one that finds no room ends its socket.
 	Uploading atomic.Int64
+	// Kept counts its HTTP connections that stay open whoever else needs a place.
+	Kept atomic.Int64
 
 	calls, births *rate.Limiter
 	refusals      Streak
