@@ -446,6 +446,8 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [An edge that had missed two removals ended directory shards](shard-born-on-removed-regionals.md)
 - [Players who put one key were locked out of a cut-off site](shared-key-locks-players-out-of-cut-off-site.md)
 - [Silent connections kept peers out](silent-connections-keep-peers-out.md)
+- [Sockets with no token kept players out](tokenless-sockets-keep-players-out.md)
+- [One player's idle connections kept all others out](idle-connections-keep-players-out.md)
 - [One silent shard left a partial backup empty](silent-shard-empties-backup.md)
 - [Over a slow tunnel, commands took their node for silent](slow-link-is-taken-for-silent-node.md)
 - [A message that passed the time limit was never counted as failed](slow-message-blocks-its-pair-unlisted.md)
