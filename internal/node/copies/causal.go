@@ -41,6 +41,9 @@ func (r *replica) extend(v *view, through uint64) *state.Draft {
 
 func (r *replica) serveCausal(q *Request) {
 	k, s := r.keeper, r.site
+	if q.Writes && r.inherited && r.keepsBack(q) {
+		return
+	}
 	if s == nil || s.spool == nil {
 		r.serveUnopened(q)
 		return

@@ -88,6 +88,7 @@ type replica struct {
 	wantedUntil time.Duration // after its last call or approach
 	readUntil   time.Duration // of a bounded copy
 	dropped     bool
+	inherited   bool // from an earlier run, and no owner has answered this one
 
 	askedAt     time.Duration // when the latest renewal began
 	answeredAsk time.Duration // when the latest to have ended began
@@ -118,7 +119,7 @@ func New(router *route.Router, store *state.Store, invoker *invoke.Invoker, plac
 	k.Disk.Scan(keyspace.Copy.Start(), keyspace.Copy.End(), func(key, value []byte) bool {
 		r := k.add(state.Group(key[1:]))
 		wire.MustDecode(value, r)
-		r.owner, r.wantedUntil = r.Header.Stamp.Ballot.Owner, k.Now()+keepUnused/4
+		r.owner, r.wantedUntil, r.inherited = r.Header.Stamp.Ballot.Owner, k.Now()+keepUnused/4, true
 		return true
 	})
 	for _, r := range k.inOrder {

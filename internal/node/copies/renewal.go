@@ -69,7 +69,7 @@ func (r *replica) renew(lazy bool) {
 			return // its proof, or its failure, is old news
 		}
 		r.answeredAsk, r.renewing, r.unreachable = asked, asked < r.askedAt, a.Err != nil
-		if r.unreachable {
+		if r.inherited = r.inherited && r.unreachable; r.unreachable {
 			r.site.resume()
 		}
 		r.closed = string(a.Result) == Closed
