@@ -48,7 +48,7 @@ Test: `TestAGroupForgetsRequestsWhileASiteIsOut`.
 
 ## A site that restarts while cut off takes no writes
 
-Open. It [reads again](restarted-cut-off-site-refuses-reads.md). Two ways to let it write were thought through, and neither is safe as it stands:
+Open. It [reads again](restarted-cut-off-site-refuses-reads.md), and [refuses writes promptly](restarted-site-in-cut-off-domain-hangs-calls.md). Two ways to let it write were thought through, and neither is safe as it stands:
 
 | way | against it |
 | --- | --- |

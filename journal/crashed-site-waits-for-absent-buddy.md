@@ -14,4 +14,4 @@
 
 **What we got wrong.** The count of a disk's breaks looked like a name for its lineage. But a copy from before one break reaches the same count by the next.
 
-**Cost.** Eight bytes for each open stream. If a machine is [put back with its memory](machine-put-back-with-its-memory.md), and only the absent buddy has heard from it since, a saved write may be lost. That was already so if its process went back too.
+**Cost.** Eight bytes for each open stream. If a machine is [put back with its memory](machine-put-back-with-its-memory.md), and only the absent buddy has heard from it since, a saved write may be lost. The copy must have been taken while the stream's own run was writing, since no later run adds to it. So that process went back too, and could already end the stream by its word. What is new is that killing it at once no longer prevents the loss.

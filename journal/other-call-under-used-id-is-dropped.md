@@ -11,4 +11,4 @@
 **Test.** `TestTwoCallsUnderOneIDBothCountOnce` in `state`.
 
 **Cost.** In a causal group the 409 comes only from a site that has seen the first call.
-That falls short of the 409 that is promised, and has no fix: to a cut-off site the second call looks like any first one, which it must take. `TestAnotherCallUnderAUsedIDIsRefusedAtACutOffSite` is expected to fail.
+That falls short of the 409 that is promised, and has no fix: to a cut-off site the second call looks like any first one, which it must take. Sites that reach the owner could give it, but only if every write with an ID waited for the owner, as in a strict group. `TestAnotherCallUnderAUsedIDIsRefusedAtACutOffSite` is expected to fail.
