@@ -6,21 +6,24 @@ import "tagalong/internal/wire"
 type Draft struct {
 	Header  Header
 	base    Keys
+	began   uint64 // the base's Version
 	changes changeSet
 	counted []counted // see OriginOf
 }
 
 // NewDraft starts from a state.
-func NewDraft(header Header, base Keys) *Draft { return &Draft{Header: header, base: base} }
+func NewDraft(header Header, base Keys) *Draft {
+	return &Draft{Header: header, base: base, began: header.Version}
+}
 
 // Reset starts again from a state.
 func (d *Draft) Reset(header *Header, base Keys) {
-	d.Header, d.base, d.changes = *header, base, changeSet{}
+	d.Header, d.base, d.began, d.changes = *header, base, header.Version, changeSet{}
 }
 
 // Fork gives an independent draft with the same changes, over another reader of the same state.
 func (d *Draft) Fork(base Keys) *Draft {
-	return &Draft{Header: d.Header, base: base, changes: d.changes.clone()}
+	return &Draft{Header: d.Header, base: base, began: d.began, changes: d.changes.clone()}
 }
 
 // Changes lists the draft's changes. The list is valid until the next is made.

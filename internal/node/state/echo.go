@@ -13,7 +13,7 @@ import (
 )
 
 // echo is adds that count in one stream's share, and that another site saw early, because their requests were sent to it too.
-// That site's later deletes take them, ahead of the share's cut.
+// That site's later deletes take them, ahead of the share's cut. Or it is adds that a skipped run hides from its site for now.
 type echo struct {
 	stream      uint64
 	first, last uint64
@@ -24,6 +24,25 @@ type echo struct {
 	// A run is all of the share's adds from first to last, which left its total at end. Earlier releases made other echoes.
 	run bool
 	end wide
+
+	hiding hiding
+}
+
+// point is a share's total as of a Version.
+type point struct {
+	version uint64
+	total   wide
+}
+
+// runOf gives a stream's adds after one point, up to another.
+func runOf(stream uint64, from, to point) echo {
+	return echo{stream: stream, first: from.version + 1, last: to.version, n: to.total.minus(from.total), run: true, end: to.total}
+}
+
+func (e *echo) start() point { return point{e.first - 1, e.end.minus(e.n)} }
+
+func byPlace(a, b echo) int {
+	return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(b.last, a.last))
 }
 
 func (e *echo) Code(c *wire.Coder) {
@@ -32,7 +51,11 @@ func (e *echo) Code(c *wire.Coder) {
 	wire.Uint(c, &e.last)
 	wire.Int(c, &e.n.n)
 	wire.Each(c, &e.seenBy, wire.Uint)
-	wire.Flags(c, &e.taken, &e.run)
+	hidden := e.hiding != hiding{}
+	if wire.Flags(c, &e.taken, &e.run, &hidden); hidden {
+		wire.Uint(c, &e.hiding.until)
+		wire.Int(c, &e.hiding.from)
+	}
 	if wire.Int(c, &e.age); e.run {
 		e.end.Code(c)
 	}
@@ -41,15 +64,16 @@ func (e *echo) Code(c *wire.Coder) {
 // joinEchoes makes one of those that overlap or adjoin, and that the same deletes take.
 func (t *tally) joinEchoes() {
 	alike := func(a, b *echo) int {
-		return cmp.Or(cmp.Compare(a.stream, b.stream), slices.Compare(a.seenBy, b.seenBy))
+		return cmp.Or(cmp.Compare(a.stream, b.stream), slices.Compare(a.seenBy, b.seenBy),
+			cmp.Compare(a.hiding.until, b.hiding.until), cmp.Compare(a.hiding.from, b.hiding.from))
 	}
 	for i := range t.echoes {
 		if t.echoes[i].taken {
-			t.echoes[i].seenBy = nil
+			t.echoes[i].seenBy, t.echoes[i].hiding = nil, hiding{}
 		}
 	}
 	slices.SortFunc(t.echoes, func(a, b echo) int {
-		return cmp.Or(alike(&a, &b), cmp.Compare(a.first, b.first), cmp.Compare(b.last, a.last))
+		return cmp.Or(alike(&a, &b), byPlace(a, b))
 	})
 	joined := t.echoes[:0]
 	for _, e := range t.echoes {

@@ -135,13 +135,14 @@ func (w *Write) Size() int {
 func (d *Draft) Merge(w *Write, now int64) {
 	id, first := d.recordOf(w)
 	if first != nil && !mutant.On("merge counts a repeat twice") {
+		d.noteHidden(w.Effects, first.Version)
 		d.noteRepeat(w.Effects, &first.Origin)
 		return
 	}
 	d.Apply(w.Effects, now)
 	d.Header.Version++
 	record := w.Record
-	record.Origin = d.OriginOf(w.Effects)
+	record.Version, record.Origin = d.Header.Version, d.OriginOf(w.Effects)
 	d.Record(id, record)
 	d.Header.FunctionVersion = max(d.Header.FunctionVersion, w.Record.FunctionVersion)
 }

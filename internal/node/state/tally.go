@@ -13,10 +13,14 @@ import (
 // settleAfter is the Age for which a share must lie idle before the streams are read to see whether it can go.
 const settleAfter = 30_000
 
+// settled stands for a stream in the share of the adds that every site has seen.
+const settled = 1 << 56
+
 // tally is the part of a causal counter that a delete still to come may not have seen. Whatever else is in the count, any delete takes.
 //
 // A site sees a prefix of the group's commits, and all of its own writes. So its delete takes a prefix of each other stream's adds,
-// and all of its own stream's, and one running total for each stream is enough. An add is known by the Version that it made.
+// and all of its own stream's, unless they are hidden from it. So one running total for each stream is enough.
+// An add is known by the Version that it made.
 // See journal/causal-deletes.md.
 type tally struct {
 	shares []share
@@ -109,24 +113,48 @@ func (t *tally) dropShares(gone func(share) bool) {
 	t.trimEchoes()
 }
 
+// extractSeen gives the adds that a site's call had seen, taken or not. It removes the echoes that told of them.
+func (t *tally) extractSeen(seen function.Seen) []echo {
+	var known []echo
+	t.echoes = slices.DeleteFunc(t.echoes, func(e echo) bool {
+		shown := slices.Contains(e.seenBy, seen.Stream) && !e.hiddenFrom(seen)
+		if shown {
+			known = append(known, e)
+		}
+		return shown
+	})
+	copied := decodeTally(seen.Tally)
+	for i := range t.shares {
+		s := &t.shares[i]
+		then := copied.shareOf(s.stream)
+		if s.stream == settled || s.stream == seen.Stream && !mutant.On("delete spares its site's pending adds") {
+			then = s
+		}
+		if then != nil && s.cut < then.last {
+			known = append(known, runOf(s.stream, point{s.cut, s.taken}, point{then.last, then.total}))
+		} else if then != nil && mutant.On("stale delete gives adds back") {
+			s.cut, s.taken = then.last, then.total
+		}
+	}
+	return t.except(known, func(e *echo) bool { return e.hiddenFrom(seen) })
+}
+
 // without takes away the adds that a call had seen. The owner has seen them all.
 func (t *tally) without(seen function.Seen) *tally {
 	if seen.Stream == 0 || mutant.On("delete takes adds that it never saw") {
 		return &tally{}
 	}
-	for _, then := range decodeTally(seen.Tally).shares {
-		if s := t.shareOf(then.stream); s != nil && (s.cut < then.last || mutant.On("stale delete gives adds back")) {
-			s.cut, s.taken = then.last, then.total
-		}
-	}
-	t.dropShares(func(s share) bool {
-		return s.stream == seen.Stream && !mutant.On("delete spares its site's pending adds")
-	})
-	for i := range t.echoes {
-		e := &t.echoes[i]
-		e.taken = e.taken || slices.Contains(e.seenBy, seen.Stream)
+	for _, e := range t.extractSeen(seen) {
+		e.taken = true
+		t.echoes = append(t.echoes, e)
 	}
 	t.joinEchoes()
+	for _, e := range t.echoes {
+		if s := t.shareOf(e.stream); e.taken && e.run && s != nil && e.first <= s.cut+1 && s.cut < e.last {
+			s.cut, s.taken = e.last, e.end
+		}
+	}
+	t.trimEchoes()
 	t.dropShares(func(s share) bool {
 		n, open := t.left(s)
 		return n == wide{} && !open
@@ -134,37 +162,49 @@ func (t *tally) without(seen function.Seen) *tally {
 	return t
 }
 
-// tallied gives a counter's tally with one more add, by the write that the draft is about to make.
-func (d *Draft) tallied(stored []byte, add *function.Effect) *tally {
-	t, stream, n := decodeTally(stored), add.Seen.Stream, wide{n: add.N}
+// count puts an add into a stream's share, by the write that the draft is about to make. See sum for the gap.
+func (d *Draft) count(t *tally, stream uint64, n wide) (total wide, gap uint64) {
 	if t.shareOf(stream) == nil {
 		t.shares = append(t.shares, share{stream: stream, cut: d.Header.Version})
 	}
 	s := t.shareOf(stream)
-	gap := d.Header.Version + 1 - max(s.last, s.cut)
+	gap = d.Header.Version + 1 - max(s.last, s.cut)
 	s.last, s.total, s.age = d.Header.Version+1, s.total.plus(n), d.Header.Requests.Age
-	d.counted = append(d.counted, counted{sum: sum{xxhash.Sum64String(add.Key), n, s.total, gap}, stream: stream})
+	return s.total, gap
+}
+
+// tallied gives a counter's tally with one more add, by the write that the draft is about to make.
+func (d *Draft) tallied(stored []byte, add *function.Effect) *tally {
+	t, stream, n := decodeTally(stored), add.Seen.Stream, wide{n: add.N}
+	total, gap := d.count(t, stream, n)
+	d.counted = append(d.counted, counted{sum: sum{xxhash.Sum64String(add.Key), n, total, gap}, stream: stream})
 	d.settle(t)
 	return t
 }
 
-// settle drops from a tally what every write still to come has seen.
+// settle makes one share of those that every write still to come has seen.
 func (d *Draft) settle(t *tally) {
 	before := d.Header.Requests.Age - settleAfter
-	oldShare, oldEcho := func(s share) bool { return s.age < before }, func(e echo) bool { return e.age < before }
+	oldShare := func(s share) bool { return s.age < before && s.stream != settled }
+	oldEcho := func(e echo) bool { return e.age < before && !e.taken }
 	if !slices.ContainsFunc(t.shares, oldShare) && !slices.ContainsFunc(t.echoes, oldEcho) {
 		return
 	}
 	streams := Streams(d)
 	// An echo that has yet to be taken matters only to the site that made it.
 	t.echoes = slices.DeleteFunc(t.echoes, func(e echo) bool {
-		return !e.taken && oldEcho(e) && !slices.ContainsFunc(streams, func(s Stream) bool { return s.Seen <= e.age && slices.Contains(e.seenBy, s.ID) })
+		return oldEcho(e) && !slices.ContainsFunc(streams, func(s Stream) bool { return s.Seen <= e.age && slices.Contains(e.seenBy, s.ID) })
 	})
 	for _, stream := range streams {
 		if !mutant.On("tally forgets what a site has not seen") {
 			before = min(before, stream.Seen)
 		}
 	}
-	t.echoes = slices.DeleteFunc(t.echoes, oldEcho)
+	for _, s := range t.shares {
+		if oldShare(s) {
+			n, _ := t.left(s)
+			d.count(t, settled, n)
+		}
+	}
 	t.dropShares(oldShare)
 }

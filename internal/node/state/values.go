@@ -152,9 +152,9 @@ func (v Values) Scan(prefix, from string, visit func(key, value []byte) bool) {
 
 // Witness notes in the effects of a call that ran on these values what the call had seen. Stream is its site's, or zero at an owner.
 func (v Values) Witness(effects []function.Effect, stream uint64) {
-	committed := v.Keys
+	committed, version := v.Keys, uint64(0)
 	if view, ok := v.Keys.(*Draft); ok {
-		committed = view.base // a site's pending writes may yet prove to be repeats, and must not hide what it saw
+		committed, version = view.base, view.began // a site's pending writes may yet prove to be repeats: see hiding
 	}
 	tallyOf := func(key string) []byte {
 		stored, _ := committed.Get(valueKeys + key)
@@ -165,15 +165,21 @@ func (v Values) Witness(effects []function.Effect, stream uint64) {
 		e := &effects[i]
 		if isAdd(e) {
 			e.Seen = function.Seen{Now: v.Now, Stream: stream}
-		} else if stream != 0 && (e.Op == function.Delete || e.Op == function.Put && counts(entryOf(e))) {
-			e.Seen = function.Seen{Now: v.Now, Stream: stream, Tally: tallyOf(e.Key)}
+		} else if stream != 0 && (e.Op == function.Delete || e.Op == function.Put && (counts(entryOf(e)) || v.isCounter(e.Key))) {
+			e.Seen = function.Seen{Now: v.Now, Stream: stream, Tally: tallyOf(e.Key), Version: version}
 		}
 	}
 	for _, e := range v.endings(effects) {
-		if e.Seen.Tally = tallyOf(e.Key); stream == 0 || len(e.Seen.Tally) == 0 {
+		if e.Seen.Tally, e.Seen.Version = tallyOf(e.Key), version; stream == 0 || len(e.Seen.Tally) == 0 {
 			e.Seen.Tally = wire.Encode(new(tally))
 		}
 	}
+}
+
+func (v Values) isCounter(key string) bool {
+	stored, _ := v.Keys.Get(valueKeys + key)
+	it, _ := decodeItem(stored)
+	return it.Kind == entry.Counter
 }
 
 // endings picks the adds that give an end to a counter which had none. Such an add is a delete too, though a later one.
@@ -201,6 +207,8 @@ func (v Values) endings(effects []function.Effect) (found []*function.Effect) {
 }
 
 func isAdd(e *function.Effect) bool { return e.Op == function.Add || e.Op == function.AddFor }
+
+func isEnding(e *function.Effect) bool { return isAdd(e) && len(e.Seen.Tally) > 0 }
 
 func entryOf(put *function.Effect) entry.Entry {
 	return entry.Entry{Kind: put.Kind, Bytes: put.Value, Expires: put.At}
@@ -271,7 +279,11 @@ func (d *Draft) overwrite(old held, e *function.Effect, now int64) {
 		next.Entry = entry.Entry{Expires: old.Expires}
 	}
 	if len(old.tally) > 0 && !old.Ended(now) && counts(next.Entry) {
-		if unseen := decodeTally(old.tally).without(e.Seen); len(unseen.shares) > 0 {
+		t := decodeTally(old.tally)
+		if t.hidesFrom(e.Seen) {
+			d.retract(t, xxhash.Sum64String(e.Key))
+		}
+		if unseen := t.without(e.Seen); len(unseen.shares) > 0 {
 			start, _ := next.count()
 			next, removes = counter(start.plus(unseen.sum()), next.Expires, unseen), false
 		}
@@ -304,7 +316,7 @@ func (d *Draft) add(old held, e *function.Effect, now int64) {
 	if e.At != 0 {
 		at = max(at, now)
 	}
-	ending := len(e.Seen.Tally) > 0 // so no put has replaced its end, which is its own
+	ending := isEnding(e) // so no put has replaced its end, which is its own
 	renewed := !ending && old.firstEnd != 0 && old.firstEnd <= e.At && !old.Ended(at) && !mutant.On("add misses its renewed counter")
 	if outlived(e, at) && !renewed {
 		if ending && old.existed && counts(old.Entry) && !mutant.On("counter misses the end that an add gave it") {
@@ -394,16 +406,19 @@ func (d *Draft) remove(key string) {
 	}
 }
 
-// CodeEffect encodes an effect for a causal stream. A bit in its Op says that Kind and Seen follow.
+// CodeEffect encodes an effect for a causal stream. A bit in its Op says that Kind and Seen follow, and another that Seen has a Version.
 func CodeEffect(c *wire.Coder, e *function.Effect) {
-	const long = 0x40
+	const long, versioned = 0x40, 0x20
 	op := e.Op
 	if e.Kind != entry.Plain || e.Seen.Now != 0 || e.Seen.Stream != 0 {
 		op |= long
 	}
+	if e.Seen.Version != 0 {
+		op |= versioned
+	}
 	wire.Uint(c, &op)
 	if c.Reads() {
-		e.Op = op &^ long
+		e.Op = op &^ (long | versioned)
 	}
 	wire.View(c, &e.Key)
 	wire.Bytes(c, &e.Value)
@@ -417,6 +432,9 @@ func CodeEffect(c *wire.Coder, e *function.Effect) {
 		wire.Int(c, &e.Seen.Now)
 		wire.Uint(c, &e.Seen.Stream)
 		wire.Bytes(c, &e.Seen.Tally)
+	}
+	if op&versioned != 0 {
+		wire.Uint(c, &e.Seen.Version)
 	}
 	c.Require(func() bool {
 		return (e.Kind == entry.Plain || e.Kind == entry.Value && len(e.Value) == 8) && (e.At >= 0 || e.Op == function.SetTimer) &&
