@@ -410,6 +410,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [One edge that was out stopped a restore at a lowered bound](restore-stops-at-lowered-bound.md)
 - [A retried add survived its own client's delete](retried-add-survives-own-delete.md)
 - [Many writes with large results took a small node past its memory](retried-large-writes-pass-memory.md)
+- [After a hedged delete, the site's next delete destroyed adds that it never counted](retried-take-loses-saved-adds.md)
 - [A node that had missed a rotation of certificates was locked out](returned-node-is-locked-out-after-rotation.md)
 - [A revoked edge was offered to players](revoked-edge-offered-to-players.md)
 - [A rollback shipped the wrong code](rollback-at-lagging-node-ships-wrong-code.md)
@@ -514,6 +515,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Recursion with wide frames ran far past the stack's limit](wide-frames-pass-stack-limit.md)
 - [After an app woke, moves and minted names failed as unauthenticated](woken-app-fails-unauthenticated.md)
 - [A node never used a seed that it hadn't met](working-seed-is-never-used.md)
+- [A causal write may build on a run that doesn't count](write-builds-on-a-skipped-run.md)
 - [A write in flight makes a takeover miss 50 ms](write-in-flight-slows-takeover.md)
 - [One wrong checksum at an owner reached every replica](wrong-checksum-reaches-every-replica.md)
 - [Wrong clocks on most regionals removed keys for good](wrong-clocks-end-keys.md)
