@@ -6,7 +6,7 @@
 
 **Cause.** The language fixes only the ISO form. The engine's parser for the rest takes `-` for a separator, and any number out of range for the year.
 
-**Fix.** The engine now reads only well-formed ISO texts. The bundle has a list of the other forms that programs write, such as `Thu, 07 Jan 2027`, and two rules for texts that are no date. Any other text fails the call. A first fix took every text as Node does, but only by following that engine's own parser, so it was replaced.
+**Fix.** The engine now reads only well-formed ISO texts. The bundle has a list of the other forms that programs write, such as `Thu, 07 Jan 2027`, and three rules for texts that are no date. The third came after another tester saw `2027-01-07T25:00:00Z` fail a call that was only checking its input. Any other text fails the call. A first fix took every text as Node does, but only by following that engine's own parser, so it was replaced.
 
 **Test.** `TestAScriptsBuiltinsAnswerAsNodesDo`, "dateTexts". Once, 12,000 damaged texts each gave Node's answer or failed.
 

@@ -26,6 +26,9 @@ const strangeWord = new RegExp(`(?:\\d.*?(?<![a-z])|^[^\\d]*?(?<![a-z])(?=[a-z]+
 
 const iso = /^(?!-000000)(\d{4}|[+-]\d{6})(-(0[1-9]|1[0-2])(-(0[1-9]|[12]\d|3[01]))?)?(T(([01]\d|2[0-3]):[0-5]\d(:[0-5]\d(\.\d{1,9})?)?|24:00(:00(\.0+)?)?)(Z|[+-]([01]\d|2[0-3]):?[0-5]\d)?)?$/;
 
+// Nor of one in the ISO form's shape that has a part out of range. Scripts rely on that to check their input.
+const outOfRange = /^[1-9]\d{3}-\d\d-\d\d(T\d\d:\d\d| (?=2[5-9]|[3-9]|(\d\d:)+[6-9])\d\d:\d\d)(:\d\d(\.\d{1,9})?)?(Z|[+-]\d\d:?\d\d)?$/;
+
 /** Gives undefined for the ISO form, which the engine reads rightly. */
 export function parseDate(text: string): number | undefined {
   if (iso.test(text)) return undefined;
@@ -34,7 +37,7 @@ export function parseDate(text: string): number | undefined {
     const parts = format.exec(lower)?.groups;
     if (parts) return instant(parts);
   }
-  if (!/\d/.test(text) || (/^[ -'*-Za-z]*$/.test(text) && strangeWord.test(lower))) return NaN;
+  if (!/\d/.test(text) || outOfRange.test(text) || (/^[ -'*-Za-z]*$/.test(text) && strangeWord.test(lower))) return NaN;
   return unsupported(`reading a date from ${JSON.stringify(text)}`);
 }
 

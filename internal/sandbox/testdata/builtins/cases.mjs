@@ -83,7 +83,7 @@ export const cases = {
       const day = pick("2027-01-07", "2027-00-10", "2027-01-32", "2027/1/7", "1/7/27", "13/1/2027", "7.1.2027", "Thu, 07 Jan 2027", "Thu Jan 07 2027", "January 7, 99", "7-Jan-2027", "May 2027");
       const time = pick("18:30", "18:30:05", "18:30:05.12", "06:30:05.123456", "6:30 PM", "12:00:00 am", "18:30 pm");
       const zone = pick("", "-05:00", "-0500", "+05", " +0530", " GMT-8", " GMT", " EST", " GMT+0100 (Central European Time)");
-      const text = pick(isoDay, `${isoDay}T${isoTime}`, day, `${day} ${time}${zone}`, `${day}, ${time}${zone}`, pick("", "soon", "player1", "3 apples", "2027-01-07 18:30Z", "0198c0de-7e57"));
+      const text = pick(isoDay, `${isoDay}T${isoTime}`, day, `${day} ${time}${zone}`, `${day}, ${time}${zone}`, pick("", "soon", "player1", "3 apples", "2027-01-07 18:30Z", "2027-01-07T25:00:00Z", "2027-13-07T18:30", "2027-01-07 18:61:00", "0198c0de-7e57"));
       return [text, Date.parse(text), new Date(text).getTime()];
     }),
 
