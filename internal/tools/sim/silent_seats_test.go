@@ -29,9 +29,9 @@ func mintAmong(t *testing.T, edges int, play func(*stage)) {
 }
 
 func TestAListIsWholeBesideAnyTwoEdgesOfFourThatAreOut(t *testing.T) {
-	for _, other := range []string{"e2", "e3", "e4"} {
+	for _, out := range [][2]string{{"e1", "e2"}, {"e1", "e3"}, {"e1", "e4"}, {"e2", "e3"}, {"e2", "e4"}, {"e3", "e4"}} {
 		mintAmong(t, 4, func(s *stage) {
-			s.isolate(s.byName["e1"], s.byName[other])
+			s.isolate(s.byName[out[0]], s.byName[out[1]])
 			if _, err := s.list(s.byName["r1"]); err != nil {
 				s.failf("%v", err)
 			}
