@@ -16,4 +16,4 @@ I first derived a whole table from Node's answers, with a collator of my own. It
 
 A slip on the way: the edit that was to raise the price of a compared byte from 100 to 500 raised the least period of a timer instead. `TestFailedMessagesAndTimers` caught it. A byte takes 150 to 1,200 ns on a busy machine.
 
-**Cost.** About 1.3 MB in the binary. A call's fuel sorts over 11,000 short names, where it sorted over 17,000. A script that names another locale, such as `sv`, or compares a text of over 64 KiB, now fails. A module that is built now needs a node that has the import.
+**Cost.** About 1.3 MB in the binary. A call's fuel makes and sorts about 7,000 random names of eight letters, or 5,500 of twelve. Before the fix it sorted over 17,000 short names. A script that names another locale, such as `sv`, or compares a text of over 64 KiB, now fails. A module that is built now needs a node that has the import.
