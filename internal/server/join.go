@@ -219,9 +219,21 @@ func (l *life) reachedRoot() bool {
 
 // replaceEndedCertificate is for a node that has missed a rotation, to which its peers' refusals look like a cut. It needs a join token.
 func (l *life) replaceEndedCertificate() {
-	if l.cfg.JoinToken == "" || len(l.cfg.Seeds) == 0 || !sleep(l.ctx, joinTimeout) || l.reachedRoot() {
+	if l.cfg.JoinToken == "" || len(l.cfg.Seeds) == 0 {
 		return
 	}
+	for wait := joinTimeout; sleep(l.ctx, wait); {
+		if alone, _ := api.Look(l.ctx, l.api, func(n service.Node) bool { return !l.tenure.held || n.Status().Isolated }); alone {
+			l.joinAgain()
+			wait = min(2*wait, time.Minute)
+		} else {
+			wait = joinTimeout
+		}
+	}
+}
+
+// joinAgain takes a new certificate only from the node's own cluster, and only if that has ended the old one.
+func (l *life) joinAgain() {
 	granted, err := join(l.ctx, l.cfg)
 	if err != nil {
 		return // the token may have been rotated since a node that is merely cut off needed it

@@ -20,6 +20,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/server/pki"
+	"tagalong/internal/server/transport"
 	"tagalong/samples"
 )
 
@@ -232,6 +233,25 @@ func TestANodeThatMissedARotationJoinsAgainWithItsToken(t *testing.T) {
 	c.e1.start().awaitLog("has joined again")
 	c.add(c.e1.awaitReady(), "team", 1)
 	c.e1.wantFirstStore()
+}
+
+func TestANodeThatMissesARotationWhileItRunsJoinsAgain(t *testing.T) {
+	c := newCluster(t)
+	path := filepath.Join(t.TempDir(), "switchboard")
+	must(0, transport.CreateSwitchboard(path, []string{"r1", "r2", "r3", "e1"}))
+	links := must(transport.OpenSwitchboard(path))
+	c.e1.stop()
+	c.e1.cfg.Conditions.Switchboard = path
+	c.add(c.e1.start().awaitReady(), "team", 1)
+	time.Sleep(joinTimeout + time.Second) // past its first look
+	must(0, links.Partition([][]string{{"e1"}}, false))
+	admin := c.r1.admin(c.AdminToken)
+	eventually(t, func() error { return admin.SetStanding(t.Context(), "e1", member.Removed) })
+	must(admin.Rotate(t.Context(), "certificates"))
+	must(0, admin.SetStanding(t.Context(), "e1", member.Active))
+	must(0, links.Partition(nil, false))
+	c.e1.awaitLog("has joined again")
+	c.add(c.e1, "team", 2)
 }
 
 func TestARevokedEdgeIsLockedOut(t *testing.T) {
