@@ -101,7 +101,8 @@ func (d *Draft) importMail(ch Change, now int64) {
 				own.Held = theirs.Held
 			}
 		}
-		own.Own, own.Sent, own.Untaken = own.Sent, max(own.Sent, theirs.Sent), own.Untaken && theirs.Untaken
+		own.Own, own.Sent = own.Sent, max(own.Sent, theirs.Sent)
+		own.Untaken, own.Taken = own.Untaken && theirs.Untaken, own.Taken || theirs.Taken
 		d.setChannel(peer, &own)
 	}
 	l.Counts = max(l.Counts, 1) // or each key would count them again
@@ -132,7 +133,7 @@ func (d *Draft) recountMail(now int64) {
 type Counts struct {
 	Sent, Delivered, Received uint64
 	Untaken                   bool // the group knows of no letter between the two that has run
-	Unproven                  bool // or all that says otherwise is a count with a failed letter, in which earlier releases never set Untaken
+	Unproven                  bool // or all that says otherwise is a bounced receipt or an earlier release's channel, whose letters may all have failed
 }
 
 // Mail has a group's Counts for each peer.
@@ -174,7 +175,7 @@ func (a *Archive) Info() ArchiveInfo {
 			}
 			count(peer, func(c *Counts) {
 				c.Sent, c.Delivered, c.Untaken = cmp.Or(sent.Used, sent.Sent), sent.Used, c.Untaken && sent.Untaken
-				c.Unproven = c.Unproven && (sent.Untaken || sent.FailedBytes > 0)
+				c.Unproven = c.Unproven && !sent.Taken
 			})
 		case outboxKeys:
 			var l Letter

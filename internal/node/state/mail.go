@@ -76,6 +76,7 @@ type channel struct {
 	Young       uint64 // unless zero, no new letter may pass this failed one yet, though a round has ended its hold
 	Waiting     int64  // bytes of the letters that were sent behind failed ones, and have yet to be tried
 	Untaken     bool   // it has yet to hear that any letter has run
+	Taken       bool   // it has heard that one has. An earlier release's count has neither
 }
 
 func (ch *channel) Code(c *wire.Coder) {
@@ -92,10 +93,10 @@ func (ch *channel) Code(c *wire.Coder) {
 		wire.Uint(c, &ch.Held)
 		wire.Int(c, &ch.HeldUntil)
 		wire.Uint(c, &ch.Resume)
-		if wire.More(c, ch.Young != 0 || ch.Waiting != 0 || ch.Untaken) {
+		if wire.More(c, ch.Young != 0 || ch.Waiting != 0 || ch.Untaken || ch.Taken) {
 			wire.Uint(c, &ch.Young)
-			if wire.Int(c, &ch.Waiting); wire.More(c, ch.Untaken) {
-				wire.Flags(c, &ch.Untaken)
+			if wire.Int(c, &ch.Waiting); wire.More(c, ch.Untaken || ch.Taken) {
+				wire.Flags(c, &ch.Untaken, &ch.Taken)
 			}
 		}
 	}
@@ -189,7 +190,7 @@ func (d *Draft) Conclude(a *Attempt, bounce *Bounce, now int64) (failure *Failur
 	ch.Used = a.Number
 	switch {
 	case bounce == nil:
-		ch.Untaken = false
+		ch.Untaken, ch.Taken = false, true
 		d.removeLetter(&ch, outboxKeys, &letter)
 	case bounce.Cause == "":
 		ch.Used = max(ch.Used, bounce.Horizon)

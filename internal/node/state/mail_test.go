@@ -226,3 +226,14 @@ func TestALetterThatHasOnlyBouncedStillRunsAfterItsSenderIsTurnedBack(t *testing
 		t.Errorf("its next attempt gets %v", bounce)
 	}
 }
+
+func TestASendersCountProvesALinkOnceALetterHasRun(t *testing.T) {
+	const to = Group("f/a")
+	sender := newReplica()
+	sender.apply(year2030, sending(to, "x"))
+	sender.change(0, deliverOneEach)
+	archive := NewArchive(&sender.draft().Header)
+	if counts := archive.Part(sender.keys, "").Info().Mail[to.Public()]; counts.Sent == 0 || counts.Untaken || counts.Unproven {
+		t.Errorf("got %+v", counts)
+	}
+}

@@ -19,7 +19,7 @@ var (
 	errInDoubt    = errors.New("messages may link it to the backup's groups, but the counts that would show it are forgotten, or lead to a group that failed: check what it holds")
 	errLastTrace  = errors.New("its message counts lead to a group that is yet to be emptied")
 	errSpared     = errors.New("messages link it to the backup's groups, but an earlier restore had kept its function: give --linked keep or --linked empty")
-	errUnproven   = errors.New("only messages that have failed show a link to the backup's groups, and earlier ones may have run: give --linked keep or --linked empty")
+	errUnproven   = errors.New("it has had messages to or from the backup's groups or those linked to them, but the counts don't show whether any has run: give --linked keep or --linked empty")
 )
 
 // Linked is the operator's word on the groups of other functions that messages link to the backup's.

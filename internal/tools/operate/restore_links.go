@@ -20,7 +20,7 @@ type links struct {
 
 	lock      sync.Mutex
 	peers     map[call.Group][]call.Group
-	unproven  map[call.Group][]call.Group       // an earlier release's counts don't say whether any message ran before one that failed
+	unproven  map[call.Group][]call.Group       // an earlier release's counts don't say whether any message ran
 	forgotten map[call.Group]archives.Forgotten // by other functions' groups
 	oursLack  archives.Forgotten                // by any of the backup's functions'
 }

@@ -127,3 +127,26 @@ func TestAGroupIsNotEmptiedForAFailedMessageThatAnEarlierReleaseCounted(t *testi
 		})
 	}
 }
+
+func TestAnEarlierReleasesSenderIsEmptiedOnlyIfItsMessageRan(t *testing.T) {
+	old := state.Change{Key: "nsaved/a", Value: []byte{1, 1, 0}} // whether the letter ran or was discarded
+	taken := state.Change{Key: "nsaved/a", Value: []byte{1, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2}}
+	for name, test := range map[string]struct {
+		sender   state.Change
+		receiver []state.Change
+		emptied  int
+	}{
+		"it failed":                       {old, []state.Change{{Key: "ilater/shop", Value: []byte{1, 0, 1}}}, 0},
+		"it found no function":            {old, nil, 0},
+		"it ran":                          {old, []state.Change{heardFrom("later/shop")}, 1},
+		"this release's needs no receipt": {taken, []state.Change{forgotSenders}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			result, emptied := overwrite(t, map[string][]state.Change{"saved/a": test.receiver, "later/shop": {test.sender}})
+			if len(emptied) != test.emptied || len(result.Failed) != 1-test.emptied {
+				t.Errorf("%v were emptied: %+v", emptied, result)
+			}
+		})
+	}
+}
