@@ -136,6 +136,27 @@ func TestAForgedSessionTakesOnlyItsPlayersShareOfTheOwner(t *testing.T) {
 	})
 }
 
+func TestOnePlayersWaitingCallsLeaveRoomAtTheOwner(t *testing.T) {
+	playOnce(t, strict, func(s *stage) {
+		s.shrink(s.owner)
+		s.openTo(function.AnyPlayer)
+		s.settleOn(s.owner, s.a, s.b)
+		s.slowCalls, s.slowTime = 1, 40*ms
+		argument := []byte(`{"key":"absent"}` + strings.Repeat(" ", 200_000))
+		write := func(player int) *call.Reply {
+			return s.start(s.owner, call.Request{Group: s.g.Group, Method: "delete", ID: s.timedID(0), Argument: argument, Caller: playerNumber(player), Timeout: 5 * time.Second})
+		}
+		var last *call.Reply
+		for range 25 {
+			last = write(1)
+		}
+		quiet := write(2)
+		if s.pass(3 * time.Second); last.Err == nil || last.Err.Code != call.Overloaded || quiet.Err != nil || quiet.Version == 0 {
+			s.failf("the busy player got %v, and the quiet one %v at version %d", last.Err, quiet.Err, quiet.Version)
+		}
+	})
+}
+
 func TestLargeWritesThatHaveYetToCommitHaveALimit(t *testing.T) {
 	playOnce(t, strict, func(s *stage) {
 		s.shrink(s.owner)
@@ -159,8 +180,14 @@ func TestLargeWritesThatHaveYetToCommitHaveALimit(t *testing.T) {
 			})
 		}
 		s.pass(100 * ms)
+		var small call.Reply
+		s.stranger().attempt(s.put(), s.owner, 3*time.Second, func(reply call.Reply) { small = reply })
+		s.pass(100 * ms)
 		lift()
-		if s.pass(3 * time.Second); refused < 10 || refused > 25 {
+		if s.pass(3 * time.Second); small.Err != nil || small.Version == 0 {
+			s.failf("a small write beside them got %+v", small)
+		}
+		if refused < 10 || refused > 25 {
 			s.failf("%d of 30 writes of 500 kB were refused, by a node with 8 MiB for them", refused)
 		}
 		s.stranger().must(s.put(), s.owner, time.Second)
