@@ -80,6 +80,12 @@ func TestAScriptComputesWhatNodeWouldOrFails(t *testing.T) {
 	part("a logged cycle", func() { r.want(method("logCycle", ``), `{}`) })
 }
 
+func TestBundlingKeepsEnumsAndHoistedFunctions(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Config{})
+	r.want(r.invocation(r.loadScript("testdata/bundled"), "bundled.all", ``), `[100,4,"roll","attack","write",6]`)
+}
+
 func TestAScriptSortsRareCharactersAsNodeWould(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, Config{})

@@ -90,16 +90,34 @@ func bundle(dir string) ([]byte, error) {
 		if file, _, number, column, ok := sources.Source(i+1, len(line)-len(bytes.TrimLeft(line, " "))); ok {
 			fmt.Fprintf(&origins, "%s:%d", file, number)
 			// The bundler declares all of a file's top level by var, which may be read as undefined before it is defined.
-			if bytes.HasPrefix(line, []byte("  var ")) && lexical.MatchString(textAt(file, number, column)) {
+			if bytes.HasPrefix(line, []byte("  var ")) && isLexical(textAt(file, number, column)) {
 				copy(line, "  let ")
 			}
 		}
 		origins.WriteByte('\n')
 	}
+	script = naming.ReplaceAllFunc(script, nameGently)
 	return append(script, "globalThis.__tagalong_origins = "+strconv.Quote(origins.String())...), nil
 }
 
-var lexical = regexp.MustCompile(`^(export\s+)?(const|let|default|(abstract\s+)?class)\b`)
+var naming = regexp.MustCompile(`(?m)^( +)__name\(([\w$]+), ("[\w$]+")\);$`)
+
+// nameGently rewrites a line that gives a function its name back. That comes at the declaration,
+// and earlier lines may have frozen the function, or named it otherwise.
+func nameGently(line []byte) []byte {
+	if bytes.Contains(line, []byte("(this,")) { // a class, which names itself first
+		return line
+	}
+	return naming.ReplaceAll(line, []byte(`$1$2?.name === "$2" && globalThis.Reflect.defineProperty($2, "name", { value: $3 });`))
+}
+
+var declaration = regexp.MustCompile(`^(?:export\s+)?(?:const(\s+enum)?|let|default|(?:abstract\s+)?class)(?:[^\w$]|$)`)
+
+// isLexical leaves out a const enum, which the bundler defines in terms of its own variable.
+func isLexical(text string) bool {
+	match := declaration.FindStringSubmatch(text)
+	return match != nil && match[1] == ""
+}
 
 // originalText gives a function that finds the rest of a line in the folder's own files. A package's map may lead to other code than it ships.
 func originalText(sources *sourcemap.Consumer) func(file string, line, column int) string {

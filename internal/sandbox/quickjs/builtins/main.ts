@@ -37,3 +37,10 @@ patch(globalThis, {
     }
   },
 });
+
+// The bundler calls this within functions, so one that is made again from its text needs it too.
+Object.defineProperty(globalThis, "__name", {
+  value: (target: object, value: string) => Object.defineProperty(target, "name", { value, configurable: true }),
+  configurable: true,
+  writable: true,
+});
