@@ -346,7 +346,9 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A crash that is long over stops an unused name while two of its nodes are out](old-crash-blocks-minted-names.md)
 - [An old disk voted once its witness had been removed](old-disk-votes-after-witness-removed.md)
 - [An old edge wiped a cluster that was founded from the same secrets](old-edge-wipes-cluster-refounded-from-same-secrets.md)
+- [A test city that is founded again admits its old nodes](old-edge-wipes-refounded-test-city.md) (open)
 - [An earlier release's count of a failed message got its group emptied](old-failed-count-gets-group-emptied.md)
+- [An earlier release's sender was emptied for a message that was discarded](old-discarded-message-gets-sender-emptied.md)
 - [An old folder went on with a sealed stream, and lost local writes](old-folder-at-its-own-path-resumes-sealed-stream.md)
 - [Every node keeps the methods of each old version in memory](old-manifests-stay-in-memory.md)
 - [A session from before a restore made a client forget its own writes](old-session-replaces-newer.md)
@@ -412,6 +414,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Many writes with large results took a small node past its memory](retried-large-writes-pass-memory.md)
 - [After a hedged delete, the site's next delete destroyed adds that it never counted](retried-take-loses-saved-adds.md)
 - [A node that had missed a rotation of certificates was locked out](returned-node-is-locked-out-after-rotation.md)
+- [A node that missed a rotation while it ran stayed out](running-node-stays-out-after-rotation.md)
 - [A revoked edge was offered to players](revoked-edge-offered-to-players.md)
 - [A rollback shipped the wrong code](rollback-at-lagging-node-ships-wrong-code.md)
 - [A running backup cut a restore's holds short](running-backup-spoils-restore.md)
@@ -437,6 +440,8 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A script's `put` acknowledged values that it couldn't read back](script-put-keeps-unreadable-values.md)
 - [Scripts ran in sloppy mode](script-runs-in-sloppy-mode.md)
 - [A script's scan visited a key that the call had deleted](script-scan-shows-deleted-key.md)
+- [A script with a const enum no longer loaded](script-const-enum-fails-to-load.md)
+- [Keeping names broke functions that were used above their declaration](script-kept-names-break-hoisted-functions.md)
 - [A stricter `put` ran out of fuel on a large value](script-with-tojson-runs-out-of-fuel.md)
 - [A second box takes the name of one that is only cut off](second-box-takes-a-cut-off-name.md)
 - [A second box took a name from one that answered](second-box-with-same-address-wins.md)

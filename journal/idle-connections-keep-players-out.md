@@ -8,6 +8,6 @@
 
 **Fix.** A player may have 64 such connections. Its others stay with `net/http`. They have a count of their own, and take none of the player's share of memory, because a proxy's connection outlasts the player whose call opened it.
 
-**Test.** `TestOnePlayersIdleConnectionsLeavePlacesForOthers`. The pool of calls in flight got its test too, `TestOnePlayersCallsInFlightLeaveRoomForOthers`, which showed nothing wrong.
+**Test.** `TestOnePlayersIdleConnectionsLeavePlacesForOthers`. Two other pools got their tests too, which showed nothing wrong: `TestOnePlayersCallsInFlightLeaveRoomForOthers` and `TestOnePlayersWaitingCallsLeaveRoomAtTheOwner`.
 
 **Cost.** Calls on a player's further connections take more CPU. None is refused.

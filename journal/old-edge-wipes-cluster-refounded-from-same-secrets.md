@@ -12,4 +12,4 @@
 
 **Test.** `TestAClusterThatIsFoundedFromTheSameSecretsIsAnother`.
 
-**Cost.** `up` gives its nodes their certificates from the secrets alone, on each machine, so they name no founding. A test city on several machines still needs new secrets each time.
+**Cost.** `up` gives its nodes their certificates from the secrets alone, on each machine, so they name no founding. A test city on several machines [still needs new secrets each time](old-edge-wipes-refounded-test-city.md).

@@ -10,4 +10,4 @@
 
 **Test.** `TestAGroupIsNotEmptiedForAFailedMessageThatAnEarlierReleaseCounted` in `operate`.
 
-**Cost.** A pair whose earlier messages did run needs `--linked` too, while its latest has failed. An old sender whose only message was discarded is still taken for linked: its count is the same as if that had run.
+**Cost.** A pair whose earlier messages did run needs `--linked` too, while its latest has failed. An old sender whose only message was discarded needed [another fix](old-discarded-message-gets-sender-emptied.md).
