@@ -45,3 +45,37 @@ func TestABackupThatOverlapsARestoreIsPartial(t *testing.T) {
 		t.Error(overtaken)
 	}
 }
+
+func TestARestoreThatIsOvertakenAsItEndsItsHoldsSaysSo(t *testing.T) {
+	c, file := up(t), filepath.Join(t.TempDir(), "backup")
+	c.MustCall("e1", "kv/ann", "add", addOne)
+	c.Must("backup", file)
+	var once sync.Once
+	front := inFrontOf(t, c.Node("r1").URL, func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == "/v1/bulk/hold" && strings.Contains(c.Do("r1", http.MethodGet, "/v1/restore", "").Body, "releasing") {
+			once.Do(func() { c.Run("restore", file, "--overwrite") })
+		}
+		return false
+	})
+	wantFailure(t, localtest.Run(t, "restore", file, "--overwrite", "--url", front, "--token", c.Token), "the later one takes its place")
+}
+
+func TestABackupIsPartialUntilARestoresFailuresAreMended(t *testing.T) {
+	c, file := up(t), filepath.Join(t.TempDir(), "backup")
+	c.MustCall("e1", "kv/ann", "add", addOne)
+	c.Must("backup", file)
+	broken := inFrontOf(t, c.Node("r1").URL, func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == "/v1/groups/kv/ann/archive" {
+			http.Error(w, "out of order", http.StatusBadGateway)
+			return true
+		}
+		return r.URL.Path == "/v1/bulk/import" // which leaves all to be done singly
+	})
+	wantFailure(t, localtest.Run(t, "restore", file, "--overwrite", "--url", broken, "--token", c.Token), "kv/ann: ")
+	wantFailure(t, c.Run("backup", file), "kv/*: a restore")
+
+	// No further run would mend what a backup lacks.
+	c.MustCall("e1", "kv/bob", "add", addOne)
+	wantFailure(t, c.Run("restore", file+".partial", "--overwrite"), "kv/bob: ")
+	c.Must("backup", file)
+}

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"testing"
 
+	"tagalong/internal/api/schema"
+	"tagalong/internal/call"
 	"tagalong/internal/tools/localtest"
 )
 
@@ -284,11 +286,16 @@ func levelStaysTrue(t *testing.T, c *localtest.Cluster) {
 	wantFailure(t, c.Run("deploy", source, "--export", "second"), `"wallet/ann" is not strict`)
 	wantFailure(t, c.Run("rollback", "wallet"), `"wallet/ann" is not strict`)
 	wantWallet(t, c, "wallet/ann", "10")
-	causal := localtest.WriteFile(t, "ann", c.Must("export", "wallet/ann", "-"))
+	archive := c.Must("export", "wallet/ann", "-")
+	causal := localtest.WriteFile(t, "ann", archive)
 	c.Must("delete", "wallet/ann")
 	c.Create("r1", "wallet/bob", "strict")
 	c.Must("rollback", "wallet")
 	wantFailure(t, c.Run("import", "wallet/cat", causal), "is strict")
+	bulk := schema.AppendBulk(nil, []schema.BulkItem{{Group: call.Group{Function: "wallet", Name: "cat"}, Archive: []byte(archive)}})
+	if r := c.Do("r1", http.MethodPost, "/v1/bulk/import?hold_ms=1000", string(bulk)); r.Failure() != nil || r.Body != "" {
+		t.Errorf("a bulk import gave %q, %v", r.Body, r.Failure())
+	}
 	wantFailure(t, c.Run("inspect", "wallet/cat"), "not_found")
 }
 

@@ -699,6 +699,7 @@ components:
         stage: {type: string, enum: [importing, releasing, ended]}
         failed: {$ref: "#/components/schemas/Count"}
         barrier: {type: integer, description: That of the step which noted this. The node sets it.}
+        mendable: {type: boolean, description: Another run may restore some of the groups that failed.}
         spared: {$ref: "#/components/schemas/Names"}
     FunctionUsage:
       type: object

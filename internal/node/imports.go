@@ -47,7 +47,7 @@ func (n importer) Import(group call.Group, data []byte, done func(*call.Error)) 
 		done(err)
 		return
 	}
-	n.importPart(group, data, part, route.Options{Timeout: adminTimeout, Create: part.Level, Seats: n.seatsAtHome(part), Writes: true}, done)
+	n.importPart(group, data, part, 0, route.Options{Timeout: adminTimeout, Create: part.Level, Seats: n.seatsAtHome(part), Writes: true}, done)
 }
 
 func parsePart(group call.Group, data []byte) (*state.Archive, *call.Error) {
@@ -61,7 +61,8 @@ func parsePart(group call.Group, data []byte) (*state.Archive, *call.Error) {
 	return part, nil
 }
 
-func (n importer) importPart(group call.Group, data []byte, part *state.Archive, options route.Options, done func(*call.Error)) {
+// importPart first holds the group's messages, unless hold is zero.
+func (n importer) importPart(group call.Group, data []byte, part *state.Archive, hold time.Duration, options route.Options, done func(*call.Error)) {
 	writer := func() uint64 { return part.WriterAmong(n.catalog.Versions(group.Function)) }
 	send := func(unread *call.Error) {
 		if unread != nil {
@@ -72,12 +73,22 @@ func (n importer) importPart(group call.Group, data []byte, part *state.Archive,
 			done(new(*function.ErrMayBeMigrated))
 			return
 		}
-		c := &route.Call{Op: route.Import, Argument: data, FunctionVersion: writer(), ID: state.NewRequestID(n.Time().UnixMilli(), n.mesh.Rand), Lazy: options.Bulk}
-		c.Began, c.Restores = n.barrier, n.barrier != 0
 		d := n.catalog.Current(group.Function)
-		if d != nil && d.Manifest.Level != part.Level && !c.Restores && n.mayBeFunctionsLevel(group.Function, part) {
+		if d != nil && d.Manifest.Level != part.Level && n.barrier == 0 && n.mayBeFunctionsLevel(group.Function, part) {
 			options.Create = 0
 		}
+		if hold != 0 { // which creates the group
+			n.hold(group, hold, options, func(err *call.Error) {
+				if err != nil {
+					done(err)
+				} else {
+					n.importPart(group, data, part, 0, options, done)
+				}
+			})
+			return
+		}
+		c := &route.Call{Op: route.Import, Argument: data, FunctionVersion: writer(), ID: state.NewRequestID(n.Time().UnixMilli(), n.mesh.Rand), Lazy: options.Bulk}
+		c.Began, c.Restores = n.barrier, n.barrier != 0
 		n.manage(group, c, options, func(a *route.Answer) {
 			if a.Absent && options.Create == 0 {
 				a.Err = call.Errorf(call.Conflict, "the archive is of a %s group, and %q is %s: `tagalong create` the group first if you mean it", part.Level, d.Name, d.Manifest.Level)
@@ -130,18 +141,7 @@ func (n importer) BulkImport(group call.Group, data []byte, hold time.Duration, 
 		done(err)
 		return
 	}
-	options := route.Options{Timeout: adminTimeout, Create: part.Level, Seats: n.seatsInBulk(part), Writes: true, Bulk: true}
-	if hold == 0 {
-		n.importPart(group, data, part, options, done)
-		return
-	}
-	n.hold(group, hold, options, func(err *call.Error) {
-		if err != nil {
-			done(err)
-		} else {
-			n.importPart(group, data, part, options, done)
-		}
-	})
+	n.importPart(group, data, part, hold, route.Options{Timeout: adminTimeout, Create: part.Level, Seats: n.seatsInBulk(part), Writes: true, Bulk: true}, done)
 }
 
 // BulkHold implements service.Importer.

@@ -35,6 +35,8 @@ type RestoreProgress struct {
 	Backup time.Time    `json:"backup,omitzero"` // when that began
 	Stage  RestoreStage `json:"stage,omitempty"`
 	Failed int          `json:"failed,omitempty"` // groups, which stay held
+	// Mendable says that another run may restore some of those: they are not just missing from the backup.
+	Mendable bool `json:"mendable,omitempty"`
 	// Barrier is that of the step which noted this. The node sets it.
 	Barrier uint64 `json:"barrier,omitempty"`
 	// Spared are the functions that a restore has left beside its backup's, so they are not just newer than a backup.

@@ -15,7 +15,7 @@ import (
 
 const deletionTime = 30 * time.Second
 
-var errBesideRestore = errors.New("a restore ran meanwhile, or is unfinished, so some groups may be saved as it found them and others as it left them")
+var errBesideRestore = errors.New("a restore ran meanwhile, is unfinished or failed for some groups, so some groups may be saved as it found them and others as it left them")
 
 // Summary describes a backup. Each group is in it as it stood at some moment from Began to Ended,
 // and all agree on the messages between them.
@@ -91,7 +91,7 @@ func (c *Cluster) Backup(ctx context.Context, w io.Writer) (Summary, error) {
 	}
 	if now, err := c.restoreProgress(ctx); err != nil {
 		return summary, err
-	} else if restore.Stage == schema.Importing || now.Barrier != restore.Barrier {
+	} else if restore.Stage == schema.Importing || restore.Mendable || now.Barrier != restore.Barrier {
 		for _, f := range Latest(functions) {
 			groups.add(call.Group{Function: f.Name, Name: everyOther}, errBesideRestore)
 		}

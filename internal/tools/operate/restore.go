@@ -19,6 +19,8 @@ import (
 	"tagalong/internal/call"
 )
 
+const unsavedCause = "the backup could not save it: "
+
 // Restored says what a restore has done. Groups counts only those that are in place.
 type Restored struct {
 	Summary
@@ -156,7 +158,7 @@ func (r *restore) run(ctx context.Context, file io.Reader, deploys []client.Depl
 
 func (r *restore) putBack(ctx context.Context, file io.Reader, deploys []client.Deployment) error {
 	for _, f := range r.backup.summary.Failed {
-		r.add(f.Group, errors.New("the backup could not save it: "+f.Cause))
+		r.add(f.Group, errors.New(unsavedCause+f.Cause))
 	}
 	if !r.Overwrite || r.Linked == KeepLinked {
 		if err := r.spareAllBut(ctx, nil); err != nil {
@@ -191,7 +193,7 @@ func (r *restore) release(ctx context.Context, groups []call.Group) error {
 	}
 	// Holds that failed to end get one more run to themselves. No more, or a lost group would block every restore of this backup.
 	if r.progress.Failed == 0 && len(r.list()) > 0 && !r.result.OnlyReleased {
-		return nil
+		return r.noteProgress(ctx, schema.Releasing) // a repeat changes nothing, but is refused if a later restore is why they failed
 	}
 	return r.noteProgress(ctx, schema.Restored)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"tagalong/client"
@@ -21,6 +22,9 @@ func (r *restore) readProgress(ctx context.Context) (err error) {
 
 func (r *restore) noteProgress(ctx context.Context, stage schema.RestoreStage) error {
 	r.progress.Backup, r.progress.Stage, r.progress.Failed = r.backup.summary.Began, stage, len(r.list())
+	r.progress.Mendable = slices.ContainsFunc(r.list(), func(f Failure) bool {
+		return !strings.HasPrefix(f.Cause, unsavedCause) && f.Cause != errUnlisted.Error()
+	})
 	return r.Do(ctx, func(a *client.Admin) error { return a.NoteRestoreProgress(ctx, r.progress) })
 }
 
