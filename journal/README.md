@@ -179,6 +179,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [An `AddFor` was dropped, and its counter never ended](addfor-lost-counter-stays.md)
 - [An incomplete backup replaced any file named `FILE.partial`](backup-clobbers-partial-file.md)
 - [A backup beside a restore passed for a whole one](backup-during-restore-loses-items.md)
+- [A backup after a restore that had failed for some groups passed for a whole one](backup-after-failed-restore-doubles-items.md)
 - [A backup got small calls refused](backup-gets-small-calls-refused.md)
 - [A command waited for ever on a paused node](backup-hangs-on-paused-node.md)
 - [A backup held old settings](backup-has-old-player-settings.md)
@@ -283,6 +284,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Idle replicas could rot one after another](idle-replicas-rot-unseen.md)
 - [Idle watches stopped all calls](idle-watches-block-all-calls.md)
 - [An import made a causal group of a function that had become strict](import-makes-causal-group-of-strict-function.md)
+- [A bulk import with a hold made a causal group of a strict function](bulk-import-makes-causal-group-of-strict-function.md)
 - [An import under another name swallowed a message](import-swallows-waiting-message.md)
 - [A write within all limits passed the limit of a frame](index-changes-pass-frame-limit.md)
 - [A newer token hid that a session named an undone write](joined-session-hides-undone-write.md)
@@ -356,6 +358,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Functions with large tables took an edge past its memory, unseen](open-modules-hide-from-memory-budget.md)
 - [Another call under a used ID was saved, and then dropped](other-call-under-used-id-is-dropped.md)
 - [A restore that another had stopped advised running it again](overtaken-restore-advises-rerun.md)
+- [A restore that was overtaken as it ended its holds advised running it again](overtaken-restore-still-advises-rerun.md)
 - [The pace made an overload of its own, or stopped altogether](pace-makes-its-own-overload.md)
 - [The pace outlasted a short overload by a few seconds](pace-outlasts-overload.md)
 - [A page couldn't send Tagalong-Bulk](page-cannot-send-bulk.md)
