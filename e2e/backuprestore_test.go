@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"tagalong/internal/tools/localtest"
@@ -78,4 +79,22 @@ func TestABackupIsPartialUntilARestoresFailuresAreMended(t *testing.T) {
 	c.MustCall("e1", "kv/bob", "add", addOne)
 	wantFailure(t, c.Run("restore", file+".partial", "--overwrite"), "kv/bob: ")
 	c.Must("backup", file)
+}
+
+func TestARestoreTurnsBackCodeThatCameWhileItPlanned(t *testing.T) {
+	c, source, file := up(t), walletSource(t), filepath.Join(t.TempDir(), "backup")
+	c.Must("deploy", source, "--export", "first")
+	c.Must("backup", file)
+	var once sync.Once
+	var deployed atomic.Bool
+	front := inFrontOf(t, c.Node("r1").URL, func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == "/v1/barrier" { // as the restore that this one stops may
+			once.Do(func() { deployed.Store(c.Run("deploy", source, "--export", "picky").Code == 0) })
+		}
+		return false
+	})
+	if run := localtest.Run(t, "restore", file, "--overwrite", "--url", front, "--token", c.Token); run.Code != 0 || !deployed.Load() {
+		t.Fatal(run, deployed.Load())
+	}
+	c.MustCall("r1", "wallet/ann", "credit", "10") // which the picky code refuses
 }

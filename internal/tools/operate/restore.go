@@ -60,11 +60,10 @@ func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, options Resto
 	if options.Unsure == Migrate {
 		r.result.MayMigrateAgain = inDoubt
 	}
-	deploys, err := r.plan(ctx)
-	if err != nil {
+	if err := r.plan(ctx); err != nil {
 		return Restored{}, err
 	}
-	if err := r.run(ctx, file, deploys); client.CodeOf(err) == client.Conflict && !errors.Is(err, ErrUnknownOutcome) {
+	if err := r.run(ctx, file); client.CodeOf(err) == client.Conflict && !errors.Is(err, ErrUnknownOutcome) {
 		return Restored{}, fmt.Errorf("%w; this restore has stopped, and the later one takes its place", err)
 	} else if err != nil {
 		return Restored{}, fmt.Errorf("%w; the restore is unfinished, so run it again with --overwrite", err)
@@ -108,24 +107,24 @@ type restore struct {
 	result      Restored
 }
 
-// plan says what to deploy, or why the restore can't begin. It changes nothing.
-func (r *restore) plan(ctx context.Context) (deploys []client.Deployment, err error) {
+// plan says why the restore can't begin. It changes nothing.
+func (r *restore) plan(ctx context.Context) (err error) {
 	if err = r.readProgress(ctx); err != nil {
-		return nil, err
+		return err
 	}
 	if r.onlyHoldsAreLeft() && !r.Overwrite {
-		return nil, errors.New("this backup's restore was interrupted with every group in place: give --overwrite, which then only ends its holds")
+		return errors.New("this backup's restore was interrupted with every group in place: give --overwrite, which then only ends its holds")
 	}
-	if deploys, err = r.planDeploys(ctx, r.backup, r.Overwrite); err != nil {
-		return nil, err
+	if _, err = r.planDeploys(ctx, r.backup, r.Overwrite); err != nil {
+		return err
 	}
 	if r.regionals, err = r.countRegionals(ctx); err != nil {
-		return nil, err
+		return err
 	}
-	return deploys, r.askAboutLinked(ctx)
+	return r.askAboutLinked(ctx)
 }
 
-func (r *restore) run(ctx context.Context, file io.Reader, deploys []client.Deployment) error {
+func (r *restore) run(ctx context.Context, file io.Reader) error {
 	ctx, err := r.raiseBarrier(ctx)
 	if err != nil {
 		return err
@@ -140,6 +139,10 @@ func (r *restore) run(ctx context.Context, file io.Reader, deploys []client.Depl
 			return err
 		}
 		return r.release(ctx, groups)
+	}
+	deploys, err := r.planDeploys(ctx, r.backup, true) // again, since an earlier restore may have deployed too
+	if err != nil {
+		return err
 	}
 	// Under no barrier, since the renewals outlast each step.
 	endKeeping, err := r.keepCounts(schema.WithBarrier(ctx, 0))
