@@ -6,8 +6,8 @@
 
 **Cause.** A group counted as new only at version 0, and a deploy raises the version of one that is watched.
 
-**Fix.** It is also new if it holds nothing and has never recorded a request.
+**Fix.** It is also new if it holds nothing and has never recorded a request. That guess [later gave way to a flag](restored-empty-causal-group-migrates.md).
 
 **Test.** The story "a causal group that nobody has written is watched through a deploy", and its mutant.
 
-**Cost.** A causal group that only messages have written, and that they have left empty, counts as new too, and gets no migration.
+**Cost.** None now.

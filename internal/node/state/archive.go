@@ -7,6 +7,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/wire"
 )
 
@@ -101,7 +102,11 @@ func (a *Archive) Lack() error {
 
 // NewArchive begins an archive with what a header says.
 func NewArchive(header *Header) Archive {
-	return Archive{WriterVersion: header.FunctionVersion, Level: header.Level, Epoch: header.Epoch, Version: header.Version, Horizon: header.Requests.Horizon, Postponed: header.Postponed}
+	a := Archive{WriterVersion: header.FunctionVersion, Level: header.Level, Epoch: header.Epoch, Version: header.Version, Horizon: header.Requests.Horizon, Postponed: header.Postponed}
+	if header.Unwritten && !mutant.On("an import makes a group old") {
+		a.WriterVersion = 0
+	}
+	return a
 }
 
 // Part gives the archive with a part's worth of a state's keys, from the given one on.

@@ -28,6 +28,7 @@ type Header struct {
 	Restored  bool      // an archive has been imported, so the keys hold a Lineage
 	Failing   bool      // it keeps messages or timers that have failed
 	Postponed bool      // the keys hold a Postponement
+	Unwritten bool      // FunctionVersion is only that of its sites: no call has written it
 	Moves     uint32
 
 	Epoch, Version  uint64
@@ -61,7 +62,7 @@ func (h *Header) codeAfterStamps(c *wire.Coder) {
 	wire.Fixed64(c, &h.Born)
 	wire.Uint(c, &h.Level)
 	minted, summed, timed, bulky := h.Requests.MintedHorizon != 0, h.Checksum != NoChecksum, h.Time != 0, h.Requests.Blocks != 0
-	wire.Flags(c, &h.Deleted, &h.Busy, &minted, &h.Importing, &summed, &h.Restored, &h.Failing, &h.Postponed, &timed, &bulky)
+	wire.Flags(c, &h.Deleted, &h.Busy, &minted, &h.Importing, &summed, &h.Restored, &h.Failing, &h.Postponed, &timed, &bulky, &h.Unwritten)
 	if bulky {
 		wire.Uint(c, &h.Requests.Blocks)
 	} else {

@@ -59,7 +59,7 @@ func Streams(keys Keys) []Stream { return loadAll[Stream](keys, openKeys, math.M
 func (d *Draft) Open(s *Stream, functionVersion uint64) {
 	d.SetStream(s)
 	if h := &d.Header; h.FunctionVersion == 0 && (h.Version == 0 || h.Bytes == 0) && !mutant.On("new group's sites run any version") {
-		h.FunctionVersion = functionVersion
+		h.FunctionVersion, h.Unwritten = functionVersion, true
 	}
 }
 
@@ -80,10 +80,9 @@ func (d *Draft) Seal(id uint64) {
 	}
 }
 
-// unwritten reports whether no call has left anything in a group. A deploy raises the version of one that is only watched.
+// unwritten holds although a deploy has raised the version of a group that is watched, or an import that of an empty one.
 func (h *Header) unwritten() bool {
-	r := &h.Requests
-	return h.Version == 0 || h.Bytes == 0 && r.Count == 0 && r.Horizon == 0 && r.MintedHorizon == 0 && !mutant.On("a watch makes a group old")
+	return h.Version == 0 || h.Unwritten && !mutant.On("a watch makes a group old")
 }
 
 // SealShort ends a stream whose site may have made more writes than it could bring. Where it ended is kept for good,

@@ -71,10 +71,11 @@ func TestANodeFullOfCopiesServesAGroupThatItHasAnsweredWhenCutOff(t *testing.T) 
 		s.c.MemoryMiB = 64
 		s.c.start()
 		s.await(progressWithin, s.weakness)
-		var last call.Group
+		var answered []call.Group
 		const room = 640
 		for i := range room + 20 {
-			last = named("kv", "filler"+strconv.Itoa(i))
+			last := named("kv", "filler"+strconv.Itoa(i))
+			answered = append(answered, last)
 			s.demand("create", func(at *node.Node, done func(*call.Error)) { at.Create(last, call.Causal, done) })
 			s.expect(s.c.Name, invoking(last, "count", `{"key":"n"}`, ""), `{"count":0}`)
 		}
@@ -82,7 +83,12 @@ func TestANodeFullOfCopiesServesAGroupThatItHasAnsweredWhenCutOff(t *testing.T) 
 			s.failf("the node has only %d copies", s.c.status().Copies)
 		}
 		s.isolate(s.c)
-		return refused("a read", s.callAt(s.c, invoking(last, "count", `{"key":"n"}`, "")))
+		for _, g := range answered[room:] {
+			if err := refused("a read", s.callAt(s.c, invoking(g, "count", `{"key":"n"}`, ""))); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
 

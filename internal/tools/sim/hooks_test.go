@@ -5,6 +5,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
+	"tagalong/internal/node"
 )
 
 func init() {
@@ -61,4 +62,27 @@ var _ = tell(
 			s.failf("the group has been migrated")
 		}
 	}, []string{"a watch makes a group old"}},
+
+	story{"a causal group that nobody has written is exported and imported before a deploy", strict, func(s *stage) {
+		s.deployAs("room", "room", function.AnyPlayer)
+		look := invoking(call.Group{Function: "room", Name: "empty"}, "look", `{}`, "")
+		for range 5 {
+			s.callAt(s.d, look)
+			s.pass(200 * ms)
+		}
+		var archive []byte
+		s.demand("export", func(at *node.Node, done func(*call.Error)) {
+			at.Export(look.Group, func(part []byte, err *call.Error) {
+				archive = part
+				done(err)
+			})
+		})
+		s.demand("import", func(at *node.Node, done func(*call.Error)) { at.Import(look.Group, archive, done) })
+		s.deployAs("room", "room migrating", function.AnyPlayer)
+		s.pass(3 * time.Second)
+		s.callAt(s.d, look)
+		if s.pass(3 * time.Second); s.stats["rooms migrated"] > 0 {
+			s.failf("the group has been migrated")
+		}
+	}, []string{"an import makes a group old"}},
 )
