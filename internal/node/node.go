@@ -88,7 +88,9 @@ func New(config Config, e env.Env) (*Node, error) {
 	n.openDoor()
 	n.startQueries()
 	n.lapses = lapses{bearing: map[state.Group]bool{}, tidyDue: true}
-	n.table.RenewPromises()
+	if !n.condemned { // its seats may be unreadable
+		n.table.RenewPromises()
+	}
 	return n, nil
 }
 

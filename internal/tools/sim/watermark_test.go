@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tagalong/internal/env"
+	"tagalong/internal/node/keyspace"
 	"tagalong/internal/wire"
 )
 
@@ -115,6 +116,24 @@ var _ = tell(
 		}
 		s.leaveTo(s.a, s.owner)
 	}, []string{"watermark ignores an early promise", "logged promise isn't made again"}},
+
+	story{"a voter is killed before its promise is synced, and its seat's record is damaged", strict, func(s *stage) {
+		s.remember()
+		s.cutFromOwner()
+		s.drop(s.owner, s.b)
+		free := s.once(s.b.stallDisk())
+		s.bidWith(s.put())
+		s.pass(200 * ms)
+		s.b.crashKeeping(0)
+		free()
+		key := keyspace.Seat.Key(s.g.String())
+		record, _ := s.b.disk.Get(key)
+		s.b.disk.keys.Set(string(key), record[:len(record)/2])
+		s.b.oldDisk = true
+		s.b.start()
+		s.heal()
+		s.mustWriteAt(s.a, progressWithin)
+	}, nil},
 
 	story{"a process is killed as it takes over from a dead owner", strict, func(s *stage) {
 		s.remember()
