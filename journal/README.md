@@ -226,6 +226,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [After an import, a site's pending delete took adds that it never saw](delete-after-import-takes-unseen-adds.md)
 - [A delete beside more than 64 repeated adds left some that it had seen](delete-leaves-adds-that-ran-twice.md)
 - [A deleted causal group went on taking writes](deleted-causal-group-still-takes-writes.md)
+- [A deleted group passed for one that is lost, and failed a drain](deleted-group-passes-for-lost.md)
 - [Deleted keys with a lifetime stayed on disk, uncounted](deleted-keys-pass-group-limit.md)
 - [A deploy that renamed a counter lost acknowledged adds](deploy-loses-causal-adds.md)
 - [A deploy didn't retry the failures of a dead owner's idle groups](deploy-retries-nothing-of-dead-owner.md)
@@ -369,6 +370,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Settings couldn't be changed beside a cut-off regional](players-fails-beside-cut-off-regional.md)
 - [A replay's plot drew a median of 7.5 ms at 10](plot-clips-values.md)
 - [While a migration is postponed, a renamed method has no name that works](postponed-migration-stops-renamed-method.md)
+- [A node renewed its promises on a disk that it had just condemned](promises-renewed-on-a-condemned-disk.md)
 - [Watchers that read promptly lost their sockets](prompt-watchers-lose-their-sockets.md)
 - [A strict read went back in time under a reused request ID](read-with-reused-id-sees-expired-key.md)
 - [A reader went back to a value that it had seen replaced](reader-goes-back-beside-a-retried-put.md)
@@ -413,6 +415,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [No group could be restored while the login service was down](restore-needs-login-service.md)
 - [A restore without --overwrite replaced live groups](restore-overwrites-unasked.md)
 - [One edge that was out stopped a restore at a lowered bound](restore-stops-at-lowered-bound.md)
+- [After a restore, a causal group that had only been read was migrated](restored-empty-causal-group-migrates.md)
 - [A retried add survived its own client's delete](retried-add-survives-own-delete.md)
 - [Many writes with large results took a small node past its memory](retried-large-writes-pass-memory.md)
 - [After a hedged delete, the site's next delete destroyed adds that it never counted](retried-take-loses-saved-adds.md)

@@ -14,6 +14,6 @@ func (r *Router) Stranded(config *state.Config) bool {
 // ListedAsStranded asks the directory. Without its answer, the group is taken to be sound.
 func (r *Router) ListedAsStranded(group state.Group, done func(stranded bool)) {
 	r.Consult(directory.Get, &directory.Request{Group: group}, 0, func(entry *directory.Entry, _ *call.Error) {
-		done(entry != nil && r.Stranded(&entry.Config))
+		done(entry != nil && !entry.Deleted() && r.Stranded(&entry.Config))
 	})
 }
