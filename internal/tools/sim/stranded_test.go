@@ -1,11 +1,16 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/knownbug"
 	"tagalong/internal/member"
 	"tagalong/internal/tools/city"
+	"tagalong/internal/wire"
 )
 
 func TestAGroupThatIsLostForGoodHoldsNothingUp(t *testing.T) {
@@ -47,4 +52,78 @@ func TestAGroupThatIsLostForGoodHoldsNothingUp(t *testing.T) {
 			})
 		})
 	}
+}
+
+// loseNextSeats gives up two of a move's three next seats, once its joint config has reached the owner and each follower that isn't deaf.
+// The deaf are then cut off, or they would take over at once.
+func (s *stage) loseNextSeats(deaf ...*machine) {
+	s.found()
+	s.g = s.addGroup("kv", call.Strict)
+	s.owner, s.a, s.b, s.c, s.d = s.byName["e4"], s.byName["e3"], s.byName["r4"], s.byName["e1"], s.byName["e2"]
+	s.mustWriteAt(s.owner, progressWithin)
+	s.settleOn(s.owner, s.a, s.b)
+	s.pass(2 * time.Second)
+	next := []*machine{s.c, s.d}
+	acks := s.hold(anyone, s.owner, wire.Ack)
+	s.seat(s.g, s.owner, s.c, s.d)
+	s.within(time.Second, func() bool {
+		return !slices.ContainsFunc(next, func(m *machine) bool {
+			seat := m.disk.seatOf(s.g.Group)
+			return seat == nil || !seat.Header.Exists()
+		})
+	})
+	for _, m := range append(next, deaf...) {
+		s.drop(anyone, m, wire.Update)
+	}
+	acks()
+	s.pass(300 * ms)
+	for _, m := range []*machine{s.owner, s.a, s.b} {
+		if joint := m.disk.seatOf(s.g.Group).Header.Config.Joint(); joint == slices.Contains(deaf, m) {
+			s.failf("whether %s has the joint config: %v", m.Name, joint)
+		}
+	}
+	for _, m := range deaf {
+		s.isolate(m)
+	}
+	s.removeTogether(next...)
+}
+
+func TestAGroupThatIsLostAmidAMoveHoldsNothingUp(t *testing.T) {
+	playIn(t, smallCity(city.Near, 1, 4, 4, 1), func(s *stage) {
+		s.loseNextSeats()
+		s.pass(repairWithin)
+		knownbug.Shows(t, "group-lost-amid-move-blocks-status-and-drain", func() error {
+			named := false
+			for _, m := range s.machines {
+				if m.process == nil {
+					continue
+				}
+				status := m.status()
+				if status.UnderStrength > 0 {
+					return fmt.Errorf("%s goes on repairing", m.Name)
+				}
+				named = named || status.Stranded > 0
+			}
+			if _, err := s.inspect(s.owner, s.g); err != nil && !named {
+				return fmt.Errorf("the group isn't named as lost: %w", err)
+			}
+			return nil
+		})
+	})
+}
+
+func TestAGroupIsNotLostByAJointConfigThatOnlyItsOwnerHas(t *testing.T) {
+	playIn(t, smallCity(city.Near, 1, 4, 4, 1), func(s *stage) {
+		s.loseNextSeats(s.byName["e3"], s.byName["r4"])
+		for range 300 {
+			if s.pass(100 * ms); s.owner.status().Remnants > 0 {
+				s.failf("the owner takes its group for lost")
+			}
+		}
+		s.owner.crash()
+		for _, undo := range s.undo {
+			undo()
+		}
+		s.mustWriteAt(s.a, progressWithin)
+	})
 }
