@@ -277,6 +277,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [The Go client applied a write with another call's argument](go-http-write-takes-next-calls-argument.md)
 - [The Go client dropped sound sockets on a slow link](go-uploads-fail-on-slow-link.md)
 - [Deleting a causal group dropped a saved message](group-delete-drops-saved-messages.md)
+- [A group that is lost amid a move holds up `status --wait` and drains](group-lost-amid-move-blocks-status-and-drain.md)
 - [Groups went back to a returned edge at five times the budget](groups-return-past-move-budget.md)
 - [Held reads kept no causal site](held-reads-keep-no-causal-site.md)
 - [Some HTTP errors were plain text](http-errors-in-plain-text.md)
