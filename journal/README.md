@@ -395,6 +395,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [After a finished repair, one outage blocked unused minted names](repaired-disk-blocks-minted-names.md)
 - [The repeat of an applied write said "not applied"](repeat-of-applied-write-says-no.md)
 - [The repeat of an applied write was refused after a deploy](repeat-refused-after-deploy.md)
+- [A box that is replaced beside an outage leaves `status` under strength](replaced-box-beside-outage-leaves-under-strength.md)
 - [Unfinished heads took a node past its memory](request-heads-pass-memory-budget.md)
 - [A request ID could arrive as another](request-id-changes-on-the-way.md)
 - [Finishing a restore emptied a group whose message had never run](rerun-restore-empties-live-function.md)

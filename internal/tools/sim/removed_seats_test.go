@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
+
+	"tagalong/internal/member"
 )
 
 // removeBesideOutage cuts off one of an unused name's edges, and cleanly removes others. It gives the machines that are left.
@@ -51,6 +54,21 @@ func TestAListIsWholeAfterTwoCleanRemovalsBesideAnOutage(t *testing.T) {
 		s.removeBesideOutage(2)
 		if _, err := s.list(s.b); err != nil {
 			return err
+		}
+		return nil
+	})
+}
+
+func TestABoxThatIsReplacedBesideAnOutageLeavesNoNodeUnderStrength(t *testing.T) {
+	showsAt(t, strict, "replaced-box-beside-outage-leaves-under-strength", func(s *stage) error {
+		left := s.removeBesideOutage(1)
+		box := s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m.process == nil })]
+		s.setStanding(member.Active, box)
+		box.replaceDisk(newDisk())
+		box.start()
+		s.pass(repairWithin)
+		if slices.ContainsFunc(left, func(m *machine) bool { return m.status().UnderStrength > 0 }) {
+			return errors.New("a node stays under strength")
 		}
 		return nil
 	})
