@@ -17,6 +17,7 @@ const (
 	// siteTrust is how long a site answers without word from the owner, unless it has tried and failed to get some.
 	siteTrust  = 20 * time.Second
 	maxWaiting = 4096
+	maxWait    = 2 * time.Second
 )
 
 // view is the copy plus the spool's writes up to a position.
@@ -49,6 +50,10 @@ func (r *replica) serveCausal(q *Request) {
 		return
 	}
 	awaitsOwner := !r.fresh(siteTrust) && !r.ownerOutOfReach()
+	if awaitsOwner && r.unfed() {
+		q.Forward("")
+		return
+	}
 	if awaitsOwner || r.isPutOff(q) || q.Writes && !s.ending && (s.running || k.Swamped()) {
 		r.enqueue(q)
 		return
@@ -147,7 +152,7 @@ func (r *replica) meets(past *state.Past, shown state.Position) bool {
 // outwaited reports whether a call has been queued for as long as it may.
 func (k *Keeper) outwaited(q *Request) bool { return k.Now()-q.arrived > q.longestWait() }
 
-func (q *Request) longestWait() time.Duration { return min(q.Timeout/2, 2*time.Second) }
+func (q *Request) longestWait() time.Duration { return min(q.Timeout/2, maxWait) }
 
 func (r *replica) enqueue(q *Request) {
 	s := r.site

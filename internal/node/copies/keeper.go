@@ -98,6 +98,7 @@ type replica struct {
 	period      int64         // of the wall clock, in which it last renewed
 	proved      proof         // the latest that the copy meets
 	coming      proof         // awaiting its state
+	behindSince time.Duration // since when it has awaited one, and not advanced
 	unreachable bool          // the last renewal failed
 	catchUps    int           // under way
 
@@ -248,7 +249,7 @@ func (k *Keeper) Advanced(group state.Group) {
 	r := k.copies[group]
 	k.key, k.record = keyspace.Copy.AppendKey(k.key[:0], string(group)), k.coder.Append(k.record[:0], r)
 	k.Disk.Set(k.key, k.record)
-	r.owner = r.Header.Stamp.Ballot.Owner
+	r.owner, r.behindSince = r.Header.Stamp.Ballot.Owner, k.Now()
 	r.prove(r.coming)
 	if r.Header.Deleted {
 		r.drop()

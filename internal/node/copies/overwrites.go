@@ -42,7 +42,10 @@ func (r *replica) putOff(q *Request, position uint64) {
 	r.renew(false) // which finds out whether the owner is in reach
 }
 
-func (r *replica) mayPutOff(q *Request) bool { return !r.ownerOutOfReach() && !r.keeper.outwaited(q) }
+// followsOwner reports whether the copy can be expected to show what commits.
+func (r *replica) followsOwner() bool { return !r.ownerOutOfReach() && !r.unfed() }
+
+func (r *replica) mayPutOff(q *Request) bool { return r.followsOwner() && !r.keeper.outwaited(q) }
 
 func (r *replica) isPutOff(q *Request) bool { return r.site.spool.pending(q.follows) && r.mayPutOff(q) }
 
@@ -65,7 +68,7 @@ func (sp *spool) seenBy(q *Request) (position uint64) {
 // The repeats of a first attempt bring its session and its order, so they follow the writes that those name.
 func (r *replica) rivalOf(q *Request, effects []function.Effect) (rival uint64) {
 	sp := r.site.spool
-	if q.Call.ID.Minted() || r.ownerOutOfReach() {
+	if q.Call.ID.Minted() || !r.followsOwner() {
 		return 0
 	}
 	latest, overwritten := r.extend(&r.site.latest, sp.last), map[string]bool{}

@@ -24,10 +24,16 @@ func (r *replica) prove(p proof) {
 	if !p.valid {
 		return
 	}
+	if !r.coming.valid {
+		r.behindSince = r.keeper.Now()
+	}
 	if r.coming = p; r.Header.Exists() && r.Header.Stamp.Seq >= mutant.Zero("proof without its state", p.seq) {
 		r.proved, r.coming = p, proof{}
 	}
 }
+
+// unfed reports whether the copy is stuck behind a state that the owner has named. Renewals get round a cut link, but updates don't.
+func (r *replica) unfed() bool { return r.coming.valid && r.keeper.Now()-r.behindSince > maxWait }
 
 // lifetime is how long a proof is good for.
 func (r *replica) lifetime() time.Duration {

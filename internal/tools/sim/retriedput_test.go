@@ -158,7 +158,26 @@ func shareAKey(s *stage, fresh bool) {
 	}
 }
 
+// shareAKeyBesideACutLink has two players take turns to put one key at c, which reaches the owner only by way of others.
+func shareAKeyBesideACutLink(s *stage, lasts time.Duration) {
+	g := s.asideAt(s.c)
+	s.hold(s.owner, s.c)
+	s.hold(s.c, s.owner)
+	var sessions [2]string
+	for cut, i := s.now, 0; s.now < cut+lasts; i++ {
+		began := s.now
+		sessions[i%2] = g.putFresh(s.timedID(0), s.c, sessions[i%2]).Session
+		if began > cut+5*time.Second && s.now-began > 1500*ms {
+			s.failf("%v into the cut, a put takes %v", began-cut, s.now-began)
+		}
+		s.pass(100 * ms)
+	}
+}
+
 var _ = tell(
+	story{"players share a key at a site whose link to the owner is cut", causal, func(s *stage) { shareAKeyBesideACutLink(s, 9*time.Second) }, nil},
+	story{"players share a key at a site whose link to the owner stays cut", causal, func(s *stage) { shareAKeyBesideACutLink(s, 30*time.Second) }, nil},
+
 	story{"a repeat overtakes a first attempt whose site has another put pending", causal, overtakenBefore((*onlooker).read),
 		[]string{"a session sees both of two rival writes"}},
 
