@@ -23,8 +23,11 @@ type onlooker struct {
 func (r *onlooker) read() {
 	req := invoking(r.Group, "get", `{"key":"k"}`, "")
 	req.Session = r.session
+	r.hear(r.callAt(r.entry, req))
+}
+
+func (r *onlooker) hear(reply call.Reply) {
 	var got struct{ Value string }
-	reply := r.callAt(r.entry, req)
 	if reply.Err != nil || json.Unmarshal(reply.Result, &got) != nil {
 		r.failf("a read gives %s, %v", reply.Result, reply.Err)
 	}
@@ -229,5 +232,55 @@ func TestNoReaderGoesBackBesideAPutThatIsRepeatedAtACutOffSite(t *testing.T) {
 func TestNoReaderGoesBackWhenARepeatOvertakesAFirstAttemptAtACutOffSite(t *testing.T) {
 	shows(t, "reader-goes-back-beside-a-retried-put", func(s *stage) error {
 		return readBesideAFirstAttempt(s, func() func() { return s.isolate(s.c) }, (*onlooker).read)
+	})
+}
+
+// goesBackWithOwnerInReach has Ann overwrite Bob's pending put at c, and her repeat commit first. The overwrite is the play's to make.
+func goesBackWithOwnerInReach(t *testing.T, overwrite func(*onlooker)) {
+	shows(t, "reader-goes-back-with-owner-in-reach", func(s *stage) error {
+		g := s.asideAt(s.c, s.d)
+		r := &onlooker{aside: g, entry: s.c}
+		lift := s.hold(s.c, s.owner, wire.Call)
+		g.putFresh("bob", s.c, "")
+		r.read()
+		s.after(600*ms, lift)
+		s.after(300*ms, func() {
+			repeat := invoking(g.Group, "put", `{"key":"k","value":"ann"}`, "ann")
+			repeat.Timeout = time.Second
+			s.owner.process.post(func() { s.owner.process.node.Call(repeat, func(call.Reply) {}) })
+		})
+		overwrite(r)
+		s.pass(5 * time.Second)
+		r.read()
+		return r.wentBack()
+	})
+}
+
+func TestNoClientGoesBackAfterAPipelinedWrite(t *testing.T) {
+	goesBackWithOwnerInReach(t, func(bob *onlooker) {
+		bob.putFresh("ann", bob.entry, "")
+		next := invoking(bob.Group, "add", `{"key":"n","n":1}`, "next")
+		next.FreshID, next.Order = true, call.Order{Nonce: 1, After: []call.Earlier{{ID: "bob", Nonce: 1}}}
+		reply := bob.callAt(bob.entry, next)
+		bob.mustWork(reply.Err)
+		bob.session = reply.Session
+		bob.read()
+	})
+}
+
+func TestNoClientGoesBackAfterAReadWithAShortTimeout(t *testing.T) {
+	goesBackWithOwnerInReach(t, func(r *onlooker) {
+		r.putFresh("ann", r.entry, "")
+		hasty := invoking(r.Group, "get", `{"key":"k"}`, "")
+		hasty.Session, hasty.Timeout = r.session, 100*ms
+		r.hear(outcome(r.world, func(then func(call.Reply)) { r.entry.process.post(func() { r.entry.process.node.Call(hasty, then) }) }))
+	})
+}
+
+func TestNoClientGoesBackAfterItsOwnOverwrite(t *testing.T) {
+	goesBackWithOwnerInReach(t, func(ann *onlooker) {
+		// The first read stands for the old value that a swap would return.
+		ann.session = ann.putFresh("ann", ann.entry, "").Session
+		ann.read()
 	})
 }
