@@ -356,6 +356,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [An old folder went on with a sealed stream, and lost local writes](old-folder-at-its-own-path-resumes-sealed-stream.md)
 - [Every node keeps the methods of each old version in memory](old-manifests-stay-in-memory.md)
 - [A session from before a restore made a client forget its own writes](old-session-replaces-newer.md)
+- [One cut link held each causal call for 2 s](one-cut-link-holds-causal-calls.md)
 - [One player took a node's memory](one-player-fills-a-node.md)
 - [Functions with large tables took an edge past its memory, unseen](open-modules-hide-from-memory-budget.md)
 - [Another call under a used ID was saved, and then dropped](other-call-under-used-id-is-dropped.md)
@@ -375,6 +376,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Watchers that read promptly lost their sockets](prompt-watchers-lose-their-sockets.md)
 - [A strict read went back in time under a reused request ID](read-with-reused-id-sees-expired-key.md)
 - [A reader went back to a value that it had seen replaced](reader-goes-back-beside-a-retried-put.md)
+- [A client goes back to a replaced value, with the owner in reach (open)](reader-goes-back-with-owner-in-reach.md)
 - [Reconnections used up a kept write's receipts](reconnections-use-up-receipts.md)
 - [Request records travel whole with each move](records-travel-with-each-move.md)
 - [In a heavy overload a refusal said that the outcome is unknown](refusal-in-doubt-without-fault.md)

@@ -271,6 +271,8 @@ func TestNoClientGoesBackAfterAPipelinedWrite(t *testing.T) {
 func TestNoClientGoesBackAfterAReadWithAShortTimeout(t *testing.T) {
 	goesBackWithOwnerInReach(t, func(r *onlooker) {
 		r.putFresh("ann", r.entry, "")
+		r.after(600*ms, r.hold(anyone, r.entry, wire.Update))
+		r.pass(400 * ms) // or the read would hurry the site's writes ahead of the repeat
 		hasty := invoking(r.Group, "get", `{"key":"k"}`, "")
 		hasty.Session, hasty.Timeout = r.session, 100*ms
 		r.hear(outcome(r.world, func(then func(call.Reply)) { r.entry.process.post(func() { r.entry.process.node.Call(hasty, then) }) }))
