@@ -362,6 +362,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Another call under a used ID was saved, and then dropped](other-call-under-used-id-is-dropped.md)
 - [A restore that another had stopped advised running it again](overtaken-restore-advises-rerun.md)
 - [A restore that was overtaken as it ended its holds advised running it again](overtaken-restore-still-advises-rerun.md)
+- [A second restore left the first one's code running](second-restore-keeps-first-ones-code.md)
 - [The pace made an overload of its own, or stopped altogether](pace-makes-its-own-overload.md)
 - [The pace outlasted a short overload by a few seconds](pace-outlasts-overload.md)
 - [A page couldn't send Tagalong-Bulk](page-cannot-send-bulk.md)
