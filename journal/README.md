@@ -289,6 +289,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A bulk import with a hold made a causal group of a strict function](bulk-import-makes-causal-group-of-strict-function.md)
 - [An import under another name swallowed a message](import-swallows-waiting-message.md)
 - [A write within all limits passed the limit of a frame](index-changes-pass-frame-limit.md)
+- [A restore that was interrupted and run again at once made later restores hang](interrupted-restore-blocks-all-restores.md)
 - [A newer token hid that a session named an undone write](joined-session-hides-undone-write.md)
 - [One `json_encode` froze a node, and no limit ended its call](json-shape-freezes-node.md)
 - [A sender that a restore kept dropped a message that it had undone](kept-sender-drops-undone-message.md)

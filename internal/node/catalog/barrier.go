@@ -32,6 +32,11 @@ func (k *Catalog) MayLackBarrier(above uint64) bool {
 // RaiseBarrier begins a step of a restore, unless that or a later one has begun. Only a first step may follow another restore's.
 // It ends once every node in reach has heard of it, since groups that the restore never sees have only their nodes' word for it.
 func (k *Catalog) RaiseBarrier(restore string, step int, done func(uint64, *call.Error)) {
+	k.raiseBarrier(restore, step, false, done)
+}
+
+// raiseBarrier takes the setting only once, or two restores could take it from each other for ever.
+func (k *Catalog) raiseBarrier(restore string, step int, taken bool, done func(uint64, *call.Error)) {
 	k.Refresh(func(unread *call.Error) {
 		var last restoreStep
 		stored := k.settings[barrierSetting]
@@ -41,14 +46,14 @@ func (k *Catalog) RaiseBarrier(restore string, step int, done func(uint64, *call
 		case last.Restore == restore && last.Step >= step:
 			barrier := k.Barrier()
 			k.spread("", func() { done(barrier, nil) })
-		case last.Restore != restore && step > 1:
+		case last.Restore != restore && (step > 1 || taken):
 			done(0, call.Errorf(call.Conflict, "another restore has begun"))
 		default:
 			k.SwapSetting(barrierSetting, stored, toJSON(restoreStep{restore, step}), func(err *call.Error) {
 				if err != nil && err.Code != call.Conflict {
 					done(0, err)
 				} else {
-					k.RaiseBarrier(restore, step, done)
+					k.raiseBarrier(restore, step, err == nil, done)
 				}
 			})
 		}

@@ -2,12 +2,14 @@ package sim
 
 import (
 	"cmp"
+	"testing"
 	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node"
 	"tagalong/internal/node/state"
+	"tagalong/internal/tools/city"
 	"tagalong/internal/wire"
 )
 
@@ -261,3 +263,28 @@ var _ = tell(
 		s.wantVersion(unused, 0, "a call from before the restore has begun the group")
 	}, []string{"a late call begins a group"}},
 )
+
+func TestTwoRestoresThatBeginTogetherBothGetAnAnswer(t *testing.T) {
+	playIn(t, smallCity(city.Far, 1, 3, 2, 1), func(s *stage) {
+		s.found()
+		for gap := time.Duration(0); gap < 100*ms; gap += 10 * ms {
+			var raised, refused int
+			for _, restore := range []string{"first", "second"} {
+				p := s.byName["e1"].process
+				p.post(func() {
+					p.node.RaiseBarrier(restore+gap.String(), 1, func(_ uint64, err *call.Error) {
+						if err == nil {
+							raised++
+						} else if err.Code == call.Conflict {
+							refused++
+						}
+					})
+				})
+				s.pass(gap)
+			}
+			if s.pass(progressWithin); raised == 0 || raised+refused != 2 {
+				s.failf("%v apart, %d have begun and %d were refused", gap, raised, refused)
+			}
+		}
+	})
+}
