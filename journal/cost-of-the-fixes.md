@@ -27,6 +27,13 @@ A fifth set looked for a new wait behind that p99, by halving the players and th
 | 4a0f031 | 16,000 | 99.41, 98.80, 99.41 | 536, 595, 532 | 124, 103, 229 |
 | 097e661 | 16,000 | 99.24, 97.31, 99.18 | 690, 762, 704 | 142, 400, 240 |
 
+A sixth set followed the later fixes. Every run passed its check, and no call was refused.
+
+| build | calls a second | on time, % | CPU a call, µs | p99 with the owner out, ms |
+| --- | --- | --- | --- | --- |
+| 4a0f031 | 16,000 | 99.67, 99.45, 99.65 | 532, 515, 472 | 93, 95, 161 |
+| f0f9214 | 16,000 | 99.20, 98.99, 99.30 | 694, 663, 613 | 107, 117, 176 |
+
 The rise in CPU was not profiled or split. Three fixes are known to add to every call or write: [the reset of a guest's memory](memory-leaks-between-calls-on-huge-pages.md),
 [the exact index of ends](deleted-keys-pass-group-limit.md), and [the followers' check of each update](wrong-checksum-reaches-every-replica.md), which came between the two sets.
 Each bug's entry says what its fix costs in service.
