@@ -43,7 +43,7 @@ func TestAGroupThatIsLostForGoodHoldsNothingUp(t *testing.T) {
 				for _, m := range holders {
 					s.setStanding(member.Draining, m)
 					s.await(repairWithin, func() string {
-						if status := m.status(); status.Seats+status.Streams != status.Remnants || status.Remnants == 0 {
+						if status := m.status(); status.Seats+status.Streams != status.Remnants || status.Remnants != 1 || m == r4 && status.Seats != 1 {
 							return m.Name + " doesn't say what it can't hand over"
 						}
 						return ""
