@@ -1,8 +1,11 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -63,4 +66,43 @@ func TestARunInPartsOutlastsTheLossOfAMachine(t *testing.T) {
 	if whole.All.Calls < 1800 || whole.All.Calls > 2300 || len(whole.Strength) < 10 || whole.Strength[9].Silent == 0 {
 		t.Errorf("%d calls were made, and the nodes were %v", whole.All.Calls, whole.Strength)
 	}
+}
+
+func TestATestCityThatIsFoundedFromTheSameSecretsIsAnother(t *testing.T) {
+	t.Parallel()
+	port := reservePorts(t, 20)
+	shared := []string{"up", "--city", localtest.WriteFile(t, "city.toml", localtest.SmallCity()), "--secrets", newSecrets(t),
+		"--machines", fmt.Sprintf("127.0.0.1:%d=regional,127.0.0.1:%d=edge", port, port+10), "--found"}
+	start := func(machine int, dir string) *localtest.Process {
+		return localtest.Start(t, slices.Concat(shared, []string{"--machine", fmt.Sprint(machine), "--dir", dir})...)
+	}
+	run := func(machine int) *localtest.Cluster {
+		dir := t.TempDir()
+		return localtest.Await(t, start(machine, dir), dir)
+	}
+	const group = "kv/again"
+	oldFounder, oldEdges := run(0), run(1)
+	oldEdges.MustCall("e1", group, "add", addOne)
+	awaitHealth(oldEdges)
+	oldEdges.Stop(syscall.SIGTERM)
+	oldFounder.Stop(syscall.SIGTERM)
+
+	c := run(0)
+	wantJSON(t, c.MustCall("r1", group, "add", addOne), `{"count":1}`)
+	stray := start(1, oldEdges.Dir)
+	for _, regional := range regionals {
+		localtest.Eventually(t, func() error {
+			log, _ := os.ReadFile(filepath.Join(c.Dir, "_logs", regional+".log"))
+			if bytes.Contains(log, []byte("set the store aside")) {
+				t.Fatalf("%s has given up its store", regional)
+			}
+			if !bytes.Contains(log, []byte("refused a connection")) {
+				return fmt.Errorf("%s has refused no old edge", regional)
+			}
+			return nil
+		})
+	}
+	stray.Stop(syscall.SIGTERM)
+	run(1)
+	awaitCount(t, c, group, 1, c.Names()...)
 }

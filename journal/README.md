@@ -351,7 +351,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A crash that is long over stops an unused name while two of its nodes are out](old-crash-blocks-minted-names.md)
 - [An old disk voted once its witness had been removed](old-disk-votes-after-witness-removed.md)
 - [An old edge wiped a cluster that was founded from the same secrets](old-edge-wipes-cluster-refounded-from-same-secrets.md)
-- [A test city that is founded again admits its old nodes](old-edge-wipes-refounded-test-city.md) (open)
+- [A test city that was founded again admitted its old nodes](old-edge-wipes-refounded-test-city.md)
 - [An earlier release's count of a failed message got its group emptied](old-failed-count-gets-group-emptied.md)
 - [An earlier release's sender was emptied for a message that was discarded](old-discarded-message-gets-sender-emptied.md)
 - [An old folder went on with a sealed stream, and lost local writes](old-folder-at-its-own-path-resumes-sealed-stream.md)

@@ -12,4 +12,4 @@
 
 **Test.** `TestAClusterThatIsFoundedFromTheSameSecretsIsAnother`.
 
-**Cost.** `up` gives its nodes their certificates from the secrets alone, on each machine, so they name no founding. A test city on several machines [still needs new secrets each time](old-edge-wipes-refounded-test-city.md).
+**Cost.** `up` makes its nodes' certificates on each machine, and needed [a fix of its own](old-edge-wipes-refounded-test-city.md).

@@ -1,12 +1,9 @@
 package server
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
-
-	"tagalong/internal/knownbug"
 )
 
 func TestAStoreStaysInItsCluster(t *testing.T) {
@@ -66,18 +63,4 @@ func TestAClusterThatIsFoundedFromTheSameSecretsIsAnother(t *testing.T) {
 	c.e1.cfg.Seeds[0].Address = again.cfg.PeerListen
 	c.e1.refuses("belongs to another cluster")
 	again.wantFirstStore()
-}
-
-func TestATestCityThatIsFoundedFromTheSameSecretsIsAnother(t *testing.T) {
-	secrets, old, again := must(NewSecrets()), newBox(t, "e1"), newBox(t, "r1")
-	must(0, Enroll(old.cfg, secrets))
-	must(0, Enroll(again.cfg, secrets)) // as `up` does
-	must(0, Found(again.cfg, secrets))
-	edge, founder := must(loadKeyringOf(&folder{dir: old.cfg.DataDir}, old.cfg.Self)), must(loadKeyringOf(&folder{dir: again.cfg.DataDir}, again.cfg.Self))
-	knownbug.Shows(t, "old-edge-wipes-refounded-test-city", func() error {
-		if founder.Admits(must(edge.Identity().Holder())) == nil {
-			return errors.New("the founder admits an edge from before the founding")
-		}
-		return nil
-	})
 }

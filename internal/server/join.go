@@ -104,12 +104,12 @@ func (r joinRequest) send(ctx context.Context, address string, fingerprint [32]b
 	}
 	var answer joinAnswer
 	if err := json.NewDecoder(io.LimitReader(conn, maxJoinAnswerBytes)).Decode(&answer); err != nil {
-		return credentials{}, fmt.Errorf("%s gave no answer: %w", seed, err)
+		return credentials{}, fmt.Errorf("%s gave no answer: %w", seed.Name, err)
 	}
 	if answer.Refusal != "" {
 		return credentials{}, fmt.Errorf("%w: %s", errJoinRefused, answer.Refusal)
 	}
-	answer.Credentials.SeedNames = map[string]string{address: seed}
+	answer.Credentials.SeedNames = map[string]string{address: seed.Name}
 	return answer.Credentials, nil
 }
 
@@ -250,12 +250,17 @@ func (l *life) joinAgain() {
 func askName(ctx context.Context, address string, root pki.Root) string {
 	ctx, cancel := context.WithTimeout(ctx, seedRetryAfter)
 	defer cancel()
-	conn, name, err := transport.DialSeed(ctx, address, root.Fingerprint())
-	if err != nil {
-		return ""
+	seed, _ := RegionalAt(ctx, address, root)
+	return seed.Name
+}
+
+// RegionalAt says which of the authority's regionals runs at a peer address.
+func RegionalAt(ctx context.Context, address string, root pki.Root) (pki.Holder, error) {
+	conn, seed, err := transport.DialSeed(ctx, address, root.Fingerprint())
+	if err == nil {
+		_ = conn.Close()
 	}
-	_ = conn.Close()
-	return name
+	return seed, err
 }
 
 // sleep reports whether the time passed before ctx ended.

@@ -20,6 +20,8 @@ type Secrets struct {
 	EdgeJoinToken     string        `json:"edge_join_token"`
 	RegionalJoinToken string        `json:"regional_join_token"`
 	Authority         pki.Authority `json:"authority"`
+	// Founding is set only in a test city's own copy, which enrolls its nodes. See pki.Holder.
+	Founding string `json:"founding,omitempty"`
 }
 
 // NewSecrets makes the secrets of a new cluster.
@@ -34,7 +36,7 @@ func NewSecrets() (Secrets, error) {
 }
 
 // Enroll gives the node's folder its credentials, unless it has them, without asking any other node.
-// They name no founding, so the founder must be enrolled too, before it founds.
+// They name the secrets' Founding, so the founder must be enrolled too, before it founds.
 func Enroll(cfg Config, secrets Secrets) error {
 	if err := cfg.complete(); err != nil {
 		return err
@@ -44,7 +46,7 @@ func Enroll(cfg Config, secrets Secrets) error {
 		return err
 	}
 	defer f.unlock()
-	_, err = secrets.enroll(f, cfg.Self, "")
+	_, err = secrets.enroll(f, cfg.Self, secrets.Founding)
 	return err
 }
 

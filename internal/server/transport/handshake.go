@@ -185,10 +185,10 @@ func (c *complaints) allow() bool {
 
 // DialSeed connects, without a certificate, to a regional of the cluster whose root has the fingerprint.
 // No edge can pass for one, so it is safe to tell it a join token. Nothing but a join is served on the connection.
-func DialSeed(ctx context.Context, address string, fingerprint [32]byte) (c net.Conn, seed string, err error) {
+func DialSeed(ctx context.Context, address string, fingerprint [32]byte) (c net.Conn, seed pki.Holder, err error) {
 	tcp, err := connect(ctx, address, nil)
 	if err != nil {
-		return nil, "", err
+		return nil, pki.Holder{}, err
 	}
 	secure := tls.Client(tcp, &tls.Config{
 		MinVersion:         tls.VersionTLS13,
@@ -204,13 +204,13 @@ func DialSeed(ctx context.Context, address string, fingerprint [32]byte) (c net.
 			if err == nil && holder.Kind != member.Regional {
 				return fmt.Errorf("%w: %q is an edge", ErrNotASeed, holder.Name)
 			}
-			seed = holder.Name
+			seed = holder
 			return err
 		},
 	})
 	if err := secure.HandshakeContext(ctx); err != nil {
 		_ = tcp.Close()
-		return nil, "", err
+		return nil, pki.Holder{}, err
 	}
 	return secure, seed, nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"tagalong/internal/server"
+	"tagalong/internal/server/pki"
 	"tagalong/internal/tools/city"
 )
 
@@ -107,8 +108,8 @@ func (f folder) saveCity(c *city.City) error {
 
 func (f folder) secretsPath() string { return f.path(privateDir, "secrets.json") }
 
-// secrets gives the folder's secrets. A new folder takes the given ones, or makes its own.
-func (f folder) secrets(given *server.Secrets) (server.Secrets, error) {
+// secrets gives the folder's secrets. A new folder takes the given ones, or makes its own, and keeps its city's founding with them.
+func (f folder) secrets(given *server.Secrets, founding func(pki.Root) (string, error)) (server.Secrets, error) {
 	path := f.secretsPath()
 	stored, err := ReadSecrets(path)
 	switch {
@@ -122,6 +123,9 @@ func (f folder) secrets(given *server.Secrets) (server.Secrets, error) {
 		if stored, err = server.NewSecrets(); err != nil {
 			return stored, err
 		}
+	}
+	if stored.Founding, err = founding(stored.Authority.Root); err != nil {
+		return stored, err
 	}
 	return stored, WriteSecrets(path, stored)
 }

@@ -21,6 +21,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/placement"
 	"tagalong/internal/server"
+	"tagalong/internal/server/pki"
 	"tagalong/internal/server/transport"
 	"tagalong/internal/tools/city"
 )
@@ -148,7 +149,7 @@ func (s *Supervisor) claim(ctx context.Context) (err error) {
 	if err := awaitRelease(ctx, func() error { return checkFree(s.listen, portsFor(len(s.nodes))) }); err != nil {
 		return err
 	}
-	if s.secrets, err = s.dir.secrets(given); err != nil {
+	if s.secrets, err = s.dir.secrets(given, func(root pki.Root) (string, error) { return s.learnFounding(ctx, root) }); err != nil {
 		return err
 	}
 	s.cluster = describe(c, s.slots, share.Machines, s.secrets.AdminToken, s.opts.Placement)
@@ -199,7 +200,7 @@ func (s *Supervisor) prepare(context.Context) (err error) {
 	}
 	s.undo = append(s.undo, func() { _ = s.board.Close() })
 
-	if founder := s.nodes[s.regionals()[0].Name]; founder != nil && s.opts.Share.Found {
+	if founder := s.founder(); founder != nil {
 		if err := s.dir.foundOnce(founder.launch().config(), s.secrets); err != nil {
 			return fmt.Errorf("found the cluster: %w", err)
 		}
