@@ -90,20 +90,6 @@ func (n *Network) read(c *conn) {
 	})
 }
 
-// awaitRoom lets the frames that hold the inbox be delivered.
-func (n *Network) awaitRoom(c *conn, weight int64) error {
-	if c.polled == nil {
-		n.cfg.Loop.Flush()
-		return n.inbox[c.lane].Acquire(n.ctx, weight)
-	}
-	for !n.inbox[c.lane].TryAcquire(weight) {
-		if n.cfg.Loop.Queue(c.polled.step); !c.polled.yield(struct{}{}) {
-			return net.ErrClosed
-		}
-	}
-	return nil
-}
-
 func (n *Network) readFrames(c *conn) error {
 	reader := bufio.NewReaderSize(c.tls, 2048)
 	inbox := n.inbox[c.lane]
@@ -118,16 +104,21 @@ func (n *Network) readFrames(c *conn) error {
 			return err
 		}
 		// Room is taken only for a whole frame, or a peer that stopped in mid-frame would hold it against all others.
-		if !inbox.TryAcquire(weight) {
-			if c.polled != nil && c.path != nil {
-				continue // no turn makes room until frames fall due
-			}
-			if err := n.awaitRoom(c, weight); err != nil {
+		// A reader that the loop runs can't wait for room. Its frame goes without, and it reads no more until that is delivered.
+		switch {
+		case inbox.TryAcquire(weight):
+		case c.polled != nil:
+			weight = 0
+		default:
+			n.cfg.Loop.Flush()
+			if err := inbox.Acquire(n.ctx, weight); err != nil {
 				return err
 			}
 		}
 		deliver := func() {
-			inbox.Release(weight)
+			if inbox.Release(weight); weight == 0 {
+				n.cfg.Loop.Queue(c.polled.proceed)
+			}
 			if from := c.link.peer; *from.cutFrom == 0 && !c.dropped {
 				if c.used = true; c.link.conn != c {
 					n.reconsider(c)
@@ -142,6 +133,10 @@ func (n *Network) readFrames(c *conn) error {
 			n.cfg.Loop.ArriveAt(at, deliver)
 		} else {
 			inbox.Release(weight)
+			continue
+		}
+		if weight == 0 && !c.polled.pause() {
+			return net.ErrClosed
 		}
 	}
 }

@@ -1,11 +1,13 @@
 package transport
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tagalong/internal/env"
 )
@@ -109,4 +111,35 @@ func TestAPeerBehindAWedgedConnectionIsDialledAgain(t *testing.T) {
 	})
 	b.say("a", "pong")
 	a.expect("b", "pong")
+}
+
+func TestDelayedFramesBeyondTheInboxAreNotDropped(t *testing.T) {
+	a, b := pair(t, delayed(map[string]time.Duration{"a": 20 * time.Millisecond, "b": 20 * time.Millisecond}), func(cfg *Config) {
+		if cfg.Name == "b" {
+			cfg.QueueBytes = 4 << 10
+		}
+	})
+	frame := func(i int) string { return fmt.Sprint(i, strings.Repeat("x", i%7*1000)) }
+	a.inTurn(func() {
+		for i := range 200 {
+			a.Send("b", env.Prompt, []byte(frame(i)))
+		}
+	})
+	for i := range 200 {
+		b.expect("a", frame(i))
+	}
+}
+
+func TestSmallFramesFollowLargeOnesThatFillTheirLinkTogether(t *testing.T) {
+	a, b := pair(t)
+	large := strings.Repeat("x", int(a.cfg.QueueBytes/2-1000))
+	a.inTurn(func() {
+		for _, frame := range []string{large, large, strings.Repeat("y", 2000), "vote"} {
+			a.Send("b", env.Prompt, []byte(frame))
+		}
+	})
+	b.expect("a", large)
+	b.expect("a", large)
+	b.next()
+	b.expect("a", "vote")
 }

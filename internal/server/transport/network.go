@@ -90,7 +90,7 @@ type link struct {
 	conn     *conn
 	chosenAt time.Duration
 	out      []byte // frames of this turn or, during a dial, of earlier ones too
-	largest  int64  // no frame that waits is larger
+	trailing int64  // bytes of the small frames since the last large one
 	dialing  bool
 	redialAt time.Duration
 
@@ -149,13 +149,16 @@ func (n *Network) Send(name string, lane env.Lane, frame []byte) {
 	if len(l.out) == 0 {
 		n.dirty = append(n.dirty, l)
 	}
-	l.out, l.largest = append(h.append(l.out), frame...), max(l.largest, int64(len(frame)))
+	l.out = append(h.append(l.out), frame...)
+	if l.trailing += int64(headerBytes + len(frame)); len(frame) >= keptBufferBytes {
+		l.trailing = 0
+	}
 	n.unsent[lane].Add(int64(headerBytes + len(frame)))
 	l.peer.sent.Add(uint64(headerBytes + len(frame)))
 }
 
 // hasRoom gives a link half the lane's budget at most, and a small share even when stopped peers hold all of it.
-// One frame may pass that, and mustn't cost the small ones behind it their room: they carry votes, beats and refusals.
+// One frame may pass that. Large frames mustn't cost the small ones behind them their room: they carry votes, beats and refusals.
 func (n *Network) hasRoom(l *link, bytes int) bool {
 	waiting := int64(len(l.out))
 	if l.conn != nil {
@@ -164,9 +167,8 @@ func (n *Network) hasRoom(l *link, bytes int) bool {
 	fits := func(waiting, unsent int64) bool {
 		return waiting < keptBufferBytes || waiting < n.cfg.QueueBytes/2 && unsent < n.cfg.QueueBytes
 	}
-	unsent := n.unsent[l.lane].Load()
-	l.largest = min(l.largest, waiting)
-	return fits(waiting, unsent) || bytes < keptBufferBytes && fits(waiting-l.largest, unsent-l.largest)
+	unsent, ahead := n.unsent[l.lane].Load(), max(0, waiting-l.trailing)
+	return fits(waiting, unsent) || bytes < keptBufferBytes && fits(waiting-ahead, unsent-ahead)
 }
 
 // HasRoom reports whether a large Prompt frame to a peer would be queued now.

@@ -14,6 +14,7 @@ type polledReader struct {
 	resume func() (struct{}, bool)
 	stop   func()
 	yield  func(struct{}) bool // for the coroutine itself
+	paused bool
 }
 
 // detach readies a connection for poll, if that would help. Bulk needs a reader that can wait for room.
@@ -46,6 +47,21 @@ func (n *Network) poll(c *conn) {
 func (r *polledReader) step() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if !r.paused {
+		r.resume()
+	}
+}
+
+// pause leaves the socket unread until proceed, and reports whether the reading is to go on. The coroutine itself calls it.
+func (r *polledReader) pause() bool {
+	r.paused = true
+	return r.yield(struct{}{})
+}
+
+func (r *polledReader) proceed() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.paused = false
 	r.resume()
 }
 
