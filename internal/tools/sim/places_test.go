@@ -193,3 +193,32 @@ func TestLargeWritesThatHaveYetToCommitHaveALimit(t *testing.T) {
 		s.stranger().must(s.put(), s.owner, time.Second)
 	})
 }
+
+func TestOneGroupsUnsyncedWritesLeaveOthersServed(t *testing.T) {
+	playOnce(t, strict, func(s *stage) {
+		s.shrink(s.owner)
+		s.settleOn(s.owner, s.a, s.b)
+		calm := s.g
+		s.g = s.addGroup("kv", call.Strict)
+		s.do(s.owner, s.put())
+		s.settleOn(s.owner, s.a, s.b)
+		var busy, quiet call.Reply
+		free := s.owner.stallDisk()
+		for range 40 {
+			large := s.put()
+			large.arg.Value = new(strings.Repeat("x", 200_000))
+			s.stranger().attempt(large, s.owner, 3*time.Second, func(reply call.Reply) { busy = reply })
+			s.pass(10 * ms)
+		}
+		s.g = calm
+		s.stranger().attempt(s.put(), s.owner, 3*time.Second, func(reply call.Reply) { quiet = reply })
+		if s.pass(100 * ms); quiet.Version != 0 || busy.Err == nil || busy.Err.Code != call.Overloaded {
+			s.failf("while megabytes waited for the disk, the busy group got %v, and another write reached version %d", busy.Err, quiet.Version)
+		}
+		read := s.callAt(s.owner, s.reading(calm, 100*ms)) // which would wait for that write, had it run
+		free()
+		if s.pass(time.Second); read.Err != nil || quiet.Err != nil || quiet.Version == 0 {
+			s.failf("in the quiet group, a read got %v, and a write %v at version %d", read.Err, quiet.Err, quiet.Version)
+		}
+	})
+}
