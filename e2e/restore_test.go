@@ -15,6 +15,8 @@ import (
 
 	"tagalong/internal/api/schema"
 	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/node/state"
 	"tagalong/internal/tools/localtest"
 )
 
@@ -297,6 +299,20 @@ func levelStaysTrue(t *testing.T, c *localtest.Cluster) {
 		t.Errorf("a bulk import gave %q, %v", r.Body, r.Failure())
 	}
 	wantFailure(t, c.Run("inspect", "wallet/cat"), "not_found")
+
+	// The first release's archives name no code, so nothing shows that this function's owner chose their level.
+	unnamed, err := state.ParseArchive([]byte(archive))
+	if err != nil {
+		t.Fatal(err)
+	}
+	unnamed.Function, unnamed.Writer, unnamed.WriterVersion = "", function.Code{}, 0
+	if r := c.Do("r1", http.MethodPut, "/v1/groups/kv/cat/archive", string(unnamed.Bytes())); !strings.Contains(r.Body, "is strict") {
+		t.Errorf("an import that names no code gave %q", r.Body)
+	}
+	early := localtest.WriteFile(t, "early", string(unnamed.Bytes()))
+	wantFailure(t, c.Run("import", "kv/dog", early, "--unsure", "keep"), "is strict")
+	c.Create("r1", "kv/dog", "causal")
+	c.Must("import", "kv/dog", early)
 }
 
 func redirectsFail(t *testing.T, c *localtest.Cluster) {

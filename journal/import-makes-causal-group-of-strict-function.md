@@ -6,7 +6,7 @@
 
 **Cause.** An import created its group at the archive's level. Only with `--from` was that compared with the function's.
 
-**Fix.** Another level is taken unasked only if it must have been chosen for that group: the code that wrote it is deployed here, and no version has had that level. Otherwise the import is refused until the group is created. An archive from the first release names no code, so only the second condition applies to it.
+**Fix.** Another level is taken unasked only if it must have been chosen for that group: the code that wrote it is deployed here, and no version has had that level. Otherwise the import is refused until the group is created. An archive from the first release names no code, and [was let pass at first](first-release-import-makes-causal-group.md).
 
 **Test.** "a level stays true", in `TestAdminCommandsDoWhatTheySay`.
 

@@ -62,7 +62,8 @@ func (s *Server) moveGroup(x *exchange, group call.Group) *call.Error {
 }
 
 func (s *Server) deleteGroup(x *exchange, group call.Group) *call.Error {
-	return x.send(struct{}{}, s.Order(x.Context(), func(n service.Node, done func(*call.Error)) { n.Delete(group, done) }))
+	barrier := x.barrier()
+	return x.send(struct{}{}, s.Order(x.Context(), func(n service.Node, done func(*call.Error)) { n.Under(barrier).Delete(group, done) }))
 }
 
 func (s *Server) holdMessages(x *exchange, group call.Group) *call.Error {

@@ -83,8 +83,11 @@ func (n *Node) Move(group call.Group, to string, done func(*call.Error)) {
 }
 
 // Delete implements service.Node.
-func (n *Node) Delete(group call.Group, done func(*call.Error)) {
-	n.manage(group, &route.Call{Op: route.Delete}, route.Options{Writes: true}, func(a *route.Answer) {
+func (n *Node) Delete(group call.Group, done func(*call.Error)) { n.Under(0).Delete(group, done) }
+
+// Delete implements service.Importer.
+func (n importer) Delete(group call.Group, done func(*call.Error)) {
+	n.manage(group, &route.Call{Op: route.Delete, Began: n.barrier}, route.Options{Writes: true}, func(a *route.Answer) {
 		if a.Deleted {
 			a.Err = nil
 		}

@@ -13,7 +13,7 @@ import (
 
 const installTimeout = 5 * time.Minute // for an import of any size
 
-// importer imports groups and holds their messages, for a step of a restore unless its barrier is zero.
+// importer imports and deletes groups, and holds their messages, for a step of a restore unless its barrier is zero.
 type importer struct {
 	*Node
 	barrier uint64
@@ -111,7 +111,7 @@ func (n importer) importPart(group call.Group, data []byte, part *state.Archive,
 // mayBeFunctionsLevel reports whether an archive may have its level from another function or version, rather than by choice for its group.
 func (n *Node) mayBeFunctionsLevel(name string, part *state.Archive) bool {
 	versions := n.catalog.Versions(name)
-	return part.HandedOver || part.WriterVersion != 0 && part.WriterAmong(versions) == 0 ||
+	return part.HandedOver || part.WriterVersion == 0 || part.WriterAmong(versions) == 0 ||
 		slices.ContainsFunc(versions, func(d function.Deployment) bool { return d.Manifest.Level == part.Level })
 }
 

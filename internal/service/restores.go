@@ -18,11 +18,12 @@ type Restores interface {
 	Under(barrier uint64) Importer
 }
 
-// Importer is the operations by which a restore changes groups and settings. The first three are as Node's.
+// Importer is the operations by which a restore changes groups and settings. The first four are as Node's.
 type Importer interface {
 	SwapSetting(name string, old, value []byte, done func(*call.Error))
 	Import(group call.Group, part []byte, done func(*call.Error))
 	HoldMessages(group call.Group, d time.Duration, done func(*call.Error))
+	Delete(group call.Group, done func(*call.Error))
 	// BulkImport takes an archive of one part, as Bulk would. Unless hold is zero, the group's messages are first held for so long.
 	BulkImport(group call.Group, archive []byte, hold time.Duration, done func(*call.Error))
 	// BulkHold is HoldMessages, as Bulk would.

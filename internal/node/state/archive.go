@@ -30,7 +30,7 @@ type Archive struct {
 	// Exact has an import replace the group's mail and request records too, and not add to them.
 	// That is right only if every group that it has dealt with is turned back with it.
 	Exact bool
-	// HandedOver says that the state is another function's, whose level need not suit this one.
+	// HandedOver says that the state may be another function's, whose level need not suit this one.
 	HandedOver bool
 	// Postponed says that the state has yet to get a migration, even if a later version has dropped that.
 	Postponed bool

@@ -71,5 +71,6 @@ func (c *Cluster) AskWriter(ctx context.Context, archive *archives.Archive, name
 		return function.ErrMayBeMigrated
 	}
 	unsure.settle(archive, versions)
+	archive.HandedOver = true // a writer that was only guessed doesn't vouch for the level
 	return err
 }

@@ -229,6 +229,19 @@ var _ = tell(
 		}
 	}, []string{"a restore's import runs twice"}},
 
+	story{"a restore's delete comes after the next restore", strict, func(s *stage) {
+		archive, over := s.saved(s.g.Group), s.raiseBarrier(1)
+		s.importUnder(over, s.g.Group, archive)
+		latest := s.raiseBarrier(2)
+		s.importUnder(latest, s.g.Group, archive)
+		if err := s.command(s.b, func(n *node.Node, done func(*call.Error)) { n.Under(over).Delete(s.g.Group, done) }); err == nil || err.Code != call.Stale {
+			s.failf("the late delete gave %v", err)
+		}
+		buried := call.Group{Function: s.g.Function, Name: "buried"}
+		s.importUnder(latest, buried, archive)
+		s.demand("a timely delete", func(n *node.Node, done func(*call.Error)) { n.Under(latest).Delete(buried, done) })
+	}, nil},
+
 	story{"a restore's deploy and setting reach the root after its step", strict, func(s *stage) {
 		over := s.raiseBarrier(1)
 		s.raiseBarrier(2)
