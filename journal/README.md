@@ -287,6 +287,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Idle watches stopped all calls](idle-watches-block-all-calls.md)
 - [An import made a causal group of a function that had become strict](import-makes-causal-group-of-strict-function.md)
 - [A bulk import with a hold made a causal group of a strict function](bulk-import-makes-causal-group-of-strict-function.md)
+- [An export of the first release made a causal group of a strict function](first-release-import-makes-causal-group.md)
 - [An import under another name swallowed a message](import-swallows-waiting-message.md)
 - [A write within all limits passed the limit of a frame](index-changes-pass-frame-limit.md)
 - [A restore that was interrupted and run again at once made later restores hang](interrupted-restore-blocks-all-restores.md)
@@ -410,6 +411,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A reset by root left credentials that the node couldn't read](reset-by-root-locks-node-out.md)
 - [A restarted node awaited an absent voter that it had never met](restart-awaits-voter-never-met.md)
 - [A site that restarted while cut off refused reads](restarted-cut-off-site-refuses-reads.md)
+- [A cut-off site that lacks a deploy's module refuses its calls](cut-off-site-lacks-new-module.md)
 - [Writes waited out their timeouts at a site that had restarted while cut off](restarted-site-in-cut-off-domain-hangs-calls.md)
 - [A site that restarted in a cut-off domain let its first calls hang](restarted-site-forwards-instead-of-waiting.md)
 - [An archive forgot that its group's migration was postponed](restore-drops-postponed-migration.md)
@@ -478,6 +480,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A stolen edge can read or change any group (open)](stolen-edge-reaches-any-group.md)
 - [A bounded read with no time from its caller could be too old](stopped-clock-serves-stale-read.md)
 - [A restore that another had stopped still deployed its code](stopped-restore-deploys-after-the-next.md)
+- [A stopped restore's delete could pass the next restore's barrier](late-restore-delete-passes-barrier.md)
 - [Writes that the second release left late may be merged wrongly](stored-late-writes-merge-wrongly.md)
 - [A node whose loop hung with its disk kept its clients waiting](stuck-loop-answers-nothing.md)
 - [Messages to a group that was out starved a node's others](stuck-messages-starve-the-others.md)
@@ -526,6 +529,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A watch showed nothing for 9 s at a deposed owner](watch-lags-behind-deposed-owner.md)
 - [A watch missed a deploy if its group moved just after it](watch-misses-deploy-after-move.md)
 - [A watch showed the old code's result for 9 s after a deploy](watch-shows-old-code.md)
+- [A watch at a cut-off site showed a key for 10 s after its end](cut-off-watch-shows-ended-key.md)
 - [A watched causal group that nobody had written was migrated](watched-empty-causal-group-migrates.md)
 - [One write to a much-watched group took a node past its memory](watchers-pass-memory-budget.md)
 - [A connection that a proxy had wedged was kept for good](wedged-connection-is-kept.md)

@@ -97,7 +97,7 @@ func (n *Node) send(a *audience) {
 
 func (n *Node) readFor(r request, watchers []*watcher) {
 	first, now := watchers[0], n.mesh.Now()
-	h, options := &heldRead{call: first.call, first: first, until: watchers[len(watchers)-1].until}, first.options
+	h, options := &heldRead{call: first.call, first: first, began: now, until: watchers[len(watchers)-1].until}, first.options
 	h.call.Watch, options.Timeout = max(h.until-now, 0), max(first.deadline-now, 1)
 	for _, w := range watchers {
 		h.call.Sent, h.call.Latest = max(h.call.Sent, w.call.Sent), h.call.Latest || w.call.Latest

@@ -19,11 +19,14 @@ type heldRead struct {
 	room  route.Room
 	call  route.Call
 	first *watcher
+	began time.Duration
 	until time.Duration // the end of its window
 	done  func(a *route.Answer, bySite bool)
 
 	behindSince time.Duration // when the site was first seen to have news, or zero
 	asking      bool          // the site has the read
+	keyEnded    bool          // which is news at the same version
+	lookedAt    time.Duration // for such a key
 }
 
 func (h *heldRead) end(a *route.Answer, bySite bool) {
@@ -33,13 +36,30 @@ func (h *heldRead) end(a *route.Answer, bySite bool) {
 	}
 }
 
+// isNews reports whether the site's answer at some version is worth giving.
+func (h *heldRead) isNews(version uint64, now time.Duration) bool {
+	return version > h.call.Count || version == h.call.Count && h.keyEnded || now >= h.until
+}
+
+// lookForEnds notes whether a key has ended that the watchers may still see. Nothing says when their last read ran, so a read looks
+// as far back from its start as it has waited. An end between two reads is then shown soon, and the repeats of that news die away.
+func (n *Node) lookForEnds(h *heldRead, now time.Duration) {
+	if now-max(h.began, h.lookedAt) >= ownersLead && !mutant.On("a site's watch overlooks the end of a key") {
+		h.keyEnded, h.lookedAt = n.copies.KeyEnded(h.call.Group, 2*(now-h.began)), now
+	}
+}
+
 func (n *Node) tickHeldReads(now time.Duration) {
 	turn.Visit(&n.audiences.causal, func(h *heldRead) bool {
 		if h.done == nil {
 			return false
 		}
-		switch version, open := n.copies.SiteVersion(h.call.Group); {
-		case !open || h.asking || version <= h.call.Count && now < h.until || mutant.On("a watch waits for the owner alone"):
+		version, open := n.copies.SiteVersion(h.call.Group)
+		if open {
+			n.lookForEnds(h, now)
+		}
+		switch {
+		case !open || h.asking || !h.isNews(version, now) || mutant.On("a watch waits for the owner alone"):
 		case h.behindSince == 0:
 			h.behindSince = now
 		case now-h.behindSince >= ownersLead:
@@ -56,7 +76,7 @@ func (n *Node) askSite(h *heldRead, now time.Duration) {
 	n.copies.Serve(&copies.Request{
 		Call: &c, UsedID: h.first.usedID, Timeout: c.Patience, Forward: func(call.Code) { decline() },
 		Done: func(a *route.Answer) {
-			if a.Err == nil && a.Version <= c.Count && now < h.until {
+			if a.Err == nil && !h.isNews(a.Version, now) {
 				decline()
 				return
 			}

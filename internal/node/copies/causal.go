@@ -40,6 +40,16 @@ func (r *replica) extend(v *view, through uint64) *state.Draft {
 	return v.Draft
 }
 
+// viewFor gives the view that a call runs on, and how far to extend it.
+func (r *replica) viewFor(writes bool) (*view, state.Position) {
+	s := r.site
+	v, shown := &s.read, state.Position{Stream: s.spool.Stream, At: r.readable()}
+	if writes || shown.At == s.spool.last || mutant.On("site shows an unsynced write") {
+		v, shown.At = &s.latest, s.spool.last
+	}
+	return v, shown
+}
+
 func (r *replica) serveCausal(q *Request) {
 	k, s := r.keeper, r.site
 	if q.Writes && r.inherited && r.keepsBack(q) {
@@ -64,10 +74,7 @@ func (r *replica) serveCausal(q *Request) {
 		q.Forward(call.SessionBehind)
 		return
 	}
-	v, shown := &s.read, state.Position{Stream: s.spool.Stream, At: r.readable()}
-	if q.Writes || shown.At == s.spool.last || mutant.On("site shows an unsynced write") {
-		v, shown.At = &s.latest, s.spool.last
-	}
+	v, shown := r.viewFor(q.Writes)
 	if !r.meets(&q.Call.Past, shown) && !mutant.On("site ignores the token") {
 		q.Forward(call.SessionBehind)
 		return

@@ -20,3 +20,15 @@ func MayFree(keys Keys, now, needed int64) bool {
 	}
 	return freed >= needed || freed > 0 && len(due) == expiryBatch
 }
+
+// MayEndBetween reports whether a key that has yet to be removed may end at one of two times, or between them.
+// It doesn't look past a batch of what is due.
+func MayEndBetween(keys Keys, from, to int64) (may bool) {
+	looked := 0
+	keys.Scan(dueEntry(from, ""), dueEntry(to+1, ""), func(entry, _ []byte) bool {
+		looked++
+		may = looked == expiryBatch || strings.HasPrefix(string(entry[len(dueKeys)+8:]), valueKeys)
+		return !may
+	})
+	return may
+}

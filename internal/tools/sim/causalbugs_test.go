@@ -170,3 +170,13 @@ func TestAGroupForgetsRequestsWhileASiteIsOut(t *testing.T) {
 		return nil
 	})
 }
+
+func TestACutOffSiteThatLacksADeploysModuleGoesOnServing(t *testing.T) {
+	shows(t, "cut-off-site-lacks-new-module", func(s *stage) error {
+		g := s.asideAt(s.c)
+		s.deployBesideFullDisks(s.c)
+		s.isolate(s.c)
+		s.pass(3 * time.Second)
+		return refused("a read", g.callWith("", s.c, "count", `{"key":"n"}`, ""))
+	})
+}
