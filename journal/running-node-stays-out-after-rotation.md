@@ -10,4 +10,4 @@
 
 **Test.** `TestANodeThatMissesARotationWhileItRunsJoinsAgain`.
 
-**Cost.** A node that is merely cut off keeps trying its seeds, and makes one needless request when it is back. Running nodes that missed a rotation together, and still hear each other, need a restart.
+**Cost.** A node that is merely cut off keeps trying its seeds, and makes one needless request when it is back. Nodes that missed a rotation together needed [a fix of their own](nodes-that-miss-a-rotation-together-stay-out.md).

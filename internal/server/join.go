@@ -217,13 +217,14 @@ func (l *life) reachedRoot() bool {
 	return held
 }
 
-// replaceEndedCertificate is for a node that has missed a rotation, to which its peers' refusals look like a cut. It needs a join token.
+// replaceEndedCertificate is for a node that has missed a rotation, perhaps with others that it still hears. It needs a join token.
 func (l *life) replaceEndedCertificate() {
 	if l.cfg.JoinToken == "" || len(l.cfg.Seeds) == 0 {
 		return
 	}
+	shutOut := func(n service.Node) bool { return l.network.WasRefused() || !l.tenure.held || n.Status().Isolated }
 	for wait := joinTimeout; sleep(l.ctx, wait); {
-		if alone, _ := api.Look(l.ctx, l.api, func(n service.Node) bool { return !l.tenure.held || n.Status().Isolated }); alone {
+		if out, _ := api.Look(l.ctx, l.api, shutOut); out {
 			l.joinAgain()
 			wait = min(2*wait, time.Minute)
 		} else {

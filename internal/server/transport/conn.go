@@ -81,7 +81,7 @@ func (n *Network) read(c *conn) {
 	}
 	n.cfg.Loop.Queue(func() {
 		if refused {
-			c.link.redialAt = loop.Now() + redialAfterNo
+			c.link.redialAt, n.refused = loop.Now()+redialAfterNo, true
 		}
 		delete(n.conns, c)
 		if c.link.conn == c {

@@ -72,6 +72,7 @@ type Network struct {
 	conns   map[*conn]struct{}
 	dirty   []*link
 	handing []*conn // to the crew, at the end of this turn
+	refused bool
 }
 
 type peer struct {
@@ -266,6 +267,12 @@ func (n *Network) DropRefused() {
 			n.drop(c)
 		}
 	}
+}
+
+// WasRefused reports whether a peer has refused this node since the last call.
+func (n *Network) WasRefused() (refused bool) {
+	refused, n.refused = n.refused, false
+	return refused
 }
 
 func (n *Network) closeIdle() {

@@ -1,0 +1,39 @@
+package server
+
+import (
+	"path/filepath"
+	"testing"
+
+	"tagalong/internal/member"
+	"tagalong/internal/server/transport"
+)
+
+func TestNodesThatMissARotationTogetherJoinAgain(t *testing.T) {
+	c := newCluster(t)
+	path := filepath.Join(t.TempDir(), "switchboard")
+	must(0, transport.CreateSwitchboard(path, []string{"r1", "r2", "r3", "e1", "e2", "e3"}))
+	links := must(transport.OpenSwitchboard(path))
+	pair := []*box{c.joiner("e2"), c.joiner("e3")}
+	for _, b := range pair {
+		b.cfg.Conditions.Switchboard = path
+		b.start()
+	}
+	for i, b := range pair {
+		c.add(b.awaitReady(), "team", i+1)
+	}
+	admin := c.r1.admin(c.AdminToken)
+	setStanding := func(standing member.Standing) {
+		for _, b := range pair {
+			eventually(t, func() error { return admin.SetStanding(t.Context(), b.cfg.Self.Name, standing) })
+		}
+	}
+	must(0, links.Partition([][]string{{"e2", "e3"}}, false))
+	setStanding(member.Removed)
+	must(admin.Rotate(t.Context(), "certificates"))
+	setStanding(member.Active)
+	must(0, links.Partition(nil, false))
+	for i, b := range pair {
+		b.awaitLog("has joined again")
+		c.add(b, "team", i+3)
+	}
+}
