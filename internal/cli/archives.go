@@ -99,7 +99,7 @@ func dumpCommand() *cobra.Command {
 // handOver checks that an archive is one function's, and makes it another's if they differ.
 func handOver(archive *archives.Archive, from, to string) error {
 	if archive.Function != "" && archive.Function != from {
-		return call.Errorf(call.Conflict, "the archive holds state of the function %q, not of %q; --from takes it all the same", archive.Function, from)
+		return call.Errorf(call.Conflict, "the archive holds state of the function %q, not of %q; --from %[1]s takes it all the same", archive.Function, from)
 	}
 	archive.Function, archive.HandedOver = to, archive.HandedOver || from != to
 	return nil
