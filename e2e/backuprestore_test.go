@@ -98,3 +98,25 @@ func TestARestoreTurnsBackCodeThatCameWhileItPlanned(t *testing.T) {
 	}
 	c.MustCall("r1", "wallet/ann", "credit", "10") // which the picky code refuses
 }
+
+func TestAFailureThatNoRestoreCanMendLeavesBackupsWhole(t *testing.T) {
+	c, source, file := up(t), walletSource(t), filepath.Join(t.TempDir(), "backup")
+	c.Must("deploy", source, "--export", "first")
+	c.Must("deploy", source, "--export", "first", "--name", "purse")
+	c.MustCall("e1", "wallet/gone", "credit", "1")
+	c.Must("backup", file)
+	c.Must("delete", "wallet/gone")
+	wantFailure(t, c.Run("restore", file, "--overwrite"), "wallet/gone: ")
+	c.Must("backup", file+"-2")
+
+	other := localtest.Up(t, "", "--placement", "static")
+	other.Must("deploy", source, "--export", "first")
+	other.Create("r1", "wallet/gone", "causal")
+	wantFailure(t, other.Run("restore", file, "--overwrite"), "wallet/gone: ")
+	other.Must("backup", file+"-3")
+
+	c.Must("deploy", source, "--export", "relaxed", "--name", "purse")
+	c.MustCall("e1", "purse/ann", "credit", "1")
+	wantFailure(t, c.Run("restore", file+"-2", "--overwrite"), "purse/*: ")
+	c.Must("backup", file+"-4")
+}

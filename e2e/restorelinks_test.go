@@ -119,3 +119,64 @@ func TestASecondRestoreAsksBeforeItEmptiesAFunctionThatTheFirstKept(t *testing.T
 	wantWallet(t, live, "wallet/ann", "100")
 	wantWallet(t, live, "shop/main", "0")
 }
+
+func TestASecondRestoreAsksAboutAFunctionThatTheFirstKeptInPart(t *testing.T) {
+	c, source, file := up(t), walletSource(t), filepath.Join(t.TempDir(), "backup")
+	c.Must("deploy", source, "--export", "first")
+	c.MustCall("e1", "wallet/ann", "credit", "100")
+	c.Must("backup", file)
+	c.Must("deploy", source, "--export", "first", "--name", "shop")
+	c.MustCall("e1", "shop/early", "pay", "ann")
+	awaitWallet(t, c, "wallet/ann", "110")
+	c.MustCall("e1", "shop/main", "credit", "500")
+	c.Must("restore", file, "--overwrite")
+	wantWallet(t, c, "shop/early", "0")
+
+	c.MustCall("e1", "shop/main", "pay", "ann")
+	awaitWallet(t, c, "wallet/ann", "110")
+	second := c.Run("restore", file, "--overwrite")
+	wantWallet(t, c, "shop/main", "490")
+	wantFailure(t, second, "--linked keep")
+}
+
+func TestARestoreOfAnotherBackupDoesNotHideAnUnfinishedOne(t *testing.T) {
+	c, source, dir := up(t), walletSource(t), t.TempDir()
+	older, newer := filepath.Join(dir, "older"), filepath.Join(dir, "newer")
+	c.Must("deploy", source, "--export", "first", "--name", "shop")
+	c.MustCall("e1", "shop/main", "credit", "1")
+	c.Must("backup", older)
+	c.Must("deploy", source, "--export", "first")
+	c.MustCall("e1", "wallet/ann", "credit", "100")
+	c.MustCall("e1", "wallet/bob", "credit", "100")
+	c.Must("backup", newer)
+	c.MustCall("e1", "wallet/ann", "pay", "bob")
+	awaitWallet(t, c, "wallet/bob", "110")
+
+	// Ann gets her money back, and Bob still has it too.
+	broken := inFrontOf(t, c.Node("r1").URL, func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == "/v1/bulk/import" {
+			leaveOut(r, func(group string) bool { return group == "wallet/bob" })
+		}
+		return r.URL.Path == "/v1/groups/wallet/bob/archive" && stall(r)
+	})
+	first := exec.Command(localtest.Binary(t), "restore", newer, "--overwrite", "--url", broken, "--token", c.Token)
+	if err := first.Start(); err != nil {
+		t.Fatal(err)
+	}
+	kill := sync.OnceFunc(func() { _, _ = first.Process.Kill(), first.Wait() })
+	defer kill()
+	awaitWallet(t, c, "wallet/ann", "100")
+	kill()
+
+	second := c.Run("restore", older, "--overwrite")
+	wantWallet(t, c, "wallet/bob", "110")
+	if out := c.Run("status").Stdout; !strings.Contains(out, "is unfinished") {
+		t.Errorf("status says: %s", out)
+	}
+	wantFailure(t, c.Run("backup", filepath.Join(dir, "mixed")), "is unfinished")
+	wantFailure(t, second, `"wallet"`)
+
+	c.Must("restore", newer, "--overwrite")
+	wantWallet(t, c, "wallet/bob", "100")
+	c.Must("restore", older, "--overwrite")
+}

@@ -226,6 +226,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [After an import, a site's pending delete took adds that it never saw](delete-after-import-takes-unseen-adds.md)
 - [A delete beside more than 64 repeated adds left some that it had seen](delete-leaves-adds-that-ran-twice.md)
 - [A deleted causal group went on taking writes](deleted-causal-group-still-takes-writes.md)
+- [A failure that no restore could mend made backups partial for a day](deleted-group-makes-backups-partial.md)
 - [A deleted group passed for one that is lost, and failed a drain](deleted-group-passes-for-lost.md)
 - [Deleted keys with a lifetime stayed on disk, uncounted](deleted-keys-pass-group-limit.md)
 - [A deploy that renamed a counter lost acknowledged adds](deploy-loses-causal-adds.md)
@@ -285,6 +286,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Idle HTTPS connections took a node past its memory](idle-https-connections-pass-memory-budget.md)
 - [Idle replicas could rot one after another](idle-replicas-rot-unseen.md)
 - [Idle watches stopped all calls](idle-watches-block-all-calls.md)
+- [A refused import advised the flag that it had been given](import-advises-a-flag-that-was-given.md)
 - [An import made a causal group of a function that had become strict](import-makes-causal-group-of-strict-function.md)
 - [A bulk import with a hold made a causal group of a strict function](bulk-import-makes-causal-group-of-strict-function.md)
 - [An export of the first release made a causal group of a strict function](first-release-import-makes-causal-group.md)
@@ -293,6 +295,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A restore that was interrupted and run again at once made later restores hang](interrupted-restore-blocks-all-restores.md)
 - [A newer token hid that a session named an undone write](joined-session-hides-undone-write.md)
 - [One `json_encode` froze a node, and no limit ended its call](json-shape-freezes-node.md)
+- [A receiver that a restore keeps may run a message again](kept-receiver-runs-a-message-again.md) (open)
 - [A sender that a restore kept dropped a message that it had undone](kept-sender-drops-undone-message.md)
 - [A kill amid takeovers stopped every group that was shared with the absent node](kill-amid-takeovers-stops-groups.md)
 - [A kill during a node's first sync counted as a crash of its machine](kill-during-start-loses-excuse.md)
@@ -346,6 +349,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A node that had only refused or watched kept no site](no-site-after-refusal-or-watch.md)
 - [A node ended or froze with the reader of its log](node-stops-with-its-log-reader.md)
 - [Every node compiled and kept every version that had ever been deployed](nodes-load-every-old-version.md)
+- [Nodes that missed a rotation together stayed out](nodes-that-miss-a-rotation-together-stay-out.md)
 - [A module within all limits took a node past its memory](odd-module-passes-memory-budget.md)
 - [A restart beside an absent regional put a node's time an hour ahead](old-clock-correction-expires-keys.md)
 - [An edge from an earlier cluster wiped a new one](old-clusters-edge-wipes-new-cluster.md)
@@ -362,8 +366,10 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [One player took a node's memory](one-player-fills-a-node.md)
 - [Functions with large tables took an edge past its memory, unseen](open-modules-hide-from-memory-budget.md)
 - [Another call under a used ID was saved, and then dropped](other-call-under-used-id-is-dropped.md)
+- [The restore of another backup hid an unfinished one](other-restore-hides-unfinished-one.md)
 - [A restore that another had stopped advised running it again](overtaken-restore-advises-rerun.md)
 - [A restore that was overtaken as it ended its holds advised running it again](overtaken-restore-still-advises-rerun.md)
+- [A second restore emptied a group that the first had kept](second-restore-empties-partly-kept-function.md)
 - [A second restore left the first one's code running](second-restore-keeps-first-ones-code.md)
 - [The pace made an overload of its own, or stopped altogether](pace-makes-its-own-overload.md)
 - [The pace outlasted a short overload by a few seconds](pace-outlasts-overload.md)

@@ -701,6 +701,7 @@ components:
         barrier: {type: integer, description: That of the step which noted this. The node sets it.}
         mendable: {type: boolean, description: Another run may restore some of the groups that failed.}
         spared: {$ref: "#/components/schemas/Names"}
+        unemptied: {$ref: "#/components/schemas/Names"}
     FunctionUsage:
       type: object
       description: What a function has cost a node since that started.

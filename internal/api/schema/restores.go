@@ -41,6 +41,8 @@ type RestoreProgress struct {
 	Barrier uint64 `json:"barrier,omitempty"`
 	// Spared are the functions that a restore has left beside its backup's, so they are not just newer than a backup.
 	Spared []string `json:"spared,omitempty"`
+	// Unemptied are linked groups that it failed to empty, or the first of them. Another run may, though their function is spared.
+	Unemptied []string `json:"unemptied,omitempty"`
 }
 
 type barrierKey struct{}

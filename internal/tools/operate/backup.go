@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tagalong/client"
-	"tagalong/internal/api/schema"
 	"tagalong/internal/call"
 )
 
@@ -91,7 +90,7 @@ func (c *Cluster) Backup(ctx context.Context, w io.Writer) (Summary, error) {
 	}
 	if now, err := c.restoreProgress(ctx); err != nil {
 		return summary, err
-	} else if restore.Stage == schema.Importing || restore.Mendable || now.Barrier != restore.Barrier {
+	} else if leavesAMix(restore) || now.Barrier != restore.Barrier {
 		for _, f := range Latest(functions) {
 			groups.add(call.Group{Function: f.Name, Name: everyOther}, errBesideRestore)
 		}

@@ -3,6 +3,7 @@ package operate
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -25,11 +26,17 @@ type Failure struct {
 	Cause string     `json:"cause"`
 }
 
+// beyondMending marks a failure that another run would only repeat.
+type beyondMending struct{ error }
+
+func (b beyondMending) Unwrap() error { return b.error }
+
 // failures lets work on many groups go on past those that fail. It is safe for concurrent use.
 type failures struct {
 	cluster      *Cluster
 	lock         sync.Mutex
 	causes       map[call.Group]string
+	mendable     bool // by another run, for some group
 	faultsInARow int
 }
 
@@ -73,7 +80,16 @@ func (f *failures) addLocked(g call.Group, cause error) {
 	if f.causes == nil {
 		f.causes = map[call.Group]string{}
 	}
-	f.causes[g] = cmp.Or(f.causes[g], cause.Error())
+	if f.causes[g] == "" {
+		_, lasting := errors.AsType[beyondMending](cause)
+		f.causes[g], f.mendable = cause.Error(), f.mendable || !lasting
+	}
+}
+
+func (f *failures) anyMendable() bool {
+	f.lock.Lock()
+	defer f.lock.Unlock()
+	return f.mendable
 }
 
 func (f *failures) has(g call.Group) bool {

@@ -19,8 +19,6 @@ import (
 	"tagalong/internal/call"
 )
 
-const unsavedCause = "the backup could not save it: "
-
 // Restored says what a restore has done. Groups counts only those that are in place.
 type Restored struct {
 	Summary
@@ -121,6 +119,9 @@ func (r *restore) plan(ctx context.Context) (err error) {
 	if r.regionals, err = r.countRegionals(ctx); err != nil {
 		return err
 	}
+	if err := r.askAboutUnfinished(ctx); err != nil {
+		return err
+	}
 	return r.askAboutLinked(ctx)
 }
 
@@ -130,6 +131,9 @@ func (r *restore) run(ctx context.Context, file io.Reader) error {
 		return err
 	}
 	if err := r.readProgress(ctx); err != nil { // an earlier restore may have gone on until the barrier
+		return err
+	}
+	if err := r.askAboutUnfinished(ctx); err != nil {
 		return err
 	}
 	if r.onlyHoldsAreLeft() { // so messages have run, which another import would undo
@@ -161,9 +165,10 @@ func (r *restore) run(ctx context.Context, file io.Reader) error {
 
 func (r *restore) putBack(ctx context.Context, file io.Reader, deploys []client.Deployment) error {
 	for _, f := range r.backup.summary.Failed {
-		r.add(f.Group, errors.New(unsavedCause+f.Cause))
+		r.add(f.Group, beyondMending{errors.New("the backup could not save it: " + f.Cause)})
 	}
 	if !r.Overwrite || r.Linked == KeepLinked {
+		r.noteUnemptied(nil)
 		if err := r.spareAllBut(ctx, nil); err != nil {
 			return err
 		}

@@ -46,6 +46,9 @@ func (r *restore) restoreCatalog(ctx context.Context, deploys []client.Deploymen
 			if code := client.CodeOf(err); code != client.Conflict && code != client.NoQuorum || errors.Is(err, ErrUnknownOutcome) {
 				return err
 			}
+			if client.CodeOf(err) == client.Conflict {
+				err = beyondMending{err}
+			}
 			r.undeployed[d.Name] = err
 			r.add(call.Group{Function: d.Name, Name: everyOther}, err)
 		}

@@ -14,9 +14,9 @@ import (
 
 // Why a group is left as it is.
 var (
-	errUnlisted   = errors.New("the backup could not list all of this function's groups, so this one may be older than it")
-	errUndeployed = errors.New("its function could not be turned back")
-	errInDoubt    = errors.New("messages may link it to the backup's groups, but the counts that would show it are forgotten, or lead to a group that failed: check what it holds")
+	errUnlisted   = beyondMending{errors.New("the backup could not list all of this function's groups, so this one may be older than it")}
+	errUndeployed = beyondMending{errors.New("its function could not be turned back")} // the function's own failure may be mendable
+	errInDoubt    = beyondMending{errors.New("messages may link it to the backup's groups, but the counts that would show it are forgotten, or lead to a group that failed: check what it holds")}
 	errLastTrace  = errors.New("its message counts lead to a group that is yet to be emptied")
 	errSpared     = errors.New("messages link it to the backup's groups, but an earlier restore had kept its function: give --linked keep or --linked empty")
 	errUnproven   = errors.New("it has had messages to or from the backup's groups or those linked to them, but the counts don't show whether any has run: give --linked keep or --linked empty")
@@ -56,13 +56,13 @@ func (r *restore) askAboutLinked(ctx context.Context) error {
 	rings, _ := links.trace(look.has)
 	linked := map[call.Group]bool{}
 	for _, g := range slices.Concat(rings...) {
-		linked[g] = r.spared(g.Function)
+		linked[g] = r.needsWord(g)
 	}
 	if groups = slices.DeleteFunc(groups, func(g call.Group) bool { return !linked[g] }); len(groups) == 0 {
 		return nil
 	}
 	return fmt.Errorf("messages have linked %d groups, such as %q, to this backup's since a restore kept their functions, and the backup doesn't hold them, so nothing was changed. "+
-		"Give --linked keep to leave them as they are, though messages between them and the backup's groups may then be lost, or --linked empty to empty them", len(groups), groups[0])
+		"Give --linked keep to leave them as they are, though messages between them and the backup's groups may then be lost or repeated, or --linked empty to empty them", len(groups), groups[0])
 }
 
 // emptyNewer empties the groups that are known to be newer than the backup, or to hold what it gives back. Deleting them would end their names too.
@@ -115,7 +115,7 @@ func (r *restore) emptyLinked(ctx context.Context, others []call.Group, turnedBa
 		var due, needed []call.Group
 		for _, g := range ring {
 			linked[g], turnedBack[g.Function] = true, true
-			if r.held[g] && r.Linked == "" && r.spared(g.Function) { // since askAboutLinked looked
+			if r.held[g] && r.needsWord(g) { // since askAboutLinked looked
 				r.add(g, errSpared)
 			}
 			if slices.ContainsFunc(links.peers[g], func(farther call.Group) bool { return left[farther] }) {
@@ -139,7 +139,12 @@ func (r *restore) emptyLinked(ctx context.Context, others []call.Group, turnedBa
 	for g := range links.forgotten {
 		r.dropsTraces = r.dropsTraces || left[g] || r.has(g) || slices.Contains(inDoubt, g)
 	}
-	r.result.Kept = len(slices.DeleteFunc(others, func(g call.Group) bool { return linked[g] || r.has(g) }))
+	r.noteUnemptied(slices.DeleteFunc(slices.Concat(rings...), func(g call.Group) bool { return !r.has(g) || r.needsWord(g) }))
+	unlinked := slices.DeleteFunc(others, func(g call.Group) bool { return linked[g] })
+	for _, g := range unlinked {
+		delete(turnedBack, g.Function)
+	}
+	r.result.Kept = len(slices.DeleteFunc(unlinked, r.has))
 	return nil
 }
 

@@ -87,8 +87,22 @@ func (im *importer) singly(item client.BulkItem, take step) {
 			return err
 		}
 		defer im.room.Release(weight)
-		return whenThereIsRoom(ctx, func() error { return take(ctx, a, g) })
+		err := whenThereIsRoom(ctx, func() error { return take(ctx, a, g) })
+		if code := client.CodeOf(err); (code == client.NotFound || code == client.Conflict) && canNeverTake(ctx, a, item) {
+			return beyondMending{err}
+		}
+		return err
 	})
+}
+
+// canNeverTake reports whether a group that has refused its archive is deleted, or has another level.
+func canNeverTake(ctx context.Context, a *client.Admin, item client.BulkItem) bool {
+	group, err := a.Inspect(ctx, item.Function, item.Name)
+	if err != nil {
+		return client.CodeOf(err) == client.NotFound
+	}
+	archive, err := archives.Describe(item.Archive)
+	return err == nil && archive.Level != group.Consistency
 }
 
 // prepare makes a saved group's archive fit for a restore.
