@@ -451,7 +451,8 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A script's call committed although its async helper had failed](script-drops-async-failure.md)
 - [In a script, length = 0 left items in an array with gaps](script-emptied-array-keeps-items.md)
 - [A large number arrived from a timer or a message as a bigint](script-float-becomes-bigint.md)
-- [A throw from for await doesn't wait for its generator (open)](script-for-await-skips-clean-up.md)
+- [A throw from for await didn't wait for its generator](script-for-await-skips-clean-up.md)
+- [A return from a loop's pattern doesn't close its iterator (open)](script-yield-in-loop-binding-skips-clean-up.md)
 - [A script's own JSON rounded 64-bit IDs](script-json-rounds-big-ids.md)
 - [A script's localeCompare differed from Node's (open for rare characters)](script-locale-compare-differs.md)
 - [In a script, a long joined string differed from its equal](script-long-joined-strings-differ.md)

@@ -104,15 +104,8 @@ func TestAThrowFromForAwaitWaitsForItsGenerator(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, Config{})
 	hash := r.loadScript("testdata/language")
-	knownbug.Shows(t, "script-for-await-skips-clean-up", func() error {
-		if r.call(r.invocation(hash, "language.abandon", ``)).Err != nil {
-			return nil
-		}
-		if last := r.call(r.invocation(hash, "language.last", ``)).Result; string(last) != `"caught"` {
-			return fmt.Errorf("the last step was %s", last)
-		}
-		return nil
-	})
+	r.want(r.invocation(hash, "language.abandon", ``), `{}`)
+	r.want(r.invocation(hash, "language.last", ``), `"caught"`)
 }
 
 // A guest may pass any bytes.

@@ -10,12 +10,14 @@ type parser struct {
 
 // A draft is a JSFunctionDef: a function that is being compiled.
 type draft struct {
-	_      [136]uint8
+	_      [36]uint8
+	flags  uint32
+	_      [96]uint8
 	scopes uint32
 	_      [100]uint8
 	code   [6]uint32
 	_      [16]uint8
-	target address // the innermost statement that a jump may leave, such as a loop
+	target *statement // the innermost, such as a loop
 }
 
 //wasm:call 692
@@ -32,7 +34,7 @@ func beginScopeAsLeft(*parser) int32
 //wasm:replace 686
 func beginScope(p *parser) int32 {
 	const leaveScope = 186
-	if f := p.function; f != nil && f.target != 0 {
+	if f := p.function; f != nil && f.target != nil {
 		emitOperation(f, leaveScope)
 		emitShort(addressOf(&f.code), f.scopes)
 	}
