@@ -15,7 +15,7 @@ The same happens at the first site, if Ann's first attempt overwrites Bob's pend
 
 The wait is for a position that the session already names, so a key in demand can't prolong it, and no call is forwarded.
 
-That misses [three cases with no fault](reader-goes-back-with-owner-in-reach.md): a pipelined write, a short timeout, and the overwrite's own client.
+That missed [three cases with no fault](reader-goes-back-with-owner-in-reach.md), which are partly fixed: a pipelined write, a short timeout, and the overwrite's own client.
 
 **One more has no fix:** one of the two sites can't reach the owner, or a call there has waited 2 s. Let Ann's and Bob's puts both run at a cut-off site, where a reader sees one and then the other. Both answers are lost, and both repeat outside, where a reader sees the same. Neither side can learn the other's order, and each must take the puts, so the orders may differ. Either final value then sends one reader back. Applying a put again only changes the victim, and applies it twice.
 

@@ -82,6 +82,9 @@ func (r *replica) serveCausal(q *Request) {
 	if r.awaitsRival(q, shown.At) {
 		return
 	}
+	if short := r.shortOfRival(q, shown.At); short < shown.At {
+		v, shown.At = new(view), short
+	}
 	view := r.extend(v, shown.At)
 	job, waits := r.prepare(q, &view.Header)
 	if waits {

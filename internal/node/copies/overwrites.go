@@ -14,15 +14,43 @@ import (
 // See journal/reader-goes-back-beside-a-retried-put.md.
 
 // awaitsRival reports whether it has kept a call whose session has seen a pending write, and would now see that replaced by such a write.
+// A write takes its session past both, as if it had seen only the second. So a read waits even then, though a write can't afford to.
 func (r *replica) awaitsRival(q *Request, shown uint64) bool {
 	sp := r.site.spool
 	seen := sp.seenBy(q)
-	replaces := func(w spooled) bool { return w.rival != 0 && w.rival <= seen && w.Position <= shown }
-	if !sp.pending(seen) || !r.mayPutOff(q) || !slices.ContainsFunc(sp.after(seen), replaces) || mutant.On("a session sees both of two rival writes") {
+	if !sp.pending(seen) || !r.mayPutOff(q) {
+		return false
+	}
+	from := seen
+	if !q.Writes && !mutant.On("a write takes its session past a rival") {
+		from = 0
+	}
+	if sp.beforeOverwrite(seen, from, shown) == shown {
 		return false
 	}
 	r.putOff(q, seen)
 	return true
+}
+
+// shortOfRival gives the position that a call is shown. A read that has waited all it may stops short of such a write, if its session lets it.
+func (r *replica) shortOfRival(q *Request, shown uint64) uint64 {
+	sp := r.site.spool
+	seen := sp.seenBy(q)
+	if q.Writes || !sp.pending(seen) || !r.followsOwner() || mutant.On("a hasty read sees both of two rival writes") {
+		return shown
+	}
+	return sp.beforeOverwrite(seen, seen, shown)
+}
+
+// beforeOverwrite gives how far the stream goes between two positions before a write replaces a rival that is no later than seen.
+func (sp *spool) beforeOverwrite(seen, from, to uint64) uint64 {
+	later := sp.after(from)
+	for i := range later {
+		if w := &later[i]; w.rival != 0 && w.rival <= seen && !mutant.On("a session sees both of two rival writes") {
+			return min(w.Position-1, to)
+		}
+	}
+	return to
 }
 
 // putsOff reports whether it has kept a write that may be the second run itself, and has a rival. Its run is then void.

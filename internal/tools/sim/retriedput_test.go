@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -78,23 +79,32 @@ var _ = tell(story{"a put is repeated at a site that has another pending", causa
 	}
 }, nil})
 
-var _ = tell(story{"a put is repeated over a pending one that its own client has read", causal, func(s *stage) {
-	g := s.asideAt(s.c, s.d)
-	ann := &onlooker{aside: g, entry: s.d}
-	s.after(600*ms, s.hold(anyone, s.d, wire.Update))
-	g.putAs("ann", s.c)
-	s.pass(400 * ms)
-	g.putAs("bob", s.d)
-	ann.read()
-	repeat := invoking(g.Group, "put", `{"key":"k","value":"ann"}`, "ann")
-	repeat.Session = ann.session
-	ann.session = s.callAt(s.d, repeat).Session
-	ann.read()
-	s.pass(5 * time.Second)
-	if ann.read(); ann.wentBack() != nil {
-		s.failf("%v", ann.wentBack())
+// repeatOverItsOwnRead has Ann repeat her put at d, where she has read Bob's pending one, and then look.
+func repeatOverItsOwnRead(look func(*onlooker)) func(*stage) {
+	return func(s *stage) {
+		g := s.asideAt(s.c, s.d)
+		ann := &onlooker{aside: g, entry: s.d}
+		s.after(600*ms, s.hold(anyone, s.d, wire.Update))
+		g.putAs("ann", s.c)
+		s.pass(400 * ms)
+		g.putAs("bob", s.d)
+		ann.read()
+		repeat := invoking(g.Group, "put", annsPut, "ann")
+		repeat.Session = ann.session
+		ann.session = s.callAt(s.d, repeat).Session
+		look(ann)
+		s.pass(5 * time.Second)
+		if ann.read(); ann.wentBack() != nil {
+			s.failf("%v", ann.wentBack())
+		}
 	}
-}, []string{"a repeat overwrites a pending write"}})
+}
+
+var _ = tell(
+	story{"a put is repeated over a pending one that its own client has read", causal, repeatOverItsOwnRead((*onlooker).read), nil},
+	story{"a put is repeated over such a one, and its client then reads in haste", causal, repeatOverItsOwnRead((*onlooker).readInHaste),
+		[]string{"a repeat overwrites a pending write"}},
+)
 
 // putFresh is the first attempt of a put that has its name for an ID.
 func (g aside) putFresh(name string, at *machine, session string, after ...call.Earlier) call.Reply {
@@ -235,54 +245,98 @@ func TestNoReaderGoesBackWhenARepeatOvertakesAFirstAttemptAtACutOffSite(t *testi
 	})
 }
 
-// goesBackWithOwnerInReach has Ann overwrite Bob's pending put at c, and her repeat commit first. The overwrite is the play's to make.
-func goesBackWithOwnerInReach(t *testing.T, overwrite func(*onlooker)) {
-	shows(t, "reader-goes-back-with-owner-in-reach", func(s *stage) error {
-		g := s.asideAt(s.c, s.d)
-		r := &onlooker{aside: g, entry: s.c}
-		lift := s.hold(s.c, s.owner, wire.Call)
-		g.putFresh("bob", s.c, "")
-		r.read()
-		s.after(600*ms, lift)
-		s.after(300*ms, func() {
-			repeat := invoking(g.Group, "put", `{"key":"k","value":"ann"}`, "ann")
-			repeat.Timeout = time.Second
-			s.owner.process.post(func() { s.owner.process.node.Call(repeat, func(call.Reply) {}) })
-		})
-		overwrite(r)
-		s.pass(5 * time.Second)
-		r.read()
-		return r.wentBack()
+// overtakenInReach has Ann overwrite Bob's pending put at c, and her repeat commit first. The overwrite is the play's to make.
+func overtakenInReach(s *stage, method, argument string, overwrite func(*onlooker)) error {
+	g := s.asideAt(s.c, s.d)
+	r := &onlooker{aside: g, entry: s.c}
+	lift := s.hold(s.c, s.owner, wire.Call)
+	g.putFresh("bob", s.c, "")
+	r.read()
+	s.after(600*ms, lift)
+	s.after(300*ms, func() {
+		repeat := invoking(g.Group, method, argument, "ann")
+		repeat.Timeout = time.Second
+		s.owner.process.post(func() { s.owner.process.node.Call(repeat, func(call.Reply) {}) })
 	})
+	overwrite(r)
+	s.pass(5 * time.Second)
+	r.read()
+	return r.wentBack()
 }
 
-func TestNoClientGoesBackAfterAPipelinedWrite(t *testing.T) {
-	goesBackWithOwnerInReach(t, func(bob *onlooker) {
+const annsPut = `{"key":"k","value":"ann"}`
+
+func neverGoesBack(overwrite func(*onlooker)) func(*stage) {
+	return func(s *stage) {
+		if err := overtakenInReach(s, "put", annsPut, overwrite); err != nil {
+			s.failf("%v", err)
+		}
+	}
+}
+
+// pipeline has Bob write another key, in a call that left before his put was answered.
+func (r *onlooker) pipeline() {
+	next := invoking(r.Group, "add", `{"key":"n","n":1}`, "next")
+	next.FreshID, next.Order = true, call.Order{Nonce: 1, After: []call.Earlier{{ID: "bob", Nonce: 1}}}
+	began, reply := r.now, r.callAt(r.entry, next)
+	if r.mustWork(reply.Err); r.now-began > 400*ms {
+		r.failf("a pipelined write waits %v", r.now-began)
+	}
+	r.session = reply.Session
+}
+
+// lag lets the repeat commit, unknown to the site. A read would hurry the site's writes ahead of it.
+func (r *onlooker) lag() {
+	r.after(600*ms, r.hold(anyone, r.entry, wire.Update))
+	r.pass(400 * ms)
+}
+
+func (r *onlooker) readInHaste() {
+	hasty := invoking(r.Group, "get", `{"key":"k"}`, "")
+	hasty.Session, hasty.Timeout = r.session, 100*ms
+	r.hear(outcome(r.world, func(then func(call.Reply)) { r.entry.process.post(func() { r.entry.process.node.Call(hasty, then) }) }))
+}
+
+var _ = tell(
+	story{"a repeat overtakes the overwrite of a client that pipelines its writes", causal, neverGoesBack(func(bob *onlooker) {
 		bob.putFresh("ann", bob.entry, "")
-		next := invoking(bob.Group, "add", `{"key":"n","n":1}`, "next")
-		next.FreshID, next.Order = true, call.Order{Nonce: 1, After: []call.Earlier{{ID: "bob", Nonce: 1}}}
-		reply := bob.callAt(bob.entry, next)
-		bob.mustWork(reply.Err)
-		bob.session = reply.Session
+		bob.pipeline()
 		bob.read()
-	})
-}
+	}), []string{"a write takes its session past a rival"}},
 
-func TestNoClientGoesBackAfterAReadWithAShortTimeout(t *testing.T) {
-	goesBackWithOwnerInReach(t, func(r *onlooker) {
+	story{"a repeat overtakes an overwrite whose reader has a short timeout", causal, neverGoesBack(func(r *onlooker) {
 		r.putFresh("ann", r.entry, "")
-		r.after(600*ms, r.hold(anyone, r.entry, wire.Update))
-		r.pass(400 * ms) // or the read would hurry the site's writes ahead of the repeat
-		hasty := invoking(r.Group, "get", `{"key":"k"}`, "")
-		hasty.Session, hasty.Timeout = r.session, 100*ms
-		r.hear(outcome(r.world, func(then func(call.Reply)) { r.entry.process.post(func() { r.entry.process.node.Call(hasty, then) }) }))
-	})
-}
+		r.lag()
+		r.readInHaste()
+	}), []string{"a hasty read sees both of two rival writes"}},
 
-func TestNoClientGoesBackAfterItsOwnOverwrite(t *testing.T) {
-	goesBackWithOwnerInReach(t, func(ann *onlooker) {
-		// The first read stands for the old value that a swap would return.
+	story{"a repeat overtakes an overwrite whose own client read the key meanwhile", causal, neverGoesBack(func(ann *onlooker) {
 		ann.session = ann.putFresh("ann", ann.entry, "").Session
 		ann.read()
+	}), nil},
+)
+
+func TestNoClientGoesBackAfterItsOwnSwap(t *testing.T) {
+	const swap = `{"key":"k","old":"bob","new":"ann"}`
+	shows(t, "reader-goes-back-with-owner-in-reach", func(s *stage) error {
+		return overtakenInReach(s, "cas", swap, func(ann *onlooker) {
+			req := invoking(ann.Group, "cas", swap, "ann")
+			req.FreshID = true
+			reply := ann.callAt(ann.entry, req)
+			if ann.session = reply.Session; bytes.Contains(reply.Result, []byte(`"swapped":true`)) {
+				ann.saw = append(ann.saw, "ann")
+			}
+		})
+	})
+}
+
+func TestNoClientGoesBackAfterAPipelinedWriteAndAHastyRead(t *testing.T) {
+	shows(t, "reader-goes-back-with-owner-in-reach", func(s *stage) error {
+		return overtakenInReach(s, "put", annsPut, func(bob *onlooker) {
+			bob.putFresh("ann", bob.entry, "")
+			bob.pipeline()
+			bob.lag()
+			bob.readInHaste()
+		})
 	})
 }
