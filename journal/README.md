@@ -453,13 +453,16 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A large number arrived from a timer or a message as a bigint](script-float-becomes-bigint.md)
 - [A throw from for await didn't wait for its generator](script-for-await-skips-clean-up.md)
 - [A return from a loop's pattern doesn't close its iterator (open)](script-yield-in-loop-binding-skips-clean-up.md)
+- [A script saw a function under the bundler's name (open for inner functions and eval)](script-function-name-above-declaration.md)
 - [A script's own JSON rounded 64-bit IDs](script-json-rounds-big-ids.md)
 - [A script's localeCompare differed from Node's (open for rare characters)](script-locale-compare-differs.md)
 - [In a script, a long joined string differed from its equal](script-long-joined-strings-differ.md)
+- [What a script imported with * inherited from Object](script-namespace-inherits-object.md)
 - [In a script, a negative bigint and a negative number compared the wrong way round](script-negative-bigint-compares-backwards.md)
 - [A script's add past 2^53 was made although it threw](script-overflow-commits-when-caught.md)
 - [A script's `put` acknowledged values that it couldn't read back](script-put-keeps-unreadable-values.md)
 - [Scripts ran in sloppy mode](script-runs-in-sloppy-mode.md)
+- [A script's scan altered keys that weren't UTF-8](script-scan-mangles-go-keys.md)
 - [A script's scan visited a key that the call had deleted](script-scan-shows-deleted-key.md)
 - [A script with a const enum no longer loaded](script-const-enum-fails-to-load.md)
 - [Keeping names broke functions that were used above their declaration](script-kept-names-break-hoisted-functions.md)

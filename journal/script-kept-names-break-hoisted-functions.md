@@ -10,4 +10,4 @@
 
 **Test.** `TestBundlingKeepsEnumsAndHoistedFunctions`.
 
-**Cost.** A function that is frozen above its declaration keeps the bundler's name, if that had to change it.
+**Cost.** An inner function that is frozen above its declaration keeps [the bundler's name](script-function-name-above-declaration.md), if that had to change it.

@@ -96,19 +96,7 @@ func bundle(dir string) ([]byte, error) {
 		}
 		origins.WriteByte('\n')
 	}
-	script = naming.ReplaceAllFunc(script, nameGently)
-	return append(script, "globalThis.__tagalong_origins = "+strconv.Quote(origins.String())...), nil
-}
-
-var naming = regexp.MustCompile(`(?m)^( +)__name\(([\w$]+), ("[\w$]+")\);$`)
-
-// nameGently rewrites a line that gives a function its name back. That comes at the declaration,
-// and earlier lines may have frozen the function, or named it otherwise.
-func nameGently(line []byte) []byte {
-	if bytes.Contains(line, []byte("(this,")) { // a class, which names itself first
-		return line
-	}
-	return naming.ReplaceAll(line, []byte(`$1$2?.name === "$2" && globalThis.Reflect.defineProperty($2, "name", { value: $3 });`))
+	return append(restoreNamespaces(restoreNames(script)), "globalThis.__tagalong_origins = "+strconv.Quote(origins.String())...), nil
 }
 
 var declaration = regexp.MustCompile(`^(?:export\s+)?(?:const(\s+enum)?|let|default|(?:abstract\s+)?class)(?:[^\w$]|$)`)

@@ -128,13 +128,37 @@ func (e *entry) value(counts bool) value {
 
 // pairWith gives [key, v], and takes v over.
 func (e *entry) pairWith(v value) value {
-	key := addressOf(e) + entryBytes
 	if v == exception {
 		return v
 	}
+	key := newKey(addressOf(e)+entryBytes, e.keyBytes)
+	if key == exception {
+		release(js, v)
+		return key
+	}
 	pair := newArray(2)
-	pair.elements[0], pair.elements[1], pair.length, pair.properties[0] = newString(key, e.keyBytes), v, 2, 2
+	pair.elements[0], pair.elements[1], pair.length, pair.properties[0] = key, v, 2, 2
 	return pair.value()
+}
+
+// newKey throws unless the string names the same key again. Other languages may store any bytes.
+func newKey(start address, length uint32) value {
+	if isASCII(start, length) {
+		return fromASCII(start, length)
+	}
+	key := fromUTF8(js, start, length)
+	again, againBytes := borrow(key)
+	same := againBytes == length
+	for i := uint32(0); same && i < length; i++ {
+		same = byteAt(start+i) == byteAt(again+i)
+	}
+	if !same {
+		release(js, key)
+		scratch.length = again
+		key = throwRangeError(js, cString("the key '%s' is not UTF-8, so a script can't name it"), addressOf(&scratch.length))
+	}
+	freeUTF8(js, again)
+	return key
 }
 
 func (s *scan) turnPage() {

@@ -126,12 +126,20 @@ func fromASCII(start address, length uint32) value {
 
 // newString reads UTF-8, which at least seven more bytes must follow.
 func newString(start address, length uint32) value {
+	if isASCII(start, length) {
+		return fromASCII(start, length)
+	}
+	return fromUTF8(js, start, length)
+}
+
+// isASCII reads up to seven bytes past the end.
+func isASCII(start address, length uint32) bool {
 	for i := uint32(0); i < length; i += 8 {
 		if high := wordAt(start+i) & highBits; high != 0 && i+trailingZeros(high)>>3 < length {
-			return fromUTF8(js, start, length)
+			return false
 		}
 	}
-	return fromASCII(start, length)
+	return true
 }
 
 //wasm:call 106

@@ -1,0 +1,27 @@
+// What a module may see of names, before and after bundling.
+import { define, read } from "tagalong";
+import { evaluated } from "./evaluated";
+import * as prices from "./prices";
+
+// The SDK has functions of these names too, so the bundler changes them.
+const names = [log.name, write.name, Object.freeze(würfeln).name];
+function log() {}
+async function* write() {}
+function würfeln() {}
+
+function inner() {
+  const name = names.name;
+  function names() {}
+  return name;
+}
+
+define("modules", {
+  consistency: "strict",
+  methods: {
+    names: read("any", () => names),
+    namespace: read("any", () => [prices, "constructor" in prices, Object.prototype.toString.call(prices)]),
+    inner: read("any", inner),
+    evaluated: read("any", evaluated),
+    keys: read("any", (call) => [...call.scan("")].map(([key]) => key)),
+  },
+});

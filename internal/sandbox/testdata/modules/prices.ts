@@ -1,0 +1,1 @@
+export const sword = 10;
