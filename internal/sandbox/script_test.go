@@ -103,9 +103,10 @@ func TestScriptsJSONIsTheEnginesOwn(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, Config{})
 	hash := r.loadScript("testdata/json")
+	var texts []string
 	check := func(method string, seed uint64, odd bool) []function.Effect {
 		inv := r.invocation(hash, "json."+method, fmt.Sprint(odd))
-		inv.Seed = seed
+		inv.Seed, inv.Group.Name = seed, strings.Join(texts, "|next|")
 		outcome := r.call(inv)
 		if result := string(outcome.Result); !strings.HasPrefix(result, `{"slowly":`) || odd == (result == `{"slowly":0}`) {
 			t.Fatalf("%s, seed %d: %s %v", method, seed, result, outcome.Err)
@@ -115,12 +116,13 @@ func TestScriptsJSONIsTheEnginesOwn(t *testing.T) {
 	for seed := range uint64(*scriptSeeds) {
 		w := jsonWriter{rand.New(rand.NewPCG(seed, 1)), seed%2 == 1}
 		clear(r.state.values)
+		texts = nil
 		for i := range 40 {
 			text := w.space() + w.value(0) + w.space()
 			if w.odd {
 				text = w.damaged(text)
 			}
-			r.store(fmt.Sprintf("text/%04d %s", i, text), "0")
+			texts = append(texts, text)
 			r.store(fmt.Sprintf("value/%04d", i), text)
 		}
 		check("decode", seed, w.odd)

@@ -110,10 +110,10 @@ function storable(this: any, key: string, part: unknown) {
 define("json", {
   consistency: "strict",
   methods: {
-    // The key "text/N TEXT" goes with the key "value/N", whose value is TEXT.
+    // The group's name lists the texts, which are also the values of the keys "value/N".
     decode: read("any", (call) => {
-      for (const [key] of call.scanCounts("text/")) {
-        const [name, text] = [`value/${key.slice(5, 9)}`, key.slice(10)];
+      for (const [i, text] of call.group.split("|next|").entries()) {
+        const name = `value/${`${i}`.padStart(4, "0")}`;
         if (describe(attempt(() => quickParse(text))) !== describe(attempt(() => parse(text)))) return `JSON.parse differs at ${text}`;
         for (const read of [() => call.get(name), () => call.scan(name).next().value[1]]) {
           const [before, got] = [slowly, attempt(read)];
