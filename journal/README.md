@@ -369,6 +369,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [The restore of another backup hid an unfinished one](other-restore-hides-unfinished-one.md)
 - [A restore that another had stopped advised running it again](overtaken-restore-advises-rerun.md)
 - [A restore that was overtaken as it ended its holds advised running it again](overtaken-restore-still-advises-rerun.md)
+- [A player could mint a name that it couldn't call](player-mints-name-it-cannot-call.md)
 - [A second restore emptied a group that the first had kept](second-restore-empties-partly-kept-function.md)
 - [A second restore left the first one's code running](second-restore-keeps-first-ones-code.md)
 - [The pace made an overload of its own, or stopped altogether](pace-makes-its-own-overload.md)
@@ -477,6 +478,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [An edge that had missed two removals ended directory shards](shard-born-on-removed-regionals.md)
 - [Players who put one key were locked out of a cut-off site](shared-key-locks-players-out-of-cut-off-site.md)
 - [Silent connections kept peers out](silent-connections-keep-peers-out.md)
+- [A WebSocket was closed while it sent a large argument](socket-cuts-slow-upload.md)
 - [Sockets with no token kept players out](tokenless-sockets-keep-players-out.md)
 - [One player's idle connections kept all others out](idle-connections-keep-players-out.md)
 - [One silent shard left a partial backup empty](silent-shard-empties-backup.md)

@@ -85,9 +85,9 @@ func (x *exchange) token() string {
 	return strings.TrimSpace(token)
 }
 
-func transferDeadline(bytes int) time.Time {
-	return time.Now().Add(transferTime * time.Duration(1+bytes>>20))
-}
+func timeToTransfer(bytes int) time.Duration { return transferTime * time.Duration(1+bytes>>20) }
+
+func transferDeadline(bytes int) time.Time { return time.Now().Add(timeToTransfer(bytes)) }
 
 // limitReading sets a deadline, which net/http lifts at the body's end. On a kept connection the body has come already.
 func (x *exchange) limitReading(bytes int) {

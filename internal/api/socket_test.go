@@ -229,3 +229,21 @@ func TestOnePlayerCannotCrowdOthersOut(t *testing.T) {
 	}
 	callAs(t, n, bob).want(t, 200)
 }
+
+func TestALargeMessageHasAsLongAsABodyOfItsSize(t *testing.T) {
+	t.Parallel()
+	k, r := login(t, apitest.Start(t, "a").Nodes[0], apitest.AdminToken), onGroup(record.Call, 1, "g", "get")
+	r.Request.Argument = make([]byte, 1<<20)
+	w, err := k.ws.Writer(t.Context(), websocket.MessageBinary)
+	if err == nil {
+		_, err = w.Write(r.Append(nil))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(33 * time.Second) // before the last fragment
+	if err := w.Close(); err != nil {
+		t.Fatal(err)
+	}
+	k.next(record.Result)
+}

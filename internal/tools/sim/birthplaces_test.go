@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/function"
 	"tagalong/internal/member"
 	"tagalong/internal/node"
 	"tagalong/internal/tools/city"
@@ -66,4 +67,18 @@ func TestTheRootKeepsFewBirthplaces(t *testing.T) {
 	if failure != "" {
 		t.Fatal(failure)
 	}
+}
+
+func TestAPlayerMintsOnlyNamesThatItCouldCall(t *testing.T) {
+	playOnce(t, strict, func(s *stage) {
+		s.openTo(function.OwnPlayer)
+		for prefix, may := range map[string]bool{"ann": false, "ann~": false, "bob/": false, "ann~/": true, "ann~/bag/": true} {
+			err := s.command(s.c, func(n *node.Node, done func(*call.Error)) {
+				n.Mint("kv", prefix, 1, call.Caller{Kind: call.Player, ID: "ann~"}, func(_ []string, err *call.Error) { done(err) })
+			})
+			if may != (err == nil) {
+				s.failf("the prefix %q got %v", prefix, err)
+			}
+		}
+	})
 }

@@ -1,0 +1,13 @@
+# A WebSocket was closed while it sent a large argument
+
+**Found by** an independent tester (a model), working on stated limits.
+
+**How it showed.** At 200 kbit/s, an argument of 1 MiB went through over HTTP in 42 s. A socket that sent it was closed after 30 s, with its other calls and watches.
+
+**Cause.** A large message had 30 s, whatever its size.
+
+**Fix.** It has as long as a body of its size, counted from its first large fragment.
+
+**Test.** `TestALargeMessageHasAsLongAsABodyOfItsSize`.
+
+**Cost.** A message that stalls holds its memory for up to 90 s, within its player's share. A socket that is slower still is closed with no cause given.
