@@ -122,7 +122,7 @@ const (
 	Final   Outcome = iota
 	Again           // Err says why it can't be done just now. If Node is set, another seat may do better
 	Miss            // Node has no seat of the group
-	Pending         // another answer will follow within Wait
+	Pending         // another answer will follow within Wait. With no Wait, the node that held the call has passed it on
 	Writes          // the method has become a write, so the call has not run
 )
 

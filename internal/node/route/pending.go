@@ -139,6 +139,12 @@ func (e *pendingCall) backoff() time.Duration { return turn.Tick / 2 << min(e.fa
 func (e *pendingCall) onAnswer(a *Answer) {
 	r := e.router
 	e.tainted, e.call.Path = e.tainted || a.Tainted, e.call.Path|a.Path
+	if a.Outcome == Pending && a.Wait == 0 {
+		if e.heldBy == a.Node { // or the next holder has spoken first
+			e.heldBy, e.retryAt = 0, min(e.retryAt, r.Now()+max(4*r.Health.Patience(a.Node), leastRepeat))
+		}
+		return
+	}
 	if a.Outcome == Pending {
 		e.retryAt, e.heldBy = max(e.retryAt, r.Now()+a.Wait+r.Health.Patience(a.Node)), a.Node
 		e.hearAt = nextHeldProbe(r.Now())

@@ -211,6 +211,10 @@ func (r *Router) Forward(c *Call, to member.ID) {
 		r.Answer(c, NotNow(call.NoQuorum, "the seats of %q don't agree on its owner", c.Group))
 		return
 	}
+	// If this node has held the read, its entry would wait out the window, though the call or its answers may now be lost.
+	if c.Watch > 0 && !mutant.On("a held read is passed on unannounced") {
+		r.Answer(c, &Answer{Outcome: Pending, Node: r.Self})
+	}
 	c.Patience -= r.Now() - c.Arrived
 	// The owner may not reach the first node on the way either, but it does reach the last.
 	if c.Via != 0 && c.Entry != r.Self && r.Links.Name(c.Entry) != "" && r.Health.Up(c.Entry) {
