@@ -328,6 +328,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [One lost group held up every rolling restart, and its last voter's removal](lost-group-blocks-status-wait-and-remove.md)
 - [One lost session failed every call in flight](lost-session-fails-many-calls.md)
 - [A lost answer froze a watch for 10 s](lost-watch-answer-waits-for-window.md)
+- [A watch froze when its group changed owner beside a cut link](watch-freezes-when-owner-changes-beside-cut-link.md)
 - [A machine crash beside an outage stops a group of three](machine-crash-beside-outage-stops-births.md)
 - [A machine that is put back with its memory can lose a write](machine-put-back-with-its-memory.md)
 - [A majority stayed in one domain](majority-stays-in-one-domain.md)
@@ -363,6 +364,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Every node keeps the methods of each old version in memory](old-manifests-stay-in-memory.md)
 - [A session from before a restore made a client forget its own writes](old-session-replaces-newer.md)
 - [One cut link held each causal call for 2 s](one-cut-link-holds-causal-calls.md)
+- [A node behind a cut link refuses a causal group once it is cut off altogether](site-behind-cut-link-refuses-when-cut-off.md)
 - [One player took a node's memory](one-player-fills-a-node.md)
 - [Functions with large tables took an edge past its memory, unseen](open-modules-hide-from-memory-budget.md)
 - [Another call under a used ID was saved, and then dropped](other-call-under-used-id-is-dropped.md)

@@ -58,4 +58,6 @@ Open. It [reads again](restarted-cut-off-site-refuses-reads.md), and [refuses wr
 The first was built, with a note on the disk, writes held back until synced, and the watermark as proof of the disk. It [lost `local` writes](old-folder-at-its-own-path-resumes-sealed-stream.md), and was undone.
 A spare stream, opened ahead and used by one later run, would do if the node could prove that its disk is no old copy. Cut off, it often can't.
 
+No way is safe in every case. A node that starts in a cut sees the same whether its disk is the latest, or an old copy whose later self has ended all its streams. In the second case a migration, a delete or an import may have committed since, and the write that it took would be dropped or merged wrongly. To prevent that, no stream could ever end. A fix would need proof of the disk's age from outside the disk.
+
 Test: `TestASiteThatRestartsWhileCutOffTakesLocalWrites`.

@@ -180,3 +180,18 @@ func TestACutOffSiteThatLacksADeploysModuleGoesOnServing(t *testing.T) {
 		return refused("a read", g.callWith("", s.c, "count", `{"key":"n"}`, ""))
 	})
 }
+
+func TestANodeBehindACutLinkGoesOnServingOnceCutOff(t *testing.T) {
+	shows(t, "site-behind-cut-link-refuses-when-cut-off", func(s *stage) error {
+		g := s.asideAt()
+		s.drop(s.owner, s.c)
+		s.drop(s.c, s.owner)
+		for range 8 {
+			s.mustWork(g.callWith("", s.c, "count", `{"key":"n"}`, "").Err)
+			s.pass(time.Second)
+		}
+		s.isolate(s.c)
+		s.pass(3 * time.Second)
+		return refused("a read", g.callWith("", s.c, "count", `{"key":"n"}`, ""))
+	})
+}
