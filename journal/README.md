@@ -459,6 +459,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A script saw a function under the bundler's name (open for inner functions and eval)](script-function-name-above-declaration.md)
 - [A script's own JSON rounded 64-bit IDs](script-json-rounds-big-ids.md)
 - [A script's localeCompare differed from Node's (open for rare characters)](script-locale-compare-differs.md)
+- [A script's regular expressions misread hyphens](script-pattern-misreads-hyphen.md)
 - [In a script, a long joined string differed from its equal](script-long-joined-strings-differ.md)
 - [What a script imported with * inherited from Object](script-namespace-inherits-object.md)
 - [In a script, a negative bigint and a negative number compared the wrong way round](script-negative-bigint-compares-backwards.md)
