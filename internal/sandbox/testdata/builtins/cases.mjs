@@ -50,12 +50,25 @@ export const cases = {
 
   order: (seed) =>
     several(seed, 100, (pick, below) => {
-      const letters = pick("aAbZ 0019_-.", "eéÉèêëęě\u0301sßšśş", "lLłŁdđĐoOøØöóőaåäæœ", "иИйЙеёіїґгѓуў", "αάΑσςΣ", "あアかが山田가각", "اأبتة", "เกขา่", "a1$😀🙂🚀🔥🌶🤣🥰❤️👍🏽");
+      const letters = pick("aAbZ 0019_-.", "eéÉèêëęě\u0301sßšśş", "lLłŁdđĐoOøØöóőaåäæœ", "иИйЙеёіїґгѓуў", "αάΑσςΣ", "あアかが山田가각", "اأبتة", "เกขา่", "a1$😀🙂🚀🔥🌶🤣🥰❤️👍🏽🟢⏸⏳", "Oo'‘’\"“”-", "019０１٠١१a", ["a", "山", "\ud83d", "\ud83e", "\ufffd"]);
       const name = () => Array.from({ length: below(4) }, () => pick(...letters)).join("");
       const locale = pick(undefined, [], "en-US", ["de-AT", "sv"], "fr", "it", "nl", "pt-BR", "id", "ms");
       const options = pick(undefined, { numeric: true }, { sensitivity: pick("base", "accent", "variant", undefined), numeric: pick(true, false) });
       const [a, b] = [name(), name()];
       return [a, b, locale, options, a.localeCompare(b, locale, options), a.toLocaleUpperCase(pick(undefined, "de")), a.toLocaleLowerCase(), a.normalize(pick("NFC", "NFKD"))];
+    }),
+  patterns: (seed) =>
+    several(seed, 200, (pick, below) => {
+      const text = (most, ...parts) => Array.from({ length: 1 + below(most) }, () => pick(...parts)).join("");
+      const pattern = text(4, ..."aA-/&!~,.+|()]}{^$", "&&", "!!", "\\d", "\\-", "\\/", "{2}", "[a-z]", "[-]", "[!!]", "[\\w--a]", "[\\q{a-}]");
+      const [flags, subject] = [pick("v", "v", "u", "", "i"), text(5, ..."aA1-/&!~,]}", "&&", "!!")];
+      return [pattern, flags, subject, new RegExp(pattern, flags).exec(subject)];
+    }),
+  classes: (seed) =>
+    several(seed, 200, (pick, below) => {
+      const members = Array.from({ length: below(7) }, () => pick(..."---aafz.", "\\d", "\\s", "\\-"));
+      const [pattern, flags] = [`${".?".repeat(below(4))}[${pick("", "^")}${members.join("")}]`, pick("", "", "i", "u")];
+      return [pattern, flags, [..."-./1 Aabfgz"].filter(RegExp.prototype.test, new RegExp(pattern, flags))];
     }),
   numbers: (seed) =>
     several(seed, 100, (pick, below) => {
