@@ -280,6 +280,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Deleting a causal group dropped a saved message](group-delete-drops-saved-messages.md)
 - [A group that is lost amid a move holds up `status --wait` and drains](group-lost-amid-move-blocks-status-and-drain.md)
 - [Groups went back to a returned edge at five times the budget](groups-return-past-move-budget.md)
+- [Half of the regionals' clocks took the date back](half-the-clocks-take-the-date-back.md)
 - [Held reads kept no causal site](held-reads-keep-no-causal-site.md)
 - [Some HTTP errors were plain text](http-errors-in-plain-text.md)
 - [`status` blamed the network for a hung disk](hung-disk-is-blamed-on-network.md)
@@ -321,7 +322,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A message from before a restore ran at a node that hadn't heard of it](letter-passes-unheard-barrier.md)
 - [A change of level is refused while one first seat is out (open)](level-change-waits-for-every-first-seat.md)
 - [A command exited 0 when its output was lost](list-exits-0-on-full-disk.md)
-- [A list is partial while most of some first seats are out (no fix)](list-partial-beside-most-first-seats.md)
+- [A list is partial while most of some first seats are out (open)](list-partial-beside-most-first-seats.md)
 - [One cut-off entry reversed two writes of a client](local-write-jumps-the-line.md)
 - [A key of exactly 1 MiB failed every scan that reached it](longest-key-breaks-scans.md)
 - [Tests that had been loosened after they failed](loosened-tests.md)
@@ -482,6 +483,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Players who put one key were locked out of a cut-off site](shared-key-locks-players-out-of-cut-off-site.md)
 - [Silent connections kept peers out](silent-connections-keep-peers-out.md)
 - [A WebSocket was closed while it sent a large argument](socket-cuts-slow-upload.md)
+- [A slow half of the clocks still takes the date back after some restarts (open)](slow-half-wins-after-restarts.md)
 - [Sockets with no token kept players out](tokenless-sockets-keep-players-out.md)
 - [One player's idle connections kept all others out](idle-connections-keep-players-out.md)
 - [One silent shard left a partial backup empty](silent-shard-empties-backup.md)

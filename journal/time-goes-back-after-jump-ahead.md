@@ -16,7 +16,7 @@
 
 **A gap that a story then showed.** Two of four regionals fall 3 to 10 s behind. Each of the four then goes by its own clock, so a group that moved to a slow one went back by that much, though the cluster's clock had not.
 A group now goes back only if most of the regionals that its owner has read go by an earlier time. While half go by its time it waits, and asks again twice a second. The story is "half of the regionals' clocks fall behind…", with the mutant "a group goes back by half of the clocks".
-The first try counted their raw clocks. But when two fall 10 s or more behind, all four settle on the slow time, and every group then waited. That is the cluster's clock going back, as before: in the simulator, two of four that fell 12 or 60 s behind took a strict group's `Now` back by as much, and in some takes it came forward again within half a minute. At 8 s it didn't move.
+The first try counted their raw clocks. But when two fall 10 s or more behind, all four settle on the slow time, and every group then waited. That is the cluster's clock going back, as before: in the simulator, two of four that fell 12 or 60 s behind took a strict group's `Now` back by as much, and in some takes it came forward again within half a minute. At 8 s it didn't move. [A later fix](half-the-clocks-take-the-date-back.md) keeps the date.
 Holding the group's time still would have served its calls, but with no key ever ending, and each use of the clock would have needed the rule.
 
 **What it doesn't cover.** A node reads eight regionals at most. Where there are more, and so many are wrong that they are most of one node's eight, that node goes by them.

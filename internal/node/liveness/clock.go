@@ -8,6 +8,7 @@ import (
 
 	"tagalong/internal/member"
 	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/turn"
 )
 
@@ -15,8 +16,7 @@ import (
 // Edges have no vote: neighbours tend to be wrong together.
 type clock struct {
 	readings []reading // the latest from each of a few regionals
-	// The median of those and this node's own is its own, if that lies between these, and otherwise the nearer of them.
-	earliest, latest int64
+	votes    []int64   // their zeros in order, between the least and the greatest number
 	// agreed is the median of their corrected times, or zero.
 	agreed int64
 	warnAt time.Duration // of a holdout
@@ -55,15 +55,27 @@ func (d *Detector) compareClocks(id member.ID, theirs time.Time, reply *pong) {
 	}
 	d.readings = append(d.readings, latest)
 	d.findAgreed()
-	zeros := append(make([]int64, 0, clockPeers+2), math.MinInt64, math.MaxInt64)
+	d.votes = append(d.votes[:0], math.MinInt64, math.MaxInt64)
 	for _, r := range d.readings {
-		zeros = append(zeros, r.zero)
+		d.votes = append(d.votes, r.zero)
 	}
-	slices.Sort(zeros)
-	d.earliest, d.latest = zeros[len(zeros)/2-1], zeros[(len(zeros)+1)/2]
-	if !d.Regional && d.outvotes() {
-		d.earliest, d.latest = zeros[(len(zeros)-1)/2], zeros[len(zeros)/2]
+	if d.agreed != 0 && !mutant.On("the first clocks that a node hears outvote the rest") {
+		d.votes = append(d.votes, slices.Repeat([]int64{d.agreed}, d.unheard())...)
 	}
+	slices.Sort(d.votes)
+}
+
+// unheard counts the clocks that a node which has just started has yet to read. Most of those that it has read may be only half of all.
+func (d *Detector) unheard() int {
+	if d.ticks > uint64(clockTimeout/turn.Tick) {
+		return 0
+	}
+	return max(min(d.Geography.RegionalNeighbours(), clockPeers)-len(d.readings), 0)
+}
+
+// sure reports whether other nodes may go by this one's time.
+func (d *Detector) sure() bool {
+	return d.outvotes() && (d.unheard() == 0 || mutant.On("a node vouches for the time before it has heard every clock"))
 }
 
 // outvotes reports whether the readings are enough to overrule one wrong clock.
@@ -128,8 +140,19 @@ func (d *Detector) offset(wall time.Time) time.Duration {
 	return time.Duration(zero - own)
 }
 
-// most is the median of the clocks that have a vote.
-func (d *Detector) most(own int64) int64 { return min(max(own, d.earliest), d.latest) }
+// most is the median of the clocks that have a vote. Of two in the middle it takes the nearer to the agreed time, so that half of the clocks
+// can't move that; or the earlier, if none is agreed yet.
+func (d *Detector) most(own int64) int64 {
+	count, nth := len(d.votes)-2, func(i int) int64 { return d.votes[i+1] }
+	if d.Regional {
+		count, nth = count+1, func(i int) int64 { return min(max(own, d.votes[i]), d.votes[i+1]) }
+	}
+	early, late := nth((count-1)/2), nth(count/2)
+	if late-d.agreed < d.agreed-early && !mutant.On("a split of the clocks goes to the slow half") {
+		return late
+	}
+	return early
+}
 
 func agree(a, b int64) bool { return time.Duration(a-b).Abs() < clockTolerance }
 

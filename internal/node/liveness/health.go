@@ -96,7 +96,7 @@ func (d *Detector) startHealth() {
 			reply := &pong{sent: p.sent, cold: d.Cold}
 			if d.Regional {
 				wall := d.turns.Clock.Wall()
-				reply.wall, reply.correction, reply.sure = wall.UnixMilli(), d.offset(wall), d.outvotes()
+				reply.wall, reply.correction, reply.sure = wall.UnixMilli(), d.offset(wall), d.sure()
 			}
 			d.links.Send(from.ID, reply)
 		}

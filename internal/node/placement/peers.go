@@ -40,6 +40,16 @@ func (p *Planner) Neighbours() []member.ID {
 	return a.neighbours
 }
 
+// RegionalNeighbours counts the regionals among the Neighbours.
+func (p *Planner) RegionalNeighbours() (count int) {
+	for _, id := range p.Neighbours() {
+		if !p.atlas().byID[id].edge {
+			count++
+		}
+	}
+	return count
+}
+
 // regionalOrder spreads a metro's nodes evenly over its regionals, in [0, 1).
 func regionalOrder(from, regional *node) float64 { return draw(uint64(from.id), regional.id) }
 
