@@ -32,18 +32,16 @@ func TestAStreamOfCallsHidesNoChangeOfAddress(t *testing.T) {
 	r := start(t, client.Config{})
 	p, later := r.roaming(r.a), put(strings.Repeat("x", 3000))
 	later.Unordered, later.Timeout = true, time.Second
-	knownbug.Shows(t, "typescript-large-watch-misses-address-change", func() error {
-		for first := begin(p, put("first")); ; begin(p, later) {
-			select {
-			case reply := <-first:
-				if reply.Err != nil {
-					return reply.Err
-				}
-				return nil
-			case <-time.After(50 * time.Millisecond):
+	for first := begin(p, put("first")); ; begin(p, later) {
+		select {
+		case reply := <-first:
+			if reply.Err != nil {
+				t.Fatal(reply.Err)
 			}
+			return
+		case <-time.After(50 * time.Millisecond):
 		}
-	})
+	}
 }
 
 func TestALargeCallHidesNoChangeOfAddressFromTheStandby(t *testing.T) {

@@ -31,7 +31,17 @@ type lifeline struct {
 	roundTrip time.Duration
 	rest      time.Duration // that a crowded entry has asked of those who only watch
 	unheard   int           // bytes sent since the entry last spoke
+	backlog   int           // bytes from before then that may be ahead of the ping too
 	probing   bool
+}
+
+// noteSent lets small records behind the ping excuse only as much as may be ahead of it. Else a stream of them would excuse any silence.
+func (line *lifeline) noteSent(bytes int) {
+	if !line.asked.IsZero() && bytes <= smallArgument {
+		bytes = min(bytes, line.backlog)
+		line.backlog -= bytes
+	}
+	line.unheard += bytes
 }
 
 // expectAnswers needs the link's lock.
@@ -114,8 +124,12 @@ func (l *link) silenceBorne() time.Duration {
 // ask needs the link's lock.
 func (l *link) ask() {
 	if l.news.connection != nil && l.lifeline.asked.IsZero() {
-		l.lifeline.asked = time.Now()
 		l.queue(&record.Record{Type: record.Ping})
+		open := 0
+		for _, a := range l.pending {
+			open += a.bytes
+		}
+		l.lifeline.asked, l.lifeline.backlog = time.Now(), max(open-l.lifeline.unheard, 0)
 		l.expectAnswers()
 	}
 }

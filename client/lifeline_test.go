@@ -55,3 +55,22 @@ func TestAPongMayWaitForALargeArgumentThatWasSentAfterThePing(t *testing.T) {
 		t.Error("beside a large argument, the pong is late")
 	}
 }
+
+func TestAPongMayWaitForABacklogOfSmallCallsButNotForAStreamBehindIt(t *testing.T) {
+	for ahead, late := range map[int]bool{0: true, 100: false} {
+		l := &link{pool: new(Pool), alive: t.Context(), news: &news{connection: new(connection)}, pending: map[uint64]*attempt{}}
+		l.lifeline.since = time.Now() // so that no timer starts
+		send := func(calls int) {
+			for range calls {
+				_ = l.send(&attempt{request: call.Request{Argument: make([]byte, 3000)}})
+			}
+		}
+		send(ahead)
+		l.noteHeard()
+		l.ask()
+		send(100)
+		if l.lifeline.asked = time.Now().Add(-time.Second); l.pongIsLate() != late {
+			t.Errorf("behind %d calls, the pong is late: %v", ahead, !late)
+		}
+	}
+}

@@ -40,6 +40,7 @@ type link struct {
 	lastPost chan struct{} // closed when the last plain call has its connection, or has given up
 	unsent   [][]byte      // whole messages
 	bytes    int           // in unsent
+	sealed   bool          // the last message ends with a ping, which the entry reads only once the message is whole
 	wake     chan struct{}
 	observed []string
 	needed   time.Time // when last seen in use
@@ -149,7 +150,9 @@ func (l *link) send(a *attempt) (refusal *Error) {
 		if a.watching {
 			kind = record.Watch
 		}
+		before := l.bytes
 		l.queue(&record.Record{Type: kind, Tag: a.tag, Request: a.request})
+		a.bytes = l.bytes - before
 		l.expectAnswers()
 	}
 	return refusal
@@ -202,14 +205,15 @@ func (l *link) queue(r *record.Record) {
 	if l.pool.plain || l.news.failure != nil || l.bytes >= maxUnsentBytes {
 		return
 	}
-	if n := len(l.unsent); n == 0 || len(l.unsent[n-1]) >= messageBytes {
+	if n := len(l.unsent); n == 0 || l.sealed || len(l.unsent[n-1]) >= messageBytes {
 		l.unsent = append(l.unsent, make([]byte, 0, 256+len(r.Request.Argument)))
 	}
 	last := &l.unsent[len(l.unsent)-1]
 	before := len(*last)
 	*last = r.Append(*last)
 	l.bytes += len(*last) - before
-	l.lifeline.unheard += len(*last) - before
+	l.sealed = r.Type == record.Ping
+	l.lifeline.noteSent(len(*last) - before)
 	select {
 	case l.wake <- struct{}{}:
 	default:

@@ -67,6 +67,7 @@ type attempt struct {
 
 	// The link's:
 	tag       uint64
+	bytes     int // of its record
 	results   uint64
 	cancelled bool
 	abort     context.CancelFunc
