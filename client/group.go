@@ -29,7 +29,8 @@ type group struct {
 	line        line
 	detour      detour
 	watches     []*operation
-	level       Level // zero until an answer has told it
+	losses      uint32 // times that the session has gone on without a lost write
+	level       Level  // zero until an answer has told it
 	causal      bool
 	tied        bool // other entries may be unable to meet the token
 	insists     bool // on the site although it is called silent: it has answered since, or another entry has been behind

@@ -40,13 +40,13 @@ type operation struct {
 	failedAt  *link
 	clearedAt *link // where its group's unsaved writes were just confirmed
 	lastError *Error
-	mintedAt  int64 // the clock's setting when the ID was made; zero for the caller's own ID
-	maybe     bool  // an attempt that has ended may have changed state
-	reused    bool  // so may an earlier call under the caller's own ID, here or through another Client
-	repaired  bool  // the group's unsaved writes have been sent again for it, since its session was lost
-	rewound   bool  // a watch's session was lost, and it has yet to say so
-	resumed   bool  // a watch has had a result
-	chasing   bool  // the session has outrun a watch's last result
+	mintedAt  int64  // the clock's setting when the ID was made; zero for the caller's own ID
+	losses    uint32 // of its group's, those that a watch has told or that came before it
+	maybe     bool   // an attempt that has ended may have changed state
+	reused    bool   // so may an earlier call under the caller's own ID, here or through another Client
+	repaired  bool   // the group's unsaved writes have been sent again for it, since its session was lost
+	resumed   bool   // a watch has had a result
+	chasing   bool   // the session has outrun a watch's last result
 	finished  bool
 }
 
@@ -63,6 +63,7 @@ type attempt struct {
 	session  string      // the last that this attempt carried or, for a watch, brought
 	sending  uint64      // in its line
 	mendings uint64      // the group's, when it was sent
+	losses   uint32      // the same
 	pushed   uint64      // of the results that the link has passed on, the last to arrive
 
 	// The link's:
@@ -95,7 +96,7 @@ func (c *Client) start(op *operation) {
 			return
 		}
 	} else {
-		op.group.watches = append(op.group.watches, op)
+		op.group.watches, op.losses = append(op.group.watches, op), op.group.losses
 	}
 	op.try()
 }
@@ -155,7 +156,7 @@ func (op *operation) tryAt(r *route) {
 
 func (op *operation) send(r *route, session string) {
 	c, req, now := op.client, &op.request, time.Now()
-	a := &attempt{op: op, link: r.link, sent: now, watching: op.push != nil, session: session, mendings: op.group.mendings, request: call.Request{
+	a := &attempt{op: op, link: r.link, sent: now, watching: op.push != nil, session: session, mendings: op.group.mendings, losses: op.group.losses, request: call.Request{
 		Group: req.group(), Method: req.Method, Argument: req.Argument, ID: req.ID, FreshID: op.fresh(), Session: session,
 		Sent: c.pool.web.clock.now(), Resumed: op.resumed, Bulk: req.Bulk,
 	}}

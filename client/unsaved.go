@@ -249,6 +249,6 @@ func (op *operation) recoverSession(a *attempt, remains string) bool {
 	}
 	g.session = advance(g.session, a.session, remains)
 	g.mendings++
-	op.rewound = op.push != nil
-	return op.rewound
+	g.losses++
+	return op.push != nil
 }

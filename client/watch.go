@@ -53,8 +53,8 @@ func (c *Client) Watch(ctx context.Context, req Request) iter.Seq2[Reply, error]
 // be growing faster than any answer can come. So it is given, as a read that overlaps the growth would be.
 func (op *operation) takeResult(a *attempt, reply Reply) {
 	if op.failures = 0; !a.outrun || op.chasing {
-		reply.SessionLost = op.rewound
-		op.rewound, op.repaired, op.resumed = false, false, true
+		reply.SessionLost = a.losses > op.losses
+		op.losses, op.repaired, op.resumed = a.losses, false, true
 		op.push(reply)
 	}
 	if op.chasing = a.outrun; a.outrun {

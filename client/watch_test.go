@@ -73,3 +73,36 @@ func TestAWatchIsAnsweredThoughSessionsAreAddedFasterThanThat(t *testing.T) {
 		}
 	})
 }
+
+func TestAWatchIsMarkedThoughACallHeardOfTheLossFirst(t *testing.T) {
+	bothWays(t, func(r *rig) {
+		r.a.Script(func(req call.Request, done func(call.Reply)) {
+			switch {
+			case req.Method == "put":
+				done(call.Reply{Level: call.Causal, Session: "rest", Err: call.Errorf(call.SessionLost, "scripted")})
+			case !req.Watch:
+				done(call.Reply{Level: call.Causal, Session: "seen", Result: []byte(req.Session)})
+			}
+		})
+		p, get := r.player(r.a), client.Request{Function: "f", Group: "g", Method: "get"}
+		var marks []bool
+		for reply, err := range p.Watch(r.Context(), get) {
+			if marks = append(marks, reply.SessionLost); err != nil || len(marks) == 3 {
+				break
+			}
+			if len(marks) == 1 && (<-begin(p, put("1"))).Err == nil {
+				r.Fatal("the call wasn't told")
+			}
+			p.AddSession("f", "g", fmt.Sprint("added", len(marks))) // so that the watch subscribes again
+		}
+		for reply, err := range p.Watch(r.Context(), get) {
+			if marks = append(marks, reply.SessionLost); err != nil {
+				r.Fatal(err)
+			}
+			break
+		}
+		if !slices.Equal(marks, []bool{false, true, false, false}) {
+			r.Fatalf("three replies, and the first of a new watch, were marked %v", marks)
+		}
+	})
+}

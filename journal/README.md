@@ -546,6 +546,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A watch showed nothing for 9 s at a deposed owner](watch-lags-behind-deposed-owner.md)
 - [A watch missed a deploy if its group moved just after it](watch-misses-deploy-after-move.md)
 - [A watch showed the old code's result for 9 s after a deploy](watch-shows-old-code.md)
+- [A watch stepped back with no mark](watch-steps-back-unmarked.md)
 - [A watch at a cut-off site showed a key for 10 s after its end](cut-off-watch-shows-ended-key.md)
 - [A watched causal group that nobody had written was migrated](watched-empty-causal-group-migrates.md)
 - [One write to a much-watched group took a node past its memory](watchers-pass-memory-budget.md)

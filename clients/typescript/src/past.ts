@@ -77,6 +77,8 @@ export class Past {
   triedAt: Link | undefined;
   /** Of the session: passes over the unsaved writes that have ended, and losses that were told. */
   mendings = 0;
+  /** Times that the session has gone on without a lost write. */
+  losses = 0;
   readonly detour = new Detour();
   /** Of the writes that were refused when sent again, until `flush` has reported them. */
   readonly refusals: TagalongError[] = [];
@@ -177,6 +179,7 @@ export class Past {
   rewind(carried: string, { session }: Refusal): void {
     this.session = advance(this.session, carried, session);
     this.mendings++;
+    this.losses++;
   }
 
   /** Has the unsaved writes sent again before the next call, wherever that goes. */

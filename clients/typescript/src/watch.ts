@@ -32,8 +32,8 @@ export class Watch<T> extends Operation {
   #last: Result | undefined;
   #unread: Reply<T> | undefined;
   #error: TagalongError | undefined;
-  /** Its session was lost, and it has yet to say so. */
-  #rewound = false;
+  /** Of its group's losses, those that it has told or that came before it. */
+  #losses = 0;
   /** The session has outrun its last result. */
   #chasing = false;
   #wake = () => {};
@@ -51,6 +51,7 @@ export class Watch<T> extends Operation {
   /** A slow reader skips to the newest. */
   async *replies(): AsyncGenerator<Reply<T>, void> {
     this.past.watches.add(this);
+    this.#losses = this.past.losses;
     this.start();
     try {
       while (!this.#error) {
@@ -128,7 +129,7 @@ export class Watch<T> extends Operation {
       timeoutMs: 0,
       resumed: !!this.#last,
     };
-    const { mendings } = past;
+    const { mendings, losses } = past;
     this.#attempts++;
     at.stop = connection.watch(
       request,
@@ -136,10 +137,7 @@ export class Watch<T> extends Operation {
       (answer) => {
         past.absorb(request, answer, link, connection);
         if (isSessionLost(answer) && this.#at === at) {
-          if (!this.mayRepair(request.session, mendings)) {
-            past.rewind(request.session, answer);
-            this.#rewound = true;
-          }
+          if (!this.mayRepair(request.session, mendings)) past.rewind(request.session, answer);
           this.#at = undefined;
           this.step();
         } else if (answer instanceof TagalongError) {
@@ -149,7 +147,7 @@ export class Watch<T> extends Operation {
           at.dueAt = Infinity;
           this.answerMs = carryMs(answer.bytes); // the next may be as long
           this.context.routes.trust(link, answer);
-          this.#take(answer, at);
+          this.#take(answer, at, losses);
         }
       },
     );
@@ -159,16 +157,16 @@ export class Watch<T> extends Operation {
    * Drops a result that the session has outrun, and asks again. If that is outrun too, the session may be growing
    * faster than any answer can come. So it is given, as a read that overlaps the growth would be.
    */
-  #take(result: Result, { link, outrun = false }: Subscription): void {
-    if (!outrun || this.#chasing) this.#push(result, link);
+  #take(result: Result, { link, outrun = false }: Subscription, losses: number): void {
+    if (!outrun || this.#chasing) this.#push(result, link, losses);
     this.#chasing = outrun;
     if (outrun) this.#renew();
   }
 
-  #push(result: Result, link: Link): void {
-    const [last, rewound] = [this.#last?.bytes, this.#rewound];
+  #push(result: Result, link: Link, losses: number): void {
+    const [last, rewound] = [this.#last?.bytes, losses > this.#losses];
     [this.failures, this.failedAt, this.repaired] = [0, undefined, false];
-    [this.#last, this.#rewound] = [result, false];
+    [this.#last, this.#losses] = [result, losses];
     if (!rewound && last?.length === result.bytes.length && last.every((byte, i) => byte === result.bytes[i])) return;
     const sessionLost = rewound || (this.#unread?.sessionLost ?? false);
     this.#unread = Object.assign(replyOf<T>(result, "", link.label, this.#attempts), { sessionLost });

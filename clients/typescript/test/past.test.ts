@@ -1,5 +1,6 @@
 import { expect, test } from "vitest";
 import { Past } from "../src/past.js";
+import { attach, Entry } from "./entry.js";
 
 test("a local write's session follows it back to a site that held it before", () => {
   const past = new Past({} as never, {} as never);
@@ -18,4 +19,22 @@ test("a local write's session follows it back to a site that held it before", ()
     "b1",
     "a3",
   ]);
+});
+
+test("a watch is marked though a call heard of the loss first", async () => {
+  const entry = await Entry.start("a");
+  entry.script = (attempt) => {
+    if (attempt.method === "put") attempt.refuse("session_lost", { level: "causal", session: "rest" });
+    else attempt.answer("causal", undefined, "seen", String(entry.received.length));
+  };
+  const group = (await attach([entry])).group("f", "g");
+  const isMarked = async (watch: ReturnType<typeof group.watch>) => (await watch.next()).value?.sessionLost;
+  const watch = group.watch("get");
+  expect(await isMarked(watch)).toBe(false);
+  await expect(group.call("put")).rejects.toMatchObject({ code: "session_lost" });
+  for (const marked of [true, false]) {
+    entry.hangUp();
+    expect(await isMarked(watch)).toBe(marked);
+  }
+  expect(await isMarked(group.watch("get"))).toBe(false);
 });
