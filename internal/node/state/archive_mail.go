@@ -133,7 +133,7 @@ func (d *Draft) recountMail(now int64) {
 type Counts struct {
 	Sent, Delivered, Received uint64
 	Untaken                   bool // the group knows of no letter between the two that has run
-	Unproven                  bool // or all that says otherwise is a bounced receipt or an earlier release's channel, whose letters may all have failed
+	Unproven                  bool // or all that says otherwise is a bounced or vague receipt, or an earlier release's channel, whose letters may all have failed
 }
 
 // Mail has a group's Counts for each peer.
@@ -166,7 +166,7 @@ func (a *Archive) Info() ArchiveInfo {
 			var r receipt
 			wire.MustDecode(ch.Value, &r)
 			count(peer, func(c *Counts) {
-				c.Received, c.Untaken, c.Unproven = r.Number, c.Untaken && r.Untaken, c.Unproven && r.Bounced
+				c.Received, c.Untaken, c.Unproven = r.Number, c.Untaken && r.Untaken, c.Unproven && (r.Bounced || r.Vague)
 			})
 		case sentKeys:
 			var sent channel

@@ -217,6 +217,7 @@ type receipt struct {
 	Bounced, Overran bool
 	Foreign          bool // it came in an archive that may be another group's, so it speaks only of imported letters
 	Untaken          bool // every attempt so far has bounced
+	Vague            bool // it is the first release's, whose letter may have run or been dropped
 	// Cause and Version are those of a failure, whose sender may have stopped waiting for it.
 	Cause   string
 	Version uint64
@@ -225,11 +226,13 @@ type receipt struct {
 func (r *receipt) Code(c *wire.Coder) {
 	if wire.Uint(c, &r.Number); wire.More(c, true) {
 		wire.Int(c, &r.Age)
-		wire.Flags(c, &r.Bounced, &r.Overran, &r.Foreign, &r.Untaken)
+		wire.Flags(c, &r.Bounced, &r.Overran, &r.Foreign, &r.Untaken, &r.Vague)
 		if wire.More(c, r.Cause != "") {
 			wire.String(c, &r.Cause)
 			wire.Uint(c, &r.Version)
 		}
+	} else {
+		r.Vague = true
 	}
 }
 

@@ -56,3 +56,24 @@ func TestNoLetterRunsTwiceAtAReceiverThatARestoreKeeps(t *testing.T) {
 		return nil
 	})
 }
+
+func TestTheFirstReleasesReceiptProvesNoLinkUntilALetterRuns(t *testing.T) {
+	const from, now = Group("f/sender"), year2030
+	old, imported := newReplica(), newReplica()
+	old.header.Level = call.Strict
+	old.change(0, func(d *Draft) { d.set(inboxKeys+string(from), []byte{5}) })
+	imported.importAll(t, exported(old), now)
+	for name, receiver := range map[string]*replica{"old": old, "imported": imported} {
+		counts := func() Counts {
+			archive := NewArchive(&receiver.header)
+			return archive.Part(receiver.keys, "").Info().Mail[from.Public()]
+		}
+		if c := counts(); c.Received != 5 || c.Untaken || !c.Unproven {
+			t.Errorf("the %s receipt gives %+v", name, c)
+		}
+		receiver.change(0, func(d *Draft) { d.FixOutcome(from, 6, false, now) })
+		if c := counts(); c.Untaken || c.Unproven {
+			t.Errorf("after a letter, the %s group gives %+v", name, c)
+		}
+	}
+}

@@ -2,7 +2,6 @@ package operate
 
 import (
 	"bytes"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"io"
@@ -25,7 +24,7 @@ import (
 
 // Keys of an archive: a receipt, and ledgers with a horizon or a floor.
 func heardFrom(sender string) state.Change {
-	return state.Change{Key: "i" + sender, Value: binary.AppendUvarint(nil, 1)}
+	return state.Change{Key: "i" + sender, Value: []byte{1, 0, 0}} // a number, an age, and no "bounced"
 }
 
 var (
@@ -115,8 +114,9 @@ func TestAGroupThatHasForgottenItsPeersIsNotTakenForUnlinked(t *testing.T) {
 
 func TestAGroupIsNotEmptiedForAFailedMessageThatAnEarlierReleaseCounted(t *testing.T) {
 	for name, count := range map[string]state.Change{
-		"a receipt": {Key: "isaved/a", Value: []byte{1, 0, 1}},                       // a number, an age, and "bounced"
-		"a channel": {Key: "nsaved/a", Value: []byte{1, 1, 0, 0, 80, 0, 0, 0, 0, 0}}, // with 40 bytes of failed letters
+		"a receipt":                   {Key: "isaved/a", Value: []byte{1, 0, 1}},                       // a number, an age, and "bounced"
+		"the first release's receipt": {Key: "isaved/a", Value: []byte{1}},                             // whether the letter ran or was dropped
+		"a channel":                   {Key: "nsaved/a", Value: []byte{1, 1, 0, 0, 80, 0, 0, 0, 0, 0}}, // with 40 bytes of failed letters
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
