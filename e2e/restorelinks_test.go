@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"tagalong/internal/knownbug"
 	"tagalong/internal/tools/localtest"
 )
 
@@ -179,4 +180,35 @@ func TestARestoreOfAnotherBackupDoesNotHideAnUnfinishedOne(t *testing.T) {
 	c.Must("restore", newer, "--overwrite")
 	wantWallet(t, c, "wallet/bob", "100")
 	c.Must("restore", older, "--overwrite")
+}
+
+func TestAnAbandonedRestoresFirstRequestStopsNoLaterOne(t *testing.T) {
+	c, file := up(t), filepath.Join(t.TempDir(), "backup")
+	c.MustCall("e1", "kv/ann", "add", addOne)
+	c.Must("backup", file)
+	var delayed atomic.Pointer[[]byte]
+	var abandoned atomic.Bool
+	var arrive sync.Once
+	front := inFrontOf(t, c.Node("r1").URL, func(w http.ResponseWriter, r *http.Request) bool {
+		switch {
+		case r.URL.Path == "/v1/barrier" && !abandoned.Load():
+			body, _ := io.ReadAll(r.Body)
+			delayed.Store(&body)
+			http.Error(w, "out of order", http.StatusBadGateway)
+			return true
+		case r.URL.Path == "/v1/bulk/import":
+			arrive.Do(func() { c.Do("r1", http.MethodPost, "/v1/barrier", string(*delayed.Load())) })
+		}
+		return false
+	})
+	restore := []string{"restore", file, "--overwrite", "--url", front, "--token", c.Token}
+	wantFailure(t, localtest.Run(t, restore...), "unfinished")
+	abandoned.Store(true)
+	knownbug.Shows(t, "late-first-barrier-stops-later-restore", func() error {
+		if later := localtest.Run(t, restore...); strings.Contains(later.Stderr, "another restore has begun") {
+			return errors.New(later.Stderr)
+		}
+		return nil
+	})
+	c.Must("restore", file, "--overwrite")
 }

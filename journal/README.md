@@ -263,6 +263,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A large group of a first-release backup was refused](first-backup-of-large-group-is-refused.md)
 - [A burst of calls locked the first release's Go client out of a causal group](first-go-client-locked-out.md)
 - [The lost attempt of a first read could run as a write](first-read-runs-as-a-write.md)
+- [The first release's receipt of a dropped message got its group emptied](first-releases-receipt-gets-group-emptied.md)
 - [Flush and close told of one lost local write, and hid the others](flush-hides-lost-local-writes.md)
 - [TypeScript's flush never tried a sound standby](flush-ignores-standby.md)
 - [A forged session ended other players' watches](forged-session-ends-others-watches.md)
@@ -309,6 +310,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A late delete of a key with a lifetime was lost](late-delete-of-expiring-key-is-lost.md)
 - [A late delete took a counter twice](late-delete-takes-counter-twice.md)
 - [A deploy's first attempt undid a later rollback](late-deploy-undoes-rollback.md)
+- [An abandoned restore's first request may stop a later restore](late-first-barrier-stops-later-restore.md) (open)
 - [A restore's hold came after its release](late-hold-stops-messages.md)
 - [Finishing a restore that was all but over emptied groups that it had kept](late-interrupted-restore-empties-live-function.md)
 - [A late local answer made TypeScript keep a write that was saved](late-local-answer-brings-write-back.md)
