@@ -148,3 +148,4 @@ Making huge pages a piece at a time didn't shorten a test loop's worst turn: 4 t
 The budget of reads went from 2.1 to 2.8 a call when the index of ends became exact ([why](deleted-keys-pass-group-limit.md)). A call takes 2.6.
 It went on to 6.9 when followers began to check each update against its checksum ([why](wrong-checksum-reaches-every-replica.md)). A call takes 5.8.
 The fixes since the second release took a call from 28.3 allocations to just over 34, which was the limit. That is now 38. The rise wasn't split among them.
+The budget of frames went from 3.1 to 3.4 when a causal write among five voters began to need two buddies ([why](two-of-five-disks-lose-saved-causal-write.md)). A call takes 3.15, where it took 2.88.

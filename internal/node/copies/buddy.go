@@ -22,27 +22,28 @@ type buddy struct {
 // flying is the size of the writes that the buddy has been sent, and has not answered for.
 func (b *buddy) flying(sp *spool) int { return sp.bytesBetween(max(b.held, sp.committed), b.sent) }
 
-// sendToBuddy sends pending writes to the nearest buddy that isn't overdue, and reports whether there is one.
-// Those that are overdue get them too, since only an answer clears them. So does a spare, if that buddy is slow.
-func (r *replica) sendToBuddy() (answering bool) {
+// sendToBuddy sends pending writes to the nearest buddies that aren't overdue, and reports whether there are as many as it needs.
+// Those that are overdue get them too, since only an answer clears them. So does a spare, if one of those buddies is slow.
+func (r *replica) sendToBuddy() bool {
 	k, buddies := r.keeper, r.site.buddies
+	needed, answering, slow := r.buddiesNeeded(), 0, false
 	slices.SortStableFunc(buddies, func(a, b buddy) int {
 		return cmp.Compare(k.Health.RoundTrip(a.seat.Node), k.Health.RoundTrip(b.seat.Node))
 	})
 	for i := range buddies {
 		node := buddies[i].seat.Node
-		if !k.Health.Up(node) || answering && !k.Health.Spare(node) {
+		if !k.Health.Up(node) || answering >= needed && !k.Health.Spare(node) {
 			continue
 		}
 		since, owes := k.silentSince[node]
 		if r.sendTo(&buddies[i]); !owes || k.Now()-since < k.Health.RoundTrip(node)+k.Health.HedgeGrace() {
-			if answering || !k.Health.Slow(node) {
+			answering++
+			if slow = slow || k.Health.Slow(node); answering > needed || answering == needed && !slow {
 				return true
 			}
-			answering = true
 		}
 	}
-	return answering
+	return answering >= needed
 }
 
 // Hedge takes the writes whose buddy has fallen overdue to the next, without waiting for a tick.
@@ -85,11 +86,7 @@ func (r *replica) sendTo(b *buddy) {
 // pressBuddies tries every buddy, and the owner, for writes that have waited too long or were answered from one disk.
 func (r *replica) pressBuddies() {
 	k, s := r.keeper, r.site
-	safe := s.spool.committed
-	for _, b := range s.buddies {
-		safe = max(safe, b.held)
-	}
-	if safe >= s.spool.synced || len(s.unsaved) > 0 && k.Now()-s.unsaved[0].request.arrived < k.Health.Patience(k.Self) {
+	if r.safe() >= s.spool.synced || len(s.unsaved) > 0 && k.Now()-s.unsaved[0].request.arrived < k.Health.Patience(k.Self) {
 		return
 	}
 	for i := range s.buddies {

@@ -1,7 +1,6 @@
 package copies
 
 import (
-	"slices"
 	"time"
 
 	"tagalong/internal/call"
@@ -33,7 +32,7 @@ func (r *replica) show(q *Request, a *route.Answer) {
 	}
 }
 
-// save answers a write once it is on a second disk, or plainly can't be.
+// save answers a write once it is on enough disks, or plainly can't be.
 func (r *replica) save(u unsaved) {
 	s := r.site
 	s.unsaved = append(s.unsaved, u)
@@ -71,31 +70,53 @@ func (r *replica) savesLocally() bool {
 	return d != nil && d.Manifest.LocalWrites || mutant.On("every function saves locally")
 }
 
-// safe is the position up to which the site's writes survive the loss of a disk.
-func (s *site) safe() uint64 {
-	safe := s.spool.committed
-	for _, b := range s.buddies {
-		safe = max(safe, min(b.held, s.spool.synced))
+// buddiesNeeded is how many must hold a write, for it to survive the loss of as many disks as the group's voters do.
+func (r *replica) buddiesNeeded() int {
+	if c := &r.Header.Config; max(len(c.Seats), len(c.Next)) >= 5 && !mutant.On("one buddy is enough among five voters") {
+		return 2
 	}
-	return safe
+	return 1
+}
+
+// enoughBuddies reports whether something is true of as many buddies as a write needs.
+func (r *replica) enoughBuddies(are func(buddy) bool) bool {
+	lacking := r.buddiesNeeded()
+	for _, b := range r.site.buddies {
+		if are(b) {
+			lacking--
+		}
+	}
+	return lacking <= 0
+}
+
+// safe is the position up to which the site's writes are saved. It doesn't go back when the group gains voters.
+func (r *replica) safe() uint64 {
+	s := r.site
+	s.saved = max(s.saved, s.spool.committed)
+	for _, b := range s.buddies {
+		if at := min(b.held, s.spool.synced); at > s.saved && r.enoughBuddies(func(b buddy) bool { return b.held >= at }) {
+			s.saved = at
+		}
+	}
+	return s.saved
 }
 
 // readable is the position up to which a read sees the site's writes.
 func (r *replica) readable() uint64 {
 	s := r.site
-	if safe := s.safe(); safe < s.told && !r.savesLocally() && !mutant.On("site shows a write that can vanish") {
+	if safe := r.safe(); safe < s.told && !r.savesLocally() && !mutant.On("site shows a write that can vanish") {
 		return safe
 	}
 	return s.told
 }
 
-func (r *replica) buddyInReach() bool {
-	return slices.ContainsFunc(r.site.buddies, func(b buddy) bool { return r.keeper.Health.Up(b.seat.Node) })
+func (r *replica) buddiesInReach() bool {
+	return r.enoughBuddies(func(b buddy) bool { return r.keeper.Health.Up(b.seat.Node) })
 }
 
-// cutOff reports whether a write plainly has no way to a second disk.
+// cutOff reports whether a write plainly has no way to enough disks.
 func (r *replica) cutOff() bool {
-	return r.ownerOutOfReach() && !r.buddyInReach()
+	return r.ownerOutOfReach() && !r.buddiesInReach()
 }
 
 // refuseAlone refuses a write that couldn't be saved, unless the cut ends soon. It hasn't run, so its caller knows where it stands.
@@ -113,7 +134,7 @@ func (r *replica) acknowledge() {
 	if len(s.unsaved) == 0 {
 		return
 	}
-	safe, inReach, now := s.safe(), r.buddyInReach(), k.Now()
+	safe, inReach, now := r.safe(), r.buddiesInReach(), k.Now()
 	turn.Visit(&s.unsaved, func(u unsaved) bool {
 		waited, synced := now-u.request.arrived, u.position <= s.spool.synced
 		// At first a write is left to the client, which may have a better way round.

@@ -15,8 +15,9 @@ type site struct {
 	holders []state.SeatID // this node, then its buddies
 	spool   *spool         // nil until the copy shows the stream open
 	buddies []buddy
-	ending  bool // takes no more writes
-	asked   bool // but needn't if it is cut off
+	saved   uint64 // see safe
+	ending  bool   // takes no more writes
+	asked   bool   // but needn't if it is cut off
 	// Writes see all earlier ones. Reads see only those that some client has been told of: a reader
 	// who saw a write that never left this node would have to wait for the node wherever it went next.
 	told         uint64

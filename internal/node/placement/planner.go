@@ -169,7 +169,7 @@ func (p *Planner) Seat(owner member.ID, g Group) []member.ID {
 }
 
 // Buddies gives the nearest usable nodes of two other domains, to back a causal site here, and the next nearest as a spare.
-// A site keeps its buddies for good, and only one of them is sent its writes.
+// A site keeps its buddies for good, and sends its writes to only one or two of them.
 func (p *Planner) Buddies() []member.ID {
 	a := p.atlas()
 	if a.self == nil {
