@@ -1,11 +1,15 @@
-# A box that is replaced beside an outage leaves `status` under strength
+# A box that was replaced beside an outage left `status` under strength
 
-**Found by** an independent tester (a model), trying to break [the fix for clean removals](clean-remove-beside-outage-leaves-under-strength.md). It is open.
+**Found by** an independent tester (a model), trying to break [the fix for clean removals](clean-remove-beside-outage-leaves-under-strength.md). It is fixed for one replacement.
 
-**How it shows.** One of a minted name's edges is out. Another is drained and removed, and a new box takes its name. `status` then says that a group is under strength until the first is back or removed, and a rolling restart waits. No group is at risk.
+**How it showed.** One of a minted name's edges is out. Another is drained and removed, and a new box takes its name. `status` then said that a group was under strength until the first was back or removed, and a rolling restart waited. No group was at risk.
 
-**Cause.** A disk counts as drained only while its node stays removed. `drain --undo` ends that, since it may also refill a disk that was drained and never retired.
+**Cause.** A disk counted as drained only while its node stayed removed. `drain --undo` ended that, since it may also refill a disk that was drained and never retired.
 
-**Left to try.** The root could record at the removal that this disk was retired empty. That wasn't built.
+**Fix.** At a removal the root looks whether the end of this very drain is on record, and if so notes the disk in the member, as `vacated`. A retired disk takes no seat, so that stays true. The member's `handed_over` wouldn't do: it rests on the word of whoever asks for the removal.
 
-**Test.** `TestABoxThatIsReplacedBesideAnOutageLeavesNoNodeUnderStrength`, expected to fail.
+**Tests.** The story "one of an unused name's edges is out, and another is removed after a drain and replaced" has the check of the test that was expected to fail. The mutant "an undone drain counts at a removal" shows the write that a looser rule would lose.
+
+**Open.** Only a name's last such disk is noted. If it is replaced twice during one outage, the first may count as lost again, and `status` then waits as before. A list of such disks would mend that, and wasn't built. `TestABoxThatIsReplacedTwiceBesideAnOutageLeavesNoNodeUnderStrength` is expected to fail.
+
+**Cost.** One more field in a member's record.

@@ -673,6 +673,7 @@ components:
             incarnation: {type: integer, format: int64, description: Rises with each new disk.}
             revision: {type: integer, format: int64, description: Rises with each change of standing.}
             handed_over: {type: integer, format: int64, description: The last incarnation that was removed after a whole drain.}
+            vacated: {type: integer, format: int64, description: The last incarnation that was removed after the root had recorded the end of its drain.}
             standing: {$ref: "#/components/schemas/Standing"}
     Members: {type: object, required: [members], properties: {members: {type: array, items: {$ref: "#/components/schemas/Member"}}}}
     NewStanding:

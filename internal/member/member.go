@@ -61,6 +61,8 @@ type Member struct {
 	Revision    uint32   `json:"revision"` // rises with each change of standing
 	// HandedOver is the last incarnation that was removed with nothing left on its disk.
 	HandedOver uint32 `json:"handed_over,omitempty"`
+	// Vacated is the last that was removed after the root had recorded the end of its drain.
+	Vacated uint32 `json:"vacated,omitempty"`
 }
 
 // Kilometres is the great-circle distance between two points.

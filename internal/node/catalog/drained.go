@@ -18,10 +18,21 @@ func (k *Catalog) NoteDrained(self member.Member, done func(*call.Error)) {
 	k.SetSetting(drainedSettings+self.Name, toJSON(drained{self.Incarnation, self.Revision}), done)
 }
 
-// Drained reports whether a seat's disk was drained empty, and its node has since been at most removed.
+// Drained reports whether a seat's disk was drained empty, and has since been at most retired.
 func (k *Catalog) Drained(seat state.SeatID) bool {
-	var d drained
 	m := k.Member(seat.Node)
-	return m != nil && m.Standing != member.Active && fromJSON(k.settings[drainedSettings+m.Name], &d) &&
-		d.Incarnation == seat.Incarnation && m.Revision <= d.Revision+1 && !mutant.On("drained disk counts as lost")
+	if m == nil || mutant.On("drained disk counts as lost") {
+		return false
+	}
+	var d drained
+	return m.Vacated != 0 && m.Vacated == seat.Incarnation || m.Standing != member.Active && fromJSON(k.settings[drainedSettings+m.Name], &d) &&
+		d.Incarnation == seat.Incarnation && m.Revision <= d.Revision+1
+}
+
+// drainIsOver is false once a drain has been undone, since the disk may have been refilled.
+func (r root) drainIsOver(m member.Member) bool {
+	var d drained
+	stored, _ := r.Get(entryKeys + settingNames + drainedSettings + m.Name)
+	return fromJSON(decodeEntry(stored).Value, &d) && d.Incarnation == m.Incarnation &&
+		(d.Revision == m.Revision || mutant.On("an undone drain counts at a removal"))
 }

@@ -212,6 +212,9 @@ func (r root) setStanding(req standingRequest) function.Outcome {
 	case req.Standing == member.Draining && m.Kind == member.Regional && r.activeRegionals() <= minRegionals:
 		return refuse(call.Conflict, "the cluster needs three active regionals: add another before draining %s", req.Node)
 	case req.Standing == member.Removed:
+		if r.drainIsOver(m) {
+			m.Vacated = m.Incarnation
+		}
 		m.Incarnation, m.DiskID = m.Incarnation+1, 0
 	}
 	m.Standing, m.Revision = req.Standing, m.Revision+1
