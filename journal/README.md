@@ -280,7 +280,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [The Go client applied a write with another call's argument](go-http-write-takes-next-calls-argument.md)
 - [The Go client dropped sound sockets on a slow link](go-uploads-fail-on-slow-link.md)
 - [Deleting a causal group dropped a saved message](group-delete-drops-saved-messages.md)
-- [A group that is lost amid a move holds up `status --wait` and drains](group-lost-amid-move-blocks-status-and-drain.md)
+- [A group that was lost amid a move held up `status --wait` and drains](group-lost-amid-move-blocks-status-and-drain.md)
 - [Groups went back to a returned edge at five times the budget](groups-return-past-move-budget.md)
 - [Half of the regionals' clocks took the date back](half-the-clocks-take-the-date-back.md)
 - [Held reads kept no causal site](held-reads-keep-no-causal-site.md)
@@ -413,7 +413,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [After a finished repair, one outage blocked unused minted names](repaired-disk-blocks-minted-names.md)
 - [The repeat of an applied write said "not applied"](repeat-of-applied-write-says-no.md)
 - [The repeat of an applied write was refused after a deploy](repeat-refused-after-deploy.md)
-- [A box that is replaced beside an outage leaves `status` under strength](replaced-box-beside-outage-leaves-under-strength.md)
+- [A box that was replaced beside an outage left `status` under strength](replaced-box-beside-outage-leaves-under-strength.md)
 - [Unfinished heads took a node past its memory](request-heads-pass-memory-budget.md)
 - [A request ID could arrive as another](request-id-changes-on-the-way.md)
 - [Finishing a restore emptied a group whose message had never run](rerun-restore-empties-live-function.md)

@@ -1,13 +1,20 @@
-# A group that is lost amid a move holds up `status --wait` and drains
+# A group that was lost amid a move held up `status --wait` and drains
 
-**Found by** an independent tester (a model), working on the core. It is open, and a gap in [an earlier fix](lost-group-blocks-status-wait-and-remove.md).
+**Found by** an independent tester (a model), working on the core. It was a gap in [an earlier fix](lost-group-blocks-status-wait-and-remove.md).
 
-**How it shows.** Two edges are lost for good while groups are moving to them. Some groups never answer again, but `status` says that they are being repaired, and doesn't name them as lost. `status --wait` fails, and a drain of a node with one of their seats never ends. Of 22 silent groups, 19 were named.
+**How it showed.** Two edges are lost for good while groups are moving to them. Some groups never answer again, but `status` said that they were being repaired, and didn't name them as lost. `status --wait` failed, and a drain of a node with one of their seats never ended. Of 22 silent groups, 19 were named.
 
-**Cause.** Their seats hold a joint or new config that has lost its majority, and that was never published. The directory's older entry still has a quorum. So `checkStranded` takes the seat to be out of date, and the search of the directory, which alone names lost groups, sees nothing wrong. If the old voters are all alive, the data is whole on their disks, and still out of reach.
+**Cause.** Their seats hold a joint or new config that has lost its majority, and that was never published. The directory's older entry still has a quorum. So each seat took itself to be out of date, and the search of the directory, which alone named lost groups, saw nothing wrong.
 
-**Tried.** A seat counted itself a remnant if its config had no quorum and a higher number than the directory's. That ended the repair, but the group was still not named. And it is wrong: a joint config may have reached only the owner, and then the other old voters carry on without it. A drain would advise giving up a disk of a group that can recover. `TestAGroupIsNotLostByAJointConfigThatOnlyItsOwnerHas` fails with that change.
+**Fix.** A node in doubt asks the surviving voters of the directory's config for their stamps and configs, and then the voters of those (`node/stranded.go`). No voter promises to a seat that is behind it.
+So the group is lost if all have answered, and no seat has a quorum, in its own config, of voters that survive and aren't ahead of it. Nodes name the groups that they find so. No vote rests on the finding.
 
-**What a fix needs.** No seat can tell alone. It would have to ask the surviving voters of both configs, and find that no quorum is left under any config that they hold. Nodes would also have to name the groups that they find so. That is a new exchange between nodes, and hasn't been tried.
+A node asks if its own config has no quorum, or if a repair has stalled and the group doesn't answer, since a voter may have missed the move.
 
-**Test.** `TestAGroupThatIsLostAmidAMoveHoldsNothingUp`, which is expected to fail.
+**Wrong guess.** A seat counted itself a remnant if its config had no quorum and a higher number than the directory's. But a joint config may have reached only the owner, and then the other old voters carry on without it.
+
+**Tests.** `TestAGroupThatIsLostAmidAMoveHoldsNothingUp`, which was expected to fail, and `…HoldsUpNoVoterThatMissedIt`. The two `TestAGroupIsNotLost…` guard against a false finding. It was checked in the simulator only.
+
+**What it doesn't do.** The group stays lost, though its data may be whole on its old voters. While one of them is out, it counts as being repaired.
+
+**Cost.** A question to each voter, for a seat or a causal stream that is in doubt. A stalled repair also asks the directory once more for each silent group. No call waits for either.

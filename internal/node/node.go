@@ -83,6 +83,7 @@ func New(config Config, e env.Env) (*Node, error) {
 	n.groups = groups.New(n.table, n.router, n.invoker, n.planner, config.waitingBytes())
 	n.locator = locate.New(m, n.planner, config.locatorBytes())
 	n.groups.UseLocator(n.locator)
+	n.groups.AskStranded = places{n}.Stranded
 	n.copies = copies.New(n.router, n.table.Store, n.invoker, places{n}, copies.Limits{Copies: config.copies(), SpoolBytes: config.spoolBytes()})
 	n.table.Copies, n.router.Places, n.rooms.Router = n.copies, places{n}, n.router
 	n.openDoor()

@@ -6,6 +6,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node/frames"
+	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/wire"
 )
@@ -31,13 +32,14 @@ type query struct {
 	Body     []byte
 	RollCall bool // it is for the node, and Body is a rollCall
 	Vacancy  bool // or a vacancyQuestion
+	Holding  bool // or a group, of which it asks for the holding
 }
 
 func (*query) Kind() wire.Kind { return wire.Query }
 func (q *query) Code(c *wire.Coder) {
 	wire.Fixed64(c, &q.Number)
 	wire.Bytes(c, &q.Body)
-	wire.Flags(c, &q.RollCall, &q.Vacancy)
+	wire.Flags(c, &q.RollCall, &q.Vacancy, &q.Holding)
 }
 
 type queryAnswer struct{ query }
@@ -53,6 +55,8 @@ func (n *Node) startQueries() {
 			n.onRollCall(q.Body, answer)
 		case q.Vacancy:
 			answer(n.answerVacancy(q.Body))
+		case q.Holding:
+			answer(n.answerHolding(state.Group(q.Body)))
 		default:
 			answer(n.mesh.Host.Answer(n.mesh.Links.Name(from.ID), q.Body))
 		}

@@ -127,7 +127,7 @@ type Status struct {
 
 	// DrainAwaits says why a draining node can't be removed yet, though it may hold no seat.
 	DrainAwaits string `json:"drain_awaits,omitempty"`
-	// Stranded counts the groups, in its shards of the directory, most of whose disks are retired.
+	// Stranded counts the groups, in its shards of the directory or with seats on it, most of whose disks are retired.
 	Stranded     int      `json:"stranded,omitempty"`
 	SomeStranded []string `json:"some_stranded,omitempty"`
 	// Remnants counts its Seats and Streams in such groups, which nobody can take over.

@@ -33,6 +33,8 @@ type Places interface {
 	KeepsCopies() bool
 	// Buddies names nodes in other domains to hold a site's pending writes.
 	Buddies() []state.SeatID
+	// Stranded finds out whether a group can never have a quorum again.
+	Stranded(group state.Group, done func(stranded bool))
 }
 
 // Limits bound a node's copies, and the bytes of the uncommitted writes that it holds as a site and as a buddy.

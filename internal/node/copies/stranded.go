@@ -9,7 +9,7 @@ func (sp *spool) checkStranded() {
 	k := sp.keeper
 	if k.Now() >= sp.askAt && (sp.atRisk() || k.Draining()) {
 		sp.askAt = k.Now() + askStrandedEvery
-		k.router.ListedAsStranded(sp.Group, func(stranded bool) { sp.stranded = stranded && !sp.placed })
+		k.places.Stranded(sp.Group, func(stranded bool) { sp.stranded = stranded && !sp.placed })
 	}
 }
 

@@ -32,16 +32,31 @@ type entrySearch struct {
 type findings struct {
 	vacated  map[member.ID]uint32 // the draining nodes that no entry names, each with its revision
 	awaited  int                  // entries that name the others
-	stranded int                  // groups that have lost most of their seats
-	named    []string             // the first few of those
+	stranded strandedGroups
+}
+
+// strandedGroups can never have a quorum again.
+type strandedGroups struct {
+	count int
+	named []string // the first few
+}
+
+func (g *strandedGroups) add(name state.Group) {
+	if g.count++; len(g.named) < strandedNamed {
+		g.named = append(g.named, string(name))
+	}
 }
 
 func (e *entrySearch) again()        { e.due, e.at, e.pause = true, 0, 0 }
 func (e *entrySearch) pending() bool { return e.due || e.searching }
 
-// Stranded counts the groups in this node's shards that can never have a quorum again, and names a few.
+// Stranded counts the groups in this node's shards, or with seats here, that can never have a quorum again, and names a few.
 func (s *Server) Stranded() (count int, some []string) {
-	return s.entries.last.stranded, slices.Clone(s.entries.last.named)
+	listed := s.entries.last.stranded
+	all := slices.Concat(listed.named, s.remnants.named)
+	slices.Sort(all)
+	some = slices.Compact(all)
+	return len(some) + max(listed.count-len(listed.named), s.remnants.count-len(s.remnants.named)), some
 }
 
 // Vacated reports whether a draining node is named neither by this node's shards nor by its seat of the root.
@@ -132,9 +147,7 @@ func (s *Server) searchShard(shard *group, found *findings, done func([]state.Gr
 // note reports whether a listed group can be repaired.
 func (s *Server) note(found *findings, name state.Group, config *state.Config) bool {
 	if s.router.Stranded(config) {
-		if found.stranded++; len(found.named) < strandedNamed {
-			found.named = append(found.named, string(name))
-		}
+		found.stranded.add(name)
 		return false
 	}
 	for _, seat := range config.Voters() {

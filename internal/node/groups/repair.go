@@ -19,14 +19,17 @@ const (
 
 // repairer makes passes over the node's seats for as long as any is in a group with a seat to replace.
 type repairer struct {
+	// AskStranded finds out from other nodes whether a group can never have a quorum again.
+	AskStranded func(group state.Group, done func(stranded bool))
+
 	due, passing bool
 	passAt       time.Duration
 	pause        time.Duration
 	rootGrown    bool
-	found        int64 // by the last pass
-	mine         int64 // of those, the ones that this node must see to
-	remnants     int64 // the seats of stranded groups, which count as neither
-	stalled      bool  // the last pass found no fewer than the one before
+	found        int64          // by the last pass
+	mine         int64          // of those, the ones that this node must see to
+	remnants     strandedGroups // of which it has seats, and which count as neither
+	stalled      bool           // the last pass found no fewer than the one before
 }
 
 // Repair starts a search for groups that are under strength.
@@ -54,7 +57,7 @@ func (s *Server) UnderStrength() int64 {
 }
 
 // Remnants counts this node's seats in groups that can never have a quorum again.
-func (s *Server) Remnants() int64 { return s.remnants }
+func (s *Server) Remnants() int64 { return int64(s.remnants.count) }
 
 // weak reports whether a seat should be replaced.
 func (s *Server) weak(seat state.SeatID) bool {
@@ -89,7 +92,8 @@ func (s *Server) tickRepair() {
 		return
 	}
 	s.due, s.passing = false, true
-	var found, mine, remnants int64
+	var found, mine int64
+	var remnants strandedGroups
 	s.sweeps = append(s.sweeps, &sweep{
 		atOnce: repairsAtOnce, sieve: s.mayNeedRepair,
 		pick: func(name state.Group, seat *core.Seat) bool {
@@ -107,16 +111,15 @@ func (s *Server) tickRepair() {
 			return s.stalled
 		},
 		start: func(g *group, done func()) {
-			s.checkStranded(g, func(stranded bool) {
+			name, counted := g.Group, !s.router.Stranded(&g.Header.Config) && s.responsible(&g.Seat)
+			s.repair(g, func(stranded bool) {
 				if stranded {
-					found, remnants = found-1, remnants+1
-					done()
-					return
+					found--
+					if remnants.add(name); counted {
+						mine = max(mine-1, 0)
+					}
 				}
-				if s.stalled {
-					s.audit(g, nil)
-				}
-				s.router.Send(&route.Call{Group: g.Group, Op: route.Touch}, route.Options{}, func(*route.Answer) { done() })
+				done()
 			})
 		},
 		end: func() {
@@ -129,15 +132,31 @@ func (s *Server) tickRepair() {
 	})
 }
 
-// checkStranded takes the directory's word too, since the seat may only be out of date.
-func (s *Server) checkStranded(g *group, then func(stranded bool)) {
+// repair wakes a group. Other nodes are asked whether it is stranded, since this seat may be out of date either way.
+func (s *Server) repair(g *group, done func(stranded bool)) {
+	name := g.Group
+	touch := func(then func(*route.Answer)) {
+		if s.stalled {
+			s.audit(g, nil)
+		}
+		s.router.Send(&route.Call{Group: name, Op: route.Touch}, route.Options{}, then)
+	}
 	if !s.router.Stranded(&g.Header.Config) {
-		then(false)
+		touch(func(a *route.Answer) {
+			if a.Err != nil && s.stalled {
+				s.AskStranded(name, done)
+			} else {
+				done(false)
+			}
+		})
 		return
 	}
 	g.Pins++
-	s.router.ListedAsStranded(g.Group, func(stranded bool) {
-		g.Pins--
-		then(stranded)
+	s.AskStranded(name, func(stranded bool) {
+		if g.Pins--; stranded {
+			done(true)
+		} else {
+			touch(func(*route.Answer) { done(false) })
+		}
 	})
 }

@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"tagalong/internal/call"
-	"tagalong/internal/knownbug"
 	"tagalong/internal/member"
 	"tagalong/internal/tools/city"
 	"tagalong/internal/wire"
@@ -88,27 +86,68 @@ func (s *stage) loseNextSeats(deaf ...*machine) {
 	s.removeTogether(next...)
 }
 
+// mustGiveUp demands that the group is named as lost, and holds up neither repairs nor a drain.
+func (s *stage) mustGiveUp(drained *machine) {
+	s.pass(repairWithin)
+	named := false
+	for _, m := range s.machines {
+		if m.process == nil {
+			continue
+		}
+		status := m.status()
+		if status.UnderStrength > 0 {
+			s.failf("%s goes on repairing", m.Name)
+		}
+		named = named || slices.Contains(status.SomeStranded, s.g.String())
+	}
+	if !named {
+		s.failf("the group isn't named as lost")
+	}
+	s.setStanding(member.Draining, drained)
+	s.await(repairWithin, func() string {
+		if status := drained.status(); status.Seats != 1 || status.Remnants != 1 || status.UnderStrength > 0 {
+			return drained.Name + " doesn't say what it can't hand over"
+		}
+		return ""
+	})
+}
+
 func TestAGroupThatIsLostAmidAMoveHoldsNothingUp(t *testing.T) {
 	playIn(t, smallCity(city.Near, 1, 4, 4, 1), func(s *stage) {
 		s.loseNextSeats()
-		s.pass(repairWithin)
-		knownbug.Shows(t, "group-lost-amid-move-blocks-status-and-drain", func() error {
-			named := false
-			for _, m := range s.machines {
-				if m.process == nil {
-					continue
-				}
-				status := m.status()
-				if status.UnderStrength > 0 {
-					return fmt.Errorf("%s goes on repairing", m.Name)
-				}
-				named = named || status.Stranded > 0
+		s.mustGiveUp(s.a)
+	})
+}
+
+func TestAGroupThatIsLostAmidAMoveHoldsUpNoVoterThatMissedIt(t *testing.T) {
+	playIn(t, smallCity(city.Near, 1, 4, 4, 1), func(s *stage) {
+		s.loseNextSeats(s.byName["e3"])
+		s.restart(s.owner)
+		for _, undo := range s.undo {
+			undo()
+		}
+		s.mustGiveUp(s.a)
+		if s.a.disk.seatOf(s.g.Group).Header.Config.Joint() {
+			s.failf("the voter has caught up")
+		}
+	})
+}
+
+func TestAGroupIsNotLostWhileVotersThatMissedTheJointConfigCanElect(t *testing.T) {
+	playIn(t, smallCity(city.Near, 1, 4, 4, 1), func(s *stage) {
+		s.loseNextSeats(s.byName["e3"], s.byName["r4"])
+		for _, undo := range s.undo {
+			undo()
+		}
+		for _, m := range []*machine{s.owner, s.a} {
+			s.drop(m, anyone, wire.Prepare, wire.Update)
+			s.drop(anyone, m, wire.Prepare, wire.Update)
+		}
+		for range 600 {
+			if s.pass(100 * ms); s.owner.status().Remnants > 0 {
+				s.failf("the owner takes its group for lost")
 			}
-			if _, err := s.inspect(s.owner, s.g); err != nil && !named {
-				return fmt.Errorf("the group isn't named as lost: %w", err)
-			}
-			return nil
-		})
+		}
 	})
 }
 

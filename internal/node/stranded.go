@@ -1,0 +1,86 @@
+package node
+
+import (
+	"slices"
+
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/state"
+	"tagalong/internal/wire"
+)
+
+// A group that was lost amid a move never published the config that has no quorum, and no one seat can tell whether that config stands.
+// What is found here is only reported: no vote rests on it.
+
+// holding is what a node's seat of a group has stored. Its config has no number if there is none.
+type holding struct {
+	Seat   state.SeatID
+	Stamp  state.Stamp
+	Config state.Config
+}
+
+func (h *holding) Code(c *wire.Coder) {
+	h.Seat.Code(c)
+	h.Stamp.Code(c)
+	h.Config.Code(c)
+}
+
+func (n *Node) answerHolding(group state.Group) []byte {
+	var h holding
+	n.table.Peek(group, func(seat *core.Seat) { h = holding{seat.ID, seat.Header.Stamp, seat.Header.Config} })
+	return wire.Encode(&h)
+}
+
+// Stranded finds out whether a group can never have a quorum again. Without every answer, it is taken to be sound.
+func (p places) Stranded(group state.Group, done func(stranded bool)) {
+	p.router.Consult(directory.Get, &directory.Request{Group: group}, 0, func(entry *directory.Entry, _ *call.Error) {
+		switch {
+		case entry == nil || entry.Deleted():
+			done(false)
+		case p.router.Stranded(&entry.Config):
+			done(true)
+		default:
+			p.askHoldings(group, &entry.Config, func(held []holding, whole bool) {
+				done(whole && len(held) > 0 && !slices.ContainsFunc(held, func(h holding) bool { return p.mayWin(h, held) }))
+			})
+		}
+	})
+}
+
+// mayWin reports whether a seat could be elected: no voter promises to one that is behind it.
+func (n *Node) mayWin(candidate holding, held []holding) bool {
+	return candidate.Config.Quorum(func(voter state.SeatID) bool {
+		return !n.table.Retired(voter) && !slices.ContainsFunc(held, func(h holding) bool { return h.Seat == voter && candidate.Stamp.Less(h.Stamp) })
+	})
+}
+
+// askHoldings asks the surviving voters of a config, and of each config that an answer shows.
+func (n *Node) askHoldings(group state.Group, first *state.Config, done func(held []holding, whole bool)) {
+	var held []holding
+	asked, open, whole := map[member.ID]bool{}, 0, true
+	var askVoters func(*state.Config)
+	askVoters = func(config *state.Config) {
+		voters := slices.DeleteFunc(n.survivors(config.Voters()), func(voter state.SeatID) bool { return asked[voter.Node] })
+		for _, voter := range voters {
+			asked[voter.Node] = true
+		}
+		open += len(voters)
+		for _, voter := range voters {
+			n.ask(n.mesh.Links.Name(voter.Node), &query{Body: []byte(group), Holding: true}, func(answer []byte, err *call.Error) {
+				var h holding
+				if err != nil || wire.Decode(answer, &h) != nil {
+					whole = false
+				} else if h.Config.Number > 0 {
+					held = append(held, h)
+					askVoters(&h.Config)
+				}
+				if open--; open == 0 {
+					done(held, whole)
+				}
+			})
+		}
+	}
+	askVoters(first)
+}
