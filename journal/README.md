@@ -332,6 +332,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [One lost group held up every rolling restart, and its last voter's removal](lost-group-blocks-status-wait-and-remove.md)
 - [One lost session failed every call in flight](lost-session-fails-many-calls.md)
 - [A lost answer froze a watch for 10 s](lost-watch-answer-waits-for-window.md)
+- [A third removal waits for a node that is out (open)](remove-waits-for-dead-edge.md)
 - [A watch froze when its group changed owner beside a cut link](watch-freezes-when-owner-changes-beside-cut-link.md)
 - [A machine crash beside an outage stops a group of three](machine-crash-beside-outage-stops-births.md)
 - [A machine that is put back with its memory can lose a write](machine-put-back-with-its-memory.md)
