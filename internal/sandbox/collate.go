@@ -29,11 +29,7 @@ func collatorsOf(strength string) *sync.Pool {
 func (in *instance) collate(a []uint64) {
 	x, y := in.bounded(a[0], a[1], maxCollatedBytes, "a text to compare"), in.bounded(a[2], a[3], maxCollatedBytes, "a text to compare")
 	in.charge(collateFuel * (len(x) + len(y)))
-	options := uint32(a[4])
-	if r, ok := decidingRarity(x, y, options); ok {
-		in.fail("comparing texts whose order turns on the rare character %U is not supported in a function", r)
-	}
-	a[0] = uint64(uint32(compareTexts(x, y, options)))
+	a[0] = uint64(uint32(compareTexts(x, y, uint32(a[4]))))
 }
 
 func compareTexts(x, y []byte, options uint32) int {
