@@ -328,6 +328,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A list is partial while most of some first seats are out (open)](list-partial-beside-most-first-seats.md)
 - [One cut-off entry reversed two writes of a client](local-write-jumps-the-line.md)
 - [A key of exactly 1 MiB failed every scan that reached it](longest-key-breaks-scans.md)
+- [A write that replaces megabytes of keys takes a small node past its memory](long-expiring-keys-pass-memory.md)
 - [Tests that had been loosened after they failed](loosened-tests.md)
 - [One lost group held up every rolling restart, and its last voter's removal](lost-group-blocks-status-wait-and-remove.md)
 - [One lost session failed every call in flight](lost-session-fails-many-calls.md)
