@@ -514,6 +514,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A strict group's time went back after the cluster's clock had gone ahead](time-goes-back-after-jump-ahead.md)
 - [A timer starved behind a repeating one](timer-starves-behind-repeating-timer.md)
 - [A timer rang ten seconds late behind keys that had ended](timer-waits-behind-ended-keys.md)
+- [Timers with large arguments that fell due together took a node past its memory](timers-due-together-pass-memory.md)
 - [A token's check outlasted the call's timeout](token-check-outlasts-timeout.md)
 - [WebSockets with no token took a node past its memory](tokenless-sockets-fill-a-node.md)
 - [A first-release store with a torn manifest was set aside](torn-manifest-of-first-release.md)

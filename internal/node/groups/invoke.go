@@ -140,16 +140,19 @@ func (s *Server) runSlowly(g *group, c *route.Call, job *invoke.Job) {
 	if job.Aside == 0 { // or it is back before its entry would ask again
 		s.hold(c, min(c.Patience, call.DefaultTimeout))
 	}
-	s.invoker.Run(job, g.Draft(), g.Slot, func(outcome function.Outcome) {
+	void := func() bool {
+		deposed := !g.Owns() || g.Header.Stamp.Ballot != began.Stamp.Ballot
+		overtaken := g.Header.Base != began.Base || g.Header.Deleted
+		return deposed || writes && overtaken
+	}
+	done := func(outcome function.Outcome) {
 		g.Pins--
 		g.running = g.running && !writes
 		g.slowReads = slices.DeleteFunc(g.slowReads, func(r *slowRead) bool { return r == run })
-		deposed := !g.Owns() || g.Header.Stamp.Ballot != began.Stamp.Ballot
-		overtaken := g.Header.Base != began.Base || g.Header.Deleted
 		switch {
 		case mutant.On("slow write outlives its ballot") && writes && g.Owns():
 			s.conclude(g, c, job, outcome)
-		case deposed, writes && overtaken:
+		case void():
 			for _, attempt := range run.attempts {
 				s.Serve(attempt)
 			}
@@ -176,7 +179,12 @@ func (s *Server) runSlowly(g *group, c *route.Call, job *invoke.Job) {
 		if !g.running {
 			s.resumeWrites(g)
 		}
-	})
+	}
+	if c.Op == route.Fire && len(c.Argument) > smallTimerBytes {
+		s.runLargeTimer(g, c, job, void, done)
+	} else {
+		s.invoker.Run(job, g.Draft(), g.Slot, done)
+	}
 }
 
 // resumeWrites serves the calls that wait. Once one runs beside the node, the writes after it would only wait again.

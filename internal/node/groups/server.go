@@ -48,6 +48,7 @@ type Server struct {
 	sampleAt             time.Duration // of the next takeover to note
 	audits, publications int
 	deliveries           deliveries
+	largeTimers          largeTimers
 	searches             []*group         // for letters, that go on in later ticks
 	unplaced             [2][]state.Group // see putOff
 	reviewed             uint64           // Verdicts, as of the last review
@@ -259,6 +260,7 @@ func (s *Server) Tick() {
 	now := s.Now()
 	s.tickStalls()
 	s.shed(now)
+	s.startLargeTimers()
 	turn.Visit(&s.attended, func(g *group) bool {
 		if !g.running || len(g.waiting) > 0 && now-g.waiting[0].Arrived > min(g.waiting[0].Patience, maxWait) {
 			s.resume(&g.waiting)
