@@ -184,6 +184,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A command waited for ever on a paused node](backup-hangs-on-paused-node.md)
 - [A backup held old settings](backup-has-old-player-settings.md)
 - [A backup that exited 0 lacked saved causal writes](backup-lacks-saved-causal-writes.md)
+- [A backup of a half-restored cluster passed for whole](partial-backup-hides-mendable-restore.md)
 - [Two disks of five took a saved causal write with them](two-of-five-disks-lose-saved-causal-write.md)
 - [Two dead edges made every backup partial](backup-partial-with-two-edges-out.md)
 - [A backup's own exports crowded each other out](backup-refuses-its-own-exports.md)

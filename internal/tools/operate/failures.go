@@ -80,10 +80,8 @@ func (f *failures) addLocked(g call.Group, cause error) {
 	if f.causes == nil {
 		f.causes = map[call.Group]string{}
 	}
-	if f.causes[g] == "" {
-		_, lasting := errors.AsType[beyondMending](cause)
-		f.causes[g], f.mendable = cause.Error(), f.mendable || !lasting
-	}
+	_, lasting := errors.AsType[beyondMending](cause)
+	f.causes[g], f.mendable = cmp.Or(f.causes[g], cause.Error()), f.mendable || !lasting
 }
 
 func (f *failures) anyMendable() bool {

@@ -3,6 +3,7 @@ package operate
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
@@ -50,5 +51,16 @@ func TestOnlyAnOutageOfTheClusterEndsWorkOnItsGroups(t *testing.T) {
 				t.Errorf("%d groups were not restored: %v", len(restored.Failed), err)
 			}
 		})
+	}
+}
+
+func TestAFailureThatMayBeMendedCountsBehindOneThatLasts(t *testing.T) {
+	var f failures
+	all := call.Group{Function: "wallet", Name: everyOther}
+	if f.add(all, beyondMending{errors.New("the backup could not save it")}); f.anyMendable() {
+		t.Error("a lasting failure may be mended")
+	}
+	if f.add(all, errors.New("its deploy found no quorum")); !f.anyMendable() {
+		t.Error("a deploy that another run may make is taken for lasting")
 	}
 }
