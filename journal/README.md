@@ -185,6 +185,8 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A backup held old settings](backup-has-old-player-settings.md)
 - [A backup that exited 0 lacked saved causal writes](backup-lacks-saved-causal-writes.md)
 - [A backup of a half-restored cluster passed for whole](partial-backup-hides-mendable-restore.md)
+- [A text that looked like a declaration stopped a deploy](script-template-line-breaks-deploy.md)
+- [A large message in fragments still had only 30 s](socket-cuts-slow-fragmented-upload.md)
 - [Two disks of five took a saved causal write with them](two-of-five-disks-lose-saved-causal-write.md)
 - [Two dead edges made every backup partial](backup-partial-with-two-edges-out.md)
 - [A backup's own exports crowded each other out](backup-refuses-its-own-exports.md)

@@ -6,7 +6,7 @@
 
 **Cause.** A large message had 30 s, whatever its size.
 
-**Fix.** It has as long as a body of its size, counted from its first large fragment.
+**Fix.** It has 90 s, as a body of the largest size would. A first fix went by the size so far, and [missed messages in fragments](socket-cuts-slow-fragmented-upload.md).
 
 **Test.** `TestALargeMessageHasAsLongAsABodyOfItsSize`.
 

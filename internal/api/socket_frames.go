@@ -15,11 +15,10 @@ const closeWithin = time.Second
 
 // An assembly is the message that a socket is reading. The inflow's reader owns it.
 type assembly struct {
-	begun      bool
-	reserved   int // for one that is large
-	reservedAt time.Time
-	fragments  []byte
-	closing    bool // so all else that comes is dropped
+	begun     bool
+	reserved  int // for one that is large
+	fragments []byte
+	closing   bool // so all else that comes is dropped
 }
 
 // consume takes one frame, once it is whole.
@@ -77,10 +76,9 @@ func (k *socket) makeRoom(head frame.Head) bool {
 			k.fail(frame.TryLater, err.Detail)
 			break
 		}
-		if m.reserved == 0 {
-			m.reservedAt = time.Now()
+		if m.reserved == 0 { // a fragment doesn't tell how much will follow
+			k.allow(time.Now(), timeToTransfer(record.MaxMessageBytes))
 		}
-		k.allow(time.Now(), timeToTransfer(size)-time.Since(m.reservedAt))
 		m.reserved = size
 	}
 	return !m.closing

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strconv"
 	"testing"
@@ -235,14 +236,14 @@ func TestALargeMessageHasAsLongAsABodyOfItsSize(t *testing.T) {
 	k, r := login(t, apitest.Start(t, "a").Nodes[0], apitest.AdminToken), onGroup(record.Call, 1, "g", "get")
 	r.Request.Argument = make([]byte, 1<<20)
 	w, err := k.ws.Writer(t.Context(), websocket.MessageBinary)
-	if err == nil {
-		_, err = w.Write(r.Append(nil))
-	}
 	if err != nil {
 		t.Fatal(err)
 	}
-	time.Sleep(33 * time.Second) // before the last fragment
-	if err := w.Close(); err != nil {
+	message := r.Append(nil)
+	_, first := w.Write(message[:len(message)/2])
+	time.Sleep(33 * time.Second)
+	_, second := w.Write(message[len(message)/2:])
+	if err := errors.Join(first, second, w.Close()); err != nil {
 		t.Fatal(err)
 	}
 	k.next(record.Result)

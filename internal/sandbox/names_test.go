@@ -12,6 +12,7 @@ func TestAFunctionHasItsNameAboveItsDeclaration(t *testing.T) {
 	r := newRig(t, Config{})
 	hash := r.loadScript("testdata/modules")
 	r.want(r.invocation(hash, "modules.names", ``), `["log","write","würfeln"]`)
+	r.want(r.invocation(hash, "modules.teach", ``), `["\n  function move() {}","move"]`)
 }
 
 func TestAScriptNeverSeesTheBundlersNames(t *testing.T) {

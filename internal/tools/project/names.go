@@ -15,7 +15,7 @@ var (
 // restoreNames rewrites the lines that give functions their names back. Those come at the declarations,
 // and earlier lines may have read a function's name, frozen it, or named it otherwise. So the top level's are named first.
 func restoreNames(script []byte) []byte {
-	const opening, gently = "(() => {", `$1$2?.name === "$2" && globalThis.Reflect.defineProperty($2, "name", { value: $3 });`
+	const opening, gently = "(() => {", `${1}typeof $2 === "function" && $2.name === "$2" && globalThis.Reflect.defineProperty($2, "name", { value: $3 });`
 	atTop, first := map[string]bool{}, []byte(opening)
 	for _, match := range topFunction.FindAllSubmatch(script, -1) {
 		atTop[string(match[1])] = true

@@ -9,6 +9,15 @@ function log() {}
 async function* write() {}
 function würfeln() {}
 
+// A text may look like a declaration of the top level.
+const lesson = `
+  function move() {}`;
+
+function teach() {
+  function move() {}
+  return [lesson, move.name];
+}
+
 function inner() {
   const name = names.name;
   function names() {}
@@ -20,6 +29,7 @@ define("modules", {
   methods: {
     names: read("any", () => names),
     namespace: read("any", () => [prices, "constructor" in prices, Object.prototype.toString.call(prices)]),
+    teach: read("any", teach),
     inner: read("any", inner),
     evaluated: read("any", evaluated),
     keys: read("any", (call) => [...call.scan("")].map(([key]) => key)),
