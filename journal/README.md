@@ -184,6 +184,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A command waited for ever on a paused node](backup-hangs-on-paused-node.md)
 - [A backup held old settings](backup-has-old-player-settings.md)
 - [A backup that exited 0 lacked saved causal writes](backup-lacks-saved-causal-writes.md)
+- [Large answers from many owners took their entry past its memory](large-answers-from-many-owners-pass-memory.md)
 - [A backup of a half-restored cluster passed for whole](partial-backup-hides-mendable-restore.md)
 - [A text that looked like a declaration stopped a deploy](script-template-line-breaks-deploy.md)
 - [A large message in fragments still had only 30 s](socket-cuts-slow-fragmented-upload.md)

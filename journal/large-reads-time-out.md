@@ -17,7 +17,7 @@ After the first three, 0.6 to 5% of calls still timed out where all edges have 2
 A log of each answer at both ends then showed one arriving whole, marked as a repeat.
 
 **What remains.** In 35 runs of the script, one call of about 130,000 timed out. That run had no such log, and 28 runs with one showed nothing, so the cause is unknown.
-A call that has been told to wait is not sent again, so any answer that is lost costs its whole timeout.
+A call that has been told to wait is not sent again, so any answer that is lost costs its whole timeout. That is common where [many owners answer one entry](large-answers-from-many-owners-pass-memory.md).
 
 **Test.** `known-issues/large-reads-time-out`, expected to fail, though it seldom does.
 

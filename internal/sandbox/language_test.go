@@ -95,6 +95,10 @@ func TestNoPlayersNameFailsASort(t *testing.T) {
 			t.Errorf("%s gave %v", names, outcome.Err)
 		}
 	}
+	for _, ordered := range []string{`["ann₿","bob₿"]`, `["₿ann","₿bob"]`, `["ann","𠮷田"]`, `["あ","﨑"]`, `["山﨑","田中"]`} {
+		r.want(r.invocation(hash, "language.compare", ordered), `-1`)
+	}
+	r.want(r.invocation(hash, "language.compare", `["₿","₿"]`), `0`)
 }
 
 func TestAScriptSortsRareCharactersAsNodeWould(t *testing.T) {

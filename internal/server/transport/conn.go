@@ -98,6 +98,13 @@ func (n *Network) readFrames(c *conn) error {
 		if err != nil {
 			return err
 		}
+		release, ok := n.reserve(c, h.length)
+		if !ok {
+			if _, err := reader.Discard(h.length); err != nil {
+				return err
+			}
+			continue
+		}
 		weight := min(int64(h.length+frameOverheadBytes), n.cfg.QueueBytes)
 		frame := make([]byte, h.length)
 		if _, err := io.ReadFull(reader, frame); err != nil {
@@ -116,6 +123,7 @@ func (n *Network) readFrames(c *conn) error {
 			}
 		}
 		deliver := func() {
+			release()
 			if inbox.Release(weight); weight == 0 {
 				n.cfg.Loop.Queue(c.polled.proceed)
 			}
@@ -133,6 +141,7 @@ func (n *Network) readFrames(c *conn) error {
 			n.cfg.Loop.ArriveAt(at, deliver)
 		} else {
 			inbox.Release(weight)
+			release()
 			continue
 		}
 		if weight == 0 && !c.polled.pause() {

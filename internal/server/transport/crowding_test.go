@@ -143,3 +143,29 @@ func TestSmallFramesFollowLargeOnesThatFillTheirLinkTogether(t *testing.T) {
 	b.next()
 	b.expect("a", "vote")
 }
+
+func TestALargeFrameWithNoRoomIsPassedOverAndHoldsUpNothing(t *testing.T) {
+	nearAndFar(t, func(t *testing.T, distance func(*Config)) {
+		a, b := pair(t, distance)
+		large, room := strings.Repeat("x", largeFrameBytes), arrivingQueues*b.cfg.QueueBytes
+		b.arriving[env.Prompt].TryAcquire(room)
+		a.say("b", large)
+		a.say("b", "beat")
+		b.expect("a", "beat")
+		b.arriving[env.Prompt].Release(room)
+		for range 2 * room / largeFrameBytes {
+			a.until("the link has room", func() bool { return a.HasRoom("b") })
+			a.say("b", large)
+			b.expect("a", large)
+		}
+	})
+}
+
+func TestAPeerThatStopsInMidFrameLosesItsRoom(t *testing.T) {
+	b := newStation(t, "b")
+	reserve := func() bool { _, ok := b.reserve(&conn{}, env.MaxFrameBytes); return ok }
+	if !reserve() {
+		t.Fatal("the largest frame has no room even alone")
+	}
+	b.until("another has room", reserve)
+}

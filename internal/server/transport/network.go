@@ -62,6 +62,7 @@ type Network struct {
 	downlink    *pipe
 	beat        beat
 	inbox       [lanes]*semaphore.Weighted // bytes received and not yet delivered
+	arriving    [lanes]*semaphore.Weighted // bytes of large frames, from their headers on
 	unsent      [lanes]atomic.Int64        // bytes that wait for a dial or a full socket
 	handshakes  handshakes
 	complaints  complaints
@@ -116,7 +117,7 @@ func New(cfg Config) (*Network, error) {
 		}
 	}
 	for lane := range n.inbox {
-		n.inbox[lane] = semaphore.NewWeighted(cfg.QueueBytes)
+		n.inbox[lane], n.arriving[lane] = semaphore.NewWeighted(cfg.QueueBytes), semaphore.NewWeighted(arrivingQueues*cfg.QueueBytes)
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.closeIdle()
