@@ -168,3 +168,15 @@ func TestClosingTellsWhatTheUnsavedWritesMustFollow(t *testing.T) {
 		t.Errorf("it gave %+v", left)
 	}
 }
+
+func TestFlushNamesAWriteWhoseMethodHasBecomeARead(t *testing.T) {
+	bothWays(t, func(r *rig) {
+		saves(r.a, call.SavedLocal)
+		p := r.player(r.a)
+		id := r.call(p, put("1")).ID
+		saves(r.a, 0)
+		if e, _ := errors.AsType[*client.Error](p.Flush(r.Context())); e == nil || !e.MaybeApplied || !strings.Contains(e.Detail, id) {
+			r.Errorf("it gave %v", e)
+		}
+	})
+}

@@ -169,6 +169,9 @@ func (c *Client) resend(g *group, l *link, i int, previous string) {
 		c.mu.Lock()
 		defer c.unlock()
 		i := slices.Index(u.writes, w)
+		if reply.Err == nil && reply.Saved == 0 {
+			reply.Err = call.Errorf(NotFound, "a deploy has made its method a read")
+		}
 		switch {
 		case c.closed:
 		case reply.Err != nil && reply.Err.Code == SessionLost && reply.Session != w.session:

@@ -184,8 +184,10 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A command waited for ever on a paused node](backup-hangs-on-paused-node.md)
 - [A backup held old settings](backup-has-old-player-settings.md)
 - [A backup that exited 0 lacked saved causal writes](backup-lacks-saved-causal-writes.md)
+- [A kept write counted as saved once a deploy had made its method a read](kept-write-counts-as-saved-when-read.md)
 - [Large answers from many owners took their entry past its memory](large-answers-from-many-owners-pass-memory.md)
 - [A backup of a half-restored cluster passed for whole](partial-backup-hides-mendable-restore.md)
+- [A script read one form of midnight as no date](script-date-midnight-with-ten-zeros.md)
 - [A text that looked like a declaration stopped a deploy](script-template-line-breaks-deploy.md)
 - [A large message in fragments still had only 30 s](socket-cuts-slow-fragmented-upload.md)
 - [Two disks of five took a saved causal write with them](two-of-five-disks-lose-saved-causal-write.md)

@@ -69,7 +69,7 @@ func TestAScriptComputesWhatNodeWouldOrFails(t *testing.T) {
 	part("a bigint beside a number", func() { r.want(method("mixed", ``), `[]`) })
 	part("names in order", func() { r.want(method("roster", ``), `["alice","bob","Zoe"]`) })
 	part("what only Node can answer, even if it is caught", func() {
-		for _, name := range []string{"order", "caseFirst", "date", "capitals", "digits", "currency", "zone", "month", "capture", "arguments", "bigint", "groups"} {
+		for _, name := range []string{"order", "caseFirst", "date", "midnight", "capitals", "digits", "currency", "zone", "month", "capture", "arguments", "bigint", "groups"} {
 			r.wantFailure(method("attempt", strconv.Quote(name)), "is not supported")
 		}
 	})

@@ -52,6 +52,9 @@ async function sendAgain(write: UnsavedWrite, previous: string, connection: Conn
   const session = previous ? advance(write.request.session, "", previous) : write.request.session;
   const request = { ...write.request, session: [session, ...write.receipts.map(({ token }) => `~${token}`)].join(",") };
   const answer = await connection.call(request);
+  if (!(answer instanceof TagalongError) && !answer.saved) {
+    return [request, new TagalongError("not_found", "a deploy has made its method a read")];
+  }
   if (!isSessionLost(answer) || answer.session === session) return [request, answer];
   // What it had seen is gone, but the write itself must not be.
   write.request = { ...write.request, session: answer.session };
@@ -168,7 +171,7 @@ export class Past {
 
   #keep(sent: Request, { serial, follows = "" }: Origin): UnsavedWrite {
     const session = advance(sent.session, "", follows);
-    const request = { ...sent, session, timeoutMs: resendWithinMs, order: undefined };
+    const request = { ...sent, session, timeoutMs: resendWithinMs, freshId: false, order: undefined };
     const write = { request, serial, receipts: [], heldBy: new WeakMap() };
     // Unordered writes may be answered in another order than their calls.
     this.unsaved.splice(this.unsaved.filter((other) => other.serial <= serial).length, 0, write);

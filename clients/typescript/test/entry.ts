@@ -17,6 +17,7 @@ export interface Attempt {
   readonly session: string;
   readonly argument: string;
   readonly timeoutMs: number;
+  readonly fresh: boolean;
   readonly asRead: boolean;
   readonly unsure: boolean;
   readonly givenUp: number;
@@ -134,10 +135,11 @@ class Fields {
 function readAttempt(f: Fields, tag: number, node: string, send: (answer: Uint8Array) => void): Attempt {
   const [timeoutMs, , group, method] = [f.number(), f.text(), f.text(), f.text()];
   const [id, session, argument] = [f.text(), f.text(), f.text()];
-  const [, , , nonce, flag, givenUp] = [f.number(), f.number(), f.number(), f.number(), f.number(), f.number()];
+  const [fresh, , , nonce, flag, givenUp] = [f.number(), f.number(), f.number(), f.number(), f.number(), f.number()];
   const after = Array.from({ length: f.number() }, () => [f.text(), f.number()][0] as string);
   return {
     ...{ group, method, id, session, argument, timeoutMs, givenUp, after },
+    fresh: fresh === 1,
     asRead: nonce === 0 && flag === 1,
     unsure: flag >= 2,
     answer: (level, saved, token = "", result = node) =>

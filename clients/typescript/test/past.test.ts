@@ -38,3 +38,22 @@ test("a watch is marked though a call heard of the loss first", async () => {
   }
   expect(await isMarked(group.watch("get"))).toBe(false);
 });
+
+test("flush names a write whose method has become a read", async () => {
+  const entry = await Entry.start("a");
+  entry.saves("local");
+  const client = await attach([entry]);
+  const { id } = await client.group("f", "g").call("put");
+  entry.script = (attempt) => attempt.answer("causal", undefined, "read");
+  await expect(client.flush()).rejects.toMatchObject({ applied: "unknown", detail: expect.stringContaining(id) });
+});
+
+test("no copy may answer a kept write as a read", async () => {
+  const entry = await Entry.start("a");
+  entry.saves("local");
+  const client = await attach([entry]);
+  await client.group("f", "g").call("put");
+  entry.saves("yes");
+  await client.flush();
+  expect([entry.received[0]?.fresh, entry.received.at(-1)?.fresh]).toEqual([true, false]);
+});

@@ -24,7 +24,7 @@ const formats = days.map((each) => new RegExp(`^${each}(?:,? +${time}${zone}| (?
 // Node makes no date of a text with no digit, or with a strange word from its first number on.
 const strangeWord = new RegExp(`(?:\\d.*?(?<![a-z])|^[^\\d]*?(?<![a-z])(?=[a-z]+\\d))(?!${months.join("|")}|(?:t|am|pm|${Object.keys(hoursWest).join("|")})(?![a-z]))[a-z]`);
 
-const iso = /^(?!-000000)(\d{4}|[+-]\d{6})(-(0[1-9]|1[0-2])(-(0[1-9]|[12]\d|3[01]))?)?(T(([01]\d|2[0-3]):[0-5]\d(:[0-5]\d(\.\d{1,9})?)?|24:00(:00(\.0+)?)?)(Z|[+-]([01]\d|2[0-3]):?[0-5]\d)?)?$/;
+const iso = /^(?!-000000)(\d{4}|[+-]\d{6})(-(0[1-9]|1[0-2])(-(0[1-9]|[12]\d|3[01]))?)?(T(([01]\d|2[0-3]):[0-5]\d(:[0-5]\d(\.\d{1,9})?)?|24:00(:00(\.0{1,9})?)?)(Z|[+-]([01]\d|2[0-3]):?[0-5]\d)?)?$/;
 
 // Nor of one in the ISO form's shape that has a part out of range. Scripts rely on that to check their input.
 const outOfRange = /^[1-9]\d{3}-\d\d-\d\d(T\d\d:\d\d| (?=2[5-9]|[3-9]|(\d\d:)+[6-9])\d\d:\d\d)(:\d\d(\.\d{1,9})?)?(Z|[+-]\d\d:?\d\d)?$/;

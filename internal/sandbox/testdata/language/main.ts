@@ -27,6 +27,7 @@ const nodeOnly: Record<string, () => unknown> = {
   order: () => "ä".localeCompare("z", "sv"),
   caseFirst: () => "a".localeCompare("A", "en", { caseFirst: "upper" }),
   date: () => new Date("level 5"),
+  midnight: () => Date.parse("2027-01-07T24:00:00.0000000000Z"),
   capitals: () => "i".toLocaleUpperCase("tr"),
   digits: () => (1234.5).toLocaleString("de"),
   currency: () => [5].toLocaleString("en", { style: "currency", currency: "EUR" }),

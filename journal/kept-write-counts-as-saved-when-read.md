@@ -1,0 +1,13 @@
+# A kept write counted as saved once a deploy had made its method a read
+
+**Found by** an independent tester (a model), reading the clients. A developer (a model) showed it on real processes.
+
+**How it showed.** A site answered a write with `local`, and then lost its disk. A deploy had made that method a read. The client sent the write again, got an answer, and let go of it. `flush` reported nothing.
+
+**Cause.** Both clients took any answer to a resend that was neither an error nor `local` for saved. TypeScript also sent the write as a first attempt, which a copy may answer as a read without looking for its record.
+
+**Fix.** An answer that isn't a write's is a refusal, which `flush` and `close` report with the write's ID. TypeScript no longer calls a kept write's ID fresh. If the site's disk survives, the write counts, and nothing is reported.
+
+**Test.** `TestFlushNamesAWriteWhoseMethodHasBecomeARead`, and in TypeScript "flush names a write whose method has become a read" and "no copy may answer a kept write as a read".
+
+**Cost.** None. The write is still lost, since no code can run it any more.
