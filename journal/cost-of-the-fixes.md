@@ -34,6 +34,13 @@ A sixth set followed the later fixes. Every run passed its check, and no call wa
 | 4a0f031 | 16,000 | 99.67, 99.45, 99.65 | 532, 515, 472 | 93, 95, 161 |
 | f0f9214 | 16,000 | 99.20, 98.99, 99.30 | 694, 663, 613 | 107, 117, 176 |
 
+A seventh, on seeds 9601 to 9603, followed [the wait for a second buddy](two-of-five-disks-lose-saved-causal-write.md). Again every run passed its check, and no call was refused.
+
+| build | stolen, % | on time, % | CPU a call, µs | p99 with the owner out, ms |
+| --- | --- | --- | --- | --- |
+| 4a0f031 | 0.2, 0.3, 0.0 | 99.45, 99.80, 99.63 | 584, 543, 479 | 149, 75, 68 |
+| 92dc8aa | 0.4, 1.5, 0.1 | 98.93, 99.56, 99.62 | 776, 719, 637 | 207, 88, 91 |
+
 The rise in CPU was not profiled or split. Three fixes are known to add to every call or write: [the reset of a guest's memory](memory-leaks-between-calls-on-huge-pages.md),
 [the exact index of ends](deleted-keys-pass-group-limit.md), and [the followers' check of each update](wrong-checksum-reaches-every-replica.md), which came between the two sets.
 Each bug's entry says what its fix costs in service.
