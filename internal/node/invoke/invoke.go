@@ -91,7 +91,7 @@ func (iv *Invoker) Prepare(c *route.Call, header *state.Header) (*Job, *route.An
 		return nil, route.NotNow(call.Timeout, "%q is being imported", c.Group)
 	}
 	if iv.Catalog.Health.AwaitsTime(header.Wake) && !mutant.On("a call runs by an unchecked clock") {
-		return nil, route.NotNow(call.Timeout, "the group's node has just started, and has yet to check its clock")
+		return nil, route.NotNow(call.Timeout, "the group's node has just started or woken, and has yet to check its clock")
 	}
 	d := iv.Catalog.Current(job.Group.Function)
 	if d == nil || d.Version < max(c.FunctionVersion, header.FunctionVersion) {

@@ -24,6 +24,7 @@ type clock struct {
 	stored time.Duration
 	pauses pauses
 	leaps  leaps
+	sleep  sleep
 }
 
 type reading struct {
@@ -81,18 +82,21 @@ func (d *Detector) sure() bool {
 // outvotes reports whether the readings are enough to overrule one wrong clock.
 func (d *Detector) outvotes() bool { return len(d.readings) >= 3 || d.Regional && len(d.readings) == 2 }
 
-// TimeKnown is false just after a start, while Time may still be wrong, and for as long as nothing settles a doubt. Nothing should fall due meanwhile.
+// TimeKnown is false just after a start or a long pause, while Time may still be wrong, and for as long as nothing settles a doubt. Nothing should fall due meanwhile.
 func (d *Detector) TimeKnown() bool {
 	if d.outvotes() {
-		return true
+		return !d.drowsy()
 	}
 	_, doubtful := d.guess(d.zeroOf(d.turns.Clock.Wall()))
 	return !doubtful && d.ticks > uint64(clockTimeout/turn.Tick)
 }
 
-// AwaitsTime reports whether a node that has just started should run no call yet, in a group with work due at wake or none.
+// AwaitsTime reports whether a node that has just started or woken should run no call yet, in a group with work due at wake or none.
 // Any regional that shows the same time will do, unless that time would end something.
 func (d *Detector) AwaitsTime(wake int64) bool {
+	if d.drowsy() {
+		return true
+	}
 	if d.ticks > uint64(clockTimeout/turn.Tick) || d.agreed != 0 || d.outvotes() || d.isolated || len(d.Geography.Neighbours()) == 0 {
 		return false
 	}
@@ -109,6 +113,7 @@ func (d *Detector) openClock() {
 }
 
 func (d *Detector) tickClock() {
+	d.tickSleep()
 	d.Leap()
 	d.tickHoldout()
 	if offset := d.offset(d.turns.Clock.Wall()); (offset-d.stored).Abs() >= clockTolerance/2 && d.outvotes() {
