@@ -233,7 +233,7 @@ so I put it down to slowness, and did not trace it. Two other runs ended at my o
 
 **Not reached.** Snapshots of volumes or of memory, whether clients obey a diversion, bulk calls by WebSocket, and a change of level.
 
-**The last run**, at `cac2e36`, passed all eighteen parts (seed 941): 772,669 calls and 760 faults, 75 of them lost, old or damaged disks.
+**A run** at `cac2e36` passed all eighteen parts (seed 941): 772,669 calls and 760 faults, 75 of them lost, old or damaged disks.
 Then three ran one by one (seed 942). `sudden` held, which makes 76 tries since the fix. An edge of 128 MiB peaked at 120. After an overload, every call was answered
 from the seventh second, at a capacity of 5,062 calls/s; an earlier run had the second second, at 7,593. Its one core is not reserved, and I did not trace the difference.
 
@@ -244,3 +244,8 @@ with both builds copied first, two runs each gave 111 and 114 against 113 and 11
 
 Seed 951 had once given three 429s at a cut-off site, in a run whose record is gone. At 1762d9c it passed in `crowded`, `default`, `instant`, `minimal` and `far`, and seed 908 passed in `busy`, without the race detector.
 Each ran once, on a machine with about twice as much work as cores. With the race detector, seed 908 left five calls unanswered, four of them [in bulk](bulk-call-outlasts-timeout.md).
+
+A sweep of 1,144,471 seeds at `cac2e36` (`-from 5000000`, and on from each further 100,000) found no wrong answer and no lost write. Two seeds failed for want of tidiness or speed. In 6212711 a very late birth left an empty seat behind, and in 8205310 a retry slept after a wrong clock. Both have since been mended.
+
+**At `92dc8aa`**, with seed 9701, the audit passed every part. `books` and `typescript` first stopped for want of `npm ci`, and were run again by themselves.
+A sweep from seed 4360000000 then found [one wrong time](time-drifts-in-a-long-pause.md), and was begun again once that was mended.
