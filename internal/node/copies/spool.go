@@ -159,6 +159,9 @@ func (sp *spool) dropThrough(position uint64) {
 	sp.writes = slices.Delete(sp.writes, 0, n)
 }
 
+// base is the position before the first write here. At a site, that is how far its copy holds the stream.
+func (sp *spool) base() uint64 { return sp.last - uint64(len(sp.writes)) }
+
 // after gives the writes after a position.
 func (sp *spool) after(position uint64) []spooled {
 	if len(sp.writes) == 0 || position < sp.writes[0].Position {

@@ -4,7 +4,6 @@ import (
 	"math"
 
 	"tagalong/internal/env"
-	"tagalong/internal/function"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/wire"
 )
@@ -18,6 +17,10 @@ type Stream struct {
 	Position uint64
 	Seen     int64  // every write still to come was run on a state of at least this Age
 	Lineage  uint64 // of the site's disk, or zero if an earlier release opened it
+	// Doubted is the last position whose run at the site doesn't count, and may differ from what does. See Doubts.
+	Doubted uint64
+	// Forgotten is above the Age of each record that the group has dropped although the site may not have seen it.
+	Forgotten int64
 }
 
 // Code implements wire.Value.
@@ -27,8 +30,13 @@ func (s *Stream) Code(c *wire.Coder) {
 	codeSeats(c, &s.Holders)
 	wire.Uint(c, &s.Drained)
 	wire.Uint(c, &s.Position)
-	if wire.Int(c, &s.Seen); wire.More(c, s.Lineage != 0) {
+	troubled := s.Doubted != 0 || s.Forgotten != 0
+	if wire.Int(c, &s.Seen); wire.More(c, s.Lineage != 0 || troubled) {
 		wire.Fixed64(c, &s.Lineage)
+	}
+	if wire.More(c, troubled) {
+		wire.Uint(c, &s.Doubted)
+		wire.Int(c, &s.Forgotten)
 	}
 }
 
@@ -103,57 +111,4 @@ func endOf(keys Keys, id uint64) uint64 {
 	var end Position
 	wire.MustDecode(value, &end)
 	return end.At
-}
-
-// Write is one call that a causal site has run.
-type Write struct {
-	Position uint64
-	ID       RequestID
-	Record   Record // its Age is that of the state it ran on
-	Effects  []function.Effect
-}
-
-// Code implements wire.Value.
-func (w *Write) Code(c *wire.Coder) {
-	wire.Uint(c, &w.Position)
-	w.ID.Code(c)
-	w.Record.Code(c)
-	wire.Each(c, &w.Effects, CodeEffect)
-}
-
-// Size is about how much memory the write takes.
-func (w *Write) Size() int {
-	bytes := 200 + len(w.Record.Result)
-	for i := range w.Effects {
-		bytes += 128 + len(w.Effects[i].Key) + len(w.Effects[i].Value) + len(w.Effects[i].Seen.Tally)
-	}
-	return bytes
-}
-
-// Merge applies a site's write, unless its request has been applied already.
-func (d *Draft) Merge(w *Write, now int64) {
-	id, first := d.recordOf(w)
-	if first != nil && !mutant.On("merge counts a repeat twice") {
-		d.noteHidden(w.Effects, first.Version)
-		d.noteRepeat(w.Effects, &first.Origin)
-		return
-	}
-	d.Apply(w.Effects, now)
-	d.Header.Version++
-	record := w.Record
-	record.Version, record.Origin = d.Header.Version, d.OriginOf(w.Effects)
-	d.Record(id, record)
-	d.Header.FunctionVersion = max(d.Header.FunctionVersion, w.Record.FunctionVersion)
-}
-
-// recordOf gives the key of a write's record, and the record if the write is a repeat. Two sites can't know that they have taken
-// different calls under one ID. Both were acknowledged, so the later is recorded beside the earlier.
-func (d *Draft) recordOf(w *Write) (RequestID, *Record) {
-	id := w.ID
-	record, _ := d.Recorded(id)
-	if record != nil && !record.isOf(w.Record.Digest, w.Record.Player) && !mutant.On("any call under a used ID is a repeat") {
-		id = id.beside(w.Record.Digest, w.Record.Player)
-		record, _ = d.Recorded(id)
-	}
-	return id, record
 }
