@@ -1,89 +1,91 @@
 package wire
 
 // Version numbers the messages below. Nodes ignore frames of another version.
-const Version = 4
+const Version = 5
 
 // Kind tags a message in a frame.
 type Kind uint8
 
-// Message is a Value that travels between nodes.
-type Message interface {
-	Value
-	Kind() Kind
-}
+// Kinds is one more than the highest kind that there can be.
+const Kinds = 1 << 8
 
-// Every message, by the package that defines it.
+// Every message, by the package that defines it. A number is never changed, or used again.
 const (
 	// mesh
-	Ping Kind = iota + 1
-	Pong
-	Resting
-	Suspect
-	Follow
-	Appraisal
-	Introduce
-	Vouch
-	Goodbye
+	Ping      Kind = 1
+	Pong      Kind = 2
+	Resting   Kind = 3
+	Suspect   Kind = 4
+	Follow    Kind = 5
+	Appraisal Kind = 6
+	Introduce Kind = 7
+	Vouch     Kind = 8
+	Goodbye   Kind = 9
 
 	// route
-	Call
-	Answer
-	Where
-	Hint
-	Offer
-	Vote // from core
-	Consultation
-	Consulted
+	Call         Kind = 10
+	Answer       Kind = 11
+	Where        Kind = 12
+	Hint         Kind = 13
+	Offer        Kind = 14
+	Vote         Kind = 15 // from core
+	Consultation Kind = 16
+	Consulted    Kind = 17
 
 	// locate
-	Sightings
-	AskOwners
-	Owners
-	Summons
+	Sightings Kind = 18
+	AskOwners Kind = 19
+	Owners    Kind = 20
+	Summons   Kind = 21
 
 	// catalog
-	Pull
-	Changes
-	Preload
-	Preloaded
-	Whereabouts
+	Pull        Kind = 22
+	Changes     Kind = 23
+	Preload     Kind = 24
+	Preloaded   Kind = 25
+	Whereabouts Kind = 26
 
 	// causal streams
-	Hold
-	Held
-	Flush
-	Holding
-	Briefing
+	Hold     Kind = 27
+	Held     Kind = 28
+	Flush    Kind = 29
+	Holding  Kind = 30
+	Briefing Kind = 31
 
 	// core, about a replica that has failed its check
-	Inquiry
-	Finding
+	Inquiry Kind = 32
+	Finding Kind = 33
 
 	// groups
-	Audit
+	Audit Kind = 34
 
 	// node
-	Query
-	QueryAnswer
+	Query       Kind = 35
+	QueryAnswer Kind = 36
 
-	// core, whose messages all speak for a disk
-	Update
-	Ack
-	Prepare
-	Promise
-	Nudge
-	Handoff
-	Enlist
-	Enlisted
-	Release
-	Released
-	LastSteps
-	Poll
-	Polled
-	Note // from mesh
-
-	Kinds
+	// core
+	Update    Kind = 38
+	Ack       Kind = 39
+	Prepare   Kind = 40
+	Promise   Kind = 41
+	Nudge     Kind = 42
+	Handoff   Kind = 43
+	Enlist    Kind = 44
+	Enlisted  Kind = 45
+	Release   Kind = 46
+	Released  Kind = 47
+	LastSteps Kind = 48
+	Poll      Kind = 49
+	Polled    Kind = 50
+	Note      Kind = 51 // from mesh
 )
 
-// Guarded reports whether a message of this kind could do harm if it came from an old copy of a disk.
-func (k Kind) Guarded() bool { return k >= Update }
+// Guarded reports whether a message of this kind speaks for a disk, and so could do harm if it came from an old copy of one.
+func (k Kind) Guarded() bool {
+	switch k {
+	case Update, Ack, Prepare, Promise, Nudge, Handoff, Enlist, Enlisted, Release, Released, LastSteps, Poll, Polled, Note:
+		return true
+	default:
+		return false
+	}
+}

@@ -49,8 +49,11 @@ func (c *Coder) Next(buf []byte, v Value) (rest []byte, err error) {
 }
 
 // Decode decodes v from the whole of buf.
-func Decode(buf []byte, v Value) error {
-	rest, err := new(Coder).Next(buf, v)
+func Decode(buf []byte, v Value) error { return new(Coder).Decode(buf, v) }
+
+// Decode is the function Decode for those who keep a Coder.
+func (c *Coder) Decode(buf []byte, v Value) error {
+	rest, err := c.Next(buf, v)
 	if len(rest) > 0 {
 		return ErrMalformed
 	}

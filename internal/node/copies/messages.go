@@ -65,6 +65,8 @@ type streamID struct {
 	Stream, Nonce uint64
 }
 
+func (id *streamID) Bucket() wire.Bucket { return id.Group.Bucket() }
+
 func (id *streamID) Code(c *wire.Coder) {
 	wire.View(c, &id.Group)
 	wire.Uint(c, &id.Stream)

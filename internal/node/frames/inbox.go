@@ -30,7 +30,7 @@ type Inbox struct {
 	// Trace may be nil.
 	Trace func(from member.ID, msg wire.Message)
 
-	handlers [wire.Kinds]func(Sender, []byte) ([]byte, error)
+	handlers [wire.Kinds]func(Sender, []byte) error
 	handled  [wire.Kinds]tally
 	coder    wire.Coder
 }
@@ -56,9 +56,9 @@ func HandleInPlace[M any, P Message[M]](in *Inbox, f func(Sender, P)) {
 	msg := P(new(M))
 	kind := msg.Kind()
 	in.handled[kind].name = strings.ToLower(reflect.TypeFor[M]().Name())
-	in.handlers[kind] = func(from Sender, buf []byte) ([]byte, error) {
+	in.handlers[kind] = func(from Sender, body []byte) error {
 		in.handled[kind].count++
-		rest, err := in.coder.Next(buf, msg)
+		err := in.coder.Decode(body, msg)
 		if err == nil && (!kind.Guarded() || in.Admit(from)) {
 			if in.Trace != nil {
 				in.Trace(from.ID, msg)
@@ -67,20 +67,24 @@ func HandleInPlace[M any, P Message[M]](in *Inbox, f func(Sender, P)) {
 		}
 		var blank M
 		*msg = blank
-		return rest, err
+		return err
 	}
 }
 
-// Dispatch handles a frame's messages, up to the first that is malformed.
+// Dispatch handles a frame's messages, up to the first that is malformed: the later ones may rely on it.
 func (in *Inbox) Dispatch(from Sender, messages []byte) error {
 	for len(messages) > 0 {
-		kind, err := wire.Kind(messages[0]), wire.ErrMalformed
-		if kind < wire.Kinds && in.handlers[kind] != nil {
-			messages, err = in.handlers[kind](from, messages[1:])
-		}
+		e, rest, err := wire.NextEnvelope(messages)
 		if err != nil {
-			return fmt.Errorf("a message of kind %d: %w", kind, err)
+			return err
 		}
+		if in.handlers[e.Kind] == nil {
+			return fmt.Errorf("a message of the unknown kind %d", e.Kind)
+		}
+		if err := in.handlers[e.Kind](from, e.Body); err != nil {
+			return fmt.Errorf("a message of kind %d: %w", e.Kind, err)
+		}
+		messages = rest
 	}
 	return nil
 }

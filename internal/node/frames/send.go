@@ -15,12 +15,12 @@ func (l *Links) Post(to member.ID, msg wire.Message, lazy bool) {
 	p := l.peer(to)
 	if p.pass == 0 && msg.Kind().Guarded() && !l.gate.VouchedBy(to) {
 		if len(p.held) < heldBytes {
-			p.held = l.appendMessage(p.held, msg)
+			p.held = l.coder.AppendMessage(p.held, msg)
 		}
 		return
 	}
 	l.trace("->", to, msg)
-	p.outbox = l.appendMessage(p.outbox, msg)
+	p.outbox = l.coder.AppendMessage(p.outbox, msg)
 	l.enqueue(p, !lazy || to == l.Self)
 	if len(p.outbox) > frameBytes {
 		l.flush(p)
@@ -34,7 +34,7 @@ func (l *Links) SendBulk(to member.ID, msg wire.Message) {
 		return
 	}
 	l.trace("=>", to, msg)
-	l.transmit(l.peer(to), env.Bulk, l.appendMessage(nil, msg))
+	l.transmit(l.peer(to), env.Bulk, l.coder.AppendMessage(nil, msg))
 }
 
 // Release lets guarded messages go to a peer that has vouched for this run.
@@ -55,10 +55,6 @@ func (l *Links) Urge() {
 	for _, p := range l.queued {
 		p.urgent = p.urgent || len(p.outbox) > 0
 	}
-}
-
-func (l *Links) appendMessage(buf []byte, msg wire.Message) []byte {
-	return l.coder.Append(append(buf, byte(msg.Kind())), msg)
 }
 
 func (l *Links) enqueue(p *peer, urgent bool) {

@@ -88,7 +88,7 @@ func (x *box) sender(to member.ID) frames.Sender {
 }
 
 func (x *box) Send(to member.ID, msg wire.Message) {
-	from, frame, y := x.sender(to), append([]byte{byte(msg.Kind())}, wire.Encode(msg)...), x.all[to]
+	from, frame, y := x.sender(to), new(wire.Coder).AppendMessage(nil, msg), x.all[to]
 	if !x.out && !y.out && x != y {
 		y.due = append(y.due, func() {
 			y.Sight(from)

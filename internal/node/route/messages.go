@@ -14,25 +14,25 @@ import (
 // Op is what a Call asks of a group's owner.
 type Op uint8
 
-// The ops, with their arguments.
+// The ops, with their arguments. A number is never changed, or used again.
 const (
-	Invoke    Op = iota // a method
-	Deliver             // a method, as the letter numbered Count
-	Fire                // the timer that is the caller; never leaves the owner
-	Migrate             // never leaves the owner
-	Approach            // a caller has attached at the entry
-	Touch               // have an owner, and let it see to its work
-	Renumber            // the config numbered Count
-	Subscribe           // a copies.Subscription
-	Push                // a copies.Push
-	Inspect
-	Move // to the node whose ID is Count
-	Delete
-	Export
-	Import // an archive
-	Hold   // letters, for Count milliseconds
-	Recall // whether the letters to the caller, up to the one numbered Count, are over and done with
-	Review // failed letters and timers, as a service.Review says
+	Invoke    Op = 0 // a method
+	Deliver   Op = 1 // a method, as the letter numbered Count
+	Fire      Op = 2 // the timer that is the caller; never leaves the owner
+	Migrate   Op = 3 // never leaves the owner
+	Approach  Op = 4 // a caller has attached at the entry
+	Touch     Op = 5 // have an owner, and let it see to its work
+	Renumber  Op = 6 // the config numbered Count
+	Subscribe Op = 7 // a copies.Subscription
+	Push      Op = 8 // a copies.Push
+	Inspect   Op = 9
+	Move      Op = 10 // to the node whose ID is Count
+	Delete    Op = 11
+	Export    Op = 12
+	Import    Op = 13 // an archive
+	Hold      Op = 14 // letters, for Count milliseconds
+	Recall    Op = 15 // whether the letters to the caller, up to the one numbered Count, are over and done with
+	Review    Op = 16 // failed letters and timers, as a service.Review says
 )
 
 // Call is one attempt to reach a group's owner.

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node/mutant"
@@ -23,6 +25,9 @@ func (g Group) Public() call.Group {
 	function, name, _ := strings.Cut(string(g), "/")
 	return call.Group{Function: function, Name: name}
 }
+
+// Bucket is where the messages about the group belong.
+func (g Group) Bucket() wire.Bucket { return wire.Bucket(xxhash.Sum64String(string(g)) >> 56) }
 
 // System reports whether the group is the platform's own.
 func (g Group) System() bool { return strings.HasPrefix(string(g), "$") }

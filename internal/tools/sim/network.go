@@ -14,6 +14,9 @@ type kinds uint64
 
 func kindsOf(list ...wire.Kind) (set kinds) {
 	for _, kind := range list {
+		if kind >= 64 {
+			panic("a set of kinds has 64 bits: widen it")
+		}
 		set |= 1 << kind
 	}
 	return set
