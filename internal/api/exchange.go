@@ -145,6 +145,9 @@ func (x *exchange) decode(into any) *call.Error {
 	if decoder.InputOffset() < int64(len(data)) {
 		return call.Errorf(call.BadRequest, "bad JSON body: more follows the first value")
 	}
+	if !schema.IsUnicode(data) {
+		return call.Errorf(call.BadRequest, "bad JSON body: it is not UTF-8, or has a lone surrogate")
+	}
 	return checkNames(data)
 }
 

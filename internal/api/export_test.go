@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"runtime"
 	"strings"
 	"time"
 
@@ -42,6 +43,16 @@ func (s *Server) DropPoller() { s.poller = nil }
 func (s *Server) DivertNow(d call.Diversion) {
 	s.diverted.Store(&d)
 	s.notify((*socket).tellDiversion)
+}
+
+// SocketDeadline is when the only socket would end in silence.
+func (s *Server) SocketDeadline() time.Time {
+	k := s.sockets.list()[0]
+	for !k.claim(0) {
+		runtime.Gosched()
+	}
+	defer k.begin()
+	return s.started.Add(k.deadline)
 }
 
 // Hold fills a player's share as an unread answer does.

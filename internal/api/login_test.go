@@ -190,3 +190,38 @@ func TestChangingOneSettingKeepsTheOthers(t *testing.T) {
 		t.Errorf("after a replacement: %+v", s)
 	}
 }
+
+func TestTwoSubjectsAreNeverOnePlayer(t *testing.T) {
+	n, key := apitest.Start(t, "a").Nodes[0], newLoginKey("k")
+	pasteKeys(t, n, key.jwk("")).want(t, 200)
+	signed := func(subject string) string {
+		return key.sign("", claimsOf("x", time.Hour)+`,"nickname":"cut \ud83d","sub":"`+subject+`"`)
+	}
+	for _, subject := range []string{`a\ud800`, `a\uD801`, `a\udc00\ud800`, `a\ud800\u0041`, `\\\ud800`, `\ufffd\ud800`, "a\xff", "a\xed\xa0\x80"} {
+		callAs(t, n, signed(subject)).want(t, 401)
+		request(t, n, "POST /v1/tokens", `{"player":"`+subject+`"}`).want(t, 400)
+		request(t, n, "POST /v1/names/f", `{"prefix":"`+subject+`"}`).want(t, 400)
+	}
+	for subject, player := range map[string]string{`a\ufffd`: "a\ufffd", "\ufffd" + `\uD83D\ude00`: "\ufffd😀", `\ufffd\\ud800`: "\ufffd" + `\ud800`} {
+		callAs(t, n, signed(subject)).want(t, 200)
+		if calls := n.Received(); calls[len(calls)-1].Caller.ID != player {
+			t.Errorf("%s called as %q", subject, calls[len(calls)-1].Caller.ID)
+		}
+	}
+}
+
+func TestAKeyWithNoIDFitsAnyToken(t *testing.T) {
+	n, key, named := apitest.Start(t, "a").Nodes[0], newLoginKey("k"), newLoginKey("named")
+	pasteKeys(t, n, strings.Replace(key.jwk(""), `"kid":"k",`, "", 1), named.jwk("")).want(t, 200)
+	callAs(t, n, key.token()).want(t, 200)
+	callAs(t, n, loginKey{"k", named.private}.token()).want(t, 401)
+}
+
+func TestEd25519GoesByEitherName(t *testing.T) {
+	n, key := apitest.Start(t, "a").Nodes[0], newLoginKey("k")
+	for declared, status := range map[string]int{``: 200, `,"alg":"EdDSA"`: 200, `,"alg":"Ed25519"`: 200, `,"alg":"ES256"`: 401} {
+		pasteKeys(t, n, key.jwk(declared)).want(t, 200)
+		callAs(t, n, key.token()).want(t, status)
+		callAs(t, n, key.sign(`,"alg":"Ed25519"`, claimsOf("alice", time.Hour))).want(t, status)
+	}
+}

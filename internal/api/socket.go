@@ -45,8 +45,8 @@ type socket struct {
 }
 
 func (s *Server) openSocket(x *exchange) *call.Error {
-	offered := strings.Split(strings.ReplaceAll(strings.Join(x.Header.Values("Sec-WebSocket-Protocol"), ","), " ", ""), ",")
-	if !slices.Contains(offered, record.Subprotocol) {
+	offered := strings.Split(strings.Join(x.Header.Values("Sec-WebSocket-Protocol"), ","), ",")
+	if !slices.ContainsFunc(offered, func(name string) bool { return strings.Trim(name, " \t") == record.Subprotocol }) {
 		return call.Errorf(call.BadRequest, "this endpoint is a WebSocket with the subprotocol %s", record.Subprotocol)
 	}
 	if _, err := s.catalog(catalogLasts); err != nil {

@@ -40,9 +40,10 @@ func (k *socket) consume(data []byte) (used int, slowly func()) {
 		k.heard(time.Now())
 		pong := frame.Control(frame.Pong, payload)
 		slowly = func() { k.writeControl(pong) } // or anyone could keep the loop writing
-	case frame.Pong:
+	case frame.Pong: // unasked, it is a heartbeat
+		k.heard(time.Now())
 	case frame.Close:
-		k.sayLast(frame.Control(frame.Close, payload))
+		k.sayLast(frame.AnswerClose(payload))
 	default:
 		slowly = k.assemble(head, payload)
 	}
@@ -66,9 +67,11 @@ func (k *socket) makeRoom(head frame.Head) bool {
 	switch size := len(m.fragments) + head.Length; {
 	case m.begun != (head.Kind == frame.Continuation):
 		k.fail(frame.ProtocolError, "a message's frames are out of order")
+	case head.Kind == frame.Text:
+		k.fail(frame.Unsupported, "a message must be binary, not text")
 	case size <= strangerMessageBytes:
 	case k.who == nil:
-		k.fail(frame.ProtocolError, record.ErrMalformed.Error())
+		k.fail(frame.TooBig, fmt.Sprintf("a message is larger than %d bytes, and no token has been accepted", strangerMessageBytes))
 	case size > record.MaxMessageBytes:
 		k.fail(frame.TooBig, fmt.Sprintf("a message is larger than %d bytes", record.MaxMessageBytes))
 	case size > m.reserved:
@@ -133,8 +136,9 @@ func (k *socket) receive(message []byte) {
 	}
 }
 
+// heard puts off the socket's end, unless a token or the rest of a large message is due.
 func (k *socket) heard(now time.Time) {
-	if k.who != nil {
+	if k.who != nil && k.incoming.reserved == 0 {
 		k.allow(now, silenceAllowed)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"unicode/utf8"
 )
 
 // A Kind is a frame's opcode.
@@ -28,6 +29,8 @@ func (k Kind) IsControl() bool { return k >= Close }
 // Statuses of a Close frame.
 const (
 	ProtocolError = 1002
+	Unsupported   = 1003
+	BadText       = 1007
 	TooBig        = 1009
 	TryLater      = 1013
 )
@@ -115,4 +118,21 @@ func Control(kind Kind, payload []byte) []byte {
 // Closing makes a Close frame.
 func Closing(status uint16, reason string) []byte {
 	return Control(Close, append(binary.BigEndian.AppendUint16(nil, status), reason...))
+}
+
+// AnswerClose gives the answer to a Close frame's payload: its echo, unless no endpoint may send that.
+func AnswerClose(payload []byte) []byte {
+	switch {
+	case len(payload) == 0:
+	case len(payload) == 1 || !maySend(binary.BigEndian.Uint16(payload)):
+		return Closing(ProtocolError, "a Close frame has no valid status")
+	case !utf8.Valid(payload[2:]):
+		return Closing(BadText, "a Close frame's reason is not UTF-8")
+	}
+	return Control(Close, payload)
+}
+
+// maySend leaves out the statuses that are reserved, or only ever reported to a program (section 7.4).
+func maySend(status uint16) bool {
+	return status >= 1000 && status <= 1003 || status >= 1007 && status <= 1014 || status >= 3000 && status <= 4999
 }

@@ -1,10 +1,10 @@
 package players
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/MicahParks/jwkset"
 	"github.com/golang-jwt/jwt/v5"
@@ -28,6 +28,9 @@ func (o object) text(name string) string {
 	text, _ := o[name].(string)
 	return text
 }
+
+// algorithm gives one name for the two of an Ed25519 signature.
+func (o object) algorithm() string { return strings.Replace(o.text("alg"), "Ed25519", "EdDSA", 1) }
 
 // parseKeySet skips the keys that it can't use, so that one odd key doesn't lock out the players of the others.
 func parseKeySet(text []byte) (*keySet, error) {
@@ -58,16 +61,18 @@ func parseKey(o object) (_ key, usable bool) {
 	jwk, err := jwkset.NewJWKFromMarshal(jwkset.JWKMarshal{
 		KTY: jwkset.KTY(o.text("kty")), CRV: jwkset.CRV(o.text("crv")), X: o.text("x"), Y: o.text("y"), N: o.text("n"), E: o.text("e"),
 	}, jwkset.JWKMarshalOptions{}, jwkset.JWKValidateOptions{SkipAll: true})
-	return key{o.text("kid"), o.text("alg"), jwk.Key()}, err == nil
+	return key{o.text("kid"), o.algorithm(), jwk.Key()}, err == nil
 }
 
-// candidates gives the keys that may have signed a token. One that names no key may be under any.
+// candidates gives the keys that may have signed a token. An ID and an algorithm count only where both give one.
 func (s *keySet) candidates(header object) (found jwt.VerificationKeySet) {
-	id, algorithm := header.text("kid"), header.text("alg")
+	id, algorithm := header.text("kid"), header.algorithm()
 	for _, k := range s.keys {
-		if cmp.Or(id, k.id) == k.id && cmp.Or(k.algorithm, algorithm) == algorithm {
+		if agree(id, k.id) && agree(algorithm, k.algorithm) {
 			found.Keys = append(found.Keys, k.public)
 		}
 	}
 	return found
 }
+
+func agree(a, b string) bool { return a == "" || b == "" || a == b }

@@ -3,24 +3,23 @@ package players
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"log/slog"
-	"net/http"
-	"net/netip"
-	"net/url"
 	"reflect"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"tagalong/internal/api/schema"
 )
 
 const (
-	fetchEvery     = 5 * time.Minute // how long a withdrawn key's tokens may still pass
-	fetchSpacing   = time.Second     // however many tokens name unknown keys
-	fetchTimeout   = 5 * time.Second
-	maxKeySetBytes = 1 << 20
+	fetchEvery = 5 * time.Minute // how long a withdrawn key's tokens may still pass
+
+	// However many tokens name unknown keys, fetches are spaced out: a little at first, and further after a burst.
+	fetchSpacing      = time.Second
+	fetchBurst        = 20
+	spacingAfterBurst = 10 * time.Second
 )
 
 // Keys holds the login service's keys as they were last read. A fetch that fails leaves them as they are.
@@ -48,12 +47,24 @@ func NewKeys(ctx context.Context, settings schema.Players, log *slog.Logger, cha
 		return err
 	}
 	if settings.JWKSURL != "" {
-		k.Refresh = (&Refresher{Update: read, Spacing: fetchSpacing}).Refresh
+		k.Refresh = paced(read).Refresh
 		go k.follow(ctx)
 	} else if len(settings.JWKS) > 0 {
 		_ = read() // logged
 	}
 	return k
+}
+
+// paced spares the login service, which every node asks, and anyone can make them ask.
+func paced(fetch func() error) *Refresher {
+	r, allowance := &Refresher{Spacing: fetchSpacing}, rate.NewLimiter(rate.Every(spacingAfterBurst), fetchBurst)
+	r.Update = func() error {
+		err := fetch()
+		refused, _ := errors.AsType[badStatus](err)
+		r.Hold(max(allowance.Reserve().Delay(), min(refused.retryAfter, fetchEvery)))
+		return err
+	}
+	return r
 }
 
 func (k *Keys) follow(ctx context.Context) {
@@ -68,52 +79,4 @@ func (k *Keys) follow(ctx context.Context) {
 			return
 		}
 	}
-}
-
-func readKeys(ctx context.Context, settings schema.Players) (*keySet, error) {
-	if settings.JWKSURL == "" {
-		return parseKeySet(settings.JWKS)
-	}
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, settings.JWKSURL, nil)
-	if err != nil {
-		return nil, err
-	}
-	request.Header.Set("Cache-Control", "no-cache")
-	response, err := (&http.Client{CheckRedirect: checkRedirect}).Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = response.Body.Close() }()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("the login service answers %s", response.Status)
-	}
-	text, err := io.ReadAll(io.LimitReader(response.Body, maxKeySetBytes))
-	if err != nil {
-		return nil, err
-	}
-	return parseKeySet(text)
-}
-
-// checkRedirect holds a redirect to the rule for the address itself. net/http would follow one from https to http.
-func checkRedirect(next *http.Request, via []*http.Request) error {
-	const maxRedirects = 10
-	switch {
-	case len(via) >= maxRedirects:
-		return errors.New("too many redirects")
-	case !private(next.URL.String()) || next.URL.Scheme != "https" && via[0].URL.Scheme == "https":
-		return errors.New("the redirect leaves https")
-	}
-	return nil
-}
-
-// private reports whether nobody on the way can change what a URL serves.
-func private(address string) bool {
-	u, err := url.Parse(address)
-	if err != nil {
-		return false
-	}
-	ip, _ := netip.ParseAddr(u.Hostname())
-	return u.Scheme == "https" || u.Scheme == "http" && (ip.IsLoopback() || u.Hostname() == "localhost")
 }

@@ -4,6 +4,7 @@ package players
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,8 +27,18 @@ const (
 
 // Only public-key signatures: a shared secret in a key set would let every node mint tokens.
 var parser = jwt.NewParser(jwt.WithoutClaimsValidation(), jwt.WithValidMethods([]string{
-	"EdDSA", "ES256", "ES384", "ES512", "RS256", "RS384", "RS512", "PS256", "PS384", "PS512",
+	"EdDSA", "Ed25519", "ES256", "ES384", "ES512", "RS256", "RS384", "RS512", "PS256", "PS384", "PS512",
 }))
+
+// ed25519Method is EdDSA under the name that RFC 9864 gives it.
+type ed25519Method struct{ jwt.SigningMethodEd25519 }
+
+func (*ed25519Method) Alg() string { return "Ed25519" }
+
+func init() {
+	method := new(ed25519Method)
+	jwt.RegisterSigningMethod(method.Alg(), func() jwt.SigningMethod { return method })
+}
 
 // Causes for which a node that is behind could refuse a good token.
 var (
@@ -72,7 +83,7 @@ func (l *Login) Verify(token string, now time.Time) (Pass, error) {
 	var refusal error
 	parsed, err := parser.ParseWithClaims(token, claims, func(t *jwt.Token) (key any, _ error) {
 		// The claims come first, so that no key is sought for a token that none could save.
-		if pass.Player, pass.Expires, refusal = readClaims(t.Header, claims, now); refusal == nil {
+		if pass.Player, pass.Expires, refusal = readClaims(t, claims, now); refusal == nil {
 			key, refusal = l.keyFor(t.Header, claims, keys)
 		}
 		return key, refusal
@@ -91,8 +102,8 @@ func (l *Login) Verify(token string, now time.Time) (Pass, error) {
 	return Pass{}, ErrUnknownKey
 }
 
-func readClaims(header object, claims jwt.MapClaims, now time.Time) (player string, expires time.Time, _ error) {
-	if _, critical := header["crit"]; critical {
+func readClaims(token *jwt.Token, claims jwt.MapClaims, now time.Time) (player string, expires time.Time, _ error) {
+	if _, critical := token.Header["crit"]; critical {
 		return "", expires, errors.New(`its header lists extensions as "crit", and none is supported`)
 	}
 	validator := jwt.NewValidator(jwt.WithExpirationRequired(), jwt.WithLeeway(clockLeeway), jwt.WithTimeFunc(func() time.Time { return now }))
@@ -103,8 +114,18 @@ func readClaims(header object, claims jwt.MapClaims, now time.Time) (player stri
 	if !now.Before(end.Time) { // the leeway is for "nbf" alone
 		return "", expires, jwt.ErrTokenExpired
 	}
-	player = object(claims).text("sub")
+	if player = object(claims).text("sub"); strings.ContainsRune(player, utf8.RuneError) && !schema.IsUnicode(signedSubject(token)) {
+		return "", expires, errors.New(`its "sub" is not UTF-8, or has a lone surrogate`)
+	}
 	return player, end.Time, CheckName(player)
+}
+
+// signedSubject gives "sub" as the JSON of a parsed token spells it.
+func signedSubject(token *jwt.Token) []byte {
+	var claims map[string]json.RawMessage
+	text, _ := parser.DecodeSegment(strings.Split(token.Raw, ".")[1])
+	_ = json.Unmarshal(text, &claims)
+	return claims["sub"]
 }
 
 func (l *Login) keyFor(header object, claims jwt.MapClaims, keys *keySet) (any, error) {

@@ -14,7 +14,8 @@ type Refresher struct {
 	Spacing time.Duration // the least from the start of one run to the next
 
 	mu   sync.Mutex
-	next *run // not yet begun
+	next *run      // not yet begun
+	held time.Time // none begins before this
 
 	running sync.Mutex
 	began   time.Time
@@ -30,12 +31,16 @@ var errUnfinished = errors.New("there was no answer in time")
 // Refresh waits, until the deadline at most, for a run that begins after now, and gives its error. The run goes on in any case.
 func (r *Refresher) Refresh(deadline time.Time) error {
 	r.mu.Lock()
+	held := r.held
 	if r.next == nil {
 		r.next = &run{done: make(chan struct{})}
 		go r.perform(r.next)
 	}
 	joined := r.next
 	r.mu.Unlock()
+	if held.After(deadline) {
+		return errUnfinished
+	}
 	select {
 	case <-joined.done:
 		return joined.err
@@ -44,10 +49,17 @@ func (r *Refresher) Refresh(deadline time.Time) error {
 	}
 }
 
+// Hold puts off the next run. Only Update may call it.
+func (r *Refresher) Hold(wait time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.held = time.Now().Add(wait)
+}
+
 func (r *Refresher) perform(next *run) {
 	r.running.Lock()
 	defer r.running.Unlock()
-	time.Sleep(r.Spacing - time.Since(r.began))
+	time.Sleep(max(r.Spacing-time.Since(r.began), time.Until(r.held)))
 	r.mu.Lock()
 	r.next = nil
 	r.mu.Unlock()
