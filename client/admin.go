@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"math"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"tagalong/internal/api/schema"
 	"tagalong/internal/call"
@@ -244,6 +246,9 @@ func (a *Admin) SetPlayers(ctx context.Context, settings Players) error {
 
 // MintToken makes a player's token for development. A zero ttl means an hour.
 func (a *Admin) MintToken(ctx context.Context, player string, ttl time.Duration) (Token, error) {
+	if !utf8.ValidString(player) { // JSON would make it another player's name
+		return Token{}, fmt.Errorf("the player's name %q is not UTF-8", player)
+	}
 	seconds := int64(math.Ceil(ttl.Seconds()))
 	return exchange[Token](ctx, a.web, http.MethodPost, a.url+"/v1/tokens", schema.TokenOrder{Player: player, TTLSeconds: seconds})
 }

@@ -195,6 +195,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Two dead edges made every backup partial](backup-partial-with-two-edges-out.md)
 - [A backup's own exports crowded each other out](backup-refuses-its-own-exports.md)
 - [A backup beside many lost groups saved nothing](backup-saves-nothing-beside-many-lost-groups.md)
+- [Bad tokens made every node fetch the login keys once a second](bad-tokens-flood-login-service.md)
 - [A bounded read at the owner showed a key as expired beside its renewal](bounded-owner-shows-key-expired-beside-renewal.md)
 - [A bounded read showed a key as ended that was always renewed in time](bounded-read-shows-renewed-key-expired.md)
 - [An import that broke off left its parts in the group for good](broken-import-leaves-parts.md)
@@ -227,6 +228,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A cut-off site refused a group that had been idle through four deploys](cut-off-site-drops-old-code.md)
 - [After a deploy, a cut-off site refused even reads](cut-off-site-refuses-all-after-deploy.md)
 - [A cut-off site's old writes landed on top of a restore](cut-off-site-writes-over-restore.md)
+- [One dead connection to the login service locked out new keys](dead-login-connection-locks-out-new-keys.md)
 - [Each damaged store stayed in memory](damaged-stores-stay-in-memory.md)
 - [A step of the date ended a backup's hold on message counts](date-steps-during-backup.md)
 - [A Go client on plain HTTP found dead connections only by timeouts](dead-plain-connections.md)
@@ -334,6 +336,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A command exited 0 when its output was lost](list-exits-0-on-full-disk.md)
 - [A list is partial while most of some first seats are out (open)](list-partial-beside-most-first-seats.md)
 - [One cut-off entry reversed two writes of a client](local-write-jumps-the-line.md)
+- [Subjects that differed in a lone surrogate were one player](lone-surrogates-name-one-player.md)
 - [A key of exactly 1 MiB failed every scan that reached it](longest-key-breaks-scans.md)
 - [A write that replaces megabytes of keys takes a small node past its memory](long-expiring-keys-pass-memory.md)
 - [Tests that had been loosened after they failed](loosened-tests.md)
@@ -502,6 +505,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Over a slow tunnel, commands took their node for silent](slow-link-is-taken-for-silent-node.md)
 - [A message that passed the time limit was never counted as failed](slow-message-blocks-its-pair-unlisted.md)
 - [Large calls over WebSockets took a node past its memory](socket-uploads-pass-memory-budget.md)
+- [Sockets and tokens strayed from their standards in small ways](sockets-and-tokens-stray-from-standards.md)
 - [A machine's stale watermark passed an old copy for whole, and a saved write was lost](stale-watermark-passes-old-copy.md)
 - [A stalled game server got everyone's large results refused](stalled-backend-blocks-large-answers.md)
 - [One function's stalled writes made a node refuse every causal write](stalled-writes-block-all-causal-writes.md)
