@@ -274,6 +274,7 @@ var _ = tell(
 
 // A bid is open to harm for three message delays. These takes crowd rival bids, short faults and one old disk into that time.
 func TestBidsAmidShortFaults(t *testing.T) {
+	t.Parallel()
 	for seed := *firstTake; seed < *firstTake+10**takes; seed++ {
 		if failure := (story{kind: strict, play: rivalBids}).take(seed); failure != "" {
 			t.Fatalf("take %d: %s", seed, failure)

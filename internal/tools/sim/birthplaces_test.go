@@ -39,6 +39,7 @@ var _ = tell(story{"a node mints while the root and one of its partners are out 
 
 // Every edge mints for two functions, again and again, while one after another is out. -v prints the counts.
 func TestTheRootKeepsFewBirthplaces(t *testing.T) {
+	t.Parallel()
 	const edges, eras, outages = 24, 3, 24
 	s := &stage{world: newWorld(calm(smallCity(city.Far, 1, 3, edges, 1)), rand.New(rand.NewPCG(1, 1)), nil)}
 	failure := s.try(func() {
@@ -70,6 +71,7 @@ func TestTheRootKeepsFewBirthplaces(t *testing.T) {
 }
 
 func TestAPlayerMintsOnlyNamesThatItCouldCall(t *testing.T) {
+	t.Parallel()
 	playOnce(t, strict, func(s *stage) {
 		s.openTo(function.OwnPlayer)
 		for prefix, may := range map[string]bool{"ann": false, "ann~": false, "bob/": false, "ann~/": true, "ann~/bag/": true} {

@@ -10,6 +10,7 @@ import (
 
 // The root is founded in one metro, whose regionals are the first to join.
 func TestBirthsOutlastTheFoundersMetro(t *testing.T) {
+	t.Parallel()
 	for seed := uint64(1); seed <= *takes; seed++ {
 		w := newWorld(calm(smallCity(city.Near, 3, 9, 3, 1)), rand.New(rand.NewPCG(seed, 1)), nil)
 		s := &stage{world: w}
@@ -40,6 +41,7 @@ func TestBirthsOutlastTheFoundersMetro(t *testing.T) {
 }
 
 func TestABirthGoesStraightToItsFirstSeat(t *testing.T) {
+	t.Parallel()
 	w := newWorld(calm(smallCity(city.Far, 3, 3, 9, 1)), rand.New(rand.NewPCG(1, 1)), nil)
 	s := &stage{world: w}
 	failure := w.try(func() {

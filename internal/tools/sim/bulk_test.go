@@ -110,6 +110,7 @@ func framesForBirths(t *testing.T, bulk bool) (frames, syncs float64) {
 }
 
 func TestBulkBirthsShareTheRegionalsFrames(t *testing.T) {
+	t.Parallel()
 	frames, syncs := framesForBirths(t, false)
 	bulkFrames, bulkSyncs := framesForBirths(t, true)
 	t.Logf("a birth costs the regionals %.2f frames and %.2f syncs, and in bulk %.2f and %.2f", frames, syncs, bulkFrames, bulkSyncs)
@@ -119,6 +120,7 @@ func TestBulkBirthsShareTheRegionalsFrames(t *testing.T) {
 }
 
 func TestAListOfLongShardsNamesEachGroupOnce(t *testing.T) {
+	t.Parallel()
 	s := story{kind: strict, play: func(s *stage) {
 		room, want := map[uint32]int{0: 600, 1: 300, 2: 5, 64: 257}, []string{s.g.Name}
 		for n := 0; len(want) < 1163; n++ {
@@ -141,6 +143,7 @@ func TestAListOfLongShardsNamesEachGroupOnce(t *testing.T) {
 }
 
 func TestAPressedEdgeKeepsWhatIsLoadedThere(t *testing.T) {
+	t.Parallel()
 	story{kind: strict, play: func(s *stage) {
 		bear := func(name string, bulk bool) (owner string) {
 			req := call.Request{Group: named("kv", name), Method: "put", Argument: encode(argument{Key: "k", Value: new("v")}), Bulk: bulk}

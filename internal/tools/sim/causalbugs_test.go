@@ -55,6 +55,7 @@ var _ = tell(
 )
 
 func TestASiteThatRestartsWhileCutOffTakesLocalWrites(t *testing.T) {
+	t.Parallel()
 	shows(t, "restarted-cut-off-site-refuses-writes", func(s *stage) error {
 		g := s.asideAt(s.c)
 		s.isolate(s.c)
@@ -66,6 +67,7 @@ func TestASiteThatRestartsWhileCutOffTakesLocalWrites(t *testing.T) {
 }
 
 func TestANodeFullOfCopiesServesAGroupThatItHasAnsweredWhenCutOff(t *testing.T) {
+	t.Parallel()
 	shows(t, "full-node-keeps-no-site", func(s *stage) error {
 		s.c.crash()
 		s.c.MemoryMiB = 64
@@ -93,6 +95,7 @@ func TestANodeFullOfCopiesServesAGroupThatItHasAnsweredWhenCutOff(t *testing.T) 
 }
 
 func TestASessionThatSawACutOffSitesWriteIsServedElsewhere(t *testing.T) {
+	t.Parallel()
 	shows(t, "session-waits-for-cut-off-site", func(s *stage) error {
 		g := s.asideAt(s.c, s.d)
 		s.isolate(s.c)
@@ -103,6 +106,7 @@ func TestASessionThatSawACutOffSitesWriteIsServedElsewhere(t *testing.T) {
 }
 
 func TestAWriteThatSeveralClientsSendFollowsAllThatEachHasSeen(t *testing.T) {
+	t.Parallel()
 	shows(t, "shared-id-precedes-its-cause", func(s *stage) error {
 		g := s.asideAt(s.c)
 		s.isolate(s.c)
@@ -114,6 +118,7 @@ func TestAWriteThatSeveralClientsSendFollowsAllThatEachHasSeen(t *testing.T) {
 }
 
 func TestAWriteThatIsSentAgainAfterALossComesWithItsCauses(t *testing.T) {
+	t.Parallel()
 	shows(t, "resent-write-outlives-its-cause", func(s *stage) error {
 		g := s.asideAt(s.c)
 		back := s.isolate(s.c)
@@ -133,6 +138,7 @@ func TestAWriteThatIsSentAgainAfterALossComesWithItsCauses(t *testing.T) {
 }
 
 func TestAnotherCallUnderAUsedIDIsRefusedAtACutOffSite(t *testing.T) {
+	t.Parallel()
 	shows(t, "other-call-under-used-id-gets-no-409", func(s *stage) error {
 		g := s.asideAt(s.c)
 		s.isolate(s.c)
@@ -158,6 +164,7 @@ func (g aside) repeatMuchLater() call.Reply {
 }
 
 func TestAGroupForgetsRequestsWhileASiteIsOut(t *testing.T) {
+	t.Parallel()
 	story{kind: causal, play: func(s *stage) { s.mustGet(call.RequestExpired, s.asideAt(s.c).repeatMuchLater()) }}.takeAll(t)
 	shows(t, "absent-site-pins-request-records", func(s *stage) error {
 		g := s.asideAt(s.c)
@@ -172,6 +179,7 @@ func TestAGroupForgetsRequestsWhileASiteIsOut(t *testing.T) {
 }
 
 func TestACutOffSiteThatLacksADeploysModuleGoesOnServing(t *testing.T) {
+	t.Parallel()
 	shows(t, "cut-off-site-lacks-new-module", func(s *stage) error {
 		g := s.asideAt(s.c)
 		s.deployBesideFullDisks(s.c)
@@ -182,6 +190,7 @@ func TestACutOffSiteThatLacksADeploysModuleGoesOnServing(t *testing.T) {
 }
 
 func TestANodeBehindACutLinkGoesOnServingOnceCutOff(t *testing.T) {
+	t.Parallel()
 	shows(t, "site-behind-cut-link-refuses-when-cut-off", func(s *stage) error {
 		g := s.asideAt()
 		s.drop(s.owner, s.c)

@@ -36,6 +36,7 @@ func (s *stage) mustHold(entry *machine, put *request) {
 }
 
 func TestAMachineThatGoesBackWithItsMemoryLosesNoWrite(t *testing.T) {
+	t.Parallel()
 	mustShow(t, "machine-put-back-with-its-memory", isLost, story{kind: strict, play: func(s *stage) {
 		put := s.put()
 		// The simulator can't copy a process, so this one is killed first. Its watermark is what goes back.
@@ -46,6 +47,7 @@ func TestAMachineThatGoesBackWithItsMemoryLosesNoWrite(t *testing.T) {
 }
 
 func TestLocalWritesOutliveASecondBoxUnderTheirName(t *testing.T) {
+	t.Parallel()
 	mustShow(t, "second-box-takes-a-cut-off-name", isLost, story{kind: causal, play: func(s *stage) {
 		s.useCopy(s.c)
 		s.do(s.c, s.put())
@@ -65,6 +67,7 @@ func TestLocalWritesOutliveASecondBoxUnderTheirName(t *testing.T) {
 }
 
 func TestAMachineCrashBesideAnOutageStopsNoGroup(t *testing.T) {
+	t.Parallel()
 	mustShow(t, "machine-crash-beside-outage-stops-births", "stuck: after 6s, put", story{kind: strict, play: func(s *stage) {
 		s.owner.crash()
 		s.pass(time.Second)

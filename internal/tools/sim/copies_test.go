@@ -30,6 +30,7 @@ func (s *stage) syncs() (n uint64) {
 }
 
 func TestCausalWritesCostTwoSyncsAndAShareOfACommit(t *testing.T) {
+	t.Parallel()
 	const writes = 100
 	atTwoSites(t, func(s *stage) {
 		entry := pick(s.rand, s.c, s.owner)
@@ -45,6 +46,7 @@ func TestCausalWritesCostTwoSyncsAndAShareOfACommit(t *testing.T) {
 }
 
 func TestAnApproachFetchesWhatItsTokenNames(t *testing.T) {
+	t.Parallel()
 	atTwoSites(t, func(s *stage) {
 		player, next := s.newClient(s.c), s.d.process
 		player.must(s.put(), s.c, time.Second)
@@ -57,6 +59,7 @@ func TestAnApproachFetchesWhatItsTokenNames(t *testing.T) {
 }
 
 func TestAForwardedCallBringsItsSiteUpToDate(t *testing.T) {
+	t.Parallel()
 	atTwoSites(t, func(s *stage) {
 		player := s.newClient(s.c)
 		player.must(s.put(), s.c, time.Second)
@@ -71,6 +74,7 @@ func TestAForwardedCallBringsItsSiteUpToDate(t *testing.T) {
 }
 
 func TestAWatchHurriesTheSites(t *testing.T) {
+	t.Parallel()
 	atTwoSites(t, func(s *stage) {
 		watcher, watch, told := s.newClient(s.d), s.dump(), false
 		s.as(watcher, s.d, s.dump())
@@ -85,6 +89,7 @@ func TestAWatchHurriesTheSites(t *testing.T) {
 }
 
 func TestAnExportHasTheWritesThatSitesKeptForLater(t *testing.T) {
+	t.Parallel()
 	atTwoSites(t, func(s *stage) {
 		write := s.put()
 		write.arg.Value = new("kept for later")
@@ -103,6 +108,7 @@ func TestAnExportHasTheWritesThatSitesKeptForLater(t *testing.T) {
 }
 
 func TestFarGroupsThatAreSeldomReadGetABoundedNumberOfCopies(t *testing.T) {
+	t.Parallel()
 	const groups, most = 200, 128
 	s := story{kind: bounded, play: func(s *stage) {
 		far, reader := s.byName["r1"], s.stranger()
@@ -122,6 +128,7 @@ func TestFarGroupsThatAreSeldomReadGetABoundedNumberOfCopies(t *testing.T) {
 }
 
 func TestASiteHasABuddyLeftWhenItsNearestTwoAreOut(t *testing.T) {
+	t.Parallel()
 	atTwoSites(t, func(s *stage) {
 		s.isolate(s.d, s.a)
 		s.drop(s.c, anyone, wire.Call) // so the owner's commit can't stand in
@@ -134,6 +141,7 @@ func TestASiteHasABuddyLeftWhenItsNearestTwoAreOut(t *testing.T) {
 }
 
 func TestAWriteGoesToTheNextBuddyAsSoonAsTheFirstIsOverdue(t *testing.T) {
+	t.Parallel()
 	atTwoSites(t, func(s *stage) {
 		s.drop(s.c, s.d, wire.Hold)
 		var reply *call.Reply
@@ -157,6 +165,7 @@ func delayRenewal(s *stage) (deliver func()) {
 }
 
 func TestALateProofDoesNotReplaceANewerOne(t *testing.T) {
+	t.Parallel()
 	story{kind: bounded, play: func(s *stage) {
 		deliver := delayRenewal(s)
 		speak := s.drop(s.c, anyone, wire.Call)

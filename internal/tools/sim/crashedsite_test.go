@@ -117,6 +117,7 @@ var _ = tell(
 )
 
 func TestASitesPowerCutBesideAnAbsentBuddyHoldsNothingUp(t *testing.T) {
+	t.Parallel()
 	shows(t, "crashed-site-waits-for-absent-buddy", func(s *stage) error {
 		return refused("a delete", call.Reply{Err: s.crashBesideAbsentBuddy(false, 1).delete()})
 	})

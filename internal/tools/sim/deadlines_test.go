@@ -13,6 +13,7 @@ import (
 
 // Players make a few calls some kilometres from home, where the default deadline is met with little to spare, and then as many far away.
 func TestPlacementHeedsTheDeadlineAndTheConditions(t *testing.T) {
+	t.Parallel()
 	type outcome struct{ near, far, voters int } // moves, and the voters of all groups at their births
 	const players = 10
 	play := func(deadline time.Duration, conditions string) (o outcome) {

@@ -22,6 +22,7 @@ type disaster struct {
 
 // Such faults may stop a group, but only in the two ways that the guarantees state. Empty disks must then mend all that can be.
 func TestRegionalsRestartWhileOthersAreGone(t *testing.T) {
+	t.Parallel()
 	for seed := *firstTake; seed < *firstTake+*takes/6; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -132,6 +132,7 @@ var _ = tell(
 
 // The second release's farewell says the same however soon the second stop follows.
 func TestTwoCleanStopsAMinuteApartBesideAnOutageStopNoGroup(t *testing.T) {
+	t.Parallel()
 	mustShow(t, "upgrade-beside-outage-stops-groups", "stuck: after 6s, put", story{kind: strict, play: func(s *stage) {
 		s.keepsMemory = true
 		s.owner.crash()

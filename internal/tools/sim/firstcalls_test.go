@@ -131,6 +131,7 @@ func citySize() int {
 }
 
 func TestAFirstCallFindsItsGroupAmongTheEdges(t *testing.T) {
+	t.Parallel()
 	inMetro(t, citySize(), func(w *metro) {
 		var first, floor row
 		for i := range 300 {
@@ -160,6 +161,7 @@ type opening struct {
 }
 
 func TestGroupsComeToAPlayerWhoTurnsUp(t *testing.T) {
+	t.Parallel()
 	openings := []opening{
 		{"20 km, plain", false, false, 0, 500 * ms, 1},
 		{"20 km, at once", false, true, 0, 500 * ms, 1},
@@ -218,6 +220,7 @@ func (w *metro) route() (cells []*machine) {
 }
 
 func TestACausalGroupTravelsWithItsFewWriters(t *testing.T) {
+	t.Parallel()
 	inMetro(t, citySize(), func(w *metro) {
 		for _, plain := range []bool{false, true} {
 			for _, gap := range []time.Duration{time.Second, 100 * ms} { // between the party's calls
@@ -259,6 +262,7 @@ func TestACausalGroupTravelsWithItsFewWriters(t *testing.T) {
 }
 
 func TestATeamBringsItsScoreToAnEvent(t *testing.T) {
+	t.Parallel()
 	inMetro(t, citySize(), func(w *metro) {
 		w.addGroup("score", call.Bounded)
 		var atEvent row
@@ -281,6 +285,7 @@ func TestATeamBringsItsScoreToAnEvent(t *testing.T) {
 }
 
 func TestAServersWritesDoNotPassForPlayers(t *testing.T) {
+	t.Parallel()
 	inMetro(t, 24, func(w *metro) {
 		home, office := w.trip(24, 30)
 		inventory := func(i int) call.Group { return call.Group{Function: "inventory", Name: fmt.Sprint("p", i)} }

@@ -13,6 +13,7 @@ import (
 
 // The owner, in another metro, has not heard that a neighbour of the player's cell is out.
 func TestAGroupComesFromAbroadBesideAnOutage(t *testing.T) {
+	t.Parallel()
 	inMetro(t, 96, func(w *metro) {
 		var later row
 		for i := range 10 {
@@ -46,6 +47,7 @@ func (w *metro) nearest(to *machine) []*machine {
 
 // A team has just moved, and so is due to stay, when its players turn up at the far end of the metro.
 func TestLateCallsEndACrowdsStay(t *testing.T) {
+	t.Parallel()
 	inMetro(t, 96, func(w *metro) {
 		w.addGroup("score", call.Bounded)
 		var back row
@@ -68,6 +70,7 @@ func TestLateCallsEndACrowdsStay(t *testing.T) {
 
 // Over plain HTTP a game's server reads first, which may be on a friend's behalf and so moves nothing.
 func TestAPlayersOtherGroupsFollowTheOneThatMoved(t *testing.T) {
+	t.Parallel()
 	inMetro(t, 96, func(w *metro) {
 		var other row
 		for i := range 40 {
@@ -91,6 +94,7 @@ func TestAPlayersOtherGroupsFollowTheOneThatMoved(t *testing.T) {
 
 // The players' home edge is out when they turn up at one of its neighbours.
 func TestAFirstCallGoesToTheSuccessorOfAnOwnerThatIsOut(t *testing.T) {
+	t.Parallel()
 	inMetro(t, 96, func(w *metro) {
 		var plain, announced row
 		for i := range 20 {
@@ -117,6 +121,7 @@ func TestAFirstCallGoesToTheSuccessorOfAnOwnerThatIsOut(t *testing.T) {
 
 // A visitor's first call is a server's read. Its next come close behind, or while a voter at home is out.
 func TestAGroupComesFromAbroadAfterARead(t *testing.T) {
+	t.Parallel()
 	inMetro(t, 36, func(w *metro) {
 		for _, gap := range []time.Duration{50 * ms, 3 * time.Second} {
 			var later row
@@ -148,6 +153,7 @@ func (w *metro) read(at *machine, inventory call.Group) {
 
 // A first call from abroad is so slow that its client sends it through the standby too, and so seems to go back and forth.
 func TestAHedgedFirstCallDoesNotKeepAGroupAbroad(t *testing.T) {
+	t.Parallel()
 	inMetro(t, 36, func(w *metro) {
 		var second row
 		for i := range 12 {

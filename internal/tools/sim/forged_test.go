@@ -11,6 +11,7 @@ import (
 )
 
 func TestAMadeUpRouteLeavesNoMarkOnItsEntry(t *testing.T) {
+	t.Parallel()
 	s := story{kind: strict, play: func(s *stage) {
 		verdicts := func() uint64 { return ask(s.c.process, (*node.Node).Status).Counters.Verdicts }
 		before := verdicts()

@@ -180,6 +180,7 @@ func (s *stage) readStored(stored storedCluster) {
 
 // If this fails after a change to a record, raise keyspace.Format, convert the old records at start, and record the new format.
 func TestDisksOfEveryFormatAreRead(t *testing.T) {
+	t.Parallel()
 	read := func(name string, stored storedCluster) {
 		s := storedWorld()
 		if failure := s.try(func() { s.readStored(stored) }); failure != "" {

@@ -19,6 +19,7 @@ func (t *town) unborn(n int) (players []*player) {
 }
 
 func TestBirthsGoRoundARegionalWhoseDiskIsSlow(t *testing.T) {
+	t.Parallel()
 	for slow := range 3 {
 		w := newTown(6, 1)
 		failure := w.try(func() {
@@ -50,6 +51,7 @@ func TestBirthsGoRoundARegionalWhoseDiskIsSlow(t *testing.T) {
 }
 
 func TestAnEdgeWithMoreGroupsThanFitGivesThemBack(t *testing.T) {
+	t.Parallel()
 	w := newTown(12, 1)
 	w.memoryBytes = 30 << 10 // twenty groups
 	failure := w.try(func() {

@@ -9,6 +9,7 @@ import (
 )
 
 func TestAStoppingRegionalHandsOverItsShards(t *testing.T) {
+	t.Parallel()
 	w := newTown(6, 1)
 	failure := w.try(func() {
 		w.open()
@@ -30,6 +31,7 @@ func TestAStoppingRegionalHandsOverItsShards(t *testing.T) {
 }
 
 func TestARestartedEdgeIsSentNoCallUntilItsFunctionsAreLoaded(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) { // which draws the time to load
 		w := newTown(12, 1+seed)
 		failure := w.try(func() {

@@ -29,6 +29,7 @@ func (s *stage) addGroups(count int, write func() *request) (groups []*group) {
 }
 
 func TestALargeResultThatFindsItsLinkFullIsTriedAgainAndThenRefused(t *testing.T) {
+	t.Parallel()
 	playOnce(t, strict, func(s *stage) {
 		s.do(s.owner, s.putLarge())
 		s.slowCalls, s.slowTime, s.net.full = 1, 40*ms, true // so that the entry is told to wait
@@ -43,6 +44,7 @@ func TestALargeResultThatFindsItsLinkFullIsTriedAgainAndThenRefused(t *testing.T
 }
 
 func TestASiteSpoolsNoMoreThanItMayOfWritesThatRanTogether(t *testing.T) {
+	t.Parallel()
 	playOnce(t, causal, func(s *stage) {
 		s.shrink(s.c)
 		groups := s.addGroups(30, s.put)
@@ -73,6 +75,7 @@ func TestASiteSpoolsNoMoreThanItMayOfWritesThatRanTogether(t *testing.T) {
 }
 
 func TestCopiesTakeTurnsAtOutsizedSnapshots(t *testing.T) {
+	t.Parallel()
 	playOnce(t, causal, func(s *stage) {
 		s.shrink(s.owner)
 		groups := s.addGroups(30, s.putLarge)
@@ -98,6 +101,7 @@ func TestCopiesTakeTurnsAtOutsizedSnapshots(t *testing.T) {
 }
 
 func TestAMoveOfASmallGroupCopiesLittleHoweverBusyItWas(t *testing.T) {
+	t.Parallel()
 	var copied uint64
 	playOnce(t, strict, func(s *stage) {
 		for range 1000 {

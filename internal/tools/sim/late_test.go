@@ -156,6 +156,7 @@ var _ = tell(
 )
 
 func TestDeploysThatMoveEveryKeyLoseNoCausalWrite(t *testing.T) {
+	t.Parallel()
 	playCausal(t, func(w *world) {
 		w.faults = append(w.faults, "deploy", "deploy", "isolate")
 		w.nemesis.kit["deploy"] = func(n *nemesis, _ *machine) func() {

@@ -9,6 +9,7 @@ import (
 
 // In these stories a seat goes on believing in an owner that is no more.
 func TestBeliefInAFormerOwnerEnds(t *testing.T) {
+	t.Parallel()
 	for _, s := range []story{
 		{"a deposed owner is enlisted in vain before it is released", strict, func(s *stage) {
 			// Only the new owner is asked: the old one would learn from its own attempt that it is deposed.

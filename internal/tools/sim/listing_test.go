@@ -33,6 +33,7 @@ func (w *metro) keepOut(edges []*machine, count int) {
 
 // Every edge has minted names, so each set of seats that is mostly out may hide a group. -v prints the times.
 func TestListsAreWholeWhileEdgesAreAlwaysOut(t *testing.T) {
+	t.Parallel()
 	size, share, lists := 36, 0.17, 15 // more than 2%, or so small a city would have no such set
 	if *large {
 		size, share, lists = 1200, 0.02, 20
@@ -67,6 +68,7 @@ func TestListsAreWholeWhileEdgesAreAlwaysOut(t *testing.T) {
 }
 
 func TestAListWaitsForTheNodesThatHideANewborn(t *testing.T) {
+	t.Parallel()
 	inMetro(t, 24, func(w *metro) {
 		s := &stage{world: w.world, g: w.groupsOf("kv")[0]}
 		seats := s.spare(w.edges[0])

@@ -202,6 +202,7 @@ func playCausal(t *testing.T, adjust func(*world)) {
 
 // Faults drawn one at a time hardly ever take a disk that holds a write alone.
 func TestCutOffSitesLoseTheirDisks(t *testing.T) {
+	t.Parallel()
 	playCausal(t, func(w *world) {
 		w.faults = []string{"move", "crash"}
 		w.nemesis.until += 5 * time.Second

@@ -14,6 +14,7 @@ import (
 
 // The entry is an edge of another metro, so the owner has no reason to send it another frame.
 func TestAWatchOutlastsALostAnswerThatNothingFollows(t *testing.T) {
+	t.Parallel()
 	p := calm(smallCity(city.Far, 2, 3, 24, 2))
 	p.policy = placement.Static
 	w := newWorld(p, rand.New(rand.NewPCG(1, 1)), nil)

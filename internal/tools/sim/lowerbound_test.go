@@ -31,6 +31,7 @@ func (s *stage) readWithinTheLongBound() error {
 }
 
 func TestADeployThatIsRefusedInAnOutageLowersNoBound(t *testing.T) {
+	t.Parallel()
 	showsAt(t, bounded, "refused-deploy-lowers-bound", func(s *stage) error {
 		s.mustWork(s.deployBound(20 * time.Second))
 		s.isolate(s.d)

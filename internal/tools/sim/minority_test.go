@@ -12,6 +12,7 @@ import (
 // These stories put back whole volumes, which can't tell that they are copies, and no node's sighting exposes them.
 
 func TestSeedsInWhichTwoDisksOfFiveGoBad(t *testing.T) {
+	t.Parallel()
 	summary := Sweep(t.Context(), TwoDisksFrom, *seeds/2, runtime.GOMAXPROCS(0), func(r Result) {
 		if r.Failure != "" {
 			t.Errorf("go run ./cmd/simulate -trace %d\n%s", r.Seed, r.Failure)

@@ -234,6 +234,7 @@ var _ = tell(story{"a minted name is called where the directory has yet to hear 
 // A seed's groups are born once, and mostly before its first fault. These takes crowd the faults around a birth,
 // and go on calling with no token from entries that may have no route.
 func TestAMintedNameIsBornAmidFaults(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []groupKind{strict, {"score", call.Bounded}, {"presence", call.Causal}} {
 		t.Run(kind.level.String(), func(t *testing.T) {
 			t.Parallel()
@@ -266,6 +267,7 @@ func bearAmidFaults(s *stage) {
 }
 
 func TestADeletedMintedNameStaysDeleted(t *testing.T) {
+	t.Parallel()
 	s := story{kind: strict, play: func(s *stage) {
 		kept := s.groups
 		seats := s.spareOnThree()
@@ -295,6 +297,7 @@ func TestADeletedMintedNameStaysDeleted(t *testing.T) {
 }
 
 func TestAMintedBirthNeedsNoDirectory(t *testing.T) {
+	t.Parallel()
 	w := newWorld(calm(smallCity(city.Far, 3, 3, 15, 1)), rand.New(rand.NewPCG(1, 1)), nil)
 	s := &stage{world: w}
 	failure := w.try(func() {
@@ -316,6 +319,7 @@ func TestAMintedBirthNeedsNoDirectory(t *testing.T) {
 
 // Times are the simulator's, from the entry and back. -v prints them.
 func TestAMintedBirthTakesAWriteAndOneSync(t *testing.T) {
+	t.Parallel()
 	p := calm(smallCity(city.Far, 3, 3, 27, 1))
 	p.syncTime = 2 * ms
 	s, took := &stage{world: newWorld(p, rand.New(rand.NewPCG(1, 1)), nil)}, map[string][]time.Duration{}

@@ -17,7 +17,12 @@ import (
 	"tagalong/internal/node/mutant"
 )
 
-var hunt = flag.Uint64("sim.hunt", 20000, "how many seeds may be spent on a mutant that no story catches")
+var (
+	hunt = flag.Uint64("sim.hunt", 20000, "how many seeds may be spent on a mutant that no story catches")
+	// A process has one active mutant, so it takes several processes to try them side by side.
+	shards = flag.Int("sim.shards", 1, "how many processes share the mutants")
+	shard  = flag.Int("sim.shard", 0, "which of those this is, from 0")
+)
 
 // mutants finds every name that the source gives to package mutant.
 func mutants(t *testing.T) (names []string) {
@@ -41,7 +46,10 @@ func mutants(t *testing.T) (names []string) {
 
 func TestEveryMutantIsCaught(t *testing.T) {
 	defer mutant.Set("")
-	for _, name := range mutants(t) {
+	for i, name := range mutants(t) {
+		if i%*shards != *shard {
+			continue
+		}
 		t.Run(name, func(t *testing.T) {
 			mutant.Set(name)
 			if i := slices.IndexFunc(stories, func(s story) bool { return slices.Contains(s.catches, name) }); i >= 0 {

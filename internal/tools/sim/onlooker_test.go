@@ -11,6 +11,7 @@ import (
 )
 
 func TestAReadInBulkDrawsNoGroup(t *testing.T) {
+	t.Parallel()
 	for _, bulk := range []bool{false, true} {
 		p := calm(smallCity(city.Far, 2, 3, 4, 1))
 		p.policy = placement.Follow

@@ -41,6 +41,7 @@ func (s *stage) mustTakeOver(successor *machine, r *request) {
 }
 
 func TestAnOutageTouchesNoIdleGroup(t *testing.T) {
+	t.Parallel()
 	story{kind: strict, play: func(s *stage) {
 		before, _ := s.inspect(s.owner, s.g)
 		back := s.isolate(s.owner)
@@ -66,6 +67,7 @@ func TestTheWorkOfAnOutageFollowsTheGroupsCalled(t *testing.T) {
 }
 
 func TestTheFirstCallRidesOnTheElection(t *testing.T) {
+	t.Parallel()
 	for _, five := range []bool{false, true} {
 		for _, first := range []func(*stage) *request{(*stage).put, (*stage).dump} {
 			story{kind: strict, play: func(s *stage) {
@@ -81,6 +83,7 @@ func TestTheFirstCallRidesOnTheElection(t *testing.T) {
 }
 
 func TestAnEdgeWithASeatTakesOverTheGroupsThatAreCalledThere(t *testing.T) {
+	t.Parallel()
 	story{kind: strict, play: func(s *stage) {
 		s.settleOn(s.owner, s.a, s.d, s.c, s.b)
 		s.do(s.d, s.dump()) // so that its route is the present one
@@ -91,6 +94,7 @@ func TestAnEdgeWithASeatTakesOverTheGroupsThatAreCalledThere(t *testing.T) {
 }
 
 func TestARestartedOwnerTakesItsGroupBackWithItsFirstCall(t *testing.T) {
+	t.Parallel()
 	story{kind: strict, play: func(s *stage) {
 		s.pass(time.Second)
 		s.restart(s.owner)
@@ -100,6 +104,7 @@ func TestARestartedOwnerTakesItsGroupBackWithItsFirstCall(t *testing.T) {
 }
 
 func TestASeatThatMissedTheLastWriteDelaysABidLittle(t *testing.T) {
+	t.Parallel()
 	for _, candidateIsBehind := range []bool{false, true} {
 		story{kind: strict, play: func(s *stage) {
 			s.settleOn(s.owner, s.a, s.d, s.c, s.b)
@@ -119,6 +124,7 @@ func TestASeatThatMissedTheLastWriteDelaysABidLittle(t *testing.T) {
 }
 
 func TestABidGoesRoundASilentVoterBeforeAnyVerdict(t *testing.T) {
+	t.Parallel()
 	story{kind: strict, play: func(s *stage) {
 		s.settleOn(s.owner, s.a, s.d, s.c, s.b)
 		s.isolate(s.owner)
@@ -136,6 +142,7 @@ func (s *stage) mustAnswerWithin(limit time.Duration, entry *machine, r *request
 }
 
 func TestATimerFiresOnTimeWhileItsOwnerIsOut(t *testing.T) {
+	t.Parallel()
 	story{kind: posting, play: func(s *stage) {
 		s.do(s.owner, &request{group: s.g, id: s.timedID(0), method: "arm", arg: argument{Key: "soon", N: 1, Lat: 2000, Tag: s.unique()}})
 		s.pass(300 * ms)
@@ -149,6 +156,7 @@ func TestATimerFiresOnTimeWhileItsOwnerIsOut(t *testing.T) {
 }
 
 func TestACallGoesRoundASilentSeatBeforeAnyVerdict(t *testing.T) {
+	t.Parallel()
 	story{kind: strict, play: func(s *stage) {
 		s.settleOn(s.owner, s.a, s.d, s.c, s.b)
 		s.drop(s.owner, s.a, wire.Update)
@@ -161,6 +169,7 @@ func TestACallGoesRoundASilentSeatBeforeAnyVerdict(t *testing.T) {
 }
 
 func TestACalledGroupGoesBackWithItsCaller(t *testing.T) {
+	t.Parallel()
 	story{kind: strict, play: func(s *stage) {
 		back := s.isolate(s.owner)
 		s.pass(2 * time.Second)
@@ -174,6 +183,7 @@ func TestACalledGroupGoesBackWithItsCaller(t *testing.T) {
 }
 
 func TestAStandbyOpensItsEdgesSites(t *testing.T) {
+	t.Parallel()
 	story{kind: causal, play: func(s *stage) {
 		s.sleep(3 * time.Minute) // for the site at which the group was first called to lapse
 		s.useCopy(s.c)
@@ -188,6 +198,7 @@ func TestAStandbyOpensItsEdgesSites(t *testing.T) {
 
 // A regional watches no edge, and here hears no warning, so only its own probes can meet the turns.
 func TestAProbeOutlastsALongTurn(t *testing.T) {
+	t.Parallel()
 	story{kind: strict, play: func(s *stage) {
 		s.drop(anyone, s.b, wire.Suspect)
 		before := s.b.status().Counters.Verdicts
@@ -203,6 +214,7 @@ func TestAProbeOutlastsALongTurn(t *testing.T) {
 }
 
 func TestARestingNodeIsQuietAndIsMissed(t *testing.T) {
+	t.Parallel()
 	story{kind: strict, play: func(s *stage) {
 		s.pass(20 * time.Second)
 		for _, m := range s.machines {
@@ -225,6 +237,7 @@ func TestARestingNodeIsQuietAndIsMissed(t *testing.T) {
 }
 
 func TestAReadThatEntersAtASeatAsksNoOther(t *testing.T) {
+	t.Parallel()
 	story{kind: strict, play: func(s *stage) {
 		s.mustServe(s.a, s.owner)
 		s.pass(300 * ms)
@@ -236,6 +249,7 @@ func TestAReadThatEntersAtASeatAsksNoOther(t *testing.T) {
 }
 
 func TestOnlyANodeAtRestDropsItsIdleGroups(t *testing.T) {
+	t.Parallel()
 	story{kind: strict, play: func(s *stage) {
 		s.g = s.addGroup(strict.function, strict.level)
 		s.stranger().must(s.put(), s.owner, progressWithin)
@@ -258,6 +272,7 @@ func TestOnlyANodeAtRestDropsItsIdleGroups(t *testing.T) {
 // In a script, O, H and T are the owner, its successor and the third in line going out, and o, h and t are their returns.
 // A dot is a wait, and w a write. Steps with no dot between them come before any verdict.
 func TestOutagesThatOverlapLeaveNoCallWaiting(t *testing.T) {
+	t.Parallel()
 	for _, script := range []string{
 		"O.oH", "O.Ho", "O.H.o", "O.H.h.o", "TO.tHo", "O.w.oH.w", "O.w.H.o.w", "O.w.oH", "O.w.H.o", // the owner returns without its successor
 		"O.H.h", "O.H.o.h.O", "O.Ho.h.O", "O.H.w.h", "H.w.h.O", // the successor has been out
@@ -299,6 +314,7 @@ func (s *stage) playOutages(script string, seats []*machine) *machine {
 }
 
 func TestOnlyTheSuccessorsOwnVerdictDeposesAnOwner(t *testing.T) {
+	t.Parallel()
 	story{kind: strict, play: func(s *stage) {
 		back := s.isolate(s.a)
 		s.pass(2 * time.Second)

@@ -239,6 +239,7 @@ func (c *crush) wantCalm(verdicts, takeovers uint64) {
 const slowCapacity = 3000
 
 func TestOverloadIsShedAndPasses(t *testing.T) {
+	t.Parallel()
 	for _, setting := range []struct {
 		slowness float64
 		cpus     int
@@ -265,6 +266,7 @@ func TestOverloadIsShedAndPasses(t *testing.T) {
 }
 
 func TestNeitherAStallNorAClosedLoopIsOverload(t *testing.T) {
+	t.Parallel()
 	for name, scene := range map[string]func(*crush) *toll{
 		"a paused node": func(c *crush) *toll {
 			c.after(200*ms, func() { c.after(900*ms, c.edges[0].pause()) })
@@ -302,6 +304,7 @@ func TestNeitherAStallNorAClosedLoopIsOverload(t *testing.T) {
 }
 
 func TestQuietPlayersKeepTheirShare(t *testing.T) {
+	t.Parallel()
 	for name, noisy := range map[string]func(*crush) []*caller{
 		"one group": func(c *crush) (crowd []*caller) {
 			for range 100 {
@@ -339,6 +342,7 @@ func TestQuietPlayersKeepTheirShare(t *testing.T) {
 }
 
 func TestACallWhoseTimeHasRunOutIsNotRun(t *testing.T) {
+	t.Parallel()
 	newCrush(t, 1, 1, 0, func(c *crush) {
 		who, p := c.callers[0], c.edges[0].process
 		req := call.Request{Group: who.group, Method: "add", Argument: []byte(`{"key":"late","n":1}`), Timeout: time.Second, Waited: time.Second}
@@ -352,6 +356,7 @@ func TestACallWhoseTimeHasRunOutIsNotRun(t *testing.T) {
 
 // With these seeds, the callers' return took three intervals, and passed for a new overload.
 func TestCallersWhoRefillTheQueueProveNothing(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{6, 12} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -29,6 +29,7 @@ func (w *metro) mustKnowTheWay(entry *machine, groups []call.Group, when string)
 }
 
 func TestTheTableOfOwnersOutlivesFaults(t *testing.T) {
+	t.Parallel()
 	inMetro(t, 24, func(w *metro) {
 		s := &stage{world: w.world}
 		home, entry := w.trip(22, 30)
@@ -64,6 +65,7 @@ func TestTheTableOfOwnersOutlivesFaults(t *testing.T) {
 }
 
 func TestTheTableOfOwnersCostsLittleUpkeep(t *testing.T) {
+	t.Parallel()
 	inMetro(t, citySize(), func(w *metro) {
 		const births, window = 2000, 4 * time.Second
 		heard := func(m *machine) (n float64) {

@@ -58,6 +58,7 @@ var _ = tell(story{"a large group's owner is deposed with writes in flight", str
 	}, nil})
 
 func TestADeposedOwnerNeedsNoSnapshot(t *testing.T) {
+	t.Parallel()
 	story{kind: strict, play: func(s *stage) {
 		s.enlarge()
 		before := s.snapshots()
@@ -70,6 +71,7 @@ func TestADeposedOwnerNeedsNoSnapshot(t *testing.T) {
 }
 
 func TestHundredsOfShardsGoBackWithinSeconds(t *testing.T) {
+	t.Parallel()
 	s := story{kind: strict, play: func(s *stage) {
 		out := s.byName["r1"]
 		owned := func() (shards int) {

@@ -15,6 +15,7 @@ import (
 
 // The first seat is up, but the entry's calls to it are lost, so the entry tries the other seats.
 func TestANewbornWaitsForItsFirstSeat(t *testing.T) {
+	t.Parallel()
 	for seed := uint64(1); seed <= *takes; seed++ {
 		p := calm(smallCity(city.Near, 1, 3, 4, 1))
 		p.policy = placement.Regional
@@ -42,6 +43,7 @@ func TestANewbornWaitsForItsFirstSeat(t *testing.T) {
 
 // More groups are announced at once than their owner's budget lets it move, and nothing calls them afterwards.
 func TestMovesThatWerePutOffAreMade(t *testing.T) {
+	t.Parallel()
 	p := calm(smallCity(city.Far, 2, 3, 4, 1))
 	p.policy = placement.Follow
 	w := newWorld(p, rand.New(rand.NewPCG(1, 1)), nil)
@@ -72,6 +74,7 @@ func TestMovesThatWerePutOffAreMade(t *testing.T) {
 }
 
 func TestOnlyAnEdgeThatIsSlowAloneSheds(t *testing.T) {
+	t.Parallel()
 	for _, alone := range []bool{true, false} {
 		w := newWorld(calm(smallCity(city.Far, 1, 3, 6, 2)), rand.New(rand.NewPCG(1, 1)), nil)
 		s, entry := &stage{world: w}, w.byName["e3"]
@@ -103,6 +106,7 @@ func TestOnlyAnEdgeThatIsSlowAloneSheds(t *testing.T) {
 }
 
 func TestABusyGroupReplacesTwoSilentSeatsBeforeItsNextCall(t *testing.T) {
+	t.Parallel()
 	w := newWorld(calm(smallCity(city.Far, 1, 3, 8, 2)), rand.New(rand.NewPCG(1, 1)), nil)
 	s, entry := &stage{world: w}, w.byName["e4"]
 	failure := w.try(func() {
@@ -132,6 +136,7 @@ func TestABusyGroupReplacesTwoSilentSeatsBeforeItsNextCall(t *testing.T) {
 }
 
 func TestNoCallGetsAheadOfAHandoff(t *testing.T) {
+	t.Parallel()
 	story{kind: strict, play: func(s *stage) {
 		entry := pick(s.rand, s.owner, s.c)
 		s.mustServe(entry, s.owner)
@@ -154,6 +159,7 @@ func TestNoCallGetsAheadOfAHandoff(t *testing.T) {
 }
 
 func TestANewOwnerDoesNotWaitForItsOwnCallsToComeBack(t *testing.T) {
+	t.Parallel()
 	story{kind: strict, play: func(s *stage) {
 		deliver := s.delay(s.owner, s.a, wire.Handoff, func() { s.seat(s.g, s.a, s.owner, s.b) })
 		s.hold(s.a, s.owner, wire.Call)
@@ -168,6 +174,7 @@ func TestANewOwnerDoesNotWaitForItsOwnCallsToComeBack(t *testing.T) {
 }
 
 func TestARefusalAtANewOwnerStillSaysThatNothingWasApplied(t *testing.T) {
+	t.Parallel()
 	story{kind: strict, play: func(s *stage) {
 		first, clashing := s.put(), s.put()
 		s.stranger().must(first, s.owner, time.Second)

@@ -39,6 +39,7 @@ func (s *stage) reading(g *group, timeout time.Duration) call.Request {
 }
 
 func TestIdleWatchesTakeNoPlaceOfACall(t *testing.T) {
+	t.Parallel()
 	playOnce(t, strict, func(s *stage) {
 		s.shrink(s.c)
 		watch := s.reading(s.g, 15*time.Second)
@@ -54,6 +55,7 @@ func TestIdleWatchesTakeNoPlaceOfACall(t *testing.T) {
 }
 
 func TestCallsToAGroupThatIsOutLeavePlacesForOthers(t *testing.T) {
+	t.Parallel()
 	playOnce(t, strict, func(s *stage) {
 		s.shrink(s.c)
 		out, r1, r2 := s.g, s.byName["r1"], s.byName["r2"]
@@ -75,6 +77,7 @@ func TestCallsToAGroupThatIsOutLeavePlacesForOthers(t *testing.T) {
 }
 
 func TestACutOffSiteReadsWhileItsPlacesAreTaken(t *testing.T) {
+	t.Parallel()
 	playOnce(t, causal, func(s *stage) {
 		s.shrink(s.c)
 		var others []*group
@@ -93,6 +96,7 @@ func TestACutOffSiteReadsWhileItsPlacesAreTaken(t *testing.T) {
 }
 
 func TestACallThatLeavesBeforeItsGroupIsBornSaysSo(t *testing.T) {
+	t.Parallel()
 	playOnce(t, strict, func(s *stage) {
 		late := s.reading(s.addGroup("kv", call.Strict), time.Second)
 		late.Waited = 990 * ms
@@ -111,6 +115,7 @@ func TestACallThatLeavesBeforeItsGroupIsBornSaysSo(t *testing.T) {
 }
 
 func TestAForgedSessionTakesOnlyItsPlayersShareOfTheOwner(t *testing.T) {
+	t.Parallel()
 	playOnce(t, causal, func(s *stage) {
 		s.shrink(s.owner)
 		s.openTo(function.AnyPlayer)
@@ -137,6 +142,7 @@ func TestAForgedSessionTakesOnlyItsPlayersShareOfTheOwner(t *testing.T) {
 }
 
 func TestOnePlayersWaitingCallsLeaveRoomAtTheOwner(t *testing.T) {
+	t.Parallel()
 	playOnce(t, strict, func(s *stage) {
 		s.shrink(s.owner)
 		s.openTo(function.AnyPlayer)
@@ -158,6 +164,7 @@ func TestOnePlayersWaitingCallsLeaveRoomAtTheOwner(t *testing.T) {
 }
 
 func TestLargeWritesThatHaveYetToCommitHaveALimit(t *testing.T) {
+	t.Parallel()
 	playOnce(t, strict, func(s *stage) {
 		s.shrink(s.owner)
 		var groups []*group
@@ -195,6 +202,7 @@ func TestLargeWritesThatHaveYetToCommitHaveALimit(t *testing.T) {
 }
 
 func TestOneGroupsUnsyncedWritesLeaveOthersServed(t *testing.T) {
+	t.Parallel()
 	playOnce(t, strict, func(s *stage) {
 		s.shrink(s.owner)
 		s.settleOn(s.owner, s.a, s.b)

@@ -102,6 +102,7 @@ var _ = tell(
 )
 
 func TestARenamedMethodCanBeCalledWhileASiteIsOut(t *testing.T) {
+	t.Parallel()
 	shows(t, "postponed-migration-stops-renamed-method", func(s *stage) error {
 		g := s.asideAt(s.c)
 		s.isolate(s.c)

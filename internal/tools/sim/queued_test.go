@@ -9,6 +9,7 @@ import (
 )
 
 func TestWritesBehindASlowOneAtASiteWaitForNoTick(t *testing.T) {
+	t.Parallel()
 	story{kind: causal, play: func(s *stage) {
 		const writes = 20
 		s.useCopy(s.c)

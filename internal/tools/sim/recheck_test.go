@@ -170,6 +170,7 @@ func keepsItsTime(fault func(s *stage, slow, right []*machine)) func(*stage) err
 }
 
 func TestHalfOfTheClocksTakeNoTimeBackAfterAPowerCut(t *testing.T) {
+	t.Parallel()
 	showsAt(t, strict, "slow-half-wins-after-restarts", keepsItsTime(func(s *stage, _, _ []*machine) {
 		for _, m := range s.machines {
 			s.restart(m)
@@ -178,6 +179,7 @@ func TestHalfOfTheClocksTakeNoTimeBackAfterAPowerCut(t *testing.T) {
 }
 
 func TestHalfOfTheClocksTakeNoTimeBackBesideOneThatIsUnheard(t *testing.T) {
+	t.Parallel()
 	showsAt(t, strict, "slow-half-wins-after-restarts", keepsItsTime(func(s *stage, slow, right []*machine) {
 		s.drop(right[0], anyone, wire.Pong)
 		for _, m := range append(slow[:2:2], s.owner) {

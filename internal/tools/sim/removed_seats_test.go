@@ -98,6 +98,7 @@ var _ = tell(
 )
 
 func TestAListIsWholeAfterTwoCleanRemovalsBesideAnOutage(t *testing.T) {
+	t.Parallel()
 	showsAt(t, strict, "clean-removes-spoil-lists-beside-one-outage", func(s *stage) error {
 		s.removeBesideOutage(2)
 		if _, err := s.list(s.b); err != nil {
@@ -108,6 +109,7 @@ func TestAListIsWholeAfterTwoCleanRemovalsBesideAnOutage(t *testing.T) {
 }
 
 func TestABoxThatIsReplacedTwiceBesideAnOutageLeavesNoNodeUnderStrength(t *testing.T) {
+	t.Parallel()
 	showsAt(t, strict, "replaced-box-beside-outage-leaves-under-strength", func(s *stage) error {
 		left := s.removeBesideOutage(1)
 		box := s.replaceRemoved()

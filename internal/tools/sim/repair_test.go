@@ -15,6 +15,7 @@ import (
 
 // At Lanternfield's size, two lost regionals leave a thousand weak entries in each shard.
 func TestAShardOfUnbornGroupsIsRepairedInTime(t *testing.T) {
+	t.Parallel()
 	const groups = 1000
 	w := newWorld(calm(smallCity(city.Far, 1, 3, 6, 1)), rand.New(rand.NewPCG(1, 1)), nil)
 	s, entry := &stage{world: w}, w.byName["e1"]

@@ -9,6 +9,7 @@ import (
 
 // After false alarms a node is so patient that a call has time for only one repeat. A short timeout stands in for that here.
 func TestRepeatThroughOwnSeatIsAnswered(t *testing.T) {
+	t.Parallel()
 	s := story{kind: groupKind{"kv", call.Strict}, play: func(s *stage) {
 		s.do(s.b, s.put())
 		s.do(s.owner, s.put()) // the last caller is told of a move

@@ -234,12 +234,14 @@ func showsAt(t *testing.T, kind groupKind, name string, play func(*stage) error)
 }
 
 func TestNoReaderGoesBackBesideAPutThatIsRepeatedAtACutOffSite(t *testing.T) {
+	t.Parallel()
 	shows(t, "reader-goes-back-beside-a-retried-put", func(s *stage) error {
 		return readBesideARepeat(s, func() func() { return s.isolate(s.d) })
 	})
 }
 
 func TestNoReaderGoesBackWhenARepeatOvertakesAFirstAttemptAtACutOffSite(t *testing.T) {
+	t.Parallel()
 	shows(t, "reader-goes-back-beside-a-retried-put", func(s *stage) error {
 		return readBesideAFirstAttempt(s, func() func() { return s.isolate(s.c) }, (*onlooker).read)
 	})
@@ -317,6 +319,7 @@ var _ = tell(
 )
 
 func TestNoClientGoesBackAfterItsOwnSwap(t *testing.T) {
+	t.Parallel()
 	const swap = `{"key":"k","old":"bob","new":"ann"}`
 	shows(t, "reader-goes-back-with-owner-in-reach", func(s *stage) error {
 		return overtakenInReach(s, "cas", swap, func(ann *onlooker) {
@@ -331,6 +334,7 @@ func TestNoClientGoesBackAfterItsOwnSwap(t *testing.T) {
 }
 
 func TestNoClientGoesBackAfterAPipelinedWriteAndAHastyRead(t *testing.T) {
+	t.Parallel()
 	shows(t, "reader-goes-back-with-owner-in-reach", func(s *stage) error {
 		return overtakenInReach(s, "put", annsPut, func(bob *onlooker) {
 			bob.putFresh("ann", bob.entry, "")

@@ -17,6 +17,7 @@ var firstTake = flag.Uint64("sim.first", 1, "the first take of the random storie
 // Claims, pledges and floors matter only while one group's few seats fail within a few round trips, and all else is quiet.
 // A seed's faults are spread too widely for that, so these takes crowd them around one disk that goes back.
 func TestADiskGoesBackAmidShortFaults(t *testing.T) {
+	t.Parallel()
 	for name, kind := range map[string]groupKind{"strict": strict, "bounded": bounded, "causal": causal} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -121,6 +122,7 @@ func rewind(s *stage) {
 
 // The same for a change of seats: whoever witnessed the victim's last votes may not be among the voters that its old copy names.
 func TestADiskGoesBackAmidChangesOfSeats(t *testing.T) {
+	t.Parallel()
 	for seed := *firstTake; seed < *firstTake+10**takes; seed++ {
 		if failure := (story{kind: strict, play: rewindAmidChanges}).take(seed); failure != "" {
 			t.Fatalf("take %d: %s", seed, failure)

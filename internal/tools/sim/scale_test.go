@@ -62,6 +62,7 @@ func background(t *testing.T, edges int) map[member.Kind]traffic {
 }
 
 func TestBackgroundCostDoesNotGrowWithTheCluster(t *testing.T) {
+	t.Parallel()
 	if !*large {
 		t.Skip("needs -sim.large")
 	}
@@ -74,6 +75,7 @@ func TestBackgroundCostDoesNotGrowWithTheCluster(t *testing.T) {
 }
 
 func TestNoNodeServesAModuleToAll(t *testing.T) {
+	t.Parallel()
 	edges, blob := 270, bytes.Repeat([]byte("wasm"), 16<<10)
 	if *large {
 		edges = 1200

@@ -29,6 +29,7 @@ func mintAmong(t *testing.T, edges int, play func(*stage)) {
 }
 
 func TestAListIsWholeBesideAnyTwoEdgesOfFourThatAreOut(t *testing.T) {
+	t.Parallel()
 	for _, out := range [][2]string{{"e1", "e2"}, {"e1", "e3"}, {"e1", "e4"}, {"e2", "e3"}, {"e2", "e4"}, {"e3", "e4"}} {
 		mintAmong(t, 4, func(s *stage) {
 			s.isolate(s.byName[out[0]], s.byName[out[1]])
@@ -40,6 +41,7 @@ func TestAListIsWholeBesideAnyTwoEdgesOfFourThatAreOut(t *testing.T) {
 }
 
 func TestAListIsWholeBesideAMetrosOnlyTwoEdgesThatAreOut(t *testing.T) {
+	t.Parallel()
 	knownbug.Shows(t, "list-partial-beside-most-first-seats", func() (broken error) {
 		mintAmong(t, 2, func(s *stage) {
 			s.isolate(s.byName["e1"], s.byName["e2"])
@@ -52,6 +54,7 @@ func TestAListIsWholeBesideAMetrosOnlyTwoEdgesThatAreOut(t *testing.T) {
 }
 
 func TestAMintedGroupIsServedWhileItsMetrosEdgesAreCutOff(t *testing.T) {
+	t.Parallel()
 	for edges := 2; edges <= 4; edges++ {
 		mintAmong(t, edges, func(s *stage) {
 			s.isolate(slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m.Kind == member.Regional })...)
@@ -61,6 +64,7 @@ func TestAMintedGroupIsServedWhileItsMetrosEdgesAreCutOff(t *testing.T) {
 }
 
 func TestAListIsWholeBesideMostOfAnUnusedNamesSeatsThatAreOut(t *testing.T) {
+	t.Parallel()
 	showsAt(t, strict, "list-partial-beside-most-first-seats", func(s *stage) error {
 		s.mint(s.c, "kv")
 		s.pass(time.Second)
@@ -73,6 +77,7 @@ func TestAListIsWholeBesideMostOfAnUnusedNamesSeatsThatAreOut(t *testing.T) {
 }
 
 func TestALevelChangesBesideAnEdgeThatIsOut(t *testing.T) {
+	t.Parallel()
 	showsAt(t, strict, "level-change-waits-for-every-first-seat", func(s *stage) error {
 		s.demand("deploy", deployFickle(call.Causal))
 		s.mint(s.c, "fickle")

@@ -14,6 +14,7 @@ var (
 )
 
 func TestSeeds(t *testing.T) {
+	t.Parallel()
 	summary := Sweep(t.Context(), 1, *seeds, runtime.GOMAXPROCS(0), func(r Result) {
 		if r.Failure != "" {
 			t.Errorf("go run ./cmd/simulate -trace %d\n%s", r.Seed, r.Failure)
@@ -36,6 +37,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	for seed := uint64(1); seed <= max(*seeds/10, 1); seed++ {
 		first, again := Run(seed, nil), Run(seed, io.Discard)
 		if first.Digest != again.Digest || first.Simulated != again.Simulated || !maps.Equal(first.Stats, again.Stats) {
@@ -45,6 +47,7 @@ func TestSeedReplaysExactly(t *testing.T) {
 }
 
 func TestCrashKeepsWholeTurnsAndAllThatWasSynced(t *testing.T) {
+	t.Parallel()
 	d := newDisk()
 	d.Set([]byte("a"), []byte("1"))
 	synced := d.endTurn()

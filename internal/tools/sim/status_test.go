@@ -9,6 +9,7 @@ import (
 )
 
 func TestStatusShowsASampleOfTakeovers(t *testing.T) {
+	t.Parallel()
 	const groups = 200
 	s := story{kind: strict, play: func(s *stage) {
 		var writes []call.Request

@@ -124,6 +124,7 @@ func init() {
 }
 
 func TestTheSecondReleasesLateWritesRepeatNoMessageOfAMigration(t *testing.T) {
+	t.Parallel()
 	shows(t, "stored-late-writes-merge-wrongly", func(outer *stage) (broken error) {
 		leftLate(func(s *stage, back func()) {
 			s.deployExport("handing kv")

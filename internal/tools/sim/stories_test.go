@@ -16,6 +16,7 @@ import (
 )
 
 func TestStories(t *testing.T) {
+	t.Parallel()
 	for _, s := range stories {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()

@@ -12,6 +12,7 @@ import (
 )
 
 func TestAGroupThatIsLostForGoodHoldsNothingUp(t *testing.T) {
+	t.Parallel()
 	for _, level := range []call.Level{call.Strict, call.Bounded, call.Causal} {
 		t.Run(level.String(), func(t *testing.T) {
 			playIn(t, smallCity(city.Near, 1, 4, 4, 1), func(s *stage) {

@@ -38,6 +38,7 @@ func spike(plan, seed uint64) (failure string) {
 }
 
 func TestNoOverloadSustainsItself(t *testing.T) {
+	t.Parallel()
 	for seed := uint64(1); seed <= *crushes; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -50,6 +51,7 @@ func TestNoOverloadSustainsItself(t *testing.T) {
 
 // The first plan once left the pace far too slow, and the second left refusals in doubt, on every seed.
 func TestTheHardestSpikesPassToo(t *testing.T) {
+	t.Parallel()
 	for _, plan := range []uint64{205, 125} {
 		for seed := uint64(1); seed <= 20; seed++ {
 			t.Run(fmt.Sprint(plan, "/", seed), func(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 )
 
 func TestWritesShareSyncsWhileTheyWaitForAFartherSeat(t *testing.T) {
+	t.Parallel()
 	const groups, writes = 20, 400
 	w := newWorld(calm(smallCity(city.Far, 1, 3, 8, 2)), rand.New(rand.NewPCG(1, 1)), nil)
 	s, entry := &stage{world: w}, w.byName["e3"]

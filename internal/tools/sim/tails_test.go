@@ -45,6 +45,7 @@ func (s *stage) snapshots() int {
 }
 
 func TestAFullOwnerFeedsItsSitesByChanges(t *testing.T) {
+	t.Parallel()
 	atTwoSites(t, func(s *stage) {
 		s.limitOwner(32 << 10)
 		s.enlarge()
@@ -67,6 +68,7 @@ func TestAFullOwnerFeedsItsSitesByChanges(t *testing.T) {
 }
 
 func TestAMoveSendsALargeGroupOnlyToItsNewSeat(t *testing.T) {
+	t.Parallel()
 	atTwoSites(t, func(s *stage) {
 		s.enlarge()
 		before := s.snapshots()
@@ -81,6 +83,7 @@ func TestAMoveSendsALargeGroupOnlyToItsNewSeat(t *testing.T) {
 }
 
 func TestStepsKeptForASilentSeatLeaveRoomForALargeGroup(t *testing.T) {
+	t.Parallel()
 	atTwoSites(t, func(s *stage) {
 		s.limitOwner(512 << 10)
 		s.enlarge()

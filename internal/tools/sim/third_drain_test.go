@@ -9,6 +9,7 @@ import (
 )
 
 func TestAThirdDrainEndsBesideAnOutage(t *testing.T) {
+	t.Parallel()
 	showsAt(t, strict, "remove-waits-for-dead-edge", func(s *stage) error {
 		for _, m := range s.removeBesideOutage(2) {
 			if m.Kind != member.Edge {

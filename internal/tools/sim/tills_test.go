@@ -108,6 +108,7 @@ func (ps *tills) imbalance() string {
 }
 
 func TestExportsAndDeletesAmidFaultsLoseNoSavedCausalWrite(t *testing.T) {
+	t.Parallel()
 	for seed := *firstTake; seed < *firstTake+2**takes; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -9,6 +9,7 @@ import (
 )
 
 func TestTimerRepeatsAfterClocksStepAheadDuringItsRun(t *testing.T) {
+	t.Parallel()
 	tale := story{kind: posting, play: func(s *stage) {
 		s.do(s.owner, &request{group: s.g, id: s.newID(), method: "arm", arg: argument{Key: "alarm", N: 2, Lat: 500}})
 		s.slowCalls, s.slowTime = 1, 16*time.Second
@@ -35,6 +36,7 @@ func TestTimerRepeatsAfterClocksStepAheadDuringItsRun(t *testing.T) {
 }
 
 func TestLargeTimersThatFallDueTogetherTakeTurns(t *testing.T) {
+	t.Parallel()
 	t.Run("short runs", func(t *testing.T) { playOnce(t, posting, largeTimersDueTogether(8*time.Second)) })
 	t.Run("long runs", func(t *testing.T) { playOnce(t, posting, largeTimersDueTogether(80*time.Second)) })
 }
