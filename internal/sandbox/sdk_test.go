@@ -217,6 +217,15 @@ func TestScaffoldsWorkUnedited(t *testing.T) {
 			r.want(r.invocation(hash, "counter.add", `{"n":2}`), `{"count":2}`)
 			r.wantFailure(r.invocation(hash, "counter.add", `{"n":-3}`), "below zero")
 			r.want(r.invocation(hash, "counter.get", ``), `{"count":2}`)
+
+			byPlayer := r.invocation(hash, "counter.add", `{"n":1}`)
+			byPlayer.Caller = call.Caller{Kind: call.Player, ID: byPlayer.Group.Name}
+			r.want(byPlayer, `{"count":3}`)
+			byPlayer.Group.Name += "/2"
+			r.wantFailure(byPlayer, "only the group that has its ID")
+			if r.modules[hash].image.Functions["counter"].LocalWrites {
+				t.Error("the scaffold declares local writes")
+			}
 		})
 	}
 }

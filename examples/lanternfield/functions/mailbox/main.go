@@ -12,7 +12,7 @@ import (
 	"tagalong/guest/typed"
 )
 
-var _ = guest.Define("mailbox", guest.Strict).
+var mailbox = guest.Define("mailbox", guest.Strict).
 	Write("offer", guest.OwnPlayer, typed.Handler(offer)).
 	Write("post", guest.NoPlayers, typed.Handler(post)).
 	Read("list", guest.OwnPlayer, typed.Handler(list))
@@ -41,6 +41,9 @@ type Terms struct {
 
 // offer opens a trade and tells both sides in one call, so that no stake is held where neither can see it.
 func offer(c *guest.Call, terms Terms) (typed.None, error) {
+	if strings.Contains(c.Group(), "/") { // OwnPlayer lets ann use "ann/1" too, and each such name would get a share of a list
+		return typed.None{}, errors.New("a player has one mailbox, under its ID")
+	}
 	terms.From, terms.GiveN, terms.WantN = c.Group(), 1, 1
 	if terms.To == terms.From || max(len(terms.Trade), len(terms.Give), len(terms.Want)) > 64 {
 		return typed.None{}, errors.New("a trade is with another player, and its names have 64 bytes at most")
