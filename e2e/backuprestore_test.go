@@ -74,6 +74,9 @@ func TestABackupIsPartialUntilARestoresFailuresAreMended(t *testing.T) {
 	})
 	wantFailure(t, localtest.Run(t, "restore", file, "--overwrite", "--url", broken, "--token", c.Token), "kv/ann: ")
 	wantFailure(t, c.Run("backup", file), "kv/*: a restore")
+	if out := c.Run("status").Stdout; !strings.Contains(out, "undoes every write since") {
+		t.Errorf("status says: %s", out)
+	}
 
 	// No further run would mend what a backup lacks.
 	c.MustCall("e1", "kv/bob", "add", addOne)
@@ -106,13 +109,24 @@ func TestAFailureThatNoRestoreCanMendLeavesBackupsWhole(t *testing.T) {
 	c.MustCall("e1", "wallet/gone", "credit", "1")
 	c.Must("backup", file)
 	c.Must("delete", "wallet/gone")
-	wantFailure(t, c.Run("restore", file, "--overwrite"), "wallet/gone: ")
+	if out := c.Must("restore", file, "--overwrite"); !strings.Contains(out, "and 0 groups") || !strings.Contains(out, "  wallet/gone\n") {
+		t.Error(out)
+	}
+	if out := c.Run("status").Stdout; strings.Contains(out, "restore") {
+		t.Errorf("status says: %s", out)
+	}
 	c.Must("backup", file+"-2")
 
 	other := localtest.Up(t, "", "--placement", "static")
 	other.Must("deploy", source, "--export", "first")
 	other.Create("r1", "wallet/gone", "causal")
-	wantFailure(t, other.Run("restore", file, "--overwrite"), "wallet/gone: ")
+	restored := other.Run("restore", file, "--overwrite")
+	wantFailure(t, restored, "wallet/gone: ")
+	for _, advice := range []string{restored.Stderr, other.Run("status").Stdout} {
+		if strings.Contains(advice, "--overwrite") || !strings.Contains(advice, "another run would not") {
+			t.Errorf("the advice is: %s", advice)
+		}
+	}
 	other.Must("backup", file+"-3")
 
 	c.Must("deploy", source, "--export", "relaxed", "--name", "purse")

@@ -118,10 +118,10 @@ func TestOverwritingTurnsTheClusterBack(t *testing.T) {
 	awaitWallet(t, c, "wallet/bob", "135")
 	awaitWallet(t, c, "wallet/cat", "10")
 
-	r := c.Run("restore", file, "--overwrite")
-	if wantFailure(t, r, `wallet/gone: not_found: group "wallet/gone" was deleted`); !strings.Contains(r.Stdout, "Emptied 3 newer groups, and kept 1") {
-		t.Error(r)
+	if out := c.Must("restore", file, "--overwrite"); !strings.Contains(out, "  wallet/gone\n") || !strings.Contains(out, "Emptied 3 newer groups, and kept 1") {
+		t.Error(out)
 	}
+	wantRefusal(t, c.Insist("e1", "wallet/gone", "show", ""), http.StatusNotFound, "not_found")
 	awaitWallet(t, c, "wallet/bob", "110")
 	for group, want := range map[string]string{"wallet/ann": "90", "wallet/cat": "0", "later/linked": "0", "later/apart": "3"} {
 		wantWallet(t, c, group, want)

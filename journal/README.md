@@ -186,7 +186,10 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A backup that exited 0 lacked saved causal writes](backup-lacks-saved-causal-writes.md)
 - [A kept write counted as saved once a deploy had made its method a read](kept-write-counts-as-saved-when-read.md)
 - [Large answers from many owners took their entry past its memory](large-answers-from-many-owners-pass-memory.md)
+- [Beside one lost group, a restore made every function's backups partial](lost-group-spoils-backups-after-restore.md)
+- [`own` allowed more than the scaffolds said](own-allows-more-than-scaffold-says.md)
 - [A backup of a half-restored cluster passed for whole](partial-backup-hides-mendable-restore.md)
+- [After one delete a restore could not succeed, and its advice destroyed newer writes](restore-never-ends-after-delete.md)
 - [A script read one form of midnight as no date](script-date-midnight-with-ten-zeros.md)
 - [A text that looked like a declaration stopped a deploy](script-template-line-breaks-deploy.md)
 - [A large message in fragments still had only 30 s](socket-cuts-slow-fragmented-upload.md)

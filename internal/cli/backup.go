@@ -93,7 +93,7 @@ With --overwrite it turns a cluster back to the backup. Groups that are newer ar
 Groups of functions that the backup lacks are kept, unless messages link them to its own. Then they are emptied too,
 but if an earlier restore has kept their function, it stops and asks for --linked.
 
---overwrite also finishes a restore that was interrupted.
+--overwrite also finishes a restore that was interrupted. A group that has been deleted since the backup stays deleted.
 
 If some groups can't be restored, it restores the rest, names them, and exits 1.`,
 		Args: operands(1, 1),
@@ -127,16 +127,28 @@ If some groups can't be restored, it restores the rest, names them, and exits 1.
 		} else {
 			err = printSummary(cmd, "Restored", result.Summary, result, *asJSON)
 		}
-		if result.Emptied+result.Kept > 0 && !*asJSON {
-			printf(cmd, "Emptied %d newer groups, and kept %d of functions that the backup lacks.\n", result.Emptied, result.Kept)
+		if !*asJSON {
+			printRestored(cmd, result)
 		}
 		if err != nil || len(result.Failed) == 0 {
 			return err
 		}
-		return fmt.Errorf("%d groups were not restored, and their messages may be held for a day; --overwrite tries again%s",
-			len(result.Failed), listFailures(result.Failed))
+		return fmt.Errorf("%d groups were not restored, and their messages may be held for a day; %s%s",
+			len(result.Failed), operate.AdviceAfterFailures(result.Mendable), listFailures(result.Failed))
 	})
 	return cmd
+}
+
+func printRestored(cmd *cobra.Command, result operate.Restored) {
+	if result.Emptied+result.Kept > 0 {
+		printf(cmd, "Emptied %d newer groups, and kept %d of functions that the backup lacks.\n", result.Emptied, result.Kept)
+	}
+	if len(result.Deleted) > 0 {
+		printf(cmd, "%d groups have been deleted since the backup. They stay deleted, with any messages that they had yet to deliver:\n", len(result.Deleted))
+	}
+	for _, g := range result.Deleted {
+		printf(cmd, "  %s\n", printable(g.String()))
+	}
 }
 
 func printSummary(cmd *cobra.Command, verb string, s operate.Summary, report any, asJSON bool) error {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -36,7 +37,7 @@ type failures struct {
 	cluster      *Cluster
 	lock         sync.Mutex
 	causes       map[call.Group]string
-	mendable     bool // by another run, for some group
+	mendable     map[call.Group]bool // by another run, to judge by the causes
 	faultsInARow int
 }
 
@@ -78,16 +79,19 @@ func (f *failures) add(g call.Group, cause error) {
 
 func (f *failures) addLocked(g call.Group, cause error) {
 	if f.causes == nil {
-		f.causes = map[call.Group]string{}
+		f.causes, f.mendable = map[call.Group]string{}, map[call.Group]bool{}
 	}
-	_, lasting := errors.AsType[beyondMending](cause)
-	f.causes[g], f.mendable = cmp.Or(f.causes[g], cause.Error()), f.mendable || !lasting
+	f.causes[g] = cmp.Or(f.causes[g], cause.Error())
+	if _, lasting := errors.AsType[beyondMending](cause); !lasting {
+		f.mendable[g] = true
+	}
 }
 
-func (f *failures) anyMendable() bool {
+// mayMend names the groups that have had a failure which need not last.
+func (f *failures) mayMend() []call.Group {
 	f.lock.Lock()
 	defer f.lock.Unlock()
-	return f.mendable
+	return slices.Collect(maps.Keys(f.mendable))
 }
 
 func (f *failures) has(g call.Group) bool {

@@ -57,10 +57,10 @@ func TestOnlyAnOutageOfTheClusterEndsWorkOnItsGroups(t *testing.T) {
 func TestAFailureThatMayBeMendedCountsBehindOneThatLasts(t *testing.T) {
 	var f failures
 	all := call.Group{Function: "wallet", Name: everyOther}
-	if f.add(all, beyondMending{errors.New("the backup could not save it")}); f.anyMendable() {
+	if f.add(all, beyondMending{errors.New("the backup could not save it")}); len(f.mayMend()) > 0 {
 		t.Error("a lasting failure may be mended")
 	}
-	if f.add(all, errors.New("its deploy found no quorum")); !f.anyMendable() {
+	if f.add(all, errors.New("its deploy found no quorum")); len(f.mayMend()) == 0 {
 		t.Error("a deploy that another run may make is taken for lasting")
 	}
 }

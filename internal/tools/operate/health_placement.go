@@ -12,18 +12,23 @@ import (
 
 // These leave the cluster Healthy: no wait would end them, and a rolling restart makes them no worse.
 
-func (h *Health) noteStranded() {
-	var names []string
-	more := false
+// stranded names groups that will never answer, and reports whether there are more.
+func (h *Health) stranded() (names []string, more bool) {
 	for _, n := range h.Nodes {
 		if n.Status != nil {
 			names, more = append(names, n.Status.SomeStranded...), more || n.Status.Stranded > len(n.Status.SomeStranded)
 		}
 	}
-	if slices.Sort(names); len(names) == 0 {
+	slices.Sort(names)
+	return slices.Compact(names), more
+}
+
+func (h *Health) noteStranded() {
+	names, more := h.stranded()
+	if len(names) == 0 {
 		return
 	}
-	if names = slices.Compact(names); more {
+	if more {
 		names = append(names, "and more")
 	}
 	h.note("most disks of these groups are retired, so they will never answer: "+strings.Join(names, ", "),

@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,6 +25,10 @@ type Restored struct {
 	Summary
 	Emptied int `json:"emptied"` // groups that are newer than the backup
 	Kept    int `json:"kept"`    // groups of other functions, which have had nothing to do with the backup's
+	// Deleted are the backup's groups that have been deleted since, which is for good.
+	Deleted []call.Group `json:"deleted,omitempty"`
+	// Mendable says that another run may put in place some of the groups that failed.
+	Mendable bool `json:"mendable,omitempty"`
 	// OnlyReleased says that an interrupted restore had put every group in place, so this one only ended its holds.
 	OnlyReleased bool `json:"only_released,omitempty"`
 	// MayMigrateAgain are groups from the first release that will be migrated, and may have been before.
@@ -70,8 +75,13 @@ func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, options Resto
 	for _, f := range r.result.Failed {
 		r.result.Groups -= int64(min(backup.groups[f.Group], 1))
 	}
+	r.result.Deleted = slices.DeleteFunc(r.result.Deleted, r.has)
+	slices.SortFunc(r.result.Deleted, byName)
+	r.result.Groups -= int64(len(r.result.Deleted))
 	return r.result, nil
 }
+
+func byName(a, b call.Group) int { return cmp.Compare(a.String(), b.String()) }
 
 // check reads all of a backup, and names the groups that may have been migrated already.
 func check(file io.Reader) (_ *contents, inDoubt []call.Group, _ error) {
@@ -84,7 +94,7 @@ func check(file io.Reader) (_ *contents, inDoubt []call.Group, _ error) {
 		}
 		return nil
 	})
-	return backup, slices.SortedFunc(maps.Keys(doubtful), func(a, b call.Group) int { return cmp.Compare(a.String(), b.String()) }), err
+	return backup, slices.SortedFunc(maps.Keys(doubtful), byName), err
 }
 
 // A restore lets no message go until every group is in, since an import would undo what a message had done.
@@ -102,6 +112,7 @@ type restore struct {
 	undeployed map[string]error // functions that can't be turned back
 	// dropsTraces says that a group which has forgotten its peers may be linked and is not emptied, so the counts that an import drops are needed.
 	dropsTraces bool
+	resultLock  sync.Mutex // during the imports
 	result      Restored
 }
 
@@ -156,6 +167,7 @@ func (r *restore) run(ctx context.Context, file io.Reader) error {
 	if err := cmp.Or(r.putBack(ctx, file, deploys), endKeeping()); err != nil {
 		return err
 	}
+	r.result.Mendable = r.anyMendable(ctx) // a hold that then fails to end leaves its group in place
 	if ctx, err = r.raiseBarrier(ctx); err != nil {
 		return err
 	}

@@ -88,14 +88,28 @@ func (im *importer) singly(item client.BulkItem, take step) {
 		}
 		defer im.room.Release(weight)
 		err := whenThereIsRoom(ctx, func() error { return take(ctx, a, g) })
-		if code := client.CodeOf(err); (code == client.NotFound || code == client.Conflict) && canNeverTake(ctx, a, item) {
+		switch code := client.CodeOf(err); {
+		case code == client.NotFound && im.staysDeleted(ctx, g):
+			return nil
+		case (code == client.NotFound || code == client.Conflict) && canNeverTake(ctx, a, item):
 			return beyondMending{err}
 		}
 		return err
 	})
 }
 
-// canNeverTake reports whether a group that has refused its archive is deleted, or has another level.
+// staysDeleted notes a group that has been deleted since the backup, and reports whether this is one.
+func (im *importer) staysDeleted(ctx context.Context, g call.Group) bool {
+	if _, deleted, err := im.export(ctx, g, 0); err != nil || !deleted {
+		return false
+	}
+	im.resultLock.Lock()
+	defer im.resultLock.Unlock()
+	im.result.Deleted = append(im.result.Deleted, g)
+	return true
+}
+
+// canNeverTake reports whether a group that has refused its archive can't be created, or has another level.
 func canNeverTake(ctx context.Context, a *client.Admin, item client.BulkItem) bool {
 	group, err := a.Inspect(ctx, item.Function, item.Name)
 	if err != nil {

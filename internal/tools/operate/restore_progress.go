@@ -22,8 +22,24 @@ func (r *restore) readProgress(ctx context.Context) (err error) {
 
 func (r *restore) noteProgress(ctx context.Context, stage schema.RestoreStage) error {
 	r.progress.Backup, r.progress.Stage, r.progress.Failed = r.backup.summary.Began, stage, len(r.list())
-	r.progress.Mendable = r.anyMendable()
+	r.progress.Mendable = r.result.Mendable
 	return r.Do(ctx, func(a *client.Admin) error { return a.NoteRestoreProgress(ctx, r.progress) })
+}
+
+// anyMendable reports whether another run may put in place some group that this one has not.
+// None could do so for one that the backup failed to save, or that will never answer.
+func (r *restore) anyMendable(ctx context.Context) bool {
+	unsaved := map[call.Group]bool{}
+	for _, f := range r.backup.summary.Failed {
+		unsaved[f.Group] = f.Group.Name != everyOther && r.backup.groups[f.Group] == 0 && r.backup.deleted[f.Group] == nil
+	}
+	groups := slices.DeleteFunc(r.mayMend(), func(g call.Group) bool { return unsaved[g] })
+	if len(groups) == 0 {
+		return false
+	}
+	health, _ := r.Health(ctx, nil) // without it, no group is known to be lost
+	lost, _ := health.stranded()
+	return slices.ContainsFunc(groups, func(g call.Group) bool { return !slices.Contains(lost, g.String()) })
 }
 
 // onlyHoldsAreLeft reports whether a restore of this backup was interrupted once every group was in place.
@@ -78,14 +94,27 @@ func (r *restore) noteUnemptied(groups []call.Group) {
 	}
 }
 
+// AdviceAfterFailures says what to do about the groups that a restore has failed for.
+func AdviceAfterFailures(mendable bool) string {
+	const endHolds = "check what they hold, and end the hold of each that answers with PUT /v1/groups/FUNCTION/GROUP/hold"
+	if mendable {
+		return "if players are still away, mend the cause and run it again with --overwrite, " + undoesWrites + "; otherwise " + endHolds
+	}
+	return "another run would not put them in place: " + endHolds
+}
+
+const undoesWrites = "which turns all groups back again and undoes every write since"
+
 // noteRestore leaves the cluster Healthy: no node is at fault.
 func (h *Health) noteRestore() {
-	switch p, backup := h.Restore, h.Restore.Backup.Format(time.RFC3339); {
+	const finish = "if it isn't running, finish it: tagalong restore FILE --overwrite, "
+	p, which := h.Restore, "the restore of the backup of "+h.Restore.Backup.Format(time.RFC3339)
+	switch unfinished := which + " is unfinished, and holds groups' messages"; {
+	case p.Stage == schema.Releasing && p.Failed == 0:
+		h.note(unfinished, finish+"which only ends its holds")
 	case p.Stage == schema.Importing, p.Stage == schema.Releasing:
-		h.note(fmt.Sprintf("the restore of the backup of %s is unfinished, and holds groups' messages", backup),
-			"if it isn't running, finish it: tagalong restore FILE --overwrite")
+		h.note(unfinished, finish+undoesWrites)
 	case p.Failed > 0:
-		h.note(fmt.Sprintf("the restore of the backup of %s failed for %d groups, and may hold their messages for a day", backup, p.Failed),
-			"mend the cause and run it again with --overwrite, or end each hold with PUT /v1/groups/FUNCTION/GROUP/hold")
+		h.note(fmt.Sprintf("%s failed for %d groups, and may hold their messages for a day", which, p.Failed), AdviceAfterFailures(p.Mendable))
 	}
 }
