@@ -7,6 +7,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/directory"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 )
@@ -15,6 +16,7 @@ const (
 	repairsAtOnce  = 64
 	repairPause    = time.Second
 	maxRepairPause = 30 * time.Second
+	recheckEvery   = 15 * time.Second
 )
 
 // repairer makes passes over the node's seats for as long as any is in a group with a seat to replace.
@@ -24,6 +26,7 @@ type repairer struct {
 
 	due, passing bool
 	passAt       time.Duration
+	recheckAt    time.Duration
 	pause        time.Duration
 	rootGrown    bool
 	found        int64          // by the last pass
@@ -87,7 +90,24 @@ func (s *Server) responsible(seat *core.Seat) bool {
 	return owner == s.Self || !alive && s.table.Successor(config, owner) == s.Self
 }
 
+// recheckStranded takes back a finding that rested on an entry of the directory which was behind its group.
+func (s *Server) recheckStranded() {
+	if s.Now() < s.recheckAt || mutant.On("a group that was found lost stays so") {
+		return
+	}
+	s.recheckAt = s.Now() + recheckEvery
+	_, named := s.Stranded()
+	for _, name := range named {
+		s.AskStranded(state.Group(name), func(stranded bool) {
+			if !stranded {
+				s.CheckDomains()
+			}
+		})
+	}
+}
+
 func (s *Server) tickRepair() {
+	s.recheckStranded()
 	if !s.due || s.passing || s.Now() < s.passAt {
 		return
 	}

@@ -52,7 +52,7 @@ func TestListsAreWholeWhileEdgesAreAlwaysOut(t *testing.T) {
 		w.keepOut(edges, int(share*float64(size)))
 		regional := w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return m.Kind == member.Regional })]
 		var longest time.Duration
-		for range lists {
+		for i := 0; i < lists || longest < 2*time.Second && i < 10*lists; i++ { // when a set is silent is a matter of luck
 			w.pass(2 * time.Second)
 			began := w.now
 			if _, err := s.list(regional); err != nil {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"runtime"
 	"testing"
 	"time"
 
@@ -13,11 +12,7 @@ import (
 
 func TestSeedsInWhichTwoDisksOfFiveGoBad(t *testing.T) {
 	t.Parallel()
-	summary := Sweep(t.Context(), TwoDisksFrom, *seeds/2, runtime.GOMAXPROCS(0), func(r Result) {
-		if r.Failure != "" {
-			t.Errorf("go run ./cmd/simulate -trace %d\n%s", r.Seed, r.Failure)
-		}
-	})
+	summary := sweep(t, TwoDisksFrom, *seeds/2)
 	if summary.Stats["pairs of disks lost"] == 0 {
 		t.Error("no seed had two bad disks at once")
 	}

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"io"
 	"maps"
+	"os"
 	"runtime"
 	"testing"
 )
@@ -13,13 +14,22 @@ var (
 	large = flag.Bool("sim.large", false, "also simulate 1,240 nodes")
 )
 
-func TestSeeds(t *testing.T) {
-	t.Parallel()
-	summary := Sweep(t.Context(), 1, *seeds, runtime.GOMAXPROCS(0), func(r Result) {
+// sweep says how to trace a failure here: the tests add functions, so a seed plays otherwise under cmd/simulate.
+func sweep(t *testing.T, first, count uint64) Summary {
+	if *traceStory != 0 {
+		Run(*traceStory, os.Stdout)
+		t.Skip("only traced")
+	}
+	return Sweep(t.Context(), first, count, runtime.GOMAXPROCS(0), func(r Result) {
 		if r.Failure != "" {
-			t.Errorf("go run ./cmd/simulate -trace %d\n%s", r.Seed, r.Failure)
+			t.Errorf("go test -v -run '^%s$' -sim.trace %d\n%s", t.Name(), r.Seed, r.Failure)
 		}
 	})
+}
+
+func TestSeeds(t *testing.T) {
+	t.Parallel()
+	summary := sweep(t, 1, *seeds)
 	t.Logf("\n%s", summary)
 	// A cluster to which nothing happens, or which answers nothing, breaks no promise.
 	for _, name := range []string{"faults", "moves", "takeovers", "repairs", "evictions", "disks lost", "disks condemned",

@@ -15,7 +15,7 @@ import (
 	"tagalong/internal/wire"
 )
 
-var traceStory = flag.Uint64("sim.trace", 0, "print this take of the stories that -run selects")
+var traceStory = flag.Uint64("sim.trace", 0, "print this take of the stories, or this seed of the sweep, that -run selects")
 
 const ms = time.Millisecond
 

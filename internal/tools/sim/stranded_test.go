@@ -167,3 +167,20 @@ func TestAGroupIsNotLostByAJointConfigThatOnlyItsOwnerHas(t *testing.T) {
 		s.mustWriteAt(s.a, progressWithin)
 	})
 }
+
+var _ = tell(story{"a group leaves two disks that are then lost, before the directory has heard of the move", strict, func(s *stage) {
+	s.drop(anyone, s.b, wire.Update)
+	s.drop(anyone, anyone, wire.Consultation)
+	s.seat(s.g, s.c, s.d, s.byName["r2"])
+	s.pass(2 * time.Second)
+	for _, m := range []*machine{s.owner, s.a} {
+		m.replaceDisk(newDisk())
+		m.start()
+	}
+	s.await(repairWithin, func() string {
+		if !slices.ContainsFunc(s.machines, func(m *machine) bool { return m.status().Stranded > 0 }) {
+			return "no node takes the group for lost"
+		}
+		return ""
+	})
+}, []string{"a group that was found lost stays so"}})
