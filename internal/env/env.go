@@ -16,14 +16,15 @@ import (
 
 // Env is a node's world.
 type Env struct {
-	Clock   Clock
-	Network Network
-	Disk    Disk
-	Runner  function.Runner
-	Host    Host
-	Rand    *rand.Rand // must differ from run to run
-	Log     *slog.Logger
-	Title   Title // nil where no two processes can have one name
+	Clock     Clock
+	Network   Network
+	Disk      Disk
+	Runner    function.Runner
+	Host      Host
+	Authority Authority
+	Rand      *rand.Rand // must differ from run to run
+	Log       *slog.Logger
+	Title     Title // nil where no two processes can have one name
 	// FunctionLog, unless nil, adds a line to those that a function's developer reads.
 	FunctionLog func(group call.Group, method, text string)
 }

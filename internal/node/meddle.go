@@ -4,6 +4,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node/state"
+	"tagalong/internal/wire"
 )
 
 // Safety may rest neither on a verdict nor on a plan, so the simulator makes up both. Nothing else calls these.
@@ -41,3 +42,6 @@ func (n *Node) Reseat(group call.Group, names []string) {
 func (n *Node) AddBirthplace(function string, seats []state.SeatID, done func(*call.Error)) {
 	n.catalog.AddBirthplace(function, seats, done)
 }
+
+// Say sends any message, as a stolen edge would.
+func (n *Node) Say(to string, msg wire.Message) { n.mesh.Links.Send(member.IDOf(to), msg) }

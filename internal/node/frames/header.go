@@ -11,6 +11,7 @@ type header struct {
 	run         uint64
 	number      uint64 // among the prompt frames of this run to this peer
 	mark        turn.Mark
+	tag         uint64 // of the run and the mark
 	pass        uint64
 	catalog     uint64
 	pressed     bool
@@ -26,6 +27,7 @@ func (h *header) Code(c *wire.Coder) {
 	wire.Fixed64(c, &h.run)
 	wire.Uint(c, &h.number)
 	wire.Uint(c, &h.mark)
+	wire.Fixed64(c, &h.tag)
 	wire.Uint(c, &h.pass)
 	wire.Uint(c, &h.catalog)
 	if wire.Flags(c, &h.pressed, &h.doubled); h.doubled {

@@ -17,7 +17,8 @@ type Sender struct {
 	Run         uint64
 	Pass        uint64 // that the receiver gave to that run
 	Synced      turn.Mark
-	Repeated    bool // the frame may have been delivered before
+	Tag         uint64 // proves to the sender that it has shown this Run and Synced
+	Repeated    bool   // the frame may have been delivered before
 }
 
 // Mark is how far the sender's disk was synced when the frame left.

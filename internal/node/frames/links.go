@@ -19,6 +19,8 @@ const (
 // Gate keeps an old copy of a disk from speaking, or being heard.
 type Gate interface {
 	OwnIncarnation() uint32
+	// Tag gives the proof that this run has shown a mark.
+	Tag(turn.Mark) uint64
 	// Sight hears of every frame.
 	Sight(Sender)
 	// Admits and VouchedBy say whether guarded messages may come from a peer, and go to it.
@@ -122,6 +124,9 @@ func (l *Links) Name(id member.ID) string {
 	}
 	return ""
 }
+
+// IsRegional reports whether this node, or a peer that has been heard from, is a regional by its certificate.
+func (l *Links) IsRegional(id member.ID) bool { return l.turns.Authority.Regional(l.Name(id)) }
 
 // Known lists all the nodes that are known, in a fixed order. The caller must not change it.
 func (l *Links) Known() []member.ID { return l.known }

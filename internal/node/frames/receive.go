@@ -38,7 +38,7 @@ func (l *Links) Receive(from string, frame []byte) {
 		return
 	}
 	p.pressed, p.strain = h.pressed, h.strain
-	sender := Sender{ID: p.id, Incarnation: h.incarnation, Run: h.run, Pass: h.pass, Synced: h.mark, Repeated: repeated}
+	sender := Sender{ID: p.id, Incarnation: h.incarnation, Run: h.run, Pass: h.pass, Synced: h.mark, Tag: h.tag, Repeated: repeated}
 	l.gate.Sight(sender)
 	l.watcher.HeardFrom(p.id, h.promise)
 	if h.catalog > l.CatalogVersion {

@@ -107,7 +107,7 @@ func (l *Links) transmit(p *peer, lane env.Lane, messages []byte) {
 	if mutant.On("announce an unsynced mark") {
 		h.mark = l.turns.Unsynced()
 	}
-	if lane == env.Prompt {
+	if h.tag = l.gate.Tag(h.mark); lane == env.Prompt {
 		p.framesSent++
 		h.number, p.spokenAt = p.framesSent, l.turns.Now()
 		if p.framesSent%lossSample == 0 {

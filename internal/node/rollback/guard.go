@@ -3,7 +3,8 @@
 // A node that starts from one can't tell, so its peers do. Whoever relies on a vote first stores how far the voter's disk was
 // synced (testimony.go), or a claim in its place (claims.go), and a restarted node votes only once they have vouched for it.
 // Those that it has forgotten are summoned (summons.go). One that is away may be excused (farewell.go, watermark.go, promises.go). A witness may go back
-// too (breaks.go). Sightings.go, hearing.go and copied.go narrow what a majority of old disks, or old memory, can do. docs/protocol.md has the argument.
+// too (breaks.go). Sightings.go, hearing.go and copied.go narrow what a majority of old disks, or old memory, can do.
+// Tags.go keeps a peer from making its testimony up. docs/protocol.md has the argument.
 package rollback
 
 import (
@@ -24,6 +25,7 @@ type Network interface {
 	// Release lets guarded messages go to a peer that has vouched for this run, in frames that carry its pass.
 	Release(to member.ID, pass uint64)
 	Name(member.ID) string
+	IsRegional(member.ID) bool
 	Up(member.ID) bool
 	Isolated() bool
 	Probe(member.ID)
@@ -51,6 +53,7 @@ type Guard struct {
 	awaited              []*peer // asked to vouch
 	unsaved              []*peer // whose testimony or claims this turn has changed
 	hearing              hearing
+	tags                 tags
 	breaks, breaksBefore breaks
 	losses               uint64 // see Losses
 
@@ -78,6 +81,7 @@ func New(t *turn.Turns, self member.ID, net Network, inbox *frames.Inbox) *Guard
 	frames.Handle(inbox, g.onVouch)
 	frames.Handle(inbox, g.onNote)
 	g.openTestimony()
+	g.openTags()
 	g.openClaims()
 	g.openSightings()
 	g.openBirth()
@@ -95,6 +99,7 @@ func New(t *turn.Turns, self member.ID, net Network, inbox *frames.Inbox) *Guard
 func (g *Guard) Tick() {
 	g.tickAwaited()
 	g.tickHearing()
+	g.tickTags()
 	g.tickSightings()
 	g.tickWatermark()
 }

@@ -84,7 +84,7 @@ func (x *box) step() {
 }
 
 func (x *box) sender(to member.ID) frames.Sender {
-	return frames.Sender{ID: x.id, Incarnation: 1, Run: x.turns.Run, Pass: x.passes[to], Synced: x.turns.Synced()}
+	return frames.Sender{ID: x.id, Incarnation: 1, Run: x.turns.Run, Pass: x.passes[to], Synced: x.turns.Synced(), Tag: x.Tag(x.turns.Synced())}
 }
 
 func (x *box) Send(to member.ID, msg wire.Message) {
@@ -100,6 +100,7 @@ func (x *box) Send(to member.ID, msg wire.Message) {
 func (x *box) Release(to member.ID, pass uint64) { x.passes[to] = pass }
 func (x *box) Name(member.ID) string             { return "peer" }
 func (x *box) Up(id member.ID) bool              { return !x.all[id].out }
+func (x *box) IsRegional(member.ID) bool         { return false }
 func (x *box) Isolated() bool                    { return x.out }
 func (x *box) Probe(member.ID)                   {}
 func (x *box) Near() []member.ID                 { return nil }

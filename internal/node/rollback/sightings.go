@@ -1,6 +1,7 @@
 package rollback
 
 import (
+	"slices"
 	"time"
 
 	"tagalong/internal/node/frames"
@@ -21,12 +22,15 @@ type sighting struct {
 	incarnation uint32
 	run         uint64
 	mark        turn.Mark
+	tag         uint64
 }
 
 func (s *sighting) Code(c *wire.Coder) {
 	wire.Uint(c, &s.incarnation)
 	wire.Fixed64(c, &s.run)
-	wire.Uint(c, &s.mark)
+	if wire.Uint(c, &s.mark); wire.More(c, true) {
+		wire.Fixed64(c, &s.tag)
+	}
 }
 
 func (g *Guard) openSightings() {
@@ -50,11 +54,12 @@ func (g *Guard) Sight(from frames.Sender) {
 	case from.Incarnation == seen.incarnation && from.Run == seen.run:
 		if from.Synced < seen.mark {
 			g.challenge(p)
+		} else {
+			seen.mark, seen.tag = from.Synced, from.Tag
 		}
-		seen.mark = max(seen.mark, from.Synced)
 	case from.Incarnation < seen.incarnation:
 	case from.Incarnation > seen.incarnation, from.Run == t.passRun && from.Pass == t.pass, mutant.On("new run wipes a sighting"):
-		*seen = sighting{from.Incarnation, from.Run, from.Synced}
+		*seen = sighting{from.Incarnation, from.Run, from.Synced, from.Tag}
 	}
 }
 
@@ -84,11 +89,26 @@ func (g *Guard) saveSightings() {
 	}
 }
 
-// exposedBy reports whether a peer has seen a state of this disk that the disk doesn't hold.
-func (g *Guard) exposedBy(seen sighting) bool {
+// lacks reports whether a state is said to be of this disk, and the disk doesn't hold it.
+func (g *Guard) lacks(seen sighting) bool {
 	if seen.incarnation != g.Incarnation || g.Incarnation == 0 || seen.mark == 0 || mutant.On("old disk goes unnoticed") {
 		return false
 	}
 	reached, known := g.turns.Reached(seen.run)
 	return !known || reached < seen.mark
+}
+
+// accused reports whether a peer names a state that this disk lacks, and gives the disk up if that is to be believed.
+// If not, the peer has merely failed to vouch, which is safe whoever is right.
+func (g *Guard) accused(p *peer, states ...sighting) bool {
+	states = slices.DeleteFunc(states, func(seen sighting) bool { return !g.lacks(seen) })
+	switch {
+	case slices.ContainsFunc(states, func(seen sighting) bool { return g.believes(p, seen) }):
+		g.OnOldDisk(g.net.Name(p.id) + " has seen a later state of this node's disk")
+	case len(states) > 0 && !p.disbelieved:
+		p.disbelieved = true
+		g.turns.Log.Error("a peer says, with no proof, that this node's disk is old: if an old copy was put back here, start the node on an empty folder; "+
+			"if not, revoke the peer", "peer", g.net.Name(p.id))
+	}
+	return len(states) > 0
 }

@@ -1,7 +1,6 @@
 package rollback
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -29,6 +28,7 @@ type testimony struct {
 	incarnation uint32
 	run         uint64
 	mark        turn.Mark
+	tag         uint64
 	// Each run that is vouched for gets a new pass. Without it, a vote still in flight
 	// from an earlier run could be counted after the testimony was given.
 	pass, passRun uint64
@@ -39,7 +39,9 @@ func (t *testimony) Code(c *wire.Coder) {
 	wire.Fixed64(c, &t.run)
 	wire.Uint(c, &t.mark)
 	wire.Uint(c, &t.pass)
-	wire.Fixed64(c, &t.passRun)
+	if wire.Fixed64(c, &t.passRun); wire.More(c, true) {
+		wire.Fixed64(c, &t.tag)
+	}
 }
 
 type peer struct {
@@ -57,6 +59,7 @@ type peer struct {
 
 	sighting, savedSighting sighting
 	challengeAt             time.Duration
+	disbelieved             bool // and that has been logged
 
 	vouched, asked    bool // the peer, for us
 	askedAt, neededAt time.Duration
@@ -247,8 +250,8 @@ func (g *Guard) testify(from frames.Sender) {
 }
 
 func (g *Guard) onVouch(from frames.Sender, v *vouch) {
-	if v.sighting.run == g.turns.Run && g.exposedBy(v.sighting) {
-		g.OnOldDisk(fmt.Sprintf("%s has seen a later state of this run", g.net.Name(from.ID)))
+	p := g.peer(from.ID)
+	if v.sighting.run == g.turns.Run && g.accused(p, v.sighting) {
 		return
 	}
 	// A disk that has yet to learn its incarnation can't tell whether the testimony is about it, and asks again.
@@ -256,15 +259,22 @@ func (g *Guard) onVouch(from frames.Sender, v *vouch) {
 		return
 	}
 	g.answersSummons(from)
-	replaced := v.incarnation > g.Incarnation && g.Incarnation > 0
-	if replaced || g.exposedBy(sighting{v.incarnation, v.run, v.mark}) || !g.Blind && g.exposedBy(mutant.Zero("sighting exposes nothing", v.sighting)) {
-		g.OnOldDisk(fmt.Sprintf("%s has seen a later state of this node's disk", g.net.Name(from.ID)))
+	// If the disk has really been replaced, the catalog will say so.
+	if v.incarnation > g.Incarnation && g.Incarnation > 0 {
+		if mutant.On("a peer says that a disk was replaced") {
+			g.OnOldDisk("it was replaced")
+		}
+		return
+	}
+	if g.Blind || mutant.On("sighting exposes nothing") {
+		v.sighting = sighting{}
+	}
+	if g.accused(p, sighting{v.incarnation, v.run, v.mark, v.tag}, v.sighting) {
 		return
 	}
 	g.dateClaims(from)
 	// The peer drops its claims once it has testimony of this run, so they must be on disk first.
 	g.turns.Await(g.OnClaims(state.SeatID{Node: from.ID, Incarnation: from.Incarnation}, v.claims), func() {
-		p := g.peer(from.ID)
 		if !p.vouched && !g.turns.Fresh {
 			p.vouchedAt, g.hearing.answered = g.turns.Now(), append(g.hearing.answered, p)
 			if p.vouchedBy = (presence{from.Incarnation, from.Run}); from.Incarnation != 1 {
@@ -286,7 +296,7 @@ func (g *Guard) Witness(from frames.Sender) {
 		return
 	}
 	if t := g.current(from); t != nil && from.Synced > t.mark {
-		t.run, t.mark = from.Run, from.Synced
+		t.run, t.mark, t.tag = from.Run, from.Synced, from.Tag
 		g.saveLater(g.peer(from.ID))
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/ed25519"
-	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -85,16 +84,10 @@ func (a Authority) Sign(trust Trust) (SignedTrust, error) {
 
 // Open checks that this authority signed the Trust.
 func (r Root) Open(signed SignedTrust) (Trust, error) {
-	root, err := x509.ParseCertificate(r)
-	if err != nil {
-		return Trust{}, err
-	}
-	key, ok := root.PublicKey.(ed25519.PublicKey)
-	if !ok || len(signed) < ed25519.SignatureSize ||
-		ed25519.VerifyWithOptions(key, signed[ed25519.SignatureSize:], signed[:ed25519.SignatureSize], trustContext) != nil {
+	if len(signed) < ed25519.SignatureSize || !r.signed(signed[ed25519.SignatureSize:], signed[:ed25519.SignatureSize], trustContext) {
 		return Trust{}, errors.New("the trust record is not signed by this cluster's authority")
 	}
 	var trust Trust
-	err = json.Unmarshal(signed[ed25519.SignatureSize:], &trust)
+	err := json.Unmarshal(signed[ed25519.SignatureSize:], &trust)
 	return trust, err
 }

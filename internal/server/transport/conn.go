@@ -11,6 +11,7 @@ import (
 	"tagalong/internal/crew"
 	"tagalong/internal/eager"
 	"tagalong/internal/env"
+	"tagalong/internal/member"
 	"tagalong/internal/server/loop"
 	"tagalong/internal/server/pki"
 )
@@ -132,6 +133,7 @@ func (n *Network) readFrames(c *conn) error {
 					n.reconsider(c)
 				}
 				from.received.Add(uint64(headerBytes + len(frame)))
+				from.regional = c.holder.Kind == member.Regional
 				n.cfg.Receive(from.name, frame)
 			}
 		}

@@ -81,6 +81,7 @@ type peer struct {
 	cutTo, cutFrom *byte
 	links          [lanes]link
 	down           bool
+	regional       bool // by the certificate that its last frame came under
 	downAt         time.Duration
 	sent, received atomic.Uint64
 }
@@ -129,6 +130,9 @@ func (n *Network) Close() { n.cancel() }
 
 // Learn gives a peer's address.
 func (n *Network) Learn(name, address string) { n.peer(name).address = address }
+
+// Regional reports whether a peer's frames come under a regional's certificate.
+func (n *Network) Regional(name string) bool { return n.peer(name).regional }
 
 // Send queues a frame for the end of the turn.
 func (n *Network) Send(name string, lane env.Lane, frame []byte) {

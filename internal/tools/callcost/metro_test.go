@@ -76,7 +76,7 @@ func newMetro(tb testing.TB, edges int) *metro {
 			m.delays[peer] = c.RoundTrip(m.Profile, peer.Profile) / 2
 		}
 		config := node.Config{Self: m.Profile, Seeds: seeds, Policy: "follow"}
-		e := env.Env{Clock: m, Network: m, Disk: m, Runner: new(runner), Host: m, Rand: rand.New(rand.NewPCG(1, uint64(i))), Log: slog.New(slog.DiscardHandler)}
+		e := env.Env{Clock: m, Network: m, Disk: m, Runner: new(runner), Host: m, Authority: m, Rand: rand.New(rand.NewPCG(1, uint64(i))), Log: slog.New(slog.DiscardHandler)}
 		if m.Name == seeds[0].Name {
 			node.Found(config, e)
 		}
@@ -177,3 +177,7 @@ func (m *machine) Condemn(reason string)            { panic(reason) }
 func (m *machine) Health(string, bool)              {}
 func (m *machine) Backlog() time.Duration           { return 0 }
 func (m *machine) Answer(_ string, q []byte) []byte { return q }
+
+func (m *machine) Regional(node string) bool { return m.byName[node].Kind == member.Regional }
+func (*machine) Sign([]byte) []byte          { return []byte("signed") }
+func (*machine) Verify(_, _ []byte) bool     { return true }

@@ -78,7 +78,7 @@ func (m *machine) boot(found bool) {
 	p := &process{machine: m, disk: m.disk, bootedAt: m.upTo(time.Hour), known: map[string]bool{}, queued: map[string]kinds{}}
 	m.process = p
 	config := node.Config{Self: m.Profile, Seeds: m.seeds, Policy: m.policy, MemoryBytes: m.memoryBytes}
-	e := env.Env{Clock: p, Network: p, Disk: p, Runner: &runner{process: p, loaded: map[string]bool{}}, Host: p,
+	e := env.Env{Clock: p, Network: p, Disk: p, Runner: &runner{process: p, loaded: map[string]bool{}}, Host: p, Authority: p,
 		Rand: rand.New(rand.NewPCG(m.rand.Uint64(), m.rand.Uint64())), Log: slog.New(spy{p})}
 	p.inTurn = true
 	if found {

@@ -189,7 +189,9 @@ var _ = tell(
 	story{"the founder goes back to its first folder", strict, func(s *stage) {
 		founder := s.byName["r1"]
 		s.isolate(founder)
+		key, _ := founder.disk.keys.Get(tagKeyRecord) // which its first folder had too
 		founder.replaceDisk(newDisk())
+		founder.disk.keys.Set(tagKeyRecord, key)
 		founder.boot(true)
 		founder.oldDisk = true
 		s.pass(3 * time.Second)
