@@ -10,6 +10,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
+	"tagalong/internal/sandbox/errata"
 	"tagalong/internal/sandbox/memory"
 	"tagalong/internal/sandbox/meter"
 	"tagalong/internal/sandbox/wasm"
@@ -107,6 +108,7 @@ func instrument(m *wasm.Module) []byte {
 	m.ShortenJumps()
 	m.SimplifyComparisons()
 	meter.Instrument(m)
+	errata.Avoid(m, errata.Here()) // last, so that it costs no fuel and nothing undoes it
 	return m.Encode()
 }
 

@@ -13,7 +13,7 @@ import (
 
 // An image is a folder that holds a module ready to run: metered, compiled and initialized.
 const (
-	imageFormat  = "v10" // changes with the meter, and with the files in an image
+	imageFormat  = "v11" // changes with all that instrument does, and with the files in an image
 	snapshotFile = "memory"
 	metaFile     = "meta.json"
 	nativeDir    = "native"

@@ -44,11 +44,7 @@ func (e *expander) copy(body Code, firstLocal uint32, inlined bool) {
 
 func (e *expander) expand(index uint32) {
 	callee := e.Functions[int(index)-len(e.Imports)]
-	signature := e.Types[callee.Type]
-	locals := slices.Clone(signature.Params)
-	for _, run := range callee.Locals {
-		locals = append(locals, slices.Repeat([]byte{run.Type}, int(run.Count))...)
-	}
+	signature, locals := e.Types[callee.Type], e.localTypes(callee)
 	first, known := e.frames[index]
 	if !known {
 		first = uint32(e.LocalCount(e.caller))

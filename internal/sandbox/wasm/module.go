@@ -212,3 +212,11 @@ func (m *Module) LocalCount(f Function) int {
 	}
 	return count
 }
+
+func (m *Module) localTypes(f Function) []byte {
+	types := slices.Clone(m.Types[f.Type].Params)
+	for _, run := range f.Locals {
+		types = append(types, bytes.Repeat([]byte{run.Type}, int(run.Count))...)
+	}
+	return types
+}
