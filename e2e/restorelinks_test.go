@@ -212,3 +212,42 @@ func TestAnAbandonedRestoresFirstRequestStopsNoLaterOne(t *testing.T) {
 	})
 	c.Must("restore", file, "--overwrite")
 }
+
+func TestARestoreSendsAKeptReceiverNoMessageThatMayHaveRun(t *testing.T) {
+	c, source, file := up(t), walletSource(t), filepath.Join(t.TempDir(), "backup")
+	c.Must("deploy", source, "--export", "first", "--name", "shop")
+	c.MustCall("e1", "shop/main", "pay", "ann") // both fail, for want of the function
+	c.MustCall("e1", "shop/main", "pay", "bob")
+	failed := func(want int) (all []struct{ ID, Cause string }) {
+		t.Helper()
+		localtest.Eventually(t, func() error {
+			if all = decode[struct{ Failed []struct{ ID, Cause string } }](t, c.Must("failed", "shop/main", "--json")).Failed; len(all) != want {
+				return fmt.Errorf("it keeps %v", all)
+			}
+			return nil
+		})
+		return all
+	}
+	failed(2)
+	c.Must("backup", file)
+	c.Must("deploy", source, "--export", "first")
+	failed(0)
+	c.Must("restore", file, "--overwrite", "--linked", "keep")
+	failed(0)
+
+	// The first restore has broken the sender's history, so the second can't tell.
+	if out := c.Must("restore", file, "--overwrite", "--linked", "keep"); !strings.Contains(out, "2 messages may have run") {
+		t.Error(out)
+	}
+	c.Must("retry")
+	unsure := failed(2)
+	if !strings.Contains(unsure[0].Cause, "may have run") {
+		t.Error(unsure)
+	}
+	wantWallet(t, c, "wallet/ann", "10")
+	c.Must("retry", "shop/main", unsure[0].ID)
+	c.Must("discard", "shop/main", unsure[1].ID)
+	awaitWallet(t, c, "wallet/ann", "20")
+	failed(0)
+	wantWallet(t, c, "wallet/bob", "10")
+}

@@ -311,7 +311,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A restore that was interrupted and run again at once made later restores hang](interrupted-restore-blocks-all-restores.md)
 - [A newer token hid that a session named an undone write](joined-session-hides-undone-write.md)
 - [One `json_encode` froze a node, and no limit ended its call](json-shape-freezes-node.md)
-- [A receiver that a restore keeps may run a message again](kept-receiver-runs-a-message-again.md) (open)
+- [A receiver that a restore kept could run a message again](kept-receiver-runs-a-message-again.md)
 - [A sender that a restore kept dropped a message that it had undone](kept-sender-drops-undone-message.md)
 - [A kill amid takeovers stopped every group that was shared with the absent node](kill-amid-takeovers-stops-groups.md)
 - [A kill during a node's first sync counted as a crash of its machine](kill-during-start-loses-excuse.md)

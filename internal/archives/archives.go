@@ -16,7 +16,11 @@ type (
 	Mail      = state.Mail
 	Counts    = state.Counts
 	Forgotten = state.Forgotten
+	Receipts  = state.Receipts
 )
+
+// UnknownReceipts stand for those of a group that can't be read.
+var UnknownReceipts = state.UnknownReceipts
 
 // Parse checks and decodes an export. Its Bytes are what an import takes.
 func Parse(archive []byte) (*Archive, error) { return state.ParseArchive(archive) }

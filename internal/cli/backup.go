@@ -143,6 +143,9 @@ func printRestored(cmd *cobra.Command, result operate.Restored) {
 	if result.Emptied+result.Kept > 0 {
 		printf(cmd, "Emptied %d newer groups, and kept %d of functions that the backup lacks.\n", result.Emptied, result.Kept)
 	}
+	if result.MayHaveRun > 0 {
+		printf(cmd, "%d messages may have run since at groups that were kept, so they aren't sent unasked: see `tagalong failed`.\n", result.MayHaveRun)
+	}
 	if len(result.Deleted) > 0 {
 		printf(cmd, "%d groups have been deleted since the backup. They stay deleted, with any messages that they had yet to deliver:\n", len(result.Deleted))
 	}

@@ -70,7 +70,7 @@ func (s *Server) review(g *group, c *route.Call) {
 	var done service.Reviewed
 	switch review.Action {
 	case service.RetryFailed:
-		done.Count = d.Retry(named, now)
+		done.Count = d.Retry(named, now) + d.Resend(review.IDs, now)
 	case service.RetryOutdated:
 		done.Count = d.Retry(s.outdated(g.Group), now)
 	case service.DiscardFailed:

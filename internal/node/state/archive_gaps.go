@@ -2,7 +2,6 @@ package state
 
 import (
 	"slices"
-	"strings"
 
 	"tagalong/internal/wire"
 )
@@ -24,7 +23,7 @@ func (a *Archive) Forgotten() Forgotten {
 // MarkForgotten has the group say from now on that its counts may lack peers. No attempt has a number below 1, so that costs one bounce at most.
 func (a *Archive) MarkForgotten() {
 	var l ledger
-	i, has := slices.BinarySearchFunc(a.Keys, ledgerKey, func(ch Change, key string) int { return strings.Compare(ch.Key, key) })
+	i, has := archived(a.Keys).find(ledgerKey)
 	if has {
 		wire.MustDecode(a.Keys[i].Value, &l)
 	} else {

@@ -115,7 +115,7 @@ func (d *Draft) recountMail(now int64) {
 	l.Failed, l.Counts, l.TidyAt, l.Cursor, l.Kept = 0, countCounts(d), 0, "", 0
 	bytes := map[Group]int64{}
 	scanFailed(d, "", func(f Failed) bool {
-		if l.Failed++; f.Letter != nil {
+		if l.Failed++; f.Letter != nil && !f.Letter.Unsure {
 			bytes[f.Letter.To] += f.Letter.failedBytes()
 		}
 		return true

@@ -90,13 +90,16 @@ func grownGroup(r *rand.Rand) *replica {
 	return group
 }
 
-// keysOf lists what an archive would hold, but for the IDs that nodes have minted and for what records say of their runs.
+// keysOf lists what an archive would hold, but for the IDs that nodes have minted, the eras that a restore begins anew, and what records say of their runs.
 func keysOf(t *testing.T, group *replica) (keys []string) {
 	archive, err := ParseArchive(exported(group))
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, ch := range archive.Keys {
+		if ch.Key[:1] == sentKeys {
+			ch.Value = edited(ch.Value, func(c *channel) { c.Era = 0 })
+		}
 		if ch.Key < namedKeys {
 			keys = append(keys, ch.Key+string(ch.Value))
 		} else if !RequestID(ch.Key).Minted() {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"tagalong/internal/node/mutant"
@@ -23,6 +24,7 @@ type Letter struct {
 	Argument []byte
 	Failure  *Failure
 	Imported bool // it came in an archive, so it may have run where that was made
+	Unsure   bool // a restore has brought it back, and it may have run. See unsure.go
 }
 
 // Code implements wire.Value.
@@ -32,8 +34,8 @@ func (l *Letter) Code(c *wire.Coder) {
 	wire.String(c, &l.Method)
 	wire.Bytes(c, &l.Argument)
 	if wire.More(c, l.Failure != nil || l.Imported) {
-		if wire.Optional(c, &l.Failure); wire.More(c, l.Imported) {
-			wire.Flags(c, &l.Imported)
+		if wire.Optional(c, &l.Failure); wire.More(c, l.Imported || l.Unsure) {
+			wire.Flags(c, &l.Imported, &l.Unsure)
 		}
 	}
 }
@@ -43,7 +45,12 @@ const numbersPerMilli = 1000
 // queueOf is the prefix of a receiver's letters, among outboxKeys or failedKeys.
 func queueOf(kind string, to Group) string { return kind + bigEndian(uint64(len(to))) + string(to) }
 
-func (l *Letter) key(kind string) string { return queueOf(kind, l.To) + bigEndian(l.Number) }
+func (l *Letter) key(kind string) string {
+	if l.Unsure {
+		kind = unsureKeys
+	}
+	return queueOf(kind, l.To) + bigEndian(l.Number)
+}
 
 // firstLetter gives a queue's first letter from a number on, or nil.
 func firstLetter(keys Keys, kind string, to Group, from uint64) *Letter {
@@ -77,6 +84,8 @@ type channel struct {
 	Waiting     int64  // bytes of the letters that were sent behind failed ones, and have yet to be tried
 	Untaken     bool   // it has yet to hear that any letter has run
 	Taken       bool   // it has heard that one has. An earlier release's count has neither
+	// Era is one more than the group's epoch when the channel began. A restore begins it anew, so within an era a letter leaves only by running or being discarded.
+	Era uint64
 }
 
 func (ch *channel) Code(c *wire.Coder) {
@@ -93,10 +102,12 @@ func (ch *channel) Code(c *wire.Coder) {
 		wire.Uint(c, &ch.Held)
 		wire.Int(c, &ch.HeldUntil)
 		wire.Uint(c, &ch.Resume)
-		if wire.More(c, ch.Young != 0 || ch.Waiting != 0 || ch.Untaken || ch.Taken) {
+		if wire.More(c, ch.Young != 0 || ch.Waiting != 0 || ch.Untaken || ch.Taken || ch.Era != 0) {
 			wire.Uint(c, &ch.Young)
-			if wire.Int(c, &ch.Waiting); wire.More(c, ch.Untaken || ch.Taken) {
-				wire.Flags(c, &ch.Untaken, &ch.Taken)
+			if wire.Int(c, &ch.Waiting); wire.More(c, ch.Untaken || ch.Taken || ch.Era != 0) {
+				if wire.Flags(c, &ch.Untaken, &ch.Taken); wire.More(c, ch.Era != 0) {
+					wire.Uint(c, &ch.Era)
+				}
 			}
 		}
 	}
@@ -108,7 +119,7 @@ func channelTo(keys Keys, to Group) (ch channel, exists bool) {
 }
 
 func (d *Draft) setChannel(to Group, ch *channel) {
-	ch.Age = d.Header.Requests.Age
+	ch.Age, ch.Era = d.Header.Requests.Age, cmp.Or(ch.Era, d.Header.Epoch+1)
 	d.set(sentKeys+string(to), wire.Encode(ch))
 }
 

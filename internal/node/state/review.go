@@ -77,7 +77,7 @@ func (d *Draft) Retry(pick func(Failed) bool, now int64) (chosen int) {
 	}
 	ScanFailed(d, "", func(f Failed) bool {
 		switch {
-		case !all && !pick(f):
+		case !all && !pick(f), f.unsure():
 			return true
 		case f.Timer != nil:
 			timers = append(timers, *f.Timer)
@@ -120,6 +120,8 @@ func (d *Draft) Discard(ids []string, now int64) (discarded []string, open bool)
 	for _, f := range slices.Backward(chosen) {
 		if f.Timer != nil {
 			d.cancelTimer(f.Timer.Name)
+		} else if f.unsure() {
+			d.removeUnsure(f.Letter)
 		} else if !d.discardLetter(f.Key[:1], f.Letter, now) {
 			open = true
 			continue

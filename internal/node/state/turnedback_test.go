@@ -1,17 +1,18 @@
 package state
 
 import (
-	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
 	"testing"
 
 	"tagalong/internal/call"
-	"tagalong/internal/knownbug"
 )
 
 func TestNoLetterRunsTwiceAtAReceiverThatARestoreKeeps(t *testing.T) {
 	const from, to, now = Group("f/sender"), Group("f/receiver"), year2030
 	sender, receiver, ran := newReplica(), newReplica(), ""
-	sender.header.Level = call.Strict
+	sender.header.Level, receiver.header.Level = call.Strict, call.Strict
 	attempt := func(now int64, fails bool) (made bool) {
 		a := NextAttempt(sender.keys, to)
 		if a == nil {
@@ -45,16 +46,156 @@ func TestNoLetterRunsTwiceAtAReceiverThatARestoreKeeps(t *testing.T) {
 		t.Fatalf("%q ran before the restore", ran)
 	}
 
-	backup.Exact = true
-	sender.importAll(t, backup.Bytes(), at)
+	if unsure := sender.restoreBeside(t, backup, from, receiver, to, at); unsure != 0 {
+		t.Errorf("%d letters are in doubt", unsure)
+	}
 	for sender.tend(at + holdFor); attempt(at+holdFor, false); {
 	}
-	knownbug.Shows(t, "kept-receiver-runs-a-message-again", func() error {
-		if ran != "21" {
-			return fmt.Errorf("the letters that ran are %q", ran)
+	if ran != "21" || HasLetters(sender.keys) {
+		t.Errorf("the letters that ran are %q", ran)
+	}
+}
+
+func (r *replica) archive() *Archive {
+	archive, _ := ParseArchive(exported(r))
+	return archive
+}
+
+// restoreBeside turns a sender back as a restore would, which keeps its receiver.
+func (r *replica) restoreBeside(t *testing.T, backup *Archive, from Group, receiver *replica, to Group, now int64) (unsure int) {
+	own := *backup
+	own.Exact = true
+	unsure = own.Reconcile(from.Public(), r.archive(), map[call.Group]Receipts{to.Public(): receiver.archive().Receipts()}, now)
+	r.importAll(t, own.Bytes(), now)
+	return unsure
+}
+
+func (r *replica) unsure() (letters []Failed) {
+	ScanFailed(r.keys, "", func(f Failed) bool {
+		if f.unsure() {
+			letters = append(letters, f)
 		}
-		return nil
+		return true
 	})
+	return letters
+}
+
+// Letters fail at the receiver or for want of it, answers are lost, counts are forgotten, and any backup may be restored at any time.
+func TestEachLetterOfABackupRunsOnceAtAKeptReceiverOrIsListed(t *testing.T) {
+	const from, to = Group("f/sender"), Group("f/receiver")
+	listed := 0
+	for seed := range uint64(1000) {
+		r, sender, receiver := rand.New(rand.NewPCG(seed, 3)), newReplica(), newReplica()
+		sender.header.Level, receiver.header.Level = call.Strict, call.Strict
+		now, age, failing, restores := int64(year2030), int64(0), true, 0
+		type backup struct {
+			*Archive
+			sent []string
+		}
+		var backups []backup
+		var sent []string // in the history that stands
+		ran := map[string]bool{}
+		post := func() {
+			a := NextAttempt(sender.keys, to)
+			if a == nil {
+				return
+			}
+			bounce, fixed := Outcome(receiver.keys, from, a.Number, false)
+			switch letter := string(a.Letter.Argument); {
+			case fixed:
+			case failing && r.IntN(4) == 0: // the receiver never hears of it
+				sender.change(age, func(d *Draft) { d.Conclude(a, &Bounce{Cause: "no function", Missing: true}, now) })
+				return
+			case failing && r.IntN(2) == 0:
+				bounce = &Bounce{Cause: "no", Version: 1, Overran: true}
+				receiver.change(age, func(d *Draft) { d.FixBounce(from, a.Number, bounce, now) })
+			case ran[letter]:
+				t.Fatalf("seed %d: letter %s ran twice", seed, letter)
+			default:
+				ran[letter] = true
+				receiver.change(age, func(d *Draft) { d.FixOutcome(from, a.Number, false, now) })
+			}
+			if !failing || r.IntN(3) > 0 {
+				sender.change(age, func(d *Draft) { d.Conclude(a, bounce, now) })
+			}
+		}
+		for step := range 120 {
+			switch now++; r.IntN(20) {
+			case 0, 1, 2:
+				sent = append(slices.Clip(sent), strconv.Itoa(step))
+				sender.change(age, func(d *Draft) { d.send(to, "m", []byte(strconv.Itoa(step)), now) })
+			case 3, 4, 5, 6:
+				now, age = now+r.Int64N(40_000), age+r.Int64N(2*keepUsually)
+				sender.tend(now)
+			case 7:
+				sender.change(age, func(d *Draft) { d.Retry(func(Failed) bool { return true }, now) })
+			case 8:
+				if seed%2 == 0 {
+					sender.tidy(age, now, nil)
+					receiver.tidy(age, now, func(idle IdleSender) bool { return HasHeard(sender.keys, to, idle.Number) })
+				}
+			case 9:
+				backups = append(backups, backup{sender.archive(), sent})
+			case 10:
+				if len(backups) == 0 || r.IntN(2) == 0 {
+					break
+				}
+				b := backups[r.IntN(len(backups))]
+				if sent = b.sent; sender.restoreBeside(t, b.Archive, from, receiver, to, now) > 0 && restores == 0 && seed%2 == 1 {
+					t.Fatalf("seed %d: a first restore has left letters in doubt", seed)
+				}
+				restores++
+			default:
+				post()
+			}
+		}
+		failing = false
+		for range 4*len(sent) + 10 {
+			now += longestBackoff
+			sender.tend(now)
+			post()
+		}
+		var ids []string
+		for _, f := range sender.unsure() {
+			ids, ran[string(f.Letter.Argument)] = append(ids, f.ID), true
+		}
+		listed += len(ids)
+		sender.change(age, func(d *Draft) { d.Discard(ids, now) })
+		if i := slices.IndexFunc(sent, func(letter string) bool { return !ran[letter] }); i >= 0 || HasLetters(sender.keys) || sender.header.Bytes != 0 || sender.header.Failing {
+			t.Fatalf("seed %d: letter %d of %v never ran, or the sender keeps some: %+v", seed, i, sent, sender.header)
+		}
+	}
+	if listed == 0 {
+		t.Error("no letter was ever in doubt")
+	}
+}
+
+func TestAnEarlierReleasesLetterThatMayHaveRunIsSentOnlyByItsID(t *testing.T) {
+	const from, to, now = Group("f/sender"), Group("f/hub"), year2030
+	sender, hub := newReplica(), newReplica()
+	sender.header.Level, hub.header.Level = call.Strict, call.Strict
+	sender.change(0, func(d *Draft) {
+		d.set(sentKeys+string(to), []byte{5})
+		d.store(queueOf(outboxKeys, to)+bigEndian(5), []byte("\x05f/hub\x05\x01m\x00"))
+	})
+	backup := sender.archive()
+	sender.change(0, deliverOneEach)
+	hub.change(0, func(d *Draft) { d.set(inboxKeys+string(from), []byte{5}) })
+	if unsure := sender.restoreBeside(t, backup, from, hub, to, now); unsure != 1 || FailedCount(sender.keys) != 1 {
+		t.Fatalf("%d letters are in doubt", unsure)
+	}
+	sender.change(0, func(d *Draft) {
+		if n := d.Retry(func(Failed) bool { return true }, now) + d.Resend(nil, now); n != 0 {
+			t.Errorf("%d letters were chosen unasked", n)
+		}
+	})
+	if sender.tend(now + longestBackoff); NextAttempt(sender.keys, to) != nil {
+		t.Fatal("it is sent unasked")
+	}
+	sender.change(0, func(d *Draft) { d.Resend([]string{sender.unsure()[0].ID}, now) })
+	if a := NextAttempt(sender.keys, to); a == nil || a.Letter.Method != "m" || a.Number <= 5 || FailedCount(sender.keys) != 0 {
+		t.Errorf("its retry is %+v", a)
+	}
 }
 
 func TestTheFirstReleasesReceiptProvesNoLinkUntilALetterRuns(t *testing.T) {

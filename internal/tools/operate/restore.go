@@ -27,6 +27,8 @@ type Restored struct {
 	Kept    int `json:"kept"`    // groups of other functions, which have had nothing to do with the backup's
 	// Deleted are the backup's groups that have been deleted since, which is for good.
 	Deleted []call.Group `json:"deleted,omitempty"`
+	// MayHaveRun counts the backup's messages that a kept group may have taken since. Their senders keep them as failed.
+	MayHaveRun int `json:"may_have_run,omitempty"`
 	// Mendable says that another run may put in place some of the groups that failed.
 	Mendable bool `json:"mendable,omitempty"`
 	// OnlyReleased says that an interrupted restore had put every group in place, so this one only ended its holds.
@@ -58,7 +60,7 @@ func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, options Resto
 	r := &restore{
 		failures: failures{cluster: c},
 		Cluster:  c, RestoreOptions: options, name: rand.Text(), backup: backup,
-		held: map[call.Group]bool{}, undeployed: map[string]error{}, result: Restored{Summary: backup.summary},
+		held: map[call.Group]bool{}, emptied: map[call.Group]bool{}, undeployed: map[string]error{}, result: Restored{Summary: backup.summary},
 	}
 	if options.Unsure == Migrate {
 		r.result.MayMigrateAgain = inDoubt
@@ -109,7 +111,8 @@ type restore struct {
 	regionals  int
 	progress   client.RestoreProgress // the cluster's, and then this restore's
 	held       map[call.Group]bool
-	undeployed map[string]error // functions that can't be turned back
+	emptied    map[call.Group]bool // or it has tried to
+	undeployed map[string]error    // functions that can't be turned back
 	// dropsTraces says that a group which has forgotten its peers may be linked and is not emptied, so the counts that an import drops are needed.
 	dropsTraces bool
 	resultLock  sync.Mutex // during the imports

@@ -62,7 +62,7 @@ func (r *restore) askAboutLinked(ctx context.Context) error {
 		return nil
 	}
 	return fmt.Errorf("messages have linked %d groups, such as %q, to this backup's since a restore kept their functions, and the backup doesn't hold them, so nothing was changed. "+
-		"Give --linked keep to leave them as they are, though messages between them and the backup's groups may then be lost or repeated, or --linked empty to empty them", len(groups), groups[0])
+		"Give --linked keep to leave them as they are, though each side then keeps or loses by itself what messages between them have moved, or --linked empty to empty them", len(groups), groups[0])
 }
 
 // emptyNewer empties the groups that are known to be newer than the backup, or to hold what it gives back. Deleting them would end their names too.
@@ -149,6 +149,9 @@ func (r *restore) emptyLinked(ctx context.Context, others []call.Group, turnedBa
 }
 
 func (r *restore) empty(ctx context.Context, groups []call.Group) error {
+	for _, g := range groups {
+		r.emptied[g] = true
+	}
 	err := r.each(ctx, groups, func(ctx context.Context, a *client.Admin, g call.Group) error {
 		info, err := a.Inspect(ctx, g.Function, g.Name)
 		if err == nil {

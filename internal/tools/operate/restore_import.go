@@ -24,11 +24,12 @@ type importer struct {
 	start       func(call.Group, step)
 	room        *semaphore.Weighted
 	quiet, busy *batches // the busy have letters or timers, and are held first
+	receipts    map[call.Group]func() archives.Receipts
 }
 
 func (r *restore) importAll(ctx context.Context, file io.Reader) error {
 	return r.batch(ctx, func(ctx context.Context, start func(call.Group, step)) error {
-		im := &importer{restore: r, start: start, room: semaphore.NewWeighted(bytesAtOnce)}
+		im := &importer{restore: r, start: start, room: semaphore.NewWeighted(bytesAtOnce), receipts: map[call.Group]func() archives.Receipts{}}
 		im.quiet, im.busy = im.imports(ctx, 0), im.imports(ctx, call.MaxHold)
 		_, err := readArchive(file, func(_ *contents, entry int, g call.Group, state []byte) error {
 			if r.backup.groups[g] != entry {
@@ -62,6 +63,10 @@ func (im *importer) put(ctx context.Context, g call.Group, state []byte) error {
 	item, way := client.BulkItem{Group: g, Archive: archive.Bytes()}, im.quiet
 	if archive.Info().Busy && !im.held[g] {
 		im.held[g], way = true, im.busy
+	}
+	if kept := im.keptReceivers(ctx, archive); len(kept) > 0 {
+		im.singly(item, im.reviveBeside(kept, item.Archive, way == im.busy))
+		return ctx.Err()
 	}
 	if len(item.Archive) > largestInBulk {
 		way.single(item)
