@@ -21,9 +21,9 @@ const (
 func (s *Server) healthz(x *exchange) *call.Error {
 	ctx, cancel := context.WithTimeout(x.Context(), 2*time.Second)
 	defer cancel()
-	ready, err := Look(ctx, s, func(n service.Node) bool { return n.Status().Ready })
-	if err != nil || !ready {
-		return call.Errorf(call.NoQuorum, "the node is not ready: it is joining its cluster, loading functions or stalled")
+	status, err := Look(ctx, s, service.Node.Status)
+	if err != nil || !status.Ready {
+		return call.Errorf(call.NoQuorum, "%s", cmp.Or(status.Barred, "the node is not ready: it is joining its cluster, loading functions or stalled"))
 	}
 	return x.sendBytes("text/plain; charset=utf-8", []byte("ok\n"))
 }

@@ -408,6 +408,15 @@ paths:
       responses:
         "200": {description: The overview., content: {application/json: {schema: {$ref: "#/components/schemas/Overview"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster-version:
+    put:
+      operationId: finishUpgrade
+      tags: [admin]
+      summary: Raise the cluster's version. It is a conflict if a member's release lacks it, and the body doesn't bar that member.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ClusterVersion"}}}}
+      responses:
+        "200": {description: The body., content: {application/json: {schema: {$ref: "#/components/schemas/ClusterVersion"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/conditions:
     get:
       operationId: getConditions
@@ -670,11 +679,18 @@ components:
             cores: {type: integer}
             memory_mib: {type: integer}
             address: {type: string, description: For peers.}
+            versions: {type: object, description: The cluster versions at which its release can work., properties: {oldest: {type: integer}, latest: {type: integer}}}
             incarnation: {type: integer, format: int64, description: Rises with each new disk.}
             revision: {type: integer, format: int64, description: Rises with each change of standing.}
             handed_over: {type: integer, format: int64, description: The last incarnation that was removed after a whole drain.}
             vacated: {type: integer, format: int64, description: The last incarnation that was removed after the root had recorded the end of its drain.}
             standing: {$ref: "#/components/schemas/Standing"}
+    ClusterVersion:
+      type: object
+      required: [version]
+      properties:
+        version: {type: integer}
+        barred: {type: array, items: {type: string}, description: Nodes that stay out until they are upgraded.}
     Members: {type: object, required: [members], properties: {members: {type: array, items: {$ref: "#/components/schemas/Member"}}}}
     NewStanding:
       type: object
@@ -754,6 +770,8 @@ components:
               required: [ready, isolated, down, awaiting, seats, owned, resident, copies, under_strength, in_flight, recent_moves, counters]
               properties:
                 ready: {type: boolean}
+                cluster_version: {type: integer}
+                barred: {type: string, description: Why its release can take no part in the cluster.}
                 isolated: {type: boolean}
                 down: {$ref: "#/components/schemas/Names"}
                 awaiting: {$ref: "#/components/schemas/Names"}

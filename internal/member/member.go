@@ -4,6 +4,8 @@ package member
 import (
 	"hash/fnv"
 	"math"
+
+	"tagalong/internal/version"
 )
 
 // ID stands for a node's name in messages and on disk. A cluster refuses a name whose ID is taken.
@@ -37,6 +39,8 @@ type Profile struct {
 	MemoryMiB int     `json:"memory_mib"`
 	Address   string  `json:"address"` // for peers
 	URL       string  `json:"url"`     // for clients
+
+	Versions version.Range `json:"versions,omitzero"` // of the release that it runs
 }
 
 // Standing is how far a node takes part.

@@ -66,6 +66,10 @@ func (n *Node) Call(req call.Request, done func(call.Reply)) {
 		done(call.Reply{Err: err})
 		return
 	}
+	if barred := n.catalog.Barred(); barred != "" {
+		done(call.Reply{Err: call.Errorf(call.NoQuorum, "%s", barred)})
+		return
+	}
 	a, arrived := n.door.newArrival(), n.mesh.Now()-req.Waited
 	a.request, a.done = req, done
 	a.job = intake.Job{Work: a, Source: intake.Client, Group: req.Group, Bytes: waitingCallBytes, Arrived: arrived, Deadline: arrived + req.Timeout}

@@ -21,7 +21,7 @@ func (n *Node) Leave() (ready func() bool) {
 		// Its clients go, each once it has a connection to its next entry.
 		{250 * ms, 250 * ms, func() { m.Health.Unready = true }, quiet},
 		{100 * ms, 400 * ms, func() {
-			m.Host.Health(n.config.Self.Name, false)
+			n.sendClientsAway()
 			n.copies.CloseIdleSites()
 		}, quiet},
 	}
@@ -46,3 +46,8 @@ func (n *Node) Leave() (ready func() bool) {
 // Stop tells the peers that the node has gone, so that the rest of its groups are taken over with their next calls.
 // Done is called once the disk holds what spares the next run the word of absent peers.
 func (n *Node) Stop(done func()) { n.mesh.Stop(done) }
+
+func (n *Node) sendClientsAway() {
+	n.mesh.Health.Unready = true
+	n.mesh.Host.Health(n.config.Self.Name, false)
+}

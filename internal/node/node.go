@@ -5,6 +5,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -28,6 +29,7 @@ import (
 	"tagalong/internal/node/turn"
 	"tagalong/internal/service"
 	"tagalong/internal/session"
+	"tagalong/internal/version"
 )
 
 // Node is one run of one node. It is used only within turns.
@@ -64,6 +66,7 @@ var _ service.Node = (*Node)(nil)
 
 // New starts a node on its disk. One with an empty disk joins through its seeds.
 func New(config Config, e env.Env) (*Node, error) {
+	config.Self.Versions = cmp.Or(config.Self.Versions, version.Supported())
 	m := mesh.New(turn.New(e), config.Self.Name)
 	n := &Node{config: config, mesh: m, planner: placement.NewPlanner(config.Policy, m.Self, mesh.Network{Links: m.Links, Detector: m.Health}), router: route.New(m, config.routes())}
 	m.MaxUnsynced = config.unsyncedBytes()
@@ -73,7 +76,7 @@ func New(config Config, e env.Env) (*Node, error) {
 	if n.catalog, err = catalog.Open(n.router, config.Self, config.Seeds); err != nil {
 		return nil, err
 	}
-	n.catalog.OnMember, n.catalog.OnBirthplace = n.onMember, n.acquaint
+	n.catalog.OnMember, n.catalog.OnBirthplace, n.catalog.OnBarred = n.onMember, n.acquaint, n.sendClientsAway
 	n.planner.SetMembers(n.catalog.Members())
 	n.invoker = &invoke.Invoker{Catalog: n.catalog, Natives: map[string]invoke.Native{
 		directory.Root.Public().Function: catalog.RunRoot, directory.ShardFunction: directory.Admit(n.catalog.Admit).Run, blobFunction: runBlob,

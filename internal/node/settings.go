@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/version"
 )
 
 // SwapSetting implements service.Node.
@@ -14,4 +15,9 @@ func (n *Node) SwapSetting(name string, old, value []byte, done func(*call.Error
 // RefreshCatalog brings what the node knows up to a read of the root that begins after now.
 func (n *Node) RefreshCatalog(timeout time.Duration, done func(*call.Error)) {
 	n.catalog.RefreshWithin(timeout, done)
+}
+
+// RaiseVersion implements service.Node.
+func (n *Node) RaiseVersion(to version.Cluster, barred []string, done func(*call.Error)) {
+	n.catalog.RaiseVersion(to, barred, done)
 }

@@ -7,6 +7,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/member"
+	"tagalong/internal/version"
 )
 
 // Node may be used only within a turn. Each done is called exactly once, within this turn or a later one, and must not block.
@@ -56,6 +57,8 @@ type Node interface {
 	SetSetting(name string, value []byte, done func(*call.Error))
 	// SwapSetting is SetSetting for a setting that still has the old value. After a Conflict, Setting gives a later one.
 	SwapSetting(name string, old, value []byte, done func(*call.Error))
+	// RaiseVersion finishes an upgrade. It is a Conflict if a member's release lacks that version, unless the member is to be barred.
+	RaiseVersion(to version.Cluster, barred []string, done func(*call.Error))
 	// Query asks a peer's env.Host, or this node's own.
 	Query(node string, question []byte, done func(answer []byte, err *call.Error))
 
@@ -103,27 +106,29 @@ type Move struct {
 
 // Status is one node's state of health.
 type Status struct {
-	Name          string   `json:"name"`
-	Ready         bool     `json:"ready"` // joined, vouched for by the peers that answer, and with its functions loaded
-	Isolated      bool     `json:"isolated"`
-	Down          []string `json:"down"`              // peers that it can't reach
-	Awaiting      []string `json:"awaiting"`          // peers whose word on its disk it still needs, or that have restarted and not asked for its own
-	Catalog       uint64   `json:"catalog,omitempty"` // its CatalogVersion
-	Seats         int64    `json:"seats"`
-	Owned         int64    `json:"owned"`
-	Resident      int64    `json:"resident"`
-	Copies        int64    `json:"copies"`
-	UnderStrength int64    `json:"under_strength"`       // groups that it must still repair
-	Failed        int64    `json:"failed"`               // messages and timers, in the groups that it owns
-	Draining      bool     `json:"draining,omitempty"`   // it knows that it is to take no more
-	Streams       int64    `json:"streams"`              // of causal writes, that it has open as a site or holds uncommitted writes of
-	HoldingUp     []string `json:"holding_up,omitempty"` // nodes for which the migration of a group that it owns is postponed
-	InFlight      int64    `json:"in_flight"`
-	SyncMicros    int64    `json:"sync_us"`             // about the median of its last few dozen syncs
-	DiskHung      bool     `json:"disk_hung,omitempty"` // a sync has taken over a second so far, which SyncMicros then gives
-	Narrow        []string `json:"narrow,omitempty"`    // peers whose paths drop full-size packets
-	RecentMoves   []Move   `json:"recent_moves"`        // the last few to this node; of takeovers, a sample
-	Counters      Counters `json:"counters"`
+	Name          string          `json:"name"`
+	Ready         bool            `json:"ready"` // joined, vouched for by the peers that answer, and with its functions loaded
+	Version       version.Cluster `json:"cluster_version"`
+	Barred        string          `json:"barred,omitempty"` // why its release can take no part
+	Isolated      bool            `json:"isolated"`
+	Down          []string        `json:"down"`              // peers that it can't reach
+	Awaiting      []string        `json:"awaiting"`          // peers whose word on its disk it still needs, or that have restarted and not asked for its own
+	Catalog       uint64          `json:"catalog,omitempty"` // its CatalogVersion
+	Seats         int64           `json:"seats"`
+	Owned         int64           `json:"owned"`
+	Resident      int64           `json:"resident"`
+	Copies        int64           `json:"copies"`
+	UnderStrength int64           `json:"under_strength"`       // groups that it must still repair
+	Failed        int64           `json:"failed"`               // messages and timers, in the groups that it owns
+	Draining      bool            `json:"draining,omitempty"`   // it knows that it is to take no more
+	Streams       int64           `json:"streams"`              // of causal writes, that it has open as a site or holds uncommitted writes of
+	HoldingUp     []string        `json:"holding_up,omitempty"` // nodes for which the migration of a group that it owns is postponed
+	InFlight      int64           `json:"in_flight"`
+	SyncMicros    int64           `json:"sync_us"`             // about the median of its last few dozen syncs
+	DiskHung      bool            `json:"disk_hung,omitempty"` // a sync has taken over a second so far, which SyncMicros then gives
+	Narrow        []string        `json:"narrow,omitempty"`    // peers whose paths drop full-size packets
+	RecentMoves   []Move          `json:"recent_moves"`        // the last few to this node; of takeovers, a sample
+	Counters      Counters        `json:"counters"`
 
 	// DrainAwaits says why a draining node can't be removed yet, though it may hold no seat.
 	DrainAwaits string `json:"drain_awaits,omitempty"`

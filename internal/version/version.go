@@ -1,4 +1,4 @@
-// Package version names the running build.
+// Package version names the running build, and the cluster versions at which it can work.
 package version
 
 import "runtime/debug"

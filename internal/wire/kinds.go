@@ -1,8 +1,5 @@
 package wire
 
-// Version numbers the messages below. Nodes ignore frames of another version.
-const Version = 5
-
 // Kind tags a message in a frame.
 type Kind uint8
 
@@ -89,3 +86,6 @@ func (k Kind) Guarded() bool {
 		return false
 	}
 }
+
+// Timeless reports whether a message of this kind is the same at every cluster version, as a frame's header is. By these a node learns the version.
+func (k Kind) Timeless() bool { return k == Pull || k == Changes }

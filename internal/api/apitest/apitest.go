@@ -22,6 +22,7 @@ import (
 	"tagalong/internal/function"
 	"tagalong/internal/member"
 	"tagalong/internal/service"
+	"tagalong/internal/version"
 )
 
 // The cluster's first tokens.
@@ -342,6 +343,8 @@ func (n inner) SwapSetting(name string, old, value []byte, done func(*call.Error
 		done(call.Errorf(call.Conflict, "it was changed"))
 	}
 }
+
+func (inner) RaiseVersion(_ version.Cluster, _ []string, done func(*call.Error)) { done(nil) }
 
 func (n inner) Query(node string, question []byte, done func([]byte, *call.Error)) {
 	peer := n.Nodes[slices.IndexFunc(n.Nodes, func(p *Node) bool { return p.Name == node })]

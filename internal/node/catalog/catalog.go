@@ -57,6 +57,9 @@ type Catalog struct {
 	// OnBirthplace is told of each set of first seats that this node will mint for.
 	OnBirthplace func(function string, seats []state.SeatID)
 
+	// OnBarred is told if the cluster has a version that this release lacks.
+	OnBarred func()
+
 	router *route.Router
 	self   member.Profile
 	seeds  []member.Profile
@@ -127,6 +130,8 @@ func (k *Catalog) add(news []entry) {
 		switch e.Name[:min(1, len(e.Name))] {
 		case memberNames:
 			k.addMember(e.Value)
+		case versionEntry:
+			k.rootVersion = versionIn(e)
 		case functionNames:
 			k.addFunction(e.Value)
 			news[i].Value = nil // there is no end to these, so a page reads them from the disk

@@ -22,7 +22,7 @@ func FormsCluster(c *route.Call) bool {
 		var request directory.Request
 		return wire.Decode(c.Argument, &request) == nil && request.Group == directory.Root
 	}
-	return c.Method == joinMethod || c.Method == sinceMethod
+	return c.Method == joinMethod || c.Method == sinceMethod || c.Method == raiseVersionMethod
 }
 
 // Unformed reports whether the last read of the root was answered by a founder that is its only voter.

@@ -9,12 +9,13 @@ import (
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/route"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
 // identity ties a disk to a node. The root gives each new disk the node's next incarnation, which retires the last one's seats.
 type identity struct {
-	format      uint64
+	format      version.Cluster
 	name        string
 	diskID      uint64
 	incarnation uint32
@@ -29,6 +30,8 @@ func (id *identity) Code(c *wire.Coder) {
 
 type membership struct {
 	identity     identity
+	rootVersion  version.Cluster // as the copy has it
+	barred       string
 	restartKnown bool // the root has recorded this run
 	telling      bool
 	tellAt       time.Duration
@@ -39,29 +42,37 @@ func (k *Catalog) openIdentity() error {
 	frames.Handle(k.Links.Inbox, k.onWhereabouts)
 	stored, ok := k.Disk.Get(keyspace.Identity.Start())
 	if !ok {
-		k.identity = identity{keyspace.Format, k.self.Name, k.Rand.Uint64() | 1, 0}
+		k.identity = identity{k.self.Versions.Oldest, k.self.Name, k.Rand.Uint64() | 1, 0}
 		k.setIncarnation(0)
 		return nil
 	}
-	if err := wire.Decode(stored, &k.identity); err != nil || k.identity.format == 0 || k.identity.format > keyspace.Format {
-		return fmt.Errorf("the data has format %d, and this release reads formats 1 to %d", k.identity.format, keyspace.Format)
+	if err := wire.Decode(stored, &k.identity); err != nil || k.identity.format == 0 || k.identity.format > k.self.Versions.Latest {
+		return fmt.Errorf("the data has format %d, and this release reads formats 1 to %d: start the node with the release that last ran it", k.identity.format, k.self.Versions.Latest)
 	}
 	if k.identity.name != k.self.Name {
 		return fmt.Errorf("the data belongs to node %q, not %q", k.identity.name, k.self.Name)
 	}
 	// An earlier release would overlook what this one adds, so it must refuse the disk from now on.
-	if k.Guard.Incarnation = k.identity.incarnation; k.identity.format < keyspace.Format {
-		k.identity.format = keyspace.Format
-		k.setIncarnation(k.Guard.Incarnation)
+	if k.Guard.Incarnation, k.Links.Version = k.identity.incarnation, k.identity.format; k.identity.format < k.self.Versions.Oldest {
+		k.identity.format = k.self.Versions.Oldest
+		k.saveIdentity()
 	}
 	return nil
 }
 
 // Found makes this disk the cluster's first member, ahead of the root that will record it.
-func (k *Catalog) Found() { k.setIncarnation(1) }
+func (k *Catalog) Found() {
+	k.identity.format = k.self.Versions.Latest
+	k.setIncarnation(1)
+}
 
 func (k *Catalog) setIncarnation(incarnation uint32) {
 	k.identity.incarnation, k.Guard.Incarnation = incarnation, incarnation
+	k.saveIdentity()
+}
+
+func (k *Catalog) saveIdentity() {
+	k.Links.Version = k.identity.format
 	k.Disk.Set(keyspace.Identity.Start(), wire.Encode(&k.identity))
 	k.Dirty()
 }
@@ -89,6 +100,8 @@ func (k *Catalog) tickMembership() {
 	case k.telling || k.Now() < k.tellAt || !k.Links.Started():
 	case !k.Joined():
 		k.join()
+	case k.versionUnrecorded():
+		k.tellRoot(raiseVersionMethod, raiseRequest{To: k.Version()}, "can't record the cluster's version yet")
 	case !k.RestartPublished():
 		if k.Guard.Introduced() || k.Guard.Canvassed() {
 			k.tellRoot(settingMethod, k.restartSetting(), "can't publish the restart yet")

@@ -90,6 +90,9 @@ func (k *Catalog) apply(m *changes) {
 	}
 	news := k.staged.Entries
 	k.staged = changes{}
+	if !k.takeVersion(news) {
+		return
+	}
 	for i := range news {
 		k.Disk.Set(keyspace.Catalog.Key(news[i].Name), wire.Encode(&news[i]))
 	}

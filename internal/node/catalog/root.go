@@ -85,6 +85,8 @@ func RunRoot(inv *function.Invocation) function.Outcome {
 		return with(inv, r.dropBirthplace)
 	case birthplacesMethod:
 		return with(inv, r.birthplaces)
+	case raiseVersionMethod:
+		return with(inv, r.raiseVersion)
 	case swapMethod:
 		return with(inv, r.swap)
 	case settingMethod:

@@ -2,11 +2,13 @@ package frames
 
 import (
 	"tagalong/internal/node/turn"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
+// header is the same at every cluster version.
 type header struct {
-	version     uint8
+	version     version.Cluster // as the sender knows it. None of its messages is of a later one
 	incarnation uint32
 	run         uint64
 	number      uint64 // among the prompt frames of this run to this peer

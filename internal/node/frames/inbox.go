@@ -19,6 +19,7 @@ type Sender struct {
 	Synced      turn.Mark
 	Tag         uint64 // proves to the sender that it has shown this Run and Synced
 	Repeated    bool   // the frame may have been delivered before
+	Ahead       bool   // it knows of a later cluster version than this node does
 }
 
 // Mark is how far the sender's disk was synced when the frame left.
@@ -79,13 +80,15 @@ func (in *Inbox) Dispatch(from Sender, messages []byte) error {
 		if err != nil {
 			return err
 		}
+		if messages = rest; from.Ahead && !e.Kind.Timeless() {
+			continue
+		}
 		if in.handlers[e.Kind] == nil {
 			return fmt.Errorf("a message of the unknown kind %d", e.Kind)
 		}
 		if err := in.handlers[e.Kind](from, e.Body); err != nil {
 			return fmt.Errorf("a message of kind %d: %w", e.Kind, err)
 		}
-		messages = rest
 	}
 	return nil
 }

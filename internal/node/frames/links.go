@@ -8,6 +8,7 @@ import (
 
 	"tagalong/internal/member"
 	"tagalong/internal/node/turn"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -42,6 +43,7 @@ type Links struct {
 	Self member.ID
 
 	// Every frame tells its receiver these.
+	Version        version.Cluster
 	CatalogVersion uint64
 	Pressed        bool
 	OwnStrain      time.Duration

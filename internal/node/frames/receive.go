@@ -3,6 +3,7 @@ package frames
 import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -12,8 +13,8 @@ func (l *Links) Receive(from string, frame []byte) {
 	c := wire.Reading(frame)
 	h.Code(&c)
 	messages, ok := c.Rest()
-	if !ok || h.version != wire.Version {
-		l.turns.Log.Warn("ignoring a frame of an unknown format", "peer", from)
+	if !ok || h.version < version.Supported().Oldest {
+		l.turns.Log.Warn("ignoring a frame that is malformed, or of a version that this release has left behind", "peer", from, "version", h.version)
 		return
 	}
 	p := l.peer(member.IDOf(from))
@@ -39,6 +40,7 @@ func (l *Links) Receive(from string, frame []byte) {
 	}
 	p.pressed, p.strain = h.pressed, h.strain
 	sender := Sender{ID: p.id, Incarnation: h.incarnation, Run: h.run, Pass: h.pass, Synced: h.mark, Tag: h.tag, Repeated: repeated}
+	sender.Ahead = h.version > l.Version && !mutant.On("a node hears a version that it has yet to take on")
 	l.gate.Sight(sender)
 	l.watcher.HeardFrom(p.id, h.promise)
 	if h.catalog > l.CatalogVersion {

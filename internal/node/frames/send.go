@@ -101,7 +101,7 @@ func (l *Links) transmit(p *peer, lane env.Lane, messages []byte) {
 		return
 	}
 	h := header{
-		version: wire.Version, incarnation: l.gate.OwnIncarnation(), run: l.turns.Run, mark: l.turns.Synced(), pass: p.pass, catalog: l.CatalogVersion,
+		version: l.Version, incarnation: l.gate.OwnIncarnation(), run: l.turns.Run, mark: l.turns.Synced(), pass: p.pass, catalog: l.CatalogVersion,
 		pressed: l.Pressed, strain: uint8(min(l.OwnStrain.Milliseconds(), 255)), promise: l.watcher.PromiseTo(p.id),
 	}
 	if mutant.On("announce an unsynced mark") {

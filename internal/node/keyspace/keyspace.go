@@ -1,4 +1,5 @@
 // Package keyspace divides a node's disk among the packages that use it.
+// Each cluster version only adds to the layout of the one before, whose records it reads as they are.
 package keyspace
 
 import (
@@ -6,9 +7,6 @@ import (
 
 	"tagalong/internal/env"
 )
-
-// Format numbers the layout below and every record in it. Each only adds to the one before, whose records it reads as they are.
-const Format = 4
 
 // Space is the first byte of a key.
 type Space byte

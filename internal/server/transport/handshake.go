@@ -19,9 +19,6 @@ import (
 	"tagalong/internal/server/pki"
 )
 
-// The wire version and the lane are agreed by ALPN. A change to frames, or to what nodes put in them, needs new names.
-var laneProtocols = []string{env.Prompt: "tagalong/3", env.Bulk: "tagalong-bulk/3"}
-
 const joinProtocol = "tagalong-join/1"
 
 const (
@@ -43,7 +40,7 @@ func tlsConfig(id pki.Identity, protocols []string, check func(pki.Holder) error
 		DynamicRecordSizingDisabled: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if !slices.Contains(protocols, state.NegotiatedProtocol) {
-				return errors.New("the peer speaks no wire version that this node does")
+				return errors.New("the peer speaks no cluster version that this node does")
 			}
 			holder, err := id.Root.Verify(state.PeerCertificates[0].Raw)
 			if err != nil {
@@ -73,7 +70,7 @@ func (n *Network) shake(ctx context.Context, tcp net.Conn, dialed *link) (*conn,
 		return n.cfg.Credentials.Admits(holder)
 	}
 	if dialed != nil {
-		c.tls = tls.Client(socket, tlsConfig(id, laneProtocols[dialed.lane:][:1], check))
+		c.tls = tls.Client(socket, tlsConfig(id, protocols(dialed.lane), check))
 	} else {
 		c.tls = tls.Server(socket, n.withStrangers(tcp, tlsConfig(id, laneProtocols, check)))
 	}
@@ -84,7 +81,7 @@ func (n *Network) shake(ctx context.Context, tcp net.Conn, dialed *link) (*conn,
 	if protocol == joinProtocol {
 		n.cfg.ServeJoiner(c.tls)
 	}
-	lane := slices.Index(laneProtocols, protocol)
+	lane := laneOf(protocol)
 	if lane < 0 {
 		return nil, nil
 	}
@@ -103,7 +100,7 @@ func (n *Network) withStrangers(tcp net.Conn, config *tls.Config) *tls.Config {
 			return nil, errOwnCall
 		}
 		if !asks(rollCallProtocol) && (n.cfg.ServeJoiner == nil || !asks(joinProtocol)) {
-			return nil, nil
+			return nil, checkRelease(hello.SupportedProtos)
 		}
 		return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: config.Certificates, NextProtos: hello.SupportedProtos}, nil
 	}

@@ -95,8 +95,13 @@ func Diagnose(status client.ClusterStatus, remedy Remedy) Health {
 			catalog = max(catalog, n.Status.Catalog)
 		}
 	}
+	upgrade := UpgradeOf(status)
 	for _, n := range status.Nodes {
 		if n.Standing == member.Removed {
+			continue
+		}
+		if slices.Contains(upgrade.Barred, n.Name) {
+			h.note("barred: its release can't work at the cluster's version", "start it with the release that the others run", n.Name)
 			continue
 		}
 		if n.Status == nil {
@@ -133,6 +138,7 @@ func Diagnose(status client.ClusterStatus, remedy Remedy) Health {
 	if h.Healthy = len(h.Problems) == 0; h.Failed > 0 {
 		h.note(fmt.Sprintf("%d messages or timers have failed, and are kept", h.Failed), "they are tried again, and at once after a deploy; see why: tagalong failed")
 	}
+	h.noteUpgrade(upgrade)
 	h.noteRestore()
 	h.noteStranded()
 	h.noteDomains(members)

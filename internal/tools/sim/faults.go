@@ -132,14 +132,15 @@ var faults = map[string]fault{
 		}
 		return nil
 	},
-	"stop":   (*nemesis).stop,
-	"damage": (*nemesis).damage,
-	"remove": (*nemesis).remove,
-	"usurp":  (*nemesis).usurp,
-	"reseat": (*nemesis).reseat,
-	"drain":  (*nemesis).drain,
-	"deploy": (*nemesis).deploy,
-	"wipe":   func(n *nemesis, m *machine) func() { return n.loseDisk(m, newDisk()) },
+	"upgrade": (*nemesis).upgrade,
+	"stop":    (*nemesis).stop,
+	"damage":  (*nemesis).damage,
+	"remove":  (*nemesis).remove,
+	"usurp":   (*nemesis).usurp,
+	"reseat":  (*nemesis).reseat,
+	"drain":   (*nemesis).drain,
+	"deploy":  (*nemesis).deploy,
+	"wipe":    func(n *nemesis, m *machine) func() { return n.loseDisk(m, newDisk()) },
 	"old disk": func(n *nemesis, m *machine) func() {
 		if len(n.copies[m]) == 0 {
 			return nil
@@ -227,6 +228,9 @@ func (n *nemesis) heal() {
 		undo()
 	}
 	for _, m := range n.machines {
+		if _, next := n.releases(); slices.Contains(n.faults, "upgrade") {
+			m.install(next)
+		}
 		m.skew = 0
 		m.start()
 	}

@@ -21,6 +21,7 @@ import (
 	"tagalong/internal/node/placement"
 	"tagalong/internal/service"
 	"tagalong/internal/tools/city"
+	"tagalong/internal/version"
 )
 
 var record = flag.Bool("record", false, "write testdata for the current format; never replace that of a released one")
@@ -178,7 +179,7 @@ func (s *stage) readStored(stored storedCluster) {
 	s.expect("r3", invoking(receiver, "audit", `{}`, ""), `{"counts":{"got/sender":2}}`)
 }
 
-// If this fails after a change to a record, raise keyspace.Format, convert the old records at start, and record the new format.
+// If this fails after a change to a record, add a cluster version, go on reading the old records, and record the new format.
 func TestDisksOfEveryFormatAreRead(t *testing.T) {
 	t.Parallel()
 	read := func(name string, stored storedCluster) {
@@ -196,11 +197,11 @@ func TestDisksOfEveryFormatAreRead(t *testing.T) {
 	if *record {
 		var file bytes.Buffer
 		packed := gzip.NewWriter(&file)
-		if err := errors.Join(gob.NewEncoder(packed).Encode(fresh), packed.Close(), os.WriteFile(storedPath(keyspace.Format), file.Bytes(), 0o644)); err != nil {
+		if err := errors.Join(gob.NewEncoder(packed).Encode(fresh), packed.Close(), os.WriteFile(storedPath(int(version.Supported().Latest)), file.Bytes(), 0o644)); err != nil {
 			t.Fatal(err)
 		}
 	}
-	for format := 1; format <= keyspace.Format; format++ {
+	for format := 1; format <= int(version.Supported().Latest); format++ {
 		stored, err := loadStored(storedPath(format))
 		if err != nil {
 			t.Fatal(err)

@@ -11,6 +11,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node"
 	"tagalong/internal/tools/history"
+	"tagalong/internal/version"
 )
 
 // machine is a box with a disk and a clock, on which one process runs at a time.
@@ -49,6 +50,7 @@ type process struct {
 	known       map[string]bool
 	queued      map[string]kinds // for each peer's next prompt frame
 	heard, said kinds            // in this turn
+	hearing     version.Cluster  // of the frame that it is taking
 	unsynced    []noted
 
 	inbox                   []func()
@@ -77,6 +79,9 @@ func (m *machine) boot(found bool) {
 	}
 	p := &process{machine: m, disk: m.disk, bootedAt: m.upTo(time.Hour), known: map[string]bool{}, queued: map[string]kinds{}}
 	m.process = p
+	if _, next := m.releases(); m.disk.format() > m.Versions.Latest { // as a disk that is put back may have
+		m.Versions = next
+	}
 	config := node.Config{Self: m.Profile, Seeds: m.seeds, Policy: m.policy, MemoryBytes: m.memoryBytes}
 	e := env.Env{Clock: p, Network: p, Disk: p, Runner: &runner{process: p, loaded: map[string]bool{}}, Host: p, Authority: p,
 		Rand: rand.New(rand.NewPCG(m.rand.Uint64(), m.rand.Uint64())), Log: slog.New(spy{p})}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tagalong/internal/env"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -27,6 +28,7 @@ func (p *process) noteMessage(way, peer string, message wire.Message) {
 	switch kind := kindsOf(message.Kind()); way {
 	case "<-":
 		p.heard |= kind
+		p.checkVersion(message.Kind())
 	case "->":
 		p.queued[peer] |= kind
 	}
@@ -109,7 +111,9 @@ func (p *process) Send(peer string, lane env.Lane, frame []byte) {
 					reached = r
 					r.post(func() {
 						r.known[p.Name] = true
+						r.hearing = version.Cluster(frame[0])
 						r.node.Receive(p.Name, frame)
+						r.hearing = 0
 					})
 				}
 			})

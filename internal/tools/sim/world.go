@@ -68,6 +68,7 @@ func newWorld(p plan, rng *rand.Rand, trace io.Writer) *world {
 }
 
 func (w *world) addMachine(profile member.Profile) *machine {
+	profile.Versions, _ = w.releases()
 	profile.Address = profile.Name
 	m := &machine{world: w, Profile: profile, index: len(w.machines), disk: newDisk(), rate: 1}
 	w.machines, w.byName[m.Name] = append(w.machines, m), m

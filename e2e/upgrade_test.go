@@ -1,0 +1,126 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"tagalong/internal/tools/localtest"
+	"tagalong/internal/tools/operate"
+	"tagalong/internal/version"
+)
+
+// installed is the path from which a local cluster starts its nodes.
+type installed string
+
+func (path installed) become(t *testing.T, binary string) {
+	t.Helper()
+	program, err := os.ReadFile(binary)
+	if err == nil {
+		err = os.WriteFile(string(path)+".new", program, 0o700)
+	}
+	if err == nil {
+		err = os.Rename(string(path)+".new", string(path))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func buildNextRelease(t *testing.T) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "next")
+	build := exec.Command("go", "build", "-ldflags", "-X tagalong/internal/version.rehearsal=yes", "-o", path, "./cmd/tagalong")
+	build.Dir = localtest.Root()
+	if out, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	return path
+}
+
+func TestAClusterIsUpgradedOneNodeAtATime(t *testing.T) {
+	t.Parallel()
+	old, next, program := localtest.Binary(t), buildNextRelease(t), installed(filepath.Join(t.TempDir(), "tagalong"))
+	program.become(t, old)
+	dir := filepath.Join(t.TempDir(), "cluster")
+	up := exec.Command(string(program), "up", "--dir", dir, "--city", localtest.WriteFile(t, "city.toml", localtest.SmallCity()))
+	c := localtest.Await(t, localtest.StartCommand(t, up), dir)
+
+	written := int64(0)
+	write := func(node string) {
+		t.Helper()
+		written++
+		for _, level := range levels {
+			c.MustCall(node, "kv/"+level, "add", addOne, localtest.NewID()...)
+		}
+	}
+	restart := func(node, release string) {
+		t.Helper()
+		program.become(t, release)
+		c.Fault("kill", node)
+		write(c.Names(node, "e4")[0])
+		c.Fault("start", node)
+		c.AwaitReady(node)
+		write(node)
+	}
+	wantState := func(want operate.Upgrade) {
+		t.Helper()
+		localtest.Eventually(t, func() error {
+			if got := decode[operate.Upgrade](t, c.Must("upgrade", "--json")); fmt.Sprint(got) != fmt.Sprint(want) {
+				return fmt.Errorf("got %+v, want %+v", got, want)
+			}
+			return nil
+		})
+	}
+	for _, level := range levels {
+		c.Create("r1", "kv/"+level, level)
+		keepOnRegionals(t, c, "kv/"+level)
+	}
+	from := version.Supported().Latest
+	wantState(operate.Upgrade{Version: from, Next: from})
+
+	c.Fault("kill", "e4")
+	for _, node := range c.Names("e4") {
+		restart(node, next)
+	}
+	restart("r2", old)
+	wantState(operate.Upgrade{Version: from, Next: from + 1, Behind: []string{"r2"}, Silent: []string{"e4"}})
+	wantFailure(t, c.Run("upgrade", "finish", "--bar-silent"), "upgrade them first: r2")
+	restart("r2", next)
+	wantState(operate.Upgrade{Version: from, Next: from + 1, Silent: []string{"e4"}})
+	wantFailure(t, c.Run("upgrade", "finish"), "--bar-silent")
+	for range 2 {
+		c.Must("upgrade", "finish", "--bar-silent")
+		write("e1")
+	}
+
+	program.become(t, old)
+	c.Fault("start", "e4")
+	localtest.Eventually(t, func() error {
+		if r := c.Do("e4", http.MethodGet, "/healthz", ""); r.Status != http.StatusServiceUnavailable || !strings.Contains(r.Detail, "barred") {
+			return fmt.Errorf("/healthz gives %v", r)
+		}
+		return nil
+	})
+	wantRefusal(t, c.Call("e4", "kv/strict", "add", addOne), http.StatusServiceUnavailable, "no_quorum")
+	wantState(operate.Upgrade{Version: from + 1, Next: from + 1, Barred: []string{"e4"}})
+	if status := c.Must("status"); !strings.Contains(status, "e4: barred") {
+		t.Errorf("status doesn't name the barred node:\n%s", status)
+	}
+
+	c.Fault("kill", "e1")
+	wantFailure(t, c.Run("fault", "start", "e1"), "the data has format")
+	program.become(t, next)
+	c.Fault("start", "e1")
+	restart("e4", next)
+	awaitHealth(c)
+	for _, level := range levels {
+		awaitCount(t, c, "kv/"+level, written, slices.Concat(edges, regionals)...)
+	}
+	wantNothingSetAside(t, c)
+}

@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/node"
+	"tagalong/internal/node/keyspace"
+	"tagalong/internal/version"
+	"tagalong/internal/wire"
+)
+
+// releases are the one that founds the cluster, and the next. Unless the plan has upgrades, the first is this one.
+func (p *plan) releases() (old, next version.Range) {
+	if old = version.Supported(); slices.Contains(p.faults, "upgrade") {
+		old.Latest = old.Oldest
+	}
+	return old, version.Range{Oldest: old.Oldest, Latest: old.Latest + 1}
+}
+
+// format is zero for an empty disk.
+func (d *disk) format() version.Cluster {
+	identity, _ := d.Get(keyspace.Identity.Start())
+	format, _ := binary.Uvarint(identity)
+	return version.Cluster(format)
+}
+
+// install restarts a machine that is running another release.
+func (m *machine) install(release version.Range) {
+	if running := m.process != nil; m.Versions != release {
+		m.tracef(m.Name, "GETS THE RELEASE of version %v", release)
+		m.crash()
+		if m.Versions = release; running {
+			m.start()
+		}
+	}
+}
+
+// checkVersion demands that a disk which the old release would open holds nothing of the next.
+func (p *process) checkVersion(heard wire.Kind) {
+	if p.hearing > version.First {
+		if format := p.disk.format(); format > p.Versions.Latest || format < p.hearing && heard != wire.Pull && heard != wire.Changes {
+			p.failf("%s has a disk of format %d, and a release of version %v, but takes a message of version %d", p.Name, format, p.Versions, p.hearing)
+		}
+	}
+}
+
+// upgrade gives most machines the next release, takes one back to the old, or finishes without those that are behind.
+func (n *nemesis) upgrade(m *machine) func() {
+	old, next := n.releases()
+	switch n.rand.IntN(4) {
+	case 0:
+		if m.disk.format() <= old.Latest {
+			m.install(old)
+		}
+	case 1:
+		n.finishUpgrade()
+	default:
+		for _, m := range n.machines {
+			if n.chance(0.8) {
+				n.after(n.upTo(300*time.Millisecond), func() { m.install(next) })
+			}
+		}
+		n.after(between(n.rand, 400*time.Millisecond, 2*time.Second), n.finishUpgrade)
+	}
+	return nil
+}
+
+func (n *nemesis) finishUpgrade() {
+	_, next := n.releases()
+	var behind []string
+	for _, m := range n.machines {
+		if m.Versions != next {
+			behind = append(behind, m.Name)
+		}
+	}
+	if n.now < n.until {
+		n.anywhere(fmt.Sprint("finish the upgrade without ", behind), func(at *node.Node, done func(*call.Error)) {
+			at.RaiseVersion(next.Latest, behind, func(err *call.Error) {
+				if done(err); err == nil {
+					n.stats["upgrades finished"]++
+				}
+			})
+		})
+	}
+}
