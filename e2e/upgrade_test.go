@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -114,7 +115,13 @@ func TestAClusterIsUpgradedOneNodeAtATime(t *testing.T) {
 	}
 
 	c.Fault("kill", "e1")
-	wantFailure(t, c.Run("fault", "start", "e1"), "the data has format")
+	c.Run("fault", "start", "e1") // the node may listen before it ends
+	localtest.Eventually(t, func() error {
+		if log, _ := os.ReadFile(filepath.Join(dir, "_logs", "e1.log")); !strings.Contains(string(log), "the data has format") || !strings.Contains(c.Output(), "a node has ended") {
+			return errors.New("the old release has not refused an upgraded folder")
+		}
+		return nil
+	})
 	program.become(t, next)
 	c.Fault("start", "e1")
 	restart("e4", next)

@@ -28,6 +28,7 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 - [How a client gets round its own entry](client-outages.md)
 - [A removal that failed, and happened anyway](late-removals.md)
 - [One box to a name](one-box-a-name.md)
+- [A cluster version, for upgrades with no stop](cluster-version.md)
 
 ## Slow nodes and bad links
 

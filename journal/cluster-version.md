@@ -1,0 +1,41 @@
+# A cluster version, for upgrades with no stop
+
+## The problem
+
+Nodes dropped every frame of another wire version, and raised their disk's format at start. So a release that changed either needed all nodes stopped within 40 s, with none out. With 2% of edges always out, a city could never upgrade.
+Seven formats had their own numbers, and none was agreed between nodes. The handshake still said `tagalong/3` at wire version 4, so mixed nodes connected and logged a warning for each frame.
+
+## The design
+
+One number covers messages and disks. The root holds it, and each member's entry has the range that its release supports, so the root itself refuses to leave a node behind unless the operator names it.
+
+The hard case is a node with the new release that has yet to hear that the upgrade is finished. If it stored what a peer wrote under the new version, and then went back to the old release, that release would open a disk with records that it overlooks.
+
+| option | verdict |
+| --- | --- |
+| Take the version from any frame that names a higher one | Quickest. But one stolen edge could finish an upgrade for the whole cluster, and bar every node that is behind |
+| Raise only the disk's format on a frame's word, and write by the root's | The node could still pass new records on, in a snapshot, in a frame that says it is old |
+| Keep such frames until the catalog has caught up | Loses nothing, but needs a bounded queue for each peer, for an event that comes once a release |
+| **Hear only the catalog's two messages from a peer that is ahead** | Chosen. The frame also names a later catalog, so the node asks at once. It loses one round trip's frames, once, and the protocols bear lost frames |
+
+The version is taken on in the turn that stores the catalog's news, as the disk's format. A release that lacks it stores none of that news, and falls silent. Its peers need no rule for it: it is out.
+
+A reader needs no version to decode: new fields come last, which the message's length now allows, and other changes take a new kind. So a message that was queued before the version rose needs no second encoding.
+
+The handshake offers each version of the release. It doesn't follow the cluster's version, though that would keep barred nodes off the wire: a refusal there isn't authenticated, so the node couldn't trust it, and couldn't tell its operator why it is alone.
+
+A new cluster begins at its founder's latest version. The founder's disk has that format from the start, and it has the root record it.
+
+## The messages
+
+Kinds and ops have fixed numbers. Each message has a length, and one byte of its group's hash, so that a frame can be sorted by group before it is decoded. An answer names no group, and has the last byte of its call's number, which the entry chooses.
+That adds two bytes to most messages, and three to those over 127.
+
+**Wrong guess.** Kinds that speak for a disk were first numbered from 128, so that one comparison tells them. The simulator keeps sets of kinds in 64 bits, where those vanished without a sound, and its faults would have missed every message of the core. They are a list now.
+
+A malformed message still ends its frame, though the rest could now be read: a later message may rely on an earlier one.
+
+## Tests
+
+The simulator's fault "upgrade" installs a stand-in for the next release on most machines, takes some back, and finishes without those that are behind. An invariant demands that no node takes a message of a version above its disk's format. Two stories catch the two mutants.
+`TestAClusterIsUpgradedOneNodeAtATime` does the same with real processes, and a build that is linked to claim one more version. No release has a second version yet, so nothing has been written under one.
