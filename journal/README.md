@@ -195,6 +195,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A text that looked like a declaration stopped a deploy](script-template-line-breaks-deploy.md)
 - [A large message in fragments still had only 30 s](socket-cuts-slow-fragmented-upload.md)
 - [After a long pause, a node ran calls by a time that had drifted](time-drifts-in-a-long-pause.md)
+- [Traces from GPS loggers were misread without a warning](trace-misreads-logger-columns.md)
 - [Two disks of five took a saved causal write with them](two-of-five-disks-lose-saved-causal-write.md)
 - [Two dead edges made every backup partial](backup-partial-with-two-edges-out.md)
 - [A backup's own exports crowded each other out](backup-refuses-its-own-exports.md)

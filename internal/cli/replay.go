@@ -327,8 +327,9 @@ func addPlayFlags(cmd *cobra.Command) *playFlags {
 	addWorldFlags(cmd, &f.Config)
 	flags.StringVar(&f.History, "history", "", "keep what the clients saw in this `file`, compressed if it ends in .zst")
 	flags.StringArrayVar(&f.traces, "trace", nil, "take the players' movement from a CSV or GPX `file`; may be repeated")
-	flags.StringToStringVar(&f.reading.Columns, "trace-columns", nil, "name a trace's columns, as `ROLE=HEADER,...`; the roles are player, date, time, lat and lon")
-	flags.StringVar(&f.reading.DateOrder, "trace-dates", "", "the `order` in a trace's dates such as 01/02/2026: dmy or mdy")
+	flags.StringToStringVar(&f.reading.Columns, "trace-columns", nil, "name a trace's columns, as `ROLE=HEADER,...`; the roles are player, date, time, lat, lon, and ns and ew for hemispheres")
+	flags.StringVar(&f.reading.DateOrder, "trace-dates", "", "the `order` in a trace's dates such as 01/02/26: dmy, mdy or ymd")
+	flags.StringVar(&f.reading.TimeUnit, "trace-times", "", "the `unit` of a trace's times that are numbers: s, ms, us, ns, min, h, d or hhmmss")
 	return f
 }
 

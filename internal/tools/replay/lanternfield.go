@@ -106,6 +106,9 @@ func (r *run) newWorld(movement game.Movement, commuters float64) (*game.World, 
 		if err != nil {
 			return nil, err
 		}
+		if err := r.Trace.CheckAgainst(game.Within(metros)); err != nil {
+			return nil, err
+		}
 		var how string
 		cfg.Movement = game.Recorded
 		cfg.Tracks, how = game.Fit(r.Trace, metros, r.Speedup)

@@ -19,7 +19,8 @@ import (
 var (
 	number       = regexp.MustCompile(`^[-+]?(\d+[.,]?\d*|\.\d+)([eE][-+]?\d+)?$`)
 	thousands    = regexp.MustCompile(`^[1-9]\d{0,2}([.,])\d{3}$`)
-	compactDate  = regexp.MustCompile(`^(19|20)\d{12}$`)
+	compactDate  = regexp.MustCompile(`^(19|20)\d\d(0[1-9]|1[0-2])[0-3]\d(\d{6})?$`)
+	roundedOff   = regexp.MustCompile(`^\d[.,]\d{1,5}[eE]\+(09|1\d)$`)
 	timeOfDay    = regexp.MustCompile(`^\d+:\d\d`)
 	elapsed      = regexp.MustCompile(`^(\d+):([0-5]\d):([0-5]\d(?:[.,]\d+)?)$`)
 	utcOffset    = regexp.MustCompile(`:\d\d.*[-+]\d\d`)
@@ -41,27 +42,37 @@ type instant struct {
 
 const plainSeconds, hoursMinutesSeconds = "a number", "a time of day"
 
-// units are what a header may call them. Plain seconds are left to perSecond, since Unix times of any unit go by that name.
+// unixEra is less than any Unix time that a trace may have, and more than any other count of seconds.
+const unixEra = 1e8
+
+// units are what a header may call them. Seconds are left to perSecond, since Unix times of any unit go by that name.
 var units = map[time.Duration]string{
 	time.Nanosecond: "ns nsec nanos nanosecond nanoseconds", time.Microsecond: "us µs μs usec micros microsecond microseconds",
-	time.Millisecond: "ms msec msecs millis millisecond milliseconds", time.Second: "s",
-	time.Minute: "m min mins minute minutes", time.Hour: "h hr hrs hour hours", 24 * time.Hour: "d day days",
+	time.Millisecond: "ms msec msecs millis millisecond milliseconds",
+	time.Minute:      "m min mins minute minutes", time.Hour: "h hr hrs hour hours", 24 * time.Hour: "d day days",
 }
 
 // resolve sets each row's Seconds.
 func (c clock) resolve(rows []row) error {
-	if c.order != "" && c.order != "dmy" && c.order != "mdy" {
-		return fmt.Errorf("the order of a date is dmy or mdy, not %q", c.order)
+	if !slices.Contains([]string{"", "dmy", "mdy", "ymd"}, c.order) {
+		return fmt.Errorf("the order of a date is dmy, mdy or ymd, not %q", c.order)
+	}
+	if err := c.spellOut(rows); err != nil {
+		return err
 	}
 	seconds, err := c.readAll(rows, cmp.Or(c.order, "dmy"))
 	if dated := slices.IndexFunc(rows, func(r row) bool { return yearLastDate.MatchString(r.time) }); c.order == "" && dated >= 0 {
 		// Only the time between fixes matters, so the order is in doubt only if it changes that.
-		other, otherErr := c.readAll(rows, "mdy")
-		if err == nil && otherErr == nil && !slices.Equal(seconds, other) {
-			return fmt.Errorf("line %d: %q could have the day or the month first: give --trace-dates dmy or mdy", rows[dated].line, rows[dated].time)
-		}
-		if otherErr == nil {
-			seconds, err = other, nil
+		// A year of two digits seldom comes first, and is suspected only if that brings the fixes closer.
+		for _, order := range []string{"mdy", "ymd"} {
+			other, otherErr := c.readAll(rows, order)
+			switch {
+			case otherErr != nil:
+			case err != nil:
+				seconds, err = other, nil
+			case order == "mdy" && !slices.Equal(seconds, other), slices.Max(other) < slices.Max(seconds):
+				return fmt.Errorf("line %d: %q could have the day, the month or the year first: give --trace-dates dmy, mdy or ymd", rows[dated].line, rows[dated].time)
+			}
 		}
 	}
 	for i, s := range seconds {
@@ -124,13 +135,12 @@ func checkOneDay(rows []row, instants []instant) error {
 // perSecond finds the unit of numeric times: the header's, or that in which a Unix time is of this era.
 func (c clock) perSecond(rows []row, instants []instant, first float64) (float64, error) {
 	for unit, names := range units {
-		if slices.Contains(strings.Fields(names), strings.TrimSpace(c.unit)) {
+		if slices.Contains(strings.Fields(names), c.unit) {
 			return float64(time.Second) / float64(unit), nil
 		}
 	}
-	const unixEra = 1e8
-	if first < unixEra && !slices.Contains([]string{"", "sec", "secs", "second", "seconds", "utc"}, strings.TrimSpace(c.unit)) {
-		return 0, fmt.Errorf("the times have the unit %q, which is unknown: call it s, ms, min or h", c.unit)
+	if first < unixEra && !slices.Contains([]string{"", "s", "sec", "secs", "second", "seconds", "utc"}, c.unit) {
+		return 0, fmt.Errorf("the times have the unit %q, which is unknown: call it s, ms, min, h or hhmmss", c.unit)
 	}
 	// A spreadsheet counts days since 1900. Taken for seconds, they make every player faster than a rocket.
 	const firstDay, lastDay, rocketKmPerSecond = 25_000, 75_000, 20
@@ -140,9 +150,14 @@ func (c clock) perSecond(rows []row, instants []instant, first float64) (float64
 			return 0, fmt.Errorf("line %d: the time %q looks like a spreadsheet's count of days, not seconds: format the column as a date and time", b.line, b.time)
 		}
 	}
+	// Ticks of other sizes, and dates that are run together, fall between these.
+	const year2000, year2100 = 946_684_800, 4_102_444_800
 	perSecond := 1.0
-	for first/perSecond > 1e11 {
+	for first/perSecond > year2100 {
 		perSecond *= 1000
+	}
+	if perSecond > 1e9 || perSecond > 1 && first/perSecond < year2000 {
+		return 0, fmt.Errorf("line %d: the time %q is no Unix time of this century, in seconds down to nanoseconds: give its unit with --trace-times, or write it as a date", rows[0].line, rows[0].time)
 	}
 	return perSecond, nil
 }
@@ -151,6 +166,9 @@ func (c clock) read(text, order string) (instant, error) {
 	if number.MatchString(text) && !compactDate.MatchString(text) {
 		if mark := thousands.FindStringSubmatch(text); mark != nil && (mark[1] == ",") != c.decimalComma {
 			return instant{}, fmt.Errorf("the time %q could have a decimal mark or a thousands separator: write it as the coordinates are written", text)
+		}
+		if roundedOff.MatchString(text) {
+			return instant{}, fmt.Errorf("the time %q has lost its last digits, as in a spreadsheet: save it as a whole number", text)
 		}
 		value, err := strconv.ParseFloat(plainNumber.Replace(text), 64)
 		if err != nil {
@@ -161,6 +179,9 @@ func (c clock) read(text, order string) (instant, error) {
 	if parts := elapsed.FindStringSubmatch(text); parts != nil {
 		length, err := time.ParseDuration(parts[1] + "h" + parts[2] + "m" + plainNumber.Replace(parts[3]) + "s")
 		return instant{whole: length.Seconds(), kind: hoursMinutesSeconds}, err
+	}
+	if dottedTime.MatchString(text) {
+		return instant{}, fmt.Errorf("the time %q could be a date or a time of day: write it with colons", text)
 	}
 	at, zoned, err := readDate(text, order)
 	if err != nil {
@@ -188,8 +209,11 @@ func readDate(text, order string) (at time.Time, zoned bool, err error) {
 	}
 	if parts := yearLastDate.FindStringSubmatch(text); parts != nil {
 		day, month, year := parts[1], parts[2], parts[3]
-		if order == "mdy" {
+		switch order {
+		case "mdy":
 			day, month = month, day
+		case "ymd":
+			day, year = year, fmt.Sprintf("%02s", day)
 		}
 		text = fmt.Sprintf("%s%s-%02s-%02s%s", "20"[:4-len(year)], year, month, day, text[len(parts[0]):])
 	}

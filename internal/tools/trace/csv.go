@@ -2,14 +2,13 @@ package trace
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"math"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"unicode"
 
@@ -18,115 +17,6 @@ import (
 
 // headerWithin is how many rows of titles and comments may come before the header.
 const headerWithin = 50
-
-// headers lists the names of each column, in lower case and without punctuation. A name in an earlier string is preferred.
-var headers = map[string][]string{
-	"player": {
-		"player playerid playername",
-		"trip tripid track trackid trajectory trajectoryid trajid",
-		"user userid uid username person personid rider riderid device deviceid vehicle vehicleid taxiid individuallocalidentifier",
-		"id", "name",
-	},
-	"time": {"time timestamp datetime", "t ts seconds secs epoch unixtime gpstime timeutc utc recordedat"},
-	"date": {"date day"},
-	"lat":  {"lat latitude", "gpslat gpslatitude positionlat locationlat", "y"},
-	"lon":  {"lon lng long longitude", "gpslon gpslongitude positionlong locationlong", "x"},
-}
-
-var roles = []string{"player", "date", "time", "lat", "lon"}
-
-// unitSuffix matches the end of a header such as "time_ms" or "Latitude (deg)".
-var unitSuffix = regexp.MustCompile(`(?:[ _-](ms|s|sec|seconds|utc|deg|degrees)|\s*[(\[]([^)\]]*)[)\]])$`)
-
-// splitHeader gives a header's name as headers has it, and its unit.
-func splitHeader(header string) (name, unit string) {
-	name = strings.ToLower(strings.TrimSpace(header))
-	if found := unitSuffix.FindStringSubmatch(name); found != nil {
-		name, unit = strings.TrimSuffix(name, found[0]), found[1]+found[2]
-	}
-	return strings.Map(func(r rune) rune {
-		if unicode.IsLetter(r) || unicode.IsDigit(r) {
-			return r
-		}
-		return -1
-	}, name), unit
-}
-
-// layout is where a file keeps each role's column.
-type layout struct {
-	header  []string
-	columns map[string]int
-}
-
-// numbered is the layout of a file whose columns are all chosen by number, from 1. It needs no header.
-func numbered(chosen map[string]string) (layout, bool) {
-	l := layout{columns: map[string]int{}}
-	for role, column := range chosen {
-		n, err := strconv.Atoi(column)
-		if l.columns[role] = n - 1; err != nil || n < 1 {
-			return l, false
-		}
-	}
-	return l, l.complete()
-}
-
-func (l layout) complete() bool {
-	return l.has("lat") && l.has("lon") && (l.has("time") || l.has("date"))
-}
-
-func (l layout) title(role string) string {
-	if l.header == nil {
-		return strconv.Itoa(l.columns[role] + 1)
-	}
-	return strings.TrimSpace(l.header[l.columns[role]])
-}
-
-var errNoHeader = errors.New("not the header")
-
-func findColumns(header []string, chosen map[string]string) (layout, error) {
-	l, ambiguous := layout{header, map[string]int{}}, error(nil)
-	for _, role := range roles {
-		ranks := headers[role]
-		want, named := chosen[role]
-		if named {
-			ranks = []string{want}
-		}
-		for _, rank := range ranks {
-			var found []string
-			for i, cell := range header {
-				name, _ := splitHeader(cell)
-				if named && strings.EqualFold(strings.TrimSpace(cell), want) || !named && slices.Contains(strings.Fields(rank), name) {
-					found, l.columns[role] = append(found, cell), i
-				}
-			}
-			if len(found) > 1 {
-				ambiguous = fmt.Errorf("the %s could be in any of the columns %q: choose one with --trace-columns %s=HEADER", role, found, role)
-			}
-			if len(found) > 0 {
-				break
-			}
-		}
-		if named && !l.has(role) {
-			return l, errNoHeader
-		}
-	}
-	if !l.complete() {
-		return l, errNoHeader
-	}
-	return l, ambiguous
-}
-
-func (l layout) has(role string) bool {
-	_, ok := l.columns[role]
-	return ok
-}
-
-func (l layout) cell(record []string, role string) string {
-	if i, ok := l.columns[role]; ok && i < len(record) {
-		return strings.TrimSpace(record[i])
-	}
-	return ""
-}
 
 // openCSV finds the separator and the row at which the file has the columns of a trace.
 func openCSV(text []byte, chosen map[string]string) (*csv.Reader, layout, error) {
@@ -149,7 +39,7 @@ func openCSV(text []byte, chosen map[string]string) (*csv.Reader, layout, error)
 				break
 			}
 			if headless {
-				if _, err := byNumber.row(record, 0); err == nil {
+				if byNumber.hasNumbers(record) {
 					return open(), byNumber, nil
 				}
 			} else if l, err := findColumns(record, chosen); err != errNoHeader {
@@ -171,12 +61,19 @@ func readCSV(text []byte, options Options, t *Trace) (rows []row, c clock, err e
 	if err != nil {
 		return nil, c, err
 	}
-	c.order = options.DateOrder
-	if l.has("time") {
-		_, c.unit = splitHeader(l.title("time"))
+	ahead, _, _ := openCSV(text, options.Columns)
+	if err := l.lookBeside(ahead, options.Columns); err != nil {
+		return nil, c, err
 	}
+	c.order, c.unit = options.DateOrder, cmp.Or(strings.ToLower(options.TimeUnit), l.timeUnit())
 	if name, _ := splitHeader(l.title("lat")); name == "y" {
 		t.note("X and Y are taken for degrees of longitude and latitude")
+		t.mayBeMetres = options.Columns["lat"] == ""
+	}
+	for _, a := range axes {
+		if l.has(a.side) {
+			t.note("the column %q gives the %s's hemisphere", l.title(a.side), a.name)
+		}
 	}
 	if l.has("player") {
 		t.note("players are told apart by the column %q", l.title("player"))
@@ -212,40 +109,40 @@ func readCSV(text []byte, options Options, t *Trace) (rows []row, c clock, err e
 
 var errNoPosition = errors.New("no position")
 
+// hasPosition is false of cells that are empty, NaN, n/a, or a unit.
+func (l layout) hasPosition(record []string) bool {
+	return strings.ContainsFunc(l.cell(record, "lat"), unicode.IsDigit) && strings.ContainsFunc(l.cell(record, "lon"), unicode.IsDigit)
+}
+
+// hasNumbers reports whether a record's position is two numbers, in whatever unit.
+func (l layout) hasNumbers(record []string) bool {
+	return !slices.ContainsFunc(axes, func(a axis) bool {
+		number, _, _ := a.split(coordinate{text: l.cell(record, a.role)})
+		return math.IsNaN(degrees(number))
+	})
+}
+
+func (l layout) coordinate(record []string, a axis) coordinate {
+	return coordinate{l.cell(record, a.role), cmp.Or(l.cell(record, a.side), l.hemispheres[a.role])}
+}
+
 func (l layout) row(record []string, line int) (r row, err error) {
-	lat, lon := l.cell(record, "lat"), l.cell(record, "lon")
-	r = row{line: line, player: norm.NFC.String(l.cell(record, "player")), time: strings.TrimSpace(l.cell(record, "date") + " " + l.cell(record, "time"))}
-	if time := l.cell(record, "time"); l.has("time") && !timeOfDay.MatchString(time) {
-		r.time = time // it says all by itself
+	r = row{line: line, player: norm.NFC.String(l.cell(record, "player")), date: l.cell(record, "date"), time: l.cell(record, "time")}
+	if !l.has("time") {
+		r.date, r.time = "", r.date
 	}
 	switch {
-	case !strings.ContainsFunc(lat, unicode.IsDigit) || !strings.ContainsFunc(lon, unicode.IsDigit): // empty, NaN, n/a, or a unit
+	case !l.hasPosition(record):
 		return r, errNoPosition
 	case l.header != nil && len(record) > len(l.header) && strings.TrimSpace(strings.Join(record[len(l.header):], "")) != "":
 		return r, fmt.Errorf("it has %d cells and the header has %d: put quotes round cells that hold the separator", len(record), len(l.header))
 	case r.player == "" && l.has("player"):
 		return r, errors.New("the player is missing")
 	}
-	return r, r.setPosition(lat, lon)
-}
-
-func (r *row) setPosition(lat, lon string) (err error) {
-	if r.Lat, err = degrees("latitude", lat, "N", "S", 90); err == nil {
-		r.Lon, err = degrees("longitude", lon, "E", "W", 180)
+	for _, a := range axes {
+		if side := l.cell(record, a.side); l.has(a.side) && a.sign(side) == 0 && strings.Trim(l.cell(record, a.role), "0.,") != "" {
+			return r, fmt.Errorf("the column %q has %q, which is neither %s nor %s: if it holds no hemispheres, give --trace-columns %s=%s", l.title(a.side), side, a.positive, a.negative, a.side, noColumn)
+		}
 	}
-	return err
-}
-
-var plainNumber = strings.NewReplacer(",", ".", "−", "-", "°", "")
-
-func degrees(what, text, positive, negative string, limit float64) (float64, error) {
-	number, negated := strings.CutSuffix(strings.TrimSpace(text), negative)
-	value, err := strconv.ParseFloat(strings.TrimSpace(plainNumber.Replace(strings.TrimSuffix(number, positive))), 64)
-	if err != nil || !(math.Abs(value) <= limit) || negated && value < 0 {
-		return 0, fmt.Errorf("the %s %q is not a number of degrees from -%g to %g", what, text, limit, limit)
-	}
-	if negated {
-		value = -value
-	}
-	return value, nil
+	return r, r.setPosition(l.coordinate(record, latitude), l.coordinate(record, longitude))
 }

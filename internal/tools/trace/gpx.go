@@ -36,7 +36,7 @@ func readGPX(text []byte, _ Options, t *Trace) (rows []row, c clock, err error) 
 				return nil, c, err
 			}
 			r := row{line: line, player: fmt.Sprint("track ", tracks), time: strings.TrimSpace(point.Time)}
-			if err := r.setPosition(point.Lat, point.Lon); err != nil {
+			if err := r.setPosition(coordinate{text: point.Lat}, coordinate{text: point.Lon}); err != nil {
 				return nil, c, fmt.Errorf("line %d: %w", line, err)
 			}
 			if r.time == "" {

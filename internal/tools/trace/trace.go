@@ -40,21 +40,25 @@ type Trace struct {
 	Tracks []Track // by file, then by player
 	// Notes say how each file was understood.
 	Notes []string
+
+	mayBeMetres bool // nothing says that the file's positions are degrees
 }
 
 // Options settle what a CSV file leaves open.
 type Options struct {
-	// Columns gives the header, or the number from 1, of the player, date, time, lat or lon column.
+	// Columns gives the header, or the number from 1, of the player, date, time, lat, lon, ns or ew column, or "none".
 	Columns map[string]string
-	// DateOrder is "dmy" or "mdy", for dates such as 01/02/2026.
+	// DateOrder is "dmy", "mdy" or "ymd", for dates such as 01/02/26.
 	DateOrder string
+	// TimeUnit is that of times which are numbers, such as "ms" or "hhmmss". It overrides the header's.
+	TimeUnit string
 }
 
 // row is a fix as a file has it.
 type row struct {
-	line   int
-	player string
-	time   string
+	line       int
+	player     string
+	date, time string
 	Fix
 }
 
@@ -112,6 +116,12 @@ func Read(r io.Reader, options Options) (*Trace, error) {
 	}
 	if err := t.assemble(rows); err != nil {
 		return nil, err
+	}
+	if t.mayBeMetres && t.fasterThanAircraft() {
+		return nil, errors.New("the columns X and Y seem to be metres, since as degrees they are faster than any aircraft: convert them, or give --trace-columns lat=Y,lon=X if they are degrees")
+	}
+	if clock.unit == "" && slices.ContainsFunc(rows, row.hasFraction) && t.fasterThanAircraft() {
+		return nil, errors.New("the times seem to be hours or days, since as seconds the players are faster than any aircraft: give --trace-times h, d or s")
 	}
 	t.closeGaps()
 	t.note("%d players, %d fixes, %v", len(t.Tracks), len(rows), t.Span().Round(time.Millisecond))

@@ -119,6 +119,9 @@ func FuzzRead(f *testing.F) {
 	for _, text := range spellings() {
 		f.Add(text)
 	}
+	for _, text := range loggers {
+		f.Add(text)
+	}
 	f.Fuzz(func(t *testing.T, text string) {
 		got, err := Read(strings.NewReader(text), Options{})
 		if err != nil {

@@ -16,6 +16,13 @@ const (
 	onePlaceKm = 100
 )
 
+// Within gives a test of whether a place is in a city.
+func Within(metros []*Metro) func(lat, lon float64) bool {
+	return func(lat, lon float64) bool {
+		return slices.ContainsFunc(metros, func(m *Metro) bool { return 1000*member.Kilometres(m.Lat, m.Lon, lat, lon) <= outskirts*m.Radius })
+	}
+}
+
 // Fit lays a trace onto a city, played at a speedup, and says how. A trace that is in the city stays where it is.
 // Any other is moved to the first metro, and keeps its distances unless it must shrink to fit.
 func Fit(t *trace.Trace, metros []*Metro, speedup float64) (tracks []Track, how string) {
