@@ -7,6 +7,7 @@ package api
 import (
 	"context"
 	"log/slog"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -74,6 +75,8 @@ type Config struct {
 	Console  http.Handler          // if not nil, served to anyone under /console/
 	Metrics  prometheus.Collector  // the host's own, if not nil
 	Usage    func() function.Usage // if not nil; it is called within a turn
+	// DialRegional, at an edge, opens a connection on which a regional serves one request.
+	DialRegional func(context.Context) (net.Conn, error)
 }
 
 // Server is an http.Handler for one life of one node.

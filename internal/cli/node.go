@@ -39,7 +39,7 @@ func nodeFlags(cmd *cobra.Command) (*server.Config, func() error) {
 	flags.StringVar(&cfg.ClientKeyFile, "tls-key", "", "the PEM `file` of that certificate's key")
 	flags.StringVar(&cfg.Placement, "placement", "follow", placementHelp)
 	seeds := flags.StringSlice("seed", nil, "the peer `HOST:PORT` of a regional; give several")
-	flags.BoolVar(&cfg.DeploySamples, "samples", false, "deploy the sample functions, once it runs")
+	flags.BoolVar(&cfg.DeploySamples, "samples", false, "on a regional: deploy the sample functions, once it runs")
 	level := new(slog.LevelVar)
 	flags.TextVar(level, "log-level", level, "the least `level` to log: debug, info, warn or error")
 	cmd.PreRun = func(cmd *cobra.Command, _ []string) {

@@ -47,7 +47,7 @@ type Config struct {
 	JoinToken string
 
 	Placement string // a policy's name; empty means follow
-	// DeploySamples makes this node deploy those sample functions that the cluster lacks.
+	// DeploySamples makes a regional deploy those sample functions that the cluster lacks.
 	DeploySamples bool
 	// CacheDir keeps compiled functions. The nodes of one machine may share it. It defaults to a folder in DataDir.
 	CacheDir string
@@ -74,6 +74,10 @@ func (c *Config) complete() error {
 	c.Placement = cmp.Or(c.Placement, string(placement.Follow))
 	c.CacheDir = cmp.Or(c.CacheDir, filepath.Join(c.DataDir, "cache"))
 	c.Log = cmp.Or(c.Log, slog.Default())
+	if c.DeploySamples && c.Self.Kind == member.Edge {
+		c.DeploySamples = false
+		c.Log.Warn("an edge can't deploy the samples: ask a regional to")
+	}
 	switch {
 	case c.Self.Name == "":
 		return errors.New("the node has no name")

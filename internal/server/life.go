@@ -71,10 +71,14 @@ func (p *process) newLife() (_ *life, err error) {
 	shares := shareOut(p.cfg.Self)
 	waits := newWaits()
 	l.loop.OnTurn, l.loop.Handles = waits.turned, l.failsOnRecord
-	l.api = api.New(api.Config{
+	apiConfig := api.Config{
 		Self: p.cfg.Self, Host: l, Crew: &l.loop.Crew, Log: p.cfg.Log, Version: version.String(), Console: console.Handler(),
 		SpoolDir: p.folder.dir, Metrics: waits.all, Usage: func() function.Usage { return l.runner.Usage() },
-	})
+	}
+	if p.cfg.Self.Kind == member.Edge {
+		apiConfig.DialRegional = l.dialRegional
+	}
+	l.api = api.New(apiConfig)
 	if err := l.openStore(shares.store, waits.synced); err != nil {
 		return nil, err
 	}
@@ -83,7 +87,7 @@ func (p *process) newLife() (_ *life, err error) {
 		Receive: func(from string, frame []byte) { l.node.Receive(from, frame) },
 	}
 	if p.keys.get().Authority != nil {
-		network.ServeJoiner = l.serveJoiner
+		network.ServeJoiner, network.ServeRequest = l.serveJoiner, p.passed.add
 	}
 	if l.network, err = transport.New(network); err != nil {
 		return nil, err

@@ -188,8 +188,6 @@ func (l *life) Revoke(ctx context.Context, node, adminToken string) *call.Error 
 		return call.Errorf(call.NotFound, "there is no node %.200q", node)
 	case members[i].Kind == member.Regional:
 		return call.Errorf(call.Conflict, "%q is a regional, which holds the cluster's authority: if it was stolen, restore a backup into a new cluster", node)
-	case node == l.cfg.Self.Name:
-		return call.Errorf(call.Conflict, "ask another node to revoke %q, and rotate the admin token, which it has now seen", node)
 	}
 	if _, failure := l.changeTrust(ctx, trustChange{AdminToken: adminToken, Revoke: node}); failure != nil {
 		return failure

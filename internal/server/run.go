@@ -23,6 +23,7 @@ import (
 type process struct {
 	cfg     Config
 	ports   ports
+	passed  *passedRequests
 	folder  *folder
 	keys    *keyring
 	current atomic.Pointer[life]
@@ -59,21 +60,11 @@ func (p *process) run(ctx context.Context) error {
 		return err
 	}
 
-	clients := &http.Server{
-		Handler:           p,
-		ReadHeaderTimeout: 10 * time.Second,
-		IdleTimeout:       5 * time.Minute,
-		ErrorLog:          slog.NewLogLogger(p.cfg.Log.Handler(), slog.LevelWarn),
-	}
+	clients := p.httpServer()
 	api.Guard(clients)
-	go func() { _ = clients.Serve(ports.clients) }()
-	defer func() {
-		// The API has failed its requests by now, and needs only a moment to say so.
-		grace, cancel := context.WithTimeout(context.Background(), 200*time.Millisecond)
-		defer cancel()
-		_ = clients.Shutdown(grace)
-		_ = clients.Close()
-	}()
+	defer serve(clients, ports.clients)()
+	p.passed = newPassedRequests(ports.peers)
+	defer serve(p.httpServer(), p.passed)()
 	go p.acceptPeers(ports.peers)
 
 	if err = p.loadOrJoin(ctx); err == nil {
@@ -83,6 +74,26 @@ func (p *process) run(ctx context.Context) error {
 		return nil
 	}
 	return err
+}
+
+func (p *process) httpServer() *http.Server {
+	return &http.Server{
+		Handler:           p,
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       5 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(p.cfg.Log.Handler(), slog.LevelWarn),
+	}
+}
+
+func serve(server *http.Server, listener net.Listener) (stop func()) {
+	go func() { _ = server.Serve(listener) }()
+	return func() {
+		// The API has failed its requests by now, and needs only a moment to say so.
+		grace, cancel := context.WithTimeout(context.Background(), 200*time.Millisecond)
+		defer cancel()
+		_ = server.Shutdown(grace)
+		_ = server.Close()
+	}
 }
 
 func (p *process) loadOrJoin(ctx context.Context) (err error) {

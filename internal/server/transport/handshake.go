@@ -72,7 +72,7 @@ func (n *Network) shake(ctx context.Context, tcp net.Conn, dialed *link) (*conn,
 	if dialed != nil {
 		c.tls = tls.Client(socket, tlsConfig(id, protocols(dialed.lane), check))
 	} else {
-		c.tls = tls.Server(socket, n.withStrangers(tcp, tlsConfig(id, laneProtocols, check)))
+		c.tls = tls.Server(socket, n.withStrangers(tcp, tlsConfig(id, n.acceptedProtocols(laneProtocols), check)))
 	}
 	if err := c.tls.Handshake(); err != nil {
 		return nil, err
@@ -80,6 +80,9 @@ func (n *Network) shake(ctx context.Context, tcp net.Conn, dialed *link) (*conn,
 	protocol := c.tls.ConnectionState().NegotiatedProtocol
 	if protocol == joinProtocol {
 		n.cfg.ServeJoiner(c.tls)
+	}
+	if protocol == requestProtocol && keep() {
+		n.serveRequest(c)
 	}
 	lane := laneOf(protocol)
 	if lane < 0 {

@@ -46,6 +46,8 @@ type Config struct {
 	Receive func(from string, frame []byte)
 	// ServeJoiner, if set, talks to a caller that has no certificate yet.
 	ServeJoiner func(net.Conn)
+	// ServeRequest, if set, takes over a connection that a peer has opened by DialRegional.
+	ServeRequest func(net.Conn)
 	// QueueBytes bounds the frames that wait, in each lane and direction. One frame may exceed it.
 	QueueBytes int64
 	Conditions Conditions

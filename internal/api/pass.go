@@ -1,0 +1,96 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
+
+	"tagalong/internal/call"
+)
+
+// atRegional is for an endpoint whose work other nodes take only from a regional. An edge passes the request to one, whole, and that checks its token again.
+func (s *Server) atRegional(serve func(*exchange) *call.Error) func(*exchange) *call.Error {
+	if s.cfg.DialRegional == nil {
+		return serve
+	}
+	return s.pass
+}
+
+func (s *Server) pass(x *exchange) (failure *call.Error) {
+	ctx, cancel := context.WithCancel(x.Context())
+	defer cancel()
+	defer context.AfterFunc(s.alive, cancel)()
+	conn, err := s.cfg.DialRegional(ctx)
+	if err != nil {
+		return call.Errorf(call.NoQuorum, "%s can pass the request to no regional, so nothing was changed: %v", s.cfg.Self.Name, err)
+	}
+	defer func() { _ = conn.Close() }()
+	body := &passedBody{ReadCloser: x.Body, x: x}
+	defer body.over.Store(true)
+	x.consumed = true
+	proxy := httputil.ReverseProxy{
+		Rewrite: func(r *httputil.ProxyRequest) {
+			in := r.In.URL // whose path goes as it was sent
+			r.Out.URL = &url.URL{Scheme: "http", Host: "regional", Opaque: cmp.Or(in.RawPath, in.EscapedPath()), RawQuery: in.RawQuery}
+			r.Out.Header.Del("Origin") // this node has answered both
+			r.Out.Header.Del("Expect")
+			if r.Out.Body != nil {
+				r.Out.Body = body
+			}
+		},
+		Transport: &http.Transport{
+			DialContext:       func(context.Context, string, string) (net.Conn, error) { return conn, nil },
+			DisableKeepAlives: true, DisableCompression: true,
+		},
+		ModifyResponse: func(r *http.Response) error {
+			r.Header.Del("X-Content-Type-Options") // it is set already
+			return nil
+		},
+		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, err error) {
+			failure = call.Errorf(call.Timeout, "%s passed the request to a regional, and got no answer: %v", s.cfg.Self.Name, err)
+			failure.MaybeApplied = x.Method != http.MethodGet && x.Method != http.MethodHead
+		},
+		ErrorLog: slog.NewLogLogger(s.cfg.Log.Handler(), slog.LevelWarn),
+	}
+	proxy.ServeHTTP(x.w, x.WithContext(ctx))
+	return failure
+}
+
+// passedBody gives its sender time for each part anew, since an archive may be of any size.
+type passedBody struct {
+	io.ReadCloser
+	x     *exchange
+	over  atomic.Bool // the exchange
+	ended bool        // the body, which lifts the deadline
+}
+
+func (b *passedBody) Read(into []byte) (int, error) {
+	if b.over.Load() {
+		return 0, io.ErrClosedPipe
+	}
+	if !b.ended {
+		b.x.limitReading(0)
+	}
+	n, err := b.ReadCloser.Read(into)
+	b.ended = err != nil
+	return n, err
+}
+
+// Close leaves the body to the server, which doesn't wait for the rest of it.
+func (*passedBody) Close() error { return nil }
+
+// refuseOwnRevocation comes before the request is passed on, since the regional doesn't know where its token has been.
+func (s *Server) refuseOwnRevocation(serve func(*exchange) *call.Error) func(*exchange) *call.Error {
+	return func(x *exchange) *call.Error {
+		if node := x.names[0]; node == s.cfg.Self.Name && s.cfg.DialRegional != nil {
+			return call.Errorf(call.Conflict, "ask another node to revoke %q, and rotate the admin token, which it has now seen", node)
+		}
+		return serve(x)
+	}
+}

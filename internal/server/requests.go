@@ -1,0 +1,91 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"time"
+
+	"tagalong/internal/api"
+	"tagalong/internal/member"
+	"tagalong/internal/service"
+)
+
+// Only a regional may ask other nodes for what an operator wants, so an edge passes such a request to one, with its token.
+
+const (
+	regionalsDialed = 5
+	dialRegionalFor = 2 * time.Second
+)
+
+// dialRegional spreads requests over the regionals that are up, those of this metro first.
+func (l *life) dialRegional(ctx context.Context) (net.Conn, error) {
+	var down []string
+	regionals, failure := api.Look(ctx, l.api, func(n service.Node) []member.Member {
+		down = n.Status().Down
+		return slices.DeleteFunc(slices.Clone(n.Members()), func(m member.Member) bool { return m.Kind != member.Regional || m.Standing == member.Removed })
+	})
+	if failure != nil {
+		return nil, failure
+	}
+	rank := func(m member.Member) int {
+		switch {
+		case slices.Contains(down, m.Name):
+			return 2
+		case m.Metro != l.cfg.Self.Metro:
+			return 1
+		}
+		return 0
+	}
+	rand.Shuffle(len(regionals), func(i, j int) { regionals[i], regionals[j] = regionals[j], regionals[i] })
+	slices.SortStableFunc(regionals, func(a, b member.Member) int { return cmp.Compare(rank(a), rank(b)) })
+	last := errors.New("it knows of none")
+	for _, m := range regionals[:min(len(regionals), regionalsDialed)] {
+		dialing, cancel := context.WithTimeout(ctx, dialRegionalFor)
+		conn, err := l.network.DialRegional(dialing, m.Name, m.Address)
+		if cancel(); err == nil {
+			return conn, nil
+		}
+		last = fmt.Errorf("%s: %w", m.Name, err)
+	}
+	return nil, last
+}
+
+// passedRequests is a net.Listener for the connections on which edges pass requests to this regional.
+type passedRequests struct {
+	net.Listener // the peers', for its address
+	conns        chan net.Conn
+	open         context.Context
+	close        context.CancelFunc
+}
+
+func newPassedRequests(peers net.Listener) *passedRequests {
+	open, cancel := context.WithCancel(context.Background())
+	return &passedRequests{peers, make(chan net.Conn), open, cancel}
+}
+
+func (p *passedRequests) add(conn net.Conn) {
+	select {
+	case p.conns <- conn:
+	case <-p.open.Done():
+		_ = conn.Close()
+	}
+}
+
+func (p *passedRequests) Accept() (net.Conn, error) {
+	select {
+	case conn := <-p.conns:
+		return conn, nil
+	case <-p.open.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (p *passedRequests) Close() error {
+	p.close()
+	return nil
+}

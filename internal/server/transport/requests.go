@@ -1,0 +1,53 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"time"
+
+	"tagalong/internal/member"
+	"tagalong/internal/server/pki"
+)
+
+// requestProtocol carries an operator's HTTP request from an edge to a regional. Its client port may be out of the edge's reach, or have no TLS.
+const requestProtocol = "tagalong-request/1"
+
+// requestPatience lets an operator read an answer slowly.
+const requestPatience = time.Minute
+
+// DialRegional opens a connection for a request. Any goroutine may.
+func (n *Network) DialRegional(ctx context.Context, name, address string) (net.Conn, error) {
+	if n.switchboard.IsCut(n.cfg.Name, name) || n.switchboard.IsCut(name, n.cfg.Name) {
+		return nil, fmt.Errorf("the link to %s is cut", name)
+	}
+	tcp, err := connect(ctx, address, nil)
+	if err != nil {
+		return nil, err
+	}
+	secure := tls.Client(tcp, tlsConfig(n.cfg.Credentials.Identity(), []string{requestProtocol}, func(holder pki.Holder) error {
+		if holder.Name != name || holder.Kind != member.Regional {
+			return fmt.Errorf("the node at that address is the %s %q", holder.Kind, holder.Name)
+		}
+		return n.cfg.Credentials.Admits(holder)
+	}))
+	if err := secure.HandshakeContext(ctx); err != nil {
+		_ = tcp.Close()
+		return nil, err
+	}
+	return secure, nil
+}
+
+// acceptedProtocols are those for which a peer shows its certificate.
+func (n *Network) acceptedProtocols(lanes []string) []string {
+	if n.cfg.ServeRequest == nil {
+		return lanes
+	}
+	return append(lanes[:len(lanes):len(lanes)], requestProtocol)
+}
+
+func (n *Network) serveRequest(c *conn) {
+	_ = c.socket.SetPatience(requestPatience)     // it fails only if the socket is closed
+	n.cfg.ServeRequest(struct{ net.Conn }{c.tls}) // or net/http would take the protocol for one of its own
+}
