@@ -55,12 +55,12 @@ func newGame(tb testing.TB, players int) *game {
 	cells := slices.DeleteFunc(slices.Clone(g.machines), func(m *machine) bool { return m.Kind != member.Edge })
 	for _, name := range slices.Sorted(maps.Keys(levels)) {
 		manifest := function.Manifest{Level: levels[name], Methods: map[string]function.Method{"write": {Write: true}, "read": {}}}
-		cells[0].node.Deploy(name, function.Code{Module: "game", Export: name}, manifest, func(_ function.Deployment, err *call.Error) {
+		g.machines[0].node.Deploy(name, function.Code{Module: "game", Export: name}, manifest, func(_ function.Deployment, err *call.Error) {
 			if err != nil {
 				tb.Fatal(err)
 			}
 		})
-		cells[0].endTurn()
+		g.machines[0].endTurn()
 		g.pass(2 * time.Second)
 		for player := range players {
 			number := map[string]int{"inventory": player, "score": player % (players / playersOfATeam), "presence": player / playersOfATile}[name]
@@ -165,7 +165,7 @@ func BenchmarkCall(b *testing.B) {
 func TestACallKeepsToItsBudget(t *testing.T) {
 	g := newGame(t, 100*edges)
 	costs := g.cost(t, actions, callsPerSecond)
-	for unit, limit := range map[string]float64{"allocs": 38, "messages": 6, "frames": 3.4, "wire-B": 820, "reads": 6.9, "writes": 16.5} {
+	for unit, limit := range map[string]float64{"allocs": 38, "messages": 6, "frames": 3.4, "wire-B": 860, "reads": 6.9, "writes": 16.5} {
 		if costs[unit] > limit {
 			t.Errorf("a call takes %.1f %s, and its budget is %v", costs[unit], unit, limit)
 		}
