@@ -90,7 +90,7 @@ func (s *Server) endpoints() []route {
 		always("GET /v1/status", s.status),
 		always("GET /v1/overview", s.showOverview),
 
-		at("PUT /v1/cluster-version", adminOnly, s.raiseVersion),
+		at("PUT /v1/cluster-version", adminOnly, s.atRegional(s.raiseVersion)),
 		at("GET /v1/conditions", adminOnly, s.conditions),
 		at("PUT /v1/conditions", adminOnly, s.atRegional(s.setConditions)),
 		at("GET /v1/players", adminOnly, s.playerSettings),

@@ -3,8 +3,8 @@ package node
 import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/state"
-	"tagalong/internal/wire"
 )
 
 // Safety may rest neither on a verdict nor on a plan, so the simulator makes up both. Nothing else calls these.
@@ -43,5 +43,5 @@ func (n *Node) AddBirthplace(function string, seats []state.SeatID, done func(*c
 	n.catalog.AddBirthplace(function, seats, done)
 }
 
-// Say sends any message, as a stolen edge would.
-func (n *Node) Say(to string, msg wire.Message) { n.mesh.Links.Send(member.IDOf(to), msg) }
+// Links lets the simulator say anything in this node's name, as its thief would.
+func (n *Node) Links() *frames.Links { return n.mesh.Links }

@@ -79,7 +79,7 @@ func New(config Config, e env.Env) (*Node, error) {
 	n.catalog.OnMember, n.catalog.OnBirthplace, n.catalog.OnBarred = n.onMember, n.acquaint, n.sendClientsAway
 	n.planner.SetMembers(n.catalog.Members())
 	n.invoker = &invoke.Invoker{Catalog: n.catalog, Natives: map[string]invoke.Native{
-		directory.Root.Public().Function: catalog.RunRoot, directory.ShardFunction: directory.Admit(n.catalog.Admit).Run, blobFunction: runBlob,
+		directory.Root.Public().Function: n.catalog.RunRoot, directory.ShardFunction: directory.Admit(n.catalog.Admit).Run, blobFunction: runBlob,
 	}}
 	n.table = core.NewTable(m, config.residentBytes())
 	n.table.Prefetcher, _ = e.Disk.(env.Prefetcher)

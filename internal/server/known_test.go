@@ -1,14 +1,12 @@
 package server
 
 import (
-	"context"
 	"fmt"
 	"testing"
 
 	"tagalong/client"
 	"tagalong/internal/call"
 	"tagalong/internal/knownbug"
-	"tagalong/internal/member"
 	"tagalong/internal/service"
 )
 
@@ -28,46 +26,18 @@ func TestANodeThatIsCutOffTakesNoCallUnderAnEndedToken(t *testing.T) {
 func TestAnEdgeChangesNoGroupWithoutAToken(t *testing.T) {
 	c := newCluster(t)
 	c.add(c.r1, "team", 1)
-	c.e1.stop()
-	// The edge runs from its own folder, and its node is asked with no check of a token in between.
-	p := &process{cfg: c.e1.cfg}
-	if err := p.cfg.complete(); err != nil {
-		t.Fatal(err)
-	}
-	ctx, stop := context.WithCancel(t.Context())
-	ready, ended := make(chan struct{}), make(chan error)
-	p.cfg.OnReady = func(member.Profile) { close(ready) }
-	go func() { ended <- p.run(ctx) }()
-	select {
-	case <-ready:
-		defer func() {
-			stop()
-			if err := <-ended; err != nil {
-				t.Error(err)
-			}
-		}()
-	case err := <-ended:
-		stop()
-		t.Fatal(err)
-	}
+	thief := c.e1.steal()
+	request := call.Request{Group: call.Group{Function: "score", Name: "team"}, Method: "add", Argument: []byte(`{"n":1}`), ID: "stolen", Caller: call.Caller{Kind: call.Admin}}
+	var reply call.Reply
 	eventually(t, func() error {
-		refusal := p.current.Load().api.Order(ctx, func(n service.Node, done func(*call.Error)) {
-			n.Delete(call.Group{Function: "score", Name: "team"}, done)
-		})
-		if refusal != nil && refusal.Code != call.Forbidden && refusal.Code != call.Unauthenticated {
-			return refusal
-		}
-		return nil
+		return unlessRefused(thief.Order(t.Context(), func(n service.Node, done func(*call.Error)) {
+			n.Call(request, func(r call.Reply) { reply = r; done(r.Err) })
+		}))
 	})
 	knownbug.Shows(t, "stolen-edge-reaches-any-group", func() error {
-		var gone error
-		eventually(t, func() error {
-			_, err := c.r1.admin(c.AdminToken).Inspect(ctx, "score", "team")
-			if hasCode(err, call.NotFound) {
-				gone, err = err, nil
-			}
-			return err
-		})
-		return gone
+		if reply.Err == nil {
+			return fmt.Errorf("its call is applied: %s", reply.Result)
+		}
+		return nil
 	})
 }

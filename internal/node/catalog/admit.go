@@ -42,10 +42,10 @@ func (k *Catalog) leaves(seat state.SeatID) bool { return !k.stays(seat) }
 
 // admit is Admit for the birth of a shard.
 func (r root) admit(birth *directory.Request) bool {
-	return !slices.ContainsFunc(birth.Entry.Config.Seats, func(seat state.SeatID) bool {
+	return r.fitsShard(&birth.Entry) && (!slices.ContainsFunc(birth.Entry.Config.Seats, func(seat state.SeatID) bool {
 		m := r.memberOf(seat)
 		return m.Incarnation != seat.Incarnation || m.Standing != member.Active
-	}) || mutant.On("shard is born on a lost disk")
+	}) || mutant.On("shard is born on a lost disk"))
 }
 
 // memberOf gives the zero Member for one that is unknown or damaged.

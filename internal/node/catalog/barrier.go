@@ -26,7 +26,7 @@ const stepIsOver = "that step of a restore is over, or another restore has begun
 
 // MayLackBarrier reports whether a peer has shown a catalog that is newer than both this copy and a version, and so may have a barrier above it.
 func (k *Catalog) MayLackBarrier(above uint64) bool {
-	return k.Links.NewestCatalog > max(k.Links.CatalogVersion, above)
+	return k.newestShown() > max(k.Links.CatalogVersion, above)
 }
 
 // RaiseBarrier begins a step of a restore, unless that or a later one has begun. Only a first step may follow another restore's.

@@ -120,6 +120,9 @@ func (k *Catalog) askRoot(method string, argument any, done func(*route.Answer))
 }
 
 func (r root) addBirthplace(req birthplaceRequest) (outcome function.Outcome) {
+	if r.foreseen(req.Birthplace) {
+		return refuse(call.BadRequest, "the root knows no such era or disk")
+	}
 	// It can bear nothing unlisted. And it may have been dropped, so that one more lost disk would now cast doubt on its names.
 	if slices.ContainsFunc(req.Seats, func(seat state.SeatID) bool { return seat.Incarnation < r.memberOf(seat).Incarnation }) {
 		return outcome

@@ -2,10 +2,12 @@
 //
 // The root group holds the truth (root.go). Each node keeps a copy on its disk, and every frame names the sender's version,
 // so a node that is behind asks whoever it last heard from. News spreads with the heartbeats, at no cost to the root.
+// An edge may change only its own entries (edges.go), and pass on only what the root has sealed (seal.go).
 package catalog
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -18,6 +20,7 @@ import (
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/liveness"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/rollback"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
@@ -35,7 +38,11 @@ type entry struct {
 	Name    string
 	Version uint64
 	Value   []byte
+	sum     [sha256.Size]byte // see summarize
 }
+
+// summarize readies an entry for a digest.
+func (e *entry) summarize() { e.sum = sha256.Sum256(wire.Encode(e)) }
 
 func (e *entry) Code(c *wire.Coder) {
 	wire.String(c, &e.Name)
@@ -90,6 +97,7 @@ type Catalog struct {
 	era             era
 	mintings        []*minting
 	withdrawing     map[string]bool // notices
+	sealing
 	membership
 	loader
 }
@@ -113,12 +121,15 @@ func Open(router *route.Router, self member.Profile, seeds []member.Profile) (*C
 	k.Disk.Scan(keyspace.Catalog.Start(), keyspace.Catalog.End(), func(_, value []byte) bool {
 		stored = append(stored, entry{})
 		wire.MustDecode(append([]byte(nil), value...), &stored[len(stored)-1])
+		stored[len(stored)-1].summarize()
 		return true
 	})
 	k.add(stored)
+	seal, _ := k.Disk.Get(sealRecord)
+	k.seal = slices.Clone(seal)
 	k.Links.OnCatalog = k.pullFrom
 	frames.Handle(k.Links.Inbox, k.onPull)
-	frames.Handle(k.Links.Inbox, func(_ frames.Sender, m *changes) { k.apply(m) })
+	frames.Handle(k.Links.Inbox, func(from frames.Sender, m *changes) { k.onChanges(from.ID, m) })
 	k.openLoader()
 	return k, nil
 }
@@ -205,6 +216,7 @@ func (k *Catalog) RefreshWithin(timeout time.Duration, done func(*call.Error)) {
 	}
 	k.refreshing = true
 	k.refreshes++
+	k.shown, k.Links.NewestCatalog = k.newestShown(), 0
 	c := &route.Call{Group: directory.Root, Method: sinceMethod, Argument: toJSON(k.received())}
 	k.router.Send(c, route.Options{Timeout: 2 * time.Second}, func(a *route.Answer) {
 		m := new(changes)
@@ -213,6 +225,9 @@ func (k *Catalog) RefreshWithin(timeout time.Duration, done func(*call.Error)) {
 			k.rootIsAlone = len(a.Token.Route.Seats) == 1
 		}
 		morePages := k.Links.CatalogVersion < m.Head
+		if a.Err == nil && !morePages && !k.rootIsAlone && !mutant.On("a version that was shown is awaited for ever") {
+			k.shown = 0
+		}
 		if !morePages {
 			k.endRefreshes(a.Err, func(r refresh) bool { return r.read <= k.refreshes })
 		}
@@ -239,6 +254,7 @@ func (k *Catalog) Waiting() int { return len(k.awaiting) }
 func (k *Catalog) Tick() {
 	k.tickMembership()
 	k.tickLoader()
+	k.catchUp()
 	if now := k.Now(); len(k.awaiting) > 0 {
 		k.endRefreshes(call.Errorf(call.Timeout, "the root group did not answer in time"), func(r refresh) bool { return now >= r.deadline })
 	}

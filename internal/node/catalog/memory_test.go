@@ -27,7 +27,7 @@ func checkOldVersions(firstMethod func(version uint64) string) error {
 			methods[fmt.Sprint("method", i)] = function.Method{}
 		}
 		d := function.Deployment{Name: "f", Version: version, Manifest: function.Manifest{Level: call.Strict, Methods: methods}}
-		k.add([]entry{{fmt.Sprint(functionNames, "f/", version), version, toJSON(storedDeployment{Deployment: d})}})
+		k.add([]entry{{Name: fmt.Sprint(functionNames, "f/", version), Version: version, Value: toJSON(storedDeployment{Deployment: d})}})
 	}
 	if kept := live() - before; kept > 1<<20 || len(k.Versions("f")) != 1000 {
 		return fmt.Errorf("%d versions take %d KiB", len(k.Versions("f")), kept>>10)

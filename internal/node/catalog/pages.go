@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"strings"
 
 	"tagalong/internal/member"
@@ -23,6 +24,7 @@ func (p *pull) Code(c *wire.Coder) { wire.Uint(c, &p.Since) }
 type changes struct {
 	Since, Head uint64
 	Entries     []entry
+	Seal        []byte // of Head
 }
 
 func (*changes) Kind() wire.Kind { return wire.Changes }
@@ -30,6 +32,7 @@ func (m *changes) Code(c *wire.Coder) {
 	wire.Uint(c, &m.Since)
 	wire.Uint(c, &m.Head)
 	wire.Slice(c, &m.Entries)
+	wire.Bytes(c, &m.Seal)
 }
 
 // pageOf takes entries in the order of their versions. The first always fits.
@@ -57,6 +60,11 @@ func (k *Catalog) stored(e entry) entry {
 
 func byVersion(a, b entry) int { return cmp.Compare(a.Version, b.Version) }
 
+// after gives those of some entries, in the order of their versions, that follow one.
+func after(entries []entry, version uint64) []entry {
+	return entries[sort.Search(len(entries), func(i int) bool { return entries[i].Version > version }):]
+}
+
 // received is the version that the next page must follow.
 func (k *Catalog) received() uint64 {
 	if staged := k.staged.Entries; len(staged) > 0 {
@@ -68,31 +76,47 @@ func (k *Catalog) received() uint64 {
 func (k *Catalog) pullFrom(peer member.ID, _ uint64) {
 	if now := k.Now(); now >= k.pullAt && k.Links.Started() {
 		k.pullAt = now + pullEvery
-		k.Links.Send(peer, &pull{k.received()})
+		since := k.Links.CatalogVersion
+		if k.Links.IsRegional(peer) {
+			since = k.received()
+		}
+		k.Links.Send(peer, &pull{since})
 	}
 }
 
+// onPull at an edge sends only what its seal can prove: all the news at once.
 func (k *Catalog) onPull(from frames.Sender, p *pull) {
-	first, _ := slices.BinarySearchFunc(k.entries, entry{Version: p.Since + 1}, byVersion)
-	k.Links.Send(from.ID, pageBy(p.Since, k.Links.CatalogVersion, k.entries[first:], k.stored))
+	news := after(k.entries, p.Since)
+	page := pageBy(p.Since, k.Links.CatalogVersion, news, k.stored)
+	if page.Seal = k.seal; k.self.Kind == member.Regional || len(k.seal) > 0 && len(page.Entries) == len(news) {
+		k.Links.Send(from.ID, page)
+	}
 }
 
-// apply uses no page until it has all, up to the highest head that one was cut from: a page lacks the entries that later ones have replaced.
+// apply takes a regional's page. It uses none until it has all, up to the highest head that one was cut from: a page lacks the entries that later ones have replaced.
 func (k *Catalog) apply(m *changes) {
 	received := k.received()
 	page := slices.DeleteFunc(m.Entries, func(e entry) bool { return e.Version <= received })
 	if m.Since > received || len(page) == 0 {
 		return
 	}
-	k.staged.Entries, k.staged.Head, k.pullAt = append(k.staged.Entries, page...), max(k.staged.Head, m.Head), 0
-	if k.received() < k.staged.Head {
+	for i := range page {
+		page[i].summarize()
+	}
+	if k.staged.Entries, k.pullAt = append(k.staged.Entries, page...), 0; m.Head >= k.staged.Head {
+		k.staged.Head, k.staged.Seal = m.Head, m.Seal
+	}
+	if k.received() >= k.staged.Head {
+		k.install(k.staged.Entries, k.staged.Seal)
+	}
+}
+
+func (k *Catalog) install(news []entry, seal []byte) {
+	if k.staged = (changes{}); !k.takeVersion(news) {
 		return
 	}
-	news := k.staged.Entries
-	k.staged = changes{}
-	if !k.takeVersion(news) {
-		return
-	}
+	k.seal = slices.Clone(seal)
+	k.Disk.Set(sealRecord, seal)
 	for i := range news {
 		k.Disk.Set(keyspace.Catalog.Key(news[i].Name), wire.Encode(&news[i]))
 	}

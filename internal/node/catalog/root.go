@@ -68,11 +68,11 @@ type settingRequest struct {
 }
 
 // RunRoot runs a method of the root group.
-func RunRoot(inv *function.Invocation) function.Outcome {
+func (k *Catalog) RunRoot(inv *function.Invocation) function.Outcome {
 	r := root{inv.State}
 	switch inv.Method {
 	case sinceMethod:
-		return with(inv, r.since)
+		return with(inv, func(version uint64) function.Outcome { return r.since(version, k.sign) })
 	case joinMethod:
 		return with(inv, r.join)
 	case deployMethod:
@@ -125,7 +125,7 @@ func (r root) head() uint64 {
 }
 
 func (r root) put(name string, value []byte) function.Outcome {
-	e := entry{name, r.head() + 1, value}
+	e := entry{Name: name, Version: r.head() + 1, Value: value}
 	return function.Outcome{Result: value, Effects: []function.Effect{
 		{Op: function.Put, Key: entryKeys + name, Value: wire.Encode(&e)},
 		{Op: function.Put, Key: headKey, Value: binary.LittleEndian.AppendUint64(nil, e.Version)},
@@ -140,24 +140,27 @@ func decodeEntry(stored []byte) (e entry) {
 	return e
 }
 
-func (r root) since(version uint64) function.Outcome {
-	var news []entry
-	damaged := false
-	if r.head() > version {
-		r.Scan(entryKeys, "", func(_, stored []byte) bool {
-			e := decodeEntry(stored)
-			if e.Version > version {
-				news = append(news, e)
-			}
-			damaged = e.Version == 0
-			return !damaged
-		})
+func (r root) since(version uint64, sign func([]entry) []byte) function.Outcome {
+	if r.head() <= version {
+		return function.Outcome{Result: wire.Encode(pageOf(version, r.head(), nil))}
 	}
+	var all []entry
+	damaged := false
+	r.Scan(entryKeys, "", func(_, stored []byte) bool {
+		e := decodeEntry(stored)
+		if e.summarize(); e.Version <= version {
+			e.Value = nil
+		}
+		all, damaged = append(all, e), e.Version == 0
+		return !damaged
+	})
 	if damaged {
 		return damagedRoot()
 	}
-	slices.SortFunc(news, byVersion)
-	return function.Outcome{Result: wire.Encode(pageOf(version, r.head(), news))}
+	slices.SortFunc(all, byVersion)
+	page := pageOf(version, r.head(), after(all, version))
+	page.Seal = sign(all)
+	return function.Outcome{Result: wire.Encode(page)}
 }
 
 func damagedRoot() function.Outcome {

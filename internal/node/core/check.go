@@ -37,7 +37,7 @@ func (t *Table) openChecks() {
 	t.checks.rounds.at = t.Now() + roundEvery
 	t.checks.patrolling = t.Store.Seats > 0 && !mutant.On("idle replica isn't checked")
 	frames.Handle(t.Links.Inbox, t.onInquiry)
-	frames.Handle(t.Links.Inbox, t.onFinding)
+	frames.Handle(t.Links.Inbox, heard(t, t.onFinding))
 }
 
 // Sound reports whether the replica's keys are known to be those that its header names.

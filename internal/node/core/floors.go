@@ -130,6 +130,9 @@ func (r *Replica) claimOwner(from frames.Sender, u *update) {
 // onClaims gives the mark that covers the floors that it has set.
 func (t *Table) onClaims(claimant state.SeatID, claims []rollback.Claim) (written turn.Mark) {
 	for _, claim := range claims {
+		if claimant.Node != 0 && !t.hears(claimant.Node, claim.Group) {
+			continue
+		}
 		r := t.seat(claim.Group, claim.Seat)
 		if r == nil || !r.Header.Stamp.Less(claim.Stamp) {
 			continue

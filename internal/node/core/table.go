@@ -123,22 +123,22 @@ func NewTable(m *mesh.Mesh, memoryBytes int64) *Table {
 	t.hedges.slow = map[member.ID]time.Duration{}
 	t.vetted, t.enlisted = map[state.Group]vetting{}, map[state.Group]bool{}
 	t.surveys.of = map[state.Group]*survey{}
-	frames.Handle(m.Links.Inbox, t.onPoll)
-	frames.Handle(m.Links.Inbox, t.onPolled)
+	frames.Handle(m.Links.Inbox, heard(t, t.onPoll))
+	frames.Handle(m.Links.Inbox, heard(t, t.onPolled))
 	t.openChecks()
 	t.openFloors()
 	t.openPledges()
-	frames.HandleInPlace(m.Links.Inbox, t.receiveUpdate)
-	frames.HandleInPlace(m.Links.Inbox, t.onAck)
-	frames.Handle(m.Links.Inbox, t.onPrepare)
-	frames.Handle(m.Links.Inbox, t.onPromise)
-	frames.Handle(m.Links.Inbox, t.onNudge)
-	frames.Handle(m.Links.Inbox, t.onLastSteps)
-	frames.Handle(m.Links.Inbox, t.onHandoff)
-	frames.Handle(m.Links.Inbox, t.onEnlist)
-	frames.Handle(m.Links.Inbox, t.onEnlisted)
-	frames.Handle(m.Links.Inbox, t.onRelease)
-	frames.Handle(m.Links.Inbox, t.onReleased)
+	frames.HandleInPlace(m.Links.Inbox, heard(t, t.receiveUpdate))
+	frames.HandleInPlace(m.Links.Inbox, heard(t, t.onAck))
+	frames.Handle(m.Links.Inbox, heard(t, t.onPrepare))
+	frames.Handle(m.Links.Inbox, heard(t, t.onPromise))
+	frames.Handle(m.Links.Inbox, heard(t, t.onNudge))
+	frames.Handle(m.Links.Inbox, heard(t, t.onLastSteps))
+	frames.Handle(m.Links.Inbox, heard(t, t.onHandoff))
+	frames.Handle(m.Links.Inbox, heard(t, t.onEnlist))
+	frames.Handle(m.Links.Inbox, heard(t, t.onEnlisted))
+	frames.Handle(m.Links.Inbox, heard(t, t.onRelease))
+	frames.Handle(m.Links.Inbox, heard(t, t.onReleased))
 	return t
 }
 

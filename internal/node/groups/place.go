@@ -240,6 +240,7 @@ func (s *Server) move(g *group, c *route.Call) {
 		s.router.Answer(c, s.noQuorum(g))
 	case !s.Health.Up(to) || s.catalog.Member(to) == nil:
 		s.router.Answer(c, route.NotNow(call.NoQuorum, "%s is out of reach of the owner, %s", s.Links.Name(to), s.Links.Name(s.Self)))
+	case s.askDirectly(c):
 	default:
 		seats := s.planner.Seat(to, s.situation(g))
 		if seats == nil {

@@ -72,6 +72,7 @@ type Call struct {
 	Elect   bool         // one of them asks the receiver to take over if need be
 	Tainted bool         // an owner has written for it, and couldn't commit
 	Path    call.Path
+	Edge    member.ID // the last that it has come through, if it is an operator's or to a system group
 
 	// These don't travel.
 	Arrived time.Duration
@@ -103,6 +104,7 @@ func (m *Call) Code(c *wire.Coder) {
 	wire.Optional(c, &m.Birth)
 	wire.Uint(c, &m.Via)
 	wire.Uint(c, &m.Gone)
+	wire.Uint(c, &m.Edge)
 	m.ReadAck.Code(c)
 	wire.Uint(c, &m.Hops)
 	m.Ballot.Code(c)
@@ -124,6 +126,7 @@ const (
 	Miss            // Node has no seat of the group
 	Pending         // another answer will follow within Wait. With no Wait, the node that held the call has passed it on
 	Writes          // the method has become a write, so the call has not run
+	Direct          // Node owns the group, and takes this call from no edge
 )
 
 // Answer is what comes back for a Call.
@@ -146,6 +149,7 @@ type Answer struct {
 	Number  uint64
 	Tainted bool
 	Path    call.Path
+	ByEdge  bool // it was passed on for one
 
 	Created, MayHaveCreated, Absent bool // set by the entry
 }
@@ -168,7 +172,7 @@ func (m *Answer) Code(c *wire.Coder) {
 	m.Token.Code(c)
 	wire.Fixed32(c, &m.Entry)
 	wire.Fixed64(c, &m.Number)
-	wire.Flags(c, &m.Deleted, &m.Watched, &m.Shareable, &m.Tainted)
+	wire.Flags(c, &m.Deleted, &m.Watched, &m.Shareable, &m.Tainted, &m.ByEdge)
 	wire.Uint(c, &m.Path)
 }
 

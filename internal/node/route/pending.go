@@ -40,6 +40,7 @@ type pendingCall struct {
 	remembered session.Route // what the router knew at first
 	missed     []member.ID   // nodes with no seat
 	target     member.ID     // of the attempt that is awaited, if one is
+	direct     member.ID     // must get the next attempt
 	heldBy     member.ID     // the owner that has last said to wait
 
 	began, probeAt, retryAt, lookAt time.Duration
@@ -70,6 +71,7 @@ func (e *pendingCall) attempt() {
 		e.lookUp()
 		return
 	}
+	e.direct = 0
 	if e.attempts++; e.attempts > 1 {
 		e.call.Path |= call.Retried
 	}
@@ -98,6 +100,7 @@ func (e *pendingCall) attempt() {
 	if e.target == r.Self {
 		own := *c
 		own.Arrived = now
+		r.noteEdge(r.Self, &own)
 		r.Later(func() { r.Groups.Serve(&own) })
 	} else {
 		if c.Op == Invoke && !e.options.Writes {
@@ -111,6 +114,9 @@ func (e *pendingCall) attempt() {
 // choose picks the owner or the next in succession, and after each failure another seat.
 func (e *pendingCall) choose() member.ID {
 	r := e.router
+	if e.direct != 0 {
+		return e.direct
+	}
 	if owner := e.route.Owner; owner != 0 && e.attempts == 0 && r.Health.Steady(owner) && !r.Health.Diverting(owner) && r.Links.Name(owner) != "" {
 		return owner
 	}
@@ -186,6 +192,9 @@ func (e *pendingCall) onAnswer(a *Answer) {
 			return
 		}
 		e.options.Writes = true
+		e.attempt()
+	case Direct:
+		e.direct, e.route.Owner = a.Node, a.Node
 		e.attempt()
 	case Miss:
 		e.call.Path |= call.Rerouted

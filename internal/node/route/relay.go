@@ -7,6 +7,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/frames"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/wire"
 )
@@ -76,8 +77,16 @@ type relay struct {
 
 func (r *Router) openRelay() {
 	r.relay.asked, r.relay.batches = map[uint64]*asking{}, map[uint32]*batch{}
-	frames.HandleInPlace(r.Links.Inbox, func(_ frames.Sender, c *consultation) { r.pass(c) })
-	frames.HandleInPlace(r.Links.Inbox, func(_ frames.Sender, c *consulted) { r.passBack(c) })
+	frames.HandleInPlace(r.Links.Inbox, func(_ frames.Sender, c *consultation) {
+		if !c.Group.System() || mutant.On("a regional relays any request") { // or it would pass for this regional's own
+			r.pass(c)
+		}
+	})
+	frames.HandleInPlace(r.Links.Inbox, func(from frames.Sender, c *consulted) {
+		if r.Links.IsRegional(from.ID) {
+			r.passBack(c)
+		}
+	})
 }
 
 // ConsultLazily is Consult for work that no player waits for. It takes a third of a second, and costs the regionals far less.

@@ -85,14 +85,13 @@ func New(m *mesh.Mesh, routes int) *Router {
 			if c.Arrived = m.Now(); c.ReadAck.Seat.Node != from.ID || !m.Guard.Admits(from) {
 				c.ReadAck = state.ReadAck{}
 			}
+			r.noteEdge(from.ID, c)
 			r.Groups.Serve(c)
 		}
 	})
 	frames.HandleInPlace(m.Links.Inbox, func(from frames.Sender, a *Answer) {
-		if a.Entry != m.Self && !from.Repeated {
-			m.Links.Send(a.Entry, r.fit(a, a.Entry))
-		} else if !from.Repeated {
-			r.onAnswer(a)
+		if !from.Repeated {
+			r.receiveAnswer(from.ID, a)
 		}
 	})
 	frames.Handle(m.Links.Inbox, func(from frames.Sender, w *where) {
@@ -196,9 +195,12 @@ func (r *Router) Tell(node member.ID, group state.Group, route session.Route) {
 	r.Links.Send(node, &hint{where{Group: group}, route})
 }
 
-func (r *Router) onHint(_ frames.Sender, h *hint) {
+func (r *Router) onHint(from frames.Sender, h *hint) {
+	if !r.hears(from.ID, h.Group) && !mutant.On("an edge says where the root is") {
+		return
+	}
 	r.Learn(h.Group, h.Route)
-	if e := r.pendingCalls[h.Number]; e != nil && e.target == 0 && !slices.Contains(e.missed, h.Route.Owner) {
+	if e := r.pendingCalls[h.Number]; e != nil && e.call.Group == h.Group && e.target == 0 && !slices.Contains(e.missed, h.Route.Owner) {
 		e.route = h.Route
 		e.attempt()
 	}

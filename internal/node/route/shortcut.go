@@ -43,8 +43,8 @@ type vote struct {
 	stamp state.Stamp
 }
 
-func (r *Router) onOffer(_ frames.Sender, o *Offer) {
-	if e := r.pendingCalls[o.Answer.Number]; e != nil {
+func (r *Router) onOffer(from frames.Sender, o *Offer) {
+	if e := r.pendingCalls[o.Answer.Number]; e != nil && (r.hears(from.ID, e.call.Group) || mutant.On("an edge offers the root's answer")) {
 		e.count.offer = o
 		e.recount()
 	}

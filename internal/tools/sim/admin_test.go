@@ -20,7 +20,7 @@ func (s *stage) exportParts() (parts [][]byte) {
 	s.demand("export", func(at *node.Node, done func(*call.Error)) {
 		var take func([]byte, *call.Error)
 		take = func(part []byte, err *call.Error) {
-			if part == nil {
+			if part == nil || err != nil {
 				done(err)
 				return
 			}
@@ -87,13 +87,13 @@ var _ = tell(
 	}, []string{"standing is written with no quorum"}},
 
 	story{"a node that has slept through a replacement is asked to remove the old disk", strict, func(s *stage) {
-		wake := s.once(s.d.pause())
+		wake := s.once(s.b.pause())
 		s.destroy(s.c)
 		s.c.start()
 		s.pass(3 * time.Second)
-		back := s.isolate(s.d)
+		back := s.isolate(s.b)
 		wake()
 		s.after(100*ms, back)
-		s.mustNotRemove(s.d, s.c)
+		s.mustNotRemove(s.b, s.c)
 	}, []string{"late removal falls on a new disk"}},
 )

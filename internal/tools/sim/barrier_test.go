@@ -283,7 +283,7 @@ func TestTwoRestoresThatBeginTogetherBothGetAnAnswer(t *testing.T) {
 		for gap := time.Duration(0); gap < 100*ms; gap += 10 * ms {
 			var raised, refused int
 			for _, restore := range []string{"first", "second"} {
-				p := s.byName["e1"].process
+				p := s.byName["r2"].process
 				p.post(func() {
 					p.node.RaiseBarrier(restore+gap.String(), 1, func(_ uint64, err *call.Error) {
 						if err == nil {

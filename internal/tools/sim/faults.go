@@ -255,7 +255,7 @@ func (w *world) drawSkew() time.Duration {
 func (n *nemesis) anywhere(what string, command func(*node.Node, func(*call.Error))) {
 	if p := pick(n.rand, n.machines...).process; p != nil {
 		n.tracef("operator", "asks %s to %s", p.Name, what)
-		p.post(func() { command(p.node, func(err *call.Error) { n.tracef("operator", "%s: %v", what, err) }) })
+		p.operate(command, func(err *call.Error) { n.tracef("operator", "%s: %v", what, err) })
 	}
 }
 

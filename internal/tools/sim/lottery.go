@@ -108,16 +108,15 @@ func (w *world) playLottery(home, other *machine) {
 	for release := 0; w.now < until; release++ {
 		w.pass(w.upTo(300 * ms))
 		m := pick(w.rand, w.machines...)
-		act := pick(w.rand,
-			func(at *node.Node) { at.Move(name, pick(w.rand, home, other).Name, func(*call.Error) {}) },
-			func(at *node.Node) { at.Move(name, pick(w.rand, home, other).Name, func(*call.Error) {}) },
-			func(*node.Node) { m.campaign(&group{Group: name}) },
-			func(at *node.Node) {
+		move := func(at *node.Node, done func(*call.Error)) { at.Move(name, pick(w.rand, home, other).Name, done) }
+		act := pick(w.rand, move, move,
+			func(*node.Node, func(*call.Error)) { m.campaign(&group{Group: name}) },
+			func(at *node.Node, done func(*call.Error)) {
 				code := function.Code{Module: "release" + strconv.Itoa(release), Export: "lottery"}
-				at.Deploy("lottery", code, functions["lottery"].manifest(), func(function.Deployment, *call.Error) {})
+				at.Deploy("lottery", code, functions["lottery"].manifest(), func(_ function.Deployment, err *call.Error) { done(err) })
 			},
 		)
-		m.process.post(func() { act(m.process.node) })
+		m.operate(act, func(*call.Error) {})
 	}
 	w.slowCalls = 0
 	w.pass(4 * time.Second)

@@ -123,15 +123,7 @@ func deployment(name string, release int) func(*node.Node, func(*call.Error)) {
 
 // command runs an operator's command at a node, and the world until it ends.
 func (w *world) command(at *machine, run func(*node.Node, func(*call.Error))) *call.Error {
-	return outcome(w, func(done func(*call.Error)) {
-		p := at.process
-		if p == nil {
-			done(call.Errorf(history.NoAnswer, "%s is down", at.Name))
-			return
-		}
-		p.whenGone = append(p.whenGone, func() { done(call.Errorf(history.NoAnswer, "%s went down", at.Name)) })
-		p.post(func() { run(p.node, done) })
-	})
+	return outcome(w, func(done func(*call.Error)) { at.operate(run, done) })
 }
 
 // demand repeats a command until it works.

@@ -22,7 +22,7 @@ func (l *lie) Code(c *wire.Coder) { l.code(c) }
 // say has a stolen edge send a message, and lets it take effect.
 func (s *stage) say(thief, to *machine, msg wire.Message) {
 	p := thief.process
-	p.post(func() { p.node.Say(to.Name, msg) })
+	p.post(func() { p.node.Links().Send(to.id(), msg) })
 	s.pass(300 * ms)
 }
 

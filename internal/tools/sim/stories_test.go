@@ -634,7 +634,7 @@ var stories = []story{
 		for _, m := range regionals {
 			s.drop(anyone, m, wire.Update)
 		}
-		s.d.process.post(func() { s.d.process.node.SetSetting("x", []byte("y"), func(*call.Error) {}) })
+		s.b.process.post(func() { s.b.process.node.SetSetting("x", []byte("y"), func(*call.Error) {}) })
 		s.pass(50 * ms)
 		for _, m := range regionals {
 			s.restart(m)
@@ -942,7 +942,7 @@ var stories = []story{
 		moved := 0
 		const moves = 5
 		for range moves {
-			at, to := pick(s.rand, s.machines...).process, pick(s.rand, s.owner, s.a, s.b, s.c)
+			at, to := pick(s.rand, s.byName["r1"], s.byName["r2"], s.b).process, pick(s.rand, s.owner, s.a, s.b, s.c)
 			at.post(func() { at.node.Move(s.g.Group, to.Name, func(*call.Error) { moved++ }) })
 			s.pass(s.upTo(5 * ms))
 		}

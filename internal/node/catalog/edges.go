@@ -1,0 +1,61 @@
+package catalog
+
+import (
+	"slices"
+	"strings"
+
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
+)
+
+// maxEdgeRequestBytes bounds what an edge can have every node keep.
+const maxEdgeRequestBytes = 16 << 10
+
+// ownSettings are those that a node writes under its own name.
+var ownSettings = []string{restartSettings, drainedSettings}
+
+// EdgeMayAsk reports whether the root runs a method for an edge, which may have been stolen. It may change only its own entries.
+func EdgeMayAsk(edge member.ID, method string, argument []byte) bool {
+	if len(argument) > maxEdgeRequestBytes {
+		return false
+	}
+	switch method {
+	case sinceMethod, birthplacesMethod, addBirthplaceMethod:
+		return true
+	case joinMethod:
+		var join joinRequest
+		return fromJSON(argument, &join) && (member.IDOf(join.Profile.Name) == edge || mutant.On("an edge joins as another node")) &&
+			(join.Profile.Kind == member.Edge || mutant.On("an edge joins as a regional"))
+	case settingMethod:
+		var setting settingRequest
+		return fromJSON(argument, &setting) && slices.ContainsFunc(ownSettings, func(prefix string) bool {
+			node, ok := strings.CutPrefix(setting.Name, prefix)
+			return ok && member.IDOf(node) == edge
+		}) || mutant.On("an edge changes any setting")
+	case swapMethod: // whichever node first needs the key makes it, and all then hold it
+		var swap swapRequest
+		return fromJSON(argument, &swap) && swap.Name == mintKeySetting && len(swap.Old) == 0 && len(swap.New) == mintKeyBytes
+	}
+	return directory.EdgeMayAsk(directory.Root, method, argument) || mutant.On("an edge changes the root")
+}
+
+// fitsShard reports whether a first entry is one that a sound node would propose for a shard.
+func (r root) fitsShard(first *directory.Entry) bool {
+	seats := first.Config.Seats
+	unfit := func(seat state.SeatID) bool {
+		return seat.Serial != state.BirthSerial || r.memberOf(seat).Kind != member.Regional
+	}
+	nodes := slices.Compact(slices.Sorted(slices.Values(state.Nodes(seats))))
+	return first.Newborn() && first.Level == call.Strict && !first.Config.Joint() && !state.BornMinted(first.Born) &&
+		len(seats) == minRegionals && len(nodes) == minRegionals && !slices.ContainsFunc(seats, unfit) || mutant.On("a shard is born on an edge")
+}
+
+// foreseen reports whether a birthplace names an era or a disk that has yet to come, and so might never be spent.
+func (r root) foreseen(b Birthplace) bool {
+	return (b.Era > r.head() || len(b.Seats) == 0 || slices.ContainsFunc(b.Seats, func(seat state.SeatID) bool {
+		return seat.Incarnation == 0 || seat.Incarnation > r.memberOf(seat).Incarnation
+	})) && !mutant.On("a birthplace names no member")
+}

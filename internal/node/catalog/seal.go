@@ -1,0 +1,71 @@
+package catalog
+
+import (
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"tagalong/internal/member"
+	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/mutant"
+)
+
+// The root seals each version: it signs a hash of all the entries. A node takes news from an edge only if that brings its copy to a sealed version,
+// so a stolen edge can neither make an entry up nor leave one out. Nor can it keep a node behind, or in doubt, since that then asks the root.
+
+// behindFor is how long a node waits for its peers to hand over a version that one has shown.
+const behindFor = time.Second
+
+var sealRecord = keyspace.Identity.Key("seal")
+
+type sealing struct {
+	seal       []byte // of this copy. One that an earlier release stored has none
+	shown      uint64 // the highest version that peers had shown when a read of the root began, until one succeeds
+	upToDateAt time.Duration
+}
+
+// digest takes entries in the order of their versions.
+func digest(entries []entry) []byte {
+	hash := sha256.New()
+	for i := range entries {
+		hash.Write(entries[i].sum[:])
+	}
+	return hash.Sum(nil)
+}
+
+func (k *Catalog) sign(entries []entry) []byte { return k.Authority.Sign(digest(entries)) }
+
+func (k *Catalog) onChanges(from member.ID, m *changes) {
+	if k.Links.IsRegional(from) || mutant.On("an edge's catalog needs no seal") {
+		k.apply(m)
+		return
+	}
+	news := slices.DeleteFunc(m.Entries, func(e entry) bool { return e.Version <= k.Links.CatalogVersion })
+	if len(news) == 0 {
+		return
+	}
+	replaced := map[string]bool{}
+	for i := range news {
+		news[i].summarize()
+		replaced[news[i].Name] = true
+	}
+	kept := slices.DeleteFunc(slices.Clone(k.entries), func(e entry) bool { return replaced[e.Name] })
+	if k.Authority.Verify(digest(append(kept, news...)), m.Seal) {
+		k.pullAt = 0
+		k.install(news, m.Seal)
+	} else {
+		k.Log.Warn("ignoring changes to the catalog that the root has not sealed", "peer", k.Links.Name(from))
+	}
+}
+
+// newestShown is the highest version that a peer has shown, unless the root has since been found to lack it.
+func (k *Catalog) newestShown() uint64 { return max(k.shown, k.Links.NewestCatalog) }
+
+func (k *Catalog) catchUp() {
+	if now := k.Now(); k.newestShown() <= k.Links.CatalogVersion {
+		k.upToDateAt = now
+	} else if now-k.upToDateAt > behindFor && !mutant.On("a node waits for the peer that is ahead") {
+		k.upToDateAt = now
+		k.Refresh(nil)
+	}
+}

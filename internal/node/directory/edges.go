@@ -1,0 +1,20 @@
+package directory
+
+import (
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
+	"tagalong/internal/wire"
+)
+
+// EdgeMayAsk reports whether the root or a shard runs one of these methods for an edge. Of the platform's own groups, it may record only a shard's birth.
+func EdgeMayAsk(of state.Group, method string, argument []byte) bool {
+	switch method {
+	case Get, List, ListDeleted, Remains:
+		return true
+	case Birth, Publish:
+		var req Request
+		return wire.Decode(argument, &req) == nil && Parent(req.Group) == of &&
+			(!req.Group.System() || method == Birth && req.Group.Public().Function == ShardFunction || mutant.On("an edge moves a shard"))
+	}
+	return false
+}

@@ -1,0 +1,45 @@
+package route
+
+import (
+	"tagalong/internal/member"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
+)
+
+// An edge may have been stolen. So a call that needs a regional's authority notes the edge that it has come through,
+// and only regionals are heard about the platform's own groups, which only they hold.
+
+// ForOperators reports whether only an operator may ask for the op.
+func (op Op) ForOperators() bool {
+	switch op {
+	case Move, Delete, Export, Import, Hold, Review:
+		return true
+	default:
+		return false
+	}
+}
+
+// noteEdge takes a regional's word for where a call has been, and nobody else's.
+func (r *Router) noteEdge(from member.ID, c *Call) {
+	if (c.Op.ForOperators() || c.Group.System()) && !r.Links.IsRegional(from) && (c.Entry == from || !mutant.On("a call is from the entry that it names")) {
+		c.Edge = from
+	}
+}
+
+// hears reports whether a peer's word about a group counts.
+func (r *Router) hears(from member.ID, group state.Group) bool {
+	return !group.System() || r.Links.IsRegional(from)
+}
+
+// receiveAnswer takes an answer to one of this node's calls, or passes it on to its entry.
+func (r *Router) receiveAnswer(from member.ID, a *Answer) {
+	if a.Entry != r.Self {
+		a.ByEdge = a.ByEdge || !r.Links.IsRegional(from) && !mutant.On("a regional makes an edge's answer its own")
+		r.Links.Send(a.Entry, r.fit(a, a.Entry))
+		return
+	}
+	e := r.pendingCalls[a.Number]
+	if e != nil && (r.hears(from, e.call.Group) && !(a.ByEdge && e.call.Group.System()) || mutant.On("an edge answers for the root")) {
+		e.onAnswer(a)
+	}
+}
