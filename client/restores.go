@@ -10,8 +10,22 @@ import (
 // RaiseBarrier begins a step, counted from 1, of a restore with a random name. Requests under the context that it gives belong to that step,
 // and are refused once it is over. A group that they hold or import takes no change that was in flight before the step.
 func (a *Admin) RaiseBarrier(ctx context.Context, restore string, step int) (context.Context, error) {
-	raised, err := exchange[schema.Raised](schema.WithBarrier(ctx, 0), a.web, http.MethodPost, a.url+"/v1/barrier", schema.RestoreStep{Restore: restore, Step: step})
-	return schema.WithBarrier(ctx, raised.Barrier), err
+	const maxTries = 8 // to overtake a running restore, which raises barriers of its own
+	free, url := schema.WithBarrier(ctx, 0), a.url+"/v1/barrier"
+	for try := 1; ; try++ {
+		request := schema.RestoreStep{Restore: restore, Step: step}
+		if step == 1 { // if this request is delayed, it must not stop a restore that has begun since
+			latest, err := exchange[schema.Raised](free, a.web, http.MethodGet, url, nil)
+			if err != nil {
+				return ctx, err
+			}
+			request.After = &latest.Barrier
+		}
+		raised, err := exchange[schema.Raised](free, a.web, http.MethodPost, url, request)
+		if step > 1 || CodeOf(err) != Conflict || try == maxTries {
+			return schema.WithBarrier(ctx, raised.Barrier), err
+		}
+	}
 }
 
 // RestoreProgress is how far the latest restore has come.

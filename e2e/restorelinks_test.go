@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"tagalong/internal/knownbug"
 	"tagalong/internal/tools/localtest"
 )
 
@@ -189,28 +188,44 @@ func TestAnAbandonedRestoresFirstRequestStopsNoLaterOne(t *testing.T) {
 	var delayed atomic.Pointer[[]byte]
 	var abandoned atomic.Bool
 	var arrive sync.Once
+	var late atomic.Int64
 	front := inFrontOf(t, c.Node("r1").URL, func(w http.ResponseWriter, r *http.Request) bool {
 		switch {
-		case r.URL.Path == "/v1/barrier" && !abandoned.Load():
+		case r.Method == http.MethodPost && r.URL.Path == "/v1/barrier" && !abandoned.Load():
 			body, _ := io.ReadAll(r.Body)
 			delayed.Store(&body)
 			http.Error(w, "out of order", http.StatusBadGateway)
 			return true
 		case r.URL.Path == "/v1/bulk/import":
-			arrive.Do(func() { c.Do("r1", http.MethodPost, "/v1/barrier", string(*delayed.Load())) })
+			arrive.Do(func() { late.Store(int64(c.Do("r1", http.MethodPost, "/v1/barrier", string(*delayed.Load())).Status)) })
 		}
 		return false
 	})
 	restore := []string{"restore", file, "--overwrite", "--url", front, "--token", c.Token}
 	wantFailure(t, localtest.Run(t, restore...), "unfinished")
 	abandoned.Store(true)
-	knownbug.Shows(t, "late-first-barrier-stops-later-restore", func() error {
-		if later := localtest.Run(t, restore...); strings.Contains(later.Stderr, "another restore has begun") {
-			return errors.New(later.Stderr)
+	if later := localtest.Run(t, restore...); later.Code != 0 || late.Load() != http.StatusConflict {
+		t.Errorf("the late request got %d, and the later restore %v", late.Load(), later)
+	}
+}
+
+func TestARestoreOvertakesOneThatRaisesABarrierMeanwhile(t *testing.T) {
+	c, file := up(t), filepath.Join(t.TempDir(), "backup")
+	c.Must("backup", file)
+	var once sync.Once
+	front := inFrontOf(t, c.Node("r1").URL, func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPost && r.URL.Path == "/v1/barrier" {
+			once.Do(func() {
+				if raised := c.Do("r1", http.MethodPost, "/v1/barrier", `{"restore":"earlier","step":1}`); raised.Failure() != nil {
+					t.Error(raised)
+				}
+			})
 		}
-		return nil
+		return false
 	})
-	c.Must("restore", file, "--overwrite")
+	if run := localtest.Run(t, "restore", file, "--overwrite", "--url", front, "--token", c.Token); run.Code != 0 {
+		t.Error(run)
+	}
 }
 
 func TestARestoreSendsAKeptReceiverNoMessageThatMayHaveRun(t *testing.T) {

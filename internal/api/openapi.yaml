@@ -273,6 +273,15 @@ paths:
         "200": {description: For how long., content: {application/json: {schema: {$ref: "#/components/schemas/Hold"}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/barrier:
+    get:
+      operationId: getBarrier
+      tags: [admin]
+      summary: Give the barrier of the latest step of any restore, or 0.
+      responses:
+        "200":
+          description: That barrier.
+          content: {application/json: {schema: {type: object, required: [barrier], properties: {barrier: {type: integer}}}}}
+        default: {$ref: "#/components/responses/Problem"}
     post:
       operationId: raiseBarrier
       tags: [admin]
@@ -281,7 +290,13 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [restore, step], properties: {restore: {type: string}, step: {type: integer, minimum: 1}}}
+            schema:
+              type: object
+              required: [restore, step]
+              properties:
+                restore: {type: string}
+                step: {type: integer, minimum: 1}
+                after: {type: integer, minimum: 0, description: A first step gets 409 unless this is still the latest barrier.}
       responses:
         "200":
           description: The step's barrier.

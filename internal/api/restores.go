@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 	"strconv"
@@ -19,7 +20,17 @@ func (s *Server) raiseBarrier(x *exchange) *call.Error {
 	if body.Restore == "" || len(body.Restore) > call.MaxNameBytes || body.Step < 1 {
 		return call.Errorf(call.BadRequest, `the body must give "restore", a name that no other has had, and "step", from 1`)
 	}
-	barrier, err := Ask(x.Context(), s, func(n service.Node, done func(uint64, *call.Error)) { n.RaiseBarrier(body.Restore, body.Step, done) })
+	barrier, err := Ask(x.Context(), s, func(n service.Node, done func(uint64, *call.Error)) {
+		n.RaiseBarrier(body.Restore, body.Step, *cmp.Or(body.After, new(n.Barrier())), done)
+	})
+	return x.send(schema.Raised{Barrier: barrier}, err)
+}
+
+func (s *Server) showBarrier(x *exchange) *call.Error {
+	if err := s.readRoot(x); err != nil {
+		return err
+	}
+	barrier, err := Look(x.Context(), s, service.Node.Barrier)
 	return x.send(schema.Raised{Barrier: barrier}, err)
 }
 

@@ -75,6 +75,7 @@ func (s *Server) endpoints() []route {
 		at("GET /v1/failed", adminOnly, s.listFailing),
 		at("POST /v1/keep-counts", adminOnly, s.atRegional(s.keepCounts)),
 		at("POST /v1/barrier", adminOnly, s.atRegional(s.raiseBarrier)),
+		at("GET /v1/barrier", adminOnly, s.showBarrier),
 		at("GET /v1/restore", adminOnly, s.showProgress),
 		at("PUT /v1/restore", adminOnly, s.atRegional(s.noteProgress)),
 

@@ -20,8 +20,8 @@ type importer struct {
 }
 
 // RaiseBarrier implements service.Restores.
-func (n *Node) RaiseBarrier(restore string, step int, done func(uint64, *call.Error)) {
-	n.catalog.RaiseBarrier(restore, step, done)
+func (n *Node) RaiseBarrier(restore string, step int, after uint64, done func(uint64, *call.Error)) {
+	n.catalog.RaiseBarrier(restore, step, after, done)
 }
 
 // Barrier implements service.Restores.

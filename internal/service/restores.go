@@ -10,8 +10,8 @@ import (
 // A group that a step has reached takes no change that began before that step did.
 type Restores interface {
 	// RaiseBarrier begins a step, counted from 1, of a restore with a name of its own choosing. It is safe to repeat.
-	// It is a Conflict if another restore has begun since this one did.
-	RaiseBarrier(restore string, step int, done func(barrier uint64, err *call.Error))
+	// It is a Conflict if another restore has begun since this one did, or if this one has yet to begin and the latest barrier is not after.
+	RaiseBarrier(restore string, step int, after uint64, done func(barrier uint64, err *call.Error))
 	// Barrier is the latest that this node knows, or zero.
 	Barrier() uint64
 	// Under gives the operations of a step, which imports a group only once. Under zero they belong to no restore.

@@ -12,6 +12,8 @@ const Barrier = "Tagalong-Barrier"
 type RestoreStep struct {
 	Restore string `json:"restore"`
 	Step    int    `json:"step"`
+	// After is the barrier that a first step has read, and may follow. Without it, that is the latest when the request arrives.
+	After *uint64 `json:"after,omitempty"`
 }
 
 // Raised is the barrier of a step.

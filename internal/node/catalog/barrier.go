@@ -29,14 +29,10 @@ func (k *Catalog) MayLackBarrier(above uint64) bool {
 	return k.newestShown() > max(k.Links.CatalogVersion, above)
 }
 
-// RaiseBarrier begins a step of a restore, unless that or a later one has begun. Only a first step may follow another restore's.
+// RaiseBarrier begins a step of a restore, unless that or a later one has begun. Only a first step may follow another restore's,
+// and only the barrier that it names: so a late request stops no restore that has begun since, and two can't take turns for ever.
 // It ends once every node in reach has heard of it, since groups that the restore never sees have only their nodes' word for it.
-func (k *Catalog) RaiseBarrier(restore string, step int, done func(uint64, *call.Error)) {
-	k.raiseBarrier(restore, step, false, done)
-}
-
-// raiseBarrier takes the setting only once, or two restores could take it from each other for ever.
-func (k *Catalog) raiseBarrier(restore string, step int, taken bool, done func(uint64, *call.Error)) {
+func (k *Catalog) RaiseBarrier(restore string, step int, after uint64, done func(uint64, *call.Error)) {
 	k.Refresh(func(unread *call.Error) {
 		var last restoreStep
 		stored := k.settings[barrierSetting]
@@ -46,14 +42,14 @@ func (k *Catalog) raiseBarrier(restore string, step int, taken bool, done func(u
 		case last.Restore == restore && last.Step >= step:
 			barrier := k.Barrier()
 			k.spread("", func() { done(barrier, nil) })
-		case last.Restore != restore && (step > 1 || taken):
+		case last.Restore != restore && (step > 1 || k.Barrier() != after):
 			done(0, call.Errorf(call.Conflict, "another restore has begun"))
 		default:
 			k.SwapSetting(barrierSetting, stored, toJSON(restoreStep{restore, step}), func(err *call.Error) {
 				if err != nil && err.Code != call.Conflict {
 					done(0, err)
 				} else {
-					k.raiseBarrier(restore, step, err == nil, done)
+					k.RaiseBarrier(restore, step, after, done)
 				}
 			})
 		}

@@ -29,7 +29,7 @@ func (s *stage) saved(g call.Group) (data []byte) {
 
 func (s *stage) raiseBarrier(step int) (barrier uint64) {
 	s.demand("raise a barrier", func(n *node.Node, done func(*call.Error)) {
-		n.RaiseBarrier("a restore", step, func(raised uint64, err *call.Error) {
+		n.RaiseBarrier("a restore", step, n.Barrier(), func(raised uint64, err *call.Error) {
 			barrier = raised
 			done(err)
 		})
@@ -40,7 +40,9 @@ func (s *stage) raiseBarrier(step int) (barrier uint64) {
 // beginRestore raises a barrier, without waiting for nodes that can't hear of it.
 func (s *stage) beginRestore() (barrier uint64) {
 	r1 := s.byName["r1"]
-	r1.process.post(func() { r1.process.node.RaiseBarrier("a restore", 1, func(uint64, *call.Error) {}) })
+	r1.process.post(func() {
+		r1.process.node.RaiseBarrier("a restore", 1, r1.process.node.Barrier(), func(uint64, *call.Error) {})
+	})
 	s.pass(500 * ms)
 	_ = s.command(r1, func(n *node.Node, done func(*call.Error)) {
 		barrier = n.Barrier()
@@ -149,7 +151,7 @@ var _ = tell(
 		s.pass(100 * ms)
 		var barrier uint64
 		_ = s.command(s.byName["r1"], func(n *node.Node, done func(*call.Error)) {
-			n.RaiseBarrier("a restore", 1, func(raised uint64, err *call.Error) {
+			n.RaiseBarrier("a restore", 1, n.Barrier(), func(raised uint64, err *call.Error) {
 				barrier = raised
 				done(err)
 			})
@@ -265,7 +267,7 @@ var _ = tell(
 		s.c.process.post(func() { s.c.process.node.Call(first, func(call.Reply) {}) })
 		s.pass(100 * ms)
 		err := s.command(s.byName["r1"], func(n *node.Node, done func(*call.Error)) {
-			n.RaiseBarrier("a restore", 1, func(_ uint64, err *call.Error) { done(err) })
+			n.RaiseBarrier("a restore", 1, n.Barrier(), func(_ uint64, err *call.Error) { done(err) })
 		})
 		if err != nil {
 			s.failf("the barrier gave %v", err)
@@ -285,7 +287,7 @@ func TestTwoRestoresThatBeginTogetherBothGetAnAnswer(t *testing.T) {
 			for _, restore := range []string{"first", "second"} {
 				p := s.byName["r2"].process
 				p.post(func() {
-					p.node.RaiseBarrier(restore+gap.String(), 1, func(_ uint64, err *call.Error) {
+					p.node.RaiseBarrier(restore+gap.String(), 1, p.node.Barrier(), func(_ uint64, err *call.Error) {
 						if err == nil {
 							raised++
 						} else if err.Code == call.Conflict {

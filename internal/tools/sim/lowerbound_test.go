@@ -77,7 +77,7 @@ var _ = tell(
 		s.isolate(s.d)
 		raise := func(step int) (barrier uint64) {
 			s.mustWork(s.command(s.owner, func(at *node.Node, done func(*call.Error)) {
-				at.RaiseBarrier("r", step, func(raised uint64, err *call.Error) { barrier = raised; done(err) })
+				at.RaiseBarrier("r", step, at.Barrier(), func(raised uint64, err *call.Error) { barrier = raised; done(err) })
 			}))
 			return barrier
 		}
