@@ -69,6 +69,18 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The HTTPS certificate of {{ $labels.instance }} has under a week left. Renew its files."
+      - alert: ClocksHaveJumped
+        expr: abs(quantile(0.5, tagalong_clock_ahead_seconds and on (instance) tagalong_node_info{kind="regional"})) > 10
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: The regionals' clocks are {{ $value }} s from the cluster's time. Put them right or, if they are, run tagalong time accept.
+      - alert: ClockIsWrong
+        expr: abs(tagalong_clock_ahead_seconds) > 10
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is {{ $value }} s from the cluster's time. Check its time service."
       - alert: GroupsPingPong
         expr: sum(rate(tagalong_move_reversals_total[15m])) / sum(rate(tagalong_moves_total[15m])) > 0.2 and sum(rate(tagalong_moves_total[15m])) > 1
         for: 15m

@@ -23,7 +23,7 @@ type catalog struct {
 // learn runs at the start of each of the Server's turns.
 func (s *Server) learn(n service.Node) {
 	cluster, now := n.Time(), time.Now()
-	s.skew.Store(cluster.UnixNano() - now.UnixNano())
+	s.learnTime(cluster, now)
 	if old := s.known.Load(); old == nil || old.version != n.CatalogVersion() {
 		c := &catalog{version: n.CatalogVersion(), members: n.Members(), manifests: map[string]function.Manifest{}}
 		for _, d := range n.Functions() {

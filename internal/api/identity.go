@@ -49,7 +49,7 @@ func (s *Server) recognize(token string) (grant, error) {
 	case kind == schema.MetricsCredential && s.cfg.Host.Accepts(schema.CredentialOf(token), token):
 		g.role, g.Kind = scraper, call.Player
 	case strings.Count(token, ".") == 2:
-		pass, err := s.rules().login.Verify(token, s.now())
+		pass, err := s.rules().login.Verify(token, s.now(), time.Now())
 		if err != nil {
 			return grant{}, err
 		}

@@ -123,6 +123,7 @@ func (s *Server) metrics(x *exchange) *call.Error {
 	gauge("ready", "1 once the node has joined, and takes calls.", oneIf[status.Ready])
 	gauge("modules_loading", "Deployed modules that the node has yet to compile or open.", float64(usage.Loading))
 	gauge("cut_off", "1 while the node hears no peer.", oneIf[status.Isolated])
+	gauge("clock_ahead_seconds", "How far the node's clock is beyond the cluster's time, or 0 within a second.", float64(status.ClockAheadMs)/1000)
 	gauge("peers_down", "Peers that the node can't reach.", float64(len(status.Down)))
 	gauge("peers_awaited", "Peers whose word on its disk the node still needs.", float64(len(status.Awaiting)))
 	gauge("seats", "Replicas held.", float64(status.Seats))

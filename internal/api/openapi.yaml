@@ -272,6 +272,14 @@ paths:
       responses:
         "200": {description: For how long., content: {application/json: {schema: {$ref: "#/components/schemas/Hold"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/time/accept:
+    post:
+      operationId: acceptClocks
+      tags: [admin]
+      summary: Have the cluster's time jump, ahead or back, to what most regionals' clocks show.
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/barrier:
     get:
       operationId: getBarrier
@@ -802,6 +810,7 @@ components:
                 holding_up: {type: array, items: {type: string}}
                 in_flight: {$ref: "#/components/schemas/Count"}
                 sync_us: {$ref: "#/components/schemas/Count"}
+                clock_ahead_ms: {type: integer, description: How far its clock is beyond the cluster's time. Absent within a second.}
                 drain_awaits: {type: string}
                 stranded: {$ref: "#/components/schemas/Count"}
                 some_stranded: {type: array, items: {type: string}}

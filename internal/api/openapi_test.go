@@ -103,6 +103,7 @@ func TestOpenAPIDescribesTheServer(t *testing.T) {
 	check(true, admin.FinishUpgrade(ctx, client.ClusterVersion{Version: 5, Barred: []string{"e2"}}))
 	conditions, err := admin.Conditions(ctx)
 	check(conditions == client.Conditions{RadioMs: radio, OutageShare: 0.02}, err)
+	check(true, admin.AcceptClocks(ctx))
 	kept, err := admin.KeepCounts(ctx)
 	check(kept > time.Minute, err)
 	step, err := admin.RaiseBarrier(ctx, "a restore", 1)

@@ -92,6 +92,7 @@ func (s *Server) endpoints() []route {
 		always("GET /v1/overview", s.showOverview),
 
 		at("PUT /v1/cluster-version", adminOnly, s.atRegional(s.raiseVersion)),
+		at("POST /v1/time/accept", adminOnly, s.atRegional(s.acceptClocks)),
 		at("GET /v1/conditions", adminOnly, s.conditions),
 		at("PUT /v1/conditions", adminOnly, s.atRegional(s.setConditions)),
 		at("GET /v1/players", adminOnly, s.playerSettings),

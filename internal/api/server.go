@@ -89,7 +89,7 @@ type Server struct {
 
 	known    atomic.Pointer[catalog]
 	knownAt  atomic.Int64 // when known was last found current, as time since started
-	skew     atomic.Int64 // the cluster's clock less this machine's
+	skew     atomic.Int64 // the cluster's time less this machine's, had its date never stepped since started
 	requests budget       // for calls in flight
 	watching budget       // for watches and held reads, which last
 	incoming budget       // for messages that have come in part
@@ -164,11 +164,6 @@ func (s *Server) inTurn(f func(service.Node)) {
 		f(n)
 	})
 }
-
-// now is the time on the cluster's clock.
-func (s *Server) now() time.Time { return s.onClusterClock(time.Now()) }
-
-func (s *Server) onClusterClock(t time.Time) time.Time { return t.Add(time.Duration(s.skew.Load())) }
 
 func errStopping() *call.Error {
 	return &call.Error{Code: call.Timeout, Detail: "the node is stopping", MaybeApplied: true}

@@ -13,6 +13,9 @@ type Config struct {
 	Policy placement.Policy
 	// MemoryBytes bounds resident groups. Zero means a share of Self.MemoryMiB.
 	MemoryBytes int64
+	// AcceptsJumps has the cluster's time follow any jump of the regionals' clocks. It spares a cluster on one machine the operator's command
+	// after its virtual machine was frozen. Anywhere else one bad time server would end keys: see journal/cluster-time.md.
+	AcceptsJumps bool
 }
 
 // Everything that a node keeps in memory has a share of its budget.

@@ -60,6 +60,8 @@ type Node struct {
 	calls          uint64
 	startedAt      time.Duration
 	condemned      bool
+
+	clocksJumped, acceptingClocks bool
 }
 
 var _ service.Node = (*Node)(nil)
@@ -188,9 +190,7 @@ func (n *Node) tick(now time.Duration) {
 	n.mesh.Health.Allowance = n.catalog.LeastAllowance()
 	n.feelPressure(now)
 	n.warmUp(now)
-	if !n.mesh.Health.TimeKnown() {
-		n.askTheTime()
-	}
+	n.tickTime()
 	n.table.Tick()
 	n.catalog.Tick()
 	n.tickAudiences()
@@ -202,14 +202,6 @@ func (n *Node) tick(now time.Duration) {
 	n.tidyBirthplaces(now)
 	n.tickVacancy(now)
 	n.mesh.Tick()
-}
-
-func (n *Node) askTheTime() {
-	for _, id := range n.planner.Neighbours() {
-		if n.catalog.Member(id).Kind == member.Regional {
-			n.mesh.Health.Probe(id)
-		}
-	}
 }
 
 func (n *Node) onVerdict(peer member.ID, up bool) {

@@ -2,7 +2,6 @@ package node
 
 import (
 	"slices"
-	"time"
 
 	"tagalong/internal/function"
 	"tagalong/internal/member"
@@ -20,9 +19,6 @@ func (n *Node) Functions() []function.Deployment { return n.catalog.Functions() 
 
 // Setting implements service.Node.
 func (n *Node) Setting(name string) []byte { return n.catalog.Setting(name) }
-
-// Time implements service.Node.
-func (n *Node) Time() time.Time { return n.mesh.Health.Time() }
 
 // Status implements service.Node.
 func (n *Node) Status() service.Status {
@@ -45,7 +41,7 @@ func (n *Node) Status() service.Status {
 		Version: n.catalog.Version(), Barred: n.catalog.Barred(),
 		Catalog: n.CatalogVersion(), UnderStrength: underStrength, Failed: n.groups.FailedCount(), InFlight: int64(n.router.InFlight()),
 		Draining: n.copies.Draining(), Streams: int64(n.copies.Streams()), HoldingUp: n.groups.HoldingUp(),
-		DiskHung: n.mesh.Health.DiskStall() > 0, Unloadable: n.catalog.LoadFailures(),
+		DiskHung: n.mesh.Health.DiskStall() > 0, Unloadable: n.catalog.LoadFailures(), ClockAheadMs: n.mesh.Health.ClockAhead().Milliseconds(),
 		SyncMicros: max(n.mesh.SyncTime, n.mesh.SlowSync(), n.mesh.Health.DiskStall()).Microseconds(), Narrow: n.narrow(),
 		RecentMoves: slices.Clone(n.groups.RecentMoves), Counters: counters, Messages: n.mesh.Links.Messages(),
 	}

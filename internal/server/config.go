@@ -52,6 +52,8 @@ type Config struct {
 	// CacheDir keeps compiled functions. The nodes of one machine may share it. It defaults to a folder in DataDir.
 	CacheDir string
 
+	// AcceptsJumps is for a local cluster: see node.Config.
+	AcceptsJumps bool
 	// Conditions are the delays and partitions of a local or test cluster.
 	Conditions transport.Conditions
 	// SyncTime is the least that a sync takes there, to stand in for a slower disk.

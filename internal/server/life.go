@@ -166,7 +166,7 @@ func (l *life) isEmpty() (bool, error) {
 }
 
 func (l *life) nodeConfig(seeds []member.Profile) node.Config {
-	return node.Config{Self: l.cfg.Self, Seeds: seeds, Policy: placement.Policy(l.cfg.Placement)}
+	return node.Config{Self: l.cfg.Self, Seeds: seeds, Policy: placement.Policy(l.cfg.Placement), AcceptsJumps: l.cfg.AcceptsJumps}
 }
 
 func (l *life) env() env.Env {

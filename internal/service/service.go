@@ -15,6 +15,7 @@ type Node interface {
 	Failures
 	Bulk
 	Restores
+	Times
 
 	// Call runs a method. It checks names, sizes and access.
 	Call(req call.Request, done func(call.Reply))
@@ -71,8 +72,6 @@ type Node interface {
 	Functions() []function.Deployment
 	Setting(name string) []byte
 	Status() Status
-	// Time is the wall clock, corrected by the peers' clocks.
-	Time() time.Time
 }
 
 // Limits of the operations above.
@@ -130,6 +129,8 @@ type Status struct {
 	RecentMoves   []Move          `json:"recent_moves"`        // the last few to this node; of takeovers, a sample
 	Counters      Counters        `json:"counters"`
 
+	// ClockAheadMs is how far its wall clock is beyond the cluster's time, or zero within a second.
+	ClockAheadMs int64 `json:"clock_ahead_ms,omitempty"`
 	// DrainAwaits says why a draining node can't be removed yet, though it may hold no seat.
 	DrainAwaits string `json:"drain_awaits,omitempty"`
 	// Stranded counts the groups, in its shards of the directory or with seats on it, most of whose disks are retired.

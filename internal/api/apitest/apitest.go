@@ -336,6 +336,11 @@ func (n inner) SetSetting(name string, value []byte, done func(*call.Error)) {
 	done(nil)
 }
 
+func (n inner) AcceptClocks(done func(*call.Error)) {
+	n.Skew = 0
+	done(nil)
+}
+
 func (n inner) SwapSetting(name string, old, value []byte, done func(*call.Error)) {
 	if bytes.Equal(n.settings[name], old) {
 		n.SetSetting(name, value, done)

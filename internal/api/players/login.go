@@ -71,7 +71,8 @@ func NewLogin(settings schema.Players, devKey []byte, keys *Keys) *Login {
 }
 
 // Verify checks a token by the keys at hand. It never blocks.
-func (l *Login) Verify(token string, now time.Time) (Pass, error) {
+// A token ends by the cluster's time, now. It may begin by the node's clock too, so that players can log in while that time is behind.
+func (l *Login) Verify(token string, now, clock time.Time) (Pass, error) {
 	if len(token) > maxToken {
 		return Pass{}, fmt.Errorf("it is longer than %d bytes", maxToken)
 	}
@@ -83,7 +84,7 @@ func (l *Login) Verify(token string, now time.Time) (Pass, error) {
 	var refusal error
 	parsed, err := parser.ParseWithClaims(token, claims, func(t *jwt.Token) (key any, _ error) {
 		// The claims come first, so that no key is sought for a token that none could save.
-		if pass.Player, pass.Expires, refusal = readClaims(t, claims, now); refusal == nil {
+		if pass.Player, pass.Expires, refusal = readClaims(t, claims, now, clockLeeway+max(clock.Sub(now), 0)); refusal == nil {
 			key, refusal = l.keyFor(t.Header, claims, keys)
 		}
 		return key, refusal
@@ -102,11 +103,11 @@ func (l *Login) Verify(token string, now time.Time) (Pass, error) {
 	return Pass{}, ErrUnknownKey
 }
 
-func readClaims(token *jwt.Token, claims jwt.MapClaims, now time.Time) (player string, expires time.Time, _ error) {
+func readClaims(token *jwt.Token, claims jwt.MapClaims, now time.Time, leeway time.Duration) (player string, expires time.Time, _ error) {
 	if _, critical := token.Header["crit"]; critical {
 		return "", expires, errors.New(`its header lists extensions as "crit", and none is supported`)
 	}
-	validator := jwt.NewValidator(jwt.WithExpirationRequired(), jwt.WithLeeway(clockLeeway), jwt.WithTimeFunc(func() time.Time { return now }))
+	validator := jwt.NewValidator(jwt.WithExpirationRequired(), jwt.WithLeeway(leeway), jwt.WithTimeFunc(func() time.Time { return now }))
 	if err := validator.Validate(claims); err != nil {
 		return "", expires, err
 	}

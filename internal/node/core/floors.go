@@ -80,7 +80,7 @@ func (t *Table) openFloors() {
 			t.Guard.Claim(&claim, rollback.UnknownMark)
 		}
 	}
-	t.Guard.OnClaims, t.BeforeSync = t.onClaims, t.storeFlights
+	t.Guard.OnClaims, t.BeforeSync = t.onClaims, append(t.BeforeSync, t.storeFlights)
 }
 
 // claims is false of the root. A floor outlasts its claimant's disk until that is retired, and retiring it is a write to the root.

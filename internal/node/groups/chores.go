@@ -139,7 +139,7 @@ func (s *Server) runDue(g *group) {
 		return
 	}
 	now, d := s.Health.Time().UnixMilli(), g.Draft()
-	timers := d.ExpireAfter(s.leap(), now)
+	timers := d.Expire(now)
 	if d.Header.Bytes != g.Header.Bytes {
 		d.Header.Version++
 	}

@@ -28,8 +28,6 @@ func (s *Server) timeOf(g *group) time.Time {
 	return now
 }
 
-const recheckSplitEvery = 500 * time.Millisecond
-
 // clockDoubt is about a group's time that is far beyond the clock.
 type clockDoubt struct {
 	doubtedTime  int64
@@ -37,8 +35,7 @@ type clockDoubt struct {
 	dueInDoubt   bool // its due work waits for the outcome
 }
 
-// doubtsClock reports whether a group must wait before its time goes back: its last owner may only have heard of a jump ahead sooner,
-// or the regionals may be split.
+// doubtsClock reports whether a group must wait before its time goes back: its last owner may only have heard of a jump ahead sooner.
 func (s *Server) doubtsClock(g *group) bool {
 	if g.Header.Time == 0 || g.Header.Level == call.Causal || g.Group.System() || !g.Header.Ahead(s.Health.Time().UnixMilli()) {
 		return false
@@ -46,14 +43,7 @@ func (s *Server) doubtsClock(g *group) bool {
 	if g.doubtedTime != g.Header.Time {
 		g.doubtedTime, g.doubtedSince = g.Header.Time, s.Now()
 	}
-	if !s.Health.Rechecked(g.doubtedSince) {
-		return !mutant.On("a group goes back by old readings of the clocks")
-	}
-	split := s.Health.HalfShow(time.UnixMilli(g.Header.LeastClock())) && !mutant.On("a group goes back by half of the clocks")
-	if split && s.Now()-g.doubtedSince > recheckSplitEvery {
-		g.doubtedSince = s.Now()
-	}
-	return split
+	return !s.Health.NobodyKeeps(time.UnixMilli(g.Header.LeastClock()), g.doubtedSince)
 }
 
 func (s *Server) tickClockDoubt(g *group) {
@@ -89,11 +79,6 @@ func (s *Server) keepTime(g *group, c *route.Call, job *invoke.Job, observed int
 	g.Write(d.Header, d.Changes(), nil)
 	s.table.ReleaseDraft(d)
 	return true
-}
-
-func (s *Server) leap() state.Leap {
-	from, to := s.Health.Leap()
-	return state.Leap{From: from.UnixMilli(), To: to.UnixMilli()}
 }
 
 // rewinder finds the groups that sleep because this node's clock was ahead, in this run or an earlier one.

@@ -90,7 +90,7 @@ func (iv *Invoker) Prepare(c *route.Call, header *state.Header) (*Job, *route.An
 	if header.Importing && !mutant.On("copy shows half an import") {
 		return nil, route.NotNow(call.Timeout, "%q is being imported", c.Group)
 	}
-	if iv.Catalog.Health.AwaitsTime(header.Wake) && !mutant.On("a call runs by an unchecked clock") {
+	if iv.Catalog.Health.AwaitsTime() && !mutant.On("a call runs by an unchecked clock") {
 		return nil, route.NotNow(call.Timeout, "the group's node has just started or woken, and has yet to check its clock")
 	}
 	d := iv.Catalog.Current(job.Group.Function)

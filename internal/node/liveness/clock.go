@@ -1,186 +1,125 @@
 package liveness
 
 import (
-	"encoding/binary"
-	"math"
-	"slices"
 	"time"
 
-	"tagalong/internal/member"
-	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/mutant"
-	"tagalong/internal/node/turn"
+	"tagalong/internal/service"
 )
 
-// clock corrects a wrong wall clock by the median of the regionals'. Timers, expiry and the forgetting of request IDs use it; safety doesn't.
-// Edges have no vote: neighbours tend to be wrong together.
-type clock struct {
-	readings []reading // the latest from each of a few regionals
-	votes    []int64   // their zeros in order, between the least and the greatest number
-	// agreed is the median of their corrected times, or zero.
-	agreed int64
-	warnAt time.Duration // of a holdout
-	// stored is the last correction, kept on disk for a restart to go by until the regionals have answered.
-	stored time.Duration
-	pauses pauses
-	leaps  leaps
-	sleep  sleep
-}
+// The cluster's time runs by the monotonic clocks, and passes from node to node. What a jump ends can't be brought back, so wall clocks
+// only steer it gently (steer.go). They set it when no node has it (resume.go), or when an operator says so.
 
-type reading struct {
-	peer        member.ID
-	askedAt, at time.Duration
-	zero        int64 // the peer's Unix nanoseconds when this node's monotonic clock read zero
-	// agreed is the same by the peer's corrected time, or zero if it has heard too few clocks itself.
-	agreed int64
-}
+// A date is a clock's reading as of when this node's monotonic clock read zero, since 1970. So it changes only if that clock steps or drifts.
+type date = time.Duration
 
 const (
-	clockPeers     = 8
-	clockTimeout   = 2 * time.Second
-	clockTolerance = time.Second
+	// tolerance is how far a wall clock may be from the cluster's time and stand for it. A good one is more exact than a reading over the network.
+	tolerance = time.Second
+	// longPause is the longest that a node may stand still and stay sure of the time. A machine that has slept is told by its firmware for how long.
+	longPause = time.Minute
 )
 
-func (d *Detector) compareClocks(id member.ID, theirs time.Time, reply *pong) {
-	latest := reading{peer: id, askedAt: reply.sent, at: d.turns.Now(), zero: theirs.UnixNano() - int64(d.turns.Now())}
-	if reply.sure {
-		latest.agreed = latest.zero + int64(reply.correction)
-	}
-	d.readings = slices.DeleteFunc(d.readings, func(r reading) bool { return r.peer == id })
-	if len(d.readings) == clockPeers {
-		oldest := 0
-		if d.lastHoldout() == 0 {
-			oldest = 1
-		}
-		d.readings = slices.Delete(d.readings, oldest, oldest+1)
-	}
-	d.readings = append(d.readings, latest)
-	d.findAgreed()
-	d.votes = append(d.votes[:0], math.MinInt64, math.MaxInt64)
-	for _, r := range d.readings {
-		d.votes = append(d.votes, r.zero)
-	}
-	if d.agreed != 0 && !mutant.On("the first clocks that a node hears outvote the rest") {
-		d.votes = append(d.votes, slices.Repeat([]int64{d.agreed}, d.unheard())...)
-	}
-	slices.Sort(d.votes)
-}
+type clock struct {
+	date date
+	// sure is false from a start, a long pause or an accepted jump until the node has the cluster's time. Its date is a guess meanwhile.
+	sure        bool
+	unsureSince time.Duration
+	// generation counts the jumps that operators have accepted. Times and floors of an earlier one mean nothing.
+	generation uint64
+	floor      date // that the time had reached when the node was last sure of it, or zero
+	carried    date // through a long pause, or zero. It takes the wall clock's place until the node is sure again
 
-// unheard counts the clocks that a node which has just started has yet to read. Most of those that it has read may be only half of all.
-func (d *Detector) unheard() int {
-	if d.ticks > uint64(clockTimeout/turn.Tick) {
-		return 0
-	}
-	return max(min(d.Geography.RegionalNeighbours(), clockPeers)-len(d.readings), 0)
-}
-
-// sure reports whether other nodes may go by this one's time.
-func (d *Detector) sure() bool {
-	return d.outvotes() && (d.unheard() == 0 || mutant.On("a node vouches for the time before it has heard every clock"))
-}
-
-// outvotes reports whether the readings are enough to overrule one wrong clock.
-func (d *Detector) outvotes() bool { return len(d.readings) >= 3 || d.Regional && len(d.readings) == 2 }
-
-// TimeKnown is false just after a start or a long pause, while Time may still be wrong, and for as long as nothing settles a doubt. Nothing should fall due meanwhile.
-func (d *Detector) TimeKnown() bool {
-	if d.outvotes() {
-		return !d.drowsy()
-	}
-	_, doubtful := d.guess(d.zeroOf(d.turns.Clock.Wall()))
-	return !doubtful && d.ticks > uint64(clockTimeout/turn.Tick)
-}
-
-// AwaitsTime reports whether a node that has just started or woken should run no call yet, in a group with work due at wake or none.
-// Any regional that shows the same time will do, unless that time would end something.
-func (d *Detector) AwaitsTime(wake int64) bool {
-	if d.drowsy() {
-		return true
-	}
-	if d.ticks > uint64(clockTimeout/turn.Tick) || d.agreed != 0 || d.outvotes() || d.isolated || len(d.Geography.Neighbours()) == 0 {
-		return false
-	}
-	_, doubtful := d.guess(d.zeroOf(d.turns.Clock.Wall()))
-	return doubtful || len(d.readings) == 0 || wake != 0 && wake <= d.Time().UnixMilli()
+	tickedAt   time.Duration
+	tickedWall date
+	stored     storedFloor
+	polls      polls
+	pauses     pauses
 }
 
 func (d *Detector) openClock() {
-	if value, ok := d.turns.Disk.Get(keyspace.Clock.Start()); ok {
-		n, _ := binary.Varint(value)
-		d.stored = time.Duration(n)
-	}
+	d.loadFloor()
+	d.tickedAt, d.tickedWall = d.turns.Now(), d.wall()
+	d.date = max(d.tickedWall, d.floor)
+	d.loseTime(d.floor, 0)
 	d.watchClocks()
 }
 
+func (d *Detector) dateOf(t time.Time) date  { return date(t.UnixNano()) - d.turns.Now() }
+func (d *Detector) timeAt(at date) time.Time { return time.Unix(0, int64(at+d.turns.Now())) }
+func (d *Detector) wall() date               { return d.dateOf(d.turns.Clock.Wall()) }
+
+// Time is the cluster's time, as this node knows it.
+func (d *Detector) Time() time.Time { return d.timeBy(d.turns.Clock.Wall()) }
+
+func (d *Detector) timeBy(wall time.Time) time.Time {
+	own := d.dateOf(wall)
+	if d.turns.Now()-d.tickedAt > longPause {
+		d.wake(own)
+	}
+	if (own - d.date).Abs() < tolerance {
+		return wall
+	}
+	return d.timeAt(d.date)
+}
+
+// wake follows a long pause. The wall clock measures that, if the monotonic one bears it out.
+func (d *Detector) wake(wall date) {
+	pause := d.turns.Now() - d.tickedAt
+	floor := d.floor
+	if d.sure {
+		floor, d.carried = d.date, d.date
+	}
+	if drift := wall - d.tickedWall; drift.Abs() < pause/50 && !mutant.On("the time drifts in a long pause") {
+		if d.date += drift; d.carried != 0 {
+			d.carried += drift
+		}
+	}
+	if d.tickedAt, d.tickedWall = d.turns.Now(), wall; !mutant.On("a node is sure of how long it has slept") {
+		d.loseTime(max(floor-pause, 0), mutant.Zero("a pause counts as a restart", d.carried))
+	}
+}
+
+func (d *Detector) loseTime(floor, carried date) {
+	d.sure, d.unsureSince, d.floor, d.carried, d.polls = false, d.turns.Now(), floor, carried, polls{}
+}
+
 func (d *Detector) tickClock() {
-	d.tickSleep()
-	d.Leap()
-	d.tickHoldout()
-	if offset := d.offset(d.turns.Clock.Wall()); (offset-d.stored).Abs() >= clockTolerance/2 && d.outvotes() {
-		d.stored = offset
-		d.turns.Disk.Set(keyspace.Clock.Start(), binary.AppendVarint(nil, int64(offset)))
-		d.turns.DirtyLazily()
-	}
-}
-
-// Time is the wall clock, corrected. The median is taken afresh, so that a step of this node's clock never shows.
-func (d *Detector) Time() time.Time {
 	wall := d.turns.Clock.Wall()
-	return wall.Add(d.offset(wall))
+	d.timeBy(wall)
+	d.tickedAt, d.tickedWall = d.turns.Now(), d.dateOf(wall)
+	d.tickPoll()
+	d.tickFloor()
 }
 
-func (d *Detector) zeroOf(wall time.Time) int64 { return wall.UnixNano() - int64(d.turns.Now()) }
+// Generation counts the jumps that this node knows to have been accepted.
+func (d *Detector) Generation() uint64 { return d.generation }
 
-func (d *Detector) offset(wall time.Time) time.Duration {
-	own := d.zeroOf(wall)
-	var zero int64
-	if d.outvotes() {
-		zero = d.holdBack(d.most(own), own)
-	} else {
-		zero, _ = d.guess(own)
+// BeginGeneration has the time taken anew from the regionals' clocks, unless that has been done for this generation or a later one.
+func (d *Detector) BeginGeneration(generation uint64) {
+	if generation > d.generation {
+		d.generation = generation
+		d.loseTime(0, 0)
 	}
-	if agree(zero, own) {
-		return 0
-	}
-	return time.Duration(zero - own)
 }
 
-// most is the median of the clocks that have a vote. Of two in the middle it takes the nearer to the agreed time, so that half of the clocks
-// can't move that; or the earlier, if none is agreed yet.
-func (d *Detector) most(own int64) int64 {
-	count, nth := len(d.votes)-2, func(i int) int64 { return d.votes[i+1] }
-	if d.Regional {
-		count, nth = count+1, func(i int) int64 { return min(max(own, d.votes[i]), d.votes[i+1]) }
-	}
-	early, late := nth((count-1)/2), nth(count/2)
-	if late-d.agreed < d.agreed-early && !mutant.On("a split of the clocks goes to the slow half") {
-		return late
-	}
-	return early
+// TimeKnown is false until a node that isn't sure of the time has asked for it. Nothing should fall due meanwhile.
+func (d *Detector) TimeKnown() bool {
+	return d.turns.Now()-d.tickedAt <= longPause && (d.sure || d.polls.last.guessed)
 }
 
-func agree(a, b int64) bool { return time.Duration(a-b).Abs() < clockTolerance }
+// AwaitsTime reports whether no call should run yet, since the time is about to be known.
+func (d *Detector) AwaitsTime() bool {
+	return !d.TimeKnown() && !d.isolated && len(d.Geography.Neighbours()) > 0
+}
 
-// guess is for a node that has heard too few regionals. Its last run's correction counts only if no regional knows better: the clock may have been set since.
-func (d *Detector) guess(own int64) (zero int64, doubtful bool) {
-	for _, r := range slices.Backward(d.readings) {
-		if r.agreed != 0 {
-			return r.agreed, false
-		}
-	}
-	corrected := own + int64(d.stored)
-	for _, r := range d.readings {
-		if agree(r.zero, corrected) {
-			return corrected, false
-		}
-	}
-	for _, r := range d.readings {
-		if agree(r.zero, own) {
-			return own, false
-		}
-	}
-	if len(d.readings) == 2 && agree(d.readings[0].zero, d.readings[1].zero) {
-		return d.readings[0].zero, false
-	}
-	return corrected, len(d.readings) > 0 || d.stored != 0
+// ClockAhead is how far this node's wall clock is beyond the cluster's time.
+func (d *Detector) ClockAhead() time.Duration {
+	wall := d.turns.Clock.Wall()
+	return wall.Sub(d.timeBy(wall))
+}
+
+// ClocksHaveJumped reports whether this regional has found most of the regionals' clocks beyond the reach of the cluster's time.
+func (d *Detector) ClocksHaveJumped() bool {
+	return d.Regional && d.sure && d.polls.last.clocksAhead.Abs() > service.ClockReach
 }

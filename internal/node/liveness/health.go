@@ -72,19 +72,16 @@ func (*ping) Kind() wire.Kind      { return wire.Ping }
 func (p *ping) Code(c *wire.Coder) { wire.Int(c, &p.sent) }
 
 type pong struct {
-	sent       time.Duration
-	wall       int64         // zero from an edge
-	correction time.Duration // that it makes to that
-	sure       bool          // it has heard enough clocks to trust the correction
-	cold       bool          // see Mesh.Cold
+	sent time.Duration
+	cold bool // see Mesh.Cold
+	telling
 }
 
 func (*pong) Kind() wire.Kind { return wire.Pong }
 func (p *pong) Code(c *wire.Coder) {
 	wire.Int(c, &p.sent)
-	wire.Int(c, &p.wall)
-	wire.Int(c, &p.correction)
-	wire.Flags(c, &p.cold, &p.sure)
+	wire.Flags(c, &p.cold)
+	p.telling.Code(c)
 }
 
 func (d *Detector) startHealth() {
@@ -93,12 +90,7 @@ func (d *Detector) startHealth() {
 	d.backAt = d.turns.Now() - settling
 	frames.Handle(d.links.Inbox, func(from frames.Sender, p *ping) {
 		if d.DiskStall() == 0 {
-			reply := &pong{sent: p.sent, cold: d.Cold}
-			if d.Regional {
-				wall := d.turns.Clock.Wall()
-				reply.wall, reply.correction, reply.sure = wall.UnixMilli(), d.offset(wall), d.sure()
-			}
-			d.links.Send(from.ID, reply)
+			d.links.Send(from.ID, &pong{p.sent, d.Cold, d.tellTime()})
 		}
 	})
 	frames.Handle(d.links.Inbox, d.onPong)
@@ -260,12 +252,14 @@ func (d *Detector) heardFrom(p *peer) {
 
 func (d *Detector) onPong(from frames.Sender, reply *pong) {
 	p, now := d.peer(from.ID), d.turns.Now()
-	if took := now - reply.sent; took >= 0 && took < lateLimit && reply.sent >= max(d.backAt, p.changedAt) && !p.down {
+	took := now - reply.sent
+	timely := took >= 0 && took < lateLimit
+	if timely {
+		d.hearTime(p.id, reply.telling, reply.sent)
+	}
+	if timely && reply.sent >= max(d.backAt, p.changedAt) && !p.down {
 		d.noteLateness(p.id, took-d.RoundTrip(p.id))
 		d.Geography.Observe(p.id, took)
-		if reply.wall != 0 {
-			d.compareClocks(p.id, time.UnixMilli(reply.wall).Add(took/2), reply)
-		}
 	}
 	p.probed = false
 	if p.down && !reply.cold {

@@ -17,32 +17,37 @@ const (
 
 // pauses watches the wall clocks for steps forward.
 type pauses struct {
-	own, corrected int64         // each clock's Unix nanoseconds when the monotonic one read zero, as last seen
+	own, corrected date          // as last seen
 	lastAt         time.Duration // when one was last seen to have stepped
+	regional       date          // the last regional's clock that was read
 }
 
-// watchClocks reads the clocks, and notes whether a wall clock has stepped forward since the last time.
-func (d *Detector) watchClocks() (corrected time.Time, now time.Duration) {
+// watchClocks reads the clocks, and notes whether the wall clock or the cluster's time has stepped forward since the last time.
+func (d *Detector) watchClocks() {
 	p, wall := &d.pauses, d.turns.Clock.Wall()
-	corrected, now = wall.Add(d.offset(wall)), d.turns.Now()
 	last := *p
-	p.own, p.corrected = wall.UnixNano()-int64(now), corrected.UnixNano()-int64(now)
-	if last.own != 0 && max(p.own-last.own, p.corrected-last.corrected) > int64(leastPause) {
-		p.lastAt = mutant.Zero("a step of the date is no sign of a pause", now)
+	p.own, p.corrected = d.dateOf(wall), d.dateOf(d.timeBy(wall))
+	if last.own != 0 && max(p.own-last.own, p.corrected-last.corrected) > leastPause {
+		p.lastAt = mutant.Zero("a step of the date is no sign of a pause", d.turns.Now())
 	}
-	return corrected, now
 }
 
 // MaxAge says how old a proof may be by Now, if it must be no older in truth than bound.
 // Sent is a time, in Unix milliseconds, that another clock has already reached; or zero.
 func (d *Detector) MaxAge(bound time.Duration, sent int64) time.Duration {
-	date, now := d.watchClocks()
+	d.watchClocks()
+	p, now := &d.pauses, d.turns.Now()
+	// While the cluster's time is ahead of the clocks, a caller may go by either.
+	earlier := min(p.corrected, max(p.own, p.regional))
+	if mutant.On("every caller goes by the cluster's time") {
+		earlier = p.corrected
+	}
 	age := bound - mutant.Zero("no margin for a slewed clock", bound/slowBy)
-	if here := date.UnixMilli(); sent > here && !mutant.On("a call's time is no sign of a pause") {
+	if here := d.timeAt(earlier).UnixMilli(); sent > here && !mutant.On("a call's time is no sign of a pause") {
 		age -= time.Duration(min(sent-here, bound.Milliseconds())) * time.Millisecond
 	}
-	if d.pauses.lastAt != 0 {
-		age = min(age, now-d.pauses.lastAt)
+	if p.lastAt != 0 {
+		age = min(age, now-p.lastAt)
 	}
 	return max(age, 0)
 }

@@ -49,7 +49,7 @@ func (d *Detector) stir() {
 // NextTick says when Tick is due. Calls is any count that rises as the node takes or runs users' calls.
 // The platform's own reads are no work, since regionals poll the root for ever.
 func (d *Detector) NextTick(calls uint64) time.Duration {
-	if calls != d.calls || d.turns.Syncs != d.syncs {
+	if calls != d.calls || d.turns.Syncs > d.syncs {
 		d.recentWork += calls - d.calls
 		d.calls, d.syncs = calls, d.turns.Syncs
 		d.stir()

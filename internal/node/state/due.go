@@ -117,13 +117,10 @@ func (d *Draft) unschedule(at int64, key string) {
 const expiryBatch = 256
 
 // Expire deletes some keys whose time has come, names the timers that are due, begins retries, and works out the next Wake.
-func (d *Draft) Expire(now int64) (timers []string) { return d.ExpireAfter(Leap{}, now) }
-
-// ExpireAfter is Expire by a clock that may have jumped.
-func (d *Draft) ExpireAfter(leap Leap, now int64) (timers []string) {
+func (d *Draft) Expire(now int64) (timers []string) {
 	var entries []string
 	var room partRoom
-	spared, behind := false, false
+	behind := false
 	d.Reach(now, now)
 	d.Header.Wake, d.Header.Busy = 0, false
 	d.Scan(dueKeys, after(dueKeys), func(entry, _ []byte) bool {
@@ -158,22 +155,16 @@ func (d *Draft) ExpireAfter(leap Leap, now int64) (timers []string) {
 			continue
 		}
 		d.delete(entry)
-		switch until := leap.spares(at, now); {
+		switch {
 		case !ok:
 		case at > now:
 			d.schedule(at, key)
-		case until > now:
-			d.schedule(until, key)
-			spared = spared || entry == dueEntry(at, key)
 		default:
 			d.remove(key)
 		}
 	}
 	if behind && len(timers) == 0 {
 		timers = d.dueTimers(now, expiryBatch)
-	}
-	if spared { // calls see no more of those keys, and watchers must hear of that
-		d.Header.Version++
 	}
 	if NextReceiver(d, "") != "" {
 		d.Header.recheck(now)

@@ -1,9 +1,6 @@
 package state
 
 import (
-	"encoding/binary"
-	"strings"
-
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/wire"
 )
@@ -55,39 +52,5 @@ func (d *Draft) rewind(clock int64) {
 	}
 	if RetriesArePutOff(d, clock) && !mutant.On("retry waits for a clock that was ahead") {
 		d.Retry(nil, clock)
-	}
-	d.recallSpared(clock)
-}
-
-// Leap is the time that the cluster's clock has jumped over, if a clock that it has outvoted is right.
-type Leap struct{ From, To int64 }
-
-// spares gives the time until which a key that has ended stays on the disk, unseen, so that it is back if the clock is put right.
-// It stays for no longer than it still had to live, or a day, and is looked at again every few seconds in case the dispute is over.
-func (l Leap) spares(end, now int64) (until int64) {
-	if end <= l.From || end > l.To || mutant.On("a wrong clock removes keys") {
-		return 0
-	}
-	const day = 24 * 60 * 60_000
-	return min(l.To+min(end-l.From, day), now+min(max(now-l.To, recheckMillis), 10*recheckMillis))
-}
-
-// recallSpared has the keys that a Leap has spared removed at their ends again, or as many as a write has room for.
-func (d *Draft) recallSpared(clock int64) {
-	const most = 4096
-	var entries []string
-	var room partRoom
-	d.Scan(dueEntry(clock, ""), after(dueKeys), func(entry, _ []byte) bool {
-		if strings.HasPrefix(string(entry[len(dueKeys)+8:]), valueKeys) {
-			entries = append(entries, string(entry))
-		}
-		return len(entries) < most && room.take(len(entry))
-	})
-	for _, entry := range entries {
-		key := entry[len(dueKeys)+8:]
-		if end, ok := d.dueAt(key, "", false); ok && end < int64(binary.BigEndian.Uint64([]byte(entry[len(dueKeys):]))) {
-			d.delete(entry)
-			d.schedule(end, key)
-		}
 	}
 }

@@ -30,8 +30,8 @@ type Turns struct {
 	Pace time.Duration
 	// MaxUnsynced is how many bytes may wait for a sync before the node is Swamped. Zero is no limit.
 	MaxUnsynced int64
-	// BeforeSync may write what each sync must hold. It may be nil.
-	BeforeSync func()
+	// BeforeSync may write what each sync must hold.
+	BeforeSync []func()
 	// AfterSync is called before anything relies on a sync. It may be nil.
 	AfterSync func()
 
@@ -211,8 +211,8 @@ func (t *Turns) Sync() {
 	if due := t.wanted || t.NearlyDue(t.wantedAt); !due || t.inFlight {
 		return
 	}
-	if t.BeforeSync != nil {
-		t.BeforeSync()
+	for _, write := range t.BeforeSync {
+		write()
 	}
 	t.issued++
 	t.Syncs++

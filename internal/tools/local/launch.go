@@ -42,7 +42,7 @@ type Launch struct {
 func (l Launch) config() server.Config {
 	return server.Config{
 		Self: l.Self, Seeds: l.Seeds, DataDir: l.DataDir, PeerListen: l.PeerListen, ClientListen: l.ClientListen,
-		Placement: l.Placement, DeploySamples: l.DeploySamples, CacheDir: l.CacheDir, SyncTime: l.SyncTime,
+		Placement: l.Placement, DeploySamples: l.DeploySamples, CacheDir: l.CacheDir, SyncTime: l.SyncTime, AcceptsJumps: true,
 		Conditions: transport.Conditions{
 			RoundTrip: func(peer string) time.Duration { return l.RoundTrips[peer] },
 			Jitter:    l.Jitter, LinkMbit: l.LinkMbit, Switchboard: l.Switchboard,

@@ -146,6 +146,7 @@ func Diagnose(status client.ClusterStatus, remedy Remedy) Health {
 	h.noteSlowDisks()
 	h.noteNarrowPaths()
 	h.noteCertificates()
+	h.noteClocks()
 	return h
 }
 

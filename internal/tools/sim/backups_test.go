@@ -17,9 +17,7 @@ var _ = tell(
 		s.demand("keep counts", func(n *node.Node, done func(*call.Error)) {
 			n.SetSetting(service.KeepCountsUntil, strconv.AppendInt(nil, s.wallMillis()+service.CountsKeptFor.Milliseconds(), 10), done)
 		})
-		for _, m := range s.machines {
-			m.skew = time.Hour
-		}
+		s.jump(time.Hour)
 		for range 2 {
 			s.sleep(100 * time.Second)
 			s.pass(8 * time.Second)

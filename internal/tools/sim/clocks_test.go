@@ -96,11 +96,16 @@ func (a auction) changeOwner() {
 	pick(a.rand, func() { a.demand("move", moving(a.name, a.a)) }, a.owner.crash)()
 }
 
-func (s *stage) setClocks(skew time.Duration) {
-	for _, m := range s.machines {
+func setClocks(machines []*machine, skew time.Duration) {
+	for _, m := range machines {
 		m.skew = skew
 	}
-	s.pass(10 * time.Second)
+}
+
+// jump sets every clock, and has the operator accept that.
+func (s *stage) jump(skew time.Duration) {
+	setClocks(s.machines, skew)
+	s.acceptClocks()
 }
 
 var _ = tell(
@@ -148,13 +153,15 @@ var _ = tell(
 	story{"a timer repeats while the clocks are ahead, and after they are put right", strict, func(s *stage) {
 		a, beat := newAuction(s), argument{Key: "beat", Lat: 5000, N: 5000}
 		a.call(s.owner, "repeat", beat)
-		s.setClocks(3 * time.Hour)
+		s.jump(3 * time.Hour)
+		s.pass(10 * time.Second)
 		restarts := s.chance(0.5)
 		for _, m := range s.machines {
 			if m.skew = 0; restarts {
 				s.restart(m)
 			}
 		}
+		s.acceptClocks()
 		s.pass(15 * time.Second)
 		before := s.stats["ticks"]
 		if s.pass(11 * time.Second); s.stats["ticks"] < before+2 {

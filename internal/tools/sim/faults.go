@@ -220,7 +220,7 @@ func (n *nemesis) strike(name string, m *machine) {
 	}
 }
 
-// heal ends every fault. Wall clocks are put right too, since timers go by them.
+// heal ends every fault. Wall clocks are put right too.
 func (n *nemesis) heal() {
 	n.tracef("world", "HEALS")
 	n.ambushes, n.until, n.net.weather = nil, n.now, weather{}

@@ -208,9 +208,7 @@ var _ = tell(
 	story{"a name is first used, by cut-off nodes, after its birthplace has been forgotten", strict, func(s *stage) {
 		seats := s.spare(s.c)
 		for _, skew := range []time.Duration{2 * time.Hour, 4 * time.Hour, 0} { // so eras pass, and the name is young
-			for _, m := range s.machines {
-				m.skew = skew
-			}
+			s.jump(skew)
 			s.pass(10 * time.Second)
 		}
 		if n := s.birthplaces(); n > 0 {

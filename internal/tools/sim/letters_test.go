@@ -262,12 +262,7 @@ var _ = tell(
 	story{"a message and a timer fail while the clocks are ahead", posting, func(s *stage) {
 		to := s.addReceiver()
 		step := func(skew time.Duration) {
-			for _, m := range s.machines {
-				m.skew = skew
-			}
-			for _, m := range s.machines { // so that the owner hears every clock
-				s.do(m, &request{group: s.g, method: "audit"})
-			}
+			s.jump(skew)
 			s.pass(2 * time.Second)
 		}
 		s.write(s.g.Group, "arm", argument{Key: "alarm", Item: poison, N: 1, Lat: 100})

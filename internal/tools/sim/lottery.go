@@ -2,7 +2,6 @@ package sim
 
 import (
 	"encoding/json"
-	"slices"
 	"strconv"
 	"time"
 
@@ -45,16 +44,6 @@ const lotteryEvery = 7
 // progress is how far a lottery has come. Neither its time nor its phase may go back between calls that don't overlap.
 type progress struct{ now, phase int64 }
 
-// timeSlack is how far the cluster's clock may go back without a strict group's time.
-const timeSlack = 3 * time.Second
-
-// clockHasYetToGoBack reports whether most regionals' clocks have been put back, and a node still goes by what they showed.
-func (w *world) clockHasYetToGoBack() bool {
-	return w.clockWasAhead && slices.ContainsFunc(w.machines, func(m *machine) bool {
-		return m.process.node.Time().Sub(epoch.Add(w.now)) > timeSlack
-	})
-}
-
 // playLottery has half of all runs take long, among moves, takeovers, deploys, keys that end and clocks that differ a little.
 // The group is moved between two homes.
 func (w *world) playLottery(home, other *machine) {
@@ -79,7 +68,7 @@ func (w *world) playLottery(home, other *machine) {
 		if w.chance(0.15) {
 			req.Method, req.Argument, req.ID = "bid", encode(argument{Lat: 50 + w.rand.Int64N(1000)}), w.timedID(0)
 		}
-		before, binding := seen, !w.clockHasYetToGoBack()
+		before := seen
 		w.send(pick(w.rand, w.machines...), req, func(reply call.Reply) {
 			var result struct {
 				Round, Now int64
@@ -93,9 +82,7 @@ func (w *world) playLottery(home, other *machine) {
 				if got.phase < before.phase || got.now != 0 && got.now < before.now {
 					w.failf("%s gives %+v after another call has given %+v", req.Method, got, before)
 				}
-				if binding {
-					seen = progress{max(seen.now, got.now), max(seen.phase, got.phase)}
-				}
+				seen = progress{max(seen.now, got.now), max(seen.phase, got.phase)}
 			}
 			if w.now < until {
 				w.after(w.upTo(100*ms), play)

@@ -85,14 +85,7 @@ var postMethods = map[string]method{
 		return object{}
 	}},
 	"audit": {false, func(c *invocation) object {
-		counts := collect(c, "", function.Counter)
-		if c.world.post.sparedFor > 0 {
-			c.State.Scan("lease/", "", func(key, _ []byte) bool {
-				counts["live/"+string(key)] = 1
-				return true
-			})
-		}
-		return object{"counts": counts}
+		return object{"counts": collect(c, "", function.Counter)}
 	}},
 }
 
@@ -140,9 +133,6 @@ type postOffice struct {
 	refused   map[string]int
 	immune    bool                // to poison
 	discarded map[[2]string]int64 // by sender and receiver
-
-	sparedFor time.Duration // how long an ended key may stay on the disk
-	spared    bool          // the audit has met one
 }
 
 func (p *postOffice) woke(group, key string) {
@@ -216,10 +206,8 @@ func (w *world) audit() string {
 			switch n := books[name][key]; {
 			case kind == "wrong":
 				w.failf("in post/%s, %s", name, other)
-			case kind == "live", kind == "lease" && w.post.sparedFor == 0, kind == "due" && n != 0:
+			case kind == "lease", kind == "due" && n != 0:
 				return fmt.Sprintf("post/%s still has %s", name, key)
-			case kind == "lease":
-				w.post.spared = true
 			case books[other] == nil: // a story's own affair
 			case kind == "sent" && books[other]["got/"+name] != n-w.post.discarded[[2]string{name, other}], kind == "got" && books[other]["sent/"+name] != n+w.post.discarded[[2]string{other, name}]:
 				return fmt.Sprintf("post/%s has %s = %d, but post/%s has %v", name, key, n, other, books[other])

@@ -63,11 +63,13 @@ func Run(seed uint64, trace io.Writer) Result {
 		if w.twoBadDisks {
 			w.seatOnFive()
 		}
+		checkTime := w.watchTime()
 		w.nemesis.begin(w)
 		for range w.players {
 			w.newClient(pick(rng, w.machines...)).play()
 		}
 		w.within(time.Hour, func() bool { return w.now >= w.nemesis.until })
+		checkTime()
 		w.nemesis.heal()
 		for _, name := range w.outages {
 			w.serveThrough(name, pick(rng, w.machines...))
@@ -218,6 +220,9 @@ func (w *world) serveThrough(fault string, failing *machine) {
 
 // conclude holds a healed cluster to all its promises.
 func (w *world) conclude() {
+	if w.clocksWereWrong {
+		w.acceptClocks()
+	}
 	w.await(progressWithin, w.post.asleep)
 	if m := w.nemesis.drained; m != nil {
 		w.demand("reinstating "+m.Name, func(at *node.Node, done func(*call.Error)) { at.SetStanding(m.Name, member.Active, done) })
@@ -255,7 +260,6 @@ func (w *world) conclude() {
 		report := w.judge()
 		if report.Passed() {
 			w.tally(report)
-			w.outwaitSpared()
 			return
 		}
 		for _, op := range finals {

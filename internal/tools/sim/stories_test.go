@@ -697,9 +697,7 @@ var stories = []story{
 		s.do(s.owner, s.add(0))
 		s.sleep(11 * time.Minute)
 		s.do(s.owner, s.add(0))
-		for _, m := range s.machines {
-			m.skew = -3 * time.Hour
-		}
+		s.jump(-3 * time.Hour)
 		s.pass(5 * time.Second)
 		r := s.add(0)
 		r.id = ""
@@ -723,9 +721,7 @@ var stories = []story{
 	}, []string{"repair overlooks unborn groups"}},
 
 	{"an ID is minted and forgotten while the clocks are hours fast", strict, func(s *stage) {
-		for _, m := range s.machines {
-			m.skew = 3 * time.Hour
-		}
+		s.jump(3 * time.Hour)
 		s.pass(5 * time.Second)
 		for range 2 {
 			r := s.add(0)

@@ -15,6 +15,7 @@ func (s *stage) loseTwoInAMove() {
 	for _, m := range behind {
 		s.drop(anyone, m, wire.Update)
 	}
+	elections := s.drop(anyone, anyone, wire.Prepare) // those may find the owner down, since they lose its frames
 	s.begin(s.owner, s.put())
 	acks := s.hold(learner, s.owner, wire.Ack)
 	s.seat(s.g, s.owner, s.a, s.d, s.c, learner)
@@ -27,6 +28,7 @@ func (s *stage) loseTwoInAMove() {
 	if s.pass(300 * ms); !s.a.disk.seatOf(s.g.Group).Header.Config.Joint() {
 		s.failf("the move has no joint config")
 	}
+	elections()
 	s.keepsMemory = false
 	for _, m := range behind {
 		s.restart(m)

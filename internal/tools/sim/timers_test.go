@@ -16,17 +16,9 @@ func TestTimerRepeatsAfterClocksStepAheadDuringItsRun(t *testing.T) {
 		before := s.stats["slow calls"]
 		s.within(2*time.Second, func() bool { return s.stats["slow calls"] > before })
 		s.slowCalls = 0
-		step := func(skew time.Duration) {
-			for _, m := range s.machines {
-				m.skew = skew
-			}
-			for _, m := range s.machines { // so that the owner hears every clock
-				s.do(m, &request{group: s.g, method: "audit"})
-			}
-		}
-		step(3 * time.Hour)
+		s.jump(3 * time.Hour)
 		s.await(progressWithin, s.post.asleep)
-		step(0)
+		s.jump(0)
 	}}
 	for seed := uint64(1); seed <= *takes; seed++ {
 		if failure := tale.take(seed); failure != "" {

@@ -48,7 +48,7 @@ type world struct {
 	stats       Stats
 	serial      int // the last unique number
 
-	clockWasAhead bool // at two regionals together, by more than timeSlack
+	clocksWereWrong bool // so the run ends with the operator's command
 
 	trace  io.Writer
 	digest uint32 // of every frame and its time

@@ -1,0 +1,22 @@
+package api_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tagalong/internal/api/apitest"
+)
+
+func TestPlayersLogInWhileTheClustersTimeIsBehindTheClocks(t *testing.T) {
+	t.Parallel()
+	c, key := apitest.Start(t, "a"), newLoginKey("k")
+	n := c.Nodes[0]
+	c.Turn(func() { c.Skew = -3 * time.Hour })
+	pasteKeys(t, n, key.jwk("")).want(t, 200)
+	beginningIn := func(d time.Duration) string {
+		return key.sign("", claimsOf("alice", time.Hour)+fmt.Sprintf(`,"nbf":%d`, time.Now().Add(d).Unix()))
+	}
+	callAs(t, n, beginningIn(0)).want(t, 200)
+	callAs(t, n, beginningIn(30*time.Minute)).want(t, 401)
+}

@@ -1,0 +1,50 @@
+package liveness
+
+import (
+	"time"
+
+	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/wire"
+)
+
+// Syncs carry the time, so whatever a group has stored is within a second of a floor on each disk that holds it. An idle regional syncs for that alone.
+const floorEvery = 5 * time.Second
+
+var floorKey = keyspace.Clock.Key("floor")
+
+type storedFloor struct {
+	generation uint64
+	time       int64 // Unix milliseconds
+}
+
+func (f *storedFloor) Code(c *wire.Coder) {
+	wire.Uint(c, &f.generation)
+	wire.Int(c, &f.time)
+}
+
+func (d *Detector) loadFloor() {
+	if value, ok := d.turns.Disk.Get(floorKey); ok {
+		wire.MustDecode(value, &d.stored)
+		d.generation, d.floor = d.stored.generation, d.dateOf(time.UnixMilli(d.stored.time))
+	}
+	d.turns.BeforeSync = append(d.turns.BeforeSync, d.storeFloor)
+}
+
+func (d *Detector) floorIsOlder(age time.Duration) bool {
+	return d.sure && (d.stored.generation != d.generation || d.timeAt(d.date).Sub(time.UnixMilli(d.stored.time)).Abs() >= age)
+}
+
+func (d *Detector) storeFloor() {
+	if d.floorIsOlder(tolerance) && d.TimeKnown() && (d.Regional || !mutant.On("edges keep no floor")) {
+		d.stored = storedFloor{d.generation, d.timeAt(d.date).UnixMilli()}
+		d.turns.Disk.Set(floorKey, wire.Encode(&d.stored))
+	}
+}
+
+func (d *Detector) tickFloor() {
+	if d.Regional && d.floorIsOlder(floorEvery) && d.turns.Stalled() == 0 && !mutant.On("an idle regional keeps no floor") {
+		d.turns.Dirty()
+		d.syncs++ // which is no work, and mustn't end a rest
+	}
+}

@@ -1,0 +1,157 @@
+package liveness
+
+import (
+	"slices"
+	"time"
+
+	"tagalong/internal/member"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/wire"
+)
+
+// Every answer to a probe tells the time. A node that hears another than its own, or isn't sure, polls its neighbours, and goes by those answers alone.
+const (
+	pollEvery   = 2 * time.Second
+	pollUrgent  = 100 * time.Millisecond // the same, while calls wait
+	pollTimeout = time.Second
+	// timeAwaited is how long a node that isn't sure waits for neighbours that may know better.
+	timeAwaited = 2 * time.Second
+)
+
+// telling is a node's word on the time, in Unix milliseconds.
+type telling struct {
+	clock      int64
+	time       int64 // if it isn't sure, its floor or zero
+	generation uint64
+	sure       bool
+}
+
+func (t *telling) Code(c *wire.Coder) {
+	wire.Int(c, &t.clock)
+	wire.Int(c, &t.time)
+	wire.Uint(c, &t.generation)
+	wire.Flags(c, &t.sure)
+}
+
+// reading is a telling as dates.
+type reading struct {
+	node           member.ID
+	clock, time    date
+	regional, sure bool
+}
+
+type polls struct {
+	open, wanted, urgent bool
+	beganAt, endedAt     time.Duration
+	readings             []reading
+	last                 outcome
+}
+
+type outcome struct {
+	beganAt     time.Duration
+	guessed     bool // with some neighbour's help, and after a wait for the others
+	heardHalf   bool // of the regionals
+	latest      date // of the nodes that are sure
+	clocksAhead time.Duration
+}
+
+func (d *Detector) ownReading() reading {
+	wall := d.turns.Clock.Wall()
+	d.timeBy(wall)
+	r := reading{node: d.self, clock: d.dateOf(wall), time: d.floor, regional: d.Regional, sure: d.sure}
+	if d.sure {
+		r.time = d.date
+	} else if d.carried != 0 {
+		r.clock = d.carried
+	}
+	return r
+}
+
+func (d *Detector) tellTime() telling {
+	r := d.ownReading()
+	t := telling{clock: d.timeAt(r.clock).UnixMilli(), generation: d.generation, sure: r.sure}
+	if r.time != 0 {
+		t.time = d.timeAt(r.time).UnixMilli()
+	}
+	return t
+}
+
+func (d *Detector) hearTime(from member.ID, t telling, askedAt time.Duration) {
+	dateOf := func(millis int64) date {
+		const most = 1 << 43 // so that no difference of two overflows
+		return date(min(max(millis, 0), most))*time.Millisecond - (askedAt+d.turns.Now())/2
+	}
+	r := reading{node: from, clock: dateOf(t.clock), regional: d.links.IsRegional(from)}
+	if r.regional {
+		d.BeginGeneration(t.generation)
+		d.pauses.regional = r.clock
+	}
+	if t.time != 0 && (t.generation == d.generation || !t.sure && mutant.On("floors outlast an accepted jump")) {
+		r.time, r.sure = dateOf(t.time), t.sure
+	}
+	own, p := d.ownReading(), &d.polls
+	switch {
+	case !d.sure && r.sure && r.regional && (r.time-d.date).Abs() < tolerance:
+		d.takeTime(r.time)
+		p.open = p.urgent
+	case p.open && askedAt >= p.beganAt && !p.hasHeard(from) && slices.Contains(d.Geography.Neighbours(), from):
+		p.readings = append(p.readings, r)
+	}
+	p.wanted = p.wanted || r.sure && d.differs(r.time) || d.Regional && (d.differs(own.clock) || r.regional && d.differs(r.clock))
+}
+
+func (d *Detector) differs(other date) bool { return (other - d.date).Abs() > nudge }
+
+func (p *polls) hasHeard(id member.ID) bool {
+	return slices.ContainsFunc(p.readings, func(r reading) bool { return r.node == id })
+}
+
+func (d *Detector) tickPoll() {
+	p, now := &d.polls, d.turns.Now()
+	if !p.open {
+		since, urgent := now-p.endedAt, p.urgent || !d.TimeKnown()
+		if p.open = p.endedAt == 0 && !d.sure || urgent && since >= pollUrgent || (p.wanted || !d.sure) && since >= pollEvery; !p.open {
+			return
+		}
+		p.wanted, p.beganAt, p.readings = false, now, nil
+	}
+	awaited := false
+	for _, id := range d.Geography.Neighbours() {
+		if !p.hasHeard(id) && d.Up(id) {
+			awaited = true
+			d.Probe(id)
+		}
+	}
+	if !awaited || now-p.beganAt >= pollTimeout {
+		d.endPoll()
+	}
+}
+
+func (d *Detector) endPoll() {
+	p, now := &d.polls, d.turns.Now()
+	heard := census{readings: append(p.readings, d.ownReading()), regionals: d.Geography.RegionalNeighbours()}
+	if d.Regional {
+		heard.regionals++
+	}
+	waited := now-d.unsureSince >= timeAwaited
+	heard.complete = waited || len(p.readings) == len(d.Geography.Neighbours()) || mutant.On("a node resumes before its neighbours can answer")
+	if d.sure {
+		d.steer(heard, now-p.endedAt)
+	} else {
+		d.resume(heard)
+	}
+	p.last = outcome{p.beganAt, waited && (len(p.readings) > 0 || mutant.On("a node that has heard no other goes by its clock")), 2*len(heard.clocks()) >= heard.regionals, heard.only(isSure).latest(), heard.mostClocks(d.date) - d.date}
+	p.open, p.urgent, p.endedAt, p.readings = false, false, now, nil
+}
+
+// NobodyKeeps reports whether the neighbours have said, since a moment, that the cluster's time is before another. If not, it asks them.
+// Nodes hear of a jump at different moments, so one that meets a time far beyond its own can't tell which way that went.
+func (d *Detector) NobodyKeeps(t time.Time, since time.Duration) bool {
+	last := d.polls.last
+	asked := last.beganAt >= since && last.heardHalf && d.sure || mutant.On("a group goes back unasked")
+	if asked && (last.latest < d.dateOf(t) || mutant.On("a group goes back from a time that others keep")) {
+		return true
+	}
+	d.polls.wanted, d.polls.urgent = true, d.polls.urgent || last.beganAt < since
+	return false
+}

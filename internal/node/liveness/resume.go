@@ -1,0 +1,69 @@
+package liveness
+
+import (
+	"slices"
+
+	"tagalong/internal/node/mutant"
+)
+
+const (
+	// spread is how far apart two nodes may be that have the same time.
+	spread = 2 * tolerance
+	// firstClocks is how many regionals a new cluster needs to outvote a wrong clock. No group can be born before it has so many.
+	firstClocks = 3
+)
+
+// resume finds the time for a node that isn't sure of it: from the nodes that have kept it, or else from the clocks.
+func (d *Detector) resume(heard census) {
+	floor := mutant.Zero("the time has no floor", heard.latest())
+	if kept, ok := heard.keptTime(floor); ok {
+		d.takeTime(kept)
+		return
+	}
+	clocks, voters := heard.clocks(), heard.regionals
+	quorum := 2*len(clocks) > voters || mutant.On("one regional sets the time")
+	if !quorum { // then it is only a guess, and any peer may keep it from ending something early
+		clocks, voters = heard.sorted(reading.best), len(heard.readings)
+	}
+	possible := slices.DeleteFunc(slices.Clone(clocks), func(clock date) bool { return floor != 0 && clock < floor-spread })
+	switch {
+	case len(possible) == 0:
+		d.date = floor + floorEvery + tolerance
+	case mutant.On("half of the clocks set the time ahead"):
+		d.date = possible[len(possible)/2]
+	default: // the latest that most have reached, since a time that is behind ends nothing
+		d.date = possible[max(len(possible)-1-voters/2, 0)]
+	}
+	complete := heard.complete || floor == 0 && len(clocks) == voters
+	if d.Regional && quorum && complete && (voters >= firstClocks || d.stored.time != 0 || mutant.On("the founder's clock sets the time")) {
+		d.takeTime(d.date)
+	}
+}
+
+func (d *Detector) takeTime(time date) { d.date, d.sure, d.carried = time, true, 0 }
+
+func (r reading) best() date {
+	if r.sure {
+		return r.time
+	}
+	return r.clock
+}
+
+// keptTime is that of the nodes which are sure of it. One that is below the floor has been frozen, unless most regionals are.
+func (c census) keptTime(floor date) (_ date, ok bool) {
+	sure := c.only(isSure)
+	if 2*len(sure.only(isRegional).readings) <= c.regionals {
+		sure = sure.only(func(r reading) bool { return r.time >= floor-spread })
+	}
+	if times := sure.only(isRegional).times(); len(times) > 0 && !mutant.On("a node that starts ignores the regionals' time") {
+		return times[len(times)/2], true
+	}
+	times := sure.only(isEdge).times()
+	if len(times) == 1 && mutant.On("one edge sets the time") {
+		return times[0], true
+	}
+	if len(times) < 2 || times[1]-times[0] > spread || mutant.On("a node that starts ignores the edges' time") {
+		return 0, false
+	}
+	return times[(len(times)-1)/2], true
+}

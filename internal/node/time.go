@@ -1,0 +1,45 @@
+package node
+
+import (
+	"strconv"
+	"time"
+
+	"tagalong/internal/call"
+)
+
+// generationSetting counts the jumps of the time that have been accepted, in decimal.
+const generationSetting = "time-generation"
+
+// Time implements service.Node.
+func (n *Node) Time() time.Time { return n.mesh.Health.Time() }
+
+// AcceptClocks implements service.Node.
+func (n *Node) AcceptClocks(done func(*call.Error)) {
+	n.catalog.Refresh(func(err *call.Error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		n.learnGeneration()
+		n.catalog.SetSetting(generationSetting, strconv.AppendUint(nil, n.mesh.Health.Generation()+1, 10), done)
+	})
+}
+
+func (n *Node) learnGeneration() {
+	if setting := n.catalog.Setting(generationSetting); setting != nil {
+		generation, _ := strconv.ParseUint(string(setting), 10, 64)
+		n.mesh.Health.BeginGeneration(generation)
+	}
+}
+
+func (n *Node) tickTime() {
+	n.learnGeneration()
+	jumped := n.mesh.Health.ClocksHaveJumped()
+	if jumped && !n.clocksJumped {
+		n.mesh.Log.Warn("most regionals' clocks have left the cluster's time, which goes on without them; see `tagalong time`", "time", n.Time())
+	}
+	if n.clocksJumped = jumped; jumped && n.config.AcceptsJumps && !n.acceptingClocks {
+		n.acceptingClocks = true
+		n.AcceptClocks(func(*call.Error) { n.acceptingClocks = false })
+	}
+}

@@ -1,0 +1,18 @@
+package service
+
+import (
+	"time"
+
+	"tagalong/internal/call"
+)
+
+// ClockReach is how far the regionals' clocks may be from the cluster's time, and still be followed.
+const ClockReach = 10 * time.Second
+
+// Times is what a node offers of the cluster's time.
+type Times interface {
+	// Time never jumps by itself, whatever the wall clocks do.
+	Time() time.Time
+	// AcceptClocks has the cluster take its time anew from the regionals' clocks, be that a jump ahead or back.
+	AcceptClocks(done func(*call.Error))
+}

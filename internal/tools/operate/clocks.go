@@ -1,0 +1,119 @@
+package operate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tagalong/client"
+	"tagalong/internal/member"
+	"tagalong/internal/service"
+)
+
+// Clocks compares the nodes' wall clocks with the cluster's time.
+type Clocks struct {
+	Time time.Time `json:"time"`
+	// AheadMs is how far most regionals' clocks are beyond that time. It is nil unless most of all regionals have answered, and agree.
+	AheadMs *int64      `json:"clocks_ahead_ms"`
+	Nodes   []NodeClock `json:"nodes"` // that have answered
+}
+
+// NodeClock is zero ahead if it is within a second.
+type NodeClock struct {
+	Name    string      `json:"name"`
+	Kind    member.Kind `json:"kind"`
+	AheadMs int64       `json:"clock_ahead_ms"`
+}
+
+// Gap says in words how far a clock is from the cluster's time.
+func Gap(aheadMs int64) string {
+	gap := (time.Duration(aheadMs) * time.Millisecond).Abs().Round(time.Second).String()
+	if aheadMs < 0 {
+		return gap + " behind"
+	}
+	return gap + " ahead of"
+}
+
+func inReach(gapMs int64) bool { return max(gapMs, -gapMs) <= service.ClockReach.Milliseconds() }
+
+// Jumped reports whether the cluster's time has stopped following the clocks.
+func (c Clocks) Jumped() bool { return c.AheadMs != nil && !inReach(*c.AheadMs) }
+
+func clocksOf(status client.ClusterStatus) Clocks {
+	c := Clocks{Time: status.Time, Nodes: []NodeClock{}}
+	var heard []int64
+	regionals := 0
+	for _, n := range status.Nodes {
+		if n.Standing == member.Removed {
+			continue
+		}
+		if n.Kind == member.Regional {
+			regionals++
+		}
+		if n.Status == nil {
+			continue
+		}
+		if c.Nodes = append(c.Nodes, NodeClock{n.Name, n.Kind, n.Status.ClockAheadMs}); n.Kind == member.Regional {
+			heard = append(heard, n.Status.ClockAheadMs)
+		}
+	}
+	slices.Sort(heard)
+	for last := len(heard) - 1; last >= regionals/2 && c.AheadMs == nil; last-- {
+		if first := last - regionals/2; inReach(heard[last] - heard[first]) {
+			c.AheadMs = &heard[first]
+		}
+	}
+	return c
+}
+
+// Clocks asks every node for its clock.
+func (c *Cluster) Clocks(ctx context.Context) (Clocks, error) {
+	health, err := c.Health(ctx, nil)
+	return clocksOf(health.ClusterStatus), err
+}
+
+// AcceptClocks has the cluster's time jump to the regionals' clocks, and waits until it has. It gives how far that was.
+func (c *Cluster) AcceptClocks(ctx context.Context, mayGoBack bool) (jumpMs int64, after Clocks, _ error) {
+	const patience = 30 * time.Second
+	before, err := c.Clocks(ctx)
+	switch {
+	case err != nil:
+		return 0, before, err
+	case before.AheadMs == nil:
+		return 0, before, errors.New("most regionals must answer, with clocks that agree; `tagalong time` shows them")
+	case *before.AheadMs < 0 && !mayGoBack:
+		return 0, before, fmt.Errorf("the clocks are %s the cluster's time, so that would go back, and with it every group's; "+
+			"groups may refuse UUIDv7 request IDs for as long. If the clocks are right, add --back", Gap(*before.AheadMs))
+	case !slices.ContainsFunc(before.Nodes, func(n NodeClock) bool { return n.AheadMs != 0 }):
+		return 0, before, nil
+	}
+	if err := c.Change(ctx, func(a *client.Admin) error { return a.AcceptClocks(ctx) }); err != nil {
+		return 0, before, err
+	}
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline) && pause(ctx); {
+		if after, err = c.Clocks(ctx); err == nil && after.AheadMs != nil && *after.AheadMs == 0 {
+			return *before.AheadMs, after, nil
+		}
+	}
+	return 0, after, errors.New("the jump is accepted, but the time has yet to follow; see `tagalong status`")
+}
+
+// noteClocks leaves the cluster Healthy: the nodes go by the cluster's time, and keep it through a rolling restart.
+func (h *Health) noteClocks() {
+	clocks := clocksOf(h.ClusterStatus)
+	if clocks.Jumped() {
+		command := "tagalong time accept"
+		if *clocks.AheadMs < 0 {
+			command += " --back"
+		}
+		h.note(fmt.Sprintf("most regionals' clocks are %s the cluster's time, which goes on without them", Gap(*clocks.AheadMs)),
+			"if they are wrong, put them right, and don't restart every node until then; if they are right: "+command)
+	}
+	for _, n := range clocks.Nodes {
+		if !inReach(n.AheadMs) && (!clocks.Jumped() || !inReach(n.AheadMs-*clocks.AheadMs)) {
+			h.note("its clock differs from the cluster's time", "check its time service; to see by how much: tagalong time", n.Name)
+		}
+	}
+}

@@ -1,0 +1,70 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tagalong/internal/member"
+	"tagalong/internal/node"
+)
+
+func (w *world) setClock(m *machine, skew time.Duration) {
+	m.skew, w.clocksWereWrong = skew, w.clocksWereWrong || skew != 0
+}
+
+// timeAhead is how far a running node's time is beyond the true one.
+func (m *machine) timeAhead() time.Duration {
+	return ask(m.process, (*node.Node).Time).Sub(epoch.Add(m.now))
+}
+
+// acceptClocks runs the operator's command, and demands that every node then has the time of the clocks, which agree.
+func (w *world) acceptClocks() {
+	w.demand("accepting the clocks", (*node.Node).AcceptClocks)
+	w.await(progressWithin, func() string {
+		for _, m := range w.machines {
+			if m.process != nil && m.timeAhead() != m.skew {
+				return fmt.Sprintf("%s goes by a time that is %v beyond its clock", m.Name, m.timeAhead()-m.skew)
+			}
+		}
+		return ""
+	})
+}
+
+// watchTime gives a check that the time has kept its pace since now, whatever the clocks have done. It holds the nodes that have kept running to that,
+// if most regionals are among them.
+func (w *world) watchTime() (check func()) {
+	w.await(progressWithin, func() string {
+		if slices.ContainsFunc(w.machines, func(m *machine) bool { return (m.timeAhead() - w.machines[0].timeAhead()).Abs() > 2*time.Second }) {
+			return "the nodes of a new cluster have different times"
+		}
+		return ""
+	})
+	began, ahead, runs := w.now, w.machines[0].timeAhead(), map[*process]bool{}
+	for _, m := range w.machines {
+		runs[m.process] = true
+	}
+	return func() {
+		lead := 0
+		for _, m := range w.machines {
+			if m.Kind == member.Regional && runs[m.process] {
+				lead++
+			} else if m.Kind == member.Regional {
+				lead--
+			}
+		}
+		for _, m := range w.machines {
+			if lead > 0 && runs[m.process] && (m.timeAhead()-ahead).Abs() > 4*time.Second+(w.now-began)/8 {
+				w.failf("the time of %s has jumped by %v", m.Name, m.timeAhead()-ahead)
+			}
+		}
+	}
+}
+
+// sleep lets a long time pass at no cost.
+func (w *world) sleep(d time.Duration) {
+	for _, m := range w.machines {
+		w.after(d, m.pause())
+	}
+	w.pass(d + 2*time.Second)
+}
