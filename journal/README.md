@@ -51,6 +51,7 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 - [Which bounded groups get a copy, and which reads it may answer](bounded-copies.md)
 - [Bounded reads when the monotonic clock misses time](stopped-clocks.md)
 - [A wrong wall clock expired keys](wrong-clocks.md)
+- [The cluster keeps its own time](cluster-time.md)
 - [A causal write waits for two disks, and hurries no others](causal-writes.md)
 - [A causal write is saved or refused, and a session is told what it has lost](lost-writes.md)
 - [A resent write stands in for the first](resent-writes.md)
@@ -504,7 +505,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Players who put one key were locked out of a cut-off site](shared-key-locks-players-out-of-cut-off-site.md)
 - [Silent connections kept peers out](silent-connections-keep-peers-out.md)
 - [A WebSocket was closed while it sent a large argument](socket-cuts-slow-upload.md)
-- [A slow half of the clocks still takes the date back after some restarts (open)](slow-half-wins-after-restarts.md)
+- [A slow half of the clocks still took the date back after some restarts](slow-half-wins-after-restarts.md)
 - [Sockets with no token kept players out](tokenless-sockets-keep-players-out.md)
 - [One player's idle connections kept all others out](idle-connections-keep-players-out.md)
 - [One silent shard left a partial backup empty](silent-shard-empties-backup.md)

@@ -1,6 +1,6 @@
 # Wrong clocks on most regionals removed keys for good
 
-**Fixed, unless every regional's clock jumps.** Found by the project's own earlier work, which [stated it](wrong-clocks.md).
+**Fixed, unless every node restarts into clocks that are ahead** ([the second fix](#the-second-fix)). Found by the project's own earlier work, which [stated it](wrong-clocks.md).
 
 **How it showed.** Two of three regionals go three hours ahead. Every node follows their median. It removes the keys that would end in those hours, lets writes find them absent, and rings timers.
 
@@ -20,8 +20,17 @@ A jump back to the time that the regionals left earlier is followed at once. Oth
 
 **Tests.** The stories in `leaps_test.go`, and their four mutants.
 
-**What has no fix.** Take two runs in which every regional's clock jumps three hours ahead of its monotonic one. In the first they have gone wrong. In the second they were slow and are now right, or the machines have slept. Every node sees the same in both, and the second may go on for ever. There a call must find a ten-minute key absent and a timer must ring, so they do in the first too; and a write that has been answered on that footing stands. To refuse or hold those calls until the keys' ends by the monotonic clock would stop the second cluster for up to the length of the jump. `TestNothingEndsEarlyWhileEveryClockIsAhead` is expected to fail.
+**What we took to have no fix.** Take two runs in which every regional's clock jumps three hours ahead of its monotonic one. In the first they have gone wrong. In the second they were slow and are now right, or the machines have slept. Every node sees the same in both, and the second may go on for ever. There a call must find a ten-minute key absent and a timer must ring, so they do in the first too; and a write that has been answered on that footing stands. To refuse or hold those calls until the keys' ends by the monotonic clock would stop the second cluster for up to the length of the jump. `TestNothingEndsEarlyWhileEveryClockIsAhead` is expected to fail.
 
 Nothing is spared at a node that restarts into such a jump, which is then a power cut for all it knows; nor is a key whose end the wrong clock reaches later. To spare those would keep every ended key for hours after each true correction, in its group's 8 MiB. `TestAKeyOutlivesARestartWhileEveryClockIsAhead` is expected to fail too.
 
 **Cost.** A cluster whose time was slow from its start stays so until every running regional's clock is right, or the last slow one has been silent for a minute; the log names it. After a jump that is followed, a pause of a machine included, spared keys count in their group's size and cost it a write every 10 s. A key that calls have seen as ended is back if the clocks go back. A restarted node's first calls wait a round trip.
+
+## The second fix
+
+The proof above was too narrow: a cluster can also go on by its old time. [It now does](cluster-time.md), and the three rules and the spared keys are gone.
+The stories "most regionals' clocks, or all clocks, jump" and "every node but … restarts into a jump" hold what the two expected failures showed.
+
+**What has no fix.** Every node stops, and most regionals start with their clocks three hours ahead. Or every node stops for three hours. The disks and the clocks are the same in both runs, and in the second a ten-minute key must be gone.
+The same holds if the regionals that restart can hear no regional, and no two edges, that kept running: one edge may be lying. To wait for an operator after each long stop would leave the usual power cut with the wrong time.
+`TestAKeyOutlivesARestartOfEveryNodeIntoClocksThatAreAhead` is expected to fail.
