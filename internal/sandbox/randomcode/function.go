@@ -18,6 +18,7 @@ type function struct {
 	variables map[byte][]uint32 // the locals that random code uses, by type
 	scratch   map[byte]uint32
 	rounds    uint32 // a local that counts down, after which no loop repeats
+	pointer   uint32 // a local that many loads and stores share, so that checks of bounds may be left out
 	labels    []label
 
 	// Its shape:
@@ -43,7 +44,7 @@ func newFunction(m *wasm.Module, d dice, own wasm.Type, callees []uint32) *funct
 	for _, t := range valueTypes {
 		f.scratch[t] = f.addLocal(t)
 	}
-	f.rounds = f.addLocal(wasm.I32)
+	f.rounds, f.pointer = f.addLocal(wasm.I32), f.addLocal(wasm.I32)
 	return f
 }
 
@@ -79,11 +80,13 @@ func (f *function) body(outermost bool) {
 	f.left, f.depth, f.reckless = pick(f.dice, 1, 3, 8, 20, 50), pick(f.dice, 1, 1, 2, 3), f.oneIn(12)
 	f.chooseOperators()
 	f.statements = favour(f.dice, f.assign, f.assign, f.assign, f.store, f.setGlobal, f.bulk, f.call, f.callThenOperate, f.nest, f.branchIf,
-		f.earlyExit, f.table, f.dispatcher, f.crowdedLoop, f.rotate)
+		f.earlyExit, f.table, f.dispatcher, f.crowdedLoop, f.rotate, f.repoint, f.recur)
 	f.values = favour(f.dice, f.operate, f.operate, f.operate, f.choose, f.load, f.tee, f.blockValue, f.holdOver, f.special)
 	rounds := pick[int32](f.dice, 2, 5)
 	if outermost && f.oneIn(8) {
 		rounds = 300 // which reaches the meter's checkpoints
+	} else if outermost && f.oneIn(100) {
+		f.left = 600
 	}
 	f.code = f.code.I32(rounds).Op(wasm.LocalSet, f.rounds)
 	f.declareVariables()

@@ -12,15 +12,18 @@ import (
 	"tagalong/internal/sandbox/wasm"
 )
 
-// The memory of a module. A call's argument is copied to its start, and all up to the manifest is its result.
+// The memory of a module. A call's argument is copied to its start, and its first page is its result.
 const (
-	inputWords = 32
-	caseAt     = 8 * inputWords
-	scratchEnd = 1024 // random loads and stores lie below this
-	globalsAt  = scratchEnd
-	resultsAt  = globalsAt + 8*globals
-	localsAt   = resultsAt + 8*maxResults
-	manifestAt = 4096
+	inputWords   = 32
+	caseAt       = 8 * inputWords
+	scratchEnd   = 1024 // most random loads and stores lie below this
+	globalsAt    = scratchEnd
+	resultsAt    = globalsAt + 8*globals
+	localsAt     = resultsAt + 8*maxResults
+	manifestAt   = 4096
+	recursionsAt = farAt - 4 // counts down, after which no function calls itself
+	farAt        = 8192      // and the others above this
+	farBytes     = 48 << 10
 )
 
 const (
@@ -59,15 +62,18 @@ func (d dice) word() uint64 {
 		math.Float64bits(float)&^math.MaxUint32|uint64(math.Float32bits(float32(float))))
 }
 
+func (d dice) words(n int) (encoded []byte) {
+	for range n {
+		encoded = binary.LittleEndian.AppendUint64(encoded, d.word())
+	}
+	return encoded
+}
+
 // Arguments gives some arguments for each of a program's cases: random words, and then the case's number.
 func Arguments(seed uint64, cases, each int) (all [][]byte) {
 	d := newDice(^seed)
 	for n := range cases * each {
-		var argument []byte
-		for range inputWords {
-			argument = binary.LittleEndian.AppendUint64(argument, d.word())
-		}
-		all = append(all, binary.LittleEndian.AppendUint32(argument, uint32(n/each)))
+		all = append(all, binary.LittleEndian.AppendUint32(d.words(inputWords), uint32(n/each)))
 	}
 	return all
 }
@@ -75,7 +81,8 @@ func Arguments(seed uint64, cases, each int) (all [][]byte) {
 // Module makes a guest whose method random.run runs one of so many cases. Every call ends, and no result depends on the bits of a NaN.
 func Module(seed uint64, cases int) []byte {
 	d := newDice(seed)
-	m := &wasm.Module{Types: []wasm.Type{{}}, Pages: 1, Data: []wasm.Data{{Offset: manifestAt, Bytes: []byte(manifest)}}}
+	m := &wasm.Module{Types: []wasm.Type{{}}, Pages: 1}
+	m.Data = []wasm.Data{{Offset: manifestAt, Bytes: []byte(manifest)}, {Offset: farAt, Bytes: d.words(farBytes / 8)}}
 	for _, each := range [][3]string{{"input", "i", "i"}, {"take", "i", ""}, {"result", "ii", ""}, {"skipped_ticks", "", "I"}} {
 		m.Imports = append(m.Imports, wasm.Import{Module: "tagalong_v1", Name: each[0], Type: m.TypeIndex(wasm.Signature(each[1], each[2]))})
 	}
@@ -97,7 +104,7 @@ func Module(seed uint64, cases int) []byte {
 	describe := wasm.Code{}.I32(manifestAt).I32(int32(len(manifest))).Op(wasm.Call, resultImport)
 	run := wasm.Code{}.I32(argumentField).Op(wasm.Call, inputImport).Op(wasm.Drop).I32(0).Op(wasm.Call, takeImport).
 		I32(0).Op(wasm.I32Load, 0, caseAt).I32(int32(len(m.Functions))).Op(wasm.I32Add).Op(wasm.CallIndirect, 0, 0).
-		I32(0).I32(manifestAt).Op(wasm.Call, resultImport)
+		I32(0).I32(wasm.PageBytes).Op(wasm.Call, resultImport)
 	m.Exports = []wasm.Export{
 		{Name: "memory", Kind: wasm.MemoryExport},
 		{Name: "tagalong_manifest", Index: m.AddFunction(wasm.Function{Body: describe.Op(wasm.End)})},
@@ -115,6 +122,7 @@ func addCase(m *wasm.Module, d dice) uint32 {
 		callees = append(callees, f.finish())
 	}
 	f := newFunction(m, d, wasm.Type{}, nil)
+	f.code = f.code.I32(0).I32(pick[int32](d, 3, 60)).Op(wasm.I32Store, 0, recursionsAt)
 	last := callees[len(callees)-1]
 	signature := f.signature(last)
 	for _, t := range signature.Params {

@@ -48,15 +48,34 @@ func (f *function) store() {
 	f.op(op, 0, offset)
 }
 
+func (f *function) repoint() {
+	f.address(f.depth)
+	f.op(wasm.LocalSet, f.pointer)
+}
+
 func (f *function) bulk() {
-	f.address(f.depth - 1)
-	f.address(f.depth - 1)
-	f.value(wasm.I32, f.depth-1)
-	if f.code = f.code.I32(pick[int32](f.dice, 15, scratchEnd/2-1)).Op(wasm.I32And); f.oneIn(2) {
+	most := pick[int32](f.dice, 16, 16, scratchEnd/2, scratchEnd/2, 16<<10)
+	for range 2 {
+		if f.address(f.depth - 1); most > scratchEnd {
+			f.code = f.code.I32(farAt + f.Int32N(most)).Op(wasm.I32Add)
+		}
+	}
+	if f.below(most, f.depth-1); f.oneIn(2) {
 		f.op(wasm.MemoryCopy, 0, 0)
 	} else {
 		f.op(wasm.MemoryFill, 0)
 	}
+}
+
+// recur goes deep enough for the engine to move the stack.
+func (f *function) recur() {
+	f.code = f.code.I32(0).Op(wasm.I32Load, 0, recursionsAt)
+	f.open(wasm.If, wasm.Type{})
+	f.code = f.code.I32(0).I32(0).Op(wasm.I32Load, 0, recursionsAt).I32(1).Op(wasm.I32Sub).Op(wasm.I32Store, 0, recursionsAt)
+	f.all(f.own.Params, 0)
+	f.op(wasm.Call, uint32(len(f.module.Imports)+len(f.module.Functions)))
+	f.keep(f.own.Results...)
+	f.close()
 }
 
 func (f *function) call() {
@@ -186,6 +205,8 @@ func (f *function) earlyExit() {
 	switch f.all(target.types, 1); {
 	case !f.careful():
 		f.op(wasm.Unreachable)
+	case f.oneIn(3):
+		f.branchAmong(n + 1)
 	case int(n) == len(f.labels)-2:
 		f.op(wasm.Return)
 	default:
@@ -198,20 +219,33 @@ func (f *function) earlyExit() {
 	f.close()
 }
 
+// branchAmong goes by a table to a label, or to any block that takes the same values.
+func (f *function) branchAmong(n uint32) {
+	targets := []uint32{n}
+	for other := range uint32(len(f.labels) - 1) {
+		if !f.label(other).loop && slices.Equal(f.label(other).types, f.label(n).types) {
+			targets = append(targets, other)
+		}
+	}
+	if f.oneIn(4) {
+		f.value(wasm.I32, f.depth)
+	} else {
+		f.below(8, f.depth)
+	}
+	labels := []uint32{f.Uint32N(8)} // their number, less the default
+	for range labels[0] + 1 {
+		labels = append(labels, pick(f.dice, targets...))
+	}
+	f.op(wasm.BrTable, labels...)
+}
+
 func (f *function) table() {
 	types, arms := f.types(pick(f.dice, 0, 3)), 1+f.IntN(5)
 	for range arms {
 		f.open(wasm.Block, wasm.Type{Results: types})
 	}
 	f.all(types, 1)
-	if f.value(wasm.I32, f.depth); !f.oneIn(4) {
-		f.code = f.code.I32(7).Op(wasm.I32And)
-	}
-	labels := []uint32{f.Uint32N(8)} // their number, less the default
-	for range labels[0] + 1 {
-		labels = append(labels, uint32(f.IntN(arms)))
-	}
-	f.op(wasm.BrTable, labels...)
+	f.branchAmong(0)
 	for range arms {
 		f.close()
 		f.some()
@@ -222,8 +256,8 @@ func (f *function) table() {
 // dispatcher is the loop in which Go's compiler puts a function's basic blocks.
 func (f *function) dispatcher() {
 	next, arms := f.addLocal(wasm.I32), uint32(2+f.IntN(5))
-	f.value(wasm.I32, 0)
-	f.code = f.code.I32(pick[int32](f.dice, 0, 3)).Op(wasm.I32And).Op(wasm.LocalSet, next)
+	f.below(pick[int32](f.dice, 1, 4), 0)
+	f.op(wasm.LocalSet, next)
 	f.open(wasm.Loop, wasm.Type{})
 	labels := []uint32{arms - 1}
 	for arm := range arms {

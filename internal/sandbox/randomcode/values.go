@@ -143,6 +143,12 @@ func (f *function) disguise(t byte) {
 	}
 }
 
+// below pushes an i32 that is less than a power of two.
+func (f *function) below(bound int32, depth int) {
+	f.value(wasm.I32, depth)
+	f.code = f.code.I32(bound - 1).Op(wasm.I32And)
+}
+
 // address pushes one, and gives an offset for it.
 func (f *function) address(depth int) uint32 {
 	if !f.careful() {
@@ -150,13 +156,15 @@ func (f *function) address(depth int) uint32 {
 		f.code = f.code.I32(pick[int32](f.dice, -1, -wasm.PageBytes)).Op(wasm.I32And).I32(wasm.PageBytes - 8).Op(wasm.I32Or)
 		return pick[uint32](f.dice, 0, 1, 4, 7, 1<<31, 1<<32-1)
 	}
-	if f.oneIn(4) {
+	switch f.IntN(4) {
+	case 0:
 		f.code = f.code.I32(f.Int32N(scratchEnd / 4))
-	} else {
-		f.value(wasm.I32, depth)
-		f.code = f.code.I32(scratchEnd/4 - 1).Op(wasm.I32And)
+	case 1:
+		f.op(wasm.LocalGet, f.pointer)
+	default:
+		f.below(scratchEnd/4, depth)
 	}
-	return pick(f.dice, 0, 8, f.Uint32N(scratchEnd/2))
+	return pick(f.dice, 0, 8, f.Uint32N(scratchEnd/2), farAt+f.Uint32N(farBytes)&^pick[uint32](f.dice, 0, 7, 4095))
 }
 
 func (f *function) load(t byte, depth int) {
