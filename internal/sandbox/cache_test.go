@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -42,6 +43,28 @@ func TestNodesShareOneCache(t *testing.T) {
 		t.Fatal(err)
 	}
 	r.want(r.invocation(hash, "f.m", ""), "1")
+}
+
+// The third release compiled some code wrongly, and its snapshots hold what that code computed.
+func TestNothingOfTheThirdReleasesImagesIsUsed(t *testing.T) {
+	t.Parallel()
+	images, module, wrong := cache(t.TempDir()), numbered(7), numbered(1000)
+	if _, err := Validate(t.Context(), string(images), wrong); err != nil {
+		t.Fatal(err)
+	}
+	old := filepath.Join(string(images), "v10-"+hashOf(module))
+	if err := os.Rename(images.dir(hashOf(wrong)), old); err != nil {
+		t.Fatal(err)
+	}
+	m, _ := readMeta(old)
+	code, _, _ := prepare(module)
+	m.Native = hashOf(code.Encode())
+	text, _ := json.Marshal(m)
+	if err := errors.Join(os.Remove(filepath.Join(old, metaFile)), os.Remove(filepath.Join(old, sumsFile)), save(old, metaFile, text), seal(old)); err != nil {
+		t.Fatal(err)
+	}
+	r := newRig(t, Config{CacheDir: string(images)})
+	r.want(r.invocation(r.load(module), "f.m", ""), "7")
 }
 
 func TestADamagedImageIsRebuilt(t *testing.T) {

@@ -21,8 +21,8 @@ const (
 	resultsAt    = globalsAt + 8*globals
 	localsAt     = resultsAt + 8*maxResults
 	manifestAt   = 4096
-	recursionsAt = farAt - 4 // counts down, after which no function calls itself
-	farAt        = 8192      // and the others above this
+	recursionsAt = manifestAt - 4 // counts down, after which no function calls itself
+	farAt        = 8192           // and the others above this
 	farBytes     = 48 << 10
 )
 
