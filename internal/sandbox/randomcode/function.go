@@ -80,13 +80,15 @@ func (f *function) body(outermost bool) {
 	f.left, f.depth, f.reckless = pick(f.dice, 1, 3, 8, 20, 50), pick(f.dice, 1, 1, 2, 3), f.oneIn(12)
 	f.chooseOperators()
 	f.statements = favour(f.dice, f.assign, f.assign, f.assign, f.store, f.setGlobal, f.bulk, f.call, f.callThenOperate, f.nest, f.branchIf,
-		f.earlyExit, f.table, f.dispatcher, f.crowdedLoop, f.rotate, f.repoint, f.recur)
+		f.earlyExit, f.table, f.dispatcher, f.crowdedLoop, f.rotate, f.repoint)
 	f.values = favour(f.dice, f.operate, f.operate, f.operate, f.choose, f.load, f.tee, f.blockValue, f.holdOver, f.special)
 	rounds := pick[int32](f.dice, 2, 5)
 	if outermost && f.oneIn(8) {
 		rounds = 300 // which reaches the meter's checkpoints
 	} else if outermost && f.oneIn(100) {
 		f.left = 600
+	} else if f.oneIn(4) { // never a long one, whose frames would pass the limit
+		f.statements = append(f.statements, f.recur, f.recur)
 	}
 	f.code = f.code.I32(rounds).Op(wasm.LocalSet, f.rounds)
 	f.declareVariables()
