@@ -221,6 +221,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Two clean stops beside an outage stopped a group](clean-stops-together-stop-group.md)
 - [One strict call took a client from the only site that could serve its session](client-leaves-site-that-holds-its-session.md)
 - [A client stayed with a cut-off entry that said it was back](client-stays-with-cut-off-entry-that-said-back.md)
+- [The compiler gave wrong results for nine forms of code](miscompiled-code.md)
 - [Commands hid an unknown outcome](commands-hide-unknown-outcome.md)
 - [The console showed old figures as live, and its reads moved groups](console-shows-old-figures.md)
 - [A folder that was moved by copying stopped its groups beside an outage](copied-folder-beside-outage-stops-group.md)
