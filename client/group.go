@@ -81,7 +81,13 @@ func (c *Client) absorb(g *group, a *attempt, reply *call.Reply, from *connectio
 
 // advance updates a set of tokens. A reply's token covers those that its call carried, but not those of calls that ran beside it.
 // Only the set's last token is the Client's own. Those before it stay apart until a call has carried them.
-func advance(held, carried, got string) string {
+// So does that one if it is of another epoch than the reply: a restore may lie between them, which their merger would hide.
+func advance(held, carried, got string) string { return combine(held, carried, got, false) }
+
+// merge is advance across epochs too.
+func merge(held, carried, got string) string { return combine(held, carried, got, true) }
+
+func combine(held, carried, got string, acrossEpochs bool) string {
 	if held == carried {
 		return got
 	}
@@ -90,7 +96,7 @@ func advance(held, carried, got string) string {
 	c, badCarried := session.Parse(carried)
 	g, badGot := session.Parse(got)
 	// A cluster of another release may not read what is merged here, but an entry takes them joined.
-	if cmp.Or(badHeld, badCarried, badGot) == nil && g.String() == got {
+	if cmp.Or(badHeld, badCarried, badGot) == nil && (acrossEpochs || h.Route.Epoch == g.Route.Epoch) && g.String() == got {
 		tokens, got = tokens[:len(tokens)-1], new(session.Advance(h, c, g)).String()
 	}
 	kept := slices.DeleteFunc(tokens, func(t string) bool { return t == "" || t == got || slices.Contains(covered, t) })
@@ -109,7 +115,7 @@ func withAdded(held, added string) string {
 	if extra := len(tokens) - maxApart; extra > 0 {
 		merged := tokens[0]
 		for _, token := range tokens[1 : extra+1] {
-			merged = advance(merged, "", token)
+			merged = merge(merged, "", token)
 		}
 		tokens = slices.Replace(tokens, 0, extra+1, merged)
 	}

@@ -155,7 +155,7 @@ func (op *operation) noteSaved(a *attempt, reply *call.Reply) {
 	l := &op.group.line
 	ran := reply.Saved == SavedYes || op.callOff && reply.Err != nil && reply.Err.Code == Conflict
 	if ran && reply.Level == Causal && (op.behind != nil || op.resend != nil && l.last != nil) {
-		l.saved = advance(l.saved, a.request.Session, reply.Session)
+		l.saved = merge(l.saved, a.request.Session, reply.Session)
 	}
 }
 

@@ -70,7 +70,7 @@ func (c *Client) keep(op *operation, a *attempt, reply *call.Reply, from *connec
 		request.Timeout, request.Once = withTimeToCarry(resendWithin, &request), true
 		past := a.request.Session
 		if op.nonce != 0 && g.line.saved != "" {
-			past = advance(past, "", g.line.saved)
+			past = merge(past, "", g.line.saved)
 		}
 		// Unordered writes may be answered in another order than their calls.
 		for i = len(u.writes); i > 0 && u.writes[i-1].serial > op.serial; {
@@ -188,7 +188,7 @@ func (c *Client) resend(g *group, l *link, i int, previous string) {
 			u.writes = slices.Delete(u.writes, i, i+1)
 			c.unsaved--
 			if before := cmp.Or(reply.Session, w.session); i < len(u.writes) && before != "" { // for a later pass, which will begin without this write
-				u.writes[i].session = advance(u.writes[i].session, "", before)
+				u.writes[i].session = merge(u.writes[i].session, "", before)
 			}
 			c.resend(g, l, i, cmp.Or(reply.Session, previous))
 		}
@@ -196,7 +196,7 @@ func (c *Client) resend(g *group, l *link, i int, previous string) {
 	if c.enlist(op) {
 		past := w.session
 		if previous != "" {
-			past = advance(past, "", previous)
+			past = merge(past, "", previous)
 		}
 		tokens := []string{past}
 		for _, got := range w.receipts {
@@ -250,7 +250,7 @@ func (op *operation) recoverSession(a *attempt, remains string) bool {
 	case op.givenUp: // its successor will be told
 		return false
 	}
-	g.session = advance(g.session, a.session, remains)
+	g.session = merge(g.session, a.session, remains)
 	g.mendings++
 	g.losses++
 	return op.push != nil

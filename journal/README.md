@@ -187,6 +187,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A backup held old settings](backup-has-old-player-settings.md)
 - [A backup that exited 0 lacked saved causal writes](backup-lacks-saved-causal-writes.md)
 - [A kept write counted as saved once a deploy had made its method a read](kept-write-counts-as-saved-when-read.md)
+- [A kept write hid a restore from its Go client](kept-write-hides-a-restore.md)
 - [Large answers from many owners took their entry past its memory](large-answers-from-many-owners-pass-memory.md)
 - [Beside one lost group, a restore made every function's backups partial](lost-group-spoils-backups-after-restore.md)
 - [`own` allowed more than the scaffolds said](own-allows-more-than-scaffold-says.md)
