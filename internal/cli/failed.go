@@ -75,7 +75,8 @@ func retryCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "retry [FUNCTION[/GROUP [ID...]]]", GroupID: groupOperate, Short: "Try failed messages and timers again now",
 		Long: "Try failed messages and timers again now: all of them, or those of a function or a group, or those with the IDs.\n" +
-			"With a message go the other failed ones to its receiver, in order. `tagalong failed` shows those that fail again.",
+			"With a message go the other failed ones to its receiver, in order. One that may have run before a restore goes only by its ID.\n" +
+			"`tagalong failed` shows those that fail again.",
 	}
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = targetFlags(cmd).run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
