@@ -59,7 +59,7 @@ func badDeploy(t *testing.T, c *localtest.Cluster, dir string) {
 	if m, timer := failed[0], failed[1]; m.To.Name != "bob" || m.Argument != `{"to":"bob","n":10,"key":"a"}` || !strings.Contains(m.Cause, "a typo") || timer.Timer != "gift" {
 		t.Errorf("listed %+v", failed)
 	}
-	if status := c.Must("status"); !strings.Contains(status, "2 messages or timers have failed") || strings.Contains(status, "Nothing is wrong") {
+	if status := c.Must("status"); !strings.Contains(status, "2 messages, timers or causal writes have failed") || strings.Contains(status, "Nothing is wrong") {
 		t.Errorf("status says:\n%s", status)
 	}
 	if logs := c.Must("logs", "purse"); !strings.Contains(logs, `"purse/ann" to "purse/bob" failed`) || !strings.Contains(logs, `timer "gift" failed`) {

@@ -21,7 +21,7 @@ The call is only a preference: the two may reach the cluster and not each other.
 - A process that the root has counted never takes its name back from a later disk. It stops, and leaves `DISPLACED` in its folder. I first had no such file. But
   the shipped unit restarts a node every second, so the loser would have retired the winner's disk at the winner's next restart.
 
-What a displaced box took while it was cut off is lost as if with its disk.
+What a displaced box took while it was cut off is [handed in](second-box-takes-a-cut-off-name.md).
 
 ## When every address changes
 

@@ -12,7 +12,7 @@
 - Each delete carries the version of its site's copy. If that is older than a mark, the site still believed in its own run, and the delete leaves those adds. They show again once the site hears of the other run.
 - Old totals used to be dropped into the part of the count that any delete takes. They are now joined in one total, which can be hidden too.
 
-A skipped run's adds were [already seen to](retried-add-survives-own-delete.md). Its messages and timers are dropped whole, and the merge of a later write doesn't rest on them. What a later *call* makes of a skipped run is [still open](write-builds-on-a-skipped-run.md).
+A skipped run's adds were [already seen to](retried-add-survives-own-delete.md). Its messages and timers are dropped whole, and the merge of a later write doesn't rest on them. What a later *call* makes of a skipped run is [another matter](write-builds-on-a-skipped-run.md).
 
 **Test.** In `state`: `TestADeleteTakesExactlyWhatItCountedWhenRunsAreSkipped` gives each add a bit, runs any request at several nodes, and compares the count with a set after every step. It failed at its first seed before the fix, and passed 3,000 after; the suite plays 400. `TestWhatASkippedRunHidOutlastsTheNextDelete` has each kind of effect, and `TestADeleteThatAReleaseSpooled…` the releases' bytes.
 

@@ -1,4 +1,4 @@
-# Writes that the second release left late may be merged wrongly
+# Writes that the second release left late could be merged wrongly
 
 **Found by** a review (by a model) of what [the closing of streams](deploy-loses-causal-adds.md) had left in place.
 
@@ -8,9 +8,13 @@
 
 **Fix.** If the late writes have changed numbers only by adding, each difference between two numbers is an add, whatever the live key holds.
 
-**What remains has no fix.** The migration has run, and the new code has acted on its results. Its messages can't be unsent, its random draws weren't kept, and nothing records which new key came from which old one. So no merge is right for every migration: one that sends, draws or reads the time may be repeated in part, and a late put or delete of a moved number may count wrongly. To hold such writes back would lose them, and they were acknowledged.
-No later release leaves a write late.
+**No merge is right for every migration.** The migration has run, and the new code has acted on its results. Its messages can't be unsent, its random draws weren't kept, and nothing records which new key came from which old one.
+We first concluded that the rest had no fix, since to hold the writes back would lose them. But to keep and list a write doesn't lose it.
 
-**Test.** The simulator's stories "a count is taken…" and "a count is moved by a put before the second release's late adds to it arrive". `TestTheSecondReleasesLateWritesRepeatNoMessageOfAMigration` is expected to fail.
+**Second fix.** A late write is [kept](kept-writes.md), with all after it in its stream, if it changes a number other than by adding, if the migration asks for the time, its caller or randomness, or if the write would have changed a message or a timer that the migration has made.
+A migration that only makes one more for it is no cause. These writes have no call, so `failed` lists their changes. A retry tries the merge again, under the present migration and the same rule, and the former values stay for that.
+They are in no backup, so after a restore into another cluster such a write can only be made again by hand. No later release leaves a write late.
+
+**Test.** The stories in `sim/storedlate_test.go`, which start from the second release's disks.
 
 **Cost.** None.

@@ -1,4 +1,4 @@
-# A causal write may build on a run that doesn't count
+# A causal write could build on a run that didn't count
 
 **Found by** a developer (a model), looking for the mirror of [a lost take](retried-take-loses-saved-adds.md).
 
@@ -8,15 +8,29 @@ If the counted run saw *more*, the first site may take those adds again. That is
 
 **Cause.** A site shows its own run of a request at once, and only one run counts.
 
-**No fix.** Cut the two sites off from each other. Each must take the request, since neither can tell whether the other has it, and the two runs may differ. Each must then take a later write that has read its own run. Both of those are saved, so both must count, and only one of the two runs may. So one of them rests on a run that never happened.
+**We first held that there was no fix.** Two cut-off sites must each take the request, and then a later write that has read its own run. If both of those are saved, one rests on a run that never happened.
+But the proof needs them to be *saved*. A write that has read a pending one is now only ever `local`, and its result was never promised.
 
-| considered | against it |
+**Fix.** A spooled write keeps its call, its time and its seed, and how far its site's copy held the stream. Once the merge has skipped a write that read, the stream is *doubted* up to that position.
+The owner runs again each later write that read while a doubted one was pending, and that is then doubted too. One that is now refused is [kept](kept-writes.md).
+
+| choice | why |
 | --- | --- |
-| Run the later writes again at the owner | Their answers have been given, and a spool holds effects, not arguments |
+| The code, time and seed of the first run | The two runs differ only by the state. A later version may lack the method, and no migration commits while a stream is open |
+| A write that changed nothing stays so | A seed ran a `cas` again that had been answered "not swapped", and it swapped |
+| 64 runs to a commit | A long cut leaves thousands, and other groups' calls wait for the turn |
+| A counter that the first run took from is shown without the adds that it hadn't seen | See below |
+
+**What we got wrong.** The first draft ran the call on the owner's state as it was. A take then took adds from the other side of the cut, and its client, which had been told a smaller count, never heard of them.
+Two of 600 seeds and one story showed it. The second run now sees, and takes, only the adds that the first could have seen.
+
+| also considered | against it |
+| --- | --- |
 | The later delete subtracts what it had counted | The sum is kept, but a deleted counter goes below zero, and it does nothing for a call that only reads the bank |
-| Each write waits until the earlier ones with callers' IDs have committed | Nearly every write then takes a trip to the owner, and a cut-off site takes one |
+| Each write waits until the earlier ones with callers' IDs have committed | A cut-off site would take one write |
 | A repeat waits for every site's writes | The first attempt may still be on its way to one |
+| Doubt a run only if its effects differ from those that count | Every record would need a digest of its effects |
 
-Calls whose effects don't depend on what they read are safe. Value that moves between keys belongs in a strict or a bounded group.
+The spools of the first three releases hold no calls, and merge as they did.
 
-**Test.** `TestNoWriteSpendsWhatOnlyASkippedRunGaveIt` in `state` is expected to fail.
+**Test.** The stories "writes spend what only a skipped run gave them" and "a take runs again beside an add that its site never saw", and `TestNoWriteSpendsWhatOnlyASkippedRunGaveIt`, which plays 500 seeds.

@@ -616,9 +616,12 @@ components:
             required: [id, kind, to, method, argument, cause, version, attempts, since]
             properties:
               id: {type: string}
-              kind: {type: string, enum: [message, timer, writes]}
+              kind: {type: string, enum: [message, timer, write, writes]}
               to: {type: object, required: [function, group], properties: {function: {type: string}, group: {type: string}}}
               timer: {type: string}
+              site: {type: string, description: The node that took a kept write.}
+              player: {type: string, description: "Who made a kept write, if a player did."}
+              changes: {type: string, description: "A line for each change of a kept write whose call an earlier release didn't store."}
               method: {type: string}
               argument: {type: string}
               argument_base64: {type: string, description: In place of an argument that isn't UTF-8.}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,9 +26,10 @@ type keptBy struct {
 
 func failedCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "failed [FUNCTION[/GROUP]]", GroupID: groupOperate, Short: "List the messages and timers that have failed", Args: operands(0, 1),
+		Use: "failed [FUNCTION[/GROUP]]", GroupID: groupOperate, Short: "List the messages, timers and causal writes that have failed", Args: operands(0, 1),
 		Long: "List the messages and timers that have failed, by the group that sent or set them, and the causal writes that a migration fails on.\n" +
-			"They are kept, and tried again with backoff and after each deploy. --json shows them whole.",
+			"They are kept, and tried again with backoff and after each deploy. --json shows them whole.\n" +
+			"A causal write that couldn't be merged is listed too, and waits until you retry or discard it.",
 	}
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = targetFlags(cmd).run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
@@ -45,7 +47,7 @@ func failedCommand() *cobra.Command {
 		case len(all) > 0:
 			return errors.Join(printFailed(cmd, all), unlisted)
 		case unlisted == nil:
-			printf(cmd, "No message or timer has failed.\n")
+			printf(cmd, "No message or timer has failed, and no write is kept.\n")
 		}
 		return unlisted
 	})
@@ -59,6 +61,8 @@ func printFailed(cmd *cobra.Command, all []keptBy) error {
 		switch f.Kind {
 		case "timer":
 			what = "timer " + f.Timer
+		case "write":
+			what, argument = "write at "+f.Site, cmp.Or(f.Changes, argument)
 		case "writes":
 			what = "a site's writes of earlier code"
 		}
@@ -76,15 +80,22 @@ func retryCommand() *cobra.Command {
 		Use: "retry [FUNCTION[/GROUP [ID...]]]", GroupID: groupOperate, Short: "Try failed messages and timers again now",
 		Long: "Try failed messages and timers again now: all of them, or those of a function or a group, or those with the IDs.\n" +
 			"With a message go the other failed ones to its receiver, in order. One that may have run before a restore goes only by its ID.\n" +
+			"A kept causal write goes only by its ID, or with --writes. It runs afresh, on the group as it is now.\n" +
 			"`tagalong failed` shows those that fail again.",
 	}
-	asJSON := jsonFlag(cmd)
+	asJSON, writes := jsonFlag(cmd), cmd.Flags().Bool("writes", false, "retry all the kept causal writes, in their order, and nothing else")
 	cmd.RunE = targetFlags(cmd).run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
 		ctx, ids, total := cmd.Context(), args[min(1, len(args)):], 0
 		if len(ids) > 0 && !strings.Contains(args[0], "/") {
 			return usageError(cmd, errors.New("IDs must follow a FUNCTION/GROUP"))
 		}
+		if len(ids) > 0 && *writes {
+			return usageError(cmd, errors.New("give either IDs or --writes"))
+		}
 		err := eachFailing(ctx, cluster, args, func(g call.Group) error {
+			if *writes {
+				return retryWrites(ctx, cluster, g, &total)
+			}
 			n, err := operate.Get(ctx, cluster, func(a *client.Admin) (int, error) { return a.RetryFailed(ctx, g.Function, g.Name, ids...) })
 			total += n
 			return err
@@ -100,10 +111,32 @@ func retryCommand() *cobra.Command {
 	return cmd
 }
 
+// retryWrites retries all that a group keeps of causal writes, and adds their number to a total.
+func retryWrites(ctx context.Context, cluster *operate.Cluster, g call.Group, total *int) error {
+	const atOnce = 25 // each is a commit of its own
+	failed, err := failedOf(ctx, cluster, g)
+	if err != nil {
+		return err
+	}
+	var all []string
+	for _, f := range failed {
+		if f.Kind == "write" {
+			all = append(all, f.ID)
+		}
+	}
+	for ids := range slices.Chunk(all, atOnce) {
+		n, err := operate.Get(ctx, cluster, func(a *client.Admin) (int, error) { return a.RetryFailed(ctx, g.Function, g.Name, ids...) })
+		if *total += n; err != nil && client.CodeOf(err) != client.NotFound { // or they have run by now
+			return err
+		}
+	}
+	return nil
+}
+
 func discardCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "discard FUNCTION[/GROUP] --all | FUNCTION/GROUP ID...", GroupID: groupOperate, Short: "Give up failed messages and timers for good",
-		Long: "Give up failed messages and timers for good, and print each: it will never run. A repeating timer is cancelled.",
+		Long: "Give up failed messages, timers and kept causal writes for good, and print each: it will never run. A repeating timer is cancelled.",
 	}
 	asJSON, all := jsonFlag(cmd), cmd.Flags().Bool("all", false, "discard all that the function or the group keeps")
 	cmd.RunE = targetFlags(cmd).run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
@@ -140,7 +173,7 @@ func discard(ctx context.Context, cluster *operate.Cluster, g call.Group, ids []
 		}
 	}
 	if i := slices.IndexFunc(ids, func(id string) bool { return byID[id].ID == "" }); i >= 0 {
-		return fmt.Errorf("it has no failed message or timer %q", ids[i])
+		return fmt.Errorf("it has no failed message, timer or write %q", ids[i])
 	}
 	var ran []string
 	for left := range slices.Chunk(ids, atOnce) {

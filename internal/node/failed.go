@@ -1,7 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"encoding/json"
+	"slices"
+	"strings"
 
 	"tagalong/internal/call"
 	"tagalong/internal/node/route"
@@ -11,6 +14,42 @@ import (
 
 // Review implements service.Failures.
 func (n *Node) Review(group call.Group, review service.Review, done func(service.Reviewed, *call.Error)) {
+	if review.Action == service.RetryFailed && len(review.IDs) > 1 {
+		n.retryInOrder(group, review.IDs, done)
+	} else {
+		n.review(group, review, done)
+	}
+}
+
+// retryInOrder retries all that isn't a kept write in one step, and then each of those in a step of its own, as their sites took them.
+func (n *Node) retryInOrder(group call.Group, ids []string, done func(service.Reviewed, *call.Error)) {
+	ids = slices.Compact(slices.SortedFunc(slices.Values(ids), func(a, b string) int {
+		return cmp.Or(strings.Compare(state.KeptKey(a), state.KeptKey(b)), strings.Compare(a, b))
+	}))
+	var total service.Reviewed
+	var step func()
+	step = func() {
+		size := slices.IndexFunc(ids, func(id string) bool { return state.KeptKey(id) != "" })
+		if size < 0 {
+			size = len(ids)
+		}
+		size = max(size, 1)
+		n.review(group, service.Review{Action: service.RetryFailed, IDs: ids[:size]}, func(r service.Reviewed, err *call.Error) {
+			total.Count, ids = total.Count+r.Count, ids[size:]
+			switch {
+			case err != nil && (err.Code != call.NotFound || len(ids)+total.Count == 0):
+				done(total, err)
+			case len(ids) == 0:
+				done(total, nil)
+			default:
+				n.mesh.Later(step)
+			}
+		})
+	}
+	step()
+}
+
+func (n *Node) review(group call.Group, review service.Review, done func(service.Reviewed, *call.Error)) {
 	c := &route.Call{Op: route.Review}
 	c.Argument, _ = json.Marshal(review) // has nothing that could fail
 	if review.Action == service.DiscardFailed {

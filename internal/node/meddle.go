@@ -45,3 +45,12 @@ func (n *Node) AddBirthplace(function string, seats []state.SeatID, done func(*c
 
 // Links lets the simulator say anything in this node's name, as its thief would.
 func (n *Node) Links() *frames.Links { return n.mesh.Links }
+
+// Inflate has a group that this node owns count so many more writes and request records, which would take the simulator too long to make.
+func (n *Node) Inflate(group call.Group, writes int32) {
+	if r := n.table.Get(state.GroupOf(group)); r != nil && r.Owns() {
+		header := r.Header
+		header.Version, header.Requests.Count = header.Version+uint64(writes), header.Requests.Count+writes
+		r.Write(header, nil, nil)
+	}
+}

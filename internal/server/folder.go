@@ -51,7 +51,7 @@ func makePrivate(dir string) {
 
 func isForeign(e os.DirEntry) bool {
 	name, _, _ := strings.Cut(e.Name(), ".aside-")
-	return !slices.Contains([]string{"lost+found", "lock", "credentials.json", "DISPLACED", "store", "cache"}, name)
+	return !slices.Contains([]string{"lost+found", "lock", "credentials.json", "DISPLACED", "salvage.json", "store", "cache"}, name)
 }
 
 func (f *folder) unlock() {
@@ -61,6 +61,7 @@ func (f *folder) unlock() {
 
 func (f *folder) credentials() string { return filepath.Join(f.dir, "credentials.json") }
 func (f *folder) displaced() string   { return filepath.Join(f.dir, "DISPLACED") }
+func (f *folder) salvage() string     { return filepath.Join(f.dir, "salvage.json") }
 func (f *folder) store() string       { return filepath.Join(f.dir, "store") }
 
 // writePrivate replaces a file atomically and durably.

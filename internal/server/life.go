@@ -87,7 +87,7 @@ func (p *process) newLife() (_ *life, err error) {
 		Receive: func(from string, frame []byte) { l.node.Receive(from, frame) },
 	}
 	if p.keys.get().Authority != nil {
-		network.ServeJoiner, network.ServeRequest = l.serveJoiner, p.passed.add
+		network.ServeJoiner, network.ServeRequest, network.ServeSalvage = l.serveJoiner, p.passed.add, l.serveSalvage
 	}
 	if l.network, err = transport.New(network); err != nil {
 		return nil, err
@@ -195,6 +195,7 @@ func (l *life) start(seeds []member.Profile) error {
 		go l.followCores()
 		go l.followTrust()
 		go l.becomeReady()
+		go l.keepHandingIn()
 		go l.replaceEndedCertificate()
 		for _, seed := range l.cfg.Seeds {
 			if seed.Name == "" && seed.Address != l.cfg.Self.Address {
@@ -277,7 +278,9 @@ func (l *life) end(cause error) error {
 
 // Condemn ends this life; the next starts on an empty store.
 func (l *life) Condemn(reason string) {
-	l.condemned, l.tenure.retired = true, true
+	if l.condemned, l.tenure.retired = true, true; l.node != nil {
+		l.salvage = l.node.Salvage()
+	}
 	l.stop(fmt.Errorf("%w: %s", errCondemned, reason))
 }
 

@@ -30,6 +30,9 @@ type process struct {
 	ready   sync.Once
 	tenure  tenure
 
+	salvage   [][]byte   // of a life that has just been condemned
+	salvaging sync.Mutex // guards the folder's file of those
+
 	burdened bool // a store has failed while it was open, and can't be freed
 }
 
@@ -57,7 +60,7 @@ func (p *process) run(ctx context.Context) error {
 	}
 	defer p.folder.unlock()
 	if err := p.folder.checkNotDisplaced(); err != nil {
-		return err
+		return errors.Join(err, p.handInAtExit(ctx))
 	}
 
 	clients := p.httpServer()
@@ -111,9 +114,16 @@ func (p *process) loadOrJoin(ctx context.Context) (err error) {
 func (p *process) live(ctx context.Context) error {
 	for {
 		err := p.liveOnce(ctx)
+		if p.folder.checkNotDisplaced() != nil {
+			return errors.Join(err, p.handInAtExit(ctx))
+		}
 		if !errors.Is(err, store.ErrDamaged) && !errors.Is(err, errCondemned) {
 			return err
 		}
+		if failure := p.changeSalvage(func(earlier [][]byte) [][]byte { return append(earlier, p.salvage...) }); failure != nil {
+			return errors.Join(err, failure)
+		}
+		p.salvage = nil
 		aside, failure := store.SetAside(p.folder.store())
 		if failure != nil {
 			return errors.Join(err, failure)

@@ -26,7 +26,7 @@ type Action uint8
 // The actions.
 const (
 	ListFailed    Action = iota // a page, from Cursor on
-	RetryFailed                 // those with the IDs, or all; with a message go the other failed ones to its receiver, in order
+	RetryFailed                 // those with the IDs, or all but the kept writes; with a message go the other failed ones to its receiver, in order
 	DiscardFailed               // those with the IDs
 	RetryOutdated               // those that failed under an earlier version
 )
@@ -46,12 +46,15 @@ type Reviewed struct {
 	IDs    []string `json:"ids,omitempty"`    // that were discarded
 }
 
-// Failed is a message or a timer that has failed.
+// Failed is a message or a timer that has failed, or a causal write that is kept.
 type Failed struct {
 	ID             string     `json:"id"`
-	Kind           string     `json:"kind"` // "message", "timer", or "writes" of a causal site that the migration fails on
+	Kind           string     `json:"kind"` // "message", "timer", a kept "write", or "writes" of a causal site that the migration fails on
 	To             call.Group `json:"to"`
 	Timer          string     `json:"timer,omitempty"`
+	Site           string     `json:"site,omitempty"`    // that took a kept write
+	Player         string     `json:"player,omitempty"`  // who made it, if one did
+	Changes        string     `json:"changes,omitempty"` // a line for each, of a kept write whose call no release had stored
 	Method         string     `json:"method"`
 	Argument       string     `json:"argument"`
 	ArgumentBase64 []byte     `json:"argument_base64,omitempty"` // in place of one that isn't UTF-8

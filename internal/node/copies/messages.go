@@ -47,7 +47,7 @@ func (p *Push) Code(c *wire.Coder) {
 	}
 }
 
-// Pushed says how far a stream has committed.
+// Pushed says how far a stream has committed or, if it is sealed, has committed or been kept.
 type Pushed struct {
 	Position uint64
 	Sealed   bool

@@ -140,6 +140,7 @@ func (sp *spool) keep(w state.Write) {
 }
 
 func (sp *spool) append(w state.Write, own bool) {
+	w.Compact()
 	sp.keep(w)
 	sp.list()
 	k := sp.keeper
@@ -259,12 +260,15 @@ func (sp *spool) push() {
 	sent, final, through := sp.pushed, p.Final, p.Through
 	sp.pushes++
 	c := &route.Call{Group: sp.Group, Op: route.Push, Argument: k.encode(&p), Lazy: !urgent}
-	k.rooms.Send(c, route.Options{Timeout: 2*time.Second + 2*route.SlowTransfer(flying+len(c.Argument))}, func(a *route.Answer) {
+	k.rooms.Send(c, route.Options{Timeout: pushTimeout(flying + len(c.Argument))}, func(a *route.Answer) {
 		sp.pushes--
 		var result Pushed
 		failed := a.Err != nil || wire.Decode(a.Result, &result) != nil
-		if a.Deleted || result.Sealed {
-			sp.end()
+		if a.Deleted {
+			result = Pushed{Position: sp.last, Sealed: true}
+		}
+		if result.Sealed {
+			sp.end(result.Position)
 			return
 		}
 		if r := sp.site; r != nil {
@@ -293,14 +297,18 @@ func (sp *spool) push() {
 	})
 }
 
-// end gives up a stream that takes no more writes.
-func (sp *spool) end() {
+func pushTimeout(bytes int) time.Duration { return 2*time.Second + 2*route.SlowTransfer(bytes) }
+
+// end follows the news that the stream is sealed. The writes past a position are still to be brought, for the group to keep.
+func (sp *spool) end(through uint64) {
 	if r := sp.site; r != nil {
 		sp.site, r.site.spool = nil, nil
 		r.closeSite()
 	}
-	sp.final = false
-	sp.dropThrough(sp.last)
+	sp.noteCommitted(min(through, sp.last))
+	if sp.final, sp.placed, sp.pushed = false, true, sp.committed; len(sp.writes) > 0 {
+		sp.awaited = sp.last
+	}
 }
 
 // pressing reports whether the next push shouldn't wait for its period.

@@ -21,7 +21,7 @@ import (
 
 // fail keeps a letter or a timer whose call has failed under a version. The owner must be free to write.
 func (s *Server) fail(g *group, c *route.Call, version uint64, err *call.Error, overran bool) {
-	cause := cmp.Or(err.Detail, string(err.Code))
+	cause := causeOf(err)
 	if c.Op == route.Deliver {
 		s.bounce(g, c, &state.Bounce{Cause: cause, Version: version, Overran: overran, Missing: err.Code == call.NotFound})
 		return
@@ -34,6 +34,8 @@ func (s *Server) fail(g *group, c *route.Call, version uint64, err *call.Error, 
 		s.failing.check(g.Group)
 	}
 }
+
+func causeOf(err *call.Error) string { return cmp.Or(err.Detail, string(err.Code)) }
 
 // logFailedLetter writes to the logs of both functions, since the fault may be in either.
 func (s *Server) logFailedLetter(g *group, l *state.Letter, failure *state.Failure) {
@@ -52,7 +54,7 @@ func (s *Server) logFailure(group state.Group, method, what string, failure *sta
 	}
 }
 
-// review lists, retries or discards a group's failed letters and timers.
+// review lists, retries or discards a group's failed letters and timers, and its kept writes.
 func (s *Server) review(g *group, c *route.Call) {
 	var review service.Review
 	if json.Unmarshal(c.Argument, &review) != nil {
@@ -64,6 +66,12 @@ func (s *Server) review(g *group, c *route.Call) {
 	}
 	if !s.mayWrite(g, c) || s.answerRepeat(g, c, &invoke.Job{}) {
 		return
+	}
+	if review.Action == service.RetryFailed && len(review.IDs) == 1 {
+		if kept, ok := state.KeptNamed(g.Keys(), review.IDs[0]); ok {
+			s.retryKept(g, c, kept)
+			return
+		}
 	}
 	named := func(f state.Failed) bool { return len(review.IDs) == 0 || slices.Contains(review.IDs, f.ID) }
 	d, now := g.Draft(), s.Health.Time().UnixMilli()
@@ -87,7 +95,7 @@ func (s *Server) review(g *group, c *route.Call) {
 	}
 	if done.Count == 0 && len(review.IDs) > 0 {
 		a := s.answer(g)
-		a.Err = call.Errorf(call.NotFound, "%q has no failed message or timer %.40q: it may have run by now", g.Group, review.IDs[0])
+		a.Err = call.Errorf(call.NotFound, "%q has no failed message, timer or write %.40q: it may have run by now", g.Group, review.IDs[0])
 		s.replyAfterRead(g, c, core.Linearizable, a)
 		return
 	}
@@ -120,7 +128,7 @@ func (s *Server) outdated(group state.Group) func(state.Failed) bool {
 		if f.Letter != nil {
 			return f.Version < s.versionOf(f.Letter.To)
 		}
-		return f.Version < s.versionOf(group)
+		return f.Kept == nil && f.Version < s.versionOf(group)
 	}
 }
 
@@ -137,8 +145,8 @@ func (s *Server) listFailed(g *group, c *route.Call, cursor string) {
 			page.Next = base64.RawURLEncoding.EncodeToString([]byte(f.Key))
 			return false
 		}
-		item := describeFailed(g.Group, f)
-		page.Failed, bytes = append(page.Failed, item), bytes+len(item.Argument)+len(item.ArgumentBase64)+len(f.Key)
+		item := s.describeFailed(g.Group, f)
+		page.Failed, bytes = append(page.Failed, item), bytes+len(item.Argument)+len(item.ArgumentBase64)+len(f.Key)+len(item.Changes)
 		return true
 	})
 	a := s.answer(g)
@@ -146,13 +154,16 @@ func (s *Server) listFailed(g *group, c *route.Call, cursor string) {
 	s.replyAfterRead(g, c, core.Linearizable, a)
 }
 
-func describeFailed(group state.Group, f state.Failed) service.Failed {
+func (s *Server) describeFailed(group state.Group, f state.Failed) service.Failed {
 	const latest = 253_402_300_799_000 // that JSON can hold
 	item := service.Failed{ID: f.ID, Cause: f.Cause, Version: f.Version, Attempts: f.Attempts, Since: time.UnixMilli(min(max(f.Since, 0), latest)).UTC()}
 	var argument []byte
 	switch {
 	case f.Stall != nil:
 		item.Kind, item.To, item.Method = "writes", group.Public(), function.MigrateMethod
+	case f.Kept != nil:
+		item.Kind, item.To, item.Method, argument = "write", group.Public(), f.Kept.Run.Method, f.Kept.Argument()
+		item.Site, item.Player, item.Changes = s.Links.Name(f.Kept.Record.Node), f.Kept.Record.Player, describeEffects(f.Kept.Effects)
 	case f.Letter != nil:
 		item.Kind, item.To, item.Method, argument = "message", f.Letter.To.Public(), f.Letter.Method, f.Letter.Argument
 	default:

@@ -183,7 +183,7 @@ func (s *Server) runSlowly(g *group, c *route.Call, job *invoke.Job) {
 	if c.Op == route.Fire && len(c.Argument) > smallTimerBytes {
 		s.runLargeTimer(g, c, job, void, done)
 	} else {
-		s.invoker.Run(job, g.Draft(), g.Slot, done)
+		s.invoker.Run(job, g.Draft().ViewFor(job.Reruns), g.Slot, done)
 	}
 }
 
@@ -241,6 +241,10 @@ func (s *Server) concludeRead(g *group, c *route.Call, job *invoke.Job, outcome 
 
 // conclude commits a run's effects, or answers without.
 func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome) {
+	if job.Then != nil {
+		job.Then(outcome)
+		return
+	}
 	// No caller waits who could give up, so work that takes too long would start again for ever unless that counted as its failure.
 	if outcome.Overran && c.Op != route.Invoke {
 		outcome.Err = &call.Error{Code: call.FunctionError, Detail: outcome.Err.Detail}

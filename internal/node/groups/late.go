@@ -1,11 +1,12 @@
 package groups
 
 import (
-	"cmp"
 	"slices"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
+	"tagalong/internal/node/copies"
+	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
@@ -13,7 +14,8 @@ import (
 
 // mergeLate commits a stream's next writes, which are of another version than the group, and then serves their push again.
 // Other writes go on meanwhile. Only an earlier release can have left such writes.
-func (s *Server) mergeLate(g *group, c *route.Call, id uint64, writes []state.Write) {
+func (s *Server) mergeLate(g *group, c *route.Call, p *copies.Push, writes []state.Write) {
+	id, from := p.Stream, writes[0].Position
 	job, refusal := s.invoker.PrepareLate(g.Group, &g.Header, g.Keys(), &writes[0])
 	if refusal != nil {
 		s.router.Answer(c, refusal)
@@ -31,41 +33,70 @@ func (s *Server) mergeLate(g *group, c *route.Call, id uint64, writes []state.Wr
 		s.router.Answer(c, route.Refusal(call.FunctionError, "%s", stall.Cause))
 		return
 	}
-	late := state.NewLate(g.Draft(), writes, s.Health.Time().UnixMilli())
-	s.hold(c, maxWait)
-	g.Pins++
-	s.invoker.Translate(job, late, func(before, after []function.Effect, err *call.Error) {
-		g.Pins--
-		if err != nil { // the writes stay with their holders, which push them again
-			s.betweenRuns(g, func() { s.stall(g, id, late, version, err) })
-			s.router.Answer(c, &route.Answer{Err: err})
+	s.translate(g, c, job, writes, func(t *translation) {
+		d := g.Draft()
+		stream, open := state.StreamByID(d, id)
+		switch {
+		case !open || stream.Position+1 != from:
+		case t.err != nil: // the writes stay with their holders, which push them again
+			s.stall(g, d, &stream, version, t.err)
+			s.router.Answer(c, &route.Answer{Err: t.err})
 			return
+		case t.doubt != "":
+			s.cutShort(g, d, &stream, p, t.doubt)
+		default:
+			stream.Position = t.merge(d)
+			d.SetStream(&stream)
+			g.Write(d.Header, d.Changes(), nil)
+			s.deliver(g)
 		}
-		if g.Owns() {
-			d := g.Draft()
-			if stream, open := state.StreamByID(d, id); open && late.Fits(d, &stream) {
-				late.Merge(d, &stream, before, after, s.Health.Time().UnixMilli())
-				g.Write(d.Header, d.Changes(), nil)
-				if slices.ContainsFunc(after, isSend) || slices.ContainsFunc(writes, sends) {
-					s.deliver(g)
-				}
-			}
-		}
-		s.Serve(c)
+		s.Later(func() { s.Serve(c) })
 	})
 }
 
-// stall lists a stream among the group's failures, unless the cause is the node's or has passed.
-func (s *Server) stall(g *group, id uint64, late *state.Late, version uint64, err *call.Error) {
-	if !g.Owns() || err.Code == call.Overloaded || mutant.On("stalled stream goes unlisted") {
-		return
-	}
-	d := g.Draft()
-	if stream, open := state.StreamByID(d, id); open && late.Fits(d, &stream) {
-		what := "the migration of earlier code's writes at " + s.Links.Name(stream.Holders[0].Node)
-		s.logFailure(g.Group, function.MigrateMethod, what, d.Stall(&stream, cmp.Or(err.Detail, string(err.Code)), version, s.Health.Time().UnixMilli()))
-		g.Write(d.Header, d.Changes(), nil)
-	}
+// translation is what a migration makes of some late writes: its own failure, a reason why they can't be merged, or their merge.
+type translation struct {
+	err   *call.Error
+	doubt string
+	merge func(*state.Draft) (through uint64)
 }
 
-func sends(w state.Write) bool { return slices.ContainsFunc(w.Effects, isSend) }
+// translate runs a migration's job for the first of some late writes. If they still fit the group once the owner is free to write,
+// it calls done, and otherwise it serves the call again.
+func (s *Server) translate(g *group, c *route.Call, job *invoke.Job, writes []state.Write, done func(*translation)) {
+	const cause = "it or a write before it ran under the code from before a migration, and "
+	late := state.NewLate(g.Draft(), writes, s.Health.Time().UnixMilli())
+	if late.Overwrites {
+		done(&translation{doubt: cause + "changes a number other than by adding to it"})
+		return
+	}
+	s.hold(c, maxWait)
+	g.Pins++
+	s.invoker.Translate(job, late, func(before, after *function.Outcome, err *call.Error) {
+		g.Pins--
+		s.betweenRuns(g, func() {
+			switch {
+			case !g.Owns() || !late.Fits(g.Draft()):
+				s.Serve(c)
+			case err != nil:
+				done(&translation{err: err})
+			case late.Doubt(before, after) != "":
+				done(&translation{doubt: cause + late.Doubt(before, after)})
+			default:
+				done(&translation{merge: func(d *state.Draft) uint64 {
+					return late.Merge(d, before.Effects, after.Effects, s.Health.Time().UnixMilli())
+				}})
+			}
+		})
+	})
+}
+
+// stall lists a stream among the group's failures, unless the cause is the node's.
+func (s *Server) stall(g *group, d *state.Draft, stream *state.Stream, version uint64, err *call.Error) {
+	if err.Code == call.Overloaded || mutant.On("stalled stream goes unlisted") {
+		return
+	}
+	what := "the migration of earlier code's writes at " + s.Links.Name(stream.Holders[0].Node)
+	s.logFailure(g.Group, function.MigrateMethod, what, d.Stall(stream, causeOf(err), version, s.Health.Time().UnixMilli()))
+	g.Write(d.Header, d.Changes(), nil)
+}

@@ -1,7 +1,6 @@
 package groups
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -187,7 +186,7 @@ func (s *Server) noteFailedMigration(g *group, job *invoke.Job, err *call.Error)
 	s.Log.Warn("a migration has failed", "group", string(g.Group), "cause", err.Detail)
 	if g.Header.Level == call.Causal && !mutant.On("failed migration goes unlisted") {
 		d := g.Draft()
-		s.logFailure(g.Group, function.MigrateMethod, "the migration", d.FailMigration(cmp.Or(err.Detail, string(err.Code)), job.Deployed, s.Health.Time().UnixMilli()))
+		s.logFailure(g.Group, function.MigrateMethod, "the migration", d.FailMigration(causeOf(err), job.Deployed, s.Health.Time().UnixMilli()))
 		g.Write(d.Header, d.Changes(), nil)
 	}
 }

@@ -62,7 +62,7 @@ func (s *Server) noteStream(g *group, theirs *state.Stream) {
 			d.Open(&state.Stream{ID: g.Header.Stamp.Seq + 1, Nonce: theirs.Nonce, Holders: theirs.Holders, Lineage: theirs.Lineage}, s.versionOf(g.Group))
 		}
 	} else if stream, open := state.StreamByID(d, theirs.ID); open && (theirs.Seen > stream.Seen+seenStep || stream.Seen < g.mustBeSeen && theirs.Seen >= g.mustBeSeen) {
-		stream.Seen = theirs.Seen
+		stream.Seen, stream.Heard = theirs.Seen, g.Header.Version
 		d.SetStream(&stream)
 		d.ForgetFormer()
 	}
@@ -79,84 +79,6 @@ func (s *Server) tidyStreams(g *group) {
 		for _, stream := range state.Streams(g.Keys()) {
 			s.flush(g, &stream, false)
 		}
-	}
-}
-
-// push commits a site's writes in order.
-func (s *Server) push(g *group, c *route.Call) {
-	var p copies.Push
-	if wire.Decode(c.Argument, &p) != nil || !s.mayWrite(g, c) {
-		return
-	}
-	d, now := g.Draft(), s.Health.Time().UnixMilli()
-	stream, open := state.StreamByID(d, p.Stream)
-	if !open || stream.Nonce != p.Nonce && !mutant.On("stream is known by its number alone") {
-		// An owner that has been deposed may not know of a stream at all.
-		a := s.answer(g)
-		a.Result = wire.Encode(&copies.Pushed{Sealed: true})
-		s.replyAfterRead(g, c, core.Linearizable, a)
-		return
-	}
-	began := stream.Position
-	for i := range p.Writes {
-		w := &p.Writes[i]
-		if w.Position != stream.Position+1 && (!mutant.On("owner commits past a gap") || w.Position <= stream.Position) {
-			continue
-		}
-		if s.invoker.Crosses(g.Group, &d.Header, d, w) {
-			if stream.Position > began {
-				break // the holder pushes the rest again
-			}
-			s.mergeLate(g, c, stream.ID, p.Writes[i:])
-			return
-		}
-		if d.Header.FunctionVersion == 0 {
-			d.KeepFormer(w.Record.FunctionVersion)
-		}
-		d.Merge(w, now)
-		stream.Position = w.Position
-	}
-	drained := p.Final && stream.Position >= p.Through
-	for i, holder := range stream.Holders {
-		if drained && holder.Node == c.Entry {
-			stream.Drained |= 1 << i
-		}
-	}
-	// A site syncs each write before it answers. So it knows the last that counts, unless it may have started since from an old copy of its disk.
-	sealed := drained && (stream.Lineage != 0 && p.Lineage == stream.Lineage || mutant.On("a restarted site knows its last write") && stream.Holders[0].Node == c.Entry)
-	if sealed {
-		d.Seal(stream.ID)
-	} else {
-		d.SetStream(&stream)
-	}
-	d.Forget(now)
-	g.Write(d.Header, d.Changes(), nil)
-	s.table.ReleaseDraft(d)
-	a, await := s.answer(g), g.Read
-	a.Result, a.Watched = wire.Encode(&copies.Pushed{Position: stream.Position}), len(g.watching) > 0
-	if c.Lazy && len(g.watching)+len(g.waiting) == 0 {
-		await = g.ReadLazily
-	}
-	await(core.Committed, func(ok bool) {
-		if s.settle(g, c, ok, a); ok && g.Owns() {
-			s.committed(g)
-		}
-	})
-	if p.Final && !sealed {
-		s.flush(g, &stream, false)
-	}
-	if stream.Position > began && slices.ContainsFunc(p.Writes, sends) {
-		s.deliver(g)
-	}
-	if sealed {
-		s.pursueMigration(g, false)
-	}
-	// A call that waited for these writes can share their commit.
-	if (stream.Position > began || sealed) && len(g.waiting) > 0 {
-		s.resumeWrites(g)
-	}
-	if len(p.Writes) > 0 && g.Owns() {
-		s.noteCall(g, c)
 	}
 }
 

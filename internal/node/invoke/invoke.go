@@ -44,6 +44,11 @@ type Job struct {
 	// Stream is that of the causal site which runs the job, or zero at an owner.
 	Stream uint64
 
+	// Reruns, unless nil, is the stream's write whose run at its site doesn't count.
+	Reruns *state.Write
+	// Then, unless nil, takes the outcome of a site's write that the owner runs again.
+	Then func(function.Outcome)
+
 	native Native
 	values state.Values  // what State points to, which saves an allocation
 	began  time.Duration // on the monotonic clock, when Now was read
@@ -167,7 +172,9 @@ func (iv *Invoker) Try(job *Job, keys state.Keys) (function.Outcome, bool) {
 	if job.Now.IsZero() {
 		job.Now = iv.Catalog.Health.Time()
 	}
-	job.State, job.Seed = &job.values, iv.Catalog.Rand.Uint64()
+	if job.State = &job.values; job.Reruns == nil {
+		job.Seed = iv.Catalog.Rand.Uint64()
+	}
 	job.values = state.Values{Keys: keys, Now: job.Now.UnixMilli()}
 	job.began = iv.Catalog.Now()
 	if job.native != nil {

@@ -16,7 +16,7 @@ func (iv *Invoker) Crosses(group state.Group, header *state.Header, keys state.K
 		return false
 	}
 	versions := iv.Catalog.Versions(group.Public().Function)
-	return uint64(len(versions)) < max(ran, header.FunctionVersion) || translator(versions, header, keys, ran) != nil
+	return uint64(len(versions)) < max(ran, header.FunctionVersion, 1) || translator(versions, header, keys, ran) != nil
 }
 
 // translator gives the version whose migration takes an earlier one's writes to a state, or nil if they need none.
@@ -47,7 +47,13 @@ func (iv *Invoker) PrepareLate(group state.Group, header *state.Header, keys sta
 	if refusal != nil {
 		return nil, refusal
 	}
-	d := translator(iv.Catalog.Versions(job.Group.Function), header, keys, ran)
+	var d *function.Deployment
+	if versions := iv.Catalog.Versions(job.Group.Function); uint64(len(versions)) >= max(ran, header.FunctionVersion, 1) {
+		d = translator(versions, header, keys, ran)
+	}
+	if d == nil { // as of a system group, which has no versions
+		return nil, route.Refusal(call.BadRequest, "no migration of %q takes a write of version %d", job.Group.Function, ran)
+	}
 	if refusal := iv.load(d); refusal != nil {
 		return nil, refusal
 	}
@@ -57,7 +63,7 @@ func (iv *Invoker) PrepareLate(group state.Group, header *state.Header, keys sta
 
 // Translate runs a migration's job on both of a Late's states, beside the node. The runs share their time and their chance,
 // so that they differ only by the writes.
-func (iv *Invoker) Translate(job *Job, late *state.Late, done func(before, after []function.Effect, err *call.Error)) {
+func (iv *Invoker) Translate(job *Job, late *state.Late, done func(before, after *function.Outcome, err *call.Error)) {
 	job.Now, job.Seed = iv.Catalog.Health.Time(), iv.Catalog.Rand.Uint64()
 	run := func(keys state.Keys, then func(function.Outcome)) {
 		iv.Runs++
@@ -70,6 +76,6 @@ func (iv *Invoker) Translate(job *Job, late *state.Late, done func(before, after
 			done(nil, nil, before.Err)
 			return
 		}
-		run(late.After, func(after function.Outcome) { done(before.Effects, after.Effects, after.Err) })
+		run(late.After, func(after function.Outcome) { done(&before, &after, after.Err) })
 	})
 }

@@ -3,8 +3,11 @@ package invoke
 import (
 	"bytes"
 	"strings"
+	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 )
 
@@ -14,4 +17,29 @@ func (job *Job) Spooled(base uint64) state.Run {
 		Method: strings.Clone(job.Method), Argument: bytes.Clone(job.Argument), Caller: call.Caller{Kind: job.Caller.Kind, ID: strings.Clone(job.Caller.ID)},
 		Now: job.Now.UnixMilli(), Seed: job.Seed, Base: base,
 	}
+}
+
+// PrepareRerun binds a stream's write to the code, the time and the chance of its site's run, so that the two differ only by the state.
+// No migration commits while a stream is open, so that code still fits. If it can't, it gives the answer.
+func (iv *Invoker) PrepareRerun(group state.Group, w *state.Write) (*Job, *route.Answer) {
+	name, ran := group.Public(), w.Record.FunctionVersion
+	versions := iv.Catalog.Versions(name.Function)
+	if ran == 0 || uint64(len(versions)) < ran {
+		iv.Catalog.Refresh(nil)
+		return nil, route.NotNow(call.Timeout, "version %d of %q has yet to reach the group's node", ran, name.Function)
+	}
+	d := &versions[ran-1]
+	if refusal := iv.load(d); refusal != nil {
+		return nil, refusal
+	}
+	return &Job{Version: ran, Reruns: w, Invocation: function.Invocation{
+		Code: d.Code, Group: name, Method: w.Run.Method, Write: true, Argument: w.Argument(), Caller: w.Run.Caller,
+		Now: time.UnixMilli(w.Run.Now), Seed: w.Run.Seed,
+	}}, nil
+}
+
+// MigratedSince reports whether some version after the one that ran a write has a migration, or may have.
+func (iv *Invoker) MigratedSince(group state.Group, w *state.Write) bool {
+	versions, ran := iv.Catalog.Versions(group.Public().Function), w.Record.FunctionVersion
+	return uint64(len(versions)) < ran || missedMigration(versions, ran) != nil
 }

@@ -11,7 +11,7 @@ import (
 	"tagalong/internal/wire"
 )
 
-// Archive is a group's values, timers, mail and request records, without what ties it to a cluster.
+// Archive is a group's values, timers, mail, kept writes and request records, without what ties it to a cluster.
 // A group may outgrow any message, so an archive travels in parts, each of which is an Archive of a span of the keys.
 type Archive struct {
 	Span
@@ -85,7 +85,7 @@ func (a *Archive) Code(c *wire.Coder) {
 func (a *Archive) importable() bool {
 	const highest = 1 << 62 // leaves room to count on
 	for _, ch := range a.Keys {
-		if ch.Key == "" || ch.Deleted || !strings.Contains(valueKeys+timerKeys+namedKeys+timedKeys, ch.Key[:1]) && !importableMail(ch) {
+		if ch.Key == "" || ch.Deleted || !strings.Contains(valueKeys+timerKeys+keptKinds+namedKeys+timedKeys, ch.Key[:1]) && !importableMail(ch) {
 			return false
 		}
 	}

@@ -20,8 +20,8 @@ func wellFormedCausal(key string, value []byte) bool {
 		s, ok := decodeStream(value)
 		return ok && key == streamKeys+bigEndian(s.ID)
 	case endKeys:
-		var end Position
-		return wire.Decode(value, &end) == nil && key == endKeys+bigEndian(end.Stream)
+		var end ending
+		return wire.Decode(value, &end) == nil && key == endKey(end.Stream)
 	case stallKeys:
 		var s Stall
 		return wire.Decode(value, &s) == nil && key == stallKey(s.Stream) && s.Attempts > 0

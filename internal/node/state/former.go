@@ -45,12 +45,12 @@ func (d *Draft) noteMigration(to uint64) *migration {
 	return m
 }
 
-// ForgetFormer drops a write's worth of the former values that no stream can need: each has begun, or has reported from, a later state.
+// ForgetFormer drops a write's worth of the former values that no kept write and no stream can need: each has begun, or has reported from, a later state.
 func (d *Draft) ForgetFormer() {
 	room := partRoom{}
 	for _, m := range loadAll[migration](d, migrationKeys, math.MaxInt) {
 		needed := slices.ContainsFunc(Streams(d), func(s Stream) bool { return s.ID <= m.Seq && s.Seen <= m.Age })
-		if !needed && d.dropFormer(&m, room.take) {
+		if !needed && !keepsEffectsBefore(d, m.To) && d.dropFormer(&m, room.take) {
 			d.delete(m.key())
 		}
 	}

@@ -1,13 +1,11 @@
 package state
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"tagalong/internal/function"
-	"tagalong/internal/knownbug"
 	"tagalong/internal/wire"
 )
 
@@ -161,23 +159,4 @@ func TestADeleteThatAReleaseSpooledSparesWhatASkippedRunHid(t *testing.T) {
 	if g.converge(b, a); g.shows() != "5" {
 		t.Errorf("the count is %s", g.shows())
 	}
-}
-
-func TestNoWriteSpendsWhatOnlyASkippedRunGaveIt(t *testing.T) {
-	knownbug.Shows(t, "write-builds-on-a-skipped-run", func() error {
-		g := newCausalGroup(2)
-		a, b, id := g.sites[0], g.sites[1], g.newID()
-		move := func(s *testSite, id RequestID, from, to string) {
-			g.run(s, id, function.Effect{Op: function.Delete, Key: from}, function.Effect{Op: function.Add, Key: to, N: countIn(s.view(), from)})
-		}
-		g.run(a, g.newID(), addTo(5, 0))
-		move(a, id, "k", "bank")
-		move(b, id, "k", "bank")
-		move(a, g.newID(), "bank", "purse")
-		g.converge(b, a)
-		if sum := countIn(g.keys, "k") + countIn(g.keys, "bank") + countIn(g.keys, "purse"); sum != 5 {
-			return fmt.Errorf("5 went in, and there are %d", sum)
-		}
-		return nil
-	})
 }

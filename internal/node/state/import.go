@@ -131,7 +131,8 @@ func (d *Draft) clear(from string, exact bool) (next string) {
 		case kind >= namedKeys:
 			d.unrecord(RequestID(key))
 		case strings.Contains(mailKinds, kind) && !exact: // or other groups would take its new letters for repeats
-		case strings.Contains(dueKeys+countKinds, kind):
+		case strings.Contains(keptKinds, kind) && !exact: // only an operator gives those up
+		case strings.Contains(dueKeys+countKinds+keptKinds, kind):
 			d.delete(key)
 		default:
 			d.remove(key)
@@ -160,6 +161,8 @@ func (d *Draft) importKey(ch Change, now int64) {
 		var t Timer
 		wire.MustDecode(ch.Value, &t)
 		d.setTimer(t)
+	case keptKeys, keptRequestKeys:
+		d.set(ch.Key, ch.Value)
 	case namedKeys, timedKeys:
 		d.adopt(RequestID(ch.Key), ch.Value)
 	default:

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"tagalong/guest/entry"
 	"tagalong/internal/function"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/wire"
@@ -19,6 +18,9 @@ import (
 type Late struct {
 	Before, After *Draft // in memory, so that a migration may read them on any goroutine
 
+	// Overwrites says that the first write changes a number other than by adding to it. No difference can carry that over, so it has no writes.
+	Overwrites bool
+
 	writes  []Write
 	repeats int       // among them
 	kept    migration // zero if no values were
@@ -26,6 +28,7 @@ type Late struct {
 }
 
 // NewLate begins to translate some of a stream's next writes: any repeats at their head, and then new ones, all of one version.
+// It stops before one that overwrites a number.
 func NewLate(live *Draft, writes []Write, now int64) *Late {
 	from := writes[0].Record.FunctionVersion
 	l := &Late{kept: migrationAfter(live, from), version: live.Header.FunctionVersion}
@@ -37,6 +40,10 @@ func NewLate(live *Draft, writes []Write, now int64) *Late {
 	for _, w := range writes {
 		_, counted := live.recordOf(&w)
 		repeat := counted != nil
+		if !repeat && overwritesNumber(&w, Values{l.After, now}) && !mutant.On("late put of a number is merged by difference") {
+			l.Overwrites = len(l.writes) == 0
+			break
+		}
 		if w.Record.FunctionVersion != from || repeat && l.Before != nil {
 			break
 		}
@@ -79,20 +86,48 @@ func MigratedTo(keys Keys, after uint64) uint64 { return migrationAfter(keys, af
 func (l *Late) OfNothing() bool { return len(under(l.Before, valueKeys)) == 0 }
 
 // Fits reports whether the group is still as the translation found it, in all that the translation rests on.
-func (l *Late) Fits(live *Draft, stream *Stream) bool {
+func (l *Late) Fits(live *Draft) bool {
 	repeats := 0
 	for _, w := range l.writes {
-		if _, counted := live.recordOf(&w); counted != nil {
+		if live.Repeats(&w) {
 			repeats++
 		}
 	}
-	first := &l.writes[0]
-	return stream.Position+1 == first.Position && repeats == l.repeats && migrationAfter(live, first.Record.FunctionVersion) == l.kept &&
+	return repeats == l.repeats && migrationAfter(live, l.writes[0].Record.FunctionVersion) == l.kept &&
 		live.Header.FunctionVersion == l.version && !live.Header.Importing && !live.Header.Deleted
 }
 
-// Merge applies the writes, given the effects of the migration on Before and on After.
-func (l *Late) Merge(live *Draft, stream *Stream, before, after []function.Effect, now int64) {
+// Doubt says why the migration's runs on Before and on After don't show what the writes change, or is empty if they do.
+func (l *Late) Doubt(before, after *function.Outcome) string {
+	unrepeatable := func(run *function.Outcome) bool { return run.Err == nil && (run.Observed != 0 || !run.Shareable) }
+	if l.Before == l.After || mutant.On("late writes are merged whatever the migration does") {
+		return ""
+	}
+	if unrepeatable(before) || unrepeatable(after) {
+		return "the migration asks for the time, its caller or randomness"
+	}
+	if _, undone := actsBeyond(before.Effects, after.Effects); undone {
+		return "it would have changed a message or a timer that the migration has made"
+	}
+	return ""
+}
+
+// actsBeyond gives the letters and timers that only the second of two runs makes, and reports whether only the first makes any.
+func actsBeyond(before, after []function.Effect) (more []function.Effect, undone bool) {
+	acts := func(e function.Effect) bool { return !onValue(e) }
+	more = only(after, acts)
+	for _, made := range only(before, acts) {
+		if i := slices.IndexFunc(more, func(e function.Effect) bool { return reflect.DeepEqual(e, made) }); i >= 0 {
+			more = slices.Delete(more, i, i+1)
+		} else {
+			undone = true
+		}
+	}
+	return more, undone
+}
+
+// Merge applies the writes, given the effects of the migration on Before and on After. It gives the last one's position.
+func (l *Late) Merge(live *Draft, before, after []function.Effect, now int64) (through uint64) {
 	var migrated []string
 	for _, e := range only(slices.Concat(before, after), onValue) {
 		migrated = append(migrated, e.Key)
@@ -100,34 +135,27 @@ func (l *Late) Merge(live *Draft, stream *Stream, before, after []function.Effec
 	slices.Sort(migrated)
 	migrated = slices.Compact(migrated)
 	was, is := migrate(l.Before, before, now), migrate(l.After, after, now)
-	summed := !l.overwritesNumber(now)
 	for _, key := range migrated {
-		live.Apply(carry(key, was, is, live, summed, now), now)
+		live.Apply(carry(key, was, is, live, now), now)
 	}
-	// A letter or a timer that both runs made is the first migration's, which has made it.
-	made := only(before, func(e function.Effect) bool { return !onValue(e) })
-	live.Apply(only(after, func(e function.Effect) bool {
-		return !onValue(e) && !slices.ContainsFunc(made, func(f function.Effect) bool { return reflect.DeepEqual(e, f) })
-	}), now)
+	more, _ := actsBeyond(before, after) // the first migration has made the others
+	live.Apply(more, now)
+	l.keep(live)
 	for _, w := range l.writes {
 		w.Effects = only(w.Effects, func(e function.Effect) bool {
 			_, isMigrated := slices.BinarySearch(migrated, e.Key)
 			return !onValue(e) || !isMigrated
 		})
 		live.Merge(&w, now)
-		stream.Position = w.Position
 	}
-	live.SetStream(stream)
-	l.keep(live)
+	return l.writes[len(l.writes)-1].Position
 }
 
-// overwritesNumber reports whether the writes change any number other than by adding to it.
-func (l *Late) overwritesNumber(now int64) bool {
-	return slices.ContainsFunc(l.writes, func(w Write) bool {
-		return slices.ContainsFunc(w.Effects, func(e function.Effect) bool {
-			old, existed := Values{l.Before, now}.Entry(e.Key)
-			return onValue(e) && !isAdd(&e) && (existed && counts(old) || e.Op == function.Put && counts(entryOf(&e)))
-		})
+// overwritesNumber reports whether a write changes any number other than by adding to it.
+func overwritesNumber(w *Write, values Values) bool {
+	return slices.ContainsFunc(w.Effects, func(e function.Effect) bool {
+		old, existed := values.Entry(e.Key)
+		return onValue(e) && !isAdd(&e) && (existed && counts(old) || e.Op == function.Put && counts(entryOf(&e)))
 	})
 }
 
@@ -156,9 +184,9 @@ func migrate(former *Draft, effects []function.Effect, now int64) *Draft {
 	return d
 }
 
-// carry gives the effects by which the live key changes as it did from was to is. What has been added to it since stays.
-// If numbers have only been summed, so does whatever else has been done to it.
-func carry(key string, was, is, live Keys, summed bool, now int64) []function.Effect {
+// carry gives the effects by which the live key changes as it did from was to is. Numbers have only been summed,
+// so whatever has been done to one since stays.
+func carry(key string, was, is, live Keys, now int64) []function.Effect {
 	effects := Difference(key, was, is, now)
 	if len(effects) == 0 {
 		return nil
@@ -171,7 +199,7 @@ func carry(key string, was, is, live Keys, summed bool, now int64) []function.Ef
 	from, counted := count(was)
 	to, counts := count(is)
 	e, exists := Values{live, now}.Entry(key)
-	if n, err := e.Count(); counted && counts && (summed || e.Kind == entry.Counter) && (n != from || err != nil) {
+	if n, err := e.Count(); counted && counts && (n != from || err != nil) {
 		if !exists {
 			e, _ = Values{is, now}.Entry(key)
 		}

@@ -69,7 +69,7 @@ func LineageOf(header *Header, keys Keys) Lineage {
 	}
 	var r restored
 	load(keys, lineageKey, &r)
-	now := cut{header.Born, header.Stamp.Seq, header.Version, loadAll[Position](keys, endKeys, math.MaxInt), forever}
+	now := cut{header.Born, header.Stamp.Seq, header.Version, endsOf(keys), forever}
 	for _, s := range Streams(keys) {
 		now.Streams = append(now.Streams, Position{Stream: s.ID, At: s.Position})
 	}

@@ -21,6 +21,7 @@ const (
 	keepAtLeast = 68_000    // a minute, on a clock that NTP may hurry by a tenth
 	manyRecords = 50_000    // a group with more keeps them for the least time
 	MaxRecords  = 4_000_000 // past which a group takes only IDs that it can forget, up to as many again
+	MaxPinned   = 200_000   // that a causal site which is out may keep its group from forgetting
 	forgetBatch = 256
 	fewRecords  = 128 // a group with fewer forgets seldom, since each look is a read of the disk that costs as much as a call
 	// A hot group forgets steadily, and a backlog at a bounded rate: seconds' worth at once would stall its owner and overrun its tail.
@@ -138,6 +139,13 @@ func (r *Requests) horizonOf(id RequestID) *int64 {
 	return &r.Horizon
 }
 
+// expired reports whether an ID may have had a record that has been forgotten.
+func (r *Requests) expired(id RequestID) bool {
+	at, timed := id.time()
+	horizon := *r.horizonOf(id)
+	return timed && horizon > 0 && at <= horizon
+}
+
 // Record is what a write answered, kept so that a repeat gets the same.
 type Record struct {
 	Age                             int64
@@ -231,9 +239,8 @@ func (r *Requests) Admit(keys Keys, id RequestID, digest uint64, player string) 
 		}
 		return record, nil
 	}
-	horizon := mutant.Zero("forgotten ID runs again", *r.horizonOf(id))
-	switch at, timed := id.time(); {
-	case timed && horizon > 0 && at <= horizon:
+	switch _, timed := id.time(); {
+	case r.expired(id) && !mutant.On("forgotten ID runs again"):
 		return nil, &call.Error{
 			Code: call.RequestExpired, MaybeApplied: !id.Minted(), // the entry knows the fate of an ID of its own
 			Detail: "this request ID is older than the group remembers; it may or may not have been applied before",
@@ -258,6 +265,7 @@ func (d *Draft) Record(id RequestID, record Record) {
 		r.Oldest, r.Newest = min(r.Oldest, at), max(r.Newest, at, 1)
 	}
 	d.change(Change{Key: string(id), Value: encodeRecord(record)}, nil, false)
+	d.unkeepApplied(id, &record)
 }
 
 // Forget drops a batch of the oldest records, if any are old enough both by the group's own age and by the time in their IDs.
@@ -270,15 +278,9 @@ func (d *Draft) Forget(now int64) {
 	if r.Newest == 0 || r.Age < r.ForgetAt {
 		return
 	}
-	// A causal site may hold a repeat of any request that it had not seen.
-	before := r.Age - keepAtLeast
-	if d.Header.Level == call.Causal && !mutant.On("forget what a site may hold") {
-		for _, stream := range Streams(d) {
-			before = min(before, stream.Seen)
-		}
-	}
+	before, absent := d.pinned()
 	var forgotten []RequestID
-	passed := 0
+	passed, youngest := 0, int64(-1)
 	r.ForgetAt = r.Age + keep/8
 	d.Scan(timedKeys+bigEndian(uint64(r.Oldest) << 16)[:6], EndOfKeys, func(key, value []byte) bool {
 		at, _ := RequestID(key).time()
@@ -286,7 +288,8 @@ func (d *Draft) Forget(now int64) {
 			return false
 		}
 		// A young record with an old ID stays, but mustn't shield those behind it: a client chooses its IDs.
-		if record, ok := decodeRecord(value); !ok || record.Age >= before && !mutant.On("forget a young record") {
+		record, ok := decodeRecord(value)
+		if !ok || record.Age >= before && !mutant.On("forget a young record") {
 			passed++
 			return passed < maxPassed
 		}
@@ -294,13 +297,19 @@ func (d *Draft) Forget(now int64) {
 		if *horizon = max(*horizon, at, 1); passed == 0 {
 			r.Oldest = at
 		}
-		forgotten = append(forgotten, RequestID(key))
+		forgotten, youngest = append(forgotten, RequestID(key)), max(youngest, record.Age)
 		d.Header.Checksum.Remove(string(forgotten[len(forgotten)-1]), value)
 		r.resize(len(value), 0)
 		return len(forgotten) < forgetBatch
 	})
 	for _, id := range forgotten {
 		d.drop(string(id))
+	}
+	for _, stream := range absent {
+		if youngest >= max(stream.Seen, stream.Forgotten) {
+			stream.Forgotten = youngest + 1
+			d.SetStream(&stream)
+		}
 	}
 	if r.Count -= int32(len(forgotten)); len(forgotten) == forgetBatch {
 		r.ForgetAt = r.Age + forgetPace
@@ -309,4 +318,21 @@ func (d *Draft) Forget(now int64) {
 	} else if r.Count < fewRecords {
 		r.ForgetAt = r.Age + keep/2
 	}
+}
+
+// pinned gives the Age from which records must stay: a causal site may hold a repeat of any request that it had not seen.
+// It also gives the streams that have pinned too many, and pin none for now.
+func (d *Draft) pinned() (from int64, absent []Stream) {
+	h := &d.Header
+	if from = h.Requests.Age - keepAtLeast; h.Level != call.Causal || mutant.On("forget what a site may hold") {
+		return from, nil
+	}
+	for _, stream := range Streams(d) {
+		if h.Requests.Count > MaxPinned && h.Version-stream.Heard > MaxPinned && !mutant.On("absent site pins every record") {
+			absent = append(absent, stream)
+		} else {
+			from = min(from, stream.Seen)
+		}
+	}
+	return from, absent
 }

@@ -10,13 +10,14 @@ import (
 	"tagalong/internal/wire"
 )
 
-// Failed is a letter, a timer or a stream that has failed.
+// Failed is a letter, a timer, a stream or a write that has failed.
 type Failed struct {
 	ID     string // for operators
 	Key    string // orders them
 	Letter *Letter
 	Timer  *Timer
 	Stall  *Stall
+	Kept   *Kept
 	*Failure
 }
 
@@ -29,7 +30,7 @@ func ScanFailed(keys Keys, from string, visit func(Failed) bool) {
 
 func scanFailed(keys Keys, from string, visit func(Failed) bool) {
 	going := true
-	for _, kind := range []string{failedKeys, outboxKeys, timerKeys, stallKeys} {
+	for _, kind := range []string{failedKeys, keptKeys, outboxKeys, timerKeys, stallKeys} {
 		if !going {
 			return
 		}
@@ -49,6 +50,11 @@ func decodeFailed(key string, value []byte) Failed {
 		f.Stall = new(Stall)
 		wire.MustDecode(value, f.Stall)
 		f.Failure = &f.Stall.Failure
+	case keptKeys:
+		f.Kept = new(Kept)
+		wire.MustDecode(value, f.Kept)
+		f.Failure, f.ID = &f.Kept.Failure, f.Kept.Name()
+		return f
 	case timerKeys:
 		f.Timer = new(Timer)
 		wire.MustDecode(value, f.Timer)
@@ -77,7 +83,7 @@ func (d *Draft) Retry(pick func(Failed) bool, now int64) (chosen int) {
 	}
 	ScanFailed(d, "", func(f Failed) bool {
 		switch {
-		case !all && !pick(f), f.unsure():
+		case !all && !pick(f), f.unsure(), f.Kept != nil:
 			return true
 		case f.Timer != nil:
 			timers = append(timers, *f.Timer)
@@ -106,7 +112,7 @@ func (d *Draft) Retry(pick func(Failed) bool, now int64) (chosen int) {
 	return chosen
 }
 
-// Discard drops the failed letters, and cancels the failed timers, that have the IDs. It gives the IDs of those,
+// Discard drops the failed letters and kept writes, and cancels the failed timers, that have the IDs. It gives the IDs of those,
 // and reports whether it has left a letter because an attempt at it may be open.
 func (d *Draft) Discard(ids []string, now int64) (discarded []string, open bool) {
 	var chosen []Failed
@@ -118,7 +124,9 @@ func (d *Draft) Discard(ids []string, now int64) (discarded []string, open bool)
 	})
 	// The last go first, since the end of a hold may put the next failed letter back in the outbox.
 	for _, f := range slices.Backward(chosen) {
-		if f.Timer != nil {
+		if f.Kept != nil {
+			d.Unkeep(f.Kept)
+		} else if f.Timer != nil {
 			d.cancelTimer(f.Timer.Name)
 		} else if f.unsure() {
 			d.removeUnsure(f.Letter)

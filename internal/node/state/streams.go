@@ -17,6 +17,7 @@ type Stream struct {
 	Position uint64
 	Seen     int64  // every write still to come was run on a state of at least this Age
 	Lineage  uint64 // of the site's disk, or zero if an earlier release opened it
+	Heard    uint64 // the group's Version when Seen was last set
 	// Doubted is the last position whose run at the site doesn't count, and may differ from what does. See Doubts.
 	Doubted uint64
 	// Forgotten is above the Age of each record that the group has dropped although the site may not have seen it.
@@ -30,11 +31,12 @@ func (s *Stream) Code(c *wire.Coder) {
 	codeSeats(c, &s.Holders)
 	wire.Uint(c, &s.Drained)
 	wire.Uint(c, &s.Position)
-	troubled := s.Doubted != 0 || s.Forgotten != 0
-	if wire.Int(c, &s.Seen); wire.More(c, s.Lineage != 0 || troubled) {
+	more := s.Heard != 0 || s.Doubted != 0 || s.Forgotten != 0
+	if wire.Int(c, &s.Seen); wire.More(c, s.Lineage != 0 || more) {
 		wire.Fixed64(c, &s.Lineage)
 	}
-	if wire.More(c, troubled) {
+	if wire.More(c, more) {
+		wire.Uint(c, &s.Heard)
 		wire.Uint(c, &s.Doubted)
 		wire.Int(c, &s.Forgotten)
 	}
@@ -65,6 +67,7 @@ func Streams(keys Keys) []Stream { return loadAll[Stream](keys, openKeys, math.M
 // Open begins a stream. A group that no version of its function has written takes on the given one, so that all its sites run code
 // which needs no migration from that.
 func (d *Draft) Open(s *Stream, functionVersion uint64) {
+	s.Heard = d.Header.Version
 	d.SetStream(s)
 	if h := &d.Header; h.FunctionVersion == 0 && (h.Version == 0 || h.Bytes == 0) && !mutant.On("new group's sites run any version") {
 		h.FunctionVersion, h.Unwritten = functionVersion, true
@@ -93,22 +96,7 @@ func (h *Header) unwritten() bool {
 	return h.Version == 0 || h.Unwritten && !mutant.On("a watch makes a group old")
 }
 
-// SealShort ends a stream whose site may have made more writes than it could bring. Where it ended is kept for good,
-// since a session token has no expiry.
-func (d *Draft) SealShort(s *Stream) {
-	d.Seal(s.ID)
-	if !mutant.On("a sealed stream is taken for whole") {
-		d.set(endKeys+bigEndian(s.ID), wire.Encode(&Position{Stream: s.ID, At: s.Position}))
-	}
-}
-
-// endOf gives the last position that a stream can ever reach.
-func endOf(keys Keys, id uint64) uint64 {
-	value, short := keys.Get(endKeys + bigEndian(id))
-	if !short {
-		return whole
-	}
-	var end Position
-	wire.MustDecode(value, &end)
-	return end.At
+// Outlived reports whether a stream's next write, which has no record, may be a repeat of a request that the group has forgotten.
+func (d *Draft) Outlived(s *Stream, w *Write) bool {
+	return w.Record.Age < s.Forgotten && d.Header.Requests.expired(w.ID) && !mutant.On("write from behind the horizon is merged")
 }

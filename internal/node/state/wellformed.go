@@ -30,6 +30,8 @@ func wellFormed(key string, value []byte) bool {
 	case outboxKeys, failedKeys:
 		var l Letter
 		return wire.Decode(value, &l) == nil && l.To != "" && key == l.key(key[:1]) && (l.Failure != nil || key[:1] == outboxKeys)
+	case keptKeys, keptRequestKeys:
+		return wellFormedKept(key, value)
 	case holdKey:
 		return wellFormedImport(key, value)
 	case moveKeys:

@@ -1,6 +1,9 @@
 package state
 
 import (
+	"bytes"
+	"slices"
+
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/mutant"
@@ -27,6 +30,9 @@ type Run struct {
 	Blind bool
 	// Base is how far the site's copy held its stream. The writes between that and this one were pending beneath it.
 	Base uint64
+
+	// Unless shared is zero, Argument lacks, at an offset, the value of the effect with that number. See Write.Compact.
+	shared, offset uint64
 }
 
 // Code implements wire.Value.
@@ -37,8 +43,14 @@ func (r *Run) Code(c *wire.Coder) {
 	wire.View(c, &r.Caller.ID)
 	wire.Int(c, &r.Now)
 	wire.Fixed64(c, &r.Seed)
-	wire.Flags(c, &r.Blind)
-	wire.Uint(c, &r.Base)
+	shares := r.shared != 0
+	wire.Flags(c, &r.Blind, &shares)
+	if wire.Uint(c, &r.Base); shares {
+		wire.Uint(c, &r.shared)
+		wire.Uint(c, &r.offset)
+	} else if c.Reads() {
+		r.shared = 0
+	}
 }
 
 // Code implements wire.Value.
@@ -52,7 +64,34 @@ func (w *Write) Code(c *wire.Coder) {
 	} else {
 		w.Run = Run{}
 	}
+	c.Require(func() bool {
+		return w.Run.shared == 0 || w.Run.shared <= uint64(len(w.Effects)) && w.Run.offset <= uint64(len(w.Run.Argument))
+	})
 }
+
+// Compact takes a large value out of the argument that it came in, or it would be stored and sent twice.
+func (w *Write) Compact() {
+	const large = 256
+	i := slices.IndexFunc(w.Effects, func(e function.Effect) bool { return len(e.Value) >= large })
+	if i < 0 || w.Run.shared != 0 {
+		return
+	}
+	if before, after, found := bytes.Cut(w.Run.Argument, w.Effects[i].Value); found {
+		w.Run.Argument, w.Run.shared, w.Run.offset = slices.Concat(before, after), uint64(i+1), uint64(len(before))
+	}
+}
+
+// Argument gives that of the write's call, whole.
+func (w *Write) Argument() []byte {
+	r := &w.Run
+	if r.shared == 0 {
+		return r.Argument
+	}
+	return slices.Concat(r.Argument[:r.offset], w.Effects[r.shared-1].Value, r.Argument[r.offset:])
+}
+
+// HasCall reports whether the write can be run again.
+func (w *Write) HasCall() bool { return w.Run.Method != "" }
 
 // Size is about how much memory the write takes.
 func (w *Write) Size() int {
@@ -63,20 +102,29 @@ func (w *Write) Size() int {
 	return bytes
 }
 
-// Merge applies a site's write, unless its request has been applied already.
-func (d *Draft) Merge(w *Write, now int64) {
+// Merge applies a site's write, unless its request has been applied already, and reports whether it did.
+func (d *Draft) Merge(w *Write, now int64) (applied bool) {
 	id, first := d.recordOf(w)
 	if first != nil && !mutant.On("merge counts a repeat twice") {
 		d.noteHidden(w.Effects, first.Version)
 		d.noteRepeat(w.Effects, &first.Origin)
-		return
+		return false
 	}
 	d.Apply(w.Effects, now)
 	d.Header.Version++
 	record := w.Record
 	record.Version, record.Origin = d.Header.Version, d.OriginOf(w.Effects)
-	d.Record(id, record)
+	if d.Record(id, record); id != w.ID {
+		d.unkeepApplied(w.ID, &record)
+	}
 	d.Header.FunctionVersion = max(d.Header.FunctionVersion, w.Record.FunctionVersion)
+	return true
+}
+
+// Repeats reports whether a write's request has been applied.
+func (d *Draft) Repeats(w *Write) bool {
+	_, first := d.recordOf(w)
+	return first != nil
 }
 
 // recordOf gives the key of a write's record, and the record if the write is a repeat. Two sites can't know that they have taken

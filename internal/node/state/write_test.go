@@ -2,6 +2,7 @@ package state
 
 import (
 	"reflect"
+	"strings"
 	"testing"
 
 	"tagalong/internal/call"
@@ -38,5 +39,20 @@ func TestAStreamKeepsItsDoubts(t *testing.T) {
 		if got, ok := decodeStream(wire.Encode(&s)); !ok || got.Doubted != s.Doubted || got.Forgotten != s.Forgotten || got.Lineage != s.Lineage {
 			t.Errorf("%+v came back as %+v", s, got)
 		}
+	}
+}
+
+func TestAValueThatCameInTheArgumentIsSpooledOnce(t *testing.T) {
+	value := strings.Repeat("x", 1000)
+	argument := `{"value":"` + value + `"}`
+	w := Write{
+		ID: ParseRequestID("a"), Run: Run{Method: "put", Argument: []byte(argument)},
+		Effects: []function.Effect{{Op: function.Delete, Key: "old"}, {Op: function.Put, Key: "k", Value: []byte(value)}},
+	}
+	w.Compact()
+	var got Write
+	stored := wire.Encode(&w)
+	if err := wire.Decode(stored, &got); err != nil || string(got.Argument()) != argument || len(stored) > 1100 {
+		t.Errorf("%d bytes are stored, and give the argument %.40q: %v", len(stored), got.Argument(), err)
 	}
 }

@@ -84,6 +84,10 @@ func (n *Network) shake(ctx context.Context, tcp net.Conn, dialed *link) (*conn,
 	if protocol == requestProtocol && keep() {
 		n.serveRequest(c)
 	}
+	if protocol == salvageProtocol && keep() {
+		n.cfg.ServeSalvage(c.tls)
+		_ = tcp.Close()
+	}
 	lane := laneOf(protocol)
 	if lane < 0 {
 		return nil, nil

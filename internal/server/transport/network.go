@@ -48,6 +48,8 @@ type Config struct {
 	ServeJoiner func(net.Conn)
 	// ServeRequest, if set, takes over a connection that a peer has opened by DialRegional.
 	ServeRequest func(net.Conn)
+	// ServeSalvage, which must be set if that is, talks to a member that has called DialWithSalvage.
+	ServeSalvage func(net.Conn)
 	// QueueBytes bounds the frames that wait, in each lane and direction. One frame may exceed it.
 	QueueBytes int64
 	Conditions Conditions

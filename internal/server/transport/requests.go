@@ -44,7 +44,7 @@ func (n *Network) acceptedProtocols(lanes []string) []string {
 	if n.cfg.ServeRequest == nil {
 		return lanes
 	}
-	return append(lanes[:len(lanes):len(lanes)], requestProtocol)
+	return append(lanes[:len(lanes):len(lanes)], requestProtocol, salvageProtocol)
 }
 
 func (n *Network) serveRequest(c *conn) {

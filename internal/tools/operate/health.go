@@ -136,7 +136,8 @@ func Diagnose(status client.ClusterStatus, remedy Remedy) Health {
 	}
 	// A function's fault mustn't hold up a rolling restart, which waits for health.
 	if h.Healthy = len(h.Problems) == 0; h.Failed > 0 {
-		h.note(fmt.Sprintf("%d messages or timers have failed, and are kept", h.Failed), "they are tried again, and at once after a deploy, unless they may have run; see why: tagalong failed")
+		h.note(fmt.Sprintf("%d messages, timers or causal writes have failed, and are kept", h.Failed),
+			"they are tried again, and at once after a deploy, unless they are writes or may have run; see why: tagalong failed")
 	}
 	h.noteUpgrade(upgrade)
 	h.noteRestore()

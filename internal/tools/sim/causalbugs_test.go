@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"strconv"
 	"testing"
@@ -163,19 +162,14 @@ func (g aside) repeatMuchLater() call.Reply {
 	return g.callWith("", g.owner, "put", putCause, id)
 }
 
-func TestAGroupForgetsRequestsWhileASiteIsOut(t *testing.T) {
+func TestASiteThatIsOutKeepsAQuietGroupFromForgettingRequests(t *testing.T) {
 	t.Parallel()
 	story{kind: causal, play: func(s *stage) { s.mustGet(call.RequestExpired, s.asideAt(s.c).repeatMuchLater()) }}.takeAll(t)
-	shows(t, "absent-site-pins-request-records", func(s *stage) error {
+	story{kind: causal, play: func(s *stage) {
 		g := s.asideAt(s.c)
 		s.isolate(s.c)
-		reply := g.repeatMuchLater()
-		if reply.Err == nil {
-			return errors.New("the record is still kept after half an hour")
-		}
-		s.mustGet(call.RequestExpired, reply)
-		return nil
-	})
+		s.mustWork(g.repeatMuchLater().Err)
+	}}.takeAll(t)
 }
 
 func TestACutOffSiteThatLacksADeploysModuleGoesOnServing(t *testing.T) {

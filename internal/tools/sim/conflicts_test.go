@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"tagalong/internal/call"
 	"tagalong/internal/knownbug"
 )
 
@@ -43,26 +42,6 @@ func TestAMachineThatGoesBackWithItsMemoryLosesNoWrite(t *testing.T) {
 		s.goBackWithMemory(func() { s.stranger().must(put, s.owner, failOverWithin) })
 		s.startAndUrge(s.b, 6*time.Second)
 		s.mustHold(s.b, put)
-	}})
-}
-
-func TestLocalWritesOutliveASecondBoxUnderTheirName(t *testing.T) {
-	t.Parallel()
-	mustShow(t, "second-box-takes-a-cut-off-name", isLost, story{kind: causal, play: func(s *stage) {
-		s.useCopy(s.c)
-		s.do(s.c, s.put())
-		back, put := s.isolate(s.c), s.put()
-		s.pass(2 * time.Second)
-		if reply := s.replyTo(s.c, put); reply.Saved != call.SavedLocal {
-			s.failf("the cut-off site answers %+v", reply)
-		}
-		s.c.crash()
-		first := s.c.disk
-		back()
-		s.loseInTurn(s.c)
-		s.putBack(s.c, first) // which is then back in reach
-		s.await(repairWithin, s.weakness)
-		s.mustHold(s.owner, put)
 	}})
 }
 

@@ -301,6 +301,9 @@ func (p *process) Condemn(reason string) {
 	}
 	p.stats["disks condemned"]++
 	p.tracef(p.Name, "CONDEMNS ITS DISK: %s", reason)
+	if p.node != nil {
+		m.handIn(p.node.Salvage())
+	}
 	m.replaceDisk(newDisk())
 	p.after(p.upTo(50*time.Millisecond), m.start)
 }

@@ -13,6 +13,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node"
+	"tagalong/internal/service"
 )
 
 // The function "post" sends messages, sets timers and lets keys expire, and keeps counts by which to audit all three.
@@ -196,7 +197,11 @@ func (w *world) audit() string {
 		books[g.Name] = result.Counts
 	}
 	for _, m := range w.machines {
-		if len(books) > 0 && m.process != nil && ask(m.process, (*node.Node).Status).Failed != 0 {
+		// A causal group may keep writes, which wait for an operator.
+		failing := func(n *node.Node) bool {
+			return slices.ContainsFunc(n.FailingGroups("", len(w.groups)), func(f service.FailingGroup) bool { return f.Function == "post" })
+		}
+		if len(books) > 0 && m.process != nil && ask(m.process, failing) {
 			return m.Name + " still reports failed messages or timers"
 		}
 	}

@@ -1,0 +1,14 @@
+package node
+
+import "tagalong/internal/node/mutant"
+
+// Salvage gives the causal writes that must outlast this node's disk, once that is condemned. The host takes them to another node's HandIn.
+func (n *Node) Salvage() (records [][]byte) {
+	if mutant.On("a retired disk takes its writes with it") {
+		return nil
+	}
+	return n.copies.Salvage()
+}
+
+// HandIn takes some of another node's Salvage, and tells done which records that node may drop.
+func (n *Node) HandIn(records [][]byte, done func(taken []bool)) { n.copies.HandIn(records, done) }

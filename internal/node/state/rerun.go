@@ -1,0 +1,85 @@
+package state
+
+import (
+	"tagalong/internal/function"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/wire"
+)
+
+// A site's run of a request is skipped if another run has committed first, and the two may differ. So the owner runs again
+// each later write that has read while that one was pending, and so on for those. See journal/write-builds-on-a-skipped-run.md.
+
+// Doubts reports whether a stream's next write must run again, unless it is a repeat. One that changed nothing has built on nothing.
+func (s *Stream) Doubts(w *Write) bool {
+	return w.HasCall() && len(w.Effects) > 0 && !w.Run.Blind && w.Run.Base < s.Doubted && !mutant.On("write builds on a skipped run")
+}
+
+// Pass moves a stream past its next write. Counted says whether the site's run of it is the one that counts.
+func (s *Stream) Pass(w *Write, counted bool) {
+	if s.Position = w.Position; !counted && !w.Run.Blind {
+		s.Doubted = w.Position
+	}
+}
+
+// takes is true of the effects that remove a counter's adds, or will.
+func takes(e *function.Effect) bool { return onValue(*e) && (!isAdd(e) || isEnding(e)) }
+
+// sawOf gives what a site's run had seen of a counter that it takes from, or nil.
+func (w *Write) sawOf(key string) *function.Seen {
+	for i := range w.Effects {
+		if e := &w.Effects[i]; e.Key == key && takes(e) && e.Seen.Stream != 0 && !mutant.On("second run takes adds that the first never saw") {
+			return &e.Seen
+		}
+	}
+	return nil
+}
+
+// ViewFor gives the state that a stream's write runs again on, which for nil is the draft. The counters that its site took from lack
+// the adds that the site had not seen: nobody would be told if the second run took those.
+func (d *Draft) ViewFor(w *Write) *Draft {
+	if w == nil {
+		return d
+	}
+	view := d.Fork(d.base)
+	for i := range w.Effects {
+		e := &w.Effects[i]
+		old := d.open(valueKeys + e.Key)
+		if len(old.tally) == 0 || w.sawOf(e.Key) != &e.Seen {
+			continue
+		}
+		all, _ := old.count()
+		unseen := decodeTally(old.tally).without(e.Seen)
+		if seen := all.minus(unseen.sum()); seen == (wide{}) && len(unseen.shares) > 0 {
+			view.delete(old.key)
+		} else {
+			view.set(old.key, counter(seen, old.Expires, new(tally)).encode())
+		}
+	}
+	return view
+}
+
+// MergeRerun applies the owner's run of a stream's next write, in place of its site's.
+func (d *Draft) MergeRerun(s *Stream, w, rerun *Write, now int64) {
+	for i := range rerun.Effects {
+		e := &rerun.Effects[i]
+		if saw := w.sawOf(e.Key); takes(e) && saw != nil {
+			if e.Seen = *saw; len(saw.Tally) == 0 {
+				e.Seen.Tally = wire.Encode(new(tally)) // by which an add is known to end its counter
+			}
+		} else if isAdd(e) && !takes(e) {
+			e.Seen.Stream = s.ID // so that the site's later deletes take it
+		}
+	}
+	undone := only(w.Effects, func(e function.Effect) bool { return rerun.sawOf(e.Key) == nil })
+	d.noteHidden(undone, d.Header.Version+1)
+	d.Merge(rerun, now)
+	s.Pass(w, false)
+}
+
+// MergeRefusal keeps a stream's next write, which the owner's run has refused. It gives what Keep does.
+func (d *Draft) MergeRefusal(s *Stream, w *Write, cause string, now int64) *Failure {
+	d.Header.Version++ // the site's view changes
+	d.noteHidden(w.Effects, d.Header.Version)
+	s.Pass(w, false)
+	return d.Keep(s.ID, s.Nonce, w, cause, now)
+}
