@@ -45,7 +45,7 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $value }} messages or timers keep failing. `tagalong failed` says why."
+          summary: "{{ $value }} messages, timers or causal writes have failed. `tagalong failed` says why."
       - alert: NodeAwaitsPeers
         expr: tagalong_peers_awaited > 0
         for: 10m

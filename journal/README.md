@@ -57,6 +57,7 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 - [A resent write stands in for the first](resent-writes.md)
 - [A causal delete takes only the adds that it had seen](causal-deletes.md)
 - [Old code's causal writes go through the migration](late-writes.md)
+- [A causal write that can't be merged rightly is kept](kept-writes.md)
 - [A counter is an integer, and has an end](counters.md)
 - [A sum past 64 bits](wide-counters.md)
 
@@ -523,7 +524,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A bounded read with no time from its caller could be too old](stopped-clock-serves-stale-read.md)
 - [A restore that another had stopped still deployed its code](stopped-restore-deploys-after-the-next.md)
 - [A stopped restore's delete could pass the next restore's barrier](late-restore-delete-passes-barrier.md)
-- [Writes that the second release left late may be merged wrongly](stored-late-writes-merge-wrongly.md)
+- [Writes that the second release left late could be merged wrongly](stored-late-writes-merge-wrongly.md)
 - [A node whose loop hung with its disk kept its clients waiting](stuck-loop-answers-nothing.md)
 - [Messages to a group that was out starved a node's others](stuck-messages-starve-the-others.md)
 - [A successor sometimes passed a call on to the owner that was out](successor-ignores-verdict.md)
@@ -580,7 +581,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Recursion with wide frames ran far past the stack's limit](wide-frames-pass-stack-limit.md)
 - [After an app woke, moves and minted names failed as unauthenticated](woken-app-fails-unauthenticated.md)
 - [A node never used a seed that it hadn't met](working-seed-is-never-used.md)
-- [A causal write may build on a run that doesn't count](write-builds-on-a-skipped-run.md)
+- [A causal write could build on a run that didn't count](write-builds-on-a-skipped-run.md)
 - [A write in flight makes a takeover miss 50 ms](write-in-flight-slows-takeover.md)
 - [One wrong checksum at an owner reached every replica](wrong-checksum-reaches-every-replica.md)
 - [Wrong clocks on most regionals removed keys for good](wrong-clocks-end-keys.md)

@@ -42,9 +42,10 @@ Test: `TestANodeFullOfCopiesServesAGroupThatItHasAnsweredWhenCutOff`.
 
 ## A site that is out keeps its groups from forgetting requests
 
-No fix exists. The site may hold an acknowledged run of any request that it hadn't seen. Without that request's record, the owner could only apply it, perhaps twice, or drop it, perhaps unapplied. So records pile up until the site is back or removed, and at 8 million the group refuses writes.
+The site may hold an acknowledged run of any request that it hadn't seen. Without that request's record, the owner could only apply it, perhaps twice, or drop it, perhaps unapplied. So records piled up, and at 8 million the group refused writes.
+We called that unfixable, but there is a third choice: a site now pins 200,000 records, and writes that fall behind the horizon are [kept](kept-writes.md) for an operator.
 
-Test: `TestAGroupForgetsRequestsWhileASiteIsOut`.
+Test: the story "a site stays out until its group has forgotten a request that it ran too".
 
 ## A site that restarts while cut off takes no writes
 
