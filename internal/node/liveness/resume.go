@@ -20,6 +20,7 @@ func (d *Detector) resume(heard census) {
 		d.takeTime(kept)
 		return
 	}
+	floor = max(floor, mutant.Zero("the time has no floor", mutant.Zero("an edge guesses a time below its own floor", d.floor)))
 	clocks, voters := heard.clocks(), heard.regionals
 	quorum := 2*len(clocks) > voters || mutant.On("one regional sets the time")
 	if !quorum { // then it is only a guess, and any peer may keep it from ending something early
@@ -27,7 +28,7 @@ func (d *Detector) resume(heard census) {
 	}
 	possible := slices.DeleteFunc(slices.Clone(clocks), func(clock date) bool { return floor != 0 && clock < floor-spread })
 	switch {
-	case len(possible) == 0:
+	case len(possible) == 0, !quorum && 2*len(possible) <= voters && !mutant.On("a peer takes a node with no clock ahead"):
 		d.date = floor + floorEvery + tolerance
 	case mutant.On("half of the clocks set the time ahead"):
 		d.date = possible[len(possible)/2]

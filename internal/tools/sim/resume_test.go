@@ -160,6 +160,22 @@ var _ = tell(
 		s.jump(0)
 	}, []string{"edges keep no floor"}},
 
+	story{"an edge restarts with a slow clock, and is cut off alone or with one whose time is ahead", strict, func(s *stage) {
+		s.pass(10 * time.Second)
+		s.do(s.owner, s.put())
+		s.c.leap(50 * time.Second)
+		s.isolate(pick(s.rand, []*machine{s.owner}, []*machine{s.owner, s.c})...)
+		s.owner.skew = -time.Hour
+		s.restart(s.owner)
+		for range 10 {
+			if s.pass(500 * ms); s.owner.timeAhead() < -2*time.Second || s.owner.timeAhead() > 7*time.Second {
+				s.failf("it goes by a time that is %v ahead", s.owner.timeAhead())
+			}
+		}
+		s.heal()
+		s.jump(0)
+	}, []string{"an edge guesses a time below its own floor", "a peer takes a node with no clock ahead"}},
+
 	story{"a cluster is founded by a regional whose clock is wrong", strict, func(s *stage) {
 		w := newWorld(calm(smallCity(city.Near, 1, 3, 2, 1)), rand.New(rand.NewPCG(s.rand.Uint64(), 1)), nil)
 		founder := w.byName[w.seeds[0].Name]
