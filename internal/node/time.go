@@ -13,6 +13,9 @@ const generationSetting = "time-generation"
 // Time implements service.Node.
 func (n *Node) Time() time.Time { return n.mesh.Health.Time() }
 
+// SureOfTime reports whether Time is the cluster's, and no guess.
+func (n *Node) SureOfTime() bool { return n.mesh.Health.SureOfTime() }
+
 // AcceptClocks implements service.Node.
 func (n *Node) AcceptClocks(done func(*call.Error)) {
 	n.catalog.Refresh(func(err *call.Error) {

@@ -52,6 +52,8 @@ type life struct {
 	condemned      bool
 	catalogVersion uint64
 	publishedAs    pki.SignedTrust
+	memos          [][]byte // in shared memory
+	bootIsDated    bool
 }
 
 var errCondemned = errors.New("the cluster no longer counts this store")
@@ -219,6 +221,10 @@ func (l *life) endTurn() (wakeAt time.Duration) {
 		l.catalogVersion = now
 		l.learnTrust()
 		l.runner.SetDeployed(l.node.Functions())
+	}
+	if !l.bootIsDated && l.node.SureOfTime() {
+		l.bootIsDated = true
+		l.dateBoot(l.node.Time())
 	}
 	l.network.EndTurn()
 	l.store.EndTurn()

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"syscall"
 	"time"
 	"unsafe"
@@ -24,7 +25,8 @@ const (
 	bootDrift = 2 * time.Second
 )
 
-// memo is a kind of file in shared memory. After the node's bytes it has the time of the machine's boot, and the path of the folder.
+// memo is a kind of file in shared memory. After the node's bytes it has the time of the machine's boot, and then
+// the folder's path and the number of its device, each ended by a zero.
 type memo struct {
 	prefix string
 	bytes  int
@@ -48,48 +50,74 @@ func (l *life) PromiseLog() *env.PromiseLog {
 }
 
 func (l *life) remember(m memo, without string) unsafe.Pointer {
-	memory, err := m.open(sharedMemory, l.folder.dir, l.cfg.Self.Name, bootTime())
+	memory, dropped, err := m.open(sharedMemory, l.folder.dir, l.cfg.Self.Name, bootTime(time.Now()))
 	if err != nil {
 		l.cfg.Log.Info(without, "cause", err)
 		return nil
 	}
+	if dropped && m == watermarks {
+		l.cfg.Log.Warn("the watermark is dropped, so this start counts as one after a power cut: the date has moved ahead of the time since boot, as on a machine that is put back with its memory")
+	}
+	l.memos = append(l.memos, memory)
 	runtime.AddCleanup(l, func(memory []byte) { _ = unix.Munmap(memory) }, memory)
 	return unsafe.Pointer(&memory[0])
 }
 
-func (m memo) open(dir, folder, node string, booted time.Time) ([]byte, error) {
+// dateBoot takes the cluster's word for when the machine booted, so that a slow date may be put right without the loss of the memos.
+// It is done once in a run: a machine that is put back later must still seem to have booted later.
+func (l *life) dateBoot(now time.Time) {
+	for _, memory := range l.memos {
+		if booted := bootTime(now); booted.After(bootOf(memory)) {
+			setBoot(memory, booted)
+		}
+	}
+}
+
+func bootOf(memory []byte) time.Time {
+	return time.UnixMilli(int64(binary.BigEndian.Uint64(memory[len(memory)-8:])))
+}
+
+func setBoot(memory []byte, booted time.Time) {
+	binary.BigEndian.PutUint64(memory[len(memory)-8:], uint64(booted.UnixMilli()))
+}
+
+// open maps the node's bytes and the time of the boot. The file is locked for as long as it is mapped.
+func (m memo) open(dir, folder, node string, booted time.Time) (memory []byte, dropped bool, err error) {
 	// On a disk it could go back together with the folder.
 	var volume unix.Statfs_t
 	if unix.Statfs(dir, &volume) != nil || volume.Type != unix.TMPFS_MAGIC {
-		return nil, fmt.Errorf("%s is not in memory", dir)
+		return nil, false, fmt.Errorf("%s is not in memory", dir)
 	}
-	folder, err := filepath.Abs(folder)
-	if err != nil {
-		return nil, err
+	if folder, err = filepath.Abs(folder); err != nil {
+		return nil, false, err
 	}
 	m.prune(dir)
 	name := sha256.Sum256([]byte(node + "\x00" + folder))
 	file, err := openOwn(filepath.Join(dir, fmt.Sprintf("%s%x", m.prefix, name[:16])), os.O_RDWR|os.O_CREATE)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	defer func() { _ = file.Close() }()
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_SH); err != nil {
+		return nil, false, err
+	}
 	content := make([]byte, m.folderAt())
-	_, _ = file.ReadAt(content, 0) // a new file is all zeros
-	if then := time.UnixMilli(int64(binary.BigEndian.Uint64(content[m.bytes:]))); booted.Sub(then).Abs() > bootDrift {
+	n, _ := file.ReadAt(content, 0) // a new file is all zeros
+	if dropped = n > 0 && booted.Sub(bootOf(content)) > bootDrift; dropped {
 		clear(content)
 	}
-	binary.BigEndian.PutUint64(content[m.bytes:], uint64(booted.UnixMilli()))
-	if _, err := file.WriteAt(append(content, folder...), 0); err != nil {
-		return nil, err
+	setBoot(content, booted)
+	if _, err := file.WriteAt(append(content, folder+"\x00"+deviceOf(folder)+"\x00"...), 0); err != nil {
+		return nil, false, err
 	}
-	return unix.Mmap(int(file.Fd()), 0, m.bytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	memory, err = unix.Mmap(int(file.Fd()), 0, m.folderAt(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	return memory, dropped, err
 }
 
-func bootTime() time.Time {
+func bootTime(now time.Time) time.Time {
 	var up unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &up) // never fails
-	return time.Now().Round(0).Add(-time.Duration(up.Nano()))
+	return now.Round(0).Add(-time.Duration(up.Nano()))
 }
 
 // openOwn refuses a file that another user may have put there.
@@ -107,7 +135,17 @@ func openOwn(path string, flags int) (*os.File, error) {
 	return nil, errors.Join(fmt.Errorf("%s is not this user's alone", path), file.Close())
 }
 
-// prune removes those whose folders are gone. To remove one wrongly is safe.
+// deviceOf names the file system that holds a path, or would.
+func deviceOf(path string) string {
+	var stat unix.Stat_t
+	for unix.Stat(path, &stat) != nil && path != filepath.Dir(path) {
+		path = filepath.Dir(path)
+	}
+	return fmt.Sprint(stat.Dev)
+}
+
+// prune removes those whose folders are gone. Another container's folders can't be seen from here, so it leaves those
+// whose node runs, or whose path leads to another device than it did. To remove one wrongly may stop groups, but loses nothing.
 func (m memo) prune(dir string) {
 	paths, _ := filepath.Glob(filepath.Join(dir, m.prefix+"*"))
 	for _, path := range paths {
@@ -115,11 +153,13 @@ func (m memo) prune(dir string) {
 		if err != nil {
 			continue
 		}
-		folder := make([]byte, unix.PathMax)
-		n, _ := file.ReadAt(folder, int64(m.folderAt()))
-		_ = file.Close()
-		if _, err := os.Stat(string(folder[:n])); n > 0 && errors.Is(err, fs.ErrNotExist) {
-			_ = os.Remove(path)
+		text := make([]byte, 2*unix.PathMax)
+		n, _ := file.ReadAt(text, int64(m.folderAt()))
+		if fields := strings.Split(string(text[:n]), "\x00"); len(fields) > 2 && unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil {
+			if _, err := os.Stat(fields[0]); errors.Is(err, fs.ErrNotExist) && deviceOf(fields[0]) == fields[1] {
+				_ = os.Remove(path)
+			}
 		}
+		_ = file.Close()
 	}
 }

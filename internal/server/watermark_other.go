@@ -2,10 +2,16 @@
 
 package server
 
-import "tagalong/internal/env"
+import (
+	"time"
+
+	"tagalong/internal/env"
+)
 
 // Watermark is part of env.Host. Only Linux has a place for one.
 func (l *life) Watermark() *env.Watermark { return nil }
 
 // PromiseLog is part of env.Host.
 func (l *life) PromiseLog() *env.PromiseLog { return nil }
+
+func (l *life) dateBoot(time.Time) {}

@@ -103,6 +103,9 @@ func (d *Detector) BeginGeneration(generation uint64) {
 	}
 }
 
+// SureOfTime reports whether Time is no guess.
+func (d *Detector) SureOfTime() bool { return d.sure && d.TimeKnown() }
+
 // TimeKnown is false until a node that isn't sure of the time has asked for it. Nothing should fall due meanwhile.
 func (d *Detector) TimeKnown() bool {
 	return d.turns.Now()-d.tickedAt <= longPause && (d.sure || d.polls.last.guessed)
