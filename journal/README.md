@@ -239,6 +239,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A cut-off site's old writes landed on top of a restore](cut-off-site-writes-over-restore.md)
 - [One dead connection to the login service locked out new keys](dead-login-connection-locks-out-new-keys.md)
 - [Each damaged store stayed in memory](damaged-stores-stay-in-memory.md)
+- [A step of the date made a killed process count as a crashed machine](date-step-drops-watermark.md)
 - [A step of the date ended a backup's hold on message counts](date-steps-during-backup.md)
 - [A Go client on plain HTTP found dead connections only by timeouts](dead-plain-connections.md)
 - [A dead edge made a later clean restart stop the root](dead-stranger-spoils-restarts.md)
@@ -390,6 +391,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Every node keeps the methods of each old version in memory](old-manifests-stay-in-memory.md)
 - [A session from before a restore made a client forget its own writes](old-session-replaces-newer.md)
 - [One cut link held each causal call for 2 s](one-cut-link-holds-causal-calls.md)
+- [Containers that shared /dev/shm removed each other's watermarks](shared-shm-loses-watermarks.md)
 - [A node behind a cut link refuses a causal group once it is cut off altogether](site-behind-cut-link-refuses-when-cut-off.md)
 - [One player took a node's memory](one-player-fills-a-node.md)
 - [Functions with large tables took an edge past its memory, unseen](open-modules-hide-from-memory-budget.md)
