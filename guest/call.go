@@ -79,11 +79,11 @@ func (c *Call) Log(line string) { c.host.Log(line) }
 func (c *Call) Get(key string) (value []byte, ok bool) { return c.host.Get(key) }
 
 // Put stores a key for good.
-func (c *Call) Put(key string, value []byte) { c.host.Put(c.changing(key), value, 0) }
+func (c *Call) Put(key string, value []byte) { c.host.Put(c.changing(key), value) }
 
 // PutFor stores a key that expires. No call sees it once its Now has reached the end.
 func (c *Call) PutFor(key string, value []byte, lifetime time.Duration) {
-	c.host.Put(c.changing(key), value, c.end(lifetime))
+	c.host.PutFor(c.changing(key), value, lifetime.Milliseconds())
 }
 
 // Delete removes a key. In a causal group, a counter keeps the adds that this call has not seen.

@@ -119,8 +119,10 @@ func (h *host) page(prefix, from string, limit int, show func(key string) []byte
 	return page
 }
 
-func (h *host) Put(key string, value []byte, expires int64) {
-	h.store(key, entry.OfValue(slices.Clone(value), expires))
+func (h *host) Put(key string, value []byte) { h.store(key, entry.OfValue(slices.Clone(value), 0)) }
+
+func (h *host) PutFor(key string, value []byte, lifetime int64) {
+	h.store(key, entry.OfValue(slices.Clone(value), max(1, h.Now()+lifetime)))
 }
 
 func (h *host) store(key string, e entry.Entry) {

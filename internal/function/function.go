@@ -154,6 +154,8 @@ type Outcome struct {
 	Err     *call.Error
 	// Shareable says that the run succeeded without asking for its caller or for randomness, so any caller would have got this result.
 	Shareable bool
+	// Blind says that it read no key, and asked for neither time nor randomness, so all its runs are alike. A lifetime doesn't count.
+	Blind bool
 	// Overran says that Err is the limit on a run's time.
 	Overran bool
 	// Observed is the run's Now in Unix milliseconds if the outcome may depend on it, and otherwise zero.

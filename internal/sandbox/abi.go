@@ -34,6 +34,7 @@ var abi = map[string]hostFunction{
 	"get_value":     {"ii", "i", form(asValue).get},
 	"scan_values":   {"iiiii", "i", form(asValue).scan},
 	"put_value":     {"iiiiI", "", (*instance).putValue},
+	"put_for":       {"iiiiI", "", (*instance).putFor},
 	"count":         {"ii", "I", (*instance).count},
 	"scan_counts":   {"iiiii", "i", form(asCount).scan},
 	"top_counts":    {"iii", "i", (*instance).topCounts},
@@ -73,11 +74,11 @@ func (in *instance) input(a []uint64) {
 	in.offer(a)
 }
 
-// seed is random for a runtime's own hashing, which every call draws, and so doesn't keep watchers from sharing a run.
+// seed is random for a runtime's own hashing, which every call draws, and so doesn't keep watchers from sharing a run, nor a run from being blind.
 func (in *instance) seed(a []uint64) {
-	personal := in.personal
+	personal, varies := in.personal, in.varies
 	in.fillRandom(in.bytes(a[0], a[1]))
-	in.personal = personal
+	in.personal, in.varies = personal, varies
 }
 
 func appendPair[T string | []byte](to []byte, first, second T) []byte {

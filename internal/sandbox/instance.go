@@ -164,7 +164,7 @@ type report struct {
 // execute runs the entry under the limits. It leaves the guest's memory as the guest did.
 func (in *instance) execute(r run) report {
 	spare := scratches.Get().(*scratch)
-	r.memory, r.state, r.pending, r.result = in.memory, overlay{r.inv.State, spare.written}, spare.pending[:0], spare.result[:0]
+	r.memory, r.state, r.pending, r.result = in.memory, overlay{base: r.inv.State, written: spare.written}, spare.pending[:0], spare.result[:0]
 	in.run = r
 	in.fuel.Set(sliceFuel)
 	in.stack.Set(sliceStackBytes)
@@ -185,6 +185,7 @@ func (in *instance) execute(r run) report {
 		done.Err, done.ending = in.failure(err)
 	default:
 		done.Result, done.Effects, done.Shareable = append([]byte(nil), in.result...), in.effects, !in.personal
+		done.Blind = !in.state.read && !in.varies
 	}
 	if in.forget(spare); in.entry.stack.Len() > tryStackBytes {
 		in.enter(callExport)

@@ -90,6 +90,13 @@ func (in *instance) putValue(a []uint64) {
 	in.put(in.key(a[0], a[1]), entry.OfValue(in.value(a[2], a[3]), int64(a[4])))
 }
 
+// putFor keeps the time from the guest, so that its run may be blind.
+func (in *instance) putFor(a []uint64) {
+	in.observed = in.inv.Now.UnixMilli()
+	lifetime := min(int64(a[4]), math.MaxInt64-in.observed)
+	in.put(in.key(a[0], a[1]), entry.OfValue(in.value(a[2], a[3]), max(1, in.observed+lifetime)))
+}
+
 func (in *instance) value(address, length uint64) []byte {
 	return in.copyOf(address, length, call.MaxGroupBytes, "a value")
 }

@@ -12,6 +12,7 @@ import (
 type overlay struct {
 	base    function.State
 	written changes
+	read    bool // something of the base
 }
 
 // changes have no bytes for a key that was deleted.
@@ -21,6 +22,7 @@ func (o *overlay) get(key string) (entry.Entry, bool) {
 	if e, ok := o.written[key]; ok {
 		return e, e.Bytes != nil
 	}
+	o.read = true
 	return o.base.Entry(key)
 }
 
@@ -40,6 +42,7 @@ func (o *overlay) scan(prefix, from string, visit func(key []byte, e entry.Entry
 		}
 		own = own[1:]
 	}
+	o.read = true
 	o.base.Entries(prefix, from, func(key []byte, e entry.Entry) bool {
 		for more && len(own) > 0 && own[0] < string(key) {
 			visitOwn()

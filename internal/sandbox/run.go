@@ -32,7 +32,8 @@ type run struct {
 	pending     []byte // the answer that the guest may take
 	random      *rand.ChaCha8
 	personal    bool   // it has asked for its caller, or for randomness
-	observed    int64  // its Now, once it has asked for that
+	varies      bool   // it has asked for the time, or for randomness
+	observed    int64  // its Now, once it has asked for that or given a key a lifetime
 	ticks       uint64 // the guest's monotonic clock, in nanoseconds
 	output      []byte // log lines and standard streams
 	lastWords   []byte // standard error, where runtimes explain a crash
@@ -51,7 +52,7 @@ func (r *run) inline() bool { return r.turnFuel > 0 }
 
 // now is for the guest's eyes.
 func (r *run) now() time.Time {
-	r.observed = r.inv.Now.UnixMilli()
+	r.observed, r.varies = r.inv.Now.UnixMilli(), true
 	return r.inv.Now
 }
 
@@ -154,7 +155,7 @@ func (r *run) fillRandom(buffer []byte) {
 		binary.LittleEndian.PutUint64(seed[:], r.inv.Seed)
 		r.random = rand.NewChaCha8(seed)
 	}
-	r.personal = true
+	r.personal, r.varies = true, true
 	r.charge(4 * len(buffer))
 	_, _ = r.random.Read(buffer) // never fails
 }

@@ -45,7 +45,8 @@ type Host interface {
 	ScanCounts(prefix, from string, limit int) Page
 	Top(prefix string, limit int32) Page
 	Near(prefix string, lat, lon, radius int64, limit int32) Page
-	Put(key string, value []byte, expires int64)
+	Put(key string, value []byte)
+	PutFor(key string, value []byte, lifetime int64)
 	Delete(key string)
 	Add(key string, n, expires int64) int64
 	Send(function, group, method string, argument []byte)

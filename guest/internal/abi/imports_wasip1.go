@@ -43,6 +43,9 @@ func hostScan(prefix, from string, limit uint32) int32
 //go:wasmimport tagalong_v1 put_value
 func hostPut(key, value string, expires int64)
 
+//go:wasmimport tagalong_v1 put_for
+func hostPutFor(key, value string, lifetime int64)
+
 //go:wasmimport tagalong_v1 delete
 func hostDelete(key string)
 

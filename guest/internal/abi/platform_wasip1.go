@@ -72,12 +72,15 @@ func (p *Platform) ScanCounts(prefix, from string, limit int) Page {
 	return p.take(hostScanCounts(prefix, from, uint32(limit)))
 }
 
-func (*Platform) Count(key string) int64                      { return hostCount(key) }
-func (*Platform) Put(key string, value []byte, expires int64) { hostPut(key, Text(value), expires) }
-func (*Platform) Delete(key string)                           { hostDelete(key) }
-func (*Platform) Add(key string, n, expires int64) int64      { return hostAdd(key, n, expires) }
-func (*Platform) CancelTimer(name string)                     { hostCancelTimer(name) }
-func (*Platform) Log(line string)                             { hostLog(line) }
+func (*Platform) Count(key string) int64       { return hostCount(key) }
+func (*Platform) Put(key string, value []byte) { hostPut(key, Text(value), 0) }
+func (*Platform) PutFor(key string, value []byte, lifetime int64) {
+	hostPutFor(key, Text(value), lifetime)
+}
+func (*Platform) Delete(key string)                      { hostDelete(key) }
+func (*Platform) Add(key string, n, expires int64) int64 { return hostAdd(key, n, expires) }
+func (*Platform) CancelTimer(name string)                { hostCancelTimer(name) }
+func (*Platform) Log(line string)                        { hostLog(line) }
 
 func (*Platform) Send(function, group, method string, argument []byte) {
 	hostSend(function, group, method, Text(argument))

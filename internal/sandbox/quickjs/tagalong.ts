@@ -89,7 +89,7 @@ export class Call {
 
   /** Stores a key, for good or for lifetimeMs. */
   put(key: string, value: unknown, lifetimeMs?: number): void {
-    host.put(text(key), value, expiry(lifetimeMs));
+    host.put(text(key), value, lifetime(lifetimeMs));
   }
 
   delete(key: string): void {
@@ -183,7 +183,7 @@ interface Host {
   skippedTicks(): number;
   random(): number;
   get(key: string): unknown;
-  put(key: string, value: unknown, expires: number): void;
+  put(key: string, value: unknown, lifetimeMs: number | undefined): void;
   delete(key: string): void;
   add(key: string, n: number, expires: number): number;
   count(key: string): number;
@@ -224,10 +224,15 @@ const call = new Call();
 
 const duration = (ms: number) => exact(Math.ceil(ms));
 
-function expiry(lifetimeMs?: number | null): number {
-  if (lifetimeMs === undefined || lifetimeMs === null) return 0;
+function lifetime(lifetimeMs?: number | null): number | undefined {
+  if (lifetimeMs === undefined || lifetimeMs === null) return undefined;
   if (typeof lifetimeMs !== "number") throw new TypeError(`a lifetime must be a number, not ${typeof lifetimeMs}`);
-  return Math.max(1, call.now + duration(lifetimeMs));
+  return duration(lifetimeMs);
+}
+
+function expiry(lifetimeMs?: number | null): number {
+  const lasts = lifetime(lifetimeMs);
+  return lasts === undefined ? 0 : Math.max(1, call.now + lasts);
 }
 
 // The engine has these, which are newer than the types in ES2023.

@@ -27,6 +27,7 @@ func (*runner) Try(inv *function.Invocation) (function.Outcome, bool) {
 	outcome := function.Outcome{Result: result, Shareable: true}
 	switch presence := inv.Group.Function == "presence"; {
 	case inv.Write && presence:
+		outcome.Blind = true
 		ends := inv.Now.Add(10 * time.Minute).UnixMilli()
 		outcome.Effects = []function.Effect{{Op: function.Put, Key: string(inv.Argument[:8]), Value: bytes.Clone(inv.Argument), At: ends}}
 	case inv.Write:

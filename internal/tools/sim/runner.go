@@ -71,7 +71,8 @@ func (r *runner) run(inv *function.Invocation) function.Outcome {
 	if !ok || m.write != inv.Write {
 		r.failf("%s ran %s of %s with write=%v", r.Name, inv.Method, inv.Code.Export, inv.Write)
 	}
-	c := &invocation{Invocation: inv, world: r.world}
+	keys := &readState{State: inv.State}
+	c := &invocation{Invocation: inv, world: r.world, State: keys}
 	if err := json.Unmarshal(inv.Argument, &c.arg); err != nil {
 		r.failf("%s ran %s with argument %q: %v", r.Name, inv.Method, inv.Argument, err)
 	}
@@ -86,7 +87,7 @@ func (r *runner) run(inv *function.Invocation) function.Outcome {
 	if result == nil {
 		return function.Outcome{Err: call.Errorf(call.FunctionError, "refused"), Observed: c.observed}
 	}
-	return function.Outcome{Result: encode(result), Effects: c.effects, Shareable: !c.personal, Observed: c.observed}
+	return function.Outcome{Result: encode(result), Effects: c.effects, Shareable: !c.personal, Observed: c.observed, Blind: !keys.read && c.observed == 0}
 }
 
 func encode(value any) []byte {
@@ -100,6 +101,7 @@ func encode(value any) []byte {
 // invocation is what a native method sees. It doesn't see its own effects.
 type invocation struct {
 	*function.Invocation
+	State   function.State
 	world   *world
 	arg     argument
 	effects []function.Effect
@@ -107,6 +109,29 @@ type invocation struct {
 	personal bool
 	observed int64
 	overruns bool // the limit on its time
+}
+
+// readState notes whether a run has read a key.
+type readState struct {
+	function.State
+	read bool
+}
+
+func (s *readState) reading() function.State {
+	s.read = true
+	return s.State
+}
+
+func (s *readState) Entry(key string) (entry.Entry, bool) { return s.reading().Entry(key) }
+
+func (s *readState) Get(key string) ([]byte, bool) { return s.reading().Get(key) }
+
+func (s *readState) Scan(prefix, from string, visit func(key, value []byte) bool) {
+	s.reading().Scan(prefix, from, visit)
+}
+
+func (s *readState) Entries(prefix, from string, visit func(key []byte, e entry.Entry) bool) {
+	s.reading().Entries(prefix, from, visit)
 }
 
 func (c *invocation) now() int64 {
@@ -158,7 +183,7 @@ func collect[T any](c *invocation, prefix string, read func([]byte) T) map[strin
 	if !slices.IsSorted(order) || len(order) != len(found) {
 		c.world.failf("a scan of %s gave keys out of order, or twice: %q", c.Group, order)
 	}
-	if values, ok := c.State.(*state.Values); ok {
+	if values, ok := c.Invocation.State.(*state.Values); ok {
 		state.Values{Keys: values.Keys}.Entries(prefix, "", func(key []byte, e entry.Entry) bool {
 			if e.Ended(c.Now.UnixMilli()) {
 				if slices.Contains(order, string(key)) {

@@ -34,6 +34,9 @@ func scanCounts(prefix, prefixBytes, from, fromBytes, limit uint32) uint32
 //wasm:import tagalong_v1 put_value
 func putValue(key, keyBytes, json, jsonBytes uint32, expires int64)
 
+//wasm:import tagalong_v1 put_for
+func putFor(key, keyBytes, json, jsonBytes uint32, lifetime int64)
+
 //wasm:import tagalong_v1 delete
 func deleteKey(key, keyBytes uint32)
 

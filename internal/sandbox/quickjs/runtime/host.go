@@ -153,7 +153,11 @@ func hostPut(_ *realm, _ value, _ uint32, a *values) value {
 	}
 	key, keyBytes := borrow(a[0])
 	writes++
-	putValue(key, keyBytes, outStart, out-outStart, int64(number(a[2])))
+	if a[2] == undefined {
+		putValue(key, keyBytes, outStart, out-outStart, 0)
+	} else {
+		putFor(key, keyBytes, outStart, out-outStart, int64(number(a[2])))
+	}
 	freeUTF8(js, key)
 	return undefined
 }

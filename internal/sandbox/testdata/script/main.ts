@@ -50,6 +50,7 @@ define("probe", {
       call.every("often", 60_000, "steps", 4);
       call.cancelTimer("old");
     }),
+    lend: write("none", (call) => call.put("k", 1, 60_000)),
     log: write("none", () => {
       console.log("one");
       console.error("two");
