@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
+	"tagalong/internal/session"
 )
 
 // Approach implements service.Node.
@@ -47,6 +48,10 @@ func (n *Node) summon(player string, caller call.Caller) {
 }
 
 func (p places) Owner(group state.Group) member.ID { return p.planner.StandIn(p.locator.Owner(group)) }
+
+func (p places) Far(group state.Group, route session.Route) bool {
+	return p.planner.Far(route.Owner, route.Seats, p.catalog.Deadline(group.Public().Function))
+}
 
 // A full table has a slot for 5,000 groups and players for each MiB of the budget.
 func (c *Config) locatorBytes() int64 { return int64(c.mebibytes()) << 20 / 50 }

@@ -16,7 +16,7 @@ func (n *Node) Leave() (ready func() bool) {
 	m.Arrive()
 	quiet := func() bool { return n.router.InFlight() == 0 && m.Guard.RollCalled() }
 	steps := []step{
-		// Other voters take its shared groups, while the standby opens its causal sites.
+		// Other voters take its shared groups.
 		{250 * ms, 500 * ms, func() { handing = n.groups.HandOver(func() { handing-- }) }, func() bool { return handing == 0 }},
 		// Its clients go, each once it has a connection to its next entry.
 		{250 * ms, 250 * ms, func() { m.Health.Unready = true }, quiet},

@@ -210,7 +210,6 @@ func (n *Node) onVerdict(peer member.ID, up bool) {
 		return
 	}
 	n.router.OnDown(peer)
-	n.copies.OnDown(peer)
 	n.groups.OnDown(peer)
 }
 

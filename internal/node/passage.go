@@ -31,10 +31,10 @@ type passage struct {
 func (p *passage) answered(a *route.Answer) {
 	p.options.Writes = p.options.Writes || a.Saved != 0 // the owner's version of the function decides
 	needsSite := a.Level == call.Causal && (a.Err == nil || a.Err.Code == call.FunctionError)
-	if needsSite && (!p.watch || !p.node.copies.Has(p.group)) || a.Err == nil && !p.options.Writes && !p.usedID && !p.watch {
+	if needsSite || a.Err == nil && !p.options.Writes && !p.usedID && !p.watch {
 		p.node.copies.Consider(p.group, a, false)
 	}
-	if p.behind != "" || a.Level == call.Causal {
+	if p.behind != "" || a.Level == call.Causal && !p.options.Writes {
 		a.Path |= call.CaughtUp
 	}
 	switch {
@@ -83,12 +83,14 @@ type trip struct {
 	// These methods are bound once, since trips are used again.
 	onCopy, onOwner func(*route.Answer)
 	onForward       func(call.Code)
+	recalls         func() bool
 }
 
 func (n *Node) newTrip() *trip {
 	t := n.trips.Take()
 	if t.onOwner == nil {
 		t.onCopy, t.onOwner, t.onForward = t.copyAnswered, t.ownerAnswered, t.forward
+		t.recalls = func() bool { return n.copies.Recalls(&t.request) }
 	}
 	return t
 }
@@ -99,42 +101,67 @@ func (t *trip) start() {
 		t.toOwner()
 		return
 	}
-	t.call.Patience = t.options.Timeout
-	t.request = copies.Request{Call: &t.call, Writes: t.options.Writes, UsedID: t.usedID, Timeout: t.options.Timeout, Done: t.onCopy, Forward: t.onForward}
+	t.request = copies.Request{Writes: t.options.Writes, UsedID: t.usedID, Timeout: t.options.Timeout}
+	t.toCopy()
+}
+
+func (t *trip) toCopy() {
+	t.call.Patience, t.request.Call, t.request.Done, t.request.Forward = t.options.Timeout, &t.call, t.onCopy, t.onForward
 	t.node.copies.Serve(&t.request)
 }
 
 func (t *trip) forward(why call.Code) {
-	t.behind, t.options.Timeout, t.request = why, max(t.deadline-t.node.mesh.Now(), 1), copies.Request{}
+	if t.behind, t.options.Timeout, t.options.Recalls = why, t.timeLeft(), nil; t.request.Recallable {
+		t.options.Recalls = t.recalls
+	}
 	t.toOwner()
 }
+
+func (t *trip) timeLeft() time.Duration { return max(t.deadline-t.node.mesh.Now(), 1) }
 
 func (t *trip) toOwner() {
 	var full *call.Error
 	if t.place, full = t.node.takePlace(t.group.Public(), t.call.Player()); full != nil {
-		t.done(call.Reply{Err: full})
-		t.end()
+		t.copyAnswered(&route.Answer{Err: full})
 		return
 	}
 	t.node.router.SendIn(&t.room, &t.call, t.options, t.onOwner)
 }
 
 func (t *trip) copyAnswered(a *route.Answer) {
+	if a.Err != nil && t.call.Tainted { // it had been forwarded, and may have run there
+		a.Err = new(*a.Err)
+		a.Err.MaybeApplied = true
+	}
 	t.finish(a)
-	t.request = copies.Request{}
 	t.end()
 }
 
 func (t *trip) ownerAnswered(a *route.Answer) {
 	t.node.places.Give(t.place)
-	t.answered(a)
+	if a.Outcome == route.Recalled {
+		t.startAgain(a.Err.MaybeApplied)
+	} else {
+		t.answered(a)
+	}
+	if a.Level == call.Causal && a.Saved != 0 && !t.usedID {
+		t.node.copies.Wrote(&t.call, a)
+	}
 	if t.room.Vacate() {
 		t.end()
 	}
 }
 
+// startAgain gives a recalled call back to its site. That takes another trip, since a lookup may still hold this one's room.
+func (t *trip) startAgain(mayHaveRun bool) {
+	next := t.node.newTrip()
+	next.passage, next.call, next.request = t.passage, t.call, t.request
+	next.call.Tainted, next.options.Timeout = mayHaveRun, t.timeLeft()
+	next.toCopy()
+}
+
 func (t *trip) end() {
 	n := t.node
-	t.passage, t.call = passage{}, route.Call{}
+	t.passage, t.call, t.request = passage{}, route.Call{}, copies.Request{}
 	n.trips.Put(t)
 }

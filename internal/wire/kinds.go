@@ -43,11 +43,10 @@ const (
 	Whereabouts Kind = 26
 
 	// causal streams
-	Hold     Kind = 27
-	Held     Kind = 28
-	Flush    Kind = 29
-	Holding  Kind = 30
-	Briefing Kind = 31
+	Hold    Kind = 27
+	Held    Kind = 28
+	Flush   Kind = 29
+	Holding Kind = 30
 
 	// core, about a replica that has failed its check
 	Inquiry Kind = 32

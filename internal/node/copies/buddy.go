@@ -22,9 +22,9 @@ type buddy struct {
 // flying is the size of the writes that the buddy has been sent, and has not answered for.
 func (b *buddy) flying(sp *spool) int { return sp.bytesBetween(max(b.held, sp.committed), b.sent) }
 
-// sendToBuddy sends pending writes to the nearest buddies that aren't overdue, and reports whether there are as many as it needs.
+// sendToBuddy sends pending writes to the nearest buddies that aren't overdue.
 // Those that are overdue get them too, since only an answer clears them. So does a spare, if one of those buddies is slow.
-func (r *replica) sendToBuddy() bool {
+func (r *replica) sendToBuddy() {
 	k, buddies := r.keeper, r.site.buddies
 	needed, answering, slow := r.buddiesNeeded(), 0, false
 	slices.SortStableFunc(buddies, func(a, b buddy) int {
@@ -39,11 +39,10 @@ func (r *replica) sendToBuddy() bool {
 		if r.sendTo(&buddies[i]); !owes || k.Now()-since < k.Health.RoundTrip(node)+k.Health.HedgeGrace() {
 			answering++
 			if slow = slow || k.Health.Slow(node); answering > needed || answering == needed && !slow {
-				return true
+				return
 			}
 		}
 	}
-	return answering >= needed
 }
 
 // Hedge takes the writes whose buddy has fallen overdue to the next, without waiting for a tick.
@@ -86,7 +85,7 @@ func (r *replica) sendTo(b *buddy) {
 // pressBuddies tries every buddy, and the owner, for writes that have waited too long or were answered from one disk.
 func (r *replica) pressBuddies() {
 	k, s := r.keeper, r.site
-	if r.safe() >= s.spool.synced || len(s.unsaved) > 0 && k.Now()-s.unsaved[0].request.arrived < k.Health.Patience(k.Self) {
+	if r.safe() >= s.spool.synced || len(s.unsaved) > 0 && k.Now()-s.unsaved[0].arrived < k.Health.Patience(k.Self) {
 		return
 	}
 	for i := range s.buddies {

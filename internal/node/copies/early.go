@@ -1,35 +1,80 @@
 package copies
 
 import (
+	"time"
+
 	"tagalong/internal/call"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
-	"tagalong/internal/node/state"
-	"tagalong/internal/session"
 )
 
-// Expect opens a site while its first call is on the way to the owner, and not after: a caller may have to wait for both.
-// The level is a guess, which the owner's answer checks.
-func (k *Keeper) Expect(group state.Group, hint session.Route) {
-	if k.Guard.Incarnation == 0 || len(k.copies) >= k.limits.Copies || !k.places.KeepsCopies() || !k.router.Finds(group, hint) {
+// A site is far if a commit through the owner would be late. It answers a write early, once its buddies hold that, if no order could
+// change the answer: the run is blind, and no other call has had its ID. Nobody is shown the write until it has committed.
+
+// keepIdleStream is how long a far site keeps its stream after the last such write. If the site goes out meanwhile, the group waits for it.
+const keepIdleStream = 20 * time.Second
+
+// far is what a site knows of its use for early answers.
+type far struct {
+	isFar      bool            // as of the last renewal
+	earlyUntil time.Duration   // after the last write that could have had one
+	sighted    map[string]bool // methods whose last run at the owner wasn't blind, so that they aren't run here in vain
+}
+
+// Wrote tells a site of the owner's answer to a write whose ID was fresh.
+func (k *Keeper) Wrote(c *route.Call, a *route.Answer) {
+	r := k.copies[c.Group]
+	if r == nil || !r.isFar {
 		return
 	}
-	r := k.add(group)
-	r.level, r.guessed, r.Slot, r.wantedUntil = call.Causal, &hint, k.store.NewSlot(), k.Now()+keepUnused
-	r.renew(false)
+	if r.sighted == nil {
+		r.sighted = map[string]bool{}
+	}
+	if r.sighted[c.Method] = !a.Blind; a.Blind {
+		r.earlyUntil = k.Now() + keepIdleStream
+	}
+	if r.streamIsAmiss() && !r.closed {
+		r.renew(false)
+	}
 }
 
-// hint is the route that the copy's first caller brought, until an owner has answered.
-func (r *replica) hint() session.Route {
-	if r.guessed == nil {
-		return session.Route{}
+func (r *replica) answersEarly() bool { return r.isFar && r.keeper.Now() < r.earlyUntil }
+
+func (r *replica) mayAnswerEarly(q *Request) bool {
+	if !r.isFar || !r.site.takesWrites() || !r.buddiesInReach() || r.unfed() || r.holdsLateWrites() {
+		return false
 	}
-	return *r.guessed
+	fresh := !q.UsedID && !q.Call.Tainted && !q.Call.Order.GivenUp || mutant.On("a used ID is answered early")
+	follows := r.meets(&q.Call.Past, r.last()) && !(q.tokenless() && r.behindAnswers()) || mutant.On("an early write passes its causes")
+	return fresh && follows && (!r.sighted[q.Call.Method] || mutant.On("a run that has read is answered early"))
 }
 
-// checkGuess drops a copy that was made on a guess, unless an owner's answer bears it out.
-func (r *replica) checkGuess(a *route.Answer) {
-	if r.guessed != nil && !r.dropped && (a.Err != nil || a.Level != call.Causal) {
-		r.drop()
+// serveEarly tries a write here. Whatever is in the way, a refusal too, is left to the owner.
+func (r *replica) serveEarly(q *Request) {
+	if r.site.running || r.keeper.Swamped() {
+		r.await(q)
+		return
 	}
-	r.guessed = nil
+	view, _ := r.viewFor(true)
+	job, _ := r.prepare(q, &view.Header)
+	if record, err := r.check(q); job == nil || !job.Write || record != nil || err != nil {
+		r.forward(q, "")
+		return
+	}
+	r.answer(q, &view.Header, job)
+	r.write(q, job, early)
+}
+
+// finishEarly spools a run, if it may be answered before it is ordered.
+func (r *replica) finishEarly(q *Request, run *run) {
+	blind := run.outcome.Blind || mutant.On("a run that has read is answered early")
+	switch {
+	case r.ownerOutOfReach() && !mutant.On("a site answers early in a cut"): // since the run began
+		r.enqueue(q)
+	case run.outcome.Err != nil || !blind || !r.hasRoom(len(run.outcome.Result)) || r.spool(q, run) != nil:
+		r.forward(q, "")
+	default:
+		r.earlyUntil = r.keeper.Now() + keepIdleStream
+		r.save(q, call.SavedYes)
+	}
 }

@@ -63,10 +63,6 @@ type spooled struct {
 	state.Write
 	at     time.Duration
 	offset int // the bytes of those before it, from some start
-
-	// Only its site knows these: see overwrites.go.
-	rival uint64
-	after []state.Earlier
 }
 
 // storedWrite is a spooled write on disk.
@@ -99,7 +95,6 @@ func (k *Keeper) openSpools() {
 			return true
 		}
 		sp.keep(w.Write)
-		sp.writes[len(sp.writes)-1].rival = 1 // any earlier write may be
 		sp.synced, sp.inherited = sp.last, w.own
 		if sp.site != nil {
 			sp.site.site.told = sp.last
@@ -211,7 +206,7 @@ func (sp *spool) noteCommitted(position uint64) {
 	advanced := position > sp.committed
 	sp.committed = max(sp.committed, position)
 	if sp.site != nil && mutant.On("site drops a write before its copy shows it") {
-		sp.site.site.latest, sp.site.site.read = view{}, view{}
+		sp.site.views = views{}
 		sp.dropThrough(sp.committed)
 	}
 	if sp.site == nil {
@@ -219,8 +214,8 @@ func (sp *spool) noteCommitted(position uint64) {
 	} else if advanced {
 		sp.site.releaseBuddies()
 		sp.site.acknowledge()
-		if s := sp.site.site; s.ending || len(s.queued) > 0 {
-			sp.site.renew(false) // these wait for the copy to show the writes
+		if sp.site.site.ending {
+			sp.site.renew(false) // its end waits for the copy to show the writes
 		}
 	}
 }
@@ -271,10 +266,8 @@ func (sp *spool) push() {
 			sp.end(result.Position)
 			return
 		}
-		if r := sp.site; r != nil {
-			if r.hear(a); a.Epoch > r.Header.Epoch {
-				r.renew(false) // a new owner doesn't know of the copy
-			}
+		if r := sp.site; r != nil && a.Epoch > r.Header.Epoch {
+			r.renew(false) // a new owner doesn't know of the copy
 		}
 		if sp.placed = !failed; !failed {
 			sp.stranded = false

@@ -4,20 +4,29 @@ import (
 	"time"
 
 	"tagalong/internal/call"
-	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 )
 
-// SiteVersion gives about the version that a read of this node's site would show, if it would be answered here.
+// SiteVersion gives the version that a read of this node's site would show, if it would be answered here.
 func (k *Keeper) SiteVersion(group state.Group) (version uint64, open bool) {
 	r := k.copies[group]
 	if r == nil || r.level != call.Causal {
 		return 0, false
 	}
-	if r.site == nil || r.site.spool == nil { // see serveUnopened
-		return r.Header.Version, r.ownerOutOfReach()
+	return r.shown().Version, r.Header.Exists()
+}
+
+// shown is the header of the state that the site's reads run on.
+func (r *replica) shown() *state.Header {
+	if !r.showsPending() {
+		return &r.Header
 	}
-	return r.Header.Version + uint64(len(r.site.spool.writes)), true
+	view, _ := r.viewFor(false)
+	return &view.Header
+}
+
+func (r *replica) showsPending() bool {
+	return len(r.pending()) > 0 && r.ownerOutOfReach() && !r.holdsLateWrites()
 }
 
 // KeyEnded reports whether a read of this node's site may find that a key has ended within some time, which no version shows.
@@ -33,21 +42,16 @@ func (k *Keeper) KeyEnded(group state.Group, within time.Duration) bool {
 		to -= ownersWhile.Milliseconds()
 	}
 	keys, wake := state.Keys(r), r.Header.Wake
-	if s := r.site; s != nil && s.spool != nil && len(s.spool.writes) > 0 && !r.holdsLateWrites() {
-		v, shown := r.viewFor(false)
-		view := r.extend(v, shown.At)
+	if r.showsPending() {
+		view, _ := r.viewFor(false)
 		keys, wake = view, view.Header.Wake
 	}
 	return wake != 0 && max(wake, from) <= to && state.MayEndBetween(keys, from, to)
 }
 
-// Watched says that a watch waits here. The site would otherwise push its writes at leisure until the owner had told it so,
-// and be dropped as unused.
+// Watched says that a watch waits here, so that the site isn't dropped as unused.
 func (k *Keeper) Watched(group state.Group) {
-	if r := k.copies[group]; r != nil {
-		r.hear(&route.Answer{Watched: true})
-		if r.level == call.Causal {
-			r.wantedUntil = k.Now() + keepUnused
-		}
+	if r := k.copies[group]; r != nil && r.level == call.Causal {
+		r.wantedUntil = k.Now() + keepUnused
 	}
 }

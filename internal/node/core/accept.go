@@ -111,14 +111,10 @@ func (r *Replica) accept(from frames.Sender, u *update) verdict {
 }
 
 func (t *Table) updateCopy(from frames.Sender, u *update) {
-	reply := ack{report{address: u.address, Verdict: unknown}, u.Ask}
-	if m := t.Copies.Mirror(u.Group); m != nil {
-		var advanced bool
-		reply.Verdict, _, advanced = m.take(t.Store, u)
+	m, v := t.advanceCopy(u)
+	reply := ack{report{address: u.address, Verdict: v}, u.Ask}
+	if m != nil {
 		reply.Stamp, reply.Base = m.Header.Stamp, m.Header.Base
-		if advanced {
-			t.Copies.Advanced(u.Group)
-		}
 	}
 	// Nothing counts on a copy, so it speaks up only when the owner has something to do.
 	if reply.Verdict == holds && u.Piece == nil {

@@ -33,7 +33,7 @@ func (s *Server) invoke(g *group, c *route.Call) {
 		}
 		c.Method, c.Argument, skippedTicks = timer.Method, timer.Argument, mutant.Zero("skipped ticks go untold", timer.SkippedBy(now.UnixMilli()))
 	}
-	if g.Header.Level == call.Causal && !mutant.On("owner ignores the token") && !s.meetsPast(g, c) {
+	if g.Header.Level == call.Causal && !mutant.On("owner ignores the token") && !(s.meetsPast(g, c) && s.followsSite(g, c)) {
 		return
 	}
 	// Nothing may depend on a root that rests on one disk.
@@ -71,6 +71,7 @@ func (s *Server) invoke(g *group, c *route.Call) {
 		s.serveWatch(g, c, job)
 	case reads && s.joinRead(g, c):
 		s.invoker.Release(job)
+	case job.Write && s.answerIfExpired(g, c):
 	default:
 		job.Now, job.SkippedTicks = now, skippedTicks
 		s.run(g, c, job)
@@ -287,7 +288,7 @@ func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome func
 		})
 	}
 	s.commit(g, c, d, func(a *route.Answer) {
-		a.Result, a.Saved, a.FunctionVersion = outcome.Result, call.SavedYes, job.Version
+		a.Result, a.Saved, a.FunctionVersion, a.Blind = outcome.Result, call.SavedYes, job.Version, outcome.Blind
 	})
 	s.table.ReleaseDraft(d)
 	if slices.ContainsFunc(outcome.Effects, isSend) {

@@ -177,7 +177,7 @@ func (s *Server) endPush(g *group, c *route.Call, m *merge, p *copies.Push) {
 	g.Write(m.Header, m.Changes(), nil)
 	s.table.ReleaseDraft(m.Draft)
 	a, await := s.answer(g), g.Read
-	a.Result, a.Watched = wire.Encode(&copies.Pushed{Position: stream.Position}), len(g.watching) > 0
+	a.Result = wire.Encode(&copies.Pushed{Position: stream.Position})
 	if c.Lazy && len(g.watching)+len(g.waiting) == 0 {
 		await = g.ReadLazily
 	}

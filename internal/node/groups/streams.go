@@ -25,15 +25,18 @@ func (s *Server) subscribe(g *group, c *route.Call) {
 		return
 	}
 	closed := false
-	if sub.Stream != nil && g.Header.Level == call.Causal {
-		opening := sub.Stream.ID == 0
+	if g.Header.Level == call.Causal {
+		opening := sub.Stream != nil && sub.Stream.ID == 0
 		s.pursueMigration(g, opening)
 		if closed = opening && !s.opensStreams(g); !closed && g.freeToWrite() {
-			s.noteStream(g, sub.Stream)
+			if sub.Stream != nil {
+				s.noteStream(g, sub.Stream)
+			}
+			s.tidyStreams(g)
 		}
 	}
 	a := s.answer(g)
-	if a.Watched = len(g.watching) > 0; closed {
+	if closed {
 		a.Result = []byte(copies.Closed)
 	}
 	if mutant.On("proof without confirmation") {
@@ -70,7 +73,6 @@ func (s *Server) noteStream(g *group, theirs *state.Stream) {
 		g.Write(d.Header, changes, nil)
 	}
 	s.table.ReleaseDraft(d)
-	s.tidyStreams(g)
 }
 
 func (s *Server) tidyStreams(g *group) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/member"
 )
 
 // lateMargin is how far inside its allowance a call counts as about to be late.
@@ -24,3 +25,19 @@ func (s *search) allowance() float64 {
 
 // late is the delay beyond which a call is about to be late.
 func (s *search) late() float64 { return s.allowance() - lateMargin }
+
+// Far reports whether a write from this node is about to be late at a group that another node owns.
+func (p *Planner) Far(owner member.ID, seats []member.ID, deadline time.Duration) bool {
+	a := p.atlas()
+	if a.self == nil || a.byID[owner] == nil || owner == p.selfID {
+		return false
+	}
+	l := layoutOf(a.byID[owner])
+	for _, id := range seats {
+		if n := a.byID[id]; n != nil && l.size < maxSeats && !l.has(n) {
+			l.add(n)
+		}
+	}
+	s := search{Planner: p, deadline: deadline}
+	return p.delayFrom(a.self, &l) > s.late()
+}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"tagalong/internal/call"
 	"tagalong/internal/member"
 )
 
@@ -35,7 +34,6 @@ type search struct {
 	calls         float64       // that a move must pay for itself in; zero if it needn't
 	regionalsOnly bool
 	spreadMetros  bool
-	causal        bool
 	leastSeats    int
 	desperate     bool // nodes that are down or full will do
 }
@@ -43,7 +41,7 @@ type search struct {
 // begin fits the search to a group.
 func (s *search) begin(g Group) {
 	s.regionalsOnly, s.spreadMetros = g.System || s.policy == Regional, g.System
-	s.bytes, s.causal, s.deadline = g.Bytes, g.Level == call.Causal, g.Deadline
+	s.bytes, s.deadline = g.Bytes, g.Deadline
 	a := s.atlas()
 	if a.self != nil && a.self.active {
 		s.held.add(a.self)

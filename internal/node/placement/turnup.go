@@ -35,27 +35,26 @@ func (t *Tally) TurnUp(entry member.ID, personal bool, now time.Duration) bool {
 func (p *Planner) NoteFar(t *Tally, level call.Level, deadline, now time.Duration) {
 	const soonest = uint32((crowdReview - time.Second) / time.Second)
 	s := search{Planner: p, deadline: deadline}
-	if p.policy != Follow || t.unseen == 0 || t.entries[crowdSamples-1] == 0 || t.isPinned(now) || !s.outOfReach(t.entries[0], level) {
+	if p.policy != Follow || t.unseen == 0 || t.entries[crowdSamples-1] == 0 || t.isPinned(now) || !s.outOfReach(t.entries[0]) {
 		return
 	}
-	if now < t.held && level != call.Causal && !t.read(level).lone {
+	if now < t.held && !t.read(level).lone {
 		t.held = max(t.held-lateCallWear>>(t.restless/2), now)
 	}
-	if uint32(now/time.Second)+soonest >= t.reviewAt && (s.outOfReach(t.entries[1], level) || s.outOfReach(t.entries[2], level)) {
+	if uint32(now/time.Second)+soonest >= t.reviewAt && (s.outOfReach(t.entries[1]) || s.outOfReach(t.entries[2])) {
 		t.unseen, t.reviewAt = max(t.unseen, crowdSamples), 0
 	}
 }
 
 // outOfReach reports whether a call from an edge is about to be late at a group that has this node's usual partners.
-// Few of a causal group's calls wait for a commit.
-func (s *search) outOfReach(id member.ID, level call.Level) bool {
+func (s *search) outOfReach(id member.ID) bool {
 	a := s.atlas()
 	entry := a.byID[id]
 	if a.self == nil || entry == nil || !entry.edge {
 		return false
 	}
 	hop := s.roundTrip(a.self, entry) + overhead
-	if hop > s.late() || hop < s.late()/2 || level == call.Causal {
+	if hop > s.late() || hop < s.late()/2 {
 		return hop > s.late()
 	}
 	usual := s.idealFor(a.self).layout

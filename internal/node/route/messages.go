@@ -48,15 +48,17 @@ type Call struct {
 	Imported        bool   // of a letter: as state.Letter has it
 	Past            state.Past
 	Order           state.Order
-	Count           uint64        // for a watch, the version to exceed
-	Watch           time.Duration // how long it may still be held back
-	Sent            int64         // of a read: Unix milliseconds that some clock had reached when it was made
-	Latest          bool          // of a read: its caller may have seen or made a later owner's write, so no bounded answer will do
-	Lazy            bool          // no player waits for it
-	Began           uint64        // the entry's version of the catalog when the call began, by which a restore's barrier knows it
-	Onlooker        bool          // a read in bulk, which says nothing of where the group's players are
-	Restores        bool          // of a hold or an import: it is a restore's, and Began is that restore's barrier
-	MayWrite        bool          // the entry allows for a write, whatever its version of the function says
+	Count           uint64         // for a watch, the version to exceed
+	Watch           time.Duration  // how long it may still be held back
+	Sent            int64          // of a read: Unix milliseconds that some clock had reached when it was made
+	Latest          bool           // of a read: its caller may have seen or made a later owner's write, so no bounded answer will do
+	Lazy            bool           // no player waits for it
+	Began           uint64         // the entry's version of the catalog when the call began, by which a restore's barrier knows it
+	Onlooker        bool           // a read in bulk, which says nothing of where the group's players are
+	Restores        bool           // of a hold or an import: it is a restore's, and Began is that restore's barrier
+	MayWrite        bool           // the entry allows for a write, whatever its version of the function says
+	Follows         state.Position // the last write that is pending at the entry's site, which must commit first
+	Expiry          Expiry
 
 	Entry    member.ID
 	Number   uint64
@@ -95,6 +97,8 @@ func (m *Call) Code(c *wire.Coder) {
 	wire.Uint(c, &m.FunctionVersion)
 	m.Past.Code(c)
 	m.Order.Code(c)
+	m.Follows.Code(c)
+	m.Expiry.Code(c)
 	wire.Uint(c, &m.Count)
 	wire.Int(c, &m.Watch)
 	wire.Int(c, &m.Sent)
@@ -121,12 +125,14 @@ type Outcome uint8
 
 // The outcomes.
 const (
-	Final   Outcome = iota
-	Again           // Err says why it can't be done just now. If Node is set, another seat may do better
-	Miss            // Node has no seat of the group
-	Pending         // another answer will follow within Wait. With no Wait, the node that held the call has passed it on
-	Writes          // the method has become a write, so the call has not run
-	Direct          // Node owns the group, and takes this call from no edge
+	Final    Outcome = iota
+	Again            // Err says why it can't be done just now. If Node is set, another seat may do better
+	Miss             // Node has no seat of the group
+	Pending          // another answer will follow within Wait. With no Wait, the node that held the call has passed it on
+	Writes           // the method has become a write, so the call has not run
+	Direct           // Node owns the group, and takes this call from no edge
+	Expired          // the write has come too late to run, and Epoch and Age say how late
+	Recalled         // the sender has taken the call back. It never leaves the entry
 )
 
 // Answer is what comes back for a Call.
@@ -142,8 +148,8 @@ type Answer struct {
 	Saved                           call.Saved
 	Token                           session.Token
 	Deleted                         bool
-	Watched                         bool // tells a site that a watch waits for the group's writes
-	Shareable                       bool // as of a function.Outcome
+	Age                             int64 // of a causal group, when the answer was made
+	Blind, Shareable                bool  // as of a function.Outcome
 
 	Entry   member.ID
 	Number  uint64
@@ -170,9 +176,10 @@ func (m *Answer) Code(c *wire.Coder) {
 	wire.Uint(c, &m.FunctionVersion)
 	wire.Uint(c, &m.Saved)
 	m.Token.Code(c)
+	wire.Int(c, &m.Age)
 	wire.Fixed32(c, &m.Entry)
 	wire.Fixed64(c, &m.Number)
-	wire.Flags(c, &m.Deleted, &m.Watched, &m.Shareable, &m.Tainted, &m.ByEdge)
+	wire.Flags(c, &m.Deleted, &m.Blind, &m.Shareable, &m.Tainted, &m.ByEdge)
 	wire.Uint(c, &m.Path)
 }
 

@@ -58,6 +58,8 @@ type Router struct {
 	Groups Groups
 	Places Places
 	Births uint64
+	// OnOffered is given the update that came with an offer, once that is final.
+	OnOffered func(update []byte)
 	// Overloaded says that the node is refusing calls, so that work which can wait should.
 	Overloaded bool
 
@@ -117,6 +119,8 @@ type Options struct {
 	Writes    bool           // the call may change state, so an unanswered attempt leaves its outcome unknown
 	ReadOnly  bool           // it is refused if the owner takes it for a write
 	Bulk      bool           // the directory is asked at leisure
+	// Recalls, if not nil, is asked each tick whether the sender wants the call back. A write comes back only once it has expired.
+	Recalls func() bool
 }
 
 // Send gets a final answer to a call. Done is called later, exactly once.
@@ -149,6 +153,7 @@ func (r *Router) SendIn(room *Room, c *Call, options Options, done func(*Answer)
 	}
 	e.router, e.call, e.options, e.done, e.began, e.route = r, *c, options, done, r.Now(), r.Route(c.Group)
 	e.call.Entry, e.call.Number, e.call.Began, e.remembered = r.Self, r.number, cmp.Or(c.Began, r.Links.CatalogVersion), e.route
+	e.tainted, e.expiredAt = c.Tainted, e.began+ExpiresWithin
 	if hint := options.Route; hint.Known() && (!e.route.Known() || hint.Epoch > e.route.Epoch) && r.namesMembers(hint) {
 		e.route = r.freshen(c.Group, hint)
 	}

@@ -19,6 +19,7 @@ type Offer struct {
 	Stamp     state.Stamp
 	Followers []state.SeatID
 	Needed    uint8
+	Update    []byte // for the entry's copy of a causal group
 }
 
 // Kind implements wire.Message.
@@ -30,6 +31,7 @@ func (m *Offer) Code(c *wire.Coder) {
 	m.Stamp.Code(c)
 	wire.Slice(c, &m.Followers)
 	wire.Uint(c, &m.Needed)
+	wire.Bytes(c, &m.Update)
 }
 
 // count is what an entry has heard of a call's short cut, in any order.
@@ -45,7 +47,9 @@ type vote struct {
 
 func (r *Router) onOffer(from frames.Sender, o *Offer) {
 	if e := r.pendingCalls[o.Answer.Number]; e != nil && (r.hears(from.ID, e.call.Group) || mutant.On("an edge offers the root's answer")) {
-		e.count.offer = o
+		if e.count.offer = o; len(o.Update) > 0 && mutant.On("a copy takes an offered update before its votes") {
+			r.OnOffered(o.Update)
+		}
 		e.recount()
 	}
 }
@@ -69,7 +73,11 @@ func (e *pendingCall) recount() {
 			held++
 		}
 	}
-	if held >= mutant.Zero("offer needs no votes", o.Needed) {
-		e.onAnswer(&o.Answer)
+	if held < mutant.Zero("offer needs no votes", o.Needed) {
+		return
 	}
+	if len(o.Update) > 0 {
+		e.router.OnOffered(o.Update)
+	}
+	e.onAnswer(&o.Answer)
 }

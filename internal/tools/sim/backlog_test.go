@@ -16,11 +16,11 @@ func init() {
 	}}
 }
 
-// flood has a site save large writes, and gives the first reply that isn't from there.
+// flood has a site take large writes, and gives the first reply that isn't from there.
 func (g aside) flood(at *machine, writes, size int) (reply call.Reply) {
 	for range writes {
 		reply = g.callAt(at, invoking(g.Group, "put", `{"key":"k","value":"`+strings.Repeat("x", size)+`"}`, ""))
-		if reply.Saved != call.SavedYes || reply.Node != at.Name {
+		if reply.Saved == 0 || reply.Node != at.Name {
 			break
 		}
 	}
@@ -43,7 +43,7 @@ var _ = tell(story{"a node's room for pending writes is taken by a group with no
 		s.failf("a write to another group gives %v", reply.Err)
 	}
 }, nil}, story{"a site sends to a receiver that has failed too many messages", causal, func(s *stage) {
-	g := s.asideAt(s.c)
+	g := s.farAt(s.c)
 	send := func() call.Reply {
 		s.pass(time.Second)
 		return s.callAt(s.c, invoking(g.Group, "misdirect", `{"value":"`+strings.Repeat("x", 800<<10)+`"}`, ""))
@@ -56,7 +56,7 @@ var _ = tell(story{"a node's room for pending writes is taken by a group with no
 		s.failf("a fourth send gives %v", reply.Err)
 	}
 }, nil}, story{"a site with megabytes of pending writes gets no answers for a while", causal, func(s *stage) {
-	g := s.asideAt(s.c)
+	g := s.farAt(s.c)
 	s.drop(anyone, s.c, wire.Answer, wire.Update)
 	const writes, size = 30, 100_000
 	before, began := s.c.bytesSent, s.now

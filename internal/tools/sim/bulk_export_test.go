@@ -7,9 +7,9 @@ import (
 
 var _ = tell(
 	story{"a causal group is exported in bulk while both disks of a saved write are out", causal, func(s *stage) {
-		g := s.asideAt(s.c)
+		g := s.farAt(s.c)
 		s.isolate(s.c, s.d)
-		g.add(s.c)
+		g.addEarly(s.c)
 		g.export() // the site is then known to be silent
 		err := s.command(s.a, func(n *node.Node, done func(*call.Error)) {
 			n.BulkExport(g.Group, func(_ []byte, err *call.Error) { done(err) })

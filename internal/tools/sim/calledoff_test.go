@@ -38,6 +38,7 @@ func refuseElsewhere(s *stage, next *machine, cutOff bool) {
 	spend, grant, back := s.newID(), s.newID(), func() {}
 	if cutOff {
 		back = s.isolate(s.c)
+		s.pass(time.Second)
 		s.unrecorded(s.c, g, "spend", gem, spend, call.Order{Nonce: 1})
 	}
 	if code := s.unrecorded(next, g, "spend", gem, s.newID(), call.Order{}); code != "" {
@@ -76,7 +77,18 @@ func refuseElsewhere(s *stage, next *machine, cutOff bool) {
 var _ = tell(
 	story{"a causal write is accepted at a cut-off site, and refused at another", inventory, func(s *stage) {
 		refuseElsewhere(s, s.d, true)
-	}, []string{"site refuses a given-up write by itself", "causal write is called off unknown to the sites"}},
+	}, []string{"causal write is called off unknown to the sites"}},
+
+	story{"a causal write is given up at a cut-off site that refuses it", inventory, func(s *stage) {
+		g := s.addGroup("inventory", call.Causal)
+		s.do(s.c, &request{group: g, method: "list"})
+		s.pass(time.Second)
+		s.isolate(s.c)
+		s.pass(2 * time.Second)
+		if code := s.unrecorded(s.c, g.Group, "spend", argument{Item: "gem", N: 1}, s.newID(), call.Order{Nonce: 1, Firm: true, GivenUp: true}); code == call.FunctionError {
+			s.failf("the site settles it, though another may have run it")
+		}
+	}, []string{"site refuses a given-up write by itself"}},
 
 	story{"a causal write is accepted at a cut-off site, and refused at the owner", inventory, func(s *stage) {
 		refuseElsewhere(s, s.b, true)

@@ -39,7 +39,7 @@ var _ = tell(
 	story{"a site that has restarted in a cut-off domain refuses a write, and says why", causal, func(s *stage) {
 		g := s.asideAt(s.c)
 		back := s.isolate(s.c, s.d)
-		g.add(s.c)
+		g.addLocally(s.c)
 		s.restart(s.c)
 		s.pass(time.Second)
 		req, began := invoking(g.Group, "add", `{"key":"n","n":1}`, ""), s.now

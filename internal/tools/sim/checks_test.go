@@ -15,6 +15,7 @@ var purseReleases = map[string]func(methods map[string]method){
 	"plain":       func(map[string]method) {},
 	"closed":      func(map[string]method) {},
 	"without buy": func(methods map[string]method) { delete(methods, "buy") },
+	"without jot": func(methods map[string]method) { delete(methods, "jot") },
 	"in cents": func(methods map[string]method) {
 		methods[function.MigrateMethod] = method{true, func(c *invocation) object {
 			c.setCount("gold", 100*c.count("gold"))
@@ -29,6 +30,7 @@ var purseReleases = map[string]func(methods map[string]method){
 func init() {
 	plain := map[string]method{
 		"buy":    {true, func(c *invocation) object { return object{"gold": c.add("gold", c.arg.N)} }},
+		"jot":    {true, func(*invocation) object { return object{} }},
 		"gold":   {false, func(c *invocation) object { return object{"gold": c.count("gold")} }},
 		"refuse": {true, func(*invocation) object { return nil }},
 	}
@@ -164,14 +166,16 @@ var _ = tell(
 			s.pass(200 * ms)
 		}
 		s.seat(&group{Group: p.name}, s.b, s.byName["r1"], s.byName["r2"])
-		s.pass(2 * time.Second)
+		s.openFar(p.name, s.c)
 		s.isolate(s.c, s.d, s.a, s.owner)
-		buy := p.request("buy", "ann", call.Order{})
-		if first := s.callAt(s.c, buy); first.Saved != call.SavedYes {
+		jot := p.request("jot", "ann", call.Order{})
+		jot.FreshID = true
+		if first := s.callAt(s.c, jot); first.Saved != call.SavedYes {
 			s.failf("the write gets %v", first.Err)
 		}
-		p.deploy("without buy")
-		if again := s.callAt(s.b, buy); again.Err != nil && !again.Err.MaybeApplied {
+		p.deploy("without jot")
+		jot.FreshID = false
+		if again := s.callAt(s.b, jot); again.Err != nil && !again.Err.MaybeApplied {
 			s.failf("the repeat of a saved write gets %v, and is told that it was not applied", again.Err)
 		}
 	}, nil},

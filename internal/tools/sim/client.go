@@ -312,6 +312,9 @@ func (c *client) learn(r *request, req call.Request, reply call.Reply, took time
 		c.tokens[r.group], r.tokens = reply.Session, recent(r.tokens, reply.Session)
 	}
 	c.versions[r.group] = max(c.versions[r.group], reply.Version)
+	if token, _ := session.Parse(reply.Session); reply.Saved == call.SavedYes && len(token.Past.Pending) > 0 {
+		c.stats["early writes"]++
+	}
 	if reply.Saved == call.SavedLocal {
 		c.stats["local writes"]++
 		if len(r.receipts) == 0 {

@@ -10,6 +10,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node"
 	"tagalong/internal/node/state"
+	"tagalong/internal/wire"
 )
 
 // aside is a causal group that the checker doesn't judge, so that a story may delete it or turn it back.
@@ -51,8 +52,13 @@ func (g aside) settle(sites ...*machine) {
 }
 
 // add must be saved, and gives the node that ran it.
-func (g aside) add(at *machine) (ranAt string) {
-	reply := g.callAt(at, invoking(g.Group, "add", `{"key":"n","n":1}`, ""))
+func (g aside) add(at *machine) (ranAt string) { return g.addBy("add", at) }
+
+// bump is add by a blind method, which a far site may answer.
+func (g aside) bump(at *machine) (ranAt string) { return g.addBy("bump", at) }
+
+func (g aside) addBy(method string, at *machine) (ranAt string) {
+	reply := g.callAt(at, invoking(g.Group, method, `{"key":"n","n":1}`, ""))
 	if reply.Err != nil || reply.Saved != call.SavedYes {
 		g.failf("an add at %s gives %v, saved=%d", at.Name, reply.Err, reply.Saved)
 	}
@@ -98,30 +104,30 @@ func (s *stage) mustWork(err *call.Error) {
 
 var _ = tell(
 	story{"a causal group is deleted while a cut-off site holds a saved write", causal, func(s *stage) {
-		g := s.asideAt(s.c)
+		g := s.farAt(s.c)
 		back := s.isolate(s.c, s.d)
-		g.add(s.c)
+		g.addEarly(s.c)
 		s.mustName(g.delete(), s.c)
 		back()
 		g.mustCount(2)
 	}, nil},
 
 	story{"a causal group's sites are called right after its delete", causal, func(s *stage) {
-		g := s.asideAt(s.c, s.d)
-		g.add(s.c)
+		g := s.farAt(s.c, s.d)
+		g.addEarly(s.c)
 		s.mustWork(g.delete())
 		for _, m := range []*machine{s.c, s.d, s.owner} {
-			if reply := s.callAt(m, invoking(g.Group, "add", `{"key":"n","n":1}`, "")); reply.Err == nil || reply.Err.Code != call.NotFound {
+			if reply := s.callAt(m, invoking(g.Group, "bump", `{"key":"n","n":1}`, "")); reply.Err == nil || reply.Err.Code != call.NotFound {
 				s.failf("an add at %s gives %s, %v", m.Name, reply.Result, reply.Err)
 			}
 		}
 	}, nil},
 
 	story{"a causal group is imported while a cut-off site holds a saved write", causal, func(s *stage) {
-		g := s.asideAt(s.c, s.d)
+		g := s.farAt(s.c, s.d)
 		archive := g.export()
 		back := s.isolate(s.c, s.d)
-		g.add(s.c)
+		g.addEarly(s.c)
 		if err := g.restore(archive); err != nil && strings.Contains(err.Detail, s.d.Name) {
 			s.mustName(err, s.d)
 		} else {
@@ -132,9 +138,8 @@ var _ = tell(
 		g.add(s.d)
 		s.mustWork(g.restore(archive))
 		g.mustCount(1)
-		if s.pass(time.Second); g.add(s.c) != s.c.Name {
-			s.failf("the site doesn't open again")
-		}
+		s.pass(time.Second)
+		g.addEarly(s.c) // the site has opened again
 	}, nil},
 
 	story{"a causal group is imported while a cut-off site holds a delete that missed an add", causal, func(s *stage) {
@@ -155,11 +160,12 @@ var _ = tell(
 	}, []string{"group is replaced beside open streams"}},
 
 	story{"a causal group is exported while a site is out, and its buddy has a saved write", causal, func(s *stage) {
-		g := s.asideAt(s.c)
-		g.add(s.c)
-		back := s.isolate(s.c)
+		g := s.farAt(s.c)
+		s.drop(s.c, anyone, wire.Call)
+		g.addEarly(s.c)
+		s.isolate(s.c)
 		archive := g.export()
-		if back(); archive.Lack() != nil {
+		if s.heal(); archive.Lack() != nil {
 			s.failf("%v", archive.Lack())
 		}
 		s.pass(3 * time.Second)
@@ -168,19 +174,19 @@ var _ = tell(
 	}, nil},
 
 	story{"a causal group is exported while both disks of a saved write are out", causal, func(s *stage) {
-		g := s.asideAt(s.c)
+		g := s.farAt(s.c)
 		s.isolate(s.c, s.d)
-		g.add(s.c)
+		g.addEarly(s.c)
 		if unheard := g.export().Unheard; unheard != s.c.Name {
 			s.failf("the archive says that it may lack the writes of %q", unheard)
 		}
 	}, []string{"export overlooks the sites' writes"}},
 
 	story{"a site and its buddy are drained and removed while they are called", causal, func(s *stage) {
-		g, adds := s.asideAt(s.c), 1
+		g, adds := s.farAt(s.c), 1
 		s.setStanding(member.Draining, s.c, s.d)
 		s.await(progressWithin, func() string {
-			g.add(s.c)
+			g.bump(s.c)
 			adds++
 			for _, m := range []*machine{s.c, s.d} {
 				if status := m.status(); !status.Draining || status.Streams > 0 {
@@ -189,7 +195,7 @@ var _ = tell(
 			}
 			return ""
 		})
-		if adds++; g.add(s.c) == s.c.Name {
+		if adds++; g.bump(s.c) == s.c.Name {
 			s.failf("a drained node runs a write")
 		}
 		back := s.isolate(s.c, s.d)

@@ -130,9 +130,10 @@ func TestFarGroupsThatAreSeldomReadGetABoundedNumberOfCopies(t *testing.T) {
 func TestASiteHasABuddyLeftWhenItsNearestTwoAreOut(t *testing.T) {
 	t.Parallel()
 	atTwoSites(t, func(s *stage) {
+		s.openFar(s.g.Group, s.c)
 		s.isolate(s.d, s.a)
-		s.drop(s.c, anyone, wire.Call) // so the owner's commit can't stand in
 		s.pass(time.Second)
+		s.drop(s.c, anyone, wire.Call) // so the owner's commit can't stand in
 		player := s.newClient(s.c)
 		if reply := outcome(s.world, func(then func(call.Reply)) { player.attempt(s.put(), s.c, time.Second, then) }); reply.Saved != call.SavedYes {
 			s.failf("the write is saved as %v: %v", reply.Saved, reply.Err)
@@ -143,6 +144,8 @@ func TestASiteHasABuddyLeftWhenItsNearestTwoAreOut(t *testing.T) {
 func TestAWriteGoesToTheNextBuddyAsSoonAsTheFirstIsOverdue(t *testing.T) {
 	t.Parallel()
 	atTwoSites(t, func(s *stage) {
+		s.openFar(s.g.Group, s.c)
+		s.drop(s.c, anyone, wire.Call)
 		s.drop(s.c, s.d, wire.Hold)
 		var reply *call.Reply
 		s.stranger().attempt(s.put(), s.c, time.Second, func(got call.Reply) { reply = &got })

@@ -88,7 +88,7 @@ var _ = tell(
 		s.useCopy(s.a)
 		s.pass(1500 * ms)
 		deaf := s.drop(s.a, anyone, wire.Call)
-		s.do(s.a, s.counting("take", 0, 0))
+		s.mustBeLocal(outcome(s.world, func(then func(call.Reply)) { s.stranger().attempt(s.counting("take", 0, 0), s.a, 3*time.Second, then) }))
 		s.do(s.d, s.counting("add", 300, 0))
 		s.pass(500 * ms)
 		deaf()
@@ -107,8 +107,10 @@ var _ = tell(
 	story{"a take comes long after adds that it never saw", causal, func(s *stage) {
 		s.strand()
 		s.stranded(s.counting("take", 0, 0))
-		s.do(s.d, s.counting("add", 20, 0))
-		s.pass(time.Second)
+		rejoin := s.isolate(s.d) // for an add of another stream than the last one's
+		s.mustBeLocal(outcome(s.world, func(then func(call.Reply)) { s.stranger().attempt(s.counting("add", 20, 0), s.d, 3*time.Second, then) }))
+		rejoin()
+		s.pass(3 * time.Second)
 		s.sleep(time.Minute)
 		s.stranger().must(s.counting("add", 1, 0), s.a, progressWithin)
 		s.pass(time.Second)

@@ -12,9 +12,9 @@ import (
 // crashBesideAbsentBuddy has a site take a saved write, and restart some times while its buddy is out.
 func (s *stage) crashBesideAbsentBuddy(keepsMemory bool, times int) aside {
 	s.keepsMemory = keepsMemory
-	g := s.asideAt(s.c)
+	g := s.farAt(s.c)
 	back := s.isolate(s.c, s.d)
-	g.add(s.c)
+	g.addEarly(s.c)
 	s.isolate(s.d)
 	for range times {
 		s.restart(s.c)
@@ -29,11 +29,11 @@ func (s *stage) crashBesideAbsentBuddy(keepsMemory bool, times int) aside {
 // Meanwhile is called while the site is down.
 func (s *stage) goBackBesideAbsentBuddy(withMemory bool, meanwhile func()) {
 	s.keepsMemory = true
-	g := s.asideAt(s.c)
+	g := s.farAt(s.c)
 	s.pass(2 * time.Second)
 	back := s.isolate(s.c, s.d, s.a)
 	copied, memory := s.c.disk.afterCrash(0), s.c.watermark
-	g.add(s.c)
+	g.addEarly(s.c)
 	buddyBack := s.isolate(s.d)
 	if withMemory {
 		s.pass(2 * time.Second) // for a, alone of those in reach, to hear from the later disk
@@ -59,7 +59,7 @@ func (s *stage) goBackBesideAbsentBuddy(withMemory bool, meanwhile func()) {
 
 // exportWithoutBuddy exports a group whose site is out, once a buddy of that has been drained and then given a standing.
 func (s *stage) exportWithoutBuddy(removed member.Standing) (lack error) {
-	g := s.asideAt(s.c)
+	g := s.farAt(s.c)
 	s.isolate(s.c)
 	s.setStanding(member.Draining, s.d)
 	s.pass(3 * time.Second)

@@ -39,7 +39,7 @@ var _ = tell(
 		g := s.asideAt(s.c)
 		s.isolate(s.c, s.d)
 		s.pass(4 * time.Second)
-		g.add(s.c)
+		g.addLocally(s.c)
 		g.mustReadAfterRestart(s.c)
 	}, nil},
 

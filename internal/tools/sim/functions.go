@@ -99,6 +99,11 @@ var functions = map[string]native{
 			}
 			return object{"swapped": swaps}
 		}},
+		// No real guest can add without reading, but this lets a story count its early writes.
+		"bump": {true, func(c *invocation) object {
+			c.emit(function.Effect{Op: function.Add, Key: "c/" + c.arg.Key, N: c.arg.N})
+			return object{}
+		}},
 		"add":   {true, func(c *invocation) object { return object{"count": c.add("c/"+c.arg.Key, c.arg.N)} }},
 		"get":   {false, func(c *invocation) object { return object{"value": c.text("v/" + c.arg.Key)} }},
 		"take":  {true, take},

@@ -40,7 +40,11 @@ var _ = tell(
 	}, []string{"a renamed timer begins no migration"}},
 
 	story{"a causal group that nobody has written is watched through a deploy", strict, func(s *stage) {
-		s.deployAs("room", "room", function.AnyPlayer)
+		code, manifest := function.Code{Module: "room", Export: "room"}, functions["room"].manifest()
+		manifest.LocalWrites = true // so that its site has a stream
+		s.demand("deploy", func(at *node.Node, done func(*call.Error)) {
+			at.Deploy("room", code, manifest, func(_ function.Deployment, err *call.Error) { done(err) })
+		})
 		look := invoking(call.Group{Function: "room", Name: "empty"}, "look", `{}`, "")
 		for range 5 {
 			s.callAt(s.d, look)

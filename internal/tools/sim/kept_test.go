@@ -116,6 +116,7 @@ func (g aside) fillBank() { g.mustWork(g.callWith("", g.owner, "add", `{"key":"b
 // replaceBox has a second box take the cut-off site's name, and gives what brings the first one back.
 func (g aside) replaceBox(back func()) (bringBack func()) {
 	g.c.crash()
+	g.pass(100 * ms) // for its last frames to vanish
 	first := g.c.disk
 	back()
 	g.loseInTurn(g.c)

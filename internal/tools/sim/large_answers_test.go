@@ -51,6 +51,8 @@ func TestASiteSpoolsNoMoreThanItMayOfWritesThatRanTogether(t *testing.T) {
 		for _, s.g = range groups {
 			s.useCopy(s.c)
 		}
+		s.slowRadio()
+		s.pass(5 * time.Second)
 		for _, s.g = range groups {
 			s.do(s.c, s.put())
 		}

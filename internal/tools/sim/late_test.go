@@ -133,7 +133,7 @@ var _ = tell(
 	}, []string{"postponed migration is dropped"}},
 
 	story{"a site hears of a migration before the owner hears of its writes", causal, func(s *stage) {
-		s.useCopy(s.c)
+		s.openFar(s.g.Group, s.c)
 		s.drop(s.c, anyone, wire.Call, wire.Hold)
 		player := s.newClient(s.c)
 		s.as(player, s.c, s.put())

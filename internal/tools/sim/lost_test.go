@@ -100,11 +100,11 @@ var _ = tell(
 	}, nil},
 
 	story{"a site is cut off, and its function has no local writes", causal, func(s *stage) {
-		s.unmarked = false // or the site would put the second write off, as a possible repeat, and never take it
 		s.beCareful()
-		s.useCopy(s.c)
+		s.openFar(s.g.Group, s.c)
 		player := s.newClient(s.c)
 		s.as(player, s.c, s.put())
+		s.pass(time.Second)
 		s.isolate(s.c)
 		if reply := s.answer(player, s.c, s.put()); reply.Err == nil || !reply.Err.MaybeApplied {
 			s.failf("a write that the site had taken gets %v", reply.Err)
@@ -115,7 +115,7 @@ var _ = tell(
 		if s.mustGet(call.NoQuorum, reply); reply.Err.MaybeApplied {
 			s.failf("a site that knows that it is cut off can't say that it applied nothing")
 		}
-	}, []string{"every function saves locally", "site shows a write that can vanish"}},
+	}, []string{"every function saves locally", "site shows a write that can vanish", "one disk counts as saved"}},
 
 	story{"a group is restored behind two sessions", causal, func(s *stage) {
 		g := call.Group{Function: "kv", Name: "unrecorded"}

@@ -55,8 +55,10 @@ var _ = tell(
 
 	story{"two sites take different calls under one ID", causal, func(s *stage) {
 		g := s.asideAt(s.c, s.d)
-		s.mustWork(g.callWith("", s.c, "add", `{"key":"n","n":20}`, "taken").Err)
+		back := s.isolate(s.c)
+		g.mustBeLocal(g.callWith("", s.c, "add", `{"key":"n","n":20}`, "taken"))
 		s.mustWork(g.callWith("", s.d, "add", `{"key":"n","n":300}`, "taken").Err)
+		back()
 		g.mustCount(321)
 	}, []string{"any call under a used ID is a repeat"}},
 )

@@ -61,7 +61,7 @@ var _ = tell(
 		g := s.asideAt(s.c)
 		g.mustRun(s.owner, "put", `{"key":"b","value":"old"}`, 1, nil)
 		back := s.isolate(s.c, s.d)
-		g.add(s.c)
+		g.addLocally(s.c)
 		g.mustRun(s.c, "put", `{"key":"a","value":"late"}`, 1, s.c)
 		s.deployExport("paying kv")
 		s.expect(s.owner.Name, invoking(g.Group, "delete", `{"key":"b"}`, ""), `{}`)
@@ -74,8 +74,8 @@ var _ = tell(
 	}, []string{"group migrates beside open streams"}},
 
 	story{"a deploy's code is the next to run, when all sites are in reach", causal, func(s *stage) {
-		g := s.asideAt(s.c, s.d)
-		g.add(s.c)
+		g := s.farAt(s.c, s.d)
+		g.addEarly(s.c)
 		s.deployExport("paying kv")
 		g.mustRun(s.d, "count", `{"key":"n"}`, 2, nil)
 		s.pass(time.Second)
@@ -84,12 +84,12 @@ var _ = tell(
 	}, nil},
 
 	story{"the old code serves at the other sites while one holds up a migration", causal, func(s *stage) {
-		g := s.asideAt(s.c, s.d)
+		g := s.farAt(s.c, s.d)
 		back := s.isolate(s.c)
 		s.deployExport("paying kv")
 		g.mustRun(s.d, "count", `{"key":"n"}`, 1, nil)
 		s.pass(5 * time.Second)
-		g.mustRun(s.d, "add", `{"key":"n","n":1}`, 1, s.d)
+		g.mustRun(s.d, "bump", `{"key":"n","n":1}`, 1, s.d)
 		if reply := s.callAt(s.d, invoking(g.Group, "novel", `{}`, "")); reply.Err == nil || reply.Err.Code != call.NoQuorum {
 			s.failf("a method that only the new code has gives %v", reply.Err)
 		}
@@ -130,9 +130,9 @@ var _ = tell(
 	}, []string{"a cut-off owner ends streams"}},
 
 	story{"a site is asked to end its stream, and is cut off before it has", causal, func(s *stage) {
-		g := s.asideAt(s.c)
+		g := s.farAt(s.c)
 		s.drop(anyone, s.c, wire.Update)
-		g.add(s.c)
+		g.addEarly(s.c)
 		s.deployExport("paying kv")
 		g.mustRun(s.owner, "count", `{"key":"n"}`, 1, nil)
 		s.isolate(s.c)
@@ -145,7 +145,7 @@ var _ = tell(
 		s.demand("create", func(at *node.Node, done func(*call.Error)) { at.Create(g.Group, call.Causal, done) })
 		g.settle(s.c, s.a)
 		back := s.isolate(s.c, s.d)
-		g.add(s.c)
+		g.addLocally(s.c)
 		s.deployExport("paying kv")
 		s.pass(time.Second)
 		g.add(s.a)

@@ -182,17 +182,23 @@ func TestACalledGroupGoesBackWithItsCaller(t *testing.T) {
 	}}.takeAll(t)
 }
 
-func TestAStandbyOpensItsEdgesSites(t *testing.T) {
+func TestAStandbyServesItsEdgesCausalGroupsAtOnce(t *testing.T) {
 	t.Parallel()
 	story{kind: causal, play: func(s *stage) {
 		s.sleep(3 * time.Minute) // for the site at which the group was first called to lapse
 		s.useCopy(s.c)
-		if s.pass(11 * time.Second); s.d.status().Copies > 0 {
-			s.failf("the standby has a site before it is needed")
-		}
+		player := s.newClient(s.c)
+		player.must(s.put(), s.c, time.Second)
 		s.isolate(s.c)
 		s.pass(time.Second)
-		s.mustServe(s.d, s.d)
+		for _, r := range []*request{s.put(), s.dump()} {
+			if op := player.must(r, s.d, time.Second); time.Duration(op.End-op.Start) > call.UsualAllowance {
+				s.failf("the first %s at the standby takes %v", r.method, time.Duration(op.End-op.Start))
+			}
+		}
+		if op := s.stranger().must(s.dump(), s.d, time.Second); op.Node != s.d.Name {
+			s.failf("the next read runs at %s", op.Node)
+		}
 	}}.takeAll(t)
 }
 

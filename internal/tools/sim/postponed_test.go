@@ -67,7 +67,7 @@ var _ = tell(
 	}, nil},
 
 	story{"a buddy is drained and stopped, and then its site's process is killed", causal, func(s *stage) {
-		g := s.asideAt(s.c)
+		g := s.farAt(s.c)
 		s.setStanding(member.Draining, s.d)
 		s.pass(time.Second)
 		back := s.isolate(s.d)
@@ -79,7 +79,7 @@ var _ = tell(
 	}, nil},
 
 	story{"a buddy is out, and its site is restarted cleanly", causal, func(s *stage) {
-		g := s.asideAt(s.c)
+		g := s.farAt(s.c)
 		s.isolate(s.d)
 		s.pass(2 * time.Second)
 		s.stopCleanly(s.c)
@@ -89,11 +89,11 @@ var _ = tell(
 	}, nil},
 
 	story{"a drained buddy's site goes on writing", causal, func(s *stage) {
-		g := s.asideAt(s.c)
+		g := s.farAt(s.c)
 		s.setStanding(member.Draining, s.d)
 		s.pass(time.Second)
 		for range 20 {
-			if g.add(s.c); s.d.status().Streams > 0 {
+			if g.bump(s.c); s.d.status().Streams > 0 {
 				s.failf("the drained node says that it holds writes")
 			}
 		}

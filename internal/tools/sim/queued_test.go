@@ -12,12 +12,11 @@ func TestWritesBehindASlowOneAtASiteWaitForNoTick(t *testing.T) {
 	t.Parallel()
 	story{kind: causal, play: func(s *stage) {
 		const writes = 20
-		s.useCopy(s.c)
-		s.do(s.c, s.add(0))
+		s.openFar(s.g.Group, s.c)
 		s.slowCalls, s.slowTime = 1, ms
 		answered := 0
 		for range writes {
-			s.stranger().attempt(s.add(0), s.c, 3*time.Second, func(reply call.Reply) {
+			s.stranger().attempt(s.put(), s.c, 3*time.Second, func(reply call.Reply) {
 				if reply.Err == nil && reply.Node == s.c.Name {
 					answered++
 				}

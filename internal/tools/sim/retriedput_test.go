@@ -53,7 +53,7 @@ func (g aside) putAs(name string, at *machine) call.Reply {
 
 // readBesideARepeat has Ann's put run at c. At d, which hears nothing of that for a while, Bob puts and Ann repeats.
 func readBesideARepeat(s *stage, deafen func() (lift func())) error {
-	g := s.asideAt(s.c, s.d)
+	g := s.farAt(s.c, s.d)
 	r := &onlooker{aside: g, entry: s.d}
 	lift := deafen()
 	g.putAs("ann", s.c)
@@ -82,7 +82,7 @@ var _ = tell(story{"a put is repeated at a site that has another pending", causa
 // repeatOverItsOwnRead has Ann repeat her put at d, where she has read Bob's pending one, and then look.
 func repeatOverItsOwnRead(look func(*onlooker)) func(*stage) {
 	return func(s *stage) {
-		g := s.asideAt(s.c, s.d)
+		g := s.farAt(s.c, s.d)
 		ann := &onlooker{aside: g, entry: s.d}
 		s.after(600*ms, s.hold(anyone, s.d, wire.Update))
 		g.putAs("ann", s.c)
@@ -102,8 +102,7 @@ func repeatOverItsOwnRead(look func(*onlooker)) func(*stage) {
 
 var _ = tell(
 	story{"a put is repeated over a pending one that its own client has read", causal, repeatOverItsOwnRead((*onlooker).read), nil},
-	story{"a put is repeated over such a one, and its client then reads in haste", causal, repeatOverItsOwnRead((*onlooker).readInHaste),
-		[]string{"a repeat overwrites a pending write"}},
+	story{"a put is repeated over such a one, and its client then reads in haste", causal, repeatOverItsOwnRead((*onlooker).readInHaste), nil},
 )
 
 // putFresh is the first attempt of a put that has its name for an ID.
@@ -117,7 +116,7 @@ func (g aside) putFresh(name string, at *machine, session string, after ...call.
 
 // readBesideAFirstAttempt has Bob and then Ann put at c, which the owner hears nothing of for a while. Ann repeats at the owner.
 func readBesideAFirstAttempt(s *stage, mute func() (lift func()), look func(*onlooker)) error {
-	g := s.asideAt(s.c, s.d)
+	g := s.farAt(s.c, s.d)
 	r := &onlooker{aside: g, entry: s.c}
 	lift := mute()
 	g.putAs("bob", s.c)
@@ -140,7 +139,7 @@ func overtakenBefore(look func(*onlooker)) func(*stage) {
 	}
 }
 
-// shareAKey has twelve players put one key at c, each with their session, while it is cut off. All must be answered there.
+// shareAKey has twelve players put one key at c, each with their session, while it is cut off. All must be answered.
 func shareAKey(s *stage, fresh bool) {
 	g := s.asideAt(s.c)
 	playing, until := 12, s.now+4*time.Second
@@ -150,8 +149,8 @@ func shareAKey(s *stage, fresh bool) {
 		req.FreshID, req.Session, req.Timeout = fresh, session, 5*time.Second
 		s.c.process.post(func() {
 			s.c.process.node.Call(req, func(reply call.Reply) {
-				if reply.Err != nil || reply.Node != s.c.Name {
-					s.failf("a put gives %v, from %q", reply.Err, reply.Node)
+				if reply.Err != nil {
+					s.failf("a put gives %v", reply.Err)
 				}
 				if s.now > until {
 					playing--
@@ -173,7 +172,7 @@ func shareAKey(s *stage, fresh bool) {
 
 // shareAKeyBesideACutLink has two players take turns to put one key at c, which reaches the owner only by way of others.
 func shareAKeyBesideACutLink(s *stage, lasts time.Duration) {
-	g := s.asideAt(s.c)
+	g := s.farAt(s.c)
 	s.hold(s.owner, s.c)
 	s.hold(s.c, s.owner)
 	var sessions [2]string
@@ -191,8 +190,7 @@ var _ = tell(
 	story{"players share a key at a site whose link to the owner is cut", causal, func(s *stage) { shareAKeyBesideACutLink(s, 9*time.Second) }, nil},
 	story{"players share a key at a site whose link to the owner stays cut", causal, func(s *stage) { shareAKeyBesideACutLink(s, 30*time.Second) }, nil},
 
-	story{"a repeat overtakes a first attempt whose site has another put pending", causal, overtakenBefore((*onlooker).read),
-		[]string{"a session sees both of two rival writes"}},
+	story{"a repeat overtakes a first attempt whose site has another put pending", causal, overtakenBefore((*onlooker).read), nil},
 
 	story{"a repeat overtakes such an attempt, and the reader writes another key first", causal, overtakenBefore(func(r *onlooker) {
 		req := invoking(r.Group, "add", `{"key":"n","n":1}`, "")
@@ -202,17 +200,14 @@ var _ = tell(
 	}), nil},
 
 	story{"a client overwrites its own pending puts, by its session and by its order", causal, func(s *stage) {
-		g := s.asideAt(s.c)
+		g := s.farAt(s.c)
 		s.hold(s.c, s.owner, wire.Call)
 		began := s.now
-		r := &onlooker{aside: g, entry: s.c}
 		first := g.putFresh("1", s.c, "").Session
-		r.read()
 		g.putFresh("2", s.c, first)
-		r.read()
 		g.putFresh("3", s.c, first, call.Earlier{ID: "2", Nonce: 1})
 		g.putFresh("4", s.c, first, call.Earlier{ID: "3", Nonce: 1})
-		if r.read(); s.now-began > 500*ms {
+		if s.now-began > 500*ms {
 			s.failf("the calls wait %v for the owner", s.now-began)
 		}
 	}, nil},
@@ -223,6 +218,16 @@ var _ = tell(
 
 // shows plays a story whose check is expected to fail.
 func shows(t *testing.T, name string, play func(*stage) error) { showsAt(t, causal, name, play) }
+
+// holds plays one whose check must pass.
+func holds(t *testing.T, play func(*stage) error) {
+	t.Helper()
+	story{kind: causal, play: func(s *stage) {
+		if err := play(s); err != nil {
+			s.failf("%v", err)
+		}
+	}}.takeAll(t)
+}
 
 func showsAt(t *testing.T, kind groupKind, name string, play func(*stage) error) {
 	knownbug.Shows(t, name, func() (broken error) {
@@ -249,12 +254,12 @@ func TestNoReaderGoesBackWhenARepeatOvertakesAFirstAttemptAtACutOffSite(t *testi
 
 // overtakenInReach has Ann overwrite Bob's pending put at c, and her repeat commit first. The overwrite is the play's to make.
 func overtakenInReach(s *stage, method, argument string, overwrite func(*onlooker)) error {
-	g := s.asideAt(s.c, s.d)
+	g := s.farAt(s.c, s.d)
 	r := &onlooker{aside: g, entry: s.c}
-	lift := s.hold(s.c, s.owner, wire.Call)
+	r.read()
+	s.delayPushes(s.c)
 	g.putFresh("bob", s.c, "")
 	r.read()
-	s.after(600*ms, lift)
 	s.after(300*ms, func() {
 		repeat := invoking(g.Group, method, argument, "ann")
 		repeat.Timeout = time.Second
@@ -304,13 +309,13 @@ var _ = tell(
 		bob.putFresh("ann", bob.entry, "")
 		bob.pipeline()
 		bob.read()
-	}), []string{"a write takes its session past a rival"}},
+	}), nil},
 
 	story{"a repeat overtakes an overwrite whose reader has a short timeout", causal, neverGoesBack(func(r *onlooker) {
 		r.putFresh("ann", r.entry, "")
 		r.lag()
 		r.readInHaste()
-	}), []string{"a hasty read sees both of two rival writes"}},
+	}), nil},
 
 	story{"a repeat overtakes an overwrite whose own client read the key meanwhile", causal, neverGoesBack(func(ann *onlooker) {
 		ann.session = ann.putFresh("ann", ann.entry, "").Session
@@ -321,7 +326,7 @@ var _ = tell(
 func TestNoClientGoesBackAfterItsOwnSwap(t *testing.T) {
 	t.Parallel()
 	const swap = `{"key":"k","old":"bob","new":"ann"}`
-	shows(t, "reader-goes-back-with-owner-in-reach", func(s *stage) error {
+	holds(t, func(s *stage) error {
 		return overtakenInReach(s, "cas", swap, func(ann *onlooker) {
 			req := invoking(ann.Group, "cas", swap, "ann")
 			req.FreshID = true
@@ -335,7 +340,7 @@ func TestNoClientGoesBackAfterItsOwnSwap(t *testing.T) {
 
 func TestNoClientGoesBackAfterAPipelinedWriteAndAHastyRead(t *testing.T) {
 	t.Parallel()
-	shows(t, "reader-goes-back-with-owner-in-reach", func(s *stage) error {
+	holds(t, func(s *stage) error {
 		return overtakenInReach(s, "put", annsPut, func(bob *onlooker) {
 			bob.putFresh("ann", bob.entry, "")
 			bob.pipeline()

@@ -60,6 +60,9 @@ func Run(seed uint64, trace io.Writer) Result {
 			}
 			w.addGroupAt(release, seed%4 == 1, kind.function, kind.level)
 		}
+		if seed%5 < 2 && slices.ContainsFunc(w.kinds, func(k groupKind) bool { return k.level == call.Causal }) {
+			w.slowRadio()
+		}
 		if w.twoBadDisks {
 			w.seatOnFive()
 		}

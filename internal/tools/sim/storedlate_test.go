@@ -76,6 +76,12 @@ var _ = tell(
 		if reply := s.callAt(s.c, dump); reply.Node == s.c.Name {
 			s.failf("the site shows %s, as if that held its writes", reply.Result)
 		}
+		rejoin := s.isolate(s.c)
+		s.pass(2 * time.Second)
+		if reply := s.callAt(s.c, dump); reply.Err == nil {
+			s.failf("once it is cut off, the site shows %s", reply.Result)
+		}
+		rejoin()
 		s.demand("deploy", s.movingDeployment("kv"))
 		s.awaitFailedCount(0)
 		s.pass(5 * time.Second)

@@ -465,8 +465,7 @@ var stories = []story{
 	}, []string{"learner outruns the voters"}},
 
 	{"a site loses its disk, and its buddy does as soon as all looks well", causal, func(s *stage) {
-		s.useCopy(s.c)
-		s.pass(time.Second)
+		s.openFar(s.g.Group, s.c)
 		mute := s.drop(s.c, anyone, wire.Call)
 		s.do(s.c, s.put())
 		s.c.replaceDisk(newDisk())
@@ -881,14 +880,14 @@ var stories = []story{
 	}, nil},
 
 	{"a buddy misses a write, and gets the next", causal, func(s *stage) {
-		s.useCopy(s.c)
+		s.openFar(s.g.Group, s.c)
 		s.drop(s.c, anyone, wire.Call)
 		s.delay(s.c, anyone, wire.Hold, func() { s.begin(s.c, s.put()) })
 		s.do(s.c, s.put())
 	}, []string{"buddy holds past a gap"}},
 
 	{"a site is wiped while only its buddy has a write", causal, func(s *stage) {
-		s.useCopy(s.c)
+		s.openFar(s.g.Group, s.c)
 		s.drop(anyone, s.owner, wire.Call)
 		player := s.newClient(s.c)
 		s.as(player, s.c, s.put())
@@ -899,7 +898,7 @@ var stories = []story{
 	}, []string{"seal before the buddies are drained"}},
 
 	{"a site is removed, hasn't heard, and takes a write", causal, func(s *stage) {
-		s.useCopy(s.c)
+		s.openFar(s.g.Group, s.c)
 		s.c.oldDisk = true
 		s.drop(anyone, s.c, wire.Changes, wire.Update, wire.Answer)
 		s.drop(s.c, anyone, wire.Call)
@@ -909,8 +908,10 @@ var stories = []story{
 		s.nemesis.drained = s.c
 		r1 := s.byName["r1"].process
 		r1.post(func() { r1.node.SetStanding(s.c.Name, member.Removed, func(*call.Error) {}) })
-		s.pass(12 * time.Second)
-		s.as(player, s.c, s.put())
+		s.pass(400 * ms)
+		s.as(player, s.owner, s.dump()) // which has the stream sealed
+		s.pass(200 * ms)
+		s.do(s.c, s.put())
 	}, []string{"buddy holds for a retired site"}},
 
 	{"two owners give one stream number to two sites of one node", causal, func(s *stage) {
@@ -931,7 +932,9 @@ var stories = []story{
 		s.drop(anyone, s.c, wire.Update, wire.Answer)
 		deliver()
 		s.pass(300 * ms)
-		s.do(s.c, s.put())
+		s.isolate(s.c)
+		s.begin(s.c, s.put())
+		s.pass(3 * time.Second)
 	}, []string{"stream is known by its number alone"}},
 
 	{"forced moves cross", strict, func(s *stage) {
@@ -958,7 +961,7 @@ var stories = []story{
 			s.sleep(11 * time.Minute)
 			s.do(s.owner, s.add(0))
 		}
-	}, []string{"forget what a site may hold", "one disk counts as saved"}},
+	}, []string{"forget what a site may hold"}},
 
 	{"a timer comes due across an eviction, a move, a deploy or the owner's death", posting, func(s *stage) {
 		s.do(s.owner, &request{group: s.g, id: s.newID(), method: "arm", arg: argument{Key: "alarm", N: 1, Lat: 1000}})

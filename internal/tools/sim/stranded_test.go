@@ -22,9 +22,15 @@ func TestAGroupThatIsLostForGoodHoldsNothingUp(t *testing.T) {
 				s.mustWriteAt(e1, progressWithin)
 				s.settleOn(e1, e2, r4)
 				e3 := s.byName["e3"]
-				for range 5 {
-					s.mustWriteAt(e3, progressWithin) // a causal group's last are still at their site
+				speak := func() {}
+				if level == call.Causal { // its last writes are to stay at their site
+					s.openFar(s.g.Group, e3)
+					speak = s.drop(e3, anyone, wire.Call)
 				}
+				for range 5 {
+					s.mustWriteAt(e3, progressWithin)
+				}
+				s.after(0, speak)
 				s.removeTogether(e1, e2)
 				s.pass(repairWithin / 4)
 				s.await(repairWithin, func() string {

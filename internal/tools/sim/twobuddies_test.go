@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"time"
-
 	"tagalong/internal/call"
 	"tagalong/internal/wire"
 )
@@ -10,7 +8,7 @@ import (
 var _ = tell(story{"a causal group of five voters loses a site's disk and any other, just after a saved write", causal, func(s *stage) {
 	s.settleOn(s.owner, s.a, s.d, s.c, s.b)
 	s.useCopy(s.c)
-	s.pass(2 * time.Second)
+	s.openFar(s.g.Group, s.c)
 	other := pick(s.rand, s.owner, s.a, s.d, s.b)
 	s.drop(anyone, s.owner, wire.Call) // so that nothing commits
 	reply := s.replyTo(s.c, s.put())

@@ -73,7 +73,7 @@ var _ = tell(
 	}, nil},
 
 	story{"one of a crowd has written at a site that is out of reach", causal, func(s *stage) {
-		s.useCopy(s.d)
+		s.openFar(s.g.Group, s.d)
 		seen, writer := s.replyTo(s.owner, s.dump()), s.stranger()
 		s.drop(anyone, s.owner, wire.Call)
 		write := s.put()

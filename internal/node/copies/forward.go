@@ -1,0 +1,62 @@
+package copies
+
+import (
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/route"
+)
+
+const (
+	// overdueAfter is how long beyond its round trip an owner may be silent before its site asks whether it is still there.
+	overdueAfter = 100 * time.Millisecond
+	doubtEvery   = 250 * time.Millisecond
+)
+
+// answered is the latest state from which a site's node has passed on an owner's answer.
+type answered struct{ born, seq uint64 }
+
+// forward sends a call to the owner, behind the site's pending writes. The site takes it back if it loses the owner meanwhile.
+func (r *replica) forward(q *Request, why call.Code) {
+	q.Call.Follows, q.Call.Expiry = r.last(), route.Expiry{}
+	if len(r.pending()) == 0 || r.holdsLateWrites() || mutant.On("a forwarded call passes its site's writes") { // late ones may stall for good
+		q.Call.Follows.At = 0
+	}
+	q.forwarded, q.Recallable = r.keeper.Now(), !r.ownerOutOfReach() && !mutant.On("a forwarded call never comes back")
+	if q.Writes && q.Recallable && r.takesLocalWrites() {
+		q.Call.Expiry, r.site.recallsUntil = r.age.Expiry(q.forwarded), q.forwarded+route.ExpiresWithin
+	}
+	q.Forward(why)
+}
+
+// Recalls is asked each tick about a Recallable request that the owner has yet to answer. It reports whether the site would serve it now.
+func (k *Keeper) Recalls(q *Request) bool {
+	r := k.copies[q.Call.Group]
+	if r == nil {
+		return false
+	}
+	r.doubtOwner(q.forwarded)
+	return r.ownerOutOfReach()
+}
+
+// doubtOwner asks for a quorum's word if something has awaited the owner for too long. A site's own renewals are seconds apart.
+func (r *replica) doubtOwner(since time.Duration) {
+	if k := r.keeper; k.Now()-since > overdueAfter+k.Health.RoundTrip(r.owner) && k.Now()-r.askedAt > doubtEvery {
+		r.doubted = true
+		r.renew(false)
+	}
+}
+
+func (r *replica) ownerOutOfReach() bool { return r.unreachable || r.keeper.Health.Isolated() }
+
+// hear learns from an owner's answer to a causal call, which the node is about to pass on.
+func (r *replica) hear(a *route.Answer) {
+	if past := &a.Token.Past; past.Born != r.answered.born || past.Seq > r.answered.seq {
+		r.answered = answered{past.Born, past.Seq}
+	}
+	if a.Saved != 0 {
+		r.keeper.DirtyLazily() // for the copy to show the write after a crash, on a node that has no other cause to sync
+	}
+	r.age.Note(a, r.keeper.Now())
+}

@@ -1,0 +1,88 @@
+package copies
+
+import (
+	"cmp"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/node/invoke"
+	"tagalong/internal/node/state"
+)
+
+// The two occasions on which a site runs a write.
+type occasion bool
+
+const early, alone occasion = true, false
+
+// run is a write that a site has run.
+type run struct {
+	job     *invoke.Job
+	outcome function.Outcome
+	// How far the copy held the stream, and its age, when the run began.
+	base uint64
+	age  int64
+}
+
+// check holds a write against the group's records and its client's order, as far as the site knows them.
+func (r *replica) check(q *Request) (*state.Record, *call.Error) {
+	latest, _ := r.viewFor(true)
+	record, err := latest.Header.Requests.Admit(latest, q.Call.ID, state.Digest(q.Call.Method, q.Call.Argument), q.Call.Player())
+	if record == nil && err == nil {
+		err = latest.Header.Requests.CheckOrder(latest, q.Call.ID, q.Call.Player(), &q.Call.Order)
+	}
+	return record, err
+}
+
+// hasRoom reports whether the site may spool another write. The last to fit may pass the limit, but not by a result of the given size.
+func (r *replica) hasRoom(result int) bool {
+	k := r.keeper
+	return r.site.spool.bytes <= maxSpoolBytes && (k.spoolBytes == 0 || k.spoolBytes+result <= k.limits.SpoolBytes)
+}
+
+// write runs a write after all that are pending. A slow one holds back the next.
+func (r *replica) write(q *Request, job *invoke.Job, when occasion) {
+	iv, s := r.keeper.invoker, r.site
+	job.Stream = s.spool.Stream
+	view, _ := r.viewFor(true)
+	ran := &run{job: job, base: s.spool.base(), age: r.Header.Requests.Age}
+	finish := r.finishAlone
+	if when == early {
+		finish = r.finishEarly
+	}
+	if outcome, finished := iv.Try(job, view); finished {
+		ran.outcome = outcome
+		finish(q, ran)
+		iv.Release(job)
+		return
+	}
+	s.running = true
+	iv.Run(job, view, r.Slot, func(outcome function.Outcome) {
+		if s.running, ran.outcome = false, outcome; r.site != s {
+			q.Forward("")
+			return
+		}
+		finish(q, ran)
+		r.serveQueued()
+	})
+}
+
+// spool adds a run to the site's stream, and completes its answer, unless it would pass a limit of the group.
+func (r *replica) spool(q *Request, ran *run) *call.Error {
+	sp, a := r.site.spool, &q.answer
+	w := state.Write{Position: sp.last + 1, ID: q.Call.ID, Effects: ran.outcome.Effects, Run: ran.job.Spooled(ran.base), Record: state.Record{
+		Age: ran.age, Digest: state.Digest(q.Call.Method, q.Call.Argument), Player: q.Call.Player(),
+		Node: r.keeper.Self, Epoch: a.Epoch, Version: a.Version + 1, FunctionVersion: ran.job.Version, Result: ran.outcome.Result,
+	}}
+	w.Run.Blind = ran.outcome.Blind
+	latest, _ := r.viewFor(true)
+	before := latest.Header
+	latest.Merge(&w, 0)
+	if err := cmp.Or(invoke.CheckSize(r.group, &before, &latest.Header), invoke.CheckSends(r.group, &r.Header, r, w.Effects)); err != nil {
+		r.latest = view{}
+		return err
+	}
+	sp.append(w, true)
+	r.latest.through, a.Version, a.Result, a.Token.Past = w.Position, w.Record.Version, w.Record.Result, r.Header.Past()
+	a.Token.Past.Pending = []state.Position{r.last()}
+	return nil
+}
