@@ -2,20 +2,21 @@ package sandbox
 
 import (
 	"encoding/json"
-	"fmt"
 	"os/exec"
 	"slices"
 	"strconv"
 	"testing"
-
-	"tagalong/internal/knownbug"
 )
 
-func TestAScriptTakesItsTurnsAsUnderNode(t *testing.T) {
+func TestAScriptTakesItsTurnsAsUnderNode(t *testing.T) { testTurns(t, "programs.mjs") }
+
+func TestALoopsPatternYieldsAsUnderNode(t *testing.T) { testTurns(t, "patterns.mjs") }
+
+func testTurns(t *testing.T, programs string) {
 	t.Parallel()
 	r := newRig(t, Config{})
 	hash := r.loadScript("testdata/turns")
-	const script = `const { program } = await import("./testdata/turns/programs.mjs"), { start } = await import("./testdata/turns/start.mjs");
+	const script = `const { program } = await import("./testdata/turns/" + process.argv[2]), { start } = await import("./testdata/turns/start.mjs");
 		const runs = Array.from({ length: process.argv[1] }, (_, seed) => ({ program: program(seed) }));
 		let run;
 		process.on("unhandledRejection", () => (run.fails = true));
@@ -24,7 +25,7 @@ func TestAScriptTakesItsTurnsAsUnderNode(t *testing.T) {
 			await new Promise(setImmediate);
 		}
 		console.log(JSON.stringify(runs))`
-	printed, err := exec.CommandContext(t.Context(), "node", "--input-type=module", "-e", script, strconv.Itoa(100**scriptSeeds)).Output()
+	printed, err := exec.CommandContext(t.Context(), "node", "--input-type=module", "-e", script, strconv.Itoa(100**scriptSeeds), programs).Output()
 	var runs []struct {
 		Program json.RawMessage
 		Steps   []string
@@ -49,12 +50,10 @@ func TestAReturnFromALoopsPatternClosesItsIterator(t *testing.T) {
 		const outer = (function* () { for (const { a = yield } of inner()); })();
 		outer.next(), outer.return()`
 	outcome := r.call(r.invocation(r.loadScript("testdata/turns"), "turns.run", strconv.Quote(program)))
-	knownbug.Shows(t, "script-yield-in-loop-binding-skips-clean-up", func() error {
-		if outcome.Err == nil {
-			if steps := string(outcome.Effects[len(outcome.Effects)-1].Value); steps != `["1:\"closed\""]` {
-				return fmt.Errorf("the steps were %s", steps)
-			}
-		}
-		return nil
-	})
+	if outcome.Err != nil {
+		t.Fatal(outcome.Err)
+	}
+	if steps := string(outcome.Effects[len(outcome.Effects)-1].Value); steps != `["1:\"closed\""]` {
+		t.Errorf("the steps were %s", steps)
+	}
 }

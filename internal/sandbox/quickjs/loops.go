@@ -7,12 +7,13 @@ import (
 	"tagalong/internal/sandbox/wasm"
 )
 
-// mendLoops changes the engine's compiler in two places, so that each pass of a loop has variables of its own. runtime/scopes.go does the rest.
+// mendLoops changes the engine's compiler so that each pass of a loop has variables of its own, and its pattern may yield.
+// runtime/scopes.go and runtime/heads.go do the rest.
 func mendLoops(m *wasm.Module) {
 	const (
-		beginScope, emitLabel, parseStatement = 686, 696, 1009
-		parser, catchLabel, outerScope        = 0, 2, 10 // locals of the last
-		aligned                               = 2
+		beginScope, emitLabel, parseStatement  = 686, 696, 1009
+		parser, catchLabel, awaits, outerScope = 0, 2, 6, 10 // locals of the last
+		aligned                                = 2
 	)
 	f := &m.Functions[parseStatement-len(m.Imports)]
 	replace := func(old, with []byte) { f.Body = bytes.Replace(f.Body, old, with, 1) }
@@ -26,4 +27,10 @@ func mendLoops(m *wasm.Module) {
 	begin := wasm.Code{}.Op(wasm.LocalGet, parser).Op(wasm.Call, beginScope).Op(wasm.Drop)
 	label := wasm.Code{}.Op(wasm.LocalGet, parser).Op(wasm.LocalGet, catchLabel).Op(wasm.Call, emitLabel)
 	replace(slices.Concat(begin, label), slices.Concat(label, begin))
+
+	// A `for await` is marked as async from its start, not only after its pattern.
+	const i32Store8, i32Shl = 0x3a, 0x74
+	unmarked, mark := wasm.Code{}.I32(240).Op(wasm.I32And), wasm.Code{}.Op(wasm.LocalGet, awaits).I32(1).Op(i32Shl).Op(wasm.I32Add)
+	store := wasm.Code{}.Op(i32Store8, 0, 140)
+	replace(slices.Concat(unmarked, store), slices.Concat(unmarked, mark, store))
 }

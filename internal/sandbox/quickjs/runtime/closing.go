@@ -15,9 +15,11 @@ const hiddenName atom = 85 // no script can spell it
 
 // A statement is a BlockEnv: one that a jump may leave.
 type statement struct {
-	_        [3]uint32
-	again    int32 // the label for continue
-	_        [3]uint32
+	outer    *statement
+	_        [2]uint32
+	again    int32  // the label for continue
+	slots    uint32 // that it takes on the stack
+	_        [2]uint32
 	kind     uint8
 	stepping uint32 // in a `for await`, where the engine leaves it unused: a local that is true while the iterator is asked for a value
 }
@@ -39,6 +41,7 @@ func emitJumpOnly(p *parser, operation uint32, label int32) int32
 
 //wasm:replace 1018
 func emitJump(p *parser, operation uint32, label int32) int32 {
+	chooseAfterPattern(p, label)
 	switch f := p.function; lastOperation(f) {
 	case opStartAwaiting:
 		return emitHandledEntry(p, operation, label)

@@ -42,7 +42,7 @@ func emitPlainReturn(p *parser) int32 {
 	for n := uint32(0); n < 3; n++ {
 		emitOperation(p.function, opNip)
 	}
-	emitAwaitedReturn(p, true)
+	emitReturn(p, true)
 	emitLabelOnly(p, called)
 	returnIsSettled = true
 	return noLabel
@@ -57,6 +57,7 @@ func emitReturn(p *parser, hasValue bool) {
 	if returnIsSettled {
 		p.function.flags = flags - isGenerator // only a generator's return awaits
 	}
+	emitClosingChoice(p, hasValue)
 	emitAwaitedReturn(p, hasValue)
 	p.function.flags, returnIsSettled = flags, false
 }

@@ -4,7 +4,9 @@ package runtime
 
 // parser is JSParseState.
 type parser struct {
-	_        [96]uint8
+	_        [24]uint8
+	token    int32
+	_        [68]uint8
 	function *draft
 }
 
