@@ -1,10 +1,10 @@
 package sandbox
 
 import (
-	"fmt"
+	"encoding/json"
+	"os/exec"
+	"strconv"
 	"testing"
-
-	"tagalong/internal/knownbug"
 )
 
 func TestAFunctionHasItsNameAboveItsDeclaration(t *testing.T) {
@@ -12,20 +12,22 @@ func TestAFunctionHasItsNameAboveItsDeclaration(t *testing.T) {
 	r := newRig(t, Config{})
 	hash := r.loadScript("testdata/modules")
 	r.want(r.invocation(hash, "modules.names", ``), `["log","write","würfeln"]`)
-	r.want(r.invocation(hash, "modules.teach", ``), `["\n  function move() {}","move"]`)
+	r.want(r.invocation(hash, "modules.teach", ``), `["\n  function move() {}\n  __name(move, \"step\");\n","move"]`)
 }
 
 func TestAScriptNeverSeesTheBundlersNames(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, Config{})
-	hash := r.loadScript("testdata/modules")
-	for method, want := range map[string]string{"inner": `"names"`, "evaluated": `true`} {
-		knownbug.Shows(t, "script-function-name-above-declaration", func() error {
-			if outcome := r.call(r.invocation(hash, "modules."+method, ``)); outcome.Err == nil && string(outcome.Result) != want {
-				return fmt.Errorf("%s gave %s", method, outcome.Result)
-			}
-			return nil
-		})
+	r, dir := newRig(t, Config{}), t.TempDir()
+	r.want(r.invocation(r.loadScript("testdata/modules"), "modules.inner", ``), `"names"`)
+
+	want, err := exec.CommandContext(t.Context(), "node", "testdata/names/write.mjs", dir, strconv.Itoa(*scriptSeeds)).Output()
+	var answers []json.RawMessage
+	if err != nil || json.Unmarshal(want, &answers) != nil || len(answers) == 0 {
+		t.Fatal("node gave no answers: ", err)
+	}
+	hash := r.loadScript(dir)
+	for i, answer := range answers {
+		r.want(r.invocation(hash, "names.run", strconv.Itoa(i)), string(answer))
 	}
 }
 

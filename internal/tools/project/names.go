@@ -2,36 +2,99 @@ package project
 
 import (
 	"bytes"
-	"regexp"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/tdewolff/parse/v2/js"
 )
 
 // These mend what the bundler makes of names. Each keeps the script's lines where they are.
 
-var (
-	naming      = regexp.MustCompile(`(?m)^( +)__name\(([\w$\\]+), ("[\w$\\]+")\);$`)
-	topFunction = regexp.MustCompile(`(?m)^  (?:async )?function\*? ([\w$\\]+)\(`)
-)
+// An edit replaces a part of a script.
+type edit struct {
+	start, end int
+	text       string
+}
 
-// restoreNames rewrites the lines that give functions their names back. Those come at the declarations,
-// and earlier lines may have read a function's name, frozen it, or named it otherwise. So the top level's are named first.
-func restoreNames(script []byte) []byte {
-	const opening, gently = "(() => {", `${1}typeof $2 === "function" && $2.name === "$2" && globalThis.Reflect.defineProperty($2, "name", { value: $3 });`
-	atTop, first := map[string]bool{}, []byte(opening)
-	for _, match := range topFunction.FindAllSubmatch(script, -1) {
-		atTop[string(match[1])] = true
+// A block is what a pair of braces holds.
+type block struct {
+	start   int
+	cases   bool           // of a switch
+	exists  map[string]int // the place from which each function that it declares does
+	pending []string       // functions that exist once the present statement ends
+}
+
+// restoreNames gives each function its name as soon as it exists. The bundler renames functions, and gives the names back
+// only where they were declared. Earlier lines may have read a name, frozen the function, or named it otherwise.
+func restoreNames(script []byte) ([]byte, error) {
+	tokens, err := tokensOf(script)
+	if err != nil {
+		return nil, fmt.Errorf("reading the bundle: %w", err)
 	}
-	script = naming.ReplaceAllFunc(script, func(line []byte) []byte {
-		name, rewritten := string(naming.FindSubmatch(line)[2]), naming.ReplaceAll(line, []byte(gently))
-		if name == "this" { // a class, which names itself first
-			return line
+	var edits []edit
+	blocks := []*block{{exists: map[string]int{}}}
+	for i, t := range tokens {
+		b, rest := blocks[len(blocks)-1], tokens[i:]
+		switch {
+		case t.kind == js.OpenBraceToken:
+			blocks = append(blocks, &block{start: t.end, cases: spells(rest, "{", "case") || spells(rest, "{", "default"), exists: map[string]int{}})
+		case t.kind == js.CloseBraceToken:
+			blocks = blocks[:len(blocks)-1]
+		case t.kind == js.SemicolonToken:
+			for _, name := range b.pending {
+				b.exists[name] = t.end
+			}
+			b.pending = nil
+		case spells(rest, "function", "", "("):
+			b.exists[rest[1].text] = b.start
+		case spells(rest, "function", "*", "", "("):
+			b.exists[rest[2].text] = b.start
+		case spells(rest, "", "=", "function"), spells(rest, "", "=", "async", "function"): // as a declaration in an inner block is rewritten
+			b.pending = append(b.pending, t.text)
+		case spells(rest, "__name", "(", "", ",", "", ")", ";") && beginsLine(script, t.start):
+			edits = append(edits, moveNaming(blocks, rest)...)
 		}
-		if atTop[name] {
-			first = append(first, rewritten...)
-			delete(atTop, name)
+	}
+	return apply(script, edits), nil
+}
+
+// spells reports whether tokens begin with some words. An empty word stands for any.
+func spells(tokens []token, words ...string) bool {
+	return len(tokens) >= len(words) && slices.EqualFunc(tokens[:len(words)], words, func(t token, word string) bool { return word == "" || t.text == word })
+}
+
+func beginsLine(script []byte, place int) bool {
+	return bytes.HasSuffix(bytes.TrimRight(script[:place], " "), []byte("\n"))
+}
+
+// moveNaming moves the statement `__name(variable, "name");`, unless it names a class. A package that is loaded late has
+// its functions outside the block that names them.
+func moveNaming(blocks []*block, naming []token) []edit {
+	variable, name := naming[2].text, naming[4].text
+	for _, b := range slices.Backward(blocks) {
+		if place, declared := b.exists[variable]; declared {
+			removal := edit{start: naming[0].start, end: naming[5].end}
+			if name == `"`+variable+`"` {
+				return []edit{removal}
+			}
+			text := fmt.Sprintf(` Object.defineProperty(%s, "name", { value: %s })`, variable, name)
+			if b.cases && place == b.start { // no statement may stand there, but a case may, and nothing equals a new function
+				return []edit{{place, place, " case" + text + ":"}, removal}
+			}
+			return []edit{{place, place, text + ";"}, removal}
 		}
-		return rewritten
-	})
-	return bytes.Replace(script, []byte(opening), first, 1)
+	}
+	return nil
+}
+
+func apply(script []byte, edits []edit) (edited []byte) {
+	slices.SortStableFunc(edits, func(a, b edit) int { return cmp.Compare(a.start, b.start) })
+	copied := 0
+	for _, e := range edits {
+		edited, copied = append(append(edited, script[copied:e.start]...), e.text...), e.end
+	}
+	return append(edited, script[copied:]...)
 }
 
 // restoreNamespaces has what `import * as` gives inherit nothing. The bundler makes it a plain object.

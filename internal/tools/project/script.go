@@ -69,10 +69,12 @@ func bundle(dir string) ([]byte, error) {
 		KeepNames:     true,
 		Outfile:       quickjs.ScriptName,
 		Sourcemap:     esbuild.SourceMapExternal,
+		Metafile:      true,
+		LogOverride:   map[string]esbuild.LogLevel{directEval: esbuild.LogLevelWarning},
 		Plugins:       []esbuild.Plugin{{Name: "sdk", Setup: provideSDK}, {Name: "builtins", Setup: provideBuiltins}},
 	})
-	if len(built.Errors) > 0 {
-		messages := esbuild.FormatMessages(built.Errors, esbuild.FormatMessagesOptions{Kind: esbuild.ErrorMessage})
+	if faults := append(built.Errors, refuseEvals(built)...); len(faults) > 0 {
+		messages := esbuild.FormatMessages(faults, esbuild.FormatMessagesOptions{Kind: esbuild.ErrorMessage})
 		return nil, fmt.Errorf("bundling %s:\n%s", dir, strings.TrimSpace(strings.Join(messages, "")))
 	}
 	files := map[string][]byte{}
@@ -96,7 +98,10 @@ func bundle(dir string) ([]byte, error) {
 		}
 		origins.WriteByte('\n')
 	}
-	return append(restoreNamespaces(restoreNames(script)), "globalThis.__tagalong_origins = "+strconv.Quote(origins.String())...), nil
+	if script, err = restoreNames(script); err != nil {
+		return nil, err
+	}
+	return append(restoreNamespaces(script), "globalThis.__tagalong_origins = "+strconv.Quote(origins.String())...), nil
 }
 
 var declaration = regexp.MustCompile(`^(?:export\s+)?(?:const(\s+enum)?|let|default|(?:abstract\s+)?class)(?:[^\w$]|$)`)

@@ -1,6 +1,5 @@
 // What a module may see of names, before and after bundling.
 import { define, read } from "tagalong";
-import { evaluated } from "./evaluated";
 import * as prices from "./prices";
 
 // The SDK has functions of these names too, so the bundler changes them.
@@ -11,7 +10,9 @@ function würfeln() {}
 
 // A text may look like a declaration of the top level.
 const lesson = `
-  function move() {}`;
+  function move() {}
+  __name(move, "step");
+`;
 
 function teach() {
   function move() {}
@@ -31,7 +32,6 @@ define("modules", {
     namespace: read("any", () => [prices, "constructor" in prices, Object.prototype.toString.call(prices)]),
     teach: read("any", teach),
     inner: read("any", inner),
-    evaluated: read("any", evaluated),
     keys: read("any", (call) => [...call.scan("")].map(([key]) => key)),
   },
 });
