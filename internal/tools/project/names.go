@@ -39,7 +39,7 @@ func restoreNames(script []byte) ([]byte, error) {
 		switch {
 		case t.kind == js.OpenBraceToken:
 			blocks = append(blocks, &block{start: t.end, cases: spells(rest, "{", "case") || spells(rest, "{", "default"), exists: map[string]int{}})
-		case t.kind == js.CloseBraceToken:
+		case t.kind == js.CloseBraceToken && len(blocks) > 1:
 			blocks = blocks[:len(blocks)-1]
 		case t.kind == js.SemicolonToken:
 			for _, name := range b.pending {

@@ -3,8 +3,11 @@ package project
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+
+	esbuild "github.com/evanw/esbuild/pkg/api"
 )
 
 func TestADirectEvalIsRefusedWhereNamesMayChange(t *testing.T) {
@@ -23,11 +26,36 @@ func TestADirectEvalIsRefusedWhereNamesMayChange(t *testing.T) {
 		write(t, dir, "main.js", c.main)
 		write(t, dir, "node_modules/p/index.js", c.packaged)
 		script, err := bundle(dir)
-		if err == nil {
-			_, err = tokensOf(script)
+		if err == nil && len(esbuild.Transform(string(script), esbuild.TransformOptions{}).Errors) > 0 {
+			t.Errorf("%+v gave a broken script", c)
 		}
-		if (err != nil) != (c.refused != "") || err != nil && !(strings.Contains(err.Error(), c.refused) && strings.Contains(err.Error(), "new Function")) {
+		explains := err != nil && strings.Contains(err.Error(), c.refused) && strings.Contains(err.Error(), "new Function")
+		if c.refused == "" && err != nil || c.refused != "" && !explains {
 			t.Errorf("%+v gave %v", c, err)
+		}
+	}
+}
+
+func TestALongExpressionIsBundled(t *testing.T) {
+	dir := t.TempDir()
+	write(t, dir, "main.js", "globalThis.sum = (a) => a"+strings.Repeat(" + a", 3000))
+	if _, err := bundle(dir); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestASlashIsReadAsTheEngineReadsIt(t *testing.T) {
+	patterns := []string{"#", "x = #", "if (f(x)) #", "for await (x of y) #", "for (of of #)", "{\n}\n#", "return #", "yield #", "await #", "x / #", "++#", "`${#}`", "x => #"}
+	divisions := []string{"x", "f(x)", "x.if(y)", "x?.return", "await (x)", "x++", "of", "x[0]", "{}", "1", "1n", "this.#x", "`${x}`", "/x/"}
+	for _, script := range patterns {
+		script = strings.Replace(script, "#", "/ {/", 1)
+		if tokens, err := tokensOf([]byte(script)); err != nil || !slices.ContainsFunc(tokens, func(t token) bool { return t.text == "/ {/" }) {
+			t.Errorf("%s gave %v, %v", script, tokens, err)
+		}
+	}
+	for _, operand := range divisions {
+		if tokens, err := tokensOf([]byte("y = " + operand + " / {} / 2")); err != nil || !spells(tokens[max(len(tokens)-5, 0):], "/", "{", "}", "/", "2") {
+			t.Errorf("%s gave %v, %v", operand, tokens, err)
 		}
 	}
 }
