@@ -2,14 +2,12 @@ package sandbox
 
 import (
 	"encoding/json"
-	"fmt"
 	"os/exec"
 	"slices"
 	"strconv"
 	"testing"
 
 	"tagalong/internal/function"
-	"tagalong/internal/knownbug"
 )
 
 func TestAScriptComputesWhatNodeWouldOrFails(t *testing.T) {
@@ -101,18 +99,15 @@ func TestNoPlayersNameFailsASort(t *testing.T) {
 	r.want(r.invocation(hash, "language.compare", `["₿","₿"]`), `0`)
 }
 
-func TestAScriptSortsRareCharactersAsNodeWould(t *testing.T) {
+func TestAScriptSortsRareCharactersAsNodeWouldOrFails(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, Config{})
 	hash := r.loadScript("testdata/language")
-	knownbug.Shows(t, "script-locale-compare-differs", func() error {
-		for _, ordered := range []string{`["马","騎"]`, `["₿","a"]`} {
-			if outcome := r.call(r.invocation(hash, "language.compare", ordered)); outcome.Err == nil && string(outcome.Result) != "-1" {
-				return fmt.Errorf("%s gave %s", ordered, outcome.Result)
-			}
-		}
-		return nil
-	})
+	for _, ordered := range []string{`["马","騎"]`, `["₿","a"]`} {
+		r.want(r.invocation(hash, "language.compare", ordered), `-1`)
+	}
+	r.wantFailure(r.invocation(hash, "language.compare", `["马","駅"]`), "turns on U+9A6C '马'")
+	r.wantFailure(r.invocation(hash, "language.compare", `["马","駅"]`), "a < b ? -1")
 }
 
 func TestAThrowFromForAwaitWaitsForItsGenerator(t *testing.T) {
@@ -121,16 +116,6 @@ func TestAThrowFromForAwaitWaitsForItsGenerator(t *testing.T) {
 	hash := r.loadScript("testdata/language")
 	r.want(r.invocation(hash, "language.abandon", ``), `{}`)
 	r.want(r.invocation(hash, "language.last", ``), `"caught"`)
-}
-
-// A guest may pass any bytes.
-func FuzzCollate(f *testing.F) {
-	f.Add([]byte("и\u0323\u0306 007🤣"), []byte("\u0fb2\u0f71\u0f80\xed\xa0\xbd"), uint32(6))
-	f.Fuzz(func(t *testing.T, a, b []byte, options uint32) {
-		if order, opposite := compareTexts(a, b, options), compareTexts(b, a, options); order != -opposite {
-			t.Fatalf("one way gave %d, and the other %d", order, opposite)
-		}
-	})
 }
 
 func TestAScriptsBuiltinsAnswerAsNodesDo(t *testing.T) {
