@@ -483,10 +483,10 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [In a script, length = 0 left items in an array with gaps](script-emptied-array-keeps-items.md)
 - [A large number arrived from a timer or a message as a bigint](script-float-becomes-bigint.md)
 - [A throw from for await didn't wait for its generator](script-for-await-skips-clean-up.md)
-- [A return from a loop's pattern doesn't close its iterator (open)](script-yield-in-loop-binding-skips-clean-up.md)
-- [A script saw a function under the bundler's name (open for inner functions and eval)](script-function-name-above-declaration.md)
+- [A return from a loop's pattern didn't close its iterator](script-yield-in-loop-binding-skips-clean-up.md)
+- [A script saw a function under the bundler's name](script-function-name-above-declaration.md)
 - [A script's own JSON rounded 64-bit IDs](script-json-rounds-big-ids.md)
-- [A script's localeCompare differed from Node's (open for rare characters)](script-locale-compare-differs.md)
+- [A script's `localeCompare` differed from Node's](script-locale-compare-differs.md)
 - [A script's regular expressions misread hyphens](script-pattern-misreads-hyphen.md)
 - [In a script, a long joined string differed from its equal](script-long-joined-strings-differ.md)
 - [What a script imported with * inherited from Object](script-namespace-inherits-object.md)

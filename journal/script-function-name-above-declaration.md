@@ -1,17 +1,21 @@
 # A script saw a function under the bundler's name
 
-**Open,** in part. **Found by** an independent tester (a model), trying to break [the fix for hoisted functions](script-kept-names-break-hoisted-functions.md).
+**Found by** an independent tester (a model), trying to break [the fix for hoisted functions](script-kept-names-break-hoisted-functions.md).
 
-**How it showed.** A table of handlers, keyed by their `name`, stood above their declarations. It was stored with `log2` for `log`. A function with a letter outside ASCII in its name couldn't be frozen there.
+**How it showed.** A table of handlers, keyed by their `name`, stood above their declarations. It was stored with `log2` for `log`. A direct `eval` found another file's variable.
 
 **Cause.** The bundler renames a function whose name another file or an outer scope has, and gives the name back only at the declaration.
 
-**Fix.** The bundle's first line names the functions of every file's top level. `TestAFunctionHasItsNameAboveItsDeclaration` shows it. It costs a step for each function when the script loads.
+**Fix.** The build reads the bundle's tokens, and moves each naming to where its function begins to exist: the start of the block, or the end of the `let` that the bundler has made of the declaration. In a `switch` it becomes a first `case` that matches nothing. A naming that changes nothing is dropped.
+A direct `eval` is refused, except in a CommonJS package. The bundler keeps such a file's names, and packages use `eval("require")` to look for Node. There it can also see the top level of other files, under a name that the package doesn't declare.
 
-**What remains.** A function inside another still has the bundler's name above its declaration, if it hides an outer name. So has one in a file that the bundler takes for CommonJS. A direct `eval` looks names up among the bundler's.
-The build mends the bundle line by line, and finding where an inner scope begins that way would also match lines inside template literals, and alter them. For the same reason, a template's line that reads like the bundler's `__name(a, "b");` is rewritten.
-Both need a parser that keeps positions, which wasn't tried.
+**What was tried.**
+- Rewriting the bundle line by line named only the top level, and [took lines of template literals for code](script-template-line-breaks-deploy.md).
+- The parser of `tdewolff/parse` keeps no places, so it served only to tell its lexer where regular expressions start. It also refuses a chain of over 1,000 operators, which built before. The token before a slash now decides. That gave the parser's count of tokens for all of 1,702 files from npm packages (26 MB).
+- I expected the bundler to turn every function in an inner block into a `let`. It leaves those of a `switch`, which the random programs showed.
 
-Three rare forms fail loudly, though Node runs them: a comment inside `const enum`, a call of a function that a later `case` declares, and a raw U+2028 in a string above a hoisted `var`.
+Three rare forms were found to fail loudly, though Node runs them: a comment inside `const enum`, a call of a function that a later `case` declares, and a raw U+2028 in a string above a hoisted `var`.
 
-**Test.** `TestAScriptNeverSeesTheBundlersNames`, expected to fail.
+**Test.** `TestAScriptNeverSeesTheBundlersNames` compares random nests of scopes with Node, in modules, CommonJS files and modules that are loaded late. `TestAFunctionHasItsNameAboveItsDeclaration`, `TestADirectEvalIsRefusedWhereNamesMayChange`.
+
+**Cost.** A step for each renamed function when its block is entered. A function gets the fix when it is built again.

@@ -10,4 +10,4 @@
 
 **Test.** `TestBundlingKeepsEnumsAndHoistedFunctions`.
 
-**Cost.** An inner function that is frozen above its declaration keeps [the bundler's name](script-function-name-above-declaration.md), if that had to change it.
+**Cost.** An inner function that was frozen above its declaration kept the bundler's name, until [those lines were moved](script-function-name-above-declaration.md).

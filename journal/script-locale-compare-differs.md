@@ -1,4 +1,4 @@
-# A script's `localeCompare` differed from Node's (open for rare characters)
+# A script's `localeCompare` differed from Node's
 
 **Found by** an independent tester (a model), comparing scripts with Node.
 
@@ -10,13 +10,31 @@
 
 Curly quotes, the digits of other scripts, a few more emoji and halves of a cut pair are respelled too.
 
-**Open.** The library's tables are of Unicode 6.2, and put newer characters after all letters. 1,447 of the main block's 20,902 ideographs are elsewhere than under Node, which goes by radical and strokes where the library goes by code point. Most have a simplified radical, and are misplaced only among the traditional forms of it. To place them takes a table of strokes, and to fail on them would stop common names such as 许 and 钱. A few dozen rare letters and signs have moved since 6.2, and only a list taken from ICU would name them.
+## Rare characters
+
+The library's tables are of Unicode 6.2, and put newer characters after all letters. 1,447 of the main block's 20,902 ideographs are elsewhere than under Node, which goes by radical and strokes where the library goes by code point. About 250 rare letters and signs have moved since.
 
 For a while a comparison failed if its order turned on a newer character, an ideograph outside the main block or a rare numeral. That was undone: one player named 山﨑 or ₿ob could stop a leaderboard for everyone, which is worse than finding that name in another place.
 
 I first derived a whole table from Node's answers, with a collator of my own. It got none of two million random pairs wrong, and was unsure of 2,029. It went because it was ICU's data in another encoding, which this project doesn't hold, and 400 lines where a library exists.
 
-**Test.** `TestAScriptComputesWhatNodeWouldOrFails`, "names in order" and "what only Node can answer"; `TestAScriptsBuiltinsAnswerAsNodesDo`, "order", "numbers" and "dateFormats". `TestNoPlayersNameFailsASort`. `TestAScriptSortsRareCharactersAsNodeWould` is expected to fail.
+No library that we could get is exact. ICU4X 2.3, from npm, orders ideographs by code point too, and would need a second WebAssembly module in every node. `agentable/go-intl` uses the tables that we have. `go-quickjs/go-intl` and `@formatjs/intl-collator` couldn't be had from the registries, and were not tried.
+
+A wrong order in silence is a wrong answer, so comparisons fail again, but far fewer. Each doubtful character has a stretch of the order in which it lies: `₿` among the currencies, a new Cyrillic letter between Greek and Georgian, 钱 among a part of the ideographs under 金. Texts are compared letter by letter, and fail only if the first letters that differ have stretches that overlap. So ₿ob and 山﨑 now sort rightly beside ordinary names.
+Newer characters are found by Go's own tables. The lists of those that have moved, and the ends of the ideographs' stretches, were measured against Node: about 500 ideographs and 90 ranges in all.
+
+| ideographs, at random | refused |
+| --- | --- |
+| pairs from the main block | 163 of 200,000 |
+| pairs from the 3,755 commonest simplified ones | 34 of 200,000 |
+| sorts of 10, 100 and 1,000 names of two of those | 2, 44 and 100 of 100 |
+
+So a long list of Chinese names still can't be sorted this way, and the error names `<`. About 500 exact places would end that for the main block, but that is ICU's order again.
+
+I expected single characters to show every fault. Random texts showed many more, each now respelled or refused: the library reorders marks across a ligature, fails to join й or أ across two marks of a class, and ranks Ł and が otherwise among accents. Node itself splits a number after 254 digits, and at a digit past U+FFFF if the texts agree up to there.
+
+**Test.** `TestAScriptComputesWhatNodeWouldOrFails`, "names in order" and "what only Node can answer"; `TestAScriptsBuiltinsAnswerAsNodesDo`, "order", "numbers" and "dateFormats". `TestNoPlayersNameFailsASort`, and `TestAScriptSortsRareCharactersAsNodeWouldOrFails`.
+Package `collation` holds every character, alone and with a mark, against Node, and random texts that are chosen to be hard. Of two million such pairs, under six sets of options each, none was wrong, and a quarter were refused under some.
 
 A slip on the way: the edit that was to raise the price of a compared byte from 100 to 500 raised the least period of a timer instead. `TestFailedMessagesAndTimers` caught it. A byte takes 150 to 1,200 ns on a busy machine.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The build took that line for a function of the top level, and named it on the bundle's first line.
 
-**Fix.** The first line passes over a name that is no function there.
+**Fix.** At first, that line passed over a name that was no function there. The build now reads tokens, not lines.
 
 **Test.** `TestAFunctionHasItsNameAboveItsDeclaration`.
 
