@@ -15,6 +15,9 @@ import (
 // A disk that has lost keys may have lost promises too, so the node gives it up, and is repaired as after the loss of any disk.
 // But the fault may lie in the header, which an owner with bad memory has sent to all. If each voter then gave up its disk,
 // one group's fault would destroy every group that they share. So the node first asks how the others' replicas fare.
+//
+// A stolen edge could leave such a fault on any node, though not among the values: a follower spares itself the read that would show
+// a request's record not to be new. So a replica whose values are sound is only emptied, and then copied again.
 
 const inquireEvery = 8 * turn.Tick
 
@@ -96,7 +99,7 @@ func (t *Table) onInquiry(from frames.Sender, q *inquiry) {
 
 func (t *Table) onFinding(from frames.Sender, f *finding) {
 	sender := func(seat state.SeatID) bool { return seat.Node == from.ID }
-	for _, d := range t.checks.failed {
+	for _, d := range slices.Clone(t.checks.failed) {
 		if d.replica.Group != f.Group || !slices.ContainsFunc(d.awaited, sender) {
 			continue
 		}
@@ -109,7 +112,33 @@ func (t *Table) onFinding(from frames.Sender, f *finding) {
 		// A sound replica that lags may only have missed the faulty write.
 		d.awaited = slices.DeleteFunc(d.awaited, func(seat state.SeatID) bool { return sender(seat) || t.Retired(seat) })
 		if sound := f.Holds && f.Error == (state.Checksum{}); sound && !f.Stamp.Less(d.replica.Header.Stamp) || len(d.awaited) == 0 {
-			t.Guard.OnOldDisk(fmt.Sprintf("this node's replica of %q is damaged", f.Group))
+			d.blame()
 		}
 	}
+}
+
+// blame follows the finding that the fault is this replica's alone.
+func (d *damage) blame() {
+	r, t := d.replica, d.replica.table
+	if d.error.Values != 0 || r.Group.System() || mutant.On("a record that is missing condemns its disk") {
+		t.Guard.OnOldDisk(fmt.Sprintf("this node's replica of %q is damaged", r.Group))
+		return
+	}
+	t.checks.failed = slices.DeleteFunc(t.checks.failed, func(other *damage) bool { return other == d })
+	r.Pins--
+	if !r.dropped {
+		r.empty()
+	}
+}
+
+// empty has the seat forget its state, and help no candidate that lacks it.
+func (r *Replica) empty() {
+	t := r.table
+	t.Log.Warn("a damaged replica is dropped, and will be copied again", "group", string(r.Group))
+	r.setFloors(append(t.floors.of[r.Group], floor{Stamp: mutant.Zero("an emptied seat takes back its votes", r.Header.Stamp)}))
+	r.dropTail()
+	r.Discard(t.Store)
+	r.Mirror = Mirror{Slot: t.Store.NewSlot()}
+	r.promise(state.Ballot{Round: r.Promised.Round + 1}) // the owner takes it to hold all, and the next will not
+	r.save()
 }

@@ -26,7 +26,7 @@ type intake struct {
 
 // add stores a piece. Only a change that the snapshot had missed can replace a key, so the others need no read.
 func (in *intake) add(store *state.Store, changes []state.Change) {
-	for _, ch := range changes {
+	for i, ch := range changes {
 		if ch.Key > in.highest {
 			in.highest = ch.Key
 		} else if old, ok := store.Get(in.slot, ch.Key); ok {
@@ -35,8 +35,13 @@ func (in *intake) add(store *state.Store, changes []state.Change) {
 		if !ch.Deleted {
 			in.sum.Add(ch.Key, ch.Value)
 		}
+		if !mutant.On("a key comes once in a piece") {
+			store.Apply(in.slot, changes[i:i+1])
+		}
 	}
-	store.Apply(in.slot, changes)
+	if mutant.On("a key comes once in a piece") {
+		store.Apply(in.slot, changes)
+	}
 }
 
 // Code implements wire.Value.
@@ -80,7 +85,7 @@ func (m *Mirror) addsUp(store *state.Store, steps []step, h *state.Header) bool 
 		for i := range steps {
 			sum.Apply(steps[i].Changes)
 		}
-		return sum.Matches(h, false)
+		return sum.Matches(h, false) && sum.ValuesAreRight()
 	}
 	return reckon(false) || reckon(true)
 }

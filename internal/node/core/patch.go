@@ -118,7 +118,10 @@ func (r *Replica) differences(theirs []touched) (changes []state.Change, ok bool
 // takePatch changes nothing unless the result has the checksum of the update's header.
 func (m *Mirror) takePatch(store *state.Store, u *update) verdict {
 	sum := m.Header.Checksum
-	for _, ch := range u.Piece.Changes {
+	for i, ch := range u.Piece.Changes {
+		if i > 0 && ch.Key <= u.Piece.Changes[i-1].Key && !mutant.On("a key comes once in a patch") {
+			return mismatch
+		}
 		if old, ok := store.Get(m.Slot, ch.Key); ok {
 			sum.Remove(ch.Key, old)
 		}

@@ -181,6 +181,7 @@ func (m *Answer) Code(c *wire.Coder) {
 	wire.Fixed64(c, &m.Number)
 	wire.Flags(c, &m.Deleted, &m.Blind, &m.Shareable, &m.Tainted, &m.ByEdge)
 	wire.Uint(c, &m.Path)
+	c.Require(func() bool { return !m.Deleted || m.Err != nil })
 }
 
 // CodeError codes an error that may be nil.

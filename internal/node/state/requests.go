@@ -159,7 +159,7 @@ type Record struct {
 
 // Code implements wire.Value. An Age is never negative, so its complement says that an Origin follows.
 func (r *Record) Code(c *wire.Coder) {
-	age := r.Age
+	age := max(r.Age, 0) // whatever a peer's header said
 	if r.Origin.Version != 0 {
 		age = ^age
 	}

@@ -66,6 +66,7 @@ func (n *Census) Code(c *wire.Coder) {
 
 // Store hands out a disk's slots.
 type Store struct {
+	reckoned []uint64 // scratch: the hashes of the values' keys in a Reckoning
 	Census
 	disk  env.Disk
 	saved Census

@@ -129,8 +129,23 @@ var _ = tell(
 		s.owner.replaceDisk(s.owner.disk)
 		s.owner.start()
 		s.do(s.owner, add)
-		s.awaitCondemned(1)
+		s.pass(time.Second)
+		s.await(progressWithin, s.weakness)
+		s.settleOn(s.owner, s.a, s.b)
+		s.do(s.owner, add)
 	}, nil},
+
+	story{"a follower loses the record of a write that only the owner shares, which is then cut off", strict, func(s *stage) {
+		s.drop(s.owner, s.b)
+		s.putEverywhere()
+		s.a.crash()
+		s.a.disk.keys.Delete(s.a.disk.keysUnder(append(slotPrefix(s.a.disk.seatOf(s.g.Group).Slot), 'u'))[0])
+		s.drop(s.owner, s.a, wire.Update, wire.Prepare)
+		s.a.start()
+		s.pass(time.Second)
+		s.isolate(s.owner)
+		s.standAndRead(s.b)
+	}, []string{"an emptied seat takes back its votes"}},
 
 	story{"a damaged replica is never called", strict, func(s *stage) {
 		put := s.putEverywhere()

@@ -23,14 +23,7 @@ func FuzzGarbledFrames(f *testing.F) {
 			for _, kind := range w.kinds {
 				w.addGroup(kind.function, kind.level)
 			}
-			var last []byte
-			w.net.tap = func(from, to *machine, frame []byte) {
-				if p := to.process; p != nil && w.chance(0.05) {
-					garbled := garble(rng, frame, last)
-					p.post(func() { p.node.Receive(from.Name, garbled) })
-					last = bytes.Clone(frame)
-				}
-			}
+			w.garbleFrames(0.05, anyone)
 			w.nemesis.begin(w)
 			for range w.players {
 				w.newClient(pick(rng, w.machines...)).play()
@@ -38,11 +31,27 @@ func FuzzGarbledFrames(f *testing.F) {
 			limit := w.steps + 100_000
 			w.within(time.Minute, func() bool { return w.now >= w.nemesis.until || w.steps > limit })
 		})
-		// The simulator's functions run outside a sandbox, and may panic on what they are given.
-		if strings.Contains(failure, "node.(*Node)") && !strings.Contains(failure, "sim.(*runner)") {
+		if nodePanicked(failure) {
 			t.Fatal(failure)
 		}
 	})
+}
+
+// nodePanicked is false of the simulator's functions, which run outside a sandbox, and may panic on what they are given.
+func nodePanicked(failure string) bool {
+	return strings.Contains(failure, "node.(*Node)") && !strings.Contains(failure, "sim.(*runner)")
+}
+
+// garbleFrames has a share of a sender's frames arrive garbled too.
+func (w *world) garbleFrames(share float64, sender *machine) {
+	var last []byte
+	w.net.tap = func(from, to *machine, frame []byte) {
+		if p := to.process; p != nil && (sender == anyone || from == sender) && w.chance(share) {
+			garbled := garble(w.rand, frame, last)
+			p.post(func() { p.node.Receive(from.Name, garbled) })
+			last = bytes.Clone(frame)
+		}
+	}
 }
 
 func garble(r *rand.Rand, frame, other []byte) []byte {

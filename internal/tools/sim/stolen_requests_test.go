@@ -305,3 +305,24 @@ var _ = tell(story{"a stolen edge asks the root for changes", strict, func(s *st
 		s.operateAsThief(s.byName["r1"])
 	}, []string{"a call is from the entry that it names", "an edge passes on an operator's call"}},
 )
+
+var _ = tell(story{"a stolen edge describes itself absurdly", strict, func(s *stage) {
+	for i, absurd := range []float64{0, -1, 1e18, -1e18} {
+		profile := s.c.Profile
+		profile.Lat, profile.Lon, profile.Cores, profile.MemoryMiB = absurd*1e290, absurd, int(absurd), int(absurd)
+		profile.Metro, profile.Domain = strings.Repeat("m", i), ""
+		var diskID uint64
+		for _, m := range ask(s.b.process, (*node.Node).Members) {
+			if m.Name == s.c.Name {
+				diskID, profile.Versions = m.DiskID, m.Versions
+			}
+		}
+		lift := s.drop(anyone, s.c) // or it would put its entry right
+		s.say(s.c, s.b, s.rootCall("join", fields{"Profile": profile, "DiskID": diskID}))
+		s.pass(time.Second)
+		s.g = s.addGroup("kv", call.Strict)
+		s.mustWriteAt(s.d, progressWithin)
+		lift()
+		s.pass(2 * time.Second)
+	}
+}, nil})
