@@ -146,6 +146,7 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 - [When an entry may say that nothing was applied](applied.md)
 - [Watchers share a run](shared-watches.md)
 - [Credentials that a stolen edge can't use or undo](credentials.md)
+- [Keeping a stolen edge from the platform](containing-a-stolen-edge.md)
 - [Tokens that can do one thing, and end when they should](limited-tokens.md)
 - [The console](console.md)
 - [Building a raid boss as a new user](raid-boss.md)
@@ -522,6 +523,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A stalled game server got everyone's large results refused](stalled-backend-blocks-large-answers.md)
 - [One function's stalled writes made a node refuse every causal write](stalled-writes-block-all-causal-writes.md)
 - [A watch with no room ran again every 10 ms](starved-watch-spins.md)
+- [One edge could make every node set its disk aside](stolen-edge-empties-every-node.md)
 - [A stolen edge can read or change any group (open)](stolen-edge-reaches-any-group.md)
 - [A bounded read with no time from its caller could be too old](stopped-clock-serves-stale-read.md)
 - [A restore that another had stopped still deployed its code](stopped-restore-deploys-after-the-next.md)
