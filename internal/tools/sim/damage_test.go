@@ -59,6 +59,16 @@ func (s *stage) awaitCondemned(n int64) {
 	})
 }
 
+// awaitCopiedAgain is for a replica whose values are sound, so that its disk is kept.
+func (s *stage) awaitCopiedAgain(m *machine, damaged state.Slot) {
+	s.await(progressWithin, func() string {
+		if seat := m.disk.seatOf(s.g.Group); len(m.disk.keysUnder(slotPrefix(damaged))) > 0 || seat == nil || seat.Header.Version == 0 {
+			return "the damaged replica has not been replaced"
+		}
+		return s.weakness()
+	})
+}
+
 func ownerLosesAKey(s *stage) {
 	put := s.putEverywhere()
 	s.owner.crash()
@@ -123,14 +133,14 @@ var _ = tell(
 		s.do(s.owner, add)
 		s.pass(time.Second)
 		s.owner.crash()
-		for _, key := range s.owner.disk.keysUnder(append(slotPrefix(s.owner.disk.seatOf(s.g.Group).Slot), 'u')) {
+		damaged := s.owner.disk.seatOf(s.g.Group).Slot
+		for _, key := range s.owner.disk.keysUnder(append(slotPrefix(damaged), 'u')) {
 			s.owner.disk.keys.Delete(key)
 		}
 		s.owner.replaceDisk(s.owner.disk)
 		s.owner.start()
 		s.do(s.owner, add)
-		s.pass(time.Second)
-		s.await(progressWithin, s.weakness)
+		s.awaitCopiedAgain(s.owner, damaged)
 		s.settleOn(s.owner, s.a, s.b)
 		s.do(s.owner, add)
 	}, nil},

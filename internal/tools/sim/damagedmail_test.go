@@ -15,10 +15,10 @@ var _ = tell(
 		s.pass(50 * ms)
 		s.owner.crashKeeping(0)
 		free()
-		s.owner.disk.keys.Set(string(slotPrefix(s.owner.disk.seatOf(s.g.Group).Slot))+"l", []byte{0xff})
-		s.owner.oldDisk = true
+		damaged := s.owner.disk.seatOf(s.g.Group).Slot
+		s.owner.disk.keys.Set(string(slotPrefix(damaged))+"l", []byte{0xff})
 		s.owner.start()
-		s.awaitCondemned(1)
+		s.awaitCopiedAgain(s.owner, damaged)
 		s.deployLater()
 		s.awaitGot(early, 1, progressWithin)
 	}, []string{"damaged keys are read"}},
