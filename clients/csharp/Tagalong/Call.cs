@@ -1,0 +1,333 @@
+using System;
+using System.Collections.Generic;
+using System.Linq;
+using System.Threading;
+using System.Threading.Tasks;
+
+namespace Tagalong
+{
+    /// <summary>One call: tried again, and at a second entry, under one request ID until it is answered or its time is up.</summary>
+    internal sealed class Call : Operation
+    {
+        private const double LongestAttemptMs = 60_000;
+        /// <summary>Time past the deadline for an entry's own account of it to arrive, which may say that nothing was applied.</summary>
+        private const double GraceMs = 250;
+        /// <summary>A call that is held back takes this long to fail, so that a caller who tries again at once doesn't spin.</summary>
+        private const double HeldBackMs = 5;
+        private const int MaxOpen = 3;
+        /// <summary>A call that has waited this long is hedged whatever else its entries answer, and whatever is said of the others.</summary>
+        private const double OverdueAfterMs = 1000;
+        private const double ClockPollMs = 5;
+        private const double ClockJumpMs = 10_000;
+        /// <summary>A group remembers a request ID for at least this long.</summary>
+        private const double RememberedMs = 60_000;
+
+        private readonly byte[] argument;
+        private readonly bool unordered;
+        private readonly double began, halfway;
+        /// <summary>The entries that haven't answered, and when each was asked.</summary>
+        private readonly Dictionary<Link, double> open = new();
+        private readonly TaskCompletionSource<(Delivery?, TagalongException?)> outcome = Loop.Promise<(Delivery?, TagalongException?)>();
+        private Place? place;
+        private string id;
+        /// <summary>The clock's setting when the ID was made, unless it is the caller's own.</summary>
+        private double? mintedAtOffset;
+        private int attempts;
+        /// <summary>Attempts that may have changed state, or yet may.</summary>
+        private int doubtful;
+        private bool hedged;
+        /// <summary>It has no place, and so must not run as a write.</summary>
+        private bool asRead;
+        /// <summary>An attempt has gone with its place, and so could write.</summary>
+        private bool sentInLine;
+        /// <summary>An attempt has said that the client knows it for a write.</summary>
+        private bool sentAsWrite;
+        /// <summary>Of a call-off's method.</summary>
+        private Call? lender;
+
+        public Call(Context context, Past past, string method, byte[] argument, CallOptions options) : base(context, past)
+        {
+            (Method, this.argument, id, unordered, began) = (method, argument, options.Id ?? "", options.Unordered, Now);
+            Fresh = id == "";
+            (Deadline, halfway) = (began + options.TimeoutMs, began + options.TimeoutMs / 2);
+        }
+
+        public string Method { get; }
+
+        /// <summary>Its ID was made for it alone.</summary>
+        public bool Fresh { get; private set; }
+
+        /// <summary>Made only when an attempt needs it, by when an entry has told the time.</summary>
+        public string Id
+        {
+            get
+            {
+                if (id == "") (id, mintedAtOffset) = (Context.Clock.NewId(), Context.Clock.OffsetMs);
+                return id;
+            }
+        }
+
+        public bool UnderWay => open.Count > 0;
+
+        /// <summary>Whether its method writes, if the client knows.</summary>
+        public bool? Writes
+        {
+            get => Context.Writes.TryGetValue((Past.Name.Function, Method), out var writes) ? writes : null;
+            private set => Context.Writes[(Past.Name.Function, Method)] = value == true;
+        }
+
+        private bool GivenUp => place?.GivenUp == true;
+
+        public async Task<T> Run<T>(Func<Delivery, T> wrap, CancellationToken token)
+        {
+            // Even a refusal is work for the node.
+            if (began < Past.PausedUntil)
+            {
+                const string detail = "the call was not sent, since the group's node has more calls than it can run";
+                LastError = new(ErrorCode.Overloaded, detail, retryAfter: TimeSpan.FromMilliseconds(Math.Ceiling(Past.PausedUntil - began)));
+                Deadline = RetryAt = began + HeldBackMs;
+            }
+            else if (Join(Writes) is { } refusal) (LastError, Deadline) = (refusal, began);
+            Start(token);
+            var (delivery, error) = await outcome.Task;
+            if (error == null) return wrap(delivery!);
+            if (error.Code == ErrorCode.Cancelled && token.IsCancellationRequested) throw new OperationCanceledException(error.Message, error, token);
+            throw error;
+        }
+
+        public override void Step()
+        {
+            if (EndsIfShutOut()) return;
+            var (now, end) = (Now, Deadline + (UnderWay ? GraceMs : 0));
+            if (now >= end)
+            {
+                var mute = open.Keys.ToList();
+                Fail(LastError ?? place?.Obstacle ?? Routes.Failure ?? new(ErrorCode.Timeout, "no answer came in time"));
+                mute.ForEach(Blame);
+                return;
+            }
+            var admitted = GivenUp || Past.Admit(this);
+            // An ID with a wrong date can't be replaced once an attempt may have run.
+            if (Context.Clock.Doubted && !UnderWay && Routes.Connections.Any())
+            {
+                foreach (var connection in Routes.Connections) connection.Sound();
+                StepAt(Math.Min(end, now + ClockPollMs));
+                return;
+            }
+            if (now >= RetryAt && now < Deadline && admitted && place?.AwaitsTurn() != true)
+            {
+                var next = Routes.Pick(Past, FailedAt, open.ContainsKey);
+                if (next?.Connection is { } connection && IsWorthTrying(next, now)) Attempt(next, connection);
+                // An entry and its standby may fail together, and neither report the other. Suspecting them brings in a spare.
+                else if (next == null && open.Count > 1 && NeedsHedge(now)) Routes.Suspect(open.Keys.ToList());
+            }
+            StepAt(Math.Min(end, now < RetryAt ? RetryAt : now + Routes.PatienceMs));
+        }
+
+        public override void Fail(TagalongException error)
+        {
+            if (Finished) return;
+            Finish();
+            if (GivenUp && !Context.Closing && (error.Barred || error.Code == ErrorCode.SessionLost))
+            {
+                place!.CallOff = true;
+                if (error.Barred) lender?.Fail(error);
+                GiveUp();
+            }
+            else if (CouldLandLater(error)) GiveUp();
+            else place?.Leave();
+            var maybeApplied = doubtful > 0 || (!Fresh && error.Code != ErrorCode.Conflict);
+            outcome.SetResult((null, new(error.Code, error.Detail, maybeApplied, Fresh && attempts == 0 ? null : id, error.RetryAfter)));
+        }
+
+        protected override void Finish()
+        {
+            base.Finish();
+            Past.Dismiss(this);
+            if (LastError?.Code != ErrorCode.Overloaded) Context.Budget.Earn();
+        }
+
+        protected override bool OutlastsRefusal()
+        {
+            if (GivenUp || UnderWay) return true;
+            if (!Context.Budget.Affords || RetryAt >= Deadline) return false;
+            Context.Budget.Spend();
+            return true;
+        }
+
+        /// <summary>Gives the refusal of a write that the client has no room to keep. A call that isn't known then goes as a read.</summary>
+        private TagalongException? Join(bool? writes)
+        {
+            var refusal = Context.RefuseWrite(Past);
+            asRead = writes == false || refusal != null;
+            if (!asRead && !unordered) place = Past.Line.Join(this, mayRead: writes != true);
+            return writes == true ? refusal : null;
+        }
+
+        /// <summary>Another entry is tried if all that have the call are out or unusually silent, or it is overdue.</summary>
+        private bool IsWorthTrying(Link next, double now)
+        {
+            if (!UnderWay) return true;
+            var (best, its) = (open.Keys.Min(Routes.ConditionOf), Routes.ConditionOf(next));
+            if (its < best && (best > Condition.CutOff || (best == Condition.CutOff && !Past.Causal))) return true;
+            // Across a partition, each side says that the other is silent.
+            var asGood = its == Condition.Fit || (its == Condition.Silent && best >= Condition.Silent);
+            return (asGood || WaitedMs(now) >= OverdueAfterMs) && open.Count < MaxOpen && NeedsHedge(now) && PayForHedge(now);
+        }
+
+        /// <summary>Since the last attempt. A large argument is first given the time that a modest link takes, since a hedge would only share that link.</summary>
+        private double WaitedMs(double now) => now - open.Values.Max() - Connection.CarryMs(argument) / 4;
+
+        private bool NeedsHedge(double now)
+        {
+            var (waitedMs, silentMs) = (WaitedMs(now), now - open.Keys.Max(link => link.Connection?.HeardAt ?? 0));
+            // While a long record arrives, the answer may be in it, and a hedge would only share its link.
+            if (silentMs < OverdueAfterMs && now <= halfway && open.Keys.Any(link => link.Connection?.Receiving == true)) return false;
+            return waitedMs >= OverdueAfterMs || Math.Min(waitedMs, silentMs) >= Routes.PatienceMs;
+        }
+
+        /// <summary>
+        /// A call that has used half its time passes the budget, or it could fail for want of a hedge.
+        /// So does a write that a later one has overtaken, and must wait for.
+        /// </summary>
+        private bool PayForHedge(double now)
+        {
+            if (!hedged && (Context.Budget.Affords || now > halfway || place?.Overtaken == true))
+            {
+                hedged = true;
+                Context.Budget.Spend();
+            }
+            return hedged;
+        }
+
+        private async void Attempt(Link link, Connection connection)
+        {
+            var askedAt = open[link] = Now;
+            link.Attempts++;
+            var obstacle = await BringKeptWrites(link, connection);
+            var answer = Finished ? null : obstacle != null ? Answer.Of(obstacle) : await Send(link, connection);
+            link.Attempts--;
+            open.Remove(link);
+            if (Finished) return;
+            if (answer == null) Step();
+            else if (answer.Error is { } error)
+            {
+                if (place != null && Context.Tokens.Curable(error)) Past.Line.LastError = error;
+                Setback(link, error);
+            }
+            else Succeed(link, answer, askedAt);
+        }
+
+        /// <summary>Gives no answer if another attempt is due, with no pause.</summary>
+        private async Task<Answer?> Send(Link link, Connection connection)
+        {
+            var (sending, order) = place?.Send() ?? default;
+            var mendings = Past.Mendings;
+            // A call-off changes nothing, so no past need hold it up.
+            var request = new Request(Past.Name, Method, argument, place?.CallOff == true && !Past.OwnerRunsWrites ? "" : Past.Seen)
+            {
+                Id = Id,
+                // A copy may answer a read only if no write can have its ID.
+                FreshId = Fresh && (asRead || (doubtful == 0 && !GivenUp)),
+                Order = order,
+                AsRead = asRead || (place != null && order == null),
+                TimeoutMs = Math.Clamp(Deadline - Now, 1, LongestAttemptMs),
+            };
+            sentInLine |= order != null;
+            sentAsWrite |= order?.Unsure == false;
+            attempts++;
+            doubtful++;
+            var answer = await connection.Call(request);
+            if (!Finished && answer.Saved == Saved.Local && place != null) await place.Head();
+            if (Finished) return answer;
+            Past.Absorb(request, answer, link, connection, place == null ? new(Serial) : new(place.Serial, place.Follows, place.CallOff));
+            if (answer.Error is not { } error) return answer;
+            if (ChangedNothing(error)) doubtful--;
+            if (error.Code == ErrorCode.OutOfTurn)
+            {
+                Writes = true;
+                if (asRead) return Rejoin();
+                if (sending > 0) place?.Park(sending);
+                return null;
+            }
+            if (answer.SessionLost)
+            {
+                if (MayRepair(request.Session, mendings)) return null;
+                // The call behind one that was given up will be told.
+                if (!GivenUp) Past.Rewind(request.Session, answer);
+            }
+            return await DropMisdatedId(error, connection) ? null : answer;
+        }
+
+        private void Succeed(Link link, Answer result, double askedAt)
+        {
+            var wrote = result.Saved != Saved.None;
+            // One that was given up is answered as a read is, unless it has run.
+            if (wrote || !GivenUp) Writes = wrote;
+            Finish();
+            // This attempt has met code that reads, and another may have met code that writes.
+            if (!wrote && !GivenUp && doubtful > 1 && sentAsWrite) GiveUp();
+            else place?.Leave();
+            outcome.SetResult((new Delivery(result, id, link.Label, attempts), null));
+            var now = Now;
+            Routes.Trust(link, result);
+            if (result.Saved != Saved.Local) Routes.NoteRoundTrip(now - askedAt);
+            var beaten = open.Where(other => other.Value < askedAt && ((other.Key.Connection?.HeardAt ?? 0) < other.Value || now - other.Value >= OverdueAfterMs));
+            Routes.Suspect(beaten.Select(other => other.Key).ToList());
+        }
+
+        /// <summary>Takes in that a deploy has turned the call into a write.</summary>
+        private Answer? Rejoin()
+        {
+            if (Past.Line.Latest > Serial && !unordered)
+            {
+                return Answer.Of(new(ErrorCode.OutOfTurn, $"a deploy has turned \"{Method}\" into a write, and a later write has been started meanwhile"));
+            }
+            if (Join(writes: true) is { } refusal) Fail(refusal);
+            return null;
+        }
+
+        /// <summary>An expired ID may have been used, unless it is so new that the group would remember.</summary>
+        private bool ChangedNothing(TagalongException error) =>
+            error.Code == ErrorCode.RequestExpired ? Fresh && Now - began < RememberedMs : !error.MaybeApplied;
+
+        /// <summary>If the clock was wrong, so is the ID's date. While it has had no effect, another can replace it.</summary>
+        private async Task<bool> DropMisdatedId(TagalongException refusal, Connection connection)
+        {
+            if (mintedAtOffset is not { } offset || refusal.Code is not (ErrorCode.BadRequest or ErrorCode.RequestExpired)) return false;
+            await connection.Ping();
+            if (Math.Abs(Context.Clock.OffsetMs - offset) <= ClockJumpMs || Finished || doubtful > 0) return false;
+            id = "";
+            return true;
+        }
+
+        private bool CouldLandLater(TagalongException error)
+        {
+            if (Context.Closing) return false;
+            if (GivenUp) return Context.Tokens.Curable(error);
+            return doubtful > 0 && error.Code != ErrorCode.RequestExpired && (sentAsWrite || (sentInLine && Writes != false));
+        }
+
+        private void GiveUp()
+        {
+            if (place is not { } held) return;
+            held.CallOff |= Past.OwnerRunsWrites || Writes == false;
+            held.GiveUp(() => Settle(held));
+        }
+
+        /// <summary>
+        /// Sends the call again as given up, so that the group either shows that it has run or sees that it never will.
+        /// In a causal group that is the same write, since a site may have shown it to others. Otherwise, or if the write is
+        /// now barred, it is a call-off: that has no argument, and never runs.
+        /// </summary>
+        private void Settle(Place held)
+        {
+            var later = held.CallOff ? held.Lender : null;
+            var (method, bytes) = later == null ? (Method, argument) : (later.Method, Array.Empty<byte>());
+            var options = new CallOptions { Id = id };
+            options.Timeout += TimeSpan.FromMilliseconds(Connection.CarryMs(bytes));
+            held.Holder = new Call(Context, Past, method, bytes, options) { place = held, lender = later, Fresh = Fresh };
+            held.Holder.Start(default);
+        }
+    }
+}

@@ -1,0 +1,45 @@
+using System.Collections.Generic;
+using System.Linq;
+
+namespace Tagalong
+{
+    /// <summary>The parts of one client, which all run in its loop.</summary>
+    internal sealed class Context
+    {
+        private const int MaxUnsaved = 1024;
+
+        public Context(ClientOptions options)
+        {
+            Loop = new Loop(options.Platform);
+            (Clock, Tokens, Routes, Lifeline) = (new(Loop), new(Loop, options), new(this), new(this));
+        }
+
+        public Loop Loop { get; }
+        public Clock Clock { get; }
+        public Tokens Tokens { get; }
+        public Routes Routes { get; }
+        public Lifeline Lifeline { get; }
+        public Budget Budget { get; } = new();
+        public Dictionary<GroupName, Past> Pasts { get; } = new();
+
+        /// <summary>Those under way, in the order that they were started.</summary>
+        public SortedSet<Operation> Operations { get; } = new();
+
+        /// <summary>Whether each method that has answered is a write.</summary>
+        public Dictionary<(string Function, string Method), bool> Writes { get; } = new();
+
+        /// <summary>Counts operations.</summary>
+        public long Started { get; set; }
+
+        public bool Closing { get; set; }
+
+        public int Unsaved => Pasts.Values.Sum(past => past.Kept.Writes.Count);
+
+        public Past PastOf(GroupName name) => Pasts.TryGetValue(name, out var past) ? past : Pasts[name] = new Past(this, name);
+
+        /// <summary>Gives an error if the client has no room to keep another write to the group.</summary>
+        public TagalongException? RefuseWrite(Past past) => past.Kept.Writes.Count > 0 && Unsaved >= MaxUnsaved
+            ? new(ErrorCode.Overloaded, $"{MaxUnsaved} writes are still saved only at a cut-off site")
+            : null;
+    }
+}

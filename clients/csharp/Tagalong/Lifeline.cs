@@ -1,0 +1,43 @@
+using System;
+using System.Linq;
+
+namespace Tagalong
+{
+    /// <summary>
+    /// Finds out that connections have died in silence, as all do when a phone's address changes. Silence alone could be
+    /// a stalled entry, which is better waited for; but not if the entry answers on a new connection.
+    /// </summary>
+    internal sealed class Lifeline
+    {
+        private const double SoundEveryMs = 100;
+        /// <summary>A connection that owes answers is pinged when it has been quiet this long.</summary>
+        private const double SoundAfterMs = 400;
+
+        private readonly Context context;
+        private double? since;
+
+        public Lifeline(Context context) => this.context = context;
+
+        /// <summary>Keeps watch until no call or watch is under way.</summary>
+        public void ExpectAnswers()
+        {
+            if (since != null) return;
+            since = context.Loop.Now;
+            context.Loop.After(SoundEveryMs, Sound);
+        }
+
+        private void Sound()
+        {
+            var connections = context.Routes.Connections.ToList();
+            var late = connections.Where(connection => connection.Late).ToList();
+            foreach (var connection in connections)
+            {
+                var silentMs = context.Loop.Now - Math.Max(connection.HeardAt, since ?? 0);
+                if (late.Count > 0 || (connection.OwesAnswers && silentMs >= Math.Max(SoundAfterMs, connection.RestMs))) connection.Sound();
+            }
+            foreach (var connection in late) connection.Probe();
+            if (context.Operations.Count > 0) context.Loop.After(SoundEveryMs, Sound);
+            else since = null;
+        }
+    }
+}

@@ -1,0 +1,119 @@
+using System.Collections.Generic;
+using System.Linq;
+
+namespace Tagalong
+{
+    /// <summary>The call that an answer is for.</summary>
+    internal sealed record Origin(long Serial, string Follows = "", bool CallOff = false);
+
+    /// <summary>What a client has seen of one group, and what it has under way there.</summary>
+    internal sealed class Past
+    {
+        /// <summary>Each call that runs beside another adds a token to the session, and each later call carries them all.</summary>
+        private const int MaxSideBySide = 64;
+        /// <summary>Only an entry can merge tokens, so they must fit into one message with any argument.</summary>
+        private const int MaxAddedBytes = 512 << 10;
+
+        private readonly HashSet<Operation> running = new();
+        private readonly SortedSet<Operation> queued = new();
+        /// <summary>The entry that gave a causal group's last token.</summary>
+        private Link? site;
+        private bool tied;
+        private Consistency? level;
+
+        public Past(Context context, GroupName name) => (Name, Detour, Kept) = (name, new Detour(context.Loop), new KeptWrites(this, context.Tokens));
+
+        public GroupName Name { get; }
+        public Line Line { get; } = new();
+        public Detour Detour { get; }
+        public KeptWrites Kept { get; }
+        public List<Watch> Watches { get; } = new();
+        public string Seen { get; private set; } = "";
+        public bool Causal { get; private set; }
+        public bool Followed { get; set; }
+
+        /// <summary>Calls and watches under way.</summary>
+        public int Users { get; set; }
+
+        public double UsedAt { get; set; } = double.NegativeInfinity;
+
+        /// <summary>An overloaded node has asked for no calls before then.</summary>
+        public double PausedUntil { get; set; } = double.NegativeInfinity;
+
+        /// <summary>Of the session: passes over the kept writes that have ended, and losses that were told.</summary>
+        public int Mendings { get; set; }
+
+        /// <summary>Times that the session has gone on without a lost write.</summary>
+        public int Losses { get; private set; }
+
+        /// <summary>The entry to prefer, when others may be unable to meet the session.</summary>
+        public Link? TiedTo => tied ? site : null;
+
+        /// <summary>The tie holds although that entry is called silent: it has answered since, or another has been behind.</summary>
+        public bool Insists { get; private set; }
+
+        public bool OwnerRunsWrites => level is Consistency.Strict or Consistency.Bounded;
+
+        /// <summary>Reports whether a call may be sent. If not, it is stepped when its turn comes.</summary>
+        public bool Admit(Operation call)
+        {
+            if (level == Consistency.Strict || running.Count < MaxSideBySide) running.Add(call);
+            if (running.Contains(call)) queued.Remove(call);
+            else queued.Add(call);
+            return running.Contains(call);
+        }
+
+        public void Dismiss(Operation call)
+        {
+            queued.Remove(call);
+            if (!running.Remove(call)) return;
+            while (queued.Min is { } next && Admit(next)) next.StepSoon();
+        }
+
+        /// <summary>Takes in what an answer says about the group. A watch's has no origin.</summary>
+        public void Absorb(Request request, Answer answer, Link link, Connection connection, Origin? origin)
+        {
+            if (!answer.FromEntry) return;
+            var code = answer.Error?.Code;
+            level = answer.Level ?? level;
+            if (answer.Error?.Unserved != true) Detour.End();
+            if (code == ErrorCode.SessionBehind) (tied, Insists) = (true, true);
+            if (answer.Session == "" || code is ErrorCode.SessionBehind or ErrorCode.SessionLost) return;
+            var (held, local) = (Seen, answer.Saved == Saved.Local);
+            // A strict group's token is only a route.
+            if (answer.Level == Consistency.Strict) Seen = answer.Session;
+            // A write that is still where it was shows the player nothing, but its new token covers what others have written there since.
+            else if (!local || !Kept.RestsOn(request.Id, connection)) Seen = Session.Advance(Seen, request.Session, answer.Session);
+            if (answer.Level != Consistency.Causal) return;
+            if (origin != null && Seen != held) RenewWatches(link);
+            (Causal, site, Insists) = (true, link, link.Accused);
+            tied = local || connection.CutOff || Insists;
+            if (origin == null) return;
+            if (local) Kept.Keep(request, answer, connection, origin);
+            else if (answer.Saved == Saved.Yes || (code == ErrorCode.Conflict && origin.CallOff)) Line.NoteSaved(origin.Serial, request.Session, answer.Session);
+        }
+
+        /// <summary>Makes later calls, and later results of watches, see all that a session stands for.</summary>
+        public void Add(string session)
+        {
+            var (held, joined) = (Seen, Session.Join(Seen, session));
+            if (joined.Length > MaxAddedBytes) throw new TagalongException(ErrorCode.TooLarge, "too many sessions have been added: call the group, which merges them");
+            (Seen, Causal) = (joined, true);
+            if (joined.Length != held.Length) RenewWatches(null);
+        }
+
+        /// <summary>Goes on without the writes that an entry has said are gone.</summary>
+        public void Rewind(string carried, Answer lost)
+        {
+            Seen = Session.Advance(Seen, carried, lost.Session);
+            Mendings++;
+            Losses++;
+        }
+
+        /// <summary>An entry holds a watch only to the session that it began with, and to what that entry has shown since.</summary>
+        private void RenewWatches(Link? shownBy)
+        {
+            foreach (var watch in Watches.ToList()) watch.RenewUnlessAt(shownBy);
+        }
+    }
+}

@@ -1,0 +1,101 @@
+using System;
+using System.Collections.Generic;
+using System.Linq;
+
+namespace Tagalong
+{
+    internal sealed record GroupName(string Function, string Group);
+
+    /// <summary>A write's place among the client's writes to its group. Unsure says that its method may be a read.</summary>
+    internal sealed record Order(ulong Nonce, bool Firm, bool Unsure, bool GivenUp, bool CallOff, IReadOnlyList<(string Id, ulong Nonce)> After);
+
+    /// <summary>A Call or a Watch record.</summary>
+    internal sealed record Request(GroupName Name, string Method, byte[] Argument, string Session)
+    {
+        public string Id { get; init; } = "";
+        /// <summary>No earlier attempt under the ID can have written.</summary>
+        public bool FreshId { get; init; }
+        public double TimeoutMs { get; init; }
+        /// <summary>Has the owner give a watch's first result, since a copy may be behind what the watch has shown.</summary>
+        public bool Resumed { get; init; }
+        public Order? Order { get; init; }
+        /// <summary>Has a call with no order refused if its method writes.</summary>
+        public bool AsRead { get; init; }
+    }
+
+    /// <summary>A Result, an Error, or the client's own word that neither will come.</summary>
+    internal sealed record Answer
+    {
+        public TagalongException? Error { get; init; }
+        /// <summary>An entry's Error may show the group's state, as a Result does.</summary>
+        public bool FromEntry { get; init; }
+        public Consistency? Level { get; init; }
+        /// <summary>After session_lost, the session without what is gone.</summary>
+        public string Session { get; init; } = "";
+        public Saved Saved { get; init; }
+        public Detours Path { get; init; }
+        public bool Created { get; init; }
+        public ulong Epoch { get; init; }
+        public ulong Version { get; init; }
+        public ulong FunctionVersion { get; init; }
+        public string Node { get; init; } = "";
+        public byte[] Bytes { get; init; } = Array.Empty<byte>();
+
+        public bool SessionLost => FromEntry && Error?.Code == ErrorCode.SessionLost;
+
+        public static Answer Of(TagalongException error) => new() { Error = error };
+    }
+
+    /// <summary>The records of docs/websocket.md.</summary>
+    internal static class Records
+    {
+        public const string Subprotocol = "tagalong.v1";
+        public const byte Call = 2, Watch = 3, Welcome = 129, Result = 130, Error = 131, Health = 132, Pong = 133, Divert = 134;
+
+        public static byte[] Auth(string token) => new RecordWriter().Text(token).As(1);
+
+        public static byte[] Cancel(ulong tag) => new RecordWriter().Number(tag).As(4);
+
+        public static byte[] Approach(bool arriving, GroupName name, string session) =>
+            new RecordWriter().Flag(arriving).Text(name.Function).Text(name.Group).Text(session).As(5);
+
+        public static byte[] Observe(string node) => new RecordWriter().Text(node).As(6);
+
+        public static byte[] Ping(ulong tag) => new RecordWriter().Number(tag).As(7);
+
+        public static byte[] Ask(byte type, ulong tag, Request r, double sentMs)
+        {
+            var w = new RecordWriter().Number(tag).Number((ulong)Math.Ceiling(r.TimeoutMs))
+                .Text(r.Name.Function).Text(r.Name.Group).Text(r.Method).Text(r.Id).Text(r.Session).Bytes(r.Argument)
+                .Flag(r.FreshId).Number((ulong)Math.Max(sentMs, 0)).Flag(r.Resumed);
+            if (r.Order is not { } order) return w.Number(0).Flag(r.AsRead).As(type);
+            w.Number(order.Nonce).Number((order.Firm ? 1u : 0) + (order.Unsure ? 2u : 0)).Number(order.CallOff ? 2u : order.GivenUp ? 1u : 0);
+            return order.After.Aggregate(w.Number((ulong)order.After.Count), (_, earlier) => w.Text(earlier.Id).Number(earlier.Nonce)).As(type);
+        }
+
+        public static Answer ReadResult(RecordReader r) => new()
+        {
+            FromEntry = true,
+            Level = ReadLevel(r),
+            Saved = (Saved)r.Number(),
+            Path = (Detours)r.Number(),
+            Created = r.Flag(),
+            Epoch = r.Number(),
+            Version = r.Number(),
+            FunctionVersion = r.Number(),
+            Node = r.Text(),
+            Session = r.Text(),
+            Bytes = r.Bytes().ToArray(),
+        };
+
+        public static Answer ReadError(RecordReader r)
+        {
+            var (maybeApplied, code, detail, session, _, level) = (r.Flag(), r.Text(), r.Text(), r.Text(), r.Text(), ReadLevel(r));
+            for (var i = 0; i < 3; i++) r.Number(); // the path, the epoch and the version
+            var retryAfter = TimeSpan.FromMilliseconds(r.Done ? 0 : Math.Min(r.Number(), int.MaxValue));
+            return new() { FromEntry = true, Level = level, Session = session, Error = new(code, detail, maybeApplied, null, retryAfter) };
+        }
+
+        private static Consistency? ReadLevel(RecordReader r) => r.Number() is >= 1 and <= 3 and var level ? (Consistency)level : null;
+    }
+}

@@ -1,0 +1,164 @@
+using System;
+using System.Linq;
+using System.Threading;
+using System.Threading.Tasks;
+
+namespace Tagalong
+{
+    /// <summary>A subscription to a read method, which moves to wherever a new one would go.</summary>
+    internal sealed class Watch : Operation
+    {
+        /// <summary>An entry that runs gives a first result, or an error, within this time.</summary>
+        private const double FirstResultWithinMs = 5250;
+
+        private readonly string method;
+        private readonly byte[] argument;
+        private Subscription? current;
+        private int attempts;
+        private byte[]? last;
+        private Delivery? unread;
+        private TagalongException? error;
+        /// <summary>Of its group's losses, those that it has told or that came before it.</summary>
+        private int losses;
+        /// <summary>The session has outrun its last result.</summary>
+        private bool chasing;
+        private TaskCompletionSource<bool>? news;
+
+        public Watch(Context context, Past past, string method, byte[] argument, CancellationToken token) : base(context, past)
+        {
+            (this.method, this.argument, losses) = (method, argument, past.Losses);
+            past.Watches.Add(this);
+            Start(token);
+        }
+
+        /// <summary>Gives the newest result that the reader hasn't had, or none once the watch is cancelled.</summary>
+        public async Task<Delivery?> Next()
+        {
+            while (error == null && unread == null) await (news = Loop.Promise<bool>()).Task;
+            if (error != null) return error.Code == ErrorCode.Cancelled ? null : throw error;
+            var next = unread;
+            unread = null;
+            return next;
+        }
+
+        public void Stop() => Cancel();
+
+        public override void Step()
+        {
+            if (EndsIfShutOut()) return;
+            if (Now < RetryAt)
+            {
+                StepAt(RetryAt);
+                return;
+            }
+            // It moves on from an entry that is said to be out, and has shown nothing to the contrary.
+            if (current is { } mute && Now >= mute.DueAt && Routes.ConditionOf(mute.Link) > Condition.Connecting)
+            {
+                Unsubscribe();
+                Blame(mute.Link);
+            }
+            if (Routes.Pick(Past, FailedAt) is { Connection: { } connection } best && connection != current?.Connection) Subscribe(best, connection);
+        }
+
+        public override void Fail(TagalongException cause)
+        {
+            if (Finished) return;
+            Finish();
+            Past.Watches.Remove(this);
+            Unsubscribe();
+            error = new(cause.Code, cause.Detail);
+            news?.TrySetResult(true);
+        }
+
+        /// <summary>Subscribes again, with the present session, once it has had a result.</summary>
+        public void RenewUnlessAt(Link? link)
+        {
+            if (current?.Stop == null || current.Link == link) return;
+            if (current.DueAt == null) Renew();
+            else current.Outrun = true;
+        }
+
+        private void Renew()
+        {
+            Unsubscribe();
+            FailedAt = null;
+            StepSoon();
+        }
+
+        private void Unsubscribe()
+        {
+            current?.Stop?.Invoke();
+            current = null;
+        }
+
+        private async void Subscribe(Link link, Connection connection)
+        {
+            Unsubscribe();
+            var at = current = new Subscription(link, connection) { DueAt = Now + FirstResultWithinMs };
+            if (await BringKeptWrites(link, connection) is { } obstacle) Stumble(obstacle);
+            if (current != at) return;
+            var request = new Request(Past.Name, method, argument, Past.Seen) { Resumed = last != null };
+            var (mendings, lossesThen) = (Past.Mendings, Past.Losses);
+            attempts++;
+            at.Stop = connection.Watch(request, answer =>
+            {
+                Past.Absorb(request, answer, link, connection, null);
+                if (answer.SessionLost && current == at)
+                {
+                    if (!MayRepair(request.Session, mendings)) Past.Rewind(request.Session, answer);
+                    current = null;
+                    Step();
+                }
+                else if (answer.Error != null) Stumble(answer.Error);
+                else
+                {
+                    (request, at.DueAt) = (request with { Session = answer.Session }, null); // which the next result's token covers
+                    Routes.Trust(link, answer);
+                    Take(answer, at, lossesThen);
+                }
+            });
+
+            void Stumble(TagalongException cause)
+            {
+                if (current != at) return;
+                current = null;
+                Setback(link, cause);
+            }
+        }
+
+        /// <summary>
+        /// Drops a result that the session has outrun, and asks again. If that is outrun too, the session may be growing
+        /// faster than any answer can come. So it is given, as a read that overlaps the growth would be.
+        /// </summary>
+        private void Take(Answer result, Subscription at, int lossesThen)
+        {
+            if (!at.Outrun || chasing) Push(result, at.Link, lossesThen);
+            chasing = at.Outrun;
+            if (at.Outrun) Renew();
+        }
+
+        private void Push(Answer result, Link link, int lossesThen)
+        {
+            var (rewound, same) = (lossesThen > losses, last != null && last.AsSpan().SequenceEqual(result.Bytes));
+            (Failures, FailedAt, Repaired, last, losses) = (0, null, false, result.Bytes.ToArray(), lossesThen);
+            if (same && !rewound) return;
+            unread = new Delivery(result, "", link.Label, attempts, rewound || unread?.SessionLost == true);
+            news?.TrySetResult(true);
+        }
+
+        private sealed class Subscription
+        {
+            public Subscription(Link link, Connection connection) => (Link, Connection) = (link, connection);
+
+            public Link Link { get; }
+            public Connection Connection { get; }
+            public Action? Stop { get; set; }
+
+            /// <summary>Until it has given a result.</summary>
+            public double? DueAt { get; set; }
+
+            /// <summary>The session has grown elsewhere while it awaited its first result.</summary>
+            public bool Outrun { get; set; }
+        }
+    }
+}
