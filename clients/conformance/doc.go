@@ -1,0 +1,3 @@
+// Package conformance holds every client to docs/clients.md. Its tests drive a client through an adapter, which is a small
+// program in the client's own language. See docs/conformance.md.
+package conformance

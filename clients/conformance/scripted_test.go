@@ -1,0 +1,437 @@
+package conformance
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"tagalong/internal/api/record"
+	"tagalong/internal/call"
+)
+
+var g, other = group{"f", "g"}, group{"f", "other"}
+
+// Most of these stories were once a client's bug.
+func TestWithScriptedEntries(t *testing.T) {
+	forEachAdapter(t, func(t *testing.T, a adapter) {
+		tell := func(name string, story func(*stage)) { t.Run(name, func(t *testing.T) { story(newStage(t, a)) }) }
+		tell("retries keep their ID, which has the cluster's date", retriesKeepTheirID)
+		tell("only an answered call with an ID of its own is said not to be applied", appliedIsTrue)
+		tell("refused calls are retried within a budget, and hold back their group", overload)
+		tell("a call goes past two silent entries", hedging)
+		tell("it leaves an entry that is reported or diverts, and comes back", notices)
+		tell("it tells a new entry of its groups, and a stand-in nothing", approaches)
+		tell("causal answers hold no call in a domain that is cut off", func(s *stage) { cutOffDomain(s, ignore) })
+		tell("calls and watches that fail try every entry", func(s *stage) { cutOffDomain(s, refuse(call.NoQuorum)) })
+		tell("a causal group goes back to its site, though that is called silent", backToSite)
+		tell("a refusal's token joins the session", refusalsToken)
+		tell("a causal watch is held to what the client has seen elsewhere", watchFollowsSession)
+		tell("a watch is answered though sessions are added faster than that", watchOutrun)
+		tell("a watch is marked though a call heard of the loss first", watchIsMarked)
+		tell("a local write is not sent ahead of an earlier one", localKeepsItsTurn)
+		tell("a kept write follows one that was saved beside it", keptFollowsSaved)
+		tell("kept writes go again in order, with their receipts", receipts)
+		tell("a client that keeps all it may still reads", fullClient)
+		tell("a flush tries the standby, and names every refused write", flushing)
+		tell("a given-up write that is now refused is called off", callOff)
+		tell("given-up calls hold up no method that is new", manyGivenUp)
+		tell("a read that has become a write keeps its order", readBecomesWrite)
+	})
+}
+
+func anything(*attempt) bool { return true }
+
+func (a *attempt) carries(token string) bool {
+	return slices.Contains(strings.Split(a.Session, ","), token)
+}
+
+func retriesKeepTheirID(s *stage) {
+	s.locked(func() { s.skew = 48 * time.Hour })
+	passing := []call.Code{call.NoQuorum, call.Stale, call.Timeout, call.SessionBehind, call.Overloaded}
+	s.a.plays(func(a *attempt) {
+		if n := len(s.a.attempts) - 1; a.Method == "put" && n <= len(passing) {
+			a.refuse(passing[n-1])
+		} else {
+			serve(a)
+		}
+	})
+	p := s.attach(s.a)
+	p.call(other, "get", "first")
+	id := p.call(g, "put", "1").id
+	for _, a := range s.a.got(with("1")) {
+		equal(s, "the ID", a.ID, id)
+	}
+	ms, _ := strconv.ParseInt(id[:8]+id[9:13], 16, 64)
+	equal(s, "hours from the phone's date to the ID's", time.Until(time.UnixMilli(ms)).Round(time.Hour).Hours(), 48)
+}
+
+func appliedIsTrue(s *stage) {
+	p := s.attach(s.a)
+	for code, applied := range map[call.Code]string{call.Forbidden: "unknown", call.FunctionError: "unknown", call.Conflict: "no"} {
+		s.a.plays(refuse(code))
+		equal(s, "applied, for a repeat", p.startWith(g, "put", "", patience, "mine").fails(string(code)).applied, applied)
+	}
+	s.a.plays(func(a *attempt) {
+		if a.FreshID {
+			a.reply(call.Reply{Err: &call.Error{Code: call.Timeout, MaybeApplied: true}})
+		} else {
+			a.refuse(call.FunctionError)
+		}
+	})
+	equal(s, "applied, after an attempt in doubt", p.start(g, "put", "").fails("function_error").applied, "unknown")
+}
+
+func overload(s *stage) {
+	p, pause := s.attach(s.a), time.Millisecond
+	s.a.plays(func(a *attempt) { a.reply(call.Reply{Err: &call.Error{Code: call.Overloaded, RetryAfter: pause}}) })
+	const calls = 20
+	for i := range calls {
+		p.start(group{"f", fmt.Sprint(i)}, "put", "").fails("overloaded")
+	}
+	if sent := len(s.a.got(anything)); sent > calls+2+calls/10 {
+		s.Errorf("%d calls were sent %d times", calls, sent)
+	}
+
+	s.locked(func() { pause = time.Second })
+	n := 0
+	await(s, "a call is refused without being sent", func() bool { // on a busy machine the pause may pass between the two
+		n++
+		p.startWith(g, "put", "", 400*time.Millisecond, "").wait()
+		held := p.startWith(g, "put", fmt.Sprint(n), 400*time.Millisecond, "").wait()
+		return held.code == "overloaded" && held.applied == "no" && len(s.a.got(with(fmt.Sprint(n)))) == 0
+	})
+}
+
+func hedging(s *stage) {
+	s.c.plays(serve)
+	answer := s.attach(s.a, s.b, s.c).call(g, "put", "1")
+	equal(s, "the entry", answer.entry, "c")
+	equal(s, "the ID at the first", s.a.gets("the call", with("1")).ID, answer.id)
+}
+
+func notices(s *stage) {
+	for _, e := range []*entry{s.a, s.b} {
+		e.plays(serve)
+	}
+	p := s.attach(s.a, s.b)
+	answersAt := func(e *entry) {
+		s.Helper()
+		await(s, e.name+" is the entry", func() bool { return p.call(g, "get", "").entry == e.name && p.do("entry") == e.name })
+	}
+	for _, notify := range []func(out bool){
+		func(out bool) { s.b.report(s.a, !out) },
+		func(out bool) { s.a.report(s.a, !out) },
+		func(out bool) {
+			s.a.tell(record.Record{Type: record.Divert, Diverted: map[bool]call.Diversion{true: {Own: 100}}[out]})
+		},
+	} {
+		notify(true)
+		answersAt(s.b)
+		notify(false)
+		answersAt(s.a)
+	}
+}
+
+func approaches(s *stage) {
+	for _, e := range []*entry{s.a, s.b, s.c} {
+		e.plays(serve)
+	}
+	p := s.attach(s.a, s.b)
+	p.call(g, "put", "1")
+	p.do("follow", other[0], other[1])
+	s.b.report(s.a, false)
+	await(s, "b stands in", func() bool { return p.call(g, "get", "").entry == "b" })
+	s.moveTo(p, s.c)
+	await(s, "c is told of both groups", func() (told bool) {
+		p.call(g, "get", "")
+		s.locked(func() {
+			told = !slices.ContainsFunc([]group{g, other}, func(want group) bool {
+				return !slices.ContainsFunc(s.c.approaches, func(r record.Record) bool { return r.Arriving && r.Request.Group.Name == want[1] })
+			})
+		})
+		return told
+	})
+	p.do("here", "ann")
+	await(s, "c is told of the player", func() (told bool) {
+		s.locked(func() {
+			told = slices.ContainsFunc(s.c.approaches, func(r record.Record) bool { return r.Request.Group == call.Group{Name: "ann"} })
+		})
+		return told
+	})
+	s.locked(func() { equal(s, "what the stand-in was told", len(s.b.approaches), 0) })
+}
+
+// Entries a and b hear each other, and call c silent, which says the same of them. They serve only a causal group.
+func cutOffDomain(s *stage, others func(*attempt)) {
+	p, watcher := s.attach(s.a, s.b, s.c), s.attach(s.a, s.b, s.c)
+	for _, e := range []*entry{s.a, s.b} {
+		e.plays(func(a *attempt) {
+			if a.Group.Name == other[1] {
+				save(a)
+			} else {
+				others(a)
+			}
+		})
+		e.report(s.c, false)
+		s.c.report(e, false)
+	}
+	s.c.plays(serve)
+	read := p.start(g, "get", "")
+	await(s, "the call ends", func() bool { return p.call(other, "get", "") != reply{} && read.ended() })
+	equal(s, "the entry", read.reply().entry, "c")
+
+	for _, e := range []*entry{s.a, s.b} {
+		e.plays(refuse(call.NoQuorum))
+	}
+	s.a.report(s.a, false)
+	s.a.report(s.a, true) // it has heard its neighbour
+	watcher.watch(g, "get", "").shows("c")
+	equal(s, "the entry", p.call(g, "get", "").entry, "c")
+}
+
+func backToSite(s *stage) {
+	s.a.plays(save)
+	s.c.plays(refuse(call.SessionBehind))
+	p := s.attach(s.a, s.c)
+	p.call(g, "get", "")
+	s.c.report(s.a, false)
+	await(s, "it has asked c", func() bool {
+		equal(s, "the entry", p.call(g, "get", "").entry, "a")
+		return len(s.c.got(anything)) > 0
+	})
+	equal(s, "the entry", p.call(g, "get", "").entry, "a")
+}
+
+func refusalsToken(s *stage) {
+	s.a.plays(func(a *attempt) {
+		a.reply(call.Reply{Err: call.Errorf(call.FunctionError, "no"), Level: call.Causal, Session: "after-" + a.Method})
+	})
+	p := s.attach(s.a)
+	p.start(g, "put", "").fails("function_error")
+	equal(s, "the session", p.session(g), "after-put")
+	p.watch(g, "get", "").fails("function_error")
+	equal(s, "the session", p.session(g), "after-get")
+}
+
+func watchFollowsSession(s *stage) {
+	s.a.plays(func(a *attempt) {
+		if a.Watch {
+			save(a)
+		} else {
+			a.refuse(call.Overloaded)
+		}
+	})
+	s.b.plays(save)
+	p := s.attach(s.a, s.b)
+	watch := p.watch(g, "get", "watch")
+	await(s, "the watch has a result", func() bool { return len(watch.shown()) > 0 })
+	watchedWith := func(token string) {
+		carrying := func(a *attempt) bool { return a.Watch && a.carries(token) }
+		await(s, "the watch carries "+token, func() bool { return len(s.a.got(carrying))+len(s.b.got(carrying)) > 0 })
+	}
+	p.call(g, "put", "1")
+	watchedWith("b1")
+	p.addSession(g, "added")
+	watchedWith("added")
+}
+
+func watchOutrun(s *stage) {
+	p := s.attach(s.a)
+	watch := p.watch(g, "get", "")
+	for n := 1; len(watch.shown()) == 0; n++ {
+		if n > 20 {
+			s.Fatal("every result is dropped")
+		}
+		await(s, "the watch is sent, or has a result", func() bool { return len(s.a.got(anything)) >= n || len(watch.shown()) > 0 })
+		p.addSession(g, fmt.Sprint("added", n))
+		s.locked(func() { save(s.a.attempts[len(s.a.attempts)-1]) })
+	}
+}
+
+func watchIsMarked(s *stage) {
+	s.a.plays(save)
+	p := s.attach(s.a)
+	watch := p.watch(g, "get", "seen")
+	watch.shows("a")
+	gone := func(a *attempt) {
+		if a.carries("aseen") {
+			a.reply(call.Reply{Err: call.Errorf(call.SessionLost, "gone"), Level: call.Causal, Session: "rest"})
+		} else {
+			a.reply(call.Reply{Level: call.Causal, Result: []byte("without"), Session: "rest"})
+		}
+	}
+	s.a.plays(gone)
+	p.start(g, "get", "").fails("session_lost")
+	s.a.hangUp()
+	equal(s, "the mark", watch.shows("without").sessionLost, true)
+}
+
+// inTurn answers a write only after those that it names.
+func inTurn(script func(*attempt)) func(*attempt) {
+	ran := map[string]bool{}
+	return func(a *attempt) {
+		if slices.ContainsFunc(a.Order.After, func(e call.Earlier) bool { return !ran[e.ID] }) {
+			a.refuse(call.OutOfTurn)
+			return
+		}
+		ran[a.ID] = ran[a.ID] || !a.Order.Read
+		script(a)
+	}
+}
+
+func localKeepsItsTurn(s *stage) {
+	s.a.plays(func(a *attempt) {
+		if !a.is("1") {
+			keep(a)
+		}
+	})
+	s.b.plays(inTurn(save))
+	p := s.attach(s.a)
+	first, second := p.start(g, "put", "1"), p.start(g, "put", "2")
+	s.a.gets("the second write", with("2"))
+	p.call(other, "get", "") // answers come in order, so the local one has been heard
+	s.a.stop()
+	s.moveTo(p, s.b)
+	first.must()
+	second.must()
+	p.do("flush")
+	equal(s, "the first write to run", string(s.b.gets("a write", func(a *attempt) bool { return len(a.Order.After) == 0 }).Argument), "1")
+}
+
+func keptFollowsSaved(s *stage) {
+	s.b.plays(save)
+	p := s.attach(s.a)
+	first, second := p.start(g, "put", "1"), p.start(g, "put", "2")
+	s.a.gets("the second write", with("2"))
+	s.a.plays(func(a *attempt) {
+		a.answer(call.Causal, map[bool]call.Saved{true: call.SavedYes, false: call.SavedLocal}[a.is("1")])
+	})
+	first.must()
+	second.must()
+	s.a.stop()
+	s.moveTo(p, s.b)
+	p.do("flush")
+	equal(s, "its session", s.b.gets("the kept write", with("2")).Session, "a1,~a2")
+}
+
+func receipts(s *stage) {
+	s.a.plays(keep)
+	p := s.attach(s.a)
+	for _, argument := range []string{"1", "2", "3"} {
+		p.call(g, "put", argument)
+	}
+	for range 8 { // as many receipts as count
+		s.a.hangUp()
+		p.call(g, "get", "")
+	}
+	s.a.stop()
+	s.b.plays(func(a *attempt) {
+		if len(s.b.attempts)%3 == 0 { // a pass that began anew each time would never end
+			a.refuse(call.Overloaded)
+		} else {
+			keep(a)
+		}
+	})
+	s.moveTo(p, s.b)
+	p.call(g, "get", "")
+	third := s.b.gets("the third write", with("3"))
+	equal(s, "it follows the second, with a's receipt: "+third.Session, third.carries("b2") && third.carries("~a3"), true)
+
+	s.b.stop()
+	s.c.plays(save)
+	s.moveTo(p, s.c)
+	p.do("flush")
+	first := s.c.gets("a write", anything)
+	equal(s, "the first write has both receipts: "+first.Session, first.carries("~a1") && first.carries("~b1"), true)
+}
+
+func fullClient(s *stage) {
+	s.a.plays(keep)
+	p := s.attach(s.a)
+	for range 1024 {
+		p.call(g, "put", "")
+	}
+	for _, method := range []string{"put", "unknown"} {
+		equal(s, "applied", p.start(g, method, "").fails("overloaded").applied, "no")
+	}
+	p.call(g, "get", "")
+	p.watch(g, "get", "").shows("a")
+}
+
+func flushing(s *stage) {
+	s.a.plays(keep)
+	p := s.attach(s.a)
+	ids := []string{p.call(g, "put", "1").id, p.call(g, "put", "2").id, p.call(other, "put", "3").id}
+	s.b.plays(refuse(call.FunctionError))
+	s.moveTo(p, s.a, s.b)
+	refusal := p.send("flush").fails("function_error")
+	for _, id := range ids {
+		equal(s, refusal.detail+" names "+id, strings.Contains(refusal.detail, id), true)
+	}
+}
+
+func callOff(s *stage) {
+	for _, code := range []call.Code{call.SessionLost, call.Forbidden, call.NotFound} {
+		e := s.newEntry("a")
+		e.plays(inTurn(func(a *attempt) {
+			switch {
+			case a.Method != "mine":
+				save(a)
+			case a.Order.GivenUp:
+				a.refuse(code)
+			}
+		}))
+		p := s.attach(e)
+		p.call(g, "put", "start")
+		old := giveUp(p, g, "mine", "old")
+		p.start(g, "put", "new")
+		off := e.gets("a call-off", func(a *attempt) bool { return a.Order.CallOff })
+		equal(s, "the call-off", [4]string{off.ID, off.Method, off.Session, string(off.Argument)}, [4]string{old.id, "put"})
+	}
+}
+
+func manyGivenUp(s *stage) {
+	s.a.plays(func(a *attempt) {
+		if a.Method == "get" {
+			serve(a)
+		}
+	})
+	p := s.attach(s.a)
+	p.call(g, "get", "")
+	for range 70 {
+		p.startWith(g, "put", "old", 200*time.Millisecond, "")
+	}
+	p.startWith(g, "put", "old", 300*time.Millisecond, "").wait()
+	s.a.hangUp()
+	s.locked(func() { s.a.attempts = nil })
+	s.a.plays(inTurn(serve))
+	p.call(g, "look", "")
+	equal(s, "saved", p.call(g, "mine", "new").saved, "yes")
+}
+
+func readBecomesWrite(s *stage) {
+	s.a.plays(serve)
+	p := s.attach(s.a)
+	p.call(g, "get", "")
+	p.call(g, "look", "")
+	deployed := func(a *attempt) {
+		a.Method = "put"
+		serve(a)
+	}
+	s.a.plays(deployed)
+	equal(s, "saved", p.call(g, "get", "").saved, "yes")
+
+	s.a.plays(func(a *attempt) {
+		if a.Method == "put" {
+			serve(a)
+		}
+	})
+	passed := p.start(g, "look", "passed")
+	s.a.gets("the read", with("passed"))
+	p.call(g, "put", "")
+	s.a.plays(deployed)
+	equal(s, "applied", passed.fails("out_of_turn").applied, "no")
+}
