@@ -7,12 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"tagalong/client"
+	"tagalong/internal/tools/local"
 	"tagalong/internal/tools/operate"
 	"tagalong/internal/tools/project"
 )
@@ -26,10 +26,10 @@ func devCommand() *cobra.Command {
 		Short:   "Run a local cluster, and redeploy a function each time it is saved",
 		Long: `Run a local cluster as "up" does, deploy the function in DIR (by default the current folder) each time one of its
 files changes, and print what it logs and what its calls cost. State is kept across saves and across runs. If a build
-fails, the last good version stays.`,
+fails, the last good version stays. A module of several functions is shipped as "deploy" does it.`,
 		Args: operands(0, 1),
 	}
-	where := addCityFlags(cmd)
+	where, all := addCityFlags(cmd), allFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		source := cmp.Or(strings.Join(args, ""), ".")
 		if _, err := os.Stat(source); err != nil {
@@ -45,35 +45,29 @@ fails, the last good version stays.`,
 		}
 		defer supervisor.Close()
 		return (&target{dir: opts.Dir}).run(func(cmd *cobra.Command, cluster *operate.Cluster, _ []string) error {
-			redeployOnSave(cmd, cluster, source)
+			redeployOnSave(cmd, shipper{cluster: cluster, cache: local.CacheDir(opts.Dir), all: *all}, source)
 			return nil
 		})(cmd, nil)
 	}
 	return cmd
 }
 
-func redeployOnSave(cmd *cobra.Command, cluster *operate.Cluster, source string) {
-	ctx := cmd.Context()
-	var following sync.Once
+func redeployOnSave(cmd *cobra.Command, ships shipper, source string) {
+	ctx, followed := cmd.Context(), map[string]bool{}
+	ships.report = func(d client.Deployment) error {
+		if !followed[d.Name] {
+			followed[d.Name] = true
+			go followCosts(cmd, ships.cluster, d.Name)
+			go followLogs(cmd, ships.cluster, d.Name)
+		}
+		return printDeployment(cmd, d, false)
+	}
 	deploy := func() error {
 		built, err := project.Build(ctx, source)
 		if err != nil {
 			return err
 		}
-		deployed, err := cluster.Deploy(ctx, built.Name, built.Module, "")
-		if err != nil {
-			return err
-		}
-		following.Do(func() {
-			go followCosts(cmd, cluster, built.Name)
-			go func() {
-				err := cluster.Logs(ctx, built.Name, client.LogQuery{Follow: true}, func(line client.LogLine) { printf(cmd, "%s", formatLogLine(line)) })
-				if ctx.Err() == nil {
-					cmd.PrintErrln("No more log lines:", err)
-				}
-			}()
-		})
-		return printDeployment(cmd, deployed, false)
+		return ships.ship(ctx, built)
 	}
 	for last := ""; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
 		if now := fingerprint(source); now != last {
@@ -82,6 +76,13 @@ func redeployOnSave(cmd *cobra.Command, cluster *operate.Cluster, source string)
 				cmd.PrintErrln("Not deployed:", err)
 			}
 		}
+	}
+}
+
+func followLogs(cmd *cobra.Command, cluster *operate.Cluster, name string) {
+	err := cluster.Logs(cmd.Context(), name, client.LogQuery{Follow: true}, func(line client.LogLine) { printf(cmd, "%s", formatLogLine(line)) })
+	if cmd.Context().Err() == nil {
+		cmd.PrintErrln("No more log lines:", err)
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 	"tagalong/internal/tools/project"
 )
 
-func init() { register(initCommand, deployCommand, rollbackCommand, logsCommand) }
+func init() { register(initCommand, rollbackCommand, logsCommand) }
 
 func initCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "init DIR", GroupID: groupDevelop, Short: "Make a new function, ready to deploy", Args: operands(1, 1)}
@@ -32,31 +32,6 @@ func initCommand() *cobra.Command {
 		printf(cmd, "Made a function in %s. Ship it with: tagalong deploy %s\n", args[0], args[0])
 		return nil
 	}
-	return cmd
-}
-
-func deployCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:     "deploy DIR|FILE.wasm",
-		GroupID: groupDevelop,
-		Short:   "Build a function, and ship it under its folder's name",
-		Long:    "Build a function, and make it the next version under its folder's name. Calls go on meanwhile. Unchanged code makes no new version.",
-		Args:    operands(1, 1),
-	}
-	asJSON := jsonFlag(cmd)
-	name := cmd.Flags().String("name", "", "the function's `name`, if not the folder's")
-	export := cmd.Flags().String("export", "", "which `function` of a module that holds several, if not the one of that name")
-	cmd.RunE = targetFlags(cmd).run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
-		built, err := project.Build(cmd.Context(), args[0])
-		if err != nil {
-			return err
-		}
-		deployed, err := cluster.Deploy(cmd.Context(), cmp.Or(*name, built.Name), built.Module, *export)
-		if err != nil {
-			return err
-		}
-		return printDeployment(cmd, deployed, *asJSON)
-	})
 	return cmd
 }
 

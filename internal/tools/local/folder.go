@@ -31,6 +31,9 @@ func (f folder) path(parts ...string) string {
 	return filepath.Join(append([]string{string(f)}, parts...)...)
 }
 
+// CacheDir is where the nodes of a cluster's folder keep compiled modules.
+func CacheDir(dir string) string { return folder(dir).path(privateDir, "compiled") }
+
 func (f folder) has(parts ...string) bool {
 	_, err := os.Lstat(f.path(parts...))
 	return err == nil

@@ -39,7 +39,7 @@ func (n *node) launch() Launch {
 	s := n.supervisor
 	self, c := s.slots[n.index], s.cluster.City
 	l := Launch{
-		Self: self.Profile, Seeds: s.regionals(), DataDir: n.dataDir(), CacheDir: s.dir.path(privateDir, "compiled"), Placement: s.opts.Placement,
+		Self: self.Profile, Seeds: s.regionals(), DataDir: n.dataDir(), CacheDir: CacheDir(string(s.dir)), Placement: s.opts.Placement,
 		ClientListen: s.listen.address(self.offset), PeerListen: s.listen.address(self.offset + 1),
 		RoundTrips: map[string]time.Duration{}, Jitter: c.Jitter(), LinkMbit: c.LinkMbit, Switchboard: s.switchboardPath(), SyncTime: c.SyncTime(),
 	}

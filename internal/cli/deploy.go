@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"tagalong/client"
+	"tagalong/internal/sandbox"
+	"tagalong/internal/tools/operate"
+	"tagalong/internal/tools/project"
+)
+
+func init() { register(deployCommand) }
+
+func deployCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "deploy DIR|FILE.wasm",
+		GroupID: groupDevelop,
+		Short:   "Build a function or a module of several, and ship it",
+		Long: `Build a function, and make it the next version under its folder's name. Calls go on meanwhile. Unchanged code makes no
+new version. If the module defines several functions, and none has the folder's name, each is shipped under its own, one
+after another.`,
+		Args: operands(1, 1),
+	}
+	asJSON, all := jsonFlag(cmd), allFlag(cmd)
+	name := cmd.Flags().String("name", "", "ship one function, under this `name` and not the folder's")
+	export := cmd.Flags().String("export", "", "ship only this `function` of a module that holds several")
+	cmd.MarkFlagsMutuallyExclusive("all", "name")
+	cmd.MarkFlagsMutuallyExclusive("all", "export")
+	cmd.RunE = targetFlags(cmd).run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
+		built, err := project.Build(cmd.Context(), args[0])
+		if err != nil {
+			return err
+		}
+		report := func(d client.Deployment) error { return printDeployment(cmd, d, *asJSON) }
+		if *name != "" || *export != "" {
+			deployed, err := cluster.Deploy(cmd.Context(), cmp.Or(*name, built.Name), built.Module, *export)
+			if err != nil {
+				return err
+			}
+			return report(deployed)
+		}
+		cache, err := os.MkdirTemp("", "tagalong-deploy-")
+		if err != nil {
+			return err
+		}
+		defer func() { _ = os.RemoveAll(cache) }()
+		return shipper{cluster, cache, *all, report}.ship(cmd.Context(), built)
+	})
+	return cmd
+}
+
+func allFlag(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("all", false, "ship every function of the module under its own name, even if one has the folder's")
+}
+
+// A shipper deploys the function that has its folder's name, or else all of a module's.
+type shipper struct {
+	cluster *operate.Cluster
+	cache   string // of compiled modules
+	all     bool
+	report  func(client.Deployment) error
+}
+
+func (s shipper) ship(ctx context.Context, built project.Built) error {
+	// Only running a module tells its functions, and compiling it here takes seconds. So the cluster is asked first.
+	var refusal error
+	if !s.all {
+		var deployed client.Deployment
+		if deployed, refusal = s.cluster.Deploy(ctx, built.Name, built.Module, ""); refusal == nil {
+			return s.report(deployed)
+		} else if client.CodeOf(refusal) != client.BadRequest {
+			return refusal
+		}
+	}
+	module, err := sandbox.Validate(ctx, s.cache, built.Module)
+	names := slices.Sorted(maps.Keys(module.Functions))
+	if err != nil || refusal != nil && (len(names) < 2 || slices.Contains(names, built.Name)) {
+		return cmp.Or(refusal, err)
+	}
+	for i, name := range names {
+		deployed, err := s.cluster.Deploy(ctx, name, built.Module, name)
+		if err != nil {
+			return fmt.Errorf("%q: %w\nDeployed: %q. Not tried: %q", name, err, names[:i], names[i+1:])
+		}
+		if err := s.report(deployed); err != nil {
+			return err
+		}
+	}
+	return nil
+}
