@@ -56,9 +56,9 @@ func (s *Server) delete(g *group, c *route.Call) {
 	if !s.closedFor(g, c) {
 		return
 	}
-	header := g.Header
-	header.Deleted, header.Wake = true, 0
-	g.Write(header, nil, nil)
+	d := g.Draft()
+	d.Header.Deleted, d.Header.Wake = true, 0
+	s.write(g, d, nil)
 	c.Tainted = true
 	s.publish(g, func(ok bool) { s.settle(g, c, ok, route.Ended(c.Group)) })
 }
@@ -79,5 +79,4 @@ func (s *Server) holdLetters(g *group, c *route.Call) {
 	// Recorded, or a late copy of this call could undo the release that followed it.
 	d.Record(c.ID, state.Record{Digest: state.Digest("", nil)})
 	s.commit(g, c, d, nil)
-	s.deliver(g)
 }

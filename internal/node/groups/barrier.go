@@ -20,7 +20,7 @@ func (s *Server) answerIfBarred(g *group, c *route.Call) bool {
 		return false
 	case s.catalog.MayLackBarrier(c.Began) && !mutant.On("letter runs at a node that is behind"):
 		s.catalog.Refresh(nil)
-		s.wait(g, c, call.Timeout, "its node to catch up with the cluster")
+		s.wait(g, c, forCatalog)
 	case g.Header.Published == 0 && state.BornMinted(g.Header.Born) && !c.Sounded && !mutant.On("letter runs in an unlisted group unasked"):
 		s.sound(g, c)
 	default:
@@ -34,7 +34,7 @@ func (s *Server) answerIfBarred(g *group, c *route.Call) bool {
 func (s *Server) sound(g *group, c *route.Call) {
 	g.Read(core.Linearizable, func(ok bool) {
 		if c.Sounded = ok; ok {
-			s.Serve(c)
+			s.serveAgain(c)
 		} else {
 			s.router.Answer(c, s.noQuorum(g))
 		}

@@ -143,7 +143,7 @@ func (s *Server) runDue(g *group) {
 	if d.Header.Bytes != g.Header.Bytes {
 		d.Header.Version++
 	}
-	s.commit(g, &route.Call{Group: g.Group, Op: route.Touch}, d, nil)
+	s.write(g, d, promptly)
 	for _, name := range timers {
 		s.Serve(&route.Call{Group: g.Group, Op: route.Fire, Caller: call.Caller{Kind: call.FromTimer, ID: name}})
 	}

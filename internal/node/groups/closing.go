@@ -94,7 +94,6 @@ func (s *Server) closedFor(g *group, c *route.Call) bool {
 			"use `tagalong remove --dead %s`", name, g.Group, name))
 		return false
 	}
-	s.hold(c, maxWait)
-	s.wait(g, c, call.Timeout, "the writes that "+name+" holds")
+	s.wait(g, c, forHolder.at(name))
 	return false
 }

@@ -27,7 +27,7 @@ func (s *Server) tidy(g *group) {
 	d := g.Draft()
 	if s.catalog.KeepsCounts() && !mutant.On("counts are forgotten during a backup") || state.LettersHeld(d, now) {
 		d.PutOffTidy(now)
-		g.Write(d.Header, d.Changes(), nil)
+		s.write(g, d, nil)
 		return
 	}
 	step, epoch := d.NextTidying(s.throttled(recallsAtOnce)), g.Header.Epoch
@@ -60,7 +60,7 @@ func (s *Server) tidy(g *group) {
 func (s *Server) concludeTidying(g *group, step *state.Tidying) {
 	d := g.Draft()
 	d.Tidy(step, s.Health.Time().UnixMilli())
-	g.Write(d.Header, d.Changes(), func(ok bool) {
+	s.write(g, d, func(ok bool) {
 		if ok && g.Owns() && !g.running && !g.Header.Importing && !g.Header.Deleted {
 			s.tidy(g)
 		}

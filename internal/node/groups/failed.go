@@ -104,7 +104,6 @@ func (s *Server) review(g *group, c *route.Call) {
 		d.Record(c.ID, state.Record{Digest: state.Digest("", nil), Result: result})
 	}
 	s.commit(g, c, d, func(a *route.Answer) { a.Result = result })
-	s.deliver(g)
 	if g.Header.Level == call.Causal {
 		s.pursueMigration(g, false)
 	}

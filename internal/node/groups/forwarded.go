@@ -28,8 +28,7 @@ func (s *Server) followsSite(g *group, c *route.Call) bool {
 		g.flushAt = now + askEvery
 		s.flush(g, &stream, true)
 	}
-	s.hold(c, maxWait)
-	s.wait(g, c, call.Timeout, "the earlier writes of the call's site")
+	s.wait(g, c, forOwnSite)
 	return false
 }
 

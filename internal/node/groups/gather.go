@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node/copies"
 	"tagalong/internal/node/frames"
@@ -88,8 +87,7 @@ func (s *Server) gather(g *group, c *route.Call) (unheard member.ID, over bool) 
 	if asks {
 		ga.askAt = now + askEvery
 	}
-	s.hold(c, maxWait)
-	s.wait(g, c, call.Timeout, "the writes that "+s.Links.Name(awaited)+" holds")
+	s.wait(g, c, forHolder.at(s.Links.Name(awaited)))
 	return 0, false
 }
 

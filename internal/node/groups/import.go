@@ -47,8 +47,7 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 func (s *Server) awaitImport(g *group, c *route.Call) {
 	if s.mayWrite(g, c) {
 		s.install(g)
-		s.hold(c, maxWait)
-		s.wait(g, c, call.Timeout, "its import to end")
+		s.wait(g, c, forImport)
 	}
 }
 
@@ -59,10 +58,9 @@ func (s *Server) install(g *group) {
 	}
 	d := g.Draft()
 	d.Install(s.Health.Time().UnixMilli())
-	g.Write(d.Header, d.Changes(), func(ok bool) {
+	s.write(g, d, func(ok bool) {
 		if ok && g.Owns() {
 			s.install(g)
-			s.committed(g)
 		}
 	})
 }

@@ -21,7 +21,7 @@ import (
 // and its client's order, and only then against the function's methods and its migration.
 func (s *Server) invoke(g *group, c *route.Call) {
 	if s.doubtsClock(g) {
-		s.wait(g, c, call.Timeout, "its node to check the time")
+		s.wait(g, c, forClock)
 		return
 	}
 	var skippedTicks int64
@@ -38,7 +38,7 @@ func (s *Server) invoke(g *group, c *route.Call) {
 	}
 	// Nothing may depend on a root that rests on one disk.
 	if c.Group == directory.Root && s.rootIsShort() && !catalog.FormsCluster(c) {
-		s.wait(g, c, call.NoQuorum, "three regionals to hold it")
+		s.wait(g, c, forRootToGrow)
 		return
 	}
 	if c.Op == route.Deliver && state.LettersHeld(g.Keys(), s.Health.Time().UnixMilli()) {
@@ -155,7 +155,7 @@ func (s *Server) runSlowly(g *group, c *route.Call, job *invoke.Job) {
 			s.conclude(g, c, job, outcome)
 		case void():
 			for _, attempt := range run.attempts {
-				s.Serve(attempt)
+				s.serveAgain(attempt)
 			}
 		case writes:
 			s.conclude(g, c, job, outcome)
@@ -167,7 +167,7 @@ func (s *Server) runSlowly(g *group, c *route.Call, job *invoke.Job) {
 		s.endRun(g)
 		// Timers and calls take turns, so that neither starves the other.
 		if c.Op == route.Fire && !g.running {
-			s.resumeWrites(g)
+			s.resume(g)
 		}
 		if g.overdue && !g.running && g.Owns() {
 			// A timer that found no room is still due, and waits for the next wake.
@@ -178,45 +178,13 @@ func (s *Server) runSlowly(g *group, c *route.Call, job *invoke.Job) {
 			}
 		}
 		if !g.running {
-			s.resumeWrites(g)
+			s.resume(g)
 		}
 	}
 	if c.Op == route.Fire && len(c.Argument) > smallTimerBytes {
 		s.runLargeTimer(g, c, job, void, done)
 	} else {
 		s.invoker.Run(job, g.Draft().ViewFor(job.Reruns), g.Slot, done)
-	}
-}
-
-// resumeWrites serves the calls that wait. Once one runs beside the node, the writes after it would only wait again.
-func (s *Server) resumeWrites(g *group) {
-	calls := g.waiting
-	g.waiting = make([]*route.Call, 0, len(calls))
-	for _, c := range calls {
-		if g.running && c.Held && c.MayWrite && c.Op == route.Invoke {
-			g.waiting = append(g.waiting, c)
-		} else {
-			s.giveRoom(c)
-			s.Serve(c)
-		}
-	}
-}
-
-// betweenRuns does work that may write as soon as no slow write is running, which would have to start again.
-func (s *Server) betweenRuns(g *group, work func()) {
-	if g.running {
-		g.afterRun = append(g.afterRun, work)
-	} else {
-		work()
-	}
-}
-
-// endRun follows a slow write.
-func (s *Server) endRun(g *group) {
-	for len(g.afterRun) > 0 && !g.running {
-		work := g.afterRun[0]
-		g.afterRun = g.afterRun[1:]
-		work()
 	}
 }
 
@@ -268,7 +236,7 @@ func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome func
 		s.refuse(g, c, job, function.Outcome{Err: err})
 		return
 	}
-	if err := s.checkRoom(c, state.Size(d.Changes())+len(outcome.Result)); err != nil {
+	if err := s.checkRoom(state.Size(d.Changes()) + len(outcome.Result)); err != nil && c.Op == route.Invoke {
 		s.refuse(g, c, job, function.Outcome{Err: err})
 		return
 	}
@@ -290,14 +258,8 @@ func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome func
 	s.commit(g, c, d, func(a *route.Answer) {
 		a.Result, a.Saved, a.FunctionVersion, a.Blind = outcome.Result, call.SavedYes, job.Version, outcome.Blind
 	})
-	s.table.ReleaseDraft(d)
-	if slices.ContainsFunc(outcome.Effects, isSend) {
-		s.deliver(g)
-	}
 	s.noteCall(g, c)
 }
-
-func isSend(e function.Effect) bool { return e.Op == function.Send }
 
 // draftFor begins a call's write. A letter or a timer is used up by its run.
 func (s *Server) draftFor(g *group, c *route.Call, job *invoke.Job, observed int64) *state.Draft {

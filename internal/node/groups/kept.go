@@ -22,7 +22,7 @@ import (
 // and the sessions that have seen them are told.
 func (s *Server) cutShort(g *group, d *state.Draft, stream *state.Stream, p *copies.Push, cause string) {
 	d.CutShort(stream, p.Writes, cause, s.Health.Time().UnixMilli(), func(w *state.Write, f *state.Failure) { s.logKept(g, w, f) })
-	g.Write(d.Header, d.Changes(), nil)
+	s.write(g, d, nil)
 	s.pursueMigration(g, false)
 }
 
@@ -30,8 +30,8 @@ func (s *Server) cutShort(g *group, d *state.Draft, stream *state.Stream, p *cop
 func (s *Server) pushToSealed(g *group, c *route.Call, p *copies.Push) {
 	d := g.Draft()
 	through := d.KeepPastEnd(p.Stream, p.Nonce, p.Writes, s.Health.Time().UnixMilli(), func(w *state.Write, f *state.Failure) { s.logKept(g, w, f) })
-	if changes := d.Changes(); len(changes) > 0 {
-		g.Write(d.Header, changes, nil)
+	if len(d.Changes()) > 0 {
+		s.write(g, d, nil)
 	}
 	// An owner that has been deposed may not know of a stream at all.
 	a := s.answer(g)
@@ -105,7 +105,7 @@ func (s *Server) retryEffects(g *group, c *route.Call, k *state.Kept) {
 	s.translate(g, c, job, []state.Write{*w}, func(t *translation) {
 		switch _, kept := state.KeptNamed(g.Keys(), k.Name()); {
 		case !kept:
-			s.Serve(c)
+			s.serveAgain(c)
 		case t.doubt != "":
 			s.endRetry(g, c, k, nil, call.Errorf(call.Conflict, "%s", t.doubt))
 		case t.err != nil:
@@ -129,7 +129,6 @@ func (s *Server) endRetry(g *group, c *route.Call, k *state.Kept, d *state.Draft
 	s.commit(g, c, d, func(a *route.Answer) {
 		a.Result, _ = json.Marshal(service.Reviewed{Count: 1}) // has nothing that could fail
 	})
-	s.deliver(g)
 }
 
 // describeEffects gives a line for each, from which an operator can make the changes by hand.

@@ -47,10 +47,9 @@ func (s *Server) mergeLate(g *group, c *route.Call, p *copies.Push, writes []sta
 		default:
 			stream.Position = t.merge(d)
 			d.SetStream(&stream)
-			g.Write(d.Header, d.Changes(), nil)
-			s.deliver(g)
+			s.write(g, d, nil)
 		}
-		s.Later(func() { s.Serve(c) })
+		s.serveNext(c)
 	})
 }
 
@@ -77,7 +76,7 @@ func (s *Server) translate(g *group, c *route.Call, job *invoke.Job, writes []st
 		s.betweenRuns(g, func() {
 			switch {
 			case !g.Owns() || !late.Fits(g.Draft()):
-				s.Serve(c)
+				s.serveAgain(c)
 			case err != nil:
 				done(&translation{err: err})
 			case late.Doubt(before, after) != "":
@@ -98,5 +97,5 @@ func (s *Server) stall(g *group, d *state.Draft, stream *state.Stream, version u
 	}
 	what := "the migration of earlier code's writes at " + s.Links.Name(stream.Holders[0].Node)
 	s.logFailure(g.Group, function.MigrateMethod, what, d.Stall(stream, causeOf(err), version, s.Health.Time().UnixMilli()))
-	g.Write(d.Header, d.Changes(), nil)
+	s.write(g, d, nil)
 }

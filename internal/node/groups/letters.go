@@ -159,7 +159,7 @@ func (s *Server) concludeAttempt(g *group, a *state.Attempt, bounce *state.Bounc
 			s.failing.check(g.Group)
 		}
 	}
-	g.Write(d.Header, d.Changes(), nil)
+	s.write(g, d, nil)
 	s.deliver(g)
 }
 

@@ -1,8 +1,6 @@
 package groups
 
 import (
-	"slices"
-
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/copies"
@@ -24,7 +22,6 @@ type merge struct {
 	began  uint64 // the stream's position
 	now    int64
 	reruns int
-	sends  bool
 }
 
 func (s *Server) beginMerge(g *group, id uint64) (m merge, open bool) {
@@ -72,7 +69,7 @@ func (s *Server) mergeNext(g *group, c *route.Call, m *merge, p *copies.Push, i 
 	case outlived:
 		return func() {
 			s.cutShort(g, g.Draft(), &m.stream, p, "its site was out for so long that the group had to forget requests which the site had not seen")
-			s.Later(func() { s.Serve(c) })
+			s.serveNext(c)
 		}
 	case s.invoker.Crosses(g.Group, &m.Header, m.Draft, w):
 		return func() { s.mergeLate(g, c, p, p.Writes[i:]) }
@@ -83,7 +80,6 @@ func (s *Server) mergeNext(g *group, c *route.Call, m *merge, p *copies.Push, i 
 		m.KeepFormer(w.Record.FunctionVersion)
 	}
 	m.stream.Pass(w, m.Merge(w, m.now))
-	m.sends = m.sends || slices.ContainsFunc(w.Effects, isSend)
 	return nil
 }
 
@@ -132,7 +128,6 @@ func (s *Server) mergeRerun(g *group, m *merge, w *state.Write, job *invoke.Job,
 		return
 	}
 	m.MergeRerun(&m.stream, w, s.asRun(g, w, job, outcome), m.now)
-	m.sends = m.sends || slices.ContainsFunc(outcome.Effects, isSend)
 }
 
 // asRun gives a site's write as this node has just run it.
@@ -146,15 +141,7 @@ func (s *Server) asRun(g *group, w *state.Write, job *invoke.Job, outcome *funct
 func (s *Server) commitPart(g *group, c *route.Call, m *merge) {
 	m.SetStream(&m.stream)
 	s.hold(c, maxWait)
-	g.Write(m.Header, m.Changes(), func(ok bool) {
-		if ok && g.Owns() {
-			s.committed(g)
-		}
-		s.Later(func() { s.Serve(c) })
-	})
-	if m.sends {
-		s.deliver(g)
-	}
+	s.write(g, m.Draft, func(bool) { s.serveNext(c) })
 }
 
 // endPush commits the last of a push's writes, and answers it.
@@ -174,30 +161,24 @@ func (s *Server) endPush(g *group, c *route.Call, m *merge, p *copies.Push) {
 		m.SetStream(stream)
 	}
 	m.Forget(m.now)
-	g.Write(m.Header, m.Changes(), nil)
-	s.table.ReleaseDraft(m.Draft)
-	a, await := s.answer(g), g.Read
-	a.Result = wire.Encode(&copies.Pushed{Position: stream.Position})
+	pushed := func(a *route.Answer) { a.Result = wire.Encode(&copies.Pushed{Position: stream.Position}) }
 	if c.Lazy && len(g.watching)+len(g.waiting) == 0 {
-		await = g.ReadLazily
+		s.write(g, m.Draft, nil)
+		a := s.answer(g)
+		pushed(a)
+		g.ReadLazily(core.Committed, func(ok bool) { s.settle(g, c, ok, a) })
+	} else {
+		s.commit(g, c, m.Draft, pushed)
 	}
-	await(core.Committed, func(ok bool) {
-		if s.settle(g, c, ok, a); ok && g.Owns() {
-			s.committed(g)
-		}
-	})
 	if p.Final && !sealed {
 		s.flush(g, stream, false)
-	}
-	if m.sends {
-		s.deliver(g)
 	}
 	if sealed {
 		s.pursueMigration(g, false)
 	}
 	// A call that waited for these writes can share their commit.
-	if (stream.Position > m.began || sealed) && len(g.waiting) > 0 {
-		s.resumeWrites(g)
+	if stream.Position > m.began || sealed {
+		s.resume(g)
 	}
 	if len(p.Writes) > 0 && g.Owns() {
 		s.noteCall(g, c)

@@ -57,14 +57,13 @@ func (s *Server) migrate(g *group, c *route.Call, job *invoke.Job) (reverted boo
 	case progress == streamsClosed:
 		if s.mayWrite(g, c) {
 			s.invoke(g, &route.Call{Group: c.Group, Op: route.Migrate})
-			s.Later(func() { s.Serve(c) })
+			s.serveNext(c)
 		}
 	case progress == streamsClosing && (c.Entry == 0 || s.Now()-c.Arrived < c.Patience/2):
-		s.hold(c, maxWait)
-		s.wait(g, c, call.Timeout, "its sites to close, before its migration")
+		s.wait(g, c, forSitesToShut)
 	default:
 		if !g.Header.Postponed && g.freeToWrite() { // for this call alone, which can wait no longer
-			g.postpone(state.Postponement{Version: g.closingFor})
+			s.postpone(g, state.Postponement{Version: g.closingFor})
 		}
 		refusal := s.invoker.Revert(job, &g.Header)
 		if refusal != nil && c.Op == route.Deliver {
@@ -102,7 +101,7 @@ func (s *Server) closeForMigration(g *group) progress {
 	}
 	if g.closingFor != version {
 		g.closingFor, g.closeBy = version, now+closeWithin
-		s.tickFor(g)
+		s.attend(g)
 	}
 	if holder := s.awaitedHolder(streams); now < g.closeBy && (holder == 0 || s.Health.Up(holder)) {
 		s.closeStreams(g, streams)
@@ -110,18 +109,16 @@ func (s *Server) closeForMigration(g *group) progress {
 	}
 	if g.freeToWrite() {
 		g.closingFor, g.closing = 0, closing{}
-		g.postpone(state.Postponement{Version: version, Seq: g.Header.Stamp.Seq})
+		s.postpone(g, state.Postponement{Version: version, Seq: g.Header.Stamp.Seq})
 	}
 	return postponed
 }
 
-func (g *group) postpone(p state.Postponement) {
+func (s *Server) postpone(g *group, p state.Postponement) {
 	d := g.Draft()
 	d.Postpone(p)
-	g.Write(d.Header, d.Changes(), nil)
+	s.write(g, d, nil)
 }
-
-func (g *group) freeToWrite() bool { return !g.running && g.QuorumInReach() }
 
 func (g *group) streamsInTheWay() []state.Stream {
 	if g.Header.Level != call.Causal || mutant.On("group migrates beside open streams") {
@@ -146,7 +143,7 @@ func (s *Server) pursueMigration(g *group, begin bool) {
 		if g.closingFor = 0; pending {
 			d := g.Draft()
 			d.EndMigration()
-			g.Write(d.Header, d.Changes(), nil)
+			s.write(g, d, nil)
 		}
 		return
 	}
@@ -187,7 +184,7 @@ func (s *Server) noteFailedMigration(g *group, job *invoke.Job, err *call.Error)
 	if g.Header.Level == call.Causal && !mutant.On("failed migration goes unlisted") {
 		d := g.Draft()
 		s.logFailure(g.Group, function.MigrateMethod, "the migration", d.FailMigration(causeOf(err), job.Deployed, s.Health.Time().UnixMilli()))
-		g.Write(d.Header, d.Changes(), nil)
+		s.write(g, d, nil)
 	}
 }
 

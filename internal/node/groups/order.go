@@ -34,7 +34,7 @@ func (s *Server) fence(g *group, c *route.Call, err *call.Error, observed int64)
 	d.Forget(now)
 	d.Fence(c.ID, c.Player(), &c.Order, err)
 	if c.Order.GivenUp && g.Header.Level == call.Causal {
-		g.Write(d.Header, d.Changes(), nil)
+		s.write(g, d, nil)
 		s.answerUnlessInTurn(g, c)
 		return
 	}
@@ -50,7 +50,7 @@ func (s *Server) heardFromSites(g *group, c *route.Call) bool {
 	g.mustBeSeen = max(g.mustBeSeen, age)
 	if g.Header.Requests.Age < age { // no site can have seen that yet
 		if d := g.Draft(); d.Header.Requests.Age >= age {
-			g.Write(d.Header, nil, nil)
+			s.write(g, d, nil)
 		}
 	} else if now := s.Now(); now >= g.flushAt {
 		g.flushAt = now + 4*turn.Tick
@@ -59,8 +59,7 @@ func (s *Server) heardFromSites(g *group, c *route.Call) bool {
 			s.Links.Send(streams[i].Holders[0].Node, copies.NewRenewal(g.Group, &streams[i]))
 		}
 	}
-	s.hold(c, maxWait)
-	s.wait(g, c, call.SessionBehind, "its site at "+s.Links.Name(streams[0].Holders[0].Node)+", which may have run an earlier write of this client")
+	s.wait(g, c, forFence.at(s.Links.Name(streams[0].Holders[0].Node)))
 	return false
 }
 

@@ -227,15 +227,13 @@ func (s *Server) move(g *group, c *route.Call) {
 	switch {
 	case g.Reseating() || !g.Header.Config.Has(g.ID):
 		g.Read(core.Committed, func(bool) {}) // somebody waits now, so the change must not go on at leisure
-		s.hold(c, maxWait)
-		s.wait(g, c, call.Timeout, "its seats to change")
+		s.wait(g, c, forSeats)
 	case to == s.Self:
 		g.tally.Pin(s.Now())
 		s.replyAfterRead(g, c, core.Linearizable, s.answer(g))
 	case c.Tainted && g.cameFrom != 0 && s.Now()-g.cameAt < 4*s.Health.Patience(g.cameFrom):
 		// Another move has overtaken this one. It is answered first, or the two would chase each other.
-		s.hold(c, maxWait)
-		s.wait(g, c, call.Timeout, "another move")
+		s.wait(g, c, forOtherMove)
 	case !g.QuorumInReach():
 		s.router.Answer(c, s.noQuorum(g))
 	case !s.Health.Up(to) || s.catalog.Member(to) == nil:
@@ -252,7 +250,7 @@ func (s *Server) move(g *group, c *route.Call) {
 		g.Reseat(seats, forcedReason, true, func(ok bool) {
 			if c.Tainted = true; ok {
 				c.Patience, c.Arrived = c.Patience-(s.Now()-c.Arrived), s.Now()
-				s.Serve(c)
+				s.serveAgain(c)
 			} else {
 				s.router.Answer(c, route.NotNow(call.NoQuorum, "%s did not take the group over", s.Links.Name(to)))
 			}

@@ -67,14 +67,15 @@ func (s *Server) published(g *group, header *state.Header, entry *directory.Entr
 	if !g.Owns() {
 		return
 	}
-	if now := g.Header; now.Config.Number == header.Config.Number && !now.Settled() {
+	if now := &g.Header; now.Config.Number == header.Config.Number && !now.Settled() {
 		if now.Published == 0 && state.BornMinted(now.Born) {
 			s.router.Births++ // no entry could tell
 		}
 		// The seats were chosen when the move began or the name was minted, perhaps before the last search.
 		s.due = s.due || s.misplaced(g.Group, &now.Config, s.Self) && !mutant.On("move leaves a seat on a draining node")
-		now.Published, now.Former = now.Config.Number, nil
-		g.Write(now, nil, nil)
+		d := g.Draft()
+		d.Header.Published, d.Header.Former = now.Config.Number, nil
+		s.write(g, d, nil)
 	}
 	s.publish(g, nil)
 }

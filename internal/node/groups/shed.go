@@ -28,7 +28,8 @@ func (s *Server) shed(now time.Duration) {
 			b = new(backlog)
 			s.backlogs[function] = b
 		}
-		turn.Visit(&g.waiting, func(c *route.Call) bool {
+		turn.Visit(&g.waiting, func(w waiter) bool {
+			c := w.Call
 			if c.Op != route.Invoke || g.Group.System() {
 				return true
 			}

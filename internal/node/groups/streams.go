@@ -69,10 +69,11 @@ func (s *Server) noteStream(g *group, theirs *state.Stream) {
 		d.SetStream(&stream)
 		d.ForgetFormer()
 	}
-	if changes := d.Changes(); len(changes) > 0 {
-		g.Write(d.Header, changes, nil)
+	if len(d.Changes()) > 0 {
+		s.write(g, d, nil)
+	} else {
+		s.table.ReleaseDraft(d)
 	}
-	s.table.ReleaseDraft(d)
 }
 
 func (s *Server) tidyStreams(g *group) {
@@ -104,7 +105,7 @@ func (s *Server) askHolders(g *group, stream *state.Stream, asking copies.Asking
 	if (!open || mutant.On("seal before the buddies are drained") && drained(0)) && !g.running {
 		d := g.Draft()
 		d.SealShort(stream)
-		g.Write(d.Header, d.Changes(), nil)
+		s.write(g, d, nil)
 	}
 }
 
@@ -135,7 +136,6 @@ func (s *Server) meetsPast(g *group, c *route.Call) bool {
 		// If the client has seen a later state, this node is no longer the owner.
 		g.Read(core.Linearizable, func(bool) {})
 	}
-	s.hold(c, maxWait)
-	s.wait(g, c, call.SessionBehind, "writes that this session has seen at another site")
+	s.wait(g, c, forSession)
 	return false
 }

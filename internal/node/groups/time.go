@@ -76,8 +76,7 @@ func (s *Server) keepTime(g *group, c *route.Call, job *invoke.Job, observed int
 	}
 	d := g.Draft()
 	d.Reach(observed, clock)
-	g.Write(d.Header, d.Changes(), nil)
-	s.table.ReleaseDraft(d)
+	s.write(g, d, nil)
 	return true
 }
 

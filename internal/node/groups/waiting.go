@@ -7,7 +7,6 @@ import (
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/intake"
 	"tagalong/internal/node/route"
-	"tagalong/internal/node/turn"
 )
 
 // Bounds on calls that wait at a seat.
@@ -35,16 +34,75 @@ func (s *Server) giveRoom(c *route.Call) {
 	pool.Give(claim)
 }
 
+// queue is what waits at a group. Nothing in it has begun, so a call starts again from the top whenever it is resumed.
+type queue struct {
+	waiting  []waiter
+	afterRun []func() // see betweenRuns
+	attended bool     // by the ticks
+}
+
+type waiter struct {
+	*route.Call
+	reason *reason
+}
+
 // wait keeps a call until the group's situation changes, and at most for a while.
-func (s *Server) wait(g *group, c *route.Call, code call.Code, cause string) {
+func (s *Server) wait(g *group, c *route.Call, why *reason) {
+	if why.holds {
+		s.hold(c, maxWait)
+	}
 	switch {
-	case c.Entry != 0 && s.Now()-c.Arrived > min(c.Patience, maxWait):
-		s.router.Answer(c, route.NotNow(code, "%q is waiting for %s", c.Group, cause))
+	case c.Entry != 0 && s.waitedTooLong(c):
+		s.router.Answer(c, route.NotNow(why.code, "%q is waiting for %s", c.Group, why.what))
 	case len(g.waiting) >= maxWaitingInGroup || !s.takeRoom(c):
-		s.router.Answer(c, route.Refusal(call.Overloaded, "too many calls to %q are waiting for %s", c.Group, cause))
+		s.router.Answer(c, route.Refusal(call.Overloaded, "too many calls to %q are waiting for %s", c.Group, why.what))
 	default:
-		g.waiting = append(g.waiting, c)
+		g.waiting = append(g.waiting, waiter{c, why})
 		s.attend(g)
+	}
+}
+
+func (s *Server) waitedTooLong(c *route.Call) bool {
+	return s.Now()-c.Arrived > min(c.Patience, maxWait)
+}
+
+// resume serves the waiting calls again, in order. Once one runs beside the node, the writes after it keep their places.
+func (s *Server) resume(g *group) {
+	if len(g.waiting) == 0 {
+		return
+	}
+	waiting := g.waiting
+	g.waiting = make([]waiter, 0, len(waiting))
+	for _, w := range waiting {
+		if w.reason == forSlowWrite && g.running && g.Owns() && !s.waitedTooLong(w.Call) {
+			g.waiting = append(g.waiting, w)
+		} else {
+			s.giveRoom(w.Call)
+			s.serveAgain(w.Call)
+		}
+	}
+}
+
+// serveAgain is the way back for every call that has waited, or whose run or write has come to nothing. Its group may have another owner by now.
+func (s *Server) serveAgain(c *route.Call) { s.Serve(c) }
+
+// serveNext is serveAgain for a call that had first to do a step of other work, once that has left the stack.
+func (s *Server) serveNext(c *route.Call) { s.Later(func() { s.serveAgain(c) }) }
+
+// betweenRuns does work that may write as soon as no slow write is running, which would have to start again. It goes before the calls.
+func (s *Server) betweenRuns(g *group, work func()) {
+	if g.running {
+		g.afterRun = append(g.afterRun, work)
+	} else {
+		work()
+	}
+}
+
+func (s *Server) endRun(g *group) {
+	for len(g.afterRun) > 0 && !g.running {
+		work := g.afterRun[0]
+		g.afterRun = g.afterRun[1:]
+		work()
 	}
 }
 
@@ -56,26 +114,13 @@ func (s *Server) hold(c *route.Call, wait time.Duration) {
 	}
 }
 
+// attend has the ticks see to a group, for as long as anything of it waits.
 func (s *Server) attend(g *group) {
-	s.tickFor(g)
-}
-
-// tickFor has the ticks see to a group, for as long as anything of it waits.
-func (s *Server) tickFor(g *group) {
 	if !g.attended {
 		g.attended = true
 		g.Pins++
 		s.attended = append(s.attended, g)
 	}
-}
-
-// resume serves some waiting calls again.
-func (s *Server) resume(calls *[]*route.Call) {
-	turn.Visit(calls, func(c *route.Call) bool {
-		s.giveRoom(c)
-		s.Serve(c)
-		return false
-	})
 }
 
 // RoleChanged implements core.Listener.
@@ -94,9 +139,9 @@ func (s *Server) RoleChanged(r *core.Replica) {
 	next := r.Leader()
 	succeeded := next.Owner != s.Self && next != r.Header.Stamp.Ballot && s.Health.Up(next.Owner)
 	if r.Owns() || r.Dropped() || succeeded {
-		s.resume(&g.waiting)
+		s.resume(g)
 	}
-	s.resume(&g.watching)
+	s.resumeWatches(g)
 	if r.Owns() {
 		s.router.Learn(r.Group, routeOf(r))
 		s.greetSites(g)

@@ -108,6 +108,14 @@ func (s *Server) take(g *group, chosen func(*route.Call) bool) (taken []*route.C
 	return taken
 }
 
+func (s *Server) resumeWatches(g *group) {
+	turn.Visit(&g.watching, func(c *route.Call) bool {
+		s.giveRoom(c)
+		s.serveAgain(c)
+		return false
+	})
+}
+
 // stirWatches has a showing now, or as soon as the pace allows.
 func (s *Server) stirWatches(g *group) {
 	if g.stirred = true; s.Now() < g.showAt || g.showing != nil {
@@ -115,7 +123,7 @@ func (s *Server) stirWatches(g *group) {
 	}
 	shown := &showing{runs: map[question]*sharedRun{}, sent: map[member.ID]int{}}
 	g.stirred, g.showing = false, shown
-	s.resume(&g.watching)
+	s.resumeWatches(g)
 	switch g.showing = nil; {
 	case shown.unfinished:
 		g.stirred, g.showAt = true, s.Now()+turn.Tick/2
@@ -135,7 +143,7 @@ func (s *Server) expireWatches(g *group, now time.Duration) {
 		s.checkOwnership(g)
 	}
 	for _, c := range s.take(g, func(c *route.Call) bool { return now-c.Arrived >= c.Watch }) {
-		s.Serve(c)
+		s.serveAgain(c)
 	}
 }
 
@@ -149,7 +157,7 @@ func (s *Server) followDeploy(g *group, now time.Duration) {
 		g.shownBy, g.followed, g.deployAt = s.versionOf(g.Group), s.versionOf(g.Group), 0
 		d := g.Draft()
 		d.Header.Version++
-		s.commit(g, &route.Call{Group: g.Group, Op: route.Touch}, d, nil)
+		s.write(g, d, nil)
 	}
 }
 
@@ -211,12 +219,12 @@ func (s *Server) shareSlowly(g *group, c *route.Call, job *invoke.Job, run *shar
 		for i, c := range run.slow {
 			switch {
 			case !g.Owns() || g.Header.Stamp.Ballot != ballot:
-				s.Serve(c)
+				s.serveAgain(c)
 			case i == 0 || run.shareable():
 				s.concludeRead(g, c, job, outcome, new(a))
 			default:
 				c.Watch = 0 // it has waited for its news
-				s.Serve(c)
+				s.serveAgain(c)
 			}
 		}
 	})

@@ -20,9 +20,9 @@ func (s *Server) nameWriter(g *group, c *route.Call, job *invoke.Job) {
 			"export it and import it, or back up and restore the cluster, with --unsure migrate or --unsure keep", g.Group)
 		s.refuse(g, c, job, function.Outcome{Err: g.migration})
 	} else if s.mayWrite(g, c) {
-		header := g.Header
-		header.FunctionVersion = max(min(recorded, uint64(len(early))), 1)
-		g.Write(header, nil, nil)
-		s.Later(func() { s.Serve(c) })
+		d := g.Draft()
+		d.Header.FunctionVersion = max(min(recorded, uint64(len(early))), 1)
+		s.write(g, d, nil)
+		s.serveNext(c)
 	}
 }

@@ -3,6 +3,8 @@ package state
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
+	"strings"
 
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/wire"
@@ -311,4 +313,11 @@ func LettersHeld(keys Keys, now int64) bool {
 	value, _ := keys.Get(holdKey)
 	until, _ := binary.Uvarint(value)
 	return int64(until) > max(now, 0)
+}
+
+// Posts reports whether changes may let a letter leave.
+func Posts(changes []Change) bool {
+	return slices.ContainsFunc(changes, func(ch Change) bool {
+		return strings.HasPrefix(ch.Key, outboxKeys) || strings.HasPrefix(ch.Key, sentKeys) || ch.Key == holdKey
+	})
 }

@@ -1,0 +1,98 @@
+package groups
+
+import (
+	"tagalong/internal/call"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+)
+
+// write makes a draft the group's next state, and takes the draft back. Every change that an owner makes goes through here,
+// so this is where all that follows from a change begins: its letters leave, and its commit wakes watchers and waiting calls.
+//
+// Done is told whether the write has committed. With none, the write is lazy unless watchers wait for it.
+func (s *Server) write(g *group, d *state.Draft, done func(ok bool)) {
+	changes := d.Changes()
+	large, posts := largeBytes(state.Size(changes)), state.Posts(changes)
+	var ended func(ok bool)
+	if done != nil || large > 0 || len(g.watching) > 0 && d.Header.Version != g.Header.Version {
+		s.largeWrites += large
+		ended = func(ok bool) {
+			if s.largeWrites -= large; done != nil {
+				done(ok)
+			}
+			if ok && g.Owns() {
+				s.committed(g)
+			}
+		}
+	}
+	g.Write(d.Header, changes, ended)
+	s.table.ReleaseDraft(d)
+	if posts {
+		s.deliver(g)
+	}
+}
+
+// promptly is the done of a write that is in a hurry, and has nobody to tell.
+func promptly(bool) {}
+
+// commit is write for a call, which it answers once the draft has committed. Finish, if not nil, completes the answer.
+func (s *Server) commit(g *group, c *route.Call, d *state.Draft, finish func(*route.Answer)) {
+	a := new(route.Answer)
+	s.write(g, d, func(ok bool) { s.settleWrite(g, c, ok, a) })
+	if *a = s.answerNow(g); finish != nil {
+		finish(a)
+	}
+	s.shortcut(g, c, a)
+}
+
+func (s *Server) committed(g *group) {
+	if len(g.watching) > 0 {
+		s.stirWatches(g)
+	}
+	if !g.running {
+		s.resume(g)
+	}
+}
+
+// mayWrite answers or keeps a call if the owner can't write now, and reports whether it can.
+func (s *Server) mayWrite(g *group, c *route.Call) bool {
+	if g.running {
+		s.wait(g, c, forSlowWrite)
+		return false
+	}
+	return s.mayCommit(g, c)
+}
+
+// mayCommit is mayWrite for a change that a slow write can't miss, since it touches no key.
+func (s *Server) mayCommit(g *group, c *route.Call) bool {
+	switch {
+	case !g.QuorumInReach():
+		g.Yield()
+		s.router.Answer(c, s.noQuorum(g))
+	case g.Congested():
+		s.wait(g, c, forReplicas)
+	default:
+		return true
+	}
+	return false
+}
+
+// freeToWrite is mayWrite for work that no call waits for, and that will be tried again.
+func (g *group) freeToWrite() bool { return !g.running && g.QuorumInReach() }
+
+// largeBytes is the size of a write if it is worth counting, and otherwise zero.
+func largeBytes(size int) int {
+	if size > 256<<10 {
+		return size
+	}
+	return 0
+}
+
+// checkRoom refuses a caller's large write while others fill the node. Their runs all began before any had shown its size,
+// and until it commits each is in memory several times: in its answer, its record, the log and its followers' frames.
+func (s *Server) checkRoom(size int) *call.Error {
+	if largeBytes(size) > 0 && s.largeWrites > 0 && s.largeWrites+size > 2*s.maxWaitingBytes {
+		return call.Errorf(call.Overloaded, "large writes that have yet to commit fill the %d MiB that %s has for them", 2*s.maxWaitingBytes>>20, s.Links.Name(s.Self))
+	}
+	return nil
+}

@@ -1,0 +1,39 @@
+package groups
+
+import (
+	"strings"
+
+	"tagalong/internal/call"
+)
+
+// A reason is why a call waits in its group's queue.
+type reason struct {
+	code call.Code // of the answer, if it waits too long
+	what string    // may name a NODE
+	// holds tells the entry not to repeat the call, which would only add to the load. Otherwise the entry may find a better way.
+	holds bool
+}
+
+var (
+	forOwner       = &reason{call.NoQuorum, "a change of owner", false}
+	forTakeover    = &reason{call.NoQuorum, "a takeover", false}
+	forRootToGrow  = &reason{call.NoQuorum, "three regionals to hold it", false}
+	forClock       = &reason{call.Timeout, "its node to check the time", false}
+	forCatalog     = &reason{call.Timeout, "its node to catch up with the cluster", false}
+	forSlowWrite   = &reason{call.Timeout, "a slow call", true}
+	forReplicas    = &reason{call.Overloaded, "its replicas to catch up", true}
+	forImport      = &reason{call.Timeout, "its import to end", true}
+	forSeats       = &reason{call.Timeout, "its seats to change", true}
+	forOtherMove   = &reason{call.Timeout, "another move", true}
+	forSitesToShut = &reason{call.Timeout, "its sites to close, before its migration", true}
+	forHolder      = &reason{call.Timeout, "the writes that NODE holds", true}
+	forOwnSite     = &reason{call.Timeout, "the earlier writes of the call's site", true}
+	forSession     = &reason{call.SessionBehind, "writes that this session has seen at another site", true}
+	forFence       = &reason{call.SessionBehind, "its site at NODE, which may have run an earlier write of this client", true}
+)
+
+// at names the node that is waited for.
+func (r reason) at(node string) *reason {
+	r.what = strings.Replace(r.what, "NODE", node, 1)
+	return &r
+}
