@@ -103,7 +103,7 @@ func (s *stage) outrunNewOwner() {
 	}
 	hear := s.drop(anyone, s.a, wire.Pong)
 	setClocks(s.machines, time.Minute)
-	s.command(s.b, (*node.Node).AcceptClocks)
+	s.demand("accepting the clocks", (*node.Node).AcceptClocks)
 	s.await(progressWithin, func() string {
 		if a.call(s.owner, "look", argument{}).Open {
 			return "the owner doesn't follow the clocks"
@@ -286,7 +286,7 @@ var _ = tell(
 		for range 12 {
 			setClocks(s.machines, pick(s.rand, 0, -time.Hour, time.Hour, -900*ms, 5*time.Second))
 			if s.chance(0.3) {
-				s.command(s.b, (*node.Node).AcceptClocks)
+				s.demand("accepting the clocks", (*node.Node).AcceptClocks)
 			}
 			s.do(s.owner, s.put())
 			s.pass(s.upTo(500 * ms))
