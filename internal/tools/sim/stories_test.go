@@ -579,7 +579,7 @@ var stories = []story{
 		s.pass(300 * ms)
 		offer()
 		repeat()
-		s.pass(50 * ms)
+		s.pass(50*ms + s.upTo(150*ms)) // since the entry's verdict, and so its repeat, comes with its next probe
 		loseOwner(s)
 	}, []string{"vote names the latest stamp"}},
 
