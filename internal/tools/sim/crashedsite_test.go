@@ -116,7 +116,7 @@ var _ = tell(
 	}, []string{"lineage needs no hearing"}},
 )
 
-func TestASitesPowerCutBesideAnAbsentBuddyHoldsNothingUp(t *testing.T) {
+func TestAFarSitesPowerCutBesideAnAbsentBuddyHoldsNothingUp(t *testing.T) {
 	t.Parallel()
 	shows(t, "crashed-site-waits-for-absent-buddy", func(s *stage) error {
 		return refused("a delete", call.Reply{Err: s.crashBesideAbsentBuddy(false, 1).delete()})

@@ -180,4 +180,15 @@ var _ = tell(
 		s.isolate(s.c, s.d)
 		s.mustWork(g.delete())
 	}, []string{"an idle stream stays open"}},
+
+	story{"a site restarts with a stream that it no longer needs, is only read, and goes out", causal, func(s *stage) {
+		g := s.carefulFarAt(s.c)
+		s.restart(s.c)
+		for range 20 {
+			g.callWith("", s.c, "dump", `{}`, "")
+			s.pass(time.Second)
+		}
+		s.isolate(s.c, s.d)
+		s.mustWork(g.delete())
+	}, nil},
 )

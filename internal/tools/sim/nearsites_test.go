@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"testing"
 	"time"
 
 	"tagalong/internal/call"
@@ -154,15 +153,3 @@ var _ = tell(
 		g.mustCount(2)
 	}, []string{"a call rides a bid though a migration is due"}},
 )
-
-func TestAFunctionWithoutLocalWritesIsRefusedPlainlyInACut(t *testing.T) {
-	story{kind: causal, play: func(s *stage) {
-		g := s.carefulAt(s.c)
-		s.isolate(s.c, s.d)
-		s.pass(7 * time.Second)
-		if err := g.callWith("", s.c, "put", putCause, "id").Err; err == nil || err.Code != call.NoQuorum || err.MaybeApplied {
-			s.failf("a write gives %+v", err)
-		}
-		g.mustLack("", s.c, "cause")
-	}}.takeAll(t)
-}

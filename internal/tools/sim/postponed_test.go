@@ -101,22 +101,30 @@ var _ = tell(
 	}, nil},
 )
 
+// callRenamed deploys a migration that renames a write, while a site is out, and calls both names.
+func (g aside) callRenamed() error {
+	s := g.stage
+	s.isolate(s.c)
+	manifest := functions["mended kv"].manifest()
+	delete(manifest.Methods, "add")
+	s.mustWork(s.command(s.owner, func(at *node.Node, done func(*call.Error)) {
+		at.Deploy("kv", function.Code{Module: "renamed", Export: "mended kv"}, manifest, func(_ function.Deployment, err *call.Error) { done(err) })
+	}))
+	old, renamed := g.callWith("", s.owner, "add", `{"key":"n"}`, ""), g.callWith("", s.owner, "plus", `{"key":"n"}`, "")
+	s.heal()
+	s.deployExport("mended kv")
+	if old.Err != nil && renamed.Err != nil {
+		return fmt.Errorf("the old name gives %w, and the new %w", old.Err, renamed.Err)
+	}
+	return nil
+}
+
 func TestARenamedMethodCanBeCalledWhileASiteIsOut(t *testing.T) {
 	t.Parallel()
-	shows(t, "postponed-migration-stops-renamed-method", func(s *stage) error {
-		g := s.asideAt(s.c)
-		s.isolate(s.c)
-		manifest := functions["mended kv"].manifest()
-		delete(manifest.Methods, "add")
-		s.mustWork(s.command(s.owner, func(at *node.Node, done func(*call.Error)) {
-			at.Deploy("kv", function.Code{Module: "renamed", Export: "mended kv"}, manifest, func(_ function.Deployment, err *call.Error) { done(err) })
-		}))
-		old, renamed := g.callWith("", s.owner, "add", `{"key":"n"}`, ""), g.callWith("", s.owner, "plus", `{"key":"n"}`, "")
-		s.heal()
-		s.deployExport("mended kv")
-		if old.Err != nil && renamed.Err != nil {
-			return fmt.Errorf("the old name gives %w, and the new %w", old.Err, renamed.Err)
-		}
-		return nil
-	})
+	holds(t, func(s *stage) error { return s.carefulAt(s.c).callRenamed() })
+}
+
+func TestARenamedMethodCanBeCalledWhileASiteWithLocalWritesIsOut(t *testing.T) {
+	t.Parallel()
+	shows(t, "postponed-migration-stops-renamed-method", func(s *stage) error { return s.asideAt(s.c).callRenamed() })
 }

@@ -902,14 +902,12 @@ var stories = []story{
 		s.c.oldDisk = true
 		s.drop(anyone, s.c, wire.Changes, wire.Update, wire.Answer)
 		s.drop(s.c, anyone, wire.Call)
-		player := s.newClient(s.c)
-		s.as(player, s.c, s.put())
 		s.records = append(s.records, history.Record{DiskLoss: &history.DiskLoss{Node: s.c.Name, Start: history.Time(s.now), End: history.Time(time.Hour)}})
 		s.nemesis.drained = s.c
 		r1 := s.byName["r1"].process
 		r1.post(func() { r1.node.SetStanding(s.c.Name, member.Removed, func(*call.Error) {}) })
 		s.pass(400 * ms)
-		s.as(player, s.owner, s.dump()) // which has the stream sealed
+		aside{s, s.g.Group}.export() // which has the stream sealed
 		s.pass(200 * ms)
 		s.do(s.c, s.put())
 	}, []string{"buddy holds for a retired site"}},
