@@ -59,6 +59,7 @@ func (s *Server) delete(g *group, c *route.Call) {
 	d := g.Draft()
 	d.Header.Deleted, d.Header.Wake = true, 0
 	s.write(g, d, nil)
+	s.tellSites(g, routeOf(g.Replica))
 	c.Tainted = true
 	s.publish(g, func(ok bool) { s.settle(g, c, ok, route.Ended(c.Group)) })
 }

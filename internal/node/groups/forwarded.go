@@ -2,11 +2,11 @@ package groups
 
 import (
 	"tagalong/internal/call"
-	"tagalong/internal/node/copies"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
+	"tagalong/internal/session"
 )
 
 // awaitedStream gives the stream of the site that has forwarded a call, if that had writes which the group has yet to merge.
@@ -59,12 +59,23 @@ func (s *Server) ridesBid(g *group, c *route.Call) bool {
 	return standing == state.Met && !awaitsSite && !migrates && !c.Order.GivenUp && !mutant.On("no causal call rides a bid")
 }
 
-// greetSites has a new owner's sites subscribe, if they have streams. Their next writes would otherwise come with the last owner's Expiry.
+// tellSites has the sites that this owner feeds subscribe again, by a route. They would otherwise go on for seconds with their old state,
+// and give their writes this owner's Expiry.
+func (s *Server) tellSites(g *group, route session.Route) {
+	if g.Header.Level != call.Causal || mutant.On("sites aren't told of a move or a delete") {
+		return
+	}
+	for _, node := range g.Copies() {
+		s.router.Tell(node, g.Group, route)
+	}
+}
+
+// greetSites does that after a takeover, for the sites that the group's streams name.
 func (s *Server) greetSites(g *group) {
 	if g.Header.Level != call.Causal {
 		return
 	}
 	for _, stream := range state.Streams(g.Keys()) {
-		s.Links.Post(stream.Holders[0].Node, copies.NewRenewal(g.Group, &stream), true)
+		s.router.Tell(stream.Holders[0].Node, g.Group, routeOf(g.Replica))
 	}
 }

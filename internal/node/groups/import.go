@@ -40,6 +40,9 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 	d.Record(c.ID, state.Record{Digest: state.Digest("", nil), Result: result})
 	g.migrating, g.closing = migrating{}, closing{}
 	s.commit(g, c, d, func(a *route.Answer) { a.Result = result })
+	if part.Next == "" {
+		s.tellSites(g, routeOf(g.Replica))
+	}
 	s.install(g)
 }
 

@@ -279,11 +279,12 @@ func (s *Server) Parting(r *core.Replica, to member.ID) []byte {
 		s.Counters.Reversals++
 	}
 	// The caller for whom the group is moving would otherwise come here once more.
+	next := routeOf(r)
+	next.Epoch, next.Owner = next.Epoch+1, to
 	if g.lastEntry != 0 && g.lastEntry != to && g.lastEntry != s.Self {
-		next := routeOf(r)
-		next.Epoch, next.Owner = next.Epoch+1, to
 		s.router.Tell(g.lastEntry, g.Group, next)
 	}
+	s.tellSites(g, next)
 	note := []byte{0}
 	if r.Hurried() {
 		note[0] = hurriedMark

@@ -144,7 +144,6 @@ func (s *Server) RoleChanged(r *core.Replica) {
 	s.resumeWatches(g)
 	if r.Owns() {
 		s.router.Learn(r.Group, routeOf(r))
-		s.greetSites(g)
 		if move, taken := s.justTaken(g); taken {
 			s.noteWin(g, move)
 		} else if g.cameFrom == 0 { // a birth. After a takeover, the last owner still knows the way

@@ -60,6 +60,8 @@ type Router struct {
 	Births uint64
 	// OnOffered is given the update that came with an offer, once that is final.
 	OnOffered func(update []byte)
+	// OnTold hears that an owner has sent a group's route unasked.
+	OnTold func(group state.Group)
 	// Overloaded says that the node is refusing calls, so that work which can wait should.
 	Overloaded bool
 
@@ -204,7 +206,9 @@ func (r *Router) onHint(from frames.Sender, h *hint) {
 	if !r.hears(from.ID, h.Group) && !mutant.On("an edge says where the root is") {
 		return
 	}
-	r.Learn(h.Group, h.Route)
+	if r.Learn(h.Group, h.Route); h.Number == 0 {
+		r.OnTold(h.Group)
+	}
 	if e := r.pendingCalls[h.Number]; e != nil && e.call.Group == h.Group && e.target == 0 && !slices.Contains(e.missed, h.Route.Owner) {
 		e.route = h.Route
 		e.attempt()

@@ -129,6 +129,22 @@ var _ = tell(
 		g.mustShow("", s.c, "cause", "x")
 	}, []string{"a site forgets what it has passed on"}},
 
+	story{"a causal group is moved, imported and deleted, and its site is read after each", causal, func(s *stage) {
+		g := s.carefulAt(s.c)
+		archive := g.export()
+		s.seat(&group{Group: g.Group}, s.a, s.owner, s.b)
+		s.pass(300 * ms)
+		s.mustWork(g.callWith("", s.a, "put", putCause, "").Err)
+		s.pass(600 * ms)
+		g.mustShow("", s.c, "cause", "x")
+		s.mustWork(g.restore(archive))
+		s.pass(150 * ms)
+		g.mustLack("", s.c, "cause")
+		s.mustWork(g.delete())
+		s.pass(25 * ms)
+		s.mustGet(call.NotFound, g.callWith("", s.c, "dump", `{}`, ""))
+	}, []string{"sites aren't told of a move or a delete"}},
+
 	// 4
 	story{"a causal write rides on its takeover", causal, func(s *stage) {
 		g := s.asideAt()
