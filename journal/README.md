@@ -53,6 +53,7 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 - [A wrong wall clock expired keys](wrong-clocks.md)
 - [The cluster keeps its own time](cluster-time.md)
 - [A causal write waits for two disks, and hurries no others](causal-writes.md)
+- [A causal write runs at the owner](causal-writes-at-the-owner.md)
 - [A causal write is saved or refused, and a session is told what it has lost](lost-writes.md)
 - [A resent write stands in for the first](resent-writes.md)
 - [A causal delete takes only the adds that it had seen](causal-deletes.md)
@@ -417,7 +418,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Watchers that read promptly lost their sockets](prompt-watchers-lose-their-sockets.md)
 - [A strict read went back in time under a reused request ID](read-with-reused-id-sees-expired-key.md)
 - [A reader went back to a value that it had seen replaced](reader-goes-back-beside-a-retried-put.md)
-- [A client goes back to a replaced value, with the owner in reach (open)](reader-goes-back-with-owner-in-reach.md)
+- [A client goes back to a replaced value, with the owner in reach](reader-goes-back-with-owner-in-reach.md)
 - [Reconnections used up a kept write's receipts](reconnections-use-up-receipts.md)
 - [Request records travel whole with each move](records-travel-with-each-move.md)
 - [In a heavy overload a refusal said that the outcome is unknown](refusal-in-doubt-without-fault.md)
@@ -580,6 +581,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A watch stepped back with no mark](watch-steps-back-unmarked.md)
 - [A watch at a cut-off site showed a key for 10 s after its end](cut-off-watch-shows-ended-key.md)
 - [A watched causal group that nobody had written was migrated](watched-empty-causal-group-migrates.md)
+- [A cut-off site refused the clients that watched its group](watcher-outruns-its-site.md)
 - [One write to a much-watched group took a node past its memory](watchers-pass-memory-budget.md)
 - [A connection that a proxy had wedged was kept for good](wedged-connection-is-kept.md)
 - [Recursion with wide frames ran far past the stack's limit](wide-frames-pass-stack-limit.md)

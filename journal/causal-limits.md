@@ -6,11 +6,15 @@ A review (by a model) of what the docs admitted listed these as broken promises.
 
 No fix exists. The write is only on disks that the other site can't reach. That site may refuse, or answer without the write, which is a wrong answer. A client could carry other players' writes along, but it can't run them as those players.
 
+Since a write [runs at the owner](causal-writes-at-the-owner.md), this takes local writes, or a far site that is cut off with its buddies while an early write is on its way (`TestByDefaultASessionLeavesANearSiteThatIsCutOff`).
+
 Test: `TestASessionThatSawACutOffSitesWriteIsServedElsewhere`.
 
 ## One ID sent by several clients may come before what one of them had seen
 
-No fix exists. The first client's attempt may commit, and be read, before the second client has seen anything. The second attempt may then neither run again nor undo the first.
+Without local writes, one attempt runs, at the owner and after its own causes, and the others are answered as its repeats, as in a strict group (`TestByDefaultASharedID…`).
+
+With local writes in a cut no fix exists. The site must run its client's attempt after that client's `local` writes. The other side may commit the second client's attempt, and show it, without having heard of those. The first may then neither run again nor undo it.
 
 Test: `TestAWriteThatSeveralClientsSendFollowsAllThatEachHasSeen`.
 

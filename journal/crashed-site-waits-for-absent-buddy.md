@@ -8,9 +8,9 @@
 
 **Fix.** A site syncs each write before it answers, and the watermark in `/dev/shm` shows whether a start has all of the last run's syncs. The runs that it links in this way share a *lineage*, which each stream records. Any run of that lineage may end the stream by its word alone. A later run first waits for its hearing, 1 to 4 s, as it would before a vote.
 
-**What remains has no fix.** After a boot of the machine, nothing tells its disk from an old copy that lacks a saved write, which only the absent buddy holds. It is the same case as [a voter's](machine-crash-beside-outage-stops-births.md).
+**What remains has no fix,** but since a write [runs at the owner](causal-writes-at-the-owner.md) only a far site has buddies. After a boot of the machine, nothing tells its disk from an old copy that lacks a saved write, which only the absent buddy holds. It is the same case as [a voter's](machine-crash-beside-outage-stops-births.md).
 
-**Test.** The simulator's stories "a site is killed twice while its buddy is out", "a site goes back to before a write that only its absent buddy holds" and "a site's machine goes back with its memory, to before such a write". `TestASitesPowerCutBesideAnAbsentBuddyHoldsNothingUp` is expected to fail.
+**Test.** The simulator's stories "a site is killed twice while its buddy is out", "a site goes back to before a write that only its absent buddy holds" and "a site's machine goes back with its memory, to before such a write". `TestAFarSitesPowerCutBesideAnAbsentBuddyHoldsNothingUp` is expected to fail.
 
 **What we got wrong.** The count of a disk's breaks looked like a name for its lineage. But a copy from before one break reaches the same count by the next.
 

@@ -10,5 +10,5 @@
 
 **Test.** `TestTwoCallsUnderOneIDBothCountOnce` in `state`.
 
-**Cost.** In a causal group the 409 comes only from a site that has seen the first call.
-That falls short of the 409 that is promised, and has no fix: to a cut-off site the second call looks like any first one, which it must take. Sites that reach the owner could give it, but only if every write with an ID waited for the owner, as in a strict group. `TestAnotherCallUnderAUsedIDIsRefusedAtACutOffSite` is expected to fail.
+**The 409** at first came only from a site that had seen the first call. Now a write whose ID may have been used [runs at the owner](causal-writes-at-the-owner.md), which gives it (`TestByDefaultAnotherCallUnderAUsedIDNeverSucceeds`).
+With local writes in a cut there is no fix. To the cut-off site the second call looks like any first one, which it has promised to take, and it can hear nothing that tells them apart. `TestAnotherCallUnderAUsedIDIsRefusedAtACutOffSite` is expected to fail.

@@ -6,7 +6,9 @@
 
 **Cause.** The new method can't run on state that hasn't been migrated. The old one has been removed, and a removal holds at once, as a narrowed access rule does.
 
-**Open.** To run the removed method would keep open what a deploy may have been made to close. Undoing the fix would bring back lost writes. A deploy that keeps the old method beside the new avoids it.
+**Narrowed.** Since a write [runs at the owner](causal-writes-at-the-owner.md), only a site with a stream holds up a migration: one with local writes, or a far one that was writing.
+
+**Open** for those. To run the removed method would keep open what a deploy may have been made to close. Undoing the fix would bring back lost writes. A deploy that keeps the old method beside the new avoids it.
 
 **With local writes, the new name has no fix.** The absent site may go on acknowledging writes of the old code, and those must outlast its cut. If the group migrated first, they would have to be [merged afterwards](stored-late-writes-merge-wrongly.md), which can't be made right. Both causal samples declare local writes.
 
@@ -20,4 +22,4 @@
 
 The first could be closed if a site counted a buddy's word only from the [lineage](crashed-site-waits-for-absent-buddy.md) that it had before the stream opened. Then each boot of a node would have to end all the streams that it is a buddy of, and it would keep each promise for good.
 
-**Test.** `TestARenamedMethodCanBeCalledWhileASiteIsOut` in the simulator is expected to fail.
+**Test.** `TestARenamedMethodCanBeCalledWhileASiteIsOut` in the simulator holds, and `…WhileASiteWithLocalWritesIsOut` is expected to fail.

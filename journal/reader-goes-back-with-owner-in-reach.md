@@ -1,8 +1,10 @@
 # A client goes back to a replaced value, with the owner in reach
 
-**Partly fixed.** **Found by** an independent tester (a model), working on causal groups.
+**Found by** an independent tester (a model), working on causal groups.
 
-**How it shows.** Bob's put is pending at a site. Ann's overwrites it there, and her repeat elsewhere commits first. With no fault, a client saw `bob`, `ann`, `bob` in three cases that [the wait for a rival](reader-goes-back-beside-a-retried-put.md) missed. Nothing is lost.
+**Fixed** since a causal write [runs at the owner](causal-writes-at-the-owner.md): no call is shown a pending write while the owner is in reach. The waits below are gone, and the two tests that were expected to fail hold the promise.
+
+**How it showed.** Bob's put is pending at a site. Ann's overwrites it there, and her repeat elsewhere commits first. With no fault, a client saw `bob`, `ann`, `bob` in three cases that [the wait for a rival](reader-goes-back-beside-a-retried-put.md) missed. Nothing is lost.
 
 | case | cause | fix |
 | --- | --- | --- |
@@ -10,13 +12,13 @@
 | Ann reads while her put is on its way, and again after it | The same | The same |
 | A reader has a short timeout | A call waits for half its timeout at most, and was then shown the overwrite | Such a read is shown the site's stream up to the write before the overwrite |
 
-**Test.** The three stories "a repeat overtakes…" that use `neverGoesBack`, and two mutants. Each story was a test that was expected to fail.
+**Test.** The three stories "a repeat overtakes…" that use `neverGoesBack`. Each story was a test that was expected to fail.
 
 **Cost.** More reads take a trip to the owner, in the half second after one client has overwritten another's pending write. In the simulator, 4 or 12 players put and read one key in turn, with the owner about 10 ms away. The median read and write stayed as they were, the slowest tenth of reads began at 8.7 ms where it had at 6.7, and no call failed in a cut. We didn't measure it with a far owner.
 
-**Still open.**
+**What that left.**
 
-| case | cause | test, expected to fail |
+| case | cause | test |
 | --- | --- | --- |
 | A write's own result shows the overwrite, as a swap's does | The write runs at once. To hold it [locked players out](shared-key-locks-players-out-of-cut-off-site.md) before | `TestNoClientGoesBackAfterItsOwnSwap` |
 | A read with a short timeout follows a write that took its session past the overwrite | It must see its own write, so it can't stop short. It could only fail, as it then often would on a shared key | `TestNoClientGoesBackAfterAPipelinedWriteAndAHastyRead` |
