@@ -21,6 +21,7 @@ type causalWrite struct {
 	required bool         // in the final state
 	shared   bool         // several clients sent it
 	cosent   []past       // what those after the first knew when they did
+	next     []succession // in a careful group
 }
 
 // narrow leaves in a shared write's past only what all its senders so far knew, since any one's run may be the one that counts.
@@ -33,7 +34,8 @@ func (w *causalWrite) narrow() {
 // session is what a client's token stands for.
 type session struct {
 	past   past
-	counts map[key]int64 // the last that it saw
+	counts map[key]int64        // the last that it saw
+	last   map[key]*causalWrite // that it made or saw, in a careful group
 	fragile
 }
 
@@ -83,9 +85,12 @@ func (g *group) causal(ctx context.Context, requests []*request) *Finding {
 	var found *Finding
 	var first key
 	for k, h := range c.keys {
-		if wrong := h.checkFinal(ctx); wrong != nil && (found == nil || compareKeys(k, first) < 0) {
+		if wrong := cmp.Or(h.checkOrder(), h.checkFinal(ctx)); wrong != nil && (found == nil || compareKeys(k, first) < 0) {
 			found, first = wrong, k
 		}
+	}
+	if found == nil && g.careful {
+		found = g.readingWrites(ctx, requests)
 	}
 	return found
 }
@@ -108,7 +113,7 @@ func (c *causalCheck) attempts(requests []*request) (attempts []*attempt) {
 		for _, op := range r.attempts {
 			a := &attempt{request: r, op: op, write: write}
 			// A repeat with no client is a library's, which carries the write's first token.
-			if write != nil && mayHaveRun(op) && op.Client != 0 && op.Client != r.attempts[first].Client {
+			if write != nil && mayHaveRun(op) && op.Client != 0 && op.Client != r.attempts[first].Client && !c.tooLate(r, op) {
 				a.cosends, write.shared = true, true
 			}
 			attempts = append(attempts, a)
@@ -136,19 +141,25 @@ func (c *causalCheck) attempts(requests []*request) (attempts []*attempt) {
 	return attempts
 }
 
+// tooLate reports whether an attempt can only have been a repeat, since another had been answered by then.
+func (c *causalCheck) tooLate(r *request, op *history.Op) bool {
+	return c.careful && r.fate == done && r.answer.End+2*c.clockError < op.Start
+}
+
 // classify says how far a request can be relied on as a write, or gives nil if it wrote nothing.
 func (c *causalCheck) classify(r *request) *causalWrite {
 	if !r.writes() || r.fate == rejected {
 		return nil
 	}
 	w := &causalWrite{request: r, doubtAt: never}
-	if r.verb == cas && r.fate == done && len(r.attempts) == 1 {
+	// Sites may have decided its attempts differently, and only one of them counts. Even a lone one's local run may not.
+	reruns := !c.careful && (len(r.attempts) > 1 || r.attempts[0].Local)
+	if r.verb == cas && r.fate == done && !reruns {
 		if o, err := r.outcome(r.answer.Result); err == nil && o.refused {
 			return nil
 		}
 	}
-	// Sites may have decided its attempts differently, and only one of them counts.
-	if r.rival || r.verb == cas && len(r.attempts) > 1 {
+	if r.rival && !c.careful || r.verb == cas && reruns {
 		w.doubtAt = math.MinInt64
 		return w
 	}
@@ -264,6 +275,12 @@ func (c *causalCheck) finish(a *attempt) (found *Finding) {
 	if a.alone {
 		s.past = learned
 		s.add(met)
+	}
+	for _, w := range met {
+		// A repeat's run may be older than all that its client has seen since.
+		if c.careful && a.alone && w != nil && !w.key.counter && (w != a.write || a.op == a.attempts[0] && !w.shared) {
+			s.meet(w, a.op)
+		}
 	}
 	return nil
 }

@@ -51,6 +51,7 @@ func Records(ctx context.Context, records []history.Record, options Options) Rep
 type circumstances struct {
 	clockError history.Time
 	losses     []history.DiskLoss
+	noLocal    []string     // the functions with no local writes
 	wasted     atomic.Int64 // nanoseconds, on groups that did not pass
 }
 
@@ -65,6 +66,9 @@ func (c *circumstances) note(record history.Record) {
 	if record.Header != nil {
 		c.clockError = max(c.clockError, history.Time(record.Header.ClockError))
 	}
+	if record.Function != nil && record.Function.NoLocalWrites {
+		c.noLocal = append(c.noLocal, record.Function.Name)
+	}
 	if record.DiskLoss != nil {
 		c.losses = append(c.losses, *record.DiskLoss)
 	}
@@ -78,7 +82,7 @@ func (c *circumstances) judge(ctx context.Context, records []history.Record, opt
 		if g == nil {
 			function, _, _ := strings.Cut(name, "/")
 			g = &group{circumstances: c, Group: history.Group{Name: name}, sample: samples[function], room: cmp.Or(options.room, defaultRoom)}
-			groups[name] = g
+			g.careful, groups[name] = slices.Contains(c.noLocal, function), g
 		}
 		return g
 	}
@@ -114,6 +118,7 @@ type group struct {
 	initial map[key]cell
 	room    int  // see Options
 	loose   bool // see loosely
+	careful bool // see careful.go
 }
 
 func (g *group) judge(ctx context.Context, report *Report) (passed bool) {

@@ -29,6 +29,10 @@ func parse(t *testing.T, name string, level call.Level, script string) []history
 		case "initial":
 			group.Initial = []byte(f[1])
 			continue
+		case "careful":
+			function, _, _ := strings.Cut(name, "/")
+			records = append(records, history.Record{Function: &history.Function{Name: function, NoLocalWrites: true}})
+			continue
 		case "clocks":
 			records = append(records, history.Record{Header: &history.Header{ClockError: time.Duration(at(f[1]))}})
 			continue

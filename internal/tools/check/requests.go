@@ -107,12 +107,14 @@ func (g *group) answersAgree(r *request, rivals []*request) *Finding {
 				return violation(ValidRequest, fmt.Sprintf("a request ID expired after only %v", time.Duration(age)), op)
 			}
 		}
-		// A causal repeat at another site may give another result.
-		if r.fate != done || g.Level == call.Causal {
+		if op.Local && g.careful {
+			return violation(Durable, "a write was saved only locally, though its function has no local writes", op)
+		}
+		if r.fate != done || !g.oneRun() {
 			continue
 		}
 		first := r.answer
-		if op.Code == "" && (!bytes.Equal(op.Result, first.Result) || op.Version != first.Version) {
+		if op.Code == "" && (!bytes.Equal(op.Result, first.Result) || op.Version != first.Version && g.Level != call.Causal) { // an early answer's is a guess
 			return violation(AtMostOnce, "two attempts under one request ID got different results", first, op)
 		}
 		if op.Code == call.FunctionError && op.Start-first.End > 2*g.clockError {
@@ -120,7 +122,7 @@ func (g *group) answersAgree(r *request, rivals []*request) *Finding {
 		}
 	}
 	for _, other := range rivals {
-		if other != r && r.writes() && r.fate == done && other.fate == done && g.Level != call.Causal {
+		if other != r && r.writes() && r.fate == done && other.fate == done && g.oneRun() {
 			return violation(AtMostOnce, "two different calls succeeded under one request ID", r.answer, other.answer)
 		}
 	}

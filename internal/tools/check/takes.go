@@ -16,7 +16,7 @@ func (r *request) took() (least, most int64) {
 			continue
 		}
 		o, err := r.outcome(op.Result)
-		if op.Code != "" || err != nil {
+		if op.Code != "" || op.Local || err != nil { // a local result may be of a run that doesn't count
 			return 0, math.MaxInt64
 		}
 		least, most = min(least, o.seen.n), max(most, o.seen.n)

@@ -18,6 +18,7 @@ const Format = 1
 // Record is one line. Exactly one of its fields is set.
 type Record struct {
 	Header   *Header   `json:"header,omitempty"`
+	Function *Function `json:"function,omitempty"`
 	Group    *Group    `json:"group,omitempty"`
 	Op       *Op       `json:"op,omitempty"`
 	DiskLoss *DiskLoss `json:"disk_loss,omitempty"`
@@ -43,6 +44,13 @@ type Header struct {
 	Format int `json:"format"`
 	// ClockError bounds how far this recorder's clock is from the shared one. It is zero if there is one recorder.
 	ClockError time.Duration `json:"clock_error_ns,omitempty"`
+}
+
+// Function says what held of a function throughout the history. One without such a record may have had local writes.
+type Function struct {
+	Name string `json:"name"`
+	// NoLocalWrites has its causal groups held to the stronger promises.
+	NoLocalWrites bool `json:"no_local_writes,omitempty"`
 }
 
 // Group says what a group was before its first Op, and may be repeated.

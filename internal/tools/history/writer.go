@@ -46,6 +46,9 @@ func Create(path string, clockError time.Duration) (*Writer, error) {
 	return w, nil
 }
 
+// Function records what holds of a function.
+func (w *Writer) Function(function Function) { w.write(Record{Function: &function}) }
+
 // Group records what a group was at the start.
 func (w *Writer) Group(group Group) { w.write(Record{Group: &group}) }
 

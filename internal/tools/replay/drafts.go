@@ -85,6 +85,8 @@ func copyUntil(from, to string, cut history.Time, died bool) error {
 		case err != nil:
 		case record.Header != nil && out == nil:
 			out, err = history.Create(to, record.Header.ClockError)
+		case record.Function != nil:
+			out.Function(*record.Function)
 		case record.Group != nil:
 			out.Group(*record.Group)
 		case record.DiskLoss != nil:

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"fmt"
 	"tagalong/client"
 	"tagalong/internal/call"
 	"tagalong/internal/tools/history"
@@ -110,4 +111,18 @@ func (rec *recorder) close() error {
 	close(rec.stop)
 	<-rec.stopped
 	return rec.out.Close()
+}
+
+// recordFunctions tells the checker which of the functions that the run plays on have no local writes.
+func (r *run) recordFunctions() error {
+	deployed, err := r.admins[0].Functions(r.ctx)
+	if err != nil {
+		return fmt.Errorf("list the functions: %w", err)
+	}
+	for _, d := range deployed {
+		if sample := sampleOf(d.Name); d.Name == r.function(sample) && !d.Manifest.LocalWrites {
+			r.recorder.out.Function(history.Function{Name: sample, NoLocalWrites: true})
+		}
+	}
+	return nil
 }

@@ -249,6 +249,9 @@ func (r *run) perform() error {
 			return err
 		}
 	}
+	if err := r.recordFunctions(); err != nil {
+		return err
+	}
 	if p, ok := r.work.(preparer); ok {
 		if err := p.prepare(); err != nil {
 			return err

@@ -122,6 +122,7 @@ func (c *client) play() {
 	}
 	if r.writes() && !r.resend {
 		c.last = r
+		c.shareID(r)
 		if r.id != "" && c.chance(c.twice/2) {
 			c.after(between(c.rand, time.Microsecond, time.Second), func() { c.attempt(r, pick(c.rand, c.machines...), c.patience(), func(call.Reply) {}) })
 		}
@@ -160,7 +161,7 @@ func (c *client) insist(r *request, then func()) {
 
 // isFinal reports whether a retry would be pointless.
 func isFinal(reply call.Reply) bool {
-	return reply.Err == nil || reply.Err.Code == call.FunctionError || reply.Err.Code == call.RequestExpired
+	return reply.Err == nil || reply.Err.Code == call.FunctionError || reply.Err.Code == call.RequestExpired || reply.Err.Code == call.Conflict
 }
 
 // invent makes up a call.
