@@ -314,7 +314,9 @@ func (c *client) learn(r *request, req call.Request, reply call.Reply, took time
 	}
 	c.versions[r.group] = max(c.versions[r.group], reply.Version)
 	if token, _ := session.Parse(reply.Session); reply.Saved == call.SavedYes && len(token.Past.Pending) > 0 {
-		c.stats["early writes"]++
+		if c.stats["early writes"]++; r.careful {
+			c.stats["early writes with no local ones"]++
+		}
 	}
 	if reply.Saved == call.SavedLocal {
 		c.stats["local writes"]++

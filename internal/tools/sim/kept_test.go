@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node"
+	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
 )
@@ -219,6 +221,35 @@ var _ = tell(
 		g.awaitKept(0, "")
 		g.mustHaveCounts(`{"bank":1,"n":11}`)
 	}, []string{"a retired disk takes its writes with it"}},
+
+	story{"a box returns with writes whose calls an earlier release didn't store", causal, func(s *stage) {
+		g, back := s.cutOffPurse()
+		g.writeLocally("add", `{"key":"n","n":10}`, "")
+		s.c.crash()
+		for key, value := range s.c.disk.keys.Copy().Scan {
+			if key[0] == byte(keyspace.Effect) {
+				s.c.disk.keys.Set(key, value[:bytes.LastIndex(value, []byte("\x03add"))])
+			}
+		}
+		g.replaceBox(back)()
+		ids := g.awaitKept(1, "retired")
+		if changes := g.mustReview(service.Review{}).Failed[0].Changes; changes != `add "c/n" 10` {
+			s.failf("the write is listed as %q", changes)
+		}
+		g.retry(ids...)
+		g.mustHaveCounts(`{"n":11}`)
+	}, nil},
+
+	story{"a box returns after it was removed as dead", causal, func(s *stage) {
+		g, back := s.cutOffPurse()
+		last := g.writeLocally("add", `{"key":"n","n":10}`, "")
+		s.removeInOrder(s.c)
+		s.pass(5 * time.Second)
+		s.mustGet(call.SessionLost, g.callWith(last.Session, s.owner, "count", `{"key":"n"}`, ""))
+		back()
+		g.retry(g.awaitKept(1, "retired")...)
+		g.mustHaveCounts(`{"n":11}`)
+	}, nil},
 
 	story{"a retired disk returns twice", causal, func(s *stage) {
 		g, back := s.cutOffPurse()
