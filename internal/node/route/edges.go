@@ -39,7 +39,7 @@ func (r *Router) receiveAnswer(from member.ID, a *Answer) {
 		return
 	}
 	e := r.pendingCalls[a.Number]
-	if e != nil && (r.hears(from, e.call.Group) && !(a.ByEdge && e.call.Group.System()) || mutant.On("an edge answers for the root")) {
+	if e != nil && (!e.call.Group.System() || r.Links.IsRegional(from) && !a.ByEdge || mutant.On("an edge answers for the root")) {
 		e.onAnswer(a)
 	}
 }
