@@ -29,6 +29,7 @@ A peer's kind comes from its certificate, since a new member states its own in t
 
 The root's owner signs as it answers a read, so nothing stored changes. An upgraded node has a seal with the first change, which is its own restart.
 A regional's page is taken unchecked, or a copy that had once differed from the root could never move again. An edge's must bring all the news at once, or a thief could keep spoiling the pages that wait.
+A thief could also draw all of a node's requests for news, and answer none. So a node that stays behind for a second asks a regional.
 The root's answers no longer take the short cut, which would hand out a seal before its state had committed.
 
 ## Operators' calls

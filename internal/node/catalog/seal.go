@@ -11,7 +11,7 @@ import (
 )
 
 // The root seals each version: it signs a hash of all the entries. A node takes news from an edge only if that brings its copy to a sealed version,
-// so a stolen edge can neither make an entry up nor leave one out. Nor can it keep a node behind, or in doubt, since that then asks the root.
+// so a stolen edge can neither make an entry up nor leave one out. Nor can it keep a node behind, or in doubt, since that then asks a regional.
 
 // behindFor is how long a node waits for its peers to hand over a version that one has shown.
 const behindFor = time.Second
@@ -37,7 +37,9 @@ func (k *Catalog) sign(entries []entry) []byte { return k.Authority.Sign(digest(
 
 func (k *Catalog) onChanges(from member.ID, m *changes) {
 	if k.Links.IsRegional(from) || mutant.On("an edge's catalog needs no seal") {
-		k.apply(m)
+		if k.apply(m); len(m.Entries) == 0 && k.newestShown() > k.Links.CatalogVersion {
+			k.Refresh(nil) // only the root can say that there is no such version
+		}
 		return
 	}
 	news := slices.DeleteFunc(m.Entries, func(e entry) bool { return e.Version <= k.Links.CatalogVersion })
@@ -66,6 +68,15 @@ func (k *Catalog) catchUp() {
 		k.upToDateAt = now
 	} else if now-k.upToDateAt > behindFor && !mutant.On("a node waits for the peer that is ahead") {
 		k.upToDateAt = now
-		k.Refresh(nil)
+		k.pullFromRegional()
+	}
+}
+
+func (k *Catalog) pullFromRegional() {
+	regionals := slices.DeleteFunc(slices.Clone(k.Members()), func(m member.Member) bool {
+		return m.Kind != member.Regional || m.Standing == member.Removed || m.ID == k.Self
+	})
+	if len(regionals) > 0 {
+		k.Links.Send(regionals[k.Rand.IntN(len(regionals))].ID, &pull{k.received()})
 	}
 }

@@ -269,7 +269,7 @@ var _ = tell(
 			early.Name = strconv.Itoa(s.unique())
 		}
 		s.demand("deploy", deployFickle(call.Causal))
-		s.a.process.post(func() { deployFickle(call.Strict)(s.a.process.node, func(*call.Error) {}) })
+		s.b.process.post(func() { deployFickle(call.Strict)(s.b.process.node, func(*call.Error) {}) })
 		s.pass(s.upTo(1200 * ms))
 		s.callAt(s.c, invoking(early, "dump", "{}", ""))
 		s.pass(2 * time.Second)
@@ -296,9 +296,9 @@ var _ = tell(
 
 	story{"the node that is changing a function's level dies", strict, func(s *stage) {
 		s.demand("deploy", deployFickle(call.Causal))
-		s.c.process.post(func() { deployFickle(call.Strict)(s.c.process.node, func(*call.Error) {}) })
+		s.b.process.post(func() { deployFickle(call.Strict)(s.b.process.node, func(*call.Error) {}) })
 		s.pass(s.upTo(300 * ms))
-		s.c.crash()
+		s.b.crash()
 		s.pass(time.Second)
 		if reply := s.callAt(s.a, invoking(call.Group{Function: "fickle", Name: "g"}, "dump", "{}", "")); reply.Err != nil {
 			s.failf("a birth fails: %v", reply.Err)

@@ -293,12 +293,25 @@ var _ = tell(story{"a stolen edge asks the root for changes", strict, func(s *st
 	}, []string{"a version that was shown is awaited for ever"}},
 	story{"a stolen edge draws all of a node's requests for news", strict, func(s *stage) {
 		s.claimNews(s.d)
-		s.drop(anyone, s.d, wire.Changes)
+		hear := s.once(s.sever(&cut{blocks: func(from, to *machine) bool { return from != s.c && to == s.d }})) // until it asks a regional
+		for _, name := range []string{"r1", "r2", "r3"} {
+			s.byName[name].overhear(func(from member.ID, msg wire.Message) {
+				if from == s.d.id() && msg.Kind() == wire.Pull {
+					hear()
+				}
+			})
+		}
 		s.b.process.post(func() { s.b.process.node.SetSetting("revocation", []byte("yes"), func(*call.Error) {}) })
 		if !s.within(3*time.Second, func() bool { return s.d.setting("revocation") != "" }) {
 			s.failf("%s is kept behind", s.d.Name)
 		}
 		s.restart(s.c)
+		s.pass(3 * time.Second)
+		s.drop(s.d, anyone, wire.Call)
+		pulls := s.b.status().Messages["pull"]
+		if s.pass(20 * time.Second); s.b.status().Messages["pull"] > pulls {
+			s.failf("%s goes on asking for a version that will never be", s.d.Name)
+		}
 	}, []string{"a node waits for the peer that is ahead"}},
 	story{"a stolen edge acts as an operator", strict, func(s *stage) { s.operateAsThief(s.c) }, []string{"an edge is an operator"}},
 	story{"a stolen edge says that a regional acts as an operator", strict, func(s *stage) {
