@@ -71,7 +71,7 @@ func (n *Node) Move(group call.Group, to string, done func(*call.Error)) {
 		case m.Standing != member.Active:
 			done(call.Errorf(call.Conflict, "node %q is %s", to, m.Standing))
 		default:
-			c, options := &route.Call{Op: route.Move, Count: uint64(id)}, route.Options{Timeout: adminTimeout / 2, Writes: true}
+			c, options := &route.Call{Op: route.Move, Argument: wire.Encode(&route.Destination{Node: id})}, route.Options{Timeout: adminTimeout / 2, Writes: true}
 			n.manage(group, c, options, func(a *route.Answer) { done(a.Err) })
 		}
 	}
@@ -109,14 +109,14 @@ func (n *Node) Export(group call.Group, done func([]byte, *call.Error)) {
 // ContinueExport implements service.Node.
 func (n *Node) ContinueExport(group call.Group, previous []byte, done func([]byte, *call.Error)) {
 	if span := state.LastSpan(previous); span.Next != "" {
-		n.export(group, wire.Encode(&span), done)
+		n.export(group, &span, done)
 	} else {
 		done(nil, nil)
 	}
 }
 
-func (n *Node) export(group call.Group, after []byte, done func([]byte, *call.Error)) {
-	c := &route.Call{Op: route.Export, Argument: after}
+func (n *Node) export(group call.Group, after *state.Span, done func([]byte, *call.Error)) {
+	c := &route.Call{Op: route.Export, Argument: wire.Encode(&route.Exporting{After: after})}
 	n.manage(group, c, route.Options{Timeout: adminTimeout}, func(a *route.Answer) { done(a.Result, a.Err) })
 }
 

@@ -59,7 +59,7 @@ func (r *request) topic() uint64 {
 // watch takes a watching read to its owner, along with others if it can.
 func (n *Node) watch(p *passage, c *route.Call, req *call.Request, level call.Level) {
 	w := &watcher{*p, *c, n.mesh.Now() + c.Watch}
-	r := request{c.Group, c.Method, string(c.Argument), "", c.Count, c.FunctionVersion, c.Watch, req.Timeout}
+	r := request{c.Group, c.Method, string(c.Argument), "", c.After, c.FunctionVersion, c.Watch, req.Timeout}
 	if level == call.Causal || c.Past.NextVersion != 0 {
 		r.past = string(wire.Encode(new(mutant.Zero("watchers share whatever their sessions", c.Past))))
 	}

@@ -103,7 +103,7 @@ func (n *Node) dispatch(req *call.Request, token session.Token, resend *session.
 	}
 	readOnly := req.Watch || req.ReadOnly
 	if req.Watch {
-		c.Watch, c.Count = min(call.WatchWindow, req.Timeout*3/4), req.After
+		c.Watch, c.After = min(call.WatchWindow, req.Timeout*3/4), req.After
 	}
 	p := passage{
 		node: n, group: c.Group, done: done, deadline: began + req.Timeout, watch: req.Watch, noStandby: req.NoStandby, resend: resend,

@@ -38,7 +38,7 @@ func (h *heldRead) end(a *route.Answer, bySite bool) {
 
 // isNews reports whether the site's answer at some version is worth giving.
 func (h *heldRead) isNews(version uint64, now time.Duration) bool {
-	return version > h.call.Count || version == h.call.Count && h.keyEnded || now >= h.until
+	return version > h.call.After || version == h.call.After && h.keyEnded || now >= h.until
 }
 
 // lookForEnds notes whether a key has ended that the watchers may still see. Nothing says when their last read ran, so a read looks

@@ -7,7 +7,6 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node/core"
-	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
@@ -64,15 +63,15 @@ func (s *Server) delete(g *group, c *route.Call) {
 	s.publish(g, func(ok bool) { s.settle(g, c, ok, route.Ended(c.Group)) })
 }
 
-func (s *Server) holdLetters(g *group, c *route.Call) {
-	if !s.mayWrite(g, c) || s.answerRepeat(g, c, &invoke.Job{}) {
+func (s *Server) holdLetters(g *group, c *route.Call, hold *route.Holding) {
+	if !s.mayWrite(g, c) || s.answerRepeat(g, c, "", nil) {
 		return
 	}
 	d := g.Draft()
-	if c.Count == 0 {
+	if hold.Millis == 0 {
 		d.HoldLetters(0, c.Restores)
 	} else {
-		d.HoldLetters(s.Health.Time().UnixMilli()+int64(c.Count), c.Restores)
+		d.HoldLetters(s.Health.Time().UnixMilli()+hold.Millis, c.Restores)
 	}
 	if c.Restores {
 		d.Raise(state.Barrier{Version: c.Began})

@@ -9,6 +9,7 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
+	"tagalong/internal/wire"
 )
 
 const (
@@ -67,7 +68,7 @@ func (s *Server) audit(g *group, done func()) {
 		}
 		c := &route.Call{Group: g.Group, Op: route.Touch, Lazy: true}
 		if entry != nil && !entry.Config.Has(g.ID) {
-			c.Op, c.Count = route.Renumber, g.MintedUnder
+			c.Op, c.Argument = route.Renumber, wire.Encode(&route.Renumbering{Past: g.MintedUnder})
 		}
 		s.router.Send(c, route.Options{}, func(*route.Answer) { finish() })
 	})
@@ -83,11 +84,14 @@ func (s *Server) Dropped(r *core.Replica, config state.Config) {
 	s.router.Learn(r.Group, forward)
 }
 
-func (s *Server) touch(g *group, c *route.Call) {
+func (s *Server) touch(g *group, c *route.Call) { s.renumber(g, c, nil) }
+
+// renumber is touch, and first gives the config a higher number if that is asked for and needed.
+func (s *Server) renumber(g *group, c *route.Call, r *route.Renumbering) {
 	g.Refresh()
 	g.Read(core.Linearizable, func(ok bool) {
 		if ok && g.Owns() {
-			if c.Op == route.Renumber && c.Count >= g.Header.Config.Number {
+			if r != nil && r.Past >= g.Header.Config.Number {
 				g.Renumber()
 			}
 			s.tend(g)

@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
+	"tagalong/internal/wire"
 )
 
 const (
@@ -47,7 +48,7 @@ func (s *Server) tidy(g *group) {
 	}
 	for i := range step.Senders {
 		idle := &step.Senders[i]
-		c := &route.Call{Group: idle.From, Op: route.Recall, Caller: call.Caller{Kind: call.FromGroup, ID: string(g.Group)}, Count: idle.Number}
+		c := &route.Call{Group: idle.From, Op: route.Recall, Caller: call.Caller{Kind: call.FromGroup, ID: string(g.Group)}, Argument: wire.Encode(&route.Recalling{Through: idle.Number})}
 		s.router.Send(c, route.Options{Timeout: recallTimeout}, func(a *route.Answer) {
 			// A sender that doesn't exist may yet be imported, with its letters.
 			idle.Heard, idle.Unknown = a.Deleted || a.Err == nil || mutant.On("receiver forgets a sender unasked"), a.Absent
@@ -68,9 +69,9 @@ func (s *Server) concludeTidying(g *group, step *state.Tidying) {
 }
 
 // recall tells a receiver whether it may forget this group.
-func (s *Server) recall(g *group, c *route.Call) {
+func (s *Server) recall(g *group, c *route.Call, r *route.Recalling) {
 	a := s.answer(g)
-	if !state.HasHeard(g.Keys(), state.Group(c.Caller.ID), c.Count) {
+	if !state.HasHeard(g.Keys(), state.Group(c.Caller.ID), r.Through) {
 		a.Err = call.Errorf(call.Conflict, "%q may send that message again", g.Group)
 	}
 	s.replyAfterRead(g, c, core.Committed, a)

@@ -10,7 +10,6 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
-	"tagalong/internal/wire"
 )
 
 const (
@@ -39,15 +38,13 @@ func (open *exports) expire(now time.Duration) {
 	})
 }
 
-// export answers with the first part of the group's archive, or with the one after the span in the argument.
-// The call's Count, unless it is zero, bounds the archive, which must then lack nothing.
-func (s *Server) export(g *group, c *route.Call) {
-	if len(c.Argument) > 0 {
-		s.continueExport(g, c)
+func (s *Server) export(g *group, c *route.Call, wanted *route.Exporting) {
+	if wanted.After != nil {
+		s.continueExport(g, c, wanted.After)
 		return
 	}
 	tooLarge := func(bytes int64) bool {
-		if c.Count > 0 && bytes > int64(c.Count) {
+		if wanted.MaxBytes > 0 && bytes > wanted.MaxBytes {
 			s.router.Answer(c, route.Refusal(call.TooLarge, "%q must be exported by itself", g.Group))
 			return true
 		}
@@ -65,7 +62,7 @@ func (s *Server) export(g *group, c *route.Call) {
 	if unheard != 0 {
 		archive.Unheard = s.Links.Name(unheard)
 	}
-	if lack := archive.Lack(); lack != nil && c.Count > 0 && !mutant.On("bulk export counts a partial archive as done") {
+	if lack := archive.Lack(); lack != nil && wanted.MaxBytes > 0 && !mutant.On("bulk export counts a partial archive as done") {
 		s.router.Answer(c, route.Refusal(call.NoQuorum, "%v", lack))
 		return
 	}
@@ -100,11 +97,9 @@ func (s *Server) export(g *group, c *route.Call) {
 	s.replyAfterRead(g, c, core.Linearizable, a)
 }
 
-func (s *Server) continueExport(g *group, c *route.Call) {
-	var after state.Span
-	err := wire.Decode(c.Argument, &after)
+func (s *Server) continueExport(g *group, c *route.Call, after *state.Span) {
 	i := slices.IndexFunc(s.exports, func(e *export) bool { return e.archive.ID == after.ID })
-	if err != nil || i < 0 {
+	if i < 0 {
 		s.router.Answer(c, route.Refusal(call.Timeout, "the export of %q was broken off, by a change of owner or a long wait", g.Group))
 		return
 	}

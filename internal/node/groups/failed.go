@@ -13,27 +13,10 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/core"
-	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
 )
-
-// fail keeps a letter or a timer whose call has failed under a version. The owner must be free to write.
-func (s *Server) fail(g *group, c *route.Call, version uint64, err *call.Error, overran bool) {
-	cause := causeOf(err)
-	if c.Op == route.Deliver {
-		s.bounce(g, c, &state.Bounce{Cause: cause, Version: version, Overran: overran, Missing: err.Code == call.NotFound})
-		return
-	}
-	d := g.Draft()
-	timer, _ := state.TimerNamed(d, c.Caller.ID)
-	failure := d.FailTimer(timer, cause, version, s.Health.Time().UnixMilli())
-	s.logFailure(g.Group, timer.Method, fmt.Sprintf("the timer %q", timer.Name), failure)
-	if s.commit(g, c, d, nil); version < s.versionOf(g.Group) {
-		s.failing.check(g.Group)
-	}
-}
 
 func causeOf(err *call.Error) string { return cmp.Or(err.Detail, string(err.Code)) }
 
@@ -64,7 +47,7 @@ func (s *Server) review(g *group, c *route.Call) {
 		s.listFailed(g, c, review.Cursor)
 		return
 	}
-	if !s.mayWrite(g, c) || s.answerRepeat(g, c, &invoke.Job{}) {
+	if !s.mayWrite(g, c) || s.answerRepeat(g, c, "", nil) {
 		return
 	}
 	if review.Action == service.RetryFailed && len(review.IDs) == 1 {

@@ -3,7 +3,6 @@ package groups
 import (
 	"tagalong/internal/call"
 	"tagalong/internal/node/core"
-	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 )
@@ -19,7 +18,7 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 	case part.Level != g.Header.Level:
 		s.router.Answer(c, route.Refusal(call.Conflict, "%q is %s, and the archive is of a %s group", g.Group, g.Header.Level, part.Level))
 		return
-	case !s.mayWrite(g, c) || s.answerRepeat(g, c, &invoke.Job{}):
+	case !s.mayWrite(g, c) || s.answerRepeat(g, c, "", nil):
 		return
 	case part.Next == "" && !s.closedFor(g, c):
 		return

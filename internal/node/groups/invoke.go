@@ -2,13 +2,10 @@ package groups
 
 import (
 	"cmp"
-	"slices"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
-	"tagalong/internal/node/catalog"
 	"tagalong/internal/node/core"
-	"tagalong/internal/node/directory"
 	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
@@ -24,25 +21,8 @@ func (s *Server) invoke(g *group, c *route.Call) {
 		s.wait(g, c, forClock)
 		return
 	}
-	var skippedTicks int64
-	now := s.timeOf(g)
-	if c.Op == route.Fire {
-		timer, ok := state.TimerNamed(g.Keys(), c.Caller.ID)
-		if !ok || timer.Due() > now.UnixMilli() || g.running {
-			return
-		}
-		c.Method, c.Argument, skippedTicks = timer.Method, timer.Argument, mutant.Zero("skipped ticks go untold", timer.SkippedBy(now.UnixMilli()))
-	}
-	if g.Header.Level == call.Causal && !mutant.On("owner ignores the token") && !(s.meetsPast(g, c) && s.followsSite(g, c)) {
-		return
-	}
-	// Nothing may depend on a root that rests on one disk.
-	if c.Group == directory.Root && s.rootIsShort() && !catalog.FormsCluster(c) {
-		s.wait(g, c, forRootToGrow)
-		return
-	}
-	if c.Op == route.Deliver && state.LettersHeld(g.Keys(), s.Health.Time().UnixMilli()) {
-		s.router.Answer(c, route.Refusal(call.Overloaded, "the messages of %q are held", g.Group)) // the sender's next wake sends it again
+	by, now := s.triggerOf(c), s.timeOf(g)
+	if !by.ready(g, c, now) {
 		return
 	}
 	job, refusal := s.invoker.Prepare(c, &g.Header)
@@ -57,13 +37,9 @@ func (s *Server) invoke(g *group, c *route.Call) {
 		// A site may have run it under the earlier code, and have yet to bring it.
 		refusal.Err.MaybeApplied = job.Write && g.Header.Level == call.Causal && !c.ID.Minted() && len(state.Streams(g.Keys())) > 0
 	}
-	// It has waited, or comes back from a worker, and the group has been migrated meanwhile, or has opened a stream.
-	if c.Op == route.Migrate && (!job.Outdated && !mutant.On("a migration runs again") || len(g.streamsInTheWay()) > 0) {
-		return
-	}
 	reads := !job.Write && c.Op == route.Invoke && !g.Header.Requests.Taken(g.Keys(), c.ID)
 	switch {
-	case !reads && (!s.mayWrite(g, c) || s.answerRepeat(g, c, job) || s.answerUnlessInTurn(g, c)):
+	case !reads && (!s.mayWrite(g, c) || by.answerIfSpent(g, c, job)):
 	case refusal != nil:
 		s.refuse(g, c, job, function.Outcome{Err: refusal.Err})
 	case job.Outdated && c.Op != route.Migrate && !mutant.On("no migration") && !s.migrate(g, c, job):
@@ -73,7 +49,7 @@ func (s *Server) invoke(g *group, c *route.Call) {
 		s.invoker.Release(job)
 	case job.Write && s.answerIfExpired(g, c):
 	default:
-		job.Now, job.SkippedTicks = now, skippedTicks
+		job.Now, job.SkippedTicks = now, c.SkippedTicks
 		s.run(g, c, job)
 	}
 }
@@ -89,103 +65,29 @@ func (s *Server) run(g *group, c *route.Call, job *invoke.Job) {
 
 // refuse is the way out for every call that fails, whether its method has run or can't. A write must have passed the checks of invoke.
 func (s *Server) refuse(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome) {
-	switch err := outcome.Err; {
-	case c.Op == route.Migrate:
-		s.noteFailedMigration(g, job, err)
-	case err.Code == call.Overloaded: // which is the node's own trouble, and says nothing of the group
-		s.router.Answer(c, &route.Answer{Err: err})
-	case c.Op == route.Deliver && job.Version < job.Deployed: // the new code may take it, so it keeps its place until that can run
-		s.putOffLetter(g, c)
-	case c.Op == route.Deliver, c.Op == route.Fire:
-		s.fail(g, c, job.Deployed, err, outcome.Overran)
-	case c.Order.Firm && job.Write:
-		s.fence(g, c, err, outcome.Observed)
-	default:
-		s.concludeRead(g, c, job, outcome, s.answer(g))
+	if outcome.Err.Code == call.Overloaded && c.Op != route.Migrate { // which is the node's own trouble, and says nothing of the group
+		s.router.Answer(c, &route.Answer{Err: outcome.Err})
+	} else {
+		s.triggerOf(c).fail(g, c, job, outcome)
 	}
 }
 
-// answerRepeat answers a write that has run before or may not run, and reports whether it did.
-func (s *Server) answerRepeat(g *group, c *route.Call, job *invoke.Job) bool {
-	var a *route.Answer
-	switch {
-	case c.Op == route.Deliver:
-		return s.answerOldAttempt(g, c, job.Deployed)
-	case c.ID == "", mutant.On("request IDs are ignored"):
+// answerRepeat answers a request that has run before or is too old to run, and reports whether it did.
+func (s *Server) answerRepeat(g *group, c *route.Call, method string, argument []byte) bool {
+	if c.ID == "" || mutant.On("request IDs are ignored") {
 		return false
-	default:
-		record, err := g.Header.Requests.Admit(g.Keys(), c.ID, state.Digest(job.Method, job.Argument), c.Player())
-		if record == nil && err == nil {
-			return false
-		}
-		if a = s.answer(g); record != nil {
-			invoke.Repeat(a, record)
-		}
-		a.Err = err
 	}
+	record, err := g.Header.Requests.Admit(g.Keys(), c.ID, state.Digest(method, argument), c.Player())
+	if record == nil && err == nil {
+		return false
+	}
+	a := s.answer(g)
+	if record != nil {
+		invoke.Repeat(a, record)
+	}
+	a.Err = err
 	s.replyAfterRead(g, c, core.Committed, a)
 	return true
-}
-
-// runSlowly runs a call beside the node, on a snapshot. A write holds back the group's other writes.
-func (s *Server) runSlowly(g *group, c *route.Call, job *invoke.Job) {
-	writes := job.Write || c.Op != route.Invoke
-	began, a := g.Header, s.answer(g)
-	run := &slowRead{[]*route.Call{c}, began.Base}
-	if writes {
-		g.running, g.runningAt = true, job.Now
-	} else {
-		g.slowReads = append(g.slowReads, run)
-	}
-	g.Pins++
-	if job.Aside == 0 { // or it is back before its entry would ask again
-		s.hold(c, min(c.Patience, call.DefaultTimeout))
-	}
-	void := func() bool {
-		deposed := !g.Owns() || g.Header.Stamp.Ballot != began.Stamp.Ballot
-		overtaken := g.Header.Base != began.Base || g.Header.Deleted
-		return deposed || writes && overtaken
-	}
-	done := func(outcome function.Outcome) {
-		g.Pins--
-		g.running = g.running && !writes
-		g.slowReads = slices.DeleteFunc(g.slowReads, func(r *slowRead) bool { return r == run })
-		switch {
-		case mutant.On("slow write outlives its ballot") && writes && g.Owns():
-			s.conclude(g, c, job, outcome)
-		case void():
-			for _, attempt := range run.attempts {
-				s.serveAgain(attempt)
-			}
-		case writes:
-			s.conclude(g, c, job, outcome)
-		default:
-			for _, attempt := range run.attempts {
-				s.concludeRead(g, attempt, job, outcome, new(*a))
-			}
-		}
-		s.endRun(g)
-		// Timers and calls take turns, so that neither starves the other.
-		if c.Op == route.Fire && !g.running {
-			s.resume(g)
-		}
-		if g.overdue && !g.running && g.Owns() {
-			// A timer that found no room is still due, and waits for the next wake.
-			if g.overdue = false; outcome.Err != nil && outcome.Err.Code == call.Overloaded {
-				s.tend(g)
-			} else {
-				s.runDue(g)
-			}
-		}
-		if !g.running {
-			s.resume(g)
-		}
-	}
-	if c.Op == route.Fire && len(c.Argument) > smallTimerBytes {
-		s.runLargeTimer(g, c, job, void, done)
-	} else {
-		s.invoker.Run(job, g.Draft().ViewFor(job.Reruns), g.Slot, done)
-	}
 }
 
 func (s *Server) concludeRead(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome, a *route.Answer) {
@@ -227,7 +129,13 @@ func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome func
 		return
 	}
 	now := s.Health.Time().UnixMilli()
-	d := s.draftFor(g, c, job, outcome.Observed)
+	d := g.Draft()
+	if d.Header.FunctionVersion == 0 && c.Op != route.Migrate {
+		d.KeepFormer(job.Version)
+	}
+	if s.triggerOf(c).spend(d, c, job); outcome.Observed != 0 {
+		d.Reach(outcome.Observed, now)
+	}
 	d.Apply(outcome.Effects, now)
 	if s.awaitsExpiry(g, c, job, d, now) {
 		return
@@ -246,7 +154,7 @@ func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome func
 	d.Header.Version++
 	d.Header.FunctionVersion = job.Version
 	if c.Op == route.Deliver {
-		outcome.Result = nil // see post
+		outcome.Result = nil // see letterTrigger
 	}
 	if c.ID != "" {
 		d.Forget(now)
@@ -259,30 +167,4 @@ func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome func
 		a.Result, a.Saved, a.FunctionVersion, a.Blind = outcome.Result, call.SavedYes, job.Version, outcome.Blind
 	})
 	s.noteCall(g, c)
-}
-
-// draftFor begins a call's write. A letter or a timer is used up by its run.
-func (s *Server) draftFor(g *group, c *route.Call, job *invoke.Job, observed int64) *state.Draft {
-	d := g.Draft()
-	if c.Op == route.Migrate || d.Header.FunctionVersion == 0 {
-		d.KeepFormer(job.Version)
-	}
-	switch c.Op {
-	case route.Migrate:
-		if d.Header.Postponed { // the retries after the deploy have run the old code
-			d.Retry(func(f state.Failed) bool { return f.Timer != nil }, s.Health.Time().UnixMilli())
-		}
-		d.EndMigration()
-	case route.Deliver:
-		d.FixOutcome(state.Group(c.Caller.ID), c.Count, false, s.Health.Time().UnixMilli())
-	case route.Fire:
-		timer, _ := state.TimerNamed(d, c.Caller.ID)
-		if timer.Skipped -= job.SkippedTicks; !mutant.On("timer outlives its firing") {
-			d.Fire(timer, s.invoker.Ended(job).UnixMilli())
-		}
-	}
-	if observed != 0 {
-		d.Reach(observed, s.Health.Time().UnixMilli())
-	}
-	return d
 }

@@ -112,15 +112,16 @@ func (s *Server) attempt(g *group, a *state.Attempt) {
 	}
 }
 
-// post calls a letter's receiver. Its answer's Result is empty if the letter has run, and otherwise a state.Bounce.
+// post calls a letter's receiver.
 func (s *Server) post(from state.Group, a *state.Attempt, began uint64, done func(bounce *state.Bounce, heard bool)) {
 	d := s.catalog.Current(a.Letter.To.Public().Function)
 	c := &route.Call{
 		Group: a.Letter.To, Op: route.Deliver, Method: a.Letter.Method, Argument: a.Letter.Argument,
-		Caller: call.Caller{Kind: call.FromGroup, ID: string(from)}, Count: a.Number, FunctionVersion: d.Version, Began: began, Imported: a.Letter.Imported,
+		Caller: call.Caller{Kind: call.FromGroup, ID: string(from)}, FunctionVersion: d.Version, Began: began,
+		Letter: route.Letter{Number: a.Number, Imported: a.Letter.Imported},
 	}
 	if a.Passes && !mutant.On("letter passes those that a deploy has mended") {
-		c.FunctionVersion, c.OnlyThatVersion = min(a.Version, d.Version), true
+		c.FunctionVersion, c.Letter.OnlyThatVersion = min(a.Version, d.Version), true
 	}
 	s.router.Send(c, route.Options{Create: d.Manifest.Level, AtDefault: true}, func(answer *route.Answer) {
 		s.deliveries.note(a.Letter.To, answer.Err == nil || answer.Deleted || answer.Level != 0, s.Now())
@@ -161,32 +162,6 @@ func (s *Server) concludeAttempt(g *group, a *state.Attempt, bounce *state.Bounc
 	}
 	s.write(g, d, nil)
 	s.deliver(g)
-}
-
-// answerOldAttempt answers an attempt whose outcome is fixed, or that its sender has tied to another version, and reports whether it did.
-func (s *Server) answerOldAttempt(g *group, c *route.Call, version uint64) bool {
-	if bounce, fixed := state.Outcome(g.Keys(), state.Group(c.Caller.ID), c.Count, c.Imported); fixed {
-		a := s.answer(g)
-		if bounce != nil {
-			a.Result = wire.Encode(bounce)
-		}
-		s.replyAfterRead(g, c, core.Committed, a)
-		return true
-	}
-	if c.OnlyThatVersion && c.FunctionVersion != version {
-		s.bounce(g, c, &state.Bounce{Version: version})
-		return true
-	}
-	return false
-}
-
-// bounce makes sure that an attempt never runs, and then tells its sender.
-func (s *Server) bounce(g *group, c *route.Call, bounce *state.Bounce) {
-	d := g.Draft()
-	if !mutant.On("bounce is not recorded") {
-		d.FixBounce(state.Group(c.Caller.ID), c.Count, bounce, s.Health.Time().UnixMilli())
-	}
-	s.commit(g, c, d, func(a *route.Answer) { a.Result = wire.Encode(bounce) })
 }
 
 // versionOf is the latest version of a group's function that this node knows, or zero.

@@ -32,14 +32,13 @@ func (s *Server) beginMerge(g *group, id uint64) (m merge, open bool) {
 }
 
 // push commits a site's writes in order.
-func (s *Server) push(g *group, c *route.Call) {
-	var p copies.Push
-	if wire.Decode(c.Argument, &p) != nil || !s.mayWrite(g, c) {
+func (s *Server) push(g *group, c *route.Call, p *copies.Push) {
+	if !s.mayWrite(g, c) {
 		return
 	}
 	m, open := s.beginMerge(g, p.Stream)
 	if !open || m.stream.Nonce != p.Nonce && !mutant.On("stream is known by its number alone") {
-		s.pushToSealed(g, c, &p)
+		s.pushToSealed(g, c, p)
 		return
 	}
 	for i := range p.Writes {
@@ -47,7 +46,7 @@ func (s *Server) push(g *group, c *route.Call) {
 		if w.Position != m.stream.Position+1 && (!mutant.On("owner commits past a gap") || w.Position <= m.stream.Position) {
 			continue
 		}
-		if alone := s.mergeNext(g, c, &m, &p, i); alone != nil && m.stream.Position == m.began {
+		if alone := s.mergeNext(g, c, &m, p, i); alone != nil && m.stream.Position == m.began {
 			alone()
 			return
 		} else if alone != nil {
@@ -55,7 +54,7 @@ func (s *Server) push(g *group, c *route.Call) {
 			return
 		}
 	}
-	s.endPush(g, c, &m, &p)
+	s.endPush(g, c, &m, p)
 }
 
 // mergeNext merges a push's i-th write, which is its stream's next. If that needs a commit of its own, it gives the work instead.

@@ -222,8 +222,8 @@ func (s *Server) tickPlacement() {
 }
 
 // move serves an operator's request. The call follows the group, and the target answers it.
-func (s *Server) move(g *group, c *route.Call) {
-	to := member.ID(c.Count)
+func (s *Server) move(g *group, c *route.Call, destination *route.Destination) {
+	to := destination.Node
 	switch {
 	case g.Reseating() || !g.Header.Config.Has(g.ID):
 		g.Read(core.Committed, func(bool) {}) // somebody waits now, so the change must not go on at leisure

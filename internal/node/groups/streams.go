@@ -10,7 +10,6 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
-	"tagalong/internal/wire"
 )
 
 const (
@@ -19,9 +18,8 @@ const (
 )
 
 // subscribe feeds a copy, and proves to it how fresh the group's state is.
-func (s *Server) subscribe(g *group, c *route.Call) {
-	var sub copies.Subscription
-	if wire.Decode(c.Argument, &sub) != nil || !s.meetsPast(g, c) {
+func (s *Server) subscribe(g *group, c *route.Call, sub *copies.Subscription) {
+	if !s.meetsPast(g, c) {
 		return
 	}
 	closed := false

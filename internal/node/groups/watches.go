@@ -59,7 +59,7 @@ type sharedRun struct {
 // serveWatch runs a watching read if its turn has come, and otherwise keeps it.
 func (s *Server) serveWatch(g *group, c *route.Call, job *invoke.Job) {
 	switch {
-	case g.Header.Version <= c.Count:
+	case g.Header.Version <= c.After:
 		s.watch(g, c)
 	case g.showing == nil:
 		s.watch(g, c)

@@ -9,16 +9,6 @@ import (
 // An edge may have been stolen. So a call that needs a regional's authority notes the edge that it has come through,
 // and only regionals are heard about the platform's own groups, which only they hold.
 
-// ForOperators reports whether only an operator may ask for the op.
-func (op Op) ForOperators() bool {
-	switch op {
-	case Move, Delete, Export, Import, Hold, Review:
-		return true
-	default:
-		return false
-	}
-}
-
 // noteEdge takes a regional's word for where a call has been, and nobody else's.
 func (r *Router) noteEdge(from member.ID, c *Call) {
 	if (c.Op.ForOperators() || c.Group.System()) && !r.Links.IsRegional(from) && (c.Entry == from || !mutant.On("a call is from the entry that it names")) {

@@ -11,30 +11,6 @@ import (
 	"tagalong/internal/wire"
 )
 
-// Op is what a Call asks of a group's owner.
-type Op uint8
-
-// The ops, with their arguments. A number is never changed, or used again.
-const (
-	Invoke    Op = 0 // a method
-	Deliver   Op = 1 // a method, as the letter numbered Count
-	Fire      Op = 2 // the timer that is the caller; never leaves the owner
-	Migrate   Op = 3 // never leaves the owner
-	Approach  Op = 4 // a caller has attached at the entry
-	Touch     Op = 5 // have an owner, and let it see to its work
-	Renumber  Op = 6 // the config numbered Count
-	Subscribe Op = 7 // a copies.Subscription
-	Push      Op = 8 // a copies.Push
-	Inspect   Op = 9
-	Move      Op = 10 // to the node whose ID is Count
-	Delete    Op = 11
-	Export    Op = 12
-	Import    Op = 13 // an archive
-	Hold      Op = 14 // letters, for Count milliseconds
-	Recall    Op = 15 // whether the letters to the caller, up to the one numbered Count, are over and done with
-	Review    Op = 16 // failed letters and timers, as a service.Review says
-)
-
 // Call is one attempt to reach a group's owner.
 type Call struct {
 	Group           state.Group
@@ -44,12 +20,11 @@ type Call struct {
 	ID              state.RequestID
 	Caller          call.Caller
 	FunctionVersion uint64 // the least that may run it
-	OnlyThatVersion bool   // of a letter: nor may a later one
-	Imported        bool   // of a letter: as state.Letter has it
+	Letter          Letter // if Op is Deliver
 	Past            state.Past
 	Order           state.Order
-	Count           uint64         // for a watch, the version to exceed
-	Watch           time.Duration  // how long it may still be held back
+	Watch           time.Duration  // how long a read may still be held back
+	After           uint64         // the version that it waits to be passed
 	Sent            int64          // of a read: Unix milliseconds that some clock had reached when it was made
 	Latest          bool           // of a read: its caller may have seen or made a later owner's write, so no bounded answer will do
 	Lazy            bool           // no player waits for it
@@ -77,9 +52,10 @@ type Call struct {
 	Edge    member.ID // the last that it has come through, if it is an operator's or to a system group
 
 	// These don't travel.
-	Arrived time.Duration
-	Held    bool // the entry has been told to wait
-	Sounded bool // of a letter: most of the seats have answered since it came
+	Arrived      time.Duration
+	Held         bool  // the entry has been told to wait
+	SkippedTicks int64 // of a timer
+	Sounded      bool  // of a letter: most of the seats have answered since it came
 }
 
 // Kind implements wire.Message.
@@ -99,8 +75,12 @@ func (m *Call) Code(c *wire.Coder) {
 	m.Order.Code(c)
 	m.Follows.Code(c)
 	m.Expiry.Code(c)
-	wire.Uint(c, &m.Count)
-	wire.Int(c, &m.Watch)
+	if m.Op == Deliver {
+		m.Letter.Code(c)
+	}
+	if wire.Int(c, &m.Watch); m.Watch > 0 {
+		wire.Uint(c, &m.After)
+	}
 	wire.Int(c, &m.Sent)
 	wire.Fixed32(c, &m.Entry)
 	wire.Fixed64(c, &m.Number)
@@ -112,7 +92,7 @@ func (m *Call) Code(c *wire.Coder) {
 	m.ReadAck.Code(c)
 	wire.Uint(c, &m.Hops)
 	m.Ballot.Code(c)
-	wire.Flags(c, &m.Lazy, &m.MayWrite, &m.Elect, &m.Tainted, &m.OnlyThatVersion, &m.Presumed, &m.Latest, &m.Restores, &m.Onlooker, &m.Imported)
+	wire.Flags(c, &m.Lazy, &m.MayWrite, &m.Elect, &m.Tainted, &m.Presumed, &m.Latest, &m.Restores, &m.Onlooker)
 	wire.Uint(c, &m.Began)
 	wire.Uint(c, &m.Path)
 }

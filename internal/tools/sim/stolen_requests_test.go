@@ -157,7 +157,8 @@ func (s *stage) operateAsThief(entry *machine) {
 	})
 	list, _ := json.Marshal(service.Review{Action: service.ListFailed})
 	for _, c := range []route.Call{
-		{Op: route.Export}, {Op: route.Review, Argument: list}, {Op: route.Move, Count: uint64(s.c.id())}, {Op: route.Hold, Count: 60_000},
+		{Op: route.Export, Argument: wire.Encode(new(route.Exporting))}, {Op: route.Review, Argument: list},
+		{Op: route.Move, Argument: wire.Encode(&route.Destination{Node: s.c.id()})}, {Op: route.Hold, Argument: wire.Encode(&route.Holding{Millis: 60_000})},
 		{Op: route.Import, Argument: archive}, {Op: route.Delete},
 	} {
 		c.Group, c.Entry, c.Via, c.Patience, c.Began = state.GroupOf(s.g.Group), entry.id(), s.c.id(), time.Second, 1<<20
@@ -175,7 +176,7 @@ var _ = tell(story{"a stolen edge asks the root for changes", strict, func(s *st
 	regional := s.c.Profile
 	regional.Kind = member.Regional
 	letter := s.rootCall("setting", fields{"Name": "trust", "Value": []byte("x")})
-	letter.Op, letter.Count, letter.Caller = route.Deliver, 1, call.Caller{Kind: call.FromGroup, ID: s.g.String()}
+	letter.Op, letter.Letter.Number, letter.Caller = route.Deliver, 1, call.Caller{Kind: call.FromGroup, ID: s.g.String()}
 	s.tellAll(
 		s.rootCall("setting", fields{"Name": "api/players", "Value": []byte("x")}),
 		s.rootCall("setting", fields{"Name": "restart/" + s.d.Name, "Value": []byte("x")}),

@@ -1,0 +1,43 @@
+package groups
+
+import (
+	"tagalong/internal/node/route"
+	"tagalong/internal/wire"
+)
+
+// operation serves one kind of call at a group's owner.
+type operation func(*Server, *group, *route.Call)
+
+// operations is filled at start, since its handlers refer back to it when they serve a call again.
+var operations []operation
+
+func init() {
+	operations = []operation{
+		route.Invoke:    (*Server).invoke,
+		route.Deliver:   (*Server).invoke,
+		route.Fire:      (*Server).invoke,
+		route.Migrate:   (*Server).invoke,
+		route.Approach:  (*Server).approach,
+		route.Touch:     (*Server).touch,
+		route.Renumber:  withBody((*Server).renumber),
+		route.Subscribe: withBody((*Server).subscribe),
+		route.Push:      withBody((*Server).push),
+		route.Inspect:   (*Server).inspect,
+		route.Move:      withBody((*Server).move),
+		route.Delete:    (*Server).delete,
+		route.Export:    withBody((*Server).export),
+		route.Import:    (*Server).importArchive,
+		route.Hold:      withBody((*Server).holdLetters),
+		route.Recall:    withBody((*Server).recall),
+		route.Review:    (*Server).review,
+	}
+}
+
+// withBody decodes a call's argument for its handler. No sound node sends one that is malformed, so that gets no answer.
+func withBody[B any, P wire.Pointer[B]](serve func(*Server, *group, *route.Call, P)) operation {
+	return func(s *Server, g *group, c *route.Call) {
+		if body := P(new(B)); wire.Decode(c.Argument, body) == nil {
+			serve(s, g, c, body)
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package groups
+
+import (
+	"bytes"
+	"slices"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/node/invoke"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+)
+
+// runSlowly runs a call beside the node, on a snapshot. A write holds back the group's other writes.
+func (s *Server) runSlowly(g *group, c *route.Call, job *invoke.Job) {
+	writes := job.Write || c.Op != route.Invoke
+	began, a := g.Header, s.answer(g)
+	run := &slowRead{[]*route.Call{c}, began.Base}
+	if writes {
+		g.running, g.runningAt = true, job.Now
+	} else {
+		g.slowReads = append(g.slowReads, run)
+	}
+	g.Pins++
+	if job.Aside == 0 { // or it is back before its entry would ask again
+		s.hold(c, min(c.Patience, call.DefaultTimeout))
+	}
+	void := func() bool {
+		deposed := !g.Owns() || g.Header.Stamp.Ballot != began.Stamp.Ballot
+		overtaken := g.Header.Base != began.Base || g.Header.Deleted
+		return deposed || writes && overtaken
+	}
+	done := func(outcome function.Outcome) {
+		g.Pins--
+		g.running = g.running && !writes
+		g.slowReads = slices.DeleteFunc(g.slowReads, func(r *slowRead) bool { return r == run })
+		switch {
+		case mutant.On("slow write outlives its ballot") && writes && g.Owns():
+			s.conclude(g, c, job, outcome)
+		case void():
+			for _, attempt := range run.attempts {
+				s.serveAgain(attempt)
+			}
+		case writes:
+			s.conclude(g, c, job, outcome)
+		default:
+			for _, attempt := range run.attempts {
+				s.concludeRead(g, attempt, job, outcome, new(*a))
+			}
+		}
+		s.endRun(g)
+		// Timers and calls take turns, so that neither starves the other.
+		if c.Op == route.Fire && !g.running {
+			s.resume(g)
+		}
+		if g.overdue && !g.running && g.Owns() {
+			// A timer that found no room is still due, and waits for the next wake.
+			if g.overdue = false; outcome.Err != nil && outcome.Err.Code == call.Overloaded {
+				s.tend(g)
+			} else {
+				s.runDue(g)
+			}
+		}
+		if !g.running {
+			s.resume(g)
+		}
+	}
+	if c.Op == route.Fire && len(c.Argument) > smallTimerBytes {
+		s.runLargeTimer(g, c, job, void, done)
+	} else {
+		s.invoker.Run(job, g.Draft().ViewFor(job.Reruns), g.Slot, done)
+	}
+}
+
+// slowRead is a read that runs beside the node. To its client it looks like a silent entry, so more attempts may come.
+type slowRead struct {
+	attempts []*route.Call
+	base     state.Stamp // of the state that it reads
+}
+
+// joinRead has a call wait for the run of an earlier attempt at it, and reports whether there is one.
+func (s *Server) joinRead(g *group, c *route.Call) bool {
+	for _, read := range g.slowReads {
+		if read.answers(g, c) {
+			read.attempts = append(read.attempts, c)
+			s.hold(c, min(c.Patience, call.DefaultTimeout))
+			return true
+		}
+	}
+	return false
+}
+
+func (r *slowRead) answers(g *group, c *route.Call) bool {
+	const maxAttempts = 16
+	first := r.attempts[0]
+	if c.ID != first.ID || c.Caller != first.Caller || c.Method != first.Method || !bytes.Equal(c.Argument, first.Argument) ||
+		c.FunctionVersion > first.FunctionVersion || c.Watch+first.Watch > 0 || len(r.attempts) == maxAttempts {
+		return false
+	}
+	// A caller may use its own ID for many reads, and each must run at a time after it was sent.
+	if c.Latest && (c.Entry != first.Entry || c.Number != first.Number) && !mutant.On("reads under one ID share a time") {
+		return false
+	}
+	// An attempt must see the writes that were acknowledged before it was sent.
+	return g.Header.Base == r.base || mutant.On("a later read joins an earlier one with its ID")
+}

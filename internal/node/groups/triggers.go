@@ -1,0 +1,168 @@
+package groups
+
+import (
+	"fmt"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/node/catalog"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/invoke"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+	"tagalong/internal/wire"
+)
+
+// A trigger is what makes a method run. All take the one way through invoke and conclude, and differ only in these steps.
+type trigger interface {
+	// ready reports whether the call can be bound to its method now. If not, it has answered, kept or dropped the call.
+	ready(g *group, c *route.Call, now time.Time) bool
+	// answerIfSpent answers or drops a write that has run before or may not run, and reports whether it did.
+	answerIfSpent(g *group, c *route.Call, job *invoke.Job) bool
+	// spend puts into a run's write, ahead of its effects, what keeps it from running again.
+	spend(d *state.Draft, c *route.Call, job *invoke.Job)
+	// fail sees to a call whose method has failed, or can't run.
+	fail(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome)
+}
+
+func (s *Server) triggerOf(c *route.Call) trigger {
+	switch c.Op {
+	case route.Deliver:
+		return letterTrigger{s}
+	case route.Fire:
+		return timerTrigger{s}
+	case route.Migrate:
+		return migrationTrigger{s}
+	default:
+		return requestTrigger{s}
+	}
+}
+
+// requestTrigger is a client's call. Its record, which holds its result, is made last.
+type requestTrigger struct{ *Server }
+
+func (s requestTrigger) ready(g *group, c *route.Call, _ time.Time) bool {
+	// Nothing may depend on a root that rests on one disk.
+	if c.Group == directory.Root && s.rootIsShort() && !catalog.FormsCluster(c) {
+		s.wait(g, c, forRootToGrow)
+		return false
+	}
+	return g.Header.Level != call.Causal || mutant.On("owner ignores the token") || s.meetsPast(g, c) && s.followsSite(g, c)
+}
+
+func (s requestTrigger) answerIfSpent(g *group, c *route.Call, job *invoke.Job) bool {
+	return s.answerRepeat(g, c, job.Method, job.Argument) || s.answerUnlessInTurn(g, c)
+}
+
+func (requestTrigger) spend(*state.Draft, *route.Call, *invoke.Job) {}
+
+func (s requestTrigger) fail(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome) {
+	if c.Order.Firm && job.Write {
+		s.fence(g, c, outcome.Err, outcome.Observed)
+	} else {
+		s.concludeRead(g, c, job, outcome, s.answer(g))
+	}
+}
+
+// letterTrigger is an attempt at another group's message. Its answer's Result is empty if the letter has run, and otherwise a state.Bounce.
+type letterTrigger struct{ *Server }
+
+func (s letterTrigger) ready(g *group, c *route.Call, _ time.Time) bool {
+	held := state.LettersHeld(g.Keys(), s.Health.Time().UnixMilli())
+	if held { // the sender's next wake sends it again
+		s.router.Answer(c, route.Refusal(call.Overloaded, "the messages of %q are held", g.Group))
+	}
+	return !held
+}
+
+func (s letterTrigger) answerIfSpent(g *group, c *route.Call, job *invoke.Job) bool {
+	if bounce, fixed := state.Outcome(g.Keys(), state.Group(c.Caller.ID), c.Letter.Number, c.Letter.Imported); fixed {
+		a := s.answer(g)
+		if bounce != nil {
+			a.Result = wire.Encode(bounce)
+		}
+		s.replyAfterRead(g, c, core.Committed, a)
+		return true
+	}
+	if c.Letter.OnlyThatVersion && c.FunctionVersion != job.Deployed {
+		s.bounce(g, c, &state.Bounce{Version: job.Deployed})
+		return true
+	}
+	return false
+}
+
+func (s letterTrigger) spend(d *state.Draft, c *route.Call, _ *invoke.Job) {
+	d.FixOutcome(state.Group(c.Caller.ID), c.Letter.Number, false, s.Health.Time().UnixMilli())
+}
+
+func (s letterTrigger) fail(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome) {
+	if job.Version < job.Deployed { // the new code may take it, so it keeps its place until that can run
+		s.putOffLetter(g, c)
+		return
+	}
+	s.bounce(g, c, &state.Bounce{Cause: causeOf(outcome.Err), Version: job.Deployed, Overran: outcome.Overran, Missing: outcome.Err.Code == call.NotFound})
+}
+
+// bounce makes sure that an attempt never runs, and then tells its sender.
+func (s letterTrigger) bounce(g *group, c *route.Call, bounce *state.Bounce) {
+	d := g.Draft()
+	if !mutant.On("bounce is not recorded") {
+		d.FixBounce(state.Group(c.Caller.ID), c.Letter.Number, bounce, s.Health.Time().UnixMilli())
+	}
+	s.commit(g, c, d, func(a *route.Answer) { a.Result = wire.Encode(bounce) })
+}
+
+// timerTrigger is a timer that has fallen due. One that can't run now stays due.
+type timerTrigger struct{ *Server }
+
+func (timerTrigger) ready(g *group, c *route.Call, now time.Time) bool {
+	timer, ok := state.TimerNamed(g.Keys(), c.Caller.ID)
+	if !ok || timer.Due() > now.UnixMilli() || g.running {
+		return false
+	}
+	c.Method, c.Argument, c.SkippedTicks = timer.Method, timer.Argument, mutant.Zero("skipped ticks go untold", timer.SkippedBy(now.UnixMilli()))
+	return true
+}
+
+func (timerTrigger) answerIfSpent(*group, *route.Call, *invoke.Job) bool { return false }
+
+func (s timerTrigger) spend(d *state.Draft, c *route.Call, job *invoke.Job) {
+	timer, _ := state.TimerNamed(d, c.Caller.ID)
+	if timer.Skipped -= job.SkippedTicks; !mutant.On("timer outlives its firing") {
+		d.Fire(timer, s.invoker.Ended(job).UnixMilli())
+	}
+}
+
+func (s timerTrigger) fail(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome) {
+	d := g.Draft()
+	timer, _ := state.TimerNamed(d, c.Caller.ID)
+	failure := d.FailTimer(timer, causeOf(outcome.Err), job.Deployed, s.Health.Time().UnixMilli())
+	s.logFailure(g.Group, timer.Method, fmt.Sprintf("the timer %q", timer.Name), failure)
+	if s.commit(g, c, d, nil); job.Deployed < s.versionOf(g.Group) {
+		s.failing.check(g.Group)
+	}
+}
+
+// migrationTrigger is a deploy's migration, once a group that needs it is used.
+type migrationTrigger struct{ *Server }
+
+func (migrationTrigger) ready(*group, *route.Call, time.Time) bool { return true }
+
+// It may have waited, or come back from a worker, while the group was migrated or opened a stream.
+func (migrationTrigger) answerIfSpent(g *group, _ *route.Call, job *invoke.Job) bool {
+	return !job.Outdated && !mutant.On("a migration runs again") || len(g.streamsInTheWay()) > 0
+}
+
+func (s migrationTrigger) spend(d *state.Draft, _ *route.Call, job *invoke.Job) {
+	if d.KeepFormer(job.Version); d.Header.Postponed { // the retries after the deploy have run the old code
+		d.Retry(func(f state.Failed) bool { return f.Timer != nil }, s.Health.Time().UnixMilli())
+	}
+	d.EndMigration()
+}
+
+func (s migrationTrigger) fail(g *group, _ *route.Call, job *invoke.Job, outcome function.Outcome) {
+	s.noteFailedMigration(g, job, outcome.Err)
+}

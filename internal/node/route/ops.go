@@ -1,0 +1,90 @@
+package route
+
+import (
+	"tagalong/internal/member"
+	"tagalong/internal/node/state"
+	"tagalong/internal/wire"
+)
+
+// Op is what a Call asks of a group's owner.
+type Op uint8
+
+// The ops, with what a call's Argument holds. A number is never changed, or used again.
+const (
+	Invoke    Op = 0  // a method's argument
+	Deliver   Op = 1  // the same, of a Letter
+	Fire      Op = 2  // nothing: the caller is the timer. It never leaves the owner
+	Migrate   Op = 3  // nothing. It never leaves the owner
+	Approach  Op = 4  // nothing: a caller has attached at the entry
+	Touch     Op = 5  // nothing: have an owner, and let it see to its work
+	Renumber  Op = 6  // a Renumbering
+	Subscribe Op = 7  // a copies.Subscription
+	Push      Op = 8  // a copies.Push
+	Inspect   Op = 9  // nothing
+	Move      Op = 10 // a Destination
+	Delete    Op = 11 // nothing
+	Export    Op = 12 // an Exporting
+	Import    Op = 13 // a part of an archive
+	Hold      Op = 14 // a Holding
+	Recall    Op = 15 // a Recalling
+	Review    Op = 16 // a service.Review, in JSON
+)
+
+// ForOperators reports whether only an operator may ask for the op.
+func (op Op) ForOperators() bool {
+	switch op {
+	case Move, Delete, Export, Import, Hold, Review:
+		return true
+	default:
+		return false
+	}
+}
+
+// Letter says which attempt at a message a call is.
+type Letter struct {
+	Number          uint64
+	OnlyThatVersion bool // no later version than the call's may run it
+	Imported        bool // as state.Letter has it
+}
+
+// Code implements wire.Value.
+func (l *Letter) Code(c *wire.Coder) {
+	wire.Uint(c, &l.Number)
+	wire.Flags(c, &l.OnlyThatVersion, &l.Imported)
+}
+
+// Renumbering asks for a config with a higher number than one under which a seat was enlisted.
+type Renumbering struct{ Past uint64 }
+
+// Code implements wire.Value.
+func (r *Renumbering) Code(c *wire.Coder) { wire.Uint(c, &r.Past) }
+
+// Destination is where an operator wants a group's owner.
+type Destination struct{ Node member.ID }
+
+// Code implements wire.Value.
+func (d *Destination) Code(c *wire.Coder) { wire.Fixed32(c, &d.Node) }
+
+// Exporting asks for the first part of a group's archive, or for the next.
+type Exporting struct {
+	After    *state.Span
+	MaxBytes int64 // unless zero, it bounds the archive, which must then lack nothing
+}
+
+// Code implements wire.Value.
+func (e *Exporting) Code(c *wire.Coder) {
+	wire.Optional(c, &e.After)
+	wire.Int(c, &e.MaxBytes)
+}
+
+// Holding keeps a group's letters from leaving or arriving. One for no time ends that.
+type Holding struct{ Millis int64 }
+
+// Code implements wire.Value.
+func (h *Holding) Code(c *wire.Coder) { wire.Int(c, &h.Millis) }
+
+// Recalling asks whether the letters to the caller, up to a number, are over and done with.
+type Recalling struct{ Through uint64 }
+
+// Code implements wire.Value.
+func (r *Recalling) Code(c *wire.Coder) { wire.Uint(c, &r.Through) }
