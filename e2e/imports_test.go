@@ -3,6 +3,7 @@ package e2e
 import (
 	"go/build"
 	"io/fs"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -93,5 +94,20 @@ func TestTheClientImportsNothingOfTheNode(t *testing.T) {
 		if strings.HasPrefix(path, "tagalong/internal/node") {
 			t.Errorf("the client depends on %s", path)
 		}
+	}
+}
+
+// What follows from a write, such as its letters leaving, is seen to in one place.
+func TestAnOwnerWritesByOnePath(t *testing.T) {
+	var writers []string
+	node := os.DirFS(filepath.Join(localtest.Root(), "internal/node"))
+	err := fs.WalkDir(node, "groups", func(path string, _ fs.DirEntry, err error) error {
+		if source, _ := fs.ReadFile(node, path); strings.Contains(string(source), ".Write(") {
+			writers = append(writers, path)
+		}
+		return err
+	})
+	if err != nil || !slices.Equal(writers, []string{"groups/commit.go"}) {
+		t.Errorf("these write to a replica: %v (%v)", writers, err)
 	}
 }

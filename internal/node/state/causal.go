@@ -18,7 +18,7 @@ func wellFormedCausal(key string, value []byte) bool {
 	switch key[:min(len(openKeys), len(key))] {
 	case openKeys:
 		s, ok := decodeStream(value)
-		return ok && key == streamKeys+bigEndian(s.ID)
+		return ok && key == streamKeys+bigEndian(s.ID) && len(s.Holders) > 0
 	case endKeys:
 		var end ending
 		return wire.Decode(value, &end) == nil && key == endKey(end.Stream)
