@@ -52,6 +52,12 @@ func TestDemoFollowsATrace(t *testing.T) {
 	if r := localtest.Run(t, "check", history); r.Code != 0 {
 		t.Error(r)
 	}
+	lines, _ := os.ReadFile(history)
+	for function, careful := range map[string]bool{"score": true, "presence": false} {
+		if strings.Contains(string(lines), `{"function":{"name":"`+function+`","no_local_writes":true}}`) != careful {
+			t.Errorf("the history should say whether %s has no local writes: %v", function, careful)
+		}
+	}
 }
 
 func TestReplay(t *testing.T) {
