@@ -66,5 +66,5 @@ func (n *Node) review(group call.Group, review service.Review, done func(service
 
 // FailingGroups implements service.Failures.
 func (n *Node) FailingGroups(from string, limit int) []service.FailingGroup {
-	return n.groups.FailingGroups(from, limit)
+	return n.groups.Failures.Groups(from, limit)
 }

@@ -17,7 +17,7 @@ func (n *Node) Leave() (ready func() bool) {
 	quiet := func() bool { return n.router.InFlight() == 0 && m.Guard.RollCalled() }
 	steps := []step{
 		// Other voters take its shared groups.
-		{250 * ms, 500 * ms, func() { handing = n.groups.HandOver(func() { handing-- }) }, func() bool { return handing == 0 }},
+		{250 * ms, 500 * ms, func() { handing = n.groups.Moves.HandOver(func() { handing-- }) }, func() bool { return handing == 0 }},
 		// Its clients go, each once it has a connection to its next entry.
 		{250 * ms, 250 * ms, func() { m.Health.Unready = true }, quiet},
 		{100 * ms, 400 * ms, func() {

@@ -85,10 +85,9 @@ func New(config Config, e env.Env) (*Node, error) {
 	}}
 	n.table = core.NewTable(m, config.residentBytes())
 	n.table.Prefetcher, _ = e.Disk.(env.Prefetcher)
-	n.groups = groups.New(n.table, n.router, n.invoker, n.planner, config.waitingBytes())
 	n.locator = locate.New(m, n.planner, config.locatorBytes())
-	n.groups.UseLocator(n.locator)
-	n.groups.AskStranded = places{n}.Stranded
+	n.groups = groups.New(n.table, n.router, n.invoker, n.planner, n.locator, config.waitingBytes())
+	n.groups.Repairs.AskStranded = places{n}.Stranded
 	n.copies = copies.New(n.router, n.table.Store, n.invoker, places{n}, copies.Limits{Copies: config.copies(), SpoolBytes: config.spoolBytes()})
 	n.table.Copies, n.router.Places, n.rooms.Router = n.copies, places{n}, n.router
 	n.openDoor()
@@ -215,16 +214,16 @@ func (n *Node) onVerdict(peer member.ID, up bool) {
 
 func (n *Node) onMember(was, is *member.Member) {
 	if n.membersChanged = true; is.Kind == member.Regional {
-		n.groups.RegionalJoined()
+		n.groups.Repairs.RegionalJoined()
 	}
 	changed := was == nil || was.Incarnation != is.Incarnation || was.Revision != is.Revision || was.Standing != is.Standing
 	switch {
 	case changed && (is.Incarnation > 1 || is.Standing != member.Active):
 		n.lapses.diskLeaves()
-		n.groups.Repair()
+		n.groups.Repairs.Repair()
 	case n.table.Store.Seats == 0 || mutant.On("majority stays in its domain"):
 	case changed && n.bringsDomain(is), was != nil && (was.Domain != is.Domain || was.Metro != is.Metro):
-		n.groups.CheckDomains()
+		n.groups.Repairs.CheckDomains()
 	}
 }
 

@@ -36,7 +36,7 @@ func (q *vacancyQuestion) Code(c *wire.Coder) {
 }
 
 func (n *Node) answerVacancy(question []byte) []byte {
-	if q := new(vacancyQuestion); wire.Decode(question, q) != nil || !n.groups.Vacated(q.Node, q.Revision) {
+	if q := new(vacancyQuestion); wire.Decode(question, q) != nil || !n.groups.Repairs.Vacated(q.Node, q.Revision) {
 		return nil
 	}
 	return question

@@ -7,6 +7,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node/core"
+	"tagalong/internal/node/groups/parts"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
@@ -27,7 +28,7 @@ func (s *Server) inspect(g *group, c *route.Call) {
 	// A seat whose disk is gone is no replica.
 	info.Replicas, info.Copies = s.names(state.Nodes(slices.DeleteFunc(slices.Clone(voters), g.Gone))), s.names(g.Copies())
 	for _, m := range state.Moves(h, g.Keys()) {
-		info.RecentMoves = append(info.RecentMoves, s.describe(g, m))
+		info.RecentMoves = append(info.RecentMoves, s.Moves.Describe(g.Group, m))
 	}
 	slices.SortStableFunc(info.RecentMoves, func(a, b service.Move) int { return a.At.Compare(b.At) })
 	a := s.answer(g)
@@ -49,7 +50,7 @@ func (s *Server) delete(g *group, c *route.Call) {
 		return
 	}
 	if state.HasLetters(g.Keys()) {
-		s.router.Answer(c, route.NotNow(call.Conflict, "%q has messages that are yet to be delivered; `tagalong failed` lists any that have failed", g.Group))
+		s.Router.Answer(c, route.NotNow(call.Conflict, "%q has messages that are yet to be delivered; `tagalong failed` lists any that have failed", g.Group))
 		return
 	}
 	if !s.closedFor(g, c) {
@@ -58,7 +59,7 @@ func (s *Server) delete(g *group, c *route.Call) {
 	d := g.Draft()
 	d.Header.Deleted, d.Header.Wake = true, 0
 	s.write(g, d, nil)
-	s.tellSites(g, routeOf(g.Replica))
+	s.Moves.TellSites(g.Replica, parts.RouteOf(g.Replica))
 	c.Tainted = true
 	s.publish(g, func(ok bool) { s.settle(g, c, ok, route.Ended(c.Group)) })
 }
@@ -79,4 +80,50 @@ func (s *Server) holdLetters(g *group, c *route.Call, hold *route.Holding) {
 	// Recorded, or a late copy of this call could undo the release that followed it.
 	d.Record(c.ID, state.Record{Digest: state.Digest("", nil)})
 	s.commit(g, c, d, nil)
+}
+
+// move serves an operator's request. The call follows the group, and the target answers it.
+func (s *Server) move(g *group, c *route.Call, destination *route.Destination) {
+	to := destination.Node
+	switch {
+	case g.Reseating() || !g.Header.Config.Has(g.ID):
+		g.Read(core.Committed, func(bool) {}) // somebody waits now, so the change must not go on at leisure
+		s.wait(g, c, forSeats)
+	case to == s.Self:
+		g.moves.Pin(s.Now())
+		s.replyAfterRead(g, c, core.Linearizable, s.answer(g))
+	case c.Tainted && s.Moves.JustArrived(&g.moves):
+		// Another move has overtaken this one. It is answered first, or the two would chase each other.
+		s.wait(g, c, forOtherMove)
+	case !g.QuorumInReach():
+		s.Router.Answer(c, s.noQuorum(g))
+	case !s.Health.Up(to) || s.Catalog.Member(to) == nil:
+		s.Router.Answer(c, route.NotNow(call.NoQuorum, "%s is out of reach of the owner, %s", s.Links.Name(to), s.Links.Name(s.Self)))
+	case s.askDirectly(c):
+	default:
+		seats := s.Moves.SeatsLedBy(&g.moves, to)
+		if seats == nil {
+			s.Router.Answer(c, route.NotNow(call.Conflict, "%s can't take a seat of %q now", s.Links.Name(to), g.Group))
+			return
+		}
+		g.moves.Pin(s.Now())
+		s.hold(c, min(c.Patience, call.DefaultTimeout))
+		g.Reseat(seats, "asked for", true, func(ok bool) {
+			if c.Tainted = true; ok {
+				c.Patience, c.Arrived = c.Patience-(s.Now()-c.Arrived), s.Now()
+				s.serveAgain(c)
+			} else {
+				s.Router.Answer(c, route.NotNow(call.NoQuorum, "%s did not take the group over", s.Links.Name(to)))
+			}
+		})
+	}
+}
+
+// recall tells a receiver whether it may forget this group.
+func (s *Server) recall(g *group, c *route.Call, r *route.Recalling) {
+	a := s.answer(g)
+	if !state.HasHeard(g.Keys(), state.Group(c.Caller.ID), r.Through) {
+		a.Err = call.Errorf(call.Conflict, "%q may send that message again", g.Group)
+	}
+	s.replyAfterRead(g, c, core.Committed, a)
 }

@@ -13,13 +13,13 @@ func (s *Server) answerIfBarred(g *group, c *route.Call) bool {
 	b := s.barrierFor(g, c)
 	switch {
 	case c.Began < b.Version && !mutant.On("a restore leaves no barrier"):
-		s.router.Answer(c, route.Refusal(call.Stale, "the request began before a step of a restore that has reached %q, or at a node that had yet to hear of it", g.Group))
+		s.Router.Answer(c, route.Refusal(call.Stale, "the request began before a step of a restore that has reached %q, or at a node that had yet to hear of it", g.Group))
 	case c.Op == route.Import && c.Restores && b == state.Barrier{Version: c.Began, Imported: true} && !mutant.On("a restore's import runs twice"):
 		s.replyAfterRead(g, c, core.Committed, s.answer(g))
 	case c.Op != route.Deliver:
 		return false
-	case s.catalog.MayLackBarrier(c.Began) && !mutant.On("letter runs at a node that is behind"):
-		s.catalog.Refresh(nil)
+	case s.Catalog.MayLackBarrier(c.Began) && !mutant.On("letter runs at a node that is behind"):
+		s.Catalog.Refresh(nil)
 		s.wait(g, c, forCatalog)
 	case g.Header.Published == 0 && state.BornMinted(g.Header.Born) && !c.Sounded && !mutant.On("letter runs in an unlisted group unasked"):
 		s.sound(g, c)
@@ -36,7 +36,7 @@ func (s *Server) sound(g *group, c *route.Call) {
 		if c.Sounded = ok; ok {
 			s.serveAgain(c)
 		} else {
-			s.router.Answer(c, s.noQuorum(g))
+			s.Router.Answer(c, s.noQuorum(g))
 		}
 	})
 }
@@ -51,7 +51,7 @@ func (s *Server) barrierFor(g *group, c *route.Call) (b state.Barrier) {
 	}
 	// The restore may never have seen the group: the late call itself may have created it. A letter loses nothing by being sent again.
 	if (g.Header.Version == 0 || c.Op == route.Deliver) && !mutant.On("a late call begins a group") {
-		b.Version = max(b.Version, s.catalog.Barrier())
+		b.Version = max(b.Version, s.Catalog.Barrier())
 	}
 	return b
 }

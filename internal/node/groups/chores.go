@@ -6,7 +6,8 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/directory"
-	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/groups/moves"
+	"tagalong/internal/node/groups/parts"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/wire"
@@ -26,25 +27,26 @@ func (s *Server) wake(r *core.Replica) {
 	if r.Owns() && r.Header.Config.Number >= r.MintedUnder {
 		s.tend(g)
 	} else {
-		s.audit(g, nil)
+		s.audit(r, nil)
 	}
 }
 
 // Doubt implements core.Listener.
 func (s *Server) Doubt(r *core.Replica) {
-	if g := s.group(r); s.Now() >= g.planAt && !s.Health.Isolated() {
-		g.planAt, g.doubted = s.Now()+maxWait, true
-		s.audit(g, nil)
+	if g := s.group(r); !g.moves.Resting(s.Now()) && !s.Health.Isolated() {
+		g.moves.Rest(s.Now() + maxWait)
+		g.doubted = true
+		s.audit(r, nil)
 	}
 }
 
-// audit asks the directory whether a seat is still wanted, and deletes it or has the owner see to it. Done may be nil.
-func (s *Server) audit(g *group, done func()) {
-	sweeping := done != nil
+// audit is a repair.Audit.
+func (s *Server) audit(r *core.Replica, done func()) {
+	g, sweeping := s.group(r), done != nil
 	if !sweeping {
 		done = func() {}
 	}
-	if g.auditing || g.Dropped() || s.audits >= s.throttled(maxAudits) && !sweeping {
+	if g.auditing || g.Dropped() || s.audits >= s.Throttled(maxAudits) && !sweeping {
 		s.Later(done)
 		return
 	}
@@ -55,7 +57,7 @@ func (s *Server) audit(g *group, done func()) {
 		s.audits--
 		done()
 	}
-	s.router.Consult(directory.Get, &directory.Request{Group: g.Group}, 0, func(entry *directory.Entry, _ *call.Error) {
+	s.Router.Consult(directory.Get, &directory.Request{Group: g.Group}, 0, func(entry *directory.Entry, _ *call.Error) {
 		g.auditing = false
 		g.Pins--
 		// A seat that can't yet be deleted gives way even if the directory lacks it, or its bids would leave the group with no owner.
@@ -70,18 +72,18 @@ func (s *Server) audit(g *group, done func()) {
 		if entry != nil && !entry.Config.Has(g.ID) {
 			c.Op, c.Argument = route.Renumber, wire.Encode(&route.Renumbering{Past: g.MintedUnder})
 		}
-		s.router.Send(c, route.Options{}, func(*route.Answer) { finish() })
+		s.Router.Send(c, route.Options{}, func(*route.Answer) { finish() })
 	})
 }
 
 // Dropped implements core.Listener.
 func (s *Server) Dropped(r *core.Replica, config state.Config) {
-	s.setFailing(r.Group, 0)
-	forward := routeOf(r)
+	s.Failures.Dropped(r.Group)
+	forward := parts.RouteOf(r)
 	if forward.Seats = state.Nodes(config.Seats); !slices.Contains(forward.Seats, forward.Owner) {
 		forward.Owner = 0
 	}
-	s.router.Learn(r.Group, forward)
+	s.Router.Learn(r.Group, forward)
 }
 
 func (s *Server) touch(g *group, c *route.Call) { s.renumber(g, c, nil) }
@@ -95,7 +97,7 @@ func (s *Server) renumber(g *group, c *route.Call, r *route.Renumbering) {
 				g.Renumber()
 			}
 			s.tend(g)
-			s.place(g)
+			s.Moves.Place(&g.moves)
 		}
 		s.settle(g, c, ok, s.answer(g))
 	})
@@ -105,13 +107,12 @@ func (s *Server) renumber(g *group, c *route.Call, r *route.Renumbering) {
 func (s *Server) Reseated(r *core.Replica) {
 	g := s.group(r)
 	s.publish(g, nil)
-	s.spread = s.spread && (!r.Group.System() || mutant.On("system groups stay where a repair has put them"))
+	s.Repairs.Reseated(r)
 	if r.Header.Wake != 0 && r.ConfigCommitted() {
-		s.deliver(g)
+		s.outbox.Deliver(&g.outbox)
 	}
-	if len(s.deadSeats(g)) > 0 {
-		s.due = true // the group may have been born after the last search, and this try may fail
-		s.place(g)
+	if len(moves.DeadSeats(r)) > 0 {
+		s.Moves.Place(&g.moves)
 	}
 }
 
@@ -153,9 +154,15 @@ func (s *Server) runDue(g *group) {
 	}
 	g.overdue = g.running && len(timers) > 1
 	if g.Owns() {
-		s.deliver(g)
+		s.outbox.Deliver(&g.outbox)
 	}
 	if g.Owns() && !g.running {
-		s.tidy(g)
+		s.outbox.Tidy(&g.outbox)
+	}
+}
+
+func (s *Server) approach(g *group, c *route.Call) {
+	if s.Moves.Approach(&g.moves, c); c.Number != 0 { // nobody waits for the answer to a summons
+		s.Router.Answer(c, s.answer(g))
 	}
 }

@@ -90,7 +90,7 @@ func (s *Server) closedFor(g *group, c *route.Call) bool {
 	if holder == 0 || s.Health.Up(holder) {
 		s.closeStreams(g, streams)
 	} else if s.Now()-c.Arrived > absentAfter {
-		s.router.Answer(c, route.Refusal(call.NoQuorum, "%s is out of reach, and may hold saved writes to %q: bring it back or, if it is gone for good, "+
+		s.Router.Answer(c, route.Refusal(call.NoQuorum, "%s is out of reach, and may hold saved writes to %q: bring it back or, if it is gone for good, "+
 			"use `tagalong remove --dead %s`", name, g.Group, name))
 		return false
 	}

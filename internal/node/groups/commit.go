@@ -26,9 +26,9 @@ func (s *Server) write(g *group, d *state.Draft, done func(ok bool)) {
 		}
 	}
 	g.Write(d.Header, changes, ended)
-	s.table.ReleaseDraft(d)
+	s.Table.ReleaseDraft(d)
 	if posts {
-		s.deliver(g)
+		s.outbox.Deliver(&g.outbox)
 	}
 }
 
@@ -68,7 +68,7 @@ func (s *Server) mayCommit(g *group, c *route.Call) bool {
 	switch {
 	case !g.QuorumInReach():
 		g.Yield()
-		s.router.Answer(c, s.noQuorum(g))
+		s.Router.Answer(c, s.noQuorum(g))
 	case g.Congested():
 		s.wait(g, c, forReplicas)
 	default:

@@ -15,7 +15,7 @@ import (
 // An edge may have been stolen, so it may ask only for what its own work needs. It passes operators' requests to a regional.
 
 func (s *Server) refuseEdge(c *route.Call) {
-	s.router.Answer(c, route.Refusal(call.Forbidden, "%s: %s is an edge", call.RegionalsOnly, s.Links.Name(c.Edge)))
+	s.Router.Answer(c, route.Refusal(call.Forbidden, "%s: %s is an edge", call.RegionalsOnly, s.Links.Name(c.Edge)))
 }
 
 // serveEdge is Serve for an edge's call to one of the platform's own groups.
@@ -24,11 +24,11 @@ func (s *Server) serveEdge(c *route.Call) {
 		s.refuseEdge(c)
 		return
 	}
-	if r := s.table.Get(c.Group); c.Birth == nil || r != nil && r.Header.Exists() || mutant.On("an edge founds a platform's group") {
+	if r := s.Table.Get(c.Group); c.Birth == nil || r != nil && r.Header.Exists() || mutant.On("an edge founds a platform's group") {
 		s.serve(c)
 		return
 	}
-	s.router.Consult(directory.Get, &directory.Request{Group: c.Group}, 0, func(entry *directory.Entry, _ *call.Error) {
+	s.Router.Consult(directory.Get, &directory.Request{Group: c.Group}, 0, func(entry *directory.Entry, _ *call.Error) {
 		if c.Birth, c.Presumed = nil, false; entry != nil && entry.Newborn() {
 			c.Birth = entry
 		}
@@ -54,7 +54,7 @@ func (s *Server) answerUnlessOperators(c *route.Call) bool {
 	if c.Edge == 0 || !c.Op.ForOperators() || retriesOutdated(c) || mutant.On("an edge is an operator") {
 		return false
 	}
-	if entry := s.catalog.Member(c.Entry); c.Entry == c.Edge || entry != nil && entry.Kind != member.Regional {
+	if entry := s.Catalog.Member(c.Entry); c.Entry == c.Edge || entry != nil && entry.Kind != member.Regional {
 		s.refuseEdge(c)
 		return true
 	}
@@ -66,7 +66,7 @@ func (s *Server) askDirectly(c *route.Call) bool {
 	if c.Edge == 0 || mutant.On("an edge passes on an operator's call") {
 		return false
 	}
-	s.router.Answer(c, &route.Answer{Outcome: route.Direct, Node: s.Self})
+	s.Router.Answer(c, &route.Answer{Outcome: route.Direct, Node: s.Self})
 	return true
 }
 

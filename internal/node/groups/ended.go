@@ -16,7 +16,7 @@ func (s *Server) awaitsExpiry(g *group, c *route.Call, job *invoke.Job, d *state
 	}
 	later := route.NotNow(call.Overloaded, "%q is full until its keys that have ended are removed", g.Group)
 	if c.Op == route.Invoke {
-		s.router.Answer(c, later)
+		s.Router.Answer(c, later)
 	} else {
 		s.refuse(g, c, job, function.Outcome{Err: later.Err})
 	}

@@ -45,7 +45,7 @@ func (s *Server) export(g *group, c *route.Call, wanted *route.Exporting) {
 	}
 	tooLarge := func(bytes int64) bool {
 		if wanted.MaxBytes > 0 && bytes > wanted.MaxBytes {
-			s.router.Answer(c, route.Refusal(call.TooLarge, "%q must be exported by itself", g.Group))
+			s.Router.Answer(c, route.Refusal(call.TooLarge, "%q must be exported by itself", g.Group))
 			return true
 		}
 		return false
@@ -63,18 +63,18 @@ func (s *Server) export(g *group, c *route.Call, wanted *route.Exporting) {
 		archive.Unheard = s.Links.Name(unheard)
 	}
 	if lack := archive.Lack(); lack != nil && wanted.MaxBytes > 0 && !mutant.On("bulk export counts a partial archive as done") {
-		s.router.Answer(c, route.Refusal(call.NoQuorum, "%v", lack))
+		s.Router.Answer(c, route.Refusal(call.NoQuorum, "%v", lack))
 		return
 	}
 	archive.Function, archive.Lineage = g.Group.Public().Function, state.LineageOf(&g.Header, g.Keys())
-	if versions := s.catalog.Versions(archive.Function); archive.WriterVersion > uint64(len(versions)) {
-		s.catalog.Refresh(nil)
-		s.router.Answer(c, route.NotNow(call.Timeout, "the latest version of %q has yet to reach the group's node", archive.Function))
+	if versions := s.Catalog.Versions(archive.Function); archive.WriterVersion > uint64(len(versions)) {
+		s.Catalog.Refresh(nil)
+		s.Router.Answer(c, route.NotNow(call.Timeout, "the latest version of %q has yet to reach the group's node", archive.Function))
 		return
 	} else if archive.WriterVersion > 0 {
 		archive.Writer = versions[archive.WriterVersion-1].Code
 	}
-	if self := s.catalog.Member(s.Self); self != nil {
+	if self := s.Catalog.Member(s.Self); self != nil {
 		archive.Home = state.HomeAt(self.Lat, self.Lon)
 	}
 	part := archive.Part(g.Keys(), "")
@@ -84,7 +84,7 @@ func (s *Server) export(g *group, c *route.Call, wanted *route.Exporting) {
 	}
 	if part.Next != "" {
 		if len(s.exports) >= maxExports {
-			s.router.Answer(c, route.NotNow(call.Overloaded, "%s is exporting as many large groups as it may", s.Links.Name(s.Self)))
+			s.Router.Answer(c, route.NotNow(call.Overloaded, "%s is exporting as many large groups as it may", s.Links.Name(s.Self)))
 			return
 		}
 		archive.ID = s.Rand.Uint64()
@@ -100,7 +100,7 @@ func (s *Server) export(g *group, c *route.Call, wanted *route.Exporting) {
 func (s *Server) continueExport(g *group, c *route.Call, after *state.Span) {
 	i := slices.IndexFunc(s.exports, func(e *export) bool { return e.archive.ID == after.ID })
 	if i < 0 {
-		s.router.Answer(c, route.Refusal(call.Timeout, "the export of %q was broken off, by a change of owner or a long wait", g.Group))
+		s.Router.Answer(c, route.Refusal(call.Timeout, "the export of %q was broken off, by a change of owner or a long wait", g.Group))
 		return
 	}
 	e, a := s.exports[i], s.answer(g)
@@ -112,5 +112,5 @@ func (s *Server) continueExport(g *group, c *route.Call, after *state.Span) {
 		e.until = s.Now() + exportLinger
 	}
 	a.Result = part.Bytes()
-	s.router.Answer(c, a)
+	s.Router.Answer(c, a)
 }

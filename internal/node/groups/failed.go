@@ -1,10 +1,8 @@
 package groups
 
 import (
-	"cmp"
 	"encoding/base64"
 	"encoding/json"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -17,25 +15,6 @@ import (
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
 )
-
-func causeOf(err *call.Error) string { return cmp.Or(err.Detail, string(err.Code)) }
-
-// logFailedLetter writes to the logs of both functions, since the fault may be in either.
-func (s *Server) logFailedLetter(g *group, l *state.Letter, failure *state.Failure) {
-	what, here := fmt.Sprintf("a message from %q to %q", g.Group, l.To), g.Group.Public().Function
-	if s.versionOf(l.To) == 0 || l.To.Public().Function != here {
-		s.logFailure(g.Group, l.Method, what, failure)
-	}
-	if s.versionOf(l.To) != 0 {
-		s.logFailure(l.To, l.Method, what, failure)
-	}
-}
-
-func (s *Server) logFailure(group state.Group, method, what string, failure *state.Failure) {
-	if s.FunctionLog != nil {
-		s.FunctionLog(group.Public(), method, fmt.Sprintf("%s failed, and is kept (attempt %d): %s", what, failure.Attempts, failure.Cause))
-	}
-}
 
 // review lists, retries or discards a group's failed letters and timers, and its kept writes.
 func (s *Server) review(g *group, c *route.Call) {
@@ -63,15 +42,15 @@ func (s *Server) review(g *group, c *route.Call) {
 	case service.RetryFailed:
 		done.Count = d.Retry(named, now) + d.Resend(review.IDs, now)
 	case service.RetryOutdated:
-		done.Count = d.Retry(s.outdated(g.Group), now)
+		done.Count = d.Retry(s.Failures.Outdated(g.Group), now)
 	case service.DiscardFailed:
 		if stalled(g, review.IDs) {
-			s.router.Answer(c, route.Refusal(call.Conflict, "the writes that a migration fails on have been acknowledged, and can't be discarded: deploy one that takes them"))
+			s.Router.Answer(c, route.Refusal(call.Conflict, "the writes that a migration fails on have been acknowledged, and can't be discarded: deploy one that takes them"))
 			return
 		}
 		var open bool
 		if done.IDs, open = d.Discard(review.IDs, now); len(done.IDs) == 0 && open {
-			s.router.Answer(c, route.NotNow(call.Conflict, "that message is being sent again, and its receiver has yet to answer"))
+			s.Router.Answer(c, route.NotNow(call.Conflict, "that message is being sent again, and its receiver has yet to answer"))
 			return
 		}
 		done.Count = len(done.IDs)
@@ -104,21 +83,11 @@ func stalled(g *group, ids []string) bool {
 	return streams > 0 && streams == len(ids)
 }
 
-// outdated picks what has failed under an earlier version than the present.
-func (s *Server) outdated(group state.Group) func(state.Failed) bool {
-	return func(f state.Failed) bool {
-		if f.Letter != nil {
-			return f.Version < s.versionOf(f.Letter.To)
-		}
-		return f.Kept == nil && f.Version < s.versionOf(group)
-	}
-}
-
 func (s *Server) listFailed(g *group, c *route.Call, cursor string) {
 	const pageItems, pageBytes = 200, 1 << 20
 	from, err := base64.RawURLEncoding.DecodeString(cursor)
 	if err != nil {
-		s.router.Answer(c, route.Refusal(call.BadRequest, "%.40q is not a cursor that a list gave", cursor))
+		s.Router.Answer(c, route.Refusal(call.BadRequest, "%.40q is not a cursor that a list gave", cursor))
 		return
 	}
 	page, bytes := service.Reviewed{Count: int(state.FailedCount(g.Keys()))}, 0

@@ -3,10 +3,10 @@ package groups
 import (
 	"tagalong/internal/call"
 	"tagalong/internal/node/core"
+	"tagalong/internal/node/groups/parts"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
-	"tagalong/internal/session"
 )
 
 // awaitedStream gives the stream of the site that has forwarded a call, if that had writes which the group has yet to merge.
@@ -38,7 +38,7 @@ func (s *Server) answerIfExpired(g *group, c *route.Call) bool {
 	case c.Expiry.Age == 0:
 		return false
 	case c.Entry == s.Self:
-		return !s.router.Awaits(c) && !mutant.On("a forwarded write never expires")
+		return !s.Router.Awaits(c) && !mutant.On("a forwarded write never expires")
 	case !c.Expiry.Passed(g.Header.Epoch, g.Age()):
 		return false
 	// A bid runs on the last owner's state, and that may hold nothing from after the expiry.
@@ -55,27 +55,16 @@ func (s *Server) answerIfExpired(g *group, c *route.Call) bool {
 func (s *Server) ridesBid(g *group, c *route.Call) bool {
 	_, awaitsSite := g.awaitedStream(c)
 	standing, _ := g.Header.Judge(&c.Past, g.Group, g.Keys(), state.Position{})
-	migrates := s.invoker.Migration(g.Group, &g.Header) != nil && !mutant.On("a call rides a bid though a migration is due")
+	migrates := s.Invoker.Migration(g.Group, &g.Header) != nil && !mutant.On("a call rides a bid though a migration is due")
 	return standing == state.Met && !awaitsSite && !migrates && !c.Order.GivenUp && !mutant.On("no causal call rides a bid")
 }
 
-// tellSites has the sites that this owner feeds subscribe again, by a route. They would otherwise go on for seconds with their old state,
-// and give their writes this owner's Expiry.
-func (s *Server) tellSites(g *group, route session.Route) {
-	if g.Header.Level != call.Causal || mutant.On("sites aren't told of a move or a delete") {
-		return
-	}
-	for _, node := range g.Copies() {
-		s.router.Tell(node, g.Group, route)
-	}
-}
-
-// greetSites does that after a takeover, for the sites that the group's streams name.
+// greetSites has the sites that a group's streams name subscribe again, after a takeover.
 func (s *Server) greetSites(g *group) {
 	if g.Header.Level != call.Causal {
 		return
 	}
 	for _, stream := range state.Streams(g.Keys()) {
-		s.router.Tell(stream.Holders[0].Node, g.Group, routeOf(g.Replica))
+		s.Router.Tell(stream.Holders[0].Node, g.Group, parts.RouteOf(g.Replica))
 	}
 }

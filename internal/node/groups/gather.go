@@ -103,7 +103,7 @@ func (s *Server) silentHolders(ga *gathering, stream *state.Stream) (silent []me
 			return nil, true
 		case brought, stream.Drained&(1<<i) != 0, s.handedOver(holder):
 			continue
-		case !s.table.Retired(holder):
+		case !s.Table.Retired(holder):
 			silent = append(silent, holder.Node)
 		}
 		saved = saved && i == 0
@@ -113,6 +113,6 @@ func (s *Server) silentHolders(ga *gathering, stream *state.Stream) (silent []me
 
 // handedOver reports whether a disk was removed after a drain, which ends only once all the writes on it have committed.
 func (s *Server) handedOver(holder state.SeatID) bool {
-	m := s.catalog.Member(holder.Node)
+	m := s.Catalog.Member(holder.Node)
 	return m != nil && m.HandedOver != 0 && m.HandedOver == holder.Incarnation && !mutant.On("drained buddy counts as a lost disk")
 }

@@ -3,6 +3,7 @@ package groups
 import (
 	"tagalong/internal/call"
 	"tagalong/internal/node/core"
+	"tagalong/internal/node/groups/parts"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 )
@@ -13,10 +14,10 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 	part, err := state.ParsePart(c.Argument)
 	switch {
 	case err != nil:
-		s.router.Answer(c, route.Refusal(call.BadRequest, "%v", err))
+		s.Router.Answer(c, route.Refusal(call.BadRequest, "%v", err))
 		return
 	case part.Level != g.Header.Level:
-		s.router.Answer(c, route.Refusal(call.Conflict, "%q is %s, and the archive is of a %s group", g.Group, g.Header.Level, part.Level))
+		s.Router.Answer(c, route.Refusal(call.Conflict, "%q is %s, and the archive is of a %s group", g.Group, g.Header.Level, part.Level))
 		return
 	case !s.mayWrite(g, c) || s.answerRepeat(g, c, "", nil):
 		return
@@ -40,7 +41,7 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 	g.migrating, g.closing = migrating{}, closing{}
 	s.commit(g, c, d, func(a *route.Answer) { a.Result = result })
 	if part.Next == "" {
-		s.tellSites(g, routeOf(g.Replica))
+		s.Moves.TellSites(g.Replica, parts.RouteOf(g.Replica))
 	}
 	s.install(g)
 }

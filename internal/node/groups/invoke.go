@@ -25,14 +25,14 @@ func (s *Server) invoke(g *group, c *route.Call) {
 	if !by.ready(g, c, now) {
 		return
 	}
-	job, refusal := s.invoker.Prepare(c, &g.Header)
+	job, refusal := s.Invoker.Prepare(c, &g.Header)
 	if refusal != nil && refusal.Outcome != route.Final {
-		s.router.Answer(c, refusal)
-		s.leaveIfUnloadable(g)
+		s.Router.Answer(c, refusal)
+		s.Moves.LeaveIfUnloadable(&g.moves)
 		return
 	}
 	if refusal != nil {
-		job = &invoke.Job{Version: s.versionOf(g.Group), Deployed: s.versionOf(g.Group)}
+		job = &invoke.Job{Version: s.VersionOf(g.Group), Deployed: s.VersionOf(g.Group)}
 		job.Method, job.Argument, job.Write = c.Method, c.Argument, c.MayWrite && !c.Order.Read
 		// A site may have run it under the earlier code, and have yet to bring it.
 		refusal.Err.MaybeApplied = job.Write && g.Header.Level == call.Causal && !c.ID.Minted() && len(state.Streams(g.Keys())) > 0
@@ -46,7 +46,7 @@ func (s *Server) invoke(g *group, c *route.Call) {
 	case reads && c.Watch > 0 && s.Now()-c.Arrived < c.Watch:
 		s.serveWatch(g, c, job)
 	case reads && s.joinRead(g, c):
-		s.invoker.Release(job)
+		s.Invoker.Release(job)
 	case job.Write && s.answerIfExpired(g, c):
 	default:
 		job.Now, job.SkippedTicks = now, c.SkippedTicks
@@ -57,7 +57,7 @@ func (s *Server) invoke(g *group, c *route.Call) {
 func (s *Server) run(g *group, c *route.Call, job *invoke.Job) {
 	if outcome, finished := s.try(g, job); finished {
 		s.conclude(g, c, job, outcome)
-		s.invoker.Release(job)
+		s.Invoker.Release(job)
 	} else {
 		s.runSlowly(g, c, job)
 	}
@@ -66,7 +66,7 @@ func (s *Server) run(g *group, c *route.Call, job *invoke.Job) {
 // refuse is the way out for every call that fails, whether its method has run or can't. A write must have passed the checks of invoke.
 func (s *Server) refuse(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome) {
 	if outcome.Err.Code == call.Overloaded && c.Op != route.Migrate { // which is the node's own trouble, and says nothing of the group
-		s.router.Answer(c, &route.Answer{Err: outcome.Err})
+		s.Router.Answer(c, &route.Answer{Err: outcome.Err})
 	} else {
 		s.triggerOf(c).fail(g, c, job, outcome)
 	}
@@ -106,7 +106,7 @@ func (s *Server) concludeRead(g *group, c *route.Call, job *invoke.Job, outcome 
 	}
 	s.replyAfterRead(g, c, freshness, a)
 	if outcome.Err == nil {
-		s.noteCall(g, c)
+		s.Moves.NoteCall(&g.moves, c)
 	}
 }
 
@@ -166,5 +166,5 @@ func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome func
 	s.commit(g, c, d, func(a *route.Answer) {
 		a.Result, a.Saved, a.FunctionVersion, a.Blind = outcome.Result, call.SavedYes, job.Version, outcome.Blind
 	})
-	s.noteCall(g, c)
+	s.Moves.NoteCall(&g.moves, c)
 }

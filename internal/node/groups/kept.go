@@ -11,6 +11,7 @@ import (
 	"tagalong/internal/function"
 	"tagalong/internal/node/copies"
 	"tagalong/internal/node/core"
+	"tagalong/internal/node/groups/failures"
 	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
@@ -42,7 +43,7 @@ func (s *Server) pushToSealed(g *group, c *route.Call, p *copies.Push) {
 // logKept takes the failure of a write that has just been kept, or nil.
 func (s *Server) logKept(g *group, w *state.Write, failure *state.Failure) {
 	if failure != nil {
-		s.logFailure(g.Group, w.Run.Method, "a write at "+s.Links.Name(w.Record.Node), failure)
+		s.Failures.Report(g.Group, w.Run.Method, "a write at "+s.Links.Name(w.Record.Node), failure)
 	}
 }
 
@@ -57,10 +58,10 @@ func (s *Server) retryKept(g *group, c *route.Call, k *state.Kept) {
 		s.retryEffects(g, c, k)
 		return
 	}
-	job, refusal := s.invoker.Prepare(&route.Call{Group: g.Group, Method: w.Run.Method, Argument: w.Argument(), Caller: w.Run.Caller, MayWrite: true}, &g.Header)
+	job, refusal := s.Invoker.Prepare(&route.Call{Group: g.Group, Method: w.Run.Method, Argument: w.Argument(), Caller: w.Run.Caller, MayWrite: true}, &g.Header)
 	switch {
 	case refusal != nil && refusal.Outcome != route.Final:
-		s.router.Answer(c, refusal)
+		s.Router.Answer(c, refusal)
 	case refusal != nil:
 		s.endRetry(g, c, k, nil, refusal.Err)
 	case !job.Write:
@@ -85,17 +86,17 @@ func (s *Server) retryKept(g *group, c *route.Call, k *state.Kept) {
 func (s *Server) retryEffects(g *group, c *route.Call, k *state.Kept) {
 	w, d := &k.Write, g.Draft()
 	switch {
-	case !s.invoker.MigratedSince(g.Group, w):
+	case !s.Invoker.MigratedSince(g.Group, w):
 		d.Merge(w, s.Health.Time().UnixMilli())
 		s.endRetry(g, c, k, d, nil)
 		return
-	case state.MigratedTo(d, w.Record.FunctionVersion) == 0 || !s.invoker.Crosses(g.Group, &d.Header, d, w):
+	case state.MigratedTo(d, w.Record.FunctionVersion) == 0 || !s.Invoker.Crosses(g.Group, &d.Header, d, w):
 		s.endRetry(g, c, k, nil, call.Errorf(call.Conflict, "it ran under the code from before a migration, and the values that it ran on are gone"))
 		return
 	}
-	job, refusal := s.invoker.PrepareLate(g.Group, &g.Header, g.Keys(), w)
+	job, refusal := s.Invoker.PrepareLate(g.Group, &g.Header, g.Keys(), w)
 	if refusal != nil {
-		s.router.Answer(c, refusal)
+		s.Router.Answer(c, refusal)
 		return
 	}
 	if job.Outdated { // the migration can't be run by the old code, so a postponed one is waited for
@@ -122,7 +123,7 @@ func (s *Server) retryEffects(g *group, c *route.Call, k *state.Kept) {
 func (s *Server) endRetry(g *group, c *route.Call, k *state.Kept, d *state.Draft, err *call.Error) {
 	if err != nil {
 		d = g.Draft()
-		s.logKept(g, &k.Write, d.KeepAgain(k, causeOf(err), s.versionOf(g.Group), s.Health.Time().UnixMilli()))
+		s.logKept(g, &k.Write, d.KeepAgain(k, failures.Cause(err), s.VersionOf(g.Group), s.Health.Time().UnixMilli()))
 	} else {
 		d.Unkeep(k)
 	}

@@ -40,7 +40,7 @@ func (s *Server) runLargeTimer(g *group, c *route.Call, job *invoke.Job, void fu
 		timer, _ := state.TimerNamed(g.Keys(), c.Caller.ID)
 		c.Argument, job.Argument = timer.Argument, timer.Argument
 		s.largeTimers.bytes += len(timer.Argument)
-		s.invoker.Run(job, g.Draft(), g.Slot, func(outcome function.Outcome) {
+		s.Invoker.Run(job, g.Draft(), g.Slot, func(outcome function.Outcome) {
 			s.largeTimers.bytes -= len(timer.Argument)
 			done(outcome)
 			s.startLargeTimers()

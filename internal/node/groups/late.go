@@ -6,6 +6,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/copies"
+	"tagalong/internal/node/groups/failures"
 	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
@@ -16,9 +17,9 @@ import (
 // Other writes go on meanwhile. Only an earlier release can have left such writes.
 func (s *Server) mergeLate(g *group, c *route.Call, p *copies.Push, writes []state.Write) {
 	id, from := p.Stream, writes[0].Position
-	job, refusal := s.invoker.PrepareLate(g.Group, &g.Header, g.Keys(), &writes[0])
+	job, refusal := s.Invoker.PrepareLate(g.Group, &g.Header, g.Keys(), &writes[0])
 	if refusal != nil {
-		s.router.Answer(c, refusal)
+		s.Router.Answer(c, refusal)
 		return
 	}
 	if job.Outdated {
@@ -28,9 +29,9 @@ func (s *Server) mergeLate(g *group, c *route.Call, p *copies.Push, writes []sta
 		s.migrate(g, c, job)
 		return
 	}
-	version := s.versionOf(g.Group)
+	version := s.VersionOf(g.Group)
 	if stall, resting := state.Resting(g.Keys(), id, version, s.Health.Time().UnixMilli()); resting {
-		s.router.Answer(c, route.Refusal(call.FunctionError, "%s", stall.Cause))
+		s.Router.Answer(c, route.Refusal(call.FunctionError, "%s", stall.Cause))
 		return
 	}
 	s.translate(g, c, job, writes, func(t *translation) {
@@ -40,7 +41,7 @@ func (s *Server) mergeLate(g *group, c *route.Call, p *copies.Push, writes []sta
 		case !open || stream.Position+1 != from:
 		case t.err != nil: // the writes stay with their holders, which push them again
 			s.stall(g, d, &stream, version, t.err)
-			s.router.Answer(c, &route.Answer{Err: t.err})
+			s.Router.Answer(c, &route.Answer{Err: t.err})
 			return
 		case t.doubt != "":
 			s.cutShort(g, d, &stream, p, t.doubt)
@@ -71,7 +72,7 @@ func (s *Server) translate(g *group, c *route.Call, job *invoke.Job, writes []st
 	}
 	s.hold(c, maxWait)
 	g.Pins++
-	s.invoker.Translate(job, late, func(before, after *function.Outcome, err *call.Error) {
+	s.Invoker.Translate(job, late, func(before, after *function.Outcome, err *call.Error) {
 		g.Pins--
 		s.betweenRuns(g, func() {
 			switch {
@@ -96,6 +97,6 @@ func (s *Server) stall(g *group, d *state.Draft, stream *state.Stream, version u
 		return
 	}
 	what := "the migration of earlier code's writes at " + s.Links.Name(stream.Holders[0].Node)
-	s.logFailure(g.Group, function.MigrateMethod, what, d.Stall(stream, causeOf(err), version, s.Health.Time().UnixMilli()))
+	s.Failures.Report(g.Group, function.MigrateMethod, what, d.Stall(stream, failures.Cause(err), version, s.Health.Time().UnixMilli()))
 	s.write(g, d, nil)
 }

@@ -5,6 +5,7 @@ import (
 	"tagalong/internal/function"
 	"tagalong/internal/node/copies"
 	"tagalong/internal/node/core"
+	"tagalong/internal/node/groups/failures"
 	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
@@ -70,7 +71,7 @@ func (s *Server) mergeNext(g *group, c *route.Call, m *merge, p *copies.Push, i 
 			s.cutShort(g, g.Draft(), &m.stream, p, "its site was out for so long that the group had to forget requests which the site had not seen")
 			s.serveNext(c)
 		}
-	case s.invoker.Crosses(g.Group, &m.Header, m.Draft, w):
+	case s.Invoker.Crosses(g.Group, &m.Header, m.Draft, w):
 		return func() { s.mergeLate(g, c, p, p.Writes[i:]) }
 	case doubted:
 		return s.rerun(g, c, m, w)
@@ -84,12 +85,12 @@ func (s *Server) mergeNext(g *group, c *route.Call, m *merge, p *copies.Push, i 
 
 // rerun is mergeNext for a write that may have read what doesn't count.
 func (s *Server) rerun(g *group, c *route.Call, m *merge, w *state.Write) (alone func()) {
-	job, refusal := s.invoker.PrepareRerun(g.Group, w)
+	job, refusal := s.Invoker.PrepareRerun(g.Group, w)
 	if refusal != nil || m.reruns == rerunsAtOnce {
-		return func() { s.router.Answer(c, refusal) }
+		return func() { s.Router.Answer(c, refusal) }
 	}
 	m.reruns++
-	outcome, finished := s.invoker.Try(job, m.ViewFor(w))
+	outcome, finished := s.Invoker.Try(job, m.ViewFor(w))
 	switch {
 	case !finished:
 		job.Then = func(outcome function.Outcome) {
@@ -115,14 +116,14 @@ func swamped(outcome *function.Outcome) bool {
 
 func (s *Server) answerIfSwamped(c *route.Call, outcome *function.Outcome) bool {
 	if swamped(outcome) {
-		s.router.Answer(c, &route.Answer{Err: outcome.Err})
+		s.Router.Answer(c, &route.Answer{Err: outcome.Err})
 	}
 	return swamped(outcome)
 }
 
 func (s *Server) mergeRerun(g *group, m *merge, w *state.Write, job *invoke.Job, outcome *function.Outcome) {
 	if outcome.Err != nil {
-		cause := "its site ran it after a write whose run there doesn't count, and it is now refused: " + causeOf(outcome.Err)
+		cause := "its site ran it after a write whose run there doesn't count, and it is now refused: " + failures.Cause(outcome.Err)
 		s.logKept(g, w, m.MergeRefusal(&m.stream, w, cause, m.now))
 		return
 	}
@@ -180,6 +181,6 @@ func (s *Server) endPush(g *group, c *route.Call, m *merge, p *copies.Push) {
 		s.resume(g)
 	}
 	if len(p.Writes) > 0 && g.Owns() {
-		s.noteCall(g, c)
+		s.Moves.NoteCall(&g.moves, c)
 	}
 }

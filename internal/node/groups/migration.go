@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/member"
+	"tagalong/internal/node/groups/failures"
 	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
@@ -65,11 +66,11 @@ func (s *Server) migrate(g *group, c *route.Call, job *invoke.Job) (reverted boo
 		if !g.Header.Postponed && g.freeToWrite() { // for this call alone, which can wait no longer
 			s.postpone(g, state.Postponement{Version: g.closingFor})
 		}
-		refusal := s.invoker.Revert(job, &g.Header)
+		refusal := s.Invoker.Revert(job, &g.Header)
 		if refusal != nil && c.Op == route.Deliver {
 			s.putOffLetter(g, c)
 		} else if refusal != nil {
-			s.router.Answer(c, refusal)
+			s.Router.Answer(c, refusal)
 		}
 		return refusal == nil
 	}
@@ -80,7 +81,7 @@ func (s *Server) migrate(g *group, c *route.Call, job *invoke.Job) (reverted boo
 func (s *Server) putOffLetter(g *group, c *route.Call) {
 	a := s.answer(g)
 	a.Err = call.Errorf(call.Overloaded, "the message waits for the migration of %q", g.Group)
-	s.router.Answer(c, a)
+	s.Router.Answer(c, a)
 }
 
 // closeForMigration takes an outdated group a step toward having no stream in the way of its migration.
@@ -91,7 +92,7 @@ func (s *Server) closeForMigration(g *group) progress {
 		delete(s.heldUp, g.Group)
 		return streamsClosed
 	}
-	version := s.invoker.Migration(g.Group, &g.Header).Version
+	version := s.Invoker.Migration(g.Group, &g.Header).Version
 	if laggards := g.laggards(streams, version); len(laggards) > 0 {
 		if holder := s.awaitedHolder(laggards); holder != 0 {
 			s.heldUp.note(g.Group, holder, now)
@@ -136,10 +137,10 @@ func (g *group) laggards(streams []state.Stream, version uint64) []state.Stream 
 // pursueMigration goes on with a causal group's migration, though no call waits for it. Unless told to, it begins none.
 func (s *Server) pursueMigration(g *group, begin bool) {
 	pending := state.MigrationPending(&g.Header, g.Keys())
-	if !begin && !pending && g.closingFor == 0 || !g.freeToWrite() || s.versionOf(g.Group) < max(g.Header.FunctionVersion, state.PostponementOf(&g.Header, g.Keys()).Version) {
+	if !begin && !pending && g.closingFor == 0 || !g.freeToWrite() || s.VersionOf(g.Group) < max(g.Header.FunctionVersion, state.PostponementOf(&g.Header, g.Keys()).Version) {
 		return
 	}
-	if s.invoker.Migration(g.Group, &g.Header) == nil {
+	if s.Invoker.Migration(g.Group, &g.Header) == nil {
 		if g.closingFor = 0; pending {
 			d := g.Draft()
 			d.EndMigration()
@@ -147,7 +148,7 @@ func (s *Server) pursueMigration(g *group, begin bool) {
 		}
 		return
 	}
-	_, resting := state.Resting(g.Keys(), state.OwnMigration, s.versionOf(g.Group), s.Health.Time().UnixMilli())
+	_, resting := state.Resting(g.Keys(), state.OwnMigration, s.VersionOf(g.Group), s.Health.Time().UnixMilli())
 	if !resting && !g.Header.NamesNoWriter() && s.closeForMigration(g) == streamsClosed && !g.Congested() {
 		s.invoke(g, &route.Call{Group: g.Group, Op: route.Migrate})
 	}
@@ -167,10 +168,10 @@ func (s *Server) tickMigration(g *group) {
 
 // opensStreams reports whether a site may have a new stream.
 func (s *Server) opensStreams(g *group) bool {
-	if s.Now() < g.closingUntil || s.versionOf(g.Group) == 0 {
+	if s.Now() < g.closingUntil || s.VersionOf(g.Group) == 0 {
 		return false
 	}
-	migration := s.invoker.Migration(g.Group, &g.Header)
+	migration := s.Invoker.Migration(g.Group, &g.Header)
 	return migration == nil || len(g.laggards(g.streamsInTheWay(), migration.Version)) > 0
 }
 
@@ -183,7 +184,7 @@ func (s *Server) noteFailedMigration(g *group, job *invoke.Job, err *call.Error)
 	s.Log.Warn("a migration has failed", "group", string(g.Group), "cause", err.Detail)
 	if g.Header.Level == call.Causal && !mutant.On("failed migration goes unlisted") {
 		d := g.Draft()
-		s.logFailure(g.Group, function.MigrateMethod, "the migration", d.FailMigration(causeOf(err), job.Deployed, s.Health.Time().UnixMilli()))
+		s.Failures.Report(g.Group, function.MigrateMethod, "the migration", d.FailMigration(failures.Cause(err), job.Deployed, s.Health.Time().UnixMilli()))
 		s.write(g, d, nil)
 	}
 }

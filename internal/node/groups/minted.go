@@ -10,11 +10,11 @@ import (
 
 // MintedBeforeThisRun implements core.Listener.
 func (s *Server) MintedBeforeThisRun(name state.Group) bool {
-	return s.catalog.MintedBeforeThisRun(name)
+	return s.Catalog.MintedBeforeThisRun(name)
 }
 
 func (s *Server) mayBearUnlisted(name state.Group) bool {
-	return s.catalog.MayBearUnlisted(name) || mutant.On("seat takes the entry's word for a minted name")
+	return s.Catalog.MayBearUnlisted(name) || mutant.On("seat takes the entry's word for a minted name")
 }
 
 // Vet implements core.Listener. It shares the audit's turn, since both ask whether the seat is wanted.
@@ -26,7 +26,7 @@ func (s *Server) Vet(r *core.Replica) {
 	g.auditing = true
 	g.Pins++
 	vetted := g.BeginVetting()
-	s.router.Consult(directory.Get, &directory.Request{Group: g.Group}, 0, func(entry *directory.Entry, err *call.Error) {
+	s.Router.Consult(directory.Get, &directory.Request{Group: g.Group}, 0, func(entry *directory.Entry, err *call.Error) {
 		g.auditing = false
 		g.Pins--
 		switch {

@@ -12,7 +12,7 @@ import (
 func (s *Server) answerUnlessInTurn(g *group, c *route.Call) bool {
 	switch err := g.Header.Requests.CheckOrder(g.Keys(), c.ID, c.Player(), &c.Order); {
 	case err != nil && err.Code == call.OutOfTurn:
-		s.router.Answer(c, &route.Answer{Err: err})
+		s.Router.Answer(c, &route.Answer{Err: err})
 	case err != nil && c.Order.GivenUp && !s.heardFromSites(g, c):
 	case err != nil:
 		a := s.answer(g)

@@ -13,7 +13,7 @@ func (s *Server) publish(g *group, done func(ok bool)) {
 	header := g.Header
 	if done == nil {
 		news := header.Deleted || !header.Settled() && !header.Config.Joint()
-		if !news || g.publishing || s.publications >= s.throttled(maxPublications) {
+		if !news || g.publishing || s.publications >= s.Throttled(maxPublications) {
 			return
 		}
 		done = func(bool) {}
@@ -33,9 +33,9 @@ func (s *Server) publish(g *group, done func(ok bool)) {
 			finish(false)
 			return
 		}
-		consult := s.router.ConsultLazily
+		consult := s.Router.ConsultLazily
 		if header.Deleted { // which an operator waits for
-			consult = s.router.Consult
+			consult = s.Router.Consult
 		}
 		consult(directory.Publish, &directory.Request{Group: g.Group, Entry: entry, Remains: remains}, 0, func(stored *directory.Entry, _ *call.Error) {
 			listed := stored != nil && stored.Born == entry.Born
@@ -60,19 +60,18 @@ func (s *Server) whenCommitted(g *group, hasty bool, done func(ok bool)) {
 
 func (s *Server) published(g *group, header *state.Header, entry *directory.Entry) {
 	if header.Deleted {
-		s.table.Release(g.Group, entry.Config, append(state.Nodes(header.Config.Voters()), header.Former...))
+		s.Table.Release(g.Group, entry.Config, append(state.Nodes(header.Config.Voters()), header.Former...))
 		return
 	}
-	s.table.Release(g.Group, entry.Config, header.Former)
+	s.Table.Release(g.Group, entry.Config, header.Former)
 	if !g.Owns() {
 		return
 	}
 	if now := &g.Header; now.Config.Number == header.Config.Number && !now.Settled() {
 		if now.Published == 0 && state.BornMinted(now.Born) {
-			s.router.Births++ // no entry could tell
+			s.Router.Births++ // no entry could tell
 		}
-		// The seats were chosen when the move began or the name was minted, perhaps before the last search.
-		s.due = s.due || s.misplaced(g.Group, &now.Config, s.Self) && !mutant.On("move leaves a seat on a draining node")
+		s.Repairs.Published(g.Replica)
 		d := g.Draft()
 		d.Header.Published, d.Header.Former = now.Config.Number, nil
 		s.write(g, d, nil)

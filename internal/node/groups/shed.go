@@ -39,7 +39,7 @@ func (s *Server) shed(now time.Duration) {
 				return true
 			}
 			s.giveRoom(c)
-			s.router.Answer(c, &route.Answer{Err: err})
+			s.Router.Answer(c, &route.Answer{Err: err})
 			return false
 		})
 	}

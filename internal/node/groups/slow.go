@@ -69,7 +69,7 @@ func (s *Server) runSlowly(g *group, c *route.Call, job *invoke.Job) {
 	if c.Op == route.Fire && len(c.Argument) > smallTimerBytes {
 		s.runLargeTimer(g, c, job, void, done)
 	} else {
-		s.invoker.Run(job, g.Draft().ViewFor(job.Reruns), g.Slot, done)
+		s.Invoker.Run(job, g.Draft().ViewFor(job.Reruns), g.Slot, done)
 	}
 }
 

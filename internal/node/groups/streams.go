@@ -60,7 +60,7 @@ func (s *Server) noteStream(g *group, theirs *state.Stream) {
 	d := g.Draft()
 	if theirs.ID == 0 {
 		if len(theirs.Holders) > 0 && !slices.ContainsFunc(state.Streams(d), func(open state.Stream) bool { return open.Nonce == theirs.Nonce }) {
-			d.Open(&state.Stream{ID: g.Header.Stamp.Seq + 1, Nonce: theirs.Nonce, Holders: theirs.Holders, Lineage: theirs.Lineage}, s.versionOf(g.Group))
+			d.Open(&state.Stream{ID: g.Header.Stamp.Seq + 1, Nonce: theirs.Nonce, Holders: theirs.Holders, Lineage: theirs.Lineage}, s.VersionOf(g.Group))
 		}
 	} else if stream, open := state.StreamByID(d, theirs.ID); open && (theirs.Seen > stream.Seen+seenStep || stream.Seen < g.mustBeSeen && theirs.Seen >= g.mustBeSeen) {
 		stream.Seen, stream.Heard = theirs.Seen, g.Header.Version
@@ -70,7 +70,7 @@ func (s *Server) noteStream(g *group, theirs *state.Stream) {
 	if len(d.Changes()) > 0 {
 		s.write(g, d, nil)
 	} else {
-		s.table.ReleaseDraft(d)
+		s.Table.ReleaseDraft(d)
 	}
 }
 
@@ -109,7 +109,7 @@ func (s *Server) askHolders(g *group, stream *state.Stream, asking copies.Asking
 
 // drained reports whether a stream's i-th holder will bring nothing more.
 func (s *Server) drained(stream *state.Stream, i int) bool {
-	return stream.Drained&(1<<i) != 0 || s.table.Retired(stream.Holders[i])
+	return stream.Drained&(1<<i) != 0 || s.Table.Retired(stream.Holders[i])
 }
 
 // meetsPast reports whether the owner holds all that a causal call's client has seen. If not, the call waits for it, or is told that it is gone.

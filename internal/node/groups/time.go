@@ -7,6 +7,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/core"
+	"tagalong/internal/node/groups/sweep"
 	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/mutant"
@@ -60,7 +61,7 @@ func (s *Server) try(g *group, job *invoke.Job) (function.Outcome, bool) {
 		job.Now = s.timeOf(g)
 	}
 	job.MeetsEnds = g.Header.Wake != 0 && g.Header.Wake <= job.Now.UnixMilli()
-	return s.invoker.Try(job, g.Keys())
+	return s.Invoker.Try(job, g.Keys())
 }
 
 // keepTime stores the time that a run without effects has observed, so that its answer holds at any later owner.
@@ -115,10 +116,10 @@ func (s *Server) tickRewinder() {
 	}
 	s.rewinder.rewinding = true
 	latest := s.rewinder.latest
-	s.sweeps = append(s.sweeps, &sweep{
-		atOnce: auditsAtOnce, start: s.audit,
-		pick: func(_ state.Group, seat *core.Seat) bool { return seat.Header.Wake != 0 && seat.Header.Ahead(now) },
-		end: func() {
+	s.sweeper.Begin(&sweep.Pass{
+		AtOnce: sweep.FewAtOnce, Start: s.audit,
+		Pick: func(_ state.Group, seat *core.Seat) bool { return seat.Header.Wake != 0 && seat.Header.Ahead(now) },
+		End: func() {
 			if s.rewinder.rewinding = false; s.rewinder.latest == latest {
 				s.setLatest(now)
 			}

@@ -9,6 +9,7 @@ import (
 	"tagalong/internal/node/catalog"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/directory"
+	"tagalong/internal/node/groups/failures"
 	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
@@ -46,7 +47,7 @@ type requestTrigger struct{ *Server }
 
 func (s requestTrigger) ready(g *group, c *route.Call, _ time.Time) bool {
 	// Nothing may depend on a root that rests on one disk.
-	if c.Group == directory.Root && s.rootIsShort() && !catalog.FormsCluster(c) {
+	if c.Group == directory.Root && s.Repairs.RootIsShort() && !catalog.FormsCluster(c) {
 		s.wait(g, c, forRootToGrow)
 		return false
 	}
@@ -73,7 +74,7 @@ type letterTrigger struct{ *Server }
 func (s letterTrigger) ready(g *group, c *route.Call, _ time.Time) bool {
 	held := state.LettersHeld(g.Keys(), s.Health.Time().UnixMilli())
 	if held { // the sender's next wake sends it again
-		s.router.Answer(c, route.Refusal(call.Overloaded, "the messages of %q are held", g.Group))
+		s.Router.Answer(c, route.Refusal(call.Overloaded, "the messages of %q are held", g.Group))
 	}
 	return !held
 }
@@ -103,7 +104,7 @@ func (s letterTrigger) fail(g *group, c *route.Call, job *invoke.Job, outcome fu
 		s.putOffLetter(g, c)
 		return
 	}
-	s.bounce(g, c, &state.Bounce{Cause: causeOf(outcome.Err), Version: job.Deployed, Overran: outcome.Overran, Missing: outcome.Err.Code == call.NotFound})
+	s.bounce(g, c, &state.Bounce{Cause: failures.Cause(outcome.Err), Version: job.Deployed, Overran: outcome.Overran, Missing: outcome.Err.Code == call.NotFound})
 }
 
 // bounce makes sure that an attempt never runs, and then tells its sender.
@@ -132,17 +133,17 @@ func (timerTrigger) answerIfSpent(*group, *route.Call, *invoke.Job) bool { retur
 func (s timerTrigger) spend(d *state.Draft, c *route.Call, job *invoke.Job) {
 	timer, _ := state.TimerNamed(d, c.Caller.ID)
 	if timer.Skipped -= job.SkippedTicks; !mutant.On("timer outlives its firing") {
-		d.Fire(timer, s.invoker.Ended(job).UnixMilli())
+		d.Fire(timer, s.Invoker.Ended(job).UnixMilli())
 	}
 }
 
 func (s timerTrigger) fail(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome) {
 	d := g.Draft()
 	timer, _ := state.TimerNamed(d, c.Caller.ID)
-	failure := d.FailTimer(timer, causeOf(outcome.Err), job.Deployed, s.Health.Time().UnixMilli())
-	s.logFailure(g.Group, timer.Method, fmt.Sprintf("the timer %q", timer.Name), failure)
-	if s.commit(g, c, d, nil); job.Deployed < s.versionOf(g.Group) {
-		s.failing.check(g.Group)
+	failure := d.FailTimer(timer, failures.Cause(outcome.Err), job.Deployed, s.Health.Time().UnixMilli())
+	s.Failures.Report(g.Group, timer.Method, fmt.Sprintf("the timer %q", timer.Name), failure)
+	if s.commit(g, c, d, nil); job.Deployed < s.VersionOf(g.Group) {
+		s.Failures.Check(g.Group)
 	}
 }
 

@@ -25,6 +25,6 @@ func (s *Server) verify(g *group, c *route.Call, v *verification, keys state.Key
 		return true
 	}
 	g.Recheck()
-	s.router.Answer(c, route.Refusal(call.Timeout, "the replica of %q at %s is damaged, and is being replaced", g.Group, s.Links.Name(s.Self)))
+	s.Router.Answer(c, route.Refusal(call.Timeout, "the replica of %q at %s is damaged, and is being replaced", g.Group, s.Links.Name(s.Self)))
 	return false
 }

@@ -5,6 +5,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/node/core"
+	"tagalong/internal/node/groups/parts"
 	"tagalong/internal/node/intake"
 	"tagalong/internal/node/route"
 )
@@ -53,9 +54,9 @@ func (s *Server) wait(g *group, c *route.Call, why *reason) {
 	}
 	switch {
 	case c.Entry != 0 && s.waitedTooLong(c):
-		s.router.Answer(c, route.NotNow(why.code, "%q is waiting for %s", c.Group, why.what))
+		s.Router.Answer(c, route.NotNow(why.code, "%q is waiting for %s", c.Group, why.what))
 	case len(g.waiting) >= maxWaitingInGroup || !s.takeRoom(c):
-		s.router.Answer(c, route.Refusal(call.Overloaded, "too many calls to %q are waiting for %s", c.Group, why.what))
+		s.Router.Answer(c, route.Refusal(call.Overloaded, "too many calls to %q are waiting for %s", c.Group, why.what))
 	default:
 		g.waiting = append(g.waiting, waiter{c, why})
 		s.attend(g)
@@ -110,7 +111,7 @@ func (s *Server) endRun(g *group) {
 func (s *Server) hold(c *route.Call, wait time.Duration) {
 	if !c.Held {
 		c.Held = true
-		s.router.Answer(c, &route.Answer{Outcome: route.Pending, Node: s.Self, Wait: wait})
+		s.Router.Answer(c, &route.Answer{Outcome: route.Pending, Node: s.Self, Wait: wait})
 	}
 }
 
@@ -143,11 +144,9 @@ func (s *Server) RoleChanged(r *core.Replica) {
 	}
 	s.resumeWatches(g)
 	if r.Owns() {
-		s.router.Learn(r.Group, routeOf(r))
-		if move, taken := s.justTaken(g); taken {
-			s.noteWin(g, move)
-		} else if g.cameFrom == 0 { // a birth. After a takeover, the last owner still knows the way
-			s.announce(r.Group)
+		s.Router.Learn(r.Group, parts.RouteOf(r))
+		if s.Moves.Won(&g.moves) {
+			s.greetSites(g)
 		}
 	}
 }

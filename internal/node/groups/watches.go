@@ -71,13 +71,13 @@ func (s *Server) serveWatch(g *group, c *route.Call, job *invoke.Job) {
 		s.share(g, c, job)
 		return
 	}
-	s.invoker.Release(job)
+	s.Invoker.Release(job)
 }
 
 // watch keeps a read until the group changes.
 func (s *Server) watch(g *group, c *route.Call) {
 	if !s.takeRoom(c) {
-		s.router.Answer(c, route.Refusal(call.Overloaded, "too many calls are waiting at %s", s.Links.Name(s.Self)))
+		s.Router.Answer(c, route.Refusal(call.Overloaded, "too many calls are waiting at %s", s.Links.Name(s.Self)))
 		return
 	}
 	if !c.Held && c.Path&call.Retried != 0 { // its entry has stopped waiting for the earlier attempt
@@ -85,7 +85,7 @@ func (s *Server) watch(g *group, c *route.Call) {
 	}
 	s.hold(c, c.Watch+turn.Tick)
 	if len(g.watching) == 0 && (g.shownBy == 0 || s.Now() > g.heldUntil) {
-		g.shownBy, g.deployAt = s.versionOf(g.Group), 0
+		g.shownBy, g.deployAt = s.VersionOf(g.Group), 0
 	}
 	// A read that began before a deploy may come from an owner that hadn't followed it yet.
 	if c.FunctionVersion < g.shownBy && g.shownBy != g.followed && !mutant.On("a new owner overlooks a deploy") {
@@ -150,11 +150,11 @@ func (s *Server) expireWatches(g *group, now time.Duration) {
 // followDeploy raises a watched group's version after a deploy, whose code may give another result. A node's groups do so within a second.
 func (s *Server) followDeploy(g *group, now time.Duration) {
 	switch {
-	case len(g.watching) == 0 || g.shownBy == s.versionOf(g.Group):
+	case len(g.watching) == 0 || g.shownBy == s.VersionOf(g.Group):
 	case g.deployAt == 0:
 		g.deployAt = now + time.Duration(1+s.Rand.Int64N(int64(time.Second)))
 	case now >= g.deployAt && g.Owns() && !g.running && !g.Header.Importing && !g.Header.Deleted && g.QuorumInReach() && !g.Congested():
-		g.shownBy, g.followed, g.deployAt = s.versionOf(g.Group), s.versionOf(g.Group), 0
+		g.shownBy, g.followed, g.deployAt = s.VersionOf(g.Group), s.VersionOf(g.Group), 0
 		d := g.Draft()
 		d.Header.Version++
 		s.write(g, d, nil)
@@ -166,7 +166,7 @@ func (s *Server) checkOwnership(g *group) {
 	doubtful := false
 	for _, voter := range g.Header.Config.Voters() {
 		s.Health.Probe(voter.Node)
-		doubtful = doubtful || s.down(voter.Node)
+		doubtful = doubtful || s.Down(voter.Node)
 	}
 	switch {
 	case !doubtful:
@@ -174,7 +174,7 @@ func (s *Server) checkOwnership(g *group) {
 		g.ReadLazily(core.Linearizable, func(bool) {}) // a refusal ends its role, and that sends the reads on
 	case g.Header.Level != call.Causal: // whose reads need no majority
 		for _, c := range s.take(g, func(*route.Call) bool { return true }) {
-			s.router.Answer(c, s.noQuorum(g))
+			s.Router.Answer(c, s.noQuorum(g))
 		}
 	}
 }
@@ -201,7 +201,7 @@ func (s *Server) share(g *group, c *route.Call, job *invoke.Job) {
 		g.showing.sent[c.Entry] += len(run.outcome.Result)
 	}
 	s.conclude(g, c, job, run.outcome)
-	s.invoker.Release(job)
+	s.Invoker.Release(job)
 }
 
 func (r *sharedRun) shareable() bool {
@@ -213,7 +213,7 @@ func (s *Server) shareSlowly(g *group, c *route.Call, job *invoke.Job, run *shar
 	ballot, a := g.Header.Stamp.Ballot, s.answerNow(g)
 	run.slow = append(run.slow, c)
 	g.Pins++
-	s.invoker.Run(job, g.Draft(), g.Slot, func(outcome function.Outcome) {
+	s.Invoker.Run(job, g.Draft(), g.Slot, func(outcome function.Outcome) {
 		g.Pins--
 		run.outcome = outcome
 		for i, c := range run.slow {

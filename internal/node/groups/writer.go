@@ -13,7 +13,7 @@ import (
 // nameWriter takes the version of a group that the first release imported from its request records, and serves the call again.
 // A migration leaves no record, so if one may have run before that import only the operator can tell.
 func (s *Server) nameWriter(g *group, c *route.Call, job *invoke.Job) {
-	early, recorded := s.catalog.EarlyVersions(job.Group.Function), state.LastRecordedVersion(g.Keys())
+	early, recorded := s.Catalog.EarlyVersions(job.Group.Function), state.LastRecordedVersion(g.Keys())
 	if function.MayHaveMigrated(early, recorded) {
 		g.migrationOf, g.migrateAt = job.Deployed, s.Now()+time.Second
 		g.migration = call.Errorf(call.FunctionError, "the first release restored %q, and didn't record whether it had been migrated: "+

@@ -1,4 +1,4 @@
-package groups
+package repair
 
 import (
 	"slices"
@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/directory"
+	"tagalong/internal/node/groups/sweep"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
@@ -51,79 +52,79 @@ func (e *entrySearch) again()        { e.due, e.at, e.pause = true, 0, 0 }
 func (e *entrySearch) pending() bool { return e.due || e.searching }
 
 // Stranded counts the groups in this node's shards, or with seats here, that can never have a quorum again, and names a few.
-func (s *Server) Stranded() (count int, some []string) {
-	listed := s.entries.last.stranded
-	all := slices.Concat(listed.named, s.remnants.named)
+func (rp *Repairer) Stranded() (count int, some []string) {
+	listed := rp.entries.last.stranded
+	all := slices.Concat(listed.named, rp.remnants.named)
 	slices.Sort(all)
 	some = slices.Compact(all)
-	return len(some) + max(listed.count-len(listed.named), s.remnants.count-len(s.remnants.named)), some
+	return len(some) + max(listed.count-len(listed.named), rp.remnants.count-len(rp.remnants.named)), some
 }
 
 // Vacated reports whether a draining node is named neither by this node's shards nor by its seat of the root.
-func (s *Server) Vacated(node member.ID, revision uint32) bool {
-	searched, vacated := s.entries.last.vacated[node]
-	s.table.Peek(directory.Root, func(root *core.Seat) {
+func (rp *Repairer) Vacated(node member.ID, revision uint32) bool {
+	searched, vacated := rp.entries.last.vacated[node]
+	rp.Table.Peek(directory.Root, func(root *core.Seat) {
 		vacated = vacated && (!slices.Contains(state.Nodes(root.Header.Config.Voters()), node) || mutant.On("drain leaves an old seat of the root"))
 	})
 	return vacated && searched == revision
 }
 
-func (s *Server) tickEntries() {
-	e := &s.entries
+func (rp *Repairer) tickEntries() {
+	e := &rp.entries
 	// Most entries are of living groups, which need no waking once this node's own repair is over.
-	if !e.due || e.searching || s.Now() < e.at || (s.due || s.passing) && !s.stalled {
+	if !e.due || e.searching || rp.Now() < e.at || (rp.due || rp.passing) && !rp.stalled {
 		return
 	}
 	e.due, e.searching = false, true
 	found := findings{vacated: map[member.ID]uint32{}}
-	for _, m := range s.catalog.Members() {
+	for _, m := range rp.Catalog.Members() {
 		if m.Standing == member.Draining {
 			found.vacated[m.ID] = m.Revision
 		}
 	}
 	var wake []state.Group // of several shards, if each has few
-	s.sweeps = append(s.sweeps, &sweep{
-		atOnce: 1, below: afterSystemGroups,
-		pick: func(name state.Group, _ *core.Seat) bool {
+	rp.sweeper.Begin(&sweep.Pass{
+		AtOnce: 1, Below: afterSystemGroups,
+		Pick: func(name state.Group, _ *core.Seat) bool {
 			return (name == directory.Root || name.Public().Function == directory.ShardFunction) && !mutant.On("repair overlooks unborn groups")
 		},
-		start: func(g *group, done func()) {
+		Start: func(g *core.Replica, done func()) {
 			if !g.Sound() {
 				e.due = true
-				s.Later(done)
+				rp.Later(done)
 				return
 			}
-			s.searchShard(g, &found, func(groups []state.Group) {
+			rp.searchShard(g, &found, func(groups []state.Group) {
 				var due []state.Group
 				if wake = append(wake, groups...); len(wake) >= repairsAtOnce {
 					due, wake = wake, nil
 				}
-				s.touchEach(due, done)
+				rp.touchEach(due, done)
 			})
 		},
-		end: func() { s.touchEach(wake, func() { s.endSearch(found) }) },
+		End: func() { rp.touchEach(wake, func() { rp.endSearch(found) }) },
 	})
 }
 
-func (s *Server) endSearch(found findings) {
+func (rp *Repairer) endSearch(found findings) {
 	const leastPause, mostPause = repairPause / 4, 4 * repairPause
-	e := &s.entries
+	e := &rp.entries
 	if e.pause = min(max(2*e.pause, leastPause), mostPause); found.awaited < e.last.awaited {
 		e.pause = leastPause
 	}
 	e.searching, e.due, e.last = false, e.due || found.awaited > 0, found
-	e.at = s.Now() + e.pause
+	e.at = rp.Now() + e.pause
 }
 
 // searchShard adds to the findings, and gives the groups to wake.
-func (s *Server) searchShard(shard *group, found *findings, done func([]state.Group)) {
+func (rp *Repairer) searchShard(shard *core.Replica, found *findings, done func([]state.Group)) {
 	type listed struct {
 		name   state.Group
 		config state.Config
 	}
 	var suspects []listed
-	name, slot, suspect := shard.Group, shard.Slot, s.mayBeMisplaced()
-	s.table.ReadAside(func(disk env.Reader) {
+	name, slot, suspect := shard.Group, shard.Slot, rp.mayBeMisplaced()
+	rp.Table.ReadAside(func(disk env.Reader) {
 		directory.Entries(state.Values{Keys: slot.In(disk)}, func(name state.Group, entry *directory.Entry) {
 			if suspect(&entry.Config) {
 				suspects = append(suspects, listed{name, entry.Config})
@@ -133,7 +134,7 @@ func (s *Server) searchShard(shard *group, found *findings, done func([]state.Gr
 		var wake []state.Group
 		awaited := found.awaited
 		for _, g := range suspects {
-			if s.note(found, g.name, &g.config) && g.config.Number == 1 && s.misplaced(g.name, &g.config, 0) {
+			if rp.note(found, g.name, &g.config) && g.config.Number == 1 && rp.misplaced(g.name, &g.config, 0) {
 				wake = append(wake, g.name)
 			}
 		}
@@ -145,13 +146,13 @@ func (s *Server) searchShard(shard *group, found *findings, done func([]state.Gr
 }
 
 // note reports whether a listed group can be repaired.
-func (s *Server) note(found *findings, name state.Group, config *state.Config) bool {
-	if s.router.Stranded(config) {
+func (rp *Repairer) note(found *findings, name state.Group, config *state.Config) bool {
+	if rp.Router.Stranded(config) {
 		found.stranded.add(name)
 		return false
 	}
 	for _, seat := range config.Voters() {
-		if m := s.catalog.Member(seat.Node); m != nil && m.Standing == member.Draining && !s.table.Retired(seat) {
+		if m := rp.Catalog.Member(seat.Node); m != nil && m.Standing == member.Draining && !rp.Table.Retired(seat) {
 			delete(found.vacated, seat.Node)
 			found.awaited++
 		}
@@ -160,19 +161,19 @@ func (s *Server) note(found *findings, name state.Group, config *state.Config) b
 }
 
 // touchEach goes a batch at a time: a shard may have a thousand such groups, and the node counts as repairing until the last.
-func (s *Server) touchEach(groups []state.Group, done func()) {
+func (rp *Repairer) touchEach(groups []state.Group, done func()) {
 	if len(groups) == 0 {
-		s.Later(done)
+		rp.Later(done)
 		return
 	}
-	batch := groups[:min(len(groups), s.throttled(repairsAtOnce/2))]
+	batch := groups[:min(len(groups), rp.Throttled(repairsAtOnce/2))]
 	left := len(batch)
 	for _, name := range batch {
 		// Most are alive, and their owners are repairing them already.
-		s.router.Send(&route.Call{Group: name, Op: route.Touch, Lazy: true}, route.Options{Bulk: true}, func(a *route.Answer) {
-			s.entries.due = s.entries.due || a.Err != nil && !a.Deleted
+		rp.Router.Send(&route.Call{Group: name, Op: route.Touch, Lazy: true}, route.Options{Bulk: true}, func(a *route.Answer) {
+			rp.entries.due = rp.entries.due || a.Err != nil && !a.Deleted
 			if left--; left == 0 {
-				s.touchEach(groups[len(batch):], done)
+				rp.touchEach(groups[len(batch):], done)
 			}
 		})
 	}

@@ -1,4 +1,4 @@
-package groups
+package repair
 
 import (
 	"slices"
@@ -6,6 +6,7 @@ import (
 
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/directory"
+	"tagalong/internal/node/groups/moves"
 	"tagalong/internal/node/placement"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
@@ -29,64 +30,64 @@ type spreader struct {
 }
 
 // RegionalJoined has the node look at its system groups again.
-func (s *Server) RegionalJoined() { s.spread = false }
+func (rp *Repairer) RegionalJoined() { rp.spread = false }
 
-func (s *Server) tickSpread() {
-	s.stepAside()
-	if s.Health.Regional && s.Now() >= s.returnAt {
-		s.returnShards()
+func (rp *Repairer) tickSpread() {
+	rp.stepAside()
+	if rp.Health.Regional && rp.Now() >= rp.returnAt {
+		rp.returnShards()
 	}
-	if !s.Health.Regional || s.spread || s.Now() < s.spreadAt {
+	if !rp.Health.Regional || rp.spread || rp.Now() < rp.spreadAt {
 		return
 	}
-	s.spread, s.spreadAt = true, s.Now()+spreadEvery
+	rp.spread, rp.spreadAt = true, rp.Now()+spreadEvery
 	var narrow []state.Group
-	s.table.Scan("$", mostSystemGroups, func(name state.Group, seat *core.Seat) {
+	rp.Table.Scan("$", mostSystemGroups, func(name state.Group, seat *core.Seat) {
 		if !name.System() || !seat.Header.Exists() {
 			return
 		}
-		if wider := s.planner.Spread(state.Nodes(seat.Header.Config.Seats)); wider != nil {
+		if wider := rp.Planner.Spread(state.Nodes(seat.Header.Config.Seats)); wider != nil {
 			// The others keep looking too, in case the owner changes first.
-			if s.spread = false; s.responsible(seat) && !slices.ContainsFunc(wider, s.down) && len(narrow) < spreadsAtOnce {
+			if rp.spread = false; rp.responsible(seat) && !slices.ContainsFunc(wider, rp.Down) && len(narrow) < spreadsAtOnce {
 				narrow = append(narrow, name)
 			}
 		}
 	})
-	if s.narrow = len(narrow) > 0; s.narrow {
-		s.spreadAt = s.Now() + 2*returnEvery
+	if rp.narrow = len(narrow) > 0; rp.narrow {
+		rp.spreadAt = rp.Now() + 2*returnEvery
 	}
 	for _, name := range narrow {
-		s.router.Send(&route.Call{Group: name, Op: route.Touch}, route.Options{}, func(*route.Answer) { s.widen(name) })
+		rp.Router.Send(&route.Call{Group: name, Op: route.Touch}, route.Options{}, func(*route.Answer) { rp.widen(name) })
 	}
 }
 
-func (s *Server) widen(name state.Group) {
-	r := s.table.Get(name)
-	if r == nil || !r.Owns() || r.Reseating() || !r.Header.Config.Has(r.ID) || !r.QuorumInReach() || s.crowded() {
+func (rp *Repairer) widen(name state.Group) {
+	r := rp.Table.Get(name)
+	if r == nil || !r.Owns() || r.Reseating() || !r.Header.Config.Has(r.ID) || !r.QuorumInReach() || rp.Crowded() {
 		return
 	}
-	seats := s.planner.Spread(state.Nodes(r.Header.Config.Seats))
-	if seats != nil && !slices.ContainsFunc(seats, s.down) {
+	seats := rp.Planner.Spread(state.Nodes(r.Header.Config.Seats))
+	if seats != nil && !slices.ContainsFunc(seats, rp.Down) {
 		r.Reseat(seats, placement.ReasonRepair, true, func(bool) {})
 	}
 }
 
 // returnShards hands some shards in use back to their own regionals. A successor takes all of a regional's shards at once,
 // so a few outages would otherwise leave some regionals with three times their share of the births, and others with none.
-func (s *Server) returnShards() {
-	s.returnAt = s.Now() + spreadEvery
+func (rp *Repairer) returnShards() {
+	rp.returnAt = rp.Now() + spreadEvery
 	for n, left := 0, returnsAtOnce; n < directory.Shards && left > 0; n++ {
-		r := s.table.Resident(directory.Shard(n))
+		r := rp.Table.Resident(directory.Shard(n))
 		if r == nil || !r.Owns() || r.Reseating() || !r.Header.Config.Has(r.ID) {
 			continue
 		}
-		home, seats := s.planner.SystemSeats(directory.Hash(r.Group)), r.Header.Config.Seats
-		if home == nil || home[0] == s.Self || !s.Health.Up(home[0]) ||
+		home, seats := rp.Planner.SystemSeats(directory.Hash(r.Group)), r.Header.Config.Seats
+		if home == nil || home[0] == rp.Self || !rp.Health.Up(home[0]) ||
 			slices.ContainsFunc(seats, func(seat state.SeatID) bool { return r.Gone(seat) || !slices.Contains(home, seat.Node) }) {
 			continue
 		}
-		if s.returnAt = s.Now() + returnEvery; s.Health.Steady(home[0]) && !s.Health.Full(home[0]) && s.Links.Strain(home[0]) <= s.Links.OwnStrain+strainMargin && !s.crowded() {
-			r.Reseat(home, returnedReason, true, func(bool) {})
+		if rp.returnAt = rp.Now() + returnEvery; rp.Health.Steady(home[0]) && !rp.Health.Full(home[0]) && rp.Links.Strain(home[0]) <= rp.Links.OwnStrain+strainMargin && !rp.Crowded() {
+			r.Reseat(home, moves.ReasonReturned, true, func(bool) {})
 			left--
 		}
 	}

@@ -1,4 +1,4 @@
-package groups
+package repair
 
 import (
 	"time"
@@ -27,17 +27,17 @@ type scrub struct {
 // again asks for a whole pass from now on. The one under way goes on first, or frequent losses would keep it from its end.
 func (c *scrub) again() { c.passed, c.wantedAgain = false, c.cursor != "" || c.asking > 0 }
 
-func (s *Server) tickScrub() {
-	c := &s.scrub
-	if c.passed || c.asking > 0 || s.Now() < c.at || s.Health.Isolated() {
+func (rp *Repairer) tickScrub() {
+	c := &rp.scrub
+	if c.passed || c.asking > 0 || rp.Now() < c.at || rp.Health.Isolated() {
 		return
 	}
-	batch := 1 + int(s.table.Store.Seats/int64(scrubLasts/scrubPause))
+	batch := 1 + int(rp.Table.Store.Seats/int64(scrubLasts/scrubPause))
 	if c.cursor == "" {
 		batch = max(batch, scrubBurst)
 	}
 	var names []state.Group
-	next, failed := s.table.Scan(c.cursor, batch, func(name state.Group, _ *core.Seat) { names = append(names, name) }), false
+	next, failed := rp.Table.Scan(c.cursor, batch, func(name state.Group, _ *core.Seat) { names = append(names, name) }), false
 	finish := func(ok bool) {
 		failed = failed || !ok
 		if c.asking--; c.asking > 0 || failed {
@@ -47,19 +47,19 @@ func (s *Server) tickScrub() {
 			*c = scrub{passed: !c.wantedAgain}
 		}
 	}
-	c.asking, c.at = len(names)+1, s.Now()+scrubPause
+	c.asking, c.at = len(names)+1, rp.Now()+scrubPause
 	for _, name := range names {
-		s.scrubSeat(name, finish)
+		rp.scrubSeat(name, finish)
 	}
 	finish(true)
 }
 
-func (s *Server) scrubSeat(name state.Group, done func(ok bool)) {
-	s.router.ConsultLazily(directory.Get, &directory.Request{Group: name}, 0, func(entry *directory.Entry, err *call.Error) {
+func (rp *Repairer) scrubSeat(name state.Group, done func(ok bool)) {
+	rp.Router.ConsultLazily(directory.Get, &directory.Request{Group: name}, 0, func(entry *directory.Entry, err *call.Error) {
 		needless := false
-		s.table.Peek(name, func(seat *core.Seat) { needless = entry != nil && !entry.Config.Has(seat.ID) })
+		rp.Table.Peek(name, func(seat *core.Seat) { needless = entry != nil && !entry.Config.Has(seat.ID) })
 		if needless {
-			s.table.Get(name).Obey(entry.Config)
+			rp.Table.Get(name).Obey(entry.Config)
 		}
 		done(err == nil)
 	})

@@ -1,4 +1,4 @@
-package groups
+package repair
 
 import (
 	"math"
@@ -11,9 +11,9 @@ import (
 
 // frozen gives a test of seats as it stands now, for another goroutine. The test must fail every disk that has been replaced, and all
 // or none of the others of a node.
-func (s *Server) frozen(fails func(state.SeatID) bool) func(state.SeatID) bool {
+func (rp *Repairer) frozen(fails func(state.SeatID) bool) func(state.SeatID) bool {
 	firstSound := map[member.ID]uint32{} // of each node's incarnations
-	for _, m := range s.catalog.Members() {
+	for _, m := range rp.Catalog.Members() {
 		if firstSound[m.ID] = m.Incarnation; fails(state.SeatID{Node: m.ID, Incarnation: m.Incarnation}) {
 			firstSound[m.ID] = math.MaxUint32
 		}
@@ -22,9 +22,9 @@ func (s *Server) frozen(fails func(state.SeatID) bool) func(state.SeatID) bool {
 }
 
 // mayBeMisplaced gives a test, for another goroutine, that passes every config which is misplaced just now.
-func (s *Server) mayBeMisplaced() func(*state.Config) bool {
-	suspect, domains := s.frozen(s.weak), map[member.ID]string{}
-	for _, m := range s.catalog.Members() {
+func (rp *Repairer) mayBeMisplaced() func(*state.Config) bool {
+	suspect, domains := rp.frozen(rp.weak), map[member.ID]string{}
+	for _, m := range rp.Catalog.Members() {
 		domains[m.ID] = m.Domain
 	}
 	return func(config *state.Config) bool {
@@ -38,8 +38,8 @@ func (s *Server) mayBeMisplaced() func(*state.Config) bool {
 }
 
 // mayNeedRepair gives a test for core.Search that passes every seat which repair would pick just now.
-func (s *Server) mayNeedRepair() func(*core.Seat) bool {
-	suspect := s.mayBeMisplaced()
+func (rp *Repairer) mayNeedRepair() func(*core.Seat) bool {
+	suspect := rp.mayBeMisplaced()
 	return func(seat *core.Seat) bool { return suspect(&seat.Header.Config) || movedUnlisted(&seat.Header) }
 }
 

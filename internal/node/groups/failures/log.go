@@ -1,0 +1,40 @@
+package failures
+
+import (
+	"cmp"
+	"fmt"
+
+	"tagalong/internal/call"
+	"tagalong/internal/node/state"
+)
+
+// Cause is what is kept of an error.
+func Cause(err *call.Error) string { return cmp.Or(err.Detail, string(err.Code)) }
+
+// ReportLetter writes to the logs of both functions, since the fault may be in either.
+func (f *List) ReportLetter(from state.Group, l *state.Letter, failure *state.Failure) {
+	what, here := fmt.Sprintf("a message from %q to %q", from, l.To), from.Public().Function
+	if f.VersionOf(l.To) == 0 || l.To.Public().Function != here {
+		f.Report(from, l.Method, what, failure)
+	}
+	if f.VersionOf(l.To) != 0 {
+		f.Report(l.To, l.Method, what, failure)
+	}
+}
+
+// Report writes a failure to its function's log.
+func (f *List) Report(group state.Group, method, what string, failure *state.Failure) {
+	if f.FunctionLog != nil {
+		f.FunctionLog(group.Public(), method, fmt.Sprintf("%s failed, and is kept (attempt %d): %s", what, failure.Attempts, failure.Cause))
+	}
+}
+
+// Outdated picks what has failed under an earlier version than the present.
+func (f *List) Outdated(group state.Group) func(state.Failed) bool {
+	return func(failed state.Failed) bool {
+		if failed.Letter != nil {
+			return failed.Version < f.VersionOf(failed.Letter.To)
+		}
+		return failed.Kept == nil && failed.Version < f.VersionOf(group)
+	}
+}

@@ -1,0 +1,46 @@
+package groups
+
+import (
+	"tagalong/internal/member"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/groups/moves"
+	"tagalong/internal/node/state"
+)
+
+// These are what the packages below this one ask of it, and what it passes on to them.
+
+// Change implements outbox.Owner.
+func (s *Server) Change(r *core.Replica, d *state.Draft, done func(ok bool)) {
+	s.write(s.group(r), d, done)
+}
+
+// Busy implements outbox.Owner.
+func (s *Server) Busy(r *core.Replica) bool { return s.group(r).running }
+
+// WhenIdle implements outbox.Owner.
+func (s *Server) WhenIdle(r *core.Replica, work func()) { s.betweenRuns(s.group(r), work) }
+
+// Moving implements moves.Owner.
+func (s *Server) Moving(r *core.Replica, anew bool) *moves.Group {
+	if r.Listener == nil && !anew {
+		return nil
+	}
+	return &s.group(r).moves
+}
+
+// Welcome implements core.Listener.
+func (s *Server) Welcome(name state.Group) (willing, ready bool) { return s.Moves.Welcome(name) }
+
+// Parting implements core.Listener.
+func (s *Server) Parting(r *core.Replica, to member.ID) []byte { return s.Moves.Parting(r, to) }
+
+// Arrived implements core.Listener.
+func (s *Server) Arrived(r *core.Replica, move state.Move, note []byte) {
+	s.Moves.Arrived(r, move, note)
+}
+
+// Stored implements core.Listener.
+func (s *Server) Stored(r *core.Replica) {
+	s.noteTime(r)
+	s.Failures.Stored(r)
+}

@@ -1,0 +1,49 @@
+package moves
+
+import (
+	"slices"
+
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/groups/parts"
+	"tagalong/internal/node/state"
+)
+
+const leavingReason = "its owner is stopping"
+
+// HandOver gives other voters the groups that would be slow to take over, and calls done for each. A player's own group isn't one:
+// its next call wins it by a bid, as quickly as any write. But a crowd's calls would bid against each other, and the other kinds have no bids.
+func (mv *Mover) HandOver(done func()) (groups int) {
+	var shared []*Group
+	mv.Table.Recent(reviewedSeats, func(r *core.Replica) {
+		g := mv.owner.Moving(r, false)
+		if g != nil && r.Owns() && len(shared) < parts.MaxChanges*2 && (r.Group.System() || r.Header.Level != call.Strict || g.tally.Busy(mv.Now()) && !mv.personal(r.Group)) {
+			shared = append(shared, g)
+		}
+	})
+	for _, g := range shared {
+		if mv.HandTo(g.Replica, mv.Successor(&g.Header.Config), leavingReason, done) {
+			groups++
+		}
+	}
+	return groups
+}
+
+// Successor gives the place of the first other seat that is fit to lead, or -1.
+func (mv *Mover) Successor(config *state.Config) int {
+	return slices.IndexFunc(state.Nodes(config.Seats), func(node member.ID) bool {
+		return node != mv.Self && mv.Health.Steady(node) && !mv.Health.Full(node)
+	})
+}
+
+// HandTo passes a group to the voter in a place of its config, and reports whether that is under way. Its seats stay the same.
+func (mv *Mover) HandTo(g *core.Replica, place int, reason string, done func()) bool {
+	if place < 0 || !g.Owns() || g.Reseating() || g.Header.Deleted || !g.Header.Config.Has(g.ID) || !g.QuorumInReach() || len(DeadSeats(g)) > 0 {
+		return false
+	}
+	seats := state.Nodes(g.Header.Config.Seats)
+	seats[0], seats[place] = seats[place], seats[0]
+	g.Reseat(seats, reason, true, func(bool) { done() })
+	return true
+}

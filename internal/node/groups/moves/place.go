@@ -1,0 +1,218 @@
+package moves
+
+import (
+	"slices"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/placement"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+)
+
+const (
+	planEvery       = 100 * time.Millisecond
+	reversalWithin  = time.Minute
+	recentMovesKept = 32
+	sampleEvery     = 50 * time.Millisecond
+	troubleLasts    = time.Minute // after a verdict
+	maxPutOff       = 1 << 16     // groups in each queue
+	reviewedSeats   = 1 << 15     // the most lately used
+	mostTraceBytes  = 8 << 20
+	reviewsPerTick  = 256
+	hurriedMark     = 1 // begins a handoff's note
+)
+
+// NoteCall counts a call toward where the group should be.
+func (mv *Mover) NoteCall(g *Group, c *route.Call) {
+	if c.Entry == 0 || c.Op == route.Deliver || c.Onlooker || mv.hedged(g, c.Entry) {
+		return
+	}
+	now := mv.Now()
+	leapt := mv.leapt(g, c.Entry)
+	turnedUp := leapt && mv.believeLeap(g, c)
+	if leapt && !byOwnPlayer(c) && g.tally.Attended(now) && mv.personal(g.Group) { // one gift from afar must not take it from its player
+		g.lastEntry = c.Entry
+		return
+	}
+	if byOwnPlayer(c) {
+		g.tally.Attend()
+	}
+	if mv.tally(g, c.Entry); c.Entry != mv.Self && c.Op == route.Invoke && now >= g.planAt {
+		mv.Planner.NoteFar(&g.tally, g.Header.Level, mv.deadline(g), now)
+	}
+	if c.Path&call.ColdRoute != 0 && g.Header.Version > 1 { // its entry had to ask the way
+		mv.announce(g.Group)
+	}
+	mv.followDiverted(g, c)
+	mv.fetchOthers(g, c)
+	news := mv.Links.Pressed && mv.Planner.Sheds(&g.tally, now) || now < mv.troubledUntil || c.Entry != mv.Self && (c.Entry != g.lastEntry || g.Header.Level == call.Causal)
+	if g.lastEntry = c.Entry; now >= g.planAt && (news || mv.Planner.HasNews(&g.tally, g.Header.Level, now)) {
+		if g.Header.Level != call.Causal || c.Op != route.Invoke || !g.Owns() {
+			mv.placeFor(g, turnedUp)
+			return
+		}
+		// The entry's site opens with this commit, and a handoff could get ahead of that.
+		g.planAt = now + planEvery
+		g.Read(core.Committed, func(bool) { mv.Place(g) })
+	} else if now < g.planAt && c.Entry != mv.Self && g.tally.JustSettled(g.Header.Level) && mv.Health.RoundTrip(c.Entry) > leap {
+		mv.putOff(g) // its next call may be long in coming
+	}
+}
+
+// tally counts a call. One from elsewhere leaves a trace, once the node has had to drop groups from memory.
+func (mv *Mover) tally(g *Group, entry member.ID) {
+	if entry == mv.Self || mv.Table.Evictions == 0 {
+		g.tally.Note(entry, mv.Now())
+		return
+	}
+	if mv.traces == nil {
+		mv.traces = make(placement.Traces, mv.traceBytes/placement.TraceBytes)
+	}
+	hash := directory.Hash(g.Group)
+	mv.traces.Recall(hash, &g.tally, entry)
+	g.tally.Note(entry, mv.Now())
+	mv.traces.Leave(hash, &g.tally)
+}
+
+// Approach hears that a caller has attached at a call's entry.
+func (mv *Mover) Approach(g *Group, c *route.Call) {
+	// The callers of a shared group come and go, and copies serve them; only its calls say where it belongs.
+	if g.Header.Level == call.Strict {
+		turnedUp := mv.leapt(g, c.Entry)
+		if !turnedUp || !g.tally.TurnUp(c.Entry, mv.personal(g.Group), mv.Now()) {
+			g.tally.Approach(c.Entry, mv.Now())
+		}
+		if g.lastEntry = c.Entry; mv.Now() >= g.planAt {
+			mv.placeFor(g, turnedUp)
+		}
+	}
+	if c.Number != 0 { // or it is only a summons
+		g.tally.Attend()
+	}
+}
+
+// DeadSeats lists the seats of a replica's config that will never vote again.
+func DeadSeats(g *core.Replica) (dead []member.ID) {
+	for _, seat := range g.Header.Config.Seats {
+		if g.Gone(seat) {
+			dead = append(dead, seat.Node)
+		}
+	}
+	return dead
+}
+
+func (mv *Mover) deadline(g *Group) time.Duration {
+	return mv.Catalog.Deadline(g.Group.Public().Function)
+}
+
+func (mv *Mover) situation(g *Group) placement.Group {
+	h := &g.Header
+	return placement.Group{
+		Level: h.Level, System: g.Group.System(), Seats: state.Nodes(h.Config.Seats), Dead: DeadSeats(g.Replica),
+		Bytes: h.SnapshotBytes(), Tally: &g.tally, Deadline: mv.deadline(g),
+	}
+}
+
+// Place moves or repairs the group if the planner sees cause.
+func (mv *Mover) Place(g *Group) { mv.placeFor(g, false) }
+
+// placeFor is place, in a hurry if a caller has just turned up.
+func (mv *Mover) placeFor(g *Group, turnedUp bool) {
+	if !g.Owns() || g.Reseating() || g.Header.Deleted || !g.Header.Config.Has(g.ID) || !g.QuorumInReach() {
+		return
+	}
+	if mv.Crowded() || mv.Guard.Leaving {
+		mv.putOff(g)
+		return
+	}
+	g.planAt = mv.Now() + planEvery
+	situation := mv.situation(g)
+	plan, ok := mv.Planner.Decide(situation, mv.Now())
+	if !ok {
+		plan, ok = mv.Planner.Escort(situation, mv.Now())
+		turnedUp = turnedUp || ok
+	}
+	if !ok {
+		if mv.Planner.Spent(mv.Now()) {
+			mv.putOff(g)
+		}
+		return
+	}
+	// A move ahead of a traveller can share the calls' frames and syncs. But it then takes a second, in which calls have no short cut.
+	urgent := plan.Reason == placement.ReasonRepair || plan.Reason == placement.ReasonShed || g.tally.Hot() || turnedUp ||
+		g.tally.Called() && mv.Health.RoundTrip(plan.Seats[0]) > leap
+	wereDown := mv.countDown(plan.Seats)
+	g.Reseat(plan.Seats, plan.Reason, urgent, func(ok bool) {
+		switch {
+		case ok && plan.Reason == placement.ReasonRepair:
+			mv.Counters.Repairs++
+		case ok:
+		case plan.Reason == placement.ReasonLate && mv.countDown(plan.Seats) > wereDown: // the next plan will do without it
+			g.tally.CallOff(mv.Now())
+			mv.placeFor(g, urgent)
+		default:
+			g.planAt = mv.Now() + time.Second
+		}
+	})
+}
+
+func (mv *Mover) countDown(nodes []member.ID) (down int) {
+	for _, node := range nodes {
+		if !mv.Health.Up(node) {
+			down++
+		}
+	}
+	return down
+}
+
+// putOff queues a group whose place can't be seen to now. A tramful of players, or a cell that is back, asks for
+// many moves at once, and nothing else would bring those groups up again before a call that is then late.
+func (mv *Mover) putOff(g *Group) {
+	queue := 1
+	if g.tally.Called() {
+		queue = 0
+	}
+	if !g.putOff[queue] && len(mv.unplaced[queue]) < maxPutOff {
+		g.putOff[queue] = true
+		mv.unplaced[queue] = append(mv.unplaced[queue], g.Group)
+	}
+}
+
+// reviewAfterVerdicts queues the busy groups with two seats down, so that their next calls needn't be late to show it.
+func (mv *Mover) reviewAfterVerdicts() {
+	if mv.reviewed == mv.Health.Verdicts {
+		return
+	}
+	mv.reviewed, mv.troubledUntil = mv.Health.Verdicts, mv.Now()+troubleLasts
+	if len(mv.Health.Down()) < 2 {
+		return
+	}
+	mv.Table.Recent(reviewedSeats, func(r *core.Replica) {
+		if g := mv.owner.Moving(r, false); g != nil && r.Owns() && g.tally.Busy(mv.Now()) {
+			if down := slices.DeleteFunc(state.Nodes(r.Header.Config.Seats), mv.Health.Up); len(down) >= 2 {
+				mv.putOff(g)
+			}
+		}
+	})
+}
+
+// Tick works through the groups that were put off, first those that are being called.
+func (mv *Mover) Tick() {
+	mv.announceOld()
+	mv.reviewAfterVerdicts()
+	left := reviewsPerTick
+	for queue := range mv.unplaced {
+		for ; left > 0 && len(mv.unplaced[queue]) > 0 && !mv.Crowded() && !mv.Planner.Spent(mv.Now()); left-- {
+			r := mv.Table.Resident(mv.unplaced[queue][0])
+			if mv.unplaced[queue] = mv.unplaced[queue][1:]; r != nil {
+				g := mv.owner.Moving(r, true)
+				g.putOff[queue] = false
+				mv.Place(g)
+			}
+		}
+	}
+}

@@ -1,0 +1,48 @@
+// Package outbox sends the letters that a node's groups have committed, each until its outcome is known.
+package outbox
+
+import (
+	"time"
+
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/groups/failures"
+	"tagalong/internal/node/groups/parts"
+	"tagalong/internal/node/state"
+)
+
+// Outbox serves the groups that one node owns.
+type Outbox struct {
+	*parts.Node
+	owner    Owner
+	failures *failures.List
+
+	deliveries     deliveries
+	searches       []*Group      // for letters, that go on in later ticks
+	rootFreshUntil time.Duration // see rootIsFresh
+	readingRoot    bool
+}
+
+// Owner is the way to change a group.
+type Owner interface {
+	// Change makes a draft the group's next state. If that lets a letter leave, it calls Deliver. Done may be nil.
+	Change(r *core.Replica, d *state.Draft, done func(ok bool))
+	// Busy reports whether a slow write is running, which a change would make start again.
+	Busy(r *core.Replica) bool
+	// WhenIdle does work as soon as none is.
+	WhenIdle(r *core.Replica, work func())
+}
+
+// Group is what an Outbox keeps for a resident replica.
+type Group struct {
+	*core.Replica
+	delivering   []state.Group
+	lastReceiver state.Group // that the search has looked at
+	laps         int8        // how often the search has yet to pass the last receiver
+	searching    bool        // it is among the searches
+	tidying      bool
+}
+
+// New makes an outbox.
+func New(node *parts.Node, owner Owner, failed *failures.List) *Outbox {
+	return &Outbox{Node: node, owner: owner, failures: failed, deliveries: newDeliveries()}
+}

@@ -1,0 +1,182 @@
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"tagalong/internal/member"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/groups/sweep"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+)
+
+const (
+	repairsAtOnce  = 64
+	repairPause    = time.Second
+	maxRepairPause = 30 * time.Second
+	recheckEvery   = 15 * time.Second
+)
+
+// search is the state of the passes that look for weak groups.
+type search struct {
+	due, passing bool
+	passAt       time.Duration
+	recheckAt    time.Duration
+	pause        time.Duration
+	rootGrown    bool
+	found        int64          // by the last pass
+	mine         int64          // of those, the ones that this node must see to
+	remnants     strandedGroups // of which it has seats, and which count as neither
+	stalled      bool           // the last pass found no fewer than the one before
+}
+
+// Repair starts a search for groups that are under strength.
+func (rp *Repairer) Repair() {
+	rp.scrub.again()
+	rp.CheckDomains()
+}
+
+// CheckDomains is Repair when no seat has been lost, but some may now be badly placed.
+func (rp *Repairer) CheckDomains() {
+	rp.due, rp.found, rp.stalled = true, 0, false
+	rp.entries.again()
+	rp.hurryRepair()
+}
+
+func (rp *Repairer) hurryRepair() {
+	rp.passAt, rp.pause = min(rp.passAt, rp.Now()+repairPause), repairPause
+}
+
+// UnderStrength counts the groups that this node has yet to repair. It is at least one while the node is looking,
+// or knows of a weak group that another should repair: that one may not think so.
+func (rp *Repairer) UnderStrength() int64 {
+	if rp.mine == 0 && (rp.due || rp.passing || rp.entries.pending() || rp.narrow || rp.RootIsShort() || rp.Table.Damaged()) {
+		return 1
+	}
+	return rp.mine
+}
+
+// Remnants counts this node's seats in groups that can never have a quorum again.
+func (rp *Repairer) Remnants() int64 { return int64(rp.remnants.count) }
+
+// weak reports whether a seat should be replaced.
+func (rp *Repairer) weak(seat state.SeatID) bool {
+	m := rp.Catalog.Member(seat.Node)
+	return rp.Table.Retired(seat) || rp.Health.Lost(seat.Node) || m != nil && m.Standing != member.Active
+}
+
+// misplaced reports whether a group has a seat to replace, or most of its seats in one domain though its owner could do better.
+func (rp *Repairer) misplaced(name state.Group, config *state.Config, owner member.ID) bool {
+	return slices.ContainsFunc(config.Voters(), rp.weak) || rp.Planner.Lopsided(state.Nodes(config.Seats), owner, name.System())
+}
+
+// RootIsShort reports whether this node founded a root that one lost disk could end,
+// as it could until three regionals have joined and a config with all three has committed.
+func (rp *Repairer) RootIsShort() bool {
+	if !rp.rootGrown {
+		r := rp.Table.Get(directory.Root)
+		rp.rootGrown = r == nil || len(r.Header.Config.Seats) >= 3 && r.Header.Settled()
+	}
+	return !rp.rootGrown
+}
+
+// responsible reports whether this node owns a seat's group, or is next in line to an owner that is gone.
+func (rp *Repairer) responsible(seat *core.Seat) bool {
+	owner, config := seat.Promised.Owner, &seat.Header.Config
+	alive := slices.ContainsFunc(config.Voters(), func(v state.SeatID) bool { return v.Node == owner && rp.Table.Live(v) })
+	return owner == rp.Self || !alive && rp.Table.Successor(config, owner) == rp.Self
+}
+
+// recheckStranded takes back a finding that rested on an entry of the directory which was behind its group.
+func (rp *Repairer) recheckStranded() {
+	if rp.Now() < rp.recheckAt || mutant.On("a group that was found lost stays so") {
+		return
+	}
+	rp.recheckAt = rp.Now() + recheckEvery
+	_, named := rp.Stranded()
+	for _, name := range named {
+		rp.AskStranded(state.Group(name), func(stranded bool) {
+			if !stranded {
+				rp.CheckDomains()
+			}
+		})
+	}
+}
+
+func (rp *Repairer) tickRepair() {
+	rp.recheckStranded()
+	if !rp.due || rp.passing || rp.Now() < rp.passAt {
+		return
+	}
+	rp.due, rp.passing = false, true
+	var found, mine int64
+	var remnants strandedGroups
+	rp.sweeper.Begin(&sweep.Pass{
+		AtOnce: repairsAtOnce, Sieve: rp.mayNeedRepair,
+		Pick: func(name state.Group, seat *core.Seat) bool {
+			if h := &seat.Header; !rp.misplaced(name, &h.Config, seat.Promised.Owner) && !movedUnlisted(h) {
+				return false
+			}
+			if found++; rp.Router.Stranded(&seat.Header.Config) {
+				return true
+			} else if rp.responsible(seat) {
+				mine++
+				rp.mine = max(rp.mine, mine)
+				return true
+			}
+			// When nothing improves, this seat's idea of the owner may be what is wrong.
+			return rp.stalled
+		},
+		Start: func(g *core.Replica, done func()) {
+			name, counted := g.Group, !rp.Router.Stranded(&g.Header.Config) && rp.responsible(&g.Seat)
+			rp.repair(g, func(stranded bool) {
+				if stranded {
+					found--
+					if remnants.add(name); counted {
+						mine = max(mine-1, 0)
+					}
+				}
+				done()
+			})
+		},
+		End: func() {
+			rp.stalled = rp.found > 0 && found >= rp.found
+			if rp.passing, rp.found, rp.mine, rp.remnants = false, found, mine, remnants; rp.stalled {
+				rp.pause = min(2*rp.pause, maxRepairPause)
+			}
+			rp.due, rp.passAt = rp.due || found > 0, rp.Now()+rp.pause
+		},
+	})
+}
+
+// repair wakes a group. Other nodes are asked whether it is stranded, since this seat may be out of date either way.
+func (rp *Repairer) repair(g *core.Replica, done func(stranded bool)) {
+	name := g.Group
+	touch := func(then func(*route.Answer)) {
+		if rp.stalled {
+			rp.audit(g, nil)
+		}
+		rp.Router.Send(&route.Call{Group: name, Op: route.Touch}, route.Options{}, then)
+	}
+	if !rp.Router.Stranded(&g.Header.Config) {
+		touch(func(a *route.Answer) {
+			if a.Err != nil && rp.stalled {
+				rp.AskStranded(name, done)
+			} else {
+				done(false)
+			}
+		})
+		return
+	}
+	g.Pins++
+	rp.AskStranded(name, func(stranded bool) {
+		if g.Pins--; stranded {
+			done(true)
+		} else {
+			touch(func(*route.Answer) { done(false) })
+		}
+	})
+}

@@ -1,0 +1,108 @@
+// Package repair keeps a node's groups at full strength and well spread, idle ones too, and finds the seats that are no longer needed.
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"tagalong/internal/member"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/frames"
+	"tagalong/internal/node/groups/moves"
+	"tagalong/internal/node/groups/parts"
+	"tagalong/internal/node/groups/sweep"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
+	"tagalong/internal/wire"
+)
+
+// Repairer makes passes over the node's seats for as long as any is in a group with a seat to replace.
+type Repairer struct {
+	*parts.Node
+	// AskStranded finds out from other nodes whether a group can never have a quorum again.
+	AskStranded func(group state.Group, done func(stranded bool))
+
+	sweeper *sweep.Sweeper
+	mover   *moves.Mover
+	audit   Audit
+
+	search
+	spreader
+	entries   entrySearch
+	scrub     scrub
+	auditing  bool
+	lost      []member.ID // nodes that have been down for long
+	inspectAt time.Duration
+}
+
+// Audit asks the directory whether a seat is still wanted, and deletes it or has the owner see to it. Done may be nil.
+type Audit func(r *core.Replica, done func())
+
+// New begins with a search if the cluster has ever lost a disk.
+func New(node *parts.Node, sweeper *sweep.Sweeper, mover *moves.Mover, auditSeat Audit) *Repairer {
+	rp := &Repairer{Node: node, sweeper: sweeper, mover: mover, audit: auditSeat}
+	frames.Handle(rp.Links.Inbox, func(frames.Sender, *audit) { rp.auditAll() })
+	if slices.ContainsFunc(rp.Catalog.Members(), func(m member.Member) bool { return m.Incarnation > 1 || m.Standing != member.Active }) {
+		rp.Repair()
+	} else if rp.Table.Store.Seats > 0 {
+		rp.CheckDomains()
+	}
+	return rp
+}
+
+// Tick starts the searches that are due.
+func (rp *Repairer) Tick() {
+	if now := rp.Now(); now >= rp.inspectAt {
+		rp.inspectAt = now + time.Second
+		for _, name := range rp.Health.Down() {
+			if node := member.IDOf(name); rp.Health.Lost(node) && rp.Guard.SharesWith(node) && !slices.Contains(rp.lost, node) {
+				rp.lost = append(rp.lost, node)
+				rp.Repair()
+			}
+		}
+	}
+	rp.tickRepair()
+	rp.tickEntries()
+	rp.tickScrub()
+	rp.tickSpread()
+}
+
+// OnUp hears that a node is back.
+func (rp *Repairer) OnUp(node member.ID) {
+	if i := slices.Index(rp.lost, node); i >= 0 {
+		rp.lost = slices.Delete(rp.lost, i, i+1)
+		rp.Links.Send(node, &audit{})
+	}
+	if m := rp.Catalog.Member(node); m != nil && m.Kind == member.Regional && !mutant.On("system groups stay where a repair has put them") {
+		rp.RegionalJoined()
+	}
+	rp.hurryRepair()
+}
+
+// audit tells a node that was away for long that some of its seats have been replaced.
+type audit struct{}
+
+func (*audit) Kind() wire.Kind  { return wire.Audit }
+func (*audit) Code(*wire.Coder) {}
+
+func (rp *Repairer) auditAll() {
+	if rp.auditing {
+		return
+	}
+	rp.auditing = true
+	rp.sweeper.Begin(&sweep.Pass{
+		AtOnce: sweep.FewAtOnce, Pick: func(state.Group, *core.Seat) bool { return true },
+		Start: rp.audit, End: func() { rp.auditing = false },
+	})
+}
+
+// Reseated hears that an owner's config has changed, or that one of its seats is gone.
+func (rp *Repairer) Reseated(r *core.Replica) {
+	rp.spread = rp.spread && (!r.Group.System() || mutant.On("system groups stay where a repair has put them"))
+	rp.due = rp.due || len(moves.DeadSeats(r)) > 0 // the group may have been born after the last search, and its owner's try may fail
+}
+
+// Published hears of a new config. Its seats were chosen when the move began or the name was minted, perhaps before the last search.
+func (rp *Repairer) Published(r *core.Replica) {
+	rp.due = rp.due || rp.misplaced(r.Group, &r.Header.Config, rp.Self) && !mutant.On("move leaves a seat on a draining node")
+}

@@ -1,0 +1,95 @@
+// Package sweep passes over a node's seats, a slice at a time, for work on idle groups. No index by peer is kept:
+// it would cost every move several writes on every seat. A lost disk has every node search its seats, and that is done beside its turns.
+package sweep
+
+import (
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/groups/parts"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
+)
+
+const (
+	seatsPerSlice = 1024
+	foundPerSlice = 256
+	// StartsPerSlice bounds the work that one turn begins.
+	StartsPerSlice = 32
+	// FewAtOnce suits a pass that is in no hurry.
+	FewAtOnce = 16
+)
+
+// Pass is one pass over the node's seats.
+type Pass struct {
+	Pick   func(state.Group, *core.Seat) bool
+	Start  func(r *core.Replica, done func())
+	AtOnce int
+	End    func() // may be nil
+	// Sieve, if set, gives a test for core.Search that all seats worth picking pass.
+	Sieve func() func(*core.Seat) bool
+	Below state.Group // if set, the pass may end there
+
+	queue              []state.Group
+	cursor             state.Group
+	scanned, searching bool
+	running            int
+}
+
+func (w *Pass) mayScan() bool { return !w.scanned && !w.searching && len(w.queue) < w.AtOnce }
+
+// Sweeper runs a node's passes side by side.
+type Sweeper struct {
+	*parts.Node
+	passes []*Pass
+}
+
+// Begin adds a pass.
+func (s *Sweeper) Begin(w *Pass) { s.passes = append(s.passes, w) }
+
+// Sweep does a slice of each pass, and reports whether more could be done at once.
+func (s *Sweeper) Sweep() (more bool) {
+	turn.Visit(&s.passes, func(w *Pass) bool {
+		if w.mayScan() {
+			s.scanSlice(w)
+		}
+		room := func() bool {
+			return w.running < s.Throttled(w.AtOnce) && s.Table.Changes() < parts.MaxChanges/2
+		}
+		for n := 0; n < StartsPerSlice && len(w.queue) > 0 && room(); n++ {
+			if r := s.Table.Get(w.queue[0]); r != nil {
+				w.running++
+				w.Start(r, func() { w.running-- })
+			}
+			w.queue = w.queue[1:]
+		}
+		if w.scanned && len(w.queue) == 0 && w.running == 0 {
+			if w.End != nil {
+				w.End()
+			}
+			return false
+		}
+		more = more || len(w.queue) > 0 && room() || w.mayScan()
+		return true
+	})
+	return more
+}
+
+func (s *Sweeper) scanSlice(w *Pass) {
+	offer := func(name state.Group, seat *core.Seat) {
+		if w.Pick(name, seat) {
+			w.queue = append(w.queue, name)
+		}
+	}
+	advance := func(next state.Group) { w.cursor, w.scanned = next, next == "" || w.Below != "" && next >= w.Below }
+	if w.Sieve == nil {
+		advance(s.Table.Scan(w.cursor, seatsPerSlice, offer))
+		return
+	}
+	w.searching = true
+	s.Table.Search(w.cursor, foundPerSlice, w.Sieve(), func(found []state.Group, next state.Group) {
+		for _, name := range found {
+			s.Table.Peek(name, func(seat *core.Seat) { offer(name, seat) })
+		}
+		w.searching = false
+		advance(next)
+	})
+}
