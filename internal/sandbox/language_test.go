@@ -103,11 +103,11 @@ func TestAScriptSortsRareCharactersAsNodeWouldOrFails(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, Config{})
 	hash := r.loadScript("testdata/language")
-	for _, ordered := range []string{`["马","騎"]`, `["₿","a"]`} {
+	for _, ordered := range []string{`["马","騎"]`, `["马","駅"]`, `["₿","a"]`, `["€","₿"]`} {
 		r.want(r.invocation(hash, "language.compare", ordered), `-1`)
 	}
-	r.wantFailure(r.invocation(hash, "language.compare", `["马","駅"]`), "turns on U+9A6C '马'")
-	r.wantFailure(r.invocation(hash, "language.compare", `["马","駅"]`), "a < b ? -1")
+	r.wantFailure(r.invocation(hash, "language.compare", `["马","㐀"]`), "turns on U+3400 '㐀'")
+	r.wantFailure(r.invocation(hash, "language.compare", `["马","㐀"]`), "a < b ? -1")
 }
 
 func TestAThrowFromForAwaitWaitsForItsGenerator(t *testing.T) {

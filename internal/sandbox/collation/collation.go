@@ -1,7 +1,8 @@
 // Package collation orders texts by Unicode's root collation, as Node does, or says that it can't.
 //
-// The library's tables are those of Unicode 6.2. Everyday characters that have moved since are respelled for it. Of any other that is
-// newer or has moved, only the stretch of the order in which it lies is known. A comparison fails if that doesn't settle it.
+// The library's tables are those of Unicode 6.2. Everyday characters that have moved since are respelled for it, and the main block's
+// ideographs are put in their places. Of any other that is newer or has moved, only the stretch of the order in which it lies is known.
+// A comparison fails if that doesn't settle it.
 package collation
 
 import (
@@ -54,16 +55,15 @@ func Compare(x, y []byte, options Options) (int, error) {
 	return collator.Compare(respell(x, options), respell(y, options)), nil
 }
 
-// A weight ranks a letter. The library's are doubled, so that an odd one lies between two of them.
+// A weight ranks a letter. The library's are spaced out, so that others fit between them.
 type weight uint32
 
-const lastWeight weight = math.MaxUint32
+const spacing, lastWeight weight = 256, math.MaxUint32
 
 // A place is where a letter lies in the order: at one weight, or in doubt, anywhere from one to another.
 type place struct {
 	least, most weight
 	text        string // what is in doubt
-	inOrder     bool   // of its code point, among all that are so
 }
 
 // compareLetters leaves accents and case aside.
@@ -75,8 +75,6 @@ func compareLetters(x, y []byte, options Options) (int, error) {
 		case a == b:
 		case a.most < b.least || b.most < a.least:
 			return cmp.Compare(a.least, b.least), nil
-		case a.inOrder && b.inOrder:
-			return cmp.Compare(a.text, b.text), nil
 		default:
 			return 0, errUnplaced(slices.Max([]rune(a.text + b.text)))
 		}
@@ -90,8 +88,11 @@ func placesIn(text []byte, options Options) (places []place) {
 		for _, w := range weightsOf(respell(text[:start], options)) {
 			places = append(places, place{least: w, most: w})
 		}
-		if text = text[start+len(doubt.text):]; doubt.text != "" {
+		switch text = text[start+len(doubt.text):]; {
+		case doubt.least < doubt.most:
 			places = append(places, doubt)
+		case doubt.text != "": // its place is exact, so no error should name it
+			places = append(places, place{least: doubt.least, most: doubt.most})
 		}
 	}
 	return places
@@ -110,7 +111,7 @@ func weightsOf(text []byte) (weights []weight) {
 		if key[0]&long != 0 {
 			w, size = w<<8|weight(key[2]), 3
 		}
-		weights, key = append(weights, 2*w), key[size:]
+		weights, key = append(weights, spacing*w), key[size:]
 	}
 	return weights
 }

@@ -113,10 +113,19 @@ func TestTextsAreOrderedAsNodeDoesOrNotAtAll(t *testing.T) {
 	}
 }
 
+func TestNoOrdinaryNameIsRefused(t *testing.T) {
+	t.Parallel()
+	for _, p := range askNode(t, "names", "0", strconv.Itoa(*seed)) {
+		if p.check(t) {
+			t.Errorf("%q and %q were refused", string(p.A), string(p.B))
+		}
+	}
+}
+
 func TestOnlyWhatTurnsOnADoubtIsRefused(t *testing.T) {
 	// In Node's order. Each has a character that the library misplaces, or stands beside one that has.
 	names := strings.Fields(`_x ⏸ 🫩 ₿ann ₿bob 2nd ann ann₿ Bob bob₿ Đức Lukasz Ľukasz Łukasz Ḷukasz O'Brien O’Brien wait... wait… Wait… Zoë Ωmega Йорк نادية ꭰ かな がな
-		尹正 伊藤 刘洋 吉田 𠮷田 周杰 城田 山﨑 山田 张伟 李娜 王芳 许文 谢婷 赵敏 郑爽 金鹏 钱多 鑫鑫 陈静 韩梅 章明 马云 马超 黄蓉 龙飞`)
+		尹正 伊藤 刘洋 吉田 𠮷田 周杰 城田 山﨑 山田 张伟 李娜 王芳 许文 谢婷 赵敏 郑爽 金鹏 钱多 鑫鑫 陈静 韩梅 章明 馬場 马云 马超 駅前 黄蓉 龙飞`)
 	for i, a := range names {
 		for j, b := range names {
 			if got, err := Compare([]byte(a), []byte(b), Variants); err != nil || got != cmp.Compare(i, j) {
@@ -124,15 +133,15 @@ func TestOnlyWhatTurnsOnADoubtIsRefused(t *testing.T) {
 			}
 		}
 	}
-	for _, p := range [][2]string{{"马", "駅"}, {"a㐀", "a山"}, {"₿", "€"}, {"a\u1ab0", "á"}} {
-		if got, err := Compare([]byte(p[0]), []byte(p[1]), Variants); err == nil {
-			t.Errorf("%q gave %d", p, got)
+	for _, p := range [][2]string{{"㐀", "马"}, {"㐀", "山"}, {"\u07fe", "€"}, {"\u1ab0", "\u0301"}} {
+		if got, err := Compare([]byte("a"+p[0]), []byte("a"+p[1]), Variants); err == nil || !strings.Contains(err.Error(), p[0]) {
+			t.Errorf("%q gave %d, %v", p, got, err)
 		}
 	}
 }
 
 func BenchmarkCompare(b *testing.B) {
-	for name, part := range map[string]string{"ascii": "name", "accents": "Łódź", "ideographs": "山田", "doubts": "é₿", "marks": "и" + strings.Repeat("\u0323", 28)} {
+	for name, part := range map[string]string{"ascii": "name", "accents": "Łódź", "ideographs": "山田", "exceptions": "马钱", "doubts": "é㐀", "marks": "и" + strings.Repeat("\u0323", 28)} {
 		x, y := []byte(strings.Repeat(part, 3)+"a"), []byte(strings.Repeat(part, 3)+"A")
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

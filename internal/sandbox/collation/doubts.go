@@ -28,7 +28,7 @@ func spans(bounds ...rune) *unicode.RangeTable {
 
 var (
 	// known are the characters that the library has, those that are respelled for it, and the planes that are empty or private.
-	known = rangetable.Merge(rangetable.Assigned("6.2.0"), unicode.Nd, spans(0x23f8, 0x23fa, 0xd7ff, 0xd7ff),
+	known = rangetable.Merge(rangetable.Assigned("6.2.0"), unicode.Nd, spans(0x20bb, 0x20c1, 0x23f8, 0x23fa, 0xd7ff, 0xd7ff),
 		spans(0x1f300, 0x1f64f, 0x1f680, 0x1f6d8, 0x1f6dc, 0x1f6ec, 0x1f6f0, 0x1f6fc, 0x1f700, 0x1f7d9, 0x1f7e0, 0x1f7eb, 0x1f7f0, 0x1f7f0, 0x1f90c, 0x1f9ff),
 		spans(0x1fa70, 0x1fa7c, 0x1fa80, 0x1fa8a, 0x1fa8e, 0x1fac6, 0x1fac8, 0x1fac8, 0x1facd, 0x1fadc, 0x1fadf, 0x1faea, 0x1faef, 0x1faf8),
 		spans(0x40000, 0xdffff, 0xf0000, unicode.MaxRune))
@@ -41,7 +41,7 @@ var (
 		0x122d4, 0x122d5, 0x12400, 0x12462, 0x1b001, 0x1b001, 0x1d360, 0x1d371)
 
 	// strays may be anywhere, whatever their kind.
-	strays = spans(0x5f3, 0x5f4, 0xf77, 0xf77, 0xf79, 0xf79, 0x180e, 0x180e, 0x1abf, 0x1ac0, 0x1acc, 0x1ace, 0x1de3, 0x1de3, 0x1de7, 0x1df4, 0x20a7, 0x20a8, 0x2ef3, 0x2ef3, 0x3039, 0x3039, 0x32ff, 0x32ff, 0xfdfc, 0xfdfc,
+	strays = spans(0xf77, 0xf77, 0xf79, 0xf79, 0x180e, 0x180e, 0x1abf, 0x1ac0, 0x1acc, 0x1ace, 0x1de3, 0x1de3, 0x1de7, 0x1df4, 0x20a7, 0x20a8, 0x2ef3, 0x2ef3, 0x3039, 0x3039, 0x32ff, 0x32ff, 0xfdfc, 0xfdfc,
 		0x10a7f, 0x10a7f, 0x10ac8, 0x10ac8, 0x1f16c, 0x1f16c, 0x1f19b, 0x1f1ac, 0x1f23b, 0x1f23b, 0x1fbf0, 0x1fbf9)
 
 	// restyled have their letter's place, but differ from it otherwise than they did.
@@ -59,6 +59,7 @@ var scripts = map[*unicode.RangeTable]place{
 	unicode.Latin: between("9", "α"), unicode.Greek: between("þ", "а"), unicode.Coptic: between("ω", "а"), unicode.Cyrillic: between("ω", "ა"),
 	unicode.Georgian: between("я", "ա"), unicode.Armenian: between("ჰ", "א"), unicode.Hebrew: between("ֆ", "ء"), unicode.Arabic: between("ת", "ሀ"),
 	unicode.Cherokee: between("ᠠ", "가"), unicode.Hiragana: between("히", "ㄅ"), unicode.Katakana: between("히", "ㄅ"),
+	unicode.Linear_A: between("𐃺", "𐠀"), // 𐙚 adorns names
 }
 
 func between(a, b string) place {
@@ -132,8 +133,8 @@ func mayBeMark(r rune) bool { return unicode.IsMark(r) || isUnheardOf(r) }
 // isLetterInDoubt reports whether the library may misplace a character even if accents and case are left aside.
 func isLetterInDoubt(r rune) bool {
 	if r >= firstIdeograph && r <= lastIdeograph {
-		_, doubted := ideographDoubts[r]
-		return doubted
+		_, misplaced := ideographPlaces[r]
+		return misplaced
 	}
 	return r > unicode.MaxLatin1 && (!unicode.Is(known, r) || unicode.In(r, moved, strays) || isRareIdeograph(r))
 }
@@ -169,12 +170,14 @@ func isLigature(r rune) bool {
 func stretchOf(r rune) place {
 	switch {
 	case unicode.In(r, strays, unicode.Lm, unicode.M):
-	case ideographDoubts[r] != place{}:
-		return ideographDoubts[r]
+	case ideographPlaces[r] != place{}:
+		return ideographPlaces[r]
 	case isRareIdeograph(r):
 		return anyIdeograph
 	case r >= 0x20000 && r < 0x40000: // kept for ideographs
 		return place{least: anyIdeograph.least, most: lastWeight}
+	case r == 'ꞯ': // the one new letter of names in small capitals
+		return between("q", "ꝗ")
 	case unicode.Is(unicode.Sc, r):
 		return currencies
 	case unicode.In(r, unicode.S, unicode.P):

@@ -18,6 +18,9 @@ const (
 	joined  = "йЙ\u0622\u0623\u0624\u0625\u0626\u0c48\u0dda\u0ddc\u0ddd\u0dde"
 )
 
+// These differ from the straight quotes as accents do, in this order. The last of each is Hebrew's.
+const singleQuotes, doubleQuotes = "‘’‚‛\u05f3", "“”„‟\u05f4"
+
 const apart = 1 // a character that counts for nothing, but across which the library joins and reorders none
 
 func decompose(text []byte) []byte { return norm.NFD.Bytes(spellBroken(text)) }
@@ -56,8 +59,9 @@ func plainDigit(r rune) rune {
 }
 
 var (
+	currency = regexp.MustCompile(`[₺-\x{20C1}]`)
 	emoji    = regexp.MustCompile(`[⏳\x{23F8}-\x{23FA}\x{1F300}-\x{1F64F}\x{1F680}-\x{1F7FF}\x{1F900}-\x{1F9FF}\x{1FA70}-\x{1FAFF}]`)
-	quote    = regexp.MustCompile(`[‘-‟]`)
+	quote    = regexp.MustCompile(`[` + singleQuotes + doubleQuotes + `]`)
 	accented = regexp.MustCompile(`[\p{Cyrillic}` + joiners + `][^\P{M}` + joiners + `]+`)
 
 	// A stroke, as in Ł, and the kana's voicing marks now rank just after the marks that enclose.
@@ -73,6 +77,7 @@ func modernize(text []byte) []byte {
 	text = []byte(strokes.Replace(string(text)))
 	text = marks.ReplaceAllFunc(accented.ReplaceAllFunc(text, spellAccented), spellMark)
 	text = quote.ReplaceAllFunc(emoji.ReplaceAllFunc(text, spellEmoji), spellQuote)
+	text = currency.ReplaceAllFunc(text, spellCurrency)
 	spelled := make([]byte, 0, len(text))
 	for _, r := range string(text) {
 		if spelled = utf8.AppendRune(spelled, spellDigit(r)); isLigature(r) {
@@ -127,11 +132,18 @@ func spellEmoji(one []byte) []byte {
 	return utf8.AppendRune([]byte("🌀"), r+toPrivate)
 }
 
-// spellQuote gives a curly quote as the straight one with accents, so that O’Brien sorts beside O'Brien.
-func spellQuote(one []byte) []byte {
-	const ofEachKind = 4
+// spellCurrency gives the library's last currency and a private character, for that one and those that have been added after it.
+func spellCurrency(one []byte) []byte {
+	const firstPrivate = '\ue000'
 	r, _ := utf8.DecodeRune(one)
-	n := int(r - '‘')
+	return utf8.AppendRune([]byte("₺"), firstPrivate+r-'₺')
+}
+
+// spellQuote gives a quote as the straight one with accents, so that O’Brien sorts beside O'Brien.
+func spellQuote(one []byte) []byte {
+	const ofEachKind = 5
+	r, _ := utf8.DecodeRune(one)
+	n := slices.Index([]rune(singleQuotes+doubleQuotes), r)
 	return append([]byte{`'"`[n/ofEachKind]}, strings.Repeat("\U000101fd\x01", 1+n%ofEachKind)...)
 }
 

@@ -1,4 +1,4 @@
-// Prints Node's order of single characters, of each with and without a mark, or of pairs of made-up texts. A text is a list of code points.
+// Prints Node's order of single characters, of each with and without a mark, of names, or of pairs of made-up texts. A text is a list of code points.
 const [what, count, firstSeed] = process.argv.slice(2);
 const sensitivities = ["base", "accent", "variant"];
 const collators = [false, true].flatMap((numeric) => sensitivities.map((sensitivity) => new Intl.Collator("en", { sensitivity, numeric }).compare));
@@ -16,7 +16,7 @@ const below = (n) => ((seed = (Math.imul(seed, 1103515245) + 12345) >>> 0), (see
 const pick = (all) => all[below(all.length)];
 const assigned = sorted.filter((point) => /[^\p{Cn}\p{Co}\p{Unified_Ideograph}\p{sc=Tangut}\p{sc=Hangul}]/u.test(text([point])));
 const marks = assigned.filter((point) => /\p{Mn}/u.test(text([point])));
-const everyday = Array.from("aAlLzи 0129-'·ŁđßéйかｶﾞกเລເⅧ²①𝟏山田马馬😀⏳⏸’”اوي\u064e\u0654\ufffd\ud83d\u0301\u0306\u0323\u0335\u3099\u200d\ufe0f\u20e3", (one) => one.codePointAt(0));
+const everyday = Array.from("aAlLzи 0129-'·ŁđßéйかｶﾞกเລເⅧ²①𝟏山田马馬😀⏳⏸’”\u05f3\u05f4₺₽ꞯاوي\u064e\u0654\ufffd\ud83d\u0301\u0306\u0323\u0335\u3099\u200d\ufe0f\u20e3", (one) => one.codePointAt(0));
 
 // Texts of the same letters are ordered by their accents and variants.
 const variants = new Map();
@@ -48,7 +48,17 @@ function pair() {
   return ordered(a, b, collators);
 }
 
+// Each ideograph of the main block, and each sign that players like, starts a name or two. Neighbours in the order are the hardest pairs.
+function names() {
+  const signs = pointsOf("★♛꧁꧂༒ツ々〆・ー™$€₹₺₼₽₾₿ꞯǫʀq𐙚𖤐𓆩ღ'’\u05f3\u05f4אב😀🫶07﨑𠮷");
+  const starts = [...range(0x4e00, 0x9fff), ...Array(50).fill(signs).flat()];
+  const all = starts.flatMap((start) => [[start], [start, pick(starts), pick(signs)]]);
+  all.sort((a, b) => collators[2](text(a), text(b)));
+  return all.slice(1).map((b, i) => ordered(all[i], b, collators));
+}
+
 const lists = {
+  names,
   characters: () => sorted.slice(1).map((b, i) => ordered([sorted[i]], [b], collators.slice(0, 3))),
   marks: () => assigned.flatMap((point) => [0x334, 0x64e, 0x323, 0x301].flatMap((mark) => [[point, mark], [mark, point]].map((b) => ordered([point], b, [collators[0], collators[1]])))),
   texts: () => Array.from({ length: count }, pair),
