@@ -26,6 +26,8 @@ const (
 	Accents
 	Variants
 	Numeric Options = 4 // runs of digits compare by value
+
+	sharedDigit Options = 8 // not the caller's: the texts agree up to and including a digit
 )
 
 func (o Options) sensitivity() Options { return min(o%Numeric, Variants) }
@@ -39,6 +41,9 @@ func collatorsOf(strength string) *sync.Pool {
 // Compare gives -1, 0 or 1. The texts may have halves of pairs, each in three bytes.
 func Compare(x, y []byte, options Options) (int, error) {
 	if !isASCII(x) || !isASCII(y) {
+		if options &^= sharedDigit; bytes.ContainsFunc(commonPrefix(x, y), mayBeDigit) {
+			options |= sharedDigit
+		}
 		x, y = decompose(x), decompose(y)
 		if isDoubtful(x, options) || isDoubtful(y, options) {
 			if order, err := compareLetters(x, y, options); err != nil || order != 0 || options.sensitivity() == Letters {
@@ -122,10 +127,7 @@ func checkAccents(x, y []byte, options Options) error {
 	if slices.Equal(xs, ys) {
 		return nil
 	}
-	same := 0
-	for same < min(len(xs), len(ys)) && xs[same] == ys[same] {
-		same++
-	}
+	same := len(commonPrefix(xs, ys))
 	for same > 0 && (mayBeMark(xs[same-1]) || isAccentInDoubt(xs[same-1])) {
 		same--
 	}
@@ -139,6 +141,14 @@ func checkAccents(x, y []byte, options Options) error {
 		return errUnplaced(slices.Max(doubts))
 	}
 	return nil
+}
+
+func commonPrefix[T comparable](x, y []T) []T {
+	n := 0
+	for n < min(len(x), len(y)) && x[n] == y[n] {
+		n++
+	}
+	return x[:n]
 }
 
 func only(wanted func(rune) bool, text []rune) []rune {

@@ -140,6 +140,17 @@ func TestOnlyWhatTurnsOnADoubtIsRefused(t *testing.T) {
 	}
 }
 
+func TestAStyledNumberIsRefusedOnlyWhereNodeMaySplitIt(t *testing.T) {
+	for _, p := range [][2]string{{"Tara𝟗", "Tara𝟏𝟐"}, {"Tara13", "𝐓𝐚𝐫𝐚𝟏𝟐𝟎"}} {
+		if got, err := Compare([]byte(p[0]), []byte(p[1]), Variants|Numeric); got != -1 || err != nil {
+			t.Errorf("%q gave %d, %v", p, got, err)
+		}
+	}
+	if got, err := Compare([]byte("Tara𝟏𝟎𝟐"), []byte("Tara𝟏𝟑"), Variants|Numeric); err == nil {
+		t.Errorf("numbers that start alike gave %d", got)
+	}
+}
+
 func BenchmarkCompare(b *testing.B) {
 	for name, part := range map[string]string{"ascii": "name", "accents": "Łódź", "ideographs": "山田", "exceptions": "马钱", "doubts": "é㐀", "marks": "и" + strings.Repeat("\u0323", 28)} {
 		x, y := []byte(strings.Repeat(part, 3)+"a"), []byte(strings.Repeat(part, 3)+"A")

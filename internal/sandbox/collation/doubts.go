@@ -96,11 +96,12 @@ func nextLetter(text []byte, options Options) (size int, _ place) {
 		return text[:len(text)-len(bytes.TrimLeftFunc(text[size:], continues))]
 	}
 	switch joins := strings.ContainsRune(joiners, r); {
-	case options&Numeric != 0 && mayBeDigit(r): // Node may split a number at a digit that takes two units
+	case options&Numeric != 0 && mayBeDigit(r):
 		switch digits := run(mayBeDigit); {
 		case bytes.ContainsFunc(digits, isLetterInDoubt):
 			return len(digits), anywhere
-		case len(digits) > size && slices.Max(bytes.Runes(digits)) > 0xffff:
+		case options&sharedDigit != 0 && len(digits) > size && slices.Max(bytes.Runes(digits)) > 0xffff:
+			// Node skips what the texts share, and so may split a number at a digit that takes two units.
 			return len(digits), numerals
 		default:
 			return len(digits), place{}

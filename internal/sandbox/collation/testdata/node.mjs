@@ -3,6 +3,7 @@ const [what, count, firstSeed] = process.argv.slice(2);
 const sensitivities = ["base", "accent", "variant"];
 const collators = [false, true].flatMap((numeric) => sensitivities.map((sensitivity) => new Intl.Collator("en", { sensitivity, numeric }).compare));
 const text = (points) => String.fromCodePoint(...points);
+const pointsOf = (text) => Array.from(text, (one) => one.codePointAt(0));
 const range = (first, last) => Array.from({ length: last - first + 1 }, (_, i) => first + i);
 
 const ordered = (a, b, under) => ({ a, b, orders: under.map((compare) => compare(text(a), text(b))) });
@@ -16,6 +17,7 @@ const below = (n) => ((seed = (Math.imul(seed, 1103515245) + 12345) >>> 0), (see
 const pick = (all) => all[below(all.length)];
 const assigned = sorted.filter((point) => /[^\p{Cn}\p{Co}\p{Unified_Ideograph}\p{sc=Tangut}\p{sc=Hangul}]/u.test(text([point])));
 const marks = assigned.filter((point) => /\p{Mn}/u.test(text([point])));
+const digits = pointsOf("019٣𝟎𝟏𝟗𝟘𝟙𝟵𐒠𐒡𞥑");
 const everyday = Array.from("aAlLzи 0129-'·ŁđßéйかｶﾞกเລເⅧ²①𝟏山田马馬😀⏳⏸’”\u05f3\u05f4₺₽ꞯاوي\u064e\u0654\ufffd\ud83d\u0301\u0306\u0323\u0335\u3099\u200d\ufe0f\u20e3", (one) => one.codePointAt(0));
 
 // Texts of the same letters are ordered by their accents and variants.
@@ -24,7 +26,6 @@ sorted.forEach((point, i) => {
   const alike = i > 0 && collators[0](text([sorted[i - 1]]), text([point])) === 0 ? variants.get(sorted[i - 1]) : [];
   variants.set(point, alike).get(point).push(point);
 });
-const pointsOf = (text) => Array.from(text, (one) => one.codePointAt(0));
 const vary = (points) => pointsOf(text(points).normalize(pick(["NFD", "NFKD"]))).map((point) => (below(2) ? point : pick(variants.get(point) ?? [point])));
 
 // Characters are most apt to be misordered beside those of their block, and beside their neighbours in the order.
@@ -32,6 +33,7 @@ function pair() {
   const from = pick([assigned, assigned, assigned, sorted]);
   const at = below(from.length);
   const sources = [
+    () => pick(digits),
     () => Math.min((from[at] & ~0x7f) + below(0x80), 0x10ffff),
     () => from[Math.min(at + below(8), from.length - 1)],
     () => pick(everyday),
