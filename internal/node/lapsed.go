@@ -55,9 +55,9 @@ func (n *Node) unused(function string, first []state.SeatID, done func(bool)) {
 	})
 }
 
-// thinned reports whether a name that hasn't lapsed has lost one of five disks. The rest may not outlast the loss of a domain.
+// thinned reports whether a name that hasn't lapsed is better born elsewhere.
 func (n *Node) thinned(first *directory.Entry) bool {
-	return first != nil && len(first.Config.Seats) > 3 && slices.ContainsFunc(first.Config.Seats, n.table.Retired)
+	return first != nil && n.catalog.Thinned(first.Config.Seats)
 }
 
 // Missing implements route.Places. A lapsed or thinned name that is unused is born as a chosen one is. Failing that, a thinned one keeps its seats.

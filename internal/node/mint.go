@@ -47,7 +47,7 @@ func (n *Node) Mint(function, prefix string, count int, caller call.Caller, done
 func (p places) FirstEntry(group state.Group) (*directory.Entry, int64, *call.Error) {
 	first, at, err := p.catalog.FirstEntry(group)
 	if p.thinned(first) {
-		return nil, 0, call.Errorf(call.NoQuorum, "%q has lost a disk that it was minted for, and its other nodes have yet to say whether it is unused", group)
+		return nil, 0, call.Errorf(call.NoQuorum, "%q was minted for a disk that is lost or draining, and its nodes have yet to say whether it is unused", group)
 	}
 	return first, at, err
 }

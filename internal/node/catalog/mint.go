@@ -87,6 +87,14 @@ func (k *Catalog) lapsed(function string, b *minted.Birth) bool {
 	return !k.outlastsALoss(b.Seats) && !mutant.On("minted name is born with no disk to spare") || !first.Quorum(k.stays) || d != nil && d.Manifest.Level != b.Level
 }
 
+// Thinned reports whether some first seats have lost one of five disks, or have one that is draining.
+// The rest may not outlast the loss of a domain, and a drain would last for as long as such names are used.
+func (k *Catalog) Thinned(seats []state.SeatID) bool {
+	return slices.ContainsFunc(seats, func(seat state.SeatID) bool {
+		return !k.stays(seat) && (len(seats) > 3 || !k.Guard.Retired(seat.Node, seat.Incarnation))
+	})
+}
+
 // Lapsed gives the first seats of a name that this cluster minted, if the name has lapsed.
 func (k *Catalog) Lapsed(group state.Group) (seats []state.SeatID, lapsed bool) {
 	function := group.Public().Function
@@ -107,7 +115,7 @@ func (k *Catalog) MayBearUnlisted(group state.Group) bool {
 	}
 	function := group.Public().Function
 	changed := func(seat state.SeatID) bool {
-		return k.versions[memberEntry(seat.Node)] > b.Catalog || k.Guard.Retired(seat.Node, seat.Incarnation)
+		return k.versions[memberEntry(seat.Node)] > b.Catalog || !k.stays(seat)
 	}
 	return !slices.ContainsFunc(b.Seats, changed) && !k.noticedSince(function, b.Catalog) && !k.lapsed(function, b)
 }
