@@ -58,6 +58,10 @@ func removeTwice(t *testing.T, c *localtest.Cluster) {
 	if after := standingOf(t, c, "e4"); after.Standing != "removed" || after.Revision != before.Revision {
 		t.Errorf("%+v became %+v", before, after)
 	}
+	out := c.Must("status")
+	if !strings.Contains(out, fmt.Sprint("\n", len(c.Names())-1, " nodes own")) || !strings.Contains(out, "Removed: e4.") || strings.Contains(out, "\ne4 ") {
+		t.Errorf("status counts the node that is removed:\n%s", out)
+	}
 }
 
 func lateStanding(t *testing.T, c *localtest.Cluster) {
@@ -93,7 +97,7 @@ func lostStanding(t *testing.T, c *localtest.Cluster) {
 func loseWatermark(t *testing.T, node localtest.Node) {
 	paths, _ := filepath.Glob("/dev/shm/tagalong-watermark-*")
 	for _, path := range paths {
-		if content, _ := os.ReadFile(path); strings.HasSuffix(string(content), node.DataDir) {
+		if content, _ := os.ReadFile(path); strings.Contains(string(content), node.DataDir+"\x00") {
 			if err := os.Remove(path); err != nil {
 				t.Fatal(err)
 			}

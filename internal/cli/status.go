@@ -97,7 +97,12 @@ func (t *target) remedy() operate.Remedy {
 func printHealth(cmd *cobra.Command, h operate.Health, costs []operate.MethodCost, everyMethod bool) error {
 	rows := [][]any{{"NODE", "KIND", "METRO", "DOMAIN", "STATE", "OWNS", "REPLICAS", "COPIES", "MEMORY", "URL"}}
 	var owned int64
+	var removed []string
 	for _, n := range h.Nodes {
+		if n.Standing == member.Removed {
+			removed = append(removed, n.Name)
+			continue
+		}
 		row := []any{n.Name, n.Kind, n.Metro, n.Domain, nodeState(n), "-", "-", "-", "-", n.URL}
 		if s := n.Status; s != nil {
 			copy(row[5:], []any{s.Owned, s.Seats, s.Copies, fmt.Sprintf("%d/%d MiB", n.Process.RSSBytes>>20, n.MemoryMiB)})
@@ -108,7 +113,10 @@ func printHealth(cmd *cobra.Command, h operate.Health, costs []operate.MethodCos
 	if err := errors.Join(printTable(cmd, rows), printCosts(cmd, costs, everyMethod)); err != nil {
 		return err
 	}
-	printf(cmd, "\n%d nodes own %d groups, the platform's own included; %d under strength.\n", len(h.Nodes), owned, h.UnderStrength)
+	printf(cmd, "\n%d nodes own %d groups, the platform's own included; %d under strength.\n", len(h.Nodes)-len(removed), owned, h.UnderStrength)
+	if len(removed) > 0 {
+		printf(cmd, "Removed: %s.\n", printable(strings.Join(removed, ", ")))
+	}
 	if len(h.Problems) == 0 {
 		printf(cmd, "Nothing is wrong.\n")
 	}
@@ -124,8 +132,6 @@ func printHealth(cmd *cobra.Command, h operate.Health, costs []operate.MethodCos
 
 func nodeState(n client.NodeStatus) string {
 	switch {
-	case n.Standing == member.Removed:
-		return "removed"
 	case n.Status == nil:
 		return "silent"
 	case n.Status.Isolated:
