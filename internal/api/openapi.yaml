@@ -801,6 +801,7 @@ components:
                 isolated: {type: boolean}
                 down: {$ref: "#/components/schemas/Names"}
                 awaiting: {$ref: "#/components/schemas/Names"}
+                unexcused: {$ref: "#/components/schemas/Names"}
                 catalog: {$ref: "#/components/schemas/Count"}
                 seats: {$ref: "#/components/schemas/Count"}
                 owned: {$ref: "#/components/schemas/Count"}

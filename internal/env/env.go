@@ -25,6 +25,8 @@ type Env struct {
 	Rand      *rand.Rand // must differ from run to run
 	Log       *slog.Logger
 	Title     Title // nil where no two processes can have one name
+	// TrustDisk is the operator's word that the Disk is never put back, and keeps what it has synced.
+	TrustDisk bool
 	// FunctionLog, unless nil, adds a line to those that a function's developer reads.
 	FunctionLog func(group call.Group, method, text string)
 }

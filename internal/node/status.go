@@ -37,7 +37,7 @@ func (n *Node) Status() service.Status {
 		DrainAwaits: n.drainAwaits(), Stranded: stranded, SomeStranded: someStranded, Remnants: n.groups.Repairs.Remnants() + int64(n.copies.Remnants()),
 		Name: n.config.Self.Name, Ready: n.catalog.Ready() && n.mesh.Links.Started() && n.mesh.Guard.Introduced() && !n.mesh.Guard.Leaving && !n.condemned && n.catalog.Barred() == "" && !n.membersChanged, Isolated: n.mesh.Health.Isolated(),
 		Down: slices.DeleteFunc(n.mesh.Health.Down(), n.removed), Awaiting: slices.DeleteFunc(slices.Compact(awaiting), n.removed),
-		Seats: n.table.Store.Seats, Owned: n.table.Store.Owned, Resident: int64(n.table.Residents()), Copies: int64(n.copies.Count()),
+		Unexcused: n.mesh.Guard.Unexcused(), Seats: n.table.Store.Seats, Owned: n.table.Store.Owned, Resident: int64(n.table.Residents()), Copies: int64(n.copies.Count()),
 		Version: n.catalog.Version(), Barred: n.catalog.Barred(),
 		Catalog: n.CatalogVersion(), UnderStrength: underStrength, Failed: n.groups.Failures.Count(), InFlight: int64(n.router.InFlight()),
 		Draining: n.copies.Draining(), Streams: int64(n.copies.Streams()), HoldingUp: n.groups.HoldingUp(),

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"net"
@@ -59,6 +60,10 @@ func (p *process) run(ctx context.Context) error {
 		return err
 	}
 	defer p.folder.unlock()
+	if p.cfg.TrustDisk && !store.KeepsBirths(p.folder.lock.Name()) {
+		return fmt.Errorf("the disk can't be trusted: the file system under %s gives no file's time of birth, so a copy of the folder could pass for it. "+
+			"Use ext4, XFS or Btrfs on Linux, or leave out --trust-disk", p.folder.dir)
+	}
 	if err := p.folder.checkNotDisplaced(); err != nil {
 		return errors.Join(err, p.handInAtExit(ctx))
 	}

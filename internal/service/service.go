@@ -131,6 +131,8 @@ type Status struct {
 
 	// ClockAheadMs is how far its wall clock is beyond the cluster's time, or zero within a second.
 	ClockAheadMs int64 `json:"clock_ahead_ms,omitempty"`
+	// Unexcused are the peers beside which it can't vote until they have vouched for its restart, or been removed.
+	Unexcused []string `json:"unexcused,omitempty"`
 	// DrainAwaits says why a draining node can't be removed yet, though it may hold no seat.
 	DrainAwaits string `json:"drain_awaits,omitempty"`
 	// Stranded counts the groups, in its shards of the directory or with seats on it, most of whose disks are retired.

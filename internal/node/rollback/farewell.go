@@ -19,6 +19,7 @@ type farewell struct {
 	peers []attendance
 	// The disk must have reached the watermark of one of these runs. Both are zero after a clean stop.
 	needs, orNeeds uint64
+	trusted        bool // its run made no early promise (trusted.go)
 }
 
 type attendance struct {
@@ -43,6 +44,9 @@ func (f *farewell) Code(c *wire.Coder) {
 		for i := range f.peers {
 			wire.Uint(c, &f.peers[i].excuseAge)
 			wire.Uint(c, &f.peers[i].presentAge)
+		}
+		if wire.More(c, f.trusted) {
+			wire.Flags(c, &f.trusted)
 		}
 	}
 }
@@ -75,11 +79,11 @@ func (g *Guard) storedFarewell() *farewell {
 }
 
 // openFarewell uses the farewell up. No frame leaves before that is durable.
-func (g *Guard) openFarewell(last *farewell) {
+// Whole is the last run, if the disk holds all that it has said.
+func (g *Guard) openFarewell(last *farewell, whole uint64) {
 	if last == nil {
 		return
 	}
-	whole := g.wholeRun
 	if mutant.On("crash needs no watermark") {
 		whole = last.needs
 	}
@@ -91,6 +95,8 @@ func (g *Guard) openFarewell(last *farewell) {
 			switch {
 			case !a.cleared:
 			case a.away && last.needs == 0:
+				p.excuse = Excuse{WasAway, a.excuseAge}
+			case last.trusted && mutant.On("trusted disk spares the hearing"):
 				p.excuse = Excuse{WasAway, a.excuseAge}
 			case whole != 0 && !mutant.On("watermark excuses nobody"):
 				p.excuse = Excuse{ByWatermark, a.excuseAge}
@@ -154,6 +160,9 @@ func (g *Guard) Excuse(id member.ID) Excuse { return g.peer(id).excuse }
 // Attests reports whether a seat's disk has been present at each farewell since the excuse was made, and has seen no run since but this one.
 func (g *Guard) Attests(seat state.SeatID, e Excuse) bool {
 	p := g.peer(seat.Node)
+	if g.turns.TrustDisk && mutant.On("trusted disk needs no attester") {
+		return true
+	}
 	disk := p.notedBy.disk
 	present := p.presentAs.disk == disk && (p.presentAge >= e.age || mutant.On("excuse is passed on with new disks"))
 	return p.noted && (disk == seat.Incarnation || seat.Incarnation == AnyDisk) && (present && p.credible(e.Ground) || mutant.On("new disk attests"))
@@ -203,7 +212,12 @@ func (g *Guard) Farewell(done func()) {
 	}
 	g.saveSightings()
 	g.stopped = true
-	g.turns.Disk.Set(keyspace.Farewell.Start(), wire.Encode(g.farewell(func(p *peer) presence { return p.heardAs })))
+	f := g.farewell(func(p *peer) presence { return p.heardAs })
+	// The last of several voters to stop has nobody at its roll call. On a trusted disk the farewell for a crash always counts, and needs none.
+	if g.turns.TrustDisk && !mutant.On("trusted node relies on its roll call") {
+		f = g.crashFarewell()
+	}
+	g.turns.Disk.Set(keyspace.Farewell.Start(), wire.Encode(f))
 	g.turns.Await(g.turns.Dirty(), done)
 }
 

@@ -2,7 +2,7 @@
 //
 // A node that starts from one can't tell, so its peers do. Whoever relies on a vote first stores how far the voter's disk was
 // synced (testimony.go), or a claim in its place (claims.go), and a restarted node votes only once they have vouched for it.
-// Those that it has forgotten are summoned (summons.go). One that is away may be excused (farewell.go, watermark.go, promises.go). A witness may go back
+// Those that it has forgotten are summoned (summons.go). One that is away may be excused (farewell.go, watermark.go, promises.go, trusted.go). A witness may go back
 // too (breaks.go). Sightings.go, hearing.go and copied.go narrow what a majority of old disks, or old memory, can do.
 // Tags.go keeps a peer from making its testimony up. docs/protocol.md has the argument.
 package rollback
@@ -88,8 +88,12 @@ func New(t *turn.Turns, self member.ID, net Network, inbox *frames.Inbox) *Guard
 	var synced bool
 	last := g.storedFarewell()
 	g.wholeRun, synced = g.openWatermark(last)
+	whole := g.wholeRun
+	if whole == 0 && g.trustsDisk(last) {
+		whole, synced = last.needs, true
+	}
 	g.openBreaks(synced)
-	g.openFarewell(last)
+	g.openFarewell(last, whole)
 	g.farewellStale = true
 	g.tickWatermark()
 	return g

@@ -209,6 +209,13 @@ func (g *Guard) Awaited() []string {
 	return g.names(func(p *peer) bool { return p.asked && p.owes() })
 }
 
+// Unexcused lists the fellow voters of earlier runs without whose word this one can't vote beside them, whether or not it has been asked to.
+func (g *Guard) Unexcused() []string {
+	return g.names(func(p *peer) bool {
+		return p.familiar && p.owes() && p.excuse.Ground == NoExcuse && !p.diskless && p.id != g.self
+	})
+}
+
 // current gives the testimony about the sender's incarnation, or nil if that has been replaced.
 func (g *Guard) current(from frames.Sender) *testimony {
 	t := &g.peer(from.ID).testimony

@@ -43,17 +43,22 @@ func (g *Guard) openWatermark(f *farewell) (whole uint64, synced bool) {
 
 // tickWatermark keeps the farewell for a crash up to date. One that lags only excuses fewer peers.
 func (g *Guard) tickWatermark() {
-	if g.watermark == nil || !g.farewellStale || g.stopped || mutant.On("farewell outlasts its run") {
+	if g.watermark == nil && !g.turns.TrustDisk || !g.farewellStale || g.stopped || mutant.On("farewell outlasts its run") {
 		return
 	}
 	g.farewellStale = false
-	f := g.farewell((*peer).lastKnown)
-	// Until this run's first sync has been noted, the watermark names the last, and no frame has left.
-	if f.needs, f.orNeeds = g.turns.Run, mutant.Zero("kill in a start loses the watermark", g.wholeRun); g.ready == nil || !slices.Equal(f.peers, g.ready.peers) {
+	if f := g.crashFarewell(); g.ready == nil || !slices.Equal(f.peers, g.ready.peers) {
 		g.ready = f
 		g.turns.Disk.Set(keyspace.Farewell.Start(), wire.Encode(f))
 		g.turns.DirtyLazily()
 	}
+}
+
+func (g *Guard) crashFarewell() *farewell {
+	f := g.farewell((*peer).lastKnown)
+	// Until this run's first sync has been noted, the watermark names the last, and no frame has left.
+	f.needs, f.orNeeds, f.trusted = g.turns.Run, mutant.Zero("kill in a start loses the watermark", g.wholeRun), g.turns.TrustDisk
+	return f
 }
 
 // lastKnown stands in for a roll call. Any disk of the peer's that existed before the crash will know of each run since.

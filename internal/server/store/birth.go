@@ -10,7 +10,17 @@ func (s *Store) Birth() (birth uint64) {
 	return birth
 }
 
-func inode(path string) uint64 {
+// KeepsBirths reports whether a file has a time of birth, so that Birth can tell every copy on its file system from the original.
+func KeepsBirths(path string) bool {
+	born, known := birthTime(path)
+	return known && born != 0
+}
+
+// fileBirth prefers that time to the inode, which a new file often inherits.
+func fileBirth(path string) uint64 {
+	if born, known := birthTime(path); known {
+		return born
+	}
 	var stat syscall.Stat_t
 	_ = syscall.Stat(path, &stat) // zero for a store that is in memory
 	return stat.Ino

@@ -2,4 +2,4 @@
 
 package store
 
-func fileBirth(path string) uint64 { return inode(path) }
+func birthTime(string) (nanoseconds uint64, known bool) { return 0, false }

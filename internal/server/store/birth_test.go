@@ -28,6 +28,9 @@ func TestBirthTellsACopyFromARestartOrARename(t *testing.T) {
 	if birthOf(renamed) != birth {
 		t.Error("a rename changes it")
 	}
+	if KeepsBirths("/proc/self/status") {
+		t.Error("a file system with no times of birth is said to keep them")
+	}
 	if birthOf(copied) == birth {
 		t.Error("a copy keeps it")
 	}

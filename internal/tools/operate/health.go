@@ -3,7 +3,6 @@ package operate
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -84,7 +83,7 @@ func awaitHealthy(ctx context.Context, patience time.Duration, look func() (Heal
 // Diagnose finds what is wrong. Nodes with the same trouble share a Problem. Remedy may be nil.
 func Diagnose(status client.ClusterStatus, remedy Remedy) Health {
 	h := Health{ClusterStatus: status, Problems: []Problem{}}
-	standing, awaited := map[string]client.NodeStatus{}, map[string][]string{}
+	standing := map[string]client.NodeStatus{}
 	var members []client.Member
 	var catalog uint64
 	for _, n := range status.Nodes {
@@ -115,14 +114,8 @@ func Diagnose(status client.ClusterStatus, remedy Remedy) Health {
 		}
 		h.UnderStrength += n.Status.UnderStrength
 		h.Failed += n.Status.Failed
-		for _, peer := range n.Status.Awaiting {
-			awaited[peer] = append(awaited[peer], n.Name)
-		}
 	}
-	for _, peer := range slices.Sorted(maps.Keys(awaited)) {
-		h.note(fmt.Sprintf("awaiting %s after a restart of one or the other, whose votes may not count until its disk is vouched for", peer),
-			fmt.Sprintf("bring %s back; if it is gone for good: tagalong remove --dead %s", peer, peer), awaited[peer]...)
-	}
+	h.noteAwaited(standing)
 	if h.UnderStrength > 0 {
 		h.note(fmt.Sprintf("%d groups are under strength", h.UnderStrength),
 			"they are being repaired; take no other node down until this is over")

@@ -25,6 +25,7 @@ type plan struct {
 	slowTime    time.Duration // the longest that such a call then runs
 	maxSteps    uint64
 	keepsMemory bool // a crash ends only the process, unless the power is cut
+	trustsDisks bool // as the operator says of all nodes, from their next start
 	twoBadDisks bool // at a time, and not one
 	blind       bool // nodes ignore sightings, which would hide a fault in the rules for one old disk
 

@@ -46,7 +46,9 @@ const (
 func Run(seed uint64, trace io.Writer) Result {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	p := drawPlan(rng)
-	if seed >= TwoDisksFrom {
+	if seed >= TrustedDisksFrom {
+		p = p.withTrustedDisks()
+	} else if seed >= TwoDisksFrom {
 		p = p.withTwoBadDisks(rng)
 	}
 	w := newWorld(p, rng, trace)

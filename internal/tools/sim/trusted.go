@@ -1,0 +1,13 @@
+package sim
+
+import "slices"
+
+// TrustedDisksFrom is the first of the seeds in which the operator vouches for every disk, and keeps that word.
+const TrustedDisksFrom = 2 * TwoDisksFrom
+
+// withTrustedDisks has the power cut wherever a disk would have gone back, and makes each crash a machine's.
+func (p plan) withTrustedDisks() plan {
+	p.trustsDisks, p.keepsMemory = true, false
+	p.faults = append(slices.DeleteFunc(p.faults, func(name string) bool { return name == "old disk" || name == "damage" }), "power cut", "restart", "crash")
+	return p
+}
