@@ -28,8 +28,8 @@ func nodeFlags(cmd *cobra.Command) (*server.Config, func() error) {
 	flags.StringVar(&self.Domain, "domain", "", "the `name` shared by nodes that tend to fail together (default: its own name)")
 	flags.Float64Var(&self.Lat, "lat", 0, "its latitude, in `degrees` (required)")
 	flags.Float64Var(&self.Lon, "lon", 0, "its longitude, in `degrees` (required)")
-	flags.IntVar(&self.Cores, "cores", 0, "its CPU budget (default 4 for an edge, 16 for a regional)")
-	flags.IntVar(&self.MemoryMiB, "memory-mib", 0, "its memory budget (default 2048 for an edge, 16384 for a regional)")
+	flags.IntVar(&self.Cores, "cores", 0, "its CPU budget (default 4 for an edge, 16 for a regional, or its cgroup's quota if that is less)")
+	flags.IntVar(&self.MemoryMiB, "memory-mib", 0, "its memory budget (default 2048 for an edge, 16384 for a regional, or its cgroup's limit if that is less)")
 	flags.StringVar(&cfg.DataDir, "data", "", "the `folder` for its data and credentials (required)")
 	flags.StringVar(&cfg.PeerListen, "peer-listen", server.DefaultPeerListen, "the `HOST:PORT` to listen on for other nodes")
 	flags.StringVar(&self.Address, "peer-address", "", "the `HOST:PORT` at which other nodes reach it (default: --peer-listen)")
@@ -58,7 +58,7 @@ func nodeFlags(cmd *cobra.Command) (*server.Config, func() error) {
 			cfg.Seeds = append(cfg.Seeds, member.Profile{Address: address})
 		}
 		self.Kind = cmp.Or(self.Kind, server.KindIn(cfg.DataDir), member.Edge)
-		cores, memoryMiB := city.DefaultBudget(self.Kind)
+		cores, memoryMiB := server.FitBudget(city.DefaultBudget(self.Kind))
 		self.Cores, self.MemoryMiB, self.Domain = cmp.Or(self.Cores, cores), cmp.Or(self.MemoryMiB, memoryMiB), cmp.Or(self.Domain, self.Name)
 		return city.ValidateNode(*self)
 	}

@@ -40,6 +40,15 @@ func (m Module) Function(name string) (function.Code, function.Manifest, error) 
 // Validate compiles and initializes an upload in a child process, and leaves its image in the cache.
 // If the fault is the module's, the error is a *call.Error.
 func Validate(ctx context.Context, cacheDir string, binary []byte) (Module, error) {
+	return validate(ctx, Config{CacheDir: cacheDir}, binary)
+}
+
+// Validate is the function of that name, for the Runner's cache and host. It must not be called within a turn.
+func (r *Runner) Validate(ctx context.Context, binary []byte) (Module, error) {
+	return validate(ctx, r.cfg, binary)
+}
+
+func validate(ctx context.Context, cfg Config, binary []byte) (Module, error) {
 	if len(binary) > MaxModuleBytes {
 		return Module{}, call.Errorf(call.TooLarge, "the module has %d bytes, and the limit is %d", len(binary), MaxModuleBytes)
 	}
@@ -51,7 +60,7 @@ func Validate(ctx context.Context, cacheDir string, binary []byte) (Module, erro
 		return errors.Join(verify(dir), verify(filepath.Join(dir, nativeDir)), err)
 	}
 	haste := min(max(1, cores()-1), 4) // a core is left to the node, and more gain little
-	err := cache(cacheDir).open(ctx, module.Hash, haste, func() ([]byte, error) { return binary, nil }, describe)
+	err := cache(cfg.CacheDir).open(ctx, module.Hash, compiler{haste, cfg.RunCompiler}, func() ([]byte, error) { return binary, nil }, describe)
 	// Only a deploy is held to these, since earlier releases had no such limit.
 	const maxTypes, maxTypeParts = 10_000, 100_000
 	if err == nil && (m.Types > maxTypes || m.TypeParts > maxTypeParts) {
@@ -87,8 +96,8 @@ func lockFolder(dir string, how int) *os.File {
 // pin keeps an image from being pruned until the file is closed.
 func pin(dir string) *os.File { return lockFolder(dir, syscall.LOCK_SH) }
 
-// open calls read on a module's image. If that fails, the image is absent or damaged, so it builds one, on so many cores, and calls read again.
-func (c cache) open(ctx context.Context, hash string, cores int, fetch func() ([]byte, error), read func(dir string) error) error {
+// open calls read on a module's image. If that fails, the image is absent or damaged, so it builds one, and calls read again.
+func (c cache) open(ctx context.Context, hash string, by compiler, fetch func() ([]byte, error), read func(dir string) error) error {
 	if sum, err := hex.DecodeString(hash); err != nil || len(sum) != sha256.Size {
 		return fmt.Errorf("%q is not a module's hash", hash)
 	}
@@ -105,14 +114,14 @@ func (c cache) open(ctx context.Context, hash string, cores int, fetch func() ([
 	if got := hashOf(binary); got != hash {
 		return fmt.Errorf("the bytes fetched for module %s have the hash %s", hash, got)
 	}
-	if err := c.build(ctx, binary, hash, cores, damaged); err != nil {
+	if err := c.build(ctx, binary, hash, by, damaged); err != nil {
 		return err
 	}
 	return read(dir)
 }
 
 // build makes an image, unless another process has done so while this one waited for the lock.
-func (c cache) build(ctx context.Context, binary []byte, hash string, cores int, damaged os.FileInfo) error {
+func (c cache) build(ctx context.Context, binary []byte, hash string, by compiler, damaged os.FileInfo) error {
 	dir, bay := c.dir(hash), hashOf(wasm.Bodies(binary))[:1]
 	unlock, err := c.lock(ctx, bay)
 	if err != nil {
@@ -128,7 +137,7 @@ func (c cache) build(ctx context.Context, binary []byte, hash string, cores int,
 	if err := errors.Join(os.RemoveAll(draft), os.Mkdir(draft, 0o700)); err != nil {
 		return err
 	}
-	if err := buildInChild(ctx, binary, draft, cores); err != nil {
+	if err := buildInChild(ctx, binary, draft, by); err != nil {
 		return err
 	}
 	return errors.Join(os.RemoveAll(dir), os.Rename(draft, dir))

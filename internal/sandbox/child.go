@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"runtime/metrics"
+	"strings"
 	"syscall"
 	"time"
 
@@ -70,31 +71,42 @@ func watchLimits() {
 	}
 }
 
-// buildsAtOnce is how many children a node has room for. Each has one core, which gets more done in all than sharing the cores of one.
+// buildsAtOnce is the most children that a node runs, if its host has room for them. Each has one core, which gets more done in all than sharing the cores of one.
 func buildsAtOnce(cfg Config) int {
 	const perBuildBytes = 64 << 20 // of the sandbox's eighth of the memory
 	return max(1, min(cfg.Workers, int(cfg.MemoryBytes/perBuildBytes)))
 }
 
+// compiler says how a child is run.
+type compiler struct {
+	cores int
+	run   func(context.Context, *exec.Cmd) error // see Config.RunCompiler
+}
+
 // buildInChild is buildImage behind a process boundary. It gives a *call.Error if the fault is the module's.
-func buildInChild(ctx context.Context, binary []byte, dir string, cores int) error {
+func buildInChild(ctx context.Context, binary []byte, dir string, by compiler) error {
 	upload := filepath.Join(dir, uploadFile)
 	self, err := executable()
 	if err = errors.Join(err, os.WriteFile(upload, binary, 0o600)); err != nil {
 		return err
 	}
 	child := exec.CommandContext(ctx, self)
-	child.Env = []string{fmt.Sprint("GOMAXPROCS=", cores), childVariable + "=" + dir, "GORACE=atexit_sleep_ms=0", "GOCOVERDIR=" + filepath.Dir(dir)}
+	child.Env = []string{fmt.Sprint("GOMAXPROCS=", by.cores), childVariable + "=" + dir, "GORACE=atexit_sleep_ms=0", "GOCOVERDIR=" + filepath.Dir(dir)}
 	if _, err := child.StdinPipe(); err != nil {
 		return err
 	}
-	output, err := child.CombinedOutput()
+	output := new(strings.Builder)
+	if child.Stdout, child.Stderr = output, output; by.run != nil {
+		err = by.run(ctx, child)
+	} else {
+		err = child.Run()
+	}
 	const panicStatus = 2 // the compiler crashed on the module
 	switch status := child.ProcessState.ExitCode(); {
 	case err == nil:
 		return nil
 	case status == refusedStatus, status == panicStatus:
-		return call.Errorf(call.BadRequest, "the module is refused: %s", clip(string(output)))
+		return call.Errorf(call.BadRequest, "the module is refused: %s", clip(output.String()))
 	}
 	return fmt.Errorf("compiling a module: %w: %s", errors.Join(ctx.Err(), err), output)
 }

@@ -150,7 +150,7 @@ func (r *Runner) open(hash string, m *module) error {
 		building = true
 		return r.cfg.Fetch(r.ctx, hash)
 	}
-	err := cache(r.cfg.CacheDir).open(r.ctx, hash, 1, fetch, func(dir string) (err error) {
+	err := cache(r.cfg.CacheDir).open(r.ctx, hash, compiler{1, r.cfg.RunCompiler}, fetch, func(dir string) (err error) {
 		before := m.pinned
 		m.pinned = pin(dir)
 		_ = before.Close()

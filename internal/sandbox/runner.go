@@ -11,6 +11,7 @@ import (
 	"errors"
 	"hash/maphash"
 	"os"
+	"os/exec"
 	"runtime"
 	"strings"
 	"sync"
@@ -36,6 +37,8 @@ type Config struct {
 	Workers int
 	// Crew, unless nil, runs calls that would fit a turn while it is Needed. The host must then call EndTurn.
 	Crew *crew.Crew
+	// RunCompiler, unless nil, runs each child process that compiles a module, and may first wait for room. It is never called from within a turn.
+	RunCompiler func(ctx context.Context, child *exec.Cmd) error
 	// Log, unless nil, is given what guests log. It is called within a turn.
 	Log func(LogLine)
 }

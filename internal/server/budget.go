@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -15,7 +16,7 @@ import (
 // shares are the parts of a node's memory that its host hands out. The node and the API take theirs from the same budget.
 type shares struct {
 	store, sandbox int64
-	modules        int64 // mostly pages of files, which the system can take back
+	modules        int64 // on Linux they stay in memory for as long as they are open
 	queue          int64 // there are four: each lane's, in and out
 }
 
@@ -41,9 +42,8 @@ const (
 )
 
 // keepToBudget sets the process's cores, and steers the garbage collector once a second.
-func keepToBudget(self member.Profile) (stop func()) {
-	runtime.GOMAXPROCS(threadsFor(self.Cores, runtime.NumCPU(), runtime.GOMAXPROCS(0)))
-	g := &governor{total: int64(self.MemoryMiB) << 20, store: shareOut(self).store}
+func (g *governor) keepToBudget(cores int) (stop func()) {
+	runtime.GOMAXPROCS(threadsFor(cores, g.limits.CPU().WholeCores(runtime.NumCPU()), runtime.GOMAXPROCS(0)))
 	ctx, stop := context.WithCancel(context.Background())
 	go func() {
 		for g.steer(); sleep(ctx, time.Second); {
@@ -68,6 +68,23 @@ type governor struct {
 	inHugePages    int64 // no more than this is known to be
 	limit, percent int64 // as the collector was last told
 	quietFor       int   // looks since the node was last busy
+
+	limits    limits
+	admitting chan struct{} // holds the compiler that is next to start
+	// The bytes that are set aside for the running compilers, and those that they hold.
+	compilers, compiling atomic.Int64
+}
+
+func newGovernor(self member.Profile, limits limits) *governor {
+	return &governor{total: int64(self.MemoryMiB) << 20, store: shareOut(self).store, limits: limits, admitting: make(chan struct{}, 1)}
+}
+
+// outsideGo is what Go doesn't count: the program, compiled functions and their memories, the compilers, and with cgo Pebble's cache.
+func (g *governor) outsideGo(inGo int64) int64 {
+	if resident, known := residentBytes(); known {
+		return max(resident-inGo, programBytes) + g.compilers.Load()
+	}
+	return programBytes + g.store + g.compilers.Load()
 }
 
 func (g *governor) steer() {
@@ -81,11 +98,7 @@ func (g *governor) steer() {
 	live, allocated, inGo := value(0), value(1)-g.allocated, value(2)-value(3)
 	g.allocated += allocated
 
-	// Go doesn't count the program, compiled functions and their memories, or with cgo Pebble's cache.
-	outside := programBytes + g.store
-	if resident, known := residentBytes(); known {
-		outside = max(resident-inGo, programBytes)
-	}
+	outside := g.outsideGo(inGo)
 	// Some is kept back for what grows between two looks. A limit at the live heap would only burn CPU.
 	if limit := max(g.total-max(g.total/8, min(g.total/5, burstBytes))-outside, live+live/8+8<<20); moved(&g.limit, limit, 256) {
 		debug.SetMemoryLimit(limit)

@@ -15,6 +15,7 @@ import (
 
 	"tagalong/internal/member"
 	"tagalong/internal/node/placement"
+	"tagalong/internal/server/cgroup"
 	"tagalong/internal/server/transport"
 )
 
@@ -58,6 +59,8 @@ type Config struct {
 	// CacheDir keeps compiled functions. The nodes of one machine may share it. It defaults to a folder in DataDir.
 	CacheDir string
 
+	governor *governor // of the whole process
+
 	// AcceptsJumps is for a local cluster: see node.Config.
 	AcceptsJumps bool
 	// Conditions are the delays and partitions of a local or test cluster.
@@ -82,6 +85,7 @@ func (c *Config) complete() error {
 	c.Placement = cmp.Or(c.Placement, string(placement.Follow))
 	c.CacheDir = cmp.Or(c.CacheDir, filepath.Join(c.DataDir, "cache"))
 	c.Log = cmp.Or(c.Log, slog.Default())
+	c.governor = cmp.Or(c.governor, newGovernor(c.Self, cgroup.Own()))
 	if c.DeploySamples && c.Self.Kind == member.Edge {
 		c.DeploySamples = false
 		c.Log.Warn("an edge can't deploy the samples: ask a regional to")

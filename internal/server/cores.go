@@ -3,26 +3,45 @@ package server
 import (
 	"runtime"
 	"time"
+
+	"tagalong/internal/server/cgroup"
 )
 
-// sparePeriod is many of the 10 ms in which the system counts idle time.
+// sparePeriod is many of the 10 ms in which the system counts idle time, and a few of the 100 ms for which it usually grants a quota.
 const sparePeriod = 300 * time.Millisecond
 
-// followCores tells a busy loop's crew how many cores it has, and how much of them is spare. Both may change at any time.
+// followCores tells a busy loop's crew how many cores it has, and how much of them is spare.
+// Both may change at any time, but the process gets no more threads than it began with.
 func (l *life) followCores() {
-	crew := &l.loop.Crew
+	crew, limits := &l.loop.Crew, l.cfg.governor.limits
+	look := func() (cpuUse, bool) {
+		idle, known := idleTime()
+		return cpuUse{idle, crew.Worked(), limits.CPU()}, known
+	}
 	for {
-		crew.SetCores(min(runtime.GOMAXPROCS(0), allowedCores()) - 1)
+		crew.SetCores(limits.CPU().WholeCores(min(runtime.GOMAXPROCS(0), allowedCores())) - 1)
 		select {
 		case <-l.ctx.Done():
 			return
 		case <-l.loop.Busy():
 		}
-		began, worked := time.Now(), crew.Worked()
-		if before, known := idleTime(); known && sleep(l.ctx, sparePeriod) {
-			if after, known := idleTime(); known {
-				crew.SetSpare(float64(after-before+crew.Worked()-worked) / float64(time.Since(began)))
+		began := time.Now()
+		if before, known := look(); known && sleep(l.ctx, sparePeriod) {
+			if after, known := look(); known {
+				crew.SetSpare(after.spareSince(before, time.Since(began)))
 			}
 		}
 	}
+}
+
+// cpuUse is a reading of some running totals.
+type cpuUse struct {
+	idle, crew time.Duration
+	quota      cgroup.Quota
+}
+
+// spareSince is the cores that the crew has had or could have. Idle ones count only within the quota: past that the whole process is stopped for a while.
+func (u cpuUse) spareSince(before cpuUse, elapsed time.Duration) float64 {
+	cores := func(d time.Duration) float64 { return float64(d) / float64(elapsed) }
+	return min(cores(u.idle-before.idle), u.quota.Unused(before.quota, elapsed)) + cores(u.crew-before.crew)
 }

@@ -95,7 +95,7 @@ func (p *process) newLife() (_ *life, err error) {
 		return nil, err
 	}
 	l.runner, err = sandbox.New(sandbox.Config{
-		Post: l.loop.Do, Crew: &l.loop.Crew, CacheDir: p.cfg.CacheDir, MemoryBytes: shares.sandbox, ModuleBytes: shares.modules,
+		Post: l.loop.Do, Crew: &l.loop.Crew, CacheDir: p.cfg.CacheDir, MemoryBytes: shares.sandbox, ModuleBytes: shares.modules, RunCompiler: p.cfg.governor.runCompiler,
 		Log: func(line sandbox.LogLine) { l.api.FunctionLog(line.Group, line.Method, line.Text) },
 		Fetch: func(ctx context.Context, hash string) ([]byte, error) {
 			module, failure := l.Module(ctx, hash)

@@ -26,7 +26,7 @@ func blobName(hash string, part int) string { return fmt.Sprintf("module/%s/%d",
 
 // Deploy checks a module, stores it and makes its export the next version of a function: the given one, unless that is zero.
 func (l *life) Deploy(ctx context.Context, name string, version, barrier uint64, module []byte, export string) (function.Deployment, *call.Error) {
-	checked, err := sandbox.Validate(ctx, l.cfg.CacheDir, module)
+	checked, err := l.runner.Validate(ctx, module)
 	if err != nil {
 		return function.Deployment{}, asRefusal(err)
 	}

@@ -42,7 +42,8 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := cfg.complete(); err != nil {
 		return err
 	}
-	defer keepToBudget(cfg.Self)()
+	warnAboveLimits(cfg.governor.limits, cfg.Self, cfg.Log)
+	defer cfg.governor.keepToBudget(cfg.Self.Cores)()
 	return untilStopped(ctx, func() error { return run(ctx, cfg) })
 }
 
