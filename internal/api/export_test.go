@@ -19,7 +19,9 @@ func (s *Server) Endpoints() (all []string) {
 
 // BytesHeld is the memory that requests and sockets have claimed.
 func (s *Server) BytesHeld() (requests, sockets int64) {
-	requests, _ = s.requestBytes()
+	for _, b := range s.requestBudgets() {
+		requests += b.used.Load()
+	}
 	return requests, s.idle.used.Load()
 }
 

@@ -262,6 +262,18 @@ func TestMetricsHoldNoNames(t *testing.T) {
 	}
 }
 
+// An alert on their sum would miss one that is full.
+func TestMetricsGiveEachBudgetOfRequestsApart(t *testing.T) {
+	text := request(t, apitest.Start(t, "a").Nodes[0], "GET /metrics", "").want(t, 200).body
+	for _, budget := range []string{"incoming", "calls", "watches", "answers"} {
+		for _, metric := range []string{"request_bytes", "request_limit_bytes"} {
+			if series := "tagalong_" + metric + `{budget="` + budget + `"}`; !strings.Contains(text, series) {
+				t.Errorf("there is no %s", series)
+			}
+		}
+	}
+}
+
 func TestStatusAndOverviewCoverEveryNode(t *testing.T) {
 	c := apitest.Start(t, "a", "b", "c")
 	a := c.Nodes[0]

@@ -113,9 +113,10 @@ func (s *Server) metrics(x *exchange) *call.Error {
 	}
 	scrape := prometheus.NewRegistry()
 	registerUsage(scrape, usage)
-	gauge := func(name, help string, value float64) {
-		scrape.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "tagalong_" + name, Help: help}, func() float64 { return value }))
+	labelled := func(name, help string, labels prometheus.Labels, value float64) {
+		scrape.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "tagalong_" + name, Help: help, ConstLabels: labels}, func() float64 { return value }))
 	}
+	gauge := func(name, help string, value float64) { labelled(name, help, nil, value) }
 	counter := func(name, help string, value uint64) {
 		scrape.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "tagalong_" + name + "_total", Help: help}, func() float64 { return float64(value) }))
 	}
@@ -134,9 +135,10 @@ func (s *Server) metrics(x *exchange) *call.Error {
 	gauge("copies", "Non-voting copies and causal sites held.", float64(status.Copies))
 	gauge("calls_in_flight", "Calls that entered here and are not answered yet.", float64(status.InFlight))
 	gauge("sockets", "Open WebSockets.", float64(s.sockets.count()))
-	requestBytes, requestLimit := s.requestBytes()
-	gauge("request_bytes", "Memory held by requests in flight.", float64(requestBytes))
-	gauge("request_limit_bytes", "Memory that requests in flight may hold.", float64(requestLimit))
+	for name, b := range s.requestBudgets() { // any one of them may be full
+		labelled("request_bytes", "Memory held by requests in flight.", prometheus.Labels{"budget": name}, float64(b.used.Load()))
+		labelled("request_limit_bytes", "Memory that requests in flight may hold.", prometheus.Labels{"budget": name}, float64(b.limit))
+	}
 	gauge("memory_limit_bytes", "The node's memory budget.", float64(int64(s.cfg.Self.MemoryMiB)<<20))
 	gauge("backlog_seconds", "How long the oldest event has waited for the node.", s.cfg.Host.Backlog().Seconds())
 	if expires := s.cfg.Host.CertificateExpires(); !expires.IsZero() {

@@ -149,12 +149,9 @@ func (s *Server) Close() {
 	}
 }
 
-// requestBytes is the memory that requests hold, from their first byte to the last of their answers.
-func (s *Server) requestBytes() (used, limit int64) {
-	for _, b := range []*budget{&s.incoming, &s.requests, &s.watching, &s.answers} {
-		used, limit = used+b.used.Load(), limit+b.limit
-	}
-	return used, limit
+// requestBudgets are the memory that requests hold, from their first byte to the last of their answers.
+func (s *Server) requestBudgets() map[string]*budget {
+	return map[string]*budget{"incoming": &s.incoming, "calls": &s.requests, "watches": &s.watching, "answers": &s.answers}
 }
 
 // inTurn runs f within a turn, and keeps the Server's copy of the catalog and clock fresh on the way.
