@@ -4,6 +4,7 @@
 #
 #   scrape_configs:
 #     - job_name: tagalong
+#       scheme: https    # or the token crosses in the clear; http only for nodes without --tls-cert
 #       authorization: {credentials_file: /etc/prometheus/tagalong.token}
 #       static_configs: [{targets: ["e01.example.net:7480"]}]
 groups:

@@ -25,11 +25,13 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 - [What is left of an outage, and what a fence would buy](outage-account.md)
 - [A restart beside an outage](restarts.md)
 - [Three voters, one out and one killed](watermark.md)
+- [A box that dies in a wide power cut](trusted-disks.md)
 - [What a stopping node hands over](handing-over.md)
 - [How a client gets round its own entry](client-outages.md)
 - [A removal that failed, and happened anyway](late-removals.md)
 - [One box to a name](one-box-a-name.md)
 - [A cluster version, for upgrades with no stop](cluster-version.md)
+- [A node in a container](containers.md)
 
 ## Slow nodes and bad links
 
@@ -359,6 +361,8 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [One lost session failed every call in flight](lost-session-fails-many-calls.md)
 - [A lost answer froze a watch for 10 s](lost-watch-answer-waits-for-window.md)
 - [A third removal waits for a node that is out (open)](remove-waits-for-dead-edge.md)
+- [A drain didn't end while players used names that were minted before it](drain-waits-for-spare-names.md)
+- [`status` counted removed nodes](removed-nodes-count-in-status.md)
 - [A watch froze when its group changed owner beside a cut link](watch-freezes-when-owner-changes-beside-cut-link.md)
 - [A machine crash beside an outage stops a group of three](machine-crash-beside-outage-stops-births.md)
 - [A machine that is put back with its memory can lose a write](machine-put-back-with-its-memory.md)

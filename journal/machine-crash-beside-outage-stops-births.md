@@ -20,4 +20,6 @@ We looked again at having A *renounce* O while it is out, and tell B. That only 
 
 The same runs, with two disks in A's place, stop five voters of which one is out and two have crashed. They also cover a folder that is copied to another machine, where it has no watermark.
 
+**What avoids it.** An operator can rule run 1 out, with [`--trust-disk`](trusted-disks.md). Without that, `status` names the awaited node.
+
 **Test.** `TestAMachineCrashBesideAnOutageStopsNoGroup`, which is expected to fail.

@@ -13,6 +13,6 @@ This release does the same if a group's two other voters stop over 40 s apart, a
 - With a whole watermark, an absent peer might attest where no present ones make a majority, since a copy of that farewell can't vote there at all. But a group's voters change, and attesters are judged by disks that this farewell doesn't name. That has no proof, and a mistake would lose a write.
 - Without the 40 s, a node that was stopped for good would be awaited after each boot of its fellows.
 
-**What avoids it.** The upgrade steps now say to end the nodes with SIGKILL if one is out.
+**What avoids it.** The upgrade steps now say to end the nodes with SIGKILL if one is out. A node with [`--trust-disk`](trusted-disks.md) leaves the same farewell at a clean stop as at a kill, and is spared.
 
 **Test.** `TestTwoCleanStopsAMinuteApartBesideAnOutageStopNoGroup`, expected to fail.
