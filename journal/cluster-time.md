@@ -20,6 +20,7 @@ A node has a date, which runs by its monotonic clock, and is sure of it or not. 
 | **Starting** (`resume.go`) | A node takes the time of the regionals that are sure, or else of two edges that agree | The regionals restart into a jump |
 | | Failing that, a regional that hears most of the others takes the latest time that most clocks have reached. It first waits 2 s for neighbours that are silent | The first to boot sets the time, however wrong |
 | | Syncs carry the time as a floor. Clocks below the highest floor of a regional, or of two edges, have no vote | Slow clocks take the time back |
+| | A regional reads every regional's clock, and not only its neighbours' | One metro's time server outvotes the other two there |
 | | A new cluster waits for three regionals | The founder's wrong clock stays for good |
 | | A pause of over a minute makes a node unsure too. Its old time then stands for its clock | One machine's wrong idea of its sleep ends its groups' keys |
 | **Accepting** | The command raises a generation in the root. Every node then drops its time and its floor, and starts as above | |

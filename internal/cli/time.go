@@ -70,7 +70,7 @@ func printClocks(cmd *cobra.Command, clocks operate.Clocks) error {
 	case clocks.AheadMs == nil:
 		printf(cmd, "It goes on by itself, since too few regionals answer with clocks that agree.\n")
 	case clocks.Jumped():
-		printf(cmd, "Most regionals' clocks are %s it. If they are right: tagalong time accept\n", operate.Gap(*clocks.AheadMs))
+		printf(cmd, "Most regionals' clocks are %s it. If they are right: %s\n", operate.Gap(*clocks.AheadMs), clocks.Command())
 	default:
 		printf(cmd, "It follows the regionals' clocks.\n")
 	}

@@ -39,7 +39,7 @@ func (n *Node) tickTime() {
 	n.learnGeneration()
 	jumped := n.mesh.Health.ClocksHaveJumped()
 	if jumped && !n.clocksJumped {
-		n.mesh.Log.Warn("most regionals' clocks have left the cluster's time, which goes on without them; see `tagalong time`", "time", n.Time())
+		n.mesh.Log.Warn("most regionals' clocks have left the cluster's time, which goes on without them; see `tagalong time`", "cluster_time", n.Time())
 	}
 	if n.clocksJumped = jumped; jumped && n.config.AcceptsJumps && !n.acceptingClocks {
 		n.acceptingClocks = true

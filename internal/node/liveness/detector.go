@@ -16,7 +16,7 @@ type Geography interface {
 	Observe(peer member.ID, roundTrip time.Duration)
 	RoundTrip(a, b member.ID) time.Duration
 	Neighbours() []member.ID
-	RegionalNeighbours() int
+	Regionals() []member.ID
 	Watchers(of member.ID) []member.ID
 	Watched() []member.ID
 	Audience(of member.ID) []member.ID

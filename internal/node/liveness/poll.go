@@ -43,6 +43,7 @@ type reading struct {
 type polls struct {
 	open, wanted, urgent bool
 	beganAt, endedAt     time.Duration
+	asked                []member.ID
 	readings             []reading
 	last                 outcome
 }
@@ -94,7 +95,7 @@ func (d *Detector) hearTime(from member.ID, t telling, askedAt time.Duration) {
 	case !d.sure && r.sure && r.regional && (r.time-d.date).Abs() < tolerance:
 		d.takeTime(r.time)
 		p.open = p.urgent
-	case p.open && askedAt >= p.beganAt && !p.hasHeard(from) && slices.Contains(d.Geography.Neighbours(), from):
+	case p.open && askedAt >= p.beganAt && !p.hasHeard(from) && slices.Contains(p.asked, from):
 		p.readings = append(p.readings, r)
 	}
 	p.wanted = p.wanted || r.sure && d.differs(r.time) || d.Regional && (d.differs(own.clock) || r.regional && d.differs(r.clock))
@@ -113,10 +114,10 @@ func (d *Detector) tickPoll() {
 		if p.open = p.endedAt == 0 && !d.sure || urgent && since >= pollUrgent || (p.wanted || !d.sure) && since >= pollEvery; !p.open {
 			return
 		}
-		p.wanted, p.beganAt, p.readings = false, now, nil
+		p.wanted, p.beganAt, p.asked, p.readings = false, now, d.whomToAsk(), nil
 	}
 	awaited := false
-	for _, id := range d.Geography.Neighbours() {
+	for _, id := range p.asked {
 		if !p.hasHeard(id) && d.Up(id) {
 			awaited = true
 			d.Probe(id)
@@ -127,14 +128,27 @@ func (d *Detector) tickPoll() {
 	}
 }
 
+// whomToAsk gives a regional all the others, since a metro's may share a time server.
+func (d *Detector) whomToAsk() []member.ID {
+	asked := slices.Clone(d.Geography.Neighbours())
+	for _, id := range d.Geography.Regionals() {
+		if d.Regional && id != d.self && !slices.Contains(asked, id) && !mutant.On("a regional reads only its neighbours' clocks") {
+			asked = append(asked, id)
+		}
+	}
+	return asked
+}
+
 func (d *Detector) endPoll() {
 	p, now := &d.polls, d.turns.Now()
-	heard := census{readings: append(p.readings, d.ownReading()), regionals: d.Geography.RegionalNeighbours()}
-	if d.Regional {
-		heard.regionals++
+	heard := census{readings: append(p.readings, d.ownReading())}
+	for _, id := range d.Geography.Regionals() {
+		if id == d.self || slices.Contains(p.asked, id) {
+			heard.regionals++
+		}
 	}
 	waited := now-d.unsureSince >= timeAwaited
-	heard.complete = waited || len(p.readings) == len(d.Geography.Neighbours()) || mutant.On("a node resumes before its neighbours can answer")
+	heard.complete = waited || len(p.readings) == len(p.asked) || mutant.On("a node resumes before its neighbours can answer")
 	if d.sure {
 		d.steer(heard, now-p.endedAt)
 	} else {

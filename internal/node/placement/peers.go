@@ -40,15 +40,8 @@ func (p *Planner) Neighbours() []member.ID {
 	return a.neighbours
 }
 
-// RegionalNeighbours counts the regionals among the Neighbours.
-func (p *Planner) RegionalNeighbours() (count int) {
-	for _, id := range p.Neighbours() {
-		if !p.atlas().byID[id].edge {
-			count++
-		}
-	}
-	return count
-}
+// Regionals lists those of all metros.
+func (p *Planner) Regionals() []member.ID { return idsOf(p.atlas().regionals) }
 
 // regionalOrder spreads a metro's nodes evenly over its regionals, in [0, 1).
 func regionalOrder(from, regional *node) float64 { return draw(uint64(from.id), regional.id) }

@@ -41,6 +41,14 @@ func inReach(gapMs int64) bool { return max(gapMs, -gapMs) <= service.ClockReach
 // Jumped reports whether the cluster's time has stopped following the clocks.
 func (c Clocks) Jumped() bool { return c.AheadMs != nil && !inReach(*c.AheadMs) }
 
+// Command is the one that accepts the jump.
+func (c Clocks) Command() string {
+	if *c.AheadMs < 0 {
+		return "tagalong time accept --back"
+	}
+	return "tagalong time accept"
+}
+
 func clocksOf(status client.ClusterStatus) Clocks {
 	c := Clocks{Time: status.Time, Nodes: []NodeClock{}}
 	var heard []int64
@@ -104,12 +112,8 @@ func (c *Cluster) AcceptClocks(ctx context.Context, mayGoBack bool) (jumpMs int6
 func (h *Health) noteClocks() {
 	clocks := clocksOf(h.ClusterStatus)
 	if clocks.Jumped() {
-		command := "tagalong time accept"
-		if *clocks.AheadMs < 0 {
-			command += " --back"
-		}
 		h.note(fmt.Sprintf("most regionals' clocks are %s the cluster's time, which goes on without them", Gap(*clocks.AheadMs)),
-			"if they are wrong, put them right, and don't restart every node until then; if they are right: "+command)
+			"if they are wrong, put them right, and don't restart every node until then; if they are right: "+clocks.Command())
 	}
 	for _, n := range clocks.Nodes {
 		if !inReach(n.AheadMs) && (!clocks.Jumped() || !inReach(n.AheadMs-*clocks.AheadMs)) {

@@ -64,7 +64,7 @@ func TestEveryMutantIsCaught(t *testing.T) {
 // A story shows that a rule is needed. Only seeds would find another way to break it.
 func TestEveryMutantOfMigrationsAndExpiryIsCaughtBySeeds(t *testing.T) {
 	defer mutant.Set("")
-	for _, name := range []string{"a migration runs again", "a read's time passes that of a slow write", "a new owner goes by its own clock", "a read keeps its time to itself"} {
+	for _, name := range []string{"a migration runs again", "a read's time passes that of a slow write", "a new owner goes by its own clock", "a read keeps its time to itself", "the time jumps with the clocks"} {
 		t.Run(name, func(t *testing.T) {
 			mutant.Set(name)
 			catchBySeed(t)

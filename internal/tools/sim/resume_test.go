@@ -176,6 +176,16 @@ var _ = tell(
 		s.jump(0)
 	}, []string{"an edge guesses a time below its own floor", "a peer takes a node with no clock ahead"}},
 
+	story{"the power is cut in three metros, and all the clocks of one are wrong", strict, func(s *stage) {
+		far := &stage{world: newWorld(calm(smallCity(city.Far, 3, 12, 3, 1)), rand.New(rand.NewPCG(s.rand.Uint64(), 1)), nil)}
+		far.found()
+		metro := pick(s.rand, far.machines...).Metro
+		setClocks(slices.DeleteFunc(slices.Clone(far.machines), func(m *machine) bool { return m.Metro != metro }), pick(s.rand, -time.Minute, time.Hour))
+		far.cutPower(far.machines, 10*time.Minute)
+		far.pass(3 * time.Second)
+		far.demandTime(far.machines, 0)
+	}, []string{"a regional reads only its neighbours' clocks"}},
+
 	story{"a cluster is founded by a regional whose clock is wrong", strict, func(s *stage) {
 		w := newWorld(calm(smallCity(city.Near, 1, 3, 2, 1)), rand.New(rand.NewPCG(s.rand.Uint64(), 1)), nil)
 		founder := w.byName[w.seeds[0].Name]
