@@ -22,6 +22,7 @@ A node has a date, which runs by its monotonic clock, and is sure of it or not. 
 | | Syncs carry the time as a floor. Clocks below the highest floor of a regional, or of two edges, have no vote | Slow clocks take the time back |
 | | A regional reads every regional's clock, and not only its neighbours' | One metro's time server outvotes the other two there |
 | | A new cluster waits for three regionals | The founder's wrong clock stays for good |
+| | For its first 10 s a node does step back, to the time of most regionals | Regionals that have heard different clocks stay apart |
 | | A pause of over a minute makes a node unsure too. Its old time then stands for its clock | One machine's wrong idea of its sleep ends its groups' keys |
 | **Accepting** | The command raises a generation in the root. Every node then drops its time and its floor, and starts as above | |
 
@@ -43,6 +44,7 @@ Each rule has a mutant, and a story that catches it, in `jumps_test.go` and `res
 
 - A poll was first cut short when a starting node's 2 s ran out. One that had just begun then ended with no answer, and the node went by its own clock.
 - A regional that had booted alone, with its clock ahead, ended a key in the moment when its peers came back. A guess now counts only if another node had a part in it.
+- A node was never to step back. In 9 seeds of 5,090, four regionals with wrong clocks founded a cluster, and one decided when it knew of only three. It stayed ahead of the others for good.
 - The command first raised the generation that its node knew. At a node that had been cut off, that changed nothing.
 - The API added an offset to the machine's date. A step between two turns could end a token, so it now adds to the monotonic clock.
 

@@ -23,8 +23,8 @@ const (
 type clock struct {
 	date date
 	// sure is false from a start, a long pause or an accepted jump until the node has the cluster's time. Its date is a guess meanwhile.
-	sure        bool
-	unsureSince time.Duration
+	sure                   bool
+	sureSince, unsureSince time.Duration
 	// generation counts the jumps that operators have accepted. Times and floors of an earlier one mean nothing.
 	generation uint64
 	floor      date // that the time had reached when the node was last sure of it, or zero

@@ -41,7 +41,9 @@ func (d *Detector) resume(heard census) {
 	}
 }
 
-func (d *Detector) takeTime(time date) { d.date, d.sure, d.carried = time, true, 0 }
+func (d *Detector) takeTime(time date) {
+	d.date, d.sure, d.sureSince, d.carried = time, true, d.turns.Now(), 0
+}
 
 func (r reading) best() date {
 	if r.sure {

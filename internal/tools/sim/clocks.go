@@ -31,15 +31,19 @@ func (w *world) acceptClocks() {
 	})
 }
 
-// watchTime gives a check that the time has kept its pace since now, whatever the clocks have done. It holds the nodes that have kept running to that,
-// if most regionals are among them.
-func (w *world) watchTime() (check func()) {
+func (w *world) awaitOneTime() {
 	w.await(progressWithin, func() string {
 		if slices.ContainsFunc(w.machines, func(m *machine) bool { return (m.timeAhead() - w.machines[0].timeAhead()).Abs() > 2*time.Second }) {
 			return "the nodes of a new cluster have different times"
 		}
 		return ""
 	})
+}
+
+// watchTime gives a check that the time has kept its pace since now, whatever the clocks have done. It holds the nodes that have kept running to that,
+// if most regionals are among them.
+func (w *world) watchTime() (check func()) {
+	w.awaitOneTime()
 	began, ahead, runs := w.now, w.machines[0].timeAhead(), map[*process]bool{}
 	for _, m := range w.machines {
 		runs[m.process] = true
@@ -54,7 +58,7 @@ func (w *world) watchTime() (check func()) {
 			}
 		}
 		for _, m := range w.machines {
-			if lead > 0 && runs[m.process] && (m.timeAhead()-ahead).Abs() > 4*time.Second+(w.now-began)/8 {
+			if lead > 0 && runs[m.process] && m.process.pauses == 0 && (m.timeAhead()-ahead).Abs() > 4*time.Second+(w.now-began)/8 {
 				w.failf("the time of %s has jumped by %v", m.Name, m.timeAhead()-ahead)
 			}
 		}

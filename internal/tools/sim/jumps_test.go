@@ -186,6 +186,7 @@ var _ = tell(
 
 	story{"a node's monotonic clock leaps", strict, func(s *stage) {
 		m := pick(s.rand, s.b, s.b, s.c)
+		s.pass(pick(s.rand, 0, 10*time.Second))
 		m.leap(30 * time.Second)
 		s.keepTrueTime(slices.DeleteFunc(slices.Clone(s.machines), func(other *machine) bool { return other == m }), 20*time.Second)
 		s.jump(0)

@@ -186,6 +186,15 @@ var _ = tell(
 		far.demandTime(far.machines, 0)
 	}, []string{"a regional reads only its neighbours' clocks"}},
 
+	story{"four regionals found a cluster together, each with another clock", strict, func(s *stage) {
+		w := newWorld(calm(smallCity(city.Near, 1, 4, 2, 1)), rand.New(rand.NewPCG(s.rand.Uint64(), 1)), nil)
+		for _, m := range w.machines {
+			m.skew = w.drawSkew()
+		}
+		w.found()
+		w.awaitOneTime()
+	}, []string{"regionals that start together stay apart"}},
+
 	story{"a cluster is founded by a regional whose clock is wrong", strict, func(s *stage) {
 		w := newWorld(calm(smallCity(city.Near, 1, 3, 2, 1)), rand.New(rand.NewPCG(s.rand.Uint64(), 1)), nil)
 		founder := w.byName[w.seeds[0].Name]
