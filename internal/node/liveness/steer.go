@@ -28,7 +28,7 @@ func (d *Detector) steer(heard census, sinceLast time.Duration) {
 	if mutant.On("one regional takes the time ahead") {
 		target = max(target, sure.latest())
 	}
-	settling := d.turns.Now()-d.sureSince < settlesIn && !mutant.On("regionals that start together stay apart") || mutant.On("a node steps back to the regionals")
+	settling := d.turns.Now()-d.sureSince < settlesIn && !mutant.On("a node keeps the first time that it has heard") || mutant.On("a node steps back to the regionals")
 	if target-d.date > tolerance && !mutant.On("a frozen node stays behind") || d.date-target > tolerance && settling && 2*len(times) > heard.regionals {
 		d.date = target
 	}

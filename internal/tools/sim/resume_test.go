@@ -193,7 +193,17 @@ var _ = tell(
 		}
 		w.found()
 		w.awaitOneTime()
-	}, []string{"regionals that start together stay apart"}},
+	}, nil},
+
+	story{"a node starts, and at first hears only a regional whose time is ahead", strict, func(s *stage) {
+		s.pass(10 * time.Second)
+		s.b.leap(50 * time.Second)
+		s.after(3*time.Second, s.once(s.sever(&cut{blocks: func(from, to *machine) bool { return to == s.c && from != s.b }})))
+		s.restart(s.c)
+		s.pass(10 * time.Second)
+		s.demandTime([]*machine{s.c}, 0)
+		s.jump(0)
+	}, []string{"a node keeps the first time that it has heard"}},
 
 	story{"a cluster is founded by a regional whose clock is wrong", strict, func(s *stage) {
 		w := newWorld(calm(smallCity(city.Near, 1, 3, 2, 1)), rand.New(rand.NewPCG(s.rand.Uint64(), 1)), nil)
