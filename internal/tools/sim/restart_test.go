@@ -39,6 +39,24 @@ func (s *stage) standAndRead(m *machine) {
 	s.do(m, s.dump())
 }
 
+// loseAttesterAndWrite gives b a new disk, has a vote on a write that only the owner shares, and leaves no witness of that in its reach.
+func (s *stage) loseAttesterAndWrite() {
+	s.drop(s.a, s.b, wire.Note, wire.Ack, wire.Promise)
+	s.b.replaceDisk(newDisk())
+	s.b.start()
+	s.pass(2 * time.Second)
+	s.await(repairWithin, s.weakness)
+	s.settleOn(s.b, s.owner, s.a)
+	s.isolate(s.b)
+	s.mustWriteAt(s.owner, failOverWithin)
+	s.a.crash()
+	s.leaveOnly(s.owner, s.c, s.d)
+	s.blind = true
+	for _, name := range []string{"r1", "r2"} { // which it needs only as its directory
+		s.drop(s.byName[name], s.a, wire.Vouch)
+	}
+}
+
 // farewellWithoutOwner gives a copy of a's disk that excuses the owner, which is then back.
 func (s *stage) farewellWithoutOwner() *disk {
 	s.restartCleanly(s.a)
@@ -201,20 +219,7 @@ var _ = tell(
 
 	story{"a copy from a clean stop is put back after the peer that saw the restart has lost its disk", strict, func(s *stage) {
 		copied := s.farewellWithoutOwner()
-		s.drop(s.a, s.b, wire.Note, wire.Ack, wire.Promise)
-		s.b.replaceDisk(newDisk())
-		s.b.start()
-		s.pass(2 * time.Second)
-		s.await(repairWithin, s.weakness)
-		s.settleOn(s.b, s.owner, s.a)
-		s.isolate(s.b)
-		s.mustWriteAt(s.owner, failOverWithin)
-		s.a.crash()
-		s.leaveOnly(s.owner, s.c, s.d)
-		s.blind = true
-		for _, name := range []string{"r1", "r2"} { // which it needs only as its directory
-			s.drop(s.byName[name], s.a, wire.Vouch)
-		}
+		s.loseAttesterAndWrite()
 		s.putBack(s.a, copied)
 		s.restartCleanly(s.a)
 		s.pass(5 * time.Second) // for its hearing

@@ -23,8 +23,8 @@ func (s *stage) trustDisks() {
 	s.pass(5 * time.Second) // for the hearings
 }
 
-// losePromise cuts the power of b, which has been asked for its promise to a's bid, and leaves it with the owner.
-func (s *stage) losePromise(beforeBoot func()) {
+// losePromise crashes b, which has been asked for its promise to a's bid, and leaves it with the owner.
+func (s *stage) losePromise(hearing time.Duration, beforeStart func()) {
 	s.cutFromOwner()
 	s.drop(s.owner, s.b)
 	free := s.once(s.b.stallDisk())
@@ -34,9 +34,9 @@ func (s *stage) losePromise(beforeBoot func()) {
 	s.b.crashKeeping(0)
 	s.leaveOnly(s.owner, s.b)
 	free()
-	beforeBoot()
+	beforeStart()
 	s.b.start()
-	s.pass(5 * time.Second)
+	s.pass(hearing)
 	for range 3 {
 		s.do(s.owner, s.put())
 	}
@@ -75,12 +75,12 @@ var _ = tell(
 
 	story{"a trusted disk's power is cut before its promise is synced", strict, func(s *stage) {
 		s.trustDisks()
-		s.losePromise(func() {})
+		s.losePromise(5*time.Second, func() {})
 	}, []string{"trusted node promises early"}},
 
 	story{"a disk is first trusted after a power cut that took its promise", strict, func(s *stage) {
 		s.keepsMemory = false
-		s.losePromise(func() { s.trustsDisks = true })
+		s.losePromise(5*time.Second, func() { s.trustsDisks = true })
 	}, []string{"trust covers a run that made early promises"}},
 
 	story{"a trusted folder is copied back", strict, func(s *stage) {
@@ -125,20 +125,7 @@ var _ = tell(
 		copied := s.stopCleanly(s.a)
 		s.a.start()
 		s.pass(2 * time.Second)
-		s.drop(s.a, s.b, wire.Note, wire.Ack, wire.Promise)
-		s.b.replaceDisk(newDisk())
-		s.b.start()
-		s.pass(2 * time.Second)
-		s.await(repairWithin, s.weakness)
-		s.settleOn(s.b, s.owner, s.a)
-		s.isolate(s.b)
-		s.mustWriteAt(s.owner, failOverWithin)
-		s.a.crash()
-		s.leaveOnly(s.owner, s.c, s.d)
-		s.blind = true
-		for _, name := range []string{"r1", "r2"} { // which it needs only as its directory
-			s.drop(s.byName[name], s.a, wire.Vouch)
-		}
+		s.loseAttesterAndWrite()
 		s.putBack(s.a, copied)
 		s.pass(5 * time.Second) // for its hearing
 		s.do(s.b, s.put())

@@ -100,21 +100,7 @@ var _ = tell(
 
 	story{"the other voter of a bid among three is killed before its sync", strict, func(s *stage) {
 		s.remember()
-		s.cutFromOwner()
-		s.drop(s.owner, s.b)
-		free := s.once(s.b.stallDisk())
-		s.drop(s.a, s.b, wire.Update)
-		s.bidWith(s.put())
-		s.pass(200 * ms)
-		s.b.crashKeeping(0)
-		s.leaveOnly(s.owner, s.b)
-		free()
-		s.b.start()
-		s.pass(2 * time.Second)
-		for range 3 {
-			s.do(s.owner, s.put())
-		}
-		s.leaveTo(s.a, s.owner)
+		s.losePromise(2*time.Second, func() {})
 	}, []string{"watermark ignores an early promise", "logged promise isn't made again"}},
 
 	story{"a voter is killed before its promise is synced, and its seat's record is damaged", strict, func(s *stage) {
