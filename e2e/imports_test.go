@@ -18,7 +18,7 @@ type layer struct{ name, packages, uses string }
 
 // The last layer takes every package that is not listed, so a new one starts under the node's rules.
 var layers = []layer{
-	{"command", "cmd cli", "tools launcher process client archives build model contracts"},
+	{"command", "cmd cli packaging", "tools launcher process client archives build model contracts"},
 	{"tests", "audit e2e tools/localtest tools/webtest", ""},
 	{"tools", "tools/operate tools/replay tools/bench tools/bulk examples", "launcher client archives build model guest contracts"},
 	{"launcher", "tools/local", "process client model guest policy contracts"},
