@@ -80,7 +80,7 @@ func (f *function) body(outermost bool) {
 	f.left, f.depth, f.reckless = pick(f.dice, 1, 3, 8, 20, 50), pick(f.dice, 1, 1, 2, 3), f.oneIn(12)
 	f.chooseOperators()
 	f.statements = favour(f.dice, f.assign, f.assign, f.assign, f.store, f.setGlobal, f.bulk, f.call, f.callThenOperate, f.nest, f.branchIf,
-		f.earlyExit, f.table, f.dispatcher, f.crowdedLoop, f.rotate, f.repoint)
+		f.earlyExit, f.table, f.dispatcher, f.crowd, f.crowdedLoop, f.rotate, f.repoint)
 	f.values = favour(f.dice, f.operate, f.operate, f.operate, f.choose, f.load, f.tee, f.blockValue, f.holdOver, f.special)
 	rounds := pick[int32](f.dice, 2, 5)
 	if outermost && f.oneIn(8) {
@@ -95,7 +95,9 @@ func (f *function) body(outermost bool) {
 	for f.left > 0 {
 		f.some()
 	}
-	if f.oneIn(3) {
+	if len(f.locals) > 40 {
+		f.crowd()
+		f.crowdedLoop()
 		f.crowdedLoop()
 	}
 	f.saveVariables(pick(f.dice, 1, 1, 3, 1000))

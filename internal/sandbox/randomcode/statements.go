@@ -97,24 +97,6 @@ func (f *function) callWithOperands(callee uint32) {
 	f.keep(signature.Results...)
 }
 
-// callThenOperate passes the same variables to a call, to an operator, and perhaps to another call.
-// The operator must then reload them, and the calls say into which registers.
-func (f *function) callThenOperate() {
-	all := f.variables
-	f.variables = map[byte][]uint32{}
-	for _, t := range valueTypes {
-		f.variables[t] = []uint32{pick(f.dice, all[t]...), pick(f.dice, all[t]...), pick(f.dice, all[t]...)}
-	}
-	t := pick(f.dice, valueTypes...)
-	f.call()
-	pick(f.dice, f.operate, f.operate, f.choose)(t, 0)
-	if f.oneIn(2) {
-		f.call()
-	}
-	f.variables = all
-	f.keep(t)
-}
-
 func (f *function) open(op wasm.Op, t wasm.Type) {
 	blockType := int64(wasm.Void)
 	if len(t.Params) == 0 && len(t.Results) == 1 {
@@ -275,35 +257,6 @@ func (f *function) dispatcher() {
 			f.condition(f.depth - 1)
 		}
 		f.code = f.code.Begin(wasm.If, wasm.Void).I32(int32(target)).Op(wasm.LocalSet, next).Op(wasm.Br, arms-arm).Op(wasm.End)
-	}
-	f.close()
-}
-
-// crowdedLoop fills the registers with values that a loop only reads, and then operates.
-// An allocator may go on holding those after the loop, and evict an operator's temporaries instead.
-func (f *function) crowdedLoop() {
-	f.condition(0)
-	f.open(wasm.If, wasm.Type{})
-	for round := range 2 {
-		if round == 1 {
-			f.open(wasm.Loop, wasm.Type{})
-		}
-		for _, t := range valueTypes {
-			for _, local := range f.variables[t] {
-				f.code = f.code.Op(wasm.LocalGet, local).Op(wasm.GlobalSet, f.global(t))
-			}
-		}
-	}
-	f.again()
-	f.op(wasm.BrIf, 0)
-	f.close()
-	for range 1 + f.IntN(4) {
-		t := pick(f.dice, valueTypes...)
-		pick(f.dice, f.operate, f.operate, f.choose, f.load)(t, f.depth-1)
-		f.save(t, 8*f.IntN(scratchEnd/8))
-		if f.oneIn(6) {
-			f.call()
-		}
 	}
 	f.close()
 }

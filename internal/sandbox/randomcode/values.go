@@ -109,10 +109,15 @@ func (f *function) choose(t byte, depth int) {
 
 // condition pushes an i32 of the kinds that compilers fuse with branches.
 func (f *function) condition(depth int) {
-	switch t := pick(f.dice, wasm.I32, wasm.I64); f.IntN(5) {
+	switch t := pick(f.dice, wasm.I32, wasm.I64); f.IntN(6) {
 	case 0:
 		f.value(wasm.I32, depth)
-	case 1:
+	case 1: // with a global that then changes
+		global := f.global(t)
+		f.value(t, 0)
+		f.code = f.code.Op(wasm.GlobalGet, global).Op(sized(t, wasm.I32LtS))
+		f.code = constant(f.code, t, f.word()).Op(wasm.GlobalSet, global)
+	case 2:
 		sides := []func(){func() { f.code = f.code.Zero(t) }, func() { f.all([]byte{t, t}, depth); f.op(sized(t, wasm.I32And)) }}
 		for _, i := range f.Perm(2) {
 			sides[i]()
