@@ -42,7 +42,8 @@ A follower checks that an update adds up, but skips the reads that would show a 
 | **Make the sum of the values exact; for any other fault, empty the seat** | |
 
 Repeated keys are found by sorting the hashes that the sum needs anyway. An emptied seat keeps its ID and its promise, and takes its old stamp as a floor, so it helps no candidate that lacks it.
-It also promises a higher round, or its owner would go on taking it for full. The price: a disk whose only known fault is outside one replica's values now stays in use.
+It also promises a higher round, or its owner would go on taking it for full. I thought that this settled the floors that it had claimed elsewhere, but a sweep found a group that stopped for good: a seat lowers a floor only by a bid of its own, and another seat always stood.
+So an emptied seat that refuses a candidate asks one other voter a second to stand. The price: a disk whose only known fault is outside one replica's values now stays in use.
 
 ## Panics
 

@@ -2,6 +2,7 @@ package core
 
 import (
 	"slices"
+	"time"
 
 	"tagalong/internal/member"
 	"tagalong/internal/node/frames"
@@ -18,8 +19,9 @@ const (
 )
 
 type checks struct {
-	running []*check
-	failed  []*damage
+	running    []*check
+	failed     []*damage
+	disclaimAt time.Duration
 	// The patrol checks the replicas that nobody uses, or one might be found damaged only once a second disk was lost.
 	patrolling bool
 	patrolAt   state.Group

@@ -7,6 +7,7 @@ import (
 
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/rollback"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/wire"
@@ -141,4 +142,19 @@ func (r *Replica) empty() {
 	r.Mirror = Mirror{Slot: t.Store.NewSlot()}
 	r.promise(state.Ballot{Round: r.Promised.Round + 1}) // the owner takes it to hold all, and the next will not
 	r.save()
+}
+
+// disclaim is for a candidate that is below this seat's floor. If the seat was emptied, others may have floors by its claims, which nobody
+// can reach now. Each learns that only by a bid of its own. They are asked one at a time, or they would keep outbidding each other.
+func (r *Replica) disclaim(p *prepare) {
+	t := r.table
+	emptied := slices.ContainsFunc(t.floors.of[r.Group], func(f floor) bool { return f.Claimant == state.SeatID{} })
+	voters := slices.DeleteFunc(slices.Clone(p.Config.Voters()), func(seat state.SeatID) bool {
+		return seat.Node == t.Self || seat.Node == p.Ballot.Owner || seat.Incarnation == rollback.AnyDisk
+	})
+	if emptied && len(voters) > 0 && t.Now() >= t.checks.disclaimAt && !mutant.On("an emptied seat's claims stand") {
+		t.checks.disclaimAt = t.Now() + time.Second
+		seat := voters[t.Rand.IntN(len(voters))]
+		t.Links.Send(seat.Node, &nudge{address{r.Group, seat, p.Ballot}})
+	}
 }

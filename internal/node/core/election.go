@@ -113,6 +113,7 @@ func (t *Table) onPrepare(from frames.Sender, p *prepare) {
 	switch v {
 	case unsure:
 		r.questionFloors(from.ID)
+		r.disclaim(p)
 	case holds:
 		if r.campaign != nil && r.campaign.ballot.Less(p.Ballot) {
 			r.deferTo(from.ID)

@@ -157,6 +157,29 @@ var _ = tell(
 		s.standAndRead(s.b)
 	}, []string{"an emptied seat takes back its votes"}},
 
+	story{"an owner loses the record of a write that it alone holds, and has claimed", strict, func(s *stage) {
+		s.putEverywhere()
+		heard := s.drop(s.owner, anyone, wire.Update)
+		s.begin(s.owner, s.put())
+		s.pass(50 * ms)
+		s.owner.crash()
+		s.b.crash()
+		s.a.crash()
+		heard()
+		s.owner.disk.keys.Delete(s.owner.disk.keysUnder(append(slotPrefix(s.owner.disk.seatOf(s.g.Group).Slot), 'u'))[0])
+		s.drop(anyone, anyone, wire.Call) // so that only one seat has cause to stand
+		for _, m := range []*machine{s.owner, s.a, s.b} {
+			m.start()
+		}
+		s.pass(time.Second)
+		s.await(progressWithin, func() string {
+			if s.a.campaign(s.g); s.owner.disk.seatOf(s.g.Group).Header.Exists() {
+				return ""
+			}
+			return "no seat can win"
+		})
+	}, []string{"an emptied seat's claims stand"}},
+
 	story{"a damaged replica is never called", strict, func(s *stage) {
 		put := s.putEverywhere()
 		s.pass(10 * time.Second) // past the wakes that follow a move

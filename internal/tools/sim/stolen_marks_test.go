@@ -2,7 +2,9 @@ package sim
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
+	"testing"
 	"time"
 
 	"tagalong/internal/member"
@@ -189,3 +191,30 @@ var _ = tell(story{"an old copy is exposed by the tag of an earlier run", strict
 	s.pass(100 * ms)
 	s.slander(s.owner, s.a)
 }, []string{"a witness never needs a tag", "a stranger never needs a tag"}})
+
+func TestTheClustersOfEarlierReleasesWithstandAStolenEdge(t *testing.T) {
+	t.Parallel()
+	for format := 1; format <= 4; format++ {
+		stored, err := loadStored(fmt.Sprintf("testdata/format-%d.gob.gz", format))
+		if err != nil {
+			t.Fatal(err)
+		}
+		s := storedWorld()
+		failure := s.try(func() {
+			s.readStored(stored)
+			s.idle(afterSummons)
+			s.c = s.byName["e1"]
+			s.tellAll(s.rootCall("setting", fields{"Name": "forged", "Value": []byte("yes")}))
+			for _, m := range s.machines {
+				if m != s.c {
+					s.slander(s.c, m)
+					s.say(s.c, m, s.falsePage(m, nil))
+					s.mustNotBeFooled(m)
+				}
+			}
+		})
+		if failure != "" {
+			t.Errorf("format %d: %s", format, failure)
+		}
+	}
+}
