@@ -45,7 +45,7 @@ func (r *replica) mayAnswerEarly(q *Request) bool {
 		return false
 	}
 	fresh := !q.UsedID && !q.Call.Tainted && !q.Call.Order.GivenUp || mutant.On("a used ID is answered early")
-	follows := r.meets(&q.Call.Past, r.last()) && !(q.tokenless() && r.behindAnswers()) || mutant.On("an early write passes its causes")
+	follows := r.meets(&q.Call.Past, r.last()) && (!q.tokenless() || !r.behindAnswers()) || mutant.On("an early write passes its causes")
 	return fresh && follows && (!r.sighted[q.Call.Method] || mutant.On("a run that has read is answered early"))
 }
 
