@@ -306,6 +306,7 @@ func localWritesFollowTheirPlayer(c *city) {
 func concurrentCallsLeaveOneToken(c *city) {
 	const count = 2000
 	c.Create("r1", "kv/busy", "causal")
+	c.Move("kv/busy", "e3") // tokens from the two sides of a move stay apart
 	p := c.backend("e3")
 	var calls sync.WaitGroup
 	for range count {

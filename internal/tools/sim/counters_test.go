@@ -2,6 +2,7 @@ package sim
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"time"
 
@@ -46,6 +47,13 @@ func (s *stage) mustPeek(at *machine, want string) {
 	}
 }
 
+// mustEndWithPot heals, and counts. The checker can't say what a local take has left, since its result may be of a run that doesn't count.
+func (s *stage) mustEndWithPot(want int64) {
+	s.heal()
+	s.pass(5 * time.Second)
+	s.expect(s.owner.Name, invoking(s.g.Group, "count", `{"key":"`+potKey+`"}`, ""), fmt.Sprintf(`{"count":%d}`, want))
+}
+
 // strand makes c and d sites that have seen the given writes. Then it cuts c off.
 func (s *stage) strand(first ...*request) (release func()) {
 	s.useCopy(s.c)
@@ -74,12 +82,14 @@ var _ = tell(
 		s.strand(s.counting("add", 1, 0))
 		s.do(s.d, s.counting("add", 20, 0))
 		s.stranded(s.counting("take", 0, 0))
+		s.mustEndWithPot(20)
 	}, []string{"delete takes adds that it never saw"}},
 
 	story{"a site takes what it has just added", causal, func(s *stage) {
 		s.strand()
 		s.stranded(s.counting("add", 5, 0))
 		s.stranded(s.counting("take", 0, 0))
+		s.mustEndWithPot(0)
 	}, []string{"delete spares its site's pending adds"}},
 
 	story{"a late take has seen less than an earlier one", causal, func(s *stage) {
@@ -94,6 +104,7 @@ var _ = tell(
 		deaf()
 		s.pass(time.Second)
 		s.stranded(s.counting("take", 0, 0))
+		s.mustEndWithPot(300)
 	}, []string{"stale delete gives adds back"}},
 
 	story{"a site takes an add that counts from another site", causal, func(s *stage) {
@@ -102,6 +113,7 @@ var _ = tell(
 		s.stranded(add)
 		s.do(s.d, add)
 		s.stranded(s.counting("take", 0, 0))
+		s.mustEndWithPot(0)
 	}, []string{"delete spares an add that was sent twice"}},
 
 	story{"a take comes long after adds that it never saw", causal, func(s *stage) {
@@ -114,6 +126,7 @@ var _ = tell(
 		s.sleep(time.Minute)
 		s.stranger().must(s.counting("add", 1, 0), s.a, progressWithin)
 		s.pass(time.Second)
+		s.mustEndWithPot(21)
 	}, []string{"tally forgets what a site has not seen"}},
 
 	story{"a counter ends while a site is cut off with an add to it", causal, func(s *stage) {

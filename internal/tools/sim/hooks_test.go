@@ -29,6 +29,15 @@ func init() {
 	functions["room migrating"] = native{level: call.Causal, methods: map[string]method{"look": look, function.MigrateMethod: counting("rooms migrated")}}
 }
 
+// deployRoomWithStreams declares local writes, so that a site opens a stream though it is only read.
+func (s *stage) deployRoomWithStreams() {
+	code, manifest := function.Code{Module: "room", Export: "room"}, functions["room"].manifest()
+	manifest.LocalWrites = true
+	s.demand("deploy", func(at *node.Node, done func(*call.Error)) {
+		at.Deploy("room", code, manifest, func(_ function.Deployment, err *call.Error) { done(err) })
+	})
+}
+
 var _ = tell(
 	story{"a deploy renames an idle group's timer, and its migration sets it again", strict, func(s *stage) {
 		s.deployAs("farm", "farm", function.AnyPlayer)
@@ -40,11 +49,7 @@ var _ = tell(
 	}, []string{"a renamed timer begins no migration"}},
 
 	story{"a causal group that nobody has written is watched through a deploy", strict, func(s *stage) {
-		code, manifest := function.Code{Module: "room", Export: "room"}, functions["room"].manifest()
-		manifest.LocalWrites = true // so that its site has a stream
-		s.demand("deploy", func(at *node.Node, done func(*call.Error)) {
-			at.Deploy("room", code, manifest, func(_ function.Deployment, err *call.Error) { done(err) })
-		})
+		s.deployRoomWithStreams()
 		look := invoking(call.Group{Function: "room", Name: "empty"}, "look", `{}`, "")
 		for range 5 {
 			s.callAt(s.d, look)
@@ -68,7 +73,7 @@ var _ = tell(
 	}, []string{"a watch makes a group old"}},
 
 	story{"a causal group that nobody has written is exported and imported before a deploy", strict, func(s *stage) {
-		s.deployAs("room", "room", function.AnyPlayer)
+		s.deployRoomWithStreams()
 		look := invoking(call.Group{Function: "room", Name: "empty"}, "look", `{}`, "")
 		for range 5 {
 			s.callAt(s.d, look)

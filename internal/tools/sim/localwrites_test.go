@@ -90,6 +90,13 @@ var _ = tell(
 		s.do(s.c, s.dump())
 	}, []string{"site shows an unsynced write"}},
 
+	story{"a client reads another's local write, and goes to a site in reach", causal, func(s *stage) {
+		g := s.asideAt(s.c, s.d)
+		s.isolate(s.c)
+		s.mustBeLocal(g.callWith("", s.c, "put", putCause, ""))
+		s.mustGet(call.SessionBehind, g.callWith(g.mustShow("", s.c, "cause", "x").Session, s.d, "dump", `{}`, ""))
+	}, []string{"token omits pending writes"}},
+
 	story{"a near site's power is cut while its neighbours are out", causal, func(s *stage) {
 		s.keepsMemory = false
 		g := s.asideAt(s.c)
