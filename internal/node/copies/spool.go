@@ -23,8 +23,6 @@ const (
 	windowBytes = 2 * batchBytes
 	// smallBytes of writes cost less to send again than it does to find out whether they have arrived.
 	smallBytes = 16 << 10
-	// pushEvery gathers a site's writes into batches, while nobody waits for them.
-	pushEvery = 2 * turn.LazyDelay
 	// forwardAfter is how long a buddy leaves the pushing to a site that seems to be up.
 	forwardAfter = 3 * time.Second
 	pushAgain    = 250 * time.Millisecond
@@ -304,7 +302,7 @@ func (sp *spool) end(through uint64) {
 	}
 }
 
-// pressing reports whether the next push shouldn't wait for its period.
+// pressing reports whether the next push is due at once.
 func (sp *spool) pressing() bool { return sp.final || sp.awaited > sp.committed }
 
 // abandoned reports whether a buddy should push in its site's stead.
@@ -339,11 +337,11 @@ func (k *Keeper) AtRisk() (streams int) {
 	return streams
 }
 
-func (sp *spool) tick(periodBegins bool) (more bool) {
+func (sp *spool) tick() (more bool) {
 	k := sp.keeper
-	if sp.site == nil && sp.abandoned() || sp.atRisk() {
-		sp.hurry() // the site's players are taking their tokens elsewhere, or the writes need a second disk
-	} else if sp.pressing() || sp.site != nil && periodBegins {
+	if sp.site != nil || sp.abandoned() || sp.atRisk() {
+		sp.hurry() // a buddy does so only for a site that can't, or if the writes need a second disk
+	} else if sp.pressing() {
 		sp.push()
 	}
 	sp.listed = len(sp.writes) > 0 || sp.pushes > 0 || sp.final
