@@ -12,6 +12,7 @@ A direct `eval` is refused, except in a CommonJS package. The bundler keeps such
 **What was tried.**
 - Rewriting the bundle line by line named only the top level, and [took lines of template literals for code](script-template-line-breaks-deploy.md).
 - The parser of `tdewolff/parse` keeps no places, so it served only to tell its lexer where regular expressions start. It also refuses a chain of over 1,000 operators, which built before. The token before a slash now decides. That gave the parser's count of tokens for all of 1,702 files from npm packages (26 MB).
+  None of those had an enum. The bundler writes `Price.Sword / n` as `120 /* Sword */ / n`, and the first rule, which wanted one space before a division, failed that build. Only a space after the operand is wanted now.
 - I expected the bundler to turn every function in an inner block into a `let`. It leaves those of a `switch`, which the random programs showed.
 
 Three rare forms were found to fail loudly, though Node runs them: a comment inside `const enum`, a call of a function that a later `case` declares, and a raw U+2028 in a string above a hoisted `var`.

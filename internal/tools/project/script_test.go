@@ -44,9 +44,18 @@ func TestALongExpressionIsBundled(t *testing.T) {
 	}
 }
 
+// The bundler writes a member's value, and then its name in a comment.
+func TestAMemberOfAnEnumMayBeDivided(t *testing.T) {
+	dir := t.TempDir()
+	write(t, dir, "main.ts", "enum Price { Sword = 120 }\nglobalThis.share = (n: number) => Price.Sword / n")
+	if _, err := bundle(dir); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestASlashIsReadAsTheEngineReadsIt(t *testing.T) {
 	patterns := []string{"#", "x = #", "if (f(x)) #", "for await (x of y) #", "for (of of #)", "{\n}\n#", "return #", "yield #", "await #", "x / #", "++#", "`${#}`", "x => #"}
-	divisions := []string{"x", "f(x)", "x.if(y)", "x?.return", "await (x)", "x++", "of", "x[0]", "{}", "1", "1n", "this.#x", "`${x}`", "/x/"}
+	divisions := []string{"x", "f(x)", "x.if(y)", "x?.return", "await (x)", "x++", "of", "x[0]", "{}", "1", "1n", "this.#x", "`${x}`", "/x/", "2 /* Sword */"}
 	for _, script := range patterns {
 		script = strings.Replace(script, "#", "/ {/", 1)
 		if tokens, err := tokensOf([]byte(script)); err != nil || !slices.ContainsFunc(tokens, func(t token) bool { return t.text == "/ {/" }) {

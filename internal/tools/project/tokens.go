@@ -1,6 +1,7 @@
 package project
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"slices"
@@ -26,7 +27,7 @@ func tokensOf(script []byte) (tokens []token, _ error) {
 	for lexer := js.NewLexer(input); ; {
 		start := input.Offset()
 		kind, text := lexer.Next()
-		divides := last.endsOperand && string(script[last.end:start]) == " "
+		divides := last.endsOperand && bytes.HasPrefix(script[last.end:], []byte(" ")) // a comment may come between
 		if (kind == js.DivToken || kind == js.DivEqToken) && !divides {
 			kind, text = lexer.RegExp()
 		}
