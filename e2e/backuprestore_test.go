@@ -102,6 +102,26 @@ func TestARestoreTurnsBackCodeThatCameWhileItPlanned(t *testing.T) {
 	c.MustCall("r1", "wallet/ann", "credit", "10") // which the picky code refuses
 }
 
+// A group with timers or messages is created and held before its import, so it is refused in another way.
+func TestADeletedGroupThatWasBusyFailsNoRestore(t *testing.T) {
+	c, dir, file := up(t), scaffold(t, "purse"), filepath.Join(t.TempDir(), "backup")
+	edit(t, dir, "testdata/purse.go", "", "")
+	c.Must("deploy", dir)
+	c.MustCall("e1", "purse/timed", "beat", "{}")
+	c.MustCall("e1", "purse/sender", "pay", `{"function":"absent","to":"bob"}`)
+	awaitFailed(t, c, 1)
+	c.Must("backup", file)
+	c.Must("discard", "purse/sender", "--all")
+	c.Must("delete", "purse/timed")
+	c.Must("delete", "purse/sender")
+	if out := c.Must("restore", file, "--overwrite"); !strings.Contains(out, "  purse/sender\n  purse/timed\n") {
+		t.Error(out)
+	}
+	if out := c.Run("status").Stdout; strings.Contains(out, "restore") {
+		t.Errorf("status says: %s", out)
+	}
+}
+
 func TestAFailureThatNoRestoreCanMendLeavesBackupsWhole(t *testing.T) {
 	c, source, file := up(t), walletSource(t), filepath.Join(t.TempDir(), "backup")
 	c.Must("deploy", source, "--export", "first")

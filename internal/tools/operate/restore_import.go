@@ -94,9 +94,10 @@ func (im *importer) singly(item client.BulkItem, take step) {
 		defer im.room.Release(weight)
 		err := whenThereIsRoom(ctx, func() error { return take(ctx, a, g) })
 		switch code := client.CodeOf(err); {
-		case code == client.NotFound && im.staysDeleted(ctx, g):
+		case code != client.NotFound && code != client.Conflict: // a deleted group refuses an import with one, and its creation with the other
+		case im.staysDeleted(ctx, g):
 			return nil
-		case (code == client.NotFound || code == client.Conflict) && canNeverTake(ctx, a, item):
+		case canNeverTake(ctx, a, item):
 			return beyondMending{err}
 		}
 		return err
