@@ -15,6 +15,7 @@
 | ticks of 100 ns, `YYMMDDHHMMSS`, and `1.79914E+12` from a spreadsheet | refused: a scaled Unix time must fall in this century, and have its digits |
 | `HHMM`, `HHMMSS` without its zeros, fractions of a day, and seconds that start again each day | refused, or read with `--trace-times` |
 | hours, minutes and seconds, or AM and PM, in columns of their own | refused |
+| `O` after the longitude, which is east in German and west in Spanish | refused |
 | swapped columns, or a lost sign | refused if the mended trace would begin in the city |
 
 **Choices.** A column of `N` and `S` may be a bus's direction. So it is applied only if its name says so, or if it and its twin follow the two coordinates. Elsewhere the user is asked.

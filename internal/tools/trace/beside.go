@@ -30,6 +30,9 @@ func (l *layout) lookBeside(reader *csv.Reader, chosen map[string]string) (err e
 	if halves := holding(func(word string) bool { return word == "am" || word == "pm" }); len(halves) > 0 {
 		return fmt.Errorf("the column %q holds AM or PM: put that in the time's own column, after a date", l.titleAt(halves[0]))
 	}
+	if next := l.columns[longitude.role] + 1; slices.Contains(words[next], "o") && chosen[longitude.side] != noColumn {
+		return fmt.Errorf("the column %q holds O, which is east in some languages and west in others: write E or W, or give --trace-columns ew=%s", l.titleAt(next), noColumn)
+	}
 	sides := map[axis][]int{}
 	for _, a := range axes {
 		sides[a] = holding(func(word string) bool { return a.sign(word) != 0 })

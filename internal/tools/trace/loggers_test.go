@@ -58,6 +58,7 @@ func TestADoubtfulColumnIsRefusedUntilAnOptionSettlesIt(t *testing.T) {
 	}{
 		{rows("time,lat,lon,a,b", "0,34.6,58.4,S,W", "120,34.601,58.4,S,W"), `"a" could hold the latitude's hemisphere`, Options{Columns: map[string]string{"ns": "a", "ew": "b"}}},
 		{rows("time,lat,lon,a,b", "0,-34.6,-58.4,S,E", "120,-34.601,-58.4,N,E"), "ns=none", Options{Columns: map[string]string{"ns": "none"}}},
+		{rows("time,lat,N/S,lon,E/O", "0,34.6,S,-58.4,O", "120,34.601,S,-58.4,O"), `"E/O" holds O`, Options{Columns: map[string]string{"ew": "none"}}},
 		{rows("time,lat,lon,hemisphere", "0,-34.6,-58.4,SW", "120,-34.601,-58.4,SW"), `"hemisphere" is not understood`, Options{Columns: map[string]string{"ns": "none"}}},
 		{rows("date,time,lat,lon", "50127,95900,-34.6,-58.4", "50127,100100,-34.601,-58.4"), "--trace-times", Options{TimeUnit: "HHMMSS"}},
 		{rows("time,lat,lon", "120000,-34.6,-58.4", "120120,-34.601,-58.4"), "--trace-times", Options{TimeUnit: "s"}},
