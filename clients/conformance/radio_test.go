@@ -84,7 +84,9 @@ func (r *radio) carry(from io.Reader, to net.Conn, way int, address int64) {
 			r.stuck.RUnlock() //nolint:staticcheck // it only waits
 		}
 		if address == r.address.Load() && (way == up || !r.deaf.Load()) {
-			_, _ = to.Write(piece[:n]) // the other direction hears of an end
+			if _, err := to.Write(piece[:n]); err != nil {
+				return // the rest would take air time from sound connections
+			}
 		}
 	}
 	if address == r.address.Load() {
