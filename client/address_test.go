@@ -8,7 +8,6 @@ import (
 	"tagalong/client"
 	"tagalong/internal/api/apitest"
 	"tagalong/internal/call"
-	"tagalong/internal/knownbug"
 )
 
 // roaming gives a client whose connections have just died in silence. Its calls time out before those would be given up unprobed.
@@ -49,8 +48,5 @@ func TestALargeCallHidesNoChangeOfAddressFromTheStandby(t *testing.T) {
 	large := put(strings.Repeat("x", call.MaxArgumentBytes))
 	large.Timeout = 14 * time.Second // too short for a hedge
 	p := r.roaming(r.a, r.b)
-	knownbug.Shows(t, "typescript-large-watch-misses-address-change", func() error {
-		_, err := p.Call(t.Context(), large)
-		return err
-	})
+	r.call(p, large)
 }

@@ -83,7 +83,7 @@ func (l *link) converse() *Error {
 	context.AfterFunc(ctx, func() { _ = ws.CloseNow() })
 	ws.SetReadLimit(-1) // the entry bounds what it holds for a client
 	c := &connection{ws: ws, drop: drop, heard: l.noteHeard}
-	if err := c.write((&record.Record{Type: record.Auth, Token: token}).Append(nil)); err != nil {
+	if err := c.write((&record.Record{Type: record.Auth, Token: token, WantsProgress: true}).Append(nil)); err != nil {
 		return unavailable(err)
 	}
 	for welcomed := false; ; {

@@ -15,6 +15,8 @@ const (
 	maxRestMs  = 10_000
 	// slowestByte is the time that a byte ahead of the ping may take, on a poor radio link.
 	slowestByte = time.Second / (16 << 10)
+	// maxExcusedBytes bounds that wait. The entry speaks while a message arrives, so only a piece of it can keep the connection silent.
+	maxExcusedBytes = 64 << 10
 )
 
 // withTimeToCarry is the timeout for a call that the Client makes by itself, and would otherwise repeat without end on a poor link.
@@ -91,7 +93,7 @@ func (l *link) sound() {
 func (l *link) pongIsLate() bool {
 	line := &l.lifeline
 	late, ahead := time.Since(line.asked)-max(pongWithin, 2*line.roundTrip), 0
-	if late < time.Duration(line.unheard)*slowestByte {
+	if late < time.Duration(min(line.unheard, maxExcusedBytes))*slowestByte {
 		return false
 	}
 	for _, a := range l.pending {
@@ -99,7 +101,7 @@ func (l *link) pongIsLate() bool {
 			ahead += max(len(a.request.Argument)-smallArgument, 0)
 		}
 	}
-	return late >= time.Duration(ahead)*slowestByte
+	return late >= time.Duration(min(ahead, maxExcusedBytes))*slowestByte
 }
 
 func (l *link) restFor(ms int64) {

@@ -6,6 +6,6 @@
 
 **Cause.** What was sent after a ping no longer excused a late answer, nor did anything once the standby looked dead. On one choked link both are ordinary.
 
-**Fix.** That change was undone before any release, so its bug is open again.
+**Fix.** That change was undone before any release, and its bug was fixed in another way.
 
 **Test.** `TestAPongMayWaitForALargeArgumentThatWasSentAfterThePing`. The standby's part has no test of its own: only the tester's script on real processes shows it.

@@ -10,4 +10,4 @@
 
 **Test.** "a slow link carries a long argument in the end", the same for a result, `TestALargeArgumentIsNotHedgedWhileItMayBeOnItsWay` and `TestAPongMayWaitBehindALargeArgumentThoughTheEntryHasSpokenSince`.
 
-**Cost.** A large call leaves a silent entry later, unless the standby reports it. In TypeScript, a long result still costs one reconnection.
+**Cost.** A large call leaves a silent entry later, unless the standby reports it. The guesses at long results have since given way to [pieces](typescript-large-watch-misses-address-change.md).

@@ -6,6 +6,6 @@
 
 **Cause.** Each result was allowed twice the time that the first had taken, on the link as it was then.
 
-**Fix.** That change was undone before any release, so its bug is open again.
+**Fix.** That change was undone before any release, and its bug was fixed in another way.
 
 **Test.** "carries a watch's long result, though the one before came at once" in TypeScript.

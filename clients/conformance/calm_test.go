@@ -32,6 +32,7 @@ func TestWithSoundNodes(t *testing.T) {
 		c.tell("a write that was given up doesn't land behind the next", givenUpWrite)
 		c.tell("a change of address with one entry", func(c *city) { changeOfAddress(c, "e1") })
 		c.tell("a change of address with two entries", func(c *city) { changeOfAddress(c, "e1", "e2") })
+		c.tell("a change of address beside large messages", largeChangeOfAddress)
 		c.tell("a slow link carries large messages", slowLink)
 		c.tell("an app comes back from suspension", suspension)
 		c.tell("closing ends calls and watches", closing)
@@ -229,11 +230,26 @@ func changeOfAddress(c *city, nodes ...string) {
 	}
 }
 
+// Clients once bore the minute of silence that a poor link would need for a megabyte.
+func largeChangeOfAddress(c *city) {
+	const lessThanThat = 50 * time.Second
+	r := newRadio(c)
+	p, g, large := c.attach(r, "e1", "e2"), c.kv(client.Strict), strings.Repeat("x", 1_000_000)
+	r.address.Add(1)
+	p.startWith(g, "put", putting(large), lessThanThat, "").must()
+
+	watch := p.watch(g, "get", key)
+	watch.shows(value(large))
+	r.address.Add(1)
+	p.startWith(g, "put", putting("small"), lessThanThat, "").must()
+	watch.shows(value("small"))
+}
+
 // Each message takes some seconds, which clients have taken for silence.
 func slowLink(c *city) {
 	r := newRadio(c)
-	p, g, large := c.attach(r, "e1", "e2"), c.kv(client.Strict), strings.Repeat("x", 400_000)
-	r.bytesPerSecond.Store(200_000)
+	p, g, large := c.attach(r, "e1", "e2"), c.kv(client.Strict), strings.Repeat("x", 160_000)
+	r.bytesPerSecond.Store(25_000)
 	p.call(g, "put", putting(large))
 	equal(c, "the value", p.call(g, "get", key).text, value(large))
 	p.watch(g, "get", key).shows(value(large))

@@ -28,6 +28,7 @@ const (
 type socket struct {
 	inflow
 	incoming assembly
+	progress progress
 	origin   string // of the page that opened it, if one did
 
 	mu         sync.Mutex
@@ -39,6 +40,7 @@ type socket struct {
 	reserved   int  // for unsent
 	listed     bool // in the outbox
 	writing    bool
+	inPieces   bool // the client takes long messages so
 	closed     bool
 	observed   []string
 	watches    map[uint64]*watch

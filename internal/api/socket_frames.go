@@ -32,6 +32,7 @@ func (k *socket) consume(data []byte) (used int, slowly func()) {
 		return len(data), nil
 	}
 	if head.Bytes == 0 || !head.Kind.IsControl() && !k.makeRoom(head) || len(data)-head.Bytes < head.Length {
+		k.tellProgress()
 		return 0, nil
 	}
 	payload := head.Open(data)
@@ -94,6 +95,7 @@ func (k *socket) assemble(head frame.Head, message []byte) (slowly func()) {
 		message = m.fragments
 	}
 	if !head.Final {
+		k.tellProgress()
 		return nil
 	}
 	k.endMessage()

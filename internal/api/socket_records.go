@@ -20,6 +20,7 @@ func (k *socket) handle(message []byte, arrived time.Time) (err error) {
 		var next func(service.Node)
 		switch {
 		case r.Type == record.Auth:
+			k.agree(r.WantsProgress, r.TakesPieces)
 			k.authenticate(r.Token)
 			who, refusal = k.caller()
 		case r.Type == record.Ping:

@@ -87,10 +87,10 @@ func (k *socket) flush() {
 		return
 	}
 	for k.writing = true; k.unsent != nil; {
-		message, reserved := k.unsent, k.reserved
+		message, reserved, inPieces := k.unsent, k.reserved, k.inPieces
 		k.unsent, k.reserved = nil, 0
 		k.mu.Unlock()
-		k.write(frame.Seal(frame.Binary, message.Bytes()))
+		k.writeMessage(message.Bytes(), inPieces)
 		recycle(message)
 		k.outgoing.written(reserved)
 		k.mu.Lock()

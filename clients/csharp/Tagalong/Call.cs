@@ -176,7 +176,7 @@ namespace Tagalong
         }
 
         /// <summary>Since the last attempt. A large argument is first given the time that a modest link takes, since a hedge would only share that link.</summary>
-        private double WaitedMs(double now) => now - open.Values.Max() - Connection.CarryMs(argument) / 4;
+        private double WaitedMs(double now) => now - open.Values.Max() - Connection.CarryMs(argument.Length) / 4;
 
         private bool NeedsHedge(double now)
         {
@@ -325,7 +325,7 @@ namespace Tagalong
             var later = held.CallOff ? held.Lender : null;
             var (method, bytes) = later == null ? (Method, argument) : (later.Method, Array.Empty<byte>());
             var options = new CallOptions { Id = id };
-            options.Timeout += TimeSpan.FromMilliseconds(Connection.CarryMs(bytes));
+            options.Timeout += TimeSpan.FromMilliseconds(Connection.CarryMs(bytes.Length));
             held.Holder = new Call(Context, Past, method, bytes, options) { place = held, lender = later, Fresh = Fresh };
             held.Holder.Start(default);
         }

@@ -13,6 +13,8 @@ namespace Tagalong
         private const ulong MaxRestMs = 10_000;
         private const double PongWithinMs = 100;
         private const double ProbeEveryMs = 5000;
+        /// <summary>The entry speaks while a long message passes either way, so only a piece of it can keep the connection silent.</summary>
+        private const double LongestPieceMs = 4000;
         // What one connection holds for an entry that doesn't answer.
         private const int MaxPending = 1 << 14;
         private const int MaxUnsentBytes = 16 << 20;
@@ -21,7 +23,7 @@ namespace Tagalong
         private readonly string url;
         private readonly Action changed, noticed;
         private readonly Pipe pipe;
-        private readonly SortedDictionary<ulong, (Action<Answer> Hear, double CarryMs)> pending = new();
+        private readonly SortedDictionary<ulong, (Action<Answer> Hear, int Bytes)> pending = new();
         private readonly Dictionary<ulong, (TaskCompletionSource<bool> Answered, double Date)> pings = new();
         private readonly HashSet<string> observed = new();
         private ulong lastTag;
@@ -74,13 +76,13 @@ namespace Tagalong
         /// <summary>Whether the answer to its sounding is late.</summary>
         public bool Late => Now - soundedAt - Math.Max(PongWithinMs, 2 * roundTripMs) is >= 0 and var lateMs && lateMs >= BusyMs;
 
-        /// <summary>For how long a large argument may keep it silent.</summary>
-        private double BusyMs => pending.Values.Select(p => p.CarryMs).DefaultIfEmpty().Max();
+        /// <summary>For how long its arguments, or a long result, may keep it silent.</summary>
+        private double BusyMs => Receiving ? LongestPieceMs : Math.Min(CarryMs(pending.Values.Sum(asker => (long)asker.Bytes)), LongestPieceMs);
 
         private double Now => context.Loop.Now;
 
-        /// <summary>How long a poor radio link takes to carry an argument.</summary>
-        public static double CarryMs(byte[] argument) => Math.Max(argument.Length - 4096, 0) / 16.0;
+        /// <summary>How long a poor radio link takes to carry so many bytes, unless they are few.</summary>
+        public static double CarryMs(long bytes) => Math.Max(bytes - 4096, 0) / 16.0;
 
         public void Send(byte[] record) => pipe.Send(record);
 
@@ -193,7 +195,7 @@ namespace Tagalong
                 context.Loop.Post(() => hear(Answer.Of(refusal)));
                 return;
             }
-            pending[tag] = (hear, CarryMs(request.Argument));
+            pending[tag] = (hear, request.Argument.Length);
             Send(Records.Ask(type, tag, request, context.Clock.Now));
         }
 

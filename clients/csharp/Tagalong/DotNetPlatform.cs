@@ -78,7 +78,8 @@ namespace Tagalong
             {
                 while (true)
                 {
-                    var piece = await socket.ReceiveAsync(buffer, default).ConfigureAwait(false);
+                    // It waits to fill its buffer, which on a slow link would look like silence.
+                    var piece = await socket.ReceiveAsync(buffer.Slice(0, Math.Min(buffer.Count, 4 << 10)), default).ConfigureAwait(false);
                     if (piece.Count > 0 || piece.MessageType == WebSocketMessageType.Close) return piece.Count;
                 }
             }

@@ -30,7 +30,7 @@ namespace Tagalong
         /// <summary>Sends one binary message.</summary>
         Task SendAsync(byte[] message);
 
-        /// <summary>Gives bytes as they arrive, so that a long message isn't taken for silence. Zero means closed.</summary>
+        /// <summary>Gives the next bytes of its messages, whose bounds don't matter. Zero means closed.</summary>
         Task<int> ReceiveAsync(ArraySegment<byte> buffer);
     }
 }

@@ -52,7 +52,8 @@ namespace Tagalong
         public const string Subprotocol = "tagalong.v1";
         public const byte Call = 2, Watch = 3, Welcome = 129, Result = 130, Error = 131, Health = 132, Pong = 133, Divert = 134;
 
-        public static byte[] Auth(string token) => new RecordWriter().Text(token).As(1);
+        /// <summary>Asks to be told of a long message's progress, and takes the entry's in pieces.</summary>
+        public static byte[] Auth(string token) => new RecordWriter().Text(token).Flag(true).Flag(true).As(1);
 
         public static byte[] Cancel(ulong tag) => new RecordWriter().Number(tag).As(4);
 

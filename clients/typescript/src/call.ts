@@ -203,15 +203,17 @@ export class Call<T> extends Operation implements Holder {
     return true;
   }
 
-  /** Since the last attempt. A long message is first given the time that a modest link takes, since a hedge would only share that link. */
+  /** Since the last attempt. A large argument is first given the time that a modest link takes, since a hedge would only share that link. */
   #waitedMs(now: number): number {
-    const answerMs = Math.max(...[...this.#open.keys()].map((link) => this.answerMsOn(link.connection)));
-    return now - Math.max(...this.#open.values()) - carryMs(this.argument) / 4 - answerMs;
+    return now - Math.max(...this.#open.values()) - carryMs(this.argument) / 4;
   }
 
   #needsHedge(now: number): boolean {
     const waitedMs = this.#waitedMs(now);
     const silentMs = now - Math.max(...[...this.#open.keys()].map((link) => link.connection?.heardAt ?? 0));
+    // While a long record arrives, the answer may be in it, and a hedge would only share its link.
+    const receiving = [...this.#open.keys()].some((link) => link.connection?.receiving);
+    if (receiving && silentMs < overdueAfterMs && now <= this.#halfway) return false;
     return waitedMs >= overdueAfterMs || Math.min(waitedMs, silentMs) >= this.context.routes.patienceMs;
   }
 
@@ -230,7 +232,6 @@ export class Call<T> extends Operation implements Holder {
     }
     if (answer instanceof TagalongError) {
       if (this.#place && this.context.tokens.curable(answer)) this.past.line.lastError = answer;
-      this.noteDrop(connection);
       this.setback(link, answer);
       return;
     }
@@ -270,7 +271,7 @@ export class Call<T> extends Operation implements Holder {
     }
     this.#attempts++;
     this.#doubtful++;
-    const answer = await connection.call(request, () => this.answerMsOn(connection));
+    const answer = await connection.call(request);
     if (!this.finished && !(answer instanceof TagalongError) && answer.saved === "local") await this.#place?.head();
     if (this.finished) return answer;
     this.past.absorb(request, answer, link, connection, this.#place ?? { serial: this.#serial });
@@ -351,10 +352,10 @@ export class Call<T> extends Operation implements Holder {
   #settle(place: Place): void {
     const [unheard, lender] = [() => {}, place.callOff ? place.lender : undefined];
     const [method, argument] = lender ? [lender.method, new Uint8Array()] : [this.method, this.argument];
-    const options = { id: this.#id, timeoutMs: defaultTimeoutMs + carryMs(argument) + this.answerMs };
+    const options = { id: this.#id, timeoutMs: defaultTimeoutMs + carryMs(argument) };
     const stub = new Call(this.context, this.past, method, argument, options, unheard, unheard);
     [stub.#place, stub.#serial, stub.#lender, stub.fresh] = [place, this.#serial, lender, this.fresh];
-    [place.holder, stub.answerMs] = [stub, this.answerMs];
+    place.holder = stub;
     stub.start();
   }
 }

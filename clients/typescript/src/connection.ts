@@ -1,7 +1,8 @@
 import WebSocket from "isomorphic-ws";
 import type { Clock } from "./clock.js";
 import { TagalongError } from "./error.js";
-import { type Answer, type Incoming, outgoing, parse, type Request, subprotocol } from "./records.js";
+import { Inbox } from "./inbox.js";
+import { type Answer, type Incoming, outgoing, type Request, subprotocol } from "./records.js";
 import type { Tokens } from "./tokens.js";
 
 /** Hears that a connection has opened or ended, or has brought a notice about some node. */
@@ -12,20 +13,22 @@ const pingAfterMs = 15_000;
 const maxRestMs = 10_000;
 const pongWithinMs = 100;
 const probeEveryMs = 5000;
+/** The entry speaks while a long message passes either way, so only a piece of it can keep the connection silent. */
+const longestPieceMs = 4000;
 // What one connection holds for an entry that doesn't answer.
 const maxPending = 1 << 14;
 const maxUnsentBytes = 16 << 20;
 
-/** How long a poor radio link takes to carry a large argument or result. */
-export function carryMs({ length }: Uint8Array): number {
+/** How long a poor radio link takes to carry so many bytes, unless they are few. */
+export function carryMs({ length }: { length: number }): number {
   return Math.max(length - 4096, 0) / 16;
 }
 
 /** A call or a watch that awaits an answer. */
 interface Pending {
   hear(answer: Answer): void;
-  /** For how long it may keep the connection silent, with a long message either way. */
-  busyMs(): number;
+  /** Of its argument, until that is known to have arrived. */
+  bytes: number;
 }
 
 /** What all of a client's connections share. */
@@ -58,10 +61,9 @@ export class Connection {
   ended: TagalongError | undefined;
   /** It ended though its entry answers. */
   dead = false;
-  /** It was ended for its silence. */
-  silenced = false;
 
   readonly #socket: WebSocket;
+  readonly #inbox = new Inbox();
   readonly #pending = new Map<number, Pending>();
   readonly #pongs = new Map<number, () => void>();
   readonly #observed = new Set<string>();
@@ -99,11 +101,10 @@ export class Connection {
     if (this.#socket.readyState === this.#socket.OPEN) this.#socket.send(record);
   }
 
-  call(request: Request, answerMs = () => 0): Promise<Answer> {
-    const busyMs = () => carryMs(request.argument) + answerMs();
+  call(request: Request): Promise<Answer> {
     this.#calls++;
     return new Promise((resolve) => {
-      const tag = this.#ask(outgoing.call, request, busyMs, (answer) => {
+      const tag = this.#ask(outgoing.call, request, (answer) => {
         this.#calls--;
         this.#pending.delete(tag);
         resolve(answer);
@@ -112,8 +113,8 @@ export class Connection {
   }
 
   /** Passes on every result, and at most one error. Gives a way to stop. */
-  watch(request: Request, busyMs: () => number, hear: (answer: Answer) => void): () => void {
-    const tag = this.#ask(outgoing.watch, request, busyMs, hear);
+  watch(request: Request, hear: (answer: Answer) => void): () => void {
+    const tag = this.#ask(outgoing.watch, request, hear);
     return () => {
       if (this.#pending.delete(tag)) this.send(outgoing.cancel(tag));
     };
@@ -148,15 +149,21 @@ export class Connection {
     return this.#calls > 0 ? 0 : this.#restMs;
   }
 
-  /** How late the answer to its sounding is. Negative if it isn't. */
-  get overdueMs(): number {
-    const lateMs = performance.now() - (this.#soundedAt ?? Infinity) - Math.max(pongWithinMs, 2 * this.#roundTripMs);
-    return lateMs < 0 ? lateMs : lateMs - this.#busyMs;
+  /** A long record is on its way in. */
+  get receiving(): boolean {
+    return this.#inbox.partial;
   }
 
-  /** Any one answer ends the silence. */
+  /** Whether the answer to its sounding is late. */
+  get late(): boolean {
+    const lateMs = performance.now() - (this.#soundedAt ?? Infinity) - Math.max(pongWithinMs, 2 * this.#roundTripMs);
+    return lateMs >= 0 && lateMs >= this.#busyMs;
+  }
+
+  /** For how long its arguments, or a long result, may keep it silent. */
   get #busyMs(): number {
-    return [...this.#pending.values()].reduce((most, pending) => Math.max(most, pending.busyMs()), 0);
+    const length = [...this.#pending.values()].reduce((sum, { bytes }) => sum + bytes, 0);
+    return this.receiving ? longestPieceMs : Math.min(carryMs({ length }), longestPieceMs);
   }
 
   /** Asks for a sign of life, unless it is waiting for one. */
@@ -181,7 +188,7 @@ export class Connection {
       // An entry that has just resumed answers both at once.
       setTimeout(() => {
         this.dead = this.#soundedAt === soundedAt;
-        if (this.dead) this.#loseForSilence("it went silent");
+        if (this.dead) this.#lose("it went silent");
       }, pongWithinMs / 2);
     };
   }
@@ -199,14 +206,14 @@ export class Connection {
     this.#pending.clear();
   }
 
-  #ask(encode: typeof outgoing.call, request: Request, busyMs: () => number, hear: (answer: Answer) => void): number {
+  #ask(encode: typeof outgoing.call, request: Request, hear: (answer: Answer) => void): number {
     const tag = ++this.#lastTag;
     const full = this.#pending.size >= maxPending || this.#socket.bufferedAmount >= maxUnsentBytes;
     const refusal = this.ended ?? (full && new TagalongError("overloaded", `too many calls wait for ${this.node}`));
     if (refusal) {
       queueMicrotask(() => hear(refusal));
     } else {
-      this.#pending.set(tag, { hear, busyMs });
+      this.#pending.set(tag, { hear, bytes: request.argument.length });
       this.send(encode(tag, { ...request, sentMs: Math.max(this.shared.clock.now(), 0) }));
     }
     return tag;
@@ -217,14 +224,9 @@ export class Connection {
     const check = () => {
       const leftMs = askedAt + answerWithinMs + this.#busyMs - performance.now();
       if (leftMs > 0) this.#overdue = setTimeout(check, Math.min(leftMs, answerWithinMs));
-      else this.#loseForSilence("it stopped answering");
+      else this.#lose("it stopped answering");
     };
     this.#overdue ??= setTimeout(check, answerWithinMs);
-  }
-
-  #loseForSilence(why: string): void {
-    this.silenced = true;
-    this.#lose(why);
   }
 
   #lose(why: string): void {
@@ -239,7 +241,7 @@ export class Connection {
     this.#soundedAt = undefined;
     let records: Incoming[];
     try {
-      records = parse(new Uint8Array(message));
+      records = this.#inbox.add(new Uint8Array(message));
     } catch (error) {
       this.#lose(String(error));
       return;
@@ -274,13 +276,14 @@ export class Connection {
         break;
       case "answer": {
         const { tag, answer } = record;
-        const hear = this.#pending.get(tag)?.hear;
+        const pending = this.#pending.get(tag);
+        if (pending) pending.bytes = 0;
         if (answer instanceof TagalongError) {
           this.#pending.delete(tag);
           if (answer.code === "unauthenticated") tokens.refused();
           if (!this.node) this.end(answer);
         }
-        hear?.(answer);
+        pending?.hear(answer);
       }
     }
   }

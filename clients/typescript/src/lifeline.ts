@@ -3,8 +3,6 @@ import type { Context } from "./operation.js";
 const soundEveryMs = 100;
 /** A connection that owes answers is pinged when it has been quiet this long. */
 const soundAfterMs = 400;
-/** One silent connection may be busy with a long message, which a socket shows only when it is whole. */
-const aloneAfterMs = 5000;
 
 /**
  * Finds out that connections have died in silence, as all do when a phone's address changes. Silence alone could be
@@ -33,15 +31,13 @@ export class Lifeline {
   #sound(context: Context): void {
     const now = performance.now();
     const connections = context.routes.links.flatMap((link) => link.connection ?? []);
-    const late = connections.filter((connection) => connection.overdueMs >= 0);
+    const late = connections.filter((connection) => connection.late);
     for (const connection of connections) {
       const silentMs = now - Math.max(connection.heardAt, this.#since);
       const quiet = connection.owesAnswers && silentMs >= Math.max(soundAfterMs, connection.restMs);
       if (quiet || late.length > 0) connection.sound();
     }
-    for (const connection of late) {
-      if (late.length > 1 || connection.overdueMs >= aloneAfterMs) connection.probe();
-    }
+    for (const connection of late) connection.probe();
     if (context.operations.size > 0) this.#soundLater(context);
     else this.stop();
   }

@@ -8,7 +8,6 @@ import type { Past } from "./past.js";
 import type { Routes } from "./routes.js";
 
 const longestPauseMs = 2000;
-const firstAnswerMs = 5000;
 
 /** What an operation needs of its client. */
 export interface Context extends Shared {
@@ -37,9 +36,6 @@ export abstract class Operation {
   protected retryAt = 0;
   /** The group's unsaved writes have been sent again for it, since its session was lost. */
   protected repaired = false;
-  /** How long its answer may take to carry. A socket shows nothing of a message until it is whole. */
-  protected answerMs = 0;
-  #droppedAt = -Infinity;
   #timer: ReturnType<typeof setTimeout> | undefined;
   readonly #abort = () => this.cancel("its signal was aborted");
 
@@ -112,17 +108,6 @@ export abstract class Operation {
   protected pick(except?: { has(link: Link): boolean }): Link | undefined {
     const { tiedTo, insists, detour } = this.past;
     return this.context.routes.pick({ tiedTo, insists, failedAt: this.failedAt, avoided: detour.avoided, except });
-  }
-
-  /** Gives a connection more time for the next attempt if it may have been dropped for carrying a long answer. */
-  protected noteDrop(connection: Connection): void {
-    if (!connection.silenced || connection.heardAt <= this.#droppedAt) return;
-    [this.answerMs, this.#droppedAt] = [Math.max(2 * this.answerMs, firstAnswerMs), performance.now()];
-  }
-
-  /** A connection that has said nothing since the drop gets no more time: it may have died with the other. */
-  protected answerMsOn(connection: Connection | undefined): number {
-    return connection && connection.heardAt > this.#droppedAt ? this.answerMs : 0;
   }
 
   /** Keeps the group's calls from a node that has refused one. Those refused together don't return together. */

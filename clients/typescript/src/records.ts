@@ -78,6 +78,8 @@ export const utf8 = new TextEncoder();
 // A name may begin with U+FEFF, which a decoder drops unless told not to.
 export const fromUtf8 = new TextDecoder("utf-8", { ignoreBOM: true });
 
+const maxUintBytes = 10;
+
 type Field = number | string | Uint8Array;
 
 function uint(n: number): Uint8Array {
@@ -96,7 +98,10 @@ const sizeOf = (chunks: Uint8Array[]) => chunks.reduce((sum, chunk) => sum + chu
 
 export function record(type: number, ...fields: Field[]): Uint8Array {
   const body = fields.flatMap(chunksOf);
-  const chunks = [Uint8Array.of(type), uint(sizeOf(body)), ...body];
+  return join([Uint8Array.of(type), uint(sizeOf(body)), ...body]);
+}
+
+export function join(chunks: Uint8Array[]): Uint8Array {
   const whole = new Uint8Array(sizeOf(chunks));
   let at = 0;
   for (const chunk of chunks) {
@@ -126,7 +131,8 @@ const request = (type: number) => (tag: number, r: Request) =>
   );
 
 export const outgoing = {
-  auth: (token: string) => record(1, token),
+  // It asks to be told of a long message's progress, and takes the entry's in pieces.
+  auth: (token: string) => record(1, token, 1, 1),
   call: request(2),
   watch: request(3),
   cancel: (tag: number) => record(4, tag),
@@ -206,6 +212,19 @@ function readError(r: Reader): TagalongError {
   const consistency = levels[r.number() - 1];
   for (let i = 0; i < 3; i++) r.bigint(); // the path, the epoch and the version
   return new Refusal(code, detail, applied, consistency, session, r.done ? 0 : r.number());
+}
+
+/** Gives how many bytes of a stream are whole records, and how long it must grow before one more is. */
+export function measure(stream: Uint8Array): { whole: number; needed: number } {
+  for (let whole = 0; ; ) {
+    // A record's head is its type and its length, whose last byte is the first below 128.
+    const head = stream.subarray(whole + 1, whole + 1 + maxUintBytes);
+    const last = head.findIndex((byte) => byte < 128);
+    if (last < 0 && head.length < maxUintBytes) return { whole, needed: stream.length + 1 };
+    const end = whole + 2 + last + new Reader(head).number();
+    if (end > stream.length) return { whole, needed: end };
+    whole = end;
+  }
 }
 
 /** Gives a message's records, without those of unknown types. Throws a RangeError if one is malformed. */

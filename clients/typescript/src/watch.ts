@@ -1,4 +1,4 @@
-import { type Connection, carryMs } from "./connection.js";
+import type { Connection } from "./connection.js";
 import { isSessionLost, TagalongError } from "./error.js";
 import type { Link } from "./link.js";
 import { type Context, Operation } from "./operation.js";
@@ -104,16 +104,11 @@ export class Watch<T> extends Operation {
 
   async #subscribe(link: Link, connection: Connection): Promise<void> {
     this.#at?.stop?.();
-    const at: Subscription = {
-      connection,
-      link,
-      dueAt: performance.now() + firstResultWithinMs + this.answerMsOn(connection),
-    };
+    const at: Subscription = { connection, link, dueAt: performance.now() + firstResultWithinMs };
     this.#at = at;
     const stumble = (error: TagalongError) => {
       if (this.#at !== at) return;
       this.#at = undefined;
-      this.noteDrop(connection);
       this.setback(link, error);
     };
     const obstacle = await this.bringUnsaved(link, connection);
@@ -131,26 +126,21 @@ export class Watch<T> extends Operation {
     };
     const { mendings, losses } = past;
     this.#attempts++;
-    at.stop = connection.watch(
-      request,
-      () => this.answerMsOn(connection),
-      (answer) => {
-        past.absorb(request, answer, link, connection);
-        if (isSessionLost(answer) && this.#at === at) {
-          if (!this.mayRepair(request.session, mendings)) past.rewind(request.session, answer);
-          this.#at = undefined;
-          this.step();
-        } else if (answer instanceof TagalongError) {
-          stumble(answer);
-        } else {
-          request.session = answer.session; // which the next result's token covers
-          at.dueAt = Infinity;
-          this.answerMs = carryMs(answer.bytes); // the next may be as long
-          this.context.routes.trust(link, answer);
-          this.#take(answer, at, losses);
-        }
-      },
-    );
+    at.stop = connection.watch(request, (answer) => {
+      past.absorb(request, answer, link, connection);
+      if (isSessionLost(answer) && this.#at === at) {
+        if (!this.mayRepair(request.session, mendings)) past.rewind(request.session, answer);
+        this.#at = undefined;
+        this.step();
+      } else if (answer instanceof TagalongError) {
+        stumble(answer);
+      } else {
+        request.session = answer.session; // which the next result's token covers
+        at.dueAt = Infinity;
+        this.context.routes.trust(link, answer);
+        this.#take(answer, at, losses);
+      }
+    });
   }
 
   /**

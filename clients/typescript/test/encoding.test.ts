@@ -1,5 +1,6 @@
 import fc from "fast-check";
 import { expect, test } from "vitest";
+import { Inbox } from "../src/inbox.js";
 import { parse, type Result, record } from "../src/records.js";
 import { prepare, replyOf } from "../src/reply.js";
 import { advance } from "../src/session.js";
@@ -15,6 +16,27 @@ test("a record is read as it was written, past unknown types and fields", () => 
       expect(parse(message)).toEqual([{ type: "welcome", node, time, expires: 0 }]);
     }),
   );
+});
+
+test("records survive any cutting into messages", () => {
+  const names = fc.array(
+    fc.oneof(
+      text,
+      fc.nat(300).map((length) => "x".repeat(length)),
+    ),
+  );
+  fc.assert(
+    fc.property(names, fc.infiniteStream(fc.integer({ min: 1, max: 200 })), (nodes, sizes) => {
+      const stream = Uint8Array.from(nodes.flatMap((node) => [...record(132, node, 1)]));
+      const [inbox, heard] = [new Inbox(), [] as unknown[]];
+      for (let at = 0, size = 0; at < stream.length; at += size) {
+        size = sizes.next().value;
+        heard.push(...inbox.add(stream.subarray(at, at + size)));
+      }
+      expect([heard, inbox.partial]).toEqual([nodes.map((node) => ({ type: "health", node, up: true })), false]);
+    }),
+  );
+  expect(() => new Inbox().add(new Uint8Array(20).fill(255))).toThrow(RangeError);
 });
 
 test("epochs and versions keep all 64 bits", () => {

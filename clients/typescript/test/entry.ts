@@ -1,9 +1,10 @@
 import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
+import { setTimeout } from "node:timers/promises";
 import { Client, type ConnectOptions } from "@tagalong/client";
 import { expect, onTestFinished } from "vitest";
-import { WebSocketServer } from "ws";
+import { type WebSocket, WebSocketServer } from "ws";
 import { record } from "../src/records.js";
 
 const levels = ["", "strict", "bounded", "causal"] as const;
@@ -34,6 +35,8 @@ export class Entry {
   count = 0;
   /** It sends no Pong, as if that were behind a long message. */
   busy = false;
+  /** Unless zero, it sends a long answer in ten pieces, this far apart. */
+  pieceMs = 0;
   /** Answers attempts as they come. Without it, they wait for `next`. */
   script: ((attempt: Attempt) => void) | undefined;
   /** Answers a request over plain HTTP. */
@@ -58,7 +61,8 @@ export class Entry {
         const fields = new Fields(message);
         const [type, , tag] = [fields.number(), fields.number(), fields.number()];
         if (type === 7 && !entry.busy) socket.send(record(133, tag, now()));
-        if (type === 2 || type === 3) entry.#take(readAttempt(fields, tag, name, (answer) => socket.send(answer)));
+        if (type === 2 || type === 3)
+          entry.#take(readAttempt(fields, tag, name, (answer) => entry.#send(socket, answer)));
       });
     });
     await once(entry.#web.listen(0, "127.0.0.1"), "listening");
@@ -97,6 +101,14 @@ export class Entry {
   stop(): void {
     this.hangUp();
     this.#web.close().closeAllConnections();
+  }
+
+  async #send(socket: WebSocket, answer: Uint8Array): Promise<void> {
+    const size = this.pieceMs > 0 && answer.length > 4096 ? Math.ceil(answer.length / 10) : answer.length;
+    for (let at = 0; at < answer.length; at += size) {
+      if (at > 0) await setTimeout(this.pieceMs);
+      socket.send(answer.subarray(at, at + size));
+    }
   }
 
   #take(attempt: Attempt): void {

@@ -83,13 +83,14 @@ describe("a slow link", () => {
     for (const entry of [a, b]) {
       entry.script = async (attempt) => {
         entry.busy = true;
-        await setTimeout(2500);
-        serve(attempt);
+        entry.pieceMs = 280;
+        if (what === "argument") await setTimeout(2500);
+        attempt.answer("strict", undefined, "", "x".repeat(what === "result" ? 500_000 : 1));
       };
     }
     const { attempts } = await call(client, "put", what === "argument" ? "x".repeat(500_000) : "");
-    // Nothing tells the client of a long result until it has dropped its sockets for it.
-    expect(attempts).toBeLessThanOrEqual(what === "argument" ? 1 : 6);
+    // A busy machine may delay the first piece until the call has been hedged.
+    expect(attempts).toBeLessThanOrEqual(what === "argument" ? 1 : 2);
   });
 
   test("carries a watch's long result, though the one before came at once", async () => {
@@ -101,10 +102,10 @@ describe("a slow link", () => {
     attempt.answer("strict", undefined, "", "x".repeat(1_000_000));
     await first;
     a.busy = b.busy = true;
-    await setTimeout(4000);
-    expect([a.count, b.count]).toEqual([1, 1]);
+    a.pieceMs = 700;
     attempt.answer("strict", undefined, "", "y".repeat(1_000_000));
     expect((await watch.next()).done).toBe(false);
+    expect([a.count, b.count]).toEqual([1, 1]);
   });
 
   test("is no long excuse for a second socket that dies", async () => {
@@ -151,8 +152,7 @@ describe.for([1, 2])("a change of address with %i entries", (count) => {
     return { client, changeAddress };
   }
 
-  // Open: typescript-large-watch-misses-address-change.
-  test.fails("is noticed under a large watch", async () => {
+  test("is noticed under a large watch", async () => {
     const { client, changeAddress } = await connected();
     const watch = client.group("f", "g").watch("get", {}, { signal: AbortSignal.timeout(30_000) });
     await watch.next();

@@ -23,7 +23,7 @@ type Type uint8
 
 // From the client.
 const (
-	Auth     Type = iota + 1 // Token
+	Auth     Type = iota + 1 // Token, WantsProgress, TakesPieces
 	Call                     // Tag, Request
 	Watch                    // Tag, Request
 	Cancel                   // Tag
@@ -34,25 +34,28 @@ const (
 
 // From the entry.
 const (
-	Welcome Type = iota + 129 // Node, Time, Expires
-	Result                    // Tag, Reply
-	Error                     // Tag, Reply with Err
-	Health                    // Node, Up
-	Pong                      // Tag, Time, RestMs
-	Divert                    // Diverted
+	Welcome  Type = iota + 129 // Node, Time, Expires
+	Result                     // Tag, Reply
+	Error                      // Tag, Reply with Err
+	Health                     // Node, Up
+	Pong                       // Tag, Time, RestMs
+	Divert                     // Diverted
+	Progress                   // no fields
 )
 
 // Record is one statement in either direction.
 type Record struct {
-	Type          Type
-	Tag           uint64
-	Token, Node   string
-	Arriving, Up  bool
-	Time, Expires int64 // Unix milliseconds
-	RestMs        int64 // the silence that a client with only watches open should bear before it pings
-	Diverted      call.Diversion
-	Request       call.Request
-	Reply         call.Reply
+	Type         Type
+	Tag          uint64
+	Token, Node  string
+	Arriving, Up bool
+	// WantsProgress asks for Progress records while a message arrives. TakesPieces lets the entry's messages end within a record.
+	WantsProgress, TakesPieces bool
+	Time, Expires              int64 // Unix milliseconds
+	RestMs                     int64 // the silence that a client with only watches open should bear before it pings
+	Diverted                   call.Diversion
+	Request                    call.Request
+	Reply                      call.Reply
 }
 
 // Answer makes the Result or Error that carries a reply.
@@ -68,7 +71,10 @@ func (r *Record) fields(c *codec) {
 	request, reply := &r.Request, &r.Reply
 	switch r.Type {
 	case Auth:
-		c.text(&r.Token)
+		if c.text(&r.Token); c.continues(r.WantsProgress || r.TakesPieces) {
+			c.flag(&r.WantsProgress)
+			c.flag(&r.TakesPieces)
+		}
 	case Call, Watch:
 		number(c, &r.Tag)
 		c.span(&request.Timeout)
