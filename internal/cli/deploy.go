@@ -4,14 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"tagalong/client"
-	"tagalong/internal/sandbox"
+	"tagalong/internal/server"
 	"tagalong/internal/tools/operate"
 	"tagalong/internal/tools/project"
 )
@@ -69,7 +68,7 @@ type shipper struct {
 }
 
 func (s shipper) ship(ctx context.Context, built project.Built) error {
-	// Only running a module tells its functions, and compiling it here takes seconds. So the cluster is asked first.
+	// To list a module's functions is slow, and most have one. So the cluster is asked first.
 	var refusal error
 	if !s.all {
 		var deployed client.Deployment
@@ -79,8 +78,7 @@ func (s shipper) ship(ctx context.Context, built project.Built) error {
 			return refusal
 		}
 	}
-	module, err := sandbox.Validate(ctx, s.cache, built.Module)
-	names := slices.Sorted(maps.Keys(module.Functions))
+	names, err := server.Exports(ctx, s.cache, built.Module)
 	if err != nil || refusal != nil && (len(names) < 2 || slices.Contains(names, built.Name)) {
 		return cmp.Or(refusal, err)
 	}
