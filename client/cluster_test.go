@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -308,23 +309,33 @@ func concurrentCallsLeaveOneToken(c *city) {
 	c.Create("r1", "kv/busy", "causal")
 	c.Move("kv/busy", "e3") // tokens from the two sides of a move stay apart
 	p := c.backend("e3")
-	var calls sync.WaitGroup
-	for range count {
-		calls.Add(1)
-		p.Go(to("kv/busy", "add", `{"key":"k","n":1}`), func(_ client.Reply, err error) {
-			if err != nil {
-				c.Error(err)
-			}
-			calls.Done()
-		})
+	burst := func() (moved bool) {
+		var calls sync.WaitGroup
+		epochs := make([]uint64, count)
+		for i := range count {
+			calls.Add(1)
+			p.Go(to("kv/busy", "add", `{"key":"k","n":1}`), func(reply client.Reply, err error) {
+				if epochs[i] = reply.Epoch; err != nil {
+					c.Error(err)
+				}
+				calls.Done()
+			})
+		}
+		calls.Wait()
+		return slices.Min(epochs) != slices.Max(epochs)
 	}
-	calls.Wait()
+	// Tokens from before and after a move stay apart, so the burst that counts is one that meets none.
+	var bursts int64
+	c.until("a burst stays in one epoch", func() bool {
+		bursts++
+		return !burst()
+	})
 	if token := p.Session("kv", "busy"); strings.Contains(token, ",") {
 		c.Errorf("the session is %.100q", token)
 	}
 	elsewhere := c.backend("e1")
 	elsewhere.AddSession("kv", "busy", p.Session("kv", "busy"))
-	if got := number(c.must(elsewhere, to("kv/busy", "count", `{"key":"k"}`)), "count"); got != count {
-		c.Errorf("another site shows %d of %d writes", got, count)
+	if got := number(c.must(elsewhere, to("kv/busy", "count", `{"key":"k"}`)), "count"); got != bursts*count {
+		c.Errorf("another site shows %d of %d writes", got, bursts*count)
 	}
 }
