@@ -47,7 +47,17 @@ A cluster of 303564ee gave the wrong branch both in a call and in a variable set
 
 The tests of `sandbox/errata` run each operator after a call, among many live values, and after a loop, and have a case for each other form. Without the pass, each of the nine shows.
 
-`TestRandomModulesAgreeWithV8` and `TestRandomGoAgreesWithNativeGo` send `sandbox/randomcode`'s programs through the whole pipeline. Without the pass, 145 of 2,000 cases of the first are wrong on amd64, and 2 of 200 of the second.
+`TestRandomModulesAgreeWithV8` and `TestRandomGoAgreesWithNativeGo` send `sandbox/randomcode`'s programs through the whole pipeline. With the generators as first written and no pass, 145 of 2,000 cases of the first were wrong on amd64, and 2 of 200 of the second.
+Nearly all of those were the masked comparison. With one other rewrite left out, 2,000 cases showed 0 to 7 wrong, however the registers were crowded, and never the changed global. So the direct tests are what guards those.
+
+To make such faults common, a scratch copy of wazero was made to evict a random value at one allocation in four. With the pass, no long run found a difference:
+
+| cases, of four calls each | amd64 | arm64, under QEMU |
+| --- | --- | --- |
+| modules | 152,500 | 29,000 |
+| modules, with random evictions | 187,500, of which 70,000 without BMI | 23,500 |
+| Go functions | 3,800, with random evictions | 1,000 |
+| modules from the outside check's generator | 14,000 | 34,400 |
 
 ## Wrong guesses
 
@@ -56,5 +66,5 @@ The tests of `sandbox/errata` run each operator after a call, among many live va
 
 ## What is left
 
-That reading is all that says the list is whole. A new release of wazero needs it again.
+Only that reading and these runs say that the list is whole, and none ran on a real arm64 processor. A new release of wazero needs both again.
 A branch on a split edge is never fused with its comparison, by the second fault above. That costs a few instructions, and may be worth a look for speed.
