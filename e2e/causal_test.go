@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -45,6 +46,29 @@ func TestAFarSiteAnswersOnlyABlindWriteUnderAFreshID(t *testing.T) {
 	} {
 		if ranAt(r) == "e1" && r.Header.Get("Tagalong-Saved") == "yes" {
 			t.Errorf("%s was answered early", name)
+		}
+	}
+}
+
+// A run that goes by map order is blind, so a far site's and the owner's must agree. A refused write shows its runs, since each repeat is one.
+func TestRunsOfOneCausalWriteShareTheirMapOrder(t *testing.T) {
+	c, id := up(t), localtest.NewID()
+	c.Must("deploy", "../internal/sandbox/testdata/shuffle")
+	c.Create("r1", "shuffle/a", "causal")
+	c.Create("r1", "shuffle/b", "causal")
+	draw := func(node, group string, id []string) (hash, random string) {
+		r := c.Insist(node, group, "refuse", `{}`, id...)
+		wantRefusal(t, r, http.StatusUnprocessableEntity, "function_error")
+		hash, random, _ = strings.Cut(r.Detail, " ")
+		return hash, random
+	}
+	hash, random := draw("r1", "shuffle/a", id)
+	if again, other := draw("e1", "shuffle/a", id); again != hash || other == random {
+		t.Errorf("a write drew %s and %s, and its repeat %s and %s", hash, random, again, other)
+	}
+	for group, id := range map[string][]string{"shuffle/a": localtest.NewID(), "shuffle/b": id} {
+		if other, _ := draw("r1", group, id); other == hash {
+			t.Errorf("another write, at %s, drew %s too", group, hash)
 		}
 	}
 }

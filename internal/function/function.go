@@ -90,6 +90,9 @@ type Invocation struct {
 	Seed     uint64 // of the call's randomness
 	State    State  // the runner lays the call's own effects over it
 
+	// HashSeed, unless zero, stands for Seed in a runtime's own hashing, on which even a blind run may depend.
+	HashSeed uint64
+
 	SkippedTicks int64 // of the repeating timer that calls: those that fell due since its last call, besides this one
 
 	Patience time.Duration // of its caller, or zero if none waits. The method can't see it
@@ -154,7 +157,7 @@ type Outcome struct {
 	Err     *call.Error
 	// Shareable says that the run succeeded without asking for its caller or for randomness, so any caller would have got this result.
 	Shareable bool
-	// Blind says that it read no key, and asked for neither time nor randomness, so all its runs are alike. A lifetime doesn't count.
+	// Blind says that it read no key, and asked for neither time nor randomness, so all its runs with one HashSeed are alike. A lifetime doesn't count.
 	Blind bool
 	// Overran says that Err is the limit on a run's time.
 	Overran bool

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"encoding/binary"
 	"strings"
 	"unicode/utf8"
@@ -76,9 +77,7 @@ func (in *instance) input(a []uint64) {
 
 // seed is random for a runtime's own hashing, which every call draws, and so doesn't keep watchers from sharing a run, nor a run from being blind.
 func (in *instance) seed(a []uint64) {
-	personal, varies := in.personal, in.varies
-	in.fillRandom(in.bytes(a[0], a[1]))
-	in.personal, in.varies = personal, varies
+	in.fill(in.bytes(a[0], a[1]), &in.hashing, cmp.Or(in.inv.HashSeed, ^in.inv.Seed))
 }
 
 func appendPair[T string | []byte](to []byte, first, second T) []byte {

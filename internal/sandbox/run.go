@@ -31,6 +31,7 @@ type run struct {
 	refusal     *call.Error
 	pending     []byte // the answer that the guest may take
 	random      *rand.ChaCha8
+	hashing     *rand.ChaCha8
 	personal    bool   // it has asked for its caller, or for randomness
 	varies      bool   // it has asked for the time, or for randomness
 	observed    int64  // its Now, once it has asked for that or given a key a lifetime
@@ -150,14 +151,19 @@ func (r *run) record(effect function.Effect) {
 }
 
 func (r *run) fillRandom(buffer []byte) {
-	if r.random == nil {
-		var seed [32]byte
-		binary.LittleEndian.PutUint64(seed[:], r.inv.Seed)
-		r.random = rand.NewChaCha8(seed)
-	}
 	r.personal, r.varies = true, true
+	r.fill(buffer, &r.random, r.inv.Seed)
+}
+
+// fill draws from one of the run's generators, which it makes at the first draw.
+func (r *run) fill(buffer []byte, generator **rand.ChaCha8, seed uint64) {
+	if *generator == nil {
+		var key [32]byte
+		binary.LittleEndian.PutUint64(key[:], seed)
+		*generator = rand.NewChaCha8(key)
+	}
 	r.charge(4 * len(buffer))
-	_, _ = r.random.Read(buffer) // never fails
+	_, _ = (*generator).Read(buffer) // never fails
 }
 
 func (r *run) print(text []byte) { r.output = appendUpTo(r.output, text, maxLogBytes) }

@@ -2,6 +2,8 @@ package invoke
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"strings"
 	"time"
 
@@ -19,6 +21,17 @@ func (job *Job) Spooled(base uint64) state.Run {
 	}
 }
 
+// hashSeed gives all runs of a causal request one order of maps, since a blind one is answered before it is known which counts.
+// The module's hash, which no player is told, keeps one from choosing that order by the ID.
+func hashSeed(code function.Code, group state.Group, id state.RequestID) uint64 {
+	if id == "" {
+		return 0
+	}
+	var room [256]byte
+	sum := sha256.Sum256(append(append(append(room[:0], code.Module...), group...), id...))
+	return binary.LittleEndian.Uint64(sum[:])
+}
+
 // PrepareRerun binds a stream's write to the code, the time and the chance of its site's run, so that the two differ only by the state.
 // No migration commits while a stream is open, so that code still fits. If it can't, it gives the answer.
 func (iv *Invoker) PrepareRerun(group state.Group, w *state.Write) (*Job, *route.Answer) {
@@ -34,7 +47,7 @@ func (iv *Invoker) PrepareRerun(group state.Group, w *state.Write) (*Job, *route
 	}
 	return &Job{Version: ran, Reruns: w, Invocation: function.Invocation{
 		Code: d.Code, Group: name, Method: w.Run.Method, Write: true, Argument: w.Argument(), Caller: w.Run.Caller,
-		Now: time.UnixMilli(w.Run.Now), Seed: w.Run.Seed,
+		Now: time.UnixMilli(w.Run.Now), Seed: w.Run.Seed, HashSeed: hashSeed(d.Code, group, w.ID),
 	}}, nil
 }
 

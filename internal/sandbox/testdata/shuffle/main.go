@@ -2,6 +2,7 @@
 package main
 
 import (
+	"fmt"
 	"hash/maphash"
 	"strconv"
 
@@ -36,6 +37,9 @@ var _ = guest.Define("shuffle", guest.Strict).
 			maphash.MakeSeed()
 		}
 		return strconv.AppendUint(nil, maphash.String(maphash.MakeSeed(), "lantern"), 10), nil
+	}).
+	Write("refuse", guest.NoPlayers, func(c *guest.Call) ([]byte, error) {
+		return nil, fmt.Errorf("%x %x", maphash.String(maphash.MakeSeed(), "lantern"), c.Rand().Uint64())
 	})
 
 func main() {}
