@@ -3,6 +3,7 @@ package conformance
 import (
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -106,15 +107,14 @@ func (c *city) logInBriefly(player string, life time.Duration) *phone {
 // moveTo takes a player to where a node stands.
 func (c *city) moveTo(p *phone, node string) {
 	c.Helper()
-	members, err := c.admin.Members(c.Context())
-	for _, m := range members {
-		if m.Name == node {
-			p.do("move", fmt.Sprint(m.Lat), fmt.Sprint(m.Lon))
-			p.awaitEntry(node)
-			return
-		}
-	}
-	c.Fatalf("%s is no member: %v", node, err)
+	var members []client.Member
+	localtest.Eventually(c, func() (err error) {
+		members, err = c.admin.Members(c.Context())
+		return err
+	})
+	at := members[slices.IndexFunc(members, func(m client.Member) bool { return m.Name == node })]
+	p.do("move", fmt.Sprint(at.Lat), fmt.Sprint(at.Lon))
+	p.awaitEntry(node)
 }
 
 // kv makes a new group of the sample of that name, which declares local writes.

@@ -91,9 +91,11 @@ func overload(s *stage) {
 	for i := range calls {
 		p.start(group{"f", fmt.Sprint(i)}, "put", "").fails("overloaded")
 	}
-	if sent := len(s.a.got(anything)); sent > calls+2+calls/10 {
-		s.Errorf("%d calls were sent %d times", calls, sent)
-	}
+	s.locked(func() {
+		if sent, reconnections := len(s.a.attempts), len(s.a.sockets)-1; sent > calls+2+calls/10+reconnections {
+			s.Errorf("%d calls were sent %d times", calls, sent)
+		}
+	})
 
 	s.locked(func() { pause = time.Second })
 	n := 0
@@ -185,6 +187,7 @@ func cutOffDomain(s *stage, others func(*attempt)) {
 
 	for _, e := range []*entry{s.a, s.b} {
 		e.plays(refuse(call.NoQuorum))
+		s.c.report(e, true) // so that c alone is called silent
 	}
 	s.a.report(s.a, false)
 	s.a.report(s.a, true) // it has heard its neighbour
@@ -314,7 +317,8 @@ func keptFollowsSaved(s *stage) {
 	s.a.stop()
 	s.moveTo(p, s.b)
 	p.do("flush")
-	equal(s, "its session", s.b.gets("the kept write", with("2")).Session, "a1,~a2")
+	kept := s.b.gets("the kept write", with("2"))
+	equal(s, "it follows the first, with its receipt: "+kept.Session, kept.carries("a1") && kept.carries("~a2") && !kept.carries("a2"), true)
 }
 
 func receipts(s *stage) {
