@@ -144,6 +144,8 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 ## Clients and tokens
 
 - [The TypeScript client](typescript-client.md)
+- [The C# client](csharp-client.md)
+- [One test suite for every client](conformance-suite.md)
 - [Keeping one client's writes in order](write-order.md)
 - [Order across sites and deploys](calling-off.md)
 - [What a client does when its past, or its network, is taken away](client-recovery.md)
