@@ -26,6 +26,8 @@ The handshake offers each version of the release. It doesn't follow the cluster'
 
 A new cluster begins at its founder's latest version. The founder's disk has that format from the start, and it has the root record it.
 
+**The format is checked first.** A tester started the third release on an upgraded folder. It met a changed record before it looked at the format, took the store for one of an unreleased build, and advised moving it away. This release would have done the same to the next one's. It now reads the format before any other record (`TestADiskOfALaterVersionIsRefusedBeforeItsRecordsAreRead`).
+
 ## The messages
 
 Kinds and ops have fixed numbers. Each message has a length, and one byte of its group's hash, so that a frame can be sorted by group before it is decoded. An answer names no group, and has the last byte of its call's number, which the entry chooses.

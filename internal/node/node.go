@@ -69,6 +69,9 @@ var _ service.Node = (*Node)(nil)
 // New starts a node on its disk. One with an empty disk joins through its seeds.
 func New(config Config, e env.Env) (*Node, error) {
 	config.Self.Versions = cmp.Or(config.Self.Versions, version.Supported())
+	if err := catalog.CheckFormat(e.Disk, config.Self.Versions); err != nil {
+		return nil, err
+	}
 	m := mesh.New(turn.New(e), config.Self.Name)
 	n := &Node{config: config, mesh: m, planner: placement.NewPlanner(config.Policy, m.Self, mesh.Network{Links: m.Links, Detector: m.Health}), router: route.New(m, config.routes())}
 	m.MaxUnsynced = config.unsyncedBytes()

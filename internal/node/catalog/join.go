@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/env"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/keyspace"
@@ -38,6 +39,15 @@ type membership struct {
 	rumours      rumours
 }
 
+// CheckFormat refuses a disk that a release can't read. It comes first, since a later one may have changed any other record.
+func CheckFormat(disk env.Reader, release version.Range) error {
+	var id identity
+	if stored, ok := disk.Get(keyspace.Identity.Start()); ok && (wire.Decode(stored, &id) != nil || id.format == 0 || id.format > release.Latest) {
+		return fmt.Errorf("the data has format %d, and this release reads formats 1 to %d: start the node with the release that last ran it", id.format, release.Latest)
+	}
+	return nil
+}
+
 func (k *Catalog) openIdentity() error {
 	frames.Handle(k.Links.Inbox, k.onWhereabouts)
 	stored, ok := k.Disk.Get(keyspace.Identity.Start())
@@ -46,9 +56,7 @@ func (k *Catalog) openIdentity() error {
 		k.setIncarnation(0)
 		return nil
 	}
-	if err := wire.Decode(stored, &k.identity); err != nil || k.identity.format == 0 || k.identity.format > k.self.Versions.Latest {
-		return fmt.Errorf("the data has format %d, and this release reads formats 1 to %d: start the node with the release that last ran it", k.identity.format, k.self.Versions.Latest)
-	}
+	wire.MustDecode(stored, &k.identity)
 	if k.identity.name != k.self.Name {
 		return fmt.Errorf("the data belongs to node %q, not %q", k.identity.name, k.self.Name)
 	}

@@ -1,0 +1,25 @@
+package sim
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"tagalong/internal/env"
+	"tagalong/internal/node"
+	"tagalong/internal/node/keyspace"
+	"tagalong/internal/version"
+)
+
+// A later release may have changed any record, and one that is read first would hide the cause.
+func TestADiskOfALaterVersionIsRefusedBeforeItsRecordsAreRead(t *testing.T) {
+	t.Parallel()
+	d := newDisk()
+	d.Set(keyspace.Identity.Start(), binary.AppendUvarint(nil, uint64(version.Supported().Latest+1)))
+	d.Set(keyspace.Run.Numbered(1, ""), []byte("new"))
+	_, err := node.New(node.Config{}, env.Env{Disk: &process{disk: d}, Rand: rand.New(rand.NewPCG(1, 2))})
+	if err == nil || !strings.Contains(err.Error(), "the data has format") {
+		t.Errorf("the start gives %v", err)
+	}
+}
