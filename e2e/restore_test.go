@@ -146,7 +146,7 @@ func TestAGroupPastEveryLimitIsSavedRestoredAndMoved(t *testing.T) {
 	sites := edges[:3]
 	for _, site := range sites {
 		localtest.Eventually(t, func() error {
-			if node := c.MustCall(site, group, "add", addOne).Header.Get("Tagalong-Node"); node != site {
+			if node := c.MustCall(site, group, "count", countIt).Header.Get("Tagalong-Node"); node != site {
 				return fmt.Errorf("%s ran the call of %s", node, site)
 			}
 			return nil
