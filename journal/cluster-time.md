@@ -19,7 +19,7 @@ A node has a date, which runs by its monotonic clock, and is sure of it or not. 
 | | A later time that a minority keeps counts as far as most clocks bear it out | Frozen regionals stay behind after their dates are set |
 | **Starting** (`resume.go`) | A node takes the time of the regionals that are sure, or else of two edges that agree | The regionals restart into a jump |
 | | Failing that, a regional that hears most of the others takes the latest time that most clocks have reached. It first waits 2 s for neighbours that are silent | The first to boot sets the time, however wrong |
-| | Syncs carry the time as a floor. Clocks below the highest floor of a regional, or of two edges, have no vote | Slow clocks take the time back |
+| | Syncs carry the time as a floor. Clocks [far below](guesses-of-the-time-end-keys.md) the highest floor of a regional, or of two edges, have no vote | Slow clocks take the time back |
 | | A regional reads every regional's clock, and not only its neighbours' | One metro's time server outvotes the other two there |
 | | A new cluster waits for three regionals | The founder's wrong clock stays for good |
 | | For its first 10 s a node does step back, to the time of most regionals | Regionals that have heard different clocks stay apart |
@@ -51,7 +51,7 @@ Each rule has a mutant, and a story that catches it, in `jumps_test.go` and `res
 ## Cost
 
 - A cluster whose clocks were truly slow, or whose machines were all frozen, stays behind until the command. `up` and `dev` accept any jump by themselves.
-- An idle regional syncs every 5 s. Edges make no sync for the floor.
+- An idle regional syncs every 5 s. Edges sync for the floor only when their clocks go ahead, or come back.
 - After a start or a pause of every node, calls wait 2 s if a regional's neighbour is out.
 - While the time is ahead of the clocks, a bounded read with the cluster's time goes to the owner: a caller may go by either, and only its time can expose a frozen copy.
 - Keys are no longer spared on the disk. That had still helped if every node restarted, and the regionals' clocks were ahead but an edge's was right.

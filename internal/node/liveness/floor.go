@@ -15,12 +15,15 @@ var floorKey = keyspace.Clock.Key("floor")
 
 type storedFloor struct {
 	generation uint64
-	time       int64 // Unix milliseconds
+	time       int64         // Unix milliseconds
+	clockAhead time.Duration // of that time, or zero
 }
 
 func (f *storedFloor) Code(c *wire.Coder) {
 	wire.Uint(c, &f.generation)
-	wire.Int(c, &f.time)
+	if wire.Int(c, &f.time); wire.More(c, f.clockAhead != 0) {
+		wire.Int(c, &f.clockAhead)
+	}
 }
 
 func (d *Detector) loadFloor() {
@@ -35,15 +38,28 @@ func (d *Detector) floorIsOlder(age time.Duration) bool {
 	return d.sure && (d.stored.generation != d.generation || d.timeAt(d.date).Sub(time.UnixMilli(d.stored.time)).Abs() >= age)
 }
 
+// wallLead is how far the wall clock was ahead of the time at the last tick, or zero if it could stand for it.
+func (d *Detector) wallLead() time.Duration {
+	if lead := d.tickedWall - d.date; lead > tolerance {
+		return lead
+	}
+	return 0
+}
+
+func (d *Detector) leadHasChanged() bool {
+	return d.sure && (d.wallLead()-d.stored.clockAhead).Abs() > tolerance
+}
+
 func (d *Detector) storeFloor() {
-	if d.floorIsOlder(tolerance) && d.TimeKnown() && (d.Regional || !mutant.On("edges keep no floor")) {
-		d.stored = storedFloor{d.generation, d.timeAt(d.date).UnixMilli()}
+	if (d.floorIsOlder(tolerance) || d.leadHasChanged()) && d.TimeKnown() && (d.Regional || !mutant.On("edges keep no floor")) {
+		d.stored = storedFloor{d.generation, d.timeAt(d.date).UnixMilli(), d.wallLead()}
 		d.turns.Disk.Set(floorKey, wire.Encode(&d.stored))
 	}
 }
 
 func (d *Detector) tickFloor() {
-	if d.Regional && d.floorIsOlder(floorEvery) && d.turns.Stalled() == 0 && !mutant.On("an idle regional keeps no floor") {
+	due := d.Regional && d.floorIsOlder(floorEvery) && !mutant.On("an idle regional keeps no floor")
+	if (due || d.leadHasChanged()) && d.turns.Stalled() == 0 {
 		d.turns.Dirty()
 		d.syncs++ // which is no work, and mustn't end a rest
 	}

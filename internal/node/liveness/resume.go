@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/service"
 )
 
 const (
@@ -26,18 +27,40 @@ func (d *Detector) resume(heard census) {
 	if !quorum { // then it is only a guess, and any peer may keep it from ending something early
 		clocks, voters = heard.sorted(reading.best), len(heard.readings)
 	}
-	possible := slices.DeleteFunc(slices.Clone(clocks), func(clock date) bool { return floor != 0 && clock < floor-spread })
+	// The time may have been on its way back to right clocks. If those had no vote, a single one that is ahead would win.
+	least := floor - spread - mutant.Zero("clocks that the time was following have no vote", service.ClockReach)
+	possible := slices.DeleteFunc(slices.Clone(clocks), func(clock date) bool { return floor != 0 && clock < least })
 	switch {
 	case len(possible) == 0, !quorum && 2*len(possible) <= voters && !mutant.On("a peer takes a node with no clock ahead"):
 		d.date = floor + floorEvery + tolerance
 	case mutant.On("half of the clocks set the time ahead"):
 		d.date = possible[len(possible)/2]
 	default: // the latest that most have reached, since a time that is behind ends nothing
-		d.date = possible[max(len(possible)-1-voters/2, 0)]
+		d.date = max(possible[max(len(possible)-1-voters/2, 0)], floor)
+	}
+	if !quorum {
+		d.holdGuessBack(heard, floor)
 	}
 	complete := heard.complete || floor == 0 && len(clocks) == voters
 	if d.Regional && quorum && complete && (voters >= firstClocks || d.stored.time != 0 || mutant.On("the founder's clock sets the time")) {
 		d.takeTime(d.date)
+	}
+}
+
+// holdGuessBack heeds each sign that the clocks in reach are ahead: a peer's time, or what the last run knew of its own clock.
+// A sign that is below the floor is false, since that peer was frozen, or that clock has been put right.
+func (d *Detector) holdGuessBack(heard census, floor date) {
+	var signs []date
+	if !mutant.On("a guess passes the time that a peer has kept") {
+		signs = heard.only(isSure).times()
+	}
+	if d.stored.clockAhead > 0 && d.stored.generation == d.generation && d.carried == 0 && !mutant.On("a guess forgets that the clock was ahead") {
+		signs = append(signs, d.wall()-d.stored.clockAhead)
+	}
+	for _, sign := range signs {
+		if sign >= floor-spread {
+			d.date = min(d.date, max(sign, floor))
+		}
 	}
 }
 
