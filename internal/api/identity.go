@@ -68,7 +68,7 @@ func (s *Server) identify(token string, deadline time.Time) (identity, *call.Err
 		return identity{}, call.Errorf(call.Unauthenticated, "no bearer token was given")
 	}
 	if strings.Contains(token, ".") { // a player's is checked by the cluster's clock
-		if _, err := s.catalog(catalogLasts); err != nil {
+		if err := s.awaitTime(deadline); err != nil {
 			return identity{}, err
 		}
 	}

@@ -19,6 +19,20 @@ func (s *Server) learnTime(cluster, now time.Time) {
 	s.skew.Store(cluster.UnixNano() - s.started.UnixNano() - int64(now.Sub(s.started)))
 }
 
+// awaitTime blocks while the node asks its peers for the time, since its own clock might end a good token, or refuse a good request ID.
+func (s *Server) awaitTime(deadline time.Time) *call.Error {
+	const again = 10 * time.Millisecond
+	for maxAge := catalogLasts; ; maxAge = again {
+		if _, err := s.catalog(maxAge); err != nil || !s.awaitsTime.Load() {
+			return err
+		}
+		if time.Until(deadline) < again {
+			return call.Errorf(call.NoQuorum, "this node has just started or woken, and has yet to check its clock")
+		}
+		time.Sleep(again)
+	}
+}
+
 func (s *Server) acceptClocks(x *exchange) *call.Error {
 	return x.send(struct{}{}, s.Order(x.Context(), service.Node.AcceptClocks))
 }

@@ -20,3 +20,13 @@ func TestPlayersLogInWhileTheClustersTimeIsBehindTheClocks(t *testing.T) {
 	callAs(t, n, beginningIn(0)).want(t, 200)
 	callAs(t, n, beginningIn(30*time.Minute)).want(t, 401)
 }
+
+func TestNoTokenEndsByAClockThatIsYetToBeChecked(t *testing.T) {
+	t.Parallel()
+	c, key := apitest.Start(t, "a"), newLoginKey("k")
+	n := c.Nodes[0]
+	c.Turn(func() { c.Skew, c.Guessing = 3*time.Hour, true })
+	pasteKeys(t, n, key.jwk("")).want(t, 200)
+	time.AfterFunc(300*time.Millisecond, func() { c.Turn(func() { c.Skew, c.Guessing = 0, false }) })
+	callAs(t, n, key.sign("", claimsOf("alice", time.Hour))).want(t, 200)
+}

@@ -13,6 +13,8 @@ const ClockReach = 10 * time.Second
 type Times interface {
 	// Time never jumps by itself, whatever the wall clocks do.
 	Time() time.Time
+	// AwaitsTime is true for a moment after a start or a long pause, while the node asks its peers. Time may then be far off.
+	AwaitsTime() bool
 	// AcceptClocks has the cluster take its time anew from the regionals' clocks, be that a jump ahead or back.
 	AcceptClocks(done func(*call.Error))
 }

@@ -33,8 +33,9 @@ const (
 
 // A Cluster is a few scripted nodes. One lock serves as the turns of all.
 type Cluster struct {
-	Nodes []*Node
-	Skew  time.Duration // of the cluster's clock; change it within a Turn
+	Nodes    []*Node
+	Skew     time.Duration // of the cluster's clock; change it within a Turn
+	Guessing bool          // the nodes have yet to learn the time; likewise
 
 	turn      sync.Mutex
 	tokens    sync.Map // of token, by credential
@@ -364,6 +365,7 @@ func (n inner) CatalogVersion() uint64           { return n.version }
 func (n inner) Members() []member.Member         { return n.members }
 func (n inner) Functions() []function.Deployment { return n.functions }
 func (n inner) Setting(name string) []byte       { return n.settings[name] }
+func (n inner) AwaitsTime() bool                 { return n.Guessing }
 func (n inner) Time() time.Time                  { return time.Now().Add(n.Skew) }
 
 func (n inner) Status() service.Status {
