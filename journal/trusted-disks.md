@@ -40,6 +40,9 @@ A boot then counts as a whole [watermark](watermark.md). Each rule has a story, 
 The plan had only the first, third and fourth rule. It took a disk that keeps its syncs to hold all that its node has said. But a [bid](bids.md)'s promises leave before their sync, and their log is in memory.
 So the plan would have forked a group with every disk as good as promised. To keep early promises, a booted node would need the word of the absent candidate, which is the very wait that was to end.
 
+The promise was first worded as one about snapshots, since times of birth were to expose every copy. But `cp -a old/. data/` writes into the files that are there, and the original of a moved folder keeps its own.
+On real processes each lost an acknowledged write, after a boot, with the write's other holder out. No check can tell those from a power cut, so the promise is now that the folder never goes back.
+
 We also expected the setting to mend clean stops far apart by itself. It doesn't: those fail even with a whole watermark, for want of an attester.
 
 ## What it gains and costs

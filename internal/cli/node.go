@@ -37,7 +37,7 @@ func nodeFlags(cmd *cobra.Command) (*server.Config, func() error) {
 	flags.StringVar(&self.URL, "client-url", "", "the `URL` at which clients reach it (default: from --client-listen)")
 	flags.StringVar(&cfg.ClientCertFile, "tls-cert", "", "serve clients HTTPS with the certificate in this PEM `file`")
 	flags.StringVar(&cfg.ClientKeyFile, "tls-key", "", "the PEM `file` of that certificate's key")
-	flags.BoolVar(&cfg.TrustDisk, "trust-disk", false, "promise that its volume is never restored from a snapshot, and keeps all that it has synced: it then votes after a power cut, though a peer is out")
+	flags.BoolVar(&cfg.TrustDisk, "trust-disk", false, "promise that its folder never goes back to a snapshot or an old copy, and keeps all that it has synced: it then votes after a power cut, though a peer is out")
 	flags.StringVar(&cfg.Placement, "placement", "follow", placementHelp)
 	seeds := flags.StringSlice("seed", nil, "the peer `HOST:PORT` of a regional; give several")
 	flags.BoolVar(&cfg.DeploySamples, "samples", false, "on a regional: deploy the sample functions, once it runs")

@@ -47,7 +47,7 @@ type Config struct {
 	// JoinToken is used, and not stored, when DataDir has no credentials.
 	JoinToken string
 
-	// TrustDisk is the operator's word that the folder's volume is never put back from a snapshot, and keeps what it has synced through a power cut.
+	// TrustDisk is the operator's word that the folder never goes back to a snapshot or an old copy, and keeps what it has synced through a power cut.
 	// It gains this: after a boot the node votes beside a peer that is out, so a box that dies in a wide power cut stops no group.
 	// It is off because a false word can lose acknowledged writes, and because each takeover then takes a sync longer.
 	// Turn it on for bare boxes with no snapshots, whose drives bear power cuts. See journal/trusted-disks.md.
