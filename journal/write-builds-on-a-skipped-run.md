@@ -24,6 +24,8 @@ The owner runs again each later write that read while a doubted one was pending,
 **What we got wrong.** The first draft ran the call on the owner's state as it was. A take then took adds from the other side of the cut, and its client, which had been told a smaller count, never heard of them.
 Two of 600 seeds and one story showed it. The second run now sees, and takes, only the adds that the first could have seen.
 
+We also trusted every blind run, since all its runs are alike. A tester put a deploy between the two: the site's old code gave what the owner's new code didn't, and a later write spent it. A skipped run is now doubted unless it is blind and of the same version as the one that counts.
+
 | also considered | against it |
 | --- | --- |
 | The later delete subtracts what it had counted | The sum is kept, but a deleted counter goes below zero, and it does nothing for a call that only reads the bank |
@@ -33,4 +35,4 @@ Two of 600 seeds and one story showed it. The second run now sees, and takes, on
 
 The spools of the first three releases hold no calls, and merge as they did.
 
-**Test.** The stories "writes spend what only a skipped run gave them" and "a take runs again beside an add that its site never saw", and `TestNoWriteSpendsWhatOnlyASkippedRunGaveIt`, which plays 500 seeds.
+**Test.** The stories "writes spend what only a skipped run gave them", "a write spends what a blind run gave it, which was repeated under other code" and "a take runs again beside an add that its site never saw", and `TestNoWriteSpendsWhatOnlyASkippedRunGaveIt`, which plays 500 seeds.

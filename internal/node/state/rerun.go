@@ -14,11 +14,17 @@ func (s *Stream) Doubts(w *Write) bool {
 	return w.HasCall() && len(w.Effects) > 0 && !w.Run.Blind && w.Run.Base < s.Doubted && !mutant.On("write builds on a skipped run")
 }
 
-// Pass moves a stream past its next write. Counted says whether the site's run of it is the one that counts.
+// Pass moves a stream past its next write. Counted says whether the site's run of it is the one that counts, or is like that.
 func (s *Stream) Pass(w *Write, counted bool) {
-	if s.Position = w.Position; !counted && !w.Run.Blind {
+	if s.Position = w.Position; !counted {
 		s.Doubted = w.Position
 	}
+}
+
+// RanAlike reports whether a repeat is sure to have done what its request's first run did. Blind runs are alike only under the same code.
+func (d *Draft) RanAlike(w *Write) bool {
+	_, first := d.recordOf(w)
+	return w.Run.Blind && first != nil && (first.FunctionVersion == w.Record.FunctionVersion || mutant.On("blind runs are alike across a deploy"))
 }
 
 // takes is true of the effects that remove a counter's adds, or will.

@@ -15,7 +15,7 @@ import (
 	"tagalong/internal/service"
 )
 
-// "purse kv" also moves a whole count to another key, and spends from a count that is large enough.
+// "purse kv" also moves a whole count to another key, and spends from a count that is large enough. The stingy one's bump gives nothing.
 func init() {
 	purse := functions["kv"]
 	purse.methods = maps.Clone(purse.methods)
@@ -32,6 +32,10 @@ func init() {
 		return object{"count": c.add("c/"+c.arg.Key, -c.arg.N)}
 	}}
 	functions["purse kv"] = purse
+
+	purse.methods = maps.Clone(purse.methods)
+	purse.methods["bump"] = method{true, func(*invocation) object { return object{} }}
+	functions["stingy purse kv"] = purse
 }
 
 // cutOffPurse gives a group whose site at c has lost the owner.
@@ -156,6 +160,16 @@ var _ = tell(
 		back()
 		g.mustHaveCounts(`{"purse1":0,"safe":1}`)
 	}, []string{"write builds on a skipped run"}},
+
+	story{"a write spends what a blind run gave it, which was repeated under other code", causal, func(s *stage) {
+		g, back := s.cutOffPurse()
+		g.writeLocally("bump", `{"key":"bank","n":5}`, "twice")
+		g.writeLocally("move", `{"key":"bank","item":"purse"}`, "")
+		s.deployExport("stingy purse kv")
+		s.mustWork(g.callWith("", s.owner, "bump", `{"key":"bank","n":5}`, "twice").Err)
+		back()
+		g.mustHaveCounts(`{"n":1,"purse":0}`)
+	}, []string{"blind runs are alike across a deploy"}},
 
 	story{"a take runs again beside an add that its site never saw", causal, func(s *stage) {
 		g, back := s.cutOffPurse()
