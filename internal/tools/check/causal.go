@@ -222,7 +222,7 @@ func (c *causalCheck) finish(a *attempt) (found *Finding) {
 	// One answer shows one state, so each key in it must also be as new as the other keys' sources demand.
 	var views []view
 	see := func(_ key, h *causalKey, seen cell) {
-		v := view{causalKey: h, op: a.op, seen: seen, until: a.op.End + 2*c.clockError}
+		v := view{causalKey: h, op: a.op, seen: seen, until: a.op.End + 2*c.clockError, slack: 2 * c.clockError}
 		// A write's result may be that of an earlier run.
 		if a.write == nil {
 			v.fragile = s.to(h.key)
@@ -291,6 +291,7 @@ type view struct {
 	op      *history.Op
 	seen    cell
 	until   history.Time // writes that began later can't show in it
+	slack   history.Time // between two clients' clocks
 	fragile fragile      // to this key
 }
 

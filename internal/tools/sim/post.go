@@ -185,6 +185,19 @@ func (w *world) groupsOf(function string) []*group {
 	return slices.DeleteFunc(slices.Clone(w.groups), func(g *group) bool { return g.Function != function })
 }
 
+// keptWritesAt counts the causal writes that wait for an operator in a node's groups. No other failure may outlast a run.
+func (w *world) keptWritesAt(m *machine) (kept int64) {
+	for _, g := range ask(m.process, func(n *node.Node) []service.FailingGroup { return n.FailingGroups("", len(w.groups)) }) {
+		_ = w.command(m, func(n *node.Node, done func(*call.Error)) { // if it fails, the audit is made again
+			n.Review(g.Group, service.Review{}, func(r service.Reviewed, err *call.Error) {
+				kept += int64(len(slices.DeleteFunc(r.Failed, func(f service.Failed) bool { return f.Kind != "write" })))
+				done(err)
+			})
+		})
+	}
+	return kept
+}
+
 // audit says what is still owed. What can't come right any more ends the run.
 func (w *world) audit() string {
 	books := map[string]map[string]int64{}
@@ -197,11 +210,7 @@ func (w *world) audit() string {
 		books[g.Name] = result.Counts
 	}
 	for _, m := range w.machines {
-		// A causal group may keep writes, which wait for an operator.
-		failing := func(n *node.Node) bool {
-			return slices.ContainsFunc(n.FailingGroups("", len(w.groups)), func(f service.FailingGroup) bool { return f.Function == "post" })
-		}
-		if len(books) > 0 && m.process != nil && ask(m.process, failing) {
+		if len(books) > 0 && m.process != nil && ask(m.process, (*node.Node).Status).Failed != w.keptWritesAt(m) {
 			return m.Name + " still reports failed messages or timers"
 		}
 	}

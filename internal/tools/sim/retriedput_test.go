@@ -139,18 +139,20 @@ func overtakenBefore(look func(*onlooker)) func(*stage) {
 	}
 }
 
-// shareAKey has twelve players put one key at c, each with their session, while it is cut off. All must be answered.
+// shareAKey has twelve players put one key at c, each with their session, while it is cut off. All must be answered,
+// and by c if they are sent in the cut.
 func shareAKey(s *stage, fresh bool) {
 	g := s.asideAt(s.c)
-	playing, until := 12, s.now+4*time.Second
+	playing, cutAt, until := 12, s.now+time.Second, s.now+4*time.Second
 	var play func(session string)
 	play = func(session string) {
 		req := invoking(g.Group, "put", `{"key":"k","value":"x"}`, s.timedID(0))
 		req.FreshID, req.Session, req.Timeout = fresh, session, 5*time.Second
+		inCut := s.now > cutAt
 		s.c.process.post(func() {
 			s.c.process.node.Call(req, func(reply call.Reply) {
-				if reply.Err != nil {
-					s.failf("a put gives %v", reply.Err)
+				if reply.Err != nil || inCut && (reply.Node != s.c.Name || reply.Saved != call.SavedLocal) {
+					s.failf("a put gives %v, from %q, saved=%d", reply.Err, reply.Node, reply.Saved)
 				}
 				if s.now > until {
 					playing--
