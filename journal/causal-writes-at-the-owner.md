@@ -23,10 +23,10 @@ Simulated, at the player (`go test ./internal/tools/sim -run '^$' -bench 'Presen
 
 | writes | every site runs them | only the owner does (a prototype) | with early answers |
 | --- | --- | --- | --- |
-| the game's presence updates: on time | 99.994% | 99.995% | 99.995% |
+| the game's presence updates: on time | 99.994% | 99.995% | 99.993% |
 | their median and p99 | 17.5 and 21.0 ms | 17.3 and 22.2 | 17.3 and 22.2 |
-| those in a cell that is out | 99.66% | 99.73% | 99.70% |
-| one group, from a whole metro | 99.9%, median 19.2 ms | 100%, 24.2 | 100%, 22.3 |
+| those in a cell that is out | 99.66% | 99.73% | 99.66% |
+| one group, from a whole metro | 99.9%, median 19.2 ms | 100%, 24.2 | 99.9%, 22.6 |
 | one group, from three metros | 100% | 32.3% | 100% |
 | reads of that group | 99.9% | not measured | 97.5% |
 
@@ -34,7 +34,7 @@ The last row is the price of hiding a write. A far client that reads within a ro
 
 | `callcost` | syncs | frames | messages | allocations | bytes stored |
 | --- | --- | --- | --- | --- | --- |
-| a causal write | 1.76 → 1.01 | 4.4 → 3.7 | 8.1 → 10.2 | 68 → 40 | 2,273 → 2,886 |
+| a causal write | 1.76 → 1.01 | 4.4 → 3.7 | 8.1 → 10.0 | 68 → 39 | 2,273 → 2,889 |
 | a call of the game | 0.83 → 0.71 | 3.1 → 3.0 | 6.9 → 6.4 | 38 → 29 | 1,233 → 1,183 |
 
 A write used to sync at its site and two buddies, and again in a commit. Now it is only a commit. It stores more, since the owner's own copy takes each write by itself, where it took them in batches.
@@ -47,7 +47,7 @@ A write used to sync at its site and two buddies, and again in a commit. Now it 
 | A forwarded write's expiry holds for one epoch. After a move, each site's next write was turned away once, and 2% of a travelling party's calls were late | The last owner tells its sites of a handoff, and a winner those with streams. None is late now |
 | The owner checked the expiry as a call arrived, and at each look while it waited. A call that waited for a site was sent round and round, and ended in `timeout` with no cause | Only a write that is about to run is checked. One that is turned away gets twice as long each time, so a long queue can't starve it |
 | A site with no stream isn't asked to close. It showed a deleted group for up to 3.6 s | The owner tells it of a delete or an import too |
-| The standby opened its edge's sites on a verdict, and that took their groups over. A standby that stalled gave false verdicts, and 4 of 523 writes were then late at the stalling node | The standby is no longer told of them. Its first call rides a bid. In a cell that is out, reads are as often on time, with a p99 of 20 ms where it was 16; writes are 99.70% on time, and were 99.76% |
+| The standby opened its edge's sites on a verdict, and that took their groups over. A standby that stalled gave false verdicts, and 4 of 523 writes were then late at the stalling node | The standby is no longer told of them. Its first call rides a bid. In a cell that is out, reads are as often on time, with a p99 of 20 ms where it was 16; 7 of 2,970 writes were late with it, and 9 without |
 | A site learnt that it was cut off only from its next renewal, up to 5 s later | A call that is 100 ms overdue has it ask for a quorum's word. Reads come back at once from the router, so the queues that held them back in case of a cut are gone |
 
 Two choices differ from the model. A cut-off site answers a read that has no token even if it hides one of its early writes, since reading in a cut is promised, and such a caller's own writes are not.
