@@ -14,8 +14,13 @@ import (
 // maxEdgeRequestBytes bounds what an edge can have every node keep.
 const maxEdgeRequestBytes = 16 << 10
 
-// ownSettings are those that a node writes under its own name.
-var ownSettings = []string{restartSettings, drainedSettings}
+// ownerOf gives the node, if a setting is one that a node writes under its own name.
+func ownerOf(setting string) (node string, own bool) {
+	if node, own = strings.CutPrefix(setting, restartSettings); own {
+		return node, true
+	}
+	return strings.CutPrefix(setting, drainedSettings)
+}
 
 // EdgeMayAsk reports whether the root runs a method for an edge, which may have been stolen. It may change only its own entries.
 func EdgeMayAsk(edge member.ID, method string, argument []byte) bool {
@@ -31,10 +36,9 @@ func EdgeMayAsk(edge member.ID, method string, argument []byte) bool {
 			(join.Profile.Kind == member.Edge || mutant.On("an edge joins as a regional"))
 	case settingMethod:
 		var setting settingRequest
-		return fromJSON(argument, &setting) && slices.ContainsFunc(ownSettings, func(prefix string) bool {
-			node, ok := strings.CutPrefix(setting.Name, prefix)
-			return ok && member.IDOf(node) == edge
-		}) || mutant.On("an edge changes any setting")
+		readable := fromJSON(argument, &setting)
+		node, own := ownerOf(setting.Name)
+		return readable && own && member.IDOf(node) == edge || mutant.On("an edge changes any setting")
 	case swapMethod: // whichever node first needs the key makes it, and all then hold it
 		var swap swapRequest
 		return fromJSON(argument, &swap) && swap.Name == mintKeySetting && len(swap.Old) == 0 && len(swap.New) == mintKeyBytes

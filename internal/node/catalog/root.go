@@ -90,7 +90,7 @@ func (k *Catalog) RunRoot(inv *function.Invocation) function.Outcome {
 	case swapMethod:
 		return with(inv, r.swap)
 	case settingMethod:
-		return with(inv, func(s settingRequest) function.Outcome { return r.put(settingNames+s.Name, s.Value) })
+		return with(inv, r.set)
 	}
 	return directory.Admit(r.admit).Run(inv)
 }
@@ -224,6 +224,16 @@ func (r root) setStanding(req standingRequest) function.Outcome {
 	}
 	m.Standing, m.Revision = req.Standing, m.Revision+1
 	return r.put(memberName(m.Name), toJSON(m))
+}
+
+func (r root) set(req settingRequest) function.Outcome {
+	// Any number of names have an edge's ID, and every node would keep an entry for each.
+	if node, own := ownerOf(req.Name); own && !mutant.On("an edge has entries under other names") {
+		if m, _ := r.member(node); m.Name != node {
+			return refuse(call.NotFound, "there is no node %.200q", node)
+		}
+	}
+	return r.put(settingNames+req.Name, req.Value)
 }
 
 // minRegionals is how many a new group needs.

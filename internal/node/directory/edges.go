@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"strconv"
+
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 	"tagalong/internal/wire"
@@ -14,7 +16,12 @@ func EdgeMayAsk(of state.Group, method string, argument []byte) bool {
 	case Birth, Publish:
 		var req Request
 		return wire.Decode(argument, &req) == nil && Parent(req.Group) == of &&
-			(!req.Group.System() || method == Birth && req.Group.Public().Function == ShardFunction || mutant.On("an edge moves a shard"))
+			(!req.Group.System() || method == Birth && isShard(req.Group) || mutant.On("an edge moves a shard"))
 	}
 	return false
+}
+
+func isShard(g state.Group) bool {
+	n, _ := strconv.Atoi(g.Public().Name)
+	return g == Shard(n) && n >= 0 && n < Shards || mutant.On("any name passes for a shard's")
 }

@@ -12,7 +12,19 @@ import (
 // noteEdge takes a regional's word for where a call has been, and nobody else's.
 func (r *Router) noteEdge(from member.ID, c *Call) {
 	if (c.Op.ForOperators() || c.Group.System()) && !r.Links.IsRegional(from) && (c.Entry == from || !mutant.On("a call is from the entry that it names")) {
-		c.Edge = from
+		if c.Edge = from; c.Group.System() && !mutant.On("an edge's call to a platform's group is taken whole") {
+			*c = c.essentials()
+		}
+	}
+}
+
+// essentials leaves out whatever a group might keep of a call. A ballot could be the last that there is, and an ID one that is never forgotten.
+// An edge needs neither: it has no seat in the platform's own groups, and all that it may ask of them can be repeated.
+func (m *Call) essentials() Call {
+	return Call{
+		Group: m.Group, Op: m.Op, Method: m.Method, Argument: m.Argument, Lazy: m.Lazy, MayWrite: m.MayWrite,
+		Entry: m.Entry, Number: m.Number, Patience: m.Patience, Birth: m.Birth, Via: m.Via, Gone: m.Gone,
+		Hops: m.Hops, Tainted: m.Tainted, Path: m.Path, Edge: m.Edge, Arrived: m.Arrived,
 	}
 }
 

@@ -177,6 +177,8 @@ var _ = tell(story{"a stolen edge asks the root for changes", strict, func(s *st
 	regional.Kind = member.Regional
 	letter := s.rootCall("setting", fields{"Name": "trust", "Value": []byte("x")})
 	letter.Op, letter.Letter.Number, letter.Caller = route.Deliver, 1, call.Caller{Kind: call.FromGroup, ID: s.g.String()}
+	renumber := s.thiefsCall(directory.Root, "", wire.Encode(&route.Renumbering{Past: 1 << 40}))
+	renumber.Op = route.Renumber
 	s.tellAll(
 		s.rootCall("setting", fields{"Name": "api/players", "Value": []byte("x")}),
 		s.rootCall("setting", fields{"Name": "restart/" + s.d.Name, "Value": []byte("x")}),
@@ -188,7 +190,7 @@ var _ = tell(story{"a stolen edge asks the root for changes", strict, func(s *st
 		s.rootCall("join", fields{"Profile": regional, "DiskID": 2, "Replaces": 1}),
 		s.rootCall("add birthplace", fields{"Era": 1 << 40, "Seats": entryOn(1, s.c).Config.Seats}),
 		s.rootCall("add birthplace", fields{"Seats": []state.SeatID{{Node: 7, Incarnation: 1}}}),
-		letter,
+		letter, renumber,
 	)
 }, []string{
 	"an edge changes any setting", "an edge changes the root", "an edge joins as another node", "an edge joins as a regional",
