@@ -9,8 +9,11 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"strconv"
 	"sync/atomic"
+	"time"
 
+	"tagalong/internal/api/schema"
 	"tagalong/internal/call"
 )
 
@@ -20,6 +23,14 @@ func (s *Server) atRegional(serve func(*exchange) *call.Error) func(*exchange) *
 		return serve
 	}
 	return s.pass
+}
+
+// groupAtRegional is atRegional for an endpoint of one group, which keeps to its timeout even if the regional doesn't.
+func (s *Server) groupAtRegional(serve func(*exchange) *call.Error) func(*exchange) *call.Error {
+	if s.cfg.DialRegional == nil {
+		return serve
+	}
+	return onGroup(func(x *exchange, _ call.Group) *call.Error { return s.pass(x) })
 }
 
 func (s *Server) pass(x *exchange) (failure *call.Error) {
@@ -40,6 +51,9 @@ func (s *Server) pass(x *exchange) (failure *call.Error) {
 			r.Out.URL = &url.URL{Scheme: "http", Host: "regional", Opaque: cmp.Or(in.RawPath, in.EscapedPath()), RawQuery: in.RawQuery}
 			r.Out.Header.Del("Origin") // this node has answered both
 			r.Out.Header.Del("Expect")
+			if deadline, ok := ctx.Deadline(); ok { // the regional's own answer says more, so it must come first
+				r.Out.Header.Set(schema.TimeoutMs, strconv.FormatInt(max(time.Until(deadline).Milliseconds()*9/10, 1), 10))
+			}
 			if r.Out.Body != nil {
 				r.Out.Body = body
 			}

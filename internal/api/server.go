@@ -75,7 +75,7 @@ type Config struct {
 	Console  http.Handler          // if not nil, served to anyone under /console/
 	Metrics  prometheus.Collector  // the host's own, if not nil
 	Usage    func() function.Usage // if not nil; it is called within a turn
-	// DialRegional, at an edge, opens a connection on which a regional serves one request.
+	// DialRegional, at an edge, opens a connection on which a regional serves one request. Until the context ends, it is closed if that falls silent.
 	DialRegional func(context.Context) (net.Conn, error)
 }
 

@@ -20,6 +20,9 @@ import (
 const (
 	regionalsDialed = 5
 	dialRegionalFor = 2 * time.Second
+
+	askRegionalEvery = 2 * time.Second
+	silentAnswers    = 3 // in a row
 )
 
 // dialRegional spreads requests over the regionals that are up, those of this metro first.
@@ -48,11 +51,28 @@ func (l *life) dialRegional(ctx context.Context) (net.Conn, error) {
 		dialing, cancel := context.WithTimeout(ctx, dialRegionalFor)
 		conn, err := l.network.DialRegional(dialing, m.Name, m.Address)
 		if cancel(); err == nil {
+			go l.closeIfSilent(ctx, m.Name, conn)
 			return conn, nil
 		}
 		last = fmt.Errorf("%s: %w", m.Name, err)
 	}
 	return nil, last
+}
+
+// closeIfSilent keeps a request from waiting for ever. It may rightly take minutes, a paused node's kernel keeps its connections open,
+// and the operator's client sees only that this edge is well.
+func (l *life) closeIfSilent(ctx context.Context, regional string, conn net.Conn) {
+	for silences := 0; silences < silentAnswers; {
+		if !sleep(ctx, askRegionalEvery) {
+			return
+		}
+		silences++
+		if _, failure := l.ask(ctx, regional, question{Serial: true}); failure == nil {
+			silences = 0
+		}
+	}
+	l.cfg.Log.Warn("giving up a request that was passed to a regional, which has fallen silent", "regional", regional)
+	_ = conn.Close()
 }
 
 // passedRequests is a net.Listener for the connections on which edges pass requests to this regional.
