@@ -193,6 +193,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A backup after a restore that had failed for some groups passed for a whole one](backup-after-failed-restore-doubles-items.md)
 - [A backup got small calls refused](backup-gets-small-calls-refused.md)
 - [A command waited for ever on a paused node](backup-hangs-on-paused-node.md)
+- [A command sent to an edge waited for ever on a paused regional](edge-waits-for-paused-regional.md)
 - [A backup held old settings](backup-has-old-player-settings.md)
 - [A backup that exited 0 lacked saved causal writes](backup-lacks-saved-causal-writes.md)
 - [A kept write counted as saved once a deploy had made its method a read](kept-write-counts-as-saved-when-read.md)
@@ -535,6 +536,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [One function's stalled writes made a node refuse every causal write](stalled-writes-block-all-causal-writes.md)
 - [A watch with no room ran again every 10 ms](starved-watch-spins.md)
 - [One edge could make every node set its disk aside](stolen-edge-empties-every-node.md)
+- [One call of an edge could leave the root with no owner for good](stolen-edge-leaves-root-without-owner.md)
 - [A stolen edge can read or change any group (open)](stolen-edge-reaches-any-group.md)
 - [A bounded read with no time from its caller could be too old](stopped-clock-serves-stale-read.md)
 - [A restore that another had stopped still deployed its code](stopped-restore-deploys-after-the-next.md)
