@@ -474,6 +474,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A restore without --overwrite replaced live groups](restore-overwrites-unasked.md)
 - [One edge that was out stopped a restore at a lowered bound](restore-stops-at-lowered-bound.md)
 - [After a restore, a causal group that had only been read was migrated](restored-empty-causal-group-migrates.md)
+- [A box that was killed at the wrong moment ran on its retired disk](retired-disk-runs-after-a-kill.md)
 - [A retried add survived its own client's delete](retried-add-survives-own-delete.md)
 - [Many writes with large results took a small node past its memory](retried-large-writes-pass-memory.md)
 - [After a hedged delete, the site's next delete destroyed adds that it never counted](retried-take-loses-saved-adds.md)

@@ -9,6 +9,7 @@ import (
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/version"
 	"tagalong/internal/wire"
@@ -103,6 +104,9 @@ func (k *Catalog) Joined() bool {
 
 // tickMembership has the root record the node, and then its restart. The peers that the disk remembers get the first word.
 func (k *Catalog) tickMembership() {
+	if !mutant.On("only news shows that a disk is retired") {
+		k.checkMembership() // an earlier run may have stored that news, and been killed before it could act
+	}
 	k.tickWhereabouts()
 	switch {
 	case k.telling || k.Now() < k.tellAt || !k.Links.Started():

@@ -236,6 +236,26 @@ var _ = tell(
 		g.mustHaveCounts(`{"bank":1,"n":11}`)
 	}, []string{"a retired disk takes its writes with it"}},
 
+	story{"a box hears that its disk was retired, and is killed before it has set that aside", causal, func(s *stage) {
+		g, back := s.cutOffPurse()
+		g.writeLocally("add", `{"key":"n","n":10}`, "")
+		s.c.crash()
+		retired := s.c.disk
+		g.replaceBox(back)
+		for range 2 {
+			s.c.replaceDisk(retired)
+			s.c.start()
+			for until := s.now + progressWithin; s.c.disk == retired; s.pass(100 * time.Microsecond) {
+				if s.now > until {
+					s.failf("the node goes on with its retired disk")
+				}
+			}
+			retired = &disk{reader: reader{keys: retired.keys.Copy()}} // with all that it had heard
+		}
+		s.await(repairWithin, s.weakness)
+		g.awaitKept(1, "retired")
+	}, []string{"only news shows that a disk is retired"}},
+
 	story{"a box returns with writes whose calls an earlier release didn't store", causal, func(s *stage) {
 		g, back := s.cutOffPurse()
 		g.writeLocally("add", `{"key":"n","n":10}`, "")
