@@ -54,7 +54,9 @@ func (l *life) dialRegional(ctx context.Context) (net.Conn, error) {
 			go l.closeIfSilent(ctx, m.Name, conn)
 			return conn, nil
 		}
-		last = fmt.Errorf("%s: %w", m.Name, err)
+		if last = fmt.Errorf("%s: %w", m.Name, err); ctx.Err() != nil {
+			break // or the next would be blamed
+		}
 	}
 	return nil, last
 }
