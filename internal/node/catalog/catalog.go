@@ -211,7 +211,7 @@ func (k *Catalog) RefreshWithin(timeout time.Duration, done func(*call.Error)) {
 	if done != nil {
 		k.awaiting = append(k.awaiting, refresh{k.refreshes + 1, k.Now() + timeout, done})
 	}
-	if k.refreshing {
+	if k.refreshing || k.barred != "" { // a barred node would store none of it, and ask again for ever
 		return
 	}
 	k.refreshing = true

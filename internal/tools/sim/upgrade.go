@@ -42,7 +42,7 @@ func (m *machine) install(release version.Range) {
 // checkVersion demands that a disk which the old release would open holds nothing of the next.
 func (p *process) checkVersion(heard wire.Kind) {
 	if p.hearing > version.First {
-		if format := p.disk.format(); format > p.Versions.Latest || format < p.hearing && heard != wire.Pull && heard != wire.Changes {
+		if format := p.format(); format > p.Versions.Latest || format < p.hearing && heard != wire.Pull && heard != wire.Changes {
 			p.failf("%s has a disk of format %d, and a release of version %v, but takes a message of version %d", p.Name, format, p.Versions, p.hearing)
 		}
 	}
