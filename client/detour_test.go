@@ -177,3 +177,17 @@ func TestAPlainWatchNoticesAChangeOfAddressBeforeItsReadTimesOut(t *testing.T) {
 		t.Errorf("the held read ended with %s", code)
 	}
 }
+
+func TestARedialLeavesRoomForTheThirdEntry(t *testing.T) {
+	r := start(t, client.Config{HTTP: true})
+	r.a.Script(hang)
+	r.b.Script(hang)
+	p := r.player(r.a, r.b, r.c)
+	ended := begin(p, read("strict"))
+	apitest.Await(t, "the call is hedged", func() bool { return len(r.b.Received()) > 0 })
+	r.cutDomain(hang) // from now on a speaks, so only being overdue moves the call
+	r.keepCalling(p, read("causal"))
+	if reply := <-ended; reply.Entry != "c" {
+		t.Errorf("answered by %q: %v", reply.Entry, reply.Err)
+	}
+}

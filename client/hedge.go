@@ -50,7 +50,7 @@ func (op *operation) hedgeAt(overdue, carried bool) *route {
 		}
 	}
 	heard := slices.ContainsFunc(mute, func(r *route) bool { return c.elapsed()-r.heard < c.patience() })
-	if !carried || heard && !overdue || !op.hedged && !op.affordsHedge() || len(op.open) >= maxOpenAttempts {
+	if !carried || heard && !overdue || !op.hedged && !op.affordsHedge() || op.entriesAsked() >= maxEntriesAsked {
 		return nil
 	}
 	if len(mute) > 1 { // their whole domain may be out, and then neither can say so
@@ -63,6 +63,16 @@ func (op *operation) hedgeAt(overdue, carried bool) *route {
 		return next
 	}
 	return nil
+}
+
+// entriesAsked counts the entries that have the call. After a redial, one may have it twice.
+func (op *operation) entriesAsked() (count int) {
+	for i, a := range op.open {
+		if slices.IndexFunc(op.open, func(other *attempt) bool { return other.link == a.link }) == i {
+			count++
+		}
+	}
+	return count
 }
 
 // redial sends a plain call once more, on a new connection. Nothing else tells a dead connection from a slow entry.

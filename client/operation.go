@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	maxOpenAttempts = 3
+	maxEntriesAsked = 3
 	firstBackoff    = 4 * time.Millisecond
 	longestBackoff  = time.Second
 )
