@@ -130,6 +130,7 @@ export class Client {
 
   /** Brings all the strict groups that are named for a player to this client's entry. Call it once, when the app opens. */
   here(player: string): void {
+    checkNames({ player });
     this.#unannounced = this.#arrivedAt ? undefined : player;
     this.#arrivedAt?.send(outgoing.approach(true, { function: "", group: player }, ""));
   }
@@ -166,6 +167,7 @@ export class Client {
    * Each begins with the prefix: a player's own groups need one that begins with its ID and a slash.
    */
   names(functionName: string, prefix = ""): Names {
+    checkNames({ function: functionName, group: prefix });
     const key = JSON.stringify([functionName, prefix]);
     const names = this.#names.get(key) ?? new SpareNames(this.#context, functionName, prefix);
     this.#names.set(key, names);

@@ -95,6 +95,8 @@ describe("calls", () => {
       expect(error).toMatchObject({ code, applied: "no" });
     }
     await expect(own.watch("spend").next()).rejects.toMatchObject({ code: "bad_request" });
+    expect(() => client.here("ann\uD800")).toThrow(TagalongError);
+    expect(() => client.names("inventory\uD800")).toThrow(TagalongError);
   });
 
   test("connect names what is wrong", async () => {
