@@ -186,6 +186,23 @@ func fitsHeader(text string) bool {
 	return textproto.TrimString(text) == text && !strings.ContainsFunc(text, func(r rune) bool { return r < ' ' && r != '\t' || r == 0x7f })
 }
 
+// fetch makes a request, and again with a new token if its own is refused.
+func (w *web) fetch(ctx context.Context, method, address string, header http.Header, body []byte) (data []byte, failure *Error) {
+	refused := func() bool {
+		data, failure = readAll(w.open(ctx, method, address, header.Clone(), body)) // which waits for a renewal
+		return failure != nil && failure.Code == Unauthenticated && !failure.MaybeApplied && w.tokens.source != nil
+	}
+	if !refused() {
+		return data, failure
+	}
+	// A source that had only just been asked isn't asked again before its pause is over.
+	if refused() && !closedWithin(ctx.Done(), renewPause) {
+		w.tokens.refused()
+		refused()
+	}
+	return data, failure
+}
+
 // exchange sends bytes as they are and anything else as JSON, and reads the answer likewise.
 func exchange[T any](ctx context.Context, w *web, method, address string, in any) (out T, _ error) {
 	body, raw := in.([]byte)
@@ -200,10 +217,7 @@ func exchange[T any](ctx context.Context, w *web, method, address string, in any
 		}
 		header.Set("Content-Type", "application/json")
 	}
-	data, failure := readAll(w.open(ctx, method, address, header, body))
-	if failure != nil && failure.Code == Unauthenticated && !failure.MaybeApplied && w.tokens.source != nil {
-		data, failure = readAll(w.open(ctx, method, address, header.Clone(), body)) // which waits for a new token
-	}
+	data, failure := w.fetch(ctx, method, address, header, body)
 	if failure != nil {
 		return out, failure
 	}

@@ -432,6 +432,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A client goes back to a replaced value, with the owner in reach](reader-goes-back-with-owner-in-reach.md)
 - [Reconnections used up a kept write's receipts](reconnections-use-up-receipts.md)
 - [Request records travel whole with each move](records-travel-with-each-move.md)
+- [Over plain HTTP, a redial kept a call from its third entry](redial-keeps-call-from-third-entry.md)
 - [In a heavy overload a refusal said that the outcome is unknown](refusal-in-doubt-without-fault.md)
 - [A player was shown another's refusal](refusal-shown-to-another-player.md)
 - [A refused deploy left its lower bound in force](refused-deploy-lowers-bound.md)
@@ -451,6 +452,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [The repeat of an applied write said "not applied"](repeat-of-applied-write-says-no.md)
 - [The repeat of an applied write was refused after a deploy](repeat-refused-after-deploy.md)
 - [A box that was replaced beside an outage left `status` under strength](replaced-box-beside-outage-leaves-under-strength.md)
+- [A move or a minted name failed if its token ended just after a login](request-fails-just-after-login.md)
 - [Unfinished heads took a node past its memory](request-heads-pass-memory-budget.md)
 - [A request ID could arrive as another](request-id-changes-on-the-way.md)
 - [Finishing a restore emptied a group whose message had never run](rerun-restore-empties-live-function.md)

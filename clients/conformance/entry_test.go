@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,6 +22,7 @@ type stage struct {
 	*testing.T
 	adapter adapter
 	a, b, c *entry
+	expired atomic.Bool // a client's first token has, for requests over HTTP
 
 	mu   sync.Mutex // held while a script runs
 	skew time.Duration
@@ -87,6 +89,10 @@ func (s *stage) locked(f func()) {
 }
 
 func (e *entry) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path != record.Path && e.stage.expired.Load() && r.Header.Get("Authorization") == "Bearer token" {
+		http.Error(w, `{"code":"unauthenticated","detail":"token is expired","applied":"no"}`, http.StatusUnauthorized)
+		return
+	}
 	if r.URL.Path != record.Path {
 		_ = json.NewEncoder(w).Encode(map[string]any{"entries": []any{map[string]string{"name": e.name, "url": e.url}}})
 		return

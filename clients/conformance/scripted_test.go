@@ -39,6 +39,7 @@ func TestWithScriptedEntries(t *testing.T) {
 		tell("a given-up write that is now refused is called off", callOff)
 		tell("given-up calls hold up no method that is new", manyGivenUp)
 		tell("a read that has become a write keeps its order", readBecomesWrite)
+		tell("a move outlasts a token that ends just after its login", tokenEndsAtOnce)
 	})
 }
 
@@ -438,4 +439,13 @@ func readBecomesWrite(s *stage) {
 	p.call(g, "put", "")
 	s.a.plays(deployed)
 	equal(s, "applied", passed.fails("out_of_turn").applied, "no")
+}
+
+// A login service may give the same token until that expires.
+func tokenEndsAtOnce(s *stage) {
+	p := s.adapter.start(s, "token")
+	p.connect(s.a.url).must()
+	p.setToken("renewed")
+	s.expired.Store(true)
+	p.do("move", "1", "1")
 }

@@ -45,6 +45,17 @@ namespace Tagalong
             Renew();
         }
 
+        /// <summary>Gives a token in place of one that was refused, if need be after the source's pause. It may be the same one.</summary>
+        public async Task<string> Replace(string token)
+        {
+            Refused();
+            var next = await Get();
+            if (next != token || source == null) return next;
+            await loop.AtMost(RenewPauseMs, Loop.Promise<bool>().Task);
+            Refused();
+            return await Get();
+        }
+
         /// <summary>Plans a renewal for when a quarter of the token's remaining life is left.</summary>
         public void ExpiresAt(double expires, double now) => dueAt = Math.Min(dueAt, expires - (expires - now) / 4);
 

@@ -23,8 +23,7 @@ namespace Tagalong
             }
             catch (TagalongException refusal) when (refusal.Code == ErrorCode.Unauthenticated)
             {
-                context.Tokens.Refused();
-                var renewed = await context.Tokens.Get();
+                var renewed = await context.Tokens.Replace(token);
                 if (renewed == token) throw;
                 return await FetchOnce(context.Loop.Platform, new Uri(url), renewed, bytes, late.Token);
             }

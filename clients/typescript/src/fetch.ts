@@ -13,8 +13,7 @@ export async function fetchJson<T>(
     return await fetchOnce(url, token, signal, body);
   } catch (error) {
     if ((error as TagalongError).code !== "unauthenticated") throw error;
-    tokens.refused();
-    const renewed = await tokens.get();
+    const renewed = await tokens.replace(token);
     if (renewed === token) throw error;
     return fetchOnce(url, renewed, signal, body);
   }

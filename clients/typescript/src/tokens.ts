@@ -39,6 +39,16 @@ export class Tokens {
     void this.#renew();
   }
 
+  /** Gives a token in place of one that was refused, if need be after the source's pause. It may be the same one. */
+  async replace(token: string): Promise<string> {
+    this.refused();
+    const next = await this.get();
+    if (next !== token || !this.#source) return next;
+    await new Promise((resolve) => setTimeout(resolve, renewPauseMs));
+    this.refused();
+    return this.get();
+  }
+
   /** Plans a renewal for when a quarter of the token's remaining life is left. */
   expiresAt(expires: number, now: number): void {
     this.#dueAt = Math.min(this.#dueAt, expires - (expires - now) / 4);
