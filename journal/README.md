@@ -214,6 +214,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A backup beside many lost groups saved nothing](backup-saves-nothing-beside-many-lost-groups.md)
 - [Bad tokens made every node fetch the login keys once a second](bad-tokens-flood-login-service.md)
 - [A far site confirmed a result that wasn't stored](blind-run-goes-by-map-order.md)
+- [After a deploy, a repeat replaced an early answer](early-answer-across-deploy.md)
 - [A bounded read at the owner showed a key as expired beside its renewal](bounded-owner-shows-key-expired-beside-renewal.md)
 - [A bounded read showed a key as ended that was always renewed in time](bounded-read-shows-renewed-key-expired.md)
 - [An import that broke off left its parts in the group for good](broken-import-leaves-parts.md)

@@ -9,7 +9,8 @@ import (
 )
 
 // A site is far if a commit through the owner would be late. It answers a write early, once its buddies hold that, if no order could
-// change the answer: the run is blind, and no other call has had its ID. Nobody is shown the write until it has committed.
+// change the answer: the run is blind, no other call has had its ID, and its lease allows it (lease.go).
+// Nobody is shown the write until it has committed.
 
 // keepIdleStream is how long a far site keeps its stream after the last such write. If the site goes out meanwhile, the group waits for it.
 const keepIdleStream = 20 * time.Second
@@ -33,7 +34,7 @@ func (k *Keeper) Wrote(c *route.Call, a *route.Answer) {
 	if r.sighted[c.Method] = !a.Blind; a.Blind {
 		r.earlyUntil = k.Now() + keepIdleStream
 	}
-	if r.streamIsAmiss() && !r.closed {
+	if (r.streamIsAmiss() || r.lacksLease()) && !r.closed {
 		r.renew(false)
 	}
 }
@@ -57,7 +58,7 @@ func (r *replica) serveEarly(q *Request) {
 	}
 	view, _ := r.viewFor(true)
 	job, _ := r.prepare(q, &view.Header)
-	if record, err := r.check(q); job == nil || !job.Write || record != nil || err != nil {
+	if record, err := r.check(q); job == nil || !job.Write || record != nil || err != nil || !r.leaseAllows(q.Call.ID, job.Version) {
 		r.forward(q, "")
 		return
 	}
@@ -75,6 +76,8 @@ func (r *replica) finishEarly(q *Request, run *run) {
 		r.forward(q, "")
 	default:
 		r.earlyUntil = r.keeper.Now() + keepIdleStream
-		r.save(q, call.SavedYes)
+		if r.save(q, call.SavedYes); r.lacksLease() { // which a minted ID didn't need
+			r.renew(false)
+		}
 	}
 }

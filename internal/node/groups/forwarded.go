@@ -54,6 +54,7 @@ func (s *Server) answerIfExpired(g *group, c *route.Call) bool {
 // ridesBid reports whether a causal call can be served at once, and by one write. A postponement or a fence would make a second.
 func (s *Server) ridesBid(g *group, c *route.Call) bool {
 	_, awaitsSite := g.awaitedStream(c)
+	awaitsSite = awaitsSite || len(s.earlyStreams(g, c, s.VersionOf(g.Group))) > 0
 	standing, _ := g.Header.Judge(&c.Past, g.Group, g.Keys(), state.Position{})
 	migrates := s.Invoker.Migration(g.Group, &g.Header) != nil && !mutant.On("a call rides a bid though a migration is due")
 	return standing == state.Met && !awaitsSite && !migrates && !c.Order.GivenUp && !mutant.On("no causal call rides a bid")

@@ -47,7 +47,7 @@ func (s *Server) invoke(g *group, c *route.Call) {
 		s.serveWatch(g, c, job)
 	case reads && s.joinRead(g, c):
 		s.Invoker.Release(job)
-	case job.Write && s.answerIfExpired(g, c):
+	case job.Write && (s.answerIfExpired(g, c) || s.awaitsEarlyAnswer(g, c, job.Version)):
 	default:
 		job.Now, job.SkippedTicks = now, c.SkippedTicks
 		s.run(g, c, job)

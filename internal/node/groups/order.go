@@ -2,10 +2,8 @@ package groups
 
 import (
 	"tagalong/internal/call"
-	"tagalong/internal/node/copies"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/route"
-	"tagalong/internal/node/turn"
 )
 
 // answerUnlessInTurn answers a write that its client's order forbids to run, and reports whether it did.
@@ -52,12 +50,8 @@ func (s *Server) heardFromSites(g *group, c *route.Call) bool {
 		if d := g.Draft(); d.Header.Requests.Age >= age {
 			s.write(g, d, nil)
 		}
-	} else if now := s.Now(); now >= g.flushAt {
-		g.flushAt = now + 4*turn.Tick
-		for i := range streams {
-			s.flush(g, &streams[i], true)
-			s.Links.Send(streams[i].Holders[0].Node, copies.NewRenewal(g.Group, &streams[i]))
-		}
+	} else {
+		s.urgeSites(g, streams)
 	}
 	s.wait(g, c, forFence.at(s.Links.Name(streams[0].Holders[0].Node)))
 	return false

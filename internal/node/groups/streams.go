@@ -55,17 +55,24 @@ func (s *Server) subscribe(g *group, c *route.Call, sub *copies.Subscription) {
 	})
 }
 
-// noteStream opens a site's stream, or records what the site has seen.
+// noteStream opens a site's stream, or records what the site has seen and renews its lease.
 func (s *Server) noteStream(g *group, theirs *state.Stream) {
 	d := g.Draft()
 	if theirs.ID == 0 {
 		if len(theirs.Holders) > 0 && !slices.ContainsFunc(state.Streams(d), func(open state.Stream) bool { return open.Nonce == theirs.Nonce }) {
-			d.Open(&state.Stream{ID: g.Header.Stamp.Seq + 1, Nonce: theirs.Nonce, Holders: theirs.Holders, Lineage: theirs.Lineage}, s.VersionOf(g.Group))
+			stream := state.Stream{ID: g.Header.Stamp.Seq + 1, Nonce: theirs.Nonce, Holders: theirs.Holders, Lineage: theirs.Lineage}
+			s.renewLease(g, &stream, theirs.Lease)
+			d.Open(&stream, s.VersionOf(g.Group))
 		}
-	} else if stream, open := state.StreamByID(d, theirs.ID); open && (theirs.Seen > stream.Seen+seenStep || stream.Seen < g.mustBeSeen && theirs.Seen >= g.mustBeSeen) {
-		stream.Seen, stream.Heard = theirs.Seen, g.Header.Version
-		d.SetStream(&stream)
-		d.ForgetFormer()
+	} else if stream, open := state.StreamByID(d, theirs.ID); open {
+		renewed := s.renewLease(g, &stream, theirs.Lease)
+		if theirs.Seen > stream.Seen+seenStep || stream.Seen < g.mustBeSeen && theirs.Seen >= g.mustBeSeen {
+			stream.Seen, stream.Heard = theirs.Seen, g.Header.Version
+			d.SetStream(&stream)
+			d.ForgetFormer()
+		} else if renewed {
+			d.SetStream(&stream)
+		}
 	}
 	if len(d.Changes()) > 0 {
 		s.write(g, d, nil)

@@ -55,13 +55,19 @@ func (iv *Invoker) migratesSince(header *state.Header, current *function.Deploym
 		missedMigration(iv.Catalog.Versions(current.Name), header.FunctionVersion) != nil
 }
 
-// Revert binds a job to the latest code that can read a state without a migration. If it can't, it gives the answer.
-// The caller must pass that version's rules too, so that a rule which either has narrowed holds.
-func (iv *Invoker) Revert(job *Job, header *state.Header) *route.Answer {
-	versions := iv.Catalog.Versions(job.Group.Function)
+// Readers gives a function's versions, up to the last that can read a state without a migration.
+func (iv *Invoker) Readers(name string, header *state.Header) []function.Deployment {
+	versions := iv.Catalog.Versions(name)
 	for missed := missedMigration(versions, header.FunctionVersion); missed != nil; missed = missedMigration(versions, header.FunctionVersion) {
 		versions = versions[:missed.Version-1]
 	}
+	return versions
+}
+
+// Revert binds a job to the latest code that can read a state without a migration. If it can't, it gives the answer.
+// The caller must pass that version's rules too, so that a rule which either has narrowed holds.
+func (iv *Invoker) Revert(job *Job, header *state.Header) *route.Answer {
+	versions := iv.Readers(job.Group.Function, header)
 	var d *function.Deployment
 	if len(versions) > 0 {
 		d = &versions[len(versions)-1]

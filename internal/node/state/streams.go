@@ -22,6 +22,7 @@ type Stream struct {
 	Doubted uint64
 	// Forgotten is above the Age of each record that the group has dropped although the site may not have seen it.
 	Forgotten int64
+	Lease     Lease
 }
 
 // Code implements wire.Value.
@@ -31,7 +32,8 @@ func (s *Stream) Code(c *wire.Coder) {
 	codeSeats(c, &s.Holders)
 	wire.Uint(c, &s.Drained)
 	wire.Uint(c, &s.Position)
-	more := s.Heard != 0 || s.Doubted != 0 || s.Forgotten != 0
+	leased := s.Lease != Lease{}
+	more := s.Heard != 0 || s.Doubted != 0 || s.Forgotten != 0 || leased
 	if wire.Int(c, &s.Seen); wire.More(c, s.Lineage != 0 || more) {
 		wire.Fixed64(c, &s.Lineage)
 	}
@@ -39,6 +41,9 @@ func (s *Stream) Code(c *wire.Coder) {
 		wire.Uint(c, &s.Heard)
 		wire.Uint(c, &s.Doubted)
 		wire.Int(c, &s.Forgotten)
+	}
+	if wire.More(c, leased) {
+		s.Lease.Code(c)
 	}
 }
 

@@ -58,8 +58,8 @@ var _ = tell(
 	// 5
 	story{"another call comes under a used ID to a far site", causal, func(s *stage) {
 		g := s.carefulFarAt(s.c)
-		s.mustWork(g.callWith("", s.owner, "put", putCause, "used").Err)
-		s.mustGet(call.Conflict, g.callWith("", s.c, "put", putEffect, "used"))
+		s.mustWork(g.callWith("", s.owner, "put", putCause, idOf("used")).Err)
+		s.mustGet(call.Conflict, g.callWith("", s.c, "put", putEffect, idOf("used")))
 	}, []string{"a used ID is answered early"}},
 
 	// 6
@@ -89,9 +89,9 @@ var _ = tell(
 		r := &onlooker{aside: g, entry: s.c}
 		r.read()
 		s.delayPushes(s.c)
-		g.early("", s.c, "put", putting("k", "bob"), "bob")
+		g.early("", s.c, "put", putting("k", "bob"), idOf("bob"))
 		r.read()
-		g.early("", s.c, "put", annsPut, "ann")
+		g.early("", s.c, "put", annsPut, idOf("ann"))
 		r.read()
 		g.putAs("ann", s.a)
 		s.pass(5 * time.Second)
@@ -119,7 +119,7 @@ var _ = tell(
 		speak := s.drop(s.c, anyone, wire.Call)
 		g.early("", s.c, "put", putting("k", "first"), "")
 		speak()
-		s.mustWork(g.callWith("", s.c, "put", putting("k", "second"), "used").Err)
+		s.mustWork(g.callWith("", s.c, "put", putting("k", "second"), idOf("used")).Err)
 		s.pass(5 * time.Second)
 		g.mustShow("", s.owner, "k", "second")
 	}, []string{"a forwarded call passes its site's writes"}},
@@ -128,7 +128,7 @@ var _ = tell(
 	story{"an early write is repeated at the owner, and overwritten there, before it arrives", causal, func(s *stage) {
 		g := s.carefulFarAt(s.c)
 		s.delayPushes(s.c)
-		g.early("", s.c, "put", annsPut, "ann")
+		g.early("", s.c, "put", annsPut, idOf("ann"))
 		g.putAs("ann", s.owner)
 		g.putAs("bob", s.owner)
 		s.pass(5 * time.Second)
@@ -147,8 +147,8 @@ var _ = tell(
 	story{"a far site is cut off with one early write over another, and the later is repeated", causal, func(s *stage) {
 		g := s.carefulFarAt(s.c)
 		back := s.isolate(s.c, s.d)
-		bob := g.early("", s.c, "put", putting("k", "bob"), "bob")
-		g.early("", s.c, "put", annsPut, "ann")
+		bob := g.early("", s.c, "put", putting("k", "bob"), idOf("bob"))
+		g.early("", s.c, "put", annsPut, idOf("ann"))
 		r := &onlooker{aside: g, entry: s.c, session: bob.Session, saw: []string{"bob"}}
 		r.read()
 		g.putAs("ann", s.owner)

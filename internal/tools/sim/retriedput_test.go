@@ -2,11 +2,14 @@ package sim
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/google/uuid"
 
 	"tagalong/internal/call"
 	"tagalong/internal/knownbug"
@@ -42,9 +45,16 @@ func (r *onlooker) wentBack() error {
 	return nil
 }
 
-// putAs puts a name under an ID of that name.
+// idOf gives a name a UUIDv7 from the world's first moment, since no other kind of ID is answered early.
+func idOf(name string) string {
+	id := uuid.NewSHA1(uuid.Nil, []byte(name))
+	binary.BigEndian.PutUint64(id[:], uint64(epoch.UnixMilli())<<16|0x7000)
+	return id.String()
+}
+
+// putAs puts a name under the ID of that name.
 func (g aside) putAs(name string, at *machine) call.Reply {
-	reply := g.callAt(at, invoking(g.Group, "put", `{"key":"k","value":"`+name+`"}`, name))
+	reply := g.callAt(at, invoking(g.Group, "put", `{"key":"k","value":"`+name+`"}`, idOf(name)))
 	if reply.Err != nil {
 		g.failf("the put of %s at %s gives %v", name, at.Name, reply.Err)
 	}
@@ -89,7 +99,7 @@ func repeatOverItsOwnRead(look func(*onlooker)) func(*stage) {
 		s.pass(400 * ms)
 		g.putAs("bob", s.d)
 		ann.read()
-		repeat := invoking(g.Group, "put", annsPut, "ann")
+		repeat := invoking(g.Group, "put", annsPut, idOf("ann"))
 		repeat.Session = ann.session
 		ann.session = s.callAt(s.d, repeat).Session
 		look(ann)
@@ -105,9 +115,9 @@ var _ = tell(
 	story{"a put is repeated over such a one, and its client then reads in haste", causal, repeatOverItsOwnRead((*onlooker).readInHaste), nil},
 )
 
-// putFresh is the first attempt of a put that has its name for an ID.
+// putFresh is the first attempt of a put under the ID of its name.
 func (g aside) putFresh(name string, at *machine, session string, after ...call.Earlier) call.Reply {
-	req := invoking(g.Group, "put", `{"key":"k","value":"`+name+`"}`, name)
+	req := invoking(g.Group, "put", `{"key":"k","value":"`+name+`"}`, idOf(name))
 	req.FreshID, req.Session, req.Order = true, session, call.Order{Nonce: 1, After: after}
 	reply := g.callAt(at, req)
 	g.mustWork(reply.Err)
@@ -207,8 +217,8 @@ var _ = tell(
 		began := s.now
 		first := g.putFresh("1", s.c, "").Session
 		g.putFresh("2", s.c, first)
-		g.putFresh("3", s.c, first, call.Earlier{ID: "2", Nonce: 1})
-		g.putFresh("4", s.c, first, call.Earlier{ID: "3", Nonce: 1})
+		g.putFresh("3", s.c, first, call.Earlier{ID: idOf("2"), Nonce: 1})
+		g.putFresh("4", s.c, first, call.Earlier{ID: idOf("3"), Nonce: 1})
 		if s.now-began > 500*ms {
 			s.failf("the calls wait %v for the owner", s.now-began)
 		}
@@ -263,7 +273,7 @@ func overtakenInReach(s *stage, method, argument string, overwrite func(*onlooke
 	g.putFresh("bob", s.c, "")
 	r.read()
 	s.after(300*ms, func() {
-		repeat := invoking(g.Group, method, argument, "ann")
+		repeat := invoking(g.Group, method, argument, idOf("ann"))
 		repeat.Timeout = time.Second
 		s.owner.process.post(func() { s.owner.process.node.Call(repeat, func(call.Reply) {}) })
 	})
@@ -285,8 +295,8 @@ func neverGoesBack(overwrite func(*onlooker)) func(*stage) {
 
 // pipeline has Bob write another key, in a call that left before his put was answered.
 func (r *onlooker) pipeline() {
-	next := invoking(r.Group, "add", `{"key":"n","n":1}`, "next")
-	next.FreshID, next.Order = true, call.Order{Nonce: 1, After: []call.Earlier{{ID: "bob", Nonce: 1}}}
+	next := invoking(r.Group, "add", `{"key":"n","n":1}`, idOf("next"))
+	next.FreshID, next.Order = true, call.Order{Nonce: 1, After: []call.Earlier{{ID: idOf("bob"), Nonce: 1}}}
 	began, reply := r.now, r.callAt(r.entry, next)
 	if r.mustWork(reply.Err); r.now-began > 400*ms {
 		r.failf("a pipelined write waits %v", r.now-began)
@@ -330,7 +340,7 @@ func TestNoClientGoesBackAfterItsOwnSwap(t *testing.T) {
 	const swap = `{"key":"k","old":"bob","new":"ann"}`
 	holds(t, func(s *stage) error {
 		return overtakenInReach(s, "cas", swap, func(ann *onlooker) {
-			req := invoking(ann.Group, "cas", swap, "ann")
+			req := invoking(ann.Group, "cas", swap, idOf("ann"))
 			req.FreshID = true
 			reply := ann.callAt(ann.entry, req)
 			if ann.session = reply.Session; bytes.Contains(reply.Result, []byte(`"swapped":true`)) {
