@@ -169,6 +169,7 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 
 ## Measuring
 
+- [What the fixes for wrong answers cost the main job](cost-of-right-answers.md)
 - [The baseline](baseline.md)
 - [Making the generator no kinder than life](true-measure.md)
 - [Keeping the generator's timers out of the latency](replay-timing.md)

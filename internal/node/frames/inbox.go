@@ -38,7 +38,7 @@ type Inbox struct {
 }
 
 type tally struct {
-	name  string
+	of    reflect.Type
 	count uint64
 }
 
@@ -57,7 +57,7 @@ func Handle[M any, P Message[M]](in *Inbox, f func(Sender, P)) {
 func HandleInPlace[M any, P Message[M]](in *Inbox, f func(Sender, P)) {
 	msg := P(new(M))
 	kind := msg.Kind()
-	in.handled[kind].name = strings.ToLower(reflect.TypeFor[M]().Name())
+	in.handled[kind].of = reflect.TypeFor[M]()
 	in.handlers[kind] = func(from Sender, body []byte) error {
 		in.handled[kind].count++
 		err := in.coder.Decode(body, msg)
@@ -98,8 +98,19 @@ func (in *Inbox) Messages() map[string]uint64 {
 	counts := map[string]uint64{}
 	for _, kind := range in.handled {
 		if kind.count > 0 {
-			counts[kind.name] = kind.count
+			counts[strings.ToLower(kind.of.Name())] = kind.count
 		}
 	}
 	return counts
+}
+
+// Types gives the type of each kind that has a handler.
+func (in *Inbox) Types() map[wire.Kind]reflect.Type {
+	types := map[wire.Kind]reflect.Type{}
+	for kind, handled := range in.handled {
+		if handled.of != nil {
+			types[wire.Kind(kind)] = handled.of
+		}
+	}
+	return types
 }

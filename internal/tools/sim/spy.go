@@ -16,6 +16,9 @@ import (
 // spy is a node's log. It tells the world what the node sends and receives, and writes the trace.
 type spy struct{ *process }
 
+// overhear, if set, is told of every message that any node takes.
+var overhear func(wire.Message)
+
 func (spy) Enabled(context.Context, slog.Level) bool { return true }
 func (s spy) WithAttrs([]slog.Attr) slog.Handler     { return s }
 func (s spy) WithGroup(string) slog.Handler          { return s }
@@ -30,6 +33,9 @@ func (s spy) Handle(_ context.Context, record slog.Record) error {
 			} else {
 				message = a.Value.Any().(wire.Message)
 			}
+		}
+		if overhear != nil && record.Message == "<-" {
+			overhear(message)
 		}
 		s.work(messageCost)
 		s.noteMessage(record.Message, peer, message)
