@@ -152,7 +152,7 @@ func (a *Admin) Mint(ctx context.Context, function, prefix string, count int) ([
 }
 
 func (w *web) mint(ctx context.Context, base, function, prefix string, count int) ([]string, error) {
-	got, err := exchange[schema.Names](ctx, w, http.MethodPost, join(base+"/v1/names", function), schema.NamesWanted{Prefix: prefix, Count: count})
+	got, err := exchange[schema.Names](repeatable(ctx), w, http.MethodPost, join(base+"/v1/names", function), schema.NamesWanted{Prefix: prefix, Count: count})
 	if err == nil && len(got.Names) == 0 {
 		return nil, lost(errNoNode, false)
 	}

@@ -186,11 +186,19 @@ func fitsHeader(text string) bool {
 	return textproto.TrimString(text) == text && !strings.ContainsFunc(text, func(r rune) bool { return r < ' ' && r != '\t' || r == 0x7f })
 }
 
+type repeatableKey struct{}
+
+// repeatable marks a request that may be made again although it has run, as when its token ended before the answer.
+func repeatable(ctx context.Context) context.Context {
+	return context.WithValue(ctx, repeatableKey{}, true)
+}
+
 // fetch makes a request, and again with a new token if its own is refused.
 func (w *web) fetch(ctx context.Context, method, address string, header http.Header, body []byte) (data []byte, failure *Error) {
 	refused := func() bool {
 		data, failure = readAll(w.open(ctx, method, address, header.Clone(), body)) // which waits for a renewal
-		return failure != nil && failure.Code == Unauthenticated && !failure.MaybeApplied && w.tokens.source != nil
+		harmless := failure != nil && (!failure.MaybeApplied || ctx.Value(repeatableKey{}) != nil)
+		return harmless && failure.Code == Unauthenticated && w.tokens.source != nil
 	}
 	if !refused() {
 		return data, failure

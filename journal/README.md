@@ -559,6 +559,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A timer rang ten seconds late behind keys that had ended](timer-waits-behind-ended-keys.md)
 - [Timers with large arguments that fell due together took a node past its memory](timers-due-together-pass-memory.md)
 - [A token's check outlasted the call's timeout](token-check-outlasts-timeout.md)
+- [In Go, minting a name failed if the token ended meanwhile](token-ends-while-name-is-minted.md)
 - [WebSockets with no token took a node past its memory](tokenless-sockets-fill-a-node.md)
 - [A first-release store with a torn manifest was set aside](torn-manifest-of-first-release.md)
 - [Some traces' times were misread](trace-times-misread-silently.md)

@@ -1,6 +1,6 @@
 # A move or a minted name failed if its token ended just after a login
 
-**Found by** a rare failure of "calls and watches outlive their tokens" on a busy machine, where the token source may give a token that is about to end. So does any login library that keeps a token until it expires.
+**Found by** reading the code, in search of [another failure](token-ends-while-name-is-minted.md). A login library that keeps a token until it expires brings it about.
 
 **How it showed.** In all three clients the request failed as `unauthenticated`, though the source had a good token by then.
 

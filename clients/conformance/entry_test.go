@@ -90,11 +90,15 @@ func (s *stage) locked(f func()) {
 
 func (e *entry) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.URL.Path != record.Path && e.stage.expired.Load() && r.Header.Get("Authorization") == "Bearer token" {
-		http.Error(w, `{"code":"unauthenticated","detail":"token is expired","applied":"no"}`, http.StatusUnauthorized)
+		applied := "no"
+		if r.Method == http.MethodPost { // as if the token had ended while it ran
+			applied = "unknown"
+		}
+		http.Error(w, `{"code":"unauthenticated","detail":"token is expired","applied":"`+applied+`"}`, http.StatusUnauthorized)
 		return
 	}
 	if r.URL.Path != record.Path {
-		_ = json.NewEncoder(w).Encode(map[string]any{"entries": []any{map[string]string{"name": e.name, "url": e.url}}})
+		_ = json.NewEncoder(w).Encode(map[string]any{"entries": []any{map[string]string{"name": e.name, "url": e.url}}, "names": []string{"minted"}})
 		return
 	}
 	socket, err := websocket.Accept(w, r, &websocket.AcceptOptions{Subprotocols: []string{record.Subprotocol}})

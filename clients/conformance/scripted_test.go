@@ -39,7 +39,8 @@ func TestWithScriptedEntries(t *testing.T) {
 		tell("a given-up write that is now refused is called off", callOff)
 		tell("given-up calls hold up no method that is new", manyGivenUp)
 		tell("a read that has become a write keeps its order", readBecomesWrite)
-		tell("a move outlasts a token that ends just after its login", tokenEndsAtOnce)
+		tell("a move outlasts a token that ends just after its login", func(s *stage) { tokenEnds(s, "move", "1", "1") })
+		tell("a name is minted though its token ends meanwhile", func(s *stage) { tokenEnds(s, "name", "f", "") })
 	})
 }
 
@@ -442,10 +443,10 @@ func readBecomesWrite(s *stage) {
 }
 
 // A login service may give the same token until that expires.
-func tokenEndsAtOnce(s *stage) {
+func tokenEnds(s *stage, command ...string) {
 	p := s.adapter.start(s, "token")
 	p.connect(s.a.url).must()
 	p.setToken("renewed")
 	s.expired.Store(true)
-	p.do("move", "1", "1")
+	p.do(command...)
 }
