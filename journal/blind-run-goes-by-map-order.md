@@ -14,4 +14,7 @@ A repeat under the same ID reached the owner first, ran there, and stored anothe
 
 The hash covers the group, so a lucky ID is no use elsewhere, and the module's hash, which no player is told. One who has the very module could search for an ID that gives a certain order. `math/rand` and `c.Rand()` stay out of its reach.
 
-**Test.** `TestRunsOfOneCausalWriteShareTheirMapOrder`. The check above then gave 0 in 20.
+**What the first fix missed.** It hashed the current module. While a migration is postponed the old code runs, so a repeat there got another order than the early answer from before the deploy: 4 times in 4 on real processes.
+The [lease](early-answer-across-deploy.md) rightly let it run, under the same version. The hash is now of the module that runs.
+
+**Tests.** `TestRunsOfOneCausalWriteShareTheirMapOrder`, and the story "an early write is repeated while its site holds up a migration". The first check then gave 0 in 20.

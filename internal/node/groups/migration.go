@@ -66,7 +66,7 @@ func (s *Server) migrate(g *group, c *route.Call, job *invoke.Job) (reverted boo
 		if !g.Header.Postponed && g.freeToWrite() { // for this call alone, which can wait no longer
 			s.postpone(g, state.Postponement{Version: g.closingFor})
 		}
-		refusal := s.Invoker.Revert(job, &g.Header)
+		refusal := s.Invoker.Revert(c, job, &g.Header)
 		if refusal != nil && c.Op == route.Deliver {
 			s.putOffLetter(g, c)
 		} else if refusal != nil {

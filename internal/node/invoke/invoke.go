@@ -135,10 +135,8 @@ func (iv *Invoker) Prepare(c *route.Call, header *state.Header) (*Job, *route.An
 	if method.Write && c.Order.Unsure && iv.wasRead(job.Group.Function, c.Method) {
 		c.Order.Read = true // as its client may have been told
 	}
-	if method.Write && header.Level == call.Causal {
-		job.HashSeed = hashSeed(d.Code, c.Group, c.ID)
-	}
 	job.Write, job.StateBytes = method.Write, header.Bytes
+	job.seedHashing(c, header)
 	job.MayStepAside = c.Op == route.Invoke && c.Watch == 0 && c.Path&call.Failover == 0 // a bid needs its outcome within the turn
 	return job, nil
 }

@@ -66,7 +66,7 @@ func (iv *Invoker) Readers(name string, header *state.Header) []function.Deploym
 
 // Revert binds a job to the latest code that can read a state without a migration. If it can't, it gives the answer.
 // The caller must pass that version's rules too, so that a rule which either has narrowed holds.
-func (iv *Invoker) Revert(job *Job, header *state.Header) *route.Answer {
+func (iv *Invoker) Revert(c *route.Call, job *Job, header *state.Header) *route.Answer {
 	versions := iv.Readers(job.Group.Function, header)
 	var d *function.Deployment
 	if len(versions) > 0 {
@@ -80,5 +80,8 @@ func (iv *Invoker) Revert(job *Job, header *state.Header) *route.Answer {
 		return refusal
 	}
 	job.Code, job.Version, job.Outdated, job.Doubtful = d.Code, d.Version, false, false
+	if !mutant.On("old code goes by the new code's order of maps") {
+		job.seedHashing(c, header)
+	}
 	return nil
 }

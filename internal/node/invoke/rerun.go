@@ -21,6 +21,13 @@ func (job *Job) Spooled(base uint64) state.Run {
 	}
 }
 
+// seedHashing follows each choice of a call's code.
+func (job *Job) seedHashing(c *route.Call, header *state.Header) {
+	if job.Write && header.Level == call.Causal {
+		job.HashSeed = hashSeed(job.Code, c.Group, c.ID)
+	}
+}
+
 // hashSeed gives all runs of a causal request one order of maps, since a blind one is answered before it is known which counts.
 // The module's hash, which no player is told, keeps one from choosing that order by the ID.
 func hashSeed(code function.Code, group state.Group, id state.RequestID) uint64 {
