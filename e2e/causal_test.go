@@ -212,6 +212,6 @@ func oldWritesAreMigrated(t *testing.T, c *localtest.Cluster) {
 	healed := c.MustCall("r2", group, "count", countIt, cutOff.Session()...)
 	euro := map[string]int64{"1": 1, "2": 100}[healed.Header.Get("Tagalong-Function-Version")]
 	wantJSON(t, healed, fmt.Sprintf(`{"count":%d}`, euro*added.Load()))
-	awaitCount(t, c, group, 100*added.Load(), edges...)
+	awaitCount(t, c, group, 100*added.Load(), append(slices.Clone(edges), "r2")...) // whose copy may be the last to hear
 	wantJSON(t, c.MustCall("r2", group, "count", countIt, cutOff.Session()...), fmt.Sprintf(`{"count":%d}`, 100*added.Load()))
 }
