@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 
 	"github.com/tdewolff/parse/v2/js"
@@ -25,6 +26,12 @@ type block struct {
 	pending []string       // functions that exist once the present statement ends
 }
 
+// The bundler numbers even its own helpers and their parameters, if a package with a direct eval has their names.
+var (
+	namingHelper = regexp.MustCompile(`var (__name\d*) = \(target\d*, value\d*\) => (__defProp\d*)\(.*;`)
+	exportHelper = regexp.MustCompile(`var __export\d* = \((target\d*), all\d*\) => \{`)
+)
+
 // restoreNames gives each function its name as soon as it exists. The bundler renames functions, and gives the names back
 // only where they were declared. Earlier lines may have read a name, frozen the function, or named it otherwise.
 func restoreNames(script []byte) ([]byte, error) {
@@ -32,6 +39,11 @@ func restoreNames(script []byte) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the bundle: %w", err)
 	}
+	helper := namingHelper.FindSubmatchIndex(script)
+	if helper == nil {
+		return script, nil
+	}
+	namer, definer := string(script[helper[2]:helper[3]]), string(script[helper[4]:helper[5]])
 	var edits []edit
 	blocks := []*block{{exists: map[string]int{}}}
 	for i, t := range tokens {
@@ -41,6 +53,9 @@ func restoreNames(script []byte) ([]byte, error) {
 			blocks = append(blocks, &block{start: t.end, cases: spells(rest, "{", "case") || spells(rest, "{", "default"), exists: map[string]int{}})
 		case t.kind == js.CloseBraceToken && len(blocks) > 1:
 			blocks = blocks[:len(blocks)-1]
+		case t.start < helper[1]: // no function can be named sooner
+			b.start = helper[1]
+		case i > 0 && tokens[i-1].kind == js.DotToken: // a property declares nothing
 		case t.kind == js.SemicolonToken:
 			for _, name := range b.pending {
 				b.exists[name] = t.end
@@ -52,8 +67,8 @@ func restoreNames(script []byte) ([]byte, error) {
 			b.exists[rest[2].text] = b.start
 		case spells(rest, "", "=", "function"), spells(rest, "", "=", "async", "function"): // as a declaration in an inner block is rewritten
 			b.pending = append(b.pending, t.text)
-		case spells(rest, "__name", "(", "", ",", "", ")", ";") && beginsLine(script, t.start):
-			edits = append(edits, moveNaming(blocks, rest)...)
+		case spells(rest, namer, "(", "", ",", "", ")", ";") && beginsLine(script, t.start):
+			edits = append(edits, moveNaming(blocks, rest, definer)...)
 		}
 	}
 	return apply(script, edits), nil
@@ -70,7 +85,7 @@ func beginsLine(script []byte, place int) bool {
 
 // moveNaming moves the statement `__name(variable, "name");`, unless it names a class. A package that is loaded late has
 // its functions outside the block that names them.
-func moveNaming(blocks []*block, naming []token) []edit {
+func moveNaming(blocks []*block, naming []token, definer string) []edit {
 	variable, name := naming[2].text, naming[4].text
 	for _, b := range slices.Backward(blocks) {
 		if place, declared := b.exists[variable]; declared {
@@ -78,7 +93,7 @@ func moveNaming(blocks []*block, naming []token) []edit {
 			if name == `"`+variable+`"` {
 				return []edit{removal}
 			}
-			text := fmt.Sprintf(` Object.defineProperty(%s, "name", { value: %s })`, variable, name)
+			text := fmt.Sprintf(` %s(%s, "name", { value: %s })`, definer, variable, name)
 			if b.cases && place == b.start { // no statement may stand there, but a case may, and nothing equals a new function
 				return []edit{{place, place, " case" + text + ":"}, removal}
 			}
@@ -99,7 +114,7 @@ func apply(script []byte, edits []edit) (edited []byte) {
 
 // restoreNamespaces has what `import * as` gives inherit nothing. The bundler makes it a plain object.
 func restoreNamespaces(script []byte) []byte {
-	const filling = "var __export = (target, all) => {"
-	const bare = ` Object.setPrototypeOf(__defProp(target, globalThis.Symbol.toStringTag, { value: "Module" }), null);`
-	return bytes.Replace(script, []byte(filling), []byte(filling+bare), 1)
+	const bare = `$0 Object.setPrototypeOf(Object.defineProperty($1, globalThis.Symbol.toStringTag, { value: "Module" }), null);`
+	first := exportHelper.Find(script)
+	return bytes.Replace(script, first, exportHelper.ReplaceAll(first, []byte(bare)), 1)
 }

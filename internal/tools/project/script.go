@@ -104,7 +104,7 @@ func bundle(dir string) ([]byte, error) {
 	return append(restoreNamespaces(script), "globalThis.__tagalong_origins = "+strconv.Quote(origins.String())...), nil
 }
 
-var declaration = regexp.MustCompile(`^(?:export\s+)?(?:const(\s+enum)?|let|default|(?:abstract\s+)?class)(?:[^\w$]|$)`)
+var declaration = regexp.MustCompile(`^(?:export\s+)?(?:const((?:\s|/\*.*?\*/)+enum)?|let|default|(?:abstract\s+)?class)(?:[^\w$]|$)`)
 
 // isLexical leaves out a const enum, which the bundler defines in terms of its own variable.
 func isLexical(text string) bool {
@@ -112,12 +112,15 @@ func isLexical(text string) bool {
 	return match != nil && match[1] == ""
 }
 
+// lineEnd matches what the language, and so a source map, counts as one.
+var lineEnd = regexp.MustCompile(`\r\n|[\r\n\x{2028}\x{2029}]`)
+
 // originalText gives a function that finds the rest of a line in the folder's own files. A package's map may lead to other code than it ships.
 func originalText(sources *sourcemap.Consumer) func(file string, line, column int) string {
 	files := map[string][]string{}
 	return func(file string, line, column int) string {
 		if files[file] == nil && !strings.Contains(file, "node_modules/") {
-			files[file] = strings.Split(sources.SourceContent(file), "\n")
+			files[file] = lineEnd.Split(sources.SourceContent(file), -1)
 		}
 		if line < 1 || line > len(files[file]) {
 			return ""

@@ -71,11 +71,25 @@ func TestASlashIsReadAsTheEngineReadsIt(t *testing.T) {
 
 // No script makes the rewriting panic, or gains a line by it.
 func FuzzRestoreNames(f *testing.F) {
-	f.Add("{ function a2() {}\n__name(a2, \"a\");\n/}/.test(`${{}}`) }")
-	f.Add("switch (1) { case 1: let b2 = function() {};\n__name(b2, \"b\"); }")
+	const helper = "var __name = (target, value) => __defProp(target);\n"
+	f.Add(helper + "{ function a2() {}\n__name(a2, \"a\");\n/}/.test(`${{}}`) }")
+	f.Add(helper + "switch (1) { case 1: let b2 = function() {};\n__name(b2, \"b\"); }")
 	f.Fuzz(func(t *testing.T, script string) {
 		if restored, err := restoreNames([]byte(script)); err == nil && strings.Count(string(restored), "\n") > strings.Count(script, "\n") {
 			t.Errorf("got %s", restored)
 		}
 	})
+}
+
+func TestOnlyConstantsAreGuardedHoweverTheirLinesAreWritten(t *testing.T) {
+	for _, lineEnd := range []string{"\n", "\r\n", "\r", "\u2028", "\u2029"} {
+		dir := t.TempDir()
+		write(t, dir, "main.ts", "// a comment"+lineEnd+"var early = [1]\nconst late = [2]\nconst /* inlined */ enum Kind { A }\nglobalThis.all = [early, late, Kind]")
+		script, err := bundle(dir)
+		for _, want := range []string{"var early", "let late", "var Kind"} {
+			if !strings.Contains(string(script), want) {
+				t.Errorf("after %q the bundle lacks %q: %v", lineEnd, want, err)
+			}
+		}
+	}
 }
