@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/member"
 	"tagalong/internal/version"
 )
 
@@ -16,6 +17,9 @@ func (n *Node) SwapSetting(name string, old, value []byte, done func(*call.Error
 func (n *Node) RefreshCatalog(timeout time.Duration, done func(*call.Error)) {
 	n.catalog.RefreshWithin(timeout, done)
 }
+
+// RootOwner gives the node that has just answered this one for the root, or zero.
+func (n *Node) RootOwner() member.ID { return n.catalog.RootOwner() }
 
 // RaiseVersion implements service.Node.
 func (n *Node) RaiseVersion(to version.Cluster, barred []string, done func(*call.Error)) {

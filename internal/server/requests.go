@@ -25,11 +25,13 @@ const (
 	silentAnswers    = 3 // in a row
 )
 
-// dialRegional spreads requests over the regionals that are up, those of this metro first.
+// dialRegional prefers the regional that has just answered for the root, since another may be cut off from it.
+// Failing that, it spreads requests over those that are up, those of this metro first.
 func (l *life) dialRegional(ctx context.Context) (net.Conn, error) {
 	var down []string
+	var rootOwner member.ID
 	regionals, failure := api.Look(ctx, l.api, func(n service.Node) []member.Member {
-		down = n.Status().Down
+		down, rootOwner = n.Status().Down, l.node.RootOwner()
 		return slices.DeleteFunc(slices.Clone(n.Members()), func(m member.Member) bool { return m.Kind != member.Regional || m.Standing == member.Removed })
 	})
 	if failure != nil {
@@ -39,6 +41,8 @@ func (l *life) dialRegional(ctx context.Context) (net.Conn, error) {
 		switch {
 		case slices.Contains(down, m.Name):
 			return 2
+		case member.IDOf(m.Name) == rootOwner:
+			return -1
 		case m.Metro != l.cfg.Self.Metro:
 			return 1
 		}

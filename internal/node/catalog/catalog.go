@@ -86,7 +86,9 @@ type Catalog struct {
 	written         turn.Mark
 	staged          changes // pages that await the rest
 	pullAt, pollAt  time.Duration
-	rootIsAlone     bool // as of the last read
+	rootIsAlone     bool      // as of the last read
+	readFrom        member.ID // the node that answered it
+	readAt          time.Duration
 	refreshing      bool
 	refreshes       uint64 // reads of the root begun
 	awaiting        []refresh
@@ -223,6 +225,7 @@ func (k *Catalog) RefreshWithin(timeout time.Duration, done func(*call.Error)) {
 		if a.Err == nil && wire.Decode(a.Result, m) == nil {
 			k.apply(m)
 			k.rootIsAlone = len(a.Token.Route.Seats) == 1
+			k.readFrom, k.readAt = a.Node, k.Now()
 		}
 		morePages := k.Links.CatalogVersion < m.Head
 		if a.Err == nil && !morePages && !k.rootIsAlone && !mutant.On("a version that was shown is awaited for ever") {
@@ -245,6 +248,14 @@ func (k *Catalog) endRefreshes(err *call.Error, over func(refresh) bool) {
 		r.done(err)
 		return false
 	})
+}
+
+// RootOwner gives the node that has just answered for the root, or zero. One that did so earlier may since have been cut off.
+func (k *Catalog) RootOwner() member.ID {
+	if k.Now()-k.readAt > time.Second {
+		return 0
+	}
+	return k.readFrom
 }
 
 // Waiting counts the callers of Refresh that wait.
