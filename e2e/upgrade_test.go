@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"tagalong/internal/knownbug"
 	"tagalong/internal/tools/localtest"
 	"tagalong/internal/tools/operate"
 	"tagalong/internal/version"
@@ -69,6 +70,15 @@ func TestAClusterIsUpgradedOneNodeAtATime(t *testing.T) {
 		c.AwaitReady(node)
 		write(node)
 	}
+	awaitBarred := func(node string) {
+		t.Helper()
+		localtest.Eventually(t, func() error {
+			if r := c.Do(node, http.MethodGet, "/healthz", ""); r.Status != http.StatusServiceUnavailable || !strings.Contains(r.Detail, "barred") {
+				return fmt.Errorf("/healthz gives %v", r)
+			}
+			return nil
+		})
+	}
 	wantState := func(want operate.Upgrade) {
 		t.Helper()
 		localtest.Eventually(t, func() error {
@@ -102,12 +112,7 @@ func TestAClusterIsUpgradedOneNodeAtATime(t *testing.T) {
 
 	program.become(t, old)
 	c.Fault("start", "e4")
-	localtest.Eventually(t, func() error {
-		if r := c.Do("e4", http.MethodGet, "/healthz", ""); r.Status != http.StatusServiceUnavailable || !strings.Contains(r.Detail, "barred") {
-			return fmt.Errorf("/healthz gives %v", r)
-		}
-		return nil
-	})
+	awaitBarred("e4")
 	wantRefusal(t, c.Call("e4", "kv/strict", "add", addOne), http.StatusServiceUnavailable, "no_quorum")
 	wantState(operate.Upgrade{Version: from + 1, Next: from + 1, Barred: []string{"e4"}})
 	if status := c.Must("status"); !strings.Contains(status, "e4: barred") {
@@ -130,4 +135,22 @@ func TestAClusterIsUpgradedOneNodeAtATime(t *testing.T) {
 		awaitCount(t, c, "kv/"+level, written, slices.Concat(edges, regionals)...)
 	}
 	wantNothingSetAside(t, c)
+
+	c.Fault("kill", "e4")
+	c.Fault("wipe", "e4")
+	program.become(t, old)
+	c.Fault("start", "e4")
+	awaitBarred("e4")
+	localtest.Eventually(t, func() error {
+		if status := c.Must("status"); !strings.Contains(status, "/healthz") {
+			return fmt.Errorf("status doesn't say where a barred node shows:\n%s", status)
+		}
+		return nil
+	})
+	knownbug.Shows(t, "barred-empty-node-shows-as-silent", func() error {
+		if got := decode[operate.Upgrade](t, c.Must("upgrade", "--json")); !slices.Contains(got.Barred, "e4") {
+			return fmt.Errorf("upgrade gives %+v", got)
+		}
+		return nil
+	})
 }

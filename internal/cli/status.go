@@ -88,7 +88,7 @@ func (t *target) remedy() operate.Remedy {
 		case local.Crashed:
 			return "crashed", "read the log in " + t.dir + "/_logs, then: tagalong fault start"
 		case local.Running:
-			return "running, but out of reach", "if a partition is in force: tagalong fault heal; otherwise read the log of"
+			return "running, but out of reach", "if a partition is in force: tagalong fault heal; otherwise see /healthz, which says if it is barred, and the log of"
 		}
 		return "", ""
 	}

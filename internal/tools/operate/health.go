@@ -154,7 +154,7 @@ func (h *Health) noteSilent(node string, remedy Remedy) {
 			return
 		}
 	}
-	h.note("no answer", "check the process and its network; if it is gone for good: tagalong remove --dead NODE", node)
+	h.note("no answer", "check the process, its network and its /healthz, which says if it is barred; if it is gone for good: tagalong remove --dead NODE", node)
 }
 
 func (h *Health) noteTroubles(n client.NodeStatus, standing map[string]client.NodeStatus) {
