@@ -214,8 +214,10 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A backup's own exports crowded each other out](backup-refuses-its-own-exports.md)
 - [A backup beside many lost groups saved nothing](backup-saves-nothing-beside-many-lost-groups.md)
 - [Bad tokens made every node fetch the login keys once a second](bad-tokens-flood-login-service.md)
+- [A barred node with an empty or old disk shows as silent](barred-empty-node-shows-as-silent.md)
 - [A far site confirmed a result that wasn't stored](blind-run-goes-by-map-order.md)
 - [After a deploy, a repeat replaced an early answer](early-answer-across-deploy.md)
+- [An edge passed requests to a regional that was cut off from the root](edge-passes-exports-to-cut-off-regional.md)
 - [A bounded read at the owner showed a key as expired beside its renewal](bounded-owner-shows-key-expired-beside-renewal.md)
 - [A bounded read showed a key as ended that was always renewed in time](bounded-read-shows-renewed-key-expired.md)
 - [An import that broke off left its parts in the group for good](broken-import-leaves-parts.md)
@@ -384,6 +386,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [One lost disk made a minted name begin a second group](minted-name-begins-two-groups.md)
 - [A clean stop beside an outage stops a group, if the third voter is slow](missed-roll-call-stops-group.md)
 - [On a small edge some functions were never opened again](module-starves-at-load-gate.md)
+- [A move just after two boots needs the directory](move-after-boots-needs-directory.md)
 - [A move stopped a group whose voter had restarted beside an outage](move-after-restart-stops-group.md)
 - [A drain never ended if a group was just moving to its node](move-lands-on-draining-node.md)
 - [`Near` placed a value by another field than its `lat`](near-reads-another-field.md)
@@ -499,6 +502,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A script misread a date with an offset west of UTC](script-date-misreads-western-offset.md)
 - [A script's call committed although its async helper had failed](script-drops-async-failure.md)
 - [In a script, length = 0 left items in an array with gaps](script-emptied-array-keeps-items.md)
+- [A package's eval sees the top level of other files](script-eval-sees-other-files.md)
 - [A large number arrived from a timer or a message as a bigint](script-float-becomes-bigint.md)
 - [A throw from for await didn't wait for its generator](script-for-await-skips-clean-up.md)
 - [A return from a loop's pattern didn't close its iterator](script-yield-in-loop-binding-skips-clean-up.md)
@@ -511,6 +515,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [In a script, a negative bigint and a negative number compared the wrong way round](script-negative-bigint-compares-backwards.md)
 - [A script's add past 2^53 was made although it threw](script-overflow-commits-when-caught.md)
 - [A script's `put` acknowledged values that it couldn't read back](script-put-keeps-unreadable-values.md)
+- [A script's case can't use a function that another declares](script-case-misses-function.md)
 - [Scripts ran in sloppy mode](script-runs-in-sloppy-mode.md)
 - [A script's scan altered keys that weren't UTF-8](script-scan-mangles-go-keys.md)
 - [A script's scan visited a key that the call had deleted](script-scan-shows-deleted-key.md)
@@ -536,6 +541,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A message that passed the time limit was never counted as failed](slow-message-blocks-its-pair-unlisted.md)
 - [Large calls over WebSockets took a node past its memory](socket-uploads-pass-memory-budget.md)
 - [Sockets and tokens strayed from their standards in small ways](sockets-and-tokens-stray-from-standards.md)
+- [A dropped voter's campaigns stop a group whose new voters are all up](stale-candidate-blocks-booted-voters.md)
 - [A machine's stale watermark passed an old copy for whole, and a saved write was lost](stale-watermark-passes-old-copy.md)
 - [A stalled game server got everyone's large results refused](stalled-backend-blocks-large-answers.md)
 - [One function's stalled writes made a node refuse every causal write](stalled-writes-block-all-causal-writes.md)

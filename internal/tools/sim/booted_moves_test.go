@@ -1,0 +1,70 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"tagalong/internal/wire"
+)
+
+// moveToFiveAfterTwoBoots has the joint config be the first update that the booted seats see.
+func (s *stage) moveToFiveAfterTwoBoots() {
+	s.keepsMemory, s.blind = false, false
+	s.settleOn(s.b, s.a, s.c)
+	s.do(s.b, s.put())
+	s.pass(3 * time.Second)
+	s.drop(anyone, anyone, wire.Consultation, wire.Consulted)
+	s.restart(s.a)
+	s.restart(s.c)
+	s.pass(3 * time.Second)
+	s.drop(s.a, anyone, wire.Call) // or they would ask a shard directly
+	s.drop(s.c, anyone, wire.Call)
+	s.seat(s.g, s.b, s.owner, s.d, s.byName["r1"], s.byName["r2"])
+	s.pass(time.Second)
+}
+
+func TestAMoveAfterTwoBootsNeedsNoDirectory(t *testing.T) {
+	t.Parallel()
+	mustShow(t, "move-after-boots-needs-directory", "stuck: after 6s, put", story{kind: strict, play: func(s *stage) {
+		s.moveToFiveAfterTwoBoots()
+		s.mustWriteAt(s.b, failOverWithin)
+	}})
+}
+
+// endMoveAtTwoSeats moves the group to c, d and b, and lets only the first two hear that the move has ended.
+func (s *stage) endMoveAtTwoSeats() (lift func()) {
+	ended := func(m *machine) bool {
+		seat := m.disk.seatOf(s.g.Group)
+		return seat != nil && len(seat.Header.Former) > 0 && !seat.Header.Config.Joint()
+	}
+	lift = s.once(s.sever(&cut{blocks: func(from, to *machine) bool { return from == s.c && to != s.d && ended(s.c) }}))
+	s.seat(s.g, s.c, s.d, s.b)
+	s.within(3*time.Second, func() bool { return ended(s.d) })
+	s.pass(10 * ms)
+	if !ended(s.d) || ended(s.a) || ended(s.b) {
+		s.failf("the end of the move is not at just two seats")
+	}
+	return lift
+}
+
+func TestAStaleCandidateStopsNoGroupWhoseNewVotersAreUp(t *testing.T) {
+	t.Parallel()
+	mustShow(t, "stale-candidate-blocks-booted-voters", "stuck: after 6s, put", story{kind: strict, play: func(s *stage) {
+		s.keepsMemory = false
+		lift := s.endMoveAtTwoSeats()
+		s.owner.crash()
+		s.restart(s.c)
+		s.restart(s.d)
+		lift()
+		// The dropped voter stands before the new ones can.
+		liftC, liftD := s.drop(s.c, anyone, wire.Prepare), s.drop(s.d, anyone, wire.Prepare)
+		s.pass(2 * time.Second)
+		s.a.campaign(s.g)
+		s.pass(100 * ms)
+		s.begin(s.a, s.put())
+		s.pass(2 * time.Second)
+		liftC()
+		liftD()
+		s.mustWriteAt(s.c, failOverWithin)
+	}})
+}

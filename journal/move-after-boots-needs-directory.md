@@ -1,0 +1,16 @@
+# A move just after two boots needs the directory
+
+**Found by** an independent tester (a model), in the simulator. `TestRegionalsRestartWhileOthersAreGone` failed in 4 of 150 takes, as it did in the third release. Two had this cause, and a third seems to. The fourth had [another](stale-candidate-blocks-booted-voters.md). It is open.
+
+**How it shows.** Two of three voters boot, the directory is stopped, and a move to five seats begins. The group stops with every voter up. Without the move, or with the directory, it goes on.
+
+**Cause.** A booted seat is confirmed by the first update that it accepts. If that is the joint config, it must first survey the five. Those are still learners, and answer that they hold no seat. That is a gap, which only the directory can explain (`core/survey.go`, `core/vetting.go`).
+
+In the third take the owner itself booted with the joint config, which no new seat had. The trace shows a gap in the other booted seat's survey, and every call going to the owner, which neither stood nor stood aside.
+Its refusal named two destroyed nodes that the config doesn't have, which misled us: that message lists all whom the node awaits, for any group.
+
+**What was tried.** Confirming the seat under the config that it holds, before it looks at the update, cures the story. It is probably unsafe: an old disk could confirm itself under a stale config of three, and skip the survey.
+
+**Fix to try.** The owner has each voter acknowledge one update under the old config before it writes the joint one. For a boot amid the move, a seat that waits for the directory should stand aside, as one that waits for an absent voter does.
+
+**Test.** `TestAMoveAfterTwoBootsNeedsNoDirectory` is expected to fail. A boot amid the move has no story yet.
