@@ -2,12 +2,14 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"tagalong/internal/member"
 	"tagalong/internal/node"
+	"tagalong/internal/service"
 )
+
+const timesAgreeWithin = 2 * time.Second
 
 func (w *world) setClock(m *machine, skew time.Duration) {
 	m.skew, w.clocksWereWrong = skew, w.clocksWereWrong || skew != 0
@@ -18,10 +20,24 @@ func (m *machine) timeAhead() time.Duration {
 	return ask(m.process, (*node.Node).Time).Sub(epoch.Add(m.now))
 }
 
-// acceptClocks runs the operator's command, and demands that every node then has the time of the clocks, which agree.
+// returnToClocks follows the clocks' being put right. The nodes must agree on a time unaided, and bring that to the clocks if those are in its reach.
+func (w *world) returnToClocks() {
+	w.awaitOneTime()
+	if w.machines[0].timeAhead().Abs() < service.ClockReach-timesAgreeWithin {
+		w.awaitClocks(8*service.ClockReach + progressWithin) // the time runs an eighth fast or slow
+	} else {
+		w.acceptClocks()
+	}
+}
+
 func (w *world) acceptClocks() {
 	w.demand("accepting the clocks", (*node.Node).AcceptClocks)
-	w.await(progressWithin, func() string {
+	w.awaitClocks(progressWithin)
+}
+
+// awaitClocks demands that every node gets the time of the clocks, which agree.
+func (w *world) awaitClocks(within time.Duration) {
+	w.await(within, func() string {
 		for _, m := range w.machines {
 			if m.process != nil && m.timeAhead() != m.skew {
 				return fmt.Sprintf("%s goes by a time that is %v beyond its clock", m.Name, m.timeAhead()-m.skew)
@@ -31,10 +47,13 @@ func (w *world) acceptClocks() {
 	})
 }
 
+// awaitOneTime excuses a node that may have been removed, and is then told no time.
 func (w *world) awaitOneTime() {
 	w.await(progressWithin, func() string {
-		if slices.ContainsFunc(w.machines, func(m *machine) bool { return (m.timeAhead() - w.machines[0].timeAhead()).Abs() > 2*time.Second }) {
-			return "the nodes of a new cluster have different times"
+		for _, m := range w.machines {
+			if gap := m.timeAhead() - w.machines[0].timeAhead(); gap.Abs() > timesAgreeWithin && m != w.nemesis.drained {
+				return fmt.Sprintf("the time of %s is %v beyond that of %s", m.Name, gap, w.machines[0].Name)
+			}
 		}
 		return ""
 	})

@@ -226,7 +226,7 @@ func (w *world) serveThrough(fault string, failing *machine) {
 // conclude holds a healed cluster to all its promises.
 func (w *world) conclude() {
 	if w.clocksWereWrong {
-		w.acceptClocks()
+		w.returnToClocks()
 	}
 	w.await(progressWithin, w.post.asleep)
 	if m := w.nemesis.drained; m != nil {

@@ -48,7 +48,7 @@ type world struct {
 	stats       Stats
 	serial      int // the last unique number
 
-	clocksWereWrong bool // so the run ends with the operator's command
+	clocksWereWrong bool // so the time must find its way back
 
 	trace  io.Writer
 	digest uint32 // of every frame and its time
