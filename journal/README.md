@@ -469,6 +469,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A restarted node awaited an absent voter that it had never met](restart-awaits-voter-never-met.md)
 - [A site that restarted while cut off refused reads](restarted-cut-off-site-refuses-reads.md)
 - [A cut-off site that lacks a deploy's module refuses its calls](cut-off-site-lacks-new-module.md)
+- [An emptied replica was copied again only after a write](emptied-replica-waits-for-a-write.md)
 - [Writes waited out their timeouts at a site that had restarted while cut off](restarted-site-in-cut-off-domain-hangs-calls.md)
 - [A site that restarted in a cut-off domain let its first calls hang](restarted-site-forwards-instead-of-waiting.md)
 - [An archive forgot that its group's migration was postponed](restore-drops-postponed-migration.md)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tagalong/internal/member"
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/rollback"
@@ -144,15 +145,29 @@ func (r *Replica) empty() {
 	r.save()
 }
 
+// Emptied reports whether the seat has yet to get back all that it has dropped as damaged.
+func (r *Replica) Emptied() bool {
+	return slices.ContainsFunc(r.table.floors.of[r.Group], func(f floor) bool { return f.Claimant == state.SeatID{} })
+}
+
+// AskAgain has the owner send a node's seat an update, though that is taken to hold all. Only its answer can show otherwise.
+func (r *Replica) AskAgain(node member.ID) {
+	for _, k := range r.lead.links {
+		if k.seat.Node == node && !k.isCopy() && !k.owes() {
+			k.sentSeq = 0
+		}
+	}
+	r.atEndOfTurn()
+}
+
 // disclaim is for a candidate that is below this seat's floor. If the seat was emptied, others may have floors by its claims, which nobody
 // can reach now. Each learns that only by a bid of its own. They are asked one at a time, or they would keep outbidding each other.
 func (r *Replica) disclaim(p *prepare) {
 	t := r.table
-	emptied := slices.ContainsFunc(t.floors.of[r.Group], func(f floor) bool { return f.Claimant == state.SeatID{} })
 	voters := slices.DeleteFunc(slices.Clone(p.Config.Voters()), func(seat state.SeatID) bool {
 		return seat.Node == t.Self || seat.Node == p.Ballot.Owner || seat.Incarnation == rollback.AnyDisk
 	})
-	if emptied && len(voters) > 0 && t.Now() >= t.checks.disclaimAt && !mutant.On("an emptied seat's claims stand") {
+	if r.Emptied() && len(voters) > 0 && t.Now() >= t.checks.disclaimAt && !mutant.On("an emptied seat's claims stand") {
 		t.checks.disclaimAt = t.Now() + time.Second
 		seat := voters[t.Rand.IntN(len(voters))]
 		t.Links.Send(seat.Node, &nudge{address{r.Group, seat, p.Ballot}})

@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/groups/moves"
 	"tagalong/internal/node/groups/parts"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/wire"
@@ -69,6 +70,9 @@ func (s *Server) audit(r *core.Replica, done func()) {
 			return
 		}
 		c := &route.Call{Group: g.Group, Op: route.Touch, Lazy: true}
+		if g.Emptied() && !mutant.On("an emptied seat waits for a write") {
+			c.Ballot = g.Promised // which an idle owner has yet to meet
+		}
 		if entry != nil && !entry.Config.Has(g.ID) {
 			c.Op, c.Argument = route.Renumber, wire.Encode(&route.Renumbering{Past: g.MintedUnder})
 		}
@@ -90,7 +94,9 @@ func (s *Server) touch(g *group, c *route.Call) { s.renumber(g, c, nil) }
 
 // renumber is touch, and first gives the config a higher number if that is asked for and needed.
 func (s *Server) renumber(g *group, c *route.Call, r *route.Renumbering) {
-	g.Refresh()
+	if g.Refresh(); g.Promised.Less(c.Ballot) {
+		g.AskAgain(c.Entry)
+	}
 	g.Read(core.Linearizable, func(ok bool) {
 		if ok && g.Owns() {
 			if r != nil && r.Past >= g.Header.Config.Number {
