@@ -30,6 +30,7 @@ type connection struct {
 	heard  func()
 	reader io.Reader    // of the message that is coming
 	buffer bytes.Buffer // the reader's
+	last   record.Type  // that it has read
 }
 
 // backoff is the pause before another try: random, so that clients that failed together don't return together.
@@ -97,6 +98,8 @@ func (l *link) converse() *Error {
 			case refused && !welcomed:
 				failure = r.Reply.Err
 			}
+			l.pool.allowance.noteHeard(c.last, r.Type)
+			c.last = r.Type
 			l.hear(r, c)
 		})
 		if failure != nil {

@@ -15,8 +15,6 @@ const (
 	maxRestMs  = 10_000
 	// slowestByte is the time that a byte ahead of the ping may take, on a poor radio link.
 	slowestByte = time.Second / (16 << 10)
-	// maxExcusedBytes bounds that wait. The entry speaks while a message arrives, so only a piece of it can keep the connection silent.
-	maxExcusedBytes = 64 << 10
 )
 
 // withTimeToCarry is the timeout for a call that the Client makes by itself, and would otherwise repeat without end on a poor link.
@@ -89,19 +87,22 @@ func (l *link) sound() {
 	line.timer.Reset(soundEvery)
 }
 
-// pongIsLate needs the link's lock. An argument may still be on its way although the entry has spoken since, as to a watch.
+// pongIsLate needs the link's lock.
 func (l *link) pongIsLate() bool {
 	line := &l.lifeline
-	late, ahead := time.Since(line.asked)-max(pongWithin, 2*line.roundTrip), 0
-	if late < time.Duration(min(line.unheard, maxExcusedBytes))*slowestByte {
-		return false
-	}
+	late := time.Since(line.asked) - max(pongWithin, 2*line.roundTrip)
+	return late >= 0 && late >= time.Duration(l.pool.allowance.excuses(l.uploading(), l.heard))*slowestByte
+}
+
+// uploading needs the link's lock. An argument may still be on its way although the entry has spoken since, as to a watch.
+func (l *link) uploading() int {
+	ahead := 0
 	for _, a := range l.pending {
 		if !a.watching {
 			ahead += max(len(a.request.Argument)-smallArgument, 0)
 		}
 	}
-	return late >= time.Duration(min(ahead, maxExcusedBytes))*slowestByte
+	return max(ahead, l.lifeline.unheard)
 }
 
 func (l *link) restFor(ms int64) {
@@ -136,21 +137,24 @@ func (l *link) ask() {
 	}
 }
 
-// probe drops a connection that is still silent after the entry has answered on another, and then tests the Pool's others.
+// probe drops a connection that is still silent after the entry has answered on another, and tests the Pool's others.
 func (l *link) probe(c *connection, asked time.Time) {
 	if l.answersAfresh() {
 		time.Sleep(soundEvery / 2) // an entry that has just resumed answers both at once
 		l.mu.Lock()
 		dead := l.lifeline.asked.Equal(asked)
+		if dead {
+			l.pool.allowance.noteDropped(l.uploading(), asked)
+		}
 		l.mu.Unlock()
 		if dead {
-			c.dead.Store(true)
-			c.drop()
-			for _, other := range l.pool.allLinks() {
+			for _, other := range l.pool.allLinks() { // first, so that their pings are ahead of the calls that move there
 				other.mu.Lock()
 				other.ask()
 				other.mu.Unlock()
 			}
+			c.dead.Store(true)
+			c.drop()
 		}
 	}
 	l.mu.Lock()

@@ -178,6 +178,9 @@ func (l *link) deliver(tag uint64, reply call.Reply, from *connection) (more boo
 	if more = a != nil && a.watching && reply.Err == nil; !more {
 		delete(l.pending, tag)
 	}
+	if a != nil && len(a.request.Argument) > pieceBytes && l.uploading() <= pieceBytes {
+		l.pool.allowance.reset()
+	}
 	l.mu.Unlock()
 	if a != nil {
 		a.answer(reply, from)

@@ -23,7 +23,8 @@ type Pool struct {
 	alive context.Context
 	stop  context.CancelFunc
 
-	methods methods
+	methods   methods
+	allowance allowance
 
 	mu      sync.Mutex
 	links   map[string]*link // by URL

@@ -579,6 +579,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Added sessions piled up until the TypeScript client could not call the group](typescript-added-sessions-wedge-group.md)
 - [The TypeScript client went back in time after a refusal](typescript-goes-back-after-refusal.md)
 - [Large messages, or many, hid a change of address](typescript-large-watch-misses-address-change.md)
+- [A slow upload never ended behind a proxy that holds messages](upload-never-ends-behind-proxy.md)
 - [The TypeScript client never completed a call that took a second to carry](typescript-long-call-never-completes.md)
 - [A number past 2^53 arrived as a bigint of another value](typescript-number-arrives-as-other-bigint.md)
 - [The TypeScript client sent null as {}](typescript-sends-null-as-object.md)

@@ -34,4 +34,4 @@ And I took .NET's socket to give bytes as they come, but it waits to fill its bu
 **Test.** The conformance suite's "a change of address beside large messages" and "a slow link carries large messages"; `TestALargeCallHidesNoChangeOfAddressFromTheStandby` and "a change of address" in TypeScript, which were expected to fail;
 `TestAStreamOfCallsHidesNoChangeOfAddress`, `TestAPongMayWaitForABacklogOfSmallCallsButNotForAStreamBehindIt`, and the entry's in `socket_pieces_test.go`.
 
-**Cost.** One more write for each 16 KiB of a long answer to TypeScript or C#. A proxy that holds a WebSocket message until it is whole would have an upload of over 4 s dropped, and so would a node of an earlier release.
+**Cost.** One more write for each 16 KiB of a long answer to TypeScript or C#. A proxy that holds a WebSocket message until it is whole has an upload of over 4 s [dropped once and sent again](upload-never-ends-behind-proxy.md), and so does a node of an earlier release.

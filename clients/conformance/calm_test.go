@@ -34,6 +34,7 @@ func TestWithSoundNodes(t *testing.T) {
 		c.tell("a change of address with two entries", func(c *city) { changeOfAddress(c, "e1", "e2") })
 		c.tell("a change of address beside large messages", largeChangeOfAddress)
 		c.tell("a slow link carries large messages", slowLink)
+		c.tell("a slow upload passes a proxy that holds messages", heldUpload)
 		c.tell("an app comes back from suspension", suspension)
 		c.tell("closing ends calls and watches", closing)
 	})
@@ -231,17 +232,18 @@ func changeOfAddress(c *city, nodes ...string) {
 }
 
 // Clients once bore the minute of silence that a poor link would need for a megabyte.
+const underAMinute = 50 * time.Second
+
 func largeChangeOfAddress(c *city) {
-	const lessThanThat = 50 * time.Second
 	r := newRadio(c)
 	p, g, large := c.attach(r, "e1", "e2"), c.kv(client.Strict), strings.Repeat("x", 1_000_000)
 	r.address.Add(1)
-	p.startWith(g, "put", putting(large), lessThanThat, "").must()
+	p.startWith(g, "put", putting(large), underAMinute, "").must()
 
 	watch := p.watch(g, "get", key)
 	watch.shows(value(large))
 	r.address.Add(1)
-	p.startWith(g, "put", putting("small"), lessThanThat, "").must()
+	p.startWith(g, "put", putting("small"), underAMinute, "").must()
 	watch.shows(value("small"))
 }
 
@@ -253,6 +255,23 @@ func slowLink(c *city) {
 	p.call(g, "put", putting(large))
 	equal(c, "the value", p.call(g, "get", key).text, value(large))
 	p.watch(g, "get", key).shows(value(large))
+}
+
+// The entry sees nothing of the upload for 6 s, so it can't report its progress. The patience that this takes must not last.
+func heldUpload(c *city) {
+	r := newRadio(c)
+	p, g, large := c.attach(nil, "e2"), c.kv(client.Strict), strings.Repeat("x", 480_000)
+	p.do("entries", "e1="+r.to(wholeMessageProxy(c, c.Node("e1").URL)))
+	p.awaitEntry("e1")
+	r.bytesPerSecond.Store(80_000)
+	upload, next := p.start(g, "put", putting(large)), p.start(g, "put", putting("next"))
+	equal(c, "the upload's entry", upload.reply().entry, "e1")
+	next.must()
+	equal(c, "the value", p.call(g, "get", key).text, value("next"))
+
+	r.bytesPerSecond.Store(0)
+	r.address.Add(1)
+	p.startWith(g, "put", putting(strings.Repeat("x", 1_000_000)), underAMinute, "").must()
 }
 
 // While the app is suspended its token ends, its address changes, and the group goes on.

@@ -13,8 +13,6 @@ namespace Tagalong
         private const ulong MaxRestMs = 10_000;
         private const double PongWithinMs = 100;
         private const double ProbeEveryMs = 5000;
-        /// <summary>The entry speaks while a long message passes either way, so only a piece of it can keep the connection silent.</summary>
-        private const double LongestPieceMs = 4000;
         // What one connection holds for an entry that doesn't answer.
         private const int MaxPending = 1 << 14;
         private const int MaxUnsentBytes = 16 << 20;
@@ -27,6 +25,7 @@ namespace Tagalong
         private readonly Dictionary<ulong, (TaskCompletionSource<bool> Answered, double Date)> pings = new();
         private readonly HashSet<string> observed = new();
         private ulong lastTag;
+        private byte lastHeard;
         private int calls;
         private double restMs, roundTripMs, pingedAt, authenticatedOn, probedAt = double.NegativeInfinity;
         /// <summary>Of the sounding that nothing has followed.</summary>
@@ -77,7 +76,9 @@ namespace Tagalong
         public bool Late => Now - soundedAt - Math.Max(PongWithinMs, 2 * roundTripMs) is >= 0 and var lateMs && lateMs >= BusyMs;
 
         /// <summary>For how long its arguments, or a long result, may keep it silent.</summary>
-        private double BusyMs => Receiving ? LongestPieceMs : Math.Min(CarryMs(pending.Values.Sum(asker => (long)asker.Bytes)), LongestPieceMs);
+        private double BusyMs => Receiving ? Allowance.LongestPieceMs : context.Allowance.ExcusesMs(UploadMs, HeardAt);
+
+        private double UploadMs => CarryMs(pending.Values.Sum(asker => (long)asker.Bytes));
 
         private double Now => context.Loop.Now;
 
@@ -109,11 +110,7 @@ namespace Tagalong
         public Action Watch(Request request, Action<Answer> hear)
         {
             var tag = ++lastTag;
-            Ask(Records.Watch, tag, request, answer =>
-            {
-                if (pending.ContainsKey(tag)) pending[tag] = (pending[tag].Hear, 0); // its argument has arrived
-                hear(answer);
-            });
+            Ask(Records.Watch, tag, request, hear);
             return () =>
             {
                 if (pending.Remove(tag)) Send(Records.Cancel(tag));
@@ -166,7 +163,7 @@ namespace Tagalong
                 context.Loop.After(PongWithinMs / 2, () =>
                 {
                     Dead = soundedAt == unanswered;
-                    if (Dead) Lose("it went silent");
+                    if (Dead) LoseForSilence("it went silent");
                 });
             }
         }
@@ -216,8 +213,14 @@ namespace Tagalong
             {
                 var leftMs = askedAt + AnswerWithinMs + BusyMs - Now;
                 if (leftMs > 0) overdue = context.Loop.After(Math.Min(leftMs, AnswerWithinMs), Check);
-                else Lose("it stopped answering");
+                else LoseForSilence("it stopped answering");
             }
+        }
+
+        private void LoseForSilence(string why)
+        {
+            if (Ended == null) context.Allowance.NoteDropped(UploadMs, soundedAt ?? Now);
+            Lose(why);
         }
 
         private void Lose(string why) => End(new(ErrorCode.Unavailable, $"no connection to {(Node == "" ? url : Node)}: {why}"));
@@ -232,6 +235,8 @@ namespace Tagalong
 
         private void Hear(byte type, RecordReader r)
         {
+            if (type == Records.Progress && lastHeard == Records.Progress) context.Allowance.Reset();
+            lastHeard = type;
             switch (type)
             {
                 case Records.Welcome:
@@ -268,7 +273,8 @@ namespace Tagalong
 
         private void Answered(ulong tag, Answer answer)
         {
-            pending.TryGetValue(tag, out var asker);
+            if (pending.TryGetValue(tag, out var asker)) pending[tag] = (asker.Hear, 0); // its argument has arrived
+            if (CarryMs(asker.Bytes) > Allowance.LongestPieceMs && UploadMs <= Allowance.LongestPieceMs) context.Allowance.Reset();
             if (answer.Error is { } error)
             {
                 pending.Remove(tag);

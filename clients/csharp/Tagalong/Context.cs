@@ -19,6 +19,7 @@ namespace Tagalong
         public Tokens Tokens { get; }
         public Routes Routes { get; }
         public Lifeline Lifeline { get; }
+        public Allowance Allowance { get; } = new();
         public Budget Budget { get; } = new();
         public Dictionary<GroupName, Past> Pasts { get; } = new();
 

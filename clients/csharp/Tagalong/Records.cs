@@ -50,7 +50,7 @@ namespace Tagalong
     internal static class Records
     {
         public const string Subprotocol = "tagalong.v1";
-        public const byte Call = 2, Watch = 3, Welcome = 129, Result = 130, Error = 131, Health = 132, Pong = 133, Divert = 134;
+        public const byte Call = 2, Watch = 3, Welcome = 129, Result = 130, Error = 131, Health = 132, Pong = 133, Divert = 134, Progress = 135;
 
         /// <summary>Asks to be told of a long message's progress, and takes the entry's in pieces.</summary>
         public static byte[] Auth(string token) => new RecordWriter().Text(token).Flag(true).Flag(true).As(1);

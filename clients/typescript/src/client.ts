@@ -1,3 +1,4 @@
+import { Allowance } from "./allowance.js";
 import { Budget } from "./budget.js";
 import { Call, type CallOptions } from "./call.js";
 import { Clock } from "./clock.js";
@@ -82,7 +83,7 @@ export class Client {
   #remindedAt = 0;
 
   private constructor({ urls, token }: ConnectOptions) {
-    const shared = { clock: new Clock(), tokens: new Tokens(token) };
+    const shared = { clock: new Clock(), tokens: new Tokens(token), allowance: new Allowance() };
     const idle = () => this.#context.operations.size === 0;
     const routes = new Routes(shared, () => this.#entriesChanged(), idle);
     this.#context = {

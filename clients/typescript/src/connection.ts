@@ -1,4 +1,5 @@
 import WebSocket from "isomorphic-ws";
+import { type Allowance, longestPieceMs } from "./allowance.js";
 import type { Clock } from "./clock.js";
 import { TagalongError } from "./error.js";
 import { Inbox } from "./inbox.js";
@@ -13,8 +14,6 @@ const pingAfterMs = 15_000;
 const maxRestMs = 10_000;
 const pongWithinMs = 100;
 const probeEveryMs = 5000;
-/** The entry speaks while a long message passes either way, so only a piece of it can keep the connection silent. */
-const longestPieceMs = 4000;
 // What one connection holds for an entry that doesn't answer.
 const maxPending = 1 << 14;
 const maxUnsentBytes = 16 << 20;
@@ -35,6 +34,7 @@ interface Pending {
 export interface Shared {
   readonly clock: Clock;
   readonly tokens: Tokens;
+  readonly allowance: Allowance;
 }
 
 function dial(url: string): WebSocket {
@@ -68,6 +68,7 @@ export class Connection {
   readonly #pongs = new Map<number, () => void>();
   readonly #observed = new Set<string>();
   #lastTag = 0;
+  #lastHeard: Incoming["type"] | undefined;
   #calls = 0;
   #restMs = 0;
   #pingedAt = performance.now();
@@ -162,8 +163,11 @@ export class Connection {
 
   /** For how long its arguments, or a long result, may keep it silent. */
   get #busyMs(): number {
-    const length = [...this.#pending.values()].reduce((sum, { bytes }) => sum + bytes, 0);
-    return this.receiving ? longestPieceMs : Math.min(carryMs({ length }), longestPieceMs);
+    return this.receiving ? longestPieceMs : this.shared.allowance.excusesMs(this.#uploadMs, this.heardAt);
+  }
+
+  get #uploadMs(): number {
+    return carryMs({ length: [...this.#pending.values()].reduce((sum, { bytes }) => sum + bytes, 0) });
   }
 
   /** Asks for a sign of life, unless it is waiting for one. */
@@ -188,7 +192,7 @@ export class Connection {
       // An entry that has just resumed answers both at once.
       setTimeout(() => {
         this.dead = this.#soundedAt === soundedAt;
-        if (this.dead) this.#lose("it went silent");
+        if (this.dead) this.#loseForSilence("it went silent");
       }, pongWithinMs / 2);
     };
   }
@@ -224,9 +228,14 @@ export class Connection {
     const check = () => {
       const leftMs = askedAt + answerWithinMs + this.#busyMs - performance.now();
       if (leftMs > 0) this.#overdue = setTimeout(check, Math.min(leftMs, answerWithinMs));
-      else this.#lose("it stopped answering");
+      else this.#loseForSilence("it stopped answering");
     };
     this.#overdue ??= setTimeout(check, answerWithinMs);
+  }
+
+  #loseForSilence(why: string): void {
+    if (!this.ended) this.shared.allowance.noteDropped(this.#uploadMs, this.#soundedAt ?? performance.now());
+    this.#lose(why);
   }
 
   #lose(why: string): void {
@@ -249,8 +258,16 @@ export class Connection {
     for (const record of records) this.#hear(record);
   }
 
+  #noteArrived(pending: Pending): void {
+    const long = carryMs({ length: pending.bytes }) > longestPieceMs;
+    pending.bytes = 0;
+    if (long && this.#uploadMs <= longestPieceMs) this.shared.allowance.reset();
+  }
+
   #hear(record: Incoming): void {
-    const { clock, tokens } = this.shared;
+    const { clock, tokens, allowance } = this.shared;
+    if (record.type === "progress" && this.#lastHeard === "progress") allowance.reset();
+    this.#lastHeard = record.type;
     switch (record.type) {
       case "welcome":
         clock.set(record.time);
@@ -277,7 +294,7 @@ export class Connection {
       case "answer": {
         const { tag, answer } = record;
         const pending = this.#pending.get(tag);
-        if (pending) pending.bytes = 0;
+        if (pending) this.#noteArrived(pending);
         if (answer instanceof TagalongError) {
           this.#pending.delete(tag);
           if (answer.code === "unauthenticated") tokens.refused();

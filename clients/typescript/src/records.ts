@@ -68,6 +68,7 @@ export interface Result {
 export type Answer = Result | TagalongError;
 
 export type Incoming =
+  | { type: "progress" }
   | { type: "welcome"; node: string; time: number; expires: number }
   | { type: "answer"; tag: number; answer: Answer }
   | { type: "health"; node: string; up: boolean }
@@ -238,6 +239,7 @@ export function parse(message: Uint8Array): Incoming[] {
     if (type === 131) records.push({ type: "answer", tag: r.number(), answer: readError(r) });
     if (type === 132) records.push({ type: "health", node: r.text(), up: r.number() !== 0 });
     if (type === 134) records.push({ type: "divert", own: r.number(), guests: r.number() });
+    if (type === 135) records.push({ type: "progress" });
     if (type === 133)
       records.push({ type: "pong", tag: r.number(), time: r.number(), restMs: r.done ? 0 : r.number() });
   }
