@@ -55,9 +55,15 @@ func TestAScriptMayUseTheNamesThatTheBundlerMakesUp(t *testing.T) {
 func TestAPackagesEvalSeesNoOtherFile(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, Config{})
-	knownbug.Shows(t, "script-eval-sees-other-files", func() error {
-		return sample{packageFile, `exports.v = eval("typeof host")`, `"undefined"`}.check(r)
-	})
+	for _, f := range []sample{
+		{packageFile, `try { exports.v = eval("typeof host") } catch (e) { exports.v = e.name + /host/.test(e.message) }`, `"EvalErrortrue"`},
+		{packageFile, `var host = 2; exports.v = eval("host + Math.max(1, eval('3')) + typeof missing")`, `"5undefined"`},
+		{packageFile, `const o = { eval(x) { return x } }; exports.v = [o.eval("host"), eval(7), eval(...["1 + 1"]), eval() ?? 0, (function () { return eval("this + arguments[0]") }).call(1, 2)]`, `["host",7,2,0,3]`},
+	} {
+		if err := f.check(r); err != nil {
+			t.Error(err)
+		}
+	}
 }
 
 func TestACaseMayCallAFunctionThatALaterOneDeclares(t *testing.T) {

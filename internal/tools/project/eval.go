@@ -1,10 +1,13 @@
 package project
 
 import (
+	"bytes"
 	"encoding/json"
+	"fmt"
 	"strings"
 
 	esbuild "github.com/evanw/esbuild/pkg/api"
+	"github.com/tdewolff/parse/v2/js"
 )
 
 const directEval = "direct-eval" // the bundler's name for its warning
@@ -29,4 +32,45 @@ func refuseEvals(built esbuild.BuildResult) (faults []esbuild.Message) {
 		}
 	}
 	return faults
+}
+
+// screen passes on the text of an eval, unless that names something which only the bundle's top level has. It fits on one line, so that no other moves.
+var screen = strings.ReplaceAll(`
+function __tagalong_seen() { try { return [eval(arguments[0])] } catch {} }
+function __tagalong_screen(text) {
+ for (const word of typeof text == "string" && text.match(/[\p{ID_Start}$_][\p{ID_Continue}$]*/gu) || []) {
+  const here = word != "this" && word != "arguments" && __tagalong_seen(word);
+  if (!here) continue;
+  try { if (globalThis.Object.is(here[0], (0, eval)(word))) continue } catch {}
+  throw new globalThis.EvalError("a package's eval can't name " + word + ", which another file of the bundle declares");
+ }
+ return text;
+}`, "\n", "")
+
+// screenEvals has each direct eval that is left fail, rather than find a variable of another file.
+func screenEvals(script []byte) ([]byte, error) {
+	tokens, err := tokensOf(script)
+	if err != nil {
+		return nil, fmt.Errorf("reading the bundle: %w", err)
+	}
+	var edits []edit
+	var evals []int // for each open parenthesis, where an eval's arguments begin, or zero
+	for i, t := range tokens {
+		switch {
+		case t.kind == js.OpenParenToken && i > 1 && tokens[i-1].text == "eval" && tokens[i-2].kind != js.DotToken && tokens[i-2].kind != js.OptChainToken:
+			evals = append(evals, t.end)
+		case t.kind == js.OpenParenToken:
+			evals = append(evals, 0)
+		case t.kind == js.CloseParenToken && len(evals) > 0:
+			begin := evals[len(evals)-1]
+			if evals = evals[:len(evals)-1]; begin > 0 && !spells(tokens[i:], ")", "{") { // or it defines a method
+				edits = append(edits, edit{begin, begin, "__tagalong_screen("}, edit{t.start, t.start, ")"})
+			}
+		}
+	}
+	if len(edits) == 0 {
+		return script, nil
+	}
+	top := bytes.Index(script, []byte("(() => {")) + len("(() => {")
+	return apply(script, append(edits, edit{top, top, screen})), nil
 }

@@ -101,6 +101,9 @@ func bundle(dir string) ([]byte, error) {
 	if script, err = restoreNames(script); err != nil {
 		return nil, err
 	}
+	if script, err = screenEvals(script); err != nil {
+		return nil, err
+	}
 	return append(restoreNamespaces(script), "globalThis.__tagalong_origins = "+strconv.Quote(origins.String())...), nil
 }
 
