@@ -132,7 +132,7 @@ func (iv *Invoker) Prepare(c *route.Call, header *state.Header) (*Job, *route.An
 	if method.Write && c.Op == route.Invoke && !c.MayWrite && !mutant.On("a write runs for an entry that expects a read") {
 		return nil, &route.Answer{Outcome: route.Writes}
 	}
-	if method.Write && c.Order.Unsure && iv.wasRead(job.Group.Function, c.Method) {
+	if method.Write && c.Order.Unsure && iv.everWas(job.Group.Function, c.Method, false) {
 		c.Order.Read = true // as its client may have been told
 	}
 	job.Write, job.StateBytes = method.Write, header.Bytes

@@ -37,11 +37,17 @@ func (iv *Invoker) WasWrite(group call.Group, name string, caller call.Caller) b
 	})
 }
 
-func (iv *Invoker) wasRead(of, name string) bool {
+// everWas reports whether some version of a function has had the method as a write, or else as a read.
+func (iv *Invoker) everWas(of, name string, write bool) bool {
 	return slices.ContainsFunc(iv.Catalog.Versions(of), func(d function.Deployment) bool {
 		method, ok := d.Manifest.Methods[name]
-		return ok && !method.Write
+		return ok && method.Write == write
 	})
+}
+
+// MayHaveWritten reports whether an earlier attempt at a job, perhaps under earlier code, may have been a write.
+func (iv *Invoker) MayHaveWritten(job *Job) bool {
+	return job.Write || iv.everWas(job.Group.Function, job.Method, true) && !mutant.On("a method that is a read has always been one")
 }
 
 // Resolve tells done whether a caller may use a method, or just the function if method is empty. It may do so at once.

@@ -21,6 +21,11 @@ func init() {
 		return object{"doubled": true}
 	}}
 	functions["lavish kv"] = lavish
+
+	spent := lavish
+	spent.methods = maps.Clone(spent.methods)
+	spent.methods["bump"] = method{false, func(*invocation) object { return object{"over": true} }}
+	functions["spent kv"] = spent
 }
 
 const gift = `{"key":"gift","n":1}`
@@ -67,6 +72,24 @@ var _ = tell(
 		s.mustWork(g.mustAgree(s.a, id, first).Err)
 		g.mustHaveCounts(`{"gift":1,"n":1}`)
 	}, []string{"a repeat passes an early answer of earlier code"}},
+
+	story{"such a repeat follows a deploy that makes its method a read", causal, func(s *stage) {
+		g := s.carefulFarAt(s.c)
+		for range 20 {
+			g.callWith("", s.a, "count", `{"key":"n"}`, "") // which makes it a site
+			s.pass(50 * ms)
+		}
+		back, id := s.isolate(s.c, s.d), s.timedID(0)
+		first := g.early("", s.c, "bump", gift, id)
+		s.mustWork(s.command(s.owner, func(at *node.Node, done func(*call.Error)) {
+			at.Deploy("kv", function.Code{Module: "spent", Export: "spent kv"}, functions["spent kv"].manifest(), func(_ function.Deployment, err *call.Error) { done(err) })
+		}))
+		g.mustAgree(s.a, id, first)
+		g.mustAgree(s.b, id, first)
+		back()
+		s.pass(3 * time.Second)
+		s.mustWork(g.mustAgree(s.a, id, first).Err)
+	}, []string{"a method that is a read has always been one"}},
 
 	story{"such a repeat comes with the owner's outage", causal, func(s *stage) {
 		g := s.carefulFarAt(s.c)
