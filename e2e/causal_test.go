@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -212,6 +213,14 @@ func oldWritesAreMigrated(t *testing.T, c *localtest.Cluster) {
 	healed := c.MustCall("r2", group, "count", countIt, cutOff.Session()...)
 	euro := map[string]int64{"1": 1, "2": 100}[healed.Header.Get("Tagalong-Function-Version")]
 	wantJSON(t, healed, fmt.Sprintf(`{"count":%d}`, euro*added.Load()))
-	awaitCount(t, c, group, 100*added.Load(), append(slices.Clone(edges), "r2")...) // whose copy may be the last to hear
-	wantJSON(t, c.MustCall("r2", group, "count", countIt, cutOff.Session()...), fmt.Sprintf(`{"count":%d}`, 100*added.Load()))
+	awaitCount(t, c, group, 100*added.Load(), edges...)
+	localtest.Eventually(t, func() error { // the owner's own site may be the last to hear of the migration
+		r := c.MustCall("r2", group, "count", countIt, cutOff.Session()...)
+		if r.Header.Get("Tagalong-Function-Version") == "1" {
+			wantJSON(t, r, fmt.Sprintf(`{"count":%d}`, added.Load()))
+			return errors.New("the old code still answers")
+		}
+		wantJSON(t, r, fmt.Sprintf(`{"count":%d}`, 100*added.Load()))
+		return nil
+	})
 }

@@ -315,6 +315,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Deleting a causal group dropped a saved message](group-delete-drops-saved-messages.md)
 - [A group that was lost amid a move held up `status --wait` and drains](group-lost-amid-move-blocks-status-and-drain.md)
 - [A living group stayed listed as lost](living-group-stays-listed-as-lost.md)
+- [A damaged voter stopped at a causal call](damaged-voter-stops-at-causal-call.md)
 - [Groups went back to a returned edge at five times the budget](groups-return-past-move-budget.md)
 - [A node that started with a wrong clock believed it too readily](guesses-of-the-time-end-keys.md)
 - [Half of the regionals' clocks took the date back](half-the-clocks-take-the-date-back.md)

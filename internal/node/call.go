@@ -96,7 +96,8 @@ func (n *Node) dispatch(req *call.Request, token session.Token, resend *session.
 		c.ID = state.NewRequestID(n.Time().UnixMilli(), n.mesh.Rand)
 	}
 	// A later version of the function may have run a read's ID as a write.
-	if c.Latest = req.Resumed || req.ID != "" && !req.FreshID; !writes {
+	c.UsedID = req.Resumed || req.ID != "" && !req.FreshID
+	if c.Latest = c.UsedID; !writes {
 		c.Sent = max(req.Sent.UnixMilli(), n.Time().UnixMilli())
 		// All of this node's clocks may have stood still, and only the caller's would show that.
 		c.Latest = c.Latest || req.Sent.IsZero() && !mutant.On("a read with no time trusts the node's clock")

@@ -51,7 +51,7 @@ func (r *replica) serveAlone(q *Request) {
 		a.Token.Past.Pending = []state.Position{shown}
 	}
 	switch {
-	case (job.Write || q.UsedID && view.Header.Requests.Taken(view, q.Call.ID)) && !r.admit(q):
+	case (job.Write || q.UsedID && view.Header.Requests.Taken(view, q.Call.ID) || q.Call.UsedID && k.invoker.MayHaveWritten(job)) && !r.admit(q):
 	case job.Write:
 		r.write(q, job, alone)
 	default:

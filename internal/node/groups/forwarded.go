@@ -53,6 +53,9 @@ func (s *Server) answerIfExpired(g *group, c *route.Call) bool {
 
 // ridesBid reports whether a causal call can be served at once, and by one write. A postponement or a fence would make a second.
 func (s *Server) ridesBid(g *group, c *route.Call) bool {
+	if !g.Sound() && !mutant.On("damaged streams are read for a bid") {
+		return false
+	}
 	_, awaitsSite := g.awaitedStream(c)
 	awaitsSite = awaitsSite || len(s.earlyStreams(g, c, s.VersionOf(g.Group))) > 0
 	standing, _ := g.Header.Judge(&c.Past, g.Group, g.Keys(), state.Position{})

@@ -43,7 +43,7 @@ func (s *Server) invoke(g *group, c *route.Call) {
 	case refusal != nil:
 		s.refuse(g, c, job, function.Outcome{Err: refusal.Err})
 	case job.Outdated && c.Op != route.Migrate && !mutant.On("no migration") && !s.migrate(g, c, job):
-	case reads && c.Latest && g.Header.Level == call.Causal && s.Invoker.MayHaveWritten(job) && s.awaitsEarlyAnswer(g, c, job.Version):
+	case reads && c.UsedID && g.Header.Level == call.Causal && s.Invoker.MayHaveWritten(job) && s.awaitsEarlyAnswer(g, c, job.Version):
 	case reads && c.Watch > 0 && s.Now()-c.Arrived < c.Watch:
 		s.serveWatch(g, c, job)
 	case reads && s.joinRead(g, c):

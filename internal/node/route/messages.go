@@ -26,6 +26,7 @@ type Call struct {
 	Watch           time.Duration  // how long a read may still be held back
 	After           uint64         // the version that it waits to be passed
 	Sent            int64          // of a read: Unix milliseconds that some clock had reached when it was made
+	UsedID          bool           // an earlier attempt, or another call, may have had its ID
 	Latest          bool           // of a read: its caller may have seen or made a later owner's write, so no bounded answer will do
 	Lazy            bool           // no player waits for it
 	Began           uint64         // the entry's version of the catalog when the call began, by which a restore's barrier knows it
@@ -92,7 +93,7 @@ func (m *Call) Code(c *wire.Coder) {
 	m.ReadAck.Code(c)
 	wire.Uint(c, &m.Hops)
 	m.Ballot.Code(c)
-	wire.Flags(c, &m.Lazy, &m.MayWrite, &m.Elect, &m.Tainted, &m.Presumed, &m.Latest, &m.Restores, &m.Onlooker)
+	wire.Flags(c, &m.Lazy, &m.MayWrite, &m.Elect, &m.Tainted, &m.Presumed, &m.Latest, &m.Restores, &m.Onlooker, &m.UsedID)
 	wire.Uint(c, &m.Began)
 	wire.Uint(c, &m.Path)
 }

@@ -47,11 +47,10 @@ func (w *world) awaitClocks(within time.Duration) {
 	})
 }
 
-// awaitOneTime excuses a node that may have been removed, and is then told no time.
 func (w *world) awaitOneTime() {
 	w.await(progressWithin, func() string {
 		for _, m := range w.machines {
-			if gap := m.timeAhead() - w.machines[0].timeAhead(); gap.Abs() > timesAgreeWithin && m != w.nemesis.drained {
+			if gap := m.timeAhead() - w.machines[0].timeAhead(); gap.Abs() > timesAgreeWithin {
 				return fmt.Sprintf("the time of %s is %v beyond that of %s", m.Name, gap, w.machines[0].Name)
 			}
 		}

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"tagalong/internal/call"
 	"tagalong/internal/wire"
 )
 
@@ -41,3 +42,26 @@ var _ = tell(
 		s.awaitGot(early, 1, progressWithin)
 	}, []string{"damaged keys are searched"}},
 )
+
+var _ = tell(story{"a voter's streams are damaged, and a causal write would have it bid", causal, func(s *stage) {
+	g := s.carefulFarAt(s.c)
+	s.pass(time.Second)
+	m := s.a
+	m.crash()
+	for _, key := range m.disk.keysUnder(slotPrefix(m.disk.seatOf(g.Group).Slot)) {
+		m.disk.keys.Set(key, []byte{0xff})
+	}
+	m.oldDisk = true
+	unasked := s.drop(m, anyone, wire.Inquiry)
+	m.start()
+	s.pass(2 * time.Second)
+	back := s.isolate(s.owner)
+	for range 50 {
+		s.send(m, invoking(g.Group, "put", putting("k", "v"), s.timedID(0)), func(call.Reply) {})
+		s.pass(20 * ms)
+	}
+	unasked()
+	back()
+	s.pass(5 * time.Second)
+	s.mustWork(g.callWith("", s.owner, "put", putting("k", "w"), "").Err)
+}, []string{"damaged streams are read for a bid"}})

@@ -86,6 +86,13 @@ var _ = tell(
 		}))
 		g.mustAgree(s.a, id, first)
 		g.mustAgree(s.b, id, first)
+		timeless := invoking(g.Group, "bump", gift, "")
+		timeless.Sent = untold
+		s.mustWork(g.callAt(s.a, timeless).Err)
+		rejoin := s.isolate(s.a)
+		s.pass(2 * time.Second)
+		s.mustGet(call.NoQuorum, g.callWith("", s.a, "bump", gift, id))
+		rejoin()
 		back()
 		s.pass(3 * time.Second)
 		s.mustWork(g.mustAgree(s.a, id, first).Err)

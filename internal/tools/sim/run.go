@@ -225,13 +225,17 @@ func (w *world) serveThrough(fault string, failing *machine) {
 
 // conclude holds a healed cluster to all its promises.
 func (w *world) conclude() {
+	reinstate := func() {
+		if m := w.nemesis.drained; m != nil {
+			w.demand("reinstating "+m.Name, func(at *node.Node, done func(*call.Error)) { at.SetStanding(m.Name, member.Active, done) })
+		}
+	}
 	if w.clocksWereWrong {
+		reinstate() // a removed node is told no time
 		w.returnToClocks()
 	}
 	w.await(progressWithin, w.post.asleep)
-	if m := w.nemesis.drained; m != nil {
-		w.demand("reinstating "+m.Name, func(at *node.Node, done func(*call.Error)) { at.SetStanding(m.Name, member.Active, done) })
-	}
+	reinstate()
 	for _, g := range w.groups {
 		c := pick(w.rand, w.clients...)
 		c.mustSave(c.invent(g, true))
