@@ -213,7 +213,7 @@ func oldWritesAreMigrated(t *testing.T, c *localtest.Cluster) {
 	healed := c.MustCall("r2", group, "count", countIt, cutOff.Session()...)
 	euro := map[string]int64{"1": 1, "2": 100}[healed.Header.Get("Tagalong-Function-Version")]
 	wantJSON(t, healed, fmt.Sprintf(`{"count":%d}`, euro*added.Load()))
-	awaitCount(t, c, group, 100*added.Load(), edges...)
+	awaitCount(t, c, group, 100*added.Load(), append(slices.Clone(edges), "r2")...)
 	localtest.Eventually(t, func() error { // the owner's own site may be the last to hear of the migration
 		r := c.MustCall("r2", group, "count", countIt, cutOff.Session()...)
 		if r.Header.Get("Tagalong-Function-Version") == "1" {

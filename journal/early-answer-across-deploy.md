@@ -38,6 +38,6 @@ A fresh ID that is no UUIDv7 is no longer answered early. The clients make no su
 
 **A fresh ID that another client uses too** lets both calls apply. That is the caller's broken word, and to check it is the trip that an early answer saves. The clients mark only IDs that they have made themselves.
 
-**A method that has become a read** was missed at first, and a tester got the read's result for such a repeat. If any version had it as a write, a call under a used ID now goes to the owner, and waits there as a write does. The first try took any read that brings no time for such a call, and forgot sites that are cut off.
+**A method that has become a read** was missed at first, and a tester got the read's result for such a repeat. If any version had it as a write, a call under a used ID now goes to the owner, and waits there as a write does. The first try took any read that brings no time for such a call, and forgot sites that are cut off. The second forgot those with local writes, which now refuse it too.
 
-**Tests.** The stories of `lease_test.go`, with seven mutants.
+**Tests.** The stories of `lease_test.go`, with eight mutants.

@@ -54,6 +54,8 @@ func (r *replica) serveAlone(q *Request) {
 	case (job.Write || q.UsedID && view.Header.Requests.Taken(view, q.Call.ID) || q.Call.UsedID && k.invoker.MayHaveWritten(job)) && !r.admit(q):
 	case job.Write:
 		r.write(q, job, alone)
+	case q.Call.UsedID && k.invoker.MayHaveWritten(job) && !mutant.On("a site with local writes answers a former write as a read"):
+		r.refuse(q) // a read's answer isn't marked local, so it would pass for the first result
 	default:
 		r.readAlone(q, job, view)
 	}

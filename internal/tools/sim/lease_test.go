@@ -98,6 +98,21 @@ var _ = tell(
 		s.mustWork(g.mustAgree(s.a, id, first).Err)
 	}, []string{"a method that is a read has always been one"}},
 
+	story{"a write is repeated at a cut-off site with local writes, after a deploy has made its method a read", causal, func(s *stage) {
+		g := s.asideAt(s.c)
+		deaf, id := s.drop(anyone, s.c, wire.Update), s.timedID(0)
+		s.mustWork(g.callWith("", s.owner, "bump", gift, id).Err)
+		s.mustWork(s.command(s.owner, func(at *node.Node, done func(*call.Error)) {
+			manifest := functions["spent kv"].manifest()
+			manifest.LocalWrites = true
+			at.Deploy("kv", function.Code{Module: "spent", Export: "spent kv"}, manifest, func(_ function.Deployment, err *call.Error) { done(err) })
+		}))
+		s.isolate(s.c)
+		deaf()
+		s.pass(3 * time.Second)
+		s.mustGet(call.NoQuorum, g.callWith("", s.c, "bump", gift, id))
+	}, []string{"a site with local writes answers a former write as a read"}},
+
 	story{"such a repeat comes with the owner's outage", causal, func(s *stage) {
 		g := s.carefulFarAt(s.c)
 		s.isolate(s.c, s.d)
