@@ -62,10 +62,8 @@ func TestAStudiosBackend(t *testing.T) {
 				do("presence/park", "update", "%s", position)
 				around = append(around, position)
 			}
-			for _, method := range []string{"get", "top"} {
-				await("score/red", method, `{}`, `{"total":325,"top":[`+strings.Join(board[:20], ",")+`]}`)
-			}
-			for _, method := range []string{"around", "near"} {
+			await("score/red", "get", `{}`, `{"total":325,"top":[`+strings.Join(board[:20], ",")+`]}`)
+			for _, method := range []string{"around", "everyone"} {
 				await("presence/park", method, `{"lat":52,"lon":13}`, `{"players":[`+strings.Join(around[:18], ",")+`]}`)
 			}
 

@@ -48,6 +48,7 @@ func replayCommand() *cobra.Command {
 	flags, cfg := cmd.Flags(), &play.Config
 	flags.StringVar(&cfg.Size, "size", "", sizeHelp)
 	flags.StringVar(&cfg.Functions, "functions", "", "build and play a studio's backend in this `language`, go or ts (default: the samples)")
+	flags.BoolVar(&cfg.Unbounded, "unbounded", false, "with --functions, read everyone within 200 m by a scan, in place of the nearest 50")
 	flags.IntVar(&cfg.GroupBytes, "group-bytes", 0, "give every personal group this many `bytes` (default: 500 to 8,000)")
 	flags.Float64Var(&cfg.MovesPerMinute, "moves-per-minute", 0, "force this `many` moves a minute")
 	flags.DurationVar(&cfg.Radio, "radio", 0, "the radio's median round `trip` (default: the city's)")

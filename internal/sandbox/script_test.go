@@ -188,6 +188,7 @@ func BenchmarkScript(b *testing.B) {
 		{"score", "get", ``, points, []int{50, 500}},
 		{"presence", "update", `{"player":"player-0007","lat":52.52000812345678,"lon":13.404954123456789}`, position, []int{100}},
 		{"presence", "around", `{"lat":52.523,"lon":13.404}`, position, []int{100, 5000}},
+		{"presence", "everyone", `{"lat":52.523,"lon":13.404}`, position, []int{100, 5000}},
 		{"idioms", "reshape", ``, item, []int{200}},
 		{"idioms", "group", ``, item, []int{200}},
 		{"idioms", "save", ``, item, []int{200}},

@@ -41,6 +41,7 @@ var studioCalls = []studioCall{
 	{backend + "inventory", "inventory.list", ``, "item/", storedItem, []int{20, 200, 2000}},
 	{backend + "presence", "presence.update", `{"player":"0007","lat":52.520008,"lon":13.404954}`, "player/", storedPosition, []int{100}},
 	{backend + "presence", "presence.around", `{"lat":52.5225,"lon":13.4025}`, "player/", storedPosition, []int{100, 5000}},
+	{backend + "presence", "presence.everyone", `{"lat":52.5225,"lon":13.4025}`, "player/", storedPosition, []int{100, 5000}},
 	{backend + "score", "score.add", `{"member":"0007","n":1}`, "points/", storedCount, []int{50}},
 	{backend + "score", "score.get", ``, "points/", storedCount, []int{50, 500}},
 	{postbox, "postbox.read", `{"key":"0007"}`, "letter/", storedLetter, []int{200}},

@@ -36,6 +36,7 @@ type Config struct {
 	Trace    *trace.Trace // replaces the scenario's own movement
 
 	Functions      string // "go" or "ts" plays the game on a studio's backend, in place of the samples
+	Unbounded      bool   // its players ask for everyone around them, in place of the nearest
 	GroupBytes     int    // in place of the usual 0.5 to 8 KB
 	MovesPerMinute float64
 
@@ -142,6 +143,7 @@ func (c *Config) Validate() error {
 	require(c.Rate == 0 || s.name != overloadScenario, "overload chooses its own rates: give --capacity in place of --rate")
 	require(c.OwnSockets >= AllSockets, "the number of players with their own sockets can't be negative")
 	require(c.OwnSockets == 0 || s.cast == nil, "the players of %s call methods that only a server may, so they have no sockets of their own", s.name)
+	require(!c.Unbounded || c.Functions != "", "only a studio's backend has an unbounded read: add --functions go or ts")
 	if c.Functions != "" {
 		require(scaffolds[c.Functions] != nil, "unknown functions %q: use go or ts", c.Functions)
 		require(s.cast == nil, "%s plays only the samples", s.name)

@@ -366,7 +366,7 @@ func (c *crew) act(at time.Duration, p *player, action game.Action) {
 		s = newStep(p.phone, c.presence(p.tile.Load()), "nearby", `{"limit":%d}`, nearbyLimit)
 		if c.run.Functions != "" {
 			fix := c.world.Locate(p.number, at)
-			s = newStep(p.phone, s.group, "around", `{"lat":%.6f,"lon":%.6f}`, fix.Lat, fix.Lon)
+			s = newStep(p.phone, s.group, c.run.aroundMethod(), `{"lat":%.6f,"lon":%.6f}`, fix.Lat, fix.Lon)
 		}
 	}
 	if s.personal = action <= game.UseOther; s.group == p.inventory && p.left.Load() {

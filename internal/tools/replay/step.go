@@ -66,7 +66,7 @@ var samples = map[string]struct {
 
 func isRead(method string) bool {
 	switch method {
-	case "list", "get", "nearby", "around", "count", "dump":
+	case "list", "get", "nearby", "around", "everyone", "count", "dump":
 		return true
 	}
 	return false

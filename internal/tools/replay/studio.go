@@ -33,7 +33,15 @@ const (
 	itemsHeld    = 200
 	boardPlaces  = 20
 	aroundMetres = 200
+	aroundLimit  = 50
 )
+
+func (r *run) aroundMethod() string {
+	if r.Unbounded {
+		return "everyone"
+	}
+	return "around"
+}
 
 // sampleOf gives the sample that a function stands in for.
 func sampleOf(function string) string { return function[strings.IndexByte(function, '-')+1:] }
@@ -105,9 +113,11 @@ func (r *run) restate(a client.Attempt) client.Attempt {
 	case req.Method == "get":
 		a.Reply.Result, wrong = totalOf(a.Reply.Result)
 	case req.Method == "around":
+		wrong = checkNearest(req.Argument, a.Reply.Result)
+	case req.Method == "everyone":
 		wrong = checkAround(req.Argument, a.Reply.Result)
 	}
-	if req.Method == "around" { // some of the tile, each of whom the checker holds to its updates
+	if req.Method == r.aroundMethod() { // some of the tile, each of whom the checker holds to its updates
 		req.Method, req.Argument = "nearby", []byte(`{"limit":0}`)
 	}
 	if wrong != nil {
@@ -158,15 +168,39 @@ func totalOf(text []byte) ([]byte, error) {
 	return fmt.Appendf(nil, `{"total":%d}`, board.Total), err
 }
 
-func checkAround(argument, text []byte) error {
-	type position struct{ Lat, Lon float64 }
-	var here position
+type position struct{ Lat, Lon float64 }
+
+func positionsIn(argument, text []byte) (here position, players []position, err error) {
 	var found struct{ Players []position }
-	if err := errors.Join(json.Unmarshal(argument, &here), json.Unmarshal(text, &found)); err != nil {
+	err = errors.Join(json.Unmarshal(argument, &here), json.Unmarshal(text, &found))
+	return here, found.Players, err
+}
+
+// checkNearest requires no more players than the limit, all within the radius, and the nearest first.
+func checkNearest(argument, text []byte) error {
+	here, players, err := positionsIn(argument, text)
+	if len(players) > aroundLimit {
+		return fmt.Errorf("%d players are among the nearest %d", len(players), aroundLimit)
+	}
+	const metresPerDegree, rounding = 111_195.08, 0.002
+	last := 0.0
+	for _, p := range players {
+		metres := math.Hypot(p.Lat-here.Lat, (p.Lon-here.Lon)*math.Cos((here.Lat+p.Lat)*math.Pi/360)) * metresPerDegree
+		if metres > aroundMetres+rounding || metres < last-rounding {
+			return fmt.Errorf("a player %.3f m from %s is among the nearest, after one at %.3f m", metres, argument, last)
+		}
+		last = metres
+	}
+	return err
+}
+
+func checkAround(argument, text []byte) error {
+	here, players, err := positionsIn(argument, text)
+	if err != nil {
 		return err
 	}
 	const metresPerDegree = 111_195
-	for _, p := range found.Players {
+	for _, p := range players {
 		if metres := math.Hypot(p.Lat-here.Lat, (p.Lon-here.Lon)*math.Cos(here.Lat*math.Pi/180)) * metresPerDegree; metres > aroundMetres+1e-6 {
 			return fmt.Errorf("a player %.1f m from %s is among those around it", metres, argument)
 		}

@@ -37,3 +37,15 @@ func TestAStudiosWrongAnswersAreSeen(t *testing.T) {
 		}
 	}
 }
+
+func TestTheNearestAreFewCloseAndInOrder(t *testing.T) {
+	const near, far, beyond = `{"lat":52.0001,"lon":13}`, `{"lat":52,"lon":13.0029}`, `{"lat":52,"lon":13.003}`
+	for players, right := range map[string]bool{
+		near + "," + far: true, strings.Repeat(near+",", aroundLimit-1) + far: true,
+		far + "," + near: false, strings.Repeat(near+",", aroundLimit) + far: false, beyond: false,
+	} {
+		if err := checkNearest([]byte(`{"lat":52,"lon":13}`), []byte(`{"players":[`+players+`]}`)); (err == nil) != right {
+			t.Errorf("%s gave %v", players, err)
+		}
+	}
+}

@@ -13,8 +13,8 @@ import (
 var _ = guest.Define("presence", guest.Causal).LocalWrites().
 	Write("update", guest.AnyPlayer, typed.Handler(update)).
 	Write("leave", guest.AnyPlayer, typed.Handler(leave)).
-	Read("near", guest.AnyPlayer, typed.Handler(near)).
 	Read("around", guest.AnyPlayer, typed.Handler(around)).
+	Read("everyone", guest.AnyPlayer, typed.Handler(everyone)).
 	Read("nearby", guest.AnyPlayer, typed.Handler(nearby))
 
 type Position struct {
@@ -50,21 +50,13 @@ func leave(c *guest.Call, in Position) (typed.None, error) {
 	return typed.None{}, nil
 }
 
-// near gives those within 200 m, nearest first.
-func near(c *guest.Call, here Position) (Players, error) {
-	found := Players{Players: []Position{}}
-	for _, value := range c.Near("player/", here.Lat, here.Lon, 200) {
-		var p Position
-		if err := json.Unmarshal(value, &p); err != nil {
-			return found, err
-		}
-		found.Players = append(found.Players, p)
-	}
-	return found, nil
+// around gives the nearest 50 within 200 m, nearest first.
+func around(c *guest.Call, here Position) (Players, error) {
+	return Players{typed.List[Position](c.Nearest("player/", here.Lat, here.Lon, 200, 50))}, nil
 }
 
-// around gives the same players by a plain scan, which decodes every position.
-func around(c *guest.Call, here Position) (Players, error) {
+// everyone gives all within 200 m. It decodes every position, so its cost grows with the crowd: don't copy it.
+func everyone(c *guest.Call, here Position) (Players, error) {
 	const metresPerDegree = 111_195
 	squeeze := math.Cos(here.Lat * math.Pi / 180)
 	found := Players{Players: []Position{}}

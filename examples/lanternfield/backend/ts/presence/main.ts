@@ -17,12 +17,12 @@ define("presence", {
       call.put(`player/${player}`, { player, lat, lon }, 600_000);
     }),
     leave: write("any", (call, { player }: Position) => call.delete(`player/${who(call, player)}`)),
-    // Gives those within 200 m, nearest first.
-    near: read("any", (call, here: Position) => ({
-      players: call.near<Position>("player/", here, 200).map(([, p]) => p),
+    // Gives the nearest 50 within 200 m, nearest first.
+    around: read("any", (call, here: Position) => ({
+      players: call.near<Position>("player/", here, 200, 50).map(([, p]) => p),
     })),
-    // The same players by a plain scan, which decodes every position.
-    around: read("any", (call, here: Position) => {
+    // Gives all within 200 m. It decodes every position, so its cost grows with the crowd: don't copy it.
+    everyone: read("any", (call, here: Position) => {
       const squeeze = Math.cos((here.lat * Math.PI) / 180);
       const players: Position[] = [];
       for (const [, p] of call.scan<Position>("player/")) {
