@@ -161,6 +161,7 @@ func (s *Server) metrics(x *exchange) *call.Error {
 		messages.WithLabelValues(kind).Add(float64(count))
 	}
 	scrape.MustRegister(messages)
+	registerSnapshots(scrape, status.Snapshots)
 	if s.cfg.Metrics != nil {
 		scrape.MustRegister(s.cfg.Metrics)
 	}
@@ -171,4 +172,14 @@ func (s *Server) metrics(x *exchange) *call.Error {
 	}, func() float64 { return 1 }))
 	promhttp.HandlerFor(prometheus.Gatherers{s.meter.registry, scrape}, promhttp.HandlerOpts{}).ServeHTTP(&stream{x.w, x}, x.Request)
 	return nil
+}
+
+func registerSnapshots(scrape *prometheus.Registry, snapshots service.Snapshots) {
+	count := prometheus.NewCounterVec(prometheus.CounterOpts{Name: "tagalong_snapshots_total", Help: "Groups copied to other nodes."}, []string{"cause"})
+	bytes := prometheus.NewCounterVec(prometheus.CounterOpts{Name: "tagalong_snapshot_bytes_total", Help: "The bytes of those."}, []string{"cause"})
+	for cause, copied := range snapshots {
+		count.WithLabelValues(cause).Add(float64(copied.Count))
+		bytes.WithLabelValues(cause).Add(float64(copied.Bytes))
+	}
+	scrape.MustRegister(count, bytes)
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"maps"
 	"slices"
 
 	"tagalong/internal/function"
@@ -44,6 +45,7 @@ func (n *Node) Status() service.Status {
 		DiskHung: n.mesh.Health.DiskStall() > 0, Unloadable: n.catalog.LoadFailures(), ClockAheadMs: n.mesh.Health.ClockAhead().Milliseconds(),
 		SyncMicros: max(n.mesh.SyncTime, n.mesh.SlowSync(), n.mesh.Health.DiskStall()).Microseconds(), Narrow: n.narrow(),
 		RecentMoves: slices.Clone(n.groups.Moves.Recent), Counters: counters, Messages: n.mesh.Links.Messages(),
+		Snapshots: maps.Clone(n.table.Snapshots),
 	}
 }
 

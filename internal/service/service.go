@@ -143,6 +143,8 @@ type Status struct {
 
 	Unloadable []LoadFailure `json:"unloadable,omitempty"`
 
+	Snapshots Snapshots `json:"snapshots,omitempty"`
+
 	Messages map[string]uint64 `json:"-"` // received, by kind
 }
 

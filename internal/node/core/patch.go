@@ -81,7 +81,7 @@ func (t *Table) onLastSteps(from frames.Sender, m *lastSteps) {
 	if changes, ok := r.differences(m.Steps); ok {
 		p := &piece{Transfer: t.ask(), Last: true, PatchOf: &m.Base, Changes: changes}
 		k.patched, k.transfer = true, &transfer{piece: p, header: r.Header}
-		t.BytesCopied += uint64(state.Size(changes))
+		t.countCopied("patch", true, p)
 		r.atEndOfTurn()
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"tagalong/internal/node/rollback"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
+	"tagalong/internal/service"
 	"tagalong/internal/wire"
 )
 
@@ -79,6 +80,7 @@ type Table struct {
 	Copies     Copies
 	Prefetcher env.Prefetcher // the disk, if it is one
 	Counters
+	Snapshots    service.Snapshots
 	SkipsSurveys bool // in the simulator
 
 	resident           residents
@@ -120,6 +122,7 @@ func NewTable(m *mesh.Mesh, memoryBytes int64) *Table {
 		Turns: m.Turns, Self: m.Self, Links: m.Links, Health: m.Health, Guard: m.Guard,
 		Store: state.OpenStore(m.Disk), skipped: map[member.ID][]state.Group{}, budget: memoryBytes, tickedAt: m.Now(), lastWake: math.MaxInt64,
 	}
+	t.Snapshots = service.Snapshots{}
 	t.hedges.slow = map[member.ID]time.Duration{}
 	t.vetted, t.enlisted = map[state.Group]vetting{}, map[state.Group]bool{}
 	t.surveys.of = map[state.Group]*survey{}

@@ -65,14 +65,14 @@ func (r *Replica) nextPiece(k *link) {
 }
 
 func (r *Replica) cutPiece(k *link, p *piece) {
-	tr := k.transfer
-	if r.large() && tr.cursor == "" {
+	tr, first := k.transfer, k.transfer.cursor == ""
+	if r.large() && first {
 		r.table.Log.Info("copying a large group", "group", string(r.Group), "to", r.table.Links.Name(k.seat.Node), "copy", k.isCopy(),
 			"bytes", r.Header.Bytes, "records", r.Header.Requests.Count)
 	}
 	p.Last, p.ValuesOnly = true, k.valuesOnly
 	c := r.lead.change
-	shares := c != nil && tr.cursor == "" && !k.valuesOnly
+	shares := c != nil && first && !k.valuesOnly
 	if shares && c.snapshot.keys != nil && c.snapshot.base == r.Header.Base {
 		p.Changes = c.snapshot.keys
 	} else {
@@ -83,9 +83,7 @@ func (r *Replica) cutPiece(k *link, p *piece) {
 	}
 	*tr = transfer{piece: p, header: r.Header, cursor: tr.cursor}
 	r.noteSize(k, p)
-	for _, ch := range p.Changes {
-		r.table.BytesCopied += uint64(copiedBytes(ch))
-	}
+	r.table.countCopied(k.snapshotCause(), first, p)
 	r.atNextTick()
 }
 

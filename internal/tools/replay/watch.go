@@ -69,7 +69,7 @@ type watch struct {
 }
 
 func (r *run) newWatch() *watch {
-	w := &watch{run: r, sum: report.Cluster{Messages: map[string]int64{}}, links: map[string]uint64{}}
+	w := &watch{run: r, sum: report.Cluster{Messages: map[string]int64{}, Snapshots: service.Snapshots{}}, links: map[string]uint64{}}
 	w.first = w.sampleAll()
 	return w
 }
@@ -136,6 +136,11 @@ func (w *watch) add(node int, last *client.NodeStatus) {
 	sum.Repairs += now.Repairs - then.Repairs
 	sum.Evictions += now.Evictions - then.Evictions
 	sum.BytesCopied += now.BytesCopied - then.BytesCopied
+	for cause, copied := range last.Status.Snapshots {
+		if before := first.Status.Snapshots[cause]; copied.Count >= before.Count && copied.Bytes > before.Bytes {
+			sum.Snapshots.Add(cause, copied.Count-before.Count, copied.Bytes-before.Bytes)
+		}
+	}
 	sum.MoveStall = max(sum.MoveStall, report.MillisOf(now.MoveStall))
 	sum.FailoverStall = max(sum.FailoverStall, report.MillisOf(now.FailoverStall))
 	sum.CPUSeconds += last.Process.CPUSeconds - first.Process.CPUSeconds

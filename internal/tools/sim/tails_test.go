@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/service"
 )
 
 const largeGroupBytes = 160 << 10
@@ -108,4 +109,30 @@ func TestStepsKeptForASilentSeatLeaveRoomForALargeGroup(t *testing.T) {
 			s.failf("%d snapshots went to replicas that were following", sent)
 		}
 	})
+}
+
+// copied sums the nodes' snapshots of one cause.
+func (s *stage) copied(cause string) (sum service.Copied) {
+	for _, m := range s.machines {
+		own := m.status().Snapshots[cause]
+		sum.Count, sum.Bytes = sum.Count+own.Count, sum.Bytes+own.Bytes
+	}
+	return sum
+}
+
+func TestSnapshotsAreCountedByCause(t *testing.T) {
+	t.Parallel()
+	story{kind: causal, play: func(s *stage) {
+		s.enlarge()
+		s.pass(3 * time.Minute) // which ends any site
+		copiesOnce := func(cause string, act func()) {
+			before := s.copied(cause)
+			act()
+			if now := s.copied(cause); now.Count != before.Count+1 || (now.Bytes-before.Bytes)/largeGroupBytes != 1 {
+				s.failf("%s went from %+v to %+v", cause, before, now)
+			}
+		}
+		copiesOnce("new_site", func() { s.useCopy(s.c) })
+		copiesOnce("new_seat", func() { s.settleOn(s.owner, s.d, s.b) })
+	}}.takeAll(t)
 }

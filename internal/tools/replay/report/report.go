@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tagalong/internal/service"
 	"tagalong/internal/tools/check"
 )
 
@@ -74,6 +75,8 @@ type Cluster struct {
 	PeakMiB            float64          `json:"largest_edge_peak_mib"`
 	// FullStrength is how long after the last fault no node had a group to repair. It is null if that time didn't come.
 	FullStrength *float64 `json:"full_strength_after_s"`
+
+	Snapshots service.Snapshots `json:"snapshots"`
 }
 
 // Row sums up some calls. Shares are of all that were scheduled.

@@ -124,6 +124,7 @@ func (r *Report) facts() (facts [][2]string) {
 	add("Events", "%s", list(r.Events))
 	if c := r.Cluster; c != nil {
 		add("Moves", "%d (%.0f a minute), %d reversed; %.1f MB copied; longest stall %v ms", c.Moves, float64(c.Moves)*60/r.Run.Seconds, c.Reversals, float64(c.BytesCopied)/1e6, c.MoveStall)
+		add("Copied", "%s", c.copied())
 		add("Failovers", "%d verdicts that a peer is down, %d takeovers, %d repairs; longest stall %v ms", c.Verdicts, c.Takeovers, c.Repairs, c.FailoverStall)
 		messages, commonest := sumUp(c.Messages)
 		add("Messages", "%s in %s frames; most are %s", r.often(messages), r.often(int64(c.Frames)), commonest)
@@ -165,6 +166,16 @@ func sumUp(counts map[string]int64) (sum int64, commonest string) {
 		}
 	}
 	return sum, cmp.Or(strings.Join(items, ", "), "unknown")
+}
+
+// copied lists the causes of snapshots, the most bytes first.
+func (c *Cluster) copied() string {
+	var items []string
+	byBytes := func(a, b string) int { return cmp.Compare(c.Snapshots[b].Bytes, c.Snapshots[a].Bytes) }
+	for _, cause := range slices.SortedFunc(maps.Keys(c.Snapshots), byBytes) {
+		items = append(items, fmt.Sprintf("%.2f MB in %d %s", float64(c.Snapshots[cause].Bytes)/1e6, c.Snapshots[cause].Count, cause))
+	}
+	return cmp.Or(strings.Join(items, ", "), "nothing")
 }
 
 func list(counts map[string]int64) string {
