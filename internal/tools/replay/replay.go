@@ -315,6 +315,7 @@ func (r *run) playTimed() error {
 	var watch *watch
 	if r.leads() {
 		launch(func() error { watch = r.newWatch(); return watch.follow() })
+		launch(r.followMinutes)
 		launch(func() (err error) { faults, err = r.injectFaults(); return err })
 	}
 	cpu, counted := processCPU(), r.ledger.keep()

@@ -120,6 +120,7 @@ type Report struct {
 	Check               *check.Report `json:"check"`
 	Faults              []Fault       `json:"faults"`
 	Sweep               *Sweep        `json:"sweep,omitempty"`
+	Minutes             []Minute      `json:"minutes,omitempty"`
 	Seconds             []Row         `json:"seconds"`
 	Strength            []Strength    `json:"strength,omitempty"`
 
@@ -154,7 +155,7 @@ func New(t *Tally, verdict *check.Report) *Report {
 	if answers.Count > 0 {
 		r.Timings[TimeToAnswer] = answers.Spread(answers.Count)
 	}
-	r.Worst = worst(t.Seconds)
+	r.Worst, r.Minutes = worst(t.Seconds), t.minutes()
 	if t.Cluster != nil && t.Strength != nil {
 		t.Cluster.FullStrength = t.fullStrength()
 	}
@@ -208,9 +209,13 @@ func worst(seconds []*Counts) Row {
 			first, lowest = i, share
 		}
 	}
+	return sumOf(seconds[first : first+width]).row(fmt.Sprintf("worst %d s (from %d s)", width, first))
+}
+
+func sumOf(seconds []*Counts) *Counts {
 	sum := NewCounts()
-	for _, second := range seconds[first : first+width] {
+	for _, second := range seconds {
 		sum.Merge(second)
 	}
-	return sum.row(fmt.Sprintf("worst %d s (from %d s)", width, first))
+	return sum
 }

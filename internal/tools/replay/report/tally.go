@@ -137,6 +137,7 @@ type Tally struct {
 	// Only the first generator injects faults and watches the nodes.
 	Faults  []Fault  `json:"faults"`
 	Cluster *Cluster `json:"cluster"`
+	Minutes []Usage  `json:"minutes"`
 	// Problems are the reasons, apart from the checker's, why the run doesn't pass.
 	Problems []string `json:"problems"`
 }
@@ -238,6 +239,7 @@ func (t *Tally) merge(other *Tally) {
 	addCounts(t.Events, other.Events)
 	t.GeneratorCPU += other.GeneratorCPU
 	t.Faults, t.Problems = append(t.Faults, other.Faults...), append(t.Problems, other.Problems...)
+	t.Minutes = append(t.Minutes, other.Minutes...)
 	if other.Cluster != nil {
 		t.Cluster = other.Cluster
 	}

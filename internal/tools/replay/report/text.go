@@ -58,7 +58,7 @@ func (r *Report) headline() string {
 
 func (r *Report) tables() []table {
 	rows := slices.Concat([]Row{r.All}, r.Rows, []Row{r.Worst})
-	tables := []table{latencyTable(rows), missTable(slices.Concat(rows, r.Methods)), r.timingTable()}
+	tables := []table{latencyTable(rows), missTable(slices.Concat(rows, r.Methods)), r.timingTable(), minuteTable(r.Minutes)}
 	if r.Sweep != nil {
 		tables = append(tables, r.Sweep.table())
 	}

@@ -1,0 +1,39 @@
+package report
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestALongRunIsGivenMinuteByMinute(t *testing.T) {
+	tally := NewTally(Run{Seconds: 90})
+	for second := range 90 {
+		o := &Outcome{At: time.Duration(second) * time.Second, Latency: 20 * time.Millisecond}
+		if second >= 87 {
+			o.Cause = Queueing
+		}
+		tally.Add(o)
+	}
+	second := Usage{Stolen: 0.025}
+	second.AddSince(Usage{CPUSeconds: 1, Frames: 100}, Usage{CPUSeconds: 1.02, Frames: 200})
+	second.AddSince(Usage{CPUSeconds: 7, Frames: 900}, Usage{CPUSeconds: 0.004, Frames: 50}) // it was restarted
+	tally.Minutes = []Usage{{CPUSeconds: 0.03, Frames: 180}, second}
+
+	r := New(tally, nil)
+	var page strings.Builder
+	if err := r.WriteHTML(&page); err != nil {
+		t.Fatal(err)
+	}
+	for _, form := range []string{r.String(), strings.NewReplacer("<td>", " ", "</td>", " ").Replace(page.String())} {
+		for _, want := range []string{"minute 1 60 100.000% 20.0 500 3.00 0.0%", "minute 2 30 90.000% 20.0 800 5.00 2.5%"} {
+			if !strings.Contains(strings.Join(strings.Fields(form), " "), want) {
+				t.Errorf("no row %q in:\n%s", want, form)
+			}
+		}
+	}
+	if data, err := json.Marshal(r); err != nil || !strings.Contains(string(data), `"frames_per_call":5,"machine_stolen":0.025`) {
+		t.Errorf("the JSON lacks the second minute: %v", err)
+	}
+}
