@@ -33,7 +33,7 @@ type tableFile struct {
 
 // ReadAt relies on Pebble reading a local table one whole block at a time, each ending in its checksum.
 func (t tableFile) ReadAt(block []byte, offset int64) (int, error) {
-	n, err := t.File.ReadAt(block, offset)
+	n, err := t.read(block, offset)
 	if n == len(block) && n > largeBlockBytes {
 		const mask = 0xa282ead8
 		if bits.RotateLeft32(crc32.Checksum(block[:n-4], castagnoli), -15)+mask != binary.LittleEndian.Uint32(block[n-4:]) {
