@@ -168,11 +168,13 @@ func (in *instance) execute(r run) report {
 	in.run = r
 	in.fuel.Set(sliceFuel)
 	in.stack.Set(sliceStackBytes)
-	if in.shift != nil {
+	var err error
+	enter := func() { err = in.entry.CallWithStack(in.ctx, nil) }
+	if in.shift == nil {
+		in.memory.Use(enter)
+	} else { // it may pause, and go on in another thread
 		in.cpu.start()
-	}
-	err := in.entry.CallWithStack(in.ctx, nil)
-	if in.shift != nil {
+		enter()
 		in.cpu.stop()
 	}
 

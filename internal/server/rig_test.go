@@ -183,6 +183,11 @@ type cluster struct {
 
 func newCluster(t *testing.T) *cluster {
 	t.Parallel()
+	return newLoneCluster(t)
+}
+
+// newLoneCluster has the process to itself.
+func newLoneCluster(t *testing.T) *cluster {
 	c := &cluster{t: t, Secrets: must(NewSecrets()), r1: newBox(t, "r1")}
 	c.r2, c.r3, c.e1 = c.joiner("r2"), c.joiner("r3"), c.joiner("e1")
 	c.r1.cfg.DeploySamples = true

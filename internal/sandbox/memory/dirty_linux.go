@@ -45,7 +45,10 @@ func (m *Memory) readPagemap(file *os.File) bool {
 	size := os.Getpagesize()
 	pages := m.extent / size
 	m.entries = slices.Grow(m.entries[:0], 8*pages)[:8*pages]
-	if _, err := file.ReadAt(m.entries, int64(uintptr(unsafe.Pointer(&m.space[0])))/int64(size)*8); err != nil {
+	offset := uintptr(unsafe.Pointer(&m.space[0])) / uintptr(size) * 8
+	// The call is raw, as an ordinary one would wake the runtime's monitor thread.
+	n, _, _ := unix.RawSyscall6(unix.SYS_PREAD64, file.Fd(), uintptr(unsafe.Pointer(unsafe.SliceData(m.entries))), uintptr(len(m.entries)), offset, 0, 0)
+	if int(n) != len(m.entries) {
 		return false
 	}
 	m.private, m.held = m.private[:0], 0
@@ -56,4 +59,11 @@ func (m *Memory) readPagemap(file *os.File) bool {
 		}
 	}
 	return true
+}
+
+// threadFaults counts this thread's page faults.
+func threadFaults() int64 {
+	var usage unix.Rusage
+	_, _, _ = unix.RawSyscall(unix.SYS_GETRUSAGE, unix.RUSAGE_THREAD, uintptr(unsafe.Pointer(&usage)), 0) // a failure fails the probe
+	return usage.Minflt + usage.Majflt
 }

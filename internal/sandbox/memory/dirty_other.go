@@ -7,3 +7,5 @@ package memory
 func (m *Memory) findPrivate() bool { return false }
 
 func keepPagesSmall([]byte) {}
+
+func threadFaults() int64 { return 0 }

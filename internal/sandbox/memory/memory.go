@@ -2,7 +2,7 @@
 //
 // A Memory is a private mapping of the snapshot's file, so all instances share the pages
 // that they haven't written. A written page becomes private and stays so; Reset copies the snapshot over just those.
-// It asks the kernel which they are every time, since a page can become writable with no fault of the guest's.
+// It asks the kernel which they are, unless the call can have added none.
 package memory
 
 import (
@@ -100,6 +100,9 @@ type Memory struct {
 	held     int // their bytes
 	tracked  bool
 	entries  []byte // scratch for findPrivate
+
+	faultless bool // the writes since the last Reset took no page fault
+	unaudited int  // resets since the kernel was asked
 }
 
 type span struct{ from, to int }
@@ -154,7 +157,7 @@ func (m *Memory) Tracked() bool { return m.tracked }
 // Reset undoes every write, and all growth. It keeps the written pages for the next call, unless they are more than keep bytes.
 func (m *Memory) Reset(keep int) error {
 	end := m.snapshot.Size()
-	if m.tracked = m.findPrivate(); !m.tracked {
+	if m.track(); !m.tracked {
 		copy(m.space, m.snapshot.bytes)
 		m.held = end
 		return m.retract()

@@ -53,8 +53,15 @@ func TestResetUndoesEveryWrite(t *testing.T) {
 		if round%400 == 0 {
 			writes = 2000
 		}
-		for range writes {
-			m.Bytes()[random.IntN(span)]++
+		write := func() {
+			for range writes {
+				m.Bytes()[random.IntN(span)]++
+			}
+		}
+		if round%7 == 0 {
+			write()
+		} else {
+			m.Use(write)
 		}
 		if err := m.Reset(2 << 20); err != nil {
 			t.Fatal(err)
