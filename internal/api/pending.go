@@ -55,7 +55,7 @@ func (c *pendingCall) answered(reply call.Reply) {
 		return
 	}
 	if c.newer != nil {
-		c.server.punctuality.ended(c, time.Since(c.arrived))
+		c.server.punctuality.ended(c)
 	}
 	c.reply = reply
 	c.server.outbox.keep(c)

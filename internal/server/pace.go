@@ -10,15 +10,13 @@ import (
 // paceGap is how long a busy edge lets calls and frames gather. One of 1 ms gains nothing: see journal/paced-turns.md.
 const paceGap = 2 * time.Millisecond
 
-// pace ends a turn. It trades time for CPU, but only time that calls have to spare: none does that has come as far as a regional,
-// or while a neighbour is out.
+// pace ends a turn. It trades time for CPU, but only time that calls have to spare: none does that has come as far as a regional.
 func (l *life) pace() {
 	var gap time.Duration
-	spare, punctual := l.api.TimeToSpare()
-	if punctual && l.cfg.Self.Kind == member.Edge && !l.node.Troubled() {
+	if l.cfg.Self.Kind == member.Edge {
 		gap = paceGap
 	}
-	if !l.loop.Pace(gap, loop.Now()+spare) {
+	if !l.loop.Pace(gap, loop.Now()+l.api.TimeToSpare()) {
 		gap = 0
 	}
 	l.node.SetPace(gap)
