@@ -8,7 +8,8 @@ type Cluster uint64
 
 // The versions, with what each has added. Earlier releases had none: their disks' formats are 1 to 4.
 const (
-	First Cluster = 5
+	First  Cluster = 5
+	Second Cluster = 6
 )
 
 // Range is the versions at which a release can work.
@@ -29,7 +30,7 @@ var rehearsal string
 
 // Supported is this release's range.
 func Supported() Range {
-	r := Range{Oldest: First, Latest: First}
+	r := Range{Oldest: First, Latest: Second}
 	if rehearsal != "" {
 		r.Latest++
 	}
