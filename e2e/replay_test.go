@@ -14,13 +14,16 @@ import (
 
 // played is the part of a replay's report that these tests read.
 type played struct {
-	Passed   bool
-	Run      struct{ Players int }
-	All      struct{ Calls int64 }
-	Check    struct{ Operations int64 }
-	Faults   []struct{ Kind string }
-	Events   map[string]int64
-	Timings  map[string]struct{ Count int64 }
+	Passed  bool
+	Run     struct{ Players int }
+	All     struct{ Calls int64 }
+	Check   struct{ Operations int64 }
+	Faults  []struct{ Kind string }
+	Events  map[string]int64
+	Timings map[string]struct{ Count int64 }
+	Cluster struct {
+		MovesByReason map[string]int64 `json:"moves_by_reason"`
+	}
 	Strength []struct {
 		Silent int64 `json:"silent_nodes"`
 	}
@@ -91,6 +94,12 @@ func TestReplay(t *testing.T) {
 			}
 			if whole := wantPass(t, localtest.Run(t, merge...)); whole.Events["final totals checked"] == 0 {
 				t.Error("no total was checked outside the sample")
+			}
+		}},
+		story{"moves are counted by their reason", func(t *testing.T, c *localtest.Cluster) {
+			r := c.Run(append([]string{"replay", "steady", "--duration", "3s", "--moves-per-minute", "600"}, small...)...)
+			if moves := wantPass(t, r).Cluster.MovesByReason; moves["asked for"] == 0 {
+				t.Errorf("the moves were %v", moves)
 			}
 		}},
 		story{"an interrupted run leaves no fault in force", func(t *testing.T, c *localtest.Cluster) {

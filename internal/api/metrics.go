@@ -156,12 +156,17 @@ func (s *Server) metrics(x *exchange) *call.Error {
 	counter("disk_syncs", "Syncs of the disk.", c.Syncs)
 	counter("peer_verdicts", "Times that a peer was found to be down.", c.Verdicts)
 	counter("peer_frames", "Frames received from other nodes.", c.Frames)
-	messages := prometheus.NewCounterVec(prometheus.CounterOpts{Name: "tagalong_peer_messages_total", Help: "Messages received from nodes."}, []string{"kind"})
-	for kind, count := range status.Messages {
-		messages.WithLabelValues(kind).Add(float64(count))
+	counterBy := func(name, help, label string, counts map[string]uint64) {
+		counters := prometheus.NewCounterVec(prometheus.CounterOpts{Name: "tagalong_" + name + "_total", Help: help}, []string{label})
+		for value, count := range counts {
+			counters.WithLabelValues(value).Add(float64(count))
+		}
+		scrape.MustRegister(counters)
 	}
-	scrape.MustRegister(messages)
 	registerSnapshots(scrape, status.Snapshots)
+	counterBy("peer_messages", "Messages received from nodes.", "kind", status.Messages)
+	counterBy("moves_by_reason", "Groups handed to another owner.", "reason", status.MovesByReason)
+	counterBy("reseats", "Changes of a group's voters, with or without a move.", "reason", status.ReseatsByReason)
 	if s.cfg.Metrics != nil {
 		scrape.MustRegister(s.cfg.Metrics)
 	}

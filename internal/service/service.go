@@ -146,6 +146,9 @@ type Status struct {
 	Snapshots Snapshots `json:"snapshots,omitempty"`
 
 	Messages map[string]uint64 `json:"-"` // received, by kind
+
+	MovesByReason   map[string]uint64 `json:"-"`
+	ReseatsByReason map[string]uint64 `json:"-"` // changes of voters, with or without a move
 }
 
 // LoadFailure says why a node can't load the current version of a function.

@@ -18,6 +18,7 @@ func (r *Replica) handOff(k *link, c *change) {
 	l.parting, l.handed, l.handedAt = true, true, t.Now()
 	r.promise(mutant.Zero("sender resumes after a handoff", next))
 	t.Handoffs++
+	countReason(&t.Moved.Owners, c.reason)
 	r.atNextTick()
 	r.Pins++
 	t.Await(written, func() {

@@ -184,6 +184,7 @@ func (r *Replica) advanceChange() {
 	case c.besideOutage && r.strands(c.seats):
 		r.endChange(l)
 	default:
+		countReason(&r.table.Moved.Voters, c.reason)
 		r.setConfig(config.Seats, c.seats)
 	}
 }

@@ -81,6 +81,7 @@ type Table struct {
 	Prefetcher env.Prefetcher // the disk, if it is one
 	Counters
 	Snapshots    service.Snapshots
+	Moved        Moved
 	SkipsSurveys bool // in the simulator
 
 	resident           residents

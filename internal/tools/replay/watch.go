@@ -69,7 +69,7 @@ type watch struct {
 }
 
 func (r *run) newWatch() *watch {
-	w := &watch{run: r, sum: report.Cluster{Messages: map[string]int64{}, Snapshots: service.Snapshots{}}, links: map[string]uint64{}}
+	w := &watch{run: r, sum: report.Cluster{Messages: map[string]int64{}, MovesByReason: map[string]int64{}, ReseatsByReason: map[string]int64{}, Snapshots: service.Snapshots{}}, links: map[string]uint64{}}
 	w.first = w.sampleAll()
 	return w
 }
@@ -78,7 +78,7 @@ func (r *run) newWatch() *watch {
 func (w *watch) sample(ctx context.Context, node int) *client.NodeStatus {
 	s, err := w.run.status(ctx, node, true)
 	if err == nil {
-		s.Status.Messages = w.run.messages(ctx, node)
+		w.run.scrape(ctx, node, s.Status)
 	}
 	return s
 }
@@ -128,11 +128,9 @@ func (w *watch) add(node int, last *client.NodeStatus) {
 	sum.Births += now.Births - then.Births
 	sum.Syncs += now.Syncs - then.Syncs
 	sum.Frames += now.Frames - then.Frames
-	for kind, count := range last.Status.Messages {
-		if before := first.Status.Messages; before != nil && count > before[kind] {
-			sum.Messages[kind] += int64(count - before[kind])
-		}
-	}
+	addGrowth(sum.Messages, first.Status.Messages, last.Status.Messages)
+	addGrowth(sum.MovesByReason, first.Status.MovesByReason, last.Status.MovesByReason)
+	addGrowth(sum.ReseatsByReason, first.Status.ReseatsByReason, last.Status.ReseatsByReason)
 	sum.Repairs += now.Repairs - then.Repairs
 	sum.Evictions += now.Evictions - then.Evictions
 	sum.BytesCopied += now.BytesCopied - then.BytesCopied
@@ -159,7 +157,7 @@ func (w *watch) add(node int, last *client.NodeStatus) {
 // newborn is the status of a process that has just started.
 func newborn() *client.NodeStatus {
 	var fresh client.NodeStatus
-	fresh.Status = &service.Status{Messages: map[string]uint64{}}
+	fresh.Status = &service.Status{Messages: map[string]uint64{}, MovesByReason: map[string]uint64{}, ReseatsByReason: map[string]uint64{}}
 	return &fresh
 }
 

@@ -54,6 +54,8 @@ type Fault struct {
 // Cluster is what the nodes counted while the clock ran. Counts of a killed process are known up to its last sample.
 type Cluster struct {
 	Moves              uint64           `json:"moves"`
+	MovesByReason      map[string]int64 `json:"moves_by_reason"`
+	ReseatsByReason    map[string]int64 `json:"reseats_by_reason"` // changes of voters, with or without a move
 	Reversals          uint64           `json:"reversals"`
 	Takeovers          uint64           `json:"takeovers"`
 	Verdicts           uint64           `json:"verdicts"` // of a node that a peer is down
