@@ -1,13 +1,21 @@
 package store
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"sync/atomic"
+	"unsafe"
+)
 
 // arena is memory that only grows and holds no pointers, so the collector never looks into it.
 type arena struct {
-	chunks [][]byte // a large allocation has one to itself
+	cells
+	filled int // bytes of the last chunk
 	spare  []byte
 	shared bool // spare is the rest of the last chunk
 }
+
+// cells are an arena's chunks. A large allocation has one to itself. A copy stays valid, on any goroutine, as the arena grows.
+type cells [][]byte
 
 // address is a chunk's number, from one, and an offset in it. Later allocations have higher addresses.
 type address uint32
@@ -20,30 +28,33 @@ const (
 
 // allocate also gives the bytes that it has used up, with what it passed over.
 func (a *arena) allocate(size int) (at address, used int) {
+	size = (size + 3) &^ 3    // see sharedLatest
 	if size >= chunkBytes/2 { // which may use up two numbers, so addresses last for a GiB
-		a.chunks, a.shared = append(a.chunks, make([]byte, size)), false
-		return address(len(a.chunks) << offsetBits), size
+		a.cells, a.filled, a.shared = append(a.cells, make([]byte, size)), size, false
+		return address(len(a.cells) << offsetBits), size
 	}
 	if size > len(a.spare) {
 		used, a.spare, a.shared = len(a.spare), make([]byte, chunkBytes), false
 	}
 	if !a.shared { // what is left after a large allocation goes on as a new chunk, so that addresses rise
-		a.chunks, a.shared = append(a.chunks, a.spare[:0]), true
+		a.cells, a.filled, a.shared = append(a.cells, a.spare), 0, true
 	}
-	at, last := a.end(), &a.chunks[len(a.chunks)-1]
-	*last, a.spare = (*last)[:len(*last)+size], a.spare[size:]
+	at = a.end()
+	a.filled, a.spare = a.filled+size, a.spare[size:]
 	return at, used + size
 }
 
 // end is above all that has been allocated, and no higher than the next.
 func (a *arena) end() address {
-	if len(a.chunks) == 0 {
+	if len(a.cells) == 0 {
 		return nowhere
 	}
-	return address(len(a.chunks)<<offsetBits + min(len(a.chunks[len(a.chunks)-1]), chunkBytes))
+	return address(len(a.cells)<<offsetBits + min(a.filled, chunkBytes))
 }
 
-func (a *arena) cell(at address) cell { return a.chunks[at>>offsetBits-1][at%chunkBytes:] }
+func (c cells) cell(at address) cell { return c[at>>offsetBits-1][at%chunkBytes:] }
+
+func (c cells) keyAt(at address) []byte { return c.cell(at).bytes() }
 
 // cell is a key or a value in an arena: three numbers, and then its bytes.
 type cell []byte
@@ -60,9 +71,12 @@ const (
 	deleted         = 1<<32 - 1 // as a value's length
 )
 
-func (c cell) get(f field) uint32    { return binary.LittleEndian.Uint32(c[f:]) }
+func (c cell) get(f field) uint32    { return binary.NativeEndian.Uint32(c[f:]) }
 func (c cell) link(f field) address  { return address(c.get(f)) }
-func (c cell) set(f field, n uint32) { binary.LittleEndian.PutUint32(c[f:], n) }
+func (c cell) set(f field, n uint32) { binary.NativeEndian.PutUint32(c[f:], n) }
+
+// sharedLatest is the latest of a key that a snapshot may see: all that ever changes in such a cell.
+func (c cell) sharedLatest() *atomic.Uint32 { return (*atomic.Uint32)(unsafe.Pointer(&c[latest])) }
 
 // bytes gives nil for a deletion.
 func (c cell) bytes() []byte {

@@ -57,14 +57,21 @@ func (m moment) gapAt(key []byte) (to []byte, found bool) {
 	return nil, false
 }
 
-// gapAt gives the end of a gap, in any of the layers, that the key is in.
-func gapAt(layers []moment, key []byte) (to []byte, found bool) {
-	for _, l := range layers {
-		if to, found = l.gapAt(key); found {
-			return to, true
+// mayTouch reports whether any gap may overlap a range. It needs the layer's lock.
+func (g *gaps) mayTouch(from, to []byte) bool {
+	overlaps := func(g gap) bool { return string(g.from) < string(to) && string(from) < string(g.to) }
+	first, last := familiesOf(from, to)
+	return first != last || overlaps(g.narrow[first]) || slices.ContainsFunc(g.wide, overlaps)
+}
+
+// gapAt gives the end of a gap, in any of the cursors' layers, that the key is in.
+func gapAt(cursors []cursor, key []byte) (to []byte, found bool) {
+	for i := 0; i < len(cursors) && !found; i++ {
+		if c := &cursors[i]; c.gapped {
+			to, found = c.gapAt(key)
 		}
 	}
-	return nil, false
+	return to, found
 }
 
 // narrowInOrder is for a layer that is no longer written.

@@ -108,8 +108,6 @@ func (l *layer) newCell(size int) (address, cell) {
 	return at, l.cell(at)
 }
 
-func (l *layer) keyAt(at address) []byte { return l.cell(at).bytes() }
-
 func (l *layer) addKey(key []byte) address {
 	at, k := l.newCell(len(key))
 	k.fill(key)
@@ -129,7 +127,11 @@ func (l *layer) valueCell(key address, size int) cell {
 	at, v := l.newCell(size)
 	v.set(previous, uint32(old))
 	v.set(room, uint32(size))
-	l.cell(key).set(latest, uint32(at))
+	if key < l.sealed {
+		l.cell(key).sharedLatest().Store(uint32(at))
+	} else {
+		l.cell(key).set(latest, uint32(at))
+	}
 	return v
 }
 

@@ -107,7 +107,7 @@ func (v *view) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	v.reads++
 	v.iter.SetBounds(from, to)
 	began := time.Now()
-	stored := v.skipGaps(v.iter.First())
+	stored := v.skipGaps(cursors, v.iter.First())
 	v.seeks.note(began)
 	for {
 		// The lowest key comes next, from the newest source that has it.
@@ -121,13 +121,13 @@ func (v *view) Scan(from, to []byte, visit func(key, value []byte) bool) {
 			if !visit(v.iter.Key(), v.storedValue()) {
 				return
 			}
-			stored = v.skipGaps(v.iter.Next())
+			stored = v.skipGaps(cursors, v.iter.Next())
 			continue
 		}
 		if source < 0 {
 			return
 		}
-		_, gone := gapAt(v.layers[:source], key)
+		_, gone := gapAt(cursors[:source], key)
 		if value := cursors[source].value; value != nil && !gone && !visit(key, value) {
 			return
 		}
@@ -137,15 +137,15 @@ func (v *view) Scan(from, to []byte, visit func(key, value []byte) bool) {
 			}
 		}
 		if stored && string(v.iter.Key()) == string(key) {
-			stored = v.skipGaps(v.iter.Next())
+			stored = v.skipGaps(cursors, v.iter.Next())
 		}
 	}
 }
 
 // skipGaps moves Pebble's iterator past what the layers have deleted by range, and reports whether it is at a key.
-func (v *view) skipGaps(valid bool) bool {
+func (v *view) skipGaps(cursors []cursor, valid bool) bool {
 	for valid {
-		to, gone := gapAt(v.layers, v.iter.Key())
+		to, gone := gapAt(cursors, v.iter.Key())
 		if !gone {
 			return true
 		}
