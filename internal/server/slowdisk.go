@@ -21,13 +21,16 @@ func slowed(disk env.Disk, l *loop.Loop, least time.Duration) env.Disk {
 	return slowDisk{disk, l, least}
 }
 
+// Sync wakes the loop once, as such a disk would, unless the real one is slower still.
 func (d slowDisk) Sync(done func()) {
-	due := loop.Now() + d.least
-	d.Disk.Sync(func() {
-		if loop.Now() >= due {
+	due, awaited := loop.Now()+d.least, 2
+	arrive := func() {
+		if awaited--; awaited == 0 {
+			d.loop.UrgentFrom(loop.Never)
 			done()
-		} else {
-			d.loop.QueueAt(due, done)
 		}
-	})
+	}
+	d.loop.UrgentFrom(due)
+	d.loop.QueueAt(due, arrive)
+	d.Disk.Sync(arrive)
 }

@@ -73,6 +73,9 @@ func (l *Loop) Watch(fd int, patience time.Duration, ready func()) (forget func(
 	return l.poller.watch(fd, patience, ready)
 }
 
+// UrgentFrom says that urgent sources have no news worth a wake-up before a time. It is called in a turn, and holds until it is called again.
+func (l *Loop) UrgentFrom(at time.Duration) { l.poller.urgentFrom = at }
+
 // New makes a loop that holds events until Start.
 func New() (*Loop, error) {
 	l := &Loop{running: true, wakeAt: Never, busy: make(chan struct{})}
@@ -94,7 +97,7 @@ func (l *Loop) Start(endTurn func() (wakeAt time.Duration)) {
 func (l *Loop) Do(event func()) {
 	l.mu.Lock()
 	l.enqueue(event)
-	l.runUnlessBusy()
+	l.runUnlessBusy(borrowFor)
 }
 
 // Queue is Do for all but the last of a batch of events, which are to share a turn. Do or Flush must follow.
@@ -122,7 +125,7 @@ func (l *Loop) queueIn(events *timedEvents, at time.Duration, event func()) {
 // Flush ends a batch of Queue and QueueAt.
 func (l *Loop) Flush() {
 	l.mu.Lock()
-	l.runUnlessBusy()
+	l.runUnlessBusy(borrowFor)
 }
 
 // Wake is Flush for a caller that has other work, and so mustn't be lent to the loop.
@@ -186,20 +189,21 @@ func (l *Loop) enqueue(event func()) {
 	l.queue = append(l.queue, event)
 }
 
+// ring is called by the poller's goroutine, which has nothing else to do. A hand-over would wake a thread on a cold core.
 func (l *Loop) ring() {
 	l.mu.Lock()
 	l.unpolled = true
-	l.runUnlessBusy()
+	l.runUnlessBusy(Never)
 }
 
 // runUnlessBusy is called with mu held, and releases it.
-func (l *Loop) runUnlessBusy() {
+func (l *Loop) runUnlessBusy(keep time.Duration) {
 	if l.running {
 		l.mu.Unlock()
 		return
 	}
 	l.running = true
-	l.drain(borrowFor)
+	l.drain(keep)
 }
 
 // drain runs turns until nothing is due, on another goroutine once it has kept this one for so long.
@@ -225,7 +229,7 @@ func (l *Loop) drain(keep time.Duration) {
 			l.mu.Unlock()
 			return
 		}
-		if keep == Never {
+		if now-began > borrowFor {
 			l.poller.mute()
 		}
 		if due && !l.stopped {
@@ -239,6 +243,7 @@ func (l *Loop) drain(keep time.Duration) {
 
 func (l *Loop) drainAlone() {
 	l.mu.Lock()
+	l.poller.mute()
 	l.drain(Never)
 }
 

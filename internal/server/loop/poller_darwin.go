@@ -9,9 +9,12 @@ import (
 const canDoze = false
 
 // poller is only a Go timer, which kqueue makes precise.
-type poller struct{ timer *time.Timer }
+type poller struct {
+	timer      *time.Timer
+	urgentFrom time.Duration
+}
 
-func newPoller(ring func()) (*poller, error) { return &poller{time.AfterFunc(Never, ring)}, nil }
+func newPoller(ring func()) (*poller, error) { return &poller{timer: time.AfterFunc(Never, ring)}, nil }
 
 func (*poller) watch(int, time.Duration, func()) (func(), error) { return nil, errors.ErrUnsupported }
 func (*poller) poll(time.Duration) bool                          { return false }

@@ -20,7 +20,7 @@ import (
 type poller struct {
 	timer  int      // a timerfd, because Go's timers round an idle process's sleep to whole milliseconds
 	urgent int      // an epoll of the sources that end even a doze
-	bell   int      // an epoll of that, and of the tiers' epolls, of which the first few are armed
+	bell   int      // an epoll of those two, and of the tiers' epolls, of which the first few are armed
 	all    int      // an epoll of every source
 	file   *os.File // the bell, in Go's poller
 
@@ -30,11 +30,12 @@ type poller struct {
 	added   int32
 
 	// Whoever runs the loop owns these.
-	armed    int // the last tier that is, or -1
-	muted    bool
-	timerAt  time.Duration
-	polledAt time.Duration
-	events   [128]unix.EpollEvent
+	armed                   int // the last tier that is, or -1
+	hearsTimer, hearsUrgent bool
+	urgentFrom              time.Duration // a sleep that ends by then need not hear those sources
+	timerAt                 time.Duration
+	polledAt                time.Duration
+	events                  [128]unix.EpollEvent
 }
 
 // A tier is the sources whose patience is within a power of two. The first is those that have none.
@@ -56,15 +57,14 @@ func newPoller(ring func()) (_ *poller, err error) {
 	p.bell = made(unix.EpollCreate1(unix.EPOLL_CLOEXEC))
 	p.all = made(unix.EpollCreate1(unix.EPOLL_CLOEXEC))
 	p.urgent = made(unix.EpollCreate1(unix.EPOLL_CLOEXEC))
-	err = errors.Join(err, unix.EpollCtl(p.bell, unix.EPOLL_CTL_ADD, p.urgent, &unix.EpollEvent{Events: unix.EPOLLIN}))
+	err = errors.Join(err, unix.EpollCtl(p.bell, unix.EPOLL_CTL_ADD, p.urgent, &unix.EpollEvent{}))
 	p.timer = made(unix.TimerfdCreate(unix.CLOCK_BOOTTIME, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC))
 	for i := range p.tiers {
 		p.tiers[i] = tier{made(unix.EpollCreate1(unix.EPOLL_CLOEXEC)), Never}
 		err = errors.Join(err, unix.EpollCtl(p.bell, unix.EPOLL_CTL_ADD, p.tiers[i].epoll, &unix.EpollEvent{}))
 	}
-	p.tiers[0].shortest = 0                                            // so that any sleep hears it, even of a source that is added meanwhile
-	_, unwatched := p.watch(p.timer, Urgent, func() { p.timerAt = 0 }) // setting it again silences it
-	err = errors.Join(err, unwatched, unix.SetNonblock(p.bell, true))
+	p.tiers[0].shortest = 0 // so that any sleep hears it, even of a source that is added meanwhile
+	err = errors.Join(err, unix.EpollCtl(p.bell, unix.EPOLL_CTL_ADD, p.timer, &unix.EpollEvent{}), unix.SetNonblock(p.bell, true))
 	if p.file = os.NewFile(uintptr(p.bell), "bell"); err != nil {
 		p.close()
 		return nil, os.NewSyscallError("make an epoll and a timer", err)
@@ -142,7 +142,7 @@ func (p *poller) sleepHearing(needed int, until time.Duration) bool {
 	if p.sources == nil {
 		return true
 	}
-	if until != p.timerAt {
+	if until != p.timerAt || until < p.polledAt+maxDrift { // it may have rung already
 		var spec unix.ItimerSpec
 		if p.timerAt = until; until != Never {
 			spec.Value = unix.NsecToTimespec(int64(until))
@@ -152,8 +152,9 @@ func (p *poller) sleepHearing(needed int, until time.Duration) bool {
 	for needed >= 0 && (p.tiers[needed].shortest == Never || p.tiers[needed].shortest >= until-p.polledAt) {
 		needed--
 	}
-	widened := p.muted || needed > p.armed
-	p.arm(needed, false)
+	urgent := until > p.urgentFrom
+	widened := !p.hearsTimer || urgent && !p.hearsUrgent || needed > p.armed
+	p.arm(needed, true, urgent)
 	// Arming what is readable doesn't ring if the kernel still lists it as ready from an earlier time.
 	return !widened || p.ready(p.bell) == 0
 }
@@ -163,25 +164,28 @@ func (p *poller) mute() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.sources != nil {
-		p.arm(-1, true)
+		p.arm(-1, false, false)
 	}
 }
 
-func (p *poller) arm(tier int, muted bool) {
-	if muted != p.muted {
-		p.listen(p.urgent, !muted)
+func (p *poller) arm(tier int, timer, urgent bool) {
+	if timer != p.hearsTimer {
+		p.listen(p.timer, timer)
+	}
+	if urgent != p.hearsUrgent {
+		p.listen(p.urgent, urgent)
 	}
 	for i := min(tier, p.armed) + 1; i <= max(tier, p.armed); i++ {
 		p.listen(p.tiers[i].epoll, i <= tier)
 	}
-	p.armed, p.muted = tier, muted
+	p.armed, p.hearsTimer, p.hearsUrgent = tier, timer, urgent
 }
 
-func (p *poller) listen(epoll int, on bool) {
+func (p *poller) listen(fd int, on bool) {
 	if p.events[0] = (unix.EpollEvent{}); on {
 		p.events[0].Events = unix.EPOLLIN
 	}
-	_, _, _ = unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(p.bell), unix.EPOLL_CTL_MOD, uintptr(epoll), uintptr(unsafe.Pointer(&p.events)), 0, 0)
+	_, _, _ = unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(p.bell), unix.EPOLL_CTL_MOD, uintptr(fd), uintptr(unsafe.Pointer(&p.events)), 0, 0)
 }
 
 // close waits for the goroutine that rings.

@@ -59,7 +59,7 @@ func TestALoopThatWasBusyCanBeWokenAgain(t *testing.T) {
 	far, muted := watchedPair(t, l, 0, reads), false
 	l.Do(func() {
 		time.Sleep(2 * borrowFor)
-		l.Queue(func() { muted = l.poller.muted })
+		l.Queue(func() { muted = !l.poller.hearsTimer })
 	})
 	if l.Wait(); !muted {
 		t.Error("a busy loop still had its bell on")

@@ -7,6 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// maxDrift is how far Now may be from the kernel's clock.
+const maxDrift = time.Millisecond
+
 // Now is the time since the machine started, the same for all its processes. Unlike Go's clock, it counts suspension.
 //
 // Reading that clock takes a system call, so Now goes by Go's clock from an anchor. A suspension shows as
@@ -16,7 +19,7 @@ func Now() time.Duration {
 		a := anchored.Load()
 		now := time.Now()
 		elapsed := now.Sub(a.at)
-		if drift := time.Duration(now.UnixNano()-a.date) - elapsed; drift.Abs() < time.Millisecond {
+		if drift := time.Duration(now.UnixNano()-a.date) - elapsed; drift.Abs() < maxDrift {
 			return a.sinceBoot + elapsed
 		}
 		fresh := newAnchor()
