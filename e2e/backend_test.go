@@ -63,6 +63,7 @@ func TestAStudiosBackend(t *testing.T) {
 				around = append(around, position)
 			}
 			await("score/red", "get", `{}`, `{"total":325,"top":[`+strings.Join(board[:20], ",")+`]}`)
+			await("score/red", "rank", `{"member":"p01"}`, `{"rank":18}`)
 			for _, method := range []string{"around", "everyone"} {
 				await("presence/park", method, `{"lat":52,"lon":13}`, `{"players":[`+strings.Join(around[:18], ",")+`]}`)
 			}

@@ -9,7 +9,7 @@ import (
 )
 
 // Top visits the n greatest counters whose keys have a prefix, greatest first, and equal ones in the order of their keys.
-// The host does the ranking, at a fraction of the cost of a Scan and a sort. A value that Add would refuse ends the call.
+// It costs about n, however many there are. A value that Add would refuse ends the call.
 func (c *Call) Top(prefix string, n int) iter.Seq2[string, int64] {
 	return c.ranked(prefix, clampLimit(n))
 }
@@ -25,14 +25,21 @@ func (c *Call) ranked(prefix string, limit int32) iter.Seq2[string, int64] {
 	}
 }
 
+// Rank gives a key's place in the order of Top, counting from 1, or 0 if the key is absent. The key must begin with the prefix.
+// It costs little more among 100,000 counters than among 100.
+func (c *Call) Rank(prefix, key string) int { return int(c.host.Rank(prefix, key, false)) }
+
+// RankFromBottom is Rank in the order of Bottom.
+func (c *Call) RankFromBottom(prefix, key string) int { return int(c.host.Rank(prefix, key, true)) }
+
 // Near visits the values whose keys have a prefix and that lie within so many metres of a place on the earth, nearest first.
-// The host does the search, so only those cost any decoding. Every value under the prefix must be a JSON object with
+// Its cost grows with a crowd, so prefer Nearest. Every value under the prefix must be a JSON object with
 // the numbers "lat" and "lon", in degrees, or the call ends.
 func (c *Call) Near(prefix string, lat, lon, metres float64) iter.Seq2[string, []byte] {
 	return c.Nearest(prefix, lat, lon, metres, math.MaxInt32)
 }
 
-// Nearest is Near for at most n values.
+// Nearest is Near for at most n values. It costs about n, however many there are.
 func (c *Call) Nearest(prefix string, lat, lon, metres float64, n int) iter.Seq2[string, []byte] {
 	return func(yield func(string, []byte) bool) {
 		visitPage(c.host.Near(prefix, fixed(lat, 1e9), fixed(lon, 1e9), fixed(metres, 1e3), clampLimit(n)), yield)

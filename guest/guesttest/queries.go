@@ -18,6 +18,19 @@ func (h *host) Near(prefix string, lat, lon, radius int64, limit int32) abi.Page
 	return h.pageOrFail(query.Near(h.under(prefix), query.Circle{Lat: lat, Lon: lon, Radius: radius}, int(limit)))
 }
 
+func (h *host) Rank(prefix, key string, leastFirst bool) int32 {
+	e, exists := h.draft.keys[key]
+	contender, err := query.NewContender(prefix, key, e, leastFirst)
+	place := 0
+	if err == nil && exists {
+		place, err = contender.Rank(h.under(prefix))
+	}
+	if err != nil {
+		h.fail("%w", err)
+	}
+	return int32(place)
+}
+
 func (h *host) under(prefix string) query.Scan {
 	return func(visit func([]byte, entry.Entry) bool) {
 		for _, key := range slices.Sorted(maps.Keys(h.draft.keys)) {

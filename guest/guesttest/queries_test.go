@@ -2,6 +2,7 @@ package guesttest_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,4 +33,19 @@ func TestQueriesSeeOwnWritesAndNoEndedKeys(t *testing.T) {
 	world.Want("ranks/g", "fill", "", `"n/c=3 n/b=2 p/c p/a "`)
 	world.Advance(time.Minute)
 	world.Want("ranks/g", "show", "", `"n/b=2 n/a=1 p/a "`)
+}
+
+func TestRanksFollowTheOrderOfTopAndBottom(t *testing.T) {
+	world := guesttest.New(t, guest.Define("places", guest.Strict).Write("of", guest.AnyPlayer, func(c *guest.Call) ([]byte, error) {
+		for key, count := range map[string]string{"n/a": "5", "n/b": "5", "n/c": "7", "n/d": "-1", "o": "9"} {
+			c.Put(key, []byte(count))
+		}
+		return fmt.Appendf(nil, "[%d,%d]", c.Rank("n/", string(c.Argument())), c.RankFromBottom("n/", string(c.Argument()))), nil
+	}))
+	for key, want := range map[string]string{"n/a": "[2,2]", "n/b": "[3,3]", "n/c": "[1,4]", "n/d": "[4,1]", "n/none": "[0,0]"} {
+		world.Want("places/g", "of", key, want)
+	}
+	if _, err := world.Call("places/g", "of", "a"); err == nil || !strings.Contains(err.Error(), "with its prefix") {
+		t.Errorf("a key without its prefix gave %v", err)
+	}
 }

@@ -89,6 +89,7 @@ type Invocation struct {
 	Now      time.Time
 	Seed     uint64 // of the call's randomness
 	State    State  // the runner lays the call's own effects over it
+	Index    Index  // of that State, or nil
 
 	// HashSeed, unless zero, stands for Seed in a runtime's own hashing, on which even a blind run may depend.
 	HashSeed uint64

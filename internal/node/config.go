@@ -13,6 +13,8 @@ type Config struct {
 	Policy placement.Policy
 	// MemoryBytes bounds resident groups. Zero means a share of Self.MemoryMiB.
 	MemoryBytes int64
+	// LeastIndexed is how many keys a prefix needs to be given an index. Zero means the usual number.
+	LeastIndexed int
 	// AcceptsJumps has the cluster's time follow any jump of the regionals' clocks. It spares a cluster on one machine the operator's command
 	// after its virtual machine was frozen. Anywhere else one bad time server would end keys: see journal/cluster-time.md.
 	AcceptsJumps bool
@@ -36,6 +38,7 @@ func (c *Config) inFlight() int { return max(c.mebibytes()*16, 4096) }
 func (c *Config) unsyncedBytes() int64 { return max(c.Self.SpareBytes()/128, 1<<20) }
 func (c *Config) waitingBytes() int    { return int(max(c.Self.SpareBytes()/64, 4<<20)) }
 func (c *Config) intakeBytes() int     { return int(max(c.Self.SpareBytes()/8, 16<<20)) }
+func (c *Config) indexBytes() int64    { return c.Self.SpareBytes() / 32 }
 func (c *Config) spoolBytes() int      { return int(max(c.Self.SpareBytes()/32, 4<<20)) }
 
 // An edge is under pressure, and sheds groups, beyond this many seats.

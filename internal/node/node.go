@@ -17,6 +17,7 @@ import (
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/groups"
+	"tagalong/internal/node/index"
 	"tagalong/internal/node/intake"
 	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/locate"
@@ -87,6 +88,7 @@ func New(config Config, e env.Env) (*Node, error) {
 		directory.Root.Public().Function: n.catalog.RunRoot, directory.ShardFunction: directory.Admit(n.catalog.Admit).Run, blobFunction: runBlob,
 	}}
 	n.table = core.NewTable(m, config.residentBytes())
+	n.invoker.Indexes = index.New(n.table.Store, cmp.Or(config.LeastIndexed, index.UsualLeastKeys), config.indexBytes())
 	n.table.Prefetcher, _ = e.Disk.(env.Prefetcher)
 	n.locator = locate.New(m, n.planner, config.locatorBytes())
 	n.groups = groups.New(n.table, n.router, n.invoker, n.planner, n.locator, config.waitingBytes())
@@ -200,6 +202,7 @@ func (n *Node) tick(now time.Duration) {
 	n.locator.Tick()
 	n.groups.Tick()
 	n.copies.Tick()
+	n.invoker.Indexes.Tick(now)
 	n.tickQueries(now)
 	n.tidyBirthplaces(now)
 	n.tickVacancy(now)

@@ -8,6 +8,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
+	"tagalong/internal/version"
 )
 
 // The names of version 1 of the guest ABI, which docs/abi.md specifies.
@@ -39,6 +40,7 @@ var abi = map[string]hostFunction{
 	"count":         {"ii", "I", (*instance).count},
 	"scan_counts":   {"iiiii", "i", form(asCount).scan},
 	"top_counts":    {"iii", "i", (*instance).topCounts},
+	"rank_count":    {"iiiii", "i", (*instance).rankCount},
 	"near_values":   {"iiIIIi", "i", (*instance).nearValues},
 	"add":           {"iiI", "I", func(in *instance, a []uint64) { in.add(a, 0) }},
 	"add_for":       {"iiII", "I", func(in *instance, a []uint64) { in.add(a, int64(a[3])) }},
@@ -57,6 +59,9 @@ var abi = map[string]hostFunction{
 	"fail":          {"ii", "", (*instance).refuse},
 	"crash":         {"iiii", "", (*instance).crash},
 }
+
+// importsSince has the imports that a cluster of the first version lacks.
+var importsSince = map[string]version.Cluster{"rank_count": version.Second}
 
 func (in *instance) input(a []uint64) {
 	fields := [...]string{in.inv.Code.Export, in.inv.Method, "", in.inv.Group.Function, in.inv.Group.Name, in.inv.Caller.ID}

@@ -25,6 +25,9 @@ func buildImage(binary []byte, dir string) error {
 		return err
 	}
 	m := meta{Native: hashOf(module.Encode()), TableSize: int(module.TableSize), Types: len(module.Types), TypeParts: module.TypeParts()}
+	for _, each := range module.Imports {
+		m.Needs = max(m.Needs, importsSince[each.Name])
+	}
 	engine, err := provideNative(module, m.Native, dir)
 	if err != nil {
 		return err

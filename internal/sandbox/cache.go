@@ -16,12 +16,14 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/sandbox/wasm"
+	"tagalong/internal/version"
 )
 
 // Module describes a module that can be deployed.
 type Module struct {
 	Hash      string                       // of the bytes as uploaded
 	Functions map[string]function.Manifest // by export
+	Needs     version.Cluster              // for its imports, or zero
 }
 
 // Function picks the export called name, or else the module's only one.
@@ -56,7 +58,7 @@ func validate(ctx context.Context, cfg Config, binary []byte) (Module, error) {
 	var m meta
 	describe := func(dir string) (err error) {
 		m, err = readMeta(dir)
-		module.Functions = m.Functions
+		module.Functions, module.Needs = m.Functions, m.Needs
 		return errors.Join(verify(dir), verify(filepath.Join(dir, nativeDir)), err)
 	}
 	haste := min(max(1, cores()-1), 4) // a core is left to the node, and more gain little

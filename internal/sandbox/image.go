@@ -9,6 +9,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/sandbox/memory"
+	"tagalong/internal/version"
 )
 
 // An image is a folder that holds a module ready to run: metered, compiled and initialized.
@@ -26,6 +27,7 @@ type meta struct {
 	Globals   []uint64
 	Ticks     uint64
 	Native    string // the hash of the module without its data
+	Needs     version.Cluster
 
 	TableSize, Types, TypeParts int // for estimates of its memory
 }

@@ -156,7 +156,7 @@ func (in *instance) refuel([]uint64) {
 type report struct {
 	function.Outcome
 	output, ending string // what the guest logged, and what the host adds
-	fuel           int64
+	fuel, unbilled int64
 	large          bool // it needed more than a turn allows
 	outgrown       bool // it has no outcome, and must start again with more
 }
@@ -180,7 +180,7 @@ func (in *instance) execute(r run) report {
 
 	done := report{output: string(in.output), large: in.large, outgrown: errors.Is(in.stopped, errOutgrown)}
 	done.Overran, done.Observed = in.overran && in.refusal == nil, in.observed
-	done.fuel = in.spent + in.hostFuel + sliceFuel - int64(in.fuel.Get())
+	done.fuel, done.unbilled = in.spent+in.hostFuel+sliceFuel-int64(in.fuel.Get()), in.unbilled
 	switch {
 	case done.outgrown:
 	case in.refusal != nil || err != nil:

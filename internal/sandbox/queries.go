@@ -1,53 +1,67 @@
 package sandbox
 
 import (
-	"tagalong/guest/entry"
+	"cmp"
+
 	"tagalong/guest/entry/query"
+	"tagalong/internal/function"
 )
 
+// A query's fuel goes by its answer and the call's own writes, so it is the same whether the node has an index or scans.
 const (
-	// A query pays as it goes, after so much fuel, so that a long one leaves the turn as a long call does.
-	queryStepFuel = 4 * sliceFuel
-	// locateFuel is for each byte of a value whose position is read.
-	locateFuel = 16
+	rankFuel   = 8  // for each byte of the answer
+	locateFuel = 16 // unbilled, for each byte of a value whose position is read
 )
 
 func (in *instance) topCounts(a []uint64) {
-	page, err := query.Top(in.under(in.key(a[0], a[1]), 1), int(int32(a[2])))
+	limit := int(int32(a[2]))
+	page, err := query.Top(in.index().Leaders(in.span(a, 1), limit), limit)
 	in.offerRanked(a, page, err)
 }
 
 func (in *instance) nearValues(a []uint64) {
-	circle := query.Circle{Lat: int64(a[2]), Lon: int64(a[3]), Radius: int64(a[4])}
-	page, err := query.Near(in.under(in.key(a[0], a[1]), locateFuel), circle, int(int32(a[5])))
+	circle, limit := query.Circle{Lat: int64(a[2]), Lon: int64(a[3]), Radius: int64(a[4])}, int(int32(a[5]))
+	page, err := query.Near(in.index().Neighbours(in.span(a, locateFuel), circle, limit), circle, limit)
 	in.offerRanked(a, page, err)
 }
 
-func (in *instance) offerRanked(a []uint64, page []byte, err error) {
-	const sortFuel = 32 // for each byte of the answer
+func (in *instance) rankCount(a []uint64) {
+	span, key := in.span(a, 1), in.key(a[2], a[3])
+	in.charge(2 * stateFuel)
+	e, exists := in.state.get(key)
+	contender, err := query.NewContender(span.Prefix, key, e, uint32(a[4]) != 0)
 	if err != nil {
 		in.fail("%v", err)
 	}
-	in.pending = page
-	in.charge(sortFuel * len(page))
+	if a[0] = 0; exists {
+		rivals, ahead := in.index().Rivals(span, contender)
+		place, err := contender.Rank(rivals)
+		if err != nil {
+			in.fail("%v", err)
+		}
+		a[0] = uint64(ahead + place)
+	}
+}
+
+func (in *instance) offerRanked(a []uint64, page []byte, err error) {
+	if err != nil {
+		in.fail("%v", err)
+	}
+	in.pending = append(in.pending[:0], page...)
+	in.charge(rankFuel * len(page))
 	in.offer(a)
 }
 
-// under scans a prefix in steps, since a charge may unwind the stack and so can't be made within the State.
-func (in *instance) under(prefix string, byteFuel int) query.Scan {
-	return func(visit func([]byte, entry.Entry) bool) {
-		for from, more := "", true; more; {
-			fuel := 0
-			more = false
-			in.state.scan(prefix, from, func(key []byte, e entry.Entry) bool {
-				if more = fuel >= queryStepFuel; more {
-					from = string(key)
-					return false
-				}
-				fuel += entryFuel + len(key) + byteFuel*len(e.Bytes)
-				return visit(key, e)
-			})
-			in.charge(fuel + stateFuel + entryFuel*len(in.state.written))
-		}
+func (in *instance) index() function.Index {
+	return cmp.Or[function.Index](in.inv.Index, function.NoIndex{})
+}
+
+// span begins a query of the prefix that an import's first arguments give.
+func (in *instance) span(a []uint64, byteFuel int) function.Span {
+	in.state.read = true
+	in.charge(stateFuel + entryFuel*len(in.state.written))
+	return function.Span{
+		Prefix: in.key(a[0], a[1]), Entries: in.state.scan, Written: in.state.written,
+		Exert: func(keys, bytes int) { in.exert(entryFuel*keys + byteFuel*bytes) },
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"tagalong/guest/entry"
+	"tagalong/guest/entry/query"
+	"tagalong/internal/function"
 )
 
 // fill gives a state so many counters and positions. About 20 of the positions are within 200 m of 0, 0.
@@ -37,15 +39,53 @@ func TestQueriesAgreeWithScansAndSeeTheCallsOwnWrites(t *testing.T) {
 	}
 	r.want(r.invocation(hash, "ranks.change", ""), "n/a n/c n/new p/new p/b ")
 	r.want(r.invocation(hash, "ranks.bottom", ""), "n/new n/c ")
+	r.want(r.invocation(hash, "ranks.rank", "n/a"), "[1,3]")
+	r.want(r.invocation(hash, "ranks.rank", "n/b"), "[0,0]")
+	r.wantFailure(r.invocation(hash, "ranks.rank", "o"), "with its prefix")
 
 	r.state.values["n/text"], r.state.values["p/lost"], r.state.sorted = entry.Entry{Bytes: []byte("x")}, entry.Entry{Bytes: []byte("{}")}, nil
 	r.wantFailure(r.invocation(hash, "ranks.top", ""), `can't count "n/text"`)
+	r.wantFailure(r.invocation(hash, "ranks.rank", "n/a"), `can't count "n/text"`)
 	r.wantFailure(r.invocation(hash, "ranks.near", ""), `can't locate "p/lost"`)
 
 	r.state.fill(50_000)
 	r.state.visited = 0
 	if _, finished := r.Try(r.invocation(hash, "ranks.top", "")); finished || r.state.visited > tryFuel/entryFuel {
 		t.Errorf("a query passed %d keys within the turn", r.state.visited)
+	}
+}
+
+// sparingIndex has the state's entries at no cost, and without the run's knowledge.
+type sparingIndex struct{ *state }
+
+func (x sparingIndex) Leaders(of function.Span, _ int) query.Scan {
+	return func(visit func([]byte, entry.Entry) bool) { x.Entries(of.Prefix, "", visit) }
+}
+
+func (x sparingIndex) Neighbours(of function.Span, _ query.Circle, _ int) query.Scan {
+	return x.Leaders(of, 0)
+}
+
+func (x sparingIndex) Rivals(of function.Span, _ query.Contender) (query.Scan, int) {
+	return x.Leaders(of, 0), 0
+}
+
+func TestAnIndexChangesNeitherFuelNorOutcome(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Config{})
+	hash := r.load(build(t, "testdata/ranks"))
+	r.state.fill(20_000)
+	for _, method := range []string{"ranks.top", "ranks.near", "ranks.rank"} {
+		with := func(index function.Index) string {
+			inv := r.invocation(hash, method, "n/7")
+			inv.Index = index
+			before := r.method(inv).Fuel
+			outcome := r.call(inv)
+			return fmt.Sprintf("%d fuel for %+v", r.method(inv).Fuel-before, outcome)
+		}
+		if cold, warm := with(nil), with(sparingIndex{&r.state}); cold != warm {
+			t.Errorf("%s took %s by a scan, and %s by an index", method, cold, warm)
+		}
 	}
 }
 

@@ -41,6 +41,7 @@ type run struct {
 
 	spent      int64 // fuel, up to the last checkpoint
 	hostFuel   int64 // since the last checkpoint
+	unbilled   int64 // see exert
 	elapsed    time.Duration
 	sliceStart time.Duration
 	cpu        cpuClock // runs only on a worker
@@ -85,6 +86,15 @@ func (r *run) charge(fuel int) {
 	}
 }
 
+// exert is charge for work that a warm index would have saved. It counts towards leaving the turn, but not towards the call's limit,
+// which must be the same on every node.
+func (r *run) exert(fuel int) {
+	before := r.unbilled
+	if r.unbilled += int64(fuel); r.unbilled/sliceFuel > before/sliceFuel {
+		r.checkpoint(0)
+	}
+}
+
 // checkpoint enforces the limits on work. The first slice isn't timed, so that most calls never read the clock.
 func (r *run) checkpoint(guestFuel int64) {
 	r.spent += guestFuel + r.hostFuel
@@ -105,7 +115,7 @@ func (r *run) checkpoint(guestFuel int64) {
 	case r.elapsed > slowdown*maxRunTime:
 		r.overran = true
 		r.stop(call.Errorf(call.Overloaded, "the function ran for %v on this node without using up its fuel", maxRunTime))
-	case r.inline() && (r.spent > r.turnFuel || r.elapsed > tryTime):
+	case r.inline() && (r.spent+r.unbilled > r.turnFuel || r.elapsed > tryTime):
 		r.stop(errOutgrown)
 	case r.shift != nil && now > r.shift.until:
 		r.cpu.stop()

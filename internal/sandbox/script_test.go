@@ -163,6 +163,7 @@ func TestScriptsRunAsInNode(t *testing.T) {
 		`[["n/000",0],{"done":true},["n/000n/000","n/000n/001","n/001n/001","n/001n/002"],[299,300],[],"[object Generator]"]`)
 	r.want(r.invocation(hash, "workout.cycles", ``), `{}`)
 	r.want(r.invocation(hash, "workout.reads", ``), `{}`)
+	r.want(r.invocation(hash, "workout.ranks", ``), `[3,299,0]`)
 	r.want(r.invocation(hash, "workout.queries", ``), `[[["n/300",300],["n/299",299]],[["n/000",0]],[],[["at/b",{"lat":1,"lon":2}],["at/a",{"lat":1.001,"lon":2}]],["at/b"]]`)
 }
 

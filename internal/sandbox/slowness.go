@@ -16,10 +16,10 @@ const (
 
 // weigh goes by fuel where it can, since any call takes long if its caches are cold or the machine is busy.
 func weigh(done report, took time.Duration) weight {
-	switch {
-	case done.large, done.fuel > tryFuel, done.fuel > lightFuel && took > longTime:
+	switch fuel := done.fuel + done.unbilled; {
+	case done.large, fuel > tryFuel, fuel > lightFuel && took > longTime:
 		return heavy
-	case done.fuel > lightFuel:
+	case fuel > lightFuel:
 		return medium
 	}
 	return light

@@ -37,10 +37,23 @@ func (l *life) Deploy(ctx context.Context, name string, version, barrier uint64,
 	if err != nil {
 		return function.Deployment{}, asRefusal(err)
 	}
+	if failure := l.checkImports(ctx, checked); failure != nil {
+		return function.Deployment{}, failure
+	}
 	if failure := l.putModule(ctx, checked.Hash, module); failure != nil {
 		return function.Deployment{}, failure
 	}
 	return l.publish(ctx, function.Deployment{Name: name, Version: version, Code: code, Manifest: manifest, Barrier: barrier})
+}
+
+// checkImports refuses a module that a node of the earlier release couldn't load.
+func (l *life) checkImports(ctx context.Context, module sandbox.Module) *call.Error {
+	status, failure := api.Look(ctx, l.api, service.Node.Status)
+	if failure == nil && module.Needs > status.Version {
+		return call.Errorf(call.Conflict, "the module's imports need cluster version %d, and this cluster is at %d: run `tagalong upgrade finish`, or build it with the earlier release",
+			module.Needs, status.Version)
+	}
+	return failure
 }
 
 // asRefusal passes on what is the module's fault. Anything else is the machine's, and worth another try.

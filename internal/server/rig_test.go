@@ -187,13 +187,19 @@ func newCluster(t *testing.T) *cluster {
 }
 
 // newLoneCluster has the process to itself.
-func newLoneCluster(t *testing.T) *cluster {
+func newLoneCluster(t *testing.T) *cluster { return planCluster(t).found() }
+
+func planCluster(t *testing.T) *cluster {
 	c := &cluster{t: t, Secrets: must(NewSecrets()), r1: newBox(t, "r1")}
 	c.r2, c.r3, c.e1 = c.joiner("r2"), c.joiner("r3"), c.joiner("e1")
 	c.r1.cfg.DeploySamples = true
 	c.r1.cfg.Seeds = []member.Profile{{Address: c.r2.cfg.PeerListen}}
+	return c
+}
+
+func (c *cluster) found() *cluster {
 	if err := Found(c.r1.cfg, c.Secrets); err != nil {
-		t.Fatal(err)
+		c.t.Fatal(err)
 	}
 	for _, b := range c.boxes() {
 		b.start()

@@ -7,10 +7,10 @@ import (
 	"tagalong/guest/entry"
 )
 
-const (
-	earthRadius = 6_371_008_800 // the mean, in millimetres
-	radians     = math.Pi / 180
-)
+// EarthRadius is the mean, in millimetres.
+const EarthRadius = 6_371_008_800
+
+const radians = math.Pi / 180
 
 // Circle is part of the earth, in the ABI's units.
 type Circle struct {
@@ -26,23 +26,29 @@ func Near(scan Scan, c Circle, limit int) (page []byte, err error) {
 	}
 	found, squeeze := best{limit: max(limit, 0)}, math.Cos(centre.lat*radians)
 	scan(func(key []byte, e entry.Entry) bool {
-		p, ok := positionOf(e.Bytes)
-		if !ok || e.Kind == entry.Counter {
+		lat, lon, ok := Locate(e)
+		if !ok {
 			err = fmt.Errorf(`can't locate %.100q: its value must be a JSON object with the numbers "lat" and "lon"`, string(key))
 			return false
 		}
-		north, east := (p.lat-centre.lat)*radians, (p.lon-centre.lon)*radians
-		if math.Abs(north)*earthRadius > radius+1 { // spares most of the trigonometry
+		north, east := (lat-centre.lat)*radians, (lon-centre.lon)*radians
+		if math.Abs(north)*EarthRadius > radius+1 { // spares most of the trigonometry
 			return true
 		}
-		h := haversine(north) + squeeze*math.Cos(p.lat*radians)*haversine(east)
-		distance := math.Round(2 * earthRadius * math.Asin(math.Sqrt(min(max(h, 0), 1))))
-		if distance <= radius && found.wants(int64(distance)) {
+		h := haversine(north) + squeeze*math.Cos(lat*radians)*haversine(east)
+		distance := math.Round(2 * EarthRadius * math.Asin(math.Sqrt(min(max(h, 0), 1))))
+		if distance <= radius && found.wants(int64(distance), key) {
 			found.add(int64(distance), key, e.Bytes)
 		}
 		return true
 	})
 	return found.page(), err
+}
+
+// Locate gives an entry's position, in degrees.
+func Locate(e entry.Entry) (lat, lon float64, ok bool) {
+	p, ok := positionOf(e.Bytes)
+	return p.lat, p.lon, ok && e.Kind != entry.Counter
 }
 
 func haversine(angle float64) float64 {

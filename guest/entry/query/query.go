@@ -1,9 +1,10 @@
 // Package query ranks a group's entries, by count or by distance. A node and package guesttest both use it; a function needn't import it.
 //
-// There is no index: a query passes every key under its prefix, and keeps the best. journal/ranked-reads.md has the comparison.
+// A query keeps the best of the entries that it is shown. A node's index only spares it those that can't matter.
 package query
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -12,31 +13,45 @@ import (
 	"tagalong/guest/entry"
 )
 
-// Scan visits entries in the order of their keys, until visit returns false. What it passes lasts only for the visit.
+// Scan visits entries until visit returns false. What it passes lasts only for the visit.
+// Their order doesn't matter, except that an error names the first that is unfit.
 type Scan func(visit func(key []byte, e entry.Entry) bool)
 
 // Top gives a page of the greatest limit counters, greatest first. A negative limit gives the least, least first.
 func Top(scan Scan, limit int) (page []byte, err error) {
 	found := best{limit: max(limit, -limit)}
-	scan(func(key []byte, e entry.Entry) bool {
-		var n int64
-		if n, err = e.Count(); err != nil {
-			err = fmt.Errorf("can't count %.100q: %w", string(key), err)
-			return false
-		}
-		rank := n
-		if limit > 0 {
-			rank = ^n // reverses the order, and can't overflow
-		}
-		if found.wants(rank) {
+	err = counts(scan, func(key []byte, n int64) {
+		if rank := rankOf(n, limit < 0); found.wants(rank, key) {
 			found.add(rank, key, entry.AppendBinary(make([]byte, 0, 8), n))
 		}
-		return true
 	})
 	return found.page(), err
 }
 
-// best keeps the entries of lowest rank, and of equal ones the first.
+// rankOf is lowest for the count that comes first.
+func rankOf(n int64, leastFirst bool) int64 {
+	if leastFirst {
+		return n
+	}
+	return ^n // reverses the order, and can't overflow
+}
+
+func counts(scan Scan, visit func(key []byte, n int64)) (err error) {
+	scan(func(key []byte, e entry.Entry) bool {
+		var n int64
+		if n, err = e.Count(); err != nil {
+			err = uncountable(string(key), err)
+			return false
+		}
+		visit(key, n)
+		return true
+	})
+	return err
+}
+
+func uncountable(key string, why error) error { return fmt.Errorf("can't count %.100q: %w", key, why) }
+
+// best keeps the entries of lowest rank, and of equal ones those with the lowest keys.
 type best struct {
 	limit int
 	hits  []hit
@@ -49,11 +64,24 @@ type hit struct {
 	from, to int // in pairs
 }
 
-func (b *best) wants(rank int64) bool {
-	return b.limit > 0 && (!b.full || rank < b.hits[b.limit-1].rank)
+func (b *best) key(h hit) []byte {
+	return b.pairs[h.from+8:][:binary.LittleEndian.Uint32(b.pairs[h.from:])]
+}
+
+func (b *best) wants(rank int64, key []byte) bool {
+	if !b.full {
+		return b.limit > 0
+	}
+	last := b.hits[b.limit-1]
+	return rank < last.rank || rank == last.rank && bytes.Compare(key, b.key(last)) < 0
 }
 
 func (b *best) add(rank int64, key, value []byte) {
+	if b.hits == nil {
+		const usualHits, usualBytes = 64, 8 << 10
+		room := min(b.limit, usualHits)
+		b.hits, b.pairs = make([]hit, 0, room), make([]byte, 0, min(room*(16+len(key)+len(value)), usualBytes))
+	}
 	from := len(b.pairs)
 	b.pairs = binary.LittleEndian.AppendUint32(b.pairs, uint32(len(key)))
 	b.pairs = binary.LittleEndian.AppendUint32(b.pairs, uint32(len(value)))
@@ -64,7 +92,12 @@ func (b *best) add(rank int64, key, value []byte) {
 }
 
 func (b *best) trim() {
-	slices.SortFunc(b.hits, func(x, y hit) int { return cmp.Or(cmp.Compare(x.rank, y.rank), x.from-y.from) })
+	slices.SortFunc(b.hits, func(x, y hit) int {
+		if x.rank != y.rank {
+			return cmp.Compare(x.rank, y.rank)
+		}
+		return bytes.Compare(b.key(x), b.key(y))
+	})
 	if len(b.hits) >= b.limit {
 		b.hits, b.full = b.hits[:b.limit], true
 	}

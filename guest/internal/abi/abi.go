@@ -44,6 +44,7 @@ type Host interface {
 	Scan(prefix, from string, limit int) Page
 	ScanCounts(prefix, from string, limit int) Page
 	Top(prefix string, limit int32) Page
+	Rank(prefix, key string, leastFirst bool) int32
 	Near(prefix string, lat, lon, radius int64, limit int32) Page
 	Put(key string, value []byte)
 	PutFor(key string, value []byte, lifetime int64)

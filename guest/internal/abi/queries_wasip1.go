@@ -6,6 +6,13 @@ func hostTop(prefix string, limit int32) int32
 //go:wasmimport tagalong_v1 near_values
 func hostNear(prefix string, lat, lon, radius int64, limit int32) int32
 
+//go:wasmimport tagalong_v1 rank_count
+func hostRank(prefix, key string, leastFirst bool) int32
+
+func (*Platform) Rank(prefix, key string, leastFirst bool) int32 {
+	return hostRank(prefix, key, leastFirst)
+}
+
 func (p *Platform) Top(prefix string, limit int32) Page { return p.take(hostTop(prefix, limit)) }
 
 func (p *Platform) Near(prefix string, lat, lon, radius int64, limit int32) Page {

@@ -97,6 +97,8 @@ func (r *Replica) Keys() state.Keys { return (*replicaKeys)(r) }
 
 type replicaKeys Replica
 
+func (r *replicaKeys) InSlot() state.Slot { return r.Slot }
+
 func (r *replicaKeys) Get(key string) ([]byte, bool) { return r.table.Store.Get(r.Slot, key) }
 
 func (r *replicaKeys) Scan(from, to string, visit func(key, value []byte) bool) {

@@ -7,6 +7,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/catalog"
+	"tagalong/internal/node/index"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/reuse"
 	"tagalong/internal/node/route"
@@ -19,6 +20,7 @@ type Native func(*function.Invocation) function.Outcome
 // Invoker runs functions for one node.
 type Invoker struct {
 	Catalog    *catalog.Catalog
+	Indexes    *index.Keeper
 	Natives    map[string]Native
 	Runs       uint64
 	NativeRuns uint64 // among those
@@ -51,6 +53,7 @@ type Job struct {
 
 	native Native
 	values state.Values  // what State points to, which saves an allocation
+	reader index.Reader  // likewise for Index
 	began  time.Duration // on the monotonic clock, when Now was read
 }
 
@@ -182,7 +185,9 @@ func (iv *Invoker) Try(job *Job, keys state.Keys) (function.Outcome, bool) {
 		iv.NativeRuns++
 		return job.native(&job.Invocation), true
 	}
+	job.reader, job.Index = iv.Indexes.Within(&job.values), &job.reader
 	outcome, finished := iv.Catalog.Runner.Try(&job.Invocation)
+	job.reader.Close()
 	job.witness(&outcome)
 	return outcome, finished
 }
@@ -198,7 +203,9 @@ func (job *Job) witness(outcome *function.Outcome) {
 func (iv *Invoker) Run(job *Job, d *state.Draft, slot state.Slot, done func(function.Outcome)) {
 	keys, thaw := iv.freeze(job, slot)
 	job.values.Keys = d.Fork(keys)
+	job.reader, job.Index = iv.Indexes.Beside(&job.values, slot), &job.reader
 	iv.Catalog.Runner.Run(&job.Invocation, func(outcome function.Outcome) {
+		job.reader.Close()
 		job.witness(&outcome)
 		thaw()
 		done(outcome)

@@ -66,6 +66,8 @@ func (n *Census) Code(c *wire.Coder) {
 
 // Store hands out a disk's slots.
 type Store struct {
+	Observer Observer // may be nil
+
 	reckoned []uint64 // scratch: the hashes of the values' keys in a Reckoning
 	Census
 	disk  env.Disk
@@ -167,6 +169,9 @@ func (s *Store) ApplyBatch(slot Slot, batch Batch) {
 }
 
 func (s *Store) apply(slot Slot, ch Change) {
+	if s.Observer != nil {
+		s.Observer.Changing(slot, ch)
+	}
 	s.key = slot.appendKey(s.key[:0], ch.Key)
 	if ch.Deleted {
 		s.disk.Delete(s.key)
@@ -177,6 +182,9 @@ func (s *Store) apply(slot Slot, ch Change) {
 
 // Drop deletes a slot's keys.
 func (s *Store) Drop(slot Slot) {
+	if s.Observer != nil {
+		s.Observer.Dropping(slot)
+	}
 	s.key, s.end = slot.appendKey(s.key[:0], ""), slot.appendKey(s.end[:0], EndOfKeys)
 	s.disk.DeleteRange(s.key, s.end)
 }

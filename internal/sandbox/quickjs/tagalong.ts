@@ -129,7 +129,20 @@ export class Call {
     return ranked(prefix, n, -1);
   }
 
-  /** Of the values whose keys have a prefix, gives those with a lat and a lon within so many metres of a place, nearest first. */
+  /** Gives a key's place in the order of top, counting from 1, or 0 if the key is absent. The key must begin with the prefix. */
+  rank(prefix: string, key: string): number {
+    return host.rank(text(prefix), text(key), false);
+  }
+
+  /** Gives its place in the order of bottom. */
+  rankFromBottom(prefix: string, key: string): number {
+    return host.rank(text(prefix), text(key), true);
+  }
+
+  /**
+   * Of the values whose keys have a prefix, gives those with a lat and a lon within so many metres of a place, nearest first.
+   * It costs about as much as it returns, so give a limit wherever a crowd may gather.
+   */
   near<Value>(prefix: string, { lat, lon }: { lat: number; lon: number }, metres: number, limit = Infinity): [key: string, value: Value][] {
     if (![lat, lon, metres].every(Number.isFinite)) throw new RangeError(`${lat}, ${lon} and ${metres} are not a place and a distance`);
     return limit >= 1 ? host.near(text(prefix), Math.round(lat * 1e9), Math.round(lon * 1e9), Math.round(metres * 1e3), +limit) : [];
@@ -192,6 +205,7 @@ interface Host {
   next: unknown;
   endScan(scan: unknown): void;
   top(prefix: string, n: number): [string, number][];
+  rank(prefix: string, key: string, leastFirst: boolean): number;
   near<Value>(prefix: string, lat: number, lon: number, radius: number, limit: number): [string, Value][];
   send(fn: string, group: string, method: string, argument: unknown): void;
   setTimer(name: string, method: string, argument: unknown, at: number, period: number): void;

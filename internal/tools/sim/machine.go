@@ -82,7 +82,7 @@ func (m *machine) boot(found bool) {
 	if _, next := m.releases(); m.disk.format() > m.Versions.Latest { // as a disk that is put back may have
 		m.Versions = next
 	}
-	config := node.Config{Self: m.Profile, Seeds: m.seeds, Policy: m.policy, MemoryBytes: m.memoryBytes}
+	config := node.Config{Self: m.Profile, Seeds: m.seeds, Policy: m.policy, MemoryBytes: m.memoryBytes, LeastIndexed: 1}
 	e := env.Env{Clock: p, Network: p, Disk: p, Runner: &runner{process: p, loaded: map[string]bool{}}, Host: p, Authority: p,
 		Rand: rand.New(rand.NewPCG(m.rand.Uint64(), m.rand.Uint64())), Log: slog.New(spy{p}), TrustDisk: m.trustsDisks}
 	p.inTurn = true

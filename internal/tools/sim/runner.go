@@ -183,6 +183,7 @@ func collect[T any](c *invocation, prefix string, read func([]byte) T) map[strin
 	if !slices.IsSorted(order) || len(order) != len(found) {
 		c.world.failf("a scan of %s gave keys out of order, or twice: %q", c.Group, order)
 	}
+	c.checkIndex(prefix)
 	if values, ok := c.Invocation.State.(*state.Values); ok {
 		state.Values{Keys: values.Keys}.Entries(prefix, "", func(key []byte, e entry.Entry) bool {
 			if e.Ended(c.Now.UnixMilli()) {

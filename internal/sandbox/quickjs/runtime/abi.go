@@ -70,6 +70,9 @@ func crash(message, messageBytes, trace, traceBytes uint32)
 //wasm:import tagalong_v1 top_counts
 func topCounts(prefix, prefixBytes uint32, limit int32) uint32
 
+//wasm:import tagalong_v1 rank_count
+func rankCount(prefix, prefixBytes, key, keyBytes uint32, leastFirst bool) uint32
+
 //wasm:import tagalong_v1 near_values
 func nearValues(prefix, prefixBytes uint32, lat, lon, radius int64, limit int32) uint32
 

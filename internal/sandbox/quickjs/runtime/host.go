@@ -31,6 +31,7 @@ func newHost() value {
 	offer(host, cString("scan"), 5, functionPointer(hostScan))
 	offer(host, cString("endScan"), 1, functionPointer(hostEndScan))
 	offer(host, cString("top"), 2, functionPointer(hostTop))
+	offer(host, cString("rank"), 3, functionPointer(hostRank))
 	offer(host, cString("near"), 5, functionPointer(hostNear))
 	offer(host, cString("send"), 4, functionPointer(hostSend))
 	offer(host, cString("setTimer"), 5, functionPointer(hostSetTimer))

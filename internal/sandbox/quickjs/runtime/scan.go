@@ -191,6 +191,15 @@ func hostTop(_ *realm, _ value, _ uint32, a *values) value {
 	return wholePage(length, true)
 }
 
+func hostRank(_ *realm, _ value, _ uint32, a *values) value {
+	prefix, prefixBytes := borrow(a[0])
+	key, keyBytes := borrow(a[1])
+	place := rankCount(prefix, prefixBytes, key, keyBytes, a[2] == yes)
+	freeUTF8(js, prefix)
+	freeUTF8(js, key)
+	return exactly(int64(place))
+}
+
 func hostNear(_ *realm, _ value, _ uint32, a *values) value {
 	prefix, prefixBytes := borrow(a[0])
 	length := nearValues(prefix, prefixBytes, int64(number(a[1])), int64(number(a[2])), int64(number(a[3])), int32(number(a[4])))

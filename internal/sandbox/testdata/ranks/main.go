@@ -37,6 +37,9 @@ var _ = guest.Define("ranks", guest.Strict).
 	Read("top", guest.NoPlayers, func(c *guest.Call) ([]byte, error) { return keys(c.Top("n/", 20)) }).
 	Read("bottom", guest.NoPlayers, func(c *guest.Call) ([]byte, error) { return keys(c.Bottom("n/", 2)) }).
 	Read("near", guest.NoPlayers, func(c *guest.Call) ([]byte, error) { return keys(c.Near("p/", 0, 0, 200)) }).
+	Read("rank", guest.NoPlayers, func(c *guest.Call) ([]byte, error) {
+		return json.Marshal([]int{c.Rank("n/", string(c.Argument())), c.RankFromBottom("n/", string(c.Argument()))})
+	}).
 	Read("top by scan", guest.NoPlayers, func(c *guest.Call) ([]byte, error) {
 		var all []ranked
 		for key, n := range c.ScanCounts("n/") {

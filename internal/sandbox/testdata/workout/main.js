@@ -35,4 +35,6 @@ methods.queries = read("any", (call) => {
   return [call.top("n/", 2), call.bottom("n/", 1), call.top("n/", -1), near(), near(1).map(([key]) => key)];
 });
 
+methods.ranks = read("any", (call) => [call.rank("n/", "n/298"), call.rankFromBottom("n/", "n/298"), call.rank("n/", "n/none")]);
+
 define("workout", { consistency: "strict", methods });

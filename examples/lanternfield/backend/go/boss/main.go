@@ -2,9 +2,7 @@
 package main
 
 import (
-	"cmp"
 	"errors"
-	"slices"
 	"strings"
 
 	"tagalong/guest"
@@ -43,12 +41,11 @@ func hit(c *guest.Call, in Damage) (Health, error) {
 }
 
 func state(c *guest.Call, _ typed.None) (Fight, error) {
-	all := []Damage{}
-	for key, value := range c.Scan("by/") {
-		all = append(all, Damage{strings.TrimPrefix(key, "by/"), guest.Counter(value)})
+	fight := Fight{fullHealth - c.Count("damage"), []Damage{}}
+	for key, n := range c.Top("by/", 5) {
+		fight.Top = append(fight.Top, Damage{strings.TrimPrefix(key, "by/"), n})
 	}
-	slices.SortStableFunc(all, func(a, b Damage) int { return cmp.Compare(b.N, a.N) })
-	return Fight{fullHealth - c.Count("damage"), all[:min(len(all), 5)]}, nil
+	return fight, nil
 }
 
 func main() {}

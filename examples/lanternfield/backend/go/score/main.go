@@ -10,6 +10,7 @@ import (
 
 var _ = guest.Define("score", guest.Bounded).
 	Write("add", guest.AnyPlayer, typed.Handler(add)).
+	Read("rank", guest.AnyPlayer, typed.Handler(rank)).
 	Read("get", guest.AnyPlayer, typed.Handler(get))
 
 type Points struct {
@@ -26,6 +27,10 @@ type Board struct {
 	Top   []Points `json:"top"`
 }
 
+type Place struct {
+	Rank int `json:"rank"`
+}
+
 func add(c *guest.Call, in Points) (Total, error) {
 	c.Add("points/"+in.Member, in.N)
 	return Total{c.Add("total", in.N)}, nil
@@ -37,6 +42,11 @@ func get(c *guest.Call, _ typed.None) (Board, error) {
 		board.Top = append(board.Top, Points{strings.TrimPrefix(key, "points/"), n})
 	}
 	return board, nil
+}
+
+// rank is 1 for the best member, and 0 for one who has never scored.
+func rank(c *guest.Call, in Points) (Place, error) {
+	return Place{c.Rank("points/", "points/"+in.Member)}, nil
 }
 
 func main() {}

@@ -13,10 +13,9 @@ define("boss", {
       call.add(`by/${call.caller.kind === "player" ? call.caller.id : player}`, n);
       return { health: fullHealth - call.add("damage", n) };
     }),
-    state: read("any", (call) => {
-      const all: Damage[] = [];
-      for (const [key, n] of call.scanCounts("by/")) all.push({ player: key.slice("by/".length), n });
-      return { health: fullHealth - call.count("damage"), top: all.sort((a, b) => b.n - a.n).slice(0, 5) };
-    }),
+    state: read("any", (call) => ({
+      health: fullHealth - call.count("damage"),
+      top: call.top("by/", 5).map(([key, n]) => ({ player: key.slice("by/".length), n })),
+    })),
   },
 });

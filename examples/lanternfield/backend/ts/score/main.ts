@@ -14,5 +14,7 @@ define("score", {
       total: call.count("total"),
       top: call.top("points/", 20).map(([key, n]) => ({ member: key.slice("points/".length), n })),
     })),
+    // Gives 1 for the best member, and 0 for one who has never scored.
+    rank: read("any", (call, { member }: Points) => ({ rank: call.rank("points/", `points/${member}`) })),
   },
 });

@@ -1,0 +1,171 @@
+package index
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+
+	"tagalong/guest/entry"
+	"tagalong/guest/entry/query"
+	"tagalong/internal/node/state"
+)
+
+// crowd is so many counters, and as many positions within some 200 m.
+func crowd(n int) writes {
+	random, all := rand.New(rand.NewPCG(1, uint64(n))), writes{}
+	near := func(degrees float64) float64 { return math.Round(1e6*degrees+1500*random.NormFloat64()) / 1e6 }
+	for i := range n {
+		all[fmt.Sprint("n/", i)], all[fmt.Sprint("p/", i)] = entry.OfCount(random.Int64N(int64(n)), 0), position(near(52.5), near(13.4))
+	}
+	return all
+}
+
+func newCrowd(n int, budget int64) *rig {
+	r := newRig(UsualLeastKeys, budget)
+	r.write(1, crowd(n))
+	return r
+}
+
+var usualQuestions = []struct {
+	name string
+	question
+}{
+	{"top", top("n/", 20)},
+	{"bottom", top("n/", -20)},
+	{"rank", rank("n/", query.Contender{Key: "n/7", Count: 70})},
+	{"nearest", near("p/", query.Circle{Lat: 52.5e9, Lon: 13.4e9, Radius: 200_000}, 50)},
+	{"nearest from afar", near("p/", query.Circle{Lat: 48e9, Lon: 2e9, Radius: 1e12}, 50)},
+}
+
+func TestAWarmQueryCostsAboutItsAnswer(t *testing.T) {
+	r := newCrowd(20_000, 1<<30)
+	for i, q := range usualQuestions {
+		r.warm(1, q.question)
+		r.write(1, crowd(100+i))
+		r.disk.reads = 0
+		if _, exerted := r.once(1, q.question); exerted > 500 || r.disk.reads > 0 {
+			t.Errorf("%s did the work of %d keys, and read %d", q.name, exerted, r.disk.reads)
+		}
+	}
+}
+
+func TestOneWorkerBuildsForAll(t *testing.T) {
+	r, q := newCrowd(1000, 1<<30), top("n/", 3)
+	for range scansFirst {
+		r.once(1, q)
+	}
+	first, second := r.beside(1, nil), r.beside(1, nil)
+	r.write(1, writes{"n/late": entry.OfCount(5000, 0)})
+	if first.ask(q) != second.ask(q) || !first.uses[0].built || second.uses[0].built {
+		t.Error("the first should build, and the second scan")
+	}
+	second.Close()
+	first.Close()
+	if got, exerted := r.once(1, q); exerted > 10 || got != r.within(1, nil).scan(q) {
+		t.Errorf("the next call did the work of %d keys, and got %q", exerted, got)
+	}
+}
+
+func TestARunThatKeepsAskingScansOnlyAtFirst(t *testing.T) {
+	c := newCrowd(1000, 1<<30).beside(1, nil)
+	for range 500 {
+		c.ask(top("n/", 1))
+	}
+	if c.exerted > 25*1000 {
+		t.Errorf("it did the work of %d keys", c.exerted)
+	}
+}
+
+func TestWritesPayOnlyForAnIndexThatIsRead(t *testing.T) {
+	r := newCrowd(100, 1<<30)
+	readsOf := func(slot state.Slot, key string) int {
+		changes := draft(r.store.Keys(slot), writes{key: entry.OfCount(1, 0)}).Changes()
+		r.disk.reads = 0
+		r.store.Apply(slot, changes)
+		return r.disk.reads
+	}
+	r.warm(1, top("n/", 3))
+	r.warm(1, top("few/", 3))
+	if readsOf(1, "n/1") != 1 || readsOf(1, "p/1")+readsOf(1, "few/1")+readsOf(2, "n/1") != 0 {
+		t.Error("only a write under the large prefix should read its old value")
+	}
+	for range 300 {
+		readsOf(1, "n/1")
+	}
+	if readsOf(1, "n/1") != 0 || r.bytes != 0 {
+		t.Error("an index that is only written is still kept")
+	}
+}
+
+func TestAnIndexWithNoRoomIsSeldomTriedAgain(t *testing.T) {
+	r, total := newCrowd(1000, 20<<10), 0
+	for range 200 {
+		_, exerted := r.once(1, top("n/", 3))
+		total += exerted
+	}
+	if total < 200*1000 || total > 300*1000 {
+		t.Errorf("200 queries of 1,000 keys did the work of %d", total)
+	}
+}
+
+func TestTheBudgetCountsWhatAnIndexTakes(t *testing.T) {
+	heap := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	r := newCrowd(20_000, 1<<30)
+	before := heap()
+	for _, q := range usualQuestions {
+		r.warm(1, q.question)
+	}
+	if taken := heap() - before; taken > r.bytes*5/4 || taken < r.bytes/2 {
+		t.Errorf("%d bytes are counted as %d", taken, r.bytes)
+	}
+}
+
+// A bounded copy may not answer if an ended key would have mattered, since its owner may have renewed that.
+func TestAnEndedKeyIsMetIfItWouldHaveMattered(t *testing.T) {
+	r := newCrowd(1000, 1<<30)
+	here := position(52.5, 13.4)
+	here.Expires = r.now
+	r.write(1, writes{"n/ended": entry.OfCount(5000, r.now), "p/ended": here})
+	for i, want := range []bool{true, false, true, true, false} {
+		q, watch := usualQuestions[i], &state.EndWatch{Keys: stored{r.store.Keys(1), 1}, Now: r.now}
+		r.warm(1, q.question)
+		c := &run{Reader: r.Within(&state.Values{Keys: watch, Now: r.now})}
+		if c.ask(q.question); watch.Met != want {
+			t.Errorf("%s met an end: %v", q.name, watch.Met)
+		}
+	}
+}
+
+func BenchmarkIndex(b *testing.B) {
+	for _, n := range []int{100, 3400, 100_000} {
+		r := newCrowd(n, 1<<30)
+		each := func(name string, do func()) {
+			b.Run(fmt.Sprint(name, "/", n), func(b *testing.B) {
+				for b.ReportAllocs(); b.Loop(); {
+					do()
+				}
+			})
+		}
+		for _, q := range usualQuestions {
+			each(q.name+"/scan", func() { r.within(1, nil).scan(q.question) })
+			each(q.name+"/two scans and a build", func() { r.Dropping(1); r.warm(1, q.question) })
+			each(q.name+"/index", func() { r.once(1, q.question) })
+		}
+		changes, i := draft(r.store.Keys(1), crowd(n-1)).Changes(), 0
+		r.warm(1, usualQuestions[0].question)
+		each("write", func() {
+			i = (i + 7919) % len(changes)
+			r.store.Apply(1, changes[i:i+1])
+			for _, x := range r.slots[1] {
+				x.unread = 0
+			}
+		})
+	}
+}

@@ -1,0 +1,112 @@
+package index
+
+import (
+	"bytes"
+
+	"github.com/tidwall/btree"
+
+	"tagalong/guest/entry"
+)
+
+// order is what an index sorts by.
+type order uint8
+
+const (
+	byCount order = iota
+	byPosition
+)
+
+// subject says which of a group's indexes is meant.
+type subject struct {
+	prefix string
+	order  order
+}
+
+// item is a copy of a key and its entry, so that a query needn't go to the disk.
+type item struct {
+	code     uint64 // by which it is sorted, and then by its key
+	expires  int64
+	pair     []byte // never changed
+	keyBytes int32
+	kind     entry.Kind
+}
+
+func newItem(key []byte, e entry.Entry) item {
+	pair := append(append(make([]byte, 0, len(key)+len(e.Bytes)), key...), e.Bytes...)
+	return item{expires: e.Expires, pair: pair, keyBytes: int32(len(key)), kind: e.Kind}
+}
+
+func (it item) key() []byte { return it.pair[:it.keyBytes] }
+
+func (it item) entry() entry.Entry {
+	return entry.Entry{Kind: it.kind, Bytes: it.pair[it.keyBytes:], Expires: it.expires}
+}
+
+// bytes is about what it takes in a tree, whose nodes are not full.
+func (it item) bytes() int64 { return 88 + int64(len(it.pair)) }
+
+func (it item) before(other item) bool {
+	return it.code < other.code || it.code == other.code && bytes.Compare(it.key(), other.key()) < 0
+}
+
+type items = btree.BTreeG[item]
+
+// tree is an index of all that a slot holds under a prefix, whether it has ended or not.
+type tree struct {
+	order    order
+	sorted   *items
+	unsorted *items // those that have no code, and which every query is shown
+	ending   *items // the sorted counters that have an end, by that
+	bytes    int64
+}
+
+func newTree(o order) *tree {
+	empty := func() *items { return btree.NewBTreeGOptions(item.before, btree.Options{Degree: 16, NoLocks: true}) }
+	return &tree{order: o, sorted: empty(), unsorted: empty(), ending: empty()}
+}
+
+// snapshot gives a tree that another goroutine may read. This one copies each node before it next changes it.
+func (t *tree) snapshot() *tree {
+	return &tree{t.order, t.sorted.Copy(), t.unsorted.Copy(), t.ending.Copy(), t.bytes}
+}
+
+func (t *tree) len() int { return t.sorted.Len() + t.unsorted.Len() }
+
+// change replaces an item. Either has no pair if the key is absent.
+type change struct{ old, next item }
+
+// apply may be given changes that the tree has seen, as long as all later ones follow.
+func (t *tree) apply(ch change) {
+	t.places(ch.old, func(in *items, it item) {
+		if gone, ok := in.Delete(it); ok {
+			t.bytes -= gone.bytes()
+		}
+	})
+	t.places(ch.next, func(in *items, it item) {
+		t.bytes += it.bytes()
+		if gone, ok := in.Set(it); ok {
+			t.bytes -= gone.bytes()
+		}
+	})
+}
+
+// places visits the parts of the tree where an item belongs, with its code there.
+func (t *tree) places(it item, visit func(in *items, it item)) {
+	if it.pair == nil {
+		return
+	}
+	codeOf := countCode
+	if t.order == byPosition {
+		codeOf = positionCode
+	}
+	code, ok := codeOf(it.entry())
+	if !ok {
+		visit(t.unsorted, it)
+		return
+	}
+	it.code = code
+	if visit(t.sorted, it); t.order == byCount && it.expires != 0 {
+		it.code = uint64(it.expires)
+		visit(t.ending, it)
+	}
+}
