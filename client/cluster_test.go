@@ -101,6 +101,7 @@ func TestOnARealCluster(t *testing.T) {
 	t.Parallel()
 	c := up(t)
 	c.story(t, "players keep to their own", playersKeepToTheirOwn)
+	c.story(t, "replies say where their time went", repliesSayWhereTheirTimeWent)
 	c.story(t, "notices alone steer an idle player", noticesSteerAnIdlePlayer)
 	c.story(t, "writes count once and are watched through outages", writesAndWatchesSurviveOutages)
 	c.story(t, "concurrent calls leave one small token", concurrentCallsLeaveOneToken)

@@ -47,7 +47,12 @@ type Request struct {
 	Unordered bool
 	// Bulk is for loading many groups. A birth then takes a third of a second, and costs the regionals far less. Keep many in flight.
 	Bulk bool
+	// Timed asks for the reply's Timing, which is that of the attempt that was answered.
+	Timed bool
 }
+
+// Timing says where the time at a call's entry went.
+type Timing = call.Timing
 
 func (r *Request) group() call.Group { return call.Group{Function: r.Function, Name: r.Group} }
 

@@ -19,11 +19,13 @@ func (s *Server) nodeAccount() account { return account{node: &s.requests} }
 // A ticket is an admitted call's claim on the node, until finish.
 type ticket struct {
 	call.Request
-	account   account
-	bytes     int // zero unless admitted
-	arrived   time.Time
-	allowance *players.Allowance // set while the call may create a group at a player's cost
-	asksLate  bool               // for a birth: only once it has found its group absent
+	account     account
+	bytes       int // zero unless admitted
+	arrived     time.Time
+	allowance   *players.Allowance // set while the call may create a group at a player's cost
+	asksLate    bool               // for a birth: only once it has found its group absent
+	sampled     bool               // it is timed for the metrics
+	wantsTiming bool
 }
 
 // admit makes every check that needs no turn. Whatever it says, finish must follow.
@@ -69,10 +71,18 @@ func (s *Server) finish(t *ticket, reply *call.Reply) {
 	if t.allowance != nil {
 		t.allowance.End(&t.Request, reply, now)
 	}
-	if t.Watch {
-		return
+	if t.Timed {
+		reply.Timing.Queue = max(reply.Timing.Queue+took-reply.Timing.Total(), 0) // what the node hasn't seen was spent waiting here
 	}
-	s.meter.count(reply, took, s.onClusterClock(now))
+	if t.sampled {
+		s.meter.countParts(&reply.Timing)
+	}
+	if !t.wantsTiming {
+		reply.Timing = call.Timing{}
+	}
+	if !t.Watch {
+		s.meter.count(reply, took, s.onClusterClock(now))
+	}
 }
 
 func checkRequest(req *call.Request) *call.Error {

@@ -75,6 +75,7 @@ func (x *exchange) readCall(req *call.Request) (err *call.Error) {
 		Session:   strings.Join(x.Header[schema.Session], ","),
 		Bulk:      x.header(schema.Bulk) == "1",
 		NoStandby: true,
+		Timed:     true,
 	}
 	if req.Timeout, err = x.timeout(); err != nil {
 		return err

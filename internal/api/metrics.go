@@ -22,6 +22,8 @@ type meter struct {
 	ok       prometheus.Counter
 	// A series is looked up by its labels once, when it is first needed.
 	durations [call.Causal + 1][2]func() prometheus.Observer
+	parts     [len(call.TimingParts)]prometheus.Observer
+	begun     uint64 // turns own this count of calls
 
 	mu      sync.Mutex
 	seconds history
@@ -41,6 +43,13 @@ func newMeter() *meter {
 		Name: "tagalong_call_duration_seconds", Help: "Time at this entry of the calls that succeeded.",
 		Buckets: []float64{.001, .002, .004, .008, .012, call.UsualAllowance.Seconds(), .03, .05, .1, .25, 1, 5},
 	}, []string{"level", "kind"})
+	parts := prometheus.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "tagalong_call_part_seconds", Help: "Where the time at this entry went, for one call in 16.",
+		Buckets: []float64{.0001, .00025, .0005, .001, .002, .004, .008, .012, call.UsualAllowance.Seconds(), .03, .05, .1, .25, 1, 5},
+	}, []string{"part"})
+	for i, name := range call.TimingParts {
+		m.parts[i] = parts.WithLabelValues(name)
+	}
 	m.ok = m.calls.WithLabelValues("ok")
 	for level := range m.durations {
 		for i, kind := range []string{"read", "write"} {
@@ -50,7 +59,7 @@ func newMeter() *meter {
 	for code := range schema.Statuses {
 		m.calls.WithLabelValues(string(code))
 	}
-	m.registry.MustRegister(m.calls, m.onTime, duration, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m.registry.MustRegister(m.calls, m.onTime, duration, parts, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return m
 }
 
@@ -69,6 +78,19 @@ func (m *meter) count(reply *call.Reply, took time.Duration, now time.Time) {
 	m.mu.Lock()
 	m.seconds.add(second)
 	m.mu.Unlock()
+}
+
+// samples reports whether the call that is beginning should be timed for countParts. It is called within a turn.
+func (m *meter) samples() bool {
+	const oneIn = 16
+	m.begun++
+	return m.begun%oneIn == 1
+}
+
+func (m *meter) countParts(t *call.Timing) {
+	for i, part := range t.Parts() {
+		m.parts[i].Observe(part.Seconds())
+	}
 }
 
 func (m *meter) between(after, before int64) []schema.Second {

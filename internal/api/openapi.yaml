@@ -47,6 +47,7 @@ paths:
             Tagalong-Function-Version: {required: true, schema: {$ref: "#/components/schemas/Decimal"}}
             Tagalong-Created: {schema: {type: string, enum: ["yes"]}, description: "This call created the group."}
             Tagalong-Path: {schema: {type: string}, description: "What slowed the call: any of cold_route, rerouted, retried, failover and caught_up, joined by commas."}
+            Server-Timing: {schema: {type: string}, description: "Where the time at the entry went, in milliseconds: queue, function, commit and forwarding."}
             Tagalong-Time-Ms: {required: true, schema: {$ref: "#/components/schemas/Decimal"}, description: "The cluster's clock, in Unix milliseconds."}
           content:
             application/json: {schema: {}}

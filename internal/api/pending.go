@@ -34,7 +34,7 @@ func (s *Server) newCall(req *call.Request, arrived time.Time) *pendingCall {
 		c = new(pendingCall)
 		c.start, c.done = c.begin, c.answered
 	}
-	c.server, c.Request, c.arrived, c.asksLate = s, *req, arrived, req.Watch
+	c.server, c.Request, c.arrived, c.asksLate, c.wantsTiming = s, *req, arrived, req.Watch, req.Timed
 	return c
 }
 
@@ -42,6 +42,8 @@ func (c *pendingCall) begin(n service.Node) {
 	c.Waited = time.Since(c.arrived)
 	if !c.Watch {
 		c.server.punctuality.began(c)
+		c.sampled = c.server.meter.samples()
+		c.Timed = c.Timed || c.sampled
 	}
 	c.server.start(n, &c.Request, c.done)
 }

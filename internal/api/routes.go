@@ -150,8 +150,16 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	} else if err := s.awaitOrigins(r); err != nil {
 		Refuse(w, err)
 	} else {
-		s.rules().cors.ServeHTTP(w, r, s.dispatch)
+		s.rules().cors.ServeHTTP(w, r, s.dispatchForPage)
 	}
+}
+
+// dispatchForPage lets a page that may read an answer find its Server-Timing in the Performance API too.
+func (s *Server) dispatchForPage(w http.ResponseWriter, r *http.Request) {
+	if allowed := w.Header()["Access-Control-Allow-Origin"]; allowed != nil {
+		w.Header()["Timing-Allow-Origin"] = allowed
+	}
+	s.dispatch(w, r)
 }
 
 func (s *Server) dispatch(w http.ResponseWriter, r *http.Request) {

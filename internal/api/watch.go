@@ -32,7 +32,7 @@ type watch struct {
 }
 
 func (k *socket) watch(who identity, tag uint64, req call.Request) func(service.Node) {
-	req.ID, req.Watch, req.ReadOnly = "", true, true
+	req.ID, req.Watch, req.ReadOnly, req.Timed = "", true, true, false
 	w := &watch{ticket: ticket{Request: req, arrived: time.Now()}, socket: k, tag: tag}
 	k.server.watchCount.Add(1)
 	if err := cmp.Or(k.server.admit(&w.ticket, &who, socketCallBytes), w.takeShare()); err != nil {

@@ -115,6 +115,8 @@ type Request struct {
 	NoStandby bool
 	// Bulk says that no player waits for the call. If it needs the directory, it shares the trip with others.
 	Bulk bool
+	// Timed asks for the reply's Timing.
+	Timed bool
 }
 
 // WatchWindow is the longest that a watching read is held back. Its Timeout must be longer.
@@ -144,6 +146,7 @@ type Reply struct {
 	Absent          bool // its group doesn't exist, and it might not create one
 	Path            Path
 	Allowance       time.Duration // for being on time, at the entry; zero stands for UsualAllowance
+	Timing          Timing        // zero unless the request was Timed
 }
 
 // Path records what slowed a call down, so that every late answer can be given a cause.

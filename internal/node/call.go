@@ -87,7 +87,7 @@ func (n *Node) dispatch(req *call.Request, token session.Token, resend *session.
 	c := route.Call{
 		Group: state.GroupOf(req.Group), Method: req.Method, Argument: req.Argument,
 		Caller: req.Caller, FunctionVersion: d.Version, Past: token.Past, MayWrite: writes, Order: state.ParseOrder(&req.Order),
-		Onlooker: req.Bulk && !writes,
+		Onlooker: req.Bulk && !writes, Timed: req.Timed, Arrived: began,
 	}
 	// Even a read gets an ID, since the owner may have a later version in which the method writes.
 	if req.ID != "" {

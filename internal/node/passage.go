@@ -65,6 +65,7 @@ func (n *Node) reply(a *route.Answer) call.Reply {
 	reply := call.Reply{
 		Err: a.Err, Result: a.Result, Node: n.mesh.Links.Name(a.Node), Level: a.Level, Epoch: a.Epoch, Version: a.Version,
 		Saved: a.Saved, FunctionVersion: a.FunctionVersion, Created: a.Created, MayHaveCreated: a.MayHaveCreated, Absent: a.Absent, Path: a.Path,
+		Timing: a.Timing,
 	}
 	if a.Token.Route.Known() {
 		reply.Session = n.tokens.Format(&a.Token)
@@ -133,6 +134,7 @@ func (t *trip) copyAnswered(a *route.Answer) {
 		a.Err = new(*a.Err)
 		a.Err.MaybeApplied = true
 	}
+	a.Timing = t.call.Timing(t.node.mesh.Clock)
 	t.finish(a)
 	t.end()
 }

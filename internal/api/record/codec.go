@@ -60,6 +60,19 @@ func (c *codec) span(v *time.Duration) {
 	}
 }
 
+// timing codes an optional last part, in whole microseconds.
+func (c *codec) timing(v *call.Timing) {
+	if !c.continues(*v != call.Timing{}) {
+		return
+	}
+	for _, part := range v.Parts() {
+		us := uint64(part.Microseconds())
+		if number(c, &us); c.reading {
+			*part = time.Duration(min(us, 1<<48)) * time.Microsecond
+		}
+	}
+}
+
 // text reads all its fields into one allocation.
 func (c *codec) text(fields ...*string) {
 	if !c.reading {

@@ -81,7 +81,7 @@ func (r *Record) fields(c *codec) {
 		c.text(&request.Group.Function, &request.Group.Name, &request.Method, &request.ID, &request.Session)
 		c.bytes(&request.Argument)
 		// A record may end before any of these parts, which are then zero.
-		long := !request.Sent.IsZero() || request.Resumed || request.Order.Nonce != 0 || request.Order.Read || request.Bulk
+		long := !request.Sent.IsZero() || request.Resumed || request.Order.Nonce != 0 || request.Order.Read || request.Bulk || request.Timed
 		if c.continues(request.FreshID || long) {
 			c.flag(&request.FreshID)
 		}
@@ -90,8 +90,11 @@ func (r *Record) fields(c *codec) {
 			c.flag(&request.Resumed)
 			c.order(&request.Order)
 		}
-		if c.continues(request.Bulk) {
+		if c.continues(request.Bulk || request.Timed) {
 			c.flag(&request.Bulk)
+		}
+		if c.continues(request.Timed) {
+			c.flag(&request.Timed)
 		}
 	case Cancel, Ping:
 		number(c, &r.Tag)
@@ -115,6 +118,7 @@ func (r *Record) fields(c *codec) {
 		number(c, &reply.FunctionVersion)
 		c.text(&reply.Node, &reply.Session)
 		c.bytes(&reply.Result)
+		c.timing(&reply.Timing)
 	case Error:
 		if c.reading {
 			reply.Err = new(call.Error)
@@ -125,8 +129,9 @@ func (r *Record) fields(c *codec) {
 		number(c, &reply.Level)
 		number(c, &reply.Path)
 		number(c, &reply.Epoch)
-		if number(c, &reply.Version); c.continues(reply.Err.RetryAfter > 0) {
+		if number(c, &reply.Version); c.continues(reply.Err.RetryAfter > 0 || reply.Timing != call.Timing{}) {
 			c.span(&reply.Err.RetryAfter)
+			c.timing(&reply.Timing)
 		}
 	case Health:
 		c.text(&r.Node)

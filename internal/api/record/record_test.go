@@ -20,6 +20,9 @@ var examples = []Record{
 	{Type: Welcome, Node: "n", Time: 1800000000000, Expires: 1800000060000},
 	{Type: Result, Tag: 1, Reply: call.Reply{Result: []byte("r"), Session: "s", Node: "n", Level: call.Causal, Epoch: 2, Version: 3, Saved: call.SavedLocal, FunctionVersion: 4, Created: true, Path: call.CaughtUp}},
 	{Type: Error, Tag: 1, Reply: call.Reply{Err: &call.Error{Code: call.Stale, Detail: "d", MaybeApplied: true}, Node: "n", Version: 3}},
+	{Type: Call, Tag: 1, Request: call.Request{Argument: []byte("a"), Timed: true}},
+	{Type: Result, Tag: 1, Reply: call.Reply{Result: []byte("r"), Timing: call.Timing{Queue: time.Microsecond, Function: time.Millisecond, Commit: time.Second, Forwarding: time.Minute}}},
+	{Type: Error, Tag: 1, Reply: call.Reply{Err: &call.Error{Code: call.Timeout}, Timing: call.Timing{Forwarding: time.Second}}},
 	{Type: Health, Node: "n", Up: true},
 }
 

@@ -32,10 +32,11 @@ const (
 	FunctionVersion = "Tagalong-Function-Version"
 	Created         = "Tagalong-Created"
 	TimeMs          = "Tagalong-Time-Ms"
+	Timing          = "Server-Timing"
 )
 
 // ReplyHeaders lists those that a browser must be allowed to read.
-var ReplyHeaders = []string{Session, Node, Epoch, Version, Saved, Consistency, Path, FunctionVersion, Created, TimeMs}
+var ReplyHeaders = []string{Session, Node, Epoch, Version, Saved, Consistency, Path, FunctionVersion, Created, TimeMs, Timing}
 
 // MaxSessionBytes bounds the tokens that one call carries.
 const MaxSessionBytes = 32 << 10
@@ -77,12 +78,13 @@ func WriteReply(r *call.Reply, now time.Time, set func(name, value string)) {
 		}
 	}
 	set(Path, strings.Join(path, ","))
+	set(Timing, formatTiming(&r.Timing))
 	set(TimeMs, strconv.FormatInt(now.UnixMilli(), 10))
 }
 
 // ReadReply undoes WriteReply. What is absent or unknown reads as zero.
 func ReadReply(h http.Header) call.Reply {
-	r := call.Reply{Session: h.Get(Session), Node: h.Get(Node), Created: h.Get(Created) != ""}
+	r := call.Reply{Session: h.Get(Session), Node: h.Get(Node), Created: h.Get(Created) != "", Timing: parseTiming(h[Timing])}
 	_ = r.Level.UnmarshalText([]byte(h.Get(Consistency)))
 	r.Saved = call.Saved(max(0, slices.Index(savedNames, h.Get(Saved))))
 	r.Epoch, _ = strconv.ParseUint(h.Get(Epoch), 10, 64)

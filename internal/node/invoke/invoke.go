@@ -55,6 +55,7 @@ type Job struct {
 	values state.Values  // what State points to, which saves an allocation
 	reader index.Reader  // likewise for Index
 	began  time.Duration // on the monotonic clock, when Now was read
+	timed  *route.Run    // its call's, if that is Timed
 }
 
 // Ended is the time at the end of a job's run, less any step forward that the clock took during it.
@@ -89,6 +90,9 @@ func (iv *Invoker) Prepare(c *route.Call, header *state.Header) (*Job, *route.An
 		job = new(Job)
 	}
 	*job = Job{Invocation: function.Invocation{Group: c.Group.Public(), Method: c.Method, Argument: c.Argument, Caller: c.Caller, Patience: c.Patience}}
+	if c.Timed {
+		job.timed = &c.Run
+	}
 	if c.Group.System() {
 		if job.native, job.Write = iv.Natives[job.Group.Function], c.ID != ""; job.native == nil {
 			return nil, route.Refusal(call.NotFound, "there is no function %q", job.Group.Function)
@@ -186,14 +190,20 @@ func (iv *Invoker) Try(job *Job, keys state.Keys) (function.Outcome, bool) {
 		return job.native(&job.Invocation), true
 	}
 	job.reader, job.Index = iv.Indexes.Within(&job.values), &job.reader
+	if job.timed != nil {
+		job.timed.Began = iv.Catalog.Clock.Now()
+	}
 	outcome, finished := iv.Catalog.Runner.Try(&job.Invocation)
 	job.reader.Close()
-	job.witness(&outcome)
+	iv.ran(job, &outcome)
 	return outcome, finished
 }
 
-// witness notes in an outcome what its run had seen.
-func (job *Job) witness(outcome *function.Outcome) {
+// ran notes when a run has ended and, in its outcome, what it had seen.
+func (iv *Invoker) ran(job *Job, outcome *function.Outcome) {
+	if job.timed != nil {
+		job.timed.Ended = iv.Catalog.Clock.Now()
+	}
 	if job.values.Witness(outcome.Effects, job.Stream); job.MeetsEnds {
 		outcome.Observed = job.Now.UnixMilli()
 	}
@@ -206,7 +216,7 @@ func (iv *Invoker) Run(job *Job, d *state.Draft, slot state.Slot, done func(func
 	job.reader, job.Index = iv.Indexes.Beside(&job.values, slot), &job.reader
 	iv.Catalog.Runner.Run(&job.Invocation, func(outcome function.Outcome) {
 		job.reader.Close()
-		job.witness(&outcome)
+		iv.ran(job, &outcome)
 		thaw()
 		done(outcome)
 	})

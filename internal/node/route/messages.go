@@ -35,6 +35,7 @@ type Call struct {
 	MayWrite        bool           // the entry allows for a write, whatever its version of the function says
 	Follows         state.Position // the last write that is pending at the entry's site, which must commit first
 	Expiry          Expiry
+	Timed           bool // its answer is to have a Timing
 
 	Entry    member.ID
 	Number   uint64
@@ -54,6 +55,7 @@ type Call struct {
 
 	// These don't travel.
 	Arrived      time.Duration
+	Run          Run   // if it is Timed
 	Held         bool  // the entry has been told to wait
 	SkippedTicks int64 // of a timer
 	Sounded      bool  // of a letter: most of the seats have answered since it came
@@ -93,7 +95,7 @@ func (m *Call) Code(c *wire.Coder) {
 	m.ReadAck.Code(c)
 	wire.Uint(c, &m.Hops)
 	m.Ballot.Code(c)
-	wire.Flags(c, &m.Lazy, &m.MayWrite, &m.Elect, &m.Tainted, &m.Presumed, &m.Latest, &m.Restores, &m.Onlooker, &m.UsedID)
+	wire.Flags(c, &m.Lazy, &m.MayWrite, &m.Elect, &m.Tainted, &m.Presumed, &m.Latest, &m.Restores, &m.Onlooker, &m.UsedID, &m.Timed)
 	wire.Uint(c, &m.Began)
 	wire.Uint(c, &m.Path)
 }
@@ -137,6 +139,7 @@ type Answer struct {
 	Tainted bool
 	Path    call.Path
 	ByEdge  bool // it was passed on for one
+	Timing  call.Timing
 
 	Created, MayHaveCreated, Absent bool // set by the entry
 }
@@ -146,6 +149,11 @@ func (*Answer) Kind() wire.Kind { return wire.Answer }
 
 // Code implements wire.Value.
 func (m *Answer) Code(c *wire.Coder) {
+	m.codeUntimed(c)
+	codeTiming(c, &m.Timing)
+}
+
+func (m *Answer) codeUntimed(c *wire.Coder) {
 	wire.Uint(c, &m.Outcome)
 	CodeError(c, &m.Err)
 	wire.Bytes(c, &m.Result)

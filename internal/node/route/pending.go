@@ -101,14 +101,14 @@ func (e *pendingCall) attempt() {
 	}
 	if e.target == r.Self {
 		own := *c
-		own.Arrived = now
+		own.Arrived, own.Run = now, Run{}
 		r.noteEdge(r.Self, &own)
 		r.Later(func() { r.Groups.Serve(&own) })
 	} else {
 		if c.Op == Invoke && !e.options.Writes {
 			c.ReadAck = r.Groups.ReadAck(c.Group)
 		}
-		r.Links.Post(e.target, c, c.Lazy)
+		r.post(e.target, c)
 	}
 	c.Argument = nil
 }
@@ -284,6 +284,9 @@ func (e *pendingCall) finish(a *Answer) {
 	a = &e.answer
 	delete(e.router.pendingCalls, e.call.Number)
 	a.Path, a.Created = e.call.Path, e.created
+	if e.call.Timed {
+		a.Timing.Forwarding = max(e.router.Now()-e.began-a.Timing.Total(), 0)
+	}
 	if a.Err != nil {
 		a.Err = new(*a.Err) // others may hold the same error
 		a.Err.MaybeApplied = a.Err.MaybeApplied || e.tainted || e.options.Writes && mutant.Zero("unanswered attempt says not applied", e.unanswered) > 0

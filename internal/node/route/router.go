@@ -20,6 +20,7 @@ import (
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/session"
+	"tagalong/internal/version"
 )
 
 // Groups is the part of the node that holds seats.
@@ -235,12 +236,17 @@ func (r *Router) Forward(c *Call, to member.ID) {
 	if c.Via == 0 && c.Entry == r.Self && c.Path&call.Retried != 0 {
 		c.Via = to
 	}
+	r.post(to, c)
+}
+
+func (r *Router) post(to member.ID, c *Call) {
+	c.Timed = c.Timed && r.Links.Version >= version.Second
 	r.Links.Post(to, c, c.Lazy)
 }
 
 // Answer answers a call. Calls that an owner makes to itself have no entry, and get none.
 func (r *Router) Answer(c *Call, a *Answer) {
-	a.Entry, a.Number, a.Tainted, a.Path = c.Entry, c.Number, c.Tainted, c.Path
+	a.Entry, a.Number, a.Tainted, a.Path, a.Timing = c.Entry, c.Number, c.Tainted, c.Path, c.Timing(r.Clock)
 	if a.large() && (c.MayWrite || a.Saved != 0) { // a refusal may take its place on the way
 		a.Tainted = true
 	}

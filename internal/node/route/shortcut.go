@@ -27,11 +27,12 @@ func (*Offer) Kind() wire.Kind { return wire.Offer }
 
 // Code implements wire.Value.
 func (m *Offer) Code(c *wire.Coder) {
-	m.Answer.Code(c)
+	m.Answer.codeUntimed(c)
 	m.Stamp.Code(c)
 	wire.Slice(c, &m.Followers)
 	wire.Uint(c, &m.Needed)
 	wire.Bytes(c, &m.Update)
+	codeTiming(c, &m.Answer.Timing)
 }
 
 // count is what an entry has heard of a call's short cut, in any order.
