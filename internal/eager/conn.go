@@ -31,9 +31,8 @@ type Conn struct {
 
 	// Only the connection's reader uses these.
 	beforeWait func()
-	await      func() bool // see ReadWith
-	filled     bool        // the last read filled its buffer, so more is probably there
-	watched    bool        // see Expect
+	filled     bool // the last read filled its buffer, so more is probably there
+	watched    bool // see Expect
 	toEnd      bool
 	stamped    bool
 	arrived    int64 // in Unix nanoseconds, or zero
@@ -100,9 +99,6 @@ func (s *Conn) Open(o Options) {
 	s.unsent, s.direct, s.beforeWait = o.Unsent, o.Direct, o.BeforeWait
 }
 
-// ReadWith has Read call await whenever it has run dry. That returns once the socket may be readable, or false to give up.
-func (s *Conn) ReadWith(await func() bool) { s.await = await }
-
 // StampArrivals has the kernel note when data comes, and reports whether it can. No Read may be under way.
 func (s *Conn) StampArrivals() bool {
 	return s.Control(func(fd uintptr) { s.stamped = stampArrivals(fd) }) == nil && s.stamped
@@ -161,14 +157,6 @@ func (s *Conn) Read(buffer []byte) (int, error) {
 			}
 		}
 		return 0, ErrDry
-	}
-	for s.await != nil {
-		if !s.filled && !s.await() {
-			return 0, net.ErrClosed
-		}
-		if n, err := s.readOnce(buffer, false); err != syscall.EAGAIN {
-			return n, err
-		}
 	}
 	if s.beforeWait != nil {
 		if s.filled {

@@ -9,7 +9,7 @@ import (
 )
 
 // Detach takes an open connection out of Go's poller, so that its data wakes nobody. Nothing else may be reading or writing it,
-// and ReadWith or Expect must come before the next Read.
+// and Expect must come before the next Read.
 func (s *Conn) Detach() (err error) {
 	s.handle.Lock()
 	defer s.handle.Unlock()

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bufio"
 	"encoding/binary"
 	"fmt"
 	"time"
@@ -24,20 +23,14 @@ func (h header) append(to []byte) []byte {
 	return binary.LittleEndian.AppendUint64(to, uint64(h.sentAt))
 }
 
-func readHeader(from *bufio.Reader) (header, error) {
-	b, err := from.Peek(headerBytes)
-	if err != nil {
-		return header{}, err
-	}
-	length := binary.LittleEndian.Uint32(b)
+func parseHeader(b *[headerBytes]byte) (header, error) {
+	length := binary.LittleEndian.Uint32(b[:])
 	if length > env.MaxFrameBytes {
 		return header{}, fmt.Errorf("a frame of %d bytes is over the limit of %d", length, env.MaxFrameBytes)
 	}
-	h := header{
+	return header{
 		length: int(length),
 		queued: time.Duration(binary.LittleEndian.Uint32(b[4:])) * time.Microsecond,
 		sentAt: time.Duration(binary.LittleEndian.Uint64(b[8:])),
-	}
-	_, err = from.Discard(headerBytes)
-	return h, err
+	}, nil
 }

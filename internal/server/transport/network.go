@@ -262,11 +262,15 @@ func (n *Network) choose(c *conn) {
 
 func (n *Network) drop(c *conn) {
 	c.dropped = true
+	n.remove(c)
+	c.close()
+}
+
+func (n *Network) remove(c *conn) {
 	delete(n.conns, c)
 	if c.link.conn == c {
 		c.link.conn = nil
 	}
-	go c.abort()
 }
 
 // DropRefused closes the connections of peers that the Credentials no longer admit.

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bufio"
 	"bytes"
 	"crypto/tls"
 	"errors"
@@ -460,7 +459,8 @@ func FuzzReadHeader(f *testing.F) {
 	f.Add(header{length: 5, queued: time.Millisecond, sentAt: time.Hour}.append(nil))
 	f.Add(bytes.Repeat([]byte{0xff}, headerBytes))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		h, err := readHeader(bufio.NewReader(bytes.NewReader(data)))
+		data = append(data, make([]byte, headerBytes)...)
+		h, err := parseHeader((*[headerBytes]byte)(data))
 		if err == nil && (h.length < 0 || h.length > env.MaxFrameBytes || !bytes.HasPrefix(data, h.append(nil))) {
 			t.Errorf("read %+v from %x", h, data)
 		}
