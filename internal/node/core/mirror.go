@@ -85,7 +85,7 @@ func (m *Mirror) addsUp(store *state.Store, steps []step, h *state.Header) bool 
 		for i := range steps {
 			sum.Apply(steps[i].Changes)
 		}
-		return sum.Matches(h, false) && sum.ValuesAreRight()
+		return sum.Matches(h, false)
 	}
 	return reckon(false) || reckon(true)
 }

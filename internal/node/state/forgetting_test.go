@@ -32,3 +32,46 @@ func TestAPlayersGroupSeldomLooksForRecordsToForget(t *testing.T) {
 		t.Errorf("%d writes took %d scans", writes, keys.scans)
 	}
 }
+
+func TestAGroupKeepsLittleMoreThanAMinuteOfRecordsAndForgetsThemInBatches(t *testing.T) {
+	for _, every := range []int64{10, 200, 1000, 3000, 20_000, 200_000} {
+		r, d := rand.New(rand.NewPCG(6, 6)), NewDraft(Header{}, stored{})
+		requests, minute := &d.Header.Requests, int32(keepAtLeast/every)
+		for range 3*minute + 1000 {
+			requests.Age += every
+			before, due := requests.Count, requests.ForgetAt
+			d.Forget(year2030 + requests.Age)
+			if forgotten := before - requests.Count; requests.ForgetAt != due && requests.Age > 3*keepAtLeast && forgotten < 24 {
+				t.Fatalf("with a write each %d ms, a look found %d records", every, forgotten)
+			}
+			if requests.Count > max(minute+min(minute, steadyBatch), busyRecords)+2 || requests.Count < min(before, max(minute, lastRecords*min(keepUsually/int32(every)/lastRecords, 1))) {
+				t.Fatalf("with a write each %d ms, %d records are kept", every, requests.Count)
+			}
+			d.Record(NewRequestID(year2030+requests.Age, r), Record{})
+		}
+	}
+}
+
+// Earlier releases kept ten minutes of records.
+func TestABacklogIsForgottenAtAPace(t *testing.T) {
+	const every = 20
+	r, d := rand.New(rand.NewPCG(7, 7)), NewDraft(Header{}, stored{})
+	requests := &d.Header.Requests
+	for ; requests.Age < keepUsually; requests.Age += every {
+		d.Record(NewRequestID(year2030+requests.Age, r), Record{})
+	}
+	for range 240 {
+		before := requests.Count
+		for range 1000 / every {
+			requests.Age += every
+			d.Forget(year2030 + requests.Age)
+			d.Record(NewRequestID(year2030+requests.Age, r), Record{})
+		}
+		if before-requests.Count > 3*forgetBatch {
+			t.Fatalf("the records fell from %d to %d in a second", before, requests.Count)
+		}
+	}
+	if requests.Count > keepAtLeast/every+forgetBatch {
+		t.Errorf("%d records are left after four minutes", requests.Count)
+	}
+}

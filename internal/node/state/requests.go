@@ -15,20 +15,8 @@ import (
 	"tagalong/internal/wire"
 )
 
-// How long and how many request records are kept. Times are in milliseconds.
-const (
-	keepUsually = 10 * 60_000
-	keepAtLeast = 68_000    // a minute, on a clock that NTP may hurry by a tenth
-	manyRecords = 50_000    // a group with more keeps them for the least time
-	MaxRecords  = 4_000_000 // past which a group takes only IDs that it can forget, up to as many again
-	MaxPinned   = 200_000   // that a causal site which is out may keep its group from forgetting
-	forgetBatch = 256
-	fewRecords  = 128 // a group with fewer forgets seldom, since each look is a read of the disk that costs as much as a call
-	// A hot group forgets steadily, and a backlog at a bounded rate: seconds' worth at once would stall its owner and overrun its tail.
-	forgetAgain = 50
-	forgetPace  = 2
-	maxPassed   = 8192 // young records that a batch looks past; more than a player may write in keepAtLeast
-)
+// MaxRecords is the count past which a group takes only IDs that it can forget, up to as many again.
+const MaxRecords = 4_000_000
 
 // longID is the length past which the rest of an ID is stored as a digest.
 const longID = 256
@@ -119,7 +107,10 @@ func (r *Requests) Code(c *wire.Coder) {
 	wire.Int(c, &r.ForgetAt)
 }
 
-const recordBlock = 256
+const (
+	recordBytes = 100 // about, unless its result is large
+	recordBlock = 256
+)
 
 // resize follows a change in the size of a record. Those that earlier releases stored were never counted.
 func (r *Requests) resize(from, to int) {
@@ -128,8 +119,7 @@ func (r *Requests) resize(from, to int) {
 
 // bytes is about what the records take.
 func (r *Requests) bytes() int64 {
-	const usualBytes = 100
-	return usualBytes*int64(r.Count) + recordBlock*int64(r.Blocks)
+	return recordBytes*int64(r.Count) + recordBlock*int64(r.Blocks)
 }
 
 func (r *Requests) horizonOf(id RequestID) *int64 {
@@ -260,79 +250,10 @@ func (d *Draft) Record(id RequestID, record Record) {
 	r.Count++
 	if at, timed := id.time(); timed {
 		if r.Newest == 0 {
-			r.Oldest, r.ForgetAt = at, r.Age+keepUsually
+			r.Oldest, r.ForgetAt = at, r.Age+keepAtLeast
 		}
 		r.Oldest, r.Newest = min(r.Oldest, at), max(r.Newest, at, 1)
 	}
 	d.change(Change{Key: string(id), Value: encodeRecord(record)}, nil, false)
 	d.unkeepApplied(id, &record)
-}
-
-// Forget drops a batch of the oldest records, if any are old enough both by the group's own age and by the time in their IDs.
-func (d *Draft) Forget(now int64) {
-	r := &d.Header.Requests
-	keep := int64(keepUsually)
-	if r.Count > manyRecords {
-		keep, r.ForgetAt = keepAtLeast, min(r.ForgetAt, r.Age+keepAtLeast/8)
-	}
-	if r.Newest == 0 || r.Age < r.ForgetAt {
-		return
-	}
-	before, absent := d.pinned()
-	var forgotten []RequestID
-	passed, youngest := 0, int64(-1)
-	r.ForgetAt = r.Age + keep/8
-	d.Scan(timedKeys+bigEndian(uint64(r.Oldest) << 16)[:6], EndOfKeys, func(key, value []byte) bool {
-		at, _ := RequestID(key).time()
-		if at >= now-keep && !mutant.On("forget an ID from the future") {
-			return false
-		}
-		// A young record with an old ID stays, but mustn't shield those behind it: a client chooses its IDs.
-		record, ok := decodeRecord(value)
-		if !ok || record.Age >= before && !mutant.On("forget a young record") {
-			passed++
-			return passed < maxPassed
-		}
-		horizon := r.horizonOf(RequestID(key))
-		if *horizon = max(*horizon, at, 1); passed == 0 {
-			r.Oldest = at
-		}
-		forgotten, youngest = append(forgotten, RequestID(key)), max(youngest, record.Age)
-		d.Header.Checksum.Remove(string(forgotten[len(forgotten)-1]), value)
-		r.resize(len(value), 0)
-		return len(forgotten) < forgetBatch
-	})
-	for _, id := range forgotten {
-		d.drop(string(id))
-	}
-	for _, stream := range absent {
-		if youngest >= max(stream.Seen, stream.Forgotten) {
-			stream.Forgotten = youngest + 1
-			d.SetStream(&stream)
-		}
-	}
-	if r.Count -= int32(len(forgotten)); len(forgotten) == forgetBatch {
-		r.ForgetAt = r.Age + forgetPace
-	} else if r.Count > manyRecords && passed < forgetBatch {
-		r.ForgetAt = r.Age + forgetAgain
-	} else if r.Count < fewRecords {
-		r.ForgetAt = r.Age + keep/2
-	}
-}
-
-// pinned gives the Age from which records must stay: a causal site may hold a repeat of any request that it had not seen.
-// It also gives the streams that have pinned too many, and pin none for now.
-func (d *Draft) pinned() (from int64, absent []Stream) {
-	h := &d.Header
-	if from = h.Requests.Age - keepAtLeast; h.Level != call.Causal || mutant.On("forget what a site may hold") {
-		return from, nil
-	}
-	for _, stream := range Streams(d) {
-		if h.Requests.Count > MaxPinned && h.Version-stream.Heard > MaxPinned && !mutant.On("absent site pins every record") {
-			absent = append(absent, stream)
-		} else {
-			from = min(from, stream.Seen)
-		}
-	}
-	return from, absent
 }

@@ -122,7 +122,7 @@ func TestAHotGroupForgetsSteadily(t *testing.T) {
 		if forgotten := before + writesPerMs - requests.Count; forgotten > forgetBatch {
 			t.Fatalf("%d records were forgotten in one millisecond", forgotten)
 		}
-		if requests.Count > writesPerMs*(keepAtLeast+2*forgetAgain) || int64(requests.Count) < writesPerMs*min(requests.Age, keepAtLeast) {
+		if requests.Count > writesPerMs*(keepAtLeast+100) || int64(requests.Count) < writesPerMs*min(requests.Age, keepAtLeast) {
 			t.Fatalf("%d records are kept after %d ms", requests.Count, requests.Age)
 		}
 	}

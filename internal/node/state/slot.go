@@ -68,7 +68,6 @@ func (n *Census) Code(c *wire.Coder) {
 type Store struct {
 	Observer Observer // may be nil
 
-	reckoned []uint64 // scratch: the hashes of the values' keys in a Reckoning
 	Census
 	disk  env.Disk
 	saved Census
@@ -76,6 +75,8 @@ type Store struct {
 	key, end, record []byte                       // scratch
 	visit            func(key, value []byte) bool // of the Scan under way
 	visitName        func(key, value []byte) bool
+
+	reckoning Reckoning
 
 	inherited Slot            // the last slot that an earlier run filled
 	checked   map[Slot]uint64 // a bit for each of those
