@@ -10,7 +10,7 @@ import (
 // cache keeps the ranges of slots that have lately been read, as pages, and is written through. A call on a warm group
 // so reads one block of memory, and neither a layer nor Pebble, even for a scan or for a key that doesn't exist.
 type cache struct {
-	below         *view
+	below         env.Reader
 	slots         map[family][]page // in order, and not overlapping
 	bytes, budget int
 
@@ -22,7 +22,7 @@ const (
 	pageOverheadBytes = 96
 )
 
-func newCache(below *view, budget int) cache {
+func newCache(below env.Reader, budget int) cache {
 	return cache{below: below, slots: map[family][]page{}, budget: budget}
 }
 

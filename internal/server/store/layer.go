@@ -25,6 +25,7 @@ type layer struct {
 	sealed   address              // a snapshot may see the values below this, so they aren't rewritten in place
 	snapped  bool                 // a snapshot has been taken, so others may be reading
 	bytes    int
+	warmed   uint32 // keeps the compiler from dropping the loads of warm
 }
 
 type indexed struct {
@@ -76,9 +77,11 @@ func (l *layer) apply(op op, key, value []byte) {
 	}
 }
 
+func (l *layer) hash(key []byte) uint32 { return uint32(maphash.Bytes(l.seed, key)) }
+
 // find gives the key's place in the index, or the free one that it would take.
 func (l *layer) find(key []byte) (place *indexed, hash uint32) {
-	hash = uint32(maphash.Bytes(l.seed, key))
+	hash = l.hash(key)
 	for i := int(hash); ; i++ {
 		place = &l.index[i&(len(l.index)-1)]
 		if place.key == nowhere || place.hash == hash && bytes.Equal(l.keyAt(place.key), key) {

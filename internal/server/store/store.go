@@ -32,6 +32,7 @@ const (
 type Store struct {
 	view
 	cache      cache
+	inserts    inserts
 	post       func(func())
 	layerBytes int
 	snapshots  sync.Map
@@ -57,7 +58,7 @@ type Store struct {
 func Open(opts Options) (*Store, error) {
 	limits := limitsFor(opts.MemoryBytes)
 	s := &Store{post: opts.Post, onWrite: opts.OnWrite, layerBytes: limits.layer, layerBorn: time.Now()}
-	s.cache = newCache(&s.view, limits.cache)
+	s.cache = newCache(current{s}, limits.cache)
 	e, version, err := openEngine(opts, limits)
 	if err != nil {
 		return nil, err
@@ -104,8 +105,9 @@ func (s *Store) change(op op, key, value []byte) {
 	}
 	s.unlogged = s.unlogged.add(op, key, value)
 	s.written += len(key) + len(value)
-	s.layers[0].apply(op, key, value)
-	s.cache.apply(op, key, s.unlogged[len(s.unlogged)-len(value):]) // the caller's value may be part of a page
+	value = s.unlogged[len(s.unlogged)-len(value):] // the caller's may be part of a page, or of the layer
+	s.inserts.add(s.layers[0].layer, op, key, value)
+	s.cache.apply(op, key, value)
 }
 
 // Sync has done called once all writes up to the end of this turn are durable.
@@ -187,7 +189,7 @@ func (s *Store) reap() {
 
 // retire starts a new layer and log file. All that the old layer holds must be in the log.
 func (s *Store) retire(flush bool) {
-	old, tooSmall := s.layers[0], s.log.isFull(0) && time.Since(s.layerBorn) < minLogLife
+	old, tooSmall := s.upToDate().layers[0], s.log.isFull(0) && time.Since(s.layerBorn) < minLogLife
 	file := s.log.switchFiles()
 	mark, retired := s.log.mark, make(chan struct{})
 	if s.unflushed += old.bytes; flush {
@@ -244,7 +246,7 @@ func (s *Store) Close() error {
 
 // Snapshot freezes the store as it is, in mid-turn.
 func (s *Store) Snapshot() env.Snapshot {
-	frozen := &snapshot{s.newView(append([]moment{s.layers[0].seal()}, s.layers[1:]...)...), &s.snapshots}
+	frozen := &snapshot{s.newView(append([]moment{s.upToDate().layers[0].seal()}, s.layers[1:]...)...), &s.snapshots}
 	s.snapshots.Store(frozen, nil)
 	return frozen
 }
