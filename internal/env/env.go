@@ -70,6 +70,8 @@ const (
 	SlotPrefixBytes = 9
 	// FirstRecordKind and the kinds after it are request records, which are many and seldom read.
 	FirstRecordKind = 't'
+	// ScheduleSpace has keys that go on with a time, in eight bytes. The earliest are scanned at every tick.
+	ScheduleSpace = 'w'
 )
 
 // Reader reads ordered keys. The slices it gives are valid until its next use, and must not be changed.

@@ -30,10 +30,10 @@ const (
 	Pledges   Space = 'p' // group
 	Run       Space = 'r' // run
 	Farewell  Space = 's'
-	Tombstone Space = 't' // group
-	Failing   Space = 'u' // group: how many failed messages and timers it has, if this node owns it
-	Witness   Space = 'v' // peer
-	Wake      Space = 'w' // time, group
+	Tombstone Space = 't'               // group
+	Failing   Space = 'u'               // group: how many failed messages and timers it has, if this node owns it
+	Witness   Space = 'v'               // peer
+	Wake      Space = env.ScheduleSpace // time, group
 	Breaks    Space = 'x'
 	Partial   Space = 'z' // slot
 )

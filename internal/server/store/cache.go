@@ -1,20 +1,21 @@
 package store
 
 import (
+	"bytes"
 	"slices"
 	"sort"
 
 	"tagalong/internal/env"
 )
 
-// cache keeps the ranges of slots that have lately been read, as pages, and is written through. A call on a warm group
-// so reads one block of memory, and neither a layer nor Pebble, even for a scan or for a key that doesn't exist.
+// cache keeps the ranges of slots, and of the schedule, that have lately been read, as pages, and is written through.
+// A call on a warm group so reads one block of memory, and neither a layer nor Pebble, even for a scan or for a key that doesn't exist.
 type cache struct {
 	below         env.Reader
 	slots         map[family][]page // in order, and not overlapping
 	bytes, budget int
 
-	key, end, entries []byte // scratch
+	key, start, end, entries []byte // scratch
 }
 
 const (
@@ -31,21 +32,26 @@ func inSlot(key []byte) bool {
 	return len(key) > prefixBytes && key[0] == env.SlotSpace && familyOf(key)&lastSlot != lastSlot
 }
 
-func isCached(key []byte) bool { return inSlot(key) && key[prefixBytes] < env.FirstRecordKind }
-
-// withinKind reports whether a range holds only keys of one slot and kind. Wider ones are for copying or deleting a slot.
-func withinKind(from, to []byte) bool {
-	if len(to) <= prefixBytes || string(from[:prefixBytes]) != string(to[:prefixBytes]) {
-		return false
+// split gives the part of a key that its family shares, and the rest. It reports whether pages hold such a key.
+func split(key []byte) (prefix, name []byte, cached bool) {
+	switch {
+	case inSlot(key):
+		prefix, name = key[:prefixBytes], key[prefixBytes:]
+	case len(key) > 1 && key[0] == env.ScheduleSpace:
+		prefix, name = key[:1], key[1:]
 	}
-	return to[prefixBytes] == from[prefixBytes] || len(to) == prefixBytes+1 && to[prefixBytes] == from[prefixBytes]+1
+	return prefix, name, name != nil && name[0] < env.FirstRecordKind
 }
 
+// The bounds of the names that pages hold. A scan that goes further is for copying or deleting a slot.
+var firstName, endOfNames = []byte{0}, []byte{env.FirstRecordKind}
+
 func (c *cache) Get(key []byte) ([]byte, bool) {
-	if !isCached(key) {
+	_, name, cached := split(key)
+	if !cached {
 		return c.below.Get(key)
 	}
-	value, _, _ := c.pageOf(key).find(key[prefixBytes:])
+	value, _, _ := c.pageOf(key).find(name)
 	switch {
 	case value == nil:
 		return nil, false
@@ -56,16 +62,17 @@ func (c *cache) Get(key []byte) ([]byte, bool) {
 }
 
 func (c *cache) Scan(from, to []byte, visit func(key, value []byte) bool) {
-	if !isCached(from) || !withinKind(from, to) {
+	prefix, _, cached := split(from)
+	if end, within := bytes.CutPrefix(to, prefix); !cached || !within || string(end) > string(endOfNames) {
 		c.below.Scan(from, to, visit)
 		return
 	}
 	for c.key = append(c.key[:0], from...); string(c.key) < string(to); {
 		p := c.pageOf(c.key)
-		for entries := p.seek(c.key[prefixBytes:]); len(entries) > 0; {
+		for entries := p.seek(c.key[len(prefix):]); len(entries) > 0; {
 			var name, value []byte
 			name, value, entries = nextEntry(entries)
-			if c.key = append(c.key[:prefixBytes], name...); string(c.key) >= string(to) {
+			if c.key = append(c.key[:len(prefix)], name...); string(c.key) >= string(to) {
 				return
 			}
 			if value[0] == large { // more are likely, and one scan is cheaper than a read for each
@@ -77,7 +84,7 @@ func (c *cache) Scan(from, to []byte, visit func(key, value []byte) bool) {
 			}
 		}
 		_, end, _ := p.open()
-		c.key = append(c.key[:prefixBytes], end...)
+		c.key = append(c.key[:len(prefix)], end...)
 	}
 }
 
@@ -96,16 +103,17 @@ func locate(pages []page, name []byte) (place int, covered bool) {
 
 // pageOf gives the page that covers a key, which is valid until the cache's next use.
 func (c *cache) pageOf(key []byte) *page {
-	f, name := familyOf(key), key[prefixBytes:]
+	f := familyOf(key)
+	prefix, name, _ := split(key)
 	pages := c.slots[f]
 	place, covered := locate(pages, name)
 	if !covered {
-		c.evict()
-		// Most groups fit one page, so the first starts with the kind.
-		if _, begun := locate(c.slots[f], name[:1]); !begun {
-			c.load(key[:prefixBytes+1])
+		// Most groups fit one page, and so do most kinds of the others.
+		if c.evict(); len(pages) == 0 {
+			c.load(prefix, firstName)
 		}
-		c.load(key)
+		c.load(prefix, name[:1])
+		c.load(prefix, name)
 		pages = c.slots[f]
 		place, _ = locate(pages, name)
 	}
@@ -113,28 +121,26 @@ func (c *cache) pageOf(key []byte) *page {
 	return &pages[place]
 }
 
-// load adds a page that starts at a key, unless one covers it.
-func (c *cache) load(key []byte) {
-	f, name := familyOf(key), key[prefixBytes:]
+// load adds a page that starts at a name, unless one covers it.
+func (c *cache) load(prefix, name []byte) {
+	f := familyOf(prefix)
 	pages := c.slots[f]
 	place, covered := locate(pages, name)
 	if covered {
 		return
 	}
-	c.end = append(append(c.end[:0], key[:prefixBytes]...), name[0]+1)
+	to := endOfNames
 	if place < len(pages) {
-		if next, _ := nextField(pages[place].data); next[0] == name[0] {
-			c.end = append(c.end[:prefixBytes], next...)
-		}
+		to, _ = nextField(pages[place].data)
 	}
-	to := c.end[prefixBytes:]
+	c.start, c.end = append(append(c.start[:0], prefix...), name...), append(append(c.end[:0], prefix...), to...)
 	c.entries = c.entries[:0]
-	c.below.Scan(key, c.end, func(key, value []byte) bool {
+	c.below.Scan(c.start, c.end, func(key, value []byte) bool {
 		if len(c.entries) >= pageBytes {
-			to = slices.Clone(key[prefixBytes:])
+			to = slices.Clone(key[len(prefix):])
 			return false
 		}
-		c.entries = appendEntry(c.entries, key[prefixBytes:], value)
+		c.entries = appendEntry(c.entries, key[len(prefix):], value)
 		return true
 	})
 	p := newPage(name, to, c.entries)
@@ -149,10 +155,11 @@ func (c *cache) apply(op op, key, value []byte) {
 		c.forget(familiesOf(key, value))
 		return
 	}
-	if !isCached(key) {
+	_, name, cached := split(key)
+	if !cached {
 		return
 	}
-	f, name := familyOf(key), key[prefixBytes:]
+	f := familyOf(key)
 	pages := c.slots[f]
 	place, covered := locate(pages, name)
 	if !covered {
@@ -164,13 +171,25 @@ func (c *cache) apply(op op, key, value []byte) {
 	p := &pages[place]
 	c.bytes -= p.size()
 	p.put(name, c.entries)
+	c.bytes += p.size()
 	if halves := p.split(); halves != nil {
-		c.slots[f] = slices.Replace(pages, place, place+1, halves...)
-		c.bytes += halves[0].size() + halves[1].size()
-	} else {
-		c.bytes += p.size()
+		c.replace(f, place, place+1, halves...)
+	} else if op == opDelete && place+1 < len(pages) {
+		if joined, ok := p.yieldTo(&pages[place+1]); ok {
+			c.replace(f, place, place+2, joined)
+		}
 	}
 	c.evict()
+}
+
+func (c *cache) replace(f family, from, to int, with ...page) {
+	for _, p := range c.slots[f][from:to] {
+		c.bytes -= p.size()
+	}
+	for _, p := range with {
+		c.bytes += p.size()
+	}
+	c.slots[f] = slices.Replace(c.slots[f], from, to, with...)
 }
 
 func (c *cache) forget(first, last family) {

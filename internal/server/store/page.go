@@ -13,7 +13,8 @@ type page struct {
 }
 
 const (
-	pageBytes = 4 << 10 // a page is loaded up to this size, and split at twice it
+	pageBytes  = 4 << 10 // a page is loaded up to this size
+	splitBytes = 2 << 10 // and halved by a write if it is over this, since a read walks it from its start
 	// largeValueBytes is the size from which a page says only that a key exists. A call pays for the large values that it reads, and no others.
 	largeValueBytes = 512
 )
@@ -85,7 +86,7 @@ func (p *page) put(name, entry []byte) {
 
 // split gives nil if the page is small enough, or has too few keys to be halved.
 func (p *page) split() []page {
-	if len(p.data) <= 2*pageBytes {
+	if len(p.data) <= splitBytes {
 		return nil
 	}
 	from, to, entries := p.open()
@@ -98,4 +99,17 @@ func (p *page) split() []page {
 	}
 	middle, _ := nextField(upper)
 	return []page{newPage(from, middle, entries[:len(entries)-len(upper)]), newPage(middle, to, upper)}
+}
+
+// yieldTo gives one page for an empty one and the next, if they adjoin. An index by time would leave a trail of empty ones.
+func (p *page) yieldTo(next *page) (joined page, ok bool) {
+	from, middle, entries := p.open()
+	if len(entries) > 0 {
+		return page{}, false
+	}
+	start, to, entries := next.open()
+	if string(start) != string(middle) {
+		return page{}, false
+	}
+	return newPage(from, to, entries), true
 }

@@ -1,0 +1,43 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tagalong/internal/node/keyspace"
+)
+
+func TestOneReadOfPebbleLoadsAllKindsOfASmallGroup(t *testing.T) {
+	s := newRig(t, vfs.NewMem(), "store")
+	defer s.mustClose(t)
+	for _, name := range []string{"s1", "akey", "d1", "q1", "r"} {
+		s.Get(keyspace.Data.Numbered(7, name))
+	}
+	if s.reads != 1 {
+		t.Errorf("%d reads", s.reads)
+	}
+}
+
+func TestTheScheduleIsScannedWithoutPebbleAndLeavesNoTrailOfPages(t *testing.T) {
+	s := newRig(t, vfs.NewMem(), "store")
+	defer s.mustClose(t)
+	const ahead = 500
+	entry := func(at uint64) []byte { return keyspace.Wake.Numbered(at, "presence/tile") }
+	for now := range uint64(50 * ahead) {
+		var due []uint64
+		s.Scan(entry(0), entry(now+1), func(key, _ []byte) bool {
+			at, _ := keyspace.Split(key)
+			due = append(due, at)
+			return true
+		})
+		if now < ahead && len(due) > 0 || now >= ahead && (len(due) != 1 || due[0] != now) {
+			t.Fatalf("at %d, %v are due", now, due)
+		}
+		s.Delete(entry(now))
+		s.Set(entry(now+ahead), nil)
+	}
+	if s.reads != 1 || s.cache.bytes > 4*ahead*len(entry(0)) {
+		t.Errorf("%d reads of Pebble, and %d bytes of pages", s.reads, s.cache.bytes)
+	}
+}
