@@ -80,14 +80,11 @@ func (m *Mirror) take(store *state.Store, u *update) (v verdict, applied []step,
 
 // addsUp keeps a fault in an owner's memory from reaching a quorum, where no replica would be left to repair it from.
 func (m *Mirror) addsUp(store *state.Store, steps []step, h *state.Header) bool {
-	reckon := func(thorough bool) bool {
-		sum := store.Reckon(m.Slot, m.Header.Checksum, thorough)
-		for i := range steps {
-			sum.Apply(steps[i].Changes)
-		}
-		return sum.Matches(h, false)
+	reckoning := store.Reckon(m.Slot)
+	for i := range steps {
+		reckoning.Apply(steps[i].Changes)
 	}
-	return reckon(false) || reckon(true)
+	return reckoning.Leads(m.Header.Checksum, h.Checksum)
 }
 
 func (m *Mirror) takePiece(store *state.Store, u *update) verdict {

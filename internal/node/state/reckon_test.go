@@ -41,9 +41,9 @@ func TestAFollowerChecksForgottenRecordsWithOneRead(t *testing.T) {
 	d.Header.Requests.Age = 2 * keepUsually
 	d.Forget(2 * keepUsually)
 	addsUp := func(thorough bool) bool {
-		reckoning := s.Reckon(1, sum, thorough)
+		reckoning := s.Reckon(1)
 		reckoning.Apply(Batch{}.With(d.Changes()))
-		return reckoning.Matches(&d.Header, false)
+		return reckoning.after(sum, thorough).Matches(&d.Header, false)
 	}
 	for _, thorough := range []bool{false, true} {
 		if disk.reads = 0; !addsUp(thorough) || disk.reads != 1 || len(d.Changes()) != 100 {
@@ -65,11 +65,11 @@ func TestAReckoningGivesTheSumThatItsChangesLeave(t *testing.T) {
 			*batch = batch.With([]Change{{Key: kind + strconv.Itoa(r.IntN(30)), Value: []byte{byte(r.Int())}, Deleted: r.IntN(2) == 0}})
 		}
 		reckon := func(thorough bool) Checksum {
-			reckoning := s.Reckon(1, Sum(s.Keys(1)), thorough)
+			reckoning := s.Reckon(1)
 			for _, batch := range batches {
 				reckoning.Apply(batch)
 			}
-			return reckoning.Checksum
+			return reckoning.after(Sum(s.Keys(1)), thorough)
 		}
 		quick, thorough := reckon(false), reckon(true)
 		for _, batch := range batches {
