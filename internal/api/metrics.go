@@ -185,6 +185,9 @@ func (s *Server) metrics(x *exchange) *call.Error {
 		}
 		scrape.MustRegister(counters)
 	}
+	counterBy("takeovers_by_cause", "Groups taken over by an election.", "cause", status.TakeoversByCause)
+	counterBy("peer_verdicts_by_cause", "Times that a peer was found to be down.", "cause", status.VerdictsByCause)
+	counterBy("peer_false_verdicts", "Those after which the peer answered within 600 ms.", "cause", status.FalseVerdictsByCause)
 	registerSnapshots(scrape, status.Snapshots)
 	counterBy("peer_messages", "Messages received from nodes.", "kind", status.Messages)
 	counterBy("moves_by_reason", "Groups handed to another owner.", "reason", status.MovesByReason)

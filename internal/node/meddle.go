@@ -3,6 +3,7 @@ package node
 import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
+	"tagalong/internal/node/core"
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/state"
 )
@@ -12,7 +13,7 @@ import (
 // Campaign has this node's seat stand for a group, as if it had found the owner to be down.
 func (n *Node) Campaign(group call.Group) {
 	if r := n.table.Get(state.GroupOf(group)); r != nil {
-		r.Campaign()
+		r.Campaign(core.Asked)
 	}
 }
 

@@ -44,6 +44,8 @@ func (n *Node) Status() service.Status {
 		Draining: n.copies.Draining(), Streams: int64(n.copies.Streams()), HoldingUp: n.groups.HoldingUp(),
 		DiskHung: n.mesh.Health.DiskStall() > 0, Unloadable: n.catalog.LoadFailures(), ClockAheadMs: n.mesh.Health.ClockAhead().Milliseconds(),
 		SyncMicros: max(n.mesh.SyncTime, n.mesh.SlowSync(), n.mesh.Health.DiskStall()).Microseconds(), Narrow: n.narrow(),
+		TakeoversByCause: maps.Clone(n.table.TakenOver),
+		VerdictsByCause:  maps.Clone(n.mesh.Health.ByCause.Reached), FalseVerdictsByCause: maps.Clone(n.mesh.Health.ByCause.False),
 		MovesByReason: maps.Clone(n.table.Moved.Owners), ReseatsByReason: maps.Clone(n.table.Moved.Voters),
 		RecentMoves: slices.Clone(n.groups.Moves.Recent), Counters: counters, Messages: n.mesh.Links.Messages(),
 		Snapshots: maps.Clone(n.table.Snapshots),

@@ -149,6 +149,10 @@ type Status struct {
 
 	MovesByReason   map[string]uint64 `json:"-"`
 	ReseatsByReason map[string]uint64 `json:"-"` // changes of voters, with or without a move
+
+	TakeoversByCause     map[string]uint64 `json:"-"`
+	VerdictsByCause      map[string]uint64 `json:"-"`
+	FalseVerdictsByCause map[string]uint64 `json:"-"`
 }
 
 // LoadFailure says why a node can't load the current version of a function.

@@ -21,6 +21,7 @@ const campaignTimeout = time.Second
 // promises last, so that a seat that is cut off leaves no trace.
 type campaign struct {
 	ballot          state.Ballot
+	cause           Cause
 	answers         []report
 	began, lastSent time.Duration
 	canvassed       bool // every voter has been asked
@@ -45,8 +46,8 @@ func (c *campaign) answer(seat state.SeatID) (*report, bool) {
 }
 
 // Campaign starts a takeover, and reports whether one is under way. It does nothing if it could not succeed.
-func (r *Replica) Campaign() bool {
-	if r.stand() {
+func (r *Replica) Campaign(cause Cause) bool {
+	if r.stand(cause) {
 		r.canvass()
 		r.tally()
 		return true
@@ -55,7 +56,7 @@ func (r *Replica) Campaign() bool {
 	return r.Changing() || r.beingChecked()
 }
 
-func (r *Replica) stand() bool {
+func (r *Replica) stand(cause Cause) bool {
 	t := r.table
 	if r.Changing() || r.Owns() || !r.Header.Exists() || !r.QuorumInReach() ||
 		r.heard != nil && r.Header.Config.Number < r.heard.leftOutOf || t.Now() < r.deferred().until && t.Health.Up(r.deferred().to) ||
@@ -67,7 +68,7 @@ func (r *Replica) stand() bool {
 		return false
 	}
 	ballot := state.Ballot{Round: max(r.Leader().Round, 1) + 1, Run: t.Run, Owner: t.Self}
-	r.campaign = &campaign{ballot: ballot, began: t.Now()}
+	r.campaign = &campaign{ballot: ballot, cause: cause, began: t.Now()}
 	r.atNextTick()
 	return true
 }
@@ -203,7 +204,7 @@ func (r *Replica) win() {
 		return
 	}
 	r.campaign = nil
-	t.Takeovers++
+	t.countTakeover(c.cause)
 	r.takeLead(c.ballot, r.inherited(), nil)
 	r.linkAnswers(c)
 }
@@ -342,7 +343,7 @@ func (t *Table) onNudge(_ frames.Sender, n *nudge) {
 	if r.Owns() {
 		r.Refresh()
 	}
-	r.Campaign()
+	r.Campaign(Asked)
 }
 
 func (r *Replica) endCampaign() {

@@ -166,7 +166,7 @@ func (t *Table) binds(f floor, stamp state.Stamp) bool {
 // back unnoticed, and nothing would ever reach the floor. This seat finds out by a bid of its own, whose answers can't be old.
 func (r *Replica) questionFloors(candidate member.ID) {
 	if slices.ContainsFunc(r.table.floors.of[r.Group], func(f floor) bool { return f.Claimant.Node == candidate }) {
-		r.Campaign()
+		r.Campaign(Retry)
 	}
 }
 

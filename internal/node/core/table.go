@@ -81,6 +81,7 @@ type Table struct {
 	Prefetcher env.Prefetcher // the disk, if it is one
 	Counters
 	Snapshots    service.Snapshots
+	TakenOver    map[string]uint64 // by Cause
 	Moved        Moved
 	SkipsSurveys bool // in the simulator
 
@@ -123,7 +124,7 @@ func NewTable(m *mesh.Mesh, memoryBytes int64) *Table {
 		Turns: m.Turns, Self: m.Self, Links: m.Links, Health: m.Health, Guard: m.Guard,
 		Store: state.OpenStore(m.Disk), skipped: map[member.ID][]state.Group{}, budget: memoryBytes, tickedAt: m.Now(), lastWake: math.MaxInt64,
 	}
-	t.Snapshots = service.Snapshots{}
+	t.Snapshots, t.TakenOver = service.Snapshots{}, map[string]uint64{}
 	t.hedges.slow = map[member.ID]time.Duration{}
 	t.vetted, t.enlisted = map[state.Group]vetting{}, map[state.Group]bool{}
 	t.surveys.of = map[state.Group]*survey{}

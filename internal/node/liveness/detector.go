@@ -32,6 +32,7 @@ type Detector struct {
 	// Allowance is the time that the most urgent function's calls have. Zero stands for the usual.
 	Allowance time.Duration
 	Verdicts  uint64
+	ByCause   Tally
 
 	turns *turn.Turns
 	links *frames.Links
@@ -51,6 +52,7 @@ type peer struct {
 // New starts to watch. The caller sets the Geography and the callbacks before the turn ends.
 func New(t *turn.Turns, links *frames.Links) *Detector {
 	d := &Detector{turns: t, links: links, self: links.Self}
+	d.ByCause = Tally{map[string]uint64{}, map[string]uint64{}}
 	d.peers.New = func(id member.ID) *peer { return &peer{id: id} }
 	d.startHealth()
 	d.openClock()

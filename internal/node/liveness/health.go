@@ -54,6 +54,7 @@ type liveness struct {
 	changedAt, settledAt        time.Duration
 	nextFrame, answer           deadline // by its pulse, and of a check
 	tail                        tail
+	cause                       suspicion // of the probe, and then of the verdict
 	appraised
 	caution time.Duration // as of changedAt; grows with each short outage, so that a peer can't flap
 
@@ -185,7 +186,7 @@ func (d *Detector) Probe(id member.ID) {
 	if id == d.self || p.probed || p.down {
 		return
 	}
-	p.probed, p.probedAt, p.seconded, p.denounced = true, d.turns.Now(), false, false
+	p.probed, p.probedAt, p.seconded, p.denounced, p.cause = true, d.turns.Now(), false, false, unanswered
 	p.judgeAt = p.probedAt + silence + d.Patience(id) + d.leeway(p)
 	d.ping(p)
 	if !p.troubled {
@@ -195,12 +196,12 @@ func (d *Detector) Probe(id member.ID) {
 }
 
 // check is Probe for a peer that has already been silent for long. Any frame from it makes this an ordinary probe again.
-func (d *Detector) check(p *peer) {
+func (d *Detector) check(p *peer, cause suspicion) {
 	if d.Probe(p.id); !p.probed || p.answer.at != 0 {
 		return
 	}
 	now := d.turns.Now()
-	if p.pingedAt < now {
+	if p.cause = cause; p.pingedAt < now {
 		d.ping(p)
 	}
 	p.answer.at = now + d.RoundTrip(p.id)*3/2 + checkGrace + (d.Slack()+d.leeway(p))/2
@@ -265,6 +266,7 @@ func (d *Detector) onPong(from frames.Sender, reply *pong) {
 	if p.down && !reply.cold {
 		out := now - p.changedAt
 		if out < falseAlarm {
+			d.ByCause.False[string(p.cause)]++
 			d.caution = min(d.caution*5/4+turn.Tick/2, maxCaution)
 		}
 		if p.caution = p.cautionAt(now); out < settling {
@@ -343,6 +345,7 @@ func (d *Detector) findDown(p *peer, now time.Duration) {
 	p.caution = p.cautionAt(now)
 	p.probed, p.settling, p.down, p.changedAt = false, false, true, now
 	d.Verdicts++
+	d.ByCause.Reached[string(p.cause)]++
 	d.turns.Log.Info("peer is out of reach", "peer", d.links.Name(p.id), "silent", now-p.heard, "asked", now-p.probedAt, "slack", d.Slack())
 	if p.denounced {
 		d.tell(&suspect{p.id, true})
@@ -359,7 +362,7 @@ func (d *Detector) judge(p *peer, now time.Duration) {
 		}
 	case p.probed && now < p.judgeAt:
 		if p.unhurried && d.links.FramesSent(p.id) > p.pingFrame {
-			d.check(p) // this node was a bystander, and now has business there
+			d.check(p, warning) // this node was a bystander, and now has business there
 		}
 		if now-p.pingedAt > (now-p.probedAt)/4 {
 			d.ping(p)

@@ -14,6 +14,7 @@ func (*goodbye) Code(*wire.Coder) {}
 func (d *Detector) onGoodbye(from frames.Sender, _ *goodbye) {
 	if p := d.peer(from.ID); !p.down {
 		d.Probe(p.id) // which lists it among those that are tried again
+		p.cause = saidGoodbye
 		d.findDown(p, d.turns.Now())
 	}
 }

@@ -118,7 +118,7 @@ func (d *Detector) feelPulses(now time.Duration) (next time.Duration) {
 	turn.Visit(&d.pulsing, func(p *peer) bool {
 		if p.nextFrame.missed(now) {
 			p.nextFrame = deadline{}
-			d.warn(p)
+			d.warn(p, missedPulse)
 		}
 		next, p.pulsing = turn.Sooner(next, p.nextFrame.at), p.nextFrame.at != 0
 		return p.pulsing

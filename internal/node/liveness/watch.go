@@ -42,14 +42,14 @@ func (d *Detector) watch(now time.Duration) {
 		}
 		if !p.warned && now-max(p.heard, p.restsUntil) > silence+d.Slack()+d.leeway(p) {
 			p.warned = true
-			d.warn(p)
+			d.warn(p, missedBeat)
 		}
 	}
 }
 
 // warn has all who may wait on a silent peer check it.
-func (d *Detector) warn(p *peer) {
-	d.check(p)
+func (d *Detector) warn(p *peer, cause suspicion) {
+	d.check(p, cause)
 	p.denounced = true
 	d.tell(&suspect{node: p.id})
 }
@@ -75,7 +75,7 @@ func (d *Detector) onSuspect(from frames.Sender, s *suspect) {
 	if p.unhurried = p.unhurried || d.bystander(p); p.unhurried {
 		d.Probe(p.id)
 	} else {
-		d.check(p)
+		d.check(p, warning)
 	}
 	p.seconded = true
 	d.links.Beat(from.ID) // shows the watcher that it isn't the one cut off
