@@ -99,14 +99,10 @@ func (r *Replica) accept(from frames.Sender, u *update) verdict {
 	if r.lead != nil && u.Piece != nil {
 		r.stepDown()
 	}
-	// A follower of a large group keeps the latest steps: should it take over, they spare the other seats a snapshot.
-	if u.Piece != nil || !r.large() {
-		r.dropTail()
-		return v
+	if u.Piece != nil {
+		r.lastStep = position{}
 	}
-	for _, s := range applied {
-		r.extendTail(s)
-	}
+	r.remember(applied...)
 	return v
 }
 
@@ -117,7 +113,7 @@ func (t *Table) updateCopy(from frames.Sender, u *update) {
 		reply.Stamp, reply.Base = m.Header.Stamp, m.Header.Base
 	}
 	// Nothing counts on a copy, so it speaks up only when the owner has something to do.
-	if reply.Verdict == holds && u.Piece == nil {
+	if reply.Verdict == holds && u.Piece == nil && u.Lazy {
 		return
 	}
 	due := t.newAck()

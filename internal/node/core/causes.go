@@ -20,12 +20,12 @@ func (k *link) snapshotCause() string {
 }
 
 // countCopied counts a piece, and its snapshot too if it is the first.
-func (t *Table) countCopied(cause string, first bool, p *piece) {
-	var count, bytes uint64
+func (t *Table) countCopied(cause string, first bool, tr *transfer) {
+	count, bytes := uint64(0), uint64(sizeOf(tr.slice))
 	if first {
 		count = 1
 	}
-	for _, ch := range p.Changes {
+	for _, ch := range tr.piece.Changes {
 		bytes += uint64(copiedBytes(ch))
 	}
 	t.BytesCopied += bytes

@@ -139,6 +139,7 @@ func (r *Replica) empty() {
 	t.Log.Warn("a damaged replica is dropped, and will be copied again", "group", string(r.Group))
 	r.setFloors(append(t.floors.of[r.Group], floor{Stamp: mutant.Zero("an emptied seat takes back its votes", r.Header.Stamp)}))
 	r.dropTail()
+	r.lastStep = position{}
 	r.Discard(t.Store)
 	r.Mirror = Mirror{Slot: t.Store.NewSlot()}
 	r.promise(state.Ballot{Round: r.Promised.Round + 1}) // the owner takes it to hold all, and the next will not

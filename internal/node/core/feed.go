@@ -58,13 +58,16 @@ func (r *Replica) feed(all bool) {
 	}
 }
 
-// send brings a link to a header, by steps if the tail has them.
+// send brings a link to a header, by steps if the tail or the history has them.
 func (r *Replica) send(k *link, header *state.Header, lazy bool) {
 	steps, ok := r.stepsBetween(k.base, header.Base)
-	if !ok && r.lead.handed {
+	switch {
+	case r.lead.handed && !ok:
 		return
-	}
-	if !ok {
+	case !r.lead.handed && (!ok || r.farBehind(steps)) && r.startCatchUp(k):
+		r.sendPiece(k)
+		return
+	case !ok:
 		r.startTransfer(k)
 		r.sendPiece(k)
 		return
@@ -196,6 +199,10 @@ func (r *Replica) follow(k *link, a *ack) {
 		if a.Ask < k.transfer.firstAsk || k.transfer.firstAsk == 0 {
 			return
 		}
+		if k.transfer.backlog != nil {
+			r.followSlice(k, a.Base)
+			break
+		}
 		if a.Verdict == tookPiece {
 			r.nextPiece(k)
 			break
@@ -258,6 +265,8 @@ func (r *Replica) resend() {
 	for _, k := range l.links {
 		switch {
 		case !k.awaited(needed):
+		case !t.Live(k.seat) && k.transfer != nil && now-time.Duration(k.asked) < blink:
+			k.askedAt = now
 		case !t.Live(k.seat) || k.resends >= maxResends && (!needed || k.isCopy()):
 			late = late || needed && k.owes() // so another is asked in its place
 			k.base, k.sentSeq, k.asked, k.transfer = k.heldBase, 0, k.Answered, nil

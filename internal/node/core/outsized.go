@@ -14,8 +14,8 @@ type outsized struct {
 	bytes            int64
 }
 
-func (r *Replica) noteSize(k *link, p *piece) {
-	if bytes := state.Size(p.Changes); bytes > 2*pieceBytes {
+func (r *Replica) noteSize(k *link) {
+	if p, bytes := k.transfer.piece, k.transfer.size(); bytes > 2*pieceBytes {
 		r.table.outsizedBytes()
 		r.table.outsized = append(r.table.outsized, outsized{r.Group, k.seat, p.Transfer, p.Number, int64(bytes)})
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"strings"
 
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
@@ -11,10 +12,10 @@ import (
 	"tagalong/internal/wire"
 )
 
-// A seat that holds writes which never committed is on a fork, and no step leads back from there. But if its tail and the owner's
+// A seat that holds writes which never committed is on a fork, and no step leads back from there. But if its history and the owner's
 // both reach back to where they parted, the two states differ only in the keys of those steps. A patch is a last piece with just those.
 //
-// A large snapshot for a seat that holds a state begins with an empty piece. That deposes the seat, which then lists its latest steps.
+// So a snapshot for a seat that may be on a fork begins with an empty piece. That deposes the seat, which then lists its latest steps.
 
 // lastSteps is that list, newest first. The first step ends at Base, and each of the others where the one before it begins.
 type lastSteps struct {
@@ -44,19 +45,23 @@ func (s *touched) Code(c *wire.Coder) {
 
 // mayPatch is true once in a ballot, since a seat can't fork again and a patch that fails must be followed by a snapshot.
 func (r *Replica) mayPatch(k *link) bool {
-	return r.large() && !k.isCopy() && !k.patched && k.base != state.Stamp{}
+	if !r.remembered() || k.isCopy() || k.patched || k.base == (state.Stamp{}) {
+		return false
+	}
+	_, from, _ := r.trace(k.base.Seq, r.worthSending(k))
+	return from.Seq <= k.base.Seq
 }
 
 func (p *piece) asksForSteps() bool { return p.Number == 0 && !p.Last && len(p.Changes) == 0 }
 
 // tellLastSteps follows a piece that the seat has taken. It goes ahead of the ack.
 func (r *Replica) tellLastSteps(from frames.Sender, u *update) {
-	if !u.Piece.asksForSteps() || r.tail == nil {
+	if !u.Piece.asksForSteps() {
 		return
 	}
 	m, end, size := &lastSteps{address: u.address, Transfer: u.Piece.Transfer, Base: r.Header.Base}, r.Header.Base, 0
-	for _, s := range slices.Backward(r.tail.steps) {
-		if s.To != end || size > pieceBytes {
+	for _, s := range r.table.history.back(r.lastStep) {
+		if s.To != end || size > int(min(pieceBytes, r.Header.SnapshotBytes()/8)) {
 			break
 		}
 		var keys []string
@@ -78,41 +83,82 @@ func (t *Table) onLastSteps(from frames.Sender, m *lastSteps) {
 		return
 	}
 	r.seal()
-	if changes, ok := r.differences(m.Steps); ok {
-		p := &piece{Transfer: t.ask(), Last: true, PatchOf: &m.Base, Changes: changes}
-		k.patched, k.transfer = true, &transfer{piece: p, header: r.Header}
-		t.countCopied("patch", true, p)
+	if tr := r.cutPatch(k, m); tr != nil {
+		k.patched, k.transfer = true, tr
+		t.countCopied("patch", true, tr)
 		r.atEndOfTurn()
 	}
 }
 
-// differences gives the present value of each key that this seat or another has written since the last state that both held.
-func (r *Replica) differences(theirs []touched) (changes []state.Change, ok bool) {
-	keys := map[string]bool{}
+// sinceParting gives this seat's steps since the last state that another held too, and the keys that the other has written since.
+func (r *Replica) sinceParting(theirs []touched, limit int) (own []position, keys map[string]bool, ok bool) {
+	base, at := r.Header.Base, r.lastStep
+	keys = map[string]bool{}
 	for _, their := range theirs {
 		for _, key := range mutant.Zero("patch undoes nothing", their.Keys) {
 			keys[key] = true
 		}
-		own, shared := r.stepsBetween(their.From, r.Header.Base)
-		if !shared {
-			continue
-		}
-		for _, s := range own {
-			for ch := range s.Changes.All() {
-				keys[ch.Key] = true
+		for base.Seq > their.From.Seq {
+			e, kept := r.table.history.get(at)
+			if limit -= len(e.Changes); !kept || e.To != base || limit < 0 {
+				return nil, nil, false
 			}
+			own, base, at = append(own, at), e.From, e.before
 		}
-		size := 0
-		for _, key := range slices.Sorted(maps.Keys(keys)) {
-			value, held := r.Keys().Get(key)
-			if size += len(key) + len(value); size > tailBytes {
-				return nil, false
-			}
-			changes = append(changes, state.Change{Key: key, Value: bytes.Clone(value), Deleted: !held})
+		if base == their.From {
+			slices.Reverse(own)
+			return own, keys, true
 		}
-		return changes, true
 	}
-	return nil, false
+	return nil, nil, false
+}
+
+// cutPatch gives a patch, or nil. A long one ends at a checkpoint, from which the seat is caught up in slices.
+// That must come after this seat's first write of each forked key, since the values before those are no longer known.
+func (r *Replica) cutPatch(k *link, m *lastSteps) *transfer {
+	t := r.table
+	own, forked, ok := r.sinceParting(m.Steps, r.worthSending(k))
+	if !ok {
+		return nil
+	}
+	least := 0
+	for i := 0; i < len(own) && len(forked) > 0; i++ {
+		e, _ := t.history.get(own[i])
+		for ch := range e.Changes.All() {
+			if forked[ch.Key] {
+				delete(forked, ch.Key)
+				least = i
+			}
+		}
+	}
+	changes, header, size := map[string]state.Change{}, r.Header, 0
+	note := func(ch state.Change) {
+		changes[ch.Key], size = ch, size+len(ch.Key)+len(ch.Value)
+	}
+	for _, key := range slices.Sorted(maps.Keys(forked)) {
+		value, held := r.Keys().Get(key)
+		if note(state.Change{Key: key, Value: bytes.Clone(value), Deleted: !held}); size > tailBytes {
+			return nil
+		}
+	}
+	for i, at := range own {
+		e, _ := t.history.get(at)
+		for ch := range e.Changes.All() {
+			note(ch)
+		}
+		if i >= least && i < len(own)-1 && size >= sliceBytes && r.stopAt(&e, k, &header) {
+			break
+		}
+	}
+	p := &piece{Transfer: t.ask(), Last: true, PatchOf: &m.Base}
+	p.Changes = slices.SortedFunc(maps.Values(changes), func(a, b state.Change) int { return strings.Compare(a.Key, b.Key) })
+	if state.Size(p.Changes) > tailBytes {
+		return nil
+	}
+	for i, ch := range p.Changes { // which share the history's memory
+		p.Changes[i].Key, p.Changes[i].Value = strings.Clone(ch.Key), bytes.Clone(ch.Value)
+	}
+	return &transfer{piece: p, header: header}
 }
 
 // takePatch changes nothing unless the result has the checksum of the update's header.

@@ -53,7 +53,7 @@ type Replica struct {
 	lead     *leadership
 	campaign *campaign
 	heard    *hearsay // nil when there is none
-	tail     *tail    // nil when empty
+	lastStep position // in the history
 
 	dirty                                  turn.Mark // covers its last write
 	used                                   time.Duration

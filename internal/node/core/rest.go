@@ -23,7 +23,7 @@ func (r *Replica) rest() {
 
 // planTicks decides when the replica next needs a tick.
 func (r *Replica) planTicks() {
-	if aging := r.ageTail(); aging || r.waits() {
+	if r.ageTail(); r.waits() {
 		r.idleTicks = r.ticksToSpare()
 	} else {
 		r.idleTicks = idleForGood

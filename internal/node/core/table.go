@@ -86,6 +86,7 @@ type Table struct {
 	SkipsSurveys bool // in the simulator
 
 	resident           residents
+	history            history
 	inTails            int64 // of bytes
 	bytes, budget      int64
 	pending            []*Replica // with work for the end of this turn

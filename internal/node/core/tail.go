@@ -9,11 +9,10 @@ import (
 	"tagalong/internal/wire"
 )
 
-// The tail is a replica's latest steps, in memory only. One who lacks a step that has left it gets a snapshot.
+// The tail is the steps of an owner that some link has yet to take, in memory only.
 const (
 	tailBytes    = 4 << 20
-	maxTailBytes = 16 << 20        // for a group whose snapshot would take far longer; it must fit a frame
-	tailAge      = 6 * time.Second // outlasts a site's renewal, so that a new owner can feed it
+	maxTailBytes = 16 << 20 // for a group whose snapshot would take far longer; it must fit a frame
 )
 
 type tail struct {
@@ -55,10 +54,10 @@ func (r *Replica) stepsBetween(from, to state.Stamp) ([]step, bool) {
 	if from == to {
 		return nil, true
 	}
-	if r.tail == nil {
+	if r.lead.tail == nil {
 		return nil, false
 	}
-	steps := r.tail.steps
+	steps := r.lead.tail.steps
 	if first := stepFrom(steps, from); first >= 0 {
 		for last := first; last < len(steps); last++ {
 			if steps[last].To == to {
@@ -74,69 +73,49 @@ func (r *Replica) large() bool { return r.Header.SnapshotBytes() > pieceBytes }
 
 func (r *Replica) extendTail(s step) {
 	s.at = r.table.Now()
-	if r.tail == nil {
-		r.tail = new(tail)
-		r.tail.steps = r.tail.first[:0]
+	if r.lead.tail == nil {
+		r.lead.tail = new(tail)
+		r.lead.tail.steps = r.lead.tail.first[:0]
 	}
-	if r.tail.steps = append(r.tail.steps, s); cap(r.tail.steps) > len(r.tail.first) {
-		r.tail.first[0].Changes = nil
+	if r.lead.tail.steps = append(r.lead.tail.steps, s); cap(r.lead.tail.steps) > len(r.lead.tail.first) {
+		r.lead.tail.first[0].Changes = nil
 	}
-	r.tail.size += s.size()
+	r.lead.tail.size += s.size()
 	r.table.bytes += int64(s.size())
 	r.table.inTails += int64(s.size())
 	r.atNextTick()
 }
 
-// renewTail keeps a deposed owner's uncommitted steps for a patch, however long it has been cut off.
-func (r *Replica) renewTail() {
-	for i := 0; r.tail != nil && i < len(r.tail.steps); i++ {
-		if s := &r.tail.steps[i]; s.To.Seq > r.lead.committed.Stamp.Seq {
-			s.at = r.table.Now()
-		}
-	}
-}
-
 func (r *Replica) dropTail() {
-	if r.tail != nil {
-		r.trimTail(len(r.tail.steps))
+	if r.lead != nil && r.lead.tail != nil {
+		r.trimTail(len(r.lead.tail.steps))
 	}
 }
 
 func (r *Replica) trimTail(n int) {
 	for i := range n {
-		size := r.tail.steps[i].size()
-		r.tail.size -= size
+		size := r.lead.tail.steps[i].size()
+		r.lead.tail.size -= size
 		r.table.bytes -= int64(size)
 		r.table.inTails -= int64(size)
 	}
-	if r.tail.steps = slices.Delete(r.tail.steps, 0, n); len(r.tail.steps) == 0 {
-		r.tail = nil
+	if r.lead.tail.steps = slices.Delete(r.lead.tail.steps, 0, n); len(r.lead.tail.steps) == 0 {
+		r.lead.tail = nil
 	}
 }
 
-// ageTail drops the steps that nobody needs, and reports whether more will be, in time.
-func (r *Replica) ageTail() (more bool) {
-	if r.tail == nil {
-		return false
+// ageTail drops the committed steps that no link needs, or that there is no room for.
+func (r *Replica) ageTail() {
+	l := r.lead
+	if l == nil || l.tail == nil {
+		return
 	}
-	committed, everywhere, keep := r.Header.Stamp.Seq, r.Header.Stamp.Seq, tailAge
-	if l := r.lead; l != nil {
-		committed, everywhere = l.committed.Stamp.Seq, l.heldEverywhere(r.table.Now())
-		if !r.large() {
-			keep = 0
-		}
-	}
-	n, size, limit, now := 0, r.tail.size, r.tailLimit(), r.table.Now()
-	for ; n < len(r.tail.steps) && r.tail.steps[n].To.Seq <= committed; n++ {
-		s := &r.tail.steps[n]
-		if size <= limit && (s.To.Seq > everywhere || now-s.at < keep) {
-			more = s.To.Seq <= everywhere
-			break
-		}
-		size -= s.size()
+	steps, everywhere := l.tail.steps, l.heldEverywhere(r.table.Now())
+	n, size, limit := 0, l.tail.size, r.tailLimit()
+	for ; n < len(steps) && steps[n].To.Seq <= l.committed.Stamp.Seq && (size > limit || steps[n].To.Seq <= everywhere); n++ {
+		size -= steps[n].size()
 	}
 	r.trimTail(n)
-	return more
 }
 
 // tailLimit is the most that a tail may keep of what has committed.
@@ -148,6 +127,6 @@ func (r *Replica) tailLimit() int {
 	if !r.large() {
 		share = t.budget / 3 // what thousands keep for a silent seat mustn't crowd out those whose snapshots cost most
 	}
-	room := share - t.inTails + int64(r.tail.size)
+	room := share - t.inTails + int64(r.lead.tail.size)
 	return int(min(room, max(tailBytes, min(r.Header.SnapshotBytes()/4, t.budget/8, maxTailBytes))))
 }

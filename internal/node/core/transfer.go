@@ -13,6 +13,8 @@ import (
 const (
 	pieceBytes      = 128 << 10
 	transferTimeout = 30 * time.Second
+	// blink is how long a transfer waits for a node that is found to be down, before it would have to begin again.
+	blink = 3 * time.Second
 )
 
 // transfer streams a snapshot while writes go on, one piece in flight at a time.
@@ -26,6 +28,10 @@ type transfer struct {
 	missed   btree.Map[string, state.Change] // the last change of each key, so no more than the group holds
 	firstAsk uint64                          // of the present piece
 	sent     bool
+
+	// A catch-up sends these steps in place of its piece, which is empty.
+	slice   []step
+	backlog *backlog // nil in a snapshot
 }
 
 func (tr *transfer) miss(batch state.Batch) {
@@ -40,12 +46,15 @@ func (tr *transfer) miss(batch state.Batch) {
 	}
 }
 
+// size is about how much memory the present piece takes.
+func (tr *transfer) size() int { return state.Size(tr.piece.Changes) + sizeOf(tr.slice) }
+
 // allowance is the extra time that a piece may take, since it yields to other traffic.
 func (tr *transfer) allowance() time.Duration {
 	if tr == nil {
 		return 0
 	}
-	return 100*time.Millisecond + time.Duration(state.Size(tr.piece.Changes))*time.Microsecond
+	return 100*time.Millisecond + time.Duration(tr.size())*time.Microsecond
 }
 
 func (r *Replica) startTransfer(k *link) {
@@ -82,8 +91,8 @@ func (r *Replica) cutPiece(k *link, p *piece) {
 		c.snapshot = wholeSnapshot{r.Header.Base, p.Changes}
 	}
 	*tr = transfer{piece: p, header: r.Header, cursor: tr.cursor}
-	r.noteSize(k, p)
-	r.table.countCopied(k.snapshotCause(), first, p)
+	r.noteSize(k)
+	r.table.countCopied(k.snapshotCause(), first, tr)
 	r.atNextTick()
 }
 
@@ -119,14 +128,24 @@ func (r *Replica) sendPiece(k *link) {
 	if tr.sent || tr.piece.Last && ready.Stamp.Seq < tr.header.Stamp.Seq {
 		return
 	}
-	u := r.ask(k, &update{Header: tr.header, Piece: tr.piece})
-	if tr.sent, k.askedAt = true, r.table.Now(); tr.firstAsk == 0 {
-		tr.firstAsk = u.Ask
+	if tr.backlog != nil {
+		r.sendSlice(k)
+		return
 	}
+	u := r.askInTransfer(k, &update{Header: tr.header, Piece: tr.piece})
 	// A small snapshot is no heavier than a write, and a call may be waiting for it.
 	if tr.piece.Number == 0 && tr.piece.Last && r.Header.Bytes < pieceBytes/8 && (len(r.lead.waiters) > 0 || r.lead.change != nil || k.isCopy() && !k.valuesOnly) {
 		r.table.Links.Send(k.seat.Node, u)
 	} else {
 		r.table.Links.SendBulk(k.seat.Node, u)
 	}
+}
+
+func (r *Replica) askInTransfer(k *link, u *update) *update {
+	tr := k.transfer
+	r.ask(k, u)
+	if tr.sent, k.askedAt = true, r.table.Now(); tr.firstAsk == 0 {
+		tr.firstAsk = u.Ask
+	}
+	return u
 }

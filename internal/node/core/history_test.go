@@ -1,0 +1,65 @@
+package core
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+
+	"tagalong/internal/node/state"
+)
+
+func TestTheHistoryKeepsEachGroupsLatestStepsWithinItsRoom(t *testing.T) {
+	const room = 256 << 10
+	var h history
+	var groups [5]struct {
+		last  position
+		steps []step
+	}
+	rng := rand.New(rand.NewPCG(1, 1))
+	for n := range uint64(5000) {
+		g := &groups[rng.IntN(len(groups))]
+		s := step{To: state.Stamp{Ballot: state.Ballot{Round: n / 100}, Seq: n}, Changes: bytes.Repeat([]byte{byte(n)}, 1<<rng.IntN(16))}
+		if len(g.steps) > 0 {
+			s.From = g.steps[len(g.steps)-1].To
+		}
+		g.last, g.steps = h.add(&entry{step: s, before: g.last}, room), append(g.steps, s)
+		kept := 0
+		for _, g := range groups {
+			i := len(g.steps)
+			for _, e := range h.back(g.last) {
+				if i--; e.From != g.steps[i].From || e.To != g.steps[i].To || !bytes.Equal(e.Changes, g.steps[i].Changes) {
+					t.Fatalf("after %d steps, the one to %v is read as the one to %v", n, g.steps[i].To, e.To)
+				}
+				kept += len(e.Changes)
+			}
+		}
+		if h.bytes > room || n > 500 && kept < room/3 {
+			t.Fatalf("after %d steps it keeps %d bytes in %d", n, kept, h.bytes)
+		}
+	}
+	if h.add(&entry{step: step{Changes: make([]byte, room)}}, -1) != (position{}) || h.bytes != 0 {
+		t.Errorf("with no room it keeps %d bytes", h.bytes)
+	}
+}
+
+func TestAFullHistoryAllocatesNothingForAStep(t *testing.T) {
+	r := &Replica{table: &Table{budget: 8 << 20}}
+	r.Header.Bytes = 1 << 20
+	changes := make([]byte, 200)
+	write := func() {
+		for range 100 {
+			from := r.Header.Stamp
+			r.Header.Stamp.Seq++
+			r.remember(step{From: from, To: r.Header.Stamp, Changes: changes})
+		}
+	}
+	for r.table.history.dropped == 0 {
+		write()
+	}
+	if n := testing.AllocsPerRun(100, write); n > 0 {
+		t.Errorf("a hundred steps take %v allocations", n)
+	}
+	if got, want := r.table.bytes, r.table.budget/4; got != want {
+		t.Errorf("eviction counts %d bytes of %d", got, want)
+	}
+}
