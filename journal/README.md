@@ -12,6 +12,7 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 - [A hedge in place of the spare follower](nearest-quorum.md)
 - [Bounded writes from far away](far-bounded-writes.md)
 - [A fork is patched](patches.md)
+- [Replicas catch up from one history a node](catching-up.md)
 - [One commit path, one queue, and typed operations](one-commit-path.md)
 - [Splitting the mesh, and taking the decisions out of the replica](node-parts.md)
 

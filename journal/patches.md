@@ -14,7 +14,7 @@ with a write that had never committed. No step leads back from such a state, so 
 | **Send the keys that either side has written since they parted** | It needs both tails, which are only in memory |
 
 Only the last was built. It costs a usual write nothing, since large groups keep their tails already. The seat applies a patch only if the result has the owner's checksum,
-and a failed patch is followed by a snapshot. A seat that has restarted has no tail, and still gets a snapshot.
+and a failed patch is followed by a snapshot. A seat that has restarted has no tail, and still gets a snapshot. (The steps have since moved to [one history a node](catching-up.md).)
 
 A large snapshot for a seat that holds a state now begins with an empty piece, which costs it a round trip. I first meant to ask the seat beside the first piece. But a seat that is
 ahead promises nothing to a candidate, so it may still be writing as it answers. The empty piece deposes it first.
