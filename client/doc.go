@@ -13,6 +13,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"net"
 	"time"
 
 	"tagalong/internal/api/schema"
@@ -29,6 +30,8 @@ type Config struct {
 	// A Pool has 128 calls under way at each entry at most, besides watches. Others wait their turn.
 	HTTP bool
 	TLS  *tls.Config
+	// DialContext, if set, opens the TCP connections, as in an http.Transport.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // Entry is a node to attach to. Only its URL is required; its Name lets a standby report on it before it has answered.

@@ -32,7 +32,7 @@ type web struct {
 
 func newWeb(cfg Config) *web {
 	transport := &http.Transport{
-		Proxy: http.ProxyFromEnvironment, TLSClientConfig: cfg.TLS, DisableCompression: true,
+		Proxy: http.ProxyFromEnvironment, DialContext: cfg.DialContext, TLSClientConfig: cfg.TLS, DisableCompression: true,
 		MaxIdleConnsPerHost: maxPosts, IdleConnTimeout: 30 * time.Second, TLSHandshakeTimeout: connectWithin,
 	}
 	// To follow a redirect would hand the token to another host, and could turn a write into a GET that succeeds.

@@ -10,17 +10,11 @@ import (
 	"tagalong/internal/tools/replay/report"
 )
 
-const (
-	// Messages reach their sockets at whole multiples of this, so that one wake-up serves several.
-	uplinkTick = 100 * time.Microsecond
-	// The phones act in batches, at most this far apart.
-	longestStride = time.Millisecond
-	unset         = time.Duration(math.MaxInt64)
-)
+const unset = time.Duration(math.MaxInt64)
 
 // air holds the messages that are on their way between phones and entries. Times count from the start of the clock.
 //
-// Only two moments of a call need be real: when it is written to its socket, and when its reply is read. What a phone
+// Only two moments of a call need be real: when it is written to its socket, and when its reply comes. What a phone
 // does lies a radio's delay away from both. So the goroutine that plays runs the phones a little behind the clock, in
 // the order of their times, and each acts as of its own time. A phone thus knows just what it would have known then.
 //
@@ -30,16 +24,15 @@ const (
 // An outage is news to thousands of phones at once. Those with no call under way take it in when the goroutine has time
 // to spare, or before their next call, so that they hold up no other.
 type air struct {
-	start        time.Time
-	stride       time.Duration
-	mostBehind   time.Duration
-	bell, uplink *alarm // for the goroutine that plays, and for the one that transmits
+	start      time.Time
+	beat       time.Duration
+	mostBehind time.Duration
+	bell       chan struct{} // rings on each beat, for the goroutine that plays
 
 	mu       sync.Mutex
 	up, down messages
 	idle     messages // those in phones' inboxes
 	serial   uint64
-	ringAt   time.Duration // of the uplink
 	closed   bool
 }
 
@@ -92,18 +85,8 @@ func (m *messages) Pop() any {
 	return last
 }
 
-func newAir(start time.Time, radio time.Duration) (*air, error) {
-	a := &air{start: start, stride: min(max(radio/12, uplinkTick), longestStride), mostBehind: report.Deadline, ringAt: unset}
-	var err error
-	if a.bell, err = newAlarm(); err != nil {
-		return nil, err
-	}
-	if a.uplink, err = newAlarm(); err != nil {
-		a.bell.close()
-		return nil, err
-	}
-	go a.transmit()
-	return a, nil
+func newAir(start time.Time, beat time.Duration) *air {
+	return &air{start: start, beat: beat, mostBehind: report.Deadline, bell: make(chan struct{}, 1)}
 }
 
 func (a *air) now() time.Duration { return time.Since(a.start) }
@@ -113,13 +96,15 @@ func (a *air) carry(m *message, toEntry bool) {
 	a.mu.Lock()
 	a.serial++
 	m.serial = a.serial
+	if toEntry && m.phone.busy.Load() == 0 { // a hint is not worth a wake-up of its own
+		m.due = following(m.due-1, a.beat)
+	}
 	m.queueBehind()
 	closed := a.closed
 	switch {
 	case closed:
 	case toEntry:
 		heap.Push(&a.up, m)
-		a.setUplink()
 	case m.phone.busy.Load() > 0:
 		heap.Push(&a.down, m)
 	default:
@@ -153,9 +138,9 @@ func (a *air) deliver(by time.Duration) {
 	}
 }
 
-// deliverIdle works on the inboxes for a stride at most, and reports whether there was anything to do.
+// deliverIdle works on the inboxes for a beat at most, and reports whether there was anything to do.
 func (a *air) deliverIdle(by time.Duration) (worked bool) {
-	for a.now() < by+a.stride {
+	for a.now() < by+a.beat {
 		m := a.take(&a.idle, by)
 		if m == nil {
 			break
@@ -165,16 +150,6 @@ func (a *air) deliverIdle(by time.Duration) (worked bool) {
 		}
 	}
 	return worked
-}
-
-func (a *air) setUplink() {
-	if len(a.up) == 0 {
-		return
-	}
-	if at := a.up[0].due.Truncate(uplinkTick) + uplinkTick; at < a.ringAt {
-		a.ringAt = at
-		a.uplink.set(at - a.now())
-	}
 }
 
 // take gives the first message that is due by a time, or nil.
@@ -188,22 +163,23 @@ func (a *air) take(from *messages, by time.Duration) *message {
 		}
 		return m
 	}
-	if from == &a.up && !a.closed {
-		a.ringAt = unset
-		a.setUplink()
-	}
 	return nil
 }
 
-func (a *air) transmit() {
-	for a.uplink.wait() {
-		for m := a.take(&a.up, a.now()); m != nil; m = a.take(&a.up, a.now()) {
-			if m.call != nil {
-				m.call.late.Store(int64(a.now() - m.due))
-			}
-			m.arrive()
+// transmit hands the sockets all that is due, and says when more will be.
+func (a *air) transmit() time.Duration {
+	for m := a.take(&a.up, a.now()); m != nil; m = a.take(&a.up, a.now()) {
+		if m.call != nil {
+			m.call.late.Store(int64(a.now() - m.due))
 		}
+		m.arrive()
 	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(a.up) == 0 {
+		return unset
+	}
+	return a.up[0].due
 }
 
 // advance gives the phones what has reached them by a time, and returns once that time has come, or stop says so.
@@ -214,8 +190,7 @@ func (a *air) advance(to time.Duration, stop func() bool) bool {
 			return true
 		}
 		if !a.deliverIdle(now) {
-			a.bell.set(a.stride)
-			a.bell.wait()
+			<-a.bell
 		}
 	}
 	return false
@@ -225,8 +200,6 @@ func (a *air) advance(to time.Duration, stop func() bool) bool {
 func (a *air) close() {
 	a.mu.Lock()
 	a.closed = true
-	a.bell.close()
-	a.uplink.close()
 	a.mu.Unlock()
 	for _, queue := range []*messages{&a.up, &a.down, &a.idle} {
 		for m := a.take(queue, unset); m != nil; m = a.take(queue, unset) {

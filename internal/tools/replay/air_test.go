@@ -8,12 +8,18 @@ import (
 	"tagalong/internal/tools/replay/report"
 )
 
-func TestAPhoneHearsNothingBeforeItsTime(t *testing.T) {
-	const ms = time.Millisecond
-	a, err := newAir(time.Now().Add(-time.Second), 12*ms) // so the phones are a second behind
+func airSince(t *testing.T, ago time.Duration) *air {
+	m, err := newMetronome(12 * time.Millisecond)
 	if err != nil {
 		t.Fatal(err)
 	}
+	t.Cleanup(m.stop)
+	return m.startAt(time.Now().Add(-ago), 1)[0]
+}
+
+func TestAPhoneHearsNothingBeforeItsTime(t *testing.T) {
+	const ms = time.Millisecond
+	a := airSince(t, time.Second) // so the phones are a second behind
 	if a.mostBehind < report.Deadline {
 		t.Errorf("a phone that is %v behind, and could still be on time, hears answers early", a.mostBehind)
 	}
@@ -46,10 +52,7 @@ func TestAPhoneHearsNothingBeforeItsTime(t *testing.T) {
 }
 
 func TestAnAnswerDoesNotWaitForPhonesThatAreFarBehind(t *testing.T) {
-	a, err := newAir(time.Now().Add(-time.Minute), 12*time.Millisecond)
-	if err != nil {
-		t.Fatal(err)
-	}
+	a := airSince(t, time.Minute)
 	defer a.close()
 	p := &phone{}
 	a.rouse(p, 0)

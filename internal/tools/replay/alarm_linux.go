@@ -2,16 +2,17 @@ package replay
 
 import (
 	"os"
+	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 // alarm is a punctual timer. Go on Linux rounds an idle process's sleep to whole milliseconds.
 type alarm struct {
-	fd    int
-	file  *os.File
-	rings [8]byte
+	file *os.File
+	raw  syscall.RawConn
 }
 
 func newAlarm() (*alarm, error) {
@@ -19,18 +20,22 @@ func newAlarm() (*alarm, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("timerfd_create", err)
 	}
-	return &alarm{fd: fd, file: os.NewFile(uintptr(fd), "alarm")}, nil
+	a := &alarm{file: os.NewFile(uintptr(fd), "alarm")}
+	a.raw, err = a.file.SyscallConn()
+	return a, err
 }
 
-// set replaces the time at which it rings.
-func (a *alarm) set(in time.Duration) {
-	_ = unix.TimerfdSettime(a.fd, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(in, 1)))}, nil) // fails only for a bad argument
-}
-
-// wait is false once the alarm is closed.
-func (a *alarm) wait() bool {
-	_, err := a.file.Read(a.rings[:])
-	return err == nil
+// sleep may end early. It is false once the alarm is closed.
+func (a *alarm) sleep(d time.Duration) bool {
+	set := false
+	return nil == a.raw.Read(func(fd uintptr) (rung bool) {
+		if rung, set = set, true; !rung {
+			// Setting it clears its last ring. An ordinary system call would wake the runtime's monitor thread.
+			in := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(d, 1)))}
+			_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&in)), 0, 0, 0) // fails only for a bad argument
+		}
+		return rung
+	})
 }
 
 func (a *alarm) close() { _ = a.file.Close() }

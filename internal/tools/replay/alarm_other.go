@@ -12,10 +12,10 @@ type alarm struct {
 
 func newAlarm() (*alarm, error) { return &alarm{time.NewTimer(unset), make(chan struct{})}, nil }
 
-func (a *alarm) set(in time.Duration) { a.timer.Reset(in) }
-func (a *alarm) close()               { close(a.closed) }
+func (a *alarm) close() { close(a.closed) }
 
-func (a *alarm) wait() bool {
+func (a *alarm) sleep(d time.Duration) bool {
+	a.timer.Reset(d)
 	select {
 	case <-a.timer.C:
 		return true

@@ -233,6 +233,9 @@ func (r *run) describe() report.Run {
 		Rate: r.Rate, Seconds: r.Duration.Seconds(), Speedup: r.Speedup, MinAnswered: r.MinAnswered, Outages: r.Outages, Sync: report.Millis(r.city.SyncMs), Parts: r.Part.Of,
 		Radio: report.MillisOf(r.Radio), RadioP99: report.MillisOf(r.RadioP99), EdgeToRegional: report.Millis(r.city.RoundTrips.EdgeToRegional),
 	}
+	if r.game != nil {
+		run.Grid = report.MillisOf(r.game.world.Grid)
+	}
 	if r.HTTP {
 		run.Client = "HTTP"
 	}

@@ -29,18 +29,10 @@ func (r *run) addLane() {
 	r.lanes = append(r.lanes, &lane{run: r, radios: r.random(radioStream + uint64(len(r.lanes))*streams)})
 }
 
-func (r *run) openLanes() error {
-	for i, l := range r.lanes {
-		air, err := newAir(r.start, r.Radio)
-		if err != nil {
-			for _, opened := range r.lanes[:i] {
-				opened.air.Load().close()
-			}
-			return err
-		}
-		l.air.Store(air)
+func (r *run) openLanes() {
+	for i, air := range r.metronome.startAt(r.start, len(r.lanes)) {
+		r.lanes[i].air.Store(air)
 	}
-	return nil
 }
 
 func (r *run) eachLane(play func(*lane)) {

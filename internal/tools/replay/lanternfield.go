@@ -100,7 +100,7 @@ func newLanternfield(r *run, movement game.Movement, commuters float64) (*lanter
 }
 
 func (r *run) newWorld(movement game.Movement, commuters float64) (*game.World, error) {
-	cfg := game.Config{Seed: r.Seed, Players: r.Players, Rate: r.Rate, Duration: r.Duration, Movement: movement, Commuters: commuters, Speedup: r.Speedup}
+	cfg := game.Config{Seed: r.Seed, Players: r.Players, Rate: r.Rate, Duration: r.Duration, Grid: beatFor(r.Radio), Movement: movement, Commuters: commuters, Speedup: r.Speedup}
 	if r.Trace != nil {
 		metros, err := game.Metros(r.city.Nodes)
 		if err != nil {
@@ -310,24 +310,27 @@ func (l *lanternfield) travel() {
 		}
 		lag := time.Since(l.run.start) - at
 		l.run.ledger.update(func(t *report.Tally) { t.Timing(travelLag).Add(lag) })
-		for i := shift % fixShifts; i < len(l.players); i += fixShifts {
-			p := l.players[i]
-			if !l.world.Online(p.number, at) {
-				continue
-			}
-			fix := l.world.Locate(p.number, at)
-			left := p.tile.Swap(fix.Tile)
-			if left != fix.Tile {
-				tile := l.presence(left)
-				p.forget(tile)
-			}
-			p.attach(int(fix.Cell))
-			p.left.Store(l.world.HasLeft(p.number, at))
-			if left != fix.Tile {
-				tile := l.presence(fix.Tile)
-				p.follow(tile)
+		// A shift's players lie together in memory.
+		turn, all := shift%fixShifts, len(l.players)
+		for _, p := range l.players[turn*all/fixShifts : (turn+1)*all/fixShifts] {
+			if l.world.Online(p.number, at) {
+				l.locate(p, at)
 			}
 		}
+	}
+}
+
+func (l *lanternfield) locate(p *player, at time.Duration) {
+	fix, left := l.world.Locate(p.number, at), p.tile.Load()
+	if left != fix.Tile {
+		p.tile.Store(fix.Tile)
+		p.forget(l.presence(left))
+	}
+	if p.attach(int(fix.Cell)); l.world.HasLeft(p.number, at) {
+		p.left.Store(true)
+	}
+	if left != fix.Tile {
+		p.follow(l.presence(fix.Tile))
 	}
 }
 

@@ -62,10 +62,11 @@ func (p *phone) tradeNames() *client.Names {
 }
 
 func (p *phone) newApp(token string) *app {
-	a := &app{server: p.newClient(p.run.pool)}
+	a := &app{server: p.newClient(p.run.pool, p.run.dialer)}
 	if a.player = a.server; token != "" {
-		a.pool = client.NewPool(p.run.access(token))
-		a.player = p.newClient(a.pool)
+		own := p.run.phonesDialer()
+		a.pool = client.NewPool(p.run.access(token, own))
+		a.player = p.newClient(a.pool, own)
 	}
 	return a
 }
@@ -88,13 +89,13 @@ func (p *phone) quit() {
 	})
 }
 
-func (p *phone) newClient(pool *client.Pool) *client.Client {
+func (p *phone) newClient(pool *client.Pool, d *dialer) *client.Client {
 	r := p.run
 	// Parts count their sessions apart, as a history's must be unique.
 	session := r.sessions.Add(1)*uint64(r.Part.Of) + uint64(r.Part.Index)
 	return pool.NewClient(client.Options{
 		Entries:   r.net.entries[p.cell.Load()],
-		Carry:     p.carry,
+		Carry:     func(entry string, toEntry bool, arrive func()) { p.carry(d, way{r.net.index[entry], toEntry}, arrive) },
 		OnAttempt: func(a client.Attempt) { r.recorder.attempt(session, r.restate(a)) },
 	})
 }
@@ -134,28 +135,29 @@ func (p *phone) now(a *air) time.Duration {
 }
 
 // carry takes a message between the phone and an entry: by radio to its cell, and a hop from there.
-func (p *phone) carry(entry string, toEntry bool, arrive func()) {
+func (p *phone) carry(d *dialer, w way, arrive func()) {
 	r, air := p.run, p.lane.air.Load()
 	if air == nil {
 		arrive()
 		return
 	}
-	hop := r.net.roundTrips[p.cell.Load()][r.net.index[entry]]
+	hop := r.net.roundTrips[p.cell.Load()][w.entry]
 	if hop > 0 {
 		hop += rand.N(r.city.Jitter() + 1)
 	}
-	m := &message{due: (cmp.Or(time.Duration(p.radio.Load()), r.Radio) + hop) / 2, phone: p, arrive: arrive}
-	if toEntry {
+	m := &message{due: (cmp.Or(time.Duration(p.radio.Load()), r.Radio) + hop) / 2, phone: p, way: w, arrive: arrive}
+	if w.toEntry {
 		m.due, m.call = m.due+p.now(air), p.calling.Load()
 	} else {
-		m.due += air.now()
+		now := time.Now()
+		m.due += now.Sub(air.start) - d.waited(w.entry, now)
 	}
-	m.way = way{r.net.index[entry], toEntry}
-	air.carry(m, toEntry)
+	air.carry(m, w.toEntry)
 }
 
 func (p *phone) attach(cell int) {
-	if a := p.app.Load(); a != nil && int(p.cell.Swap(int32(cell))) != cell {
+	if a := p.app.Load(); a != nil && int(p.cell.Load()) != cell {
+		p.cell.Store(int32(cell))
 		p.newCell.Store(true)
 		if a.player.SetEntries(p.run.net.entries[cell]...); a.server != a.player {
 			a.server.SetEntries(p.run.net.entries[cell]...)

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	callsPerThread = 1000 // a second; a fifth of what one can do, since a collection takes a quarter of them
+	callsPerThread = 2000 // a second; a fifth of what one can do, since a collection takes a quarter of them
 	fewestThreads  = 4
 	gcPercent      = 500
 )

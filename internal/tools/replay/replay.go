@@ -66,8 +66,13 @@ type run struct {
 	hasCredential bool
 	wrongOnce     sync.Once // one wrong answer of a studio's function fails the run
 
-	start time.Time
-	lanes []*lane
+	nodeAt              map[string]int // by the address that clients dial
+	dialer              *dialer        // of the game server's sockets
+	files, filesRefused atomic.Int64   // of all dialers
+
+	metronome *metronome
+	start     time.Time
+	lanes     []*lane
 }
 
 // Run plays a scenario. An error means that it could not be played to its end; a broken promise is in the report.
@@ -200,7 +205,10 @@ func newRun(ctx context.Context, cluster *local.Cluster, cfg Config) (*run, erro
 	return r, nil
 }
 
-func (r *run) connect() error {
+func (r *run) connect() (err error) {
+	if r.metronome, err = newMetronome(r.Radio); err != nil {
+		return err
+	}
 	if r.Part.Of > 1 && r.Start.IsZero() {
 		if err := r.awaitCluster(); err != nil {
 			return err
@@ -210,7 +218,8 @@ func (r *run) connect() error {
 		return err
 	}
 	token, err := r.serverToken()
-	r.pool = client.NewPool(r.access(cmp.Or(token, r.cluster.Token)))
+	r.nodeAt, r.dialer = addresses(r.cluster), r.serversDialer()
+	r.pool = client.NewPool(r.access(cmp.Or(token, r.cluster.Token), r.dialer))
 	return err
 }
 
@@ -228,6 +237,9 @@ func (r *run) hangUp() {
 
 func (r *run) close() error {
 	r.hangUp()
+	if r.metronome != nil {
+		r.metronome.stop()
+	}
 	r.auditors.Close()
 	r.removeCredential()
 	for _, admin := range r.admins {
@@ -296,9 +308,7 @@ func (r *run) playTimed() error {
 	if !r.waitUntil(-lead / 2) {
 		return r.ctx.Err()
 	}
-	if err := r.openLanes(); err != nil {
-		return err
-	}
+	r.openLanes()
 	outer := r.ctx
 	playing, cancel := context.WithCancelCause(outer)
 	r.ctx = playing
@@ -338,6 +348,9 @@ func (r *run) playTimed() error {
 	}
 	r.ledger.tally.GeneratorCPU = processCPU() - cpu
 	r.noteFaults(faults)
+	if refused := r.filesRefused.Load(); refused > 0 {
+		r.ledger.update(func(t *report.Tally) { t.Events[noFileToSpare] = refused })
+	}
 	return context.Cause(playing)
 }
 

@@ -3,24 +3,58 @@ package replay
 import (
 	"cmp"
 	"fmt"
+	"net"
+	"net/url"
 	"slices"
+	"strconv"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
+	"tagalong/internal/tools/local"
 	"tagalong/internal/tools/replay/game"
 )
 
 // AllSockets, as Config.OwnSockets, is as many players as the limit on open files allows.
 const AllSockets = -1
 
-// roomForSockets says how many phones of this process can have their own.
-func (r *run) roomForSockets() int {
-	// A phone holds an entry and a standby, and more for a while after a move or in an outage.
-	const filesPerPhone, filesPerNode, spareFiles = 3, 8, 512
+// The process's open files are shared out, so that phones can't take those of the game's server, nor either of them the run's own.
+const (
+	filesPerPhone = 3   // an entry and a standby, and more for a while after a move or in an outage
+	serversFiles  = 256 // and all that the phones leave
+	runsFiles     = 256 // for its history, and to order faults
+	filesPerNode  = 4   // more for each of those two
+
+	noFileToSpare = "connections refused by the limit on open files"
+)
+
+func fileLimit() int64 {
 	var limit syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // fails only for a bad argument
-	return max(int(min(limit.Cur, 1<<30))-filesPerNode*len(r.net.nodes)-spareFiles, 0) / filesPerPhone
+	return int64(min(limit.Cur, 1<<30))
+}
+
+func (r *run) serversDialer() *dialer {
+	limit := fileLimit()
+	return &dialer{run: r, mostFiles: max(limit-int64(runsFiles+filesPerNode*len(r.net.nodes)), limit/2)}
+}
+
+func (r *run) phonesDialer() *dialer {
+	return &dialer{run: r, mostFiles: r.dialer.mostFiles - int64(serversFiles+filesPerNode*len(r.net.nodes))}
+}
+
+// roomForSockets says how many phones of this process can have their own.
+func (r *run) roomForSockets() int { return int(max(r.phonesDialer().mostFiles, 0) / filesPerPhone) }
+
+func addresses(cluster *local.Cluster) map[string]int {
+	nodes := map[string]int{}
+	for i, node := range cluster.Nodes {
+		if u, err := url.Parse(node.URL); err == nil {
+			port, _ := net.LookupPort("tcp", cmp.Or(u.Port(), u.Scheme))
+			nodes[net.JoinHostPort(u.Hostname(), strconv.Itoa(port))] = i
+		}
+	}
+	return nodes
 }
 
 // logIn gives the busiest players their own tokens, with which they will open their own sockets.

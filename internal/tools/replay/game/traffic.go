@@ -77,7 +77,7 @@ func (t *Traffic) Arrivals(r *rand.Rand, rate float64, from, until time.Duration
 	return func(yield func(Arrival) bool) {
 		for at := range Poisson(r, rate*t.actions.total(), until-from) {
 			action := Action(t.actions.draw(r))
-			a := Arrival{from + at, t.callers(action).draw(r), action}
+			a := Arrival{max((from + at).Truncate(t.world.Grid), from), t.callers(action).draw(r), action}
 			if t.world.Online(t.players[a.Player], a.At) && !yield(a) {
 				return
 			}

@@ -44,6 +44,7 @@ type Config struct {
 	Players   int
 	Rate      float64 // calls a second, by all players
 	Duration  time.Duration
+	Grid      time.Duration // if set, calls are made at whole multiples of it
 	Movement  Movement
 	Commuters float64 // a share of the players
 	Speedup   float64 // of all travel

@@ -35,6 +35,7 @@ type Run struct {
 	RadioP99       Millis `json:"radio_p99_ms"`
 	EdgeToRegional Millis `json:"edge_to_regional_ms"`
 	Sync           Millis `json:"sync_ms"`
+	Grid           Millis `json:"grid_ms,omitempty"` // the game's calls are made at whole multiples of it
 	Outages        string `json:"outages,omitempty"`
 	// MinAnswered is the share of each level's calls that must be answered, or a dead cluster would break no promise.
 	MinAnswered float64 `json:"min_answered"`

@@ -41,9 +41,12 @@ func (r *Report) title() string {
 }
 
 func (r *Report) setting() string {
-	run := r.Run
-	return fmt.Sprintf("%d edges, %d regionals, %s placement, %s client, %d players with their own sockets. Assumed: radio %v ms (p99 %v), edge to regional %v ms, syncs of at least %v ms, travel at %gx.",
-		run.Edges, run.Regionals, cmp.Or(run.Placement, "unknown"), run.Client, r.OwnSockets, run.Radio, run.RadioP99, run.EdgeToRegional, run.Sync, run.Speedup)
+	run, grid := r.Run, ""
+	if run.Grid > 0 {
+		grid = fmt.Sprintf(", calls on a grid of %v ms", run.Grid)
+	}
+	return fmt.Sprintf("%d edges, %d regionals, %s placement, %s client, %d players with their own sockets. Assumed: radio %v ms (p99 %v), edge to regional %v ms, syncs of at least %v ms, travel at %gx%s.",
+		run.Edges, run.Regionals, cmp.Or(run.Placement, "unknown"), run.Client, r.OwnSockets, run.Radio, run.RadioP99, run.EdgeToRegional, run.Sync, run.Speedup, grid)
 }
 
 func (r *Report) headline() string {

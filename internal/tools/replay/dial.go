@@ -1,0 +1,129 @@
+package replay
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tagalong/internal/eager"
+)
+
+var errNoFile = errors.New("the generator has no open file to spare")
+
+// dialer opens one Pool's connections. They are read on the beat, and the kernel says when their data came,
+// so a reply's time doesn't depend on how soon the generator gets to it.
+type dialer struct {
+	run       *run
+	mostFiles int64    // it opens none while all dialers together hold so many
+	arrivals  sync.Map // of *arrival, by node
+}
+
+// arrival is when a Pool last had data from a node.
+type arrival struct {
+	mu      sync.Mutex
+	at      time.Time
+	readers int // that are working on what they have read
+}
+
+func (d *dialer) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	r := d.run
+	release := sync.OnceFunc(func() { r.files.Add(-1) })
+	if r.files.Add(1) > d.mostFiles {
+		release()
+		r.filesRefused.Add(1)
+		return nil, errNoFile
+	}
+	tcp, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		release()
+		return nil, err
+	}
+	conn, err := eager.New(tcp.(*net.TCPConn), 0)
+	if err != nil {
+		release()
+		return nil, errors.Join(err, tcp.Close())
+	}
+	// A reply over plain HTTP, or through a proxy, can't be matched with its time, and is read as it comes.
+	node, direct := r.nodeAt[address]
+	if conn.OnClose = release; r.HTTP || !direct {
+		return conn, nil
+	}
+	last, _ := d.arrivals.LoadOrStore(node, new(arrival))
+	s := &socket{Conn: conn, last: last.(*arrival), readable: make(chan struct{}, 1)}
+	conn.StampArrivals()
+	conn.Open(eager.Options{Direct: true, Unsent: func(int64) {}}) // the client bounds its calls under way
+	conn.Expect(false)
+	conn.Watch(r.metronome.sockets, s)
+	return s, nil
+}
+
+// waited is how long ago the message came that the Pool is reading from a node. It is zero if it reads none.
+func (d *dialer) waited(node int, now time.Time) time.Duration {
+	found, _ := d.arrivals.Load(node)
+	last, dialled := found.(*arrival)
+	if !dialled {
+		return 0
+	}
+	last.mu.Lock()
+	defer last.mu.Unlock()
+	if last.readers == 0 {
+		return 0
+	}
+	return now.Sub(last.at)
+}
+
+// socket is a connection whose data wakes nobody before the next beat.
+type socket struct {
+	*eager.Conn
+	readable chan struct{}
+	ending   atomic.Bool
+	last     *arrival
+	working  bool // it is one of that's readers; under its lock
+	closed   bool // the same
+}
+
+func (s *socket) Readable(toEnd bool) {
+	if toEnd {
+		s.ending.Store(true)
+	}
+	ring(s.readable)
+}
+
+func (s *socket) Read(buffer []byte) (int, error) {
+	for {
+		n, err := s.Conn.Read(buffer)
+		if s.noteRead(n > 0); !errors.Is(err, eager.ErrDry) {
+			return n, err
+		}
+		<-s.readable
+		s.Expect(s.ending.Load())
+	}
+}
+
+// noteRead keeps the latest time of all that has been read, so no message is taken to have come before it did.
+func (s *socket) noteRead(some bool) {
+	last := s.last
+	last.mu.Lock()
+	defer last.mu.Unlock()
+	if s.working {
+		last.readers--
+	}
+	if s.working = some && !s.closed; s.working {
+		last.readers++
+		now := time.Now()
+		if at := now.Add(-s.Waited(now)); at.After(last.at) {
+			last.at = at
+		}
+	}
+}
+
+func (s *socket) Close() error {
+	s.last.mu.Lock()
+	s.closed = true
+	s.last.mu.Unlock()
+	s.noteRead(false)
+	return s.Conn.Close()
+}
