@@ -20,7 +20,7 @@ type layer struct{ name, packages, uses string }
 var layers = []layer{
 	{"command", "cmd cli packaging", "tools launcher process client archives build model contracts"},
 	{"tests", "audit e2e tools/localtest tools/webtest", ""},
-	{"tools", "tools/operate tools/replay tools/bench tools/bulk examples clients", "launcher client archives build model guest contracts"},
+	{"tools", "tools/operate tools/replay tools/bench tools/bulk examples clients", "launcher client archives build model guest sockets contracts"},
 	{"launcher", "tools/local", "process client model guest policy contracts"},
 	{"simulator", "tools/sim cmd/simulate", "model node formats tokens policy sandbox guest contracts entries"},
 	{"process", "server server/store server/transport server/loop server/pki", "api node policy sandbox guest sockets crew contracts"},
