@@ -2,8 +2,12 @@ package api
 
 import "time"
 
-// hurryAfter is the age at which a call has time for just one more round among edges.
-const hurryAfter = 10 * time.Millisecond
+const (
+	// hurryWithin of its deadline, a call waits for no gap. That allows for its last step, and for what the node can't see.
+	hurryWithin = 4 * time.Millisecond
+	// stuckAfter its deadline, a call is waiting for something slow, and a gap hardly adds to that.
+	stuckAfter = 30 * time.Millisecond
+)
 
 // punctuality follows the calls that the node has yet to answer. Turns own it.
 type punctuality struct {
@@ -22,11 +26,14 @@ func (p *punctuality) ended(c *pendingCall) {
 	c.older, c.newer = nil, nil
 }
 
-// TimeToSpare is how long the node's oldest call can wait for its next step. It is called within a turn.
-func (s *Server) TimeToSpare() time.Duration {
+// TimeToSpare is how long the node's oldest call can wait for its next step, if it may take so long in all. It is called within a turn.
+func (s *Server) TimeToSpare(allowance time.Duration) time.Duration {
 	p := &s.punctuality
-	if oldest := p.ends.newer; oldest != &p.ends {
-		return hurryAfter - time.Since(oldest.arrived)
+	for oldest := p.ends.newer; oldest != &p.ends; oldest = p.ends.newer {
+		if left := allowance - time.Since(oldest.arrived); left > -stuckAfter {
+			return left - hurryWithin
+		}
+		p.ended(oldest)
 	}
-	return hurryAfter
+	return allowance - hurryWithin
 }

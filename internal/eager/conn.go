@@ -14,6 +14,9 @@ import (
 	"time"
 )
 
+// smallWriteBytes are sent in less time than it takes to wake a thread.
+const smallWriteBytes = 1 << 10
+
 // Conn blocks like any net.Conn until Open. One goroutine at a time may read it.
 type Conn struct {
 	*net.TCPConn
@@ -86,7 +89,7 @@ func New(c *net.TCPConn, patience time.Duration) (*Conn, error) {
 type Options struct {
 	// Unsent hears each change in the bytes that wait. It must bound them, and must not write.
 	Unsent func(bytes int64)
-	// Direct has the writer itself try the kernel first.
+	// Direct has the writer itself try the kernel first, as it does for a small write in any case.
 	Direct bool
 	// BeforeWait, if set, is called whenever Read has run dry.
 	BeforeWait func()
@@ -194,7 +197,7 @@ func (s *Conn) Write(data []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	taken := 0
-	if s.unsent == nil || s.direct && !s.draining {
+	if s.unsent == nil || (s.direct || len(data) <= smallWriteBytes) && !s.draining {
 		s.writing = transfer{buffer: data}
 		err := s.raw.Write(s.write)
 		if taken, s.writing.buffer = s.writing.n, nil; err != nil {

@@ -113,6 +113,8 @@ func (n *Node) dispatch(req *call.Request, token session.Token, resend *session.
 	}
 	if req.Bulk {
 		p.options.Seats = n.seatsForLoad()
+	} else if !req.Watch {
+		p.options.Due = began + n.catalog.Allowance(req.Group.Function) - n.detour
 	}
 	if !req.NoCreate {
 		p.options.Create, p.options.AtDefault = d.Manifest.Level, true

@@ -58,6 +58,7 @@ type Node struct {
 	audiences      audiences
 	homes          homes
 	membersChanged bool
+	detour         time.Duration // as of the last tick
 	calls          uint64
 	startedAt      time.Duration
 	condemned      bool
@@ -192,6 +193,7 @@ func (n *Node) tick(now time.Duration) {
 	}
 	n.planner.SetConditions(n.catalog.Conditions())
 	n.mesh.Health.Allowance = n.catalog.LeastAllowance()
+	n.detour = n.mesh.Health.Detour()
 	n.feelPressure(now)
 	n.warmUp(now)
 	n.tickTime()

@@ -1,6 +1,29 @@
 package node
 
-import "time"
+import (
+	"time"
 
-// SetPace tells the node how long its host leaves frames unread. It takes its peers to do the same.
-func (n *Node) SetPace(gap time.Duration) { n.mesh.Pace = gap }
+	"tagalong/internal/node/turn"
+)
+
+// Gap is how long the host may let calls and frames gather between turns. No call that has come as far as a regional has time for that.
+// The end of a sync brings a turn anyway, and no write could reach the disk sooner, so the gap stretches to meet it.
+func (n *Node) Gap() time.Duration {
+	switch {
+	case n.mesh.Health.Regional:
+		return 0
+	case n.mesh.Syncing():
+		return turn.Gap * 3 / 2
+	}
+	return turn.Gap
+}
+
+// Allowance is how long the most urgent function's calls may take here.
+func (n *Node) Allowance() time.Duration { return n.catalog.LeastAllowance() - n.detour }
+
+// SetPace tells the node whether its host leaves gaps, as it then takes its peers to do, and whether most of them last.
+func (n *Node) SetPace(paced, dozes bool) {
+	if n.mesh.Pace, n.mesh.Links.Dozes = 0, dozes; paced {
+		n.mesh.Pace = turn.Gap
+	}
+}

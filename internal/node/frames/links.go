@@ -46,6 +46,7 @@ type Links struct {
 	Version        version.Cluster
 	CatalogVersion uint64
 	Pressed        bool
+	Dozes          bool // frames wait so long here that it is worth ringing
 	OwnStrain      time.Duration
 
 	NewestCatalog uint64 // the highest CatalogVersion that a peer has shown
@@ -81,6 +82,8 @@ type peer struct {
 	loss           lossRate
 	seen           repeats
 	pressed        bool
+	dozes          bool  // as of its last frame
+	rings          bool  // see Ring
 	strain         uint8 // ms
 }
 

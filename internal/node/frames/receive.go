@@ -38,7 +38,7 @@ func (l *Links) Receive(from string, frame []byte) {
 	if repeated && h.doubled {
 		return
 	}
-	p.pressed, p.strain = h.pressed, h.strain
+	p.pressed, p.dozes, p.strain = h.pressed, h.dozes, h.strain
 	sender := Sender{ID: p.id, Incarnation: h.incarnation, Run: h.run, Pass: h.pass, Synced: h.mark, Tag: h.tag, Repeated: repeated}
 	sender.Ahead = h.version > l.Version && !mutant.On("a node hears a version that it has yet to take on")
 	l.gate.Sight(sender)

@@ -4,6 +4,7 @@ import (
 	"tagalong/internal/env"
 	"tagalong/internal/member"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -22,6 +23,7 @@ func (l *Links) Post(to member.ID, msg wire.Message, lazy bool) {
 	l.trace("->", to, msg)
 	p.outbox = l.coder.AppendMessage(p.outbox, msg)
 	l.enqueue(p, !lazy || to == l.Self)
+	p.rings = p.rings || !lazy && rings(msg.Kind())
 	if len(p.outbox) > frameBytes {
 		l.flush(p)
 	}
@@ -88,6 +90,7 @@ func (l *Links) flush(p *peer) {
 		return
 	}
 	l.transmit(p, env.Prompt, messages)
+	l.ring(p)
 	if p.outbox = messages[:0]; cap(messages) > 64<<10 {
 		p.outbox = nil
 	}
@@ -103,6 +106,7 @@ func (l *Links) transmit(p *peer, lane env.Lane, messages []byte) {
 	h := header{
 		version: l.Version, incarnation: l.gate.OwnIncarnation(), run: l.turns.Run, mark: l.turns.Synced(), pass: p.pass, catalog: l.CatalogVersion,
 		pressed: l.Pressed, strain: uint8(min(l.OwnStrain.Milliseconds(), 255)), promise: l.watcher.PromiseTo(p.id),
+		dozes: l.Dozes && l.Version >= version.Second,
 	}
 	if mutant.On("announce an unsynced mark") {
 		h.mark = l.turns.Unsynced()

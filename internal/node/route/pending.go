@@ -108,7 +108,9 @@ func (e *pendingCall) attempt() {
 		if c.Op == Invoke && !e.options.Writes {
 			c.ReadAck = r.Groups.ReadAck(c.Group)
 		}
-		r.post(e.target, c)
+		if r.post(e.target, c); e.hasty() {
+			r.Links.Ring(e.target)
+		}
 	}
 	c.Argument = nil
 }

@@ -114,6 +114,7 @@ func New(m *mesh.Mesh, routes int) *Router {
 // Options say how to send a call.
 type Options struct {
 	Timeout   time.Duration  // zero means call.DefaultTimeout
+	Due       time.Duration  // when it will be late, if a player waits for it
 	Route     session.Route  // from the client, so not to be trusted for others
 	Create    call.Level     // of the group, if it is absent; zero makes that NotFound
 	MustExist bool           // not even a minted name begins a group
@@ -236,7 +237,9 @@ func (r *Router) Forward(c *Call, to member.ID) {
 	if c.Via == 0 && c.Entry == r.Self && c.Path&call.Retried != 0 {
 		c.Via = to
 	}
-	r.post(to, c)
+	if r.post(to, c); c.Op == Invoke && !c.Lazy { // the extra hop has taken its spare time
+		r.Links.Ring(to)
+	}
 }
 
 func (r *Router) post(to member.ID, c *Call) {

@@ -8,3 +8,9 @@ func (t *Turns) NearlyDue(at time.Duration) bool {
 	const betweenTurns = 500 * time.Microsecond // of a busy edge
 	return at != 0 && t.Now() >= at-max(betweenTurns, t.Pace)
 }
+
+// Gap is the Pace of a busy edge.
+const Gap = 2 * time.Millisecond
+
+// Syncing reports whether a sync is in flight.
+func (t *Turns) Syncing() bool { return t.inFlight }

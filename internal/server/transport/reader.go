@@ -121,8 +121,10 @@ func (r *reader) queue() error {
 	}
 	if c.path == nil {
 		n.cfg.Loop.Queue(r.deliver(weight))
-	} else if at, arrives := c.path.arrival(r.header); arrives {
+	} else if at, arrives := c.path.arrival(r.header); arrives && r.polled {
 		n.cfg.Loop.ArriveAt(at, r.deliver(weight))
+	} else if arrives { // it wakes even a paced loop, as it would with no delay
+		n.cfg.Loop.QueueAt(at, r.deliver(weight))
 	} else {
 		inbox.Release(weight)
 		r.release()

@@ -37,8 +37,8 @@ type machine struct {
 	onHealth func(peer string, up bool)
 	onDivert func(call.Diversion)
 
-	framesSent, bytesSent int64
-	sentTo                map[*machine]bool // if not nil
+	framesSent, bulkSent, bytesSent int64
+	sentTo                          map[*machine]bool // if not nil
 }
 
 // process is one run of a node. It is the node's Clock, Network, Disk and Host.

@@ -83,6 +83,8 @@ func (p *process) Send(peer string, lane env.Lane, frame []byte) {
 	content, luck := kindsOf(wire.Update), 1.0
 	if lane == env.Prompt {
 		content, p.queued[peer] = p.queued[peer], 0
+	} else {
+		p.bulkSent++
 	}
 	if p.said |= content; content&w.net.victims != 0 {
 		luck = 10

@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/node"
+)
+
+func TestOnlyACallWithNoTimeToSpareRingsItsOwner(t *testing.T) {
+	t.Parallel()
+	l := newLoaded("far-6-2ms", 1)
+	l.must(t, func() {
+		owner := l.edges[2] // which keeps its own cell's groups
+		near, far := l.standby(owner), owner
+		for _, m := range l.edges {
+			if l.city.RoundTrip(m.Profile, owner.Profile) > l.city.RoundTrip(far.Profile, owner.Profile) {
+				far = m
+			}
+		}
+		for i, c := range []struct {
+			entry        *machine
+			dozes, rings bool
+		}{{near, true, false}, {far, true, true}, {far, false, false}} {
+			ask(owner.process, func(n *node.Node) bool { n.SetPace(true, c.dozes); return true })
+			write := func(p *player) {
+				l.send(c.entry, call.Request{Group: p.group, Method: "add", Argument: []byte(`{"key":"n","n":1}`), Session: p.session}, func(call.Reply) {})
+			}
+			write(l.players[owner][2*i]) // whose answer says whether the owner dozes
+			l.pass(time.Second)
+			before := c.entry.process.bulkSent
+			write(l.players[owner][2*i+1])
+			if l.pass(5 * ms); c.entry.process.bulkSent > before != c.rings {
+				l.failf("in case %d the entry sent %d bulk frames", i, c.entry.process.bulkSent-before)
+			}
+		}
+	})
+}
+
+func TestOnlyTheCloseNeighboursOfAnEdgeThatIsOutAllowForItsPlayersDetour(t *testing.T) {
+	t.Parallel()
+	l := newLoaded("far-18", 1)
+	l.must(t, func() {
+		allows := func(m *machine) bool { return ask(m.process, (*node.Node).Allowance) < call.UsualAllowance }
+		out, standby := l.edges[0], l.standby(l.edges[0])
+		resume := out.pause()
+		l.pass(5 * time.Second)
+		count := 0
+		for _, m := range l.edges[1:] {
+			if allows(m) {
+				count++
+			}
+		}
+		if !allows(standby) || count > 7 {
+			l.failf("%d edges allow for it, and the standby does: %v", count, allows(standby))
+		}
+		resume()
+		if l.pass(5 * time.Second); allows(standby) {
+			l.failf("the standby still allows for it")
+		}
+	})
+}
