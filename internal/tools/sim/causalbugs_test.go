@@ -84,6 +84,10 @@ func TestANodeFullOfCopiesServesAGroupThatItHasAnsweredWhenCutOff(t *testing.T) 
 			s.failf("the node has only %d copies", s.c.status().Copies)
 		}
 		s.isolate(s.c)
+		defer func() { // a story ends by demanding a site of some node, which needs room
+			s.heal()
+			s.pass(130 * time.Second)
+		}()
 		for _, g := range answered[room:] {
 			if err := refused("a read", s.callAt(s.c, invoking(g, "count", `{"key":"n"}`, ""))); err != nil {
 				return err

@@ -21,24 +21,24 @@ func (m *machine) timeAhead() time.Duration {
 }
 
 // returnToClocks follows the clocks' being put right. The nodes must agree on a time unaided, and bring that to the clocks if those are in its reach.
-func (w *world) returnToClocks() {
-	w.awaitOneTime()
-	if w.machines[0].timeAhead().Abs() < service.ClockReach-timesAgreeWithin {
-		w.awaitClocks(8*service.ClockReach + progressWithin) // the time runs an eighth fast or slow
+func (w *world) returnToClocks(machines []*machine) {
+	w.awaitOneTime(machines)
+	if machines[0].timeAhead().Abs() < service.ClockReach-timesAgreeWithin {
+		w.awaitClocks(machines, 8*service.ClockReach + progressWithin) // the time runs an eighth fast or slow
 	} else {
-		w.acceptClocks()
+		w.acceptClocks(machines)
 	}
 }
 
-func (w *world) acceptClocks() {
+func (w *world) acceptClocks(machines []*machine) {
 	w.demand("accepting the clocks", (*node.Node).AcceptClocks)
-	w.awaitClocks(progressWithin)
+	w.awaitClocks(machines, progressWithin)
 }
 
 // awaitClocks demands that every node gets the time of the clocks, which agree.
-func (w *world) awaitClocks(within time.Duration) {
+func (w *world) awaitClocks(machines []*machine, within time.Duration) {
 	w.await(within, func() string {
-		for _, m := range w.machines {
+		for _, m := range machines {
 			if m.process != nil && m.timeAhead() != m.skew {
 				return fmt.Sprintf("%s goes by a time that is %v beyond its clock", m.Name, m.timeAhead()-m.skew)
 			}
@@ -47,11 +47,11 @@ func (w *world) awaitClocks(within time.Duration) {
 	})
 }
 
-func (w *world) awaitOneTime() {
+func (w *world) awaitOneTime(machines []*machine) {
 	w.await(progressWithin, func() string {
-		for _, m := range w.machines {
-			if gap := m.timeAhead() - w.machines[0].timeAhead(); gap.Abs() > timesAgreeWithin {
-				return fmt.Sprintf("the time of %s is %v beyond that of %s", m.Name, gap, w.machines[0].Name)
+		for _, m := range machines {
+			if gap := m.timeAhead() - machines[0].timeAhead(); gap.Abs() > timesAgreeWithin {
+				return fmt.Sprintf("the time of %s is %v beyond that of %s", m.Name, gap, machines[0].Name)
 			}
 		}
 		return ""
@@ -61,7 +61,7 @@ func (w *world) awaitOneTime() {
 // watchTime gives a check that the time has kept its pace since now, whatever the clocks have done. It holds the nodes that have kept running to that,
 // if most regionals are among them.
 func (w *world) watchTime() (check func()) {
-	w.awaitOneTime()
+	w.awaitOneTime(w.machines)
 	began, ahead, runs := w.now, w.machines[0].timeAhead(), map[*process]bool{}
 	for _, m := range w.machines {
 		runs[m.process] = true

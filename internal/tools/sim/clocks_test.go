@@ -105,7 +105,7 @@ func setClocks(machines []*machine, skew time.Duration) {
 // jump sets every clock, and has the operator accept that.
 func (s *stage) jump(skew time.Duration) {
 	setClocks(s.machines, skew)
-	s.acceptClocks()
+	s.acceptClocks(s.machines)
 }
 
 var _ = tell(
@@ -161,7 +161,7 @@ var _ = tell(
 				s.restart(m)
 			}
 		}
-		s.acceptClocks()
+		s.acceptClocks(s.machines)
 		s.pass(15 * time.Second)
 		before := s.stats["ticks"]
 		if s.pass(11 * time.Second); s.stats["ticks"] < before+2 {

@@ -192,7 +192,7 @@ var _ = tell(
 			m.skew = w.drawSkew()
 		}
 		w.found()
-		w.awaitOneTime()
+		w.awaitOneTime(w.machines)
 	}, nil},
 
 	story{"a node starts, and at first hears only a regional whose time is ahead", strict, func(s *stage) {

@@ -151,13 +151,15 @@ func overtakenBefore(look func(*onlooker)) func(*stage) {
 
 // shareAKey has twelve players put one key at c, each with their session, while it is cut off. All must be answered,
 // and by c if they are sent in the cut.
-func shareAKey(s *stage, fresh bool) {
+func shareAKey(s *stage, like call.Request) {
+	// Frames keep their order, as on a connection: a site that misses a push just before the cut can't serve those who were told of it.
+	s.net.streams = &streams{timeout: 200 * ms, of: map[streamID]*stream{}}
 	g := s.asideAt(s.c)
 	playing, cutAt, until := 12, s.now+time.Second, s.now+4*time.Second
 	var play func(session string)
 	play = func(session string) {
 		req := invoking(g.Group, "put", `{"key":"k","value":"x"}`, s.timedID(0))
-		req.FreshID, req.Session, req.Timeout = fresh, session, 5*time.Second
+		req.FreshID, req.NoStandby, req.Session, req.Timeout = like.FreshID, like.NoStandby, session, 5*time.Second
 		inCut := s.now > cutAt
 		s.c.process.post(func() {
 			s.c.process.node.Call(req, func(reply call.Reply) {
@@ -224,8 +226,11 @@ var _ = tell(
 		}
 	}, nil},
 
-	story{"players share a key at a site that is cut off", causal, func(s *stage) { shareAKey(s, true) }, nil},
-	story{"players who don't mark their IDs fresh share a key at a site that is cut off", causal, func(s *stage) { shareAKey(s, false) }, nil},
+	story{"players share a key at a site that is cut off", causal, func(s *stage) { shareAKey(s, call.Request{FreshID: true}) }, nil},
+	story{"players who don't mark their IDs fresh share a key at a site that is cut off", causal, func(s *stage) { shareAKey(s, call.Request{}) }, nil},
+	story{"players with no standby share a key at a site that is cut off", causal, func(s *stage) {
+		shareAKey(s, call.Request{FreshID: !s.unmarked, NoStandby: true})
+	}, nil},
 )
 
 // shows plays a story whose check is expected to fail.

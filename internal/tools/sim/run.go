@@ -225,17 +225,17 @@ func (w *world) serveThrough(fault string, failing *machine) {
 
 // conclude holds a healed cluster to all its promises.
 func (w *world) conclude() {
-	reinstate := func() {
-		if m := w.nemesis.drained; m != nil {
-			w.demand("reinstating "+m.Name, func(at *node.Node, done func(*call.Error)) { at.SetStanding(m.Name, member.Active, done) })
-		}
-	}
-	if w.clocksWereWrong {
-		reinstate() // a removed node is told no time
-		w.returnToClocks()
+	drained := w.nemesis.drained
+	if w.clocksWereWrong { // a removed node is told no time
+		w.returnToClocks(slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m == drained }))
 	}
 	w.await(progressWithin, w.post.asleep)
-	reinstate()
+	if drained != nil {
+		w.demand("reinstating "+drained.Name, func(at *node.Node, done func(*call.Error)) { at.SetStanding(drained.Name, member.Active, done) })
+		if w.clocksWereWrong {
+			w.returnToClocks(w.machines)
+		}
+	}
 	for _, g := range w.groups {
 		c := pick(w.rand, w.clients...)
 		c.mustSave(c.invent(g, true))
