@@ -221,22 +221,27 @@ func (c *causalCheck) finish(a *attempt) (found *Finding) {
 	}
 	// One answer shows one state, so each key in it must also be as new as the other keys' sources demand.
 	var views []view
-	see := func(_ key, h *causalKey, seen cell) {
-		v := view{causalKey: h, op: a.op, seen: seen, until: a.op.End + 2*c.clockError, slack: 2 * c.clockError}
-		// A write's result may be that of an earlier run.
-		if a.write == nil {
-			v.fragile = s.to(h.key)
-		}
-		if a.op.Final {
-			h.finals = append(h.finals, v)
-		} else {
-			views = append(views, v)
+	var news []*causalWrite
+	meet := func(source *causalWrite) {
+		if met = append(met, source); !knew.holds(source.past.own) {
+			news = append(news, source)
 		}
 	}
+	see := func(_ key, h *causalKey, seen cell) {
+		switch {
+		case a.op.Final:
+			h.finals = append(h.finals, c.view(a, h, seen))
+		case h.newest != nil && h.newest.new == seen:
+			meet(h.newest)
+		default:
+			views = append(views, c.view(a, h, seen))
+		}
+	}
+	var surveyed outcome
 	switch {
 	case a.verb == getAll:
-		if stray := eachSeen(c.group, a.request, c.keys, see); stray != nil {
-			return stray
+		if surveyed, found = eachSeen(c.group, a.request, c.keys, see); found != nil {
+			return found
 		}
 	// A repeat may give the first attempt's result, which is older than its token.
 	case a.verb == get || a.key.counter && a.op == a.attempts[0]:
@@ -247,7 +252,6 @@ func (c *causalCheck) finish(a *attempt) (found *Finding) {
 		see(a.key, c.keys[a.key], o.seen)
 	}
 	slices.SortFunc(views, func(a, b view) int { return compareKeys(a.key, b.key) })
-	learned := knew
 	for _, v := range views {
 		if !v.key.counter {
 			source, wrong := v.checkValue(append(v.known(knew, v.until), v.fragile...))
@@ -255,9 +259,14 @@ func (c *causalCheck) finish(a *attempt) (found *Finding) {
 				return wrong
 			}
 			if source != nil {
-				learned, met = learned.with(source.past), append(met, source)
+				meet(source)
 			}
 		}
+	}
+	learned := knew
+	slices.SortFunc(news, latestFirst) // whose pasts hold most of the others
+	for _, w := range news {
+		learned = learned.with(w.past)
 	}
 	for _, v := range views {
 		switch {
@@ -265,12 +274,15 @@ func (c *causalCheck) finish(a *attempt) (found *Finding) {
 			found = v.checkCount(a.write.past, &session{}, false)
 		case v.key.counter:
 			found = v.checkCount(learned, s, a.alone)
-		case len(views) > 1:
+		case a.verb == getAll:
 			_, found = v.checkValue(v.known(learned, v.until))
 		}
 		if found != nil {
 			return found
 		}
+	}
+	if found = c.checkUnlisted(a, surveyed, learned); found != nil {
+		return found
 	}
 	if a.alone {
 		s.past = learned
@@ -293,6 +305,15 @@ type view struct {
 	until   history.Time // writes that began later can't show in it
 	slack   history.Time // between two clients' clocks
 	fragile fragile      // to this key
+}
+
+func (c *causalCheck) view(a *attempt, h *causalKey, seen cell) view {
+	v := view{causalKey: h, op: a.op, seen: seen, until: a.op.End + 2*c.clockError, slack: 2 * c.clockError}
+	// A write's result may be that of an earlier run.
+	if a.write == nil {
+		v.fragile = a.session.to(h.key)
+	}
+	return v
 }
 
 func (v view) wrong(why string, others ...*history.Op) *Finding {

@@ -19,7 +19,8 @@ type causalKey struct {
 	writes  []*causalWrite          // by start
 	byValue map[cell][]*causalWrite // of a register, by start
 	takes   []*causalWrite
-	begun   []totals // of a counter: the sums of writes[:i]
+	newest  *causalWrite // the last to be placed, which nothing can have replaced, if no other gives its value
+	begun   []totals     // of a counter: the sums of writes[:i]
 	chains  map[int32][]link
 	doubtAt history.Time // the first of its writes'
 	finals  []view
@@ -61,6 +62,9 @@ func (h *causalKey) place(w *causalWrite) {
 		next.certain = next.certain.plus(w.n)
 	}
 	h.chains[w.past.own.chain] = append(chain, next)
+	if h.newest = nil; len(h.byValue[w.new]) == 1 && w.new != h.initial && w.new.set {
+		h.newest = w
+	}
 }
 
 // within visits each chain's part in a past.
@@ -106,15 +110,11 @@ func (v view) checkValue(known []*causalWrite) (source *causalWrite, wrong *Find
 	fitting := 0
 	candidates := v.byValue[v.seen]
 	for i, w := range slices.Backward(candidates) {
-		if w.start > v.until {
-			continue
-		}
-		placed := w.past.own.position > 0
-		if placed && w.doubtAt > v.until && slices.ContainsFunc(known, w.precedes) {
+		if !v.mayShow(w, known) {
 			continue
 		}
 		// Among many writes of one value, the search for a sole source isn't worth its time.
-		if fitting++; fitting > 1 || !placed || i > 16 {
+		if fitting++; fitting > 1 || w.past.own.position == 0 || i > 16 {
 			return nil, nil
 		}
 		source = w
@@ -125,13 +125,22 @@ func (v view) checkValue(known []*causalWrite) (source *causalWrite, wrong *Find
 	if source != nil {
 		return source, nil
 	}
-	slices.SortFunc(known, func(a, b *causalWrite) int { return cmp.Compare(b.start, a.start) })
+	slices.SortFunc(known, latestFirst)
 	for _, newer := range known {
 		if v.seen == v.initial || slices.ContainsFunc(candidates, func(w *causalWrite) bool { return w.precedes(newer) }) {
 			return nil, v.wrong("though it had to know of this later write", newer.attempts[0])
 		}
 	}
 	return nil, v.wrong("which nobody had written")
+}
+
+func latestFirst(a, b *causalWrite) int {
+	return cmp.Or(cmp.Compare(b.start, a.start), cmp.Compare(a.past.own.chain, b.past.own.chain))
+}
+
+// mayShow reports whether a write had begun, and none of the known ones had replaced it.
+func (v view) mayShow(w *causalWrite, known []*causalWrite) bool {
+	return w.start <= v.until && (w.doubtAt <= v.until || !slices.ContainsFunc(known, w.precedes))
 }
 
 // expired reports whether the view shows an absence that a write's expiry can explain.
@@ -188,9 +197,8 @@ func (h *causalKey) begunBy(t history.Time) totals {
 	return h.begun[sort.Search(len(h.writes), func(i int) bool { return h.writes[i].start > t })]
 }
 
-// checkFinal demands that the final reads agree, and hold every write that was acknowledged and not excused.
-func (h *causalKey) checkFinal(ctx context.Context) *Finding {
-	var last []*causalWrite
+// lastRequired gives the last write of each chain that the final state must hold.
+func (h *causalKey) lastRequired() (last []*causalWrite) {
 	for _, chain := range h.chains {
 		for _, l := range slices.Backward(chain) {
 			if l.required {
@@ -199,6 +207,12 @@ func (h *causalKey) checkFinal(ctx context.Context) *Finding {
 			}
 		}
 	}
+	return last
+}
+
+// checkFinal demands that the final reads agree, and hold every write that was acknowledged and not excused.
+func (h *causalKey) checkFinal(ctx context.Context) *Finding {
+	last := h.lastRequired()
 	// A key may expire between two final reads.
 	finals := slices.DeleteFunc(h.finals, func(v view) bool { return v.expired(last) && (len(last) > 0 || h.initial.set) })
 	if len(finals) == 0 {

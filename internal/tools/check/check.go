@@ -99,7 +99,7 @@ func (c *circumstances) judge(ctx context.Context, records []history.Record, opt
 	for _, g := range groups {
 		if len(g.ops) > 0 {
 			began := time.Now()
-			limited, cancel := context.WithTimeout(ctx, c.patience(cmp.Or(options.GroupTimeout, DefaultGroupTimeout), len(g.ops)))
+			limited, cancel := context.WithTimeout(ctx, g.readingTime()+c.patience(cmp.Or(options.GroupTimeout, DefaultGroupTimeout), len(g.ops)))
 			if !g.judge(limited, &report) {
 				c.wasted.Add(int64(time.Since(began)))
 			}
@@ -113,12 +113,21 @@ func (c *circumstances) judge(ctx context.Context, records []history.Record, opt
 type group struct {
 	*circumstances
 	history.Group
-	sample  sample
-	ops     []*history.Op
-	initial map[key]cell
-	room    int  // see Options
-	loose   bool // see loosely
-	careful bool // see careful.go
+	sample   sample
+	ops      []*history.Op
+	initial  map[key]cell
+	listings listings
+	room     int  // see Options
+	loose    bool // see loosely
+	careful  bool // see careful.go
+}
+
+// readingTime is what a check is allowed for the size of the answers, before any search.
+func (g *group) readingTime() (allowed time.Duration) {
+	for _, op := range g.ops {
+		allowed += time.Duration(len(op.Result)>>10) * 100 * time.Microsecond
+	}
+	return allowed
 }
 
 func (g *group) judge(ctx context.Context, report *Report) (passed bool) {

@@ -155,6 +155,25 @@ var scripts = []struct {
 		initial {"players":[{"player":"a","lat":1,"lon":1}]}
 		1 0 1 update {"player":"p","lat":1,"lon":1} {}
 		1 4 5 nearby {"limit":«1|2»} {"players":[{"player":"a","lat":1,"lon":1}]}`},
+	{"player missing from a circle", "presence/g", 0, CausalOrder, `
+		1 0 1 update {"player":"p","lat":1.001,"lon":1} {}
+		1 4 5 nearby {"lat":1,"lon":1,"metres":«111|112»} {"players":[]}`},
+	{"player missing from the nearest", "presence/g", 0, CausalOrder, `
+		1 0 1 update {"player":"p","lat":60,"lon":«1.0021|1.0019»} {}
+		1 2 3 update {"player":"q","lat":60.001,"lon":1} {}
+		2 4 5 nearby {"lat":60,"lon":1,"metres":200,"limit":1} {"players":[{"player":"q","lat":60.001,"lon":1}]}`},
+	{"player missing, who has come into the circle", "presence/g", 0, CausalOrder, `
+		1 0 1 update {"player":"p","lat":2,"lon":1} {}
+		2 2 3 nearby {} {"players":[{"player":"p","lat":2,"lon":1}]}
+		1 4 5 update {"player":"p","lat":1,"lon":1} {}
+		«2|1» 6 7 nearby {"lat":1,"lon":1,"metres":200} {"players":[]}`},
+	{"player missing before it has left", "presence/g", 0, CausalOrder, `
+		1 0 1 update {"player":"p","lat":1,"lon":1} {}
+		1 2 4 nearby {"lat":1,"lon":1,"metres":200} {"players":[]}
+		2 «3|5» 6 leave {"player":"p"} {}`},
+	{"player missing from a final circle", "presence/g", 0, Durable, `
+		1 0 1 update {"player":"p","lat":«2|1»,"lon":1} {}
+		0 4 5 nearby {"lat":1,"lon":1,"metres":200} {"players":[]} final`},
 	{"presence gone before its time", "presence/g", 0, CausalOrder, `
 		1 0 1 update {"player":"p","lat":1,"lon":1} {}
 		1 «600000 600001|500000 500001» nearby {} {"players":[]}

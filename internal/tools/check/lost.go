@@ -15,8 +15,10 @@ type fragile []*causalWrite
 const fragileKept = 256
 
 func (f *fragile) add(writes []*causalWrite) {
-	for _, w := range writes {
-		if w != nil && w.doubtAt != never && w.doubtAt != math.MinInt64 && !slices.Contains(*f, w) {
+	writes = slices.DeleteFunc(slices.Clone(writes), func(w *causalWrite) bool { return w == nil || w.doubtAt == never || w.doubtAt == math.MinInt64 })
+	slices.SortFunc(writes, latestFirst)
+	for _, w := range slices.Backward(writes) {
+		if !slices.Contains(*f, w) {
 			*f = append((*f)[max(len(*f)+1-fragileKept, 0):], w)
 		}
 	}

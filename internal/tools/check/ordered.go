@@ -67,7 +67,7 @@ func (g *group) ordered(ctx context.Context, requests []*request) *Finding {
 		switch e.verb {
 		case unmodelled:
 		case getAll:
-			found := eachSeen(g, e.request, keys, func(_ key, h *keyHistory, seen cell) {
+			_, found := eachSeen(g, e.request, keys, func(_ key, h *keyHistory, seen cell) {
 				h.add(step{event: e, verb: get, seen: seen})
 			})
 			if found != nil {

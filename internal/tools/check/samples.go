@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"strconv"
 	"time"
 
 	"github.com/segmentio/encoding/json"
@@ -63,6 +62,7 @@ type action struct {
 	key      key
 	n        int64 // the sum to add, or the most that a getAll shows
 	old, new cell
+	at       *circle // around an update's position, or that in which a read looks for the nearest players
 }
 
 func (a action) writes() bool { return a.verb >= put }
@@ -72,7 +72,8 @@ type outcome struct {
 	seen    cell // by a get or a take, or after an add
 	refused bool // a spend or cas changed nothing
 	all     map[key]cell
-	partial bool // all may have left keys out
+	partial bool   // all may have left keys out
+	covered circle // but no player in here
 }
 
 // sample models one function.
@@ -92,27 +93,17 @@ var samples = map[string]sample{
 	"kv":        {call.Strict, map[string]verb{"put": put, "delete": put, "get": get, "add": add, "count": get, "take": take, "cas": cas, "dump": getAll}, 0},
 }
 
-type position struct {
-	Player string  `json:"player"`
-	Lat    float64 `json:"lat"`
-	Lon    float64 `json:"lon"`
-}
-
-func (p position) cell() cell {
-	text := strconv.AppendFloat(make([]byte, 0, 48), p.Lat, 'g', -1, 64)
-	return cell{text: string(strconv.AppendFloat(append(text, ','), p.Lon, 'g', -1, 64)), set: true}
-}
-
 // argument and result have the fields of all the samples' methods.
 type argument struct {
 	position
-	Item  string  `json:"item"`
-	Key   string  `json:"key"`
-	N     int64   `json:"n"`
-	Limit *int64  `json:"limit"`
-	Value *string `json:"value"`
-	Old   *string `json:"old"`
-	New   *string `json:"new"`
+	Item   string  `json:"item"`
+	Key    string  `json:"key"`
+	N      int64   `json:"n"`
+	Limit  *int64  `json:"limit"`
+	Metres float64 `json:"metres"`
+	Value  *string `json:"value"`
+	Old    *string `json:"old"`
+	New    *string `json:"new"`
 }
 
 type result struct {
@@ -123,7 +114,7 @@ type result struct {
 	Items   map[string]int64  `json:"items"`
 	Counts  map[string]int64  `json:"counts"`
 	Values  map[string]string `json:"values"`
-	Players []position        `json:"players"`
+	Players []json.RawMessage `json:"players"`
 }
 
 func decode(text []byte, into any) error {
@@ -151,16 +142,19 @@ func (s sample) action(method string, text []byte) action {
 	case "put":
 		a.new = register(arg.Value)
 	case "update":
-		a.new = arg.cell()
+		a.new, a.at = arg.cell(), &circle{centre: arg.position}
 	case "cas":
 		a.old, a.new = register(arg.Old), register(arg.New)
 	case "list", "dump", "nearby":
 		a.n = *cmp.Or(arg.Limit, new(int64(math.MaxInt64)))
+		if arg.Metres > 0 {
+			a.at = new(circleAround(arg.position, arg.Metres))
+		}
 	}
 	return a
 }
 
-// outcome interprets the result of a call that succeeded.
+// outcome interprets the result of a call to one key that succeeded.
 func (a action) outcome(text []byte) (o outcome, err error) {
 	if a.verb == unmodelled || a.verb == put {
 		return o, nil
@@ -170,9 +164,6 @@ func (a action) outcome(text []byte) (o outcome, err error) {
 		return o, err
 	}
 	switch {
-	case a.verb == getAll:
-		o.all = r.cells()
-		o.partial = int64(len(r.Players)) >= a.n
 	case a.verb == cas && r.Swapped != nil:
 		o.refused = !*r.Swapped
 	case a.verb == get && !a.key.counter:
@@ -185,7 +176,12 @@ func (a action) outcome(text []byte) (o outcome, err error) {
 	return o, nil
 }
 
-func (r *result) cells() map[key]cell {
+// survey interprets the result of a getAll.
+func (g *group) survey(a action, text []byte) (o outcome, err error) {
+	var r result
+	if err := decode(text, &r); err != nil {
+		return o, err
+	}
 	all := make(map[key]cell, len(r.Items)+len(r.Counts)+len(r.Values)+len(r.Players))
 	for _, counters := range []map[string]int64{r.Items, r.Counts} {
 		for name, n := range counters {
@@ -198,29 +194,46 @@ func (r *result) cells() map[key]cell {
 	for name, text := range r.Values {
 		all[key{name: name}] = register(&text)
 	}
-	for _, p := range r.Players {
-		all[key{name: p.Player}] = p.cell()
+	if g.listings == nil && len(r.Players) > 0 {
+		g.listings = listings{}
 	}
-	return all
+	farthest := 0.0
+	for _, text := range r.Players {
+		l, err := g.listings.decode(text)
+		if err != nil {
+			return o, err
+		}
+		if all[key{name: l.Player}] = l.value; a.at != nil {
+			farthest = max(farthest, a.at.distance(l.position))
+		}
+	}
+	full := int64(len(r.Players)) >= a.n
+	if a.at != nil {
+		if o.covered = *a.at; full {
+			o.covered.metres = min(farthest, a.at.metres)
+		}
+	}
+	o.all, o.partial = all, full || a.at != nil
+	return o, nil
 }
 
 func (g *group) readInitial() *Finding {
 	if len(g.Initial) == 0 {
 		return nil
 	}
-	var r result
-	if err := decode(g.Initial, &r); err != nil {
+	o, err := g.survey(action{}, g.Initial)
+	if err != nil {
 		return violation(WellFormed, "its initial state can't be read: "+err.Error())
 	}
-	g.initial = r.cells()
+	g.initial = o.all
 	return nil
 }
 
 // eachSeen visits what a getAll reveals of the written keys, and holds the other keys to their initial values.
-func eachSeen[T any](g *group, r *request, written map[key]T, visit func(key, T, cell)) *Finding {
-	o, err := r.outcome(r.answer.Result)
+func eachSeen[T any](g *group, r *request, written map[key]T, visit func(key, T, cell)) (outcome, *Finding) {
+	o, err := g.survey(r.action, r.answer.Result)
 	if err != nil {
-		return malformed(r.answer, err)
+		return o, malformed(r.answer, err)
 	}
 	// Of several strays the first by name is reported, so that a report doesn't vary.
 	var stray *key
@@ -249,7 +262,7 @@ func eachSeen[T any](g *group, r *request, written map[key]T, visit func(key, T,
 		}
 	}
 	if stray != nil {
-		return violation(Durable, fmt.Sprintf("a read saw %s, though nobody changed %s", stray.show(o.all[*stray]), stray.show(g.initial[*stray])), r.answer)
+		return o, violation(Durable, fmt.Sprintf("a read saw %s, though nobody changed %s", stray.show(o.all[*stray]), stray.show(g.initial[*stray])), r.answer)
 	}
-	return nil
+	return o, nil
 }

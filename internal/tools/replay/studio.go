@@ -117,8 +117,12 @@ func (r *run) restate(a client.Attempt) client.Attempt {
 	case req.Method == "everyone":
 		wrong = checkAround(req.Argument, a.Reply.Result)
 	}
-	if req.Method == r.aroundMethod() { // some of the tile, each of whom the checker holds to its updates
-		req.Method, req.Argument = "nearby", []byte(`{"limit":0}`)
+	if req.Method == r.aroundMethod() {
+		circle := fmt.Appendf(nil, `{"metres":%d,`, aroundMetres)
+		if req.Method == "around" {
+			circle = fmt.Appendf(circle, `"limit":%d,`, aroundLimit)
+		}
+		req.Method, req.Argument = "nearby", append(circle, req.Argument[1:]...)
 	}
 	if wrong != nil {
 		r.wrongOnce.Do(func() { r.ledger.problem("%s/%s gave a wrong answer: %v", function, req.Group, wrong) })
