@@ -162,6 +162,7 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 
 - [The simulator, and what it found](simulator.md)
 - [A checker that copes with hot groups](checker.md)
+- [Checking a crowd's answers, and who is missing from them](checking-a-crowd.md)
 - [The checker holds a function with no local writes to more](stronger-checker.md)
 - [Outside checks: one lost write, and eleven other faults](independent-check.md)
 - [Reading the code against what it stands on](library-review.md)

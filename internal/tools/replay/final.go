@@ -193,6 +193,9 @@ func (f *finalReads) readGroup(group call.Group, a *account, entries []int) erro
 		for _, read := range reads {
 			f.recorder.add(0, read, true)
 		}
+		if a.level == call.Causal && sampleOf(group.Function) != group.Function {
+			return f.lookAround(group, entries, whole)
+		}
 	case a.level == call.Causal:
 		if err := a.roll.check(whole, time.Since(f.start)); err != nil && early {
 			return err
@@ -210,12 +213,39 @@ func (f *finalReads) readGroup(group call.Group, a *account, entries []int) erro
 	return nil
 }
 
-// readAt reads a whole group through one entry, as a stranger with no session would.
+// lookAround reads a studio's neighbourhood from where each player is that no such read has yet listed.
+// A causal read may be old, so only now must it list them all.
+func (r *run) lookAround(group call.Group, entries []int, whole []byte) error {
+	_, players, err := positionsIn([]byte("{}"), whole)
+	listed := map[position]bool{}
+	for i, p := range players {
+		if listed[p] {
+			continue
+		}
+		read := r.askAt(group, entries[i%len(entries)], r.aroundMethod(), fmt.Sprintf(`{"lat":%v,"lon":%v}`, p.Lat, p.Lon))
+		if read.Err != nil {
+			return read.Err
+		}
+		r.recorder.add(0, read, true)
+		_, near, _ := positionsIn(read.Request.Argument, read.Reply.Result) // restate has reported any error
+		for _, p := range near {
+			listed[p] = true
+		}
+	}
+	return err
+}
+
+// readAt reads a whole group through one entry.
 func (r *run) readAt(group call.Group, entry int) client.Attempt {
+	sample := samples[sampleOf(group.Function)]
+	return r.askAt(group, entry, sample.readAll, sample.withAll)
+}
+
+// askAt reads as a stranger with no session would.
+func (r *run) askAt(group call.Group, entry int, method, argument string) client.Attempt {
 	stranger := r.auditors.NewClient(client.Options{Entries: r.net.entries[entry][:1]})
 	defer func() { _ = stranger.Close() }() // it only reads
-	sample := samples[sampleOf(group.Function)]
-	req := client.Request{Function: group.Function, Group: group.Name, Method: sample.readAll, Argument: []byte(sample.withAll)}
+	req := client.Request{Function: group.Function, Group: group.Name, Method: method, Argument: []byte(argument)}
 	read := client.Attempt{Request: req, Entry: r.net.nodes[entry].Name, Sent: time.Now()}
 	reply, err := stranger.Call(r.ctx, req)
 	read.Received, read.Reply, read.Err = time.Now(), reply, refusal(err)
