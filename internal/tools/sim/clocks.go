@@ -24,7 +24,7 @@ func (m *machine) timeAhead() time.Duration {
 func (w *world) returnToClocks(machines []*machine) {
 	w.awaitOneTime(machines)
 	if machines[0].timeAhead().Abs() < service.ClockReach-timesAgreeWithin {
-		w.awaitClocks(machines, 8*service.ClockReach + progressWithin) // the time runs an eighth fast or slow
+		w.awaitClocks(machines, 8*service.ClockReach+progressWithin) // the time runs an eighth fast or slow
 	} else {
 		w.acceptClocks(machines)
 	}
