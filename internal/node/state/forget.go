@@ -27,7 +27,8 @@ const (
 func (d *Draft) Forget(now int64) {
 	r := &d.Header.Requests
 	r.ForgetAt = min(r.ForgetAt, r.Age+keepAtLeast)
-	if r.Newest == 0 || r.Age < r.ForgetAt || r.bytes() < busyRecords*recordBytes && r.Newest >= now-keepUsually {
+	paused := max(now-r.Newest, r.Newest-now) > keepUsually // an ID from the future may hide a pause
+	if r.Newest == 0 || r.Age < r.ForgetAt || !paused && r.bytes() < busyRecords*recordBytes {
 		return
 	}
 	before, absent := d.pinned()
