@@ -33,12 +33,13 @@ var layers = []layer{
 	{"build", "tools/project samples/internal/recipe samples/internal/generate", "sandbox guest"},
 	{"sandbox", "sandbox sandbox/wasm sandbox/quickjs", "crew contracts entries"},
 	{"guest", "guest samples", "entries"},
+	{"index", "node/index", "formats contracts entries"},
 	{"formats", "node/state node/keyspace", "tokens contracts entries"},
 	{"tokens", "session wire", "contracts"},
 	{"policy", "node/placement", "contracts"},
 	{"contracts", "call env function member service version node/mutant node/intake", "entries"},
 	{"entries", "guest/entry", ""},
-	{"node", "", "formats tokens policy contracts"},
+	{"node", "", "index formats tokens policy contracts"},
 }
 
 // The node must get the world from its Env, or the simulator could not replay it.
@@ -73,7 +74,7 @@ func TestImportsGoOneWay(t *testing.T) {
 				if to := layerOf(own); to != from && !slices.Contains(strings.Fields(from.uses), to.name) {
 					t.Errorf("%s, of the %s layer, imports %s, of the %s layer", path, from.name, own, to.name)
 				}
-			} else if slices.Contains([]string{"node", "formats", "tokens", "policy"}, from.name) && (slices.Contains(worldly, imported) || slices.Contains(worldly, filepath.Dir(imported))) {
+			} else if slices.Contains([]string{"node", "index", "formats", "tokens", "policy"}, from.name) && (slices.Contains(worldly, imported) || slices.Contains(worldly, filepath.Dir(imported))) {
 				t.Errorf("%s must be deterministic, but imports %s", path, imported)
 			}
 		}

@@ -110,6 +110,36 @@ func TestAnIndexWithNoRoomIsSeldomTriedAgain(t *testing.T) {
 	}
 }
 
+func TestAPrefixThatWasEmptyForAWhileGetsItsIndex(t *testing.T) {
+	r, q, gone := newCrowd(100, 1<<30), top("n/", 3), writes{}
+	for key := range crowd(100) {
+		gone[key] = entry.Entry{}
+	}
+	r.once(1, q)
+	r.write(1, gone)
+	r.warm(1, q)
+	r.write(1, crowd(100))
+	r.warm(1, q)
+	if _, exerted := r.once(1, q); exerted > 10 {
+		t.Errorf("it did the work of %d keys", exerted)
+	}
+}
+
+func TestARunMayAskForMoreIndexesThanThereIsRoomFor(t *testing.T) {
+	for _, budget := range []int64{5 << 10, 1 << 30} {
+		r := newCrowd(10_000, budget)
+		c := r.within(1, nil)
+		for i := range 90 * (scansFirst + 1) {
+			if q := top(fmt.Sprint("n/", 10+i%90), 3); c.ask(q) != c.scan(q) {
+				t.Fatalf("query %d differs from a scan", i)
+			}
+		}
+		if c.Close(); len(r.slots[1]) > mostPerSlot || r.bytes > budget {
+			t.Errorf("%d indexes take %d bytes of %d", len(r.slots[1]), r.bytes, budget)
+		}
+	}
+}
+
 func TestTheBudgetCountsWhatAnIndexTakes(t *testing.T) {
 	heap := func() int64 {
 		var stats runtime.MemStats

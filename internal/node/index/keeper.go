@@ -10,7 +10,6 @@ import (
 	"container/list"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"tagalong/internal/node/mutant"
@@ -38,7 +37,7 @@ type Keeper struct {
 	now       time.Duration
 
 	budget, bytes int64
-	building      atomic.Int64 // the bytes of the trees that calls hold, which have as large a budget again
+	building      int64 // set aside for builders, who have as large a budget again
 }
 
 // kept is an index, or the want of one.
@@ -55,14 +54,17 @@ type kept struct {
 
 	// While it has no tree:
 	demand
-	builder     atomic.Pointer[use]
+	hasBuilder  bool
 	readers     int      // that run beside the node
 	missed      []change // by those
 	missedBytes int64
 }
 
-// demand is how often a prefix has been scanned, and how many keys it had.
-type demand struct{ scans, keys int }
+// demand is how often a prefix has been scanned, and the least that its tree would hold.
+type demand struct {
+	scans, keys int
+	treeBytes   int64
+}
 
 // New keeps indexes of a store's prefixes with so many keys or more, in so many bytes.
 func New(store *state.Store, leastKeys int, budget int64) *Keeper {
@@ -77,10 +79,13 @@ func (k *Keeper) Tick(now time.Duration) {
 	k.trim()
 }
 
+// Serves reports whether a slot has an index, or wants one.
+func (k *Keeper) Serves(slot state.Slot) bool { return len(k.slots[slot]) > 0 }
+
 // Changing implements state.Observer.
 func (k *Keeper) Changing(slot state.Slot, ch state.Change) {
 	key, ok := ch.ValueKey()
-	if !ok || len(k.slots[slot]) == 0 || ch.Deleted && mutant.On("index misses a delete") {
+	if !ok || !k.Serves(slot) || ch.Deleted && mutant.On("index misses a delete") {
 		return
 	}
 	var made *change

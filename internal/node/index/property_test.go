@@ -165,7 +165,7 @@ func play(t *testing.T, seed uint64) {
 	for _, end := range ends {
 		end()
 	}
-	if w.Tick(keepUnused); w.bytes != 0 || w.building.Load() != 0 || len(w.slots) != 0 {
-		t.Errorf("%d bytes are left in %d slots, and %d in builds", w.bytes, len(w.slots), w.building.Load())
+	if w.Tick(keepUnused); w.bytes != 0 || w.building != 0 || len(w.slots) != 0 {
+		t.Errorf("%d bytes are left in %d slots, and %d in builds", w.bytes, len(w.slots), w.building)
 	}
 }

@@ -13,6 +13,8 @@ import (
 const (
 	// buildPrice is what a build exerts itself for each key before it begins, so that a large one leaves the turn at once.
 	buildPrice = 16
+	// ownBytes is what any run may build with nothing set aside: as much again as the sandbox holds for it.
+	ownBytes = 16 << 20
 	// scansAfterNoRoom come before the next attempt at a build.
 	scansAfterNoRoom = 64
 )
@@ -24,18 +26,19 @@ type Reader struct {
 	slot   state.Slot
 	beside bool // the run may be on another goroutine, so it can't ask the keeper
 	uses   []*use
+	taken  int64 // by the trees that it has built
 }
 
 // use is what a run knows of one index, and has done with it.
 type use struct {
 	subject
-	kept     *kept // nil if the keeper had none when the run began
-	tree     *tree
-	earlier  demand
-	own      demand
-	asked    bool
-	built    bool
-	reserved int64 // of the keeper's building
+	kept    *kept // nil if the keeper had none when the run began
+	tree    *tree
+	earlier demand
+	own     demand
+	asked   bool
+	built   bool
+	granted int64 // of the keeper's building, if it is to build for all
 }
 
 // Within gives the Reader for a run within this turn. It must be closed before the Store changes.
@@ -48,9 +51,19 @@ func (k *Keeper) Beside(values *state.Values, slot state.Slot) Reader {
 		if x.readers++; x.tree != nil && x.frozen == nil {
 			x.frozen = x.tree.snapshot()
 		}
-		r.uses = append(r.uses, &use{subject: x.subject, kept: x, tree: x.frozen, earlier: x.demand})
+		r.uses = append(r.uses, k.lend(x, x.frozen))
 	}
 	return r
+}
+
+// lend has one run at a time build an index that is due.
+func (k *Keeper) lend(x *kept, t *tree) *use {
+	u := &use{subject: x.subject, kept: x, tree: t, earlier: x.demand}
+	if t == nil && x.scans >= scansFirst && x.keys >= k.leastKeys && !x.hasBuilder && k.building+x.treeBytes <= k.budget {
+		x.hasBuilder, u.granted = true, x.treeBytes
+		k.building += u.granted
+	}
+	return u
 }
 
 // Leaders implements function.Index.
@@ -102,7 +115,7 @@ func (r *Reader) open(span function.Span, o order) (*view, query.Scan) {
 	return nil, func(visit func([]byte, entry.Entry) bool) {
 		u.own = demand{scans: u.own.scans + 1}
 		span.Scan(func(key []byte, e entry.Entry) bool {
-			u.own.keys++
+			u.own.keys, u.own.treeBytes = u.own.keys+1, u.own.treeBytes+itemBytes+int64(len(key)+len(e.Bytes))
 			return visit(key, e)
 		})
 	}
@@ -122,8 +135,8 @@ func (r *Reader) useOf(s subject, base state.Keys) *use {
 	u := &use{subject: s}
 	if !r.beside {
 		r.slot = stored.InSlot()
-		if u.kept = r.keeper.find(r.slot, s); u.kept != nil {
-			u.tree, u.earlier = u.kept.tree, u.kept.demand
+		if x := r.keeper.find(r.slot, s); x != nil {
+			u = r.keeper.lend(x, x.tree)
 		}
 	}
 	r.uses = append(r.uses, u)
@@ -135,30 +148,22 @@ func (r *Reader) shouldBuild(u *use) bool {
 	if u.own.scans != 0 {
 		return u.own.scans >= scansFirst && u.own.keys >= r.keeper.leastKeys
 	}
-	return u.earlier.scans >= scansFirst && (u.kept.builder.CompareAndSwap(nil, u) || u.kept.builder.Load() == u) // a run may start again
+	return u.granted > 0
 }
 
 func (r *Reader) build(u *use, span function.Span, base state.Keys) {
 	span.Exert(buildPrice*max(u.earlier.keys, u.own.keys), 0)
 	span.Entries, span.Written = state.Values{Keys: base}.Entries, nil // at time zero nothing has ended
-	t, fits := newTree(u.order), true
+	t, room := newTree(u.order), min(u.granted+max(ownBytes-r.taken, 0), r.keeper.budget)
 	span.Scan(func(key []byte, e entry.Entry) bool {
 		t.apply(change{next: newItem(key, e)})
-		fits = r.reserve(u, t.bytes)
-		return fits
+		return t.bytes <= room
 	})
-	if fits {
-		u.tree, u.built = t, true
+	if t.bytes <= room {
+		u.tree, u.built, r.taken = t, true, r.taken+t.bytes
 	} else {
-		r.reserve(u, 0)
 		u.own.scans = -scansAfterNoRoom
 	}
-}
-
-func (r *Reader) reserve(u *use, bytes int64) (fits bool) {
-	total := r.keeper.building.Add(bytes - u.reserved)
-	u.reserved = bytes
-	return total <= r.keeper.budget
 }
 
 // Close tells the keeper, within a turn, what the run has asked for and built.
@@ -167,11 +172,11 @@ func (r *Reader) Close() {
 		return
 	}
 	for _, u := range r.uses {
-		if r.reserve(u, 0); u.asked && (u.kept != nil || u.own.keys >= r.keeper.leastKeys) {
+		if r.keeper.building -= u.granted; u.asked && (u.kept != nil || u.own.keys >= r.keeper.leastKeys) {
 			r.handIn(u, r.keeper.touch(r.slot, u.subject))
 		}
 		if x := u.kept; x != nil && x.place != nil {
-			if x.builder.CompareAndSwap(u, nil); r.beside {
+			if x.hasBuilder = x.hasBuilder && u.granted == 0; r.beside {
 				x.readers--
 			}
 			if x.readers == 0 || x.tree != nil {
@@ -185,7 +190,9 @@ func (r *Reader) Close() {
 }
 
 func (r *Reader) handIn(u *use, x *kept) {
-	x.demand = demand{min(x.scans+u.own.scans, scansFirst), max(x.keys, u.own.keys)}
+	if u.own.scans != 0 {
+		x.demand = demand{min(x.scans+u.own.scans, scansFirst), u.own.keys, u.own.treeBytes}
+	}
 	// Only the want that was there when a snapshot was taken knows what has changed since.
 	if u.built && x.tree == nil && (x == u.kept || !r.beside) {
 		x.tree = u.tree

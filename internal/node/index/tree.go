@@ -42,8 +42,10 @@ func (it item) entry() entry.Entry {
 	return entry.Entry{Kind: it.kind, Bytes: it.pair[it.keyBytes:], Expires: it.expires}
 }
 
-// bytes is about what it takes in a tree, whose nodes are not full.
-func (it item) bytes() int64 { return 88 + int64(len(it.pair)) }
+// itemBytes is about what an item takes in a tree, whose nodes are not full, besides its pair.
+const itemBytes = 88
+
+func (it item) bytes() int64 { return itemBytes + int64(len(it.pair)) }
 
 func (it item) before(other item) bool {
 	return it.code < other.code || it.code == other.code && bytes.Compare(it.key(), other.key()) < 0
