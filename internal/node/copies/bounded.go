@@ -73,9 +73,20 @@ func (r *replica) serveBounded(q *Request) {
 // serveBesideEnds runs a read on a copy in which some key may have ended. The owner may have renewed that in time,
 // and then the group was never without it. So only the owner can answer a read that meets one.
 func (r *replica) serveBesideEnds(q *Request, job *invoke.Job, keys *state.EndWatch) {
-	if outcome, finished := r.keeper.invoker.Try(job, keys); finished && !keys.Met {
-		q.finishRead(outcome)
-	} else {
+	iv := r.keeper.invoker
+	finish := func(outcome function.Outcome) {
+		if keys.Met {
+			q.Forward(call.Stale)
+		} else {
+			q.finishRead(outcome)
+		}
+	}
+	switch outcome, finished := iv.Try(job, keys); {
+	case finished:
+		finish(outcome)
+	case iv.Indexes.Serves(r.Slot): // it may be slow only to build an index, which passes by most keys
+		iv.Run(job, state.NewDraft(r.Header, r), r.Slot, finish)
+	default:
 		q.Forward(call.Stale)
 	}
 }

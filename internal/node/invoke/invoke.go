@@ -210,9 +210,14 @@ func (iv *Invoker) ran(job *Job, outcome *function.Outcome) {
 }
 
 // Run runs a job that Try gave up on beside the node, on the draft as it is now. The draft is of the given slot.
+// If Try was given an EndWatch, that goes on watching.
 func (iv *Invoker) Run(job *Job, d *state.Draft, slot state.Slot, done func(function.Outcome)) {
 	keys, thaw := iv.freeze(job, slot)
-	job.values.Keys = d.Fork(keys)
+	if watch, ok := job.values.Keys.(*state.EndWatch); ok && !mutant.On("a copy's slow read overlooks an ended key") {
+		watch.Keys = d.Fork(keys)
+	} else {
+		job.values.Keys = d.Fork(keys)
+	}
 	job.reader, job.Index = iv.Indexes.Beside(&job.values, slot), &job.reader
 	iv.Catalog.Runner.Run(&job.Invocation, func(outcome function.Outcome) {
 		job.reader.Close()
