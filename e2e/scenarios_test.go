@@ -54,6 +54,24 @@ func TestScenarios(t *testing.T) {
 	)
 }
 
+func TestACrowdRaidsInAParkOverTLS(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, "far-6-dense", "--tls")
+	r := c.Run("replay", "park", "--players", "100", "--duration", "6s", "--outage-max", "1s", "--json")
+	wantRows(t, r, "hits in a raid", "sessions' call 1", "on a player's own socket")
+	got := decode[struct {
+		Run     struct{ Client string }
+		Events  map[string]int
+		Timings map[string]struct{ Count int }
+	}](t, r.Stdout)
+	if got.Run.Client != "TLS WebSocket" || got.Events["watchers who saw their raid's last hit"] != 100 || got.Timings["from a raid's timer to a watcher"].Count == 0 {
+		t.Errorf("%+v", got)
+	}
+	if called := c.Run("call", "score/team", "get"); called.Code != 0 {
+		t.Errorf("other commands don't trust the city: %v", called)
+	}
+}
+
 // The radio makes every call late, so the first part gives up long before its end. The second is killed.
 func TestARunThatGoesWrongStopsEarlyAndKeepsItsRecords(t *testing.T) {
 	t.Parallel()

@@ -80,7 +80,7 @@ func (t *target) enterAt(name string) error {
 		return err
 	}
 	node, err := cluster.Node(name)
-	t.url, t.token = node.URL, cmp.Or(t.token, cluster.Token)
+	t.url, t.token, t.tls = node.URL, cmp.Or(t.token, cluster.Token), cluster.TLS()
 	return err
 }
 

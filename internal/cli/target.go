@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"os"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tagalong/client"
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/tools/local"
@@ -24,8 +26,9 @@ const (
 // target is the cluster that a command talks to.
 type target struct {
 	dir, url, token string
-	avoid           string // a node of --dir not to ask
-	asPlayer        bool   // prefer edges
+	avoid           string      // a node of --dir not to ask
+	asPlayer        bool        // prefer edges
+	tls             *tls.Config // of the cluster in --dir, once that is open
 }
 
 // targetFlags adds --dir, --url and --token to a command and those below it.
@@ -50,6 +53,7 @@ func (t *target) entries() (urls []string, token string, err error) {
 	if err != nil {
 		return nil, "", err
 	}
+	t.tls = cluster.TLS()
 	// Running nodes come first, and among them regionals, which are the safer place for the admin token.
 	rank := func(n local.Node) string {
 		return fmt.Sprint(n.State != "" && n.State != local.Running, (n.Kind == member.Edge) != t.asPlayer)
@@ -72,7 +76,7 @@ func (t *target) run(do action) func(*cobra.Command, []string) error {
 		if err != nil {
 			return err
 		}
-		cluster := operate.Connect(urls, token)
+		cluster := operate.ConnectWith(urls, client.Config{Token: token, TLS: t.tls})
 		cluster.Entry(cmd.Context())
 		return do(cmd, cluster, args)
 	}

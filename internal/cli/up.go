@@ -95,13 +95,15 @@ With --machines it starts only this machine's share. Run it on each machine with
 	index := flags.Int("machine", 0, "with --machines: this machine's `position` in the list, from 0")
 	listen := flags.String("listen", "", "with --machines: the `host` to listen on, if not this machine's name in the list")
 	found := flags.Bool("found", false, "with --machines: this is a new cluster; without it an empty DIR only joins")
+	secure := flags.Bool("tls", false, "serve HTTPS, with a self-signed certificate that DIR/cluster.json holds")
 	cmd.MarkFlagsRequiredTogether("machines", "machine")
+	cmd.MarkFlagsMutuallyExclusive("machines", "tls")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		opts, err := where.options()
 		if err != nil {
 			return err
 		}
-		opts.Placement = *placement
+		opts.Placement, opts.TLS = *placement, *secure
 		if opts.Share != nil {
 			opts.Share.Index, opts.Share.Listen, opts.Share.Found = *index, *listen, *found
 		} else if *listen != "" {

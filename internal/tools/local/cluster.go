@@ -29,6 +29,8 @@ const (
 type Cluster struct {
 	Token     string `json:"token"`
 	Placement string `json:"placement"`
+	// Certificate, in PEM, is what the nodes serve HTTPS with, if they do.
+	Certificate string `json:"certificate,omitempty"`
 	// Nodes are in the order of City.Nodes.
 	Nodes []Node     `json:"nodes"`
 	City  *city.City `json:"-"`

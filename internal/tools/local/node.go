@@ -43,6 +43,9 @@ func (n *node) launch() Launch {
 		ClientListen: s.listen.address(self.offset), PeerListen: s.listen.address(self.offset + 1),
 		RoundTrips: map[string]time.Duration{}, Jitter: c.Jitter(), LinkMbit: c.LinkMbit, Switchboard: s.switchboardPath(), SyncTime: c.SyncTime(),
 	}
+	if s.opts.TLS {
+		l.HTTPSFile = s.dir.path(privateDir, httpsFile)
+	}
 	l.DeploySamples = n.process == nil && self.Name == l.Seeds[0].Name
 	for _, peer := range c.Nodes {
 		l.RoundTrips[peer.Name] = c.RoundTrip(self.Profile, peer)
@@ -153,7 +156,7 @@ func (n *node) health(ctx context.Context) (status int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := n.supervisor.cluster.Transport().RoundTrip(req)
 	if err != nil {
 		return 0, err
 	}

@@ -24,7 +24,7 @@ func (s *Supervisor) awaitCalls(ctx context.Context) error {
 	var removed sync.Map
 	go s.findRemoved(ctx, &removed)
 	_ = s.onAll(func(n *node) error {
-		admin := client.NewAdmin(n.url(), client.Config{Token: s.token()})
+		admin := client.NewAdmin(n.url(), client.Config{Token: s.token(), TLS: s.cluster.TLS()})
 		defer admin.Close()
 		n.mu.Lock()
 		p := n.process
@@ -52,7 +52,7 @@ func (s *Supervisor) findRemoved(ctx context.Context, removed *sync.Map) {
 			return
 		case <-time.After(time.Second):
 		}
-		admin := client.NewAdmin(regionals[i%len(regionals)].URL, client.Config{Token: s.token()})
+		admin := client.NewAdmin(regionals[i%len(regionals)].URL, client.Config{Token: s.token(), TLS: s.cluster.TLS()})
 		members, _ := admin.Members(ctx) // the next regional may know
 		admin.Close()
 		for _, m := range members {

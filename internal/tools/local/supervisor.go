@@ -39,6 +39,7 @@ type Options struct {
 	Executable string       // the tagalong binary; empty means this process's
 	Log        *slog.Logger // told of slow starts and of crashes
 	Share      *Share       // nil runs the whole city on loopback
+	TLS        bool         // the nodes serve HTTPS; only on loopback
 }
 
 // Share says which part of a city that spans machines is this one's. All machines need the same City, Machines, Loads and Secrets.
@@ -152,7 +153,14 @@ func (s *Supervisor) claim(ctx context.Context) (err error) {
 	if s.secrets, err = s.dir.secrets(given, func(root pki.Root) (string, error) { return s.learnFounding(ctx, root) }); err != nil {
 		return err
 	}
+	var certificate string
+	if s.opts.TLS {
+		if certificate, err = s.serveHTTPS(); err != nil {
+			return fmt.Errorf("make a certificate: %w", err)
+		}
+	}
 	s.cluster = describe(c, s.slots, share.Machines, s.secrets.AdminToken, s.opts.Placement)
+	s.cluster.Certificate = certificate
 	return s.dir.saveCity(c)
 }
 

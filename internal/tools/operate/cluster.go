@@ -29,9 +29,14 @@ type Cluster struct {
 
 // Connect prefers the URLs in their order. There must be at least one.
 func Connect(urls []string, token string) *Cluster {
+	return ConnectWith(urls, client.Config{Token: token})
+}
+
+// ConnectWith is Connect for those who need more than a token.
+func ConnectWith(urls []string, access client.Config) *Cluster {
 	c := &Cluster{}
 	for _, url := range urls {
-		c.entries = append(c.entries, client.NewAdmin(url, client.Config{Token: token}))
+		c.entries = append(c.entries, client.NewAdmin(url, access))
 	}
 	return c
 }

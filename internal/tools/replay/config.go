@@ -137,7 +137,7 @@ func (c *Config) Validate() error {
 	require(c.Trace == nil || s.movement == game.Everyday && s.cast == nil, "%s has movement of its own: play a trace with steady, flaky, commute or blackout", s.name)
 	require(c.Sample == 0 || c.Sample == 1 || s.cast == nil, "%s always checks every group", s.name)
 	require(slices.Contains([]string{"", edgeOutages, domainOutages, busiestOutages}, c.Outages), "unknown outages %q: use edges, domains or busiest", c.Outages)
-	require(c.Outages == "" || s.flaky, "%s has no outages to choose: use flaky, commute or day", s.name)
+	require(c.Outages == "" || s.flaky, "%s has no outages to choose: use flaky, commute, day or park", s.name)
 	require(c.Outages != busiestOutages || c.Duration == 0 || c.Duration >= busiestBack+busiestOut, "an outage of the busiest cell needs a run of %v at least", busiestBack+busiestOut)
 	require(c.Capacity == 0 || s.name == overloadScenario, "only overload takes a capacity")
 	require(c.Rate == 0 || s.name != overloadScenario, "overload chooses its own rates: give --capacity in place of --rate")
@@ -186,6 +186,9 @@ func (c *Config) complete(s *scenario, place *city.City) (commuters float64, err
 	c.Duration = cmp.Or(c.Duration, usual.duration)
 	if s.movement == game.Daily { // a session is a sixth of the run, but not so short that its calls crowd
 		usual.speedup = float64(game.SessionLasts) / float64(min(max(c.Duration/6, 20*time.Second), c.Duration/3, game.SessionLasts))
+	}
+	if s.movement == game.Gathering {
+		c.Warm, c.OwnSockets = true, cmp.Or(c.OwnSockets, AllSockets)
 	}
 	c.Speedup = cmp.Or(c.Speedup, usual.speedup)
 	c.MovesPerMinute = cmp.Or(c.MovesPerMinute, s.movesPerMinute)
@@ -238,6 +241,9 @@ func (r *run) describe() report.Run {
 	}
 	if r.HTTP {
 		run.Client = "HTTP"
+	}
+	if strings.HasPrefix(r.cluster.Nodes[0].URL, "https:") {
+		run.Client = "TLS " + run.Client
 	}
 	if r.Part.Of > 1 {
 		run.Part = r.Part.Index + 1

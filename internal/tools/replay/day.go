@@ -91,6 +91,9 @@ func (c *crew) turn(t game.Turn) {
 		// The server speaks for the player, since it may call all of its groups.
 		p.app.Load().server.Here(playerID(p.number))
 	})
+	if c.raids != nil {
+		go c.raids.watch(c.raids.raiders[p.number], p.app.Load().player)
+	}
 }
 
 // dayRows gives the rows of the report that a player's next call counts in.

@@ -40,6 +40,7 @@ type lanternfield struct {
 	numbers []int // of this part's players
 	players []*player
 	crews   []*crew // by lane
+	raids   *park   // nil in other scenarios
 }
 
 // crew is the players of one lane, who trade with no others. The lane's goroutine owns it.
@@ -186,7 +187,7 @@ func (l *lanternfield) prepare() error {
 }
 
 func (l *lanternfield) setup() []iter.Seq[*step] {
-	if l.world.Movement == game.Daily {
+	if l.world.Movement == game.Daily || l.raids != nil {
 		return l.setUpDay()
 	}
 	for _, p := range l.players {
@@ -335,6 +336,10 @@ func (l *lanternfield) locate(p *player, at time.Duration) {
 }
 
 func (c *crew) act(at time.Duration, p *player, action game.Action) {
+	if c.raids != nil && c.random.Float64() < raidShare {
+		c.send(at, p, c.raids.hit(p))
+		return
+	}
 	var s *step
 	own := 0 // which of the player's groups it is, if it is personal
 	switch action {

@@ -48,14 +48,15 @@ type account struct {
 
 // ledger counts results. While the clock runs it belongs to one goroutine.
 type ledger struct {
-	run      *run
-	tally    *report.Tally
-	results  chan *result
-	blame    *blame
-	mu       sync.Mutex // guards accounts and tally against the many goroutines of untimed calls and forced moves
-	accounts map[call.Group]*account
-	first    vitals
-	shown    []vitals // of the last few seconds
+	run        *run
+	tally      *report.Tally
+	results    chan *result
+	blame      *blame
+	mu         sync.Mutex // guards accounts and tally against the many goroutines of untimed calls and forced moves
+	accounts   map[call.Group]*account
+	heardWrong bool
+	first      vitals
+	shown      []vitals // of the last few seconds
 }
 
 func newLedger(r *run, players *lanternfield) *ledger {
@@ -71,6 +72,14 @@ func (l *ledger) update(change func(*report.Tally)) {
 
 func (l *ledger) problem(format string, args ...any) {
 	l.update(func(t *report.Tally) { t.Problems = append(t.Problems, fmt.Sprintf(format, args...)) })
+}
+
+// wrongAnswer needs the ledger's lock.
+func (l *ledger) wrongAnswer(group call.Group, answer []byte) {
+	if !l.heardWrong {
+		l.heardWrong = true
+		l.tally.Problems = append(l.tally.Problems, fmt.Sprintf("%s gave a wrong answer: %s", group, answer))
+	}
 }
 
 func (l *ledger) account(s *step) *account {

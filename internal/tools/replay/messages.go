@@ -18,7 +18,7 @@ func (r *run) scrape(ctx context.Context, node int, s *service.Status) {
 		return
 	}
 	req.Header.Set("Authorization", "Bearer "+r.cluster.Token)
-	resp, err := http.DefaultTransport.RoundTrip(req)
+	resp, err := r.cluster.Transport().RoundTrip(req)
 	if err != nil {
 		return
 	}

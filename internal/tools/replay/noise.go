@@ -126,9 +126,7 @@ func (n *noisemakers) burn(timing string, p *phone, group call.Group, method str
 	s.then = func(res *result) {
 		var got struct{ Ash int }
 		if res.err == nil && (json.Unmarshal(res.reply.Result, &got) != nil || got.Ash != n.ash) {
-			n.run.wrongOnce.Do(func() {
-				n.run.ledger.tally.Problems = append(n.run.ledger.tally.Problems, fmt.Sprintf("%s gave a wrong answer: %s", group, res.reply.Result))
-			})
+			n.run.ledger.wrongAnswer(group, res.reply.Result)
 		}
 	}
 	return s

@@ -8,6 +8,7 @@ package replay
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"maps"
@@ -47,6 +48,7 @@ type run struct {
 	ctx      context.Context
 	id       string
 	cluster  *local.Cluster
+	tls      *tls.Config
 	city     *city.City
 	net      *network
 	cells    []bool // by node: this part plays those who start there; nil if it plays every N-th
@@ -88,13 +90,16 @@ func Run(ctx context.Context, cluster *local.Cluster, cfg Config) (*report.Repor
 		defer func() { _ = os.RemoveAll(scratch) }()
 		cfg.History = filepath.Join(scratch, "history.zst")
 	}
-	r, err := newRun(ctx, cluster, cfg)
+	playing, stop := context.WithCancel(ctx)
+	defer stop()
+	r, err := newRun(playing, cluster, cfg)
 	if err != nil {
 		return nil, err
 	}
 	if err = r.perform(); err != nil && r.start.IsZero() {
 		r.callOff(err)
 	}
+	stop()
 	err = errors.Join(err, r.close())
 	if r.Part.Of > 1 && r.lanes[0].air.Load() != nil { // the other parts can't be checked without what this one did
 		if err != nil {
@@ -163,14 +168,14 @@ func newRun(ctx context.Context, cluster *local.Cluster, cfg Config) (*run, erro
 	if err != nil {
 		return nil, err
 	}
-	r := &run{Config: cfg, ctx: ctx, cluster: cluster, city: cluster.City, net: newNetwork(cluster.City), padding: newPadding(cfg.GroupBytes)}
+	r := &run{Config: cfg, ctx: ctx, cluster: cluster, tls: cluster.TLS(), city: cluster.City, net: newNetwork(cluster.City), padding: newPadding(cfg.GroupBytes)}
 	// Each run has groups of its own, so a cluster can be played again.
 	if r.id = strconv.FormatInt(time.Now().UnixMilli(), 36); !cfg.Start.IsZero() {
 		r.id = strconv.FormatInt(cfg.Start.UnixMilli(), 36)
 	}
 	r.id = cmp.Or(cfg.Name, r.id)
 	r.addLane()
-	access := client.Config{Token: cluster.Token, HTTP: cfg.HTTP}
+	access := client.Config{Token: cluster.Token, HTTP: cfg.HTTP, TLS: r.tls}
 	for _, node := range cluster.Nodes {
 		r.admins = append(r.admins, client.NewAdmin(node.URL, access))
 	}
@@ -274,7 +279,7 @@ func (r *run) perform() error {
 			return err
 		}
 	}
-	if r.game != nil && r.game.world.Movement == game.Daily {
+	if r.game != nil && (r.game.world.Movement == game.Daily || r.game.raids != nil) {
 		r.night()
 	}
 	unquiet := keepQuiet(r.Rate / float64(r.Part.Of))

@@ -63,6 +63,11 @@ var scenarios = []*scenario{
 		resize: func(s *size) { s.players, s.rate, s.duration = 50_000, 5000, time.Minute },
 	},
 	{
+		name: "park", about: "20,000 players arrive within two minutes and raid, while an edge is always out", minAnswered: 0.95,
+		flaky: true, faults: flaky, movement: game.Gathering, twist: newPark,
+		resize: func(s *size) { s.players, s.rate, s.duration = 20_000, 20_000, 3*time.Minute },
+	},
+	{
 		name: "blackout", about: "a domain, a regional and the link between two metros fail in turn", minAnswered: 0.9,
 		faults: func(r *run, random *rand.Rand) outage.Plan { return outage.Blackout(random, r.city.Nodes, r.Duration) },
 	},

@@ -60,6 +60,7 @@ var samples = map[string]struct {
 	"score":     {call.Bounded, "get", `{}`},
 	"presence":  {call.Causal, "nearby", `{"limit":1000000}`},
 	burner:      {call.Strict, "get", `{}`},
+	raidLobby:   {call.Strict, "get", `{}`},
 	"trade":     {level: call.Strict},
 	"kv":        {call.Strict, "dump", `{}`},
 }

@@ -24,7 +24,7 @@ func (r *run) credential() string {
 
 // access gives a client its token through a source, so that it tries again at a node that has yet to hear of it.
 func (r *run) access(token string, d *dialer) client.Config {
-	return client.Config{HTTP: r.HTTP, DialContext: d.dial, TokenSource: func(context.Context) (string, error) { return token, nil }}
+	return client.Config{HTTP: r.HTTP, TLS: r.tls, DialContext: d.dial, TokenSource: func(context.Context) (string, error) { return token, nil }}
 }
 
 // serverToken gives the run's credential as a game server. The first part adds it, and leaves it in a group for the others.

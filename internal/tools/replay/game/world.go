@@ -36,6 +36,7 @@ const (
 	Dithering                 // flips between neighbouring sites; half leave at half time
 	Recorded                  // Config.Tracks
 	Daily                     // sessions open and close, with travel between them
+	Gathering                 // a crowd arrives, and stays
 )
 
 // Config describes a World.
@@ -92,6 +93,8 @@ func NewWorld(cfg Config, c *city.City) (*World, error) {
 	case Daily:
 		w.Rate = w.onlineRate() * float64(w.Players) // as if all were online: see Arrivals
 		w.addStrollers(r)
+	case Gathering:
+		w.addStrollers(r)
 	case Dithering:
 		w.addDitherers(r)
 	case Recorded:
@@ -105,6 +108,9 @@ func NewWorld(cfg Config, c *city.City) (*World, error) {
 	// A player's own calls and its team's are each capped, in proportion, so that their sum is too.
 	for i, share := range zipf(r, cfg.Players, playerExponent, MaxPlayerRate/2/(w.Rate*(1-scoreShare))) {
 		w.players[i].rate = float32(share)
+	}
+	if cfg.Movement == Gathering {
+		w.planGathering(r)
 	}
 	if cfg.Movement == Daily {
 		return w, w.planDay(r, cfg.Rate)
