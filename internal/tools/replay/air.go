@@ -138,18 +138,17 @@ func (a *air) deliver(by time.Duration) {
 	}
 }
 
-// deliverIdle works on the inboxes for a beat at most, and reports whether there was anything to do.
-func (a *air) deliverIdle(by time.Duration) (worked bool) {
-	for a.now() < by+a.beat {
+// deliverIdle works on the inboxes for a part of a beat. Lanes that worked on would leave the metronome no thread.
+func (a *air) deliverIdle(by time.Duration) {
+	for until := a.now() + a.beat/4; a.now() < until; {
 		m := a.take(&a.idle, by)
 		if m == nil {
-			break
+			return
 		}
-		if worked = true; m.arrive != nil {
+		if m.arrive != nil {
 			m.arrive()
 		}
 	}
-	return worked
 }
 
 // take gives the first message that is due by a time, or nil.
@@ -189,9 +188,8 @@ func (a *air) advance(to time.Duration, stop func() bool) bool {
 		if a.deliver(max(min(now, to), now-a.mostBehind)); now >= to {
 			return true
 		}
-		if !a.deliverIdle(now) {
-			<-a.bell
-		}
+		a.deliverIdle(now)
+		<-a.bell
 	}
 	return false
 }

@@ -3,9 +3,7 @@ package report
 import (
 	"encoding/json"
 	"fmt"
-	"maps"
 	"math"
-	"slices"
 	"time"
 )
 
@@ -35,10 +33,39 @@ const bucketGrowth = 0.01
 
 // Histogram counts durations. Unlike percentiles, the histograms of several generators add up.
 type Histogram struct {
-	Buckets map[int]int64 `json:"buckets"`
+	Buckets buckets       `json:"buckets"`
 	Count   int64         `json:"count"`
 	Sum     time.Duration `json:"sum_ns"`
 	Max     time.Duration `json:"max_ns"`
+}
+
+// buckets are counts by index. JSON has only those that aren't zero.
+type buckets []int64
+
+func (b *buckets) add(bucket int, count int64) {
+	if missing := bucket + 1 - len(*b); missing > 0 {
+		*b = append(*b, make(buckets, missing)...)
+	}
+	(*b)[bucket] += count
+}
+
+func (b buckets) MarshalJSON() ([]byte, error) {
+	filled := map[int]int64{}
+	for bucket, count := range b {
+		if count != 0 {
+			filled[bucket] = count
+		}
+	}
+	return json.Marshal(filled)
+}
+
+func (b *buckets) UnmarshalJSON(data []byte) error {
+	var filled map[uint16]int64
+	err := json.Unmarshal(data, &filled)
+	for bucket, count := range filled {
+		b.add(int(bucket), count)
+	}
+	return err
 }
 
 // Add counts a duration.
@@ -49,10 +76,7 @@ func (h *Histogram) Add(d time.Duration) {
 }
 
 func (h *Histogram) fill(bucket int, count int64) {
-	if h.Buckets == nil {
-		h.Buckets = map[int]int64{}
-	}
-	h.Buckets[bucket] += count
+	h.Buckets.add(bucket, count)
 	h.Count += count
 }
 
@@ -76,11 +100,10 @@ type Spread struct {
 
 // Spread gives percentiles among total events, of which those not counted never ended. Mean and Max leave those out.
 func (h *Histogram) Spread(total int64) Spread {
-	buckets := slices.Sorted(maps.Keys(h.Buckets))
 	percentile := func(share float64) Millis {
 		left := int64(math.Ceil(share * float64(total)))
-		for _, bucket := range buckets {
-			if left -= h.Buckets[bucket]; left <= 0 {
+		for bucket, count := range h.Buckets {
+			if left -= count; left <= 0 {
 				return min(Millis(math.Expm1(float64(bucket)*bucketGrowth)/1000), MillisOf(h.Max))
 			}
 		}
