@@ -169,7 +169,7 @@ func (c *Client) Forget(function, name string) {
 // approach tells the entry which groups to expect calls for.
 func (c *Client) approach(arriving bool) {
 	now := c.elapsed()
-	var wanted []call.Request
+	wanted := make([]call.Request, 0, min(len(c.groups), maxApproaches))
 	for id, g := range c.groups {
 		if g.followed || now-g.used < recentUse {
 			wanted = append(wanted, call.Request{Group: id, Session: g.session})

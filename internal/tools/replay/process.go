@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	callsPerThread = 2000 // a second; a fifth of what one can do, since a collection takes a quarter of them
+	callsPerThread = 1500 // a second; a fifth of what one can do, since a collection may take half of them
 	fewestThreads  = 4
 	gcPercent      = 500
 )
