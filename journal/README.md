@@ -175,6 +175,9 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 - [The baseline](baseline.md)
 - [Making the generator no kinder than life](true-measure.md)
 - [Keeping the generator's timers out of the latency](replay-timing.md)
+- [Waking the generator once a beat](generator-on-a-beat.md)
+- [Phones took the file with which a fault is ordered](generator-open-files.md)
+- [A park, and how a test city serves TLS](park.md)
 - [Where the town's late calls come from](town-accounting.md)
 - [Lanternfield's size: it stands, and it is late](scale.md)
 - [The first release's figures](first-figures.md)
