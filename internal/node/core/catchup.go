@@ -40,10 +40,11 @@ func (r *Replica) trace(seq uint64, limit int) (steps []position, from state.Sta
 
 // worthSending is the most bytes of steps that cost less than a snapshot, which must also be read from the disk.
 func (r *Replica) worthSending(k *link) int {
+	const readCost = 2 << 10
 	if k.valuesOnly {
-		return 2 * int(r.Header.Bytes)
+		return readCost + int(r.Header.Bytes)
 	}
-	return 2 * int(r.Header.SnapshotBytes())
+	return readCost + int(r.Header.SnapshotBytes())
 }
 
 // farBehind reports whether some steps of the tail should go in slices.

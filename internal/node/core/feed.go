@@ -61,16 +61,17 @@ func (r *Replica) feed(all bool) {
 // send brings a link to a header, by steps if the tail or the history has them.
 func (r *Replica) send(k *link, header *state.Header, lazy bool) {
 	steps, ok := r.stepsBetween(k.base, header.Base)
-	switch {
-	case r.lead.handed && !ok:
+	if !ok && r.lead.handed {
 		return
-	case !r.lead.handed && (!ok || r.farBehind(steps)) && r.startCatchUp(k):
-		r.sendPiece(k)
-		return
-	case !ok:
-		r.startTransfer(k)
-		r.sendPiece(k)
-		return
+	}
+	if !ok || r.farBehind(steps) && !r.lead.handed {
+		if !r.startCatchUp(k) && (!ok || sizeOf(steps) > r.worthSending(k)) {
+			r.startTransfer(k)
+		}
+		if k.transfer != nil {
+			r.sendPiece(k)
+			return
+		}
 	}
 	if k.valuesOnly {
 		steps = slices.Clone(steps)

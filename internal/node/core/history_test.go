@@ -5,7 +5,9 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/state"
+	"tagalong/internal/version"
 )
 
 func TestTheHistoryKeepsEachGroupsLatestStepsWithinItsRoom(t *testing.T) {
@@ -61,5 +63,39 @@ func TestAFullHistoryAllocatesNothingForAStep(t *testing.T) {
 	}
 	if got, want := r.table.bytes, r.table.budget/4; got != want {
 		t.Errorf("eviction counts %d bytes of %d", got, want)
+	}
+}
+
+func TestASliceEndsOnlyAtAStateThatTheGroupHasPassedThrough(t *testing.T) {
+	site, seat := &link{seat: state.SeatID{Serial: copySerial}}, &link{}
+	for _, c := range []struct {
+		name          string
+		to            *link
+		with, after   func(*Replica)
+		isACheckpoint bool
+	}{
+		{"a write", seat, nil, nil, true},
+		{"a later write of no key, which may be lost", site, func(r *Replica) { r.Header.Stamp.Seq++ }, nil, false},
+		{"an earlier config, for a seat", seat, nil, func(r *Replica) { r.Header.Config.Number++ }, false},
+		{"an unpublished config, for a seat", seat, nil, func(r *Replica) { r.Header.Published++ }, false},
+		{"an earlier config, for a site", site, nil, func(r *Replica) { r.Header.Config.Number++ }, true},
+		{"a site that may not answer a slice", site, nil, func(r *Replica) { r.table.Links.Version = version.First }, false},
+	} {
+		r := &Replica{table: &Table{budget: 8 << 20, Links: new(frames.Links)}}
+		r.table.Links.Version = version.Second
+		at := state.Stamp{Seq: checkpointWrites}
+		r.Header = state.Header{Stamp: at, Base: at, Bytes: 1 << 20}
+		if c.with != nil {
+			c.with(r)
+		}
+		r.remember(step{To: at})
+		if c.after != nil {
+			c.after(r)
+		}
+		var header state.Header
+		e, _ := r.table.history.get(r.lastStep)
+		if stops := r.stopAt(&e, c.to, &header); stops != c.isACheckpoint || stops && header.Stamp != at {
+			t.Errorf("%s: stops is %v, at %v", c.name, stops, header.Stamp)
+		}
 	}
 }

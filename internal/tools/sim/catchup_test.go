@@ -147,3 +147,24 @@ var _ = tell(story{"an owner is lost while a seat is half caught up", strict, fu
 	s.pass(time.Second)
 	s.do(s.b, s.dump())
 }, nil})
+
+func TestAReplicaIsSentASnapshotIfThatIsSmallerThanWhatItMissed(t *testing.T) {
+	t.Parallel()
+	atTwoSites(t, func(s *stage) {
+		s.fill(s.owner, 20)
+		back := s.isolate(pick(s.rand, s.b, s.c))
+		s.pass(15 * time.Second)
+		for range 40 {
+			write := s.put()
+			write.arg.Key, write.arg.Value = "same", new(strings.Repeat("x", 1000))
+			s.stranger().must(write, s.owner, progressWithin)
+		}
+		s.pass(2 * time.Second)
+		before := s.owner.status().Counters.BytesCopied
+		back()
+		s.pass(6 * time.Second)
+		if sent := s.owner.status().Counters.BytesCopied - before; sent < 20_000 || sent > 35_000 {
+			s.failf("it was sent %d bytes", sent)
+		}
+	})
+}
