@@ -14,14 +14,17 @@ const (
 	step    = 2 * math.Pi / (1 << 32) // under a centimetre
 )
 
+// spot has the bits of a position's exact numbers, which tell apart those with one code.
+type spot struct{ lat, lon uint64 }
+
 // positionCode has none for numbers that are no place on the earth, though a query takes them.
-func positionCode(e entry.Entry) (code uint64, ok bool) {
+func positionCode(e entry.Entry) (code uint64, exact spot, ok bool) {
 	lat, lon, ok := query.Locate(e)
 	if !ok || math.Abs(lat) > 90 || math.Abs(lon) > 540 {
-		return 0, false
+		return 0, spot{}, false
 	}
 	north, east := uint64((lat+90)*radians/step), uint64((lon+540)*radians/step)
-	return spread(uint32(north))<<1 | spread(uint32(east)), true
+	return spread(uint32(north))<<1 | spread(uint32(east)), spot{math.Float64bits(lat), math.Float64bits(lon)}, true
 }
 
 // point is in radians.

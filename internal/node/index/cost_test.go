@@ -36,7 +36,7 @@ var usualQuestions = []struct {
 	{"bottom", top("n/", -20)},
 	{"rank", rank("n/", query.Contender{Key: "n/7", Count: 70})},
 	{"nearest", near("p/", query.Circle{Lat: 52.5e9, Lon: 13.4e9, Radius: 200_000}, 50)},
-	{"nearest from afar", near("p/", query.Circle{Lat: 48e9, Lon: 2e9, Radius: 1e12}, 50)},
+	{"nearest from afar", near("p/", query.Circle{Lat: 59e9, Lon: 18e9, Radius: 1e12}, 50)},
 }
 
 func TestAWarmQueryCostsAboutItsAnswer(t *testing.T) {
@@ -47,6 +47,21 @@ func TestAWarmQueryCostsAboutItsAnswer(t *testing.T) {
 		r.disk.reads = 0
 		if _, exerted := r.once(1, q.question); exerted > 500 || r.disk.reads > 0 {
 			t.Errorf("%s did the work of %d keys, and read %d", q.name, exerted, r.disk.reads)
+		}
+	}
+}
+
+func TestACrowdOfEqualsCostsNoMore(t *testing.T) {
+	r, all := newRig(UsualLeastKeys, 1<<30), writes{}
+	for i := range 5000 {
+		all[fmt.Sprint("n/", i)], all[fmt.Sprint("p/", i)] = entry.OfCount(70, 0), position(52.5001, 13.4)
+	}
+	all["p/x"], all["p/y"] = position(52.50010001, 13.4), position(52.50009999, 13.4) // a millimetre to each side
+	r.write(1, all)
+	for _, q := range usualQuestions {
+		r.warm(1, q.question)
+		if got, exerted := r.once(1, q.question); exerted > 500 || got != r.within(1, nil).scan(q.question) {
+			t.Errorf("%s did the work of %d keys, and got %.100q", q.name, exerted, got)
 		}
 	}
 }

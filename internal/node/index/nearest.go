@@ -60,11 +60,25 @@ func (s *search) visit(first, last uint64) {
 		return
 	}
 	if s.toPoint(first) <= s.reach {
-		s.sorted.Ascend(few[0], func(it item) bool {
-			if it.code == first {
-				s.consider(it)
+		s.visitSpots(few[0])
+	}
+}
+
+// visitSpots goes through the items of one code. Those in one spot are equally far, so only their lowest keys can matter.
+func (s *search) visitSpots(from item) {
+	for full := true; full; from = (item{code: from.code, spot: spot{from.spot.lat, from.spot.lon + 1}}) {
+		before := len(s.found)
+		full = false
+		s.sorted.Ascend(from, func(it item) bool {
+			if it.code != from.code {
+				return false
 			}
-			return it.code == first
+			if it.spot != from.spot {
+				from.spot, before = it.spot, len(s.found)
+			}
+			s.consider(it)
+			full = len(s.found)-before == s.limit
+			return !full
 		})
 	}
 }

@@ -30,7 +30,7 @@ func newWorld(seed uint64) *world {
 	w.rig = newRig(pick(w, 1, 20), pick[int64](w, 1<<30, 1<<30, 1<<30, 60<<10))
 	w.keys, w.odd = pick(w, 10, 100, 600), pick(w, 100, 3000, 1<<30)
 	w.lat, w.lon = pick(w, 0, 52.5, 90, -89.9999, 45, 180*w.Float64()-90), pick(w, 0, 180, -180, 359.999, 90, 360*w.Float64()-180)
-	w.spread = pick(w, 1e-7, 1e-5, 0.002, 0.002, 1, 100)
+	w.spread = pick(w, 2e-8, 1e-7, 1e-5, 0.002, 0.002, 1, 100)
 	w.grid = w.spread / pick(w, 1, 8, 1e6)
 	return w
 }

@@ -24,7 +24,8 @@ type subject struct {
 
 // item is a copy of a key and its entry, so that a query needn't go to the disk.
 type item struct {
-	code     uint64 // by which it is sorted, and then by its key
+	code     uint64 // by which it is sorted, then by its spot, and then by its key
+	spot     spot
 	expires  int64
 	pair     []byte // never changed
 	keyBytes int32
@@ -43,12 +44,20 @@ func (it item) entry() entry.Entry {
 }
 
 // itemBytes is about what an item takes in a tree, whose nodes are not full, besides its pair.
-const itemBytes = 88
+const itemBytes = 112
 
 func (it item) bytes() int64 { return itemBytes + int64(len(it.pair)) }
 
 func (it item) before(other item) bool {
-	return it.code < other.code || it.code == other.code && bytes.Compare(it.key(), other.key()) < 0
+	switch {
+	case it.code != other.code:
+		return it.code < other.code
+	case it.spot.lat != other.spot.lat:
+		return it.spot.lat < other.spot.lat
+	case it.spot.lon != other.spot.lon:
+		return it.spot.lon < other.spot.lon
+	}
+	return bytes.Compare(it.key(), other.key()) < 0
 }
 
 type items = btree.BTreeG[item]
@@ -97,16 +106,16 @@ func (t *tree) places(it item, visit func(in *items, it item)) {
 	if it.pair == nil {
 		return
 	}
-	codeOf := countCode
-	if t.order == byPosition {
-		codeOf = positionCode
+	var ok bool
+	if t.order == byCount {
+		it.code, ok = countCode(it.entry())
+	} else {
+		it.code, it.spot, ok = positionCode(it.entry())
 	}
-	code, ok := codeOf(it.entry())
 	if !ok {
 		visit(t.unsorted, it)
 		return
 	}
-	it.code = code
 	if visit(t.sorted, it); t.order == byCount && it.expires != 0 {
 		it.code = uint64(it.expires)
 		visit(t.ending, it)
