@@ -74,8 +74,9 @@ func List[T any](keys iter.Seq2[string, []byte]) []T {
 		}
 		return all
 	}
-	for _, value := range Each[T](keys) {
-		all = append(all, value)
+	for key, text := range keys { // in place, since a value of its own would be allocated
+		all = append(all, *new(T))
+		decode(key, text, &all[len(all)-1])
 	}
 	return all
 }
