@@ -12,4 +12,5 @@ connections to each node, for minting names, and opens any number to one that is
 | **Count the connections** | Chosen. Phones stop short of the server's share, and the server short of the run's. As many players as before have their own sockets |
 
 A refused dial fails at once, as it would have in the kernel, and the client tries again later. That can cost a call its time, so the report counts the refusals.
+Against a stub, the district's `commute` had all of 20,000 files open within 40 s, and now stops at about 19,200. So its phones do meet their share, and fewer of them would be refused less.
 `TestPhonesLeaveOpenFilesForTheRestOfTheRun` holds the shares apart.
