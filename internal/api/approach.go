@@ -2,6 +2,7 @@ package api
 
 import (
 	"hash/maphash"
+	"sync"
 	"time"
 
 	"tagalong/internal/api/schema"
@@ -16,7 +17,7 @@ const (
 )
 
 // approach gives the work that passes a hint to the node, or nil if the hint is dropped. Hints are the first thing to go under load.
-func (s *Server) approach(who identity, req call.Request, arriving bool) func(service.Node) {
+func (s *Server) approach(who *identity, req *call.Request, arriving bool) func(service.Node) {
 	if req.Group.Function == "" {
 		return s.summon(who, req.Group.Name)
 	}
@@ -26,20 +27,48 @@ func (s *Server) approach(who identity, req call.Request, arriving bool) func(se
 	if who.Kind == call.Player && (who.player.Spend(time.Now()) != nil || !s.known.Load().manifests[req.Group.Function].Opens(who.Caller, req.Group.Name)) {
 		return nil
 	}
-	return func(n service.Node) {
-		// A hundred players remind this entry of one neighbourhood. Only one who has just arrived may bring news.
-		if fresh := s.approaches.add(req.Group, time.Now()); fresh || arriving {
-			n.Approach(req.Group, req.Session, who.Caller)
-		}
-	}
+	return s.newHint(hint{group: req.Group, session: req.Session, caller: who.Caller, arriving: arriving})
 }
 
 // summon is approach for all the groups that are named for a player.
-func (s *Server) summon(who identity, player string) func(service.Node) {
+func (s *Server) summon(who *identity, player string) func(service.Node) {
 	if len(player) > call.MaxNameBytes || s.cfg.Host.Backlog() > maxBacklog/4 || who.Kind == call.Player && who.player.Spend(time.Now()) != nil {
 		return nil
 	}
-	return func(n service.Node) { n.Approach(call.Group{Name: player}, "", who.Caller) }
+	return s.newHint(hint{group: call.Group{Name: player}, caller: who.Caller, arriving: true})
+}
+
+// A hint is an approach that waits for its turn. It is used again, with its bound method.
+type hint struct {
+	group    call.Group
+	session  string
+	caller   call.Caller
+	arriving bool
+
+	recent *recentGroups
+	work   func(service.Node)
+}
+
+var hints sync.Pool
+
+func (s *Server) newHint(content hint) func(service.Node) {
+	h, _ := hints.Get().(*hint)
+	if h == nil {
+		h = new(hint)
+		h.work = h.pass
+	}
+	content.recent, content.work = &s.approaches, h.work
+	*h = content
+	return h.work
+}
+
+func (h *hint) pass(n service.Node) {
+	// A hundred players remind this entry of one neighbourhood. Only one who has just arrived may bring news.
+	if fresh := h.recent.add(h.group, time.Now()); fresh || h.arriving {
+		n.Approach(h.group, h.session, h.caller)
+	}
+	*h = hint{work: h.work}
+	hints.Put(h)
 }
 
 // recentGroups remembers the groups that were added lately, by hash. It is used only within turns.

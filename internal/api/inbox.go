@@ -17,8 +17,8 @@ type inbox struct {
 }
 
 type batch struct {
-	work []func(service.Node)
-	run  func(service.Node)
+	work  []func(service.Node)
+	queue func()
 }
 
 // post queues work for a turn. Off the loop, the host's Flush must follow.
@@ -28,7 +28,7 @@ func (s *Server) post(work func(service.Node)) {
 	defer in.mu.Unlock()
 	if in.open == nil || len(in.open.work) == batchWork {
 		in.open = s.newBatch()
-		s.cfg.Host.Queue(in.open.run)
+		in.open.queue()
 	}
 	in.open.work = append(in.open.work, work)
 }
@@ -41,14 +41,14 @@ func (s *Server) newBatch() *batch {
 		return b
 	}
 	b := &batch{}
-	b.run = func(n service.Node) {
+	b.queue = s.cfg.Host.Bind(func(n service.Node) {
 		var work [batchWork]func(service.Node)
 		count := in.take(b, work[:])
 		s.learn(n)
 		for _, f := range work[:count] {
 			f(n)
 		}
-	}
+	})
 	return b
 }
 

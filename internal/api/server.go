@@ -28,8 +28,8 @@ import (
 type Host interface {
 	// Do runs f within a turn, on this goroutine or later on another. It must not be called within one.
 	Do(f func(service.Node))
-	// Queue has f run within a later turn. It never blocks. Unless the loop is the caller, Flush must follow.
-	Queue(f func(service.Node))
+	// Bind gives a function that has f run within a later turn, and never blocks. Unless the loop calls that, Flush must follow.
+	Bind(f func(service.Node)) (queue func())
 	// Flush starts a turn for what is queued, as Do would.
 	Flush()
 	// Wake is Flush, except that the turn never runs on this goroutine.

@@ -38,7 +38,7 @@ func (k *socket) handle(message []byte, arrived time.Time) (err error) {
 		case r.Type == record.Watch:
 			next = k.watch(who, r.Tag, r.Request)
 		case r.Type == record.Approach:
-			next = s.approach(who, r.Request, r.Arriving)
+			next = s.approach(&who, &r.Request, r.Arriving)
 		}
 		if next != nil {
 			s.post(next)

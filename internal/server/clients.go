@@ -2,8 +2,11 @@ package server
 
 import "tagalong/internal/service"
 
-// Queue has f run within a later turn.
-func (l *life) Queue(f func(service.Node)) { l.loop.Queue(func() { f(l.node) }) }
+// Bind gives a function that has f run within a later turn.
+func (l *life) Bind(f func(service.Node)) (queue func()) {
+	event := func() { f(l.node) }
+	return func() { l.loop.Queue(event) }
+}
 
 // Flush starts a turn for what is queued.
 func (l *life) Flush() { l.loop.Flush() }

@@ -16,11 +16,13 @@ type intake struct {
 	queued  []func(service.Node)
 }
 
-// Queue implements api.Host.
-func (n *Node) Queue(f func(service.Node)) {
-	n.intake.mu.Lock()
-	defer n.intake.mu.Unlock()
-	n.intake.queued = append(n.intake.queued, f)
+// Bind implements api.Host.
+func (n *Node) Bind(f func(service.Node)) (queue func()) {
+	return func() {
+		n.intake.mu.Lock()
+		defer n.intake.mu.Unlock()
+		n.intake.queued = append(n.intake.queued, f)
+	}
 }
 
 // Flush implements api.Host.
