@@ -36,9 +36,17 @@ func (s *Server) learn(n service.Node) {
 	s.knownAt.Store(int64(now.Sub(s.started)))
 }
 
+// freshCatalog is catalog for those who can't wait for a turn, and so may get nil.
+func (s *Server) freshCatalog(maxAge time.Duration) *catalog {
+	if time.Since(s.started)-time.Duration(s.knownAt.Load()) < maxAge {
+		return s.known.Load()
+	}
+	return nil
+}
+
 // catalog gives what the node knew at most maxAge ago.
 func (s *Server) catalog(maxAge time.Duration) (*catalog, *call.Error) {
-	if c := s.known.Load(); c != nil && time.Since(s.started)-time.Duration(s.knownAt.Load()) < maxAge {
+	if c := s.freshCatalog(maxAge); c != nil {
 		return c, nil
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), call.DefaultTimeout)

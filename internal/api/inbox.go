@@ -33,6 +33,16 @@ func (s *Server) post(work func(service.Node)) {
 	in.open.work = append(in.open.work, work)
 }
 
+// flushPosted has the host flush, unless all that was posted has begun.
+func (s *Server) flushPosted() {
+	s.inbox.mu.Lock()
+	waits := s.inbox.open != nil
+	s.inbox.mu.Unlock()
+	if waits {
+		s.cfg.Host.Flush()
+	}
+}
+
 func (s *Server) newBatch() *batch {
 	in := &s.inbox
 	if last := len(in.spare) - 1; last >= 0 {

@@ -68,7 +68,11 @@ func (s *inflow) open(p protocol, within time.Duration) {
 }
 
 // begin starts reading, with what net/http and TLS have read ahead.
-func (s *inflow) begin() { go s.resume(nothing) }
+func (s *inflow) begin() {
+	if len(s.unread) > 0 || s.Conn != s.tcp || !s.state.CompareAndSwap(beingRead, 0) {
+		go s.resume(nothing)
+	}
+}
 
 func nothing() {}
 
@@ -121,7 +125,7 @@ func (s *inflow) resume(slowly func()) {
 			}
 			slowly, hasRead = s.read(len(scratch{})), true
 		}
-		s.server.cfg.Host.Flush()
+		s.server.flushPosted()
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"tagalong/internal/eager"
@@ -27,6 +28,7 @@ const (
 type listener struct {
 	net.Listener
 	secure    *tls.Config
+	greeter   atomic.Pointer[Server]
 	open      budget
 	strangers budget // for what those without a token have sent, or have yet to read
 
@@ -47,6 +49,9 @@ func Listener(tcp net.Listener, self member.Profile, secure *tls.Config) net.Lis
 	}
 	if files := new(syscall.Rlimit); syscall.Getrlimit(syscall.RLIMIT_NOFILE, files) == nil {
 		limit = min(limit, int64(min(files.Cur, math.MaxInt32))*3/4-storeFiles) // the last quarter is for peers
+	}
+	if raw, err := tcp.(syscall.Conn).SyscallConn(); err == nil {
+		_ = raw.Control(eager.AcceptOnData)
 	}
 	return &listener{
 		Listener: tcp, secure: secure, open: budget{limit: max(limit, minConnections)},
@@ -69,6 +74,8 @@ func (l *listener) Accept() (net.Conn, error) {
 			conn := &clientConn{Conn: tcp, tcp: tcp, listener: l}
 			if l.secure != nil {
 				conn.Conn = tls.Server(tcp, l.secure)
+			} else if s := l.greeter.Load(); s != nil && s.greet(conn) {
+				continue
 			}
 			return conn, nil
 		}

@@ -85,8 +85,8 @@ func (p *plainCall) parse(head []byte) bool {
 		}
 	}
 	for lines != "\r\n" {
-		var line string
-		if line, lines, ok = strings.Cut(lines, "\r\n"); !ok || !p.parseHeader(line) {
+		var name, value string
+		if name, value, lines, ok = cutHeader(lines); !ok || !p.setHeader(name, value) {
 			return false
 		}
 	}
@@ -103,17 +103,20 @@ func (p *plainCall) parse(head []byte) bool {
 	return r.Header["Transfer-Encoding"] == nil && plain(r) && !strings.ContainsFunc(r.Host, notInHost)
 }
 
-func (p *plainCall) parseHeader(line string) bool {
-	name, value, ok := strings.Cut(line, ":")
-	if !ok || name == "" || !printable(value) || strings.ContainsFunc(name, notInName) {
-		return false
-	}
+// cutHeader takes the first of some lines, if it is a header in the strictest form.
+func cutHeader(lines string) (name, value, rest string, ok bool) {
+	line, rest, whole := strings.Cut(lines, "\r\n")
+	name, value, ok = strings.Cut(line, ":")
+	return name, strings.TrimSpace(value), rest, whole && ok && name != "" && printable(value) && !strings.ContainsFunc(name, notInName)
+}
+
+func (p *plainCall) setHeader(name, value string) bool {
 	i := slices.IndexFunc(knownHeaders[:], func(known string) bool { return len(known) == len(name) && strings.EqualFold(known, name) })
 	if i < 0 {
 		return true
 	}
 	before := len(p.request.Header)
-	p.values[i] = strings.TrimSpace(value)
+	p.values[i] = value
 	p.request.Header[knownHeaders[i]] = p.values[i : i+1 : i+1]
 	return len(p.request.Header) > before
 }

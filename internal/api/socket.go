@@ -68,15 +68,26 @@ func (s *Server) openSocket(x *exchange) *call.Error {
 		return nil
 	}
 	_ = dummy.CloseNow()
-	k := &socket{inflow: inflow{clientConn: taker.conn, server: s}, origin: x.header("Origin")}
+	s.newSocket(taker.conn, x.header("Origin")).start()
+	return nil
+}
+
+// newSocket needs socketBytes of the idle budget.
+func (s *Server) newSocket(conn *clientConn, origin string) *socket {
+	k := &socket{inflow: inflow{clientConn: conn, server: s}, origin: origin}
 	k.tcp.Open(eager.Options{Direct: true, Unsent: k.outgoing.unsent})
+	return k
+}
+
+// start follows the answer to the handshake.
+func (k *socket) start() {
+	s := k.server
 	k.listener.noteIdle(k.clientConn, true) // until it is welcomed
 	k.open(k, authWithin)
 	s.sockets.add(k)
 	if k.begin(); s.alive.Err() != nil || !s.rules().lists(k.origin) { // Close or closeUnlisted may have missed it
 		k.close()
 	}
-	return nil
 }
 
 // closeUnlisted ends the sockets of pages that may no longer call.

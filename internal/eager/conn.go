@@ -25,7 +25,8 @@ type Conn struct {
 
 	raw      syscall.RawConn
 	handle   sync.Mutex // lets Close run beside Detach and its reverse, which change the TCPConn, raw, detached and poller
-	detached *os.File   // in place of the TCPConn, or nil
+	detached bool
+	own      descriptor // in place of the TCPConn's, while detached
 
 	// See Watch.
 	reader    atomic.Pointer[Reader]
@@ -39,27 +40,14 @@ type Conn struct {
 	toEnd      bool
 	stamped    bool
 	arrived    int64 // in Unix nanoseconds, or zero
-	reading    transfer
-	read       func(fd uintptr) bool
-	readAside  func(fd uintptr) // beside a goroutine that waits to read
 
 	waiting atomic.Int64
 
 	mu       sync.Mutex
 	unsent   func(bytes int64) // nil until open
 	direct   bool
-	writing  transfer
-	write    func(fd uintptr) bool
 	backlog  net.Buffers
 	draining bool
-}
-
-// transfer holds the arguments and results of one system call, so that making it allocates nothing.
-type transfer struct {
-	buffer []byte
-	wait   bool
-	n      int
-	err    error
 }
 
 // New wraps a connection, which ends once data has gone unacknowledged for the given time.
@@ -69,19 +57,6 @@ func New(c *net.TCPConn, patience time.Duration) (*Conn, error) {
 		return nil, err
 	}
 	s := &Conn{TCPConn: c, raw: raw}
-	s.read = func(fd uintptr) bool {
-		if s.stamped {
-			s.reading.n, s.reading.err = readStamped(fd, s.reading.buffer, &s.arrived)
-		} else {
-			s.reading.n, s.reading.err = readNow(fd, s.reading.buffer)
-		}
-		return s.reading.err != syscall.EAGAIN || !s.reading.wait
-	}
-	s.readAside = func(fd uintptr) { s.read(fd) }
-	s.write = func(fd uintptr) bool {
-		s.writing.n, s.writing.err = writeNow(fd, s.writing.buffer)
-		return true
-	}
 	return s, raw.Control(func(fd uintptr) { giveUpWhenUnacknowledged(fd, patience) })
 }
 
@@ -117,7 +92,12 @@ func (s *Conn) Waited(now time.Time) time.Duration {
 }
 
 // Control calls f with the socket's descriptor, unless it is closed.
-func (s *Conn) Control(f func(fd uintptr)) error { return s.raw.Control(f) }
+func (s *Conn) Control(f func(fd uintptr)) error {
+	if s.detached {
+		return s.own.use(f)
+	}
+	return s.raw.Control(f)
+}
 
 // Waiting counts the bytes that were written and that the kernel hasn't taken.
 func (s *Conn) Waiting() int64 { return s.waiting.Load() }
@@ -127,18 +107,23 @@ func (s *Conn) Close() error {
 	if s.OnClose != nil {
 		defer s.OnClose()
 	}
-	if r := s.reader.Swap(nil); r != nil {
-		defer (*r).Readable(true)
-	}
+	defer func() { // last, so that a Watch which this misses finds the socket closed
+		if r := s.reader.Swap(nil); r != nil {
+			(*r).Readable(true)
+		}
+	}()
 	s.handle.Lock()
 	defer s.handle.Unlock()
 	if s.poller != nil {
 		s.poller.remove(s)
 	}
-	if s.detached != nil {
-		return s.detached.Close()
+	if !s.detached {
+		return s.TCPConn.Close()
 	}
-	return s.TCPConn.Close()
+	if fd := s.own.take(); fd >= 0 {
+		return closeNow(fd)
+	}
+	return net.ErrClosed
 }
 
 // CloseWrite tells the other end that no more will come. Nothing may be waiting to be written.
@@ -172,16 +157,21 @@ func (s *Conn) Read(buffer []byte) (int, error) {
 	return s.readOnce(buffer, true)
 }
 
+// ReadReady reads what has come so far, and leaves any error to the next Read.
+func (s *Conn) ReadReady(buffer []byte) int {
+	n, _ := s.readOnce(buffer, false)
+	return n
+}
+
 func (s *Conn) readOnce(buffer []byte, wait bool) (int, error) {
-	s.reading = transfer{buffer: buffer, wait: wait}
-	var err error
-	if wait {
-		err = s.raw.Read(s.read)
+	var n int
+	var failure, err error
+	if s.detached {
+		err = s.own.use(func(fd uintptr) { n, failure = s.receive(fd, buffer) })
 	} else {
-		err = s.raw.Control(s.readAside)
+		n, failure, err = s.receiveAttached(buffer, wait)
 	}
-	n, failure := s.reading.n, s.reading.err
-	s.reading.buffer, s.filled = nil, n == len(buffer)
+	s.filled = n == len(buffer)
 	switch {
 	case err != nil:
 		return 0, err
@@ -193,14 +183,43 @@ func (s *Conn) readOnce(buffer []byte, wait bool) (int, error) {
 	return n, failure
 }
 
+func (s *Conn) receive(fd uintptr, buffer []byte) (int, error) {
+	if s.stamped {
+		return readStamped(fd, buffer, &s.arrived)
+	}
+	return readNow(fd, buffer)
+}
+
+// receiveAttached and send give the system call's failure apart from that of a connection which is closed or past its deadline.
+func (s *Conn) receiveAttached(buffer []byte, wait bool) (n int, failure, err error) {
+	if wait {
+		err = s.raw.Read(func(fd uintptr) bool { n, failure = s.receive(fd, buffer); return failure != syscall.EAGAIN })
+	} else { // perhaps beside a goroutine that waits to read
+		err = s.raw.Control(func(fd uintptr) { n, failure = s.receive(fd, buffer) })
+	}
+	return n, failure, err
+}
+
+func (s *Conn) send(data []byte) (n int, failure, err error) {
+	if !s.detached {
+		return s.sendAttached(data)
+	}
+	err = s.own.use(func(fd uintptr) { n, failure = writeNow(fd, data) })
+	return n, failure, err
+}
+
+func (s *Conn) sendAttached(data []byte) (n int, failure, err error) {
+	err = s.raw.Write(func(fd uintptr) bool { n, failure = writeNow(fd, data); return true })
+	return n, failure, err
+}
+
 func (s *Conn) Write(data []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	taken := 0
 	if s.unsent == nil || (s.direct || len(data) <= smallWriteBytes) && !s.draining {
-		s.writing = transfer{buffer: data}
-		err := s.raw.Write(s.write)
-		if taken, s.writing.buffer = s.writing.n, nil; err != nil {
+		var err error
+		if taken, _, err = s.send(data); err != nil {
 			return 0, err
 		}
 	}
@@ -245,14 +264,14 @@ func (s *Conn) drain() {
 // for each slow client. So it tries again, less often the longer it has been stuck.
 func (s *Conn) writeAll(backlog net.Buffers) (err error) {
 	const leastPause, longestPause = 500 * time.Microsecond, 250 * time.Millisecond
-	if s.detached == nil {
+	if !s.detached {
 		_, err = backlog.WriteTo(s.TCPConn)
 		return err
 	}
 	for _, data := range backlog {
 		for stuck := time.Duration(0); len(data) > 0; {
-			var n int
-			if closed := s.raw.Control(func(fd uintptr) { n, err = writeNow(fd, data) }); closed != nil {
+			n, err, closed := s.send(data)
+			if closed != nil {
 				return closed
 			}
 			switch data = data[n:]; err {

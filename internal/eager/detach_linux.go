@@ -19,9 +19,7 @@ func (s *Conn) Detach() (err error) {
 		return err
 	}
 	_ = s.TCPConn.Close()
-	_ = unix.SetNonblock(fd, false) // or NewFile would put it back
-	s.detached = os.NewFile(uintptr(fd), "socket")
-	s.raw, _ = s.detached.SyscallConn() // fails only for a nil file
+	s.raw, s.own.fd, s.detached = nil, fd, true
 	return nil
 }
 
@@ -29,12 +27,17 @@ func (s *Conn) Detach() (err error) {
 func (s *Conn) attach() error {
 	s.handle.Lock()
 	defer s.handle.Unlock()
-	conn, err := net.FileConn(s.detached)
+	fd := s.own.take()
+	if fd < 0 {
+		return net.ErrClosed
+	}
+	file := os.NewFile(uintptr(fd), "socket")
+	defer func() { _ = file.Close() }()
+	conn, err := net.FileConn(file)
 	if err != nil {
 		return err
 	}
-	_ = s.detached.Close()
-	s.TCPConn, s.detached = conn.(*net.TCPConn), nil
+	s.TCPConn, s.detached = conn.(*net.TCPConn), false
 	s.raw, err = s.SyscallConn()
 	return err
 }

@@ -20,6 +20,11 @@ func writeNow(fd uintptr, data []byte) (int, error) {
 	return max(n, 0), err
 }
 
+func closeNow(fd int) error { return unix.Close(fd) }
+
+// AcceptOnData works on Linux alone.
+func AcceptOnData(uintptr) {}
+
 // giveUpWhenUnacknowledged ends a connection across a dead path, which TCP would retry ever more rarely.
 func giveUpWhenUnacknowledged(fd uintptr, patience time.Duration) {
 	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(patience.Seconds()))

@@ -39,6 +39,17 @@ func writeNow(fd uintptr, data []byte) (int, error) {
 	return result(n, errno)
 }
 
+func closeNow(fd int) error {
+	n, _, errno := unix.RawSyscall(unix.SYS_CLOSE, uintptr(fd), 0, 0)
+	_, err := result(n, errno)
+	return err
+}
+
+// AcceptOnData has a listening socket give a connection only once its first data has come, or a second has passed.
+func AcceptOnData(fd uintptr) {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, 1)
+}
+
 func result(n uintptr, errno unix.Errno) (int, error) {
 	if errno != 0 {
 		return 0, errno

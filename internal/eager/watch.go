@@ -30,7 +30,9 @@ func (s *Conn) Watch(p *Poller, r Reader) {
 		}
 		return
 	}
-	_ = s.SetReadDeadline(time.Time{})
+	if s.SetReadDeadline(time.Time{}) != nil {
+		s.Abort()
+	}
 	s.unwatched = make(chan struct{})
 	go func() {
 		defer close(s.unwatched)

@@ -193,6 +193,7 @@ func (l *life) start(seeds []member.Profile) error {
 		l.loop.Full = l.store.Swamped
 		l.loop.Start(l.endTurn)
 		l.current.Store(l)
+		l.api.Greet(l.ports.clients)
 		go l.watchTurns()
 		go l.followCores()
 		go l.followTrust()

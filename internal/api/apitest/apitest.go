@@ -90,6 +90,7 @@ func Start(t testing.TB, names ...string) *Cluster {
 		n.API = api.New(api.Config{Self: self, Host: n, Crew: &n.Crew, Log: slog.New(slog.DiscardHandler), Version: "test"})
 		n.HTTP.Config.Handler, n.HTTP.Listener = n.API, api.Listener(n.HTTP.Listener, self, nil)
 		api.Guard(n.HTTP.Config)
+		n.API.Greet(n.HTTP.Listener)
 		c.Nodes, c.members = append(c.Nodes, n), append(c.members, member.Member{Profile: self, Standing: member.Active})
 	}
 	for _, n := range c.Nodes {
