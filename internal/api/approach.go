@@ -71,27 +71,30 @@ func (h *hint) pass(n service.Node) {
 	hints.Put(h)
 }
 
-// recentGroups remembers the groups that were added lately, by hash. It is used only within turns.
+// recentGroups remembers the groups that were added lately, by hash. Two that fall in one slot only have a reminder more passed on.
+// It is used only within turns.
 type recentGroups struct {
-	young, old map[uint64]struct{}
-	born       time.Time
+	slots []recentGroup
+	began time.Time
+}
+
+type recentGroup struct {
+	hash  uint32
+	until uint32 // a generation
 }
 
 var groupSeed = maphash.MakeSeed()
 
 // add reports whether the group is new to the set.
 func (r *recentGroups) add(group call.Group, now time.Time) bool {
-	if age := now.Sub(r.born); age > approachGeneration || len(r.young) >= maxRecentGroups {
-		if r.old = r.young; age > 2*approachGeneration {
-			r.old = nil
-		}
-		r.young, r.born = map[uint64]struct{}{}, now
+	if r.slots == nil {
+		r.slots, r.began = make([]recentGroup, maxRecentGroups), now
 	}
-	key := maphash.Comparable(groupSeed, group)
-	_, young := r.young[key]
-	if _, old := r.old[key]; young || old {
+	hash, generation := maphash.Comparable(groupSeed, group), uint32(now.Sub(r.began)/approachGeneration)
+	slot := &r.slots[hash>>32%maxRecentGroups]
+	if slot.hash == uint32(hash) && generation < slot.until {
 		return false
 	}
-	r.young[key] = struct{}{}
+	*slot = recentGroup{uint32(hash), generation + 2}
 	return true
 }

@@ -78,13 +78,14 @@ func (s *Server) identify(token string, deadline time.Time) (identity, *call.Err
 			return identity{}, refusalOf(err)
 		}
 	}
-	return s.identityOf(g), nil
+	return s.identityOf(g, nil), nil
 }
 
-func (s *Server) identityOf(g grant) identity {
+// identityOf is quicker if it is given an allowance that the same player has had.
+func (s *Server) identityOf(g grant, had *players.Allowance) identity {
 	who := identity{g, s.nodeAccount()}
 	if g.role == player {
-		who.player = s.rules().limits.Of(g.ID)
+		who.player = s.rules().limits.Again(g.ID, had)
 	}
 	return who
 }

@@ -116,7 +116,7 @@ func (k *keptConn) consume(data []byte) (used int, slowly func()) {
 		kept := slices.Clone(body)
 		return used, func() { k.serve(p, kept) } // which checks the token
 	}
-	x.who = s.identityOf(k.grant)
+	x.who = s.identityOf(k.grant, nil)
 	k.serve(p, body)
 	return used, nil
 }

@@ -16,10 +16,10 @@ const renewalWait = 2 * time.Second
 func (k *socket) caller() (identity, *call.Error) {
 	k.mu.Lock()
 	err := k.server.lapsed(&k.grant)
-	token, g := k.token, k.grant
+	token, g, had := k.token, k.grant, k.payer(nil).player
 	k.mu.Unlock()
 	if g.role != 0 && (err == nil || g.renewal == "") {
-		return k.server.identityOf(g), err
+		return k.server.identityOf(g, had), err
 	}
 	return k.present(cmp.Or(g.renewal, token), call.DefaultTimeout) // it couldn't be checked when it came, and perhaps can be now
 }

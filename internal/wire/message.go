@@ -33,6 +33,10 @@ func (c *Coder) AppendMessage(buf []byte, m Message) []byte {
 	buf = append(buf, byte(m.Kind()), byte(bucket), 0)
 	start := len(buf)
 	buf = c.Append(buf, m)
+	if size := len(buf) - start; size < 0x80 {
+		buf[start-1] = byte(size)
+		return buf
+	}
 	var length [binary.MaxVarintLen64]byte
 	n := binary.PutUvarint(length[:], uint64(len(buf)-start))
 	return slices.Replace(buf, start-1, start, length[:n]...)

@@ -31,14 +31,17 @@ type Allowance struct {
 	// Kept counts its HTTP connections that stay open whoever else needs a place.
 	Kept atomic.Int64
 
-	calls, births *rate.Limiter
+	keeper atomic.Pointer[Limits] // nil once it has been forgotten
+	used   atomic.Bool            // by Again, since it was last the oldest
+
+	calls, births rate.Limiter
 	refusals      Streak
 	mayCreate     atomic.Int64 // calls in flight that could each give birth to a group
 }
 
 // NewLimits starts every player with a full allowance.
 func NewLimits(settings schema.Players) *Limits {
-	allowances, _ := lru.New[string, *Allowance](remembered) // fails only on a size below one
+	allowances, _ := lru.NewWithEvict(remembered, func(_ string, a *Allowance) { a.keeper.Store(nil) }) // fails only on a size below one
 	return &Limits{WithDefaults(settings), allowances}
 }
 
@@ -47,14 +50,36 @@ func (l *Limits) Of(player string) *Allowance {
 	a, ok := l.allowances.Get(player)
 	if !ok {
 		a = &Allowance{
-			calls:  rate.NewLimiter(rate.Limit(l.settings.CallsPerSecond), l.settings.CallBurst),
-			births: rate.NewLimiter(rate.Limit(l.settings.GroupsPerHour/3600), l.settings.GroupBurst),
+			calls:  *rate.NewLimiter(rate.Limit(l.settings.CallsPerSecond), l.settings.CallBurst),
+			births: *rate.NewLimiter(rate.Limit(l.settings.GroupsPerHour/3600), l.settings.GroupBurst),
 		}
+		a.keeper.Store(l)
+		l.reprieve()
 		if first, raced, _ := l.allowances.PeekOrAdd(player, a); raced {
 			a = first
 		}
 	}
 	return a
+}
+
+// Again is Of for a caller that has kept what Of once gave, or nil. It spares a call the search, which misses the processor's cache many times.
+func (l *Limits) Again(player string, kept *Allowance) *Allowance {
+	if kept == nil || kept.keeper.Load() != l {
+		return l.Of(player)
+	}
+	kept.used.Store(true)
+	return kept
+}
+
+// reprieve moves the allowances that Again has given out of the way, if one is about to be forgotten.
+func (l *Limits) reprieve() {
+	for i := 0; i < remembered && l.allowances.Len() == remembered; i++ {
+		player, oldest, _ := l.allowances.GetOldest()
+		if !oldest.used.Swap(false) {
+			return
+		}
+		l.allowances.Get(player)
+	}
 }
 
 // Spend takes one call from the allowance. The admin's is nil, and has no end.
