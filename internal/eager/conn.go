@@ -23,10 +23,9 @@ type Conn struct {
 	// OnClose, if set before the Conn is used, is called by each Close.
 	OnClose func()
 
-	raw      syscall.RawConn
-	handle   sync.Mutex // lets Close run beside Detach and its reverse, which change the TCPConn, raw, detached and poller
-	detached bool
-	own      descriptor // in place of the TCPConn's, while detached
+	handle   sync.Mutex  // lets Close run beside Detach and its reverse, which change the TCPConn, attached and poller
+	attached *attachment // nil while it is detached
+	own      descriptor  // in place of the TCPConn's, while detached
 
 	// See Watch.
 	reader    atomic.Pointer[Reader]
@@ -52,12 +51,12 @@ type Conn struct {
 
 // New wraps a connection, which ends once data has gone unacknowledged for the given time.
 func New(c *net.TCPConn, patience time.Duration) (*Conn, error) {
-	raw, err := c.SyscallConn()
-	if err != nil {
+	s := &Conn{TCPConn: c}
+	var err error
+	if s.attached, err = s.newAttachment(); err != nil {
 		return nil, err
 	}
-	s := &Conn{TCPConn: c, raw: raw}
-	return s, raw.Control(func(fd uintptr) { giveUpWhenUnacknowledged(fd, patience) })
+	return s, s.Control(func(fd uintptr) { giveUpWhenUnacknowledged(fd, patience) })
 }
 
 // Options say how an open Conn behaves.
@@ -93,10 +92,10 @@ func (s *Conn) Waited(now time.Time) time.Duration {
 
 // Control calls f with the socket's descriptor, unless it is closed.
 func (s *Conn) Control(f func(fd uintptr)) error {
-	if s.detached {
+	if s.attached == nil {
 		return s.own.use(f)
 	}
-	return s.raw.Control(f)
+	return s.attached.Control(f)
 }
 
 // Waiting counts the bytes that were written and that the kernel hasn't taken.
@@ -117,7 +116,7 @@ func (s *Conn) Close() error {
 	if s.poller != nil {
 		s.poller.remove(s)
 	}
-	if !s.detached {
+	if s.attached != nil {
 		return s.TCPConn.Close()
 	}
 	if fd := s.own.take(); fd >= 0 {
@@ -166,10 +165,10 @@ func (s *Conn) ReadReady(buffer []byte) int {
 func (s *Conn) readOnce(buffer []byte, wait bool) (int, error) {
 	var n int
 	var failure, err error
-	if s.detached {
-		err = s.own.use(func(fd uintptr) { n, failure = s.receive(fd, buffer) })
+	if s.attached == nil {
+		err = s.own.use(func(fd uintptr) { n, failure = s.readFrom(fd, buffer) })
 	} else {
-		n, failure, err = s.receiveAttached(buffer, wait)
+		n, failure, err = s.attached.receive(buffer, wait)
 	}
 	s.filled = n == len(buffer)
 	switch {
@@ -183,33 +182,18 @@ func (s *Conn) readOnce(buffer []byte, wait bool) (int, error) {
 	return n, failure
 }
 
-func (s *Conn) receive(fd uintptr, buffer []byte) (int, error) {
+func (s *Conn) readFrom(fd uintptr, buffer []byte) (int, error) {
 	if s.stamped {
 		return readStamped(fd, buffer, &s.arrived)
 	}
 	return readNow(fd, buffer)
 }
 
-// receiveAttached and send give the system call's failure apart from that of a connection which is closed or past its deadline.
-func (s *Conn) receiveAttached(buffer []byte, wait bool) (n int, failure, err error) {
-	if wait {
-		err = s.raw.Read(func(fd uintptr) bool { n, failure = s.receive(fd, buffer); return failure != syscall.EAGAIN })
-	} else { // perhaps beside a goroutine that waits to read
-		err = s.raw.Control(func(fd uintptr) { n, failure = s.receive(fd, buffer) })
-	}
-	return n, failure, err
-}
-
 func (s *Conn) send(data []byte) (n int, failure, err error) {
-	if !s.detached {
-		return s.sendAttached(data)
+	if s.attached != nil {
+		return s.attached.send(data)
 	}
 	err = s.own.use(func(fd uintptr) { n, failure = writeNow(fd, data) })
-	return n, failure, err
-}
-
-func (s *Conn) sendAttached(data []byte) (n int, failure, err error) {
-	err = s.raw.Write(func(fd uintptr) bool { n, failure = writeNow(fd, data); return true })
 	return n, failure, err
 }
 
@@ -264,7 +248,7 @@ func (s *Conn) drain() {
 // for each slow client. So it tries again, less often the longer it has been stuck.
 func (s *Conn) writeAll(backlog net.Buffers) (err error) {
 	const leastPause, longestPause = 500 * time.Microsecond, 250 * time.Millisecond
-	if !s.detached {
+	if s.attached != nil {
 		_, err = backlog.WriteTo(s.TCPConn)
 		return err
 	}

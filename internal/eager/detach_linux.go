@@ -14,12 +14,12 @@ func (s *Conn) Detach() (err error) {
 	s.handle.Lock()
 	defer s.handle.Unlock()
 	var fd int
-	failure := s.raw.Control(func(original uintptr) { fd, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
+	failure := s.Control(func(original uintptr) { fd, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
 	if err := errors.Join(failure, err); err != nil {
 		return err
 	}
 	_ = s.TCPConn.Close()
-	s.raw, s.own.fd, s.detached = nil, fd, true
+	s.attached, s.own.fd = nil, fd
 	return nil
 }
 
@@ -37,7 +37,7 @@ func (s *Conn) attach() error {
 	if err != nil {
 		return err
 	}
-	s.TCPConn, s.detached = conn.(*net.TCPConn), false
-	s.raw, err = s.SyscallConn()
+	s.TCPConn = conn.(*net.TCPConn)
+	s.attached, err = s.newAttachment()
 	return err
 }

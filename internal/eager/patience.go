@@ -4,5 +4,5 @@ import "time"
 
 // SetPatience replaces the patience that New was given.
 func (c *Conn) SetPatience(patience time.Duration) error {
-	return c.raw.Control(func(fd uintptr) { giveUpWhenUnacknowledged(fd, patience) })
+	return c.Control(func(fd uintptr) { giveUpWhenUnacknowledged(fd, patience) })
 }

@@ -36,7 +36,7 @@ func (s *Conn) Watch(p *Poller, r Reader) {
 	s.unwatched = make(chan struct{})
 	go func() {
 		defer close(s.unwatched)
-		_ = s.raw.Read(func(uintptr) bool { go r.Readable(true); return false })
+		_ = s.attached.Read(func(uintptr) bool { go r.Readable(true); return false })
 	}()
 }
 
