@@ -1,6 +1,6 @@
 // Package loop runs a node's turns, one at a time, with as few wake-ups as it can.
 //
-// A loop has no goroutine of its own. Whoever posts an event while no turn is running runs the turn, so an event that
+// Whoever posts an event while no turn is running runs the turn, so an event that
 // finds the node idle costs no hand-off; events that find it busy gather, and share the next turn.
 package loop
 
@@ -22,7 +22,7 @@ const Never = time.Duration(math.MaxInt64)
 const Urgent time.Duration = -1
 
 const (
-	// borrowFor is how long a poster is kept running other posters' turns before a new goroutine takes over.
+	// borrowFor is how long a poster is kept running other posters' turns before it is relieved.
 	borrowFor = time.Millisecond
 	// pollEvery is how often a loop that is awake looks at what it watches.
 	pollEvery = 100 * time.Microsecond
@@ -43,6 +43,7 @@ type Loop struct {
 
 	poller *poller
 	busy   chan struct{}
+	relief chan struct{} // hands the running of turns to the loop's own goroutine, whose stack has grown already
 	// waitingSince is when the oldest event that has not run was queued, or zero.
 	waitingSince atomic.Int64
 
@@ -78,11 +79,14 @@ func (l *Loop) UrgentFrom(at time.Duration) { l.poller.urgentFrom = at }
 
 // New makes a loop that holds events until Start.
 func New() (*Loop, error) {
-	l := &Loop{running: true, wakeAt: Never, busy: make(chan struct{})}
+	l := &Loop{running: true, wakeAt: Never, busy: make(chan struct{}), relief: make(chan struct{}, 1)}
 	l.idle.L = &l.mu
 	var err error
-	l.poller, err = newPoller(l.ring)
-	return l, err
+	if l.poller, err = newPoller(l.ring); err != nil {
+		return nil, err
+	}
+	go l.relieve()
+	return l, nil
 }
 
 // Start runs the first turn. endTurn ends every turn, and says when the next is due even if no event comes.
@@ -132,9 +136,9 @@ func (l *Loop) Flush() {
 func (l *Loop) Wake() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.running {
+	if !l.running && !l.stopped {
 		l.running = true
-		go l.drainAlone()
+		l.relief <- struct{}{}
 	}
 }
 
@@ -165,6 +169,7 @@ func (l *Loop) Stop() {
 	l.running = l.running && l.endTurn != nil
 	l.mu.Unlock()
 	if !already {
+		close(l.relief)
 		go l.poller.close() // waits for the poller's goroutine, which may be this one
 	}
 }
@@ -224,8 +229,8 @@ func (l *Loop) drain(keep time.Duration) {
 			}
 			l.unpolled = true
 		}
-		if now-began > keep {
-			go l.drainAlone()
+		if now-began > keep && !l.stopped {
+			l.relief <- struct{}{}
 			l.mu.Unlock()
 			return
 		}
@@ -241,10 +246,12 @@ func (l *Loop) drain(keep time.Duration) {
 	l.mu.Unlock()
 }
 
-func (l *Loop) drainAlone() {
-	l.mu.Lock()
-	l.poller.mute()
-	l.drain(Never)
+func (l *Loop) relieve() {
+	for range l.relief {
+		l.mu.Lock()
+		l.poller.mute()
+		l.drain(Never)
+	}
 }
 
 // dozes reports whether the loop has gone to sleep with its sockets unread.
@@ -293,6 +300,7 @@ func (l *Loop) runTurns(now time.Duration) {
 	wakeAt := l.endTurn()
 	l.Crew.Help()
 	ended := Now()
+	l.pacer.worked += ended - now
 	if l.OnTurn != nil {
 		l.OnTurn(max(now-dueAt, 0), ended-now)
 	}

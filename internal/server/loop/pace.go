@@ -8,7 +8,8 @@ type pacer struct {
 	countedFrom   time.Duration
 	events, turns int
 	spacing       time.Duration // between events, in the last period
-	rest          time.Duration // and between turns
+	rest          time.Duration // between the end of a turn and the next
+	worked        time.Duration
 }
 
 const (
@@ -20,7 +21,7 @@ const (
 func (p *pacer) count(now time.Duration, events int) {
 	p.events, p.turns = p.events+events, p.turns+1
 	if period := now - p.countedFrom; period >= pacePeriod {
-		*p = pacer{countedFrom: now, spacing: period / time.Duration(max(p.events, 1)), rest: period / time.Duration(p.turns)}
+		*p = pacer{countedFrom: now, spacing: period / time.Duration(max(p.events, 1)), rest: (period - p.worked) / time.Duration(p.turns)}
 	}
 }
 

@@ -50,3 +50,19 @@ func TestAPacedLoopHearsOnlyWhatIsUrgentUntilItsGapEnds(t *testing.T) {
 	<-urgent
 	<-usual
 }
+
+func TestALoopDozesOnlyIfItRestsBetweenTurns(t *testing.T) {
+	for _, c := range []struct {
+		every, takes time.Duration
+		dozes        bool
+	}{{2000, 500, true}, {2000, 1900, false}, {500, 50, false}} {
+		var l Loop
+		for now := time.Duration(0); now < 3*pacePeriod; now += c.every * time.Microsecond {
+			l.pacer.count(now, 5)
+			l.pacer.worked += c.takes * time.Microsecond
+		}
+		if paced, dozes := l.Pace(2*time.Millisecond, Never); !paced || dozes != c.dozes {
+			t.Errorf("with a turn of %d µs in every %d, paced is %v and dozes %v", c.takes, c.every, paced, dozes)
+		}
+	}
+}
