@@ -159,7 +159,7 @@ func (n *Node) EndTurn() (wakeAt time.Duration) {
 	if n.intake.EndTurn() || sweeping || checking || resuming {
 		return now
 	}
-	wakeAt = n.nextTick()
+	wakeAt = n.nextTick() + n.mesh.Pace // by when a paced node has probably had a turn anyway
 	for _, at := range [...]time.Duration{verdictAt, n.mesh.SyncAt(), n.mesh.Links.FlushAt()} {
 		if at != 0 {
 			wakeAt = min(wakeAt, at)

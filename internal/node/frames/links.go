@@ -108,6 +108,7 @@ func (l *Links) Connect(gate Gate, watcher Watcher) {
 
 // Close ends the run: it sends what is urgent, and then hears and says no more.
 func (l *Links) Close() {
+	l.Dozes = false
 	l.Flush()
 	l.firstMark = math.MaxUint64
 }

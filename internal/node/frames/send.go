@@ -4,6 +4,7 @@ import (
 	"tagalong/internal/env"
 	"tagalong/internal/member"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/turn"
 	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
@@ -67,15 +68,18 @@ func (l *Links) enqueue(p *peer, urgent bool) {
 	}
 }
 
-// Flush sends the urgent outboxes.
+// Flush sends the urgent outboxes. A dozing node's frames wait for a quick sync, and leave together with the acks that it frees.
 func (l *Links) Flush() {
-	kept := l.queued[:0]
+	kept, corked := l.queued[:0], l.Dozes && l.turns.QuickSyncDue()
 	for _, p := range l.queued {
-		if p.urgent || l.turns.NearlyDue(p.flushAt) {
+		switch {
+		case !p.urgent && !l.turns.NearlyDue(p.flushAt):
+			kept = append(kept, p)
+		case corked && !p.rings && p.id != l.Self:
+			kept, p.flushAt = append(kept, p), l.turns.Now()+turn.Gap // in case the disk stalls
+		default:
 			l.flush(p)
 			p.queued, p.urgent = false, false
-		} else {
-			kept = append(kept, p)
 		}
 	}
 	l.queued = kept

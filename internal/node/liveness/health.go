@@ -301,7 +301,7 @@ func (d *Detector) cameBack(now time.Duration) {
 
 func (d *Detector) tickHealth() {
 	now := d.turns.Now()
-	late := now - d.tickAt
+	late := now - d.tickAt - d.turns.Pace
 	if late > lateLimit {
 		d.announce(false)
 		d.cameBack(now)

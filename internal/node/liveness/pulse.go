@@ -96,7 +96,7 @@ func (d *Detector) keepPulse(now time.Duration) time.Duration {
 	if p == nil || d.turns.Stalled() >= diskStall {
 		return 0
 	}
-	if due := d.links.SpokenAt(p.id) + d.pulseEvery; now < due {
+	if due := d.links.SpokenAt(p.id) + d.pulseEvery; now < due-d.turns.Pace {
 		return due
 	}
 	d.links.BeatNow(p.id)

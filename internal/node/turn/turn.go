@@ -44,6 +44,7 @@ type Turns struct {
 	issuedAt         time.Duration
 	wantedAt         time.Duration // of a sync that has been put off briefly, or zero
 	wanted, inFlight bool
+	justSynced       bool     // in this turn
 	owed             bool     // a sync is wanted, at leisure
 	next, current    []func() // awaiting the sync to come, and the one in flight
 
@@ -208,7 +209,7 @@ func (t *Turns) Reached(run uint64) (Mark, bool) {
 
 // Sync ends a turn: it starts a sync if one is wanted and none is in flight.
 func (t *Turns) Sync() {
-	if due := t.wanted || t.NearlyDue(t.wantedAt); !due || t.inFlight {
+	if t.justSynced = false; !t.syncDue() {
 		return
 	}
 	for _, write := range t.BeforeSync {
@@ -232,7 +233,7 @@ func (t *Turns) durable() {
 		t.SyncTime = max(t.SyncTime-step, 0)
 	}
 	t.slowDisk.note(t.Stalled())
-	t.synced, t.bytes.synced, t.inFlight = t.issued, t.bytes.issued, false
+	t.synced, t.bytes.synced, t.inFlight, t.justSynced = t.issued, t.bytes.issued, false, true
 	if t.AfterSync != nil {
 		t.AfterSync()
 	}
