@@ -45,3 +45,26 @@ A verdict also used to end a snapshot at once, so a node that blinked was sent i
 | all | 57.7 | 33.0 |
 
 The steps are the very writes that those replicas would have been sent had they been up. The largest edge's peak went from 419 to 530 MiB, of 2,048.
+
+Steps were at first sent if they took up to twice a snapshot's bytes. A site that had missed forty writes of one key was then sent 43 KB for a group of under 30. Now the smaller goes.
+
+With request records that live 68 s as well, seed 463 copied 38 MB in 3.5 minutes, against 131 MB at 303564ee: 13 to new seats, 13 as steps, 9 to new sites, and 2 as snapshots to replicas that lagged.
+All traffic between nodes fell only from 739 to 715 MB, since nearly all of it is ordinary calls.
+
+## What is left
+
+- Most bytes for new seats are those of a few busy causal groups. One changed two seats four times in 100 s. That is for the planner's prices.
+- An owner that has just joined by a snapshot has no earlier steps, so a site that was out during the move still gets a snapshot. So does whoever lags behind an owner that has restarted.
+- A new seat could begin from its node's site, and a new site from its node's seat. That spares the network, but not the scan and the writes, and wasn't built.
+
+## The ordinary call
+
+A profile of those nodes showed nothing large in replication itself, so nothing was changed there.
+
+| part | % of the nodes' CPU | |
+| --- | --- | --- |
+| followers and copies apply changes; followers check the sum | 1.9; 1.8 | nearly all in the store |
+| coding updates | 1.7 | a header coded once for all seats would save about 0.2, by estimate |
+| finding the replica | 1.3 | cache misses |
+| counting quorums | 0.8 | skipping counts that can change nothing would save about 0.2, by estimate |
+| ticks; storing testimony | 0.6; 0.7 | |
