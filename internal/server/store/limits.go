@@ -12,7 +12,7 @@ type limits struct {
 
 func limitsFor(memory int64) limits {
 	const mib = 1 << 20
-	layer, cache := min(max(memory/10, mib/4), 128*mib), memory/5
+	layer, cache := min(max(memory/10, mib/4), 128*mib), memory/3
 	return limits{
 		layer: int(layer), cache: int(cache), pebble: memory - 4*layer - cache,
 		log: min(max(2*layer, 32*mib), 128*mib), baseLevel: max(2*layer, 64*mib), openFiles: int(max(16*layer/mib, 500)),
