@@ -206,11 +206,15 @@ func (c *cache) forget(first, last family) {
 }
 
 // evict drops pages while there are too many. It starts anywhere, as a map does, and gives a page in use a second chance.
+// Only so many get one, since all are in use when the cache first fills, and a pass over them would hold up its turn.
 func (c *cache) evict() {
-	for c.bytes > c.budget {
+	for chances := 256; c.bytes > c.budget; {
 		for f := range c.slots {
 			c.drop(f, func(p *page) (unused bool) {
-				unused, p.used = !p.used, false
+				if p.used {
+					chances--
+				}
+				unused, p.used = !p.used || chances < 0, false
 				return unused
 			})
 			if c.bytes <= c.budget {

@@ -41,3 +41,20 @@ func TestTheScheduleIsScannedWithoutPebbleAndLeavesNoTrailOfPages(t *testing.T) 
 		t.Errorf("%d reads of Pebble, and %d bytes of pages", s.reads, s.cache.bytes)
 	}
 }
+
+func TestACacheThatFillsMakesRoomWithoutAPassOverAllItsPages(t *testing.T) {
+	s := newRig(t, vfs.NewMem(), "store")
+	defer s.mustClose(t)
+	for slot := 0; len(s.cache.slots) == slot; slot++ {
+		s.Get(keyspace.Data.Numbered(uint64(slot), "akey"))
+	}
+	passed := 0
+	for _, pages := range s.cache.slots {
+		if !pages[0].used {
+			passed++
+		}
+	}
+	if passed > 1000 {
+		t.Errorf("one read went over %d pages", passed)
+	}
+}
