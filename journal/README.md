@@ -98,6 +98,8 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 - [What a wake-up costs, and how to wait](one-poller.md)
 - [No goroutine for a client's connection](idle-sockets.md)
 - [Paced turns, while calls have time to spare](paced-turns.md)
+- [A busy edge always paces, and a call with no time to spare rings it](doorbell.md)
+- [A call leaves the runtime's monitor thread asleep](monitor-thread.md)
 - [Who writes a call's answer](answering-clients.md)
 - [Work that nobody waits for rides on work that somebody does](work-at-leisure.md)
 - [A frame can wait while its caller does](spare-frames.md)

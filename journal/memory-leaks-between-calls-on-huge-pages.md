@@ -8,6 +8,8 @@
 
 **Fix.** The shortcut is deleted: every reset reads the page map. So it no longer matters who made a page writable, or how. The guest's blank memory also asks for small pages, which only saves memory.
 
+A [narrower short cut](monitor-thread.md#the-short-cut-had-leaked-once), which leaves out blank memory, has since come back.
+
 **Test.** `TestResetFindsPagesThatNoCallFaultedIn`, which has another thread touch the page first.
 
 `MADV_NOHUGEPAGE` alone would have mended this case, but left the reset resting on a list of the kernel's habits.

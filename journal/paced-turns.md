@@ -1,5 +1,7 @@
 # Paced turns, while calls have time to spare
 
+An edge now always paces, and has [the doorbell](doorbell.md). The rules below about narrow misses and neighbours are gone.
+
 **Problem.** At 500 calls/s an edge wakes for nearly every event, with cold caches. A skeleton that does only what a call can't avoid costs a quarter less if it
 takes its turns 2 ms apart. But each stop on a call's way then waits about a millisecond, and the share of calls on time comes before CPU.
 
