@@ -114,6 +114,8 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 - [A sync in two steps, not three](sync-steps.md)
 - [Compactions for tombstones](tombstones.md)
 - [What a store does in hours, and on a large machine](store-limits.md)
+- [The store's locks, seeks and cache misses](store-misses.md)
+- [Request records that are short-lived, and cheap to forget](short-lived-records.md)
 
 ## Running functions
 
