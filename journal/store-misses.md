@@ -1,6 +1,6 @@
 # The store's locks, seeks and cache misses
 
-**Problem.** Apart from its syncs, the store took 10 to 13% of the nodes' CPU in `commute`, in no one place. Parallel scans of one group slowed each other sevenfold.
+**Problem.** Apart from its syncs, the store took 10 to 13% of the nodes' CPU in `commute`, in no one place. Parallel scans of one group slowed each other sixfold.
 
 **The floor.** A write must miss the processor's caches about three times at each replica to read its old value, and three more for each key that it stores, unless those overlap.
 A seek of Pebble opens a table in each level, and costs as much as hundreds of misses. So the aim was fewer seeks, and misses that overlap.
@@ -39,6 +39,7 @@ The cores were 55 to 87% busy, at times with other work. The generator does the 
 **The run is not flat:** minute 20 is 18% above minute 2, and the aim was 5%. The store went from 8 to 12%, which is a third of the rise. Its disks took 4 to 9 KB a call.
 
 - Minute 2 has hardly any compaction. Later seeks meet more tables and tombstones, and blocks that a compaction has just replaced.
+- Polling the list of seats that are owed a release had grown from 0.1% to 0.7%. That list is now in pages too, which was not timed.
 - Minutes 9 to 12 had half a lookup in the directory for each call, from passes over all of a node's seats, and three times the short cuts. That came and went.
 - The rest of minute 20's rise is spread over the whole profile, and was not traced. The cores were 81% busy then, against 57%.
 
@@ -49,4 +50,3 @@ The cores were 55 to 87% busy, at times with other work. The generator does the 
 | A follower reads the old value and loads no page | Each write of a quiet group would then seek Pebble, since its last has left the layer |
 | Larger blocks below level 0 | They are 16 KiB already. Reading one is half of a cold load, and loads cost as much as compactions |
 | Coarse times in the index of expiries, so that a renewed key keeps its entry | It would spare two of a presence update's five keys, but `MayEndBetween` needs exact times |
-| Pages for the seats that are owed a release | 0.7% in minute 20, and the next to try |

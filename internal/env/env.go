@@ -70,8 +70,8 @@ const (
 	SlotPrefixBytes = 9
 	// FirstRecordKind and the kinds after it are request records, which are many and seldom read.
 	FirstRecordKind = 't'
-	// ScheduleSpace has keys that go on with a time, in eight bytes. The earliest are scanned at every tick.
-	ScheduleSpace = 'w'
+	// ScheduleSpace and ReleaseSpace list work to come, and are scanned often. Their keys go on with a time or a peer, in eight bytes.
+	ScheduleSpace, ReleaseSpace = 'w', 'q'
 )
 
 // Reader reads ordered keys. The slices it gives are valid until its next use, and must not be changed.

@@ -52,7 +52,7 @@ func (t *Table) tickReleases() {
 	for from := uint64(0); ; {
 		var node uint64
 		var owed []*release
-		t.Disk.Scan(keyspace.Release.Numbered(from, ""), keyspace.Release.End(), func(key, value []byte) bool {
+		t.Disk.Scan(keyspace.Release.Numbered(from, ""), keyspace.Release.EndOfNumbers(), func(key, value []byte) bool {
 			to, _ := keyspace.Split(key)
 			if node != 0 && to != node {
 				return false

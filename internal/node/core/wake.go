@@ -90,9 +90,6 @@ func (r *Replica) setWake(at int64) {
 	}
 }
 
-// endOfWakes is past any time. Unlike the end of the space, it is among the keys that a disk caches.
-var endOfWakes = keyspace.Wake.Numbered(1<<62, "")
-
 // Wake visits up to limit seats whose work is due. Each is woken again later for as long as it has work.
 func (t *Table) Wake(limit int, visit func(*Replica)) {
 	now := t.Health.Time().UnixMilli()
@@ -107,7 +104,7 @@ func (t *Table) Wake(limit int, visit func(*Replica)) {
 	var due []state.Group
 	from := keyspace.Wake.Numbered(uint64(t.nextWake), "")
 	t.nextWake = math.MaxInt64
-	t.Disk.Scan(from, endOfWakes, func(key, _ []byte) bool {
+	t.Disk.Scan(from, keyspace.Wake.EndOfNumbers(), func(key, _ []byte) bool {
 		at, group := keyspace.Split(key)
 		if int64(at) > now || len(due) == limit {
 			t.nextWake = int64(at)

@@ -25,7 +25,7 @@ const (
 	Claims    Space = 'l' // peer, batch
 	Flights   Space = 'm'
 	Census    Space = 'n'
-	Release   Space = 'q' // peer, group
+	Release   Space = env.ReleaseSpace // peer, group
 	Clock     Space = 'o'
 	Pledges   Space = 'p' // group
 	Run       Space = 'r' // run
@@ -64,3 +64,6 @@ func (s Space) Start() []byte { return []byte{byte(s)} }
 
 // End is the lowest key past the space.
 func (s Space) End() []byte { return []byte{byte(s) + 1} }
+
+// EndOfNumbers is past any key that is numbered by a time or a peer. Unlike End, it is among the keys that a disk caches.
+func (s Space) EndOfNumbers() []byte { return s.Numbered(1<<62, "") }

@@ -8,7 +8,7 @@ import (
 	"tagalong/internal/env"
 )
 
-// cache keeps the ranges of slots, and of the schedule, that have lately been read, as pages, and is written through.
+// cache keeps the ranges of slots, and of the lists of work, that have lately been read, as pages, and is written through.
 // A call on a warm group so reads one block of memory, and neither a layer nor Pebble, even for a scan or for a key that doesn't exist.
 type cache struct {
 	below         env.Reader
@@ -37,7 +37,7 @@ func split(key []byte) (prefix, name []byte, cached bool) {
 	switch {
 	case inSlot(key):
 		prefix, name = key[:prefixBytes], key[prefixBytes:]
-	case len(key) > 1 && key[0] == env.ScheduleSpace:
+	case len(key) > 1 && (key[0] == env.ScheduleSpace || key[0] == env.ReleaseSpace):
 		prefix, name = key[:1], key[1:]
 	}
 	return prefix, name, name != nil && name[0] < env.FirstRecordKind

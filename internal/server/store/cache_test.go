@@ -58,3 +58,17 @@ func TestACacheThatFillsMakesRoomWithoutAPassOverAllItsPages(t *testing.T) {
 		t.Errorf("one read went over %d pages", passed)
 	}
 }
+
+func TestAListOfWorkIsPolledWithoutPebble(t *testing.T) {
+	s := newRig(t, vfs.NewMem(), "store")
+	defer s.mustClose(t)
+	for range 10 {
+		for _, list := range []keyspace.Space{keyspace.Wake, keyspace.Release} {
+			s.Scan(list.Numbered(0, ""), list.EndOfNumbers(), func(_, _ []byte) bool { return true })
+			s.Get(list.Numbered(7, "kv/group"))
+		}
+	}
+	if s.reads != 2 {
+		t.Errorf("%d reads", s.reads)
+	}
+}
