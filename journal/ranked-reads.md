@@ -1,6 +1,6 @@
 # Ranking and searching in the host
 
-A top 20 or a radius made the guest visit every key, and decode every position. The host now does both, with the same code in `guesttest`. The question was whether it should scan or keep an index.
+A top 20 or a radius made the guest visit every key, and decode every position. The host now does both, with the same code in `guesttest`. The question was whether it should scan or keep an index. It scanned at first, and [now keeps one](#the-index).
 
 ## Against a scan in the guest
 Whole calls of a Go guest, in µs, three runs on a busy machine: `go test ./internal/sandbox -run '^$' -bench Queries -count 3`. About 20 positions are within the radius.
@@ -32,10 +32,65 @@ The index reads 10 to 40 times faster at 5,000 keys and 100 or more at 50,000. B
 after every move, takeover and eviction, and in every copy and site. Groups here move all the time, and a build of 50,000 keys would make many calls late. It would also have to follow a site's pending writes,
 and be copied for calls that run beside the node; the experiment does neither. At the sizes of a team or a tile the scan costs 15 to 160 µs, and has no state to get wrong.
 
-So the host scans. A board of 50,000 that is read hundreds of times a second would need the index, or to be split.
+So the host scanned.
+
+## The index
+That guess about sizes was wrong. At Lanternfield's spacing the busiest neighbourhood has 3,400 players, and is read 200 times a second. A rank can't be had by splitting a board, either.
+
+| option | verdict |
+| --- | --- |
+| Index keys stored with the group | Not built. It needs a declaration and a format, so deployed modules wouldn't gain. Every write and move would carry more, and a causal merge would have to mend it |
+| A sorted copy for each version | Not built. With as many writes as reads it is a scan and a sort each time |
+| **Derived from a slot, in memory** | Chosen. Every change of a replica passes `Store.apply` or `Store.Drop`, so the index knows nothing of levels, moves or restores |
+
+The three objections above have these answers:
+
+- **A build makes calls late.** A call builds, on a worker if the prefix is large. The loop keeps the changes since that call's snapshot, and applies them when it takes the tree over. Two scans come first, so a prefix that is read once pays nothing. One run at a time is the builder, and others scan.
+- **Pending writes.** They and the call's own are laid over the tree by each query, and never enter it.
+- **Workers.** They get a copy-on-write snapshot, which all share until the next change.
+
+The index only picks candidates, and the scan's own code ranks them. So ties, rounding and errors can't differ, and the tree's geometry need only be right to 5 cm.
+Positions lie on a Z-order curve, and the search halves cells, nearer half first. The experiment's bands of latitude have one width, and so suit one density.
+The tree holds copies of the values, since a worker's reads pass the store's cache by.
+
+In µs, with no guest, against keys in memory; one run on a busy machine of `go test ./internal/node/index -run '^$' -bench Index`:
+
+| keys | top 20: scan | index | rank: scan | index | nearest 50: scan | index | a write, with its upkeep |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 100 | 22 | 9 | 11 | 4 | 57 | 51 | 2 |
+| 3,400 | 305 | 11 | 256 | 5 | 1,170 | 76 | 4 |
+| 100,000 | 9,400 | 7 | 8,600 | 4 | 39,400 | 63 | 10 |
+
+On a real node, the call that builds an index of 100,000 counters takes 90 to 140 ms more, and the one before it 15 to 25.
+
+**Fuel** goes by the answer, so that no node runs out where another wouldn't. A scan or a build is *unbilled*: it sends a call to a worker and counts in its time, but not in its fuel.
+Charging for a scan always would have kept every large board on the workers. The price is that an endless loop of queries may meet the limit on time before that on fuel.
+
+### What each change gained
+`replay commute --size lanternfield --players 20000 --rate 600 --functions go` on `far-6-dense-2ms`, all on four cores, one run each. The mean is over all neighbourhoods, most of them small.
+
+| | a run of `around`, ms | its fuel | sent to a worker |
+| --- | --- | --- | --- |
+| Everyone within 200 m, by the guest's scan (seed 48103) | 7.6 | 5,890,000 | 74% |
+| The nearest 50, by the host's scan (48002) | 2.2 | 1,420,000 | 69% |
+| By the index (48002) | 1.1 | 353,000 | 32% |
+| With `typed.List` decoding in place, on a later build (48103) | 0.6 | 259,000 | 3% |
+
+At that rate the index by itself moved neither the nodes' CPU a call (2,982 µs without it, 2,962 with it and a profiler) nor the share on time (93.8%, 93.0%). The busiest neighbourhood then has a tenth of its reads.
+
+Short ways for decimals of few digits, and cheaper planned writes, took 2% off the host's JSON in a list of 200, and were left out. That list's profile is flat in both languages.
+Guests and their sandbox were 17% of the nodes' CPU, and the nearest 50's search 1%. Compacting the inventories, which have 32 KB where the samples' have 1.7, was 13%, and loading them 5%.
+
+### Wrong guesses
+- Equal distances seemed rare. But a crowd at a spawn point is all equally far, and the search passed all 5,000. Items of one code are now sorted by their exact position, and each position gives only its first keys.
+- A bounded copy in which a key has ended forwarded any read that left the turn, and so could never have built an index. With an index wanted it now runs the read on a worker. It forwards only if an ended key was met.
+- The first version chose its builder by an atomic, on the worker. The node must be deterministic, so the loop now does.
+
+### Do the tests tell?
+`TestAnswersAreThoseOfAScan` plays seeded writes, expiries, snapshots, aborted runs and dropped slots, at the poles and the date line too. It caught nine of ten faults that I put in, and the tenth once it had crowds within a centimetre.
+Every dump in the simulator compares its node's index with a scan.
 
 ## Details
-- The scan pays fuel as it goes, so a long one leaves the node's turn as any long call does.
 - Positions are read by a skim of the bytes, which hands anything unusual to `encoding/json`. A fuzz test holds the two to the same answers.
 - A value with no position fails the call and is named. Skipping it would give an empty map to someone who had written `latitude`.
 - Distance is on a sphere, so it holds at the poles and across the date line. There is no search on a plane.
