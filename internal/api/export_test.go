@@ -74,3 +74,6 @@ func (s *Server) AdmitArrivedAt(token string, arrived time.Time) *call.Error {
 	defer s.finish(&t, &call.Reply{})
 	return s.admit(&t, &who, 0)
 }
+
+// TellAll returns once every socket has been sent a notice about a node.
+func (s *Server) TellAll(node string) { s.notify(func(k *socket) { k.tell(node) }) }

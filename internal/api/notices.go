@@ -1,25 +1,51 @@
 package api
 
 import (
+	"cmp"
+	"runtime"
 	"slices"
+	"sync"
+	"time"
 
 	"tagalong/internal/api/record"
 	"tagalong/internal/call"
 )
 
+// A notice costs a write for each of thousands of sockets, and each client's work in turn (journal/telling-clients.md).
+const (
+	longestReturn = time.Second // over which clients hear that a node is back
+	noticeBeat    = 4 * time.Millisecond
+	leastInABeat  = 8
+)
+
 // Health passes a verdict on to the clients that it concerns: all of them if it is about this node.
-// It is called within a turn, so the telling is left to another goroutine.
+// It is called within a turn, so the telling is left to other goroutines.
 func (s *Server) Health(node string, up bool) {
-	if up {
-		s.silent.Delete(node)
-	} else {
-		s.silent.Store(node, true)
+	if !up {
+		s.silent.Store(node, time.Now())
+		go s.notify(s.teller(node, up))
+		return
 	}
-	go s.notify(func(k *socket) {
-		if node == s.cfg.Self.Name || slices.Contains(k.observed, node) {
+	var out time.Duration
+	if since, ok := s.silent.LoadAndDelete(node); ok {
+		out = time.Since(since.(time.Time))
+	}
+	go s.notifyOver(min(out, longestReturn), s.teller(node, up))
+}
+
+// Resumed has clients keep away while this node learns what it missed in a pause. Their standbys have long since told them.
+func (s *Server) Resumed() {
+	s.silent.Store(s.cfg.Self.Name, time.Now())
+	go s.notifyOver(longestReturn, s.teller(s.cfg.Self.Name, false))
+}
+
+func (s *Server) teller(node string, up bool) func(*socket) {
+	return func(k *socket) {
+		concerned := node == s.cfg.Self.Name || slices.Contains(k.observed, node)
+		if concerned && s.isSilent(node) != up { // or a later verdict is being told
 			k.tell(node)
 		}
-	})
+	}
 }
 
 // Divert asks a share of the clients to use their next entry. It is called within a turn.
@@ -28,16 +54,48 @@ func (s *Server) Divert(d call.Diversion) {
 	go s.notify((*socket).tellDiversion)
 }
 
-// notify calls tell under the lock of each socket that has been welcomed.
+// notify tells every socket as soon as it can, and leaves the loop a core. A client that has lately called here is not waiting at another entry, so it comes last.
 func (s *Server) notify(tell func(*socket)) {
-	for _, k := range s.sockets.list() {
-		k.mu.Lock()
-		if k.who != nil {
-			tell(k)
-		}
-		k.mu.Unlock()
-		k.flush()
+	type listed struct {
+		*socket
+		calledAt int64
 	}
+	var queue []listed
+	for _, k := range s.sockets.list() {
+		queue = append(queue, listed{k, k.calledAt.Load()})
+	}
+	slices.SortFunc(queue, func(a, b listed) int { return cmp.Compare(a.calledAt, b.calledAt) })
+	var all sync.WaitGroup
+	tellers := max(runtime.GOMAXPROCS(0)-1, 1)
+	for first := range tellers {
+		all.Go(func() {
+			for i := first; i < len(queue); i += tellers {
+				queue[i].notify(tell)
+			}
+		})
+	}
+	all.Wait()
+}
+
+// notifyOver spreads news that no call waits for, so that a cell's clients and their groups don't all come back at once.
+func (s *Server) notifyOver(period time.Duration, tell func(*socket)) {
+	sockets := s.sockets.list()
+	for some := range slices.Chunk(sockets, max(len(sockets)/int(1+period/noticeBeat)+1, leastInABeat)) {
+		for _, k := range some {
+			k.notify(tell)
+		}
+		time.Sleep(noticeBeat)
+	}
+}
+
+// notify calls tell under the socket's lock, if it has been welcomed.
+func (k *socket) notify(tell func(*socket)) {
+	k.mu.Lock()
+	if k.who != nil {
+		tell(k)
+	}
+	k.mu.Unlock()
+	k.flush()
 }
 
 // tellDiversion needs the socket's lock.
@@ -66,13 +124,17 @@ func (k *socket) observe(node string) {
 
 // tellIfSilent needs the socket's lock.
 func (k *socket) tellIfSilent(node string) {
-	if _, silent := k.server.silent.Load(node); silent {
+	if k.server.isSilent(node) {
 		k.sendLocked(&record.Record{Type: record.Health, Node: node})
 	}
 }
 
 // tell needs the socket's lock, so that the last notice is the true one in whatever order the goroutines run.
 func (k *socket) tell(node string) {
-	_, silent := k.server.silent.Load(node)
-	k.sendLocked(&record.Record{Type: record.Health, Node: node, Up: !silent})
+	k.sendLocked(&record.Record{Type: record.Health, Node: node, Up: !k.server.isSilent(node)})
+}
+
+func (s *Server) isSilent(node string) bool {
+	_, silent := s.silent.Load(node)
+	return silent
 }

@@ -108,7 +108,7 @@ type Server struct {
 	watches     restingWatches
 	watchCount  atomic.Int64
 	outbox      outbox
-	silent      sync.Map // names of the nodes that are held to be down
+	silent      sync.Map // since when each node that is held to be down has been, by name
 	diverted    atomic.Pointer[call.Diversion]
 	approaches  recentGroups
 	arrivals    arrivals

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
@@ -29,7 +30,8 @@ type socket struct {
 	inflow
 	incoming assembly
 	progress progress
-	origin   string // of the page that opened it, if one did
+	origin   string       // of the page that opened it, if one did
+	calledAt atomic.Int64 // in Unix nanoseconds
 
 	mu         sync.Mutex
 	token      string    // while none has been accepted

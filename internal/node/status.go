@@ -21,6 +21,9 @@ func (n *Node) Functions() []function.Deployment { return n.catalog.Functions() 
 // Setting implements service.Node.
 func (n *Node) Setting(name string) []byte { return n.catalog.Setting(name) }
 
+// JustBack reports whether the node has returned from an outage in this turn.
+func (n *Node) JustBack() bool { return n.mesh.Health.JustBack() }
+
 // Status implements service.Node.
 func (n *Node) Status() service.Status {
 	counters := n.groups.Counters

@@ -294,7 +294,11 @@ func (l *life) Condemn(reason string) {
 // Health passes a verdict on to the API, which tells its clients.
 func (l *life) Health(node string, up bool) {
 	l.network.Health(node, up)
-	l.api.Health(node, up)
+	if node == l.cfg.Self.Name && !up && l.node.JustBack() {
+		l.api.Resumed()
+	} else {
+		l.api.Health(node, up)
+	}
 }
 
 // Do runs f within a turn.

@@ -299,12 +299,15 @@ func (d *Detector) cameBack(now time.Duration) {
 	}
 }
 
+// JustBack reports whether this node has returned from a pause or from isolation in this very turn.
+func (d *Detector) JustBack() bool { return d.backAt == d.turns.Now() }
+
 func (d *Detector) tickHealth() {
 	now := d.turns.Now()
 	late := now - d.tickAt - d.turns.Pace
 	if late > lateLimit {
-		d.announce(false)
 		d.cameBack(now)
+		d.announce(false)
 	} else {
 		d.slack = max(d.slack-d.slack/32, late)
 		for _, p := range d.troubled {
