@@ -17,6 +17,7 @@ type reason struct {
 var (
 	forOwner       = &reason{call.NoQuorum, "a change of owner", false}
 	forTakeover    = &reason{call.NoQuorum, "a takeover", false}
+	forVerdict     = &reason{call.NoQuorum, "its owner, which has just fallen silent", false}
 	forRootToGrow  = &reason{call.NoQuorum, "three regionals to hold it", false}
 	forClock       = &reason{call.Timeout, "its node to check the time", false}
 	forCatalog     = &reason{call.Timeout, "its node to catch up with the cluster", false}

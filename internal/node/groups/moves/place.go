@@ -125,7 +125,7 @@ func (mv *Mover) placeFor(g *Group, turnedUp bool) {
 	if !g.Owns() || g.Reseating() || g.Header.Deleted || !g.Header.Config.Has(g.ID) || !g.QuorumInReach() {
 		return
 	}
-	if mv.Crowded() || mv.Guard.Leaving {
+	if mv.Crowded() || mv.Guard.Leaving || mv.awaitsVerdict(g) {
 		mv.putOff(g)
 		return
 	}
@@ -158,6 +158,12 @@ func (mv *Mover) placeFor(g *Group, turnedUp bool) {
 			g.planAt = mv.Now() + time.Second
 		}
 	})
+}
+
+// awaitsVerdict keeps a stall beside a real outage from having seats replaced.
+func (mv *Mover) awaitsVerdict(g *Group) bool {
+	seats := g.Header.Config.Seats
+	return slices.ContainsFunc(seats, func(seat state.SeatID) bool { return mv.Health.Doubtful(seat.Node) }) && mv.countDown(state.Nodes(seats)) > 1
 }
 
 func (mv *Mover) countDown(nodes []member.ID) (down int) {
