@@ -6,11 +6,11 @@ import (
 	"tagalong/internal/node/turn"
 )
 
-// Gap is how long the host may let calls and frames gather between turns. No call that has come as far as a regional has time for that.
+// Gap is how long the host may let calls and frames gather between turns. No call that has come as far as a regional, or that meets an outage, has time for that.
 // The end of a sync brings a turn anyway, and no write could reach the disk sooner, so the gap stretches to meet it.
 func (n *Node) Gap() time.Duration {
 	switch {
-	case n.mesh.Health.Regional:
+	case n.mesh.Health.Regional, n.mesh.Alerted():
 		return 0
 	case n.mesh.Syncing():
 		return turn.Gap * 3 / 2

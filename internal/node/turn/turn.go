@@ -43,6 +43,8 @@ type Turns struct {
 	bytes            struct{ written, issued, synced int64 } // of values, in this run
 	issuedAt         time.Duration
 	wantedAt         time.Duration // of a sync that has been put off briefly, or zero
+	reservedUntil    time.Duration // before which the next sync doesn't start, or zero
+	alertUntil       time.Duration
 	wanted, inFlight bool
 	justSynced       bool     // in this turn
 	owed             bool     // a sync is wanted, at leisure
@@ -157,10 +159,13 @@ func (t *Turns) HurrySparing(mark Mark, spare time.Duration) {
 
 // SyncAt is when a turn is needed to start a sync, or zero.
 func (t *Turns) SyncAt() time.Duration {
-	if t.inFlight {
+	if t.inFlight || !t.wanted && t.wantedAt == 0 {
 		return 0
 	}
-	return t.wantedAt
+	if t.wanted {
+		return t.reservedUntil
+	}
+	return max(t.wantedAt, t.reservedUntil)
 }
 
 // EndLazyDelay asks for the sync that has been put off.
@@ -209,7 +214,7 @@ func (t *Turns) Reached(run uint64) (Mark, bool) {
 
 // Sync ends a turn: it starts a sync if one is wanted and none is in flight.
 func (t *Turns) Sync() {
-	if t.justSynced = false; !t.syncDue() {
+	if t.justSynced = false; !t.syncDue() || t.Now() < t.reservedUntil {
 		return
 	}
 	for _, write := range t.BeforeSync {
@@ -217,7 +222,7 @@ func (t *Turns) Sync() {
 	}
 	t.issued++
 	t.Syncs++
-	t.bytes.issued = t.bytes.written
+	t.bytes.issued, t.reservedUntil = t.bytes.written, 0
 	t.wanted, t.owed, t.inFlight, t.issuedAt, t.wantedAt = false, false, true, t.Now(), 0
 	t.current, t.next = t.next, t.current
 	binary.BigEndian.PutUint64(t.mark[:], uint64(t.issued))

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tagalong/internal/call"
-	"tagalong/internal/knownbug"
 )
 
 func TestABusyEdgesOutageIsHiddenSooner(t *testing.T) {
@@ -41,22 +40,18 @@ func TestASuccessorTakesUpTheStandbysVerdict(t *testing.T) {
 
 func TestAnOutageJustAfterAWriteIsHiddenAsSoon(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, "write-in-flight-slows-takeover", func() (slow error) {
-		l := newLoaded("far-6", 1)
-		l.must(t, func() {
-			for i, cell := range slices.Repeat(l.edges[1:3], 6) {
-				p := l.populate(cell, 1)[0]
-				write := func() {
-					l.send(cell, call.Request{Group: p.group, Method: "add", Argument: []byte(`{"key":"n","n":1}`)}, func(call.Reply) {})
-					l.pass(time.Duration(1+i/2) * ms)
-				}
-				if took := l.outage(cell, 500, p, write); took > 50*ms {
-					slow = fmt.Errorf("the group answers after %v", took)
-					return
-				}
+	l := newLoaded("far-6", 1)
+	l.must(t, func() {
+		for i, cell := range slices.Repeat(l.edges[1:3], 6) {
+			p := l.populate(cell, 1)[0]
+			write := func() {
+				l.send(cell, call.Request{Group: p.group, Method: "add", Argument: []byte(`{"key":"n","n":1}`)}, func(call.Reply) {})
+				l.pass(time.Duration(1+i/2) * ms)
 			}
-		})
-		return slow
+			if took := l.outage(cell, 500, p, write); took > 50*ms {
+				l.failf("the group answers after %v", took)
+			}
+		}
 	})
 }
 

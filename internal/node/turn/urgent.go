@@ -1,0 +1,25 @@
+package turn
+
+import "time"
+
+// A call that takes its group over has come by a detour, and needs a third message delay. That leaves it no time to wait for anything else.
+const (
+	alertFor           = time.Second
+	longestReservation = 4 * time.Millisecond // a one-way trip between edges
+)
+
+// Alert says that such calls are passing through this node.
+func (t *Turns) Alert() { t.alertUntil = t.Now() + alertFor }
+
+// Alerted reports whether one has lately, so that frames shouldn't be left to gather.
+func (t *Turns) Alerted() bool { return t.now < t.alertUntil }
+
+// ReserveDisk keeps a sync from starting just ahead of an urgent write, which would have to wait it out. Each sync is put off only once.
+func (t *Turns) ReserveDisk() {
+	if t.reservedUntil == 0 {
+		t.reservedUntil = t.Now() + min(2*t.SyncTime, longestReservation)
+	}
+}
+
+// EndReservation follows that write.
+func (t *Turns) EndReservation() { t.reservedUntil = t.Now() }
