@@ -1,11 +1,17 @@
-# A write in flight makes a takeover miss 50 ms
+# A write in flight made a takeover miss 50 ms
 
 **Found by** a maintainer, in the simulator, after [another cause](successor-ignores-verdict.md) had been removed.
 
-**How it shows.** An edge goes out a few milliseconds after a write to one of its groups. That group's first answer at the standby takes about 63 ms, where the others' take 30. No answer is wrong.
+**How it showed.** An edge went out a few milliseconds after a write to one of its groups. That group's first answer at the standby took about 63 ms, where the others' took 30. No answer was wrong.
 
-**Cause.** Only some seats hold the write. The successor's bid doesn't carry the call through, so it asks the far seats too and then writes, which is two more round trips.
+**Cause.** Only some seats held the write. A voter without it couldn't apply the successor's bid, so the successor had to win first and then catch that voter up. If both voters lacked it, it asked the far seats too.
+This was commoner than its name: one of the two voters gets every write at leisure, so it lacks those of the last 100 ms, and in a busy shared group there always is one.
 
-**Open.** No fix was tried: it would change the election, to gain 30 ms for the groups that were being written at that moment.
+**Fix.** A promise shows the voter's base. The candidate answers one that differs with the same bid again, which now carries the missing steps from its history, or else the whole state if that is under 64 KiB.
+It names the same stamp and the same state, and the voter accepts it only after seeing a quorum's promises, as before. So the election has no new rule. It costs one more one-way trip.
 
-**Test.** `TestAnOutageJustAfterAWriteIsHiddenAsSoon`, expected to fail.
+We didn't put the last steps into every bid: few need them, and a small group keeps none.
+
+**Tests.** `TestAnOutageJustAfterAWriteIsHiddenAsSoon` and `TestATakeoverIsOnTimeThoughAVoterMissedTheLastWrite`. Both fail without the fix.
+
+**What is left.** A successor that is itself behind still passes the call to a voter that isn't.

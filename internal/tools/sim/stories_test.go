@@ -229,7 +229,10 @@ var stories = []story{
 		s.restart(s.owner)
 		s.pass(100 * ms)
 		catchUp()
-		deliver := s.delay(s.owner, s.a, wire.Update, func() { s.begin(s.owner, s.dump()) })
+		deliver := s.delay(s.owner, s.a, wire.Update, func() {
+			s.owner.campaign(s.g) // a bid would carry the snapshot itself
+			s.begin(s.owner, s.dump())
+		})
 		s.do(s.owner, s.put())
 		deliver()
 		s.pass(2 * ms)

@@ -1,0 +1,26 @@
+# Telling thousands of clients about one node
+
+## The problem
+
+In a [timeline of real outages](calls-at-the-standby.md), the largest cluster of late calls came 1.5 s after an edge had *returned*, and in every cell. At that moment the edge and its standby each wrote
+a notice to over 2,000 sockets, which took them 40 to 100 ms. Every client then woke, and the active ones changed their entry together.
+
+## The change
+
+No call waits for good news. It is now spread over as long as the node was out, up to a second, so a false verdict is still taken back quickly. So is the word of an edge that has woken from a pause, that clients should keep away: their standby has told them already.
+
+Bad news can't be spread. It goes first to the sockets that have gone longest without a call: a client that calls here isn't waiting at the other entry. It is written on all cores but one, and dropped once the verdict is over.
+
+| late calls from 1.4 to 4 s after a return, of about 9,550 | |
+| --- | --- |
+| at once, two runs | 579 and 589 |
+| by degrees, two runs | 35 and 17 |
+
+The nodes and the generator shared four cores there, so the burst hurt other cells more than it would on their own machines.
+
+## What is left
+
+On those four cores **the order and the extra cores gained nothing**: the standby took 37 to 90 ms before and 42 to 45 after, and the clients' own work filled the cores.
+A notice costs a write, about 15 µs, so a cell of 15,000 players needs over 200 ms of a core. Only a broadcast by the radio network would remove that.
+
+The standby can't tell for sure whose entry it is, since players flicker between cells. If clients said so, about half of the urgent notices could be spread too.
