@@ -21,6 +21,7 @@ The nodes and the generator shared four cores there, so the burst hurt other cel
 ## What is left
 
 On those four cores **the order and the extra cores gained nothing**: the standby took 37 to 90 ms before and 42 to 45 after, and the clients' own work filled the cores.
+With idle clients, three cores tell 600 sockets in 2.9 ms, and one in 6.6 (`BenchmarkNotice`, under `GOMAXPROCS` of 4 and 2).
 A notice costs a write, about 15 µs, so a cell of 15,000 players needs over 200 ms of a core. Only a broadcast by the radio network would remove that.
 
 The standby can't tell for sure whose entry it is, since players flicker between cells. If clients said so, about half of the urgent notices could be spread too.

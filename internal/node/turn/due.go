@@ -15,7 +15,9 @@ const Gap = 2 * time.Millisecond
 // Syncing reports whether a sync is in flight.
 func (t *Turns) Syncing() bool { return t.inFlight }
 
-func (t *Turns) syncDue() bool { return !t.inFlight && (t.wanted || t.NearlyDue(t.wantedAt)) }
+func (t *Turns) syncDue() bool {
+	return !t.inFlight && (t.wanted || t.NearlyDue(t.wantedAt)) && t.Now() >= t.reservedUntil
+}
 
 // QuickSyncDue reports whether this turn will start a sync that should end well within a gap, and no sync has ended in it.
 func (t *Turns) QuickSyncDue() bool { return t.SyncTime < Gap/2 && !t.justSynced && t.syncDue() }

@@ -214,7 +214,7 @@ func (t *Turns) Reached(run uint64) (Mark, bool) {
 
 // Sync ends a turn: it starts a sync if one is wanted and none is in flight.
 func (t *Turns) Sync() {
-	if t.justSynced = false; !t.syncDue() || t.Now() < t.reservedUntil {
+	if t.justSynced = false; !t.syncDue() {
 		return
 	}
 	for _, write := range t.BeforeSync {
