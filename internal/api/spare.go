@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// hurryWithin of its deadline, a call waits for no gap. That allows for its last step, and for what the node can't see.
-	hurryWithin = 4 * time.Millisecond
+	hurryWithin = 5 * time.Millisecond
 	// stuckAfter its deadline, a call is waiting for something slow, and a gap hardly adds to that.
 	stuckAfter = 30 * time.Millisecond
 )

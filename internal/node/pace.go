@@ -18,6 +18,12 @@ func (n *Node) Gap() time.Duration {
 	return turn.Gap
 }
 
+// Alert reports whether the next gap should be left out.
+func (n *Node) Alert() bool {
+	defer n.mesh.Arrive()
+	return n.mesh.Alert()
+}
+
 // Allowance is how long the most urgent function's calls may take here.
 func (n *Node) Allowance() time.Duration { return n.catalog.LeastAllowance() - n.detour }
 

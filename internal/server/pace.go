@@ -8,7 +8,11 @@ import (
 
 // pace ends a turn. It trades time for CPU, but only time that calls have to spare.
 func (l *life) pace() {
-	l.node.SetPace(l.loop.Pace(l.node.Gap(), loop.Now()+l.api.TimeToSpare(l.node.Allowance())))
+	until := loop.Now()
+	if !l.node.Alert() {
+		until += l.api.TimeToSpare(l.node.Allowance())
+	}
+	l.node.SetPace(l.loop.Pace(l.node.Gap(), until))
 }
 
 // watchDisk has the end of a sync wake even a paced loop, since a write would wait for the pace once more at each replica.

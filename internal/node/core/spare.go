@@ -30,3 +30,12 @@ func (r *Replica) seatSpares(k *link, u *update) time.Duration {
 	}
 	return turn.Grace(r.quorumTrip(needed) - r.table.Health.RoundTrip(k.seat.Node))
 }
+
+// hastenOpening has no gap delay a caller that waits for a ballot's first write, as at a birth. It has waited for a sync or an election already.
+func (r *Replica) hastenOpening(k *link) {
+	t, l := r.table, r.lead
+	if l.opened && l.committed == nothingCommitted && l.awaited() != nil {
+		t.Links.Ring(k.seat.Node)
+		t.StayAlert(r.quorumTrip(len(r.Header.Config.Seats)/2) + 2*t.SyncTime + turn.Gap)
+	}
+}

@@ -125,3 +125,22 @@ func TestADozingNodesFramesWaitForOneQuickSyncAndForAGapAtMost(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeLeavesNoGapJustAfterASyncThatTookOne(t *testing.T) {
+	b := newBench("a", "b")
+	turns := b.links.turns
+	expect := func(when string, alert bool) {
+		t.Helper()
+		if b.endTurn(); turns.Alert() != alert {
+			t.Errorf("%s, alert is %v", when, !alert)
+		}
+	}
+	expect("with a quick disk", false)
+	turns.SyncTime = turn.Gap
+	turns.Dirty()
+	expect("during a sync", false)
+	b.synced()
+	expect("after it", true)
+	b.now += 2 * turn.Gap
+	expect("once writes have stopped", false)
+}

@@ -20,4 +20,15 @@ func (t *Turns) syncDue() bool {
 }
 
 // QuickSyncDue reports whether this turn will start a sync that should end well within a gap, and no sync has ended in it.
-func (t *Turns) QuickSyncDue() bool { return t.SyncTime < Gap/2 && !t.justSynced && t.syncDue() }
+func (t *Turns) QuickSyncDue() bool { return t.syncsQuickly() && !t.justSynced && t.syncDue() }
+
+func (t *Turns) syncsQuickly() bool { return t.SyncTime < Gap/2 }
+
+// StayAlert has the node leave no gap for a while.
+func (t *Turns) StayAlert(d time.Duration) { t.alertUntil = max(t.alertUntil, t.Now()+d) }
+
+// Alert reports whether the node should leave no gap after this turn. Syncs that take about a gap set the pace by themselves:
+// to wait during one costs a write nothing, and to wait between two would make it later at every seat.
+func (t *Turns) Alert() bool {
+	return t.Now() < t.alertUntil || !t.syncsQuickly() && !t.inFlight && t.Now() < t.syncedAt+2*Gap
+}

@@ -42,6 +42,8 @@ type Turns struct {
 	issued, synced   Mark
 	bytes            struct{ written, issued, synced int64 } // of values, in this run
 	issuedAt         time.Duration
+	syncedAt         time.Duration
+	alertUntil       time.Duration
 	wantedAt         time.Duration // of a sync that has been put off briefly, or zero
 	reservedUntil    time.Duration // before which the next sync doesn't start, or zero
 	alertUntil       time.Duration
@@ -238,6 +240,7 @@ func (t *Turns) durable() {
 		t.SyncTime = max(t.SyncTime-step, 0)
 	}
 	t.slowDisk.note(t.Stalled())
+	t.syncedAt = t.Now()
 	t.synced, t.bytes.synced, t.inFlight, t.justSynced = t.issued, t.bytes.issued, false, true
 	if t.AfterSync != nil {
 		t.AfterSync()

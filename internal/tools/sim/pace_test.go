@@ -61,3 +61,31 @@ func TestOnlyTheCloseNeighboursOfAnEdgeThatIsOutAllowForItsPlayersDetour(t *test
 		}
 	})
 }
+
+func TestABirthRingsItsSeatsAndALaterWriteDoesNot(t *testing.T) {
+	t.Parallel()
+	l := newLoaded("far-6-dense", 1)
+	l.must(t, func() {
+		for _, m := range l.edges {
+			m.process.node.SetPace(true, true)
+		}
+		cell, p := l.edges[0], &player{group: named("kv", "newborn")}
+		l.call(l.players[cell][0], cell, "add", func(time.Duration) {}) // whose acks say that the seats doze
+		l.pass(time.Second)
+		for _, birth := range []bool{true, false} {
+			alert, rang, answered := false, false, false
+			l.call(p, cell, "add", func(time.Duration) { answered = true })
+			for !answered {
+				before := cell.process.bulkSent
+				l.pass(ms / 10)
+				if ask(cell.process, (*node.Node).Alert) && !alert {
+					alert, rang = true, cell.process.bulkSent > before
+				}
+			}
+			if alert != birth || rang != birth {
+				l.failf("birth: %v; the owner was alert: %v, and rang: %v", birth, alert, rang)
+			}
+			l.pass(time.Second)
+		}
+	})
+}
