@@ -81,6 +81,28 @@ A paced owner takes the short cut sooner, which is why the plain gap added frame
 
 A turn that is handed over goes to a standing goroutine. Each new one had to grow its stack, which was up to 1.6% of a profile of `commute`.
 
+## The model left too little margin
+
+At the district's load on 32 cores, a strict write's median had gone from 9.6 to 11.8 ms, and births on time from 82 to 65%. The model has no births, and its stalls are too mild.
+These buy margin, each from 1.02 wake-ups a call and a median of 9.9 ms:
+
+| in the model | wake-ups | frames | syncs | median, ms | late, % |
+| --- | --- | --- | --- | --- | --- |
+| hurry from 11 ms | 1.30 | 2.98 | 0.59 | 9.3 | 0.06 |
+| hurry from 12 ms, and ring nearer owners too | 1.18 | 3.02 | 0.58 | 9.5 | 0.04 |
+| hurry from 13 ms, with gaps of 1 ms while the disk is idle | 1.28 | 2.88 | 0.61 | 9.3 | 0.06 |
+| **hurry from 13 ms, with no gap while the disk is idle** | 1.32 | 2.93 | 0.63 | 8.9 | 0.02 |
+
+To wait during a sync costs a write nothing, and to wait beside an idle disk is pure loss. The product leaves that gap out only for 4 ms after a sync of over 1 ms, so that a load of reads is still paced.
+A ballot's first write also rings its seats if a caller waits for it, and its owner stays alert for their acks. I didn't time the three apart on real nodes. Runs as above:
+
+| | stolen, % | switches | µs a call | strict write: p50; p99 | birth: p50 | on time, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 0.2 | 2.9 | 515 | 11.4; 16.5 | 16.6 | 99.80 |
+| | 1.1 | 3.1 | 596 | 12.2; 19.3 | 19.0 | 99.15 |
+| after | 0.6 | 3.7 | 525 | 10.2; 15.1 | 15.1 | 99.86 |
+| | 5.7 | 3.5 | 687 | 13.4; 23.6 | 20.5 | 95.96 |
+
 ## What wasn't worth its code
 
 | idea | gain |
