@@ -42,6 +42,9 @@ The cores were 55 to 87% busy, at times with other work. The generator does the 
 - Polling the list of seats that are owed a release had grown from 0.1% to 0.7%. That list is now in pages too, which was not timed.
 - Minutes 9 to 12 had half a lookup in the directory for each call, from passes over all of a node's seats, and three times the short cuts. That came and went.
 - The rest of minute 20's rise is spread over the whole profile, and was not traced. The cores were 81% busy then, against 57%.
+- Compactions come in waves: 5.2% in minute 25, which took 1,025 µs a call.
+
+The check passed. Only 82% of calls were on time, on cores that builds and tests shared.
 
 ## Not built
 
