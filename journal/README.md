@@ -22,6 +22,9 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 - [A pulse from a busy edge to its standby](quick-verdicts.md)
 - [Takeover by promises alone, and the way back](takeover.md)
 - [Electing a group when it is called](bids.md)
+- [Why calls at a standby were late](calls-at-the-standby.md)
+- [Telling thousands of clients about one node](telling-clients.md)
+- [A verdict acts in stages](staged-verdicts.md)
 - [A busy cell's outage, and which voters bear it](busy-outage.md)
 - [What is left of an outage, and what a fence would buy](outage-account.md)
 - [A restart beside an outage](restarts.md)
@@ -567,6 +570,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A node whose loop hung with its disk kept its clients waiting](stuck-loop-answers-nothing.md)
 - [Messages to a group that was out starved a node's others](stuck-messages-starve-the-others.md)
 - [A successor sometimes passed a call on to the owner that was out](successor-ignores-verdict.md)
+- [A write in flight made a takeover miss 50 ms](write-in-flight-slows-takeover.md)
 - [A takeover was reported to have stalled for 28.7 s](takeover-stall-counts-own-pause.md)
 - [A test took it for granted that a group is born on three regionals](test-assumed-three-regionals.md)
 - [One large write that timed out blocked all later writes to its group](timed-out-large-write-blocks-group.md)
@@ -624,6 +628,5 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [After an app woke, moves and minted names failed as unauthenticated](woken-app-fails-unauthenticated.md)
 - [A node never used a seed that it hadn't met](working-seed-is-never-used.md)
 - [A causal write could build on a run that didn't count](write-builds-on-a-skipped-run.md)
-- [A write in flight makes a takeover miss 50 ms](write-in-flight-slows-takeover.md)
 - [One wrong checksum at an owner reached every replica](wrong-checksum-reaches-every-replica.md)
 - [Wrong clocks on most regionals removed keys for good](wrong-clocks-end-keys.md)
