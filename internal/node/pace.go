@@ -18,10 +18,10 @@ func (n *Node) Gap() time.Duration {
 	return turn.Gap
 }
 
-// Alert reports whether the next gap should be left out.
-func (n *Node) Alert() bool {
+// SkipsGap reports whether the next gap should be left out.
+func (n *Node) SkipsGap() bool {
 	defer n.mesh.Arrive()
-	return n.mesh.Alert()
+	return n.mesh.SkipsGap()
 }
 
 // Allowance is how long the most urgent function's calls may take here.

@@ -9,7 +9,7 @@ import (
 // pace ends a turn. It trades time for CPU, but only time that calls have to spare.
 func (l *life) pace() {
 	until := loop.Now()
-	if !l.node.Alert() {
+	if !l.node.SkipsGap() {
 		until += l.api.TimeToSpare(l.node.Allowance())
 	}
 	l.node.SetPace(l.loop.Pace(l.node.Gap(), until))

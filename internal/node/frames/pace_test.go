@@ -131,7 +131,7 @@ func TestANodeLeavesNoGapJustAfterASyncThatTookOne(t *testing.T) {
 	turns := b.links.turns
 	expect := func(when string, alert bool) {
 		t.Helper()
-		if b.endTurn(); turns.Alert() != alert {
+		if b.endTurn(); turns.SkipsGap() != alert {
 			t.Errorf("%s, alert is %v", when, !alert)
 		}
 	}

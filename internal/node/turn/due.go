@@ -24,11 +24,11 @@ func (t *Turns) QuickSyncDue() bool { return t.syncsQuickly() && !t.justSynced &
 
 func (t *Turns) syncsQuickly() bool { return t.SyncTime < Gap/2 }
 
-// StayAlert has the node leave no gap for a while.
-func (t *Turns) StayAlert(d time.Duration) { t.alertUntil = max(t.alertUntil, t.Now()+d) }
+// SkipGaps has the node leave no gap for a while.
+func (t *Turns) SkipGaps(d time.Duration) { t.gaplessUntil = max(t.gaplessUntil, t.Now()+d) }
 
-// Alert reports whether the node should leave no gap after this turn. Syncs that take about a gap set the pace by themselves:
+// SkipsGap reports whether the node should leave no gap after this turn. Syncs that take about a gap set the pace by themselves:
 // to wait during one costs a write nothing, and to wait between two would make it later at every seat.
-func (t *Turns) Alert() bool {
-	return t.Now() < t.alertUntil || !t.syncsQuickly() && !t.inFlight && t.Now() < t.syncedAt+2*Gap
+func (t *Turns) SkipsGap() bool {
+	return t.Now() < t.gaplessUntil || !t.syncsQuickly() && !t.inFlight && t.Now() < t.syncedAt+2*Gap
 }

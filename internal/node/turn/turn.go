@@ -43,7 +43,7 @@ type Turns struct {
 	bytes            struct{ written, issued, synced int64 } // of values, in this run
 	issuedAt         time.Duration
 	syncedAt         time.Duration
-	alertUntil       time.Duration
+	gaplessUntil     time.Duration
 	wantedAt         time.Duration // of a sync that has been put off briefly, or zero
 	reservedUntil    time.Duration // before which the next sync doesn't start, or zero
 	alertUntil       time.Duration

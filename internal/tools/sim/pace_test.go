@@ -78,7 +78,7 @@ func TestABirthRingsItsSeatsAndALaterWriteDoesNot(t *testing.T) {
 			for !answered {
 				before := cell.process.bulkSent
 				l.pass(ms / 10)
-				if ask(cell.process, (*node.Node).Alert) && !alert {
+				if ask(cell.process, (*node.Node).SkipsGap) && !alert {
 					alert, rang = true, cell.process.bulkSent > before
 				}
 			}
