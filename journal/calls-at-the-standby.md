@@ -23,7 +23,7 @@ The median was 27.5, so a hiccup of 3 ms made such a call late, and 22% were.
 | --- | --- |
 | Runs of bids at 46 ms. One late promise had the next 50 ms of bids ask the regional. The penalty for lateness was meant to stay below a regional's distance, but it grows with syncs, the pace and strain | A voter that can be in time always comes before one that can't |
 | 6 to 8 ms from a voter's last promise to its answer. It had started a sync for others just before, and the write had to wait that out. Of two voters, one usually has | A voter that holds a bid starts no sync until the other's promise comes: for 4 ms at most, and once for each sync |
-| Each message of a bid, and the client's call, waited for a paced edge's next turn | An edge doesn't pace for a second after a bid has passed through it |
+| Each message of a bid, and the client's call, waited for a paced edge's next turn | An edge doesn't pace for 200 ms after a bid has passed through it |
 | A voter had missed the owner's last lazy update | [It is sent the bid again](write-in-flight-slows-takeover.md) |
 | A renewal's plain election ran against a player's bid | [Renewals wait](staged-verdicts.md) |
 | The whole machine stood for 100 ms, 1.5 s after each return | [Clients hear by degrees](telling-clients.md) |
@@ -53,6 +53,16 @@ These are the cell's calls after an outage's first second.
 | **all** | 25.0 | 23.3 | 66 | 1.4% |
 
 The doorbell wakes a node for prepares and promises, but not for the client's call nor for later writes. The last two rows' late calls differ by less than noise; we kept the margin.
+
+Seed 9 was not traced, and had one run of 48 s for each build. The last row also has other changes of the pace.
+
+| | on time: all calls | in the cell that is out | its first second | p99 of calls whose owner was out, ms | CPU a call, µs | stolen |
+| --- | --- | --- | --- | --- | --- | --- |
+| before, with the doorbell | 97.3% | 89.0% | 80.9% | 133 | 942 | 0.6% |
+| all, with no pace for 1 s after a bid | 98.6% | 95.8% | 85.9% | 155 | 1,021 | 0.9% |
+| **for 200 ms, and notices in any order** | 99.1% | 96.9% | 87.7% | 137 | 950 | 0.3% |
+
+**So the goal of 50 ms for that p99 is missed.** Those are the calls of the blind moments.
 
 ## Causal writes
 

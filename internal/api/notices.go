@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"runtime"
 	"slices"
 	"sync"
@@ -54,17 +53,9 @@ func (s *Server) Divert(d call.Diversion) {
 	go s.notify((*socket).tellDiversion)
 }
 
-// notify tells every socket as soon as it can, and leaves the loop a core. A client that has lately called here is not waiting at another entry, so it comes last.
+// notify tells every socket as soon as it can, and leaves the loop a core.
 func (s *Server) notify(tell func(*socket)) {
-	type listed struct {
-		*socket
-		calledAt int64
-	}
-	var queue []listed
-	for _, k := range s.sockets.list() {
-		queue = append(queue, listed{k, k.calledAt.Load()})
-	}
-	slices.SortFunc(queue, func(a, b listed) int { return cmp.Compare(a.calledAt, b.calledAt) })
+	queue := s.sockets.list()
 	var all sync.WaitGroup
 	tellers := max(runtime.GOMAXPROCS(0)-1, 1)
 	for first := range tellers {

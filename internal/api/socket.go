@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
@@ -30,8 +29,7 @@ type socket struct {
 	inflow
 	incoming assembly
 	progress progress
-	origin   string       // of the page that opened it, if one did
-	calledAt atomic.Int64 // in Unix nanoseconds
+	origin   string // of the page that opened it, if one did
 
 	mu         sync.Mutex
 	token      string    // while none has been accepted

@@ -52,7 +52,6 @@ func (k *socket) refuse(tag uint64, err *call.Error) {
 }
 
 func (k *socket) call(who *identity, tag uint64, req *call.Request, arrived time.Time) func(service.Node) {
-	k.calledAt.Store(arrived.UnixNano())
 	c := k.server.newCall(req, arrived)
 	c.client, c.tag = k, tag
 	if err := k.server.admit(&c.ticket, who, socketCallBytes); err != nil {

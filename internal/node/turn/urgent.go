@@ -4,8 +4,8 @@ import "time"
 
 // A call that takes its group over has come by a detour, and needs a third message delay. That leaves it no time to wait for anything else.
 const (
-	alertFor           = time.Second
-	longestReservation = 4 * time.Millisecond // a one-way trip between edges
+	alertFor           = 200 * time.Millisecond // so that a stray takeover costs little
+	longestReservation = 4 * time.Millisecond   // a one-way trip between edges
 )
 
 // Alert says that such calls are passing through this node.
