@@ -28,6 +28,8 @@ func shareOut(self member.Profile) shares {
 const (
 	// minHeapGrowth keeps a small heap from being collected many times a second.
 	minHeapGrowth = 16 << 20
+	// quickMarkBytes of heap are marked in less time than a call has to spare.
+	quickMarkBytes = 48 << 20
 	// burstBytes is how far large calls can take a node past the collector's limit between two looks.
 	burstBytes = 52 << 20
 	// programBytes is what is resident before anything is allocated, where the system doesn't say.
@@ -103,15 +105,13 @@ func (g *governor) steer() {
 	if limit := max(g.total-max(g.total/8, min(g.total/5, burstBytes))-outside, live+live/8+8<<20); moved(&g.limit, limit, 256) {
 		debug.SetMemoryLimit(limit)
 	}
-	// Where the budget allows, a busy node collects about once a second.
-	growth := max(minHeapGrowth, live, min(allocated, g.total/8))
-	if percent := 100 * growth / max(live, 4<<20); moved(&g.percent, percent, 8) {
+	if percent := 100 * heapGrowth(live, allocated, g.total) / max(live, 4<<20); moved(&g.percent, percent, 8) {
 		debug.SetGCPercent(int(percent))
 	}
 
 	// Huge pages take back what has been released, so that must be little. Making them copies the heap, so it must have grown.
 	g.inHugePages = min(g.inHugePages, inGo)
-	if released := value(3); inGo > max(minHugeBytes, g.inHugePages+g.inHugePages/8) && released < inGo/8 && inGo+outside < g.total/2 && allocated > quietBytes {
+	if released := value(3); inGo > max(minHugeBytes, g.inHugePages+g.inHugePages/8) && released < inGo/8 && inGo+outside < g.total*5/8 && allocated > quietBytes {
 		g.inHugePages = inGo
 		useHugePages()
 	}
@@ -122,6 +122,12 @@ func (g *governor) steer() {
 		g.quietFor = 0
 		debug.FreeOSMemory()
 	}
+}
+
+// heapGrowth is the garbage that may gather between collections. Where the budget allows, that is a second's at least.
+// A large heap gets more, since its mark takes every idle core for long enough to make calls late.
+func heapGrowth(live, allocatedEachSecond, total int64) int64 {
+	return max(minHeapGrowth, live, min(allocatedEachSecond, total/8), min(4*(live-quickMarkBytes), total/4))
 }
 
 // moved updates a setting that is off by more than one part in so many. Each change stops every goroutine.

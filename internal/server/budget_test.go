@@ -9,3 +9,11 @@ func TestANodeHasMoreThreadsThanItsBudgetOnlyOnASingleCore(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALargeHeapInALargeBudgetGathersMoreGarbageThanItsSize(t *testing.T) {
+	for _, mib := range []struct{ live, total, want int64 }{{8, 2048, 16}, {60, 2048, 60}, {128, 2048, 320}, {400, 2048, 512}, {800, 2048, 800}, {128, 512, 128}} {
+		if got := heapGrowth(mib.live<<20, 4<<20, mib.total<<20) >> 20; got != mib.want {
+			t.Errorf("%+v: got %d", mib, got)
+		}
+	}
+}
