@@ -104,6 +104,8 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 - [A busy edge always paces, and a call with no time to spare rings it](doorbell.md)
 - [A call leaves the runtime's monitor thread asleep](monitor-thread.md)
 - [Who writes a call's answer](answering-clients.md)
+- [The way of a frame and of a client's call through a node, and its collections](way-of-a-call.md)
+- [A reply says where its time went](call-timing.md)
 - [Work that nobody waits for rides on work that somebody does](work-at-leisure.md)
 - [A frame can wait while its caller does](spare-frames.md)
 - [What an idle node spends](idle-cost.md)
