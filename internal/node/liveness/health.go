@@ -120,9 +120,10 @@ func (d *Detector) Steady(id member.ID) bool {
 }
 
 // Lost reports whether a node has been down for so long that its seats should be replaced.
+// It may have been back while this node was away, and only a tick shows that this node has been paused.
 func (d *Detector) Lost(id member.ID) bool {
 	p := d.peer(id)
-	return p.down && !d.isolated && d.turns.Now()-p.changedAt > lostAfter
+	return p.down && !d.isolated && min(d.turns.Now(), d.tickAt)-max(p.changedAt, d.backAt) > lostAfter
 }
 
 // Full reports whether a node is under pressure, or is a peer that is too slow to be given groups.
