@@ -283,6 +283,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A deposed owner refused calls for a migration that had since succeeded](deposed-owner-gives-migration-error.md)
 - [The root stayed in one metro after a regional's reboot](directory-stays-in-one-metro.md)
 - [Some groups stayed away after a starved edge was well](diverted-groups-return-late.md)
+- [A node's own outage counted against a peer](own-outage-counts-against-peer.md)
 - [Ended tokens heard of diversions, and a player could stop them](diverting-and-players.md)
 - [A drain through a node that was behind said that it was done](drain-at-lagging-node-says-done.md)
 - [Removing two drained nodes ended groups whose first call had timed out](drain-overlooks-unborn-groups.md)
