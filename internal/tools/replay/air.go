@@ -29,6 +29,8 @@ type air struct {
 	mostBehind time.Duration
 	bell       chan struct{} // rings on each beat, for the goroutine that plays
 
+	transmitting sync.Mutex // which keeps a connection's messages in order
+
 	mu       sync.Mutex
 	up, down messages
 	idle     messages // those in phones' inboxes
@@ -165,20 +167,38 @@ func (a *air) take(from *messages, by time.Duration) *message {
 	return nil
 }
 
-// transmit hands the sockets all that is due, and says when more will be.
-func (a *air) transmit() time.Duration {
-	for m := a.take(&a.up, a.now()); m != nil; m = a.take(&a.up, a.now()) {
-		if m.call != nil {
-			m.call.late.Store(int64(a.now() - m.due))
-		}
-		m.arrive()
+// transmit hands the sockets all that is due, and says when more will be. What is left at a given time gets a goroutine of its own.
+// A caller that stayed with it would read no replies, so the phones would repeat their calls, and it would never be done.
+func (a *air) transmit(until time.Duration) time.Duration {
+	if !a.transmitting.TryLock() {
+		return unset
 	}
+	if !a.drain(until) {
+		go func() {
+			defer a.transmitting.Unlock()
+			a.drain(unset)
+		}()
+		return unset
+	}
+	a.transmitting.Unlock()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if len(a.up) == 0 {
 		return unset
 	}
 	return a.up[0].due
+}
+
+func (a *air) drain(until time.Duration) (drained bool) {
+	for m := a.take(&a.up, a.now()); m != nil; m = a.take(&a.up, a.now()) {
+		if m.call != nil {
+			m.call.late.Store(int64(a.now() - m.due))
+		}
+		if m.arrive(); a.now() > until {
+			return false
+		}
+	}
+	return true
 }
 
 // advance gives the phones what has reached them by a time, and returns once that time has come, or stop says so.

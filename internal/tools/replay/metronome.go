@@ -63,7 +63,7 @@ func (m *metronome) keepTime() {
 		nextBeat = start.Add(following(now.Sub(start), m.beat))
 		wake = nextBeat
 		for _, a := range airs {
-			if due := a.transmit(); due < wake.Sub(start)-uplinkTick {
+			if due := a.transmit(now.Sub(start) + m.beat/2); due < wake.Sub(start)-uplinkTick {
 				wake = start.Add(following(due, uplinkTick))
 			}
 		}
