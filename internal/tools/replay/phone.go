@@ -96,7 +96,7 @@ func (p *phone) newClient(pool *client.Pool, d *dialer) *client.Client {
 	return pool.NewClient(client.Options{
 		Entries:   r.net.entries[p.cell.Load()],
 		Carry:     func(entry string, toEntry bool, arrive func()) { p.carry(d, way{r.net.index[entry], toEntry}, arrive) },
-		OnAttempt: func(a client.Attempt) { r.recorder.attempt(session, r.restate(a)) },
+		OnAttempt: func(a client.Attempt) { r.recorder.attempt(session, a) },
 	})
 }
 

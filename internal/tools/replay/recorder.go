@@ -17,7 +17,9 @@ type recorder struct {
 	padding padding
 	sample  float64
 	except  map[string]bool // by name, the groups whose history is kept or not, whatever the sample
-	queue   chan *history.Op
+	// restate checks an answer, which for a large one takes too long for the goroutine that times calls. It is nil for the samples.
+	restate func(client.Attempt) client.Attempt
+	queue   chan func()
 	flushes chan chan error
 	stop    chan struct{}
 	stopped chan struct{}
@@ -30,9 +32,12 @@ func newRecorder(r *run) (*recorder, error) {
 	}
 	rec := &recorder{
 		out: out, clock: history.NewClock(), padding: r.padding, sample: r.Sample, except: map[string]bool{},
-		queue: make(chan *history.Op, backlog), flushes: make(chan chan error), stop: make(chan struct{}), stopped: make(chan struct{}),
+		queue: make(chan func(), backlog), flushes: make(chan chan error), stop: make(chan struct{}), stopped: make(chan struct{}),
 	}
-	go rec.write()
+	if r.Functions != "" {
+		rec.restate = r.restate
+	}
+	go rec.serve()
 	return rec, nil
 }
 
@@ -49,15 +54,34 @@ func (rec *recorder) attempt(session uint64, a client.Attempt) {
 	if a.Late || a.Resend {
 		session = 0
 	}
-	rec.add(session, a, false)
+	if rec.restate == nil {
+		rec.add(session, a, false)
+	} else {
+		session, a := session, a // or every attempt would be put on the heap
+		rec.enqueue(func() { rec.write(session, rec.restate(a), false) })
+	}
 }
 
 func (rec *recorder) add(session uint64, a client.Attempt, final bool) {
+	if rec.keeps(a.Request.Group) {
+		kept := a
+		rec.enqueue(func() { rec.write(session, kept, final) })
+	}
+}
+
+func (rec *recorder) enqueue(work func()) {
+	select {
+	case rec.queue <- work:
+	case <-rec.stopped:
+	}
+}
+
+func (rec *recorder) write(session uint64, a client.Attempt, final bool) {
 	req := a.Request
 	if !rec.keeps(req.Group) || req.Method == "stock" { // every list is held to the stock as it is restated
 		return
 	}
-	op := &history.Op{
+	op := history.Op{
 		Group: req.Function + "/" + req.Group, Client: session, Method: req.Method, Argument: rec.padding.shorten(req.Group, req.Argument),
 		Start: rec.clock.At(a.Sent), End: rec.clock.At(a.Received), Entry: a.Entry, Final: final,
 	}
@@ -72,18 +96,15 @@ func (rec *recorder) add(session uint64, a client.Attempt, final bool) {
 	if op.Code == client.Unavailable && op.MaybeApplied {
 		op.Code = history.NoAnswer
 	}
-	select {
-	case rec.queue <- op:
-	case <-rec.stopped:
-	}
+	rec.out.Op(op)
 }
 
-func (rec *recorder) write() {
+func (rec *recorder) serve() {
 	defer close(rec.stopped)
 	for {
 		select {
-		case op := <-rec.queue:
-			rec.out.Op(*op)
+		case work := <-rec.queue:
+			work()
 		case flushed := <-rec.flushes:
 			rec.drain()
 			flushed <- rec.out.Flush()
@@ -96,7 +117,7 @@ func (rec *recorder) write() {
 
 func (rec *recorder) drain() {
 	for range len(rec.queue) {
-		rec.out.Op(*<-rec.queue)
+		(<-rec.queue)()
 	}
 }
 
