@@ -769,6 +769,7 @@ components:
               wait_ns: {$ref: "#/components/schemas/Count"}
               restarts: {$ref: "#/components/schemas/Count"}
               refused: {$ref: "#/components/schemas/Count"}
+              most_scanned: {$ref: "#/components/schemas/Count"}
     NodeStatus:
       allOf:
         - $ref: "#/components/schemas/Member"

@@ -30,7 +30,17 @@ func printCosts(cmd *cobra.Command, costs []operate.MethodCost, all bool) error 
 	if more := len(costs) - len(shown); more > 0 {
 		printf(cmd, "%d more methods have run; --functions shows them.\n", more)
 	}
+	for _, c := range costs {
+		if c.Grows() {
+			printGrowth(cmd, c)
+		}
+	}
 	return err
+}
+
+func printGrowth(cmd *cobra.Command, c operate.MethodCost) {
+	printf(cmd, "%s costs more as its group grows: one run scanned %d keys. Give the scan a limit, or use Top, Rank or Nearest (top, rank or near in TypeScript).\n",
+		printable(c.Function+"."+c.Method), c.MostScanned)
 }
 
 // timeEach gives a mean, to three digits.
@@ -45,7 +55,7 @@ func timeEach(total time.Duration, n uint64) time.Duration {
 // followCosts prints, every few seconds, what a function's new runs have cost.
 func followCosts(cmd *cobra.Command, cluster *operate.Cluster, name string) {
 	const every = 2 * time.Second
-	before := map[string]function.Cost{}
+	before, named := map[string]function.Cost{}, map[string]bool{}
 	for ctx := cmd.Context(); ctx.Err() == nil; time.Sleep(every) {
 		costs, _ := cluster.Costs(ctx) // the next look makes up for one that fails
 		for _, c := range costs {
@@ -56,7 +66,10 @@ func followCosts(cmd *cobra.Command, cluster *operate.Cluster, name string) {
 			if was := before[c.Method]; c.Runs > was.Runs && c.Fuel >= was.Fuel && c.CPU > was.CPU && c.Queued >= was.Queued {
 				printf(cmd, "%s: %s\n", printable(name+"."+c.Method), describeCost(c.Minus(was)))
 			}
-			before[c.Method] = c.Cost
+			if before[c.Method] = c.Cost; c.Grows() && !named[c.Method] {
+				printGrowth(cmd, c)
+			}
+			named[c.Method] = c.Grows()
 		}
 	}
 }

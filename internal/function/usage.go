@@ -34,14 +34,23 @@ type Cost struct {
 	Wait     time.Duration `json:"wait_ns"`
 	Restarts uint64        `json:"restarts"` // attempts that were given up
 	Refused  uint64        `json:"refused"`  // calls that never ran, since too many waited
+	// MostScanned is the most keys that one run has scanned, among those that scanned some prefix to its end.
+	MostScanned uint64 `json:"most_scanned,omitempty"`
+}
+
+// Grows reports whether a method has read through so many keys that its cost follows the size of its group.
+func (c Cost) Grows() bool {
+	const manyKeys = 256
+	return c.MostScanned >= manyKeys
 }
 
 // Plus gives the sum of two costs.
 func (c Cost) Plus(d Cost) Cost {
-	return Cost{c.Runs + d.Runs, c.Fuel + d.Fuel, c.CPU + d.CPU, c.Queued + d.Queued, c.Wait + d.Wait, c.Restarts + d.Restarts, c.Refused + d.Refused}
+	return Cost{c.Runs + d.Runs, c.Fuel + d.Fuel, c.CPU + d.CPU, c.Queued + d.Queued, c.Wait + d.Wait, c.Restarts + d.Restarts, c.Refused + d.Refused,
+		max(c.MostScanned, d.MostScanned)}
 }
 
 // Minus gives what has been added since an earlier cost.
 func (c Cost) Minus(d Cost) Cost {
-	return Cost{c.Runs - d.Runs, c.Fuel - d.Fuel, c.CPU - d.CPU, c.Queued - d.Queued, c.Wait - d.Wait, c.Restarts - d.Restarts, c.Refused - d.Refused}
+	return Cost{c.Runs - d.Runs, c.Fuel - d.Fuel, c.CPU - d.CPU, c.Queued - d.Queued, c.Wait - d.Wait, c.Restarts - d.Restarts, c.Refused - d.Refused, c.MostScanned}
 }

@@ -157,8 +157,9 @@ type report struct {
 	function.Outcome
 	output, ending string // what the guest logged, and what the host adds
 	fuel, unbilled int64
-	large          bool // it needed more than a turn allows
-	outgrown       bool // it has no outcome, and must start again with more
+	scanned        uint32 // keys, if a scan met no limit
+	large          bool   // it needed more than a turn allows
+	outgrown       bool   // it has no outcome, and must start again with more
 }
 
 // execute runs the entry under the limits. It leaves the guest's memory as the guest did.
@@ -181,6 +182,9 @@ func (in *instance) execute(r run) report {
 	done := report{output: string(in.output), large: in.large, outgrown: errors.Is(in.stopped, errOutgrown)}
 	done.Overran, done.Observed = in.overran && in.refusal == nil, in.observed
 	done.fuel, done.unbilled = in.spent+in.hostFuel+sliceFuel-int64(in.fuel.Get()), in.unbilled
+	if in.scannedAll {
+		done.scanned = in.scanned
+	}
 	switch {
 	case done.outgrown:
 	case in.refusal != nil || err != nil:

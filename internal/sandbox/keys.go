@@ -66,7 +66,7 @@ func (show form) scan(in *instance, a []uint64) {
 	if err != nil {
 		in.fail("can't count %.100q: %v", page[last+8:], err)
 	}
-	in.pending = page
+	in.pending, in.scanned, in.scannedAll = page, in.scanned+count, in.scannedAll || page[0] == 0
 	in.charge(entryFuel * int(count))
 	in.offer(a)
 }

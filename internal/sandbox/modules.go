@@ -35,8 +35,8 @@ const keptBeforeMigrations = 3
 
 // SetDeployed tells the Runner each function's versions, oldest first. It loads those in use ahead of their first call, and frees the rest.
 func (r *Runner) SetDeployed(deployments []function.Deployment) {
-	current := map[string]bool{}
-	clear(r.deployed)
+	current, before := map[string]bool{}, r.deployed
+	r.deployed = map[string]function.Deployment{}
 	clear(r.superseded)
 	kept := map[string]int{}
 	for i, d := range slices.Backward(deployments) {
@@ -56,7 +56,10 @@ func (r *Runner) SetDeployed(deployments []function.Deployment) {
 	for hash, m := range r.modules {
 		m.retired, m.current = (m.retired || m.current) && !current[hash], current[hash]
 	}
-	maps.DeleteFunc(r.methods, func(name methodName, _ *method) bool {
+	maps.DeleteFunc(r.methods, func(name methodName, m *method) bool {
+		if r.deployed[name.function].Code != before[name.function].Code {
+			m.MostScanned = 0 // the new code may have mended it
+		}
 		_, declared := r.deployed[name.function].Manifest.Methods[name.method]
 		return !declared
 	})

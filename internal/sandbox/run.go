@@ -39,6 +39,9 @@ type run struct {
 	output      []byte // log lines and standard streams
 	lastWords   []byte // standard error, where runtimes explain a crash
 
+	scanned    uint32 // keys
+	scannedAll bool   // of some prefix
+
 	spent      int64 // fuel, up to the last checkpoint
 	hostFuel   int64 // since the last checkpoint
 	unbilled   int64 // see exert

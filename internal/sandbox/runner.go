@@ -165,7 +165,7 @@ func (r *Runner) Try(inv *function.Invocation) (function.Outcome, bool) {
 func (r *Runner) conclude(m *method, inv *function.Invocation, done report, took time.Duration) {
 	m.Runs++
 	m.noteTime(took)
-	m.Fuel += uint64(done.fuel)
+	m.Fuel, m.MostScanned = m.Fuel+uint64(done.fuel), max(m.MostScanned, uint64(done.scanned))
 	r.forecast.note(m, inv.Group.Name, weigh(done, took))
 	r.log(inv, done)
 }
