@@ -133,9 +133,9 @@ func (im *image) work(inv *function.Invocation, s *shift) report {
 		return report{outgrown: true}
 	}
 	spares := &im.shelf.spares
-	done, in := im.attempt(spares.take(im), run{inv: inv, shift: s}, min(usualMemoryBytes, spares.room))
+	done, in := im.attempt(spares.take(im, s.dear), run{inv: inv, shift: s}, min(usualMemoryBytes, spares.room))
 	if in != nil {
-		spares.give(im, in)
+		spares.give(im, in, s.dear || lengthOf(done) > leeway)
 	}
 	return done
 }

@@ -18,7 +18,7 @@ func TestGuestsOnEveryCoreLeaveTheLoopAProcessor(t *testing.T) {
 		r.queue.add(j)
 		defer r.queue.begin(t.Context(), j).end() // it would wait for ever if there were fewer
 	}
-	if runtime.GOMAXPROCS(0) <= workers {
-		t.Errorf("%d guests have all the processors", workers)
+	if runtime.GOMAXPROCS(0) < workers+cores() {
+		t.Errorf("%d guests have taken processors from the rest of the node", workers)
 	}
 }

@@ -23,7 +23,9 @@ type job struct {
 	inv    *function.Invocation
 	done   func(function.Outcome)
 	queued time.Duration
-	room   int // the memory that is set aside while it runs
+	room   int           // the memory that is set aside while it runs
+	left   time.Duration // of the time that it is expected to take
+	dear   bool          // that was more than the leeway
 
 	line  *line
 	flow  *flow
@@ -40,11 +42,11 @@ func (j *job) urgent(now time.Duration) bool {
 	return j.inv.Patience > 0 && now-j.queued > j.inv.Patience/2
 }
 
-// queue shares memory and workers evenly among functions, and each function's part among its callers.
+// queue shares memory and workers evenly among functions, and each function's part among its flows.
 //
 // A job starts once it has memory, and then runs whenever it has a worker (workers.go). Memory goes to whoever
-// holds least, and a worker to whoever has had the least time lately.
-// A caller with a job under way starts no other past half the memory, and a function none past three quarters,
+// holds least, and a worker to whoever will have had the least time lately once its job has run. So cheap calls pass dear ones.
+// A flow with a job under way starts no other past half the memory, and a function none past three quarters,
 // so that no backlog keeps a newcomer from starting.
 type queue struct {
 	mu         sync.Mutex
@@ -54,9 +56,10 @@ type queue struct {
 	lines      []*line
 	lead       time.Duration // the most that a line has been served
 
-	idle          int // workers
-	takesLastCore bool
-	ready         []*shift
+	workers        int
+	takesLastCore  bool
+	ready, running []*shift
+	lightCalls     traffic
 }
 
 // line holds one function's jobs.
@@ -69,32 +72,17 @@ type line struct {
 	backlog       intake.Backlog
 }
 
-// flow holds the jobs of one player, or those that no player asks of one group.
-type flow struct {
-	caller string
-	jobs   []*job // that have yet to start
-	used   int
-	served time.Duration
-}
-
-func callerOf(inv *function.Invocation) string {
-	if inv.Caller.Kind == call.Player {
-		return inv.Caller.ID
-	}
-	return inv.Group.Name
-}
-
 // headStart is the most by which anyone is counted as behind: idle time is no savings. Most calls end within it.
 const headStart = 6 * time.Millisecond
 
 func standing(served, lead time.Duration) time.Duration { return max(served, lead-headStart) }
 
-// ahead is how much more one job's function has been served than another's, or if that is the same, its caller.
+// ahead is how much more one job's function will have been served than another's, or if that is the same, its flow.
 func (q *queue) ahead(a, b *job) time.Duration {
 	if a.line != b.line {
-		return standing(a.line.served, q.lead) - standing(b.line.served, q.lead)
+		return standing(a.line.served, q.lead) + a.left - standing(b.line.served, q.lead) - b.left
 	}
-	return standing(a.flow.served, a.line.lead) - standing(b.flow.served, a.line.lead)
+	return standing(a.flow.served, a.line.lead) + a.left - standing(b.flow.served, a.line.lead) - b.left
 }
 
 func (q *queue) compare(a, b *job) int {
@@ -109,7 +97,7 @@ func (q *queue) startsBefore(a, b *job) bool {
 func (q *queue) charge(j *job, spent time.Duration) {
 	l, f := j.line, j.flow
 	l.served, f.served = standing(l.served, q.lead)+spent, standing(f.served, l.lead)+spent
-	q.lead, l.lead = max(q.lead, l.served), max(l.lead, f.served)
+	q.lead, l.lead, j.left = max(q.lead, l.served), max(l.lead, f.served), max(j.left-spent, 0)
 }
 
 // add reports whether there is room. A function with nothing waiting always finds some,
@@ -119,9 +107,9 @@ func (q *queue) add(j *job) bool {
 	defer q.mu.Unlock()
 	q.added++
 	j.order = q.added
-	name, caller := j.inv.Group.Function, callerOf(j.inv)
+	name := j.inv.Group.Function
 	j.line = findOrAdd(&q.lines, func(l *line) bool { return l.function == name }, line{function: name, order: j.order})
-	j.flow = findOrAdd(&j.line.flows, func(f *flow) bool { return f.caller == caller }, flow{caller: caller})
+	j.flow = j.line.flowOf(j.inv)
 	l, f := j.line, j.flow
 	if l.waiting > 0 && q.waiting >= maxWaiting || len(f.jobs) > 0 && (l.waiting >= maxWaitingPerFunction || j.queued-f.jobs[0].queued > maxWait) {
 		q.tidy(j)

@@ -106,8 +106,8 @@ func TestAShortCallOvertakesALongOneOfItsFunction(t *testing.T) {
 	for _, inv := range []*function.Invocation{r.loop(hash, "long", 2*maxFuel), r.loop(hash, "long", 2*maxFuel), r.loop(hash, "short", 100)} {
 		r.Run(inv, func(function.Outcome) { ended = append(ended, inv.Group.Name) })
 	}
-	if r.until(func() bool { return len(ended) == 3 }); ended[0] != "short" || len(r.queue.lines)+r.queue.used != 0 || r.queue.idle != 1 {
-		t.Fatalf("the calls ended in the order %q, and left %d lines, %d bytes and %d workers", ended, len(r.queue.lines), r.queue.used, r.queue.idle)
+	if r.until(func() bool { return len(ended) == 3 }); ended[0] != "short" || len(r.queue.lines)+r.queue.used != 0 || r.queue.idle(0) != 1 {
+		t.Fatalf("the calls ended in the order %q, and left %d lines, %d bytes and %d workers", ended, len(r.queue.lines), r.queue.used, r.queue.idle(0))
 	}
 }
 

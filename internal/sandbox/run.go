@@ -120,7 +120,7 @@ func (r *run) checkpoint(guestFuel int64) {
 		r.stop(call.Errorf(call.Overloaded, "the function ran for %v on this node without using up its fuel", maxRunTime))
 	case r.inline() && (r.spent+r.unbilled > r.turnFuel || r.elapsed > tryTime):
 		r.stop(errOutgrown)
-	case r.shift != nil && now > r.shift.until:
+	case r.shift != nil && r.shift.mustYield(now):
 		r.cpu.stop()
 		goOn := r.shift.yield(now)
 		if r.cpu.start(); !goOn {

@@ -96,7 +96,7 @@ func New(cfg Config) (*Runner, error) {
 		superseded: map[string]bool{},
 		methods:    map[methodName]*method{},
 		forecast:   forecast{seed: maphash.MakeSeed()},
-		queue:      queue{room: max(int(cfg.MemoryBytes*3/4), 2*usualMemoryBytes), idle: cfg.Workers, takesLastCore: takeLastCore},
+		queue:      queue{room: max(int(cfg.MemoryBytes*3/4), 2*usualMemoryBytes), workers: cfg.Workers, takesLastCore: takeLastCore},
 		shelf:      shelf{spares: spares{room: int(cfg.MemoryBytes / 4)}, engines: map[string]*sharedEngine{}},
 		opens:      gate{free: min(cfg.Workers, max(1, int(cfg.ModuleBytes/(4*usualOpenBytes))))}, // each is a module beyond the budget
 		closed:     make(chan struct{}),
@@ -134,7 +134,7 @@ func (r *Runner) Try(inv *function.Invocation) (function.Outcome, bool) {
 	if r.medium.spent(start) {
 		bearable, fuel, limit = light, lightFuel, lightTime
 	}
-	if r.forecast.expect(m, inv.Group.Name) > bearable || m.barred(start) {
+	if r.forecast.expect(m, inv.Group.Name).weight > bearable || m.barred(start) {
 		return function.Outcome{}, false
 	}
 	clock, began := monotonic, start
@@ -157,6 +157,7 @@ func (r *Runner) Try(inv *function.Invocation) (function.Outcome, bool) {
 		m.Restarts++
 		return function.Outcome{}, false
 	}
+	r.queue.lightCalls.note(start)
 	r.conclude(m, inv, done, took)
 	return done.Outcome, true
 }
@@ -166,7 +167,7 @@ func (r *Runner) conclude(m *method, inv *function.Invocation, done report, took
 	m.Runs++
 	m.noteTime(took)
 	m.Fuel, m.MostScanned = m.Fuel+uint64(done.fuel), max(m.MostScanned, uint64(done.scanned))
-	r.forecast.note(m, inv.Group.Name, weigh(done, took))
+	r.forecast.note(m, inv.Group.Name, guess{weigh(done, took), lengthOf(done)})
 	r.log(inv, done)
 }
 
@@ -176,7 +177,8 @@ func (r *Runner) Run(inv *function.Invocation, done func(function.Outcome)) {
 		r.runAside(inv, done)
 		return
 	}
-	j := &job{inv: new(*inv), done: done, room: usualMemoryBytes, queued: monotonic()}
+	length := r.forecast.expect(r.method(inv), inv.Group.Name).length
+	j := &job{inv: new(*inv), done: done, room: usualMemoryBytes, queued: monotonic(), left: length, dear: length > leeway}
 	if r.use(inv.Code.Module) == nil {
 		r.Load(inv.Code.Module, func(error) { r.enqueue(j) }) // so that it holds no memory meanwhile; start deals with a failure
 	} else {

@@ -51,32 +51,54 @@ func (h *habit) usual() (w weight) {
 	return w
 }
 
-// forecast remembers what each method last weighed on each group, since a call's work grows with the keys that it visits.
+// guess is what a call is expected to need.
+type guess struct {
+	weight weight
+	length time.Duration
+}
+
+// Lengths are coarse, and all long ones are alike: they stay under headStart, or cheap calls could keep another function's dear ones from ever running.
+const (
+	lengthUnit, unitFuel = 250 * time.Microsecond, 1_000_000
+	longestGuess         = 15 * lengthUnit
+)
+
+func lengthOf(done report) time.Duration {
+	return min(time.Duration((done.fuel+done.unbilled)/unitFuel)*lengthUnit, longestGuess)
+}
+
+// forecast remembers what each method last needed on each group, since a call's work grows with the keys that it visits.
 // It forgets as slots are taken by others, and a wrong guess costs only time.
 type forecast struct {
 	seed  maphash.Seed
-	slots [1 << 13]uint32 // a hash, with a weight in its last two bits
+	slots [1 << 13]forecastSlot
 }
 
-func (f *forecast) slot(m *method, group string) (slot *uint32, tag uint32) {
+type forecastSlot struct {
+	tag    uint16
+	weight weight
+	units  uint8
+}
+
+func (f *forecast) slot(m *method, group string) (slot *forecastSlot, tag uint16) {
 	hash := maphash.String(f.seed, group) ^ m.salt
-	return &f.slots[hash%uint64(len(f.slots))], uint32(hash>>32) &^ 3
+	return &f.slots[hash%uint64(len(f.slots))], uint16(hash>>48) | 1
 }
 
-func (f *forecast) expect(m *method, group string) weight {
+func (f *forecast) expect(m *method, group string) guess {
 	if !m.varied {
-		return light
+		return guess{}
 	}
-	if slot, tag := f.slot(m, group); *slot&^3 == tag {
-		return weight(*slot & 3)
+	if slot, tag := f.slot(m, group); slot.tag == tag {
+		return guess{slot.weight, time.Duration(slot.units) * lengthUnit}
 	}
-	return m.usual()
+	return guess{m.usual(), min(m.usualTime, longestGuess)}
 }
 
-func (f *forecast) note(m *method, group string, w weight) {
-	if m.note(w); m.varied {
+func (f *forecast) note(m *method, group string, last guess) {
+	if m.note(last.weight); m.varied {
 		slot, tag := f.slot(m, group)
-		*slot = tag | uint32(w)
+		*slot = forecastSlot{tag, last.weight, uint8(last.length / lengthUnit)}
 	}
 }
 

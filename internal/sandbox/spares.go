@@ -22,16 +22,17 @@ type spares struct {
 type spare struct {
 	image    *image
 	instance *instance
+	dear     bool
 	bytes    int
 	since    time.Duration
 }
 
-// take gives the image's warmest spare, or nil.
-func (s *spares) take(im *image) *instance {
+// take gives the image's warmest spare for a call that is dear or not, or nil. A cheap call would have to reset all the pages that a dear one wrote.
+func (s *spares) take(im *image, dear bool) *instance {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i, each := range slices.Backward(s.idle) {
-		if each.image == im {
+		if each.image == im && each.dear == dear {
 			s.idle, s.held = slices.Delete(s.idle, i, i+1), s.held-each.bytes
 			return each.instance
 		}
@@ -39,10 +40,10 @@ func (s *spares) take(im *image) *instance {
 	return nil
 }
 
-func (s *spares) give(im *image, in *instance) {
+func (s *spares) give(im *image, in *instance, dear bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	given := spare{im, in, im.instanceBytes() + in.memory.Held(), monotonic()}
+	given := spare{im, in, dear, im.instanceBytes() + in.memory.Held(), monotonic()}
 	s.idle, s.held = append(s.idle, given), s.held+given.bytes
 	if s.held > s.room {
 		s.discard(func(spare) bool { return s.held > s.room })

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -19,9 +20,11 @@ type shift struct {
 	ctx   context.Context
 	queue *queue
 	wake  chan struct{}
+	// displaced says that another has been given its worker, so it must yield at once.
+	displaced atomic.Bool
 
-	since, until time.Duration // the present quantum
-	worked       time.Duration
+	since  time.Duration // when the present quantum began
+	worked time.Duration
 }
 
 // begin waits for a worker.
@@ -29,60 +32,80 @@ func (q *queue) begin(ctx context.Context, j *job) *shift {
 	s := &shift{job: j, ctx: ctx, queue: q, wake: make(chan struct{}, 1)}
 	q.mu.Lock()
 	q.ready = append(q.ready, s)
-	q.assign()
-	crowded := q.crowded()
-	if q.mu.Unlock(); crowded {
-		needExtraProcessor()
-	}
 	s.await()
 	return s
 }
 
-func (q *queue) crowded() bool { return q.takesLastCore && q.idle == 0 }
-
+// await is called with the queue's lock, and releases it.
 func (s *shift) await() {
+	s.queue.assign()
+	s.queue.unlock()
 	<-s.wake
 	s.since = monotonic()
-	s.until = s.since + quantum
 }
 
-// assign gives an idle worker to the shift whose turn it is.
+// unlock sees to it that the running shifts leave the rest of the node its processors.
+func (q *queue) unlock() {
+	crowded := q.takesLastCore && 2*len(q.running) >= q.workers
+	if q.mu.Unlock(); crowded {
+		needProcessors(q.workers)
+	}
+}
+
+// idle counts the workers that a shift could have.
+func (q *queue) idle(now time.Duration) int {
+	idle := q.workers - len(q.running)
+	if q.takesLastCore && q.lightCalls.frequent(now) {
+		idle -= coresForLightCalls(q.workers)
+	}
+	return idle
+}
+
+// assign gives the shifts whose turn it is the idle workers, and then those of shifts that are well ahead of them.
 func (q *queue) assign() {
-	if q.idle > 0 && len(q.ready) > 0 {
-		next := q.first()
-		q.idle, q.ready = q.idle-1, without(q.ready, next)
+	for len(q.ready) > 0 {
+		next := slices.MinFunc(q.ready, q.compareShifts)
+		if q.idle(monotonic()) <= 0 {
+			last := slices.MaxFunc(q.running, q.compareShifts)
+			if q.ahead(last.job, next.job) <= leeway {
+				return
+			}
+			q.displace(last)
+		}
+		q.ready, q.running = without(q.ready, next), append(q.running, next)
 		next.wake <- struct{}{}
 	}
 }
 
-func (q *queue) first() *shift {
-	return slices.MinFunc(q.ready, func(a, b *shift) int { return q.compare(a.job, b.job) })
+func (q *queue) compareShifts(a, b *shift) int { return q.compare(a.job, b.job) }
+
+func (q *queue) displace(s *shift) {
+	q.running = without(q.running, s)
+	s.displaced.Store(true)
 }
 
 func (s *shift) settle(now time.Duration) {
 	s.queue.charge(s.job, now-s.since)
-	s.worked += now - s.since
-	s.since, s.until = now, now+quantum
+	s.worked, s.since = s.worked+now-s.since, now
 }
+
+func (s *shift) mustYield(now time.Duration) bool { return now > s.since+quantum || s.displaced.Load() }
 
 // yield ends a quantum, and returns when the call has a worker for the next. It reports whether the call should go on.
 func (s *shift) yield(now time.Duration) bool {
 	q := s.queue
 	q.mu.Lock()
-	s.settle(now)
-	overtaken := len(q.ready) > 0 && q.ahead(s.job, q.first().job) > leeway
-	if overtaken {
-		q.idle++
-		q.assign()
+	if s.settle(now); q.idle(now) < 0 {
+		q.displace(slices.MaxFunc(q.running, q.compareShifts))
+	}
+	if q.assign(); s.displaced.Swap(false) {
 		q.ready = append(q.ready, s)
-	}
-	crowded := q.crowded()
-	if q.mu.Unlock(); crowded {
-		needExtraProcessor()
-	}
-	if overtaken {
 		s.await()
-	} else {
+		return s.ctx.Err() == nil
+	}
+	// The kernel may keep a thread that gives way waiting for milliseconds, which a call that can still be in time can't afford.
+	late := s.dear || s.worked > leeway || s.line.waiting > 0
+	if q.unlock(); late {
 		giveWay()
 	}
 	return s.ctx.Err() == nil
@@ -94,7 +117,7 @@ func (s *shift) end() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	s.settle(monotonic())
-	q.idle++
+	q.running = without(q.running, s)
 	q.assign()
 }
 

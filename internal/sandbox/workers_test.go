@@ -1,0 +1,79 @@
+package sandbox
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+func (q *queue) work(t *testing.T, j *job) *shift {
+	q.add(j)
+	s := &shift{job: j, ctx: t.Context(), queue: q, wake: make(chan struct{}, 1)}
+	q.ready = append(q.ready, s)
+	q.assign()
+	return s
+}
+
+func dearJobOf(name, player string) *job {
+	j := jobOf(name, player)
+	j.inv.Group.Name, j.inv.Method, j.left = "square", "everyone", longestGuess
+	return j
+}
+
+func TestACheapCallTakesADearOnesWorkerAtOnce(t *testing.T) {
+	for _, name := range []string{"f", "another function"} {
+		q := &queue{workers: 1}
+		dear, second := q.work(t, dearJobOf("f", "ann")), q.work(t, dearJobOf("f", "bob"))
+		if dear.mustYield(0) || len(second.wake) > 0 {
+			t.Fatal("one dear call interrupted another")
+		}
+		if cheap := q.work(t, jobOf(name, "cy")); len(cheap.wake) == 0 || !dear.mustYield(0) {
+			t.Errorf("a cheap call of %s waits behind a dear one", name)
+		}
+	}
+}
+
+func TestACrowdsBacklogKeepsNoOtherGroupOrMethodFromStarting(t *testing.T) {
+	q := &queue{room: 192 << 20}
+	for i := range 500 {
+		q.add(dearJobOf("f", fmt.Sprint(i)))
+	}
+	for q.next() != nil {
+	}
+	for _, other := range []subject{{"square", "update"}, {"village", "everyone"}} {
+		j := jobOf("f", other.group)
+		j.inv.Group.Name, j.inv.Method = other.group, other.method
+		if !q.add(j) || q.next() != j {
+			t.Errorf("%v waits behind the crowd", other)
+		}
+	}
+}
+
+func TestWorkersLeaveACoreOnlyWhileLightCallsAreFrequent(t *testing.T) {
+	for gap, want := range map[time.Duration]int{time.Millisecond: 3, 100 * time.Millisecond: 4} {
+		q := &queue{workers: 4, takesLastCore: true}
+		var now time.Duration
+		for range 100 {
+			now += gap
+			q.lightCalls.note(now)
+		}
+		if during, after := q.idle(now), q.idle(now+time.Second); during != want || after != 4 {
+			t.Errorf("beside a light call every %v there are %d workers, and afterwards %d", gap, during, after)
+		}
+	}
+}
+
+func TestACheapCallDoesNotResetADearOnesMemory(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Config{})
+	hash := r.load(looper())
+	for range 3 {
+		r.calmly(r.loop(hash, "cheap", tryFuel*3/2))
+		r.calmly(r.loop(hash, "dear", 10*tryFuel))
+	}
+	idle := r.shelf.spares.idle
+	if len(idle) < 2 || !slices.ContainsFunc(idle, func(s spare) bool { return !s.dear }) {
+		t.Errorf("they shared an instance: the spares are %v", idle)
+	}
+}
