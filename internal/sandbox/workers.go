@@ -103,9 +103,10 @@ func (s *shift) yield(now time.Duration) bool {
 		s.await()
 		return s.ctx.Err() == nil
 	}
-	// The kernel may keep a thread that gives way waiting for milliseconds, which a call that can still be in time can't afford.
-	late := s.dear || s.worked > leeway || s.line.waiting > 0
-	if q.unlock(); late {
+	// The kernel may keep a thread that gives way waiting for milliseconds, so a call leaves that to any that are well ahead of it.
+	last := slices.MaxFunc(q.running, q.compareShifts)
+	outranks := q.ahead(last.job, s.job) > leeway
+	if q.unlock(); s.dear || !outranks {
 		giveWay()
 	}
 	return s.ctx.Err() == nil
