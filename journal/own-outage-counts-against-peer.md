@@ -24,6 +24,9 @@ To subtract the node's own outage would not do: a peer that was out for 27 s bef
 
 **Test.** `TestANodesOwnOutageDoesNotCountAgainstAPeer`. Without the fix all its 200 groups are repaired, after a pause and after a cut. The long run has not been repeated with the fix.
 
-**Cost.** A node that has been out replaces a peer which is really gone up to 35 s later. One that goes out more often than that never does.
+**A bug of that fix.** A node that went out more often than every 35 s never replaced a peer that was really gone. It now also keeps a clock that stands still during its own outages,
+and a peer that has been down for 70 s by that clock is lost too. With 35 s there, the two outages above would be taken for one again. `TestANodeThatKeepsGoingOutStillFindsAPeerLost` fails without it.
+
+**Cost.** A node that has been out replaces a peer which is really gone after up to 35 s more of listening.
 
 **What is left.** After an outage that really lasts over 35 s, the audit still asks about each seat by a call of its own.

@@ -44,6 +44,7 @@ type health struct {
 	troubled  []*peer       // probed, down or settling
 	isolated  bool
 	backAt    time.Duration // when this node last returned from isolation or a pause
+	listened  time.Duration // a clock that stands still during those
 	announced bool          // the host believes that this node is up
 }
 
@@ -52,7 +53,8 @@ type liveness struct {
 	probedAt, pingedAt, judgeAt time.Duration
 	pingFrame                   uint64 // the number of the frame with the last ping
 	changedAt, settledAt        time.Duration
-	nextFrame, answer           deadline // by its pulse, and of a check
+	downAt                      time.Duration // by listened
+	nextFrame, answer           deadline      // by its pulse, and of a check
 	tail                        tail
 	cause                       suspicion // of the probe, and then of the verdict
 	appraised
@@ -120,10 +122,11 @@ func (d *Detector) Steady(id member.ID) bool {
 }
 
 // Lost reports whether a node has been down for so long that its seats should be replaced.
-// It may have been back while this node was away, and only a tick shows that this node has been paused.
+// It may have been back while this node was away, so a silence that was heard in parts must be too long for two outages.
 func (d *Detector) Lost(id member.ID) bool {
 	p := d.peer(id)
-	return p.down && !d.isolated && min(d.turns.Now(), d.tickAt)-max(p.changedAt, d.backAt) > lostAfter
+	unbroken := min(d.turns.Now(), d.tickAt) - max(p.changedAt, d.backAt) // only a tick shows that this node has been paused
+	return p.down && !d.isolated && (unbroken > lostAfter || d.listened-p.downAt > 2*lostAfter)
 }
 
 // Full reports whether a node is under pressure, or is a peer that is too slow to be given groups.
@@ -304,8 +307,8 @@ func (d *Detector) cameBack(now time.Duration) {
 func (d *Detector) JustBack() bool { return d.backAt == d.turns.Now() }
 
 func (d *Detector) tickHealth() {
-	now := d.turns.Now()
-	late := now - d.tickAt - d.turns.Pace
+	now, due := d.turns.Now(), d.tickAt
+	late := now - due - d.turns.Pace
 	if late > lateLimit {
 		d.cameBack(now)
 		d.announce(false)
@@ -322,6 +325,9 @@ func (d *Detector) tickHealth() {
 	}
 	if d.tickRest(now); !d.Resting() {
 		d.beat(now)
+	}
+	if !d.isolated && late <= lateLimit {
+		d.listened += d.tickAt - due
 	}
 	d.tickPulse(late)
 	d.watch(now)
@@ -347,7 +353,7 @@ func (d *Detector) announce(up bool) {
 
 func (d *Detector) findDown(p *peer, now time.Duration) {
 	p.caution = p.cautionAt(now)
-	p.probed, p.settling, p.down, p.changedAt = false, false, true, now
+	p.probed, p.settling, p.down, p.changedAt, p.downAt = false, false, true, now, d.listened
 	d.Verdicts++
 	d.ByCause.Reached[string(p.cause)]++
 	d.turns.Log.Info("peer is out of reach", "peer", d.links.Name(p.id), "silent", now-p.heard, "asked", now-p.probedAt, "slack", d.Slack())

@@ -57,3 +57,37 @@ func TestANodesOwnOutageDoesNotCountAgainstAPeer(t *testing.T) {
 		}
 	}
 }
+
+// An owner that is never up for 35 s in a row still replaces a peer that has gone for good.
+func TestANodeThatKeepsGoingOutStillFindsAPeerLost(t *testing.T) {
+	t.Parallel()
+	for _, paused := range []bool{true, false} {
+		w := newWorld(calm(smallCity(city.Far, 1, 3, 8, 2)), rand.New(rand.NewPCG(1, 1)), nil)
+		s, owner := &stage{world: w}, w.byName["e4"]
+		failure := w.try(func() {
+			w.found()
+			s.pass(6 * time.Second)
+			s.g = w.addGroup("kv", call.Strict)
+			s.stranger().must(s.put(), owner, progressWithin)
+			info, _ := w.inspect(owner, s.g)
+			s.isolate(w.byName[info.Replicas[1]])
+			s.stranger().must(s.put(), owner, progressWithin)
+			leave := func() func() { return s.isolate(owner) }
+			if paused {
+				leave = owner.pause
+			}
+			for range 6 {
+				s.pass(15 * time.Second)
+				returns := leave()
+				s.pass(3 * time.Second)
+				returns()
+			}
+			if owner.status().Counters.Repairs == 0 {
+				w.failf("the group still has its seat on a node that was silent for 90 s of its time")
+			}
+		})
+		if failure != "" {
+			t.Errorf("paused %v: %s", paused, failure)
+		}
+	}
+}
