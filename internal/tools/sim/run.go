@@ -185,14 +185,14 @@ func (w *world) weakness() string {
 			return fmt.Sprintf("%s has status %+v", m.Name, status)
 		}
 		known := ask(m.process, (*node.Node).Members)
-		if len(known) != len(w.machines) || members != nil && !reflect.DeepEqual(known, members) {
-			return fmt.Sprintf("%s knows the members as %+v, but %s as %+v", m.Name, known, w.machines[0].Name, members)
+		if slices.ContainsFunc(known, func(k member.Member) bool { return k.Name == m.Name && k.Standing == member.Removed }) {
+			continue // it hears no news, and status asks nothing of it
 		}
-		// A removed node hears no news, and status asks nothing of it.
-		if !slices.ContainsFunc(known, func(k member.Member) bool { return k.Name == m.Name && k.Standing == member.Removed }) {
-			if catalog = cmp.Or(catalog, status.Catalog); status.Catalog != catalog {
-				return fmt.Sprintf("%s has version %d of the catalog, but another has %d", m.Name, status.Catalog, catalog)
-			}
+		if len(known) != len(w.machines) || members != nil && !reflect.DeepEqual(known, members) {
+			return fmt.Sprintf("%s knows the members as %+v, but another as %+v", m.Name, known, members)
+		}
+		if catalog = cmp.Or(catalog, status.Catalog); status.Catalog != catalog {
+			return fmt.Sprintf("%s has version %d of the catalog, but another has %d", m.Name, status.Catalog, catalog)
 		}
 		members = known
 	}
