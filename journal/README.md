@@ -632,4 +632,5 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A node never used a seed that it hadn't met](working-seed-is-never-used.md)
 - [A causal write could build on a run that didn't count](write-builds-on-a-skipped-run.md)
 - [One wrong checksum at an owner reached every replica](wrong-checksum-reaches-every-replica.md)
+- [A damaged seat of an idle group with a minted name was never copied again](emptied-birth-seat-stays-empty.md)
 - [Wrong clocks on most regionals removed keys for good](wrong-clocks-end-keys.md)

@@ -23,7 +23,8 @@ func (t *Table) onUpdate(from frames.Sender, u *update) {
 		return
 	}
 	may, sure := r.mayAccept(u)
-	if !may {
+	// A refusal is no vote. An emptied seat has no config to be judged by, and gets none until it has refused.
+	if refuses := u.Ballot.Less(r.Promised) && r.Emptied(); !may && !refuses {
 		return
 	}
 	r.follows = true

@@ -189,15 +189,14 @@ var _ = tell(
 		s.awaitCondemned(1)
 	}, []string{"idle replica isn't checked"}},
 
-	story{"a replica that is never called restarts with a request's record missing", strict, func(s *stage) {
-		s.putEverywhere()
-		s.pass(10 * time.Second)
-		s.b.crashKeeping(len(s.b.disk.turnEnds))
-		damaged := s.b.disk.seatOf(s.g.Group).Slot
-		s.b.disk.keys.Delete(s.b.disk.keysUnder(append(slotPrefix(damaged), 'u'))[0])
-		s.b.start()
-		s.awaitCopiedAgain(s.b, damaged)
-	}, []string{"an emptied seat waits for a write"}},
+	story{"a replica that is never called restarts with a request's record missing", strict, restartIdleAndDamaged, []string{"an emptied seat waits for a write"}},
+
+	story{"a replica of a minted name that is never called restarts with a key missing", strict, func(s *stage) {
+		s.spareOn(s.c, s.a, s.b)
+		s.stranger().must(s.put(), s.c, progressWithin)
+		s.settleOn(s.owner, s.a, s.b)
+		restartIdleAndDamaged(s)
+	}, nil},
 
 	story{"a replica goes back whole, on a disk that is otherwise up to date", strict, func(s *stage) {
 		s.putEverywhere()
@@ -292,4 +291,14 @@ func (s *stage) exportedKeys() (keys []state.Change, err *call.Error) {
 		}
 		keys, previous = append(keys, part.Keys...), data
 	}
+}
+
+func restartIdleAndDamaged(s *stage) {
+		s.putEverywhere()
+		s.pass(10 * time.Second)
+		s.b.crashKeeping(len(s.b.disk.turnEnds))
+		damaged := s.b.disk.seatOf(s.g.Group).Slot
+		s.b.disk.keys.Delete(s.b.disk.keysUnder(append(slotPrefix(damaged), 'u'))[0])
+		s.b.start()
+		s.awaitCopiedAgain(s.b, damaged)
 }
