@@ -38,8 +38,23 @@ the metronome 9%, the scheduler 9% and the ledger 6%. Faults on the heap's fresh
 | Idle phones take in news for a quarter of each beat | Kept, since a lane could hold its thread for a whole burst. Three cores were too busy to show a gain |
 | A thread for 1,500 calls/s, in place of 1,000 | Kept, untimed: it matters only on more than four cores |
 
-## What is left
+## Collections
 
 A call allocates about 9 KB, so a collection comes every 25 to 40 s. On three cores it lasts a second, and either build falls behind for several: over 36 s, 82% of calls were on time before, and 90% after.
 Outside collections neither was the better: lag made up to 1.7% of five seconds' calls late before, and up to 3.7% after, and 15% once in a longer run. So the district's generator still needs more than three cores.
 Assists were 40 to 60% of a collection's work. The likely cause is that each of tens of thousands of goroutines does a least amount at its first allocation.
+
+On 32 cores the district's generator took 152 µs a call on the beat, against 298 before, with nothing stolen. Its lag made 0.11% of calls late, against 0.05%. Other runs showed that lag gathers in collections.
+So the generator now starts each collection itself, and gives the runtime no goal to meet. Three alternating runs of 50 s, each with one collection:
+
+| | assists, CPU ms | late by lag in the collection's five seconds | stolen |
+| --- | --- | --- | --- |
+| the runtime starts it | 800, 1,040, 1,136 | 3.1%, 3.0%, 4.2% | 6.7%, 7.9%, 8.9% |
+| the generator does | 198, 90, 53 | 11.5%, 0.18%, 0.14% | 13.7%, 0.3%, 2.1% |
+
+The hosts differed too much to compare the rows' shares. But in the first row those seconds stand out from their neighbours, and in the second they don't. The allocations are spread too evenly to cut: the largest is a tenth.
+
+## A beat that never ended
+
+With a quarter of the machine's time stolen, one run had replies to only 8% of its calls, although the nodes went on committing writes. The likely cause, from reading: the metronome wrote until nothing was due, and only then had the sockets read.
+Once it was behind, phones heard nothing and repeated their calls, which kept it behind. Now it writes for half a beat at most, and each lane's backlog gets a goroutine. That run could not be repeated, but `TestABacklogDoesNotHoldUpTheBeat` shows the mechanism.

@@ -77,3 +77,25 @@ func TestAMessageNeverOvertakesAnotherOnItsConnection(t *testing.T) {
 		}
 	}
 }
+
+func TestABacklogDoesNotHoldUpTheBeat(t *testing.T) {
+	a, p := newAir(time.Now(), time.Millisecond), new(phone)
+	p.busy.Add(1)
+	beat, sent := make(chan struct{}), make(chan int, 3)
+	for i := range cap(sent) {
+		a.carry(&message{due: -time.Second, phone: p, arrive: func() {
+			if i == 1 {
+				<-beat
+			}
+			sent <- i
+		}}, true)
+	}
+	a.transmit(-1)
+	a.transmit(-1)
+	close(beat)
+	for want := range cap(sent) {
+		if got := <-sent; got != want {
+			t.Fatalf("message %d was written in the place of %d", got, want)
+		}
+	}
+}
