@@ -294,11 +294,11 @@ func (s *stage) exportedKeys() (keys []state.Change, err *call.Error) {
 }
 
 func restartIdleAndDamaged(s *stage) {
-		s.putEverywhere()
-		s.pass(10 * time.Second)
-		s.b.crashKeeping(len(s.b.disk.turnEnds))
-		damaged := s.b.disk.seatOf(s.g.Group).Slot
-		s.b.disk.keys.Delete(s.b.disk.keysUnder(append(slotPrefix(damaged), 'u'))[0])
-		s.b.start()
-		s.awaitCopiedAgain(s.b, damaged)
+	s.putEverywhere()
+	s.pass(10 * time.Second)
+	s.b.crashKeeping(len(s.b.disk.turnEnds))
+	damaged := s.b.disk.seatOf(s.g.Group).Slot
+	s.b.disk.keys.Delete(s.b.disk.keysUnder(append(slotPrefix(damaged), 'u'))[0])
+	s.b.start()
+	s.awaitCopiedAgain(s.b, damaged)
 }
