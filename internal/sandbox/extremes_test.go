@@ -55,7 +55,7 @@ func TestModulesWithLargeTablesArePutOut(t *testing.T) {
 
 func TestASliceOfHostWorkCountsInFull(t *testing.T) {
 	const work = 20 * maxSliceTime
-	r := run{shift: &shift{since: time.Duration(1 << 62)}}
+	r := run{shift: &shift{until: time.Duration(1 << 62)}}
 	r.cpu.start()
 	defer r.cpu.stop()
 	r.checkpoint(0)
@@ -67,7 +67,7 @@ func TestASliceOfHostWorkCountsInFull(t *testing.T) {
 }
 
 func TestAPauseOfTheMachineIsNotTheGuestsWork(t *testing.T) {
-	r := run{shift: &shift{since: time.Duration(1 << 62)}}
+	r := run{shift: &shift{until: time.Duration(1 << 62)}}
 	r.cpu.start()
 	defer r.cpu.stop()
 	r.cpu.used = 100 * slowdown * maxRunTime

@@ -173,9 +173,9 @@ func (in *instance) execute(r run) report {
 	enter := func() { err = in.entry.CallWithStack(in.ctx, nil) }
 	if in.shift == nil {
 		in.memory.Use(enter)
-	} else { // it may pause, and go on in another thread
+	} else {
 		in.cpu.start()
-		enter()
+		in.memory.Use(enter)
 		in.cpu.stop()
 	}
 

@@ -122,8 +122,8 @@ func (r *run) checkpoint(guestFuel int64) {
 		r.stop(errOutgrown)
 	case r.shift != nil && r.shift.mustYield(now):
 		r.cpu.stop()
-		goOn := r.shift.yield(now)
-		if r.cpu.start(); !goOn {
+		r.memory.Pause(func() { r.shift.yield(now) })
+		if r.cpu.start(); r.shift.ctx.Err() != nil {
 			r.stop(call.Errorf(call.Overloaded, "the node is stopping"))
 		}
 		r.sliceStart = monotonic()

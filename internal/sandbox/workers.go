@@ -23,8 +23,8 @@ type shift struct {
 	// displaced says that another has been given its worker, so it must yield at once.
 	displaced atomic.Bool
 
-	since  time.Duration // when the present quantum began
-	worked time.Duration
+	since, until time.Duration // the present quantum
+	worked       time.Duration
 }
 
 // begin waits for a worker.
@@ -41,7 +41,12 @@ func (s *shift) await() {
 	s.queue.assign()
 	s.queue.unlock()
 	<-s.wake
+	s.resume()
+}
+
+func (s *shift) resume() {
 	s.since = monotonic()
+	s.until = s.since + quantum
 }
 
 // unlock sees to it that the running shifts leave the rest of the node its processors.
@@ -89,10 +94,10 @@ func (s *shift) settle(now time.Duration) {
 	s.worked, s.since = s.worked+now-s.since, now
 }
 
-func (s *shift) mustYield(now time.Duration) bool { return now > s.since+quantum || s.displaced.Load() }
+func (s *shift) mustYield(now time.Duration) bool { return now > s.until || s.displaced.Load() }
 
-// yield ends a quantum, and returns when the call has a worker for the next. It reports whether the call should go on.
-func (s *shift) yield(now time.Duration) bool {
+// yield ends a quantum, and returns when the call has a worker for the next.
+func (s *shift) yield(now time.Duration) {
 	q := s.queue
 	q.mu.Lock()
 	if s.settle(now); q.idle(now) < 0 {
@@ -101,15 +106,18 @@ func (s *shift) yield(now time.Duration) bool {
 	if q.assign(); s.displaced.Swap(false) {
 		q.ready = append(q.ready, s)
 		s.await()
-		return s.ctx.Err() == nil
+		return
 	}
 	// The kernel may keep a thread that gives way waiting for milliseconds, so a call leaves that to any that are well ahead of it.
 	last := slices.MaxFunc(q.running, q.compareShifts)
-	outranks := q.ahead(last.job, s.job) > leeway
-	if q.unlock(); s.dear || !outranks {
+	outranks, greedy := q.ahead(last.job, s.job) > leeway, s.dear || s.worked > 2*leeway || s.line.waiting > 0
+	if q.unlock(); greedy || !outranks {
 		giveWay()
 	}
-	return s.ctx.Err() == nil
+	// If others took the core, more may want it, and a greedy call asks again at once.
+	if s.resume(); greedy {
+		s.until = now + quantum
+	}
 }
 
 // end gives up the worker.

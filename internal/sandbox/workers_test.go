@@ -9,7 +9,7 @@ import (
 
 func (q *queue) work(t *testing.T, j *job) *shift {
 	q.add(j)
-	s := &shift{job: j, ctx: t.Context(), queue: q, wake: make(chan struct{}, 1)}
+	s := &shift{job: j, ctx: t.Context(), queue: q, until: quantum, wake: make(chan struct{}, 1)}
 	q.ready = append(q.ready, s)
 	q.assign()
 	return s
@@ -75,5 +75,17 @@ func TestACheapCallDoesNotResetADearOnesMemory(t *testing.T) {
 	idle := r.shelf.spares.idle
 	if len(idle) < 2 || !slices.ContainsFunc(idle, func(s spare) bool { return !s.dear }) {
 		t.Errorf("they shared an instance: the spares are %v", idle)
+	}
+}
+
+func TestAfterGivingWayOnlyADearCallDoesSoAgainAtOnce(t *testing.T) {
+	for _, dear := range []bool{false, true} {
+		s := (&queue{workers: 1, room: usualMemoryBytes}).work(t, jobOf("f", "ann"))
+		s.queue.next()
+		back := monotonic()
+		s.dear, s.since = dear, back-time.Second // as if others had had its core for so long
+		if s.yield(s.since); s.mustYield(back) != dear || s.since < back {
+			t.Errorf("dear is %v, and back at %v its quantum is from %v to %v", dear, back, s.since, s.until)
+		}
 	}
 }

@@ -22,22 +22,38 @@ var faultsAreCounted = sync.OnceValue(func() bool {
 		return false
 	}
 	defer func() { _ = unix.Munmap(page) }()
-	return takesFault(func() { page[0] = 1 })
+	var probe Memory
+	probe.Use(func() { page[0] = 1 })
+	return !probe.faultless
 })
 
 // faultsMislead is set for good by an audit that finds a page which no fault announced.
 var faultsMislead atomic.Bool
 
-func takesFault(work func()) bool {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	before := threadFaults()
-	work()
-	return threadFaults() != before
+// Use makes the next Reset cheaper. All writes since the last one must be made by write, on its own goroutine.
+func (m *Memory) Use(write func()) {
+	m.faultless = true
+	m.watchFaults()
+	defer m.countFaults()
+	write()
 }
 
-// Use makes the next Reset cheaper. All writes since the last one must be made by write, on its own goroutine.
-func (m *Memory) Use(write func()) { m.faultless = !takesFault(write) }
+// Pause lets the goroutine that is within Use change its thread while it waits. It must write nothing meanwhile.
+func (m *Memory) Pause(wait func()) {
+	m.countFaults()
+	defer m.watchFaults()
+	wait()
+}
+
+func (m *Memory) watchFaults() {
+	runtime.LockOSThread()
+	m.faults = threadFaults()
+}
+
+func (m *Memory) countFaults() {
+	m.faultless = m.faultless && threadFaults() == m.faults
+	runtime.UnlockOSThread()
+}
 
 // track brings the list of private pages up to date.
 func (m *Memory) track() {

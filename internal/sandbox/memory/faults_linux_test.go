@@ -3,6 +3,7 @@ package memory
 import (
 	"bytes"
 	"testing"
+	"time"
 )
 
 // scribble is a call that changes one byte.
@@ -57,5 +58,36 @@ func TestAPageThatNoFaultAnnouncedEndsTheShortCut(t *testing.T) {
 	m.space[size/4] = want[size/4]
 	if scribble(t, m, size/4); !bytes.Equal(m.Bytes(), want) {
 		t.Error("resets still go by faults")
+	}
+}
+
+func TestACallThatPausesLeavesNoTrace(t *testing.T) {
+	const pages, page = 100, 4096
+	m, _ := open(t, 1<<20)
+	want := bytes.Clone(m.Bytes())
+	elsewhere := func() { // faults of its own, and perhaps another thread
+		_ = bytes.Repeat([]byte{1}, 1<<20)
+		time.Sleep(time.Microsecond)
+	}
+	readings := 0
+	for i := range 4 * pages {
+		m.entries = m.entries[:0]
+		m.Use(func() {
+			for stint := range 3 {
+				if stint == i%3 {
+					m.Bytes()[i%pages*page]++
+				}
+				m.Pause(elsewhere)
+			}
+		})
+		if err := m.Reset(len(m.space)); err != nil || !bytes.Equal(m.Bytes(), want) {
+			t.Fatalf("call %d left a trace: %v", i, err)
+		}
+		if i >= pages && len(m.entries) > 0 {
+			readings++
+		}
+	}
+	if faultsAreCounted() && readings > pages {
+		t.Errorf("%d of %d calls that wrote no new page read the page map", readings, 3*pages)
 	}
 }

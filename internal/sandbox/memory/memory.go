@@ -101,8 +101,9 @@ type Memory struct {
 	tracked  bool
 	entries  []byte // scratch for findPrivate
 
-	faultless bool // the writes since the last Reset took no page fault
-	unaudited int  // resets since the kernel was asked
+	faultless bool  // the writes since the last Reset took no page fault
+	faults    int64 // of the thread that writes, when it began to
+	unaudited int   // resets since the kernel was asked
 }
 
 type span struct{ from, to int }
