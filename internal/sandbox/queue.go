@@ -1,7 +1,6 @@
 package sandbox
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -27,9 +26,10 @@ type job struct {
 	left   time.Duration // of the time that it is expected to take
 	dear   bool          // that was more than the leeway
 
-	line  *line
-	flow  *flow
-	order uint64
+	line                *line
+	flow                *flow
+	order               uint64
+	queueAged, lineAged time.Duration // when it came
 }
 
 // overdue reports whether a job has waited too long. A refusal must reach its caller before the call times out.
@@ -54,7 +54,7 @@ type queue struct {
 	waiting    int
 	added      uint64
 	lines      []*line
-	lead       time.Duration // the most that a line has been served
+	time       virtualTime
 
 	workers        int
 	takesLastCore  bool
@@ -68,36 +68,9 @@ type line struct {
 	order         uint64
 	flows         []*flow
 	waiting, used int
-	served, lead  time.Duration
+	served        time.Duration
+	time          virtualTime
 	backlog       intake.Backlog
-}
-
-// headStart is the most by which anyone is counted as behind: idle time is no savings. Most calls end within it.
-const headStart = 6 * time.Millisecond
-
-func standing(served, lead time.Duration) time.Duration { return max(served, lead-headStart) }
-
-// ahead is how much more one job's function will have been served than another's, or if that is the same, its flow.
-func (q *queue) ahead(a, b *job) time.Duration {
-	if a.line != b.line {
-		return standing(a.line.served, q.lead) + a.left - standing(b.line.served, q.lead) - b.left
-	}
-	return standing(a.flow.served, a.line.lead) + a.left - standing(b.flow.served, a.line.lead) - b.left
-}
-
-func (q *queue) compare(a, b *job) int {
-	return cmp.Or(cmp.Compare(q.ahead(a, b), 0), cmp.Compare(a.line.order, b.line.order), cmp.Compare(a.order, b.order))
-}
-
-// startsBefore favours whoever holds less memory: a caller with none has no way to catch up on time.
-func (q *queue) startsBefore(a, b *job) bool {
-	return b == nil || cmp.Or(cmp.Compare(a.line.used, b.line.used), cmp.Compare(a.flow.used, b.flow.used), q.compare(a, b)) < 0
-}
-
-func (q *queue) charge(j *job, spent time.Duration) {
-	l, f := j.line, j.flow
-	l.served, f.served = standing(l.served, q.lead)+spent, standing(f.served, l.lead)+spent
-	q.lead, l.lead, j.left = max(q.lead, l.served), max(l.lead, f.served), max(j.left-spent, 0)
 }
 
 // add reports whether there is room. A function with nothing waiting always finds some,
@@ -109,9 +82,9 @@ func (q *queue) add(j *job) bool {
 	j.order = q.added
 	name := j.inv.Group.Function
 	j.line = findOrAdd(&q.lines, func(l *line) bool { return l.function == name }, line{function: name, order: j.order})
-	j.flow = j.line.flowOf(j.inv)
+	j.flow, j.queueAged, j.lineAged = j.line.join(j.inv), q.time.aged, j.line.time.aged
 	l, f := j.line, j.flow
-	if l.waiting > 0 && q.waiting >= maxWaiting || len(f.jobs) > 0 && (l.waiting >= maxWaitingPerFunction || j.queued-f.jobs[0].queued > maxWait) {
+	if l.waiting > 0 && q.waiting >= maxWaiting || len(f.jobs) > 0 && !f.crowd && (l.waiting >= maxWaitingPerFunction || j.queued-f.jobs[0].queued > maxWait) {
 		q.tidy(j)
 		return false
 	}
@@ -232,6 +205,7 @@ func (q *queue) release(j *job) {
 }
 
 func (q *queue) tidy(j *job) {
+	delete(j.flow.members, j.inv.Caller.ID)
 	if l, f := j.line, j.flow; f.used+len(f.jobs) == 0 {
 		if l.flows = without(l.flows, f); len(l.flows) == 0 {
 			q.lines = without(q.lines, l)

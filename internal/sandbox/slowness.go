@@ -57,7 +57,7 @@ type guess struct {
 	length time.Duration
 }
 
-// Lengths are coarse, and all long ones are alike: they stay under headStart, or cheap calls could keep another function's dear ones from ever running.
+// Lengths are coarse, and all long ones are alike: a guess only has to let cheap calls pass, and time that is really spent does the rest.
 const (
 	lengthUnit, unitFuel = 250 * time.Microsecond, 1_000_000
 	longestGuess         = 15 * lengthUnit

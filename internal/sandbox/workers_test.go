@@ -89,3 +89,59 @@ func TestAfterGivingWayOnlyADearCallDoesSoAgainAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestOnePlayersBacklogHoldsUpNoOtherMemberOfItsCrowd(t *testing.T) {
+	q := &queue{room: 192 << 20}
+	for _, player := range []string{"ann", "bob", "cy"} {
+		q.add(dearJobOf("f", player))
+	}
+	for q.add(dearJobOf("f", "hog")) {
+	}
+	polite := dearJobOf("f", "dee")
+	if !q.add(polite) {
+		t.Fatal("it is refused")
+	}
+	for passed := 0; ; passed++ {
+		j := q.next()
+		if j == polite {
+			return
+		} else if passed > 10 {
+			t.Fatal("it waits behind the hog")
+		}
+		q.charge(j, longestGuess)
+		q.release(j)
+	}
+}
+
+func TestCheapCallsThatNeverStopStarveNoDearOne(t *testing.T) {
+	const callers, needed = 24, 35 * time.Millisecond
+	for _, functions := range []int{1, callers} {
+		q, dear := &queue{room: 192 << 20}, dearJobOf("0", "ann")
+		ask := func(name, player string) {
+			j := jobOf(name, player)
+			j.inv.Group.Name = player
+			q.add(j)
+		}
+		for i := range callers {
+			ask(fmt.Sprint(i%functions), fmt.Sprint(i))
+		}
+		q.add(dear)
+		var started []*job
+		for had, all := time.Duration(0), time.Duration(0); had < needed; all += quantum {
+			if all > 5*callers*needed {
+				t.Fatalf("among %d functions it had %v of %v", functions, had, all)
+			}
+			for j := q.next(); j != nil; j = q.next() {
+				started = append(started, j)
+			}
+			j := slices.MinFunc(started, q.compare)
+			if q.charge(j, quantum); j == dear {
+				had += quantum
+				continue
+			}
+			started = without(started, j)
+			q.release(j)
+			ask(j.inv.Group.Function, j.inv.Caller.ID)
+		}
+	}
+}
