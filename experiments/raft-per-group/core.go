@@ -99,7 +99,7 @@ func (c *cores) replica(node, group int) *core.Replica {
 	return c.nodes[node].Table.Get(c.names[group])
 }
 func (c *cores) committed() int         { return c.commits }
-func (c *cores) takeOver(group, by int) { c.replica(by, group).Campaign() }
+func (c *cores) takeOver(group, by int) { c.replica(by, group).Campaign(core.ForCall) }
 
 func (c *cores) move(group, from, to int) {
 	c.replica(from, group).Reseat([]member.ID{c.nodes[to].Self, c.nodes[from].Self, c.nodes[3-from-to].Self}, "", true, func(bool) {})
