@@ -145,18 +145,19 @@ func writesNeedNoSecondAttempt(c *city) {
 }
 
 func givenUpWriteStaysBehind(c *city) {
-	for _, level := range levels {
-		group := "kv/given-up-" + level
+	for _, at := range []struct{ level, owner string }{{"strict", "r1"}, {"bounded", "r1"}, {"causal", "r1"}, {"causal", "e1"}} {
+		level, group := at.level, "kv/given-up-"+at.level+"-"+at.owner
 		set := func(value string) client.Request { return to(group, "put", `{"key":"k","value":"`+value+`"}`) }
 		c.Create("r1", group, level)
-		c.Move(group, "r1")
+		c.Move(group, at.owner)
 		var arrived atomic.Bool
 		p := c.clientWith(client.Config{}, client.Options{Entries: c.entries("e1"), OnAttempt: func(a client.Attempt) {
 			if a.Late && !a.Resend && strings.Contains(string(a.Request.Argument), "old") {
 				arrived.Store(true)
 			}
 		}})
-		c.until("e1 runs a causal group's calls", func() bool { return c.must(p, set("start")).Node == "e1" || level != "causal" })
+		c.must(p, set("start"))
+		c.until("e1 runs a causal group's reads", func() bool { return level != "causal" || c.must(p, to(group, "get", `{"key":"k"}`)).Node == "e1" })
 		c.Fault("pause", "e1")
 		old := set("old")
 		ctx, cancel := context.WithTimeout(c.Context(), 50*time.Millisecond)
