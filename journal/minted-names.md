@@ -12,7 +12,7 @@ alone is more than the radio leaves. So no birth that asks the directory can be 
 | **minted name** | 12.0 | 14.2 |
 | a later write, which is the floor | 10.5 | 13.0 |
 
-`go test ./internal/tools/sim -run AWriteAndOneSync -v` prints the last three. A minted birth is a write and one more sync, since a ballot's first update waits for its owner's disk.
+A minted birth then took two syncs more than a write. [It now takes none](birth-in-one-sync.md).
 
 I meant to cut a chosen name's birth to one round between metros, and found it there: 49 ms is 20 to the regional, 16 between metros and the write. The shard's
 seats answer the entry directly.

@@ -242,9 +242,8 @@ func (t *Table) Birth(group state.Group, first state.Header) *Replica {
 	}
 	r.Header = first
 	r.save()
-	// No ballot is lower than the first seat's, so it has nothing to ask the others.
-	if first.Config.Seats[0] == id && r.Promised == (state.Ballot{}) && r.surveyed(&first.Config, first.Born) && r.mayJoin(&first.Config) {
-		r.takeLead(state.Ballot{Round: 1, Run: t.Run, Owner: t.Self}, first, nil)
+	if first.Config.Seats[0] == id {
+		r.leadFirstBallot()
 	}
 	return r
 }

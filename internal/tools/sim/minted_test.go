@@ -318,7 +318,7 @@ func TestAMintedBirthNeedsNoDirectory(t *testing.T) {
 }
 
 // Times are the simulator's, from the entry and back. -v prints them.
-func TestAMintedBirthTakesAWriteAndOneSync(t *testing.T) {
+func TestAMintedBirthTakesNoLongerThanAWrite(t *testing.T) {
 	t.Parallel()
 	p := calm(smallCity(city.Far, 3, 3, 27, 1))
 	p.syncTime = 2 * ms
@@ -355,7 +355,7 @@ func TestAMintedBirthTakesAWriteAndOneSync(t *testing.T) {
 		slices.Sort(times)
 		t.Logf("%s: best %v, median %v, worst %v", what, times[0], times[50], times[99])
 	}
-	if birth, write := took["minted"][50], took["later"][50]; birth > write+p.syncTime+ms/2 {
+	if birth, write := took["minted"][50], took["later"][50]; birth > write+ms/2 {
 		t.Errorf("a birth takes %v, and a write %v", birth, write)
 	}
 }

@@ -1,0 +1,30 @@
+# A minted birth waits for one sync, not three
+
+**Problem.** Births are 0.24% of the district's calls, and on 32 quiet cores only half to two thirds were on time: their median was 17 to 18 ms, against 12.3 for a write. That alone is all the lateness that a run may have.
+
+**Cause.** We had thought that [a minted birth](minted-names.md) cost a write and one more sync, and blamed [pacing](doorbell.md) for the rest. It cost two more, and on a busy edge each first waits out the sync in flight.
+The simulator's test let that pass, because a sync "of 2 ms" there takes from 0.5 to 2.
+
+| in series | why it was there | why it can go |
+| --- | --- | --- |
+| The owner syncs before it sends | The first round has no election. An owner that forgot it could begin that round again, under a ballot below a write that another seat still holds | The name shows which run it was minted in. Only that run may lead the first round, and any later one holds an election |
+| The other seats sync | | It stays, and the owner syncs meanwhile |
+| The owner syncs its testimony | An unlisted group passed for one whose seats are changing, and those may not rely on [claims](one-sync.md) | The name fixes the first config, as the directory does for a chosen name, whose birth always had claims. A roll call already finds a group that is known only by a claim |
+
+So a birth is now an ordinary write. One that is forwarded, since its name was minted in the player's last cell, gets the short cut too. No message or record changed.
+It begins at cluster version 6, since a node that went back to an earlier release would not keep the rule about runs.
+
+| the simulator's far city, 2 ms syncs, 100 births | median, ms | worst |
+| --- | --- | --- |
+| three syncs | 12.5 | 17.8 |
+| **one** | 10.2 | 15.6 |
+| a later write, which is the floor | 10.3 | 12.9 |
+
+`go test ./internal/tools/sim -run NoLongerThanAWrite -v` prints the last two.
+
+**Not chosen, on paper.** A restarted first seat could wait for the others' claims, and lead the first round if there are none. But a killed process is excused an absent seat's word, and that seat may hold the write.
+A birth could also be a bid, which needs no new rule, and takes a third message delay.
+
+**Cost.** A name from before its first seat's restart needs an election. It nearly always did, since that seat must first ask the directory.
+
+**Tests.** The three stories of `firstround_test.go`, and the mutant "later run leads a minted name's first round", under which an acknowledged write is lost.
