@@ -74,6 +74,7 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 - [A birth is one insert](birth.md)
 - [A bulk load](bulk-load.md)
 - [Minted names](minted-names.md)
+- [A minted birth waits for one sync, not three](birth-in-one-sync.md)
 - [A name that has lost its disks is born elsewhere](lapsed-names.md)
 - [Every edge knows its metro's owners](finding-a-group.md)
 - [A player who turns up brings its groups](turning-up.md)
