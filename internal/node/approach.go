@@ -5,36 +5,19 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/member"
-	"tagalong/internal/node/invoke"
-	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/session"
 )
 
 // Approach implements service.Node.
 func (n *Node) Approach(group call.Group, text string, caller call.Caller) {
-	if n.router.InFlight() >= n.config.inFlight()/2 || n.intake.Overloaded() {
-		return
-	}
-	if group.Function == "" {
+	switch {
+	case n.lane.Busy():
+	case group.Function == "":
 		n.summon(group.Name, caller)
-		return
+	default:
+		n.lane.Approach(group, text, caller)
 	}
-	token, _, err := n.tokens.ParseCall(text)
-	d := n.catalog.Current(group.Function)
-	if err != nil || d == nil || invoke.CheckName(group) != nil {
-		return
-	}
-	// Only those who may call a group have a say in where it is.
-	name := state.GroupOf(group)
-	if !d.Manifest.Opens(caller, group.Name) || n.copies.Approached(name, token.Past) {
-		return
-	}
-	n.rooms.Send(&route.Call{Group: name, Op: route.Approach, Lazy: true}, route.Options{Route: token.Route}, func(a *route.Answer) {
-		if a.Err == nil {
-			n.copies.Consider(name, a, true)
-		}
-	})
 }
 
 // summon draws all the groups that are named for a player. A player speaks only for itself.

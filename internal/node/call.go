@@ -1,67 +1,23 @@
 package node
 
-import (
-	"time"
+import "tagalong/internal/call"
 
-	"tagalong/internal/call"
-	"tagalong/internal/node/mutant"
-	"tagalong/internal/node/route"
-	"tagalong/internal/node/state"
-	"tagalong/internal/session"
-)
-
-// start begins a client's call, whose time has run since began.
-func (n *Node) start(req *call.Request, began time.Duration, done func(call.Reply)) {
-	token, resend, err := n.tokens.ParseCall(req.Session)
-	if err != nil {
-		done(call.Reply{Err: call.Errorf(call.BadRequest, "%v", err)})
+// Call implements service.Node.
+func (n *Node) Call(req call.Request, done func(call.Reply)) {
+	n.calls++
+	n.mesh.Arrive()
+	if err := check(&req); err != nil {
+		done(call.Reply{Err: err})
 		return
 	}
-	if n.invoker.Allows(req.Group, req.Method, req.Caller) && !n.watchesWrite(req) {
-		n.dispatch(req, token, resend, began, done)
+	if barred := n.catalog.Barred(); barred != "" {
+		done(call.Reply{Err: call.Errorf(call.NoQuorum, "%s", barred)})
 		return
 	}
-	place, full := n.takePlace(req.Group, req.Caller.Player())
-	if full != nil {
-		done(call.Reply{Err: full})
-		return
+	if req.Bulk && req.Caller.Player() == "" { // or any player could keep the node from diverting
+		n.mesh.Health.NoteBulk()
 	}
-	held := *req // so that only this rare path puts a request on the heap
-	n.resolve(&held, func(err *call.Error) {
-		if n.places.Give(place); err != nil {
-			n.refuse(&held, token, began, err, done)
-		} else {
-			n.dispatch(&held, token, resend, began, done)
-		}
-	})
-}
-
-func (n *Node) watchesWrite(req *call.Request) bool {
-	if !req.Watch && !req.ReadOnly {
-		return false
-	}
-	d := n.catalog.Current(req.Group.Function)
-	return d != nil && d.Manifest.Methods[req.Method].Write
-}
-
-// resolve is the invoker's Resolve, and also refuses to watch a write, which a deploy may have turned into a read.
-func (n *Node) resolve(req *call.Request, done func(*call.Error)) {
-	n.invoker.Resolve(req.Group, req.Method, req.Caller, req.Timeout, func(err *call.Error) {
-		if err != nil || !n.watchesWrite(req) {
-			done(err)
-			return
-		}
-		n.catalog.RefreshWithin(req.Timeout, func(unread *call.Error) {
-			switch {
-			case !n.watchesWrite(req):
-				n.resolve(req, done)
-			case unread != nil:
-				done(call.Errorf(call.NoQuorum, "%q is a write, as far as this node knows; the root is out of reach", req.Method))
-			default:
-				done(route.Unwatchable(req.Method).Err)
-			}
-		})
-	})
+	n.lane.Call(&req, done)
 }
 
 // check also settles the request's Timeout.
@@ -79,54 +35,4 @@ func check(req *call.Request) *call.Error {
 		return call.Errorf(call.TooLarge, "the request ID has %d bytes, and the limit is %d", len(req.ID), call.MaxRequestIDBytes)
 	}
 	return nil
-}
-
-func (n *Node) dispatch(req *call.Request, token session.Token, resend *session.Resend, began time.Duration, done func(call.Reply)) {
-	d := n.catalog.Current(req.Group.Function)
-	writes := d.Manifest.Methods[req.Method].Write
-	c := route.Call{
-		Group: state.GroupOf(req.Group), Method: req.Method, Argument: req.Argument,
-		Caller: req.Caller, FunctionVersion: d.Version, Past: token.Past, MayWrite: writes, Order: state.ParseOrder(&req.Order),
-		Onlooker: req.Bulk && !writes, Timed: req.Timed, Arrived: began,
-	}
-	// Even a read gets an ID, since the owner may have a later version in which the method writes.
-	if req.ID != "" {
-		c.ID = state.ParseRequestID(req.ID)
-	} else {
-		c.ID = state.NewRequestID(n.Time().UnixMilli(), n.mesh.Rand)
-	}
-	// A later version of the function may have run a read's ID as a write.
-	c.UsedID = req.Resumed || req.ID != "" && !req.FreshID
-	if c.Latest = c.UsedID; !writes {
-		c.Sent = max(req.Sent.UnixMilli(), n.Time().UnixMilli())
-		// All of this node's clocks may have stood still, and only the caller's would show that.
-		c.Latest = c.Latest || req.Sent.IsZero() && !mutant.On("a read with no time trusts the node's clock")
-	}
-	readOnly := req.Watch || req.ReadOnly
-	if req.Watch {
-		c.Watch, c.After = min(call.WatchWindow, req.Timeout*3/4), req.After
-	}
-	p := passage{
-		node: n, group: c.Group, done: done, deadline: began + req.Timeout, watch: req.Watch, noStandby: req.NoStandby, resend: resend,
-		options: route.Options{Timeout: max(began+req.Timeout-n.mesh.Now(), 1), Route: token.Route, Writes: writes, ReadOnly: readOnly, Bulk: req.Bulk},
-		usedID:  c.Latest,
-	}
-	if req.Bulk {
-		p.options.Seats = n.seatsForLoad()
-	} else if !req.Watch {
-		p.options.Due = began + n.catalog.Allowance(req.Group.Function) - n.detour
-	}
-	if !req.NoCreate {
-		p.options.Create, p.options.AtDefault = d.Manifest.Level, true
-	}
-	if req.Watch {
-		n.watch(&p, &c, req, d.Manifest.Level)
-		return
-	}
-	if causal := token.Past.NextVersion > 0 || token.Past.Born == 0 && d.Manifest.Level == call.Causal; causal && req.NoStandby && !n.copies.Has(c.Group) {
-		n.copies.Expect(c.Group, token.Route)
-	}
-	t := n.newTrip()
-	t.passage, t.call = p, c
-	t.start()
 }

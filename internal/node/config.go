@@ -1,7 +1,12 @@
 package node
 
 import (
+	"cmp"
+
 	"tagalong/internal/member"
+	"tagalong/internal/node/copies"
+	"tagalong/internal/node/index"
+	"tagalong/internal/node/lane"
 	"tagalong/internal/node/placement"
 )
 
@@ -43,3 +48,11 @@ func (c *Config) spoolBytes() int      { return int(max(c.Self.SpareBytes()/32, 
 
 // An edge is under pressure, and sheds groups, beyond this many seats.
 func (c *Config) seats() int64 { return int64(c.mebibytes()) * 500 }
+
+func (c *Config) laneLimits() lane.Limits {
+	return lane.Limits{
+		Routes: c.routes(), InFlight: c.inFlight(), LeastIndexed: cmp.Or(c.LeastIndexed, index.UsualLeastKeys),
+		IntakeBytes: c.intakeBytes(), WaitingBytes: c.waitingBytes(), ResidentBytes: c.residentBytes(), IndexBytes: c.indexBytes(),
+		Copies: copies.Limits{Copies: c.copies(), SpoolBytes: c.spoolBytes()},
+	}
+}

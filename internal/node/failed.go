@@ -66,5 +66,5 @@ func (n *Node) review(group call.Group, review service.Review, done func(service
 
 // FailingGroups implements service.Failures.
 func (n *Node) FailingGroups(from string, limit int) []service.FailingGroup {
-	return n.groups.Failures.Groups(from, limit)
+	return n.lane.Groups.Failures.Groups(from, limit)
 }

@@ -77,7 +77,7 @@ func (n *Node) seatsInBulk(archive *state.Archive) []state.SeatID {
 // seatsForLoad keeps a bulk call's new group at its entry, however busy the load makes that: its players will be there.
 // It gives nil if the entry has no room, or may own nothing.
 func (n *Node) seatsForLoad() []state.SeatID {
-	if n.config.Policy == placement.Regional || n.table.Store.Seats > n.config.seats() {
+	if n.config.Policy == placement.Regional || n.lane.Table.Store.Seats > n.config.seats() {
 		return nil
 	}
 	return places{n}.seats(n.planner.BirthAt(n.mesh.Self))

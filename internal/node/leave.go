@@ -1,6 +1,10 @@
 package node
 
-import "time"
+import (
+	"time"
+
+	"tagalong/internal/node/lane"
+)
 
 // A step of a clean stop lasts until it is done, within bounds. One client that can't go elsewhere mustn't keep the node for long.
 type step struct {
@@ -14,15 +18,15 @@ func (n *Node) Leave() (ready func() bool) {
 	const ms = time.Millisecond
 	m, handing := n.mesh, 0
 	m.Arrive()
-	quiet := func() bool { return n.router.InFlight() == 0 && m.Guard.RollCalled() }
+	quiet := func() bool { return n.lane.Router.InFlight() == 0 && m.Guard.RollCalled() }
 	steps := []step{
 		// Other voters take its shared groups.
-		{250 * ms, 500 * ms, func() { handing = n.groups.Moves.HandOver(func() { handing-- }) }, func() bool { return handing == 0 }},
+		{250 * ms, 500 * ms, func() { handing = n.lane.Groups.Moves.HandOver(func() { handing-- }) }, func() bool { return handing == 0 }},
 		// Its clients go, each once it has a connection to its next entry.
 		{250 * ms, 250 * ms, func() { m.Health.Unready = true }, quiet},
 		{100 * ms, 400 * ms, func() {
 			n.sendClientsAway()
-			n.copies.CloseIdleSites()
+			n.lane.Copies.CloseIdleSites()
 		}, quiet},
 	}
 	if m.Health.Resting() {
@@ -45,7 +49,10 @@ func (n *Node) Leave() (ready func() bool) {
 
 // Stop tells the peers that the node has gone, so that the rest of its groups are taken over with their next calls.
 // Done is called once the disk holds what spares the next run the word of absent peers.
-func (n *Node) Stop(done func()) { n.mesh.Stop(done) }
+func (n *Node) Stop(done func()) {
+	n.run((*lane.Lane).Deliver)
+	n.mesh.Stop(done)
+}
 
 func (n *Node) sendClientsAway() {
 	n.mesh.Health.Unready = true

@@ -3,10 +3,10 @@ package node
 import "time"
 
 func (n *Node) feelPressure(now time.Duration) {
-	m, seats := n.mesh, n.table.Store.Seats
-	wait := m.Host.Backlog() + n.intake.Wait()
+	m, seats := n.mesh, n.lane.Table.Store.Seats
+	wait := m.Host.Backlog() + n.lane.Intake.Wait()
 	if n.planner.Follows() && !m.Health.Regional { // or its clients' calls would only come back by a longer way
-		m.Health.ConsiderDiverting(wait, n.intake.Overloaded())
+		m.Health.ConsiderDiverting(wait, n.lane.Intake.Overloaded())
 	}
 	strain, pressed := n.planner.Feel(wait, m.Stalled(), now)
 	// A load passes, but the groups that were born without a seat here would lack their standby for good.
@@ -16,5 +16,5 @@ func (n *Node) feelPressure(now time.Duration) {
 	if pressed != m.Links.Pressed {
 		m.Log.Info("pressure has changed", "shedding", pressed, "strain", strain, "seats", seats)
 	}
-	m.Links.OwnStrain, m.Links.Pressed, n.router.Overloaded = max(strain, m.Health.RecentWait()), pressed, n.intake.Overloaded()
+	m.Links.OwnStrain, m.Links.Pressed, n.lane.Router.Overloaded = max(strain, m.Health.RecentWait()), pressed, n.lane.Intake.Overloaded()
 }

@@ -116,13 +116,13 @@ func (n *Node) tickRollCalls() {
 
 func (n *Node) answerRollCall(r *heldRollCall) (done bool) {
 	current := n.mesh.Links.CatalogVersion >= r.Catalog && n.catalog.Durable() || mutant.On("roll call is answered by an old catalog")
-	if !current || !n.table.MayVoteAmong(r.Seats) && !mutant.On("old disk answers a roll call") {
+	if !current || !n.lane.Table.MayVoteAmong(r.Seats) && !mutant.On("old disk answers a roll call") {
 		if done = n.mesh.Now() > r.until; done {
 			r.answer(nil)
 		}
 		return done
 	}
-	n.enter(n.table.Unlisted(r.Function), func(err *call.Error) {
+	n.enter(n.lane.Table.Unlisted(r.Function), func(err *call.Error) {
 		if err != nil {
 			r.answer(nil)
 		} else {
@@ -149,7 +149,7 @@ func (n *Node) enter(groups []state.Group, done func(*call.Error)) {
 	for _, group := range batch {
 		birth, _ := minted.Parse(group)
 		request := &directory.Request{Group: group, Entry: *birth.Entry(group)}
-		n.router.Consult(directory.Birth, request, queryTimeout*3/4, func(_ *directory.Entry, err *call.Error) { each(err) })
+		n.lane.Consult(directory.Birth, request, queryTimeout*3/4, func(_ *directory.Entry, err *call.Error) { each(err) })
 	}
 }
 

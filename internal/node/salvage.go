@@ -7,8 +7,8 @@ func (n *Node) Salvage() (records [][]byte) {
 	if mutant.On("a retired disk takes its writes with it") {
 		return nil
 	}
-	return n.copies.Salvage()
+	return n.lane.Copies.Salvage()
 }
 
 // HandIn takes some of another node's Salvage, and tells done which records that node may drop.
-func (n *Node) HandIn(records [][]byte, done func(taken []bool)) { n.copies.HandIn(records, done) }
+func (n *Node) HandIn(records [][]byte, done func(taken []bool)) { n.lane.Copies.HandIn(records, done) }

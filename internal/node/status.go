@@ -26,32 +26,32 @@ func (n *Node) JustBack() bool { return n.mesh.Health.JustBack() }
 
 // Status implements service.Node.
 func (n *Node) Status() service.Status {
-	counters := n.groups.Counters
-	counters.Calls, counters.Runs, counters.Births = n.calls, n.invoker.Runs, n.router.Births
-	counters.Moves, counters.Takeovers = n.table.Handoffs, n.table.Takeovers
-	counters.Evictions, counters.BytesCopied = n.table.Evictions, n.table.BytesCopied
+	counters := n.lane.Groups.Counters
+	counters.Calls, counters.Runs, counters.Births = n.calls, n.lane.Invoker.Runs, n.lane.Router.Births
+	counters.Moves, counters.Takeovers = n.lane.Table.Handoffs, n.lane.Table.Takeovers
+	counters.Evictions, counters.BytesCopied = n.lane.Table.Evictions, n.lane.Table.BytesCopied
 	counters.Syncs, counters.Verdicts, counters.Frames = n.mesh.Syncs, n.mesh.Health.Verdicts, n.mesh.Links.Frames
-	awaiting, underStrength := append(n.mesh.Guard.Awaited(), n.mesh.Guard.Summoned()...), n.groups.Repairs.UnderStrength()+int64(n.table.Floored()+n.copies.AtRisk())
+	awaiting, underStrength := append(n.mesh.Guard.Awaited(), n.mesh.Guard.Summoned()...), n.lane.Groups.Repairs.UnderStrength()+int64(n.lane.Table.Floored()+n.lane.Copies.AtRisk())
 	slices.Sort(awaiting)
 	if !n.catalog.RestartPublished() || n.mesh.Guard.SurveyDue() || n.untidy() { // any of its seats may yet prove to be lost
 		underStrength = max(underStrength, 1)
 	}
-	stranded, someStranded := n.groups.Repairs.Stranded()
+	stranded, someStranded := n.lane.Groups.Repairs.Stranded()
 	return service.Status{
-		DrainAwaits: n.drainAwaits(), Stranded: stranded, SomeStranded: someStranded, Remnants: n.groups.Repairs.Remnants() + int64(n.copies.Remnants()),
+		DrainAwaits: n.drainAwaits(), Stranded: stranded, SomeStranded: someStranded, Remnants: n.lane.Groups.Repairs.Remnants() + int64(n.lane.Copies.Remnants()),
 		Name: n.config.Self.Name, Ready: n.catalog.Ready() && n.mesh.Links.Started() && n.mesh.Guard.Introduced() && !n.mesh.Guard.Leaving && !n.condemned && n.catalog.Barred() == "" && !n.membersChanged, Isolated: n.mesh.Health.Isolated(),
 		Down: slices.DeleteFunc(n.mesh.Health.Down(), n.removed), Awaiting: slices.DeleteFunc(slices.Compact(awaiting), n.removed),
-		Unexcused: n.mesh.Guard.Unexcused(), Seats: n.table.Store.Seats, Owned: n.table.Store.Owned, Resident: int64(n.table.Residents()), Copies: int64(n.copies.Count()),
+		Unexcused: n.mesh.Guard.Unexcused(), Seats: n.lane.Table.Store.Seats, Owned: n.lane.Table.Store.Owned, Resident: int64(n.lane.Table.Residents()), Copies: int64(n.lane.Copies.Count()),
 		Version: n.catalog.Version(), Barred: n.catalog.Barred(),
-		Catalog: n.CatalogVersion(), UnderStrength: underStrength, Failed: n.groups.Failures.Count(), InFlight: int64(n.router.InFlight()),
-		Draining: n.copies.Draining(), Streams: int64(n.copies.Streams()), HoldingUp: n.groups.HoldingUp(),
+		Catalog: n.CatalogVersion(), UnderStrength: underStrength, Failed: n.lane.Groups.Failures.Count(), InFlight: int64(n.lane.Router.InFlight()),
+		Draining: n.lane.Copies.Draining(), Streams: int64(n.lane.Copies.Streams()), HoldingUp: n.lane.Groups.HoldingUp(),
 		DiskHung: n.mesh.Health.DiskStall() > 0, Unloadable: n.catalog.LoadFailures(), ClockAheadMs: n.mesh.Health.ClockAhead().Milliseconds(),
 		SyncMicros: max(n.mesh.SyncTime, n.mesh.SlowSync(), n.mesh.Health.DiskStall()).Microseconds(), Narrow: n.narrow(),
-		TakeoversByCause: maps.Clone(n.table.TakenOver),
+		TakeoversByCause: maps.Clone(n.lane.Table.TakenOver),
 		VerdictsByCause:  maps.Clone(n.mesh.Health.ByCause.Reached), FalseVerdictsByCause: maps.Clone(n.mesh.Health.ByCause.False),
-		MovesByReason: maps.Clone(n.table.Moved.Owners), ReseatsByReason: maps.Clone(n.table.Moved.Voters),
-		RecentMoves: slices.Clone(n.groups.Moves.Recent), Counters: counters, Messages: n.mesh.Links.Messages(),
-		Snapshots: maps.Clone(n.table.Snapshots),
+		MovesByReason: maps.Clone(n.lane.Table.Moved.Owners), ReseatsByReason: maps.Clone(n.lane.Table.Moved.Voters),
+		RecentMoves: slices.Clone(n.lane.Groups.Moves.Recent), Counters: counters, Messages: n.mesh.Links.Messages(),
+		Snapshots: maps.Clone(n.lane.Table.Snapshots),
 	}
 }
 

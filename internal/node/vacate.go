@@ -36,7 +36,7 @@ func (q *vacancyQuestion) Code(c *wire.Coder) {
 }
 
 func (n *Node) answerVacancy(question []byte) []byte {
-	if q := new(vacancyQuestion); wire.Decode(question, q) != nil || !n.groups.Repairs.Vacated(q.Node, q.Revision) {
+	if q := new(vacancyQuestion); wire.Decode(question, q) != nil || !n.lane.Groups.Repairs.Vacated(q.Node, q.Revision) {
 		return nil
 	}
 	return question
@@ -55,7 +55,7 @@ func (n *Node) drainAwaits() string {
 
 func (n *Node) tickVacancy(now time.Duration) {
 	v := &n.vacancy
-	if v.asking || now < v.askAt || n.table.Store.Seats > 0 || n.drainAwaits() == "" {
+	if v.asking || now < v.askAt || n.lane.Table.Store.Seats > 0 || n.drainAwaits() == "" {
 		return
 	}
 	self := *n.catalog.Member(n.mesh.Self)
@@ -74,7 +74,7 @@ func (n *Node) tickVacancy(now time.Duration) {
 				finish(err.Detail)
 			case slices.ContainsFunc(places, n.catalog.Endangered):
 				finish("names were minted for it, and not all of their nodes have answered a roll call")
-			case n.table.Store.Seats > 0:
+			case n.lane.Table.Store.Seats > 0:
 				finish("it has been given a seat")
 			case len(places) > 0 || self.Kind == member.Regional:
 				n.catalog.NoteDrained(self, func(err *call.Error) {
@@ -100,7 +100,7 @@ func (n *Node) askRegionals(self member.Member, done func(unsure []member.Member
 	question, vacated := wire.Encode(&vacancyQuestion{self.ID, self.Revision}), map[member.ID]bool{}
 	each := all(len(regionals)+1, func(*call.Error) {
 		excused := func(m member.Member) bool {
-			return !n.mesh.Health.Up(m.ID) && !n.mesh.Health.Isolated() && (!n.table.HasLeftRoot() || mutant.On("drain leaves an old seat of the root"))
+			return !n.mesh.Health.Up(m.ID) && !n.mesh.Health.Isolated() && (!n.lane.Table.HasLeftRoot() || mutant.On("drain leaves an old seat of the root"))
 		}
 		done(slices.DeleteFunc(regionals, func(m member.Member) bool { return vacated[m.ID] || excused(m) }))
 	})

@@ -116,7 +116,7 @@ func (k *Catalog) findBirthplaces(wanted birthplaceRequest, done func([]Birthpla
 
 // askRoot runs a method that is safe to repeat.
 func (k *Catalog) askRoot(method string, argument any, done func(*route.Answer)) {
-	k.router.Send(&route.Call{Group: directory.Root, Method: method, Argument: toJSON(argument)}, route.Options{}, done)
+	k.send(&route.Call{Group: directory.Root, Method: method, Argument: toJSON(argument)}, route.Options{}, done)
 }
 
 func (r root) addBirthplace(req birthplaceRequest) (outcome function.Outcome) {

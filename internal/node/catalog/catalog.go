@@ -20,6 +20,7 @@ import (
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/liveness"
+	"tagalong/internal/node/mesh"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/rollback"
 	"tagalong/internal/node/route"
@@ -50,6 +51,9 @@ func (e *entry) Code(c *wire.Coder) {
 	wire.Bytes(c, &e.Value)
 }
 
+// Router reaches the root, and answers while no lane runs.
+type Router func(c *route.Call, options route.Options, done func(*route.Answer))
+
 // Catalog is one node's copy.
 type Catalog struct {
 	*turn.Turns
@@ -67,13 +71,13 @@ type Catalog struct {
 	// OnBarred is told if the cluster has a version that this release lacks.
 	OnBarred func()
 
-	router *route.Router
-	self   member.Profile
-	seeds  []member.Profile
+	send  Router
+	self  member.Profile
+	seeds []member.Profile
 
 	entries        []entry // by version
 	members        map[member.ID]*member.Member
-	sorted         []member.Member // nil when out of date
+	sorted         []member.Member
 	functions      map[string][]function.Deployment
 	early          map[string]uint64    // the last version of each that is not Recent
 	heldBounds     map[string]heldBound // of current versions
@@ -105,10 +109,10 @@ type Catalog struct {
 }
 
 // Open reads a node's copy from its disk.
-func Open(router *route.Router, self member.Profile, seeds []member.Profile) (*Catalog, error) {
+func Open(m *mesh.Mesh, send Router, self member.Profile, seeds []member.Profile) (*Catalog, error) {
 	k := &Catalog{
-		Turns: router.Turns, Self: router.Self, Links: router.Links, Health: router.Health, Guard: router.Guard,
-		router: router, self: self, seeds: seeds, OnMember: func(_, _ *member.Member) {},
+		Turns: m.Turns, Self: m.Self, Links: m.Links, Health: m.Health, Guard: m.Guard,
+		send: send, self: self, seeds: seeds, OnMember: func(_, _ *member.Member) {},
 		members: map[member.ID]*member.Member{}, functions: map[string][]function.Deployment{}, settings: map[string][]byte{},
 		versions: map[string]uint64{}, early: map[string]uint64{}, heldBounds: map[string]heldBound{},
 		withdrawing: map[string]bool{}, conditions: call.UsualConditions,
@@ -138,6 +142,7 @@ func Open(router *route.Router, self member.Profile, seeds []member.Profile) (*C
 
 func (k *Catalog) add(news []entry) {
 	slices.SortFunc(news, byVersion)
+	k.sorted = slices.Clone(k.sorted) // callers keep the old list
 	for i, e := range news {
 		k.versions[e.Name], k.Links.CatalogVersion = e.Version, e.Version
 		switch e.Name[:min(1, len(e.Name))] {
@@ -168,7 +173,8 @@ func (k *Catalog) addMember(value []byte) {
 		return
 	}
 	was := k.members[m.ID]
-	k.members[m.ID], k.sorted = m, nil
+	k.members[m.ID] = m
+	k.list(m)
 	k.Guard.Retire(m.ID, m.Incarnation)
 	k.Guard.SetDiskless(m.ID, m.DiskID == 0 || m.Standing == member.Removed)
 	if m.ID != k.Self && !slices.ContainsFunc(k.seeds, func(seed member.Profile) bool { return seed.Name == m.Name && was == nil }) {
@@ -220,7 +226,7 @@ func (k *Catalog) RefreshWithin(timeout time.Duration, done func(*call.Error)) {
 	k.refreshes++
 	k.shown, k.Links.NewestCatalog = k.newestShown(), 0
 	c := &route.Call{Group: directory.Root, Method: sinceMethod, Argument: toJSON(k.received())}
-	k.router.Send(c, route.Options{Timeout: 2 * time.Second}, func(a *route.Answer) {
+	k.send(c, route.Options{Timeout: 2 * time.Second}, func(a *route.Answer) {
 		m := new(changes)
 		if a.Err == nil && wire.Decode(a.Result, m) == nil {
 			k.apply(m)
@@ -283,14 +289,15 @@ func (k *Catalog) Durable() bool { return k.written <= k.Synced() }
 func (k *Catalog) Member(id member.ID) *member.Member { return k.members[id] }
 
 // Members lists the members by name.
-func (k *Catalog) Members() []member.Member {
-	if k.sorted == nil {
-		for _, m := range k.members {
-			k.sorted = append(k.sorted, *m)
-		}
-		slices.SortFunc(k.sorted, func(a, b member.Member) int { return cmp.Compare(a.Name, b.Name) })
+func (k *Catalog) Members() []member.Member { return k.sorted }
+
+func (k *Catalog) list(m *member.Member) {
+	i, known := slices.BinarySearchFunc(k.sorted, m.Name, func(m member.Member, name string) int { return cmp.Compare(m.Name, name) })
+	if known {
+		k.sorted[i] = *m
+	} else {
+		k.sorted = slices.Insert(k.sorted, i, *m)
 	}
-	return k.sorted
 }
 
 // Current gives a function's latest version, or nil.

@@ -16,7 +16,7 @@ import (
 // edit changes the root, and answers once the nodes in reach know of it.
 func (k *Catalog) edit(method string, argument any, done func(result []byte, err *call.Error)) {
 	c := &route.Call{Group: directory.Root, Method: method, Argument: toJSON(argument), ID: state.NewRequestID(k.Health.Time().UnixMilli(), k.Rand)}
-	k.router.Send(c, route.Options{Writes: true}, func(a *route.Answer) {
+	k.send(c, route.Options{Writes: true}, func(a *route.Answer) {
 		if a.Err != nil {
 			done(nil, a.Err)
 			return

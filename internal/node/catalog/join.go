@@ -139,7 +139,7 @@ func (k *Catalog) join() {
 // tellRoot makes a change that is harmless to repeat. The copy then shows whether it must be made again.
 func (k *Catalog) tellRoot(method string, request any, warning string) {
 	k.telling = true
-	k.router.Send(&route.Call{Group: directory.Root, Method: method, Argument: toJSON(request)}, route.Options{}, func(a *route.Answer) {
+	k.send(&route.Call{Group: directory.Root, Method: method, Argument: toJSON(request)}, route.Options{}, func(a *route.Answer) {
 		if a.Err != nil {
 			k.Log.Warn(warning, "cause", a.Err.Detail)
 			k.tellAt = k.Now() + time.Second/2

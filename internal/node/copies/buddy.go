@@ -130,7 +130,7 @@ func (r *replica) hasDrainingBuddy() bool {
 }
 
 func (k *Keeper) isSelf(holder state.SeatID) bool {
-	return holder.Node == k.Self && holder.Incarnation == k.Guard.Incarnation
+	return holder.Node == k.Self && holder.Incarnation == k.Guard.Incarnation()
 }
 
 func (k *Keeper) onHold(from frames.Sender, h *hold) {

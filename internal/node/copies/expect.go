@@ -10,7 +10,7 @@ import (
 // Expect opens a site while its first call is on the way to the owner, and not after: a caller may have to wait for both.
 // The level is a guess, which the owner's answer checks.
 func (k *Keeper) Expect(group state.Group, hint session.Route) {
-	if k.Guard.Incarnation == 0 || len(k.copies) >= k.limits.Copies || !k.places.KeepsCopies() || !k.router.Finds(group, hint) {
+	if k.Guard.Incarnation() == 0 || len(k.copies) >= k.limits.Copies || !k.places.KeepsCopies() || !k.router.Finds(group, hint) {
 		return
 	}
 	r := k.add(group)

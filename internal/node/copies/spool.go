@@ -313,8 +313,8 @@ func (sp *spool) abandoned() bool {
 
 // expose follows each change of the catalog, which is how a node hears that another's disk was lost or may have gone back.
 func (k *Keeper) expose() {
-	if k.exposedAt != k.Links.CatalogVersion && !mutant.On("pending writes hide a lost disk") {
-		k.exposedAt = k.Links.CatalogVersion
+	if k.exposedAt != k.Links.CatalogVersion() && !mutant.On("pending writes hide a lost disk") {
+		k.exposedAt = k.Links.CatalogVersion()
 		for _, sp := range k.spooling {
 			sp.exposed = sp.last
 		}

@@ -20,7 +20,7 @@ func (r *Replica) rebid(a *report) bool {
 	p := r.bidTo(a.Seat)
 	if missed, kept := r.stepsSince(a.Base); kept {
 		p.First.Steps = append(missed, p.First.Steps...)
-	} else if r.Header.SnapshotBytes() <= maxBidBytes && t.Links.Version >= version.Second {
+	} else if r.Header.SnapshotBytes() <= maxBidBytes && t.Links.Version() >= version.Second {
 		tr := transfer{piece: &piece{Transfer: t.ask(), Last: true}}
 		if tr.read(r.Keys(), state.EndOfKeys, tr.piece); !tr.piece.Last {
 			return false

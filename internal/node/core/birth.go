@@ -26,4 +26,4 @@ func (r *Replica) leadFirstBallot() {
 }
 
 // bearsInOneSync is false while the node could go back to a release that lacks the rule above.
-func (t *Table) bearsInOneSync() bool { return t.Links.Version >= version.Second }
+func (t *Table) bearsInOneSync() bool { return t.Links.Version() >= version.Second }

@@ -114,7 +114,7 @@ func (r *Replica) cutSlice(k *link, left backlog, want int) bool {
 // stopAt gives an entry's header, if a link may be left at that state. A seat is only ever sent the present config,
 // since its witnesses, and its very place in the group, go by the config that it holds.
 func (r *Replica) stopAt(e *entry, k *link, header *state.Header) bool {
-	if len(e.checkpoint) == 0 || r.table.Links.Version < version.Second {
+	if len(e.checkpoint) == 0 || r.table.Links.Version() < version.Second {
 		return false
 	}
 	var h state.Header

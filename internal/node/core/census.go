@@ -23,7 +23,7 @@ func (t *Table) checkCensus() {
 		t.Store.Records, t.Store.Summed = sum, true
 	}
 	if sum != t.Store.Records && !mutant.On("census isn't checked") {
-		t.Guard.OnOldDisk("the records of this node's replicas don't match their checksum")
+		t.Guard.Condemn("the records of this node's replicas don't match their checksum")
 	}
 }
 

@@ -123,7 +123,7 @@ func (t *Table) onFinding(from frames.Sender, f *finding) {
 func (d *damage) blame() {
 	r, t := d.replica, d.replica.table
 	if d.error.Values != 0 || r.Group.System() || mutant.On("a record that is missing condemns its disk") {
-		t.Guard.OnOldDisk(fmt.Sprintf("this node's replica of %q is damaged", r.Group))
+		t.Guard.Condemn(fmt.Sprintf("this node's replica of %q is damaged", r.Group))
 		return
 	}
 	t.checks.failed = slices.DeleteFunc(t.checks.failed, func(other *damage) bool { return other == d })

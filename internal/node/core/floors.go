@@ -77,10 +77,9 @@ func (t *Table) openFloors() {
 	}
 	for _, w := range t.flights.stored {
 		for _, claim := range w.claimsOn(func(node member.ID) bool { return node != t.Self && !mutant.On("owner makes no claim") }) {
-			t.Guard.Claim(&claim, rollback.UnknownMark)
+			t.Guard.Claim(claim, rollback.UnknownMark)
 		}
 	}
-	t.Guard.OnClaims, t.BeforeSync = t.onClaims, append(t.BeforeSync, t.storeFlights)
 }
 
 // claims is false of the root. A floor outlasts its claimant's disk until that is retired, and retiring it is a write to the root.
@@ -94,7 +93,8 @@ func (r *Replica) listFlight() {
 	}
 }
 
-func (t *Table) storeFlights() {
+// StoreFlights comes before each sync.
+func (t *Table) StoreFlights() {
 	f, now, wasEmpty := &t.flights, t.Now(), len(t.flights.stored) == 0
 	clear(f.stored)
 	f.stored = f.stored[:0]
@@ -121,14 +121,13 @@ func (r *Replica) claimOwner(from frames.Sender, u *update) {
 	}
 	for _, seat := range u.Header.Config.Voters() {
 		if seat.Node == from.ID {
-			r.table.claim = rollback.Claim{Group: r.Group, Seat: seat, Stamp: u.Header.Stamp}
-			r.table.Guard.Claim(&r.table.claim, u.Durable)
+			r.table.Guard.Claim(rollback.Claim{Group: r.Group, Seat: seat, Stamp: u.Header.Stamp}, u.Durable)
 		}
 	}
 }
 
-// onClaims gives the mark that covers the floors that it has set.
-func (t *Table) onClaims(claimant state.SeatID, claims []rollback.Claim) (written turn.Mark) {
+// OnClaims gives the mark that covers the floors that it has set.
+func (t *Table) OnClaims(claimant state.SeatID, claims []rollback.Claim) (written turn.Mark) {
 	for _, claim := range claims {
 		if claimant.Node != 0 && !t.hears(claimant.Node, claim.Group) {
 			continue
@@ -154,7 +153,7 @@ func (t *Table) onClaims(claimant state.SeatID, claims []rollback.Claim) (writte
 
 // RenewPromises makes those again that the last run was killed before storing. It is for the first turn, once Listener and Copies are set.
 func (t *Table) RenewPromises() {
-	t.onClaims(state.SeatID{}, mutant.Zero("logged promise isn't made again", t.Guard.ForgottenPromises()))
+	t.OnClaims(state.SeatID{}, mutant.Zero("logged promise isn't made again", t.Guard.ForgottenPromises()))
 }
 
 // binds is false once the claimant's disk is lost, since no candidate might ever reach the floor.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tagalong/internal/node/frames"
+	"tagalong/internal/node/shared"
 	"tagalong/internal/node/state"
 	"tagalong/internal/version"
 )
@@ -67,6 +68,7 @@ func TestAFullHistoryAllocatesNothingForAStep(t *testing.T) {
 }
 
 func TestASliceEndsOnlyAtAStateThatTheGroupHasPassedThrough(t *testing.T) {
+	links := &frames.Links{Inbox: new(frames.Inbox)}
 	site, seat := &link{seat: state.SeatID{Serial: copySerial}}, &link{}
 	for _, c := range []struct {
 		name          string
@@ -79,10 +81,10 @@ func TestASliceEndsOnlyAtAStateThatTheGroupHasPassedThrough(t *testing.T) {
 		{"an earlier config, for a seat", seat, nil, func(r *Replica) { r.Header.Config.Number++ }, false},
 		{"an unpublished config, for a seat", seat, nil, func(r *Replica) { r.Header.Published++ }, false},
 		{"an earlier config, for a site", site, nil, func(r *Replica) { r.Header.Config.Number++ }, true},
-		{"a site that may not answer a slice", site, nil, func(r *Replica) { r.table.Links.Version = version.First }, false},
+		{"a site that may not answer a slice", site, nil, func(*Replica) { links.Version = version.First }, false},
 	} {
-		r := &Replica{table: &Table{budget: 8 << 20, Links: new(frames.Links)}}
-		r.table.Links.Version = version.Second
+		r := &Replica{table: &Table{budget: 8 << 20, View: shared.View{Links: links.NewPort()}}}
+		links.Version = version.Second
 		at := state.Stamp{Seq: checkpointWrites}
 		r.Header = state.Header{Stamp: at, Base: at, Bytes: 1 << 20}
 		if c.with != nil {

@@ -76,7 +76,7 @@ func (t *Table) tickReleases() {
 func (t *Table) onRelease(from frames.Sender, m *release) {
 	if r := t.Get(m.Group); r != nil {
 		r.Obey(m.Config)
-	} else if !m.Config.Has(state.SeatID{Node: t.Self, Incarnation: t.Guard.Incarnation, Serial: state.BirthSerial}) {
+	} else if !m.Config.Has(state.SeatID{Node: t.Self, Incarnation: t.Guard.Incarnation(), Serial: state.BirthSerial}) {
 		t.bury(m.Group) // a birth seat that was never used must not come into being now
 	}
 	t.Await(t.Unsynced(), func() { t.Links.Post(from.ID, &released{m.Group, m.Config.Number}, true) })

@@ -69,7 +69,7 @@ func (r *Replica) Shortcut(e PendingCall) *Shortcut {
 	}
 	needed, asks := len(config.Seats)/2, l.unsealed || l.wantAsk > l.confirmed
 	if !asks || needed == 0 || config.Joint() || !r.claimsSuffice() || !config.Has(r.ID) || !r.claims() || !r.vouched() ||
-		t.Health.RoundTrip(e.Entry)+r.quorumTrip(needed) < longWay-3*t.Pace {
+		t.Health.RoundTrip(e.Entry)+r.quorumTrip(needed) < longWay-3*t.CurrentPace() {
 		return nil
 	}
 	followers := slices.DeleteFunc(slices.Clone(config.Seats), func(seat state.SeatID) bool { return seat == r.ID })
@@ -110,7 +110,6 @@ func (r *Replica) vote(u *update) {
 
 func (t *Table) openPledges() {
 	t.pledges.open(t.Disk, keyspace.Pledges)
-	t.Guard.Pledges = t.pledgesOn
 }
 
 // pledge replaces the pledge of the same ballot, which it covers. Those of earlier ballots may name other seats.
@@ -131,7 +130,8 @@ func (r *Replica) redeem() {
 	}
 }
 
-func (t *Table) pledgesOn(peer member.ID) (claims []rollback.Claim) {
+// PledgesOn gives the owners' pledges as claims on a peer.
+func (t *Table) PledgesOn(peer member.ID) (claims []rollback.Claim) {
 	for _, held := range t.pledges.of {
 		for _, w := range held {
 			claims = append(claims, w.claimsOn(func(node member.ID) bool { return node == peer && !mutant.On("owner makes no pledge") })...)

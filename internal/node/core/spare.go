@@ -36,6 +36,6 @@ func (r *Replica) hastenOpening(k *link) {
 	t, l := r.table, r.lead
 	if l.opened && l.committed == nothingCommitted && l.awaited() != nil {
 		t.Links.Ring(k.seat.Node)
-		t.SkipGaps(r.quorumTrip(len(r.Header.Config.Seats)/2) + 2*t.SyncTime + turn.Gap)
+		t.SkipGaps(r.quorumTrip(len(r.Header.Config.Seats)/2) + 2*t.UsualSync() + turn.Gap)
 	}
 }

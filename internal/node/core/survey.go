@@ -150,7 +150,7 @@ func (t *Table) survey(group state.Group, confirmed uint32, config *state.Config
 	}
 	// A holder of a write is a witness of its owner. So one that has vouched for all the other voters' disks holds none that they have forgotten.
 	spare := len(silent) == 1 && !lost && slices.Equal(wanted, s.voters) && !slices.Contains(s.needed, silent[0]) &&
-		!slices.Contains(t.unheardOf(group, state.SeatID{Incarnation: t.Guard.Incarnation}, wanted), silent[0]) &&
+		!slices.Contains(t.unheardOf(group, state.SeatID{Incarnation: t.Guard.Incarnation()}, wanted), silent[0]) &&
 		!mutant.On("survey awaits a voter that has vouched for all")
 	return len(silent) == 0 || spare || len(silent) == 1 && mutant.On("survey does without any one voter")
 }
@@ -182,7 +182,7 @@ func (t *Table) onPoll(from frames.Sender, p *poll) {
 
 // unheardOf lists the voters that may hold a write which a seat of this node has led and forgotten.
 func (t *Table) unheardOf(group state.Group, own state.SeatID, voters []state.SeatID) (unheard []member.ID) {
-	doubtful := own.Incarnation != t.Guard.Incarnation || t.floors.of[group] != nil
+	doubtful := own.Incarnation != t.Guard.Incarnation() || t.floors.of[group] != nil
 	// An excuse shows that the disk has lost nothing since that voter last vouched for it.
 	excused := len(voters) <= maxVoters && t.vouchedBy(&state.Config{Seats: voters})
 	for _, seat := range voters {
@@ -204,7 +204,7 @@ func (t *Table) onPolled(from frames.Sender, a *polled) {
 	t.Peek(a.Group, func(seat *Seat) { behind = behind || seat.Header.Stamp.Less(a.Stamp) || seat.Promised.Less(a.Promised) })
 	if behind {
 		r := t.Get(a.Group)
-		t.onClaims(a.Seat, []rollback.Claim{{Group: r.Group, Seat: r.ID, Stamp: a.Stamp}})
+		t.OnClaims(a.Seat, []rollback.Claim{{Group: r.Group, Seat: r.ID, Stamp: a.Stamp}})
 		r.promise(a.Promised) // which may have been its own too
 	}
 }

@@ -14,11 +14,9 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/keyspace"
-	"tagalong/internal/node/liveness"
-	"tagalong/internal/node/mesh"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/reuse"
-	"tagalong/internal/node/rollback"
+	"tagalong/internal/node/shared"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/service"
@@ -69,11 +67,7 @@ type Counters struct{ Handoffs, Takeovers, Evictions, BytesCopied uint64 }
 
 // Table is a node's seats. Those in use are resident; the rest cost only disk.
 type Table struct {
-	*turn.Turns
-	Self   member.ID
-	Links  *frames.Links
-	Health *liveness.Detector
-	Guard  *rollback.Guard
+	shared.View
 
 	Store      *state.Store
 	Listener   Listener
@@ -112,7 +106,6 @@ type Table struct {
 	// Every write would otherwise allocate these.
 	coder        wire.Coder
 	outgoing     update
-	claim        rollback.Claim
 	key, record  []byte
 	spareHeaders reuse.Stack[state.Header]
 	spareDrafts  reuse.Stack[state.Draft]
@@ -120,31 +113,31 @@ type Table struct {
 }
 
 // NewTable opens a node's seats. The caller sets Listener and Copies before the turn ends.
-func NewTable(m *mesh.Mesh, memoryBytes int64) *Table {
+func NewTable(view shared.View, memoryBytes int64) *Table {
 	t := &Table{
-		Turns: m.Turns, Self: m.Self, Links: m.Links, Health: m.Health, Guard: m.Guard,
-		Store: state.OpenStore(m.Disk), skipped: map[member.ID][]state.Group{}, budget: memoryBytes, tickedAt: m.Now(), lastWake: math.MaxInt64,
+		View:  view,
+		Store: state.OpenStore(view.Disk), skipped: map[member.ID][]state.Group{}, budget: memoryBytes, tickedAt: view.Now(), lastWake: math.MaxInt64,
 	}
 	t.Snapshots, t.TakenOver = service.Snapshots{}, map[string]uint64{}
 	t.hedges.slow = map[member.ID]time.Duration{}
 	t.vetted, t.enlisted = map[state.Group]vetting{}, map[state.Group]bool{}
 	t.surveys.of = map[state.Group]*survey{}
-	frames.Handle(m.Links.Inbox, heard(t, t.onPoll))
-	frames.Handle(m.Links.Inbox, heard(t, t.onPolled))
+	frames.Handle(view.Links.Inbox, heard(t, t.onPoll))
+	frames.Handle(view.Links.Inbox, heard(t, t.onPolled))
 	t.openChecks()
 	t.openFloors()
 	t.openPledges()
-	frames.HandleInPlace(m.Links.Inbox, heard(t, t.receiveUpdate))
-	frames.HandleInPlace(m.Links.Inbox, heard(t, t.onAck))
-	frames.Handle(m.Links.Inbox, heard(t, t.onPrepare))
-	frames.Handle(m.Links.Inbox, heard(t, t.onPromise))
-	frames.Handle(m.Links.Inbox, heard(t, t.onNudge))
-	frames.Handle(m.Links.Inbox, heard(t, t.onLastSteps))
-	frames.Handle(m.Links.Inbox, heard(t, t.onHandoff))
-	frames.Handle(m.Links.Inbox, heard(t, t.onEnlist))
-	frames.Handle(m.Links.Inbox, heard(t, t.onEnlisted))
-	frames.Handle(m.Links.Inbox, heard(t, t.onRelease))
-	frames.Handle(m.Links.Inbox, heard(t, t.onReleased))
+	frames.HandleInPlace(view.Links.Inbox, heard(t, t.receiveUpdate))
+	frames.HandleInPlace(view.Links.Inbox, heard(t, t.onAck))
+	frames.Handle(view.Links.Inbox, heard(t, t.onPrepare))
+	frames.Handle(view.Links.Inbox, heard(t, t.onPromise))
+	frames.Handle(view.Links.Inbox, heard(t, t.onNudge))
+	frames.Handle(view.Links.Inbox, heard(t, t.onLastSteps))
+	frames.Handle(view.Links.Inbox, heard(t, t.onHandoff))
+	frames.Handle(view.Links.Inbox, heard(t, t.onEnlist))
+	frames.Handle(view.Links.Inbox, heard(t, t.onEnlisted))
+	frames.Handle(view.Links.Inbox, heard(t, t.onRelease))
+	frames.Handle(view.Links.Inbox, heard(t, t.onReleased))
 	return t
 }
 
@@ -194,7 +187,7 @@ func (t *Table) admit(r *Replica) {
 
 func (t *Table) create(group state.Group, serial uint32, mintedUnder uint64) *Replica {
 	r := t.newReplica(group)
-	r.ID = state.SeatID{Node: t.Self, Incarnation: t.Guard.Incarnation, Serial: serial}
+	r.ID = state.SeatID{Node: t.Self, Incarnation: t.Guard.Incarnation(), Serial: serial}
 	r.MintedUnder, r.Slot = mintedUnder, t.Store.NewSlot()
 	if r.Confirmed = t.Guard.Breaks(); serial == state.BirthSerial && r.Confirmed > 0 {
 		r.Confirmed = neverConfirmed // the disk may have had it before
@@ -213,12 +206,12 @@ func (t *Table) seat(group state.Group, id state.SeatID) *Replica {
 		}
 		return r
 	}
-	if mutant.On("wiped seat votes") && id.Node == t.Self && id.Incarnation < t.Guard.Incarnation {
+	if mutant.On("wiped seat votes") && id.Node == t.Self && id.Incarnation < t.Guard.Incarnation() {
 		r := t.create(group, id.Serial, 1)
 		r.ID = id
 		return r
 	}
-	if id != (state.SeatID{Node: t.Self, Incarnation: t.Guard.Incarnation, Serial: state.BirthSerial}) {
+	if id != (state.SeatID{Node: t.Self, Incarnation: t.Guard.Incarnation(), Serial: state.BirthSerial}) {
 		return nil
 	}
 	if t.buried(group) && !mutant.On("late birth recreates a seat") {
@@ -232,7 +225,7 @@ func (t *Table) Birth(group state.Group, first state.Header) *Replica {
 	if r := t.Get(group); r != nil && r.Header.Exists() {
 		return r
 	}
-	id := state.SeatID{Node: t.Self, Incarnation: t.Guard.Incarnation, Serial: state.BirthSerial}
+	id := state.SeatID{Node: t.Self, Incarnation: t.Guard.Incarnation(), Serial: state.BirthSerial}
 	if !first.Config.Has(id) {
 		return nil
 	}

@@ -2,15 +2,11 @@ package frames
 
 import (
 	"tagalong/internal/env"
-	"tagalong/internal/member"
 	"tagalong/internal/wire"
 )
 
 // A busy edge leaves prompt frames unread until its next turn, but wakes for the bulk lane.
 // So a frame with no time to spare is followed by an empty one there, which rings its receiver (journal/doorbell.md).
-
-// Ring has a peer's next frame read at once.
-func (l *Links) Ring(to member.ID) { l.peer(to).rings = true }
 
 // rings reports whether a kind of message is a step on the way to an owner. A call that waits for one has its usual way still to go.
 func rings(kind wire.Kind) bool {

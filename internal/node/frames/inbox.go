@@ -32,6 +32,7 @@ type Inbox struct {
 	// Trace may be nil.
 	Trace func(from member.ID, msg wire.Message)
 
+	port     *Port // takes the kinds that have no handler here. It may be nil
 	handlers [wire.Kinds]func(Sender, []byte) error
 	handled  [wire.Kinds]tally
 	coder    wire.Coder
@@ -75,6 +76,7 @@ func HandleInPlace[M any, P Message[M]](in *Inbox, f func(Sender, P)) {
 
 // Dispatch handles a frame's messages, up to the first that is malformed: the later ones may rely on it.
 func (in *Inbox) Dispatch(from Sender, messages []byte) error {
+	first := true // of those for the port
 	for len(messages) > 0 {
 		e, rest, err := wire.NextEnvelope(messages)
 		if err != nil {
@@ -83,20 +85,46 @@ func (in *Inbox) Dispatch(from Sender, messages []byte) error {
 		if messages = rest; from.Ahead && !e.Kind.Timeless() {
 			continue
 		}
-		if in.handlers[e.Kind] == nil {
-			return fmt.Errorf("a message of the unknown kind %d", e.Kind)
+		if p := in.port; p != nil && p.handlers[e.Kind] != nil {
+			p.input, first = append(p.input, delivery{from, e, first}), false
+			continue
+		} else if p != nil && len(p.input) > 0 {
+			if p.Overtaken(); !first && p.spoiled {
+				return nil // the port has reported it
+			}
 		}
-		if err := in.handlers[e.Kind](from, e.Body); err != nil {
-			return fmt.Errorf("a message of kind %d: %w", e.Kind, err)
+		if err := in.handle(from, e); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
+func (in *Inbox) handle(from Sender, e wire.Envelope) error {
+	if in.handlers[e.Kind] == nil {
+		return fmt.Errorf("a message of the unknown kind %d", e.Kind)
+	}
+	if err := in.handlers[e.Kind](from, e.Body); err != nil {
+		return fmt.Errorf("a message of kind %d: %w", e.Kind, err)
+	}
+	return nil
+}
+
+// tallies has the port's too.
+func (in *Inbox) tallies() [wire.Kinds]tally {
+	all := in.handled
+	for kind := range all {
+		if all[kind].of == nil && in.port != nil {
+			all[kind] = in.port.handled[kind]
+		}
+	}
+	return all
+}
+
 // Messages counts the messages that this run has received, by kind.
 func (in *Inbox) Messages() map[string]uint64 {
 	counts := map[string]uint64{}
-	for _, kind := range in.handled {
+	for _, kind := range in.tallies() {
 		if kind.count > 0 {
 			counts[strings.ToLower(kind.of.Name())] = kind.count
 		}
@@ -107,7 +135,7 @@ func (in *Inbox) Messages() map[string]uint64 {
 // Types gives the type of each kind that has a handler.
 func (in *Inbox) Types() map[wire.Kind]reflect.Type {
 	types := map[wire.Kind]reflect.Type{}
-	for kind, handled := range in.handled {
+	for kind, handled := range in.tallies() {
 		if handled.of != nil {
 			types[wire.Kind(kind)] = handled.of
 		}

@@ -55,17 +55,17 @@ type Links struct {
 	OnGap     func(peer member.ID) // a frame has come before an earlier one, which is probably lost
 	Frames    uint64               // received
 
-	turns     *turn.Turns
-	gate      Gate
-	watcher   Watcher
-	firstMark turn.Mark
-	known     []member.ID
-	queued    []*peer
-	frame     []byte // scratch
-	coder     wire.Coder
-	tracing   bool
-	loss      lossRate
-	peers     Peers[peer]
+	turns          *turn.Turns
+	gate           Gate
+	watcher        Watcher
+	firstMark      turn.Mark
+	known          []member.ID
+	queued         []*peer
+	frame, message []byte // scratch
+	coder          wire.Coder
+	tracing        bool
+	loss           lossRate
+	peers          Peers[peer]
 }
 
 type peer struct {
@@ -124,12 +124,7 @@ func (l *Links) Learn(name, address string) {
 }
 
 // Name gives a peer's name, or "" if it isn't known.
-func (l *Links) Name(id member.ID) string {
-	if p := l.peers.Find(id); p != nil {
-		return p.name
-	}
-	return ""
-}
+func (l *Links) Name(id member.ID) string { return l.peers.Peek(id).name }
 
 // IsRegional reports whether this node, or a peer that has been heard from, is a regional by its certificate.
 func (l *Links) IsRegional(id member.ID) bool { return l.turns.Authority.Regional(l.Name(id)) }
@@ -144,9 +139,9 @@ func (l *Links) SpokenAt(id member.ID) time.Duration { return l.peer(id).spokenA
 func (l *Links) FramesSent(id member.ID) uint64 { return l.peer(id).framesSent }
 
 // SaysPressed reports whether a peer's last frame said that it is under pressure.
-func (l *Links) SaysPressed(id member.ID) bool { return l.peer(id).pressed }
+func (l *Links) SaysPressed(id member.ID) bool { return l.peers.Peek(id).pressed }
 
 // Strain is how long work lately waited at a peer, as of its last frame.
 func (l *Links) Strain(id member.ID) time.Duration {
-	return time.Duration(l.peer(id).strain) * time.Millisecond
+	return time.Duration(l.peers.Peek(id).strain) * time.Millisecond
 }

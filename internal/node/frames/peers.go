@@ -7,7 +7,8 @@ type Peers[T any] struct {
 	New func(member.ID) *T
 	All []*T // in a fixed order, for replayable runs
 
-	byID map[member.ID]*T
+	blank T
+	byID  map[member.ID]*T
 	// A call asks some fifty times, for the same few nodes.
 	recent [256]entry[T] // by the last byte of their IDs
 }
@@ -25,8 +26,16 @@ func (ps *Peers[T]) Get(id member.ID) *T {
 	return ps.admit(id)
 }
 
-// Find gives a peer's record, or nil.
-func (ps *Peers[T]) Find(id member.ID) *T { return ps.byID[id] }
+// Peek gives a peer's record, or a blank one, only to be read. It changes nothing, so a lane may use it.
+func (ps *Peers[T]) Peek(id member.ID) *T {
+	if e := &ps.recent[uint8(id)]; e.id == id && e.peer != nil {
+		return e.peer
+	}
+	if p := ps.byID[id]; p != nil {
+		return p
+	}
+	return &ps.blank
+}
 
 func (ps *Peers[T]) admit(id member.ID) *T {
 	p := ps.byID[id]

@@ -54,7 +54,13 @@ func (l *Links) Receive(from string, frame []byte) {
 }
 
 func (l *Links) dispatch(from Sender, messages []byte) {
-	if err := l.Dispatch(from, messages); err != nil {
-		l.turns.Log.Warn("ignoring a malformed message", "peer", l.Name(from.ID), "cause", err)
+	l.malformed(from.ID, l.Dispatch(from, messages))
+}
+
+// malformed logs the error of a message, and reports whether there is one.
+func (l *Links) malformed(from member.ID, err error) bool {
+	if err != nil {
+		l.turns.Log.Warn("ignoring a malformed message", "peer", l.Name(from), "cause", err)
 	}
+	return err != nil
 }

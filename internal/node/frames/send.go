@@ -14,17 +14,30 @@ func (l *Links) Send(to member.ID, msg wire.Message) { l.Post(to, msg, false) }
 
 // Post is Send, but a lazy message may wait for turn.LazyDelay, to share a frame and a wake-up with others.
 func (l *Links) Post(to member.ID, msg wire.Message, lazy bool) {
-	p := l.peer(to)
-	if p.pass == 0 && msg.Kind().Guarded() && !l.gate.VouchedBy(to) {
+	l.trace("->", to, msg)
+	l.message = l.coder.AppendMessage(emptied(l.message), msg)
+	l.post(l.peer(to), l.message, lazy)
+}
+
+// emptied gives a buffer to be used again, unless it has grown large.
+func emptied(buffer []byte) []byte {
+	if cap(buffer) > 2*frameBytes {
+		return nil
+	}
+	return buffer[:0]
+}
+
+func (l *Links) post(p *peer, message []byte, lazy bool) {
+	to, kind := p.id, wire.Kind(message[0])
+	if p.pass == 0 && kind.Guarded() && !l.gate.VouchedBy(to) {
 		if len(p.held) < heldBytes {
-			p.held = l.coder.AppendMessage(p.held, msg)
+			p.held = append(p.held, message...)
 		}
 		return
 	}
-	l.trace("->", to, msg)
-	p.outbox = l.coder.AppendMessage(p.outbox, msg)
+	p.outbox = append(p.outbox, message...)
 	l.enqueue(p, !lazy || to == l.Self)
-	p.rings = p.rings || !lazy && rings(msg.Kind())
+	p.rings = p.rings || !lazy && rings(kind)
 	if len(p.outbox) > frameBytes {
 		l.flush(p)
 	}
@@ -32,12 +45,16 @@ func (l *Links) Post(to member.ID, msg wire.Message, lazy bool) {
 
 // SendBulk sends a large message in a frame of its own, which yields to all others.
 func (l *Links) SendBulk(to member.ID, msg wire.Message) {
-	if to == l.Self || !l.gate.VouchedBy(to) {
-		l.Send(to, msg)
-		return
-	}
 	l.trace("=>", to, msg)
-	l.transmit(l.peer(to), env.Bulk, l.coder.AppendMessage(nil, msg))
+	l.sendBulk(l.peer(to), l.coder.AppendMessage(nil, msg))
+}
+
+func (l *Links) sendBulk(p *peer, message []byte) {
+	if p.id == l.Self || !l.gate.VouchedBy(p.id) {
+		l.post(p, message, false)
+	} else {
+		l.transmit(p, env.Bulk, message)
+	}
 }
 
 // Release lets guarded messages go to a peer that has vouched for this run.
@@ -130,13 +147,5 @@ func (l *Links) transmit(p *peer, lane env.Lane, messages []byte) {
 	if h.doubled {
 		l.turns.Network.Send(p.name, env.Bulk, l.frame)
 	}
-	if cap(l.frame) > 2*frameBytes {
-		l.frame = nil
-	}
-}
-
-// HasRoom reports whether a large message to a peer would be sent, as far as the network can tell.
-func (l *Links) HasRoom(to member.ID) bool {
-	network, tells := l.turns.Network.(interface{ HasRoom(peer string) bool })
-	return !tells || to == l.Self || l.Name(to) == "" || network.HasRoom(l.Name(to))
+	l.frame = emptied(l.frame)
 }

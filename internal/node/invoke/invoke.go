@@ -11,15 +11,17 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/reuse"
 	"tagalong/internal/node/route"
+	"tagalong/internal/node/shared"
 	"tagalong/internal/node/state"
 )
 
 // Native is one of the platform's own functions. A run with no effects is a read.
 type Native func(*function.Invocation) function.Outcome
 
-// Invoker runs functions for one node.
+// Invoker runs functions for one lane.
 type Invoker struct {
-	Catalog    *catalog.Catalog
+	shared.View
+	Catalog    *catalog.View
 	Indexes    *index.Keeper
 	Natives    map[string]Native
 	Runs       uint64
@@ -60,8 +62,8 @@ type Job struct {
 
 // Ended is the time at the end of a job's run, less any step forward that the clock took during it.
 func (iv *Invoker) Ended(job *Job) time.Time {
-	now := iv.Catalog.Health.Time()
-	if steady := job.Now.Add(iv.Catalog.Now() - job.began); !job.Now.IsZero() && steady.Before(now) {
+	now := iv.Health.Time()
+	if steady := job.Now.Add(iv.Now() - job.began); !job.Now.IsZero() && steady.Before(now) {
 		return steady
 	}
 	return now
@@ -102,7 +104,7 @@ func (iv *Invoker) Prepare(c *route.Call, header *state.Header) (*Job, *route.An
 	if header.Importing && !mutant.On("copy shows half an import") {
 		return nil, route.NotNow(call.Timeout, "%q is being imported", c.Group)
 	}
-	if iv.Catalog.Health.AwaitsTime() && !mutant.On("a call runs by an unchecked clock") {
+	if iv.Health.AwaitsTime() && !mutant.On("a call runs by an unchecked clock") {
 		return nil, route.NotNow(call.Timeout, "the group's node has just started or woken, and has yet to check its clock")
 	}
 	d := iv.Catalog.Current(job.Group.Function)
@@ -178,22 +180,22 @@ func (iv *Invoker) Release(job *Job) { *job, iv.spare = Job{}, job }
 func (iv *Invoker) Try(job *Job, keys state.Keys) (function.Outcome, bool) {
 	iv.Runs++
 	if job.Now.IsZero() {
-		job.Now = iv.Catalog.Health.Time()
+		job.Now = iv.Health.Time()
 	}
 	if job.State = &job.values; job.Reruns == nil {
-		job.Seed = iv.Catalog.Rand.Uint64()
+		job.Seed = iv.Rand.Uint64()
 	}
 	job.values = state.Values{Keys: keys, Now: job.Now.UnixMilli()}
-	job.began = iv.Catalog.Now()
+	job.began = iv.Now()
 	if job.native != nil {
 		iv.NativeRuns++
 		return job.native(&job.Invocation), true
 	}
 	job.reader, job.Index = iv.Indexes.Within(&job.values), &job.reader
 	if job.timed != nil {
-		job.timed.Began = iv.Catalog.Clock.Now()
+		job.timed.Began = iv.Clock.Now()
 	}
-	outcome, finished := iv.Catalog.Runner.Try(&job.Invocation)
+	outcome, finished := iv.Runner.Try(&job.Invocation)
 	job.reader.Close()
 	iv.ran(job, &outcome)
 	return outcome, finished
@@ -202,7 +204,7 @@ func (iv *Invoker) Try(job *Job, keys state.Keys) (function.Outcome, bool) {
 // ran notes when a run has ended and, in its outcome, what it had seen.
 func (iv *Invoker) ran(job *Job, outcome *function.Outcome) {
 	if job.timed != nil {
-		job.timed.Ended = iv.Catalog.Clock.Now()
+		job.timed.Ended = iv.Clock.Now()
 	}
 	if job.values.Witness(outcome.Effects, job.Stream); job.MeetsEnds {
 		outcome.Observed = job.Now.UnixMilli()
@@ -219,7 +221,7 @@ func (iv *Invoker) Run(job *Job, d *state.Draft, slot state.Slot, done func(func
 		job.values.Keys = d.Fork(keys)
 	}
 	job.reader, job.Index = iv.Indexes.Beside(&job.values, slot), &job.reader
-	iv.Catalog.Runner.Run(&job.Invocation, func(outcome function.Outcome) {
+	iv.Runner.Run(&job.Invocation, func(outcome function.Outcome) {
 		job.reader.Close()
 		iv.ran(job, &outcome)
 		thaw()

@@ -64,11 +64,11 @@ func (iv *Invoker) PrepareLate(group state.Group, header *state.Header, keys sta
 // Translate runs a migration's job on both of a Late's states, beside the node. The runs share their time and their chance,
 // so that they differ only by the writes.
 func (iv *Invoker) Translate(job *Job, late *state.Late, done func(before, after *function.Outcome, err *call.Error)) {
-	job.Now, job.Seed = iv.Catalog.Health.Time(), iv.Catalog.Rand.Uint64()
+	job.Now, job.Seed = iv.Health.Time(), iv.Rand.Uint64()
 	run := func(keys state.Keys, then func(function.Outcome)) {
 		iv.Runs++
 		job.State = state.Values{Keys: keys, Now: job.Now.UnixMilli()}
-		iv.Catalog.Runner.Run(&job.Invocation, then)
+		iv.Runner.Run(&job.Invocation, then)
 	}
 	run(late.Before, func(before function.Outcome) {
 		// A migration need not expect a group with no values, and has nothing to do there.

@@ -30,11 +30,11 @@ type clock struct {
 	floor      date // that the time had reached when the node was last sure of it, or zero
 	carried    date // through a long pause, or zero. It takes the wall clock's place until the node is sure again
 
-	tickedAt   time.Duration
-	tickedWall date
-	stored     storedFloor
-	polls      polls
-	pauses     pauses
+	tickedAt      time.Duration
+	tickedWall    date
+	stored        storedFloor
+	polls         polls
+	regionalClock date // the last that was read
 }
 
 func (d *Detector) openClock() {
@@ -42,7 +42,6 @@ func (d *Detector) openClock() {
 	d.tickedAt, d.tickedWall = d.turns.Now(), d.wall()
 	d.date = max(d.tickedWall, d.floor)
 	d.loseTime(d.floor, 0)
-	d.watchClocks()
 }
 
 func (d *Detector) dateOf(t time.Time) date  { return date(t.UnixNano()) - d.turns.Now() }
@@ -53,11 +52,19 @@ func (d *Detector) wall() date               { return d.dateOf(d.turns.Clock.Wal
 func (d *Detector) Time() time.Time { return d.timeBy(d.turns.Clock.Wall()) }
 
 func (d *Detector) timeBy(wall time.Time) time.Time {
-	own := d.dateOf(wall)
+	d.NotePause()
+	return d.corrected(wall)
+}
+
+// NotePause finds out whether the node has stood still for long. A lane can't do so itself.
+func (d *Detector) NotePause() {
 	if d.turns.Now()-d.tickedAt > longPause {
-		d.wake(own)
+		d.wake(d.wall())
 	}
-	if (own - d.date).Abs() < tolerance {
+}
+
+func (d *Detector) corrected(wall time.Time) time.Time {
+	if (d.dateOf(wall) - d.date).Abs() < tolerance {
 		return wall
 	}
 	return d.timeAt(d.date)

@@ -71,6 +71,9 @@ func (d *Detector) Tick() (lazyDue bool) {
 func (d *Detector) HeardFrom(id member.ID, promise uint8) {
 	p := d.peer(id)
 	p.met = true
+	if now := d.turns.Now(); now >= p.tripUntil {
+		p.trip, p.tripUntil = d.Geography.RoundTrip(d.self, id), now+turn.Tick
+	}
 	d.heardFrom(p)
 	d.notePromise(p, promise)
 }
@@ -80,13 +83,12 @@ func (d *Detector) Near() []member.ID {
 	return slices.Concat(d.Geography.Watchers(d.self), d.Geography.Neighbours())
 }
 
-// RoundTrip is the expected round trip to a peer. A call asks a dozen times, so it is worked out once a tick.
+// RoundTrip is the expected round trip to a peer. A call asks a dozen times, so it is worked out once a tick for those that are heard from.
 func (d *Detector) RoundTrip(to member.ID) time.Duration {
-	p := d.peer(to)
-	if now := d.turns.Now(); now >= p.tripUntil {
-		p.trip, p.tripUntil = d.Geography.RoundTrip(d.self, to), now+turn.Tick
+	if p := d.peers.Peek(to); d.turns.Now() < p.tripUntil {
+		return p.trip
 	}
-	return p.trip
+	return d.Geography.RoundTrip(d.self, to)
 }
 
 func (d *Detector) peer(id member.ID) *peer { return d.peers.Get(id) }

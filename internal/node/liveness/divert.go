@@ -63,12 +63,12 @@ func (d *Detector) Shunned(id member.ID) bool {
 	if id == d.self {
 		return d.measured().Own == 100
 	}
-	return d.peer(id).saying(d.turns.Now()).diverted == 100
+	return d.peers.Peek(id).saying(d.turns.Now()).diverted == 100
 }
 
 // Diverting reports whether a peer has for some time been sending more of its clients away than this node is, and this one has room.
 func (d *Detector) Diverting(id member.ID) bool {
-	p := d.peer(id)
+	p := d.peers.Peek(id)
 	return p.saying(d.turns.Now()).diverted > max(d.measured().Own, slightDiversion) && d.turns.Now()-p.divertingSince > briefDiversion && d.links.OwnStrain < queueFrom
 }
 
@@ -76,7 +76,7 @@ func (d *Detector) Diverting(id member.ID) bool {
 func (d *Detector) DivertedLately(id member.ID) bool {
 	at := d.divertedAt
 	if id != d.self {
-		at = d.peer(id).divertedAt
+		at = d.peers.Peek(id).divertedAt
 	}
 	return at != 0 && d.turns.Now()-at < divertedLately
 }

@@ -30,8 +30,7 @@ type follower struct {
 	until time.Duration
 }
 
-// Follow has this node warned if a peer falls silent in the next few seconds. It is cheap to repeat.
-func (d *Detector) Follow(id member.ID) {
+func (d *Detector) follow(id member.ID) {
 	p := d.peer(id)
 	if id == d.self || d.turns.Now() < p.followAt {
 		return

@@ -111,20 +111,20 @@ func (d *Detector) DiskStall() time.Duration {
 }
 
 // Up reports whether a node is believed to be in reach.
-func (d *Detector) Up(id member.ID) bool { return id == d.self || !d.isolated && !d.peer(id).down }
+func (d *Detector) Up(id member.ID) bool { return id == d.self || !d.isolated && !d.peers.Peek(id).down }
 
 // Steady is Up, for long enough that the node knows which groups it still owns.
 func (d *Detector) Steady(id member.ID) bool {
 	if id == d.self {
 		return d.announced
 	}
-	return d.Up(id) && !d.peer(id).settling
+	return d.Up(id) && !d.peers.Peek(id).settling
 }
 
 // Lost reports whether a node has been down for so long that its seats should be replaced.
 // It may have been back while this node was away, so a silence that was heard in parts must be too long for two outages.
 func (d *Detector) Lost(id member.ID) bool {
-	p := d.peer(id)
+	p := d.peers.Peek(id)
 	unbroken := min(d.turns.Now(), d.tickAt) - max(p.changedAt, d.backAt) // only a tick shows that this node has been paused
 	return p.down && !d.isolated && (unbroken > lostAfter || d.listened-p.downAt > 2*lostAfter)
 }
@@ -150,7 +150,7 @@ func (d *Detector) IsolatedFor() time.Duration {
 
 // Down lists the peers that are out of reach.
 func (d *Detector) Down() (names []string) {
-	for p := range d.all {
+	for _, p := range d.peers.All {
 		if p.down && d.links.Name(p.id) != "" {
 			names = append(names, d.links.Name(p.id))
 		}

@@ -19,14 +19,13 @@ const (
 type pauses struct {
 	own, corrected date          // as last seen
 	lastAt         time.Duration // when one was last seen to have stepped
-	regional       date          // the last regional's clock that was read
 }
 
 // watchClocks reads the clocks, and notes whether the wall clock or the cluster's time has stepped forward since the last time.
-func (d *Detector) watchClocks() {
-	p, wall := &d.pauses, d.turns.Clock.Wall()
+func (v *View) watchClocks() {
+	d, p, wall := v.detector, &v.pauses, v.detector.turns.Clock.Wall()
 	last := *p
-	p.own, p.corrected = d.dateOf(wall), d.dateOf(d.timeBy(wall))
+	p.own, p.corrected = d.dateOf(wall), d.dateOf(d.corrected(wall))
 	if last.own != 0 && max(p.own-last.own, p.corrected-last.corrected) > leastPause {
 		p.lastAt = mutant.Zero("a step of the date is no sign of a pause", d.turns.Now())
 	}
@@ -34,11 +33,11 @@ func (d *Detector) watchClocks() {
 
 // MaxAge says how old a proof may be by Now, if it must be no older in truth than bound.
 // Sent is a time, in Unix milliseconds, that another clock has already reached; or zero.
-func (d *Detector) MaxAge(bound time.Duration, sent int64) time.Duration {
-	d.watchClocks()
-	p, now := &d.pauses, d.turns.Now()
+func (v *View) MaxAge(bound time.Duration, sent int64) time.Duration {
+	v.watchClocks()
+	d, p, now := v.detector, &v.pauses, v.detector.turns.Now()
 	// While the cluster's time is ahead of the clocks, a caller may go by either.
-	earlier := min(p.corrected, max(p.own, p.regional))
+	earlier := min(p.corrected, max(p.own, d.regionalClock))
 	if mutant.On("every caller goes by the cluster's time") {
 		earlier = p.corrected
 	}

@@ -85,7 +85,7 @@ func (d *Detector) hearTime(from member.ID, t telling, askedAt time.Duration) {
 	r := reading{node: from, clock: dateOf(t.clock), regional: d.links.IsRegional(from)}
 	if r.regional {
 		d.BeginGeneration(t.generation)
-		d.pauses.regional = r.clock
+		d.regionalClock = r.clock
 	}
 	if t.time != 0 && (t.generation == d.generation || !t.sure && mutant.On("floors outlast an accepted jump")) {
 		r.time, r.sure = dateOf(t.time), t.sure
@@ -160,12 +160,12 @@ func (d *Detector) endPoll() {
 
 // NobodyKeeps reports whether the neighbours have said, since a moment, that the cluster's time is before another. If not, it asks them.
 // Nodes hear of a jump at different moments, so one that meets a time far beyond its own can't tell which way that went.
-func (d *Detector) NobodyKeeps(t time.Time, since time.Duration) bool {
-	last := d.polls.last
+func (v *View) NobodyKeeps(t time.Time, since time.Duration) bool {
+	d, last := v.detector, &v.detector.polls.last
 	asked := last.beganAt >= since && last.heardHalf && d.sure || mutant.On("a group goes back unasked")
 	if asked && (last.latest < d.dateOf(t) || mutant.On("a group goes back from a time that others keep")) {
 		return true
 	}
-	d.polls.wanted, d.polls.urgent = true, d.polls.urgent || last.beganAt < since
+	v.wantsPoll, v.urgesPoll = true, v.urgesPoll || last.beganAt < since
 	return false
 }

@@ -26,8 +26,7 @@ func (t tail) now(now time.Duration) time.Duration {
 	return t.late - time.Duration(float64(t.late)*min(float64(now-t.at)/float64(tailLasts), 1))
 }
 
-// NoteAnswer hears how long a peer has kept a call waiting.
-func (d *Detector) NoteAnswer(id member.ID, took time.Duration) {
+func (d *Detector) noteAnswer(id member.ID, took time.Duration) {
 	p, now := d.peer(id), d.turns.Now()
 	late, worst := took-d.RoundTrip(id), p.tail.now(now)
 	p.tail = tail{max(worst-worst/tailAnswers, min(late, worstTail)), now}
@@ -36,7 +35,7 @@ func (d *Detector) NoteAnswer(id member.ID, took time.Duration) {
 
 // Slow reports whether a peer has lately been so late that a call shouldn't rest on it alone.
 func (d *Detector) Slow(id member.ID) bool {
-	return d.peer(id).tail.now(d.turns.Now()) > d.bearable(id)
+	return d.peers.Peek(id).tail.now(d.turns.Now()) > d.bearable(id)
 }
 
 // commitTime is what a call can give to its peers.

@@ -29,7 +29,7 @@ const doubtLasts = 150 * time.Millisecond
 
 // Doubtful reports whether a verdict is too young for work that no client waits for. Most false ones end by then, and so cost little.
 func (d *Detector) Doubtful(id member.ID) bool {
-	p := d.peer(id)
+	p := d.peers.Peek(id)
 	return p.down && p.cause != saidGoodbye && d.turns.Now()-p.changedAt < doubtLasts
 }
 

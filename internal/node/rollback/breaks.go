@@ -70,8 +70,7 @@ func (g *Guard) WholeAtStop(confirmed uint32) bool {
 // SurveyDue reports whether some idle seats may have yet to be confirmed.
 func (g *Guard) SurveyDue() bool { return g.breaks.count > 0 && !g.breaks.surveyed }
 
-// EndSurvey says that none has.
-func (g *Guard) EndSurvey() {
+func (g *Guard) endSurvey() {
 	g.breaks.surveyed = true
 	g.setBreaks(g.breaks)
 }

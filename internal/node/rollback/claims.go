@@ -64,8 +64,7 @@ func (g *Guard) openClaims() {
 	})
 }
 
-// Claim keeps a claim, with this turn's writes, until there is testimony that the seat's disk has reached a mark.
-func (g *Guard) Claim(claim *Claim, until turn.Mark) {
+func (g *Guard) claim(claim *Claim, until turn.Mark) {
 	p := g.peer(claim.Seat.Node)
 	i := slices.IndexFunc(p.claims, func(b claims) bool {
 		return b.until == until && b.incarnation == claim.Seat.Incarnation && (b.unsaved || len(b.encoded) < batchBytes)

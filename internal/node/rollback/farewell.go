@@ -110,7 +110,7 @@ func (g *Guard) openFarewell(last *farewell, whole uint64) {
 
 func (g *Guard) onNote(from frames.Sender, n *note) {
 	if !mutant.On("run leaves no trace") {
-		g.Witness(from)
+		g.witness(from)
 	}
 	p := g.peer(from.ID)
 	if n.leaving {
@@ -155,11 +155,11 @@ func (e Excuse) And(other Excuse) Excuse {
 }
 
 // Excuse gives a peer's.
-func (g *Guard) Excuse(id member.ID) Excuse { return g.peer(id).excuse }
+func (g *Guard) Excuse(id member.ID) Excuse { return g.peers.Peek(id).excuse }
 
 // Attests reports whether a seat's disk has been present at each farewell since the excuse was made, and has seen no run since but this one.
 func (g *Guard) Attests(seat state.SeatID, e Excuse) bool {
-	p := g.peer(seat.Node)
+	p := g.peers.Peek(seat.Node)
 	if g.turns.TrustDisk && mutant.On("trusted disk needs no attester") {
 		return true
 	}

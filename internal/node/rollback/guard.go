@@ -122,7 +122,7 @@ func (g *Guard) Retire(id member.ID, before uint32) {
 
 // Retired reports whether a node's disk has been replaced or removed.
 func (g *Guard) Retired(id member.ID, incarnation uint32) bool {
-	return incarnation < g.peer(id).firstLive
+	return incarnation < g.peers.Peek(id).firstLive
 }
 
 // Lost reports whether a disk is gone that could have known this one to be old, and has not vouched for it. A later disk's word is no substitute.
@@ -130,7 +130,7 @@ func (g *Guard) Lost(id member.ID, incarnation uint32) bool {
 	if incarnation == AnyDisk {
 		incarnation = 1
 	}
-	p := g.peer(id)
+	p := g.peers.Peek(id)
 	spoke := p.vouchedBy.disk > 0 && p.vouchedBy.disk <= incarnation
 	return id != g.self && !spoke && (p.vouched || incarnation < p.firstLive)
 }

@@ -45,7 +45,7 @@ func trio() (a, b, c *box) {
 	}
 	for _, x := range all {
 		for id := range all {
-			x.Meet(id, 1)
+			x.meet(id, 1)
 			x.Send(id, &introduce{})
 		}
 	}
@@ -136,7 +136,7 @@ func (x *box) work(heardBy *box) {
 func (x *box) promise(count int) (made []Claim) {
 	for range count {
 		made = append(made, Claim{Group: "kv/g", Stamp: state.Stamp{Ballot: state.Ballot{Round: 1, Run: x.turns.Rand.Uint64(), Owner: x.id}}})
-		x.PromiseEarly(&made[len(made)-1], x.turns.Dirty())
+		x.promiseEarly(&made[len(made)-1], x.turns.Dirty())
 	}
 	return made
 }

@@ -25,8 +25,7 @@ func (g *Guard) openPromises() {
 	}
 }
 
-// PromiseEarly comes before the node tells of a promise that its disk will hold only from a mark.
-func (g *Guard) PromiseEarly(promise *Claim, mark turn.Mark) {
+func (g *Guard) promiseEarly(promise *Claim, mark turn.Mark) {
 	p := &g.promises
 	if g.watermark == nil || mark <= g.turns.Synced() {
 		return

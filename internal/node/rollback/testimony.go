@@ -123,16 +123,17 @@ func (g *Guard) onIntroduce(from frames.Sender, _ *introduce) {
 // Introduced reports whether the peers of earlier runs have vouched for this one, or have had their time.
 // Until then, stopping the next node of a rolling restart would leave the groups that the two share without either vote.
 func (g *Guard) Introduced() bool {
-	if g.turns.Fresh || g.turns.Now() >= g.introducedAt {
-		return true
+	introduced := g.introduced()
+	if introduced {
+		g.introducedAt = 0 // a peer that is met later takes nothing back
 	}
-	if slices.ContainsFunc(g.peers.All, func(p *peer) bool {
+	return introduced
+}
+
+func (g *Guard) introduced() bool {
+	return g.turns.Fresh || g.turns.Now() >= g.introducedAt || !slices.ContainsFunc(g.peers.All, func(p *peer) bool {
 		return p.met && p.owes() && p.excuse.Ground != WasAway && p.id != g.self
-	}) {
-		return false
-	}
-	g.introducedAt = 0 // a peer that is met later takes nothing back
-	return true
+	})
 }
 
 // AnyDisk stands for whichever incarnation a node has now.
@@ -141,8 +142,7 @@ const AnyDisk = math.MaxUint32
 // SetDiskless records whether a node has been removed, so that no word of its is awaited.
 func (g *Guard) SetDiskless(id member.ID, diskless bool) { g.peer(id).diskless = diskless }
 
-// Meet remembers, for later runs, that a peer votes in a group with this node, and reports whether it has vouched or been retired.
-func (g *Guard) Meet(id member.ID, incarnation uint32) bool {
+func (g *Guard) meet(id member.ID, incarnation uint32) {
 	p := g.peer(id)
 	if !p.met && id != g.self {
 		p.met, g.farewellStale = true, true
@@ -151,19 +151,28 @@ func (g *Guard) Meet(id member.ID, incarnation uint32) bool {
 		}
 		g.saveLater(p)
 	}
-	return g.Retired(id, incarnation) || incarnation == AnyDisk && p.diskless || g.turns.Fresh || id == g.self || g.ask(p)
+	if g.awaits(id, incarnation) {
+		g.ask(p)
+	}
+}
+
+// awaits reports whether this node needs a fellow voter's word, and lacks it.
+func (g *Guard) awaits(id member.ID, incarnation uint32) bool {
+	if g.turns.Fresh || id == g.self {
+		return false
+	}
+	p := g.peers.Peek(id)
+	return p.owes() && incarnation >= p.firstLive && (incarnation != AnyDisk || !p.diskless)
 }
 
 // SharesWith reports whether this node has ever relied on the peer's disk.
-func (g *Guard) SharesWith(id member.ID) bool { return g.peer(id).testimony.mark > 0 }
+func (g *Guard) SharesWith(id member.ID) bool { return g.peers.Peek(id).testimony.mark > 0 }
 
 // VouchedBy reports whether the peer has found nothing wrong with this disk, and asks it if it has yet to.
-func (g *Guard) VouchedBy(id member.ID) bool {
-	if g.turns.Fresh || id == g.self {
-		return true
-	}
-	p := g.peer(id)
-	return p.vouched || g.ask(p)
+func (g *Guard) VouchedBy(id member.ID) bool { return g.hasVouched(id) || g.ask(g.peer(id)) }
+
+func (g *Guard) hasVouched(id member.ID) bool {
+	return g.turns.Fresh || id == g.self || g.peers.Peek(id).vouched
 }
 
 // ask reports whether the peer owes nothing, and otherwise sees that it is asked.
@@ -230,19 +239,40 @@ func (g *Guard) current(from frames.Sender) *testimony {
 
 // Admits reports whether a sender's votes count.
 func (g *Guard) Admits(from frames.Sender) bool {
+	admitted, news := g.judge(from)
+	if news {
+		g.heed(from)
+	}
+	return admitted
+}
+
+// judge also says whether there is something to heed: the sender has a new disk, or lacks a pass.
+func (g *Guard) judge(from frames.Sender) (admitted, news bool) {
 	if from.ID == g.self {
-		return true
+		return true, false
 	}
 	// A removed node may live on, and know of a group under a name that has since been born elsewhere.
 	if from.Incarnation > 0 && g.Retired(from.ID, from.Incarnation) && !mutant.On("retired disk is heard") {
-		return false
+		return false, false
 	}
-	t := g.current(from)
-	if t == nil || mutant.Zero("vote of an earlier run counts late", t.pass) > 0 && (t.pass != from.Pass || t.passRun != from.Run) {
+	t := &g.peers.Peek(from.ID).testimony
+	if t.refuses(from) {
+		return false, true
+	}
+	return g.Incarnation > 0, from.Incarnation > t.incarnation
+}
+
+func (t *testimony) refuses(from frames.Sender) bool {
+	if from.Incarnation != t.incarnation {
+		return from.Incarnation < t.incarnation
+	}
+	return mutant.Zero("vote of an earlier run counts late", t.pass) > 0 && (t.pass != from.Pass || t.passRun != from.Run)
+}
+
+func (g *Guard) heed(from frames.Sender) {
+	if t := g.current(from); t == nil || t.refuses(from) {
 		g.testify(from)
-		return false
 	}
-	return g.Incarnation > 0
 }
 
 func (g *Guard) testify(from frames.Sender) {
@@ -297,8 +327,7 @@ func (g *Guard) onVouch(from frames.Sender, v *vouch) {
 	})
 }
 
-// Witness stores how far the sender's disk had got. Whatever relies on its message must await Witnessed.
-func (g *Guard) Witness(from frames.Sender) {
+func (g *Guard) witness(from frames.Sender) {
 	if from.ID == g.self {
 		return
 	}
@@ -307,9 +336,6 @@ func (g *Guard) Witness(from frames.Sender) {
 		g.saveLater(g.peer(from.ID))
 	}
 }
-
-// Witnessed is the mark that covers all testimony.
-func (g *Guard) Witnessed() turn.Mark { return g.witnessed }
 
 func (g *Guard) saveLater(p *peer) {
 	if g.witnessed = g.turns.Unsynced(); !p.unsaved {

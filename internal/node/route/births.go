@@ -46,7 +46,7 @@ func (e *pendingCall) question() (method string, _ directory.Request, unsure *ca
 		request.Entry, request.AtDefault = *first, true
 		return directory.Birth, request, errPutOff
 	case e.options.Create != 0:
-		request.Entry = directory.Entry{Born: state.Dated(state.NewBorn(request.Group, r.Rand), r.Links.CatalogVersion), Level: e.options.Create}
+		request.Entry = directory.Entry{Born: state.Dated(state.NewBorn(request.Group, r.Rand), r.Links.CatalogVersion()), Level: e.options.Create}
 		seats := e.options.Seats
 		if seats == nil || e.lastError == errPutOff {
 			seats = r.Places.FirstSeats(request.Group)

@@ -28,7 +28,7 @@ func (b *repeatBudget) take(now time.Duration, number uint64) bool {
 // mayRepeat is asked when a repeat is due. A call that has used half its time gets its first whatever the budget, or it could fail for want of one.
 func (e *pendingCall) mayRepeat(now time.Duration) bool {
 	r := e.router
-	if e.target == 0 || e.hurried || !r.Health.Up(e.target) || !r.Overloaded && max(r.Links.OwnStrain, r.Links.Strain(e.target)) < busyStrain {
+	if e.target == 0 || e.hurried || !r.Health.Up(e.target) || !r.Overloaded && max(r.Links.OwnStrain(), r.Links.Strain(e.target)) < busyStrain {
 		return true
 	}
 	return e.attempts == 1 && now > e.began+e.options.Timeout/2 || r.repeats.take(now, r.number)

@@ -84,7 +84,7 @@ func (e *pendingCall) attempt() {
 	c.Patience, c.Watch = e.began+e.options.Timeout-now, max(0, c.Watch-(now-e.began))
 	ownerDown := e.route.Owner != 0 && !r.Health.Up(e.route.Owner)
 	// The owner may be unable to reach this node, or not know its address yet.
-	if e.target != r.Self && (e.failures > 0 || ownerDown || r.Guard.Incarnation == 0) {
+	if e.target != r.Self && (e.failures > 0 || ownerDown || r.Guard.Incarnation() == 0) {
 		c.Via = e.target
 	}
 	// Links rarely lose a call unless a node fails, and then a verdict comes first; so repeats can be unhurried.
@@ -125,7 +125,7 @@ func (e *pendingCall) choose() member.ID {
 		return owner
 	}
 	// An edge that has a seat takes the group itself, so a cell's groups spread over its neighbours as its callers do.
-	if owner := e.route.Owner; owner != 0 && (!r.Health.Up(owner) || r.Health.Diverting(owner)) && e.failures == 0 && !r.Health.Regional && !slices.Contains(e.missed, r.Self) {
+	if owner := e.route.Owner; owner != 0 && (!r.Health.Up(owner) || r.Health.Diverting(owner)) && e.failures == 0 && !r.Health.Regional() && !slices.Contains(e.missed, r.Self) {
 		if own, seated := r.Groups.Where(e.call.Group); seated && slices.Contains(own.Seats, r.Self) {
 			return r.Self
 		}
@@ -312,7 +312,7 @@ func (e *pendingCall) lookUp() {
 		return
 	}
 	if e.lookAt == 0 && !group.System() && !e.options.Bulk {
-		neighbours := r.Health.Geography.Neighbours()
+		neighbours := r.Health.Neighbours()
 		for _, node := range neighbours[:min(len(neighbours), neighboursAsked)] {
 			// In a flood of births they will know nothing, and these would be half of all frames.
 			r.Links.Post(node, &where{group, e.call.Number}, e.call.Lazy || r.birthsInARow >= flood)

@@ -123,7 +123,7 @@ func (r *Router) ask(number uint64, a *asking) {
 
 // hub gives the regional for a try, or zero if this metro has too few in reach.
 func (r *Router) hub(try int) member.ID {
-	if r.Health.Regional {
+	if r.Health.Regional() {
 		return r.Self
 	}
 	if r.relay.regionals == nil {

@@ -13,10 +13,8 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/frames"
-	"tagalong/internal/node/liveness"
-	"tagalong/internal/node/mesh"
 	"tagalong/internal/node/mutant"
-	"tagalong/internal/node/rollback"
+	"tagalong/internal/node/shared"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/session"
@@ -50,11 +48,7 @@ type Places interface {
 
 // Router is a node's entry.
 type Router struct {
-	*turn.Turns
-	Self   member.ID
-	Links  *frames.Links
-	Health *liveness.Detector
-	Guard  *rollback.Guard
+	shared.View
 
 	Groups Groups
 	Places Places
@@ -78,35 +72,34 @@ type Router struct {
 }
 
 // New makes a router that remembers about the given number of routes. The caller sets Groups and Places before the turn ends.
-func New(m *mesh.Mesh, routes int) *Router {
+func New(view shared.View, routes int) *Router {
 	r := &Router{
-		Turns: m.Turns, Self: m.Self, Links: m.Links, Health: m.Health, Guard: m.Guard,
-		pendingCalls: map[uint64]*pendingCall{}, number: m.Rand.Uint64(), routes: cache{limit: routes / 2},
+		View:         view,
+		pendingCalls: map[uint64]*pendingCall{}, number: view.Rand.Uint64(), routes: cache{limit: routes / 2},
 	}
-	frames.Handle(m.Links.Inbox, func(from frames.Sender, c *Call) {
+	frames.Handle(view.Links.Inbox, func(from frames.Sender, c *Call) {
 		// A call runs at most once for each time that it was sent, or the entry couldn't say that nothing was applied.
 		if !from.Repeated || mutant.On("repeated frame runs its call again") {
 			// A read ack is a vote, so it must come straight from a disk that is known not to be old.
-			if c.Arrived = m.Now(); c.ReadAck.Seat.Node != from.ID || !m.Guard.Admits(from) {
+			if c.Arrived = view.Now(); c.ReadAck.Seat.Node != from.ID || !view.Guard.Admits(from) {
 				c.ReadAck = state.ReadAck{}
 			}
 			r.noteEdge(from.ID, c)
 			r.Groups.Serve(c)
 		}
 	})
-	frames.HandleInPlace(m.Links.Inbox, func(from frames.Sender, a *Answer) {
+	frames.HandleInPlace(view.Links.Inbox, func(from frames.Sender, a *Answer) {
 		if !from.Repeated {
 			r.receiveAnswer(from.ID, a)
 		}
 	})
-	frames.Handle(m.Links.Inbox, func(from frames.Sender, w *where) {
+	frames.Handle(view.Links.Inbox, func(from frames.Sender, w *where) {
 		if route, ok := r.Groups.Where(w.Group); ok {
-			m.Links.Send(from.ID, &hint{*w, route})
+			view.Links.Send(from.ID, &hint{*w, route})
 		}
 	})
-	frames.Handle(m.Links.Inbox, r.onHint)
-	frames.Handle(m.Links.Inbox, r.onOffer)
-	m.Links.OnGap = r.onGap
+	frames.Handle(view.Links.Inbox, r.onHint)
+	frames.Handle(view.Links.Inbox, r.onOffer)
 	r.openRelay()
 	return r
 }
@@ -156,7 +149,7 @@ func (r *Router) SendIn(room *Room, c *Call, options Options, done func(*Answer)
 		e.deliver = func() { e.answered(&e.answer) }
 	}
 	e.router, e.call, e.options, e.done, e.began, e.route = r, *c, options, done, r.Now(), r.Route(c.Group)
-	e.call.Entry, e.call.Number, e.call.Began, e.remembered = r.Self, r.number, cmp.Or(c.Began, r.Links.CatalogVersion), e.route
+	e.call.Entry, e.call.Number, e.call.Began, e.remembered = r.Self, r.number, cmp.Or(c.Began, r.Links.CatalogVersion()), e.route
 	e.tainted, e.expiredAt = c.Tainted, e.began+ExpiresWithin
 	if hint := options.Route; hint.Known() && (!e.route.Known() || hint.Epoch > e.route.Epoch) && r.namesMembers(hint) {
 		e.route = r.freshen(c.Group, hint)
@@ -243,7 +236,7 @@ func (r *Router) Forward(c *Call, to member.ID) {
 }
 
 func (r *Router) post(to member.ID, c *Call) {
-	c.Timed = c.Timed && r.Links.Version >= version.Second
+	c.Timed = c.Timed && r.Links.Version() >= version.Second
 	r.Links.Post(to, c, c.Lazy)
 }
 
@@ -298,8 +291,8 @@ func (r *Router) OnDown(node member.ID) {
 	}
 }
 
-// onGap repeats soon the watches that a node was holding. Its lost frame may have had their answers, and they would wait out their windows.
-func (r *Router) onGap(node member.ID) {
+// OnGap repeats soon the watches that a node was holding. Its lost frame may have had their answers, and they would wait out their windows.
+func (r *Router) OnGap(node member.ID) {
 	if mutant.On("a watch waits for a lost answer") {
 		return
 	}

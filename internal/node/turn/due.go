@@ -25,7 +25,7 @@ func (t *Turns) QuickSyncDue() bool { return t.syncsQuickly() && !t.justSynced &
 func (t *Turns) syncsQuickly() bool { return t.SyncTime < Gap/2 }
 
 // SkipGaps has the node leave no gap for a while.
-func (t *Turns) SkipGaps(d time.Duration) { t.gaplessUntil = max(t.gaplessUntil, t.Now()+d) }
+func (a *Agenda) SkipGaps(d time.Duration) { a.gaplessUntil = max(a.gaplessUntil, a.Now()+d) }
 
 // SkipsGap reports whether the node should leave no gap after this turn. Syncs that take about a gap set the pace by themselves:
 // to wait during one costs a write nothing, and to wait between two would make it later at every seat.

@@ -9,17 +9,25 @@ const (
 )
 
 // Alert says that such calls are passing through this node.
-func (t *Turns) Alert() { t.alertUntil = t.Now() + alertFor }
+func (a *Agenda) Alert() { a.alert = true }
 
 // Alerted reports whether one has lately, so that frames shouldn't be left to gather.
-func (t *Turns) Alerted() bool { return t.now < t.alertUntil }
+func (t *Turns) Alerted() bool { return t.reading.now < t.alertUntil }
 
 // ReserveDisk keeps a sync from starting just ahead of an urgent write, which would have to wait it out. Each sync is put off only once.
-func (t *Turns) ReserveDisk() {
-	if t.reservedUntil == 0 {
-		t.reservedUntil = t.Now() + min(2*t.SyncTime, longestReservation)
-	}
-}
+func (a *Agenda) ReserveDisk() { a.reserve = true }
 
 // EndReservation follows that write.
-func (t *Turns) EndReservation() { t.reservedUntil = t.Now() }
+func (a *Agenda) EndReservation() { a.endReservation = true }
+
+func (t *Turns) mergeUrgency(w *wishes) {
+	if w.alert {
+		t.alertUntil = t.Now() + alertFor
+	}
+	if w.reserve && t.reservedUntil == 0 {
+		t.reservedUntil = t.Now() + min(2*t.SyncTime, longestReservation)
+	}
+	if w.endReservation {
+		t.reservedUntil = t.Now()
+	}
+}

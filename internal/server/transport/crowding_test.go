@@ -63,7 +63,7 @@ func TestSmallFramesFollowOneThatFillsItsLink(t *testing.T) {
 	large := strings.Repeat("x", int(a.cfg.QueueBytes))
 	a.inTurn(func() {
 		a.Send("b", env.Prompt, []byte(large))
-		if a.HasRoom("b") {
+		if a.HasRoom("b", 0) {
 			t.Error("the link has room for another large frame")
 		}
 		a.Send("b", env.Prompt, []byte("vote"))
@@ -154,7 +154,7 @@ func TestALargeFrameWithNoRoomIsPassedOverAndHoldsUpNothing(t *testing.T) {
 		b.expect("a", "beat")
 		b.arriving[env.Prompt].Release(room)
 		for range 2 * room / largeFrameBytes {
-			a.until("the link has room", func() bool { return a.HasRoom("b") })
+			a.until("the link has room", func() bool { return a.HasRoom("b", 0) })
 			a.say("b", large)
 			b.expect("a", large)
 		}

@@ -145,7 +145,7 @@ func (n *Network) Send(name string, lane env.Lane, frame []byte) {
 		n.cfg.Log.Error("dropped a frame that is over the limit", "peer", name, "bytes", len(frame))
 		return
 	}
-	if *l.peer.cutTo != 0 || !n.hasRoom(l, len(frame)) {
+	if *l.peer.cutTo != 0 || !n.hasRoom(l, 0, len(frame)) {
 		return
 	}
 	h := header{length: len(frame)}
@@ -169,21 +169,21 @@ func (n *Network) Send(name string, lane env.Lane, frame []byte) {
 
 // hasRoom gives a link half the lane's budget at most, and a small share even when stopped peers hold all of it.
 // One frame may pass that. Large frames mustn't cost the small ones behind them their room: they carry votes, beats and refusals.
-func (n *Network) hasRoom(l *link, bytes int) bool {
-	waiting := int64(len(l.out))
+func (n *Network) hasRoom(l *link, behind, bytes int) bool {
+	waiting := int64(len(l.out) + behind)
 	if l.conn != nil {
 		waiting += int64(l.conn.handed.Len()) + l.conn.socket.Waiting()
 	}
 	fits := func(waiting, unsent int64) bool {
 		return waiting < keptBufferBytes || waiting < n.cfg.QueueBytes/2 && unsent < n.cfg.QueueBytes
 	}
-	unsent, ahead := n.unsent[l.lane].Load(), max(0, waiting-l.trailing)
+	unsent, ahead := n.unsent[l.lane].Load()+int64(behind), max(0, waiting-l.trailing)
 	return fits(waiting, unsent) || bytes < keptBufferBytes && fits(waiting-ahead, unsent-ahead)
 }
 
-// HasRoom reports whether a large Prompt frame to a peer would be queued now.
-func (n *Network) HasRoom(name string) bool {
-	return n.hasRoom(&n.peer(name).links[env.Prompt], env.MaxFrameBytes)
+// HasRoom reports whether a large Prompt frame to a peer would be queued now, behind so many bytes that it has yet to be given.
+func (n *Network) HasRoom(name string, behind int) bool {
+	return n.hasRoom(&n.peer(name).links[env.Prompt], behind, env.MaxFrameBytes)
 }
 
 // EndTurn sends the turn's frames.

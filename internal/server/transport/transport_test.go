@@ -261,7 +261,7 @@ func TestAStoppedPeerHoldsUpNoTurnAndNoOtherPeer(t *testing.T) {
 		close(resume)
 		// A frame is dropped while the backlog still counts, which may be after b has read all of it.
 		a.until("the backlog has drained", func() bool {
-			return a.unsent[env.Prompt].Load() == 0 && a.HasRoom("b")
+			return a.unsent[env.Prompt].Load() == 0 && a.HasRoom("b", 0)
 		})
 		a.say("b", "back")
 		for b.next().frame != "back" {

@@ -94,6 +94,9 @@ func (m *machine) boot(found bool) {
 	if p.node, err = node.New(config, e); err != nil {
 		m.failf("%s doesn't start: %v", m.Name, err)
 	}
+	if m.watchesLanes {
+		m.watchLane(p.node)
+	}
 	if m.blind {
 		p.node.IgnoreSightings()
 		if bits.OnesCount64(m.badDisks) < 2 {

@@ -65,7 +65,7 @@ func (p *process) Learn(peer, address string) {
 }
 
 // HasRoom is what a real network tells its node.
-func (p *process) HasRoom(string) bool { return !p.net.full }
+func (p *process) HasRoom(string, int) bool { return !p.net.full }
 
 // Send is part of env.Network.
 func (p *process) Send(peer string, lane env.Lane, frame []byte) {

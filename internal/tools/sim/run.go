@@ -52,6 +52,7 @@ func Run(seed uint64, trace io.Writer) Result {
 		p = p.withTwoBadDisks(rng)
 	}
 	w := newWorld(p, rng, trace)
+	w.watchesLanes = seed%watchedEvery == 0
 	w.tracef("world", "plan: %+v", w.plan)
 	failure := w.try(func() {
 		w.found()

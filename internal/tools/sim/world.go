@@ -24,6 +24,8 @@ var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // world is a cluster and all around it.
 type world struct {
+	watchesLanes bool // see boundary.go
+
 	plan
 	rand        *rand.Rand
 	unmarked    bool // no client marks an ID as fresh

@@ -109,8 +109,8 @@ func (f *List) Tick() {
 		return
 	}
 	deployments := f.deployments
-	if f.countedAt != f.Links.CatalogVersion {
-		f.countedAt, deployments = f.Links.CatalogVersion, len(f.Catalog.Functions())
+	if f.countedAt != f.Links.CatalogVersion() {
+		f.countedAt, deployments = f.Links.CatalogVersion(), len(f.Catalog.Functions())
 	}
 	if deployments != f.deployments {
 		f.searchAgain = f.deployments > 0 // or the node has only just started

@@ -26,7 +26,7 @@ const (
 
 // arrivals is what a node needs to have its groups found, and to send them after a player who turns up elsewhere.
 type arrivals struct {
-	locator     *locate.Locator
+	locator     *locate.View
 	traces      placement.Traces // nil until needed
 	listed      bool             // this run has announced the groups that it began with
 	listFrom    state.Group
@@ -63,14 +63,14 @@ func (mv *Mover) announceOld() {
 // leapt reports whether an entry is far from the group and from its last caller: somebody has turned up there, not travelled.
 func (mv *Mover) leapt(g *Group, entry member.ID) bool {
 	return entry != g.lastEntry && entry != mv.Self && mv.Health.RoundTrip(entry) > leap &&
-		(g.lastEntry == 0 || mv.Health.Geography.RoundTrip(g.lastEntry, entry) > leap)
+		(g.lastEntry == 0 || mv.Health.Between(g.lastEntry, entry) > leap)
 }
 
 // hedged reports whether a call from far away seems to be the last one again, by way of its cell's standby.
 // Counted, it would make the player look like one who goes back and forth.
 func (mv *Mover) hedged(g *Group, entry member.ID) bool {
 	return entry != g.lastEntry && entry != mv.Self && g.lastEntry != 0 && g.tally.SinceSample(mv.Now()) < hedgedWithin &&
-		mv.Health.RoundTrip(entry) > 2*leap && mv.Health.Geography.RoundTrip(g.lastEntry, entry) <= leap && mv.personal(g.Group)
+		mv.Health.RoundTrip(entry) > 2*leap && mv.Health.Between(g.lastEntry, entry) <= leap && mv.personal(g.Group)
 }
 
 // believeLeap takes a first call from far away as word that the group's player is there, as plain HTTP gives no other.
@@ -109,8 +109,8 @@ func byOwnPlayer(c *route.Call) bool {
 	return c.Caller.Kind == call.Player && c.Caller.ID == locate.Player(c.Group)
 }
 
-// onSummons approaches the groups that are named for a player. Only those who may call a group have a say in where it is.
-func (mv *Mover) onSummons(m *locate.Summons) (found bool) {
+// OnSummons approaches the groups that are named for a player. Only those who may call a group have a say in where it is.
+func (mv *Mover) OnSummons(m *locate.Summons) (found bool) {
 	if mv.Router.Overloaded {
 		return true
 	}
@@ -134,8 +134,8 @@ func (mv *Mover) onSummons(m *locate.Summons) (found bool) {
 }
 
 func (mv *Mover) functionNames() []string {
-	if mv.functionsAt != mv.Links.CatalogVersion {
-		mv.functions, mv.functionsAt = mv.functions[:0], mv.Links.CatalogVersion
+	if mv.functionsAt != mv.Links.CatalogVersion() {
+		mv.functions, mv.functionsAt = mv.functions[:0], mv.Links.CatalogVersion()
 		for _, d := range mv.Catalog.Functions() {
 			if current := mv.Catalog.Current(d.Name); current != nil && current.Version == d.Version {
 				mv.functions = append(mv.functions, d.Name)

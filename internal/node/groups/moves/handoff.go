@@ -26,7 +26,7 @@ func (mv *Mover) Welcome(name state.Group) (willing, ready bool) {
 			ready, _ = mv.Catalog.Loaded(d.Code.Module)
 		}
 	}
-	return !mv.Links.Pressed || name.System(), ready && !mv.Guard.Leaving
+	return !mv.Links.Pressed() || name.System(), ready && !mv.Guard.Leaving()
 }
 
 // Parting gives what a group's next owner should know.

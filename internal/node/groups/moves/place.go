@@ -49,7 +49,7 @@ func (mv *Mover) NoteCall(g *Group, c *route.Call) {
 	}
 	mv.followDiverted(g, c)
 	mv.fetchOthers(g, c)
-	news := mv.Links.Pressed && mv.Planner.Sheds(&g.tally, now) || now < mv.troubledUntil || c.Entry != mv.Self && (c.Entry != g.lastEntry || g.Header.Level == call.Causal)
+	news := mv.Links.Pressed() && mv.Planner.Sheds(&g.tally, now) || now < mv.troubledUntil || c.Entry != mv.Self && (c.Entry != g.lastEntry || g.Header.Level == call.Causal)
 	if g.lastEntry = c.Entry; now >= g.planAt && (news || mv.Planner.HasNews(&g.tally, g.Header.Level, now)) {
 		if g.Header.Level != call.Causal || c.Op != route.Invoke || !g.Owns() {
 			mv.placeFor(g, turnedUp)
@@ -125,7 +125,7 @@ func (mv *Mover) placeFor(g *Group, turnedUp bool) {
 	if !g.Owns() || g.Reseating() || g.Header.Deleted || !g.Header.Config.Has(g.ID) || !g.QuorumInReach() {
 		return
 	}
-	if mv.Crowded() || mv.Guard.Leaving || mv.awaitsVerdict(g) {
+	if mv.Crowded() || mv.Guard.Leaving() || mv.awaitsVerdict(g) {
 		mv.putOff(g)
 		return
 	}
@@ -190,10 +190,10 @@ func (mv *Mover) putOff(g *Group) {
 
 // reviewAfterVerdicts queues the busy groups with two seats down, so that their next calls needn't be late to show it.
 func (mv *Mover) reviewAfterVerdicts() {
-	if mv.reviewed == mv.Health.Verdicts {
+	if mv.reviewed == mv.Health.Verdicts() {
 		return
 	}
-	mv.reviewed, mv.troubledUntil = mv.Health.Verdicts, mv.Now()+troubleLasts
+	mv.reviewed, mv.troubledUntil = mv.Health.Verdicts(), mv.Now()+troubleLasts
 	if len(mv.Health.Down()) < 2 {
 		return
 	}

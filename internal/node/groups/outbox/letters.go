@@ -68,7 +68,7 @@ func (o *Outbox) search(g *Group) {
 // attempt posts a letter once it is committed. If no outcome comes, the group's next wake makes the same attempt again.
 func (o *Outbox) attempt(g *Group, a *state.Attempt) {
 	to, epoch, barrier := a.Letter.To, g.Header.Epoch, state.BarrierOf(g.Keys())
-	began := o.Links.CatalogVersion // before the read, which shows that no restore has held the group since
+	began := o.Links.CatalogVersion() // before the read, which shows that no restore has held the group since
 	g.delivering = append(g.delivering, to)
 	g.Pins++
 	end := o.deliveries.begin(to, len(a.Letter.Argument), o.Now())

@@ -7,29 +7,22 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/catalog"
 	"tagalong/internal/node/core"
-	"tagalong/internal/node/frames"
 	"tagalong/internal/node/invoke"
-	"tagalong/internal/node/liveness"
 	"tagalong/internal/node/placement"
-	"tagalong/internal/node/rollback"
 	"tagalong/internal/node/route"
+	"tagalong/internal/node/shared"
 	"tagalong/internal/node/state"
-	"tagalong/internal/node/turn"
 	"tagalong/internal/service"
 	"tagalong/internal/session"
 )
 
 // Node is embedded by each of package groups and the packages below it.
 type Node struct {
-	*turn.Turns
-	Self   member.ID
-	Links  *frames.Links
-	Health *liveness.Detector
-	Guard  *rollback.Guard
+	shared.View
 
 	Table   *core.Table
 	Router  *route.Router
-	Catalog *catalog.Catalog
+	Catalog *catalog.View
 	Invoker *invoke.Invoker
 	Planner *placement.Planner
 
@@ -42,7 +35,7 @@ const MaxChanges = 256
 // Throttled scales background work down as nodes grow late, so that it never turns a busy moment into an outage.
 func (n *Node) Throttled(amount int) int {
 	const tolerated = 20 * time.Millisecond
-	if n.Router.Overloaded && !n.Links.Pressed {
+	if n.Router.Overloaded && !n.Links.Pressed() {
 		amount /= 16
 	}
 	return max(amount*int(tolerated)/int(max(n.Health.Slack(), tolerated)), 4)

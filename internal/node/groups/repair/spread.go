@@ -34,10 +34,10 @@ func (rp *Repairer) RegionalJoined() { rp.spread = false }
 
 func (rp *Repairer) tickSpread() {
 	rp.stepAside()
-	if rp.Health.Regional && rp.Now() >= rp.returnAt {
+	if rp.Health.Regional() && rp.Now() >= rp.returnAt {
 		rp.returnShards()
 	}
-	if !rp.Health.Regional || rp.spread || rp.Now() < rp.spreadAt {
+	if !rp.Health.Regional() || rp.spread || rp.Now() < rp.spreadAt {
 		return
 	}
 	rp.spread, rp.spreadAt = true, rp.Now()+spreadEvery
@@ -86,7 +86,7 @@ func (rp *Repairer) returnShards() {
 			slices.ContainsFunc(seats, func(seat state.SeatID) bool { return r.Gone(seat) || !slices.Contains(home, seat.Node) }) {
 			continue
 		}
-		if rp.returnAt = rp.Now() + returnEvery; rp.Health.Steady(home[0]) && !rp.Health.Full(home[0]) && rp.Links.Strain(home[0]) <= rp.Links.OwnStrain+strainMargin && !rp.Crowded() {
+		if rp.returnAt = rp.Now() + returnEvery; rp.Health.Steady(home[0]) && !rp.Health.Full(home[0]) && rp.Links.Strain(home[0]) <= rp.Links.OwnStrain()+strainMargin && !rp.Crowded() {
 			r.Reseat(home, moves.ReasonReturned, true, func(bool) {})
 			left--
 		}

@@ -18,10 +18,10 @@ const (
 )
 
 func (rp *Repairer) stepAside() {
-	if !rp.Links.Pressed {
+	if !rp.Links.Pressed() {
 		rp.stepAsideAt = rp.Now() + stepAsideAfter
 	}
-	if !rp.Health.Regional || rp.Now() < rp.stepAsideAt {
+	if !rp.Health.Regional() || rp.Now() < rp.stepAsideAt {
 		return
 	}
 	rp.stepAsideAt = rp.Now() + stepAsideEvery

@@ -1,4 +1,4 @@
-package node
+package lane
 
 import (
 	"tagalong/internal/call"

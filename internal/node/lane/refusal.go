@@ -1,4 +1,4 @@
-package node
+package lane
 
 import (
 	"time"
@@ -11,26 +11,26 @@ import (
 
 // refuse answers a call that the present code doesn't take. If earlier code may have taken it as a write, its group is asked first:
 // a repeat gets its first result, and a call that was given up is fenced off. The caller learns nothing else of the group.
-func (n *Node) refuse(req *call.Request, token session.Token, began time.Duration, refusal *call.Error, done func(call.Reply)) {
+func (l *Lane) refuse(req *call.Request, token session.Token, began time.Duration, refusal *call.Error, done func(call.Reply)) {
 	mayBeRepeat := req.ID != "" && (!req.FreshID || req.Order.GivenUp) && !req.Watch && !req.ReadOnly
-	if !mayBeRepeat || !byTheCode(refusal) || !n.invoker.WasWrite(req.Group, req.Method, req.Caller) {
+	if !mayBeRepeat || !byTheCode(refusal) || !l.Invoker.WasWrite(req.Group, req.Method, req.Caller) {
 		done(call.Reply{Err: refusal})
 		return
 	}
 	c := &route.Call{
 		Group: state.GroupOf(req.Group), Method: req.Method, Argument: req.Argument, ID: state.ParseRequestID(req.ID),
-		Caller: req.Caller, FunctionVersion: n.catalog.Current(req.Group.Function).Version, Past: token.Past,
+		Caller: req.Caller, FunctionVersion: l.catalog.Current(req.Group.Function).Version, Past: token.Past,
 	}
 	if req.Order.GivenUp {
 		c.Order = state.ParseOrder(&req.Order)
 	}
 	givenUp := req.Order.GivenUp
-	options := route.Options{Timeout: max(began+req.Timeout-n.mesh.Now(), 1), Route: token.Route, Writes: true, MustExist: true}
-	n.router.Send(c, options, func(a *route.Answer) {
+	options := route.Options{Timeout: max(began+req.Timeout-l.Now(), 1), Route: token.Route, Writes: true, MustExist: true}
+	l.Router.Send(c, options, func(a *route.Answer) {
 		if a.Err != nil && byTheCode(a.Err) && !a.Err.MaybeApplied || a.Err == nil && givenUp && a.Saved == 0 {
 			done(call.Reply{Err: refusal})
 		} else {
-			done(n.reply(a))
+			done(l.reply(a))
 		}
 	})
 }

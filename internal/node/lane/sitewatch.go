@@ -1,4 +1,4 @@
-package node
+package lane
 
 import (
 	"time"
@@ -43,37 +43,37 @@ func (h *heldRead) isNews(version uint64, now time.Duration) bool {
 
 // lookForEnds notes whether a key has ended that the watchers may still see. Nothing says when their last read ran, so a read looks
 // as far back from its start as it has waited. An end between two reads is then shown soon, and the repeats of that news die away.
-func (n *Node) lookForEnds(h *heldRead, now time.Duration) {
+func (l *Lane) lookForEnds(h *heldRead, now time.Duration) {
 	if now-max(h.began, h.lookedAt) >= ownersLead && !mutant.On("a site's watch overlooks the end of a key") {
-		h.keyEnded, h.lookedAt = n.copies.KeyEnded(h.call.Group, 2*(now-h.began)), now
+		h.keyEnded, h.lookedAt = l.Copies.KeyEnded(h.call.Group, 2*(now-h.began)), now
 	}
 }
 
-func (n *Node) tickHeldReads(now time.Duration) {
-	turn.Visit(&n.audiences.causal, func(h *heldRead) bool {
+func (l *Lane) tickHeldReads(now time.Duration) {
+	turn.Visit(&l.audiences.causal, func(h *heldRead) bool {
 		if h.done == nil {
 			return false
 		}
-		version, open := n.copies.SiteVersion(h.call.Group)
+		version, open := l.Copies.SiteVersion(h.call.Group)
 		if open {
-			n.lookForEnds(h, now)
+			l.lookForEnds(h, now)
 		}
 		switch {
 		case !open || h.asking || !h.isNews(version, now) || mutant.On("a watch waits for the owner alone"):
 		case h.behindSince == 0:
 			h.behindSince = now
 		case now-h.behindSince >= ownersLead:
-			n.askSite(h, now)
+			l.askSite(h, now)
 		}
 		return true
 	})
 }
 
-func (n *Node) askSite(h *heldRead, now time.Duration) {
+func (l *Lane) askSite(h *heldRead, now time.Duration) {
 	c := h.call
 	c.Watch, c.Patience, h.asking = 0, max(h.first.deadline-now, 1), true
 	decline := func() { h.asking, h.behindSince = false, 0 }
-	n.copies.Serve(&copies.Request{
+	l.Copies.Serve(&copies.Request{
 		Call: &c, UsedID: h.first.usedID, Timeout: c.Patience, Forward: func(call.Code) { decline() },
 		Done: func(a *route.Answer) {
 			if a.Err == nil && !h.isNews(a.Version, now) {

@@ -1,4 +1,4 @@
-package node
+package lane
 
 import (
 	"cmp"
@@ -15,7 +15,7 @@ import (
 
 // passage is what an entry needs to finish a call.
 type passage struct {
-	node      *Node
+	lane      *Lane
 	group     state.Group
 	done      func(call.Reply)
 	deadline  time.Duration
@@ -32,7 +32,7 @@ func (p *passage) answered(a *route.Answer) {
 	p.options.Writes = p.options.Writes || a.Saved != 0 // the owner's version of the function decides
 	needsSite := a.Level == call.Causal && (a.Err == nil || a.Err.Code == call.FunctionError)
 	if needsSite || a.Err == nil && !p.options.Writes && !p.usedID && !p.watch {
-		p.node.copies.Consider(p.group, a, false)
+		p.lane.Copies.Consider(p.group, a, false)
 	}
 	if p.behind != "" || a.Level == call.Causal && !p.options.Writes {
 		a.Path |= call.CaughtUp
@@ -46,7 +46,7 @@ func (p *passage) answered(a *route.Answer) {
 	}
 	if p.noStandby && needsSite {
 		reply, done := p.reply(a), p.done
-		p.node.copies.AwaitSite(p.group, p.deadline, func() { done(reply) })
+		p.lane.Copies.AwaitSite(p.group, p.deadline, func() { done(reply) })
 		return
 	}
 	p.finish(a)
@@ -58,17 +58,17 @@ func (p *passage) reply(a *route.Answer) call.Reply {
 	if a.Err == nil && p.options.Writes {
 		p.resend.Complete(&a.Token)
 	}
-	return p.node.reply(a)
+	return p.lane.reply(a)
 }
 
-func (n *Node) reply(a *route.Answer) call.Reply {
+func (l *Lane) reply(a *route.Answer) call.Reply {
 	reply := call.Reply{
-		Err: a.Err, Result: a.Result, Node: n.mesh.Links.Name(a.Node), Level: a.Level, Epoch: a.Epoch, Version: a.Version,
+		Err: a.Err, Result: a.Result, Node: l.Links.Name(a.Node), Level: a.Level, Epoch: a.Epoch, Version: a.Version,
 		Saved: a.Saved, FunctionVersion: a.FunctionVersion, Created: a.Created, MayHaveCreated: a.MayHaveCreated, Absent: a.Absent, Path: a.Path,
 		Timing: a.Timing,
 	}
 	if a.Token.Route.Known() {
-		reply.Session = n.tokens.Format(&a.Token)
+		reply.Session = l.tokens.Format(&a.Token)
 	}
 	return reply
 }
@@ -87,18 +87,18 @@ type trip struct {
 	recalls         func() bool
 }
 
-func (n *Node) newTrip() *trip {
-	t := n.trips.Take()
+func (l *Lane) newTrip() *trip {
+	t := l.trips.Take()
 	if t.onOwner == nil {
 		t.onCopy, t.onOwner, t.onForward = t.copyAnswered, t.ownerAnswered, t.forward
-		t.recalls = func() bool { return n.copies.Recalls(&t.request) }
+		t.recalls = func() bool { return l.Copies.Recalls(&t.request) }
 	}
 	return t
 }
 
 func (t *trip) start() {
-	t.call.Began = cmp.Or(t.call.Began, t.node.mesh.Links.CatalogVersion) // it may wait for a copy before it is sent
-	if !t.node.copies.Has(t.group) || t.call.Order.CallOff {
+	t.call.Began = cmp.Or(t.call.Began, t.lane.Links.CatalogVersion()) // it may wait for a copy before it is sent
+	if !t.lane.Copies.Has(t.group) || t.call.Order.CallOff {
 		t.toOwner()
 		return
 	}
@@ -108,7 +108,7 @@ func (t *trip) start() {
 
 func (t *trip) toCopy() {
 	t.call.Patience, t.request.Call, t.request.Done, t.request.Forward = t.options.Timeout, &t.call, t.onCopy, t.onForward
-	t.node.copies.Serve(&t.request)
+	t.lane.Copies.Serve(&t.request)
 }
 
 func (t *trip) forward(why call.Code) {
@@ -118,15 +118,15 @@ func (t *trip) forward(why call.Code) {
 	t.toOwner()
 }
 
-func (t *trip) timeLeft() time.Duration { return max(t.deadline-t.node.mesh.Now(), 1) }
+func (t *trip) timeLeft() time.Duration { return max(t.deadline-t.lane.Now(), 1) }
 
 func (t *trip) toOwner() {
 	var full *call.Error
-	if t.place, full = t.node.takePlace(t.group.Public(), t.call.Player()); full != nil {
+	if t.place, full = t.lane.takePlace(t.group.Public(), t.call.Player()); full != nil {
 		t.copyAnswered(&route.Answer{Err: full})
 		return
 	}
-	t.node.router.SendIn(&t.room, &t.call, t.options, t.onOwner)
+	t.lane.Router.SendIn(&t.room, &t.call, t.options, t.onOwner)
 }
 
 func (t *trip) copyAnswered(a *route.Answer) {
@@ -134,20 +134,20 @@ func (t *trip) copyAnswered(a *route.Answer) {
 		a.Err = new(*a.Err)
 		a.Err.MaybeApplied = true
 	}
-	a.Timing = t.call.Timing(t.node.mesh.Clock)
+	a.Timing = t.call.Timing(t.lane.Clock)
 	t.finish(a)
 	t.end()
 }
 
 func (t *trip) ownerAnswered(a *route.Answer) {
-	t.node.places.Give(t.place)
+	t.lane.places.Give(t.place)
 	if a.Outcome == route.Recalled {
 		t.startAgain(a.Err.MaybeApplied)
 	} else {
 		t.answered(a)
 	}
 	if a.Level == call.Causal && a.Saved != 0 && !t.usedID {
-		t.node.copies.Wrote(&t.call, a)
+		t.lane.Copies.Wrote(&t.call, a)
 	}
 	if t.room.Vacate() {
 		t.end()
@@ -156,14 +156,14 @@ func (t *trip) ownerAnswered(a *route.Answer) {
 
 // startAgain gives a recalled call back to its site. That takes another trip, since a lookup may still hold this one's room.
 func (t *trip) startAgain(mayHaveRun bool) {
-	next := t.node.newTrip()
+	next := t.lane.newTrip()
 	next.passage, next.call, next.request = t.passage, t.call, t.request
 	next.call.Tainted, next.options.Timeout = mayHaveRun, t.timeLeft()
 	next.toCopy()
 }
 
 func (t *trip) end() {
-	n := t.node
+	l := t.lane
 	t.passage, t.call, t.request = passage{}, route.Call{}, copies.Request{}
-	n.trips.Put(t)
+	l.trips.Put(t)
 }

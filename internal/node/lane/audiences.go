@@ -1,4 +1,4 @@
-package node
+package lane
 
 import (
 	"hash/fnv"
@@ -57,53 +57,53 @@ func (r *request) topic() uint64 {
 }
 
 // watch takes a watching read to its owner, along with others if it can.
-func (n *Node) watch(p *passage, c *route.Call, req *call.Request, level call.Level) {
-	w := &watcher{*p, *c, n.mesh.Now() + c.Watch}
+func (l *Lane) watch(p *passage, c *route.Call, req *call.Request, level call.Level) {
+	w := &watcher{*p, *c, l.Now() + c.Watch}
 	r := request{c.Group, c.Method, string(c.Argument), "", c.After, c.FunctionVersion, c.Watch, req.Timeout}
 	if level == call.Causal || c.Past.NextVersion != 0 {
 		r.past = string(wire.Encode(new(mutant.Zero("watchers share whatever their sessions", c.Past))))
 	}
 	// A write may have had an ID that the caller chose.
-	if _, personal := n.audiences.personal[r.topic()]; personal || req.ID != "" && !req.FreshID {
-		n.readFor(r, []*watcher{w})
+	if _, personal := l.audiences.personal[r.topic()]; personal || req.ID != "" && !req.FreshID {
+		l.readFor(r, []*watcher{w})
 		return
 	}
-	a := n.audiences.gathering[r]
+	a := l.audiences.gathering[r]
 	if a == nil {
-		if a = (&audience{request: r}); n.audiences.gathering == nil {
-			n.audiences.gathering = map[request]*audience{}
+		if a = (&audience{request: r}); l.audiences.gathering == nil {
+			l.audiences.gathering = map[request]*audience{}
 		}
-		n.audiences.gathering[r], n.audiences.inOrder = a, append(n.audiences.inOrder, a)
-		n.mesh.Later(func() { n.send(a) })
+		l.audiences.gathering[r], l.audiences.inOrder = a, append(l.audiences.inOrder, a)
+		l.Later(func() { l.send(a) })
 	}
 	a.watchers = append(a.watchers, w)
 }
 
-func (n *Node) tickAudiences() {
-	n.tickHeldReads(n.mesh.Now())
-	turn.Visit(&n.audiences.inOrder, func(a *audience) bool {
-		delete(n.audiences.gathering, a.request)
-		n.send(a)
+func (l *Lane) tickAudiences() {
+	l.tickHeldReads(l.Now())
+	turn.Visit(&l.audiences.inOrder, func(a *audience) bool {
+		delete(l.audiences.gathering, a.request)
+		l.send(a)
 		return false
 	})
 }
 
-func (n *Node) send(a *audience) {
+func (l *Lane) send(a *audience) {
 	if watchers := a.watchers; len(watchers) > 0 {
 		a.watchers = nil
-		n.readFor(a.request, watchers)
+		l.readFor(a.request, watchers)
 	}
 }
 
-func (n *Node) readFor(r request, watchers []*watcher) {
-	first, now := watchers[0], n.mesh.Now()
+func (l *Lane) readFor(r request, watchers []*watcher) {
+	first, now := watchers[0], l.Now()
 	h, options := &heldRead{call: first.call, first: first, began: now, until: watchers[len(watchers)-1].until}, first.options
 	h.call.Watch, options.Timeout = max(h.until-now, 0), max(first.deadline-now, 1)
 	for _, w := range watchers {
 		h.call.Sent, h.call.Latest = max(h.call.Sent, w.call.Sent), h.call.Latest || w.call.Latest
 	}
 	h.done = func(a *route.Answer, bySite bool) {
-		n.audiences.note(&r, a, len(watchers))
+		l.audiences.note(&r, a, len(watchers))
 		shared, give := *a, (*passage).answered
 		if shared.Created = false; bySite {
 			give = (*passage).finish
@@ -113,15 +113,15 @@ func (n *Node) readFor(r request, watchers []*watcher) {
 			if r.satisfiedBy(&shared) {
 				give(&w.passage, new(shared))
 			} else {
-				n.readFor(r, []*watcher{w})
+				l.readFor(r, []*watcher{w})
 			}
 		}
 	}
-	if r.past != "" || n.copies.Has(r.group) {
-		n.audiences.causal = append(n.audiences.causal, h)
-		n.copies.Watched(r.group)
+	if r.past != "" || l.Copies.Has(r.group) {
+		l.audiences.causal = append(l.audiences.causal, h)
+		l.Copies.Watched(r.group)
 	}
-	n.router.SendIn(&h.room, &h.call, options, func(a *route.Answer) { h.end(a, false) })
+	l.Router.SendIn(&h.room, &h.call, options, func(a *route.Answer) { h.end(a, false) })
 }
 
 // satisfiedBy reports whether the answer to one watcher is the one that any other would have got.

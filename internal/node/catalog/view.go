@@ -1,0 +1,64 @@
+package catalog
+
+import (
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/member"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
+)
+
+// contents is the methods of a Catalog that change nothing.
+type contents interface {
+	Member(member.ID) *member.Member
+	Members() []member.Member
+	Unformed() bool
+	Durable() bool
+
+	Current(name string) *function.Deployment
+	Versions(name string) []function.Deployment
+	EarlyVersions(name string) []function.Deployment
+	Functions() []function.Deployment
+	Bound(*function.Deployment) time.Duration
+	Deadline(function string) time.Duration
+	Allowance(function string) time.Duration
+	Unloadable(module string) bool
+
+	Barrier() uint64
+	MayLackBarrier(above uint64) bool
+	KeepsCounts() bool
+	MayBearUnlisted(state.Group) bool
+	MintedBeforeThisRun(state.Group) bool
+}
+
+// A View is a lane's access to the Catalog. What would change that is done outside the lane, and so are the callbacks.
+type View struct {
+	contents
+	catalog *Catalog
+	lane    *turn.Agenda
+}
+
+// NewView makes a lane's view.
+func (k *Catalog) NewView(lane *turn.Agenda) *View { return &View{k, k, lane} }
+
+// Refresh is that of Catalog.
+func (v *View) Refresh(done func(*call.Error)) { v.RefreshWithin(call.DefaultTimeout, done) }
+
+// RefreshWithin is that of Catalog.
+func (v *View) RefreshWithin(timeout time.Duration, done func(*call.Error)) {
+	v.lane.Outside(func() { v.catalog.RefreshWithin(timeout, done) })
+}
+
+// Loaded reports whether a module can run, and has it loaded if not. The error is that of the last try.
+func (v *View) Loaded(module string) (loaded bool, err error) {
+	if v.lane.Runner.Loaded(module) {
+		return true, nil
+	}
+	v.lane.Outside(func() { _, _ = v.catalog.Loaded(module) })
+	if l := v.catalog.loads[module]; l != nil {
+		err = l.failed
+	}
+	return false, err
+}

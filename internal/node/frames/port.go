@@ -1,0 +1,139 @@
+package frames
+
+import (
+	"time"
+
+	"tagalong/internal/member"
+	"tagalong/internal/node/turn"
+	"tagalong/internal/version"
+	"tagalong/internal/wire"
+)
+
+// A Port is a lane's end of the Links. Messages wait here on their way in and out, and nothing that a lane does with it changes the Links.
+type Port struct {
+	*Inbox
+	// Overtaken must have the input delivered and the output merged: a later message is about to be handled outside the lane.
+	Overtaken func()
+
+	links   *Links
+	input   []delivery
+	spoiled bool // the frame last delivered from had a malformed message
+	output  []posting
+	encoded []byte // the output's messages
+	rung    []member.ID
+	encoder wire.Coder
+}
+
+type delivery struct {
+	from Sender
+	wire.Envelope
+	first bool // of its frame
+}
+
+type posting struct {
+	to         member.ID
+	lazy, bulk bool
+	bytes      int
+	by         time.Duration
+}
+
+// NewPort makes the port of the node's lane. The caller sets Admit and Overtaken.
+func (l *Links) NewPort() *Port {
+	l.port = &Port{Inbox: new(Inbox), links: l}
+	return l.port
+}
+
+// Deliver handles the messages that have come.
+func (p *Port) Deliver() {
+	p.Trace = p.links.Trace
+	for i := range p.input {
+		if d := &p.input[i]; d.first || !p.spoiled {
+			p.spoiled = p.links.malformed(d.from.ID, p.handle(d.from, d.Envelope))
+		}
+	}
+	clear(p.input)
+	p.input = p.input[:0]
+}
+
+// Send sends a message at the end of this turn. A node may send to itself.
+func (p *Port) Send(to member.ID, msg wire.Message) { p.add(posting{to: to}, msg) }
+
+// Post is Send, but a lazy message may wait for turn.LazyDelay, to share a frame and a wake-up with others.
+func (p *Port) Post(to member.ID, msg wire.Message, lazy bool) {
+	p.add(posting{to: to, lazy: lazy}, msg)
+}
+
+// PostBy is Post for a message that can wait until a given time. With a time of zero it is Post.
+func (p *Port) PostBy(to member.ID, msg wire.Message, lazy bool, at time.Duration) {
+	p.add(posting{to: to, lazy: lazy || at != 0, by: at}, msg)
+}
+
+// SendBulk sends a large message in a frame of its own, which yields to all others.
+func (p *Port) SendBulk(to member.ID, msg wire.Message) { p.add(posting{to: to, bulk: true}, msg) }
+
+// Ring has a peer's next frame read at once.
+func (p *Port) Ring(to member.ID) { p.rung = append(p.rung, to) }
+
+func (p *Port) add(o posting, msg wire.Message) {
+	p.links.trace("->", o.to, msg)
+	before := len(p.encoded)
+	p.encoded = p.encoder.AppendMessage(p.encoded, msg)
+	o.bytes = len(p.encoded) - before
+	p.output = append(p.output, o)
+}
+
+// Merge takes a port's output. Large messages leave at once.
+func (l *Links) Merge(from *Port) {
+	for _, id := range from.rung {
+		l.peer(id).rings = true
+	}
+	rest := from.encoded
+	for _, o := range from.output {
+		p, message := l.peer(o.to), rest[:o.bytes]
+		if rest = rest[o.bytes:]; o.bulk {
+			l.sendBulk(p, message)
+		} else if l.post(p, message, o.lazy); o.by != 0 && len(p.outbox) > 0 {
+			p.flushAt = turn.Sooner(p.flushAt, o.by)
+		}
+	}
+	from.output, from.encoded, from.rung = from.output[:0], emptied(from.encoded), from.rung[:0]
+}
+
+// HasRoom reports whether a large message to a peer would be sent, as far as the network can tell.
+func (p *Port) HasRoom(to member.ID) bool {
+	waiting := 0
+	for _, o := range p.output {
+		if o.to == to {
+			waiting += o.bytes
+		}
+	}
+	l := p.links
+	network, tells := l.turns.Network.(interface {
+		HasRoom(peer string, behind int) bool
+	})
+	return !tells || to == l.Self || l.Name(to) == "" || network.HasRoom(l.Name(to), waiting)
+}
+
+// Name is that of Links.
+func (p *Port) Name(id member.ID) string { return p.links.Name(id) }
+
+// IsRegional is that of Links.
+func (p *Port) IsRegional(id member.ID) bool { return p.links.IsRegional(id) }
+
+// Strain is that of Links.
+func (p *Port) Strain(id member.ID) time.Duration { return p.links.Strain(id) }
+
+// Started is that of Links.
+func (p *Port) Started() bool { return p.links.Started() }
+
+// Version is the cluster's, as this node knows it.
+func (p *Port) Version() version.Cluster { return p.links.Version }
+
+// CatalogVersion is that of this node's copy.
+func (p *Port) CatalogVersion() uint64 { return p.links.CatalogVersion }
+
+// Pressed reports whether this node is under pressure.
+func (p *Port) Pressed() bool { return p.links.Pressed }
+
+// OwnStrain is how long work has lately waited at this node.
+func (p *Port) OwnStrain() time.Duration { return p.links.OwnStrain }

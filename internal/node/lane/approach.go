@@ -1,0 +1,30 @@
+package lane
+
+import (
+	"tagalong/internal/call"
+	"tagalong/internal/node/invoke"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+)
+
+// Busy reports whether the lane has no room for work that can be left undone.
+func (l *Lane) Busy() bool { return l.Router.InFlight() >= l.places.Limit/2 || l.Intake.Overloaded() }
+
+// Approach draws a group toward this node, or fetches a copy of it.
+func (l *Lane) Approach(group call.Group, text string, caller call.Caller) {
+	token, _, err := l.tokens.ParseCall(text)
+	d := l.catalog.Current(group.Function)
+	if err != nil || d == nil || invoke.CheckName(group) != nil {
+		return
+	}
+	// Only those who may call a group have a say in where it is.
+	name := state.GroupOf(group)
+	if !d.Manifest.Opens(caller, group.Name) || l.Copies.Approached(name, token.Past) {
+		return
+	}
+	l.rooms.Send(&route.Call{Group: name, Op: route.Approach, Lazy: true}, route.Options{Route: token.Route}, func(a *route.Answer) {
+		if a.Err == nil {
+			l.Copies.Consider(name, a, true)
+		}
+	})
+}

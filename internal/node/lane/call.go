@@ -1,0 +1,115 @@
+package lane
+
+import (
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+	"tagalong/internal/session"
+)
+
+// start begins a client's call, whose time has run since began.
+func (l *Lane) start(req *call.Request, began time.Duration, done func(call.Reply)) {
+	token, resend, err := l.tokens.ParseCall(req.Session)
+	if err != nil {
+		done(call.Reply{Err: call.Errorf(call.BadRequest, "%v", err)})
+		return
+	}
+	if l.Invoker.Allows(req.Group, req.Method, req.Caller) && !l.watchesWrite(req) {
+		l.dispatch(req, token, resend, began, done)
+		return
+	}
+	place, full := l.takePlace(req.Group, req.Caller.Player())
+	if full != nil {
+		done(call.Reply{Err: full})
+		return
+	}
+	held := *req // so that only this rare path puts a request on the heap
+	l.resolve(&held, func(err *call.Error) {
+		if l.places.Give(place); err != nil {
+			l.refuse(&held, token, began, err, done)
+		} else {
+			l.dispatch(&held, token, resend, began, done)
+		}
+	})
+}
+
+func (l *Lane) watchesWrite(req *call.Request) bool {
+	if !req.Watch && !req.ReadOnly {
+		return false
+	}
+	d := l.catalog.Current(req.Group.Function)
+	return d != nil && d.Manifest.Methods[req.Method].Write
+}
+
+// resolve is the invoker's Resolve, and also refuses to watch a write, which a deploy may have turned into a read.
+func (l *Lane) resolve(req *call.Request, done func(*call.Error)) {
+	l.Invoker.Resolve(req.Group, req.Method, req.Caller, req.Timeout, func(err *call.Error) {
+		if err != nil || !l.watchesWrite(req) {
+			done(err)
+			return
+		}
+		l.catalog.RefreshWithin(req.Timeout, func(unread *call.Error) {
+			switch {
+			case !l.watchesWrite(req):
+				l.resolve(req, done)
+			case unread != nil:
+				done(call.Errorf(call.NoQuorum, "%q is a write, as far as this node knows; the root is out of reach", req.Method))
+			default:
+				done(route.Unwatchable(req.Method).Err)
+			}
+		})
+	})
+}
+
+func (l *Lane) dispatch(req *call.Request, token session.Token, resend *session.Resend, began time.Duration, done func(call.Reply)) {
+	d := l.catalog.Current(req.Group.Function)
+	writes := d.Manifest.Methods[req.Method].Write
+	c := route.Call{
+		Group: state.GroupOf(req.Group), Method: req.Method, Argument: req.Argument,
+		Caller: req.Caller, FunctionVersion: d.Version, Past: token.Past, MayWrite: writes, Order: state.ParseOrder(&req.Order),
+		Onlooker: req.Bulk && !writes, Timed: req.Timed, Arrived: began,
+	}
+	// Even a read gets an ID, since the owner may have a later version in which the method writes.
+	if req.ID != "" {
+		c.ID = state.ParseRequestID(req.ID)
+	} else {
+		c.ID = state.NewRequestID(l.Health.Time().UnixMilli(), l.Rand)
+	}
+	// A later version of the function may have run a read's ID as a write.
+	c.UsedID = req.Resumed || req.ID != "" && !req.FreshID
+	if c.Latest = c.UsedID; !writes {
+		c.Sent = max(req.Sent.UnixMilli(), l.Health.Time().UnixMilli())
+		// All of this node's clocks may have stood still, and only the caller's would show that.
+		c.Latest = c.Latest || req.Sent.IsZero() && !mutant.On("a read with no time trusts the node's clock")
+	}
+	readOnly := req.Watch || req.ReadOnly
+	if req.Watch {
+		c.Watch, c.After = min(call.WatchWindow, req.Timeout*3/4), req.After
+	}
+	p := passage{
+		lane: l, group: c.Group, done: done, deadline: began + req.Timeout, watch: req.Watch, noStandby: req.NoStandby, resend: resend,
+		options: route.Options{Timeout: max(began+req.Timeout-l.Now(), 1), Route: token.Route, Writes: writes, ReadOnly: readOnly, Bulk: req.Bulk},
+		usedID:  c.Latest,
+	}
+	if req.Bulk {
+		p.options.Seats = l.where.SeatsForLoad()
+	} else if !req.Watch {
+		p.options.Due = began + l.catalog.Allowance(req.Group.Function) - l.Detour
+	}
+	if !req.NoCreate {
+		p.options.Create, p.options.AtDefault = d.Manifest.Level, true
+	}
+	if req.Watch {
+		l.watch(&p, &c, req, d.Manifest.Level)
+		return
+	}
+	if causal := token.Past.NextVersion > 0 || token.Past.Born == 0 && d.Manifest.Level == call.Causal; causal && req.NoStandby && !l.Copies.Has(c.Group) {
+		l.Copies.Expect(c.Group, token.Route)
+	}
+	t := l.newTrip()
+	t.passage, t.call = p, c
+	t.start()
+}

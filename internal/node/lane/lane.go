@@ -1,0 +1,158 @@
+// Package lane holds all of a node's work for its groups: as their entry, their owner, a voter or a copy.
+//
+// A call enters in arrival.go. A copy may answer it (package copies); otherwise package route takes it to the group's owner,
+// where package groups runs it and package core commits it.
+//
+// A lane runs in Deliver, Settle, Tick, Attend and EndTurn. It then only reads what the node shares, through views,
+// and what it would change waits in them as its output. Between runs the node may call any of its parts.
+package lane
+
+import (
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/env"
+	"tagalong/internal/member"
+	"tagalong/internal/node/catalog"
+	"tagalong/internal/node/copies"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/groups"
+	"tagalong/internal/node/index"
+	"tagalong/internal/node/intake"
+	"tagalong/internal/node/invoke"
+	"tagalong/internal/node/locate"
+	"tagalong/internal/node/placement"
+	"tagalong/internal/node/reuse"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/shared"
+	"tagalong/internal/node/state"
+	"tagalong/internal/session"
+)
+
+// Places answers a lane's questions about where groups are, or should be. It is called while the lane runs.
+type Places interface {
+	route.Places
+	copies.Places
+	// SeatsForLoad gives the first seats of a group that is loaded in bulk, or nil for the usual.
+	SeatsForLoad() []state.SeatID
+	// Stranded finds out whether a group can never have a quorum again.
+	Stranded(group state.Group, done func(stranded bool))
+}
+
+// Node is all that a lane is given of its node.
+type Node struct {
+	shared.View
+	Catalog    *catalog.View
+	Locator    *locate.View
+	Planner    *placement.Planner
+	Places     Places
+	Natives    map[string]invoke.Native
+	Prefetcher env.Prefetcher // may be nil
+}
+
+// Limits are a lane's share of its node's.
+type Limits struct {
+	Routes, InFlight, LeastIndexed int
+	IntakeBytes, WaitingBytes      int
+	ResidentBytes, IndexBytes      int64
+	Copies                         copies.Limits
+}
+
+// Lane is used only within turns.
+type Lane struct {
+	shared.View
+	Intake  *intake.Queue
+	Router  *route.Router
+	Copies  *copies.Keeper
+	Groups  *groups.Server
+	Invoker *invoke.Invoker
+	Table   *core.Table
+
+	// Detour is what its clients' calls lose on their way to this node.
+	Detour time.Duration
+
+	catalog    *catalog.View
+	where      Places
+	door       *door
+	places     intake.Pool // for clients' calls in flight, but for watches
+	audiences  audiences
+	tokens     session.Codec
+	trips      reuse.Stack[trip]
+	rooms      route.Rooms // for approaches
+	unfinished bool        // Attend has left work for the next turn
+}
+
+// New opens a lane's groups.
+func New(n Node, limits Limits) *Lane {
+	l := &Lane{View: n.View, catalog: n.Catalog, where: n.Places, Router: route.New(n.View, limits.Routes), Table: core.NewTable(n.View, limits.ResidentBytes)}
+	l.Invoker = &invoke.Invoker{View: n.View, Catalog: n.Catalog, Natives: n.Natives, Indexes: index.New(l.Table.Store, limits.LeastIndexed, limits.IndexBytes)}
+	l.Table.Prefetcher = n.Prefetcher
+	l.Groups = groups.New(l.Table, l.Router, l.Invoker, n.Planner, n.Locator, limits.WaitingBytes)
+	l.Groups.Repairs.AskStranded = n.Places.Stranded
+	l.Copies = copies.New(l.Router, l.Table.Store, l.Invoker, n.Places, limits.Copies)
+	l.Table.Copies, l.Router.Places, l.rooms.Router = l.Copies, n.Places, l.Router
+	l.openDoor(limits)
+	return l
+}
+
+// Deliver handles the messages that have come.
+func (l *Lane) Deliver() { l.Links.Deliver() }
+
+// Settle takes all of the lane's input, and runs its deferred work until none is left.
+func (l *Lane) Settle() {
+	l.Deliver()
+	for l.Drain() || !l.Guard.Condemned() && l.Intake.Serve() || l.Table.Flush() {
+	}
+}
+
+// Tick does the timed work.
+func (l *Lane) Tick() {
+	now := l.Now()
+	l.Table.Tick()
+	l.tickAudiences()
+	l.Router.Tick()
+	l.Groups.Tick()
+	l.Copies.Tick()
+	l.Invoker.Indexes.Tick(now)
+}
+
+// Attend does what can't wait for a tick: hedges, and a slice of each long job.
+func (l *Lane) Attend() {
+	l.Table.Hedge()
+	l.Copies.Hedge()
+	sweeping, checking, resuming := l.Groups.Sweep(), l.Table.Check(), l.Router.Resume()
+	l.unfinished = sweeping || checking || resuming
+}
+
+// EndTurn makes the turn's last writes.
+func (l *Lane) EndTurn() {
+	if l.Table.OverBudget() {
+		l.Table.Evict()
+	}
+	l.Table.Store.Save()
+	l.unfinished = l.Intake.EndTurn() || l.unfinished
+}
+
+// Unfinished reports whether the lane needs another turn at once.
+func (l *Lane) Unfinished() bool { return l.unfinished }
+
+// OnVerdict hears that a peer has been found up or down.
+func (l *Lane) OnVerdict(peer member.ID, up bool) {
+	if up {
+		l.Groups.OnUp(peer)
+		return
+	}
+	l.Router.OnDown(peer)
+	l.Groups.OnDown(peer)
+}
+
+// Send is the router's, for the node's own calls: done is called outside the lane.
+func (l *Lane) Send(c *route.Call, options route.Options, done func(*route.Answer)) {
+	l.Router.Send(c, options, func(a *route.Answer) { l.Outside(func() { done(a) }) })
+}
+
+// Consult is the same for the directory.
+func (l *Lane) Consult(method string, request *directory.Request, timeout time.Duration, done func(*directory.Entry, *call.Error)) {
+	l.Router.Consult(method, request, timeout, func(entry *directory.Entry, err *call.Error) { l.Outside(func() { done(entry, err) }) })
+}

@@ -1,0 +1,100 @@
+package liveness
+
+import (
+	"time"
+
+	"tagalong/internal/member"
+)
+
+// opinions are the methods of a Detector that change nothing.
+type opinions interface {
+	Up(member.ID) bool
+	Steady(member.ID) bool
+	Doubtful(member.ID) bool
+	InDoubt() bool
+	Lost(member.ID) bool
+	Full(member.ID) bool
+	Down() []string
+	Isolated() bool
+	IsolatedFor() time.Duration
+	Resting() bool
+
+	RoundTrip(member.ID) time.Duration
+	Patience(member.ID) time.Duration
+	Slack() time.Duration
+	HedgeGrace() time.Duration
+	Slow(member.ID) bool
+	Timely(member.ID) bool
+	Spare(member.ID) bool
+
+	Diverting(member.ID) bool
+	DivertedLately(member.ID) bool
+	Shunned(member.ID) bool
+
+	TimeKnown() bool
+	AwaitsTime() bool
+}
+
+// A View is a lane's access to the Detector. What the lane suspects and measures waits here until it is merged.
+type View struct {
+	opinions
+	detector *Detector
+	pauses   pauses
+
+	probed, followed     []member.ID
+	answers              []answerTime
+	wantsPoll, urgesPoll bool
+}
+
+type answerTime struct {
+	from member.ID
+	took time.Duration
+}
+
+// NewView makes a lane's view.
+func (d *Detector) NewView() *View {
+	v := &View{opinions: d, detector: d}
+	v.watchClocks()
+	return v
+}
+
+// Merge acts on what a lane has found.
+func (d *Detector) Merge(v *View) {
+	for _, id := range v.probed {
+		d.Probe(id)
+	}
+	for _, id := range v.followed {
+		d.follow(id)
+	}
+	for _, a := range v.answers {
+		d.noteAnswer(a.from, a.took)
+	}
+	d.polls.wanted, d.polls.urgent = d.polls.wanted || v.wantsPoll, d.polls.urgent || v.urgesPoll
+	v.probed, v.followed, v.answers, v.wantsPoll, v.urgesPoll = v.probed[:0], v.followed[:0], v.answers[:0], false, false
+}
+
+// Probe has the node find out whether a peer is up.
+func (v *View) Probe(id member.ID) { v.probed = append(v.probed, id) }
+
+// Follow has this node warned if a peer falls silent in the next few seconds. It is cheap to repeat.
+func (v *View) Follow(id member.ID) { v.followed = append(v.followed, id) }
+
+// NoteAnswer hears how long a peer has kept a call waiting.
+func (v *View) NoteAnswer(id member.ID, took time.Duration) {
+	v.answers = append(v.answers, answerTime{id, took})
+}
+
+// Time is the cluster's time, as this node knows it.
+func (v *View) Time() time.Time { return v.detector.corrected(v.detector.turns.Clock.Wall()) }
+
+// Regional reports whether this node is one.
+func (v *View) Regional() bool { return v.detector.Regional }
+
+// Verdicts counts the times that a peer has been found down.
+func (v *View) Verdicts() uint64 { return v.detector.Verdicts }
+
+// Neighbours lists this node's, nearest first.
+func (v *View) Neighbours() []member.ID { return v.detector.Geography.Neighbours() }
+
+// Between is the expected round trip between two nodes.
+func (v *View) Between(a, b member.ID) time.Duration { return v.detector.Geography.RoundTrip(a, b) }

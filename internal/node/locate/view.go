@@ -1,0 +1,32 @@
+package locate
+
+import (
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
+)
+
+// A View is a lane's access to the Locator, which acts once the lane has run.
+type View struct {
+	locator *Locator
+	lane    *turn.Agenda
+}
+
+// NewView makes a lane's view.
+func (l *Locator) NewView(lane *turn.Agenda) *View { return &View{l, lane} }
+
+// Announce is that of Locator.
+func (v *View) Announce(group state.Group, personal bool) {
+	v.lane.Outside(func() { v.locator.Announce(group, personal) })
+}
+
+// Summon is that of Locator.
+func (v *View) Summon(player string, entry member.ID, caller call.Caller) {
+	v.lane.Outside(func() { v.locator.Summon(player, entry, caller) })
+}
+
+// SummonFrom is that of Locator.
+func (v *View) SummonFrom(node member.ID, player string, caller call.Caller) {
+	v.lane.Outside(func() { v.locator.SummonFrom(node, player, caller) })
+}

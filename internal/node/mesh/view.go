@@ -1,0 +1,32 @@
+package mesh
+
+import (
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/shared"
+)
+
+// NewView makes a lane's view. The caller sets its port's Overtaken.
+func (m *Mesh) NewView() shared.View {
+	v := shared.View{Agenda: m.NewAgenda(), Self: m.Self, Links: m.Links.NewPort(), Health: m.Health.NewView(), Guard: m.Guard.NewView()}
+	v.Links.Admit = v.Guard.Admits
+	return v
+}
+
+// Merge takes a lane's output. The guard's comes first, since a frame may leave with any of the rest.
+func (m *Mesh) Merge(v *shared.View) {
+	if !mutant.On("a lane's claims are merged after the sync has started") {
+		m.Guard.Merge(v.Guard)
+	}
+	m.Health.Merge(v.Health)
+	m.Links.Merge(v.Links)
+	m.Turns.Merge(v.Agenda)
+}
+
+// EndTurn starts the turn's sync, if one is due. The lane's output must have been merged, since its writes rely on that.
+func (m *Mesh) EndTurn(v *shared.View) {
+	m.Guard.Save()
+	m.Sync()
+	if mutant.On("a lane's claims are merged after the sync has started") {
+		m.Guard.Merge(v.Guard)
+	}
+}

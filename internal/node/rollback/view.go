@@ -1,0 +1,155 @@
+package rollback
+
+import (
+	"tagalong/internal/member"
+	"tagalong/internal/node/frames"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
+)
+
+// knowledge is the methods of a Guard that change nothing.
+type knowledge interface {
+	Retired(id member.ID, incarnation uint32) bool
+	Lost(id member.ID, incarnation uint32) bool
+	Losses() uint64
+	SharesWith(member.ID) bool
+	Awaited() []string
+
+	Excuse(member.ID) Excuse
+	Attests(state.SeatID, Excuse) bool
+	MayPromiseEarly() bool
+	ForgottenPromises() []Claim
+
+	Breaks() uint32
+	BreaksAt(catalog uint64) (count uint32, known bool)
+	WholeAtStop(confirmed uint32) bool
+	SurveyDue() bool
+	Lineage() uint64
+	LineageInDoubt() bool
+}
+
+// A View is a lane's access to the Guard. What the lane relies on waits here, and must be merged
+// before the lane's messages leave, before a sync starts, and before the guard testifies to anyone.
+type View struct {
+	knowledge
+	guard     *Guard
+	witnessed turn.Mark
+
+	witnesses []frames.Sender
+	unheeded  []frames.Sender
+	claims    []markedClaim
+	promises  []markedClaim
+	met       []state.SeatID
+	asked     []member.ID
+	surveyed  bool
+	condemned string // the reason
+}
+
+type markedClaim struct {
+	Claim
+	mark turn.Mark
+}
+
+// NewView makes a lane's view.
+func (g *Guard) NewView() *View { return &View{knowledge: g, guard: g} }
+
+// Merge takes on what a lane relies on.
+func (g *Guard) Merge(v *View) {
+	for _, from := range v.witnesses {
+		g.witness(from)
+	}
+	for i := range v.claims {
+		g.claim(&v.claims[i].Claim, v.claims[i].mark)
+	}
+	for i := range v.promises {
+		g.promiseEarly(&v.promises[i].Claim, v.promises[i].mark)
+	}
+	for _, seat := range v.met {
+		g.meet(seat.Node, seat.Incarnation)
+	}
+	for _, id := range v.asked {
+		g.VouchedBy(id)
+	}
+	for _, from := range v.unheeded { // last, since it may testify
+		g.heed(from)
+	}
+	v.witnesses, v.claims, v.promises = v.witnesses[:0], v.claims[:0], v.promises[:0]
+	v.met, v.asked, v.unheeded = v.met[:0], v.asked[:0], v.unheeded[:0]
+	if v.surveyed {
+		g.endSurvey()
+	}
+	if v.condemned != "" {
+		g.OnOldDisk(v.condemned)
+	}
+	v.surveyed = false
+}
+
+// Incarnation is this disk's, or zero until the node has joined.
+func (v *View) Incarnation() uint32 { return v.guard.Incarnation }
+
+// Leaving reports whether the node has called the roll, and will stop.
+func (v *View) Leaving() bool { return v.guard.Leaving }
+
+// Introduced is that of Guard.
+func (v *View) Introduced() bool { return v.guard.introduced() }
+
+// Admits reports whether a sender's votes count.
+func (v *View) Admits(from frames.Sender) bool {
+	admitted, news := v.guard.judge(from)
+	if news {
+		v.unheeded = append(v.unheeded, from)
+	}
+	return admitted
+}
+
+// Meet remembers, for later runs, that a peer votes in a group with this node, and reports whether it has vouched or been retired.
+func (v *View) Meet(id member.ID, incarnation uint32) bool {
+	g := v.guard
+	stranger, awaited := id != g.self && !g.peers.Peek(id).met, g.awaits(id, incarnation)
+	if stranger {
+		v.witnessed = g.turns.Unsynced()
+	}
+	if stranger || awaited {
+		v.met = append(v.met, state.SeatID{Node: id, Incarnation: incarnation})
+	}
+	return !awaited
+}
+
+// VouchedBy reports whether the peer has found nothing wrong with this disk, and has it asked if it has yet to.
+func (v *View) VouchedBy(id member.ID) bool {
+	vouched := v.guard.hasVouched(id)
+	if !vouched {
+		v.asked = append(v.asked, id)
+	}
+	return vouched
+}
+
+// Witness stores how far the sender's disk had got. Whatever relies on its message must await Witnessed.
+func (v *View) Witness(from frames.Sender) {
+	g := v.guard
+	if t := &g.peers.Peek(from.ID).testimony; from.ID != g.self && (from.Incarnation > t.incarnation || from.Synced > t.mark) {
+		v.witnesses, v.witnessed = append(v.witnesses, from), g.turns.Unsynced()
+	}
+}
+
+// Witnessed is the mark that covers all testimony.
+func (v *View) Witnessed() turn.Mark { return max(v.witnessed, v.guard.witnessed) }
+
+// Claim keeps a claim, with this turn's writes, until there is testimony that the seat's disk has reached a mark.
+func (v *View) Claim(claim Claim, until turn.Mark) {
+	v.claims, v.witnessed = append(v.claims, markedClaim{claim, until}), v.guard.turns.Unsynced()
+}
+
+// PromiseEarly comes before the lane tells of a promise that the disk will hold only from a mark.
+func (v *View) PromiseEarly(promise Claim, mark turn.Mark) {
+	v.promises = append(v.promises, markedClaim{promise, mark})
+}
+
+// EndSurvey says that all idle seats have been confirmed.
+func (v *View) EndSurvey() { v.surveyed = true }
+
+// Condemn has the node give up its disk.
+func (v *View) Condemn(reason string) { v.condemned = reason }
+
+// Condemned reports whether the lane has called Condemn.
+func (v *View) Condemned() bool { return v.condemned != "" }

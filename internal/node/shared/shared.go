@@ -1,0 +1,19 @@
+// Package shared is what a lane sees of its node's mesh.
+package shared
+
+import (
+	"tagalong/internal/member"
+	"tagalong/internal/node/frames"
+	"tagalong/internal/node/liveness"
+	"tagalong/internal/node/rollback"
+	"tagalong/internal/node/turn"
+)
+
+// A View belongs to one lane, and each of the lane's parts embeds it. Its reads change nothing, and its writes are the lane's output.
+type View struct {
+	*turn.Agenda
+	Self   member.ID
+	Links  *frames.Port
+	Health *liveness.View
+	Guard  *rollback.View
+}

@@ -1,0 +1,165 @@
+package turn
+
+import (
+	"time"
+
+	"tagalong/internal/env"
+)
+
+// An Agenda is what one lane, or the rest of the node, has put off, and what it wants of the next sync. It only reads the marks.
+type Agenda struct {
+	*env.Env
+	Run   uint64 // random, and never zero
+	Fresh bool   // the disk had never been used
+
+	turns         *Turns
+	reading       *reading
+	later         []task
+	outside       []task
+	next, current []func() // awaiting the sync to come, and the one in flight
+	wishes
+}
+
+// reading is the last of the clock.
+type reading struct {
+	now   time.Duration
+	timed bool
+}
+
+type wishes struct {
+	wanted   bool
+	owed     bool          // a sync is wanted, at leisure
+	wantedAt time.Duration // of a sync that has been put off briefly, or zero
+
+	gaplessUntil                   time.Duration
+	alert, reserve, endReservation bool // see urgent.go
+}
+
+// task is one of two kinds of callback, so that neither needs wrapping.
+type task struct {
+	run     func()
+	succeed func(ok bool)
+}
+
+// NewAgenda makes a lane's agenda.
+func (t *Turns) NewAgenda() *Agenda {
+	a := &Agenda{Env: t.Env, Run: t.Run, Fresh: t.Fresh, turns: t, reading: t.reading}
+	t.agendas = append(t.agendas, a)
+	return a
+}
+
+// Merge takes on a lane's wishes, and the work that it has left for outside.
+func (t *Turns) Merge(a *Agenda) {
+	t.wanted, t.owed, t.wantedAt = t.wanted || a.wanted, t.owed || a.owed, Sooner(t.wantedAt, a.wantedAt)
+	t.gaplessUntil = max(t.gaplessUntil, a.gaplessUntil)
+	t.mergeUrgency(&a.wishes)
+	t.later = append(t.later, a.outside...)
+	clear(a.outside)
+	a.outside, a.wishes = a.outside[:0], wishes{}
+}
+
+// Outside runs f in this turn, while no lane runs, so that it may change what lanes share.
+func (a *Agenda) Outside(f func()) { a.outside = append(a.outside, task{run: f}) }
+
+// CurrentPace is the node's Pace.
+func (a *Agenda) CurrentPace() time.Duration { return a.turns.Pace }
+
+// UsualSync is the node's SyncTime.
+func (a *Agenda) UsualSync() time.Duration { return a.turns.SyncTime }
+
+// Swamped reports whether new writes should wait for the disk, and if so asks for a sync.
+// A write is in memory several times over on its way there.
+func (a *Agenda) Swamped() bool {
+	swamped := a.turns.MaxUnsynced > 0 && a.turns.bytes.written-a.turns.bytes.synced > a.turns.MaxUnsynced
+	a.wanted = a.wanted || swamped
+	return swamped
+}
+
+// Now is the monotonic time, read no earlier than the last Arrive.
+func (a *Agenda) Now() time.Duration {
+	if !a.reading.timed {
+		a.reading.now, a.reading.timed = a.Clock.Now(), true
+	}
+	return a.reading.now
+}
+
+// Arrive makes the next Now read the clock. Whatever judges a call's freshness needs a time from after the call came.
+func (a *Agenda) Arrive() { a.reading.timed = false }
+
+// Succeed is Later for done(true).
+func (a *Agenda) Succeed(done func(ok bool)) { a.later = append(a.later, task{succeed: done}) }
+
+// Later runs f in this turn, once the present work has returned.
+func (a *Agenda) Later(f func()) { a.later = append(a.later, task{run: f}) }
+
+// Drain runs what Later has queued, and reports whether there was any.
+func (a *Agenda) Drain() bool {
+	worked := len(a.later) > 0
+	for i := 0; i < len(a.later); i++ {
+		if next := a.later[i]; next.run != nil {
+			next.run()
+		} else {
+			next.succeed(true)
+		}
+	}
+	clear(a.later)
+	a.later = a.later[:0]
+	return worked
+}
+
+// Dirty asks for a sync, and gives the mark that will cover this turn's writes.
+func (a *Agenda) Dirty() Mark {
+	a.wanted = true
+	return a.Unsynced()
+}
+
+// DirtyLazily is Dirty for writes that can wait.
+func (a *Agenda) DirtyLazily() Mark {
+	a.owed = true
+	return a.Unsynced()
+}
+
+// Hurry asks for a sync now, if the mark still needs one.
+func (a *Agenda) Hurry(mark Mark) { a.wanted = a.wanted || mark > a.turns.issued }
+
+// Grace is how long a sync is put off when its caller has so much time to spare, in the hope of sharing it with another's.
+func Grace(spare time.Duration) time.Duration {
+	const least, most = 1500 * time.Microsecond, 5 * time.Millisecond
+	if spare < least {
+		return 0
+	}
+	return min(spare, most)
+}
+
+// HurrySparing is Hurry for a caller who must wait so much longer for some other node in any case.
+func (a *Agenda) HurrySparing(mark Mark, spare time.Duration) {
+	if grace := Grace(spare); grace == 0 {
+		a.Hurry(mark)
+	} else if at := a.Now() + grace; mark > a.turns.issued && (a.wantedAt == 0 || at < a.wantedAt) {
+		a.wantedAt = at
+	}
+}
+
+// Unsynced is Dirty for writes that need no sync until something awaits them.
+func (a *Agenda) Unsynced() Mark { return a.turns.issued + 1 }
+
+// Synced is the highest mark that is durable.
+func (a *Agenda) Synced() Mark { return a.turns.synced }
+
+// Await runs f once the mark is durable, which may be at once.
+func (a *Agenda) Await(mark Mark, f func()) {
+	a.Hurry(mark)
+	a.AwaitLazily(mark, f)
+}
+
+// AwaitLazily is Await for work that can wait.
+func (a *Agenda) AwaitLazily(mark Mark, f func()) {
+	switch {
+	case mark <= a.turns.synced:
+		f()
+	case mark <= a.turns.issued:
+		a.current = append(a.current, f)
+	default:
+		a.next, a.owed = append(a.next, f), true
+	}
+}
