@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -22,8 +23,8 @@ var layers = []layer{
 	{"tests", "audit e2e tools/localtest tools/webtest", ""},
 	{"tools", "tools/operate tools/replay tools/bench tools/bulk examples clients", "launcher client archives build model guest sockets contracts"},
 	{"launcher", "tools/local", "process client model guest policy contracts"},
-	{"simulator", "tools/sim cmd/simulate", "model node formats tokens policy sandbox guest contracts entries"},
-	{"process", "server server/store server/transport server/loop server/pki", "api node policy sandbox guest sockets crew contracts"},
+	{"simulator", "tools/sim cmd/simulate", "model node lane calls shared formats tokens policy sandbox guest contracts entries"},
+	{"process", "server server/store server/transport server/loop server/pki", "api node shared policy sandbox guest sockets crew contracts"},
 	{"api", "api api/console", "client archives sockets crew contracts"},
 	{"sockets", "eager", ""},
 	{"crew", "crew", ""},
@@ -34,12 +35,15 @@ var layers = []layer{
 	{"sandbox", "sandbox sandbox/wasm sandbox/quickjs", "crew contracts entries"},
 	{"guest", "guest samples", "entries"},
 	{"index", "node/index", "formats contracts entries"},
-	{"formats", "node/state node/keyspace", "tokens contracts entries"},
+	{"formats", "node/state node/keyspace node/directory node/minted", "tokens contracts entries"},
 	{"tokens", "session wire", "contracts"},
 	{"policy", "node/placement", "contracts"},
-	{"contracts", "call env function member service version node/mutant node/intake", "entries"},
+	{"contracts", "call env function member service version node/mutant node/intake node/reuse", "entries"},
 	{"entries", "guest/entry", ""},
-	{"node", "", "index formats tokens policy contracts"},
+	{"lane", "node/lane node/core node/paxos node/groups node/copies node/invoke", "calls shared index formats tokens policy contracts"},
+	{"calls", "node/route", "shared formats tokens contracts"}, // a lane's too, but the catalog makes calls
+	{"shared", "node/shared node/frames node/liveness node/rollback node/turn node/mesh node/catalog node/locate", "calls formats tokens contracts"},
+	{"node", "", "lane calls shared index formats tokens policy contracts"},
 }
 
 // The node must get the world from its Env, or the simulator could not replay it.
@@ -74,11 +78,28 @@ func TestImportsGoOneWay(t *testing.T) {
 				if to := layerOf(own); to != from && !slices.Contains(strings.Fields(from.uses), to.name) {
 					t.Errorf("%s, of the %s layer, imports %s, of the %s layer", path, from.name, own, to.name)
 				}
-			} else if slices.Contains([]string{"node", "index", "formats", "tokens", "policy"}, from.name) && (slices.Contains(worldly, imported) || slices.Contains(worldly, filepath.Dir(imported))) {
+			} else if slices.Contains([]string{"node", "lane", "calls", "shared", "index", "formats", "tokens", "policy"}, from.name) && (slices.Contains(worldly, imported) || slices.Contains(worldly, filepath.Dir(imported))) {
 				t.Errorf("%s must be deterministic, but imports %s", path, imported)
 			}
 		}
 		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A lane gets the shared parts only as views, which hide them. So it is enough that it can neither name nor make one.
+func TestALaneSeesOnlyViews(t *testing.T) {
+	part := regexp.MustCompile(`node/mesh"|\b(frames\.(Links|Peers|New)|liveness\.(Detector|New)|rollback\.(Guard|New)|turn\.(Turns|New)|catalog\.(Catalog|Open)|locate\.(Locator|New))\b`)
+	root := os.DirFS(localtest.Root())
+	err := fs.WalkDir(root, "internal/node", func(path string, _ fs.DirEntry, err error) error {
+		if layer := layerOf(path).name; (layer == "lane" || layer == "calls") && !strings.HasSuffix(path, "_test.go") {
+			if source, _ := fs.ReadFile(root, path); part.Match(source) {
+				t.Errorf("%s is part of a lane, and names %s", path, part.Find(source))
+			}
+		}
+		return err
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -39,3 +39,11 @@ func (h *header) Code(c *wire.Coder) {
 	wire.Uint(c, &h.strain)
 	wire.Uint(c, &h.promise)
 }
+
+// MessagesOf gives what follows a frame's header.
+func MessagesOf(frame []byte) []byte {
+	c := wire.Reading(frame)
+	new(header).Code(&c)
+	messages, _ := c.Rest()
+	return messages
+}

@@ -111,7 +111,9 @@ func (d *Detector) DiskStall() time.Duration {
 }
 
 // Up reports whether a node is believed to be in reach.
-func (d *Detector) Up(id member.ID) bool { return id == d.self || !d.isolated && !d.peers.Peek(id).down }
+func (d *Detector) Up(id member.ID) bool {
+	return id == d.self || !d.isolated && !d.peers.Peek(id).down
+}
 
 // Steady is Up, for long enough that the node knows which groups it still owns.
 func (d *Detector) Steady(id member.ID) bool {
