@@ -114,9 +114,9 @@ func (s *shift) yield(now time.Duration) {
 	if q.unlock(); greedy || !outranks {
 		giveWay()
 	}
-	// If others took the core, more may want it, and a greedy call asks again at once.
+	// If others took the core, more may want it, and a greedy call soon asks again.
 	if s.resume(); greedy {
-		s.until = now + quantum
+		s.until = max(now+quantum, s.since+quantum/4)
 	}
 }
 

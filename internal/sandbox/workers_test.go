@@ -78,13 +78,13 @@ func TestACheapCallDoesNotResetADearOnesMemory(t *testing.T) {
 	}
 }
 
-func TestAfterGivingWayOnlyADearCallDoesSoAgainAtOnce(t *testing.T) {
+func TestAfterGivingWayOnlyADearCallSoonDoesSoAgain(t *testing.T) {
 	for _, dear := range []bool{false, true} {
 		s := (&queue{workers: 1, room: usualMemoryBytes}).work(t, jobOf("f", "ann"))
 		s.queue.next()
 		back := monotonic()
 		s.dear, s.since = dear, back-time.Second // as if others had had its core for so long
-		if s.yield(s.since); s.mustYield(back) != dear || s.since < back {
+		if s.yield(s.since); s.mustYield(s.since+quantum/2) != dear || s.mustYield(s.since+quantum/8) || s.since < back {
 			t.Errorf("dear is %v, and back at %v its quantum is from %v to %v", dear, back, s.since, s.until)
 		}
 	}
