@@ -118,7 +118,7 @@ func (r *run) seedOne(ctx context.Context, s *step) error {
 	// A closed loop is slow by design. A hedge would double its work, and might bear the group in the wrong cell.
 	req.Timeout, req.Once = call.MaxTimeout/4, true
 	reply, err := s.caller().Call(ctx, req)
-	for began := time.Now(); client.CodeOf(err) == client.Overloaded && time.Since(began) < seedPatience && ctx.Err() == nil; {
+	for began := time.Now(); client.CodeOf(err) == client.Overloaded && r.worthRetrying(began) && ctx.Err() == nil; {
 		time.Sleep(rand.N(time.Second))
 		req.ID = reply.ID
 		reply, err = s.caller().Call(ctx, req)
@@ -133,9 +133,15 @@ func (r *run) seedOne(ctx context.Context, s *step) error {
 		reply, err = s.caller().Call(ctx, req)
 	}
 	if err == nil {
+		r.seededAt.Store(time.Now().UnixMilli())
 		r.ledger.seeded(s)
 	}
 	return err
+}
+
+// worthRetrying reports whether a refused call should go on trying. Among thousands, one may be unlucky for long while the others get through.
+func (r *run) worthRetrying(began time.Time) bool {
+	return min(time.Since(began), time.Since(time.UnixMilli(r.seededAt.Load()))) < seedPatience
 }
 
 // meter shows how far a batch of calls has come.
