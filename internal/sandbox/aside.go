@@ -48,13 +48,13 @@ func (r *Runner) setsAside(inv *function.Invocation, m *method, now time.Duratio
 	if m.usualTime < leastAside || r.cfg.Crew == nil {
 		return false
 	}
-	rationed := r.medium.spent(now) && r.cfg.Crew.HasCores() && r.forecast.expect(m, inv.Group.Name).weight == medium // else it would go to a worker
+	rationed := r.medium.spent(now) && r.cfg.Crew.HasCores() && r.forecast.expect(m, inv.Group.Name) == medium // else it would go to a worker
 	if !rationed && !r.cfg.Crew.Needed(crew.Pressed) {
 		return false
 	}
 	hot := inv.Write && r.noteWrite(inv, now) < hotFor
 	pays := m.usualTime > leastAside+leastPerKiB*time.Duration(min(inv.StateBytes, function.MostCopiedBytes)>>10)
-	if hot || !pays || !inv.MayStepAside || r.forecast.expect(m, inv.Group.Name).weight == heavy || m.barred(now) || r.aside.behind.Load() > int64(mostAside) {
+	if hot || !pays || !inv.MayStepAside || r.forecast.expect(m, inv.Group.Name) >= heavy || m.barred(now) || r.aside.behind.Load() > int64(mostAside) {
 		return false
 	}
 	inv.Aside = m.usualTime

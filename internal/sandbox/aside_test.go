@@ -100,7 +100,7 @@ func TestAMediumCallStepsAsideOnceTheTurnsShareIsSpent(t *testing.T) {
 	inv.Write = false
 	for _, debt := range []time.Duration{0, time.Hour} {
 		r.dear(inv, 4*leastAside)
-		r.forecast.note(r.method(inv), "g", guess{weight: medium})
+		r.forecast.note(r.method(inv), "g", medium)
 		if r.medium.spend(monotonic(), debt); r.stepsAside(inv) != (debt > 0) {
 			t.Errorf("with a debt of %v, stepping aside is %v", debt, debt == 0)
 		}

@@ -135,7 +135,7 @@ func (im *image) work(inv *function.Invocation, s *shift) report {
 	spares := &im.shelf.spares
 	done, in := im.attempt(spares.take(im, s.dear), run{inv: inv, shift: s}, min(usualMemoryBytes, spares.room))
 	if in != nil {
-		spares.give(im, in, s.dear || lengthOf(done) > leeway)
+		spares.give(im, in, s.dear || weigh(done, 0) == dear)
 	}
 	return done
 }

@@ -43,6 +43,12 @@ const (
 	lightTime = 250 * time.Microsecond
 )
 
+// A call of over dearFuel takes 2 ms or more. Workers count dearTime against it before it starts, which lets any cheaper one pass.
+const (
+	dearFuel = 2 * tryFuel
+	dearTime = 2 * leeway
+)
+
 // longTime is what a call that is more than light may usually take in a turn. A longer one holds up the votes of others,
 // and with cold caches often passes tryTime, and so runs twice.
 const longTime = 600 * time.Microsecond

@@ -23,8 +23,8 @@ type job struct {
 	done   func(function.Outcome)
 	queued time.Duration
 	room   int           // the memory that is set aside while it runs
-	left   time.Duration // of the time that it is expected to take
-	dear   bool          // that was more than the leeway
+	left   time.Duration // of dearTime
+	dear   bool          // as forecast
 
 	line                *line
 	flow                *flow

@@ -134,7 +134,7 @@ func (r *Runner) Try(inv *function.Invocation) (function.Outcome, bool) {
 	if r.medium.spent(start) {
 		bearable, fuel, limit = light, lightFuel, lightTime
 	}
-	if r.forecast.expect(m, inv.Group.Name).weight > bearable || m.barred(start) {
+	if r.forecast.expect(m, inv.Group.Name) > bearable || m.barred(start) {
 		return function.Outcome{}, false
 	}
 	clock, began := monotonic, start
@@ -167,7 +167,7 @@ func (r *Runner) conclude(m *method, inv *function.Invocation, done report, took
 	m.Runs++
 	m.noteTime(took)
 	m.Fuel, m.MostScanned = m.Fuel+uint64(done.fuel), max(m.MostScanned, uint64(done.scanned))
-	r.forecast.note(m, inv.Group.Name, guess{weigh(done, took), lengthOf(done)})
+	r.forecast.note(m, inv.Group.Name, weigh(done, took))
 	r.log(inv, done)
 }
 
@@ -177,8 +177,10 @@ func (r *Runner) Run(inv *function.Invocation, done func(function.Outcome)) {
 		r.runAside(inv, done)
 		return
 	}
-	length := r.forecast.expect(r.method(inv), inv.Group.Name).length
-	j := &job{inv: new(*inv), done: done, room: usualMemoryBytes, queued: monotonic(), left: length, dear: length > leeway}
+	j := &job{inv: new(*inv), done: done, room: usualMemoryBytes, queued: monotonic()}
+	if r.forecast.expect(r.method(inv), inv.Group.Name) == dear {
+		j.dear, j.left = true, dearTime
+	}
 	if r.use(inv.Code.Module) == nil {
 		r.Load(inv.Code.Module, func(error) { r.enqueue(j) }) // so that it holds no memory meanwhile; start deals with a failure
 	} else {

@@ -12,11 +12,14 @@ const (
 	light  weight = iota // within the turn, since a worker would cost the node as much
 	medium               // within the turn, while the node has time to spare
 	heavy                // on a worker
+	dear                 // on a worker that no cheaper call wants
 )
 
 // weigh goes by fuel where it can, since any call takes long if its caches are cold or the machine is busy.
 func weigh(done report, took time.Duration) weight {
 	switch fuel := done.fuel + done.unbilled; {
+	case fuel > dearFuel:
+		return dear
 	case done.large, fuel > tryFuel, fuel > lightFuel && took > longTime:
 		return heavy
 	case fuel > lightFuel:
@@ -27,8 +30,8 @@ func weigh(done report, took time.Duration) weight {
 
 // habit is what a method's calls have weighed lately, whatever their group.
 type habit struct {
-	varied bool       // some call was more than light
-	votes  [heavy]int // votes[w] rises with each call above w, and falls with each other
+	varied bool      // some call was more than light
+	votes  [dear]int // votes[w] rises with each call above w, and falls with each other
 }
 
 const maxVotes = 8
@@ -45,60 +48,38 @@ func (h *habit) note(w weight) {
 }
 
 func (h *habit) usual() (w weight) {
-	for w < heavy && h.votes[w] > maxVotes/2 {
+	for w < dear && h.votes[w] > maxVotes/2 {
 		w++
 	}
 	return w
 }
 
-// guess is what a call is expected to need.
-type guess struct {
-	weight weight
-	length time.Duration
-}
-
-// Lengths are coarse, and all long ones are alike: a guess only has to let cheap calls pass, and time that is really spent does the rest.
-const (
-	lengthUnit, unitFuel = 250 * time.Microsecond, 1_000_000
-	longestGuess         = 15 * lengthUnit
-)
-
-func lengthOf(done report) time.Duration {
-	return min(time.Duration((done.fuel+done.unbilled)/unitFuel)*lengthUnit, longestGuess)
-}
-
-// forecast remembers what each method last needed on each group, since a call's work grows with the keys that it visits.
+// forecast remembers what each method last weighed on each group, since a call's work grows with the keys that it visits.
 // It forgets as slots are taken by others, and a wrong guess costs only time.
 type forecast struct {
 	seed  maphash.Seed
-	slots [1 << 13]forecastSlot
+	slots [1 << 13]uint32 // a hash, with a weight in its last two bits
 }
 
-type forecastSlot struct {
-	tag    uint16
-	weight weight
-	units  uint8
-}
-
-func (f *forecast) slot(m *method, group string) (slot *forecastSlot, tag uint16) {
+func (f *forecast) slot(m *method, group string) (slot *uint32, tag uint32) {
 	hash := maphash.String(f.seed, group) ^ m.salt
-	return &f.slots[hash%uint64(len(f.slots))], uint16(hash>>48) | 1
+	return &f.slots[hash%uint64(len(f.slots))], uint32(hash>>32) &^ 3
 }
 
-func (f *forecast) expect(m *method, group string) guess {
+func (f *forecast) expect(m *method, group string) weight {
 	if !m.varied {
-		return guess{}
+		return light
 	}
-	if slot, tag := f.slot(m, group); slot.tag == tag {
-		return guess{slot.weight, time.Duration(slot.units) * lengthUnit}
+	if slot, tag := f.slot(m, group); *slot&^3 == tag {
+		return weight(*slot & 3)
 	}
-	return guess{m.usual(), min(m.usualTime, longestGuess)}
+	return m.usual()
 }
 
-func (f *forecast) note(m *method, group string, last guess) {
-	if m.note(last.weight); m.varied {
+func (f *forecast) note(m *method, group string, w weight) {
+	if m.note(w); m.varied {
 		slot, tag := f.slot(m, group)
-		*slot = forecastSlot{tag, last.weight, uint8(last.length / lengthUnit)}
+		*slot = tag | uint32(w)
 	}
 }
 

@@ -17,7 +17,7 @@ func (q *queue) work(t *testing.T, j *job) *shift {
 
 func dearJobOf(name, player string) *job {
 	j := jobOf(name, player)
-	j.inv.Group.Name, j.inv.Method, j.left = "square", "everyone", longestGuess
+	j.inv.Group.Name, j.inv.Method, j.left = "square", "everyone", dearTime
 	return j
 }
 
@@ -108,7 +108,7 @@ func TestOnePlayersBacklogHoldsUpNoOtherMemberOfItsCrowd(t *testing.T) {
 		} else if passed > 10 {
 			t.Fatal("it waits behind the hog")
 		}
-		q.charge(j, longestGuess)
+		q.charge(j, dearTime)
 		q.release(j)
 	}
 }
