@@ -33,13 +33,12 @@ func (n *Node) EndTurn() (wakeAt time.Duration) {
 	if n.condemned {
 		return now + time.Hour
 	}
-	n.settle()
+	n.settle((*lane.Lane).Settle)
 	if now >= n.nextTick() {
 		n.tick(now)
 	}
 	verdictAt := n.mesh.Health.Judge()
-	n.run((*lane.Lane).Attend)
-	n.settle()
+	n.settle((*lane.Lane).Attend)
 	n.run((*lane.Lane).EndTurn)
 	n.mesh.EndTurn(&n.lane.View)
 	if n.lane.Unfinished() {
@@ -55,9 +54,9 @@ func (n *Node) EndTurn() (wakeAt time.Duration) {
 }
 
 // settle runs the lane and the work outside it in turn, until neither has any. Frames leave last, so that they carry as much as they can.
-func (n *Node) settle() {
-	for {
-		if n.run((*lane.Lane).Settle); n.mesh.Drain() {
+func (n *Node) settle(first func(*lane.Lane)) {
+	for step := first; ; step = (*lane.Lane).Settle {
+		if n.run(step); n.mesh.Drain() {
 			continue
 		}
 		if n.condemned {

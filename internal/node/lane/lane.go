@@ -117,12 +117,13 @@ func (l *Lane) Tick() {
 	l.Invoker.Indexes.Tick(now)
 }
 
-// Attend does what can't wait for a tick: hedges, and a slice of each long job.
+// Attend is Settle, after what can't wait for a tick: hedges, and a slice of each long job.
 func (l *Lane) Attend() {
 	l.Table.Hedge()
 	l.Copies.Hedge()
 	sweeping, checking, resuming := l.Groups.Sweep(), l.Table.Check(), l.Router.Resume()
 	l.unfinished = sweeping || checking || resuming
+	l.Settle()
 }
 
 // EndTurn makes the turn's last writes.

@@ -50,12 +50,20 @@ func (t *Turns) NewAgenda() *Agenda {
 
 // Merge takes on a lane's wishes, and the work that it has left for outside.
 func (t *Turns) Merge(a *Agenda) {
+	if a.wishes != (wishes{}) || len(a.outside) > 0 {
+		t.merge(a)
+	}
+}
+
+func (t *Turns) merge(a *Agenda) {
 	t.wanted, t.owed, t.wantedAt = t.wanted || a.wanted, t.owed || a.owed, Sooner(t.wantedAt, a.wantedAt)
 	t.gaplessUntil = max(t.gaplessUntil, a.gaplessUntil)
 	t.mergeUrgency(&a.wishes)
-	t.later = append(t.later, a.outside...)
-	clear(a.outside)
-	a.outside, a.wishes = a.outside[:0], wishes{}
+	if a.wishes = (wishes{}); len(a.outside) > 0 {
+		t.later = append(t.later, a.outside...)
+		clear(a.outside)
+		a.outside = a.outside[:0]
+	}
 }
 
 // Outside runs f in this turn, while no lane runs, so that it may change what lanes share.
@@ -94,7 +102,9 @@ func (a *Agenda) Later(f func()) { a.later = append(a.later, task{run: f}) }
 
 // Drain runs what Later has queued, and reports whether there was any.
 func (a *Agenda) Drain() bool {
-	worked := len(a.later) > 0
+	if len(a.later) == 0 {
+		return false
+	}
 	for i := 0; i < len(a.later); i++ {
 		if next := a.later[i]; next.run != nil {
 			next.run()
@@ -104,7 +114,7 @@ func (a *Agenda) Drain() bool {
 	}
 	clear(a.later)
 	a.later = a.later[:0]
-	return worked
+	return true
 }
 
 // Dirty asks for a sync, and gives the mark that will cover this turn's writes.
