@@ -364,6 +364,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A late delete took a counter twice](late-delete-takes-counter-twice.md)
 - [A deploy's first attempt undid a later rollback](late-deploy-undoes-rollback.md)
 - [An abandoned restore's first request could stop a later restore](late-first-barrier-stops-later-restore.md)
+- [A large board never got its index](large-board-never-gets-its-index.md)
 - [A restore's hold came after its release](late-hold-stops-messages.md)
 - [Finishing a restore that was all but over emptied groups that it had kept](late-interrupted-restore-empties-live-function.md)
 - [A late local answer made TypeScript keep a write that was saved](late-local-answer-brings-write-back.md)

@@ -93,6 +93,42 @@ func TestARunThatKeepsAskingScansOnlyAtFirst(t *testing.T) {
 	}
 }
 
+func TestARunThatKeepsAskingStopsScanningEvenAFewKeys(t *testing.T) {
+	const keys, queries = UsualLeastKeys - 1, 5000
+	r := newCrowd(keys, 1<<30)
+	c := r.beside(1, nil)
+	for range queries {
+		c.ask(top("n/", 1))
+	}
+	if c.Close(); c.exerted > keys*queries/10 || r.bytes > 0 {
+		t.Errorf("it did the work of %d keys, and %d bytes are kept", c.exerted, r.bytes)
+	}
+}
+
+func TestABoardTooLargeForARunsOwnRoomGetsItsIndex(t *testing.T) {
+	for _, board := range []struct {
+		queries int // in each call
+		ends    int64
+	}{{scansFirst + 1, 0}, {1, 1 << 40}} {
+		r, all := newRig(UsualLeastKeys, 1<<30), writes{}
+		for i := range ownBytes / 1000 {
+			all[fmt.Sprintf("n/%01000d", i)] = entry.OfCount(int64(i), board.ends)
+		}
+		r.write(1, all)
+		var c *run
+		for range scansFirst + 2 {
+			c = r.beside(1, nil)
+			for range board.queries {
+				c.ask(top("n/", 3))
+			}
+			c.Close()
+		}
+		if c.exerted > 10 {
+			t.Errorf("%+v: the last call did the work of %d keys", board, c.exerted)
+		}
+	}
+}
+
 func TestWritesPayOnlyForAnIndexThatIsRead(t *testing.T) {
 	r := newCrowd(100, 1<<30)
 	readsOf := func(slot state.Slot, key string) int {

@@ -17,6 +17,8 @@ const (
 	ownBytes = 16 << 20
 	// scansAfterNoRoom come before the next attempt at a build.
 	scansAfterNoRoom = 64
+	// scansOfFewKeys come before a run builds even a small tree for itself. Scans cost no fuel, so a loop of them would last long.
+	scansOfFewKeys = 64
 )
 
 // Reader is the function.Index of one run.
@@ -115,7 +117,7 @@ func (r *Reader) open(span function.Span, o order) (*view, query.Scan) {
 	return nil, func(visit func([]byte, entry.Entry) bool) {
 		u.own = demand{scans: u.own.scans + 1}
 		span.Scan(func(key []byte, e entry.Entry) bool {
-			u.own.keys, u.own.treeBytes = u.own.keys+1, u.own.treeBytes+itemBytes+int64(len(key)+len(e.Bytes))
+			u.own.keys, u.own.treeBytes = u.own.keys+1, u.own.treeBytes+o.bytesOf(key, e)
 			return visit(key, e)
 		})
 	}
@@ -146,15 +148,18 @@ func (r *Reader) useOf(s subject, base state.Keys) *use {
 // shouldBuild lets one run build for all, and any that keeps asking for itself.
 func (r *Reader) shouldBuild(u *use) bool {
 	if u.own.scans != 0 {
-		return u.own.scans >= scansFirst && u.own.keys >= r.keeper.leastKeys
+		pays := u.own.scans >= scansFirst && u.own.keys >= r.keeper.leastKeys || u.own.scans >= scansOfFewKeys
+		return pays && u.own.treeBytes <= r.room(u) // a failure would put off the build for all, which has more room
 	}
 	return u.granted > 0
 }
 
+func (r *Reader) room(u *use) int64 { return min(u.granted+max(ownBytes-r.taken, 0), r.keeper.budget) }
+
 func (r *Reader) build(u *use, span function.Span, base state.Keys) {
 	span.Exert(buildPrice*max(u.earlier.keys, u.own.keys), 0)
 	span.Entries, span.Written = state.Values{Keys: base}.Entries, nil // at time zero nothing has ended
-	t, room := newTree(u.order), min(u.granted+max(ownBytes-r.taken, 0), r.keeper.budget)
+	t, room := newTree(u.order), r.room(u)
 	span.Scan(func(key []byte, e entry.Entry) bool {
 		t.apply(change{next: newItem(key, e)})
 		return t.bytes <= room

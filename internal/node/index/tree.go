@@ -48,6 +48,17 @@ const itemBytes = 112
 
 func (it item) bytes() int64 { return itemBytes + int64(len(it.pair)) }
 
+// bytesOf is what an entry adds to a tree.
+func (o order) bytesOf(key []byte, e entry.Entry) int64 {
+	bytes := itemBytes + int64(len(key)+len(e.Bytes))
+	if o.sortsByEndToo(e) {
+		return 2 * bytes
+	}
+	return bytes
+}
+
+func (o order) sortsByEndToo(e entry.Entry) bool { return o == byCount && e.Expires != 0 }
+
 func (it item) before(other item) bool {
 	switch {
 	case it.code != other.code:
@@ -116,7 +127,7 @@ func (t *tree) places(it item, visit func(in *items, it item)) {
 		visit(t.unsorted, it)
 		return
 	}
-	if visit(t.sorted, it); t.order == byCount && it.expires != 0 {
+	if visit(t.sorted, it); t.order.sortsByEndToo(it.entry()) {
 		it.code = uint64(it.expires)
 		visit(t.ending, it)
 	}
