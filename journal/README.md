@@ -385,6 +385,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A write that replaces megabytes of keys takes a small node past its memory](long-expiring-keys-pass-memory.md)
 - [Tests that had been loosened after they failed](loosened-tests.md)
 - [One lost group held up every rolling restart, and its last voter's removal](lost-group-blocks-status-wait-and-remove.md)
+- [After a lost packet, the generator dated replies too early](lost-packet-dates-replies-early.md)
 - [One lost session failed every call in flight](lost-session-fails-many-calls.md)
 - [A lost answer froze a watch for 10 s](lost-watch-answer-waits-for-window.md)
 - [A third removal waits for a node that is out (open)](remove-waits-for-dead-edge.md)

@@ -52,7 +52,7 @@ func (d *dialer) dial(ctx context.Context, network, address string) (net.Conn, e
 		return conn, nil
 	}
 	last, _ := d.arrivals.LoadOrStore(node, new(arrival))
-	s := &socket{Conn: conn, last: last.(*arrival), readable: make(chan struct{}, 1)}
+	s := &socket{Conn: conn, metronome: r.metronome, last: last.(*arrival), readable: make(chan time.Time, 1)}
 	conn.StampArrivals()
 	conn.Open(eager.Options{Direct: true, Unsent: func(int64) {}}) // the client bounds its calls under way
 	conn.Expect(false)
@@ -78,18 +78,23 @@ func (d *dialer) waited(node int, now time.Time) time.Duration {
 // socket is a connection whose data wakes nobody before the next beat.
 type socket struct {
 	*eager.Conn
-	readable chan struct{}
-	ending   atomic.Bool
-	last     *arrival
-	working  bool // it is one of that's readers; under its lock
-	closed   bool // the same
+	metronome *metronome
+	readable  chan time.Time // gives the next emptyAt
+	emptyAt   time.Time      // when it was last known to have nothing to read
+	ending    atomic.Bool
+	last      *arrival
+	working   bool // it is one of that's readers; under its lock
+	closed    bool // the same
 }
 
 func (s *socket) Readable(toEnd bool) {
 	if toEnd {
 		s.ending.Store(true)
 	}
-	ring(s.readable)
+	select {
+	case s.readable <- *s.metronome.polled.Load():
+	default:
+	}
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
@@ -98,7 +103,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		if s.noteRead(n > 0); !errors.Is(err, eager.ErrDry) {
 			return n, err
 		}
-		<-s.readable
+		s.emptyAt = <-s.readable
 		s.Expect(s.ending.Load())
 	}
 }
@@ -114,7 +119,8 @@ func (s *socket) noteRead(some bool) {
 	if s.working = some && !s.closed; s.working {
 		last.readers++
 		now := time.Now()
-		if at := now.Add(-s.Waited(now)); at.After(last.at) {
+		// A segment that waited behind a lost one keeps the stamp of its own arrival.
+		if at := now.Add(-min(s.Waited(now), now.Sub(s.emptyAt))); at.After(last.at) {
 			last.at = at
 		}
 	}

@@ -25,7 +25,8 @@ func beatFor(radio time.Duration) time.Duration {
 type metronome struct {
 	beat    time.Duration
 	alarm   *alarm
-	sockets *eager.Poller // nil on a system that has none, where each socket wakes its reader
+	sockets *eager.Poller             // nil on a system that has none, where each socket wakes its reader
+	polled  atomic.Pointer[time.Time] // the sockets have been told of all that came before this
 	airs    atomic.Pointer[[]*air]
 }
 
@@ -36,6 +37,7 @@ func newMetronome(radio time.Duration) (*metronome, error) {
 	}
 	m := &metronome{beat: beatFor(radio), alarm: alarm}
 	m.sockets, _ = eager.NewPoller()
+	m.polled.Store(new(time.Now()))
 	go m.keepTime()
 	return m, nil
 }
@@ -76,6 +78,7 @@ func (m *metronome) keepTime() {
 		for _, socket := range ready {
 			socket.Tell()
 		}
+		m.polled.Store(new(now))
 		for _, a := range airs {
 			ring(a.bell)
 		}
