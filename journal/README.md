@@ -137,6 +137,7 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 - [Making ordinary TypeScript fast](script-runtime.md)
 - [A hundred modules on one edge](many-modules.md)
 - [Sharing the turns and the workers](long-calls.md)
+- [A dear method beside cheap ones](dear-methods.md)
 - [Why Go's calls were later than TypeScript's](late-lists.md)
 - [The same limits on every node](same-limits.md)
 - [Ranking and searching in the host](ranked-reads.md)
