@@ -552,6 +552,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A second call to an unborn shard deposed its first owner](shard-birth-deposes-its-owner.md)
 - [An edge that had missed two removals ended directory shards](shard-born-on-removed-regionals.md)
 - [Players who put one key were locked out of a cut-off site](shared-key-locks-players-out-of-cut-off-site.md)
+- [Short-lived request records refused late calls, and lost local writes](short-lived-records-refuse-late-calls.md)
 - [Silent connections kept peers out](silent-connections-keep-peers-out.md)
 - [A WebSocket was closed while it sent a large argument](socket-cuts-slow-upload.md)
 - [A slow half of the clocks still took the date back after some restarts](slow-half-wins-after-restarts.md)

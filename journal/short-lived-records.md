@@ -1,5 +1,7 @@
 # Request records that are short-lived, and cheap to forget
 
+The batches have stayed. The short life [refused late calls, and was taken back](short-lived-records-refuse-late-calls.md).
+
 **Problem.** In 20 minutes of `commute`, CPU a call rose by 13 to 17%. Records were kept for ten minutes, so every copy of a busy group grew for that long,
 until four fifths of all copied bytes were records. From then on each follower read every forgotten record by itself, to count it out of its checksum:
 point reads of Pebble went from 0.6% of the nodes' CPU in minute 2 to 2.1% in minute 13.
@@ -32,7 +34,7 @@ It now sorts the changes and counts the last of each key. A map that was cleared
 
 ## What it costs
 
-A repeat after more than 68 s now gets 410 in any busy group, where only those with over 50,000 records gave it. So does a first attempt whose UUIDv7 is that old.
+A repeat after more than 68 s then got 410 in any busy group, where only those with over 50,000 records gave it. So did a first attempt whose UUIDv7 was that old.
 The promise was always 60 s. A site with a stream still keeps its group from forgetting what it hasn't seen.
 
 ## Wrong guesses

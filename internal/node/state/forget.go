@@ -8,12 +8,13 @@ import (
 // A look for old records costs each replica a seek of its disk, which is as dear as a call. So a group looks only when it can expect
 // a batch of them, or at its first write after a long pause. Times are in milliseconds.
 const (
-	keepUsually = 10 * 60_000 // a group's lastRecords
-	keepAtLeast = 68_000      // the others: a minute, on a clock that NTP may hurry by a tenth
-	lastRecords = 16
-	busyRecords = 48      // a group with fewer waits for a pause
-	MaxPinned   = 200_000 // that a causal site which is out may keep its group from forgetting
+	keepUsually = 10 * 60_000 // which is also how late a first attempt may come
+	keepAtLeast = 68_000      // a minute, on a clock that NTP may hurry by a tenth
+	manyRecords = 50_000      // a group with more keeps the oldest for the least time
+	busyRecords = 48          // a group with fewer waits for a pause
+	MaxPinned   = 200_000     // that a causal site which is out may keep its group from forgetting
 
+	smallBatch  = 25  // is worth a look once in keepAtLeast
 	steadyBatch = 128 // a hot group looks again when so many more are old
 	forgetBatch = 256
 	maxPassed   = 8192 // young records that a batch looks past; more than a player may write in keepAtLeast
@@ -21,18 +22,21 @@ const (
 	// Seconds' worth at once would stall the owner and overrun its tail.
 	drainTime  = 45_000
 	forgetPace = 2
+	lookSoon   = keepAtLeast / 8
 )
 
 // Forget drops a batch of the oldest records, if any are old enough both by the group's own age and by the time in their IDs.
 func (d *Draft) Forget(now int64) {
 	r := &d.Header.Requests
-	r.ForgetAt = min(r.ForgetAt, r.Age+keepAtLeast)
+	if r.Count > manyRecords {
+		r.ForgetAt = min(r.ForgetAt, r.Age+lookSoon)
+	}
 	paused := max(now-r.Newest, r.Newest-now) > keepUsually // an ID from the future may hide a pause
 	if r.Newest == 0 || r.Age < r.ForgetAt || !paused && r.bytes() < busyRecords*recordBytes {
 		return
 	}
 	before, absent := d.pinned()
-	l := look{header: &d.Header, now: now, before: before, youngest: -1, wait: keepAtLeast}
+	l := look{header: &d.Header, now: now, before: before, youngest: -1, wait: keepUsually}
 	d.Scan(timedKeys+bigEndian(uint64(r.Oldest) << 16)[:6], EndOfKeys, l.visit)
 	for _, key := range l.forgotten {
 		d.drop(key)
@@ -43,8 +47,13 @@ func (d *Draft) Forget(now int64) {
 			d.SetStream(&stream)
 		}
 	}
-	r.ForgetAt = r.Age + min(max(l.wait, forgetPace), keepAtLeast)
+	longest := max(keepAtLeast, keepUsually*smallBatch/int64(max(r.Count, smallBatch)))
+	r.ForgetAt = r.Age + min(max(l.wait, forgetPace), longest)
 }
+
+// awaitResends keeps the horizon where a lost site had pinned it. That site's clients hold the only copies of its local writes,
+// and send them again under their old IDs once they hear of the loss.
+func (r *Requests) awaitResends() { r.ForgetAt = r.Age + keepUsually }
 
 // look goes through records in the order of their IDs, and counts those that may be forgotten out of a header.
 type look struct {
@@ -68,7 +77,7 @@ func (l *look) visit(key, value []byte) bool {
 	record, ok := decodeRecord(value)
 	if !ok || record.Age >= l.before && !mutant.On("forget a young record") {
 		if l.passed++; l.passed == maxPassed {
-			l.wait = keepAtLeast / 8
+			l.wait = lookSoon
 		}
 		return l.passed < maxPassed
 	}
@@ -93,13 +102,13 @@ func (l *look) foresee(at int64, weight int) bool {
 	if l.ahead += weight; l.ahead < max(steadyBatch, l.passed) {
 		return true
 	}
-	l.wait = at + keepAtLeast - l.now
+	l.wait = at + l.header.Requests.keep() - l.now
 	return false
 }
 
 // keep is how long the oldest record is to stay.
 func (r *Requests) keep() int64 {
-	if r.bytes() > lastRecords*recordBytes {
+	if r.Count > manyRecords {
 		return keepAtLeast
 	}
 	return keepUsually

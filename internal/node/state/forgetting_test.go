@@ -33,18 +33,22 @@ func TestAPlayersGroupSeldomLooksForRecordsToForget(t *testing.T) {
 	}
 }
 
-func TestAGroupKeepsLittleMoreThanAMinuteOfRecordsAndForgetsThemInBatches(t *testing.T) {
-	for _, every := range []int64{10, 200, 1000, 3000, 20_000, 200_000} {
+func TestAGroupKeepsLittleMoreThanTenMinutesOfRecordsAndForgetsThemInBatches(t *testing.T) {
+	for _, every := range []int64{1, 10, 200, 1000, 3000, 20_000, 200_000} {
 		r, d := rand.New(rand.NewPCG(6, 6)), NewDraft(Header{}, stored{})
-		requests, minute := &d.Header.Requests, int32(keepAtLeast/every)
-		for range 3*minute + 1000 {
+		requests, owed := &d.Header.Requests, int32(max(keepAtLeast/every, min(keepUsually/every, manyRecords)))
+		var surge int32
+		if owed == manyRecords {
+			surge = owed + int32(lookSoon/every)
+		}
+		for range owed + 12_000 {
 			requests.Age += every
-			before, due := requests.Count, requests.ForgetAt
+			before, due, steady := requests.Count, requests.ForgetAt, requests.MintedHorizon > 0
 			d.Forget(year2030 + requests.Age)
-			if forgotten := before - requests.Count; requests.ForgetAt != due && requests.Age > 3*keepAtLeast && forgotten < 24 {
+			if forgotten := before - requests.Count; requests.ForgetAt > due && steady && forgotten < 24 {
 				t.Fatalf("with a write each %d ms, a look found %d records", every, forgotten)
 			}
-			if requests.Count > max(minute+min(minute, steadyBatch), busyRecords)+2 || requests.Count < min(before, max(minute, lastRecords*min(keepUsually/int32(every)/lastRecords, 1))) {
+			if requests.Count > max(owed+min(owed, steadyBatch), busyRecords, surge)+2 || requests.Count < min(before, owed) {
 				t.Fatalf("with a write each %d ms, %d records are kept", every, requests.Count)
 			}
 			d.Record(NewRequestID(year2030+requests.Age, r), Record{})
@@ -52,12 +56,12 @@ func TestAGroupKeepsLittleMoreThanAMinuteOfRecordsAndForgetsThemInBatches(t *tes
 	}
 }
 
-// Earlier releases kept ten minutes of records.
+// A site that is out leaves one.
 func TestABacklogIsForgottenAtAPace(t *testing.T) {
-	const every = 20
+	const every = 40
 	r, d := rand.New(rand.NewPCG(7, 7)), NewDraft(Header{}, stored{})
 	requests := &d.Header.Requests
-	for ; requests.Age < keepUsually; requests.Age += every {
+	for ; requests.Age < 2*keepUsually; requests.Age += every {
 		d.Record(NewRequestID(year2030+requests.Age, r), Record{})
 	}
 	for range 240 {
@@ -71,7 +75,7 @@ func TestABacklogIsForgottenAtAPace(t *testing.T) {
 			t.Fatalf("the records fell from %d to %d in a second", before, requests.Count)
 		}
 	}
-	if requests.Count > keepAtLeast/every+forgetBatch {
+	if requests.Count > keepUsually/every+forgetBatch {
 		t.Errorf("%d records are left after four minutes", requests.Count)
 	}
 }

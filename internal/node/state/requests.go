@@ -250,7 +250,7 @@ func (d *Draft) Record(id RequestID, record Record) {
 	r.Count++
 	if at, timed := id.time(); timed {
 		if r.Newest == 0 {
-			r.Oldest, r.ForgetAt = at, r.Age+keepAtLeast
+			r.Oldest, r.ForgetAt = at, r.Age+keepUsually
 		}
 		r.Oldest, r.Newest = min(r.Oldest, at), max(r.Newest, at, 1)
 	}

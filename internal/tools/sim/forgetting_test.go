@@ -8,9 +8,9 @@ import (
 	"tagalong/internal/call"
 )
 
-func TestABusyGroupAnswersRepeatsForAMinuteAndKeepsLittleMore(t *testing.T) {
+func TestABusyGroupAnswersRepeatsForTenMinutesAndKeepsLittleMore(t *testing.T) {
 	t.Parallel()
-	const writes, every, add = 600, 300 * ms, `{"key":"n","n":1}`
+	const writes, every, add = 600, 3 * time.Second, `{"key":"n","n":1}`
 	playOnce(t, causal, func(s *stage) {
 		g := s.asideAt(s.c)
 		var ids []string
@@ -27,7 +27,7 @@ func TestABusyGroupAnswersRepeatsForAMinuteAndKeepsLittleMore(t *testing.T) {
 			switch again := g.callWith("", g.owner, "add", add, id); {
 			case again.Err == nil && string(again.Result) == string(first[i].Result):
 				remembered++
-			case s.now-sent[i] < time.Minute:
+			case s.now-sent[i] < 10*time.Minute:
 				s.failf("after %v a repeat gets %s, %v", s.now-sent[i], again.Result, again.Err)
 			default:
 				s.mustGet(call.RequestExpired, again)
@@ -40,4 +40,44 @@ func TestABusyGroupAnswersRepeatsForAMinuteAndKeepsLittleMore(t *testing.T) {
 			s.failf("%d writes add up to %s, %v", writes, count.Result, count.Err)
 		}
 	})
+}
+
+// Its client may not hear of the loss for minutes, and holds the only copy.
+func TestALocalWriteCanBeSentAgainLongAfterItsSiteIsLost(t *testing.T) {
+	t.Parallel()
+	const mine = `{"key":"mine","n":1}`
+	playOnce(t, causal, func(s *stage) {
+		g := s.asideAt(s.c)
+		g.othersWrite(3 * time.Second)
+		heal := s.isolate(s.c)
+		g.othersWrite(3 * time.Second)
+		id := g.timedID(0)
+		local := g.writeLocally("add", mine, id)
+		g.othersWrite(11 * time.Minute)
+		s.c.replaceDisk(newDisk())
+		heal()
+		s.c.start()
+		g.othersWrite(7 * time.Minute)
+		s.mustGet(call.SessionLost, g.callWith(local.Session, s.owner, "count", `{"key":"mine"}`, ""))
+		s.mustWork(g.callWith("", s.owner, "add", mine, id).Err)
+		g.othersWrite(15 * time.Minute)
+		s.mustGet(call.RequestExpired, g.callWith("", s.owner, "add", mine, id))
+	})
+}
+
+// As that of a call which has waited out a tunnel, or of a phone whose clock is slow.
+func TestABusyGroupRunsAFirstAttemptWhoseIDIsMinutesOld(t *testing.T) {
+	t.Parallel()
+	playOnce(t, causal, func(s *stage) {
+		g := s.asideAt()
+		id := g.timedID(0)
+		g.othersWrite(9 * time.Minute)
+		s.mustWork(g.callWith("", s.owner, "add", `{"key":"n","n":1}`, id).Err)
+	})
+}
+
+func (g aside) othersWrite(span time.Duration) {
+	for end := g.now + span; g.now < end; g.pass(time.Second) {
+		g.mustWork(g.callWith("", g.owner, "put", `{"key":"k","value":"v"}`, g.timedID(0)).Err)
+	}
 }
