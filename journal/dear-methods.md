@@ -40,6 +40,7 @@ Greedy ones were afterwards given at least 125 µs, and the forecast was made co
 
 One pair of whole runs went the other way. TypeScript's unbounded `commute`, at 600 calls/s on `far-6-dense-2ms`, had the others 94.4% on time with the old sandbox, and 92.1% with the new.
 The machine was 61% busy for the first and 75% for the second, whose nodes took 15% more CPU. About half of the misses were in a cell that was out.
+With no dear method, and side by side, old and new were alike: 99.62 and 99.59% on time, at 1,409 and 1,424 µs a call, in TypeScript's `steady` at 450 calls/s.
 
 Quiet players beside the noisy player were 99.9% on time at 450 calls/s. Its limit of calls refuses nearly all of its own, and I could not reproduce the 77.8% of a large machine.
 
@@ -51,7 +52,7 @@ A worker's reset now skips the kernel's page map unless the call took a fault, a
 - **A length for each group, in steps of 0.25 ms.** It ranked calls that were alike. Seeding then failed as overloaded, and I blamed that, wrongly: it still failed.
   A busy edge refused most of the load, perhaps for having one worker fewer, and one call was refused for 30 s. The generator now goes on trying while other calls get through.
 - **A crowd's calls in one plain line.** One player with 60 in flight took its neighbours from 0.07 s to 1.4 s.
-- **Shares with no aging**, an older fault. A flow is born anew for each cheap call, before any that has run, so 24 closed loops kept a write of 7 ms waiting for 5 s.
+- **Shares with no aging**, an older fault. A flow is born anew for each cheap call, before any that has run, so 24 closed loops kept a write of 7 ms waiting for 5 s. It now takes under 0.2 s.
 
 ## What is left
 The excess of a dear method is refused only once calls have waited half a second, as [closed loops require](refusing-calls.md). Nodes that share a machine don't leave each other cores.
