@@ -8,7 +8,7 @@ import (
 
 // Receive handles a frame from an authenticated peer, and keeps it. Its messages about groups become the lane's input.
 func (n *Node) Receive(from string, frame []byte) {
-	if n.mesh.Merge(&n.lane.View); !n.condemned { // the frame may ask for testimony that a callback has left in the lane
+	if !n.condemned {
 		n.mesh.Arrive()
 		n.mesh.Links.Receive(from, frame)
 	}

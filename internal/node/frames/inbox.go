@@ -88,7 +88,7 @@ func (in *Inbox) Dispatch(from Sender, messages []byte) error {
 		if p := in.port; p != nil && p.handlers[e.Kind] != nil {
 			p.input, first = append(p.input, delivery{from, e, first}), false
 			continue
-		} else if p != nil && len(p.input) > 0 {
+		} else if p != nil {
 			if p.Overtaken(); !first && p.spoiled {
 				return nil // the port has reported it
 			}

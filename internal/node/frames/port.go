@@ -12,7 +12,7 @@ import (
 // A Port is a lane's end of the Links. Messages wait here on their way in and out, and nothing that a lane does with it changes the Links.
 type Port struct {
 	*Inbox
-	// Overtaken must have the input delivered and the output merged: a later message is about to be handled outside the lane.
+	// Overtaken must have the input delivered and the output merged: a later message, which may ask for testimony, is about to be handled outside the lane.
 	Overtaken func()
 
 	links   *Links
@@ -75,7 +75,11 @@ func (p *Port) SendBulk(to member.ID, msg wire.Message) { p.add(posting{to: to, 
 func (p *Port) Ring(to member.ID) { p.rung = append(p.rung, to) }
 
 func (p *Port) add(o posting, msg wire.Message) {
-	p.links.trace("->", o.to, msg)
+	way := "->"
+	if o.bulk {
+		way = "=>"
+	}
+	p.links.trace(way, o.to, msg)
 	before := len(p.encoded)
 	p.encoded = p.encoder.AppendMessage(p.encoded, msg)
 	o.bytes = len(p.encoded) - before

@@ -67,6 +67,9 @@ func (p *process) Learn(peer, address string) {
 // HasRoom is what a real network tells its node.
 func (p *process) HasRoom(string, int) bool { return !p.net.full }
 
+// fullFrameBytes is the size past which a node sends a frame at once.
+const fullFrameBytes = 256 << 10
+
 // Send is part of env.Network.
 func (p *process) Send(peer string, lane env.Lane, frame []byte) {
 	p.mustBeInTurn()
@@ -82,7 +85,9 @@ func (p *process) Send(peer string, lane env.Lane, frame []byte) {
 	p.bytesSent += int64(len(frame))
 	content, luck := kindsOf(wire.Update), 1.0
 	if lane == env.Prompt {
-		content, p.queued[peer] = p.queued[peer], 0
+		if content = p.queued[peer]; len(frame) <= fullFrameBytes { // a full one may leave some of a lane's output behind
+			p.queued[peer] = 0
+		}
 	} else {
 		p.bulkSent++
 	}
