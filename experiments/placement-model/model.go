@@ -14,8 +14,8 @@ const (
 	personalGroups = 4 // an inventory and three that are rarely called
 	groupBytes     = 4096
 	decideGap      = 100 * time.Millisecond
+	nearbyLasts    = 25 * time.Second
 	approachGap    = 60 // seconds
-	giveBackAfter  = 2 * time.Second
 )
 
 type group struct {
@@ -28,7 +28,11 @@ type group struct {
 	decided time.Duration
 	lender  int  // the owner that it was taken from, or -1
 	elected bool // and not called since
-	lentTil time.Duration
+}
+
+type approachAt struct {
+	*group
+	entry int
 }
 
 type model struct {
@@ -39,11 +43,12 @@ type model struct {
 	personal, teams, tiles []group
 	away                   []bool // on the standby
 	regionalOf             []int
+	approached             map[approachAt]time.Duration // until when no other is passed on
 	score
 }
 
 func newModel(n *network, w *game.World, oracle bool) *model {
-	m := &model{network: n, world: w, oracle: oracle, away: make([]bool, w.Players), score: newScore(w.Duration)}
+	m := &model{network: n, world: w, oracle: oracle, away: make([]bool, w.Players), approached: map[approachAt]time.Duration{}, score: newScore(w.Duration)}
 	births := map[int][]int{}
 	born := func(kind string, level call.Level, cell int) group {
 		if births[cell] == nil {
@@ -99,7 +104,8 @@ func (m *model) look(player, second int) {
 	m.fixes[player] = fix
 	returned := m.away[player]
 	m.away[player] = m.knownOut(int(fix.Cell))
-	if *approach == "none" || m.oracle || fix.Cell == was.Cell && !returned && second > 0 && (second+player)%approachGap != 0 {
+	arriving := fix.Cell != was.Cell || returned
+	if *approach == "none" || m.oracle || !arriving && second > 0 && (second+player)%approachGap != 0 {
 		return
 	}
 	entry := m.entry(int(fix.Cell), player)
@@ -107,10 +113,23 @@ func (m *model) look(player, second int) {
 		return // a client says nothing to a standby
 	}
 	announce := func(g *group) {
+		way := approachAt{g, entry}
+		if m.approached[way] > m.now {
+			return
+		}
+		if m.trips[entry][g.seats[0]] < *near {
+			m.approached[way] = m.now.Truncate(nearbyLasts) + nearbyLasts
+		}
+		if entry != g.seats[0] {
+			m.approaches++
+		}
 		if m.catchUp(g, false); !m.out(entry) && !m.out(g.seats[0]) {
 			g.hint = g.seats[0]
-			g.tally.Approach(m.ids[entry], m.now)
-			m.decide(g)
+			if g.level == call.Strict {
+				g.tally.Approach(m.ids[entry], m.now)
+				m.decide(g)
+			}
+			m.handBack(g, entry)
 		}
 	}
 	for i := range personalGroups {
@@ -140,7 +159,7 @@ func (m *model) catchUp(g *group, called bool) (inCall bool) {
 				continue
 			}
 			if next := slices.IndexFunc(g.seats[1:], func(s int) bool { out, _ := m.state(s, at); return !out }); next >= 0 {
-				g.lender, g.lentTil, g.touched = g.seats[0], o.Until+giveBackAfter, at
+				g.lender, g.touched = g.seats[0], at
 				lead(next + 1)
 				m.takeovers++
 				g.elected = true
@@ -148,13 +167,18 @@ func (m *model) catchUp(g *group, called bool) (inCall bool) {
 				break
 			}
 		}
-		if i := slices.Index(g.seats, g.lender); !again && *giveBack && i > 0 && m.now >= g.lentTil {
-			lead(i)
-			g.lender, g.touched, again, g.elected = -1, g.lentTil, true, false
-		}
 	}
 	g.touched = m.now
 	return inCall
+}
+
+// handBack returns a group to the owner that it was taken from, if it is used there.
+func (m *model) handBack(g *group, entry int) {
+	if i := slices.Index(g.seats, entry); *giveBack && i > 0 && entry == g.lender && (g.level != call.Strict || g.tally.WorthReturning(m.now)) {
+		g.seats[0], g.seats[i], g.lender = g.seats[i], g.seats[0], -1
+		m.moves[g.kind+" back"]++
+		m.handoffs++
+	}
 }
 
 func (m *model) decide(g *group) {
@@ -219,14 +243,16 @@ func (m *model) act(player int, action game.Action) {
 		if m.catchUp(tile, true); !m.out(site) && !m.out(tile.seats[0]) {
 			tile.tally.Note(m.ids[site], m.now)
 			m.decide(tile)
+			m.handBack(tile, site)
 		}
 	}
 	cause := "place"
 	if g != nil {
 		kind = g.kind
 		var took float64
+		owner := g.seats[0]
 		took, cause = m.ordered(g, entry, m.world.Team(player))
-		ms += took
+		ms += took + m.gaps(entry != owner)
 	}
 	if m.out(entry) {
 		ms, cause = lost, "unnoticed outage"
@@ -251,6 +277,9 @@ func (m *model) ordered(g *group, entry, team int) (ms float64, cause string) {
 		g.decided -= decideGap
 	}
 	owner := g.seats[0]
+	if owner != entry && g.kind != "team" {
+		m.forwarded++
+	}
 	if m.out(owner) || m.out(entry) {
 		return lost, "unnoticed outage"
 	}
@@ -272,8 +301,10 @@ func (m *model) ordered(g *group, entry, team int) (ms float64, cause string) {
 		cause = "displaced"
 	}
 	g.hint = owner
+	m.planners[owner].NoteReturn(&g.tally, m.ids[entry], m.now)
 	g.tally.Note(m.ids[entry], m.now)
 	m.decide(g)
+	m.handBack(g, entry)
 	return ms, cause
 }
 

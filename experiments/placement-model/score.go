@@ -27,6 +27,7 @@ type score struct {
 	moves                       map[string]int
 	handoffs, copies, takeovers int
 	earlyMoves                  int // in the first half, before any ditherer leaves
+	forwarded, approaches       int
 	minutes                     float64
 }
 
@@ -64,6 +65,7 @@ func (s *score) summary(scale float64) string {
 	perMinute := func(n int) float64 { return float64(n) * scale / s.minutes }
 	text := fmt.Sprintf("on time %.3f%%  personal %.3f%%  team writes %.2f%%  cells out %.2f%%  worst 10 s %.2f%%  mean %.2f ms  a minute: %.0f moves (%.0f without a copy), %.0f copies, %.0f takeovers",
 		s.all.percent(), s.strict.percent(), s.team.percent(), s.inCell.percent(), worst, s.totalMs/float64(s.answered), perMinute(moves), perMinute(s.handoffs), perMinute(s.copies), perMinute(s.takeovers))
+	text += fmt.Sprintf("  personal calls forwarded %.1f%%  approaches sent %.2f a call", 100*float64(s.forwarded)/float64(s.strict.calls), float64(s.approaches)/float64(s.all.calls))
 	if *scenario == "dither" {
 		text += fmt.Sprintf("; before anyone leaves: %.0f moves", 2*perMinute(s.earlyMoves))
 	}
@@ -91,5 +93,6 @@ func (s *score) merge(other score) {
 	s.windows = append(s.windows, other.windows...)
 	s.answered, s.totalMs, s.minutes = s.answered+other.answered, s.totalMs+other.totalMs, s.minutes+other.minutes
 	s.handoffs, s.earlyMoves = s.handoffs+other.handoffs, s.earlyMoves+other.earlyMoves
+	s.forwarded, s.approaches = s.forwarded+other.forwarded, s.approaches+other.approaches
 	s.copies, s.takeovers = s.copies+other.copies, s.takeovers+other.takeovers
 }

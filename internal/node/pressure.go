@@ -8,6 +8,7 @@ func (n *Node) feelPressure(now time.Duration) {
 	if n.planner.Follows() && !m.Health.Regional { // or its clients' calls would only come back by a longer way
 		m.Health.ConsiderDiverting(wait, n.lane.Intake.Overloaded())
 	}
+	n.planner.NoteWaits(max(m.SyncTime-m.Health.RecentWait(), 0), m.Pace) // the end of a sync waits in the queue too
 	strain, pressed := n.planner.Feel(wait, m.Stalled(), now)
 	// A load passes, but the groups that were born without a seat here would lack their standby for good.
 	if pressed = pressed && !m.Health.Loading() || seats > n.config.seats(); m.Health.Regional {

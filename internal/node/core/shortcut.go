@@ -19,8 +19,11 @@ import (
 // which is a claim on every seat, until it has itself seen the state commit.
 
 // longWay is the sum of round trips, from the entry to the owner and on to its quorum, at which a short cut is worth its frames.
-// Where turns are paced, each of the three stops on that way counts too.
-const longWay = 10 * time.Millisecond
+// The gaps of a paced owner count too, since it stops the call twice. So does a slow disk for a write: at 2 ms it sets as slow a pace by itself.
+const (
+	longWay   = 10 * time.Millisecond
+	quickSync = time.Millisecond
+)
 
 // PendingCall names a call that an entry waits for, and the state that it rests on.
 type PendingCall struct {
@@ -68,8 +71,14 @@ func (r *Replica) Shortcut(e PendingCall) *Shortcut {
 		return nil
 	}
 	needed, asks := len(config.Seats)/2, l.unsealed || l.wantAsk > l.confirmed
-	if !asks || needed == 0 || config.Joint() || !r.claimsSuffice() || !config.Has(r.ID) || !r.claims() || !r.vouched() ||
-		t.Health.RoundTrip(e.Entry)+r.quorumTrip(needed) < longWay-3*t.CurrentPace() {
+	if !asks || needed == 0 || config.Joint() || !r.claimsSuffice() || !config.Has(r.ID) || !r.claims() || !r.vouched() {
+		return nil
+	}
+	way := t.Health.RoundTrip(e.Entry) + r.quorumTrip(needed) + 2*t.CurrentPace()
+	if l.unsealed {
+		way += 4 * max(t.UsualSync()-quickSync, 0)
+	}
+	if way < longWay {
 		return nil
 	}
 	followers := slices.DeleteFunc(slices.Clone(config.Seats), func(seat state.SeatID) bool { return seat == r.ID })

@@ -3,6 +3,7 @@ package lane
 import (
 	"tagalong/internal/call"
 	"tagalong/internal/node/invoke"
+	"tagalong/internal/node/placement"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 )
@@ -19,12 +20,16 @@ func (l *Lane) Approach(group call.Group, text string, caller call.Caller) {
 	}
 	// Only those who may call a group have a say in where it is.
 	name := state.GroupOf(group)
-	if !d.Manifest.Opens(caller, group.Name) || l.Copies.Approached(name, token.Past) {
+	if !d.Manifest.Opens(caller, group.Name) || l.Copies.Approached(name, token.Past) || l.nearby.has(name, l.Now()) {
 		return
 	}
 	l.rooms.Send(&route.Call{Group: name, Op: route.Approach, Lazy: true}, route.Options{Route: token.Route}, func(a *route.Answer) {
-		if a.Err == nil {
-			l.Copies.Consider(name, a, true)
+		if a.Err != nil {
+			return
 		}
+		if owner := a.Token.Route.Owner; owner != 0 && l.Health.RoundTrip(owner) <= placement.NextDoor {
+			l.nearby.add(name, l.Now())
+		}
+		l.Copies.Consider(name, a, true)
 	})
 }

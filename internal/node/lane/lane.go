@@ -80,7 +80,8 @@ type Lane struct {
 	tokens     session.Codec
 	trips      reuse.Stack[trip]
 	rooms      route.Rooms // for approaches
-	unfinished bool        // Attend has left work for the next turn
+	nearby     nearby
+	unfinished bool // Attend has left work for the next turn
 }
 
 // New opens a lane's groups.

@@ -7,8 +7,6 @@ import (
 
 // A layout's cost is the mean delay of its calls in milliseconds, plus missCost for each call that is late.
 const (
-	overhead     = 2.3  // of a call: syncs, and the jitter that a gauge leaves out
-	shortcutFrom = 10.0 // of two round trips in a row, followers answer the entry itself
 	jitter       = 0.4  // what a gauge leaves out of a round trip
 	tail         = 2.0  // a call this much further inside its allowance is e times less likely to be late
 	missCost     = 1000 // one call in a thousand late is as bad as all being 1 ms slower
@@ -38,13 +36,14 @@ const nobody = -1
 
 // quorum is a layout at work: one seat leads, and one may be silent.
 type quorum struct {
+	*waits
 	size, leader, out int
 	trips             trips   // from the leader
 	bid               float64 // the time of a successor's first commit, which most calls in an outage are
 }
 
 func (p *Planner) quorumOf(l *layout, leader, out int) quorum {
-	q := quorum{size: l.size, leader: leader, out: out, trips: p.tripsFrom(l.seats[leader], l)}
+	q := quorum{waits: &p.waits, size: l.size, leader: leader, out: out, trips: p.tripsFrom(l.seats[leader], l)}
 	if leader != 0 {
 		// Each voter waits for the other's promise, so a bid goes round the triangle of the three.
 		first, second := q.nearest(&q.trips)
@@ -83,17 +82,17 @@ func (q *quorum) heard(times *trips) float64 {
 func (q *quorum) delay(entry *trips) float64 {
 	hop := entry[q.leader]
 	if q.leader != 0 {
-		return hop + q.bid + overhead
+		return hop + q.bid + q.overhead
 	}
 	commit := q.heard(&q.trips)
-	if hop == 0 || hop+commit < shortcutFrom {
-		return hop + commit + overhead
+	if hop == 0 || hop+commit < q.shortcutFrom {
+		return hop + commit + q.overhead
 	}
 	var votes trips
 	for i := range q.size {
 		votes[i] = (hop + q.trips[i] + entry[i]) / 2
 	}
-	return min(hop+commit, max(hop, q.heard(&votes))) + overhead
+	return min(hop+commit, max(hop, q.heard(&votes))) + q.overhead
 }
 
 // delayFrom is the time of a call while every seat is up.

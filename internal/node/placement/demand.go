@@ -2,8 +2,10 @@ package placement
 
 import (
 	"math/bits"
+	"slices"
 
 	"tagalong/internal/call"
+	"tagalong/internal/member"
 )
 
 // demand is where a group's next calls are expected to enter.
@@ -103,4 +105,12 @@ func (s *search) expect(t *Tally, r reading) {
 	if known == 0 {
 		s.demand.add(a.self, 1)
 	}
+}
+
+// Crowd lists the entries of a group's latest calls, if it has many callers.
+func (t *Tally) Crowd(level call.Level) []member.ID {
+	if r := t.read(level); level != call.Strict || !r.lone {
+		return slices.Clone(t.entries[:r.samples])
+	}
+	return nil
 }

@@ -85,8 +85,10 @@ func (s *search) followOne(t *Tally, r reading, stayed time.Duration) (layout, s
 	calls := max(float64(t.heat)-1, 0)
 	if delay > s.late() {
 		calls += idleCalls
+	} else if !s.diverted {
+		calls /= optionalMarkup
 	}
-	s.stake(calls)
+	s.stake(calls, delay)
 	cost := s.costNow()
 	if (cost-ideal.cost)*s.calls < handoffPrice {
 		return layout{}, ""
@@ -103,10 +105,11 @@ func (s *search) followOne(t *Tally, r reading, stayed time.Duration) (layout, s
 
 // followCrowd moves a group with many callers if their gain is too large to be an accident of so few samples.
 func (s *search) followCrowd(r reading, calls float64) layout {
-	if s.delay(&s.held, &s.demand) < overhead+s.clearGain() {
+	delay := s.delay(&s.held, &s.demand)
+	if delay < s.waits.overhead+s.clearGain() {
 		return layout{}
 	}
-	s.stake(calls)
+	s.stake(calls, delay)
 	to := s.anywhere()
 	if !s.pays(&to, s.costNow()) {
 		return layout{}
@@ -117,7 +120,7 @@ func (s *search) followCrowd(r reading, calls float64) layout {
 		mean += c.share * gain
 		square += c.share * gain * gain
 	}
-	if s.delay(&s.held, &s.demand)-s.delay(&to.layout, &s.demand) < s.model.doubt || mean < crowdErrors*math.Sqrt(max(0, square-mean*mean)/float64(r.samples)) {
+	if delay-s.delay(&to.layout, &s.demand) < s.model.doubt || mean < crowdErrors*math.Sqrt(max(0, square-mean*mean)/float64(r.samples)) {
 		return layout{}
 	}
 	return to.layout

@@ -16,3 +16,6 @@ func (p *Planner) AllowHandoff(t *Tally, now time.Duration) bool {
 
 // CountHandoff counts one against the budget.
 func (p *Planner) CountHandoff(now time.Duration) { p.budget.spend(0, now) }
+
+// WorthReturning reports whether a group that was taken over has had enough calls since to go back to where it was.
+func (t *Tally) WorthReturning(now time.Duration) bool { return t.heatAt(now) >= returnHeat }

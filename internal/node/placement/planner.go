@@ -55,6 +55,7 @@ type Group struct {
 	Tally  *Tally // nil for a group whose callers are not known
 
 	Deadline time.Duration // its function's; zero is the default
+	Diverted bool          // its callers may have been sent away by this node
 }
 
 // Plan is where a group should live. A node named both here and in Group.Dead needs a new seat.
@@ -88,6 +89,7 @@ type Planner struct {
 	fits     int // counts the model's changes
 	budget   budget
 	pressure pressure
+	waits    waits
 	pings    int
 }
 
@@ -96,7 +98,10 @@ func NewPlanner(policy Policy, self member.ID, health Health) *Planner {
 	if policy == "" {
 		policy = Follow
 	}
-	return &Planner{policy: policy, selfID: self, health: health, conditions: call.UsualConditions, gauges: map[member.ID]*gauge{}, model: prior}
+	return &Planner{
+		policy: policy, selfID: self, health: health, conditions: call.UsualConditions, gauges: map[member.ID]*gauge{}, model: prior,
+		waits: waits{overhead: leastOverhead, shortcutFrom: longWay},
+	}
 }
 
 // SetMembers replaces the list of nodes.

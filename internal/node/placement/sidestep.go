@@ -7,6 +7,9 @@ import (
 // outageMargin is how near its allowance a call must come, in milliseconds, for seats that are down to be replaced.
 const outageMargin = 1.0
 
+// bytesPerLateCall is how much may be copied to keep one call on time. A copy takes turns that other groups' calls wait for.
+const bytesPerLateCall = 128 << 10
+
 // sidestep replaces seats that are down, without waiting for them to be lost, if calls are late meanwhile.
 // That happens when a commit needs a far regional, or when callers come by way of a standby.
 func (s *search) sidestep(t *Tally, level call.Level) layout {
@@ -37,7 +40,7 @@ func (s *search) sidestep(t *Tally, level call.Level) layout {
 	if s.offerRefill(&to, whole.size); !mended(&to) && r.lone {
 		to = s.anywhere()
 	}
-	if !mended(&to) {
+	if !mended(&to) || float64(s.bytes)*float64(s.copies(&to.layout)) > bytesPerLateCall*(1+float64(t.heat)*crowdShare) {
 		return layout{}
 	}
 	return to.layout

@@ -53,7 +53,7 @@ func (s *search) outOfReach(id member.ID) bool {
 	if a.self == nil || entry == nil || !entry.edge {
 		return false
 	}
-	hop := s.roundTrip(a.self, entry) + overhead
+	hop := s.roundTrip(a.self, entry) + s.waits.overhead
 	if hop > s.late() || hop < s.late()/2 {
 		return hop > s.late()
 	}

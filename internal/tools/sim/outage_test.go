@@ -61,7 +61,8 @@ func TestTheWorkOfAnOutageFollowsTheGroupsCalled(t *testing.T) {
 	t.Parallel()
 	few, failure := outageCost(100, 50)
 	many, otherFailure := outageCost(2000, 50)
-	if failure+otherFailure != "" || many.messages > few.messages*3/2 || many.syncs > few.syncs*3/2 || many.reads > few.reads*3/2 {
+	grew := func(from, to int64) bool { return to-from > max(from, -from)/2 } // a node that is out saves its syncs
+	if failure+otherFailure != "" || grew(few.messages, many.messages) || grew(few.syncs, many.syncs) || grew(few.reads, many.reads) {
 		t.Fatalf("with 100 groups held it is %+v, and with 2,000 %+v. %s%s", few, many, failure, otherFailure)
 	}
 }

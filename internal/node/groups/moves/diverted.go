@@ -33,7 +33,7 @@ func (mv *Mover) Relieves(g *Group, c *route.Call, owner member.ID) bool {
 func (mv *Mover) followDiverted(g *Group, c *route.Call) {
 	// Any other group whose caller flickers between two cells is left to the planner, which has brakes for that.
 	left := c.Entry == g.Header.TakenFrom || c.Entry == g.cameFrom && g.cameDiverted
-	back := left && c.Entry != mv.Self && c.Entry == g.lastEntry && g.Header.Level == call.Strict && mv.Health.DivertedLately(c.Entry)
+	back := left && c.Entry != mv.Self && c.Entry == g.lastEntry && g.Header.Level == call.Strict && mv.Health.DivertedLately(c.Entry) && mv.worthReturning(g)
 	leaving := c.Entry != mv.Self && g.Header.Level != call.Strict && mv.Health.Shunned(mv.Self)
 	if !back && !leaving || !followsCallers(g, c) || !mv.mayHandOff(g) {
 		return

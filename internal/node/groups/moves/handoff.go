@@ -1,6 +1,7 @@
 package moves
 
 import (
+	"slices"
 	"time"
 
 	"tagalong/internal/call"
@@ -35,11 +36,15 @@ func (mv *Mover) Parting(r *core.Replica, to member.ID) []byte {
 	if to == g.cameFrom && mv.Now()-g.cameAt < reversalWithin {
 		mv.Counters.Reversals++
 	}
-	// The caller for whom the group is moving would otherwise come here once more.
+	// Each of its callers' entries would otherwise send a call here once more, which would be late.
 	next := parts.RouteOf(r)
 	next.Epoch, next.Owner = next.Epoch+1, to
-	if g.lastEntry != 0 && g.lastEntry != to && g.lastEntry != mv.Self {
-		mv.Router.Tell(g.lastEntry, g.Group, next)
+	entries := append(g.tally.Crowd(g.Header.Level), g.lastEntry)
+	slices.Sort(entries)
+	for _, entry := range slices.Compact(entries) {
+		if entry != 0 && entry != to && entry != mv.Self {
+			mv.Router.Tell(entry, g.Group, next)
+		}
 	}
 	mv.TellSites(r, next)
 	note := []byte{0}
@@ -122,7 +127,7 @@ func (mv *Mover) Won(g *Group) (taken bool) {
 // HandBack returns a group to the owner that it was placed at, once that is back and its callers are too.
 // It tries once for each outage: an owner that is in reach may still reach no quorum.
 func (mv *Mover) HandBack(g *Group, c *route.Call) {
-	if g.lender == 0 || c.Entry != g.lender || !g.Owns() || g.Reseating() || !mv.Health.Steady(g.lender) || mv.Crowded() || mv.Planner.Spent(mv.Now()) {
+	if g.lender == 0 || c.Entry != g.lender || !mv.worthReturning(g) || !g.Owns() || g.Reseating() || !mv.Health.Steady(g.lender) || mv.Crowded() || mv.Planner.Spent(mv.Now()) {
 		return
 	}
 	seats := state.Nodes(g.Header.Config.Seats)
@@ -130,4 +135,9 @@ func (mv *Mover) HandBack(g *Group, c *route.Call) {
 		mv.Planner.CountHandoff(mv.Now())
 		g.Reseat(seats, ReasonReturned, false, func(bool) {})
 	}
+}
+
+// worthReturning is false for a strict group with few calls since it was taken. They are on time where it is, next door.
+func (mv *Mover) worthReturning(g *Group) bool {
+	return g.Header.Level != call.Strict || g.Group.System() || !mv.Planner.Follows() || g.tally.WorthReturning(mv.Now())
 }

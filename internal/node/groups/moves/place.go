@@ -65,6 +65,7 @@ func (mv *Mover) NoteCall(g *Group, c *route.Call) {
 
 // tally counts a call. One from elsewhere leaves a trace, once the node has had to drop groups from memory.
 func (mv *Mover) tally(g *Group, entry member.ID) {
+	mv.Planner.NoteReturn(&g.tally, entry, mv.Now())
 	if entry == mv.Self || mv.Table.Evictions == 0 {
 		g.tally.Note(entry, mv.Now())
 		return
@@ -113,7 +114,7 @@ func (mv *Mover) situation(g *Group) placement.Group {
 	h := &g.Header
 	return placement.Group{
 		Level: h.Level, System: g.Group.System(), Seats: state.Nodes(h.Config.Seats), Dead: DeadSeats(g.Replica),
-		Bytes: h.SnapshotBytes(), Tally: &g.tally, Deadline: mv.deadline(g),
+		Bytes: h.SnapshotBytes(), Tally: &g.tally, Deadline: mv.deadline(g), Diverted: mv.Health.DivertedLately(mv.Self),
 	}
 }
 

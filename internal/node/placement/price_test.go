@@ -1,0 +1,99 @@
+package placement_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/node/placement"
+	"tagalong/internal/tools/city"
+)
+
+var downtown, farSouth = member.IDOf("n-e200"), member.IDOf("s-e200")
+
+func TestAGroupWithAFewCallsStaysNextDoor(t *testing.T) {
+	w := newWorld(t, city.Far, 1200, placement.Follow)
+	for _, c := range []struct {
+		calls, moves int
+		diverted     bool
+	}{{15, 0, false}, {60, 1, false}, {15, 1, true}} {
+		g := w.born(downtown, call.Strict)
+		g.Diverted = c.diverted
+		for range c.calls {
+			g.call(downtown, time.Second)
+		}
+		if g.approach(g.Seats[1], time.Second); g.moves != c.moves {
+			t.Errorf("%d moves, and not %+v", g.moves, c)
+		}
+	}
+}
+
+func TestALargeBusyGroupKeepsItsSeatsUnlessCallsAreLate(t *testing.T) {
+	w := newWorld(t, city.Far, 1200, placement.Follow)
+	edges, copies := w.edgesFrom(downtown), map[int64]int{}
+	for _, bytes := range []int64{4 << 10, 400 << 10} {
+		g := w.born(downtown, call.Causal)
+		g.Bytes = bytes
+		for i := range 12_000 {
+			before := g.Seats
+			g.call(edges[i/600+w.random.IntN(3)], 50*time.Millisecond)
+			copies[bytes] += len(slices.DeleteFunc(slices.Clone(g.Seats), func(id member.ID) bool { return slices.Contains(before, id) }))
+		}
+		for range 30 {
+			g.call(farSouth, 30*time.Second)
+		}
+		if g.delay(farSouth) > onTime {
+			t.Errorf("a group of %d bytes stays %v away", bytes, g.delay(farSouth))
+		}
+	}
+	if copies[4<<10] == 0 || copies[400<<10] > 0 {
+		t.Errorf("new seats, by size: %v", copies)
+	}
+}
+
+func TestALargeGroupSidestepsAnOutageOnlyIfItIsBusy(t *testing.T) {
+	for calls, want := range map[int]int{5: 0, 100: 1} {
+		w := newWorld(t, city.Far, 1200, placement.Follow)
+		g := w.born(downtown, call.Strict)
+		g.Bytes, w.down[g.Seats[1]], w.down[g.Seats[2]] = 1<<20, true, true
+		for range calls {
+			g.call(downtown, 100*time.Millisecond)
+		}
+		if g.moves != want {
+			t.Errorf("%d moves for %d calls", g.moves, calls)
+		}
+	}
+}
+
+func TestAnIdleGroupKeepsNearerWhereCallsWaitLonger(t *testing.T) {
+	const sync, pace, waits = 2 * time.Millisecond, 2 * time.Millisecond, 6 * time.Millisecond
+	w := newWorld(t, city.Far, 1200, placement.Follow)
+	for range 1000 {
+		w.planner(downtown).NoteWaits(sync, pace)
+	}
+	for _, entry := range w.edgesFrom(downtown) {
+		g := w.born(downtown, call.Strict)
+		if g.approach(entry, time.Second); g.delay(entry)+waits > call.UsualAllowance {
+			t.Fatalf("it stays %v away from %s", g.delay(entry), w.member(entry).Name)
+		}
+	}
+}
+
+func TestACallerWhoseReturnsGoUnannouncedIsNoCrowd(t *testing.T) {
+	w := newWorld(t, city.Far, 96, placement.Follow)
+	g := w.born(home, call.Strict)
+	sites := []member.ID{home, g.Seats[1]}
+	for flip := range 12 {
+		entry := sites[flip%2]
+		if g.now += 3 * time.Second; flip < 2 {
+			g.approach(entry, 0)
+		}
+		w.planner(g.owner()).NoteReturn(g.Tally, entry, g.now)
+		g.call(entry, 0)
+	}
+	if g.approach(abroad, 3*time.Second); g.delay(abroad) > onTime {
+		t.Errorf("its group stays %v away", g.delay(abroad))
+	}
+}
