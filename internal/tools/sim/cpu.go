@@ -61,6 +61,7 @@ func (p *process) awaitsCPU() bool {
 
 // endWork ends a turn, and takes the world back to when it began: the other machines have yet to live through that time.
 func (p *process) endWork(began time.Duration) {
+	clear(p.hearing)
 	p.work(turnCost + time.Duration(p.framesSent-p.framesPaid)*frameCost)
 	if p.inTurn = false; p.working {
 		p.cpu.busy += p.now - began

@@ -48,9 +48,9 @@ type process struct {
 	node        *node.Node
 	bootedAt    time.Duration // on its own clock, at the world's time zero
 	known       map[string]bool
-	queued      map[string]kinds // for each peer's next prompt frame
-	heard, said kinds            // in this turn
-	hearing     version.Cluster  // of the frame that it is taking
+	queued      map[string]kinds           // for each peer's next prompt frame
+	heard, said kinds                      // in this turn
+	hearing     map[string]version.Cluster // the oldest of each peer's frames in this turn
 	unsynced    []noted
 
 	inbox                   []func()

@@ -28,7 +28,7 @@ func (p *process) noteMessage(way, peer string, message wire.Message) {
 	switch kind := kindsOf(message.Kind()); way {
 	case "<-":
 		p.heard |= kind
-		p.checkVersion(message.Kind())
+		p.checkVersion(p.hearing[peer], message.Kind())
 	case "->":
 		p.queued[peer] |= kind
 	}
@@ -118,9 +118,8 @@ func (p *process) Send(peer string, lane env.Lane, frame []byte) {
 					reached = r
 					r.post(func() {
 						r.known[p.Name] = true
-						r.hearing = version.Cluster(frame[0])
+						r.noteVersion(p.Name, version.Cluster(frame[0]))
 						r.node.Receive(p.Name, frame)
-						r.hearing = 0
 					})
 				}
 			})

@@ -39,11 +39,21 @@ func (m *machine) install(release version.Range) {
 	}
 }
 
+// noteVersion lasts for a turn, since a lane takes its messages after their frames have come.
+func (p *process) noteVersion(peer string, v version.Cluster) {
+	if p.hearing == nil {
+		p.hearing = map[string]version.Cluster{}
+	}
+	if earlier, ok := p.hearing[peer]; !ok || v < earlier {
+		p.hearing[peer] = v
+	}
+}
+
 // checkVersion demands that a disk which the old release would open holds nothing of the next.
-func (p *process) checkVersion(heard wire.Kind) {
-	if p.hearing > version.First {
-		if format := p.format(); format > p.Versions.Latest || format < p.hearing && heard != wire.Pull && heard != wire.Changes {
-			p.failf("%s has a disk of format %d, and a release of version %v, but takes a message of version %d", p.Name, format, p.Versions, p.hearing)
+func (p *process) checkVersion(of version.Cluster, heard wire.Kind) {
+	if of > version.First {
+		if format := p.format(); format > p.Versions.Latest || format < of && heard != wire.Pull && heard != wire.Changes {
+			p.failf("%s has a disk of format %d, and a release of version %v, but takes a message of version %d", p.Name, format, p.Versions, of)
 		}
 	}
 }
