@@ -1,2 +1,2 @@
 # The planner doesn't know that followers answer a far entry.
-s/(shortcutFrom += )10.0/\11e9/
+s/(quickSync += )10.0/\11e9/

@@ -1,2 +1,2 @@
 # Seats that are down stay until they are lost.
-s/(lateOutage += )17.0/\11e9/
+s/(outageMargin += )1.0/\1-1e9/
