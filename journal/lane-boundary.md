@@ -33,7 +33,7 @@ The lane therefore takes its input, and is merged, before any shared message is 
 | --- | --- |
 | Four runs in a turn, and a merge before each frame | the packages concerned rose from 15.1% to 18.2% of the profile |
 | Three runs, and an empty agenda isn't merged | 2.9% more, in one pair |
-| A merge only before a shared message | 2.5, 2.9% more, in as many pairs |
+| A merge only before a shared message | 2.5, 2.9, 1.7% more, in as many pairs |
 
 A pair is both builds at once on one core, compared by user time. On separate cores of a busy machine the first form seemed to cost 7 to 10%.
 The benchmark has no sockets, disk or sandbox, so a real node's share is smaller.
@@ -42,6 +42,7 @@ The benchmark has no sockets, disk or sandbox, so a real node's share is smaller
 
 - The mutant that merges claims after the sync has started survived the story of a missing claim. The claim was late only on the disk, so the voter must also crash just after its ack.
 - The simulator learns what a frame holds from the trace of the messages before it. A lane's are now all traced before any leaves, so the frames after a full one seemed empty, and passed the cuts. No test failed, but one mutant was no longer caught.
+- Faults that strike between a message and the end of its turn no longer fired, since the lane's input waits for that end. While one lies in wait, the simulator now has the input delivered at once.
 - `HasRoom` asked the network, which can't see a lane's output. It is now told how much waits there.
 
 The simulator can't kill a process in the middle of a merge, so it can't show an early promise that is noted after its frame has left. `mesh/view_test.go` holds that order.

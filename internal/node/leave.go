@@ -2,8 +2,6 @@ package node
 
 import (
 	"time"
-
-	"tagalong/internal/node/lane"
 )
 
 // A step of a clean stop lasts until it is done, within bounds. One client that can't go elsewhere mustn't keep the node for long.
@@ -50,7 +48,7 @@ func (n *Node) Leave() (ready func() bool) {
 // Stop tells the peers that the node has gone, so that the rest of its groups are taken over with their next calls.
 // Done is called once the disk holds what spares the next run the word of absent peers.
 func (n *Node) Stop(done func()) {
-	n.run((*lane.Lane).Deliver)
+	n.Deliver()
 	n.mesh.Stop(done)
 }
 

@@ -96,7 +96,7 @@ func (n *Node) openLane(view shared.View, prefetcher env.Prefetcher) {
 		},
 	}, n.config.laneLimits())
 	m := n.mesh
-	n.lane, l.Links.Overtaken = l, func() { n.run((*lane.Lane).Deliver) }
+	n.lane, l.Links.Overtaken = l, n.Deliver
 	m.Health.OnVerdict, m.Links.OnGap, n.locator.OnSummons = l.OnVerdict, l.Router.OnGap, l.Groups.Moves.OnSummons
 	m.Guard.OnClaims, m.Guard.Pledges, m.BeforeSync = l.Table.OnClaims, l.Table.PledgesOn, append(m.BeforeSync, l.Table.StoreFlights)
 	m.Merge(&l.View)

@@ -14,6 +14,9 @@ func (n *Node) Receive(from string, frame []byte) {
 	}
 }
 
+// Deliver has the lane handle the messages that have come, without waiting for the turn to end.
+func (n *Node) Deliver() { n.run((*lane.Lane).Deliver) }
+
 // run runs the lane, and merges its output.
 func (n *Node) run(step func(*lane.Lane)) {
 	n.mesh.Health.NotePause()

@@ -183,6 +183,10 @@ func (n *nemesis) lieInWait() {
 	n.ambushes = recent(n.ambushes, ambush{pick(n.rand, n.faults...), at, pick(n.rand, 0, 0, 1, n.rand.IntN(8))})
 }
 
+func (n *nemesis) awaitsMidTurn() bool {
+	return slices.ContainsFunc(n.ambushes, func(a ambush) bool { return a.midTurn != 0 })
+}
+
 // notice tells the nemesis that a node has acted.
 func (n *nemesis) notice(m *machine, did moment) {
 	for i := range n.ambushes {

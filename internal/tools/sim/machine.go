@@ -206,6 +206,9 @@ func (p *process) turn() {
 	for i, event := range events {
 		p.work(eventCost)
 		event()
+		if p.alive() && p.nemesis.awaitsMidTurn() {
+			p.node.Deliver()
+		}
 		p.nemesis.notice(p.machine, moment{midTurn: p.heard})
 		if !p.alive() || p.pauses > 0 {
 			p.inbox = append(events[i+1:], p.inbox...)
