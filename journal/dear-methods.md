@@ -38,6 +38,9 @@ So only the whole gained clearly. With that in place:
 
 Greedy ones were afterwards given at least 125 µs, and the forecast was made coarser.
 
+With the final code, Go's unbounded game at 900 calls/s had the others 91.5, 89.4 and 86.6% on time, against 85.3, 79.1 and 90.9% with the old sandbox.
+The builds took turns on one city's data, for 22 s straight after a restart, with no outages. Calls on cold routes are left out, as in the tables.
+
 One pair of whole runs went the other way. TypeScript's unbounded `commute`, at 600 calls/s on `far-6-dense-2ms`, had the others 94.4% on time with the old sandbox, and 92.1% with the new.
 The machine was 61% busy for the first and 75% for the second, whose nodes took 15% more CPU. About half of the misses were in a cell that was out.
 With no dear method, and side by side, old and new were alike: 99.62 and 99.59% on time, at 1,409 and 1,424 µs a call, in TypeScript's `steady` at 450 calls/s.
