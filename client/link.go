@@ -104,14 +104,43 @@ func (l *link) publish(about string, change func(*news)) {
 		return
 	}
 	// Answers mustn't wait while thousands of Clients hear a notice.
-	go func() {
-		for some := range slices.Chunk(clients, toldAtOnce) {
-			for _, c := range some {
-				c.offer(l, &next, about)
+	go l.spread(&next, about, clients)
+}
+
+// spread lets the Clients that are waiting for the node pass the others, also if they call it meanwhile.
+func (l *link) spread(n *news, about string, clients []*Client) {
+	passed := map[*Client]bool{}
+	for some := range slices.Chunk(clients, toldAtOnce) {
+		for _, c := range l.pool.waitingFor(about) {
+			if !passed[c] {
+				passed[c] = true
+				c.offer(l, n, about)
 			}
-			time.Sleep(time.Millisecond)
 		}
-	}()
+		for _, c := range some {
+			if !passed[c] {
+				c.offer(l, n, about)
+			}
+		}
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// waitingFor lists the Client of each call that a node has yet to answer.
+func (p *Pool) waitingFor(node string) (clients []*Client) {
+	for _, l := range p.allLinks() {
+		if l.node() != node {
+			continue
+		}
+		l.mu.Lock()
+		for _, a := range l.pending {
+			if !a.watching {
+				clients = append(clients, a.op.client)
+			}
+		}
+		l.mu.Unlock()
+	}
+	return clients
 }
 
 // observe asks the entry for notices about other nodes, and gives the news so far.

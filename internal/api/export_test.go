@@ -44,7 +44,7 @@ func (s *Server) DropPoller() { s.poller = nil }
 // DivertNow is Divert, and returns once the sockets have been told.
 func (s *Server) DivertNow(d call.Diversion) {
 	s.diverted.Store(&d)
-	s.notify((*socket).tellDiversion)
+	notify(s.sockets.list(), (*socket).tellDiversion)
 }
 
 // SocketDeadline is when the only socket would end in silence.
@@ -75,5 +75,7 @@ func (s *Server) AdmitArrivedAt(token string, arrived time.Time) *call.Error {
 	return s.admit(&t, &who, 0)
 }
 
+const ToldOnSuspicion = toldOnSuspicion
+
 // TellAll returns once every socket has been sent a notice about a node.
-func (s *Server) TellAll(node string) { s.notify(func(k *socket) { k.tell(node) }) }
+func (s *Server) TellAll(node string) { notify(s.sockets.list(), func(k *socket) { k.tell(node) }) }

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tagalong/internal/api/record"
@@ -12,69 +13,133 @@ import (
 
 // A notice costs a write for each of thousands of sockets, and each client's work in turn (journal/telling-clients.md).
 const (
-	longestReturn = time.Second // over which clients hear that a node is back
-	noticeBeat    = 4 * time.Millisecond
-	leastInABeat  = 8
+	longestReturn   = time.Second            // over which clients hear that a node is back
+	idleNotice      = 200 * time.Millisecond // and those who make no calls there, that it is out
+	toldOnSuspicion = 128
+	noticeBeat      = 4 * time.Millisecond
+	leastInABeat    = 8
 )
+
+// An outage is that of a node which clients are told to avoid.
+type outage struct {
+	since   time.Time
+	verdict chan bool // while it is only suspected; turns own the field
+}
+
+// Suspect tells a node's busiest callers that it is silent, ahead of a verdict, or takes that back. It is called within a turn.
+func (s *Server) Suspect(node string, silent bool) {
+	switch o := s.outageOf(node); {
+	case silent && o == nil:
+		s.beginOutage(node)
+	case !silent && o != nil && o.verdict != nil:
+		s.endOutage(node)
+	}
+}
 
 // Health passes a verdict on to the clients that it concerns: all of them if it is about this node.
 // It is called within a turn, so the telling is left to other goroutines.
 func (s *Server) Health(node string, up bool) {
-	if !up {
-		s.silent.Store(node, time.Now())
-		go s.notify(s.teller(node, up))
+	if up {
+		s.endOutage(node)
 		return
 	}
-	var out time.Duration
-	if since, ok := s.silent.LoadAndDelete(node); ok {
-		out = time.Since(since.(time.Time))
+	o := s.outageOf(node)
+	if o == nil || o.verdict == nil {
+		o = s.beginOutage(node)
 	}
-	go s.notifyOver(min(out, longestReturn), s.teller(node, up))
+	o.decide(true)
 }
 
-// Resumed has clients keep away while this node learns what it missed in a pause. Their standbys have long since told them.
-func (s *Server) Resumed() {
-	s.silent.Store(s.cfg.Self.Name, time.Now())
-	go s.notifyOver(longestReturn, s.teller(s.cfg.Self.Name, false))
+func (o *outage) decide(out bool) {
+	if o.verdict != nil {
+		o.verdict <- out
+		o.verdict = nil
+	}
+}
+
+func (s *Server) beginOutage(node string) *outage {
+	verdict, callers, tell := make(chan bool, 1), s.activityAt(node), s.teller(node, false)
+	o := &outage{time.Now(), verdict}
+	s.silent.Store(node, o)
+	// A node that knows no callers is only their third entry. They hear from their standby, unless that is out too.
+	unheard := func() bool { return node == s.cfg.Self.Name || callers == nil && s.anySilentBut(node) }
+	go func() {
+		active, idle := s.audience(node, callers)
+		busiest := min(len(active), toldOnSuspicion)
+		if notify(active[:busiest], tell); <-verdict {
+			notify(active[busiest:], tell)
+			notifyOver(idleNotice, idle, tell, unheard)
+		}
+	}()
+	return o
+}
+
+func (s *Server) endOutage(node string) {
+	var lasted time.Duration
+	if o := s.outageOf(node); o != nil {
+		s.silent.Delete(node)
+		o.decide(false)
+		lasted = time.Since(o.since)
+	}
+	go s.notifyAllOver(min(lasted, longestReturn), s.teller(node, true))
+}
+
+// KeepAway tells clients to avoid this node while it is cut off, or learns what it missed in a pause. Their standbys have told them already.
+func (s *Server) KeepAway() {
+	s.silent.Store(s.cfg.Self.Name, &outage{since: time.Now()})
+	go s.notifyAllOver(longestReturn, s.teller(s.cfg.Self.Name, false))
 }
 
 func (s *Server) teller(node string, up bool) func(*socket) {
 	return func(k *socket) {
-		concerned := node == s.cfg.Self.Name || slices.Contains(k.observed, node)
-		if concerned && s.isSilent(node) != up { // or a later verdict is being told
+		// A node's own return is news to all, since it ends what others have said of it.
+		news := !up || node == s.cfg.Self.Name || slices.Contains(k.warnedOf, node)
+		if news && k.follows(node) && s.isSilent(node) != up { // or a later verdict is being told
 			k.tell(node)
 		}
 	}
 }
 
+// follows needs the socket's lock.
+func (k *socket) follows(node string) bool {
+	return node == k.server.cfg.Self.Name || slices.Contains(k.observed, node)
+}
+
 // Divert asks a share of the clients to use their next entry. It is called within a turn.
 func (s *Server) Divert(d call.Diversion) {
 	s.diverted.Store(&d)
-	go s.notify((*socket).tellDiversion)
+	go func() { notify(s.sockets.list(), (*socket).tellDiversion) }()
 }
 
-// notify tells every socket as soon as it can, and leaves the loop a core.
-func (s *Server) notify(tell func(*socket)) {
-	queue := s.sockets.list()
+// notify tells sockets in about their order, as soon as it can, and leaves the loop a core.
+func notify(queue []*socket, tell func(*socket)) {
 	var all sync.WaitGroup
-	tellers := max(runtime.GOMAXPROCS(0)-1, 1)
-	for first := range tellers {
+	var taken atomic.Int64
+	for range max(runtime.GOMAXPROCS(0)-1, 1) {
 		all.Go(func() {
-			for i := first; i < len(queue); i += tellers {
-				queue[i].notify(tell)
+			for i := taken.Add(1); i <= int64(len(queue)); i = taken.Add(1) {
+				queue[i-1].notify(tell)
 			}
 		})
 	}
 	all.Wait()
 }
 
-// notifyOver spreads news that no call waits for, so that a cell's clients and their groups don't all come back at once.
-func (s *Server) notifyOver(period time.Duration, tell func(*socket)) {
-	sockets := s.sockets.list()
-	for some := range slices.Chunk(sockets, max(len(sockets)/int(1+period/noticeBeat)+1, leastInABeat)) {
+func (s *Server) notifyAllOver(period time.Duration, tell func(*socket)) {
+	notifyOver(period, s.sockets.list(), tell, func() bool { return false })
+}
+
+// notifyOver spreads news that no call waits for, so that a cell's clients and their groups don't all move at once.
+func notifyOver(period time.Duration, queue []*socket, tell func(*socket), urgent func() bool) {
+	for some := range slices.Chunk(queue, max(len(queue)/int(1+period/noticeBeat)+1, leastInABeat)) {
+		if urgent() {
+			notify(queue, tell)
+			return
+		}
 		for _, k := range some {
 			k.notify(tell)
 		}
+		queue = queue[len(some):]
 		time.Sleep(noticeBeat)
 	}
 }
@@ -105,7 +170,7 @@ func (k *socket) observe(node string) {
 	k.observed = append(slices.DeleteFunc(k.observed, func(n string) bool { return n == node }), node)
 	if len(k.observed) > record.MaxObserved {
 		// Withdraw the verdict on the node that makes room, since no later notice will.
-		k.sendLocked(&record.Record{Type: record.Health, Node: k.observed[0], Up: true})
+		k.sendHealth(k.observed[0], true)
 		k.observed = slices.Delete(k.observed, 0, 1)
 	}
 	if k.who != nil {
@@ -116,16 +181,33 @@ func (k *socket) observe(node string) {
 // tellIfSilent needs the socket's lock.
 func (k *socket) tellIfSilent(node string) {
 	if k.server.isSilent(node) {
-		k.sendLocked(&record.Record{Type: record.Health, Node: node})
+		k.sendHealth(node, false)
 	}
 }
 
 // tell needs the socket's lock, so that the last notice is the true one in whatever order the goroutines run.
-func (k *socket) tell(node string) {
-	k.sendLocked(&record.Record{Type: record.Health, Node: node, Up: !k.server.isSilent(node)})
+func (k *socket) tell(node string) { k.sendHealth(node, !k.server.isSilent(node)) }
+
+func (k *socket) sendHealth(node string, up bool) {
+	if k.warnedOf = slices.DeleteFunc(k.warnedOf, func(n string) bool { return n == node }); !up {
+		k.warnedOf = append(k.warnedOf, node)
+	}
+	k.sendLocked(&record.Record{Type: record.Health, Node: node, Up: up})
 }
 
-func (s *Server) isSilent(node string) bool {
-	_, silent := s.silent.Load(node)
-	return silent
+func (s *Server) isSilent(node string) bool { return s.outageOf(node) != nil }
+
+func (s *Server) anySilentBut(node string) bool {
+	for other := range s.silent.Range {
+		if other != node {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Server) outageOf(node string) *outage {
+	found, _ := s.silent.Load(node)
+	o, _ := found.(*outage)
+	return o
 }

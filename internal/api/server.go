@@ -108,7 +108,8 @@ type Server struct {
 	watches     restingWatches
 	watchCount  atomic.Int64
 	outbox      outbox
-	silent      sync.Map // since when each node that is held to be down has been, by name
+	silent      sync.Map             // the *outage of each node that is held to be down, by name
+	activity    map[string]*activity // by node; turns own it
 	diverted    atomic.Pointer[call.Diversion]
 	approaches  recentGroups
 	arrivals    arrivals
@@ -122,7 +123,7 @@ const catchUpSpacing = 200 * time.Millisecond
 
 // New makes a Server. It starts no goroutine, and takes no turn.
 func New(cfg Config) *Server {
-	s := &Server{cfg: cfg, started: time.Now()}
+	s := &Server{cfg: cfg, started: time.Now(), activity: map[string]*activity{}}
 	s.alive, s.stop = context.WithCancel(context.Background())
 	memory := int64(cfg.Self.MemoryMiB) << 20
 	s.requests.what, s.requests.limit = "requests in flight", max(cfg.Self.SpareBytes()/8, 16<<20)

@@ -43,6 +43,7 @@ type socket struct {
 	inPieces   bool // the client takes long messages so
 	closed     bool
 	observed   []string
+	warnedOf   []string // the nodes that it was last told are silent
 	watches    map[uint64]*watch
 }
 

@@ -11,6 +11,7 @@ import (
 
 // Approach implements service.Node.
 func (n *Node) Approach(group call.Group, text string, caller call.Caller) {
+	n.mesh.Health.NoteCaller(caller.Player())
 	switch {
 	case n.lane.Busy():
 	case group.Function == "":

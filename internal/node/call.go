@@ -14,6 +14,7 @@ func (n *Node) Call(req call.Request, done func(call.Reply)) {
 		done(call.Reply{Err: call.Errorf(call.NoQuorum, "%s", barred)})
 		return
 	}
+	n.mesh.Health.NoteCaller(req.Caller.Player())
 	if req.Bulk && req.Caller.Player() == "" { // or any player could keep the node from diverting
 		n.mesh.Health.NoteBulk()
 	}

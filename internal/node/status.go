@@ -21,8 +21,8 @@ func (n *Node) Functions() []function.Deployment { return n.catalog.Functions() 
 // Setting implements service.Node.
 func (n *Node) Setting(name string) []byte { return n.catalog.Setting(name) }
 
-// JustBack reports whether the node has returned from an outage in this turn.
-func (n *Node) JustBack() bool { return n.mesh.Health.JustBack() }
+// Missed reports whether the node's peers must have noticed its absence.
+func (n *Node) Missed() bool { return n.mesh.Health.Missed() }
 
 // Status implements service.Node.
 func (n *Node) Status() service.Status {

@@ -294,8 +294,8 @@ func (l *life) Condemn(reason string) {
 // Health passes a verdict on to the API, which tells its clients.
 func (l *life) Health(node string, up bool) {
 	l.network.Health(node, up)
-	if node == l.cfg.Self.Name && !up && l.node.JustBack() {
-		l.api.Resumed()
+	if node == l.cfg.Self.Name && !up && l.node.Missed() {
+		l.api.KeepAway()
 	} else {
 		l.api.Health(node, up)
 	}

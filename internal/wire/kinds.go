@@ -74,6 +74,9 @@ const (
 	Poll      Kind = 49
 	Polled    Kind = 50
 	Note      Kind = 51 // from mesh
+
+	// liveness
+	Callers Kind = 52
 )
 
 // Guarded reports whether a message of this kind speaks for a disk, and so could do harm if it came from an old copy of one.

@@ -28,6 +28,7 @@ type health struct {
 	rest
 	pulse
 	diversion
+	notices
 	// Cold keeps a node that has just started down at the peers that have found it so, until it could serve a call at once.
 	Cold       bool
 	lastHeard  time.Duration
@@ -52,6 +53,7 @@ type liveness struct {
 	heard, restsUntil           time.Duration
 	probedAt, pingedAt, judgeAt time.Duration
 	pingFrame                   uint64 // the number of the frame with the last ping
+	suspectFrom                 time.Duration
 	changedAt, settledAt        time.Duration
 	downAt                      time.Duration // by listened
 	nextFrame, answer           deadline      // by its pulse, and of a check
@@ -63,6 +65,7 @@ type liveness struct {
 	probed, down, settling     bool
 	seconded                   bool // another node finds it silent too, so this one isn't the one cut off
 	denounced                  bool // this node has warned the neighbours, and owes them its verdict
+	suspected                  bool // clients have been told so
 	promised                   bool // its last frame did another
 	unhurried                  bool // this node has been warned of it, as a bystander
 	met, watched, warned       bool
@@ -100,6 +103,8 @@ func (d *Detector) startHealth() {
 	frames.Handle(d.links.Inbox, d.onSuspect)
 	frames.Handle(d.links.Inbox, d.onFollow)
 	frames.HandleInPlace(d.links.Inbox, d.onAppraisal)
+	frames.Handle(d.links.Inbox, d.onCallers)
+	d.notifier, _ = d.turns.Host.(Notifier)
 }
 
 // DiskStall is how long a sync has hung, if that is long enough for the node to play dead.
@@ -228,7 +233,7 @@ func (d *Detector) Judge() time.Duration {
 	}
 	d.wakeAt = turn.Sooner(d.keepPulse(now), d.feelPulses(now))
 	turn.Visit(&d.checked, func(p *peer) bool {
-		if p.answer.missed(now) {
+		if d.voiceSuspicion(p); p.answer.missed(now) {
 			if p.answer, p.judgeAt = (deadline{}), now; p.probed {
 				d.judge(p, now)
 			}
@@ -250,6 +255,9 @@ func (d *Detector) heardFrom(p *peer) {
 	if d.isolated {
 		d.isolated = false
 		d.cameBack(now)
+	}
+	if p.suspected {
+		d.withdrawSuspicion(p)
 	}
 	// Only an answer proves that the link works both ways.
 	if p.down && now-p.pingedAt > turn.Tick {
@@ -305,8 +313,8 @@ func (d *Detector) cameBack(now time.Duration) {
 	}
 }
 
-// JustBack reports whether this node has returned from a pause or from isolation in this very turn.
-func (d *Detector) JustBack() bool { return d.backAt == d.turns.Now() }
+// Missed reports whether this node is cut off, or has returned from an outage in this very turn.
+func (d *Detector) Missed() bool { return d.isolated || d.backAt == d.turns.Now() }
 
 func (d *Detector) tickHealth() {
 	now, due := d.turns.Now(), d.tickAt
@@ -336,6 +344,7 @@ func (d *Detector) tickHealth() {
 	d.measure()
 	d.judgeAll(now)
 	d.tellDiversion()
+	d.reportCallers()
 }
 
 func (d *Detector) judgeAll(now time.Duration) {

@@ -15,7 +15,6 @@ const (
 	workPerPulse  = 4                    // calls taken or run, so that pulses cost a small share of what calls do
 	pulseGrace    = 7 * time.Millisecond // a collector's pause
 	workTicks     = 8                    // over which work is averaged
-	pulseTakers   = 3                    // of the nearest neighbours, the first that is up
 )
 
 type pulse struct {
@@ -70,16 +69,10 @@ func (d *Detector) tickPulse(late time.Duration) {
 }
 
 func (d *Detector) pulseTaker() *peer {
-	if d.Regional || d.pulseEvery > turn.Tick || d.pulseEvery+d.hiccup > silence {
+	if d.pulseEvery > turn.Tick || d.pulseEvery+d.hiccup > silence {
 		return nil
 	}
-	near := d.Geography.Neighbours()
-	for _, id := range near[:min(len(near), pulseTakers)] {
-		if d.Up(id) {
-			return d.peer(id)
-		}
-	}
-	return nil
+	return d.standby()
 }
 
 // PromiseTo says in how many milliseconds at most a peer will be sent another frame, or zero.

@@ -34,8 +34,10 @@ type machine struct {
 	oldDisk     bool           // the disk is an old copy, which the node may condemn
 
 	// If set, these hear what the node tells its clients.
-	onHealth func(peer string, up bool)
-	onDivert func(call.Diversion)
+	onHealth  func(peer string, up bool)
+	onDivert  func(call.Diversion)
+	onSuspect func(peer string, silent bool)
+	onCallers func(peer string, players []call.PlayerHash)
 
 	framesSent, bulkSent, bytesSent int64
 	sentTo                          map[*machine]bool // if not nil
@@ -324,6 +326,20 @@ func (p *process) PromiseLog() *env.PromiseLog { return &p.promises }
 func (p *process) Health(peer string, up bool) {
 	if p.tracef(p.Name, "finds %s up: %v", peer, up); p.onHealth != nil {
 		p.onHealth(peer, up)
+	}
+}
+
+// Suspect implements liveness.Notifier.
+func (p *process) Suspect(peer string, silent bool) {
+	if p.tracef(p.Name, "suspects %s: %v", peer, silent); p.onSuspect != nil {
+		p.onSuspect(peer, silent)
+	}
+}
+
+// NoteCallers implements liveness.Notifier.
+func (p *process) NoteCallers(peer string, players []call.PlayerHash) {
+	if p.onCallers != nil {
+		p.onCallers(peer, players)
 	}
 }
 
