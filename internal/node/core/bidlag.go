@@ -3,6 +3,7 @@ package core
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"tagalong/internal/node/state"
 	"tagalong/internal/version"
@@ -10,42 +11,68 @@ import (
 
 // An owner sends its writes to some voters at leisure, so its outage leaves those behind, just when a commit needs them.
 // A voter that lacks the base of a bid is sent the bid again, with what it lacks. It accepts that by the same rules as the first.
+// That costs a round trip. A node that came back just as the owner left lags in hundreds of groups, so its next bids bring their past along.
+const (
+	laggingFor   = 3 * time.Second
+	maxPastBytes = 8 << 10 // that go unasked
+)
 
-// rebid does so if a promise shows the need, and reports whether it has.
-func (r *Replica) rebid(a *report) bool {
+// offerBid sends a voter the bid for the first time.
+func (r *Replica) offerBid(seat state.SeatID) {
+	t, b, p := r.table, r.campaign.bid, r.bidTo(seat)
+	if t.Now() < t.hedges.lagging[seat.Node] && t.Links.Version() >= version.Second && !r.addSnapshot(p.First, maxPastBytes, r.Header.Base) {
+		positions, _, size := r.trace(0, maxPastBytes)
+		if size <= maxBidBytes {
+			r.addSteps(p.First, positions)
+		}
+	}
+	b.offers = append(b.offers, p.First)
+	t.Links.Send(seat.Node, p)
+}
+
+// supplied reports whether a voter of the bid that has promised is sent all that it lacks, by a second offer if need be.
+func (r *Replica) supplied(a *report) bool {
 	t, b := r.table, r.campaign.bid
-	if a.Base == r.Header.Base || !slices.Contains(b.among, a.Seat) {
+	i := slices.Index(b.among, a.Seat)
+	if a.Base == r.Header.Base || i < 0 {
 		return false
 	}
+	if t.hedges.lagging[a.Seat.Node] = t.Now() + laggingFor; b.offers[i].fits(a.Base) {
+		return true
+	}
 	p := r.bidTo(a.Seat)
-	if missed, kept := r.stepsSince(a.Base); kept {
-		p.First.Steps = append(missed, p.First.Steps...)
-	} else if r.Header.SnapshotBytes() <= maxBidBytes && t.Links.Version() >= version.Second {
-		tr := transfer{piece: &piece{Transfer: t.ask(), Last: true}}
-		if tr.read(r.Keys(), state.EndOfKeys, tr.piece); !tr.piece.Last {
-			return false
-		}
-		tr.piece.Changes = append(tr.piece.Changes, b.changes...)
-		t.countCopied((&link{seat: a.Seat, base: a.Base}).snapshotCause(), true, &tr)
-		p.First.Steps, p.First.Piece = nil, tr.piece
-	} else {
+	if positions, from, size := r.trace(a.Base.Seq, maxBidBytes); from == a.Base && size <= maxBidBytes {
+		r.addSteps(p.First, positions)
+	} else if t.Links.Version() < version.Second || !r.addSnapshot(p.First, maxBidBytes, a.Base) {
 		return false
 	}
 	t.Links.Send(a.Seat.Node, p)
 	return true
 }
 
-// stepsSince gives the steps from a base to the seat's own, if the history has them and they fit a bid.
-func (r *Replica) stepsSince(base state.Stamp) (steps []step, kept bool) {
-	positions, from, size := r.trace(base.Seq, maxBidBytes)
-	if from != base || size > maxBidBytes {
-		return nil, false
-	}
+// addSteps puts some of the history before the bid's own step.
+func (r *Replica) addSteps(u *update, positions []position) {
+	var past []step
 	for _, at := range positions {
 		e, _ := r.table.history.get(at)
-		steps = append(steps, step{From: e.From, To: e.To, Changes: bytes.Clone(e.Changes)})
+		past = append(past, step{From: e.From, To: e.To, Changes: bytes.Clone(e.Changes)})
 	}
-	return steps, true
+	u.Steps = append(past, u.Steps...)
+}
+
+// addSnapshot puts the whole state in the place of the bid's step, unless it is too large.
+func (r *Replica) addSnapshot(u *update, limit int64, held state.Stamp) bool {
+	if r.Header.SnapshotBytes() > limit {
+		return false
+	}
+	tr := transfer{piece: &piece{Transfer: r.table.ask(), Last: true}}
+	if tr.read(r.Keys(), state.EndOfKeys, tr.piece); !tr.piece.Last {
+		return false
+	}
+	tr.piece.Changes = append(tr.piece.Changes, r.campaign.bid.changes...)
+	r.table.countCopied((&link{seat: u.Seat, base: held}).snapshotCause(), true, &tr)
+	u.Steps, u.Piece = nil, tr.piece
+	return true
 }
 
 // fits reports whether a seat that holds a base could take the update.

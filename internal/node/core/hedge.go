@@ -19,6 +19,7 @@ type hedges struct {
 	waiting []*Replica // with a call that waits for the nearest quorum alone
 	dueAt   time.Duration
 	slow    map[member.ID]time.Duration // until
+	lagging map[member.ID]time.Duration // until when bids take a node to be behind (bidlag.go)
 }
 
 // overdue reports whether a node has just kept a call waiting.

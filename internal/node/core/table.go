@@ -119,7 +119,7 @@ func NewTable(view shared.View, memoryBytes int64) *Table {
 		Store: state.OpenStore(view.Disk), skipped: map[member.ID][]state.Group{}, budget: memoryBytes, tickedAt: view.Now(), lastWake: math.MaxInt64,
 	}
 	t.Snapshots, t.TakenOver = service.Snapshots{}, map[string]uint64{}
-	t.hedges.slow = map[member.ID]time.Duration{}
+	t.hedges.slow, t.hedges.lagging = map[member.ID]time.Duration{}, map[member.ID]time.Duration{}
 	t.vetted, t.enlisted = map[state.Group]vetting{}, map[state.Group]bool{}
 	t.surveys.of = map[state.Group]*survey{}
 	frames.Handle(view.Links.Inbox, heard(t, t.onPoll))
