@@ -69,13 +69,27 @@ Seed 9 was not traced, and had one run of 48 s for each build. The last row also
 In a cell that is out they were late two to three times as often as before [they went to the owner](causal-writes-at-the-owner.md). The timelines show no fault of their own:
 such a write now takes what a strict one does there, 24.9 ms against 24.7. It needs both of the remaining edges, where a site used to need one buddy. So they gain as later strict writes do: 48 of 581 were late in the first row, and 8 in the second.
 
+## Beside a voter that has just returned
+
+With outages that follow each other, 7% of the cell's later calls were still late. We guessed that paced nodes didn't hurry for them. They do: a later write took 22 to 24 ms, as it must.
+Joining each late call to its group's elections showed another cause. An edge that goes out as another returns has no time to bring that one up to date, so it lags in every group written meanwhile.
+
+| the voter that lags | what happened | change | first call in the simulator, ms |
+| --- | --- | --- | --- |
+| another edge | A quarter to two fifths of the bids went to it twice. They took 29 ms in place of 24.5, and 30% were late | For 3 s after a promise has shown a lag, bids to that node carry the whole state if it is within 8 KiB, and otherwise about as much of its last steps | 11.3 to 8.4 |
+| the standby | It bid, lost, and passed the call to a voter that then bid twice: 38 ms, all late | If the caller's session is ahead of its seat, it passes the call on at once | 19.7 to 12.6, of which about 3 are the first change's |
+
+The tests are `TestBidsBringTheirPastToAVoterThatLags` and `TestAStandbyThatIsBehindItsCallerMakesNoBid`. The lag could also be guessed from the times of the two verdicts. Promises show it whatever its cause, for the price of one slow call.
+
 ## Not built
 
+- **Catching a standby up with no owner.** Only an election can, so all the groups that it missed would change hands twice, called or not.
+- **Handing such a group on to the standby** once it has caught up. Later calls would take 23 ms in place of 27. A handoff forgets whom to give the group back to, and a bid for a busy group can lose again and again.
 - **A read that needs no write**, if a quorum's promises show one stamp. It would save a trip, but its reply names an epoch, and an opening write that never commits leaves that epoch to another owner.
 - **A voter that syncs the bid as it comes**, and accepts it later. After a crash, no quorum could tell such a write from one whose bid was lost.
 
 ## What is left
 
-- The first 100 ms of an outage: the verdict takes 20 to 45, and [the notices](telling-clients.md) as long again.
+- The first 40 ms of an outage: its calls are lost until [their clients hear of it](telling-clients.md).
 - A group that is born under a name which the absent edge minted takes a plain election, and 37 ms. That was one in 400 of the cell's calls.
-- An edge that goes out just as its standby returns leaves that standby behind in the groups written meanwhile. Their first calls go on to another voter, and are late.
+- A first call that a lagging standby passes on has only a millisecond or two to spare.
