@@ -103,7 +103,7 @@ var digits = regexp.MustCompile(`\d+`)
 func filesOfKind(t *testing.T, dir, kind string) (paths []string) {
 	_ = fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
 		found := digits.ReplaceAllString(path, "")
-		passing := strings.HasPrefix(path, "store.aside") || path == "store/LAYER" || strings.HasSuffix(path, ".dbtmp")
+		passing := strings.HasPrefix(path, "store.aside") || strings.HasPrefix(path, "store/LAYER") || strings.HasSuffix(path, ".dbtmp")
 		switch {
 		case err != nil || entry.IsDir() || passing:
 		case found == kind:

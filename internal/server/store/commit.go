@@ -3,17 +3,9 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"context"
-	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
-
-// ingestFile is a layer on its way into Pebble. One that a crash leaves is replaced by the next.
-const ingestFile = "LAYER"
 
 // fewKeys is how many keys of a gap are deleted one by one, since Pebble's range deletions slow down all later reads.
 const fewKeys = 512
@@ -46,21 +38,6 @@ func (e *engine) commit(l *layer, from mark) error {
 		return err
 	}
 	return batch.Close()
-}
-
-// ingest is commit for a large layer without wide gaps, as a table. A batch would be a second copy in memory, which Pebble keeps long after.
-func (e *engine) ingest(l *layer, from mark) error {
-	path := e.files.PathJoin(e.dir, ingestFile)
-	file, err := e.files.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	paced := vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: e.options.BytesPerSync})
-	table := sstable.NewWriter(objstorageprovider.NewFileWritable(paced), e.options.MakeWriterOptions(0, e.db.TableFormat()))
-	if err := errors.Join(e.pour(l, from, table), table.Close()); err != nil {
-		return err
-	}
-	return e.db.Ingest(context.Background(), []string{path})
 }
 
 // pour writes a layer in order, with a deletion of each key in Pebble that its gaps hide.

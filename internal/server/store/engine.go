@@ -121,6 +121,7 @@ func (e *engine) pebbleOptions() *pebble.Options {
 	// a disk's writes, to save a twentieth of its space: see journal/tombstones.md.
 	options.Experimental.TombstoneDenseCompactionThreshold = -1
 	options.Experimental.FileCacheShards = 1
+	options.Experimental.SpanPolicyFunc = endTablesWithSlots
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	// The usual scheduler wakes an idle process ten times a second to see whether the limit on compactions has risen. Ours is fixed.
 	options.CompactionConcurrencyRange = func() (int, int) { return 1, 1 }

@@ -59,7 +59,7 @@ func (f *files) Create(name string, category vfs.DiskWriteCategory) (vfs.File, e
 		_ = unix.Fchmod(int(file.Fd()), 0o600) // the folder is private in any case
 	}
 	if err == nil && category == compactionWrites {
-		file = &pacedFile{file, &f.hurried, time.Now()}
+		file = &pacedFile{gather(file), &f.hurried, time.Now()}
 	}
 	return f.guard(name, file, err)
 }

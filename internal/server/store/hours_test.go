@@ -37,7 +37,7 @@ type play struct {
 	posted  chan func()
 }
 
-func (p play) run(b *testing.B) {
+func (p *play) open(b *testing.B) {
 	p.random, p.records, p.posted = rand.NewChaCha8([32]byte{}), make([][]time.Duration, p.seats/5), make(chan func(), 16)
 	var err error
 	p.Store, err = Open(Options{
@@ -47,8 +47,28 @@ func (p play) run(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	defer func() { _ = p.Close() }()
+	b.Cleanup(func() { _ = p.Close() })
+}
 
+// BenchmarkBulk fills an edge's store with 10,000 groups of 200 values, as seeding or a restore does.
+func BenchmarkBulk(b *testing.B) {
+	p := play{memoryMiB: 248, seats: 10_000}
+	p.open(b)
+	before := p.spent(b)
+	for seat := range p.seats {
+		for item := range time.Duration(200) {
+			p.Set(p.key(seat, 'a', item), append(p.noise(40), make([]byte, 100)...))
+		}
+		if p.Set(p.seatKey(seat), p.noise(140)); seat%10 == 0 {
+			p.EndTurn()
+			p.settle()
+		}
+	}
+	b.Log(p.spent(b).since(before, 1))
+}
+
+func (p play) run(b *testing.B) {
+	p.open(b)
 	before := p.spent(b)
 	for seat := range p.seats {
 		p.Set(p.key(seat, 'a', 1), p.noise(1700))

@@ -13,6 +13,7 @@ import (
 
 // recover commits what the log holds beyond Pebble, and starts the log afresh so that nothing follows a torn record.
 func (e *engine) recover(l *log, version int) (err error) {
+	e.dropIngestFiles()
 	replayed := newLayer()
 	var end mark
 	if version >= firstLoggedFormat {
