@@ -279,7 +279,7 @@ func (t *Table) Tick() {
 // Evict drops replicas from memory while they are too many or long unused. An evicted owner is still the owner.
 func (t *Table) Evict() {
 	residence := residenceAtWork
-	if t.Health.Resting() {
+	if t.Health.Unneeded() {
 		residence = idleResidence
 	}
 	for tries := t.resident.count; tries > 0; tries-- {

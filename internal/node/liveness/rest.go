@@ -39,6 +39,11 @@ func (d *Detector) Resting() bool {
 	return d.turns.Now()-d.workedAt > restAfter && d.ticks > startTicks && d.TimeKnown()
 }
 
+// Unneeded is Resting, but for a node that has had no work only because it was away.
+func (d *Detector) Unneeded() bool {
+	return d.Resting() && min(d.turns.Now(), d.tickAt)-max(d.workedAt, d.backAt) > restAfter // only a tick shows that it has been paused
+}
+
 func (d *Detector) stir() {
 	if d.Resting() {
 		d.wokeAt = d.turns.Now()

@@ -18,6 +18,7 @@ type opinions interface {
 	Isolated() bool
 	IsolatedFor() time.Duration
 	Resting() bool
+	Unneeded() bool
 
 	RoundTrip(member.ID) time.Duration
 	Patience(member.ID) time.Duration
