@@ -28,3 +28,22 @@ func TestAListenerOpensAPlainSocketItself(t *testing.T) {
 	})
 	awaitNothingHeld(t, n)
 }
+
+// The answer can't be written then. The race detector tells if that meets the opening of the socket.
+func TestClientsMayResetRightAfterTheirHandshakes(t *testing.T) {
+	n := apitest.Start(t, "a").Nodes[0]
+	for i := range 2000 {
+		conn, err := net.Dial("tcp", n.HTTP.Listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		_ = conn.(*net.TCPConn).SetLinger(0)
+		if _, _ = conn.Write([]byte(api.PlainHandshake)); i%50 == 0 {
+			if _, err := conn.Read(make([]byte, 1)); err != nil {
+				t.Fatalf("a client that stays gets no answer: %v", err)
+			}
+		}
+		_ = conn.Close()
+	}
+	awaitNothingHeld(t, n)
+}

@@ -77,6 +77,7 @@ func (s *Server) openSocket(x *exchange) *call.Error {
 func (s *Server) newSocket(conn *clientConn, origin string) *socket {
 	k := &socket{inflow: inflow{clientConn: conn, server: s}, origin: origin}
 	k.tcp.Open(eager.Options{Direct: true, Unsent: k.outgoing.unsent})
+	k.open(k, authWithin)
 	return k
 }
 
@@ -84,7 +85,6 @@ func (s *Server) newSocket(conn *clientConn, origin string) *socket {
 func (k *socket) start() {
 	s := k.server
 	k.listener.noteIdle(k.clientConn, true) // until it is welcomed
-	k.open(k, authWithin)
 	s.sockets.add(k)
 	if k.begin(); s.alive.Err() != nil || !s.rules().lists(k.origin) { // Close or closeUnlisted may have missed it
 		k.close()
