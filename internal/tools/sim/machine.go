@@ -222,6 +222,10 @@ func (p *process) turn() {
 	if !p.alive() {
 		return
 	}
+	if p.paced {
+		dozes := p.node.Gap() > 0
+		p.node.SetPace(dozes, dozes)
+	}
 	p.checkSeats(written)
 	mark := p.endTurn()
 	p.wakeUpAt(wakeAt)

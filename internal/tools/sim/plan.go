@@ -18,6 +18,7 @@ type plan struct {
 	policy      placement.Policy
 	memoryBytes int64
 	turnLag     time.Duration // the longest that an event waits for its turn, while others join it
+	paced       bool          // edges are told that they doze, and so cork their frames and ring each other
 	syncTime    time.Duration
 	loadTime    time.Duration
 	readTime    time.Duration // the longest that a prefetch takes, or zero if the disk needs none
@@ -113,6 +114,7 @@ func drawPlan(rng *rand.Rand) plan {
 	if p.players%2 == 0 {
 		p.readTime = p.syncTime
 	}
+	p.paced = p.turnLag == ms && p.syncTime%2 == 1
 	p.blind = p.keys%2 == 1
 	p.keepsMemory = len(p.faults)%2 == 1
 	return p
