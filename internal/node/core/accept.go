@@ -17,6 +17,9 @@ func (t *Table) onUpdate(from frames.Sender, u *update) {
 		t.updateCopy(from, u)
 		return
 	}
+	if t.outdatedBirth(from, u) {
+		return
+	}
 	r := t.seat(u.Group, u.Seat)
 	if r == nil {
 		t.Links.Send(from.ID, &ack{report{address: u.address, Verdict: unknown}, u.Ask})

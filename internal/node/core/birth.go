@@ -1,6 +1,7 @@
 package core
 
 import (
+	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 	"tagalong/internal/version"
@@ -15,15 +16,33 @@ func (r *Replica) leadFirstBallot() {
 	if r.Promised != (state.Ballot{}) || !r.surveyed(&first.Config, first.Born) || !r.mayJoin(&first.Config) {
 		return
 	}
-	minted := state.BornMinted(first.Born)
-	if minted && t.Listener.MintedBeforeThisRun(r.Group) && !mutant.On("later run leads a minted name's first round") {
+	if state.BornMinted(first.Born) && t.Listener.MintedBeforeThisRun(r.Group) && !mutant.On("later run leads a minted name's first round") {
 		return
 	}
 	r.takeLead(state.Ballot{Round: 1, Run: t.Run, Owner: t.Self}, first, nil)
-	if minted && t.bearsInOneSync() {
+	if r.newborn() {
 		r.lead.synced = &first // the name holds it
 	}
 }
 
-// bearsInOneSync is false while the node could go back to a release that lacks the rule above.
+// unlisted reports whether the directory may never have heard of a group.
+func unlisted(h *state.Header) bool { return h.Published == 0 && state.BornMinted(h.Born) }
+
+// newborn is true of a seat that is unsettled only because it is unlisted, and whose fellows should take a write that it has yet to sync.
+func (r *Replica) newborn() bool {
+	t, h := r.table, &r.Header
+	return unlisted(h) && h.Config.Number == 1 && r.MintedUnder == 1 && h.Config.Has(r.ID) && !h.Deleted && t.bearsInOneSync() && t.Listener.MayBearUnlisted(r.Group)
+}
+
+// outdatedBirth reports whether an update could begin a group here that its sender has forgotten, after both have said that the name is unused.
+// If the sender is still there, it will send the update again, synced.
+func (t *Table) outdatedBirth(from frames.Sender, u *update) bool {
+	if u.Bare || !unlisted(&u.Header) || u.Durable <= from.Mark() || t.Listener.MayBearUnlisted(u.Group) {
+		return false
+	}
+	r := t.Get(u.Group)
+	return (r == nil || r.Header.Born != u.Header.Born) && !mutant.On("unsynced birth is taken after a lapse")
+}
+
+// bearsInOneSync is false while the node could go back to a release that lacks these rules.
 func (t *Table) bearsInOneSync() bool { return t.Links.Version() >= version.Second }

@@ -16,6 +16,7 @@ type deaf struct{ Listener }
 func (deaf) RoleChanged(*Replica)                 {}
 func (deaf) Reseated(*Replica)                    {}
 func (deaf) Stored(*Replica)                      {}
+func (deaf) MayBearUnlisted(state.Group) bool     { return true }
 func (deaf) MintedBeforeThisRun(state.Group) bool { return false }
 
 // seated gives the seat at "a" of a new group, whose first node leads it.

@@ -46,6 +46,8 @@ type Listener interface {
 	Doubt(r *Replica)
 	// MintedBeforeThisRun is true of a minted name that the disk could have forgotten.
 	MintedBeforeThisRun(group state.Group) bool
+	// MayBearUnlisted is true of a minted name only until this node could have said that it is unused.
+	MayBearUnlisted(group state.Group) bool
 	// Vet asks the directory whether the seat's group has moved on.
 	Vet(r *Replica)
 	// Stored says that the seat has changed, and has been written to the disk.

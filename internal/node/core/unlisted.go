@@ -32,7 +32,7 @@ func (t *Table) Unlisted(function string) (groups []state.Group) {
 		}
 	}
 	for _, group := range soon {
-		if r := t.Get(group); r != nil && state.BornMinted(r.Header.Born) && r.Header.Published == 0 {
+		if r := t.Get(group); r != nil && unlisted(&r.Header) {
 			groups = append(groups, group)
 		}
 	}

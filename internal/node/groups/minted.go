@@ -13,7 +13,8 @@ func (s *Server) MintedBeforeThisRun(name state.Group) bool {
 	return s.Catalog.MintedBeforeThisRun(name)
 }
 
-func (s *Server) mayBearUnlisted(name state.Group) bool {
+// MayBearUnlisted implements core.Listener.
+func (s *Server) MayBearUnlisted(name state.Group) bool {
 	return s.Catalog.MayBearUnlisted(name) || mutant.On("seat takes the entry's word for a minted name")
 }
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"testing"
 	"time"
 
 	"tagalong/internal/call"
@@ -62,6 +63,29 @@ var _ = tell(story{"a first seat goes back to before a minted birth, and is call
 		s.standAndRead(s.a)
 	}, nil},
 
+	story{"a minted birth that its owner never synced arrives after the name was born elsewhere", strict, func(s *stage) {
+		s.spareOnThree()
+		s.pass(time.Second)
+		free := s.once(s.owner.stallDisk())
+		s.drop(s.owner, s.b, wire.Update)
+		deliver := s.delay(s.owner, s.a, wire.Update, func() { s.begin(s.owner, s.put()) })
+		s.owner.crashKeeping(0)
+		free()
+		unheard := s.drop(s.owner, s.a) // or it would refuse the frames of that run
+		s.owner.start()
+		s.pass(3 * time.Second)
+		s.b.replaceDisk(newDisk())
+		s.b.start()
+		s.pass(5 * time.Second)
+		s.drop(s.c, s.a, wire.Update)
+		s.drop(s.c, s.owner, wire.Update)
+		s.do(s.c, s.put())
+		unheard()
+		deliver()
+		s.pass(10 * ms)
+		s.standAndRead(s.a)
+	}, []string{"unsynced birth is taken after a lapse"}},
+
 	story{"a voter goes back to before a minted birth of which no testimony was stored", strict, func(s *stage) {
 		_, before := s.bearOnTwo()
 		s.a.replaceDisk(before)
@@ -76,3 +100,20 @@ var _ = tell(story{"a first seat goes back to before a minted birth, and is call
 		s.standAndRead(s.b)
 	}, nil},
 )
+
+func TestAMintedBirthWhoseFirstSeatIsOutRidesABid(t *testing.T) {
+	t.Parallel()
+	s := story{kind: strict, play: func(s *stage) {
+		s.spareOn(s.owner, s.a, s.d)
+		s.pass(time.Second)
+		s.owner.crash()
+		s.within(progressWithin, func() bool { return slices.Contains(s.a.status().Down, s.owner.Name) })
+		s.drop(s.a, s.d, wire.Update) // so that only a prepare can carry the write
+		s.stranger().must(s.put(), s.a, time.Second)
+	}}
+	for seed := uint64(1); seed <= *takes; seed++ {
+		if failure := s.take(seed); failure != "" {
+			t.Fatalf("take %d: %s", seed, failure)
+		}
+	}
+}
