@@ -18,6 +18,16 @@ func (n *Node) Gap() time.Duration {
 	return turn.Gap
 }
 
+// ClientGap is how much of a gap clients may have to wait out. A peer's write would wait for the sync in flight anyway,
+// but a client's could be on its way to the other seats, and slow syncs leave it no time to lose.
+func (n *Node) ClientGap() time.Duration {
+	defer n.mesh.Arrive()
+	if n.mesh.SyncsSetPace() {
+		return turn.Gap * 2 / 3
+	}
+	return n.Gap()
+}
+
 // SkipsGap reports whether the next gap should be left out.
 func (n *Node) SkipsGap() bool {
 	defer n.mesh.Arrive()

@@ -1,6 +1,9 @@
 package server
 
-import "tagalong/internal/service"
+import (
+	"tagalong/internal/server/loop"
+	"tagalong/internal/service"
+)
 
 // Bind gives a function that has f run within a later turn.
 func (l *life) Bind(f func(service.Node)) (queue func()) {
@@ -16,6 +19,6 @@ func (l *life) Wake() { l.loop.Wake() }
 
 // WatchClients has the loop read clients' connections.
 func (l *life) WatchClients(fd int, ready func()) error {
-	_, err := l.loop.Watch(fd, 0, ready)
+	_, err := l.loop.Watch(fd, loop.Keen, ready)
 	return err
 }

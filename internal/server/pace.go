@@ -12,7 +12,7 @@ func (l *life) pace() {
 	if !l.node.SkipsGap() {
 		until += l.api.TimeToSpare(l.node.Allowance())
 	}
-	l.node.SetPace(l.loop.Pace(l.node.Gap(), until))
+	l.node.SetPace(l.loop.Pace(l.node.Gap(), l.node.ClientGap(), until))
 }
 
 // watchDisk has the end of a sync wake even a paced loop, since a write would wait for the pace once more at each replica.

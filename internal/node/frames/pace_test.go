@@ -126,19 +126,19 @@ func TestADozingNodesFramesWaitForOneQuickSyncAndForAGapAtMost(t *testing.T) {
 	}
 }
 
-func TestANodeLeavesNoGapJustAfterASyncThatTookOne(t *testing.T) {
+func TestSlowSyncsSetThePaceUntilWritesStop(t *testing.T) {
 	b := newBench("a", "b")
 	turns := b.links.turns
 	expect := func(when string, alert bool) {
 		t.Helper()
-		if b.endTurn(); turns.SkipsGap() != alert {
+		if b.endTurn(); turns.SyncsSetPace() != alert {
 			t.Errorf("%s, alert is %v", when, !alert)
 		}
 	}
 	expect("with a quick disk", false)
 	turns.SyncTime = turn.Gap
 	turns.Dirty()
-	expect("during a sync", false)
+	expect("during a sync", true)
 	b.synced()
 	expect("after it", true)
 	b.now += 2 * turn.Gap

@@ -27,8 +27,10 @@ func (t *Turns) syncsQuickly() bool { return t.SyncTime < Gap/2 }
 // SkipGaps has the node leave no gap for a while.
 func (a *Agenda) SkipGaps(d time.Duration) { a.gaplessUntil = max(a.gaplessUntil, a.Now()+d) }
 
-// SkipsGap reports whether the node should leave no gap after this turn. Syncs that take about a gap set the pace by themselves:
-// to wait during one costs a write nothing, and to wait between two would make it later at every seat.
-func (t *Turns) SkipsGap() bool {
-	return t.Now() < t.gaplessUntil || !t.syncsQuickly() && !t.inFlight && t.Now() < t.syncedAt+2*Gap
+// SkipsGap reports whether the node should leave no gap after this turn.
+func (t *Turns) SkipsGap() bool { return t.Now() < t.gaplessUntil }
+
+// SyncsSetPace reports whether syncs take about a gap, and follow each other closely.
+func (t *Turns) SyncsSetPace() bool {
+	return !t.syncsQuickly() && (t.inFlight || t.Now() < t.syncedAt+2*Gap)
 }

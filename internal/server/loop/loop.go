@@ -18,8 +18,13 @@ import (
 // Never is a time that doesn't come.
 const Never = time.Duration(math.MaxInt64)
 
-// Urgent is the patience of a source that must not wait even for the loop's Pace.
-const Urgent time.Duration = -1
+// These stand for the patience of sources that have less than none.
+const (
+	// Urgent sources never wait for the loop's Pace.
+	Urgent time.Duration = -2
+	// Keen ones wait for it only as long as it says.
+	Keen time.Duration = -1
+)
 
 const (
 	// borrowFor is how long a poster is kept running other posters' turns before it is relieved.
@@ -63,6 +68,7 @@ type Loop struct {
 	pacer     pacer
 	load      load
 	deafUntil time.Duration
+	keenWait  time.Duration // the longest doze that needn't hear Keen sources
 	spare     []func()
 	endTurn   func() (wakeAt time.Duration)
 }
@@ -260,7 +266,7 @@ func (l *Loop) dozes(now time.Duration) bool {
 	if l.unpolled || len(l.queue) > 0 || until <= now {
 		return false
 	}
-	l.unpolled = !l.poller.doze(until)
+	l.unpolled = !l.poller.doze(until, until-l.polledAt > l.keenWait)
 	return !l.unpolled
 }
 

@@ -29,9 +29,9 @@ func (p *pacer) pays(gap time.Duration) bool { return p.spacing > 0 && gap >= ev
 
 // Pace lets the loop leave its sockets unread for a gap after each poll, but not beyond until. It is called in a turn,
 // holds until the next, and reports whether the loop is busy enough to do so. The loop's own timers and urgent sources never wait,
-// so it dozes only if those leave it most of its gaps.
-func (l *Loop) Pace(gap, until time.Duration) (paced, dozes bool) {
-	paced = canDoze && l.pacer.pays(gap)
+// so it dozes only if those leave it most of its gaps. Keen sources end any doze that would be longer than keenWait.
+func (l *Loop) Pace(gap, keenWait, until time.Duration) (paced, dozes bool) {
+	paced, l.keenWait = canDoze && l.pacer.pays(gap), keenWait
 	if l.deafUntil = 0; paced {
 		l.deafUntil = min(l.polledAt+gap, until)
 	}

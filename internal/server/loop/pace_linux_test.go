@@ -23,7 +23,7 @@ func TestAPacedLoopHearsOnlyWhatIsUrgentUntilItsGapEnds(t *testing.T) {
 	l = started(t, func() time.Duration {
 		if gap > 0 {
 			l.pacer.spacing = 1
-			l.Pace(gap, Never)
+			l.Pace(gap, 0, Never)
 		}
 		return Never
 	})
@@ -51,6 +51,35 @@ func TestAPacedLoopHearsOnlyWhatIsUrgentUntilItsGapEnds(t *testing.T) {
 	<-usual
 }
 
+func TestAKeenSourceEndsOnlyADozeThatIsTooLongForIt(t *testing.T) {
+	var l *Loop
+	var gap, wait time.Duration // turns own them
+	l = started(t, func() time.Duration {
+		if gap > 0 {
+			l.pacer.spacing = 1
+			l.Pace(gap, wait, Never)
+		}
+		return Never
+	})
+	heard := make(chan int, 2)
+	client := watchedPair(t, l, Keen, heard)
+	l.Do(func() { gap, wait = time.Hour, time.Hour })
+	l.Wait()
+	l.poller.mu.Lock()
+	if l.poller.armed >= 0 {
+		t.Error("a client could end a doze that it can wait out")
+	}
+	l.poller.mu.Unlock()
+
+	l.Do(func() { wait = time.Minute })
+	l.Wait()
+	_, _ = unix.Write(client, []byte{1})
+	<-heard
+	l.Wait()
+	_ = unix.Close(client)
+	<-heard
+}
+
 func TestALoopDozesOnlyIfItRestsBetweenTurns(t *testing.T) {
 	for _, c := range []struct {
 		every, takes time.Duration
@@ -61,7 +90,7 @@ func TestALoopDozesOnlyIfItRestsBetweenTurns(t *testing.T) {
 			l.pacer.count(now, 5)
 			l.pacer.worked += c.takes * time.Microsecond
 		}
-		if paced, dozes := l.Pace(2*time.Millisecond, Never); !paced || dozes != c.dozes {
+		if paced, dozes := l.Pace(2*time.Millisecond, 0, Never); !paced || dozes != c.dozes {
 			t.Errorf("with a turn of %d µs in every %d, paced is %v and dozes %v", c.takes, c.every, paced, dozes)
 		}
 	}

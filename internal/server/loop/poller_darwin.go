@@ -18,7 +18,7 @@ func newPoller(ring func()) (*poller, error) { return &poller{timer: time.AfterF
 
 func (*poller) watch(int, time.Duration, func()) (func(), error) { return nil, errors.ErrUnsupported }
 func (*poller) poll(time.Duration) bool                          { return false }
-func (*poller) doze(time.Duration) bool                          { return false }
+func (*poller) doze(time.Duration, bool) bool                    { return false }
 func (*poller) mute()                                            {}
 func (p *poller) sleep(until time.Duration) bool                 { p.timer.Reset(until - Now()); return true }
 func (p *poller) close()                                         { p.timer.Stop() }

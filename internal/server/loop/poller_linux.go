@@ -38,17 +38,17 @@ type poller struct {
 	events                  [128]unix.EpollEvent
 }
 
-// A tier is the sources whose patience is within a power of two. The first is those that have none.
+// A tier is the sources whose patience is within a power of two. The first is the Keen ones, and the second those that have none.
 type tier struct {
 	epoll    int
 	shortest time.Duration // of its sources' patience
 }
 
 const (
-	canDoze        = true
-	tiers          = 5
-	leastPatience  = 300 * time.Microsecond // that is worth hiding a wake-up in
-	secondTierEnds = 1400 * time.Microsecond
+	canDoze       = true
+	tiers         = 6
+	leastPatience = 300 * time.Microsecond // that is worth hiding a wake-up in
+	thirdTierEnds = 1400 * time.Microsecond
 )
 
 func newPoller(ring func()) (_ *poller, err error) {
@@ -63,7 +63,7 @@ func newPoller(ring func()) (_ *poller, err error) {
 		p.tiers[i] = tier{made(unix.EpollCreate1(unix.EPOLL_CLOEXEC)), Never}
 		err = errors.Join(err, unix.EpollCtl(p.bell, unix.EPOLL_CTL_ADD, p.tiers[i].epoll, &unix.EpollEvent{}))
 	}
-	p.tiers[0].shortest = 0 // so that any sleep hears it, even of a source that is added meanwhile
+	p.tiers[1].shortest = 0 // so that any sleep hears the first two, even of a source that is added meanwhile
 	err = errors.Join(err, unix.EpollCtl(p.bell, unix.EPOLL_CTL_ADD, p.timer, &unix.EpollEvent{}), unix.SetNonblock(p.bell, true))
 	if p.file = os.NewFile(uintptr(p.bell), "bell"); err != nil {
 		p.close()
@@ -82,9 +82,11 @@ func (p *poller) watch(fd int, patience time.Duration, ready func()) (forget fun
 	}
 	own := p.urgent
 	if patience != Urgent {
-		t := &p.tiers[min(1+bits.Len64(uint64(patience/secondTierEnds)), tiers-1)]
-		if patience < leastPatience {
+		t := &p.tiers[min(2+bits.Len64(uint64(patience/thirdTierEnds)), tiers-1)]
+		if patience == Keen {
 			t = &p.tiers[0]
+		} else if patience < leastPatience {
+			t = &p.tiers[1]
 		}
 		own, t.shortest = t.epoll, min(t.shortest, patience)
 	}
@@ -133,8 +135,13 @@ func (p *poller) ready(epoll int) int {
 // It reports false if that has happened already, and the loop must poll.
 func (p *poller) sleep(until time.Duration) bool { return p.sleepHearing(tiers-1, until) }
 
-// doze is a sleep that only the timer and urgent sources end.
-func (p *poller) doze(until time.Duration) bool { return p.sleepHearing(-1, until) }
+// doze is a sleep that only the timer and urgent sources end, and perhaps keen ones.
+func (p *poller) doze(until time.Duration, keen bool) bool {
+	if keen {
+		return p.sleepHearing(0, until)
+	}
+	return p.sleepHearing(-1, until)
+}
 
 func (p *poller) sleepHearing(needed int, until time.Duration) bool {
 	p.mu.Lock()

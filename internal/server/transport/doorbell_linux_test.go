@@ -12,7 +12,7 @@ func TestABulkFrameHasAPacedLoopReadItsPromptOnes(t *testing.T) {
 	nearAndFar(t, func(t *testing.T, distance func(*Config)) {
 		a, b := pair(t, distance)
 		a.until("it is paced", func() bool {
-			paced, _ := a.cfg.Loop.Pace(time.Hour, loop.Never)
+			paced, _ := a.cfg.Loop.Pace(time.Hour, 0, loop.Never)
 			return paced
 		})
 		b.say("a", "hasty")
