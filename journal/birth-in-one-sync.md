@@ -22,9 +22,15 @@ It begins at cluster version 6, since a node that went back to an earlier releas
 
 `go test ./internal/tools/sim -run NoLongerThanAWrite -v` prints the last two.
 
+**When the first seat is out.** On real nodes (`far-32-dense-2ms`, `commute` at 1,200 calls/s with four times the trades, four cores) 751 of 770 births were then on time. Twelve of the other 19 were in a cell that was out.
+They waited 7 ms for an election, since an unlisted group could not be taken by a bid, for the same wrong reason. Now it can.
+
+**What I got wrong.** At first a seat took any such update. But an owner can now forget a birth that it has sent, and say in a roll call that the name is unused. If the update arrives after the name has lapsed and been born elsewhere, it begins a second group.
+I found that by reading, after 3,300 random runs had passed. So a seat that may no longer bear the name unlisted takes only a birth that its sender has synced.
+
 **Not chosen, on paper.** A restarted first seat could wait for the others' claims, and lead the first round if there are none. But a killed process is excused an absent seat's word, and that seat may hold the write.
-A birth could also be a bid, which needs no new rule, and takes a third message delay.
+Every birth could also be a bid, which takes a third message delay.
 
 **Cost.** A name from before its first seat's restart needs an election. It nearly always did, since that seat must first ask the directory.
 
-**Tests.** The three stories of `firstround_test.go`, and the mutant "later run leads a minted name's first round", under which an acknowledged write is lost.
+**Tests.** `firstround_test.go` in the simulator, with the mutants "later run leads a minted name's first round", which loses an acknowledged write, and "unsynced birth is taken after a lapse".

@@ -93,7 +93,7 @@ These buy margin, each from 1.02 wake-ups a call and a median of 9.9 ms:
 | hurry from 13 ms, with gaps of 1 ms while the disk is idle | 1.28 | 2.88 | 0.61 | 9.3 | 0.06 |
 | **hurry from 13 ms, with no gap while the disk is idle** | 1.32 | 2.93 | 0.63 | 8.9 | 0.02 |
 
-To wait during a sync costs a write nothing, and to wait beside an idle disk is pure loss. The product leaves that gap out only for 4 ms after a sync of over 1 ms, so that a load of reads is still paced.
+To wait during a sync costs a write nothing, and to wait beside an idle disk is pure loss. The product leaves that gap out only for 4 ms after a sync of over 1 ms, so that a load of reads is still paced. ([That was wrong of an entry](clients-end-a-gap.md), and the rule has been replaced.)
 A ballot's first write also rings its seats if a caller waits for it, and its owner stays alert for their acks. I didn't time the three apart on real nodes. Runs as above:
 
 | | stolen, % | switches | µs a call | strict write: p50; p99 | birth: p50 | on time, % |
