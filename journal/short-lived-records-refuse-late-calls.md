@@ -18,8 +18,16 @@ A site's stream pins the horizon, but it is sealed when the site's disk is retir
 | --- | --- |
 | Clients mint a new ID after a 410 | Safe only if no attempt is in doubt, and a tunnel usually leaves one |
 | Keep four bytes of each forgotten ID for ten minutes, and run an ID that matches none | It would keep most of the gain, by estimate. But it is a new format, and at-most-once would rest on it, through fences and imports too. Not built |
-| **Ten minutes again, up to 50,000 records** | Copies for new seats and sites are as large as in the release. Replicas that lag [no longer get copies](catching-up.md), and records still go in batches. The cost in a long run wasn't measured |
+| **Ten minutes again, up to 50,000 records** | Copies for new seats and sites are as large as in the release. Replicas that lag [no longer get copies](catching-up.md), and records still go in batches |
 
 A group with under 50,000 records now also forgets nothing for ten minutes after it has sealed a lost site's stream. One with more still refuses such a write after 68 s, as the release did.
+
+**Cost.** `commute --size lanternfield --players 5200 --rate 800 --duration 540s --seed 4471` on `far-6-dense-2ms`. One run each, side by side on four cores, with 0.3% stolen.
+It ends before the longer life forgets anything.
+
+| life | on time | nodes, µs a call | copied, MB | all links, MB | largest edge, MiB |
+| --- | --- | --- | --- | --- | --- |
+| 68 s | 99.10% | 914 | 14.9 | 591 | 475 |
+| ten minutes | 98.96% | 919 | 23.9 | 593 | 539 |
 
 **Tests.** `TestABusyGroupRunsAFirstAttemptWhoseIDIsMinutesOld`, `TestALocalWriteCanBeSentAgainLongAfterItsSiteIsLost`.
