@@ -103,6 +103,7 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 - [No goroutine for a client's connection](idle-sockets.md)
 - [Paced turns, while calls have time to spare](paced-turns.md)
 - [A busy edge always paces, and a call with no time to spare rings it](doorbell.md)
+- [Beside a slow disk, clients end a gap and peers don't](clients-end-a-gap.md)
 - [A call leaves the runtime's monitor thread asleep](monitor-thread.md)
 - [Who writes a call's answer](answering-clients.md)
 - [The way of a frame and of a client's call through a node, and its collections](way-of-a-call.md)
