@@ -55,7 +55,7 @@ type Group struct {
 	Tally  *Tally // nil for a group whose callers are not known
 
 	Deadline time.Duration // its function's; zero is the default
-	Diverted bool          // its callers may have been sent away by this node
+	Diverted bool          // one of its voters has lately sent clients away
 }
 
 // Plan is where a group should live. A node named both here and in Group.Dead needs a new seat.

@@ -114,7 +114,8 @@ func (mv *Mover) situation(g *Group) placement.Group {
 	h := &g.Header
 	return placement.Group{
 		Level: h.Level, System: g.Group.System(), Seats: state.Nodes(h.Config.Seats), Dead: DeadSeats(g.Replica),
-		Bytes: h.SnapshotBytes(), Tally: &g.tally, Deadline: mv.deadline(g), Diverted: mv.Health.DivertedLately(mv.Self),
+		Bytes: h.SnapshotBytes(), Tally: &g.tally, Deadline: mv.deadline(g),
+		Diverted: slices.ContainsFunc(h.Config.Seats, func(seat state.SeatID) bool { return mv.Health.DivertedLately(seat.Node) }),
 	}
 }
 
