@@ -33,6 +33,7 @@ type group struct {
 type approachAt struct {
 	*group
 	entry int
+	from  time.Duration
 }
 
 type model struct {
@@ -43,12 +44,12 @@ type model struct {
 	personal, teams, tiles []group
 	away                   []bool // on the standby
 	regionalOf             []int
-	approached             map[approachAt]time.Duration // until when no other is passed on
+	approached             map[approachAt]int // from next door
 	score
 }
 
 func newModel(n *network, w *game.World, oracle bool) *model {
-	m := &model{network: n, world: w, oracle: oracle, away: make([]bool, w.Players), approached: map[approachAt]time.Duration{}, score: newScore(w.Duration)}
+	m := &model{network: n, world: w, oracle: oracle, away: make([]bool, w.Players), approached: map[approachAt]int{}, score: newScore(w.Duration)}
 	births := map[int][]int{}
 	born := func(kind string, level call.Level, cell int) group {
 		if births[cell] == nil {
@@ -113,12 +114,12 @@ func (m *model) look(player, second int) {
 		return // a client says nothing to a standby
 	}
 	announce := func(g *group) {
-		way := approachAt{g, entry}
-		if m.approached[way] > m.now {
+		way := approachAt{g, entry, m.now.Truncate(nearbyLasts)}
+		if m.approached[way] >= 2 {
 			return
 		}
 		if m.trips[entry][g.seats[0]] < *near {
-			m.approached[way] = m.now.Truncate(nearbyLasts) + nearbyLasts
+			m.approached[way]++
 		}
 		if entry != g.seats[0] {
 			m.approaches++

@@ -68,7 +68,7 @@ func TestOnlyANearOwnerIsSparedRepeatedApproaches(t *testing.T) {
 		l.demand("move", func(at *node.Node, done func(*call.Error)) { at.Move(p.group, owner.Name, done) }) // which holds it there
 		first, afar := sent(l.standby(owner), p), sent(far, p)
 		l.pass(30 * time.Second)
-		if later := sent(l.standby(owner), p); first != 1 || later != 1 || afar < 10 {
+		if later := sent(l.standby(owner), p); first != 2 || later != 2 || afar < 10 {
 			l.failf("of ten approaches, %d and later %d are passed on from next door, and %d from afar", first, later, afar)
 		}
 	})
