@@ -79,6 +79,7 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 - [Every edge knows its metro's owners](finding-a-group.md)
 - [A player who turns up brings its groups](turning-up.md)
 - [When a group moves](when-to-move.md)
+- [Half the moves, with as many calls on time](fewer-moves.md)
 - [What is late on a cold day](a-cold-day.md)
 - [A function's deadline, and the cluster's conditions](deadlines.md)
 - [Which replica set, and how to price lateness](replica-menu.md)
