@@ -24,7 +24,7 @@ func (m model) fillSlot(r *rand.Rand, s *Store, slot uint64, keys int) {
 		m[string(key)] = string(value)
 	}
 	for range keys {
-		set(keyspace.Data.Numbered(slot, fmt.Sprintf("a%08d", len(m))))
+		set(keyspace.Data.Numbered(slot, fmt.Sprintf("a%08x", r.Uint32())))
 	}
 	set(keyspace.Seat.Key(fmt.Sprint(slot)))
 }
@@ -39,7 +39,9 @@ func TestSlotsThatComeInBulkAreNotRewritten(t *testing.T) {
 		s.sync()
 		s.endRetirement(true)
 	}
-	fill(0, 20) // too few for a table, so Pebble gets slots and seats together
+	fill(0, 10) // too few for a table, so Pebble gets slots and seats together
+	s.retire(false)
+	s.endRetirement(true)
 	if err := s.db.Compact(t.Context(), placeKey, []byte{0xff}, false); err != nil {
 		t.Fatal(err)
 	}
@@ -64,7 +66,7 @@ func TestALayerOfSeveralTablesGoesInWholeOrNotAtAll(t *testing.T) {
 			s.DeleteRange(from, keyspace.Data.Numbered(dropped, "v"))
 			maps.DeleteFunc(m, func(key, _ string) bool { return strings.HasPrefix(key, string(from)) })
 		}
-		m.fillSlot(r, s.Store, slot, r.IntN(2)*2000)
+		m.fillSlot(r, s.Store, slot, r.IntN(4)*1000)
 		slot++
 		m.fillSlot(r, s.Store, slot, 3200)
 		s.sync()
