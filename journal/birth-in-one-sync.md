@@ -23,7 +23,14 @@ It begins at cluster version 6, since a node that went back to an earlier releas
 `go test ./internal/tools/sim -run NoLongerThanAWrite -v` prints the last two.
 
 **When the first seat is out.** On real nodes (`far-32-dense-2ms`, `commute` at 1,200 calls/s with four times the trades, four cores) 751 of 770 births were then on time. Twelve of the other 19 were in a cell that was out.
-They waited 7 ms for an election, since an unlisted group could not be taken by a bid, for the same wrong reason. Now it can.
+They waited 7 ms for an election, since an unlisted group could not be taken by a bid, for the same wrong reason. Now it can: of that seed's 17 births in such cells none is late, and 767 of the 770 are on time.
+
+**On paced edges.** `steady` on `far-6-dense-2ms` at 2,400 calls/s with own sockets, for 35 s on four cores, one run each. The later build here and above has [shorter waits for clients](clients-end-a-gap.md) and other work too.
+
+| | stolen, % | births on time, of 197 | their p50; p99, ms | a strict write's | µs a call |
+| --- | --- | --- | --- | --- | --- |
+| three syncs | 1.4 | 160 | 16.0; 23.9 | 10.7; 16.1 | 502 |
+| one | 0.8 | 196 | 8.7; 13.8 | 9.5; 13.7 | 505 |
 
 **What I got wrong.** At first a seat took any such update. But an owner can now forget a birth that it has sent, and say in a roll call that the name is unused. If the update arrives after the name has lapsed and been born elsewhere, it begins a second group.
 I found that by reading, after 3,300 random runs had passed. So a seat that may no longer bear the name unlisted takes only a birth that its sender has synced.

@@ -10,7 +10,7 @@ This replaces the rule that left no gap for 4 ms after such a sync.
 
 ## In the model
 
-It is [the doorbell's](doorbell.md#how-it-was-measured), with slower turns (80 µs, and 90 an event) and more stalls, until its medians were near the real ones. Groups don't move while it counts.
+It is [the doorbell's](doorbell.md#how-it-was-measured), with slower turns (80 µs, and 90 an event) and more stalls, until its medians were near the real ones. Groups don't move while it counts. The variants are in `experiments/paced-turns/clients.patch`.
 A row is 40,000 calls, of which 2,800 are bounded writes. Two figures are two runs.
 
 | | wake-ups a call | frames | median, ms | late, % | bounded writes late, % |
