@@ -49,3 +49,4 @@ CPU is the trimmed mean of each round's ratio, and is good to about 3%. Times ar
 | or of over 1.8 ms | 3 | 1.02 | −1.2; −1.0 | −1.3; −0.9 |
 
 All but the first row also rang more owners, which is left out. The late share told nothing here: nearly all late calls met stalls of 30 to 80 ms, about five seconds apart, under whichever variant had its turn.
+In a later run, such stalls were mostly log writes that took 13 to 30 ms at several nodes together, and only one was inside `io_submit`. So they come from the machine or its one disk.
