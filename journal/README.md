@@ -123,6 +123,8 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 - [Compactions for tombstones](tombstones.md)
 - [What a store does in hours, and on a large machine](store-limits.md)
 - [The store's locks, seeks and cache misses](store-misses.md)
+- [What grows in a long run](long-run.md)
+- [Slots that come in bulk go straight to the last level](bulk-tables.md)
 - [Request records that are short-lived, and cheap to forget](short-lived-records.md)
 
 ## Running functions
@@ -288,6 +290,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [The root stayed in one metro after a regional's reboot](directory-stays-in-one-metro.md)
 - [Some groups stayed away after a starved edge was well](diverted-groups-return-late.md)
 - [A node's own outage counted against a peer](own-outage-counts-against-peer.md)
+- [A paused edge dropped its idle groups](pause-drops-idle-groups.md)
 - [Ended tokens heard of diversions, and a player could stop them](diverting-and-players.md)
 - [A drain through a node that was behind said that it was done](drain-at-lagging-node-says-done.md)
 - [Removing two drained nodes ended groups whose first call had timed out](drain-overlooks-unborn-groups.md)

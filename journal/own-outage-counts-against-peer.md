@@ -22,7 +22,10 @@ One edge went from owning 5,700 groups to 600, and didn't get them back. The see
 **Fix.** The 35 s count from the verdict or from the node's own return, whichever is later. They count only up to its last tick, since only a tick shows that it has been paused.
 To subtract the node's own outage would not do: a peer that was out for 27 s before it, and for 17 s after, would still be lost.
 
-**Test.** `TestANodesOwnOutageDoesNotCountAgainstAPeer`. Without the fix all its 200 groups are repaired, after a pause and after a cut. The long run has not been repeated with the fix.
+**Test.** `TestANodesOwnOutageDoesNotCountAgainstAPeer`. Without the fix all its 200 groups are repaired, after a pause and after a cut.
+
+**The dip is gone** in [two long runs](long-run.md) with the fix. Minutes 5 to 9 had 3.6 to 3.9 frames a call, against 3.5 in minute 2, and nothing was repaired.
+Both were on six edges with seed 1, so their order of outages is not that of the run above.
 
 **A bug of that fix.** A node that went out more often than every 35 s never replaced a peer that was really gone. It now also keeps a clock that stands still during its own outages,
 and a peer that has been down for 70 s by that clock is lost too. With 35 s there, the two outages above would be taken for one again. `TestANodeThatKeepsGoingOutStillFindsAPeerLost` fails without it.

@@ -44,7 +44,7 @@ The cores were 55 to 87% busy, at times with other work. The generator does the 
 - The rest of minute 20's rise is spread over the whole profile, and was not traced. The cores were 81% busy then, against 57%.
 - Compactions come in waves: 5.2% in minute 25, which took 1,025 µs a call.
 
-The check passed. Only 82% of calls were on time, on cores that builds and tests shared.
+The check passed. Only 82% of calls were on time, on cores that builds and tests shared. [A later run](long-run.md) is flatter.
 
 ## Not built
 

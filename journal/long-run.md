@@ -1,0 +1,55 @@
+# What grows in a long run
+
+**Problem.** CPU a call should stay within 5% of a run's second minute. [An earlier run](store-misses.md#a-long-run) rose by 18%, and only a third of that was traced.
+
+`commute --size lanternfield --players 10000 --rate 1500 --duration 20m --own-sockets 1000 --sample 0.02` on `far-6-dense-2ms`, on four cores of a shared machine, with a profile of each minute.
+Records [last ten minutes](short-lived-records-refuse-late-calls.md). Builds and tests shared the cores in minutes 4 to 7, 14 and 18. These are the first 17 minutes of one run.
+The generator does the same work in each minute, so its CPU shows the machine's drift. *Scaled* is the nodes' CPU over the generator's, against minute 2.
+
+| minute | stolen, % | nodes, µs a call | generator | scaled | frames a call | store, % of the nodes | compactions | forgetting |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 1.2 | 760 | 376 | 0.99 | 3.5 | 6.5 | 0.4 | 0.0 |
+| 2 | 0.9 | 729 | 356 | 1.00 | 3.5 | 6.0 | 0.1 | 0.0 |
+| 3 | 1.8 | 739 | 357 | 1.01 | 3.6 | 6.8 | 0.4 | 0.0 |
+| 4 | 0.2 | 712 | 340 | 1.02 | 3.6 | 6.7 | 0.1 | 0.0 |
+| 5 | 0.4 | 764 | 354 | 1.05 | 3.7 | 7.7 | 1.9 | 0.0 |
+| 6 | 0.1 | 680 | 334 | 0.99 | 3.7 | 6.7 | 0.2 | 0.0 |
+| 7 | 1.0 | 735 | 353 | 1.02 | 3.9 | 6.7 | 0.5 | 0.0 |
+| 8 | 0.9 | 752 | 350 | 1.05 | 3.6 | 7.1 | 1.2 | 0.0 |
+| 9 | 0.8 | 820 | 388 | 1.03 | 3.6 | 7.2 | 1.6 | 0.0 |
+| 10 | 1.8 | 788 | 379 | 1.02 | 3.8 | 7.4 | 1.6 | 0.0 |
+| 11 | 2.8 | 799 | 388 | 1.01 | 3.6 | 6.3 | 0.0 | 1.0 |
+| 12 | 1.1 | 844 | 411 | 1.00 | 3.7 | 8.8 | 2.0 | 1.2 |
+| 13 | 0.3 | 713 | 331 | 1.05 | 3.7 | 7.6 | 0.4 | 1.2 |
+| 14 | 0.2 | 707 | 325 | 1.06 | 3.7 | 8.1 | 0.0 | 1.5 |
+| 15 | 0.6 | 740 | 340 | 1.06 | 3.7 | 8.7 | 1.1 | 1.3 |
+| 16 | 0.1 | 685 | 331 | 1.01 | 3.8 | 7.6 | 0.1 | 1.3 |
+| 17 | 1.1 | 794 | 362 | 1.07 | 3.7 | 10.3 | 3.3 | 1.2 |
+
+**From minute 11 the mean is 3.8% above minute 2 when scaled, and 3.5% unscaled. Single minutes miss the aim:** the worst is 7% above, or 16% unscaled.
+
+| suspect | finding |
+| --- | --- |
+| Forgetting records | Nothing for ten minutes, and then 1.2% |
+| Compactions | 1.0% on average, in waves. Minute 2 has hardly any |
+| Seats that are read back from disk | [A paused edge dropped its idle groups](pause-drops-idle-groups.md). This run has the fix, and 0 evictions; the one before it had 104,627 |
+| The heap | The collector's goal grows by a third, but collecting stays under 1% |
+| Copies and sites | Between about 500 and 600 throughout |
+| Moves, takeovers and placement | 4 to 5% throughout |
+
+## Settings that gained nothing
+
+We kept 16 layers of a real edge, from a build whose records lasted 68 s, and played them into a store with scans of the slots that they touched.
+One run each; like runs differed by about a tenth.
+
+| | ms of CPU a layer | µs a scan | MB written | MB stored |
+| --- | --- | --- | --- | --- |
+| **as it is** | 96 | 45 | 126 | 76 |
+| a base level of 8 MiB, not 64 | 121 | 44 | 312 | 80 |
+| no compression | 81 | 45 | 118 | 119 |
+| that, and level 0 compacted at half the depth | 123 | 37 | 223 | 81 |
+| no compression, and index blocks of 256 KiB | 72 | 40 | 118 | 119 |
+
+Over 11 layers, MinLZ in place of Snappy and blocks of 8 KiB each changed the CPU by 5%. The best row would save under half a percent of the nodes' CPU, and costs disk.
+
+A seventh of a layer's entries are deletions in the index of expiries, and about half of those are of keys that Pebble never had. Leaving them out would save some 0.1%, and was not built.
