@@ -3,7 +3,7 @@
 **Problem.** CPU a call should stay within 5% of a run's second minute. [An earlier run](store-misses.md#a-long-run) rose by 18%, and only a third of that was traced.
 
 `commute --size lanternfield --players 10000 --rate 1500 --duration 20m --own-sockets 1000 --sample 0.02` on `far-6-dense-2ms`, on four cores of a shared machine, with a profile of each minute.
-Records [last ten minutes](short-lived-records-refuse-late-calls.md). Builds and tests shared the cores in minutes 4 to 7, 14 and 18. These are the first 17 minutes of one run.
+Records [last ten minutes](short-lived-records-refuse-late-calls.md). Builds and tests shared the cores in minutes 4 to 7 and 14. These are the first 19 minutes of one run.
 The generator does the same work in each minute, so its CPU shows the machine's drift. *Scaled* is the nodes' CPU over the generator's, against minute 2.
 
 | minute | stolen, % | nodes, µs a call | generator | scaled | frames a call | store, % of the nodes | compactions | forgetting |
@@ -25,16 +25,18 @@ The generator does the same work in each minute, so its CPU shows the machine's 
 | 15 | 0.6 | 740 | 340 | 1.06 | 3.7 | 8.7 | 1.1 | 1.3 |
 | 16 | 0.1 | 685 | 331 | 1.01 | 3.8 | 7.6 | 0.1 | 1.3 |
 | 17 | 1.1 | 794 | 362 | 1.07 | 3.7 | 10.3 | 3.3 | 1.2 |
+| 18 | 1.2 | 741 | 351 | 1.03 | 3.6 | 9.3 | 1.3 | 1.5 |
+| 19 | 0.3 | 745 | 365 | 1.00 | -6.8 | 7.6 | 0.0 | 1.4 |
 
-**From minute 11 the mean is 3.8% above minute 2 when scaled, and 3.5% unscaled. Single minutes miss the aim:** the worst is 7% above, or 16% unscaled.
+**From minute 11 the mean is 3.3% above minute 2 when scaled, and 3.2% unscaled. Single minutes miss the aim:** the worst is 7% above, or 16% unscaled.
 
 | suspect | finding |
 | --- | --- |
-| Forgetting records | Nothing for ten minutes, and then 1.2% |
-| Compactions | 1.0% on average, in waves. Minute 2 has hardly any |
+| Forgetting records | Nothing for ten minutes, and then 1.3% |
+| Compactions | 0.9% on average, in waves. Minute 2 has hardly any |
 | Seats that are read back from disk | [A paused edge dropped its idle groups](pause-drops-idle-groups.md). This run has the fix, and 0 evictions; the one before it had 104,627 |
 | The heap | The collector's goal grows by a third, but collecting stays under 1% |
-| Copies and sites | Between about 500 and 600 throughout |
+| Copies and sites | Between about 500 and 650 throughout |
 | Moves, takeovers and placement | 4 to 5% throughout |
 
 ## Settings that gained nothing
