@@ -26,7 +26,7 @@ The generator does the same work in each minute, so its CPU shows the machine's 
 | 16 | 0.1 | 685 | 331 | 1.01 | 3.8 | 7.6 | 0.1 | 1.3 |
 | 17 | 1.1 | 794 | 362 | 1.07 | 3.7 | 10.3 | 3.3 | 1.2 |
 | 18 | 1.2 | 741 | 351 | 1.03 | 3.6 | 9.3 | 1.3 | 1.5 |
-| 19 | 0.3 | 745 | 365 | 1.00 | -6.8 | 7.6 | 0.0 | 1.4 |
+| 19 | 0.3 | 745 | 365 | 1.00 | not taken | 7.6 | 0.0 | 1.4 |
 
 **From minute 11 the mean is 3.3% above minute 2 when scaled, and 3.2% unscaled. Single minutes miss the aim:** the worst is 7% above, or 16% unscaled.
 
@@ -36,7 +36,7 @@ The generator does the same work in each minute, so its CPU shows the machine's 
 | Compactions | 0.9% on average, in waves. Minute 2 has hardly any |
 | Seats that are read back from disk | [A paused edge dropped its idle groups](pause-drops-idle-groups.md). This run has the fix, and 0 evictions; the one before it had 104,627 |
 | The heap | The collector's goal grows by a third, but collecting stays under 1% |
-| Copies and sites | Between about 500 and 650 throughout |
+| Copies and sites | Between about 480 and 650 throughout |
 | Moves, takeovers and placement | 4 to 5% throughout |
 
 ## Settings that gained nothing
