@@ -34,9 +34,10 @@ func TestAPlayersGroupSeldomLooksForRecordsToForget(t *testing.T) {
 }
 
 func TestAGroupKeepsLittleMoreThanTenMinutesOfRecordsAndForgetsThemInBatches(t *testing.T) {
+	const least, usual = 68_000, 10 * 60_000 // as the docs say
 	for _, every := range []int64{1, 10, 200, 1000, 3000, 20_000, 200_000} {
 		r, d := rand.New(rand.NewPCG(6, 6)), NewDraft(Header{}, stored{})
-		requests, owed := &d.Header.Requests, int32(max(keepAtLeast/every, min(keepUsually/every, manyRecords)))
+		requests, owed := &d.Header.Requests, int32(max(least/every, min(usual/every, manyRecords)))
 		var surge int32
 		if owed == manyRecords {
 			surge = owed + int32(lookSoon/every)
@@ -64,7 +65,7 @@ func TestABacklogIsForgottenAtAPace(t *testing.T) {
 	for ; requests.Age < 2*keepUsually; requests.Age += every {
 		d.Record(NewRequestID(year2030+requests.Age, r), Record{})
 	}
-	for range 240 {
+	for range 40 {
 		before := requests.Count
 		for range 1000 / every {
 			requests.Age += every
@@ -76,6 +77,6 @@ func TestABacklogIsForgottenAtAPace(t *testing.T) {
 		}
 	}
 	if requests.Count > keepUsually/every+forgetBatch {
-		t.Errorf("%d records are left after four minutes", requests.Count)
+		t.Errorf("%d records are left after 40 s", requests.Count)
 	}
 }
