@@ -12,7 +12,7 @@
 
 **Fix.** A scan reckons the tree's size as the tree does, and a run begins no build of its own that its scans say can't fit.
 
-**On the way.** Scans cost no fuel, so an endless loop of queries over 60 keys took 4 to 7 s to run out, where the third release took 0.8. A run now builds a tree for itself after 64 scans, however few the keys, and the loop takes 0.7 to 1.8 s.
-Over a prefix that has no room, such a loop still runs for 10 s and gets `overloaded`.
+**On the way.** Scans cost no fuel, so an endless loop of queries over 60 keys took 4 to 7 s to run out, where the third release took 0.8. A run now builds a tree for itself after 64 scans, however few the keys, and the loop took 0.7 to 1.8 s.
+Over a prefix that has no room, such a loop still ran for 10 s, until queries paid [a toll](ranked-reads.md#endless-loops).
 
 **Tests.** `TestABoardTooLargeForARunsOwnRoomGetsItsIndex`, `TestARunThatKeepsAskingStopsScanningEvenAFewKeys`.

@@ -64,7 +64,29 @@ In µs, with no guest, against keys in memory; one run on a busy machine of `go 
 On a real node, the call that builds an index of 100,000 counters takes 90 to 140 ms more, and the one before it 15 to 25.
 
 **Fuel** goes by the answer, so that no node runs out where another wouldn't. A scan or a build is *unbilled*: it sends a call to a worker and counts in its time, but not in its fuel.
-Charging for a scan always would have kept every large board on the workers. The price is that an endless loop of queries may meet the limit on time before that on fuel.
+Charging for a scan always would have kept every large board on the workers.
+
+### Endless loops
+With that alone, a tester's endless loop of queries over a prefix that had no room met the limit on time. It got 429, and after such a write its group gave 504.
+
+| option | verdict |
+| --- | --- |
+| Bill or cap the scans that are really made | A call would pass on a warm node, and fail after a move |
+| A higher flat price | One that stops a loop over 60,000 keys fails calls over 60 that the third release completed |
+| **A toll: a scan's price, which counts only towards the limit** | Chosen. It is no more than that release charged, and a warm query stays within the turn |
+
+The toll goes by the keys and bytes that the call sees, so the index must know those exactly. A tree sums its items, in all and by their ends. A query takes off those that have ended, and those that its writes hide, which a run reads once each.
+The price is that a call can make no more queries of a large board than it could before the index.
+
+Seconds until an endless read ends, on a 256 MiB edge; one run each:
+
+| keys | the third release | with no toll | with it |
+| --- | --- | --- | --- |
+| 60 | 0.7-0.8 | 0.7-1.8 | 0.14-0.16 |
+| 5,000 | 0.6-0.7 | 4 or more | 0.01-0.03 |
+| 60,000, with no room for an index | 1.2 | 10, and `overloaded` | 1.3 |
+
+`TestALoopOfQueriesRunsOutOfFuelAsIfEachScanned` counts the queries, warm and cold. `TestAnswersAreThoseOfAScan` compares the sizes.
 
 ### What each change gained
 `replay commute --size lanternfield --players 20000 --rate 600 --functions go` on `far-6-dense-2ms`, all on four cores, one run each. The mean is over all neighbourhoods, most of them small.

@@ -24,11 +24,25 @@ type Span struct {
 	Written map[string]entry.Entry
 	// Exert is told of work that equals passing so many keys and bytes. It may pause the call, or end it by a panic.
 	Exert func(keys, bytes int)
+	// Size is set to that of the whole span by a Scan, and by an Index that spares one. A call's limit goes by it, so it must be exact.
+	Size *Size
+}
+
+// Size measures some entries.
+type Size struct{ Keys, KeyBytes, ValueBytes int }
+
+// SizeOf measures one.
+func SizeOf[K string | []byte](key K, e entry.Entry) Size { return Size{1, len(key), len(e.Bytes)} }
+
+// Add takes in more entries, or with a sign of -1 takes them away.
+func (s *Size) Add(more Size, sign int) {
+	*s = Size{s.Keys + sign*more.Keys, s.KeyBytes + sign*more.KeyBytes, s.ValueBytes + sign*more.ValueBytes}
 }
 
 // Scan visits the whole span. It goes in steps, since Exert can't be called within the State.
 func (s Span) Scan(visit func(key []byte, e entry.Entry) bool) {
 	const stepKeys, stepBytes = 512, 16 << 10
+	*s.Size = Size{}
 	for from, more := "", true; more; {
 		keys, bytes := 0, 0
 		more = false
@@ -38,6 +52,7 @@ func (s Span) Scan(visit func(key []byte, e entry.Entry) bool) {
 				return false
 			}
 			keys, bytes = keys+1, bytes+len(key)+len(e.Bytes)
+			s.Size.Add(SizeOf(key, e), 1)
 			return visit(key, e)
 		})
 		s.Exert(keys+len(s.Written), bytes)

@@ -8,21 +8,25 @@ import (
 )
 
 // A query's fuel goes by its answer and the call's own writes, so it is the same whether the node has an index or scans.
+// So is its toll, which is the rest of what a scan would cost.
 const (
 	rankFuel   = 8  // for each byte of the answer
-	locateFuel = 16 // unbilled, for each byte of a value whose position is read
+	sortToll   = 24 // likewise
+	locateFuel = 16 // in a scan, for each byte of a value whose position is read
 )
 
 func (in *instance) topCounts(a []uint64) {
 	limit := int(int32(a[2]))
 	page, err := query.Top(in.index().Leaders(in.span(a, 1), limit), limit)
 	in.offerRanked(a, page, err)
+	in.tollSpan(1)
 }
 
 func (in *instance) nearValues(a []uint64) {
 	circle, limit := query.Circle{Lat: int64(a[2]), Lon: int64(a[3]), Radius: int64(a[4])}, int(int32(a[5]))
 	page, err := query.Near(in.index().Neighbours(in.span(a, locateFuel), circle, limit), circle, limit)
 	in.offerRanked(a, page, err)
+	in.tollSpan(locateFuel)
 }
 
 func (in *instance) rankCount(a []uint64) {
@@ -40,6 +44,7 @@ func (in *instance) rankCount(a []uint64) {
 			in.fail("%v", err)
 		}
 		a[0] = uint64(ahead + place)
+		in.tollSpan(1)
 	}
 }
 
@@ -49,7 +54,15 @@ func (in *instance) offerRanked(a []uint64, page []byte, err error) {
 	}
 	in.pending = append(in.pending[:0], page...)
 	in.charge(rankFuel * len(page))
+	in.toll(sortToll * len(page))
 	in.offer(a)
+}
+
+// tollSpan ends a query. Each step of a scan would pass the call's own writes again.
+func (in *instance) tollSpan(byteFuel int) {
+	const stepKeys = 700
+	size := in.spanSize
+	in.toll(entryFuel*(size.Keys+size.Keys/stepKeys*len(in.state.written)) + size.KeyBytes + byteFuel*size.ValueBytes)
 }
 
 func (in *instance) index() function.Index {
@@ -61,7 +74,7 @@ func (in *instance) span(a []uint64, byteFuel int) function.Span {
 	in.state.read = true
 	in.charge(stateFuel + entryFuel*len(in.state.written))
 	return function.Span{
-		Prefix: in.key(a[0], a[1]), Entries: in.state.scan, Written: in.state.written,
+		Prefix: in.key(a[0], a[1]), Entries: in.state.scan, Written: in.state.written, Size: &in.spanSize,
 		Exert: func(keys, bytes int) { in.exert(entryFuel*keys + byteFuel*bytes) },
 	}
 }

@@ -89,6 +89,64 @@ func TestAnIndexChangesNeitherFuelNorOutcome(t *testing.T) {
 	}
 }
 
+// countingIndex counts a run's queries, and fails those past the most. If it is warm it scans for the first alone, and finds nothing for the others.
+type countingIndex struct {
+	warm          bool
+	queries, most int
+	size          function.Size
+}
+
+func (x *countingIndex) Leaders(of function.Span, _ int) query.Scan {
+	return func(visit func([]byte, entry.Entry) bool) {
+		switch {
+		case x.queries == x.most:
+			visit([]byte("one query too many"), entry.Entry{Bytes: []byte("x")})
+		case x.warm && x.queries > 0:
+			*of.Size = x.size
+		default:
+			of.Scan(visit)
+			x.size = *of.Size
+		}
+		x.queries++ // unless the scan has ended an attempt within the turn
+	}
+}
+
+func (x *countingIndex) Neighbours(of function.Span, _ query.Circle, _ int) query.Scan {
+	return x.Leaders(of, 0)
+}
+
+func (x *countingIndex) Rivals(of function.Span, _ query.Contender) (query.Scan, int) {
+	return x.Leaders(of, 0), 0
+}
+
+func TestALoopOfQueriesRunsOutOfFuelAsIfEachScanned(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Config{})
+	hash := r.load(build(t, "testdata/ranks"))
+	r.state.fill(20_000) // too many for a turn
+	for _, c := range []struct {
+		method, prefix string
+		byteFuel       int
+	}{{"top", "n/", 1}, {"rank", "n/", 1}, {"near", "p/", 16}} {
+		scanFuel := 0 // at the prices of the third release
+		r.state.Entries(c.prefix, "", func(key []byte, e entry.Entry) bool {
+			scanFuel += 300 + len(key) + c.byteFuel*len(e.Bytes)
+			return true
+		})
+		least, most := maxFuel/(scanFuel+scanFuel/100)+1, maxFuel/scanFuel+1 // its steps cost a hundredth more
+		queries := func(warm bool) int {
+			index := &countingIndex{warm: warm, most: most}
+			inv := r.invocation(hash, "ranks.endless "+c.method, "")
+			inv.Index = index
+			r.wantFailure(inv, "ran out of fuel")
+			return index.queries
+		}
+		if cold, warm := queries(false), queries(true); cold != warm || cold < least {
+			t.Errorf("%s ended at query %d by scans, and %d by an index; want the same, from %d to %d", c.method, cold, warm, least, most)
+		}
+	}
+}
+
 func TestARunIsShareableUnlessItAsksForItsCallerOrRandomness(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, Config{})

@@ -39,12 +39,14 @@ type run struct {
 	output      []byte // log lines and standard streams
 	lastWords   []byte // standard error, where runtimes explain a crash
 
-	scanned    uint32 // keys
-	scannedAll bool   // of some prefix
+	scanned    uint32        // keys
+	scannedAll bool          // of some prefix
+	spanSize   function.Size // of the last query
 
 	spent      int64 // fuel, up to the last checkpoint
 	hostFuel   int64 // since the last checkpoint
 	unbilled   int64 // see exert
+	tolls      int64 // see toll
 	elapsed    time.Duration
 	sliceStart time.Duration
 	cpu        cpuClock // runs only on a worker
@@ -94,14 +96,36 @@ func (r *run) charge(fuel int) {
 func (r *run) exert(fuel int) {
 	before := r.unbilled
 	if r.unbilled += int64(fuel); r.unbilled/sliceFuel > before/sliceFuel {
-		r.checkpoint(0)
+		r.pace() // not checkpoint, which would shift the points at which the fuel is checked
 	}
 }
 
-// checkpoint enforces the limits on work. The first slice isn't timed, so that most calls never read the clock.
+// toll is the reverse of exert: it counts only towards the call's limit. It is for work that a node may have to do, whether this one did or not.
+func (r *run) toll(fuel int) {
+	r.tolls += int64(fuel)
+	r.checkFuel()
+}
+
+func (r *run) checkFuel() {
+	switch {
+	case r.spent+r.tolls <= maxFuel:
+	case r.tolls > r.spent:
+		r.fail("the function ran out of fuel: a call has %d million, and each ranked query counts as a scan of its prefix", maxFuel/1_000_000)
+	default:
+		r.fail("the function ran out of fuel: a call may run about %d million instructions", maxFuel/1_000_000)
+	}
+}
+
+// checkpoint enforces the limits on work.
 func (r *run) checkpoint(guestFuel int64) {
 	r.spent += guestFuel + r.hostFuel
 	r.hostFuel = 0
+	r.checkFuel()
+	r.pace()
+}
+
+// pace enforces those that depend on the node. The first slice isn't timed, so that most calls never read the clock.
+func (r *run) pace() {
 	now := monotonic()
 	if r.sliceStart > 0 {
 		r.elapsed += min(now-r.sliceStart, maxSliceTime)
@@ -113,8 +137,6 @@ func (r *run) checkpoint(guestFuel int64) {
 	}
 	r.sliceStart = now
 	switch {
-	case r.spent > maxFuel:
-		r.fail("the function ran out of fuel: a call may run about %d million instructions", maxFuel/1_000_000)
 	case r.elapsed > slowdown*maxRunTime:
 		r.overran = true
 		r.stop(call.Errorf(call.Overloaded, "the function ran for %v on this node without using up its fuel", maxRunTime))

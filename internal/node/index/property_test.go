@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -92,8 +93,13 @@ func (w *world) script(t *testing.T, c *run) func() {
 		steps = append(steps, func() {
 			c.own, c.exerted, c.stopAt = own, 0, stopAt
 			c.attempt(q)
-			if got, want := c.ask(q), c.scan(q); got != want {
+			got := c.ask(q)
+			size := c.size
+			if want := c.scan(q); got != want {
 				t.Errorf("the index gives %.300q, and a scan %.300q", got, want)
+			}
+			if failed := strings.HasPrefix(got, "can't "); !failed && size != c.size {
+				t.Errorf("the index measures %+v, and a scan %+v", size, c.size)
 			}
 		})
 	}

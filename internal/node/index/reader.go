@@ -17,7 +17,7 @@ const (
 	ownBytes = 16 << 20
 	// scansAfterNoRoom come before the next attempt at a build.
 	scansAfterNoRoom = 64
-	// scansOfFewKeys come before a run builds even a small tree for itself. Scans cost no fuel, so a loop of them would last long.
+	// scansOfFewKeys come before a run builds even a small tree for itself.
 	scansOfFewKeys = 64
 )
 
@@ -36,6 +36,7 @@ type use struct {
 	subject
 	kept    *kept // nil if the keeper had none when the run began
 	tree    *tree
+	hidden  map[string]function.Size // by the writes that lie over the tree
 	earlier demand
 	own     demand
 	asked   bool
@@ -112,7 +113,7 @@ func (r *Reader) open(span function.Span, o order) (*view, query.Scan) {
 		r.build(u, span, layers.Base)
 	}
 	if u.tree != nil {
-		return newView(u.tree, layers, r.values.Now, span), nil
+		return newView(u, layers, r.values.Now, span), nil
 	}
 	return nil, func(visit func([]byte, entry.Entry) bool) {
 		u.own = demand{scans: u.own.scans + 1}

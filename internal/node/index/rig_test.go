@@ -79,8 +79,9 @@ func (r *rig) write(slot state.Slot, all writes) {
 type run struct {
 	Reader
 	own     writes
-	exerted int // keys
-	stopAt  int // unless zero, it panics past so many
+	size    function.Size // of the last query's span
+	exerted int           // keys
+	stopAt  int           // unless zero, it panics past so many
 }
 
 func (r *rig) within(slot state.Slot, pending writes) *run {
@@ -93,7 +94,7 @@ func (r *rig) beside(slot state.Slot, pending writes) *run {
 
 func (c *run) span(prefix string) function.Span {
 	seen := state.Values{Keys: draft(c.values.Keys, c.own), Now: c.values.Now}
-	return function.Span{Prefix: prefix, Entries: seen.Entries, Written: c.own, Exert: func(keys, _ int) {
+	return function.Span{Prefix: prefix, Entries: seen.Entries, Written: c.own, Size: &c.size, Exert: func(keys, _ int) {
 		if c.exerted += keys; c.stopAt != 0 && c.exerted > c.stopAt {
 			panic(c)
 		}

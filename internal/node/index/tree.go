@@ -6,6 +6,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"tagalong/guest/entry"
+	"tagalong/internal/function"
 )
 
 // order is what an index sorts by.
@@ -52,7 +53,10 @@ func (it item) bytes() int64 { return itemBytes + int64(len(it.pair)) }
 func (o order) bytesOf(key []byte, e entry.Entry) int64 {
 	bytes := itemBytes + int64(len(key)+len(e.Bytes))
 	if o.sortsByEndToo(e) {
-		return 2 * bytes
+		bytes *= 2
+	}
+	if e.Expires != 0 {
+		bytes += endBytes
 	}
 	return bytes
 }
@@ -79,17 +83,18 @@ type tree struct {
 	sorted   *items
 	unsorted *items // those that have no code, and which every query is shown
 	ending   *items // the sorted counters that have an end, by that
+	census   census
 	bytes    int64
 }
 
 func newTree(o order) *tree {
 	empty := func() *items { return btree.NewBTreeGOptions(item.before, btree.Options{Degree: 16, NoLocks: true}) }
-	return &tree{order: o, sorted: empty(), unsorted: empty(), ending: empty()}
+	return &tree{order: o, sorted: empty(), unsorted: empty(), ending: empty(), census: census{byEnd: new(btree.Map[int64, function.Size])}}
 }
 
 // snapshot gives a tree that another goroutine may read. This one copies each node before it next changes it.
 func (t *tree) snapshot() *tree {
-	return &tree{t.order, t.sorted.Copy(), t.unsorted.Copy(), t.ending.Copy(), t.bytes}
+	return &tree{t.order, t.sorted.Copy(), t.unsorted.Copy(), t.ending.Copy(), census{t.census.all, t.census.byEnd.Copy()}, t.bytes}
 }
 
 func (t *tree) len() int { return t.sorted.Len() + t.unsorted.Len() }
@@ -99,15 +104,20 @@ type change struct{ old, next item }
 
 // apply may be given changes that the tree has seen, as long as all later ones follow.
 func (t *tree) apply(ch change) {
+	note := func(in *items, it item, sign int) {
+		if t.bytes += int64(sign) * it.bytes(); in != t.ending {
+			t.count(it, sign)
+		}
+	}
 	t.places(ch.old, func(in *items, it item) {
 		if gone, ok := in.Delete(it); ok {
-			t.bytes -= gone.bytes()
+			note(in, gone, -1)
 		}
 	})
 	t.places(ch.next, func(in *items, it item) {
-		t.bytes += it.bytes()
+		note(in, it, 1)
 		if gone, ok := in.Set(it); ok {
-			t.bytes -= gone.bytes()
+			note(in, gone, -1)
 		}
 	})
 }

@@ -17,12 +17,13 @@ type view struct {
 	*tree
 	layers state.Layers
 	now    int64
-	over   map[string]entry.Entry // a deleted key has nil for its bytes
+	over   map[string]entry.Entry    // a deleted key has nil for its bytes
+	hidden *map[string]function.Size // see sizeUnder
 	exert  func(keys, bytes int)
 }
 
-func newView(t *tree, layers state.Layers, now int64, span function.Span) *view {
-	v := &view{tree: t, layers: layers, now: now, exert: span.Exert}
+func newView(u *use, layers state.Layers, now int64, span function.Span) *view {
+	v := &view{tree: u.tree, hidden: &u.hidden, layers: layers, now: now, exert: span.Exert}
 	for key, e := range span.Written {
 		if strings.HasPrefix(key, span.Prefix) {
 			v.cover(key, e)
@@ -31,6 +32,7 @@ func newView(t *tree, layers state.Layers, now int64, span function.Span) *view 
 	if !mutant.On("index overlooks pending writes") {
 		layers.Pending(span.Prefix, v.cover)
 	}
+	*span.Size = v.size()
 	return v
 }
 

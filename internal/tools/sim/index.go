@@ -22,7 +22,7 @@ func (c *invocation) checkIndex(prefix string) {
 		})
 		return found
 	}
-	span := function.Span{Prefix: prefix, Entries: c.State.Entries, Exert: func(int, int) {}}
+	span := function.Span{Prefix: prefix, Entries: c.State.Entries, Exert: func(int, int) {}, Size: new(function.Size)}
 	if got, want := list(c.Index.Leaders(span, math.MaxInt32)), list(span.Scan); !maps.Equal(got, want) {
 		c.world.failf("the index of %q in %s has %q, and a scan gives %q", prefix, c.Group, got, want)
 	}

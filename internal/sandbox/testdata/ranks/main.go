@@ -33,6 +33,14 @@ func sorted(all []ranked, n int) (list []byte, _ error) {
 	return list, nil
 }
 
+func endless(ask func(*guest.Call)) func(*guest.Call) ([]byte, error) {
+	return func(c *guest.Call) ([]byte, error) {
+		for {
+			ask(c)
+		}
+	}
+}
+
 var _ = guest.Define("ranks", guest.Strict).
 	Read("top", guest.NoPlayers, func(c *guest.Call) ([]byte, error) { return keys(c.Top("n/", 20)) }).
 	Read("bottom", guest.NoPlayers, func(c *guest.Call) ([]byte, error) { return keys(c.Bottom("n/", 2)) }).
@@ -40,6 +48,9 @@ var _ = guest.Define("ranks", guest.Strict).
 	Read("rank", guest.NoPlayers, func(c *guest.Call) ([]byte, error) {
 		return json.Marshal([]int{c.Rank("n/", string(c.Argument())), c.RankFromBottom("n/", string(c.Argument()))})
 	}).
+	Read("endless top", guest.NoPlayers, endless(func(c *guest.Call) { _, _ = keys(c.Top("n/", 1)) })).
+	Read("endless near", guest.NoPlayers, endless(func(c *guest.Call) { _, _ = keys(c.Nearest("p/", 0, 0, 200, 1)) })).
+	Read("endless rank", guest.NoPlayers, endless(func(c *guest.Call) { c.Rank("n/", "n/7") })).
 	Read("top by scan", guest.NoPlayers, func(c *guest.Call) ([]byte, error) {
 		var all []ranked
 		for key, n := range c.ScanCounts("n/") {
