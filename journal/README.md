@@ -242,6 +242,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A bounded read showed a key as ended that was always renewed in time](bounded-read-shows-renewed-key-expired.md)
 - [An import that broke off left its parts in the group for good](broken-import-leaves-parts.md)
 - [A call in bulk outlasted its timeout](bulk-call-outlasts-timeout.md)
+- [A very busy group refuses a local write that is sent again](busy-group-refuses-resent-local-write.md)
 - [A socket that never paused needed no token](busy-socket-has-no-deadline.md)
 - [Held reads used up a player's new groups](calls-in-flight-block-players-births.md)
 - [A cancelled watch sent one more result](cancelled-watch-answers-again.md)

@@ -3,6 +3,8 @@ package state
 import (
 	"math/rand/v2"
 	"testing"
+
+	"tagalong/internal/knownbug"
 )
 
 type countedScans struct {
@@ -55,6 +57,29 @@ func TestAGroupKeepsLittleMoreThanTenMinutesOfRecordsAndForgetsThemInBatches(t *
 			d.Record(NewRequestID(year2030+requests.Age, r), Record{})
 		}
 	}
+}
+
+func TestAVeryBusyGroupTakesALocalWriteThatIsSentAgain(t *testing.T) {
+	const lostAt, resentAt = 60_000, 180_000
+	resend := func(every int64) error {
+		r, d := rand.New(rand.NewPCG(8, 8)), NewDraft(Header{}, stored{})
+		requests, local := &d.Header.Requests, NewRequestID(year2030, r)
+		for ; requests.Age < resentAt; requests.Age += every {
+			if requests.Age == lostAt {
+				d.SealShort(&Stream{ID: 1})
+			}
+			d.Forget(year2030 + requests.Age)
+			d.Record(NewRequestID(year2030+requests.Age, r), Record{})
+		}
+		if _, err := requests.Admit(d, local, 0, ""); err != nil {
+			return err
+		}
+		return nil
+	}
+	if err := resend(20); err != nil {
+		t.Fatal("with 9,000 records:", err)
+	}
+	knownbug.Shows(t, "busy-group-refuses-resent-local-write", func() error { return resend(3) })
 }
 
 // A site that is out leaves one.
