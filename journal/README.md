@@ -191,6 +191,7 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 - [Making the generator no kinder than life](true-measure.md)
 - [Keeping the generator's timers out of the latency](replay-timing.md)
 - [Waking the generator once a beat](generator-on-a-beat.md)
+- [The district, beside the third release](cheaper-and-sooner.md)
 - [Phones took the file with which a fault is ordered](generator-open-files.md)
 - [A park, and how a test city serves TLS](park.md)
 - [Where the town's late calls come from](town-accounting.md)

@@ -165,7 +165,7 @@ func BenchmarkCall(b *testing.B) {
 func TestACallKeepsToItsBudget(t *testing.T) {
 	g := newGame(t, 100*edges)
 	costs := g.cost(t, actions, callsPerSecond)
-	for unit, limit := range map[string]float64{"allocs": 32, "messages": 6, "frames": 3.3, "syncs": 0.76, "wire-B": 860, "reads": 5.5, "writes": 16.5} {
+	for unit, limit := range map[string]float64{"allocs": 30, "messages": 6, "frames": 3.3, "syncs": 0.76, "wire-B": 860, "reads": 5.5, "writes": 16.5} {
 		if costs[unit] > limit {
 			t.Errorf("a call takes %.1f %s, and its budget is %v", costs[unit], unit, limit)
 		}
