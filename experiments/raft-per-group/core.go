@@ -35,6 +35,7 @@ type node struct {
 	env.Disk
 	liveness.Geography
 	core.Listener
+	mesh    *mesh.Mesh
 	cluster *cores
 	index   int
 	synced  func()
@@ -80,7 +81,8 @@ func newCore(groups int) cluster {
 		for peer := range nodes {
 			m.Links.Learn(fmt.Sprint(peer), "")
 		}
-		n.Table = core.NewTable(m, 1<<40)
+		n.mesh, n.Table = m, core.NewTable(m.NewView(), 1<<40)
+		n.Links.Overtaken = n.run
 		n.Table.Listener, c.nodes[i] = n, n
 		first.Config.Seats = append(first.Config.Seats, state.SeatID{Node: m.Self, Incarnation: 1})
 	}
@@ -125,14 +127,21 @@ func (c *cores) idle() {
 	settle(c)
 }
 
+func (n *node) run() {
+	for n.Links.Deliver(); n.Drain() || n.Flush(); {
+	}
+	n.mesh.Merge(&n.View)
+}
+
 func (c *cores) hop() bool {
 	for _, n := range c.nodes {
 		for busy := true; busy; {
-			for n.Drain() || n.Flush() {
+			for more := true; more; more = n.mesh.Drain() {
+				n.run()
+				n.mesh.Links.Flush()
 			}
-			n.Links.Flush()
-			n.EndLazyDelay()
-			n.Turns.Sync()
+			n.mesh.EndLazyDelay()
+			n.mesh.EndTurn(&n.View)
 			if busy = n.synced != nil; busy {
 				n.synced()
 				n.synced = nil
@@ -143,7 +152,7 @@ func (c *cores) hop() bool {
 	c.sent = nil
 	for _, f := range sent {
 		if !c.down[f.from] && !c.down[f.to] {
-			c.nodes[f.to].Links.Receive(fmt.Sprint(f.from), f.data)
+			c.nodes[f.to].mesh.Links.Receive(fmt.Sprint(f.from), f.data)
 		}
 	}
 	return len(sent) > 0
