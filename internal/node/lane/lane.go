@@ -103,7 +103,7 @@ func (l *Lane) Deliver() { l.Links.Deliver() }
 // Settle takes all of the lane's input, and runs its deferred work until none is left.
 func (l *Lane) Settle() {
 	l.Deliver()
-	for l.Drain() || !l.Guard.Condemned() && l.Intake.Serve() || l.Table.Flush() {
+	for l.Drain() || !l.Guard.Condemned() && (l.DoChores() || l.Intake.Serve()) || l.Table.Flush() {
 	}
 }
 
@@ -134,6 +134,7 @@ func (l *Lane) EndTurn() {
 	}
 	l.Table.Store.Save()
 	l.unfinished = l.Intake.EndTurn() || l.unfinished
+	l.unfinished = l.EndSlice() || l.unfinished
 }
 
 // Unfinished reports whether the lane needs another turn at once.

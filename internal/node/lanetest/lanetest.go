@@ -77,7 +77,7 @@ func (n *Node) Feed(from string, messages ...wire.Message) {
 }
 
 func (n *Node) run() {
-	for n.View.Links.Deliver(); n.View.Drain() || n.Flush(); {
+	for n.View.Links.Deliver(); n.View.Drain() || n.View.DoChores() || n.Flush(); {
 	}
 	n.Mesh.Merge(&n.View)
 }
@@ -88,6 +88,7 @@ func (n *Node) Turn() {
 		n.run()
 		n.Mesh.Links.Flush()
 	}
+	n.View.EndSlice()
 	n.Mesh.EndTurn(&n.View)
 }
 

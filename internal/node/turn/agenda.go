@@ -17,6 +17,7 @@ type Agenda struct {
 	later         []task
 	outside       []task
 	next, current []func() // awaiting the sync to come, and the one in flight
+	chores        chores
 	wishes
 }
 
