@@ -40,7 +40,7 @@ type Node struct {
 	vacancy vacancy
 
 	homes          homes
-	membersChanged bool
+	changedMembers []member.Member // since the last tick
 	calls          uint64
 	startedAt      time.Duration
 	condemned      bool
@@ -124,7 +124,7 @@ type unsynced struct{ env.Disk }
 func (unsynced) Sync(func()) {}
 
 func (n *Node) onMember(was, is *member.Member) {
-	if n.membersChanged = true; is.Kind == member.Regional {
+	if n.changedMembers = append(n.changedMembers, *is); is.Kind == member.Regional {
 		n.lane.Groups.Repairs.RegionalJoined()
 	}
 	changed := was == nil || was.Incarnation != is.Incarnation || was.Revision != is.Revision || was.Standing != is.Standing

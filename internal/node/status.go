@@ -39,7 +39,7 @@ func (n *Node) Status() service.Status {
 	stranded, someStranded := n.lane.Groups.Repairs.Stranded()
 	return service.Status{
 		DrainAwaits: n.drainAwaits(), Stranded: stranded, SomeStranded: someStranded, Remnants: n.lane.Groups.Repairs.Remnants() + int64(n.lane.Copies.Remnants()),
-		Name: n.config.Self.Name, Ready: n.catalog.Ready() && n.mesh.Links.Started() && n.mesh.Guard.Introduced() && !n.mesh.Guard.Leaving && !n.condemned && n.catalog.Barred() == "" && !n.membersChanged, Isolated: n.mesh.Health.Isolated(),
+		Name: n.config.Self.Name, Ready: n.catalog.Ready() && n.mesh.Links.Started() && n.mesh.Guard.Introduced() && !n.mesh.Guard.Leaving && !n.condemned && n.catalog.Barred() == "" && len(n.changedMembers) == 0, Isolated: n.mesh.Health.Isolated(),
 		Down: slices.DeleteFunc(n.mesh.Health.Down(), n.removed), Awaiting: slices.DeleteFunc(slices.Compact(awaiting), n.removed),
 		Unexcused: n.mesh.Guard.Unexcused(), Seats: n.lane.Table.Store.Seats, Owned: n.lane.Table.Store.Owned, Resident: int64(n.lane.Table.Residents()), Copies: int64(n.lane.Copies.Count()),
 		Version: n.catalog.Version(), Barred: n.catalog.Barred(),

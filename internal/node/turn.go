@@ -76,10 +76,8 @@ func (n *Node) nextTick() time.Duration {
 }
 
 func (n *Node) tick(now time.Duration) {
-	if n.membersChanged {
-		n.membersChanged = false
-		n.planner.SetMembers(n.catalog.Members())
-	}
+	n.planner.UpdateMembers(n.changedMembers)
+	n.changedMembers = nil
 	n.planner.SetConditions(n.catalog.Conditions())
 	n.mesh.Health.Allowance = n.catalog.LeastAllowance()
 	n.lane.Detour = n.mesh.Health.Detour()

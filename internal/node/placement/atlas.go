@@ -14,16 +14,25 @@ const (
 	partnersPerDomain = 3
 )
 
-// node is a member in the form that planning needs.
-type node struct {
+// traits are all that planning needs of a member's record.
+type traits struct {
 	id            member.ID
 	edge, active  bool
 	metro, domain int
 	at            point
 	smallness     float64 // 0 for a standard edge or better, towards 1 for a tiny one
-	gauge         *gauge  // nil if never measured
+}
 
-	// Filled on first use, since one planner looks at few of a large cluster's nodes.
+// node is a member in the form that planning needs.
+type node struct {
+	traits
+	rank  float64 // a regional's place among those of its metro, from 0 to 1
+	gauge *gauge  // nil if never measured
+	surroundings
+}
+
+// surroundings are filled on first use, since one planner looks at few of a large cluster's nodes.
+type surroundings struct {
 	nearby, partners []*node
 	watchers         []member.ID
 	ideals           []ideal // one for each deadline
@@ -47,46 +56,82 @@ func (a point) km(b point) float64 {
 	return math.Sqrt(float64(x*x) + float64(y*y) + float64(z*z)) // the conversions forbid fused arithmetic
 }
 
-// atlas indexes one list of members. Removed members are not in it, and its lists are in order of ID.
+// atlas indexes the members. Removed ones are not in it, and its lists are in order of ID.
 type atlas struct {
 	self             *node
 	byID             map[member.ID]*node
 	nodes, regionals []*node
 	metros           []metro
 
+	metroNumbers, domainNumbers map[string]int
+
 	neighbours, watched []member.ID
 }
 
 type metro struct{ edges, regionals []*node }
 
-func newAtlas(members []member.Member, self member.ID) *atlas {
-	slices.SortFunc(members, func(a, b member.Member) int { return cmp.Compare(a.ID, b.ID) })
-	a := &atlas{byID: make(map[member.ID]*node, len(members))}
-	metros, domains := map[string]int{}, map[string]int{}
-	for i := range members {
-		m := &members[i]
-		if m.Standing == member.Removed {
-			continue
-		}
-		n := &node{
-			id: m.ID, edge: m.Kind != member.Regional, active: m.Standing != member.Draining,
-			metro: number(metros, m.Metro), domain: number(domains, cmp.Or(m.Domain, "\x00"+m.Name)),
-			at: pointAt(m.Lat, m.Lon), smallness: smallness(m.Profile),
-		}
-		if n.metro == len(a.metros) {
-			a.metros = append(a.metros, metro{})
-		}
-		if home := &a.metros[n.metro]; n.edge {
-			home.edges = append(home.edges, n)
-		} else {
-			home.regionals = append(home.regionals, n)
-			a.regionals = append(a.regionals, n)
-		}
-		a.nodes = append(a.nodes, n)
-		a.byID[n.id] = n
+func newAtlas() *atlas {
+	return &atlas{byID: map[member.ID]*node{}, metroNumbers: map[string]int{}, domainNumbers: map[string]int{}}
+}
+
+// update takes in a member, and reports whether that bears on any plan. If so, resurvey must follow.
+func (a *atlas) update(m *member.Member, g *gauge) (changed bool) {
+	old, n := a.byID[m.ID], &node{traits: a.traitsOf(m), gauge: g}
+	removed := m.Standing == member.Removed
+	if old == nil && removed || old != nil && !removed && old.traits == n.traits {
+		return false
 	}
-	a.self = a.byID[self]
-	return a
+	if old != nil {
+		delete(a.byID, old.id)
+		for _, list := range a.listsOf(old) {
+			i := placeIn(*list, old.id)
+			*list = slices.Delete(*list, i, i+1)
+		}
+	}
+	if !removed {
+		a.byID[n.id] = n
+		for _, list := range a.listsOf(n) {
+			*list = slices.Insert(*list, placeIn(*list, n.id), n)
+		}
+	}
+	return true
+}
+
+func (a *atlas) traitsOf(m *member.Member) traits {
+	t := traits{
+		id: m.ID, edge: m.Kind != member.Regional, active: m.Standing != member.Draining,
+		metro: number(a.metroNumbers, m.Metro), domain: number(a.domainNumbers, cmp.Or(m.Domain, "\x00"+m.Name)),
+		at: pointAt(m.Lat, m.Lon), smallness: smallness(m.Profile),
+	}
+	if t.metro == len(a.metros) {
+		a.metros = append(a.metros, metro{})
+	}
+	return t
+}
+
+func (a *atlas) listsOf(n *node) []*[]*node {
+	if n.edge {
+		return []*[]*node{&a.nodes, &a.metros[n.metro].edges}
+	}
+	return []*[]*node{&a.nodes, &a.metros[n.metro].regionals, &a.regionals}
+}
+
+func placeIn(nodes []*node, id member.ID) int {
+	i, _ := slices.BinarySearchFunc(nodes, id, func(n *node, id member.ID) int { return cmp.Compare(n.id, id) })
+	return i
+}
+
+// resurvey drops all that was derived from the members as they were.
+func (a *atlas) resurvey(self member.ID) {
+	a.self, a.neighbours, a.watched = a.byID[self], nil, nil
+	for _, n := range a.nodes {
+		n.surroundings = surroundings{}
+	}
+	for _, m := range a.metros {
+		for i, n := range m.regionals {
+			n.rank = (float64(i) + 0.5) / float64(len(m.regionals))
+		}
+	}
 }
 
 // number gives each name a number, counting from zero.
@@ -123,17 +168,24 @@ func (a *atlas) standbyOf(cell *node) *node {
 // partnersOf lists the few edges that n shares groups with. Few partners mean full batches.
 func (a *atlas) partnersOf(n *node) []*node {
 	if n.partners == nil {
-		n.partners = []*node{}
-		taken := map[int]int{}
 		edges := a.metros[n.metro].edges
-		for _, e := range cheapestFew(edges, len(edges), func(e *node) float64 { return remoteness(n, e) }) {
-			if e.active && taken[e.domain] < partnersPerDomain && len(n.partners) < partnerEdges {
-				taken[e.domain]++
-				n.partners = append(n.partners, e)
-			}
+		n.partners = partnersAmong(a.nearbyOf(n))
+		for searched := nearbyEdges; len(n.partners) < partnerEdges && searched < len(edges); searched *= 4 {
+			n.partners = partnersAmong(cheapestFew(edges, 4*searched, func(e *node) float64 { return remoteness(n, e) }))
 		}
 	}
 	return n.partners
+}
+
+func partnersAmong(nearest []*node) []*node {
+	partners, taken := []*node{}, map[int]int{}
+	for _, e := range nearest {
+		if e.active && taken[e.domain] < partnersPerDomain && len(partners) < partnerEdges {
+			taken[e.domain]++
+			partners = append(partners, e)
+		}
+	}
+	return partners
 }
 
 // remoteness orders other edges by distance, those of the same domain first.
@@ -181,16 +233,23 @@ func cheapestFew(nodes []*node, limit int, cost func(*node) float64) []*node {
 		*node
 		cost float64
 	}
-	all := make([]priced, 0, len(nodes))
+	kept, bar := make([]priced, 0, min(2*limit, len(nodes))), never
+	trim := func() {
+		slices.SortFunc(kept, func(a, b priced) int { return cmp.Or(cmp.Compare(a.cost, b.cost), cmp.Compare(a.id, b.id)) })
+		kept = kept[:min(limit, len(kept))]
+	}
 	for _, n := range nodes {
-		if c := cost(n); c < never {
-			all = append(all, priced{n, c})
+		if c := cost(n); c <= bar && c < never {
+			if kept = append(kept, priced{n, c}); len(kept) == 2*limit {
+				trim()
+				bar = kept[limit-1].cost
+			}
 		}
 	}
-	slices.SortFunc(all, func(a, b priced) int { return cmp.Or(cmp.Compare(a.cost, b.cost), cmp.Compare(a.id, b.id)) })
-	few := make([]*node, min(limit, len(all)))
+	trim()
+	few := make([]*node, len(kept))
 	for i := range few {
-		few[i] = all[i].node
+		few[i] = kept[i].node
 	}
 	return few
 }

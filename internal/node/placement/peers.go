@@ -13,7 +13,6 @@ const (
 	foreignRegionals   = 3
 	audienceRegionals  = 48
 	audienceEdges      = 96 // of a regional
-	otherMetroKm       = 1e5
 )
 
 // Neighbours lists whom to measure and whom to ask for a route: the nearest edges, nearest first,
@@ -51,55 +50,6 @@ func unless(barred bool, cost float64) float64 {
 		return never
 	}
 	return cost
-}
-
-// Watchers gives the two nodes that get a node's heartbeats: near it, of its kind, and in other domains
-// where possible. Nodes with the same members give the same answer.
-func (p *Planner) Watchers(of member.ID) []member.ID {
-	a := p.atlas()
-	n := a.byID[of]
-	if n == nil {
-		return nil
-	}
-	if n.watchers == nil {
-		peers := a.metros[n.metro].edges
-		if !n.edge {
-			peers = a.metros[n.metro].regionals
-		}
-		l := layoutOf(n)
-		cost := func(w *node) float64 {
-			km := distance(n, w)
-			if w.metro != n.metro {
-				km += otherMetroKm
-			}
-			return unless(l.has(w), km+l.crowding(w, 1))
-		}
-		for range 2 {
-			w := cheapest(peers, cost)
-			if w == nil || l.crowding(w, 1) > 0 {
-				w = cheapest(a.nodes, cost)
-			}
-			if w != nil {
-				l.add(w)
-			}
-		}
-		n.watchers = l.ids()[1:]
-	}
-	return n.watchers
-}
-
-// Watched lists the nodes that have this one among their Watchers.
-func (p *Planner) Watched() []member.ID {
-	a := p.atlas()
-	if a.watched == nil {
-		a.watched = []member.ID{}
-		for _, n := range a.nodes {
-			if slices.Contains(p.Watchers(n.id), p.selfID) {
-				a.watched = append(a.watched, n.id)
-			}
-		}
-	}
-	return a.watched
 }
 
 // Audience lists whom to warn when a node goes silent: those likely to share seats with it or to route to it.

@@ -7,6 +7,7 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -82,8 +83,7 @@ type Planner struct {
 	health     Health
 	conditions call.Conditions
 
-	members  []member.Member
-	indexed  *atlas // of members; nil until needed
+	indexed  *atlas
 	gauges   map[member.ID]*gauge
 	model    model
 	fits     int // counts the model's changes
@@ -100,26 +100,30 @@ func NewPlanner(policy Policy, self member.ID, health Health) *Planner {
 	}
 	return &Planner{
 		policy: policy, selfID: self, health: health, conditions: call.UsualConditions, gauges: map[member.ID]*gauge{}, model: prior,
-		waits: waits{overhead: leastOverhead, shortcutFrom: longWay},
+		indexed: newAtlas(), waits: waits{overhead: leastOverhead, shortcutFrom: longWay},
 	}
 }
 
 // SetMembers replaces the list of nodes.
 func (p *Planner) SetMembers(members []member.Member) {
-	p.members = append(p.members[:0], members...)
-	p.indexed = nil
+	p.indexed = newAtlas()
+	// In this order, each goes at the end of its lists.
+	p.UpdateMembers(slices.SortedFunc(slices.Values(members), func(a, b member.Member) int { return cmp.Compare(a.ID, b.ID) }))
 }
 
-func (p *Planner) atlas() *atlas {
-	if p.indexed == nil {
-		p.indexed = newAtlas(p.members, p.selfID)
-		for _, n := range p.indexed.nodes {
-			n.gauge = p.gauges[n.id]
-		}
+// UpdateMembers takes in the members that have joined or changed, in the order of their changes.
+func (p *Planner) UpdateMembers(members []member.Member) {
+	changed := false
+	for i := range members {
+		changed = p.indexed.update(&members[i], p.gauges[members[i].ID]) || changed
+	}
+	if changed {
+		p.indexed.resurvey(p.selfID)
 		p.refit()
 	}
-	return p.indexed
 }
+
+func (p *Planner) atlas() *atlas { return p.indexed }
 
 // birthBias keeps a new group at its entry unless another owner is clearly better.
 const birthBias = 7.5

@@ -37,28 +37,14 @@ func (p *Planner) withPartners(first *node) (l layout) {
 	regionals := p.atlas().regionals
 	for next := first; next != nil && l.size < 3; {
 		l.add(next)
-		own := rank(regionals, first)
 		next = cheapest(regionals, func(n *node) float64 {
 			if !n.active || l.has(n) || l.size == 3 {
 				return never
 			}
-			return l.crowding(n, 1) + l.metroCrowding(n) + math.Abs(rank(regionals, n)-own) + draw(uint64(first.id), n.id)/1e4
+			return l.crowding(n, 1) + l.metroCrowding(n) + math.Abs(n.rank-first.rank) + draw(uint64(first.id), n.id)/1e4
 		})
 	}
 	return l
-}
-
-// rank is a regional's place among those of its metro, from 0 to 1.
-func rank(regionals []*node, of *node) float64 {
-	before, all := 0.5, 0.0
-	for _, n := range regionals {
-		if n.metro == of.metro {
-			if all++; n.id < of.id {
-				before++
-			}
-		}
-	}
-	return before / all
 }
 
 // Spread gives seats in more metros for a system group that this node owns, or nil if there are none to be had.
