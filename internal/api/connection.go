@@ -14,6 +14,7 @@ import (
 type clientConn struct {
 	net.Conn // TLS, or tcp itself
 	tcp      *eager.Conn
+	paced    *pacedConn // between those two, if there is TLS
 	listener *listener
 	unread   []byte // what had been read from it and not used, when it changed hands
 

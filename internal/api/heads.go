@@ -65,6 +65,9 @@ func (c *clientConn) fitHead() bool {
 
 // Read is for net/http.
 func (c *clientConn) Read(buffer []byte) (n int, err error) {
+	if c.paced != nil {
+		c.paced.shake(c.Conn.(*tls.Conn))
+	}
 	if len(c.unread) > 0 {
 		n = copy(buffer, c.unread)
 		c.unread = c.unread[n:]

@@ -73,7 +73,8 @@ func (l *listener) Accept() (net.Conn, error) {
 			l.track(tcp)
 			conn := &clientConn{Conn: tcp, tcp: tcp, listener: l}
 			if l.secure != nil {
-				conn.Conn = tls.Server(tcp, l.secure)
+				conn.paced = &pacedConn{Conn: tcp, mostWaiting: l.maxIdle}
+				conn.Conn = tls.Server(conn.paced, l.secure)
 			} else if s := l.greeter.Load(); s != nil && s.greet(conn) {
 				continue
 			}

@@ -101,6 +101,7 @@ func (s *Server) closeUnlisted() {
 }
 
 func (k *socket) ended() {
+	defer connectionWork().Enter().Leave()
 	k.close()
 	k.endMessage()
 	k.listener.noteIdle(k.clientConn, false)

@@ -17,6 +17,8 @@ const (
 	watchRest = 10 * time.Millisecond
 	// starvedRest is how long a watch waits for room before it reads again all the same, since its result may have shrunk.
 	starvedRest = time.Second
+	// watchesPerTurn keeps a crowd's reads from making a queue in the node, which other calls would join at the back.
+	watchesPerTurn = 64
 )
 
 // A watch turns a chain of held-back reads into pushed results. One read, or one rest, is under way at a time.
@@ -133,7 +135,7 @@ func (w *watch) offer(reply call.Reply) (noRoom *call.Error) {
 	return k.offer(new(record.Answer(w.tag, reply)), 0) // it can wait, however small
 }
 
-// restingWatches are those between two reads. They all read again in one turn, so that the node can share their reads. Turns own it.
+// restingWatches are those between two reads. They all read again together, so that the node can share their reads. Turns own it.
 type restingWatches struct {
 	starved, fed []*watch // the starved go first, or the same watchers would take the room each time
 	result       []byte   // the last to be digested, which watchers that shared a read all have
@@ -160,10 +162,19 @@ func (w *watch) rest(starved bool) {
 }
 
 func (s *Server) wakeWatches(n service.Node) {
-	rested, busy := append(s.watches.starved, s.watches.fed...), s.cfg.Host.Backlog() > maxBacklog
+	rested := append(s.watches.starved, s.watches.fed...)
 	s.watches = restingWatches{}
-	for _, w := range rested {
+	s.readAgain(n, rested)
+}
+
+func (s *Server) readAgain(n service.Node, rested []*watch) {
+	some, busy := min(len(rested), watchesPerTurn), s.cfg.Host.Backlog() > maxBacklog
+	for _, w := range rested[:some] {
 		w.again(n, busy)
+	}
+	if some < len(rested) {
+		s.post(func(n service.Node) { s.readAgain(n, rested[some:]) })
+		s.cfg.Host.Wake()
 	}
 }
 
