@@ -92,6 +92,7 @@ type Table struct {
 	floors             notes[floor, *floor]
 	vetted             map[state.Group]vetting
 	enlisted           map[state.Group]bool // see vouchedFor
+	due                dueSeats
 	hedges             hedges
 	surveys            surveys
 	checks             checks

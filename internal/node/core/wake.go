@@ -2,11 +2,11 @@ package core
 
 import (
 	"bytes"
-	"math"
 
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
 )
 
 // An idle group has no timer. One with work to come is listed by time on the disk of each of its seats,
@@ -90,45 +90,7 @@ func (r *Replica) setWake(at int64) {
 	}
 }
 
-// Wake visits up to limit seats whose work is due. Each is woken again later for as long as it has work.
-func (t *Table) Wake(limit int, visit func(*Replica)) {
-	now := t.Health.Time().UnixMilli()
-	// The clock may also have gone back since the last run, so lastWake starts at the end of time.
-	if now < t.lastWake-ownerGrace {
-		t.rewindWakes(now)
-		t.lastWake = now
-	}
-	if t.lastWake = max(t.lastWake, now); now < t.nextWake {
-		return
-	}
-	var due []state.Group
-	from := keyspace.Wake.Numbered(uint64(t.nextWake), "")
-	t.nextWake = math.MaxInt64
-	t.Disk.Scan(from, keyspace.Wake.EndOfNumbers(), func(key, _ []byte) bool {
-		at, group := keyspace.Split(key)
-		if int64(at) > now || len(due) == limit {
-			t.nextWake = int64(at)
-			return false
-		}
-		due = append(due, state.Group(group))
-		return true
-	})
-	for _, group := range due {
-		r := t.Get(group)
-		if r == nil {
-			continue
-		}
-		if at := r.wanted(now); r.Unsettled() || at != 0 && at <= now {
-			visit(r)
-		}
-		if !r.dropped {
-			r.setWake(0)
-			r.save()
-		}
-	}
-}
-
-// Lookahead visits, once each, up to limit seats whose wake would come only after the owner's grace.
+// Lookahead visits, once each and as a chore, up to limit seats whose wake would come only after the owner's grace.
 func (t *Table) Lookahead(limit int, visit func(*Replica)) {
 	now := uint64(t.Health.Time().UnixMilli())
 	from, to := keyspace.Wake.Numbered(now, ""), keyspace.Wake.Numbered(now+ownerGrace, "")
@@ -149,11 +111,11 @@ func (t *Table) Lookahead(limit int, visit func(*Replica)) {
 		due = append(due, state.Group(group))
 		return true
 	})
-	for _, group := range due {
+	t.AddChore("", turn.Each(due, func(group state.Group) {
 		if r := t.Get(group); r != nil {
 			visit(r)
 		}
-	}
+	}))
 }
 
 // RewindLookahead has Lookahead visit its seats again.

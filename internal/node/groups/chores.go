@@ -11,6 +11,7 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
 	"tagalong/internal/wire"
 )
 
@@ -20,6 +21,26 @@ const (
 	maxPublications = 1024
 	maxAudits       = 64
 )
+
+// addChore keeps the group in memory until the chore ends.
+func (s *Server) addChore(g *group, chore turn.Chore) {
+	g.Pins++
+	s.AddChore(g.Group.Public().Function, func() bool {
+		more := chore()
+		if !more {
+			g.Pins--
+		}
+		return more
+	})
+}
+
+// soon does one item of work that many groups may have at once.
+func (s *Server) soon(g *group, work func(*group)) {
+	s.addChore(g, func() bool {
+		work(g)
+		return false
+	})
+}
 
 // wake sees to a seat whose work is due. Other seats than the owner's only make sure that there is an owner.
 func (s *Server) wake(r *core.Replica) {
@@ -155,10 +176,7 @@ func (s *Server) runDue(g *group) {
 		d.Header.Version++
 	}
 	s.write(g, d, promptly)
-	for _, name := range timers {
-		s.Serve(&route.Call{Group: g.Group, Op: route.Fire, Caller: call.Caller{Kind: call.FromTimer, ID: name}})
-	}
-	g.overdue = g.running && len(timers) > 1
+	s.fire(g, timers)
 	if g.Owns() {
 		s.outbox.Deliver(&g.outbox)
 	}

@@ -14,7 +14,7 @@ func (s *Server) write(g *group, d *state.Draft, done func(ok bool)) {
 	changes := d.Changes()
 	large, posts := largeBytes(state.Size(changes)), state.Posts(changes)
 	var ended func(ok bool)
-	if done != nil || large > 0 || len(g.watching) > 0 && d.Header.Version != g.Header.Version {
+	if done != nil || large > 0 || g.watched() && d.Header.Version != g.Header.Version {
 		s.largeWrites += large
 		ended = func(ok bool) {
 			if s.largeWrites -= large; done != nil {
@@ -46,7 +46,7 @@ func (s *Server) commit(g *group, c *route.Call, d *state.Draft, finish func(*ro
 }
 
 func (s *Server) committed(g *group) {
-	if len(g.watching) > 0 {
+	if g.watched() {
 		s.stirWatches(g)
 	}
 	if !g.running {
@@ -58,6 +58,10 @@ func (s *Server) committed(g *group) {
 func (s *Server) mayWrite(g *group, c *route.Call) bool {
 	if g.running {
 		s.wait(g, c, forSlowWrite)
+		return false
+	}
+	if len(g.released) > 0 && c != s.resumed && c.Op == route.Invoke {
+		s.wait(g, c, forEarlierCalls)
 		return false
 	}
 	return s.mayCommit(g, c)

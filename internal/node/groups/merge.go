@@ -162,7 +162,7 @@ func (s *Server) endPush(g *group, c *route.Call, m *merge, p *copies.Push) {
 	}
 	m.Forget(m.now)
 	pushed := func(a *route.Answer) { a.Result = wire.Encode(&copies.Pushed{Position: stream.Position}) }
-	if c.Lazy && len(g.watching)+len(g.waiting) == 0 {
+	if c.Lazy && !g.watched() && len(g.waiting)+len(g.released) == 0 {
 		s.write(g, m.Draft, nil)
 		a := s.answer(g)
 		pushed(a)

@@ -15,23 +15,29 @@ type reason struct {
 }
 
 var (
-	forOwner       = &reason{call.NoQuorum, "a change of owner", false}
-	forTakeover    = &reason{call.NoQuorum, "a takeover", false}
-	forVerdict     = &reason{call.NoQuorum, "its owner, which has just fallen silent", false}
-	forRootToGrow  = &reason{call.NoQuorum, "three regionals to hold it", false}
-	forClock       = &reason{call.Timeout, "its node to check the time", false}
-	forCatalog     = &reason{call.Timeout, "its node to catch up with the cluster", false}
-	forSlowWrite   = &reason{call.Timeout, "a slow call", true}
-	forReplicas    = &reason{call.Overloaded, "its replicas to catch up", true}
-	forImport      = &reason{call.Timeout, "its import to end", true}
-	forSeats       = &reason{call.Timeout, "its seats to change", true}
-	forOtherMove   = &reason{call.Timeout, "another move", true}
-	forSitesToShut = &reason{call.Timeout, "its sites to close, before its migration", true}
-	forHolder      = &reason{call.Timeout, "the writes that NODE holds", true}
-	forOwnSite     = &reason{call.Timeout, "the earlier writes of the call's site", true}
-	forSession     = &reason{call.SessionBehind, "writes that this session has seen at another site", true}
-	forFence       = &reason{call.SessionBehind, "its site at NODE, which may have run an earlier write of this client", true}
+	forOwner        = &reason{call.NoQuorum, "a change of owner", false}
+	forTakeover     = &reason{call.NoQuorum, "a takeover", false}
+	forVerdict      = &reason{call.NoQuorum, "its owner, which has just fallen silent", false}
+	forRootToGrow   = &reason{call.NoQuorum, "three regionals to hold it", false}
+	forClock        = &reason{call.Timeout, "its node to check the time", false}
+	forCatalog      = &reason{call.Timeout, "its node to catch up with the cluster", false}
+	forSlowWrite    = &reason{call.Timeout, "a slow call", true}
+	forEarlierCalls = &reason{call.Overloaded, "earlier calls", true}
+	forReplicas     = &reason{call.Overloaded, "its replicas to catch up", true}
+	forImport       = &reason{call.Timeout, "its import to end", true}
+	forSeats        = &reason{call.Timeout, "its seats to change", true}
+	forOtherMove    = &reason{call.Timeout, "another move", true}
+	forSitesToShut  = &reason{call.Timeout, "its sites to close, before its migration", true}
+	forHolder       = &reason{call.Timeout, "the writes that NODE holds", true}
+	forOwnSite      = &reason{call.Timeout, "the earlier writes of the call's site", true}
+	forSession      = &reason{call.SessionBehind, "writes that this session has seen at another site", true}
+	forFence        = &reason{call.SessionBehind, "its site at NODE, which may have run an earlier write of this client", true}
 )
+
+// stopsAllWrites is true of the reasons that are the same for a group's every write.
+func (r *reason) stopsAllWrites() bool {
+	return r == forSlowWrite || r == forEarlierCalls || r == forReplicas
+}
 
 // at names the node that is waited for.
 func (r reason) at(node string) *reason {

@@ -14,6 +14,10 @@ import (
 
 // runSlowly runs a call beside the node, on a snapshot. A write holds back the group's other writes.
 func (s *Server) runSlowly(g *group, c *route.Call, job *invoke.Job) {
+	room, fits := s.takeTimerRoom(g, c)
+	if !fits {
+		return
+	}
 	writes := job.Write || c.Op != route.Invoke
 	began, a := g.Header, s.answer(g)
 	run := &slowRead{[]*route.Call{c}, began.Base}
@@ -31,7 +35,8 @@ func (s *Server) runSlowly(g *group, c *route.Call, job *invoke.Job) {
 		overtaken := g.Header.Base != began.Base || g.Header.Deleted
 		return deposed || writes && overtaken
 	}
-	done := func(outcome function.Outcome) {
+	s.Invoker.Run(job, g.Draft().ViewFor(job.Reruns), g.Slot, func(outcome function.Outcome) {
+		s.giveTimerRoom(room)
 		g.Pins--
 		g.running = g.running && !writes
 		g.slowReads = slices.DeleteFunc(g.slowReads, func(r *slowRead) bool { return r == run })
@@ -65,12 +70,7 @@ func (s *Server) runSlowly(g *group, c *route.Call, job *invoke.Job) {
 		if !g.running {
 			s.resume(g)
 		}
-	}
-	if c.Op == route.Fire && len(c.Argument) > smallTimerBytes {
-		s.runLargeTimer(g, c, job, void, done)
-	} else {
-		s.Invoker.Run(job, g.Draft().ViewFor(job.Reruns), g.Slot, done)
-	}
+	})
 }
 
 // slowRead is a read that runs beside the node. To its client it looks like a silent entry, so more attempts may come.

@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/node/groups/parts"
 	"tagalong/internal/node/intake"
 	"tagalong/internal/node/route"
+	"tagalong/internal/node/turn"
 )
 
 // Bounds on calls that wait at a seat.
@@ -37,9 +38,11 @@ func (s *Server) giveRoom(c *route.Call) {
 
 // queue is what waits at a group. Nothing in it has begun, so a call starts again from the top whenever it is resumed.
 type queue struct {
-	waiting  []waiter
-	afterRun []func() // see betweenRuns
-	attended bool     // by the ticks
+	waiting   []waiter
+	released  []waiter // come after those, and a chore is serving them again
+	afterRun  []func() // see betweenRuns
+	releasing bool     // that chore is under way
+	attended  bool     // by the ticks
 }
 
 type waiter struct {
@@ -55,8 +58,10 @@ func (s *Server) wait(g *group, c *route.Call, why *reason) {
 	switch {
 	case c.Entry != 0 && s.waitedTooLong(c):
 		s.Router.Answer(c, route.NotNow(why.code, "%q is waiting for %s", c.Group, why.what))
-	case len(g.waiting) >= maxWaitingInGroup || !s.takeRoom(c):
+	case len(g.waiting)+len(g.released) >= maxWaitingInGroup || !s.takeRoom(c):
 		s.Router.Answer(c, route.Refusal(call.Overloaded, "too many calls to %q are waiting for %s", c.Group, why.what))
+	case len(g.released) > 0 && c != s.resumed:
+		g.released = append(g.released, waiter{c, why})
 	default:
 		g.waiting = append(g.waiting, waiter{c, why})
 		s.attend(g)
@@ -67,21 +72,64 @@ func (s *Server) waitedTooLong(c *route.Call) bool {
 	return s.Now()-c.Arrived > min(c.Patience, maxWait)
 }
 
-// resume serves the waiting calls again, in order. Once one runs beside the node, the writes after it keep their places.
+// resume serves the waiting calls again, in order: the first now, and the others as a chore. Clients' new writes go behind them.
 func (s *Server) resume(g *group) {
+	if s.release(g) && s.serveReleased(g) {
+		s.addChore(g, func() bool { return s.serveReleased(g) })
+	}
+}
+
+// tickQueue is resume for all groups at once.
+func (s *Server) tickQueue(g *group) {
 	if len(g.waiting) == 0 {
 		return
 	}
-	waiting := g.waiting
-	g.waiting = make([]waiter, 0, len(waiting))
-	for _, w := range waiting {
-		if w.reason == forSlowWrite && g.running && g.Owns() && !s.waitedTooLong(w.Call) {
-			g.waiting = append(g.waiting, w)
-		} else {
-			s.giveRoom(w.Call)
-			s.serveAgain(w.Call)
-		}
+	switch late := s.waitedTooLong(g.waiting[0].Call); {
+	case g.running && !late:
+	case g.releasing: // which new writes may keep up for good
+		g.released, g.waiting = append(g.released, g.waiting...), nil
+	case s.release(g):
+		s.addChore(g, func() bool { return s.serveReleased(g) })
 	}
+}
+
+// release reports whether the caller must begin to serve the calls.
+// Those that wait for something of their own don't go first again while others have yet to be served, who might then never be.
+func (s *Server) release(g *group) (begin bool) {
+	if len(g.waiting) == 0 || g.releasing && !g.waiting[0].reason.stopsAllWrites() {
+		return false
+	}
+	begin, g.releasing = !g.releasing, true
+	g.released, g.waiting = append(g.waiting, g.released...), nil
+	return begin
+}
+
+// serveReleased serves one call. Once one runs beside the node, the writes after it keep their places.
+func (s *Server) serveReleased(g *group) (more bool) {
+	if s.keepPlaces(g); len(g.released) > 0 {
+		c, outer := turn.Shift(&g.released).Call, s.resumed
+		s.giveRoom(c)
+		s.resumed = c
+		s.serveAgain(c)
+		s.resumed = outer
+		s.keepPlaces(g)
+	}
+	g.releasing = len(g.released) > 0
+	return g.releasing
+}
+
+func (s *Server) keepPlaces(g *group) {
+	if !g.running || !g.Owns() || len(g.released) == 0 {
+		return
+	}
+	kept := 0
+	for kept < len(g.released) && g.released[kept].reason.stopsAllWrites() && !s.waitedTooLong(g.released[kept].Call) {
+		kept++
+	}
+	if g.waiting, g.released = append(g.waiting, g.released[:kept]...), g.released[kept:]; len(g.released) == 0 {
+		g.released = nil
+	}
+	s.attend(g)
 }
 
 // serveAgain is the way back for every call that has waited, or whose run or write has come to nothing. Its group may have another owner by now.

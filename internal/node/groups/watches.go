@@ -34,26 +34,36 @@ type watches struct {
 	shownBy   uint64        // the function's version, as of the watchers' results
 	followed  uint64        // the last for which followDeploy has raised the version here
 	heldUntil time.Duration // until when watchers may be between two reads
-	deployAt  time.Duration // see followDeploy
+	deployAt  time.Duration // see awaitDeploy
+	following bool          // followDeploy is among the chores
 }
 
 // A showing lets reads that ask the same share a run. Each has passed its own checks, arrived before the run, and gets its own confirmation.
+// It is a chore, so the group may change while it lasts.
 type showing struct {
+	due        []*route.Call
+	current    *route.Call // is being served
+	state      shownState  // that the runs have seen
 	runs       map[question]*sharedRun
 	sent       map[member.ID]int // bytes of results
 	unfinished bool              // an entry has had all that it may
 }
 
-// question is all that a run can see, but for its caller, its randomness and the time.
+type shownState struct {
+	base    state.Stamp
+	ballot  state.Ballot
+	version uint64
+}
+
+// question is all that a run can see of a call, but for its caller, its randomness and the time.
 type question struct {
 	method, argument string
 	functionVersion  uint64
-	base             state.Stamp
 }
 
 type sharedRun struct {
 	outcome function.Outcome
-	slow    []*route.Call // those that wait for it, if it runs beside the node. It is the first one's
+	slow    []*route.Call // those that wait for it, while it runs beside the node. It is the first one's
 }
 
 // serveWatch runs a watching read if its turn has come, and otherwise keeps it.
@@ -61,9 +71,9 @@ func (s *Server) serveWatch(g *group, c *route.Call, job *invoke.Job) {
 	switch {
 	case g.Header.Version <= c.After:
 		s.watch(g, c)
-	case g.showing == nil:
+	case g.showing == nil || g.showing.current != c:
 		s.watch(g, c)
-		s.Later(func() { s.stirWatches(g) }) // with the others of its frame
+		s.stirWatches(g)
 	case g.showing.sent[c.Entry] >= showingBytes:
 		s.watch(g, c)
 		g.showing.unfinished = true
@@ -81,10 +91,12 @@ func (s *Server) watch(g *group, c *route.Call) {
 		return
 	}
 	if !c.Held && c.Path&call.Retried != 0 { // its entry has stopped waiting for the earlier attempt
-		s.take(g, func(old *route.Call) bool { return old.Entry == c.Entry && old.Number == c.Number })
+		for _, old := range g.take(func(old *route.Call) bool { return old.Entry == c.Entry && old.Number == c.Number }) {
+			s.giveRoom(old)
+		}
 	}
 	s.hold(c, c.Watch+turn.Tick)
-	if len(g.watching) == 0 && (g.shownBy == 0 || s.Now() > g.heldUntil) {
+	if !g.watched() && (g.shownBy == 0 || s.Now() > g.heldUntil) {
 		g.shownBy, g.deployAt = s.VersionOf(g.Group), 0
 	}
 	// A read that began before a deploy may come from an owner that hadn't followed it yet.
@@ -95,65 +107,102 @@ func (s *Server) watch(g *group, c *route.Call) {
 	s.attend(g)
 }
 
-// take removes some held reads.
-func (s *Server) take(g *group, chosen func(*route.Call) bool) (taken []*route.Call) {
-	g.watching = slices.DeleteFunc(g.watching, func(c *route.Call) bool {
+func (w *watches) watched() bool { return len(w.watching) > 0 || w.showing != nil }
+
+// take removes some held reads, which keep their room.
+func (w *watches) take(chosen func(*route.Call) bool) (taken []*route.Call) {
+	w.watching = slices.DeleteFunc(w.watching, func(c *route.Call) bool {
 		if !chosen(c) {
 			return false
 		}
-		s.giveRoom(c)
 		taken = append(taken, c)
 		return true
 	})
 	return taken
 }
 
-func (s *Server) resumeWatches(g *group) {
-	turn.Visit(&g.watching, func(c *route.Call) bool {
-		s.giveRoom(c)
-		s.serveAgain(c)
-		return false
-	})
+// endWatches stops holding some reads, and sees to each in a chore.
+func (s *Server) endWatches(g *group, chosen func(*route.Call) bool, end func(*route.Call)) {
+	if taken := g.take(chosen); len(taken) > 0 {
+		s.addChore(g, turn.Each(taken, func(c *route.Call) {
+			s.giveRoom(c)
+			end(c)
+		}))
+	}
 }
 
-// stirWatches has a showing now, or as soon as the pace allows.
+func everyWatch(*route.Call) bool { return true }
+
+func (s *Server) resumeWatches(g *group) { s.endWatches(g, everyWatch, s.serveAgain) }
+
+// stirWatches begins a showing now, or as soon as the pace allows.
 func (s *Server) stirWatches(g *group) {
-	if g.stirred = true; s.Now() < g.showAt || g.showing != nil {
-		return
+	if g.stirred = true; s.Now() >= g.showAt && g.showing == nil {
+		g.showing = &showing{}
+		s.addChore(g, func() bool { return s.showNext(g) })
 	}
-	shown := &showing{runs: map[question]*sharedRun{}, sent: map[member.ID]int{}}
-	g.stirred, g.showing = false, shown
-	s.resumeWatches(g)
-	switch g.showing = nil; {
+}
+
+func (s *Server) showNext(g *group) (more bool) {
+	shown := g.showing
+	if shown.sent == nil { // it begins, with all that have come since it was asked for
+		shown.due, shown.sent, g.watching, g.stirred = g.watching, map[member.ID]int{}, nil, false
+	}
+	if len(shown.due) > 0 {
+		shown.current = turn.Shift(&shown.due)
+		s.giveRoom(shown.current)
+		s.serveAgain(shown.current)
+		shown.current = nil
+	}
+	switch {
+	case len(shown.due) > 0:
+		return true
 	case shown.unfinished:
 		g.stirred, g.showAt = true, s.Now()+turn.Tick/2
 	case len(shown.runs) > 0:
 		g.showAt = s.Now() + showingPace
 	}
+	if g.showing = nil; g.stirred {
+		s.stirWatches(g)
+	}
+	return false
 }
 
 func (s *Server) expireWatches(g *group, now time.Duration) {
 	if g.stirred {
 		s.stirWatches(g)
 	}
-	s.followDeploy(g, now)
+	s.awaitDeploy(g, now)
 	// All groups check in one tick, so that they share their probes.
-	if period := now / checkingPace; period != g.checked && len(g.watching) > 0 && g.Owns() {
-		g.checked = period
-		s.checkOwnership(g)
+	if period := now / checkingPace; period != g.checked && g.watched() && g.Owns() {
+		if g.checked = period; s.probeVoters(g) {
+			s.soon(g, s.checkOwnership)
+		}
 	}
-	for _, c := range s.take(g, func(c *route.Call) bool { return now-c.Arrived >= c.Watch }) {
-		s.serveAgain(c)
+	if expired := func(c *route.Call) bool { return now-c.Arrived >= c.Watch }; slices.ContainsFunc(g.watching, expired) {
+		s.endWatches(g, expired, s.serveAgain)
 	}
 }
 
-// followDeploy raises a watched group's version after a deploy, whose code may give another result. A node's groups do so within a second.
-func (s *Server) followDeploy(g *group, now time.Duration) {
+// awaitDeploy has a node's watched groups follow a deploy within a second.
+func (s *Server) awaitDeploy(g *group, now time.Duration) {
 	switch {
-	case len(g.watching) == 0 || g.shownBy == s.VersionOf(g.Group):
+	case !g.watched() || g.shownBy == s.VersionOf(g.Group):
 	case g.deployAt == 0:
 		g.deployAt = now + time.Duration(1+s.Rand.Int64N(int64(time.Second)))
-	case now >= g.deployAt && g.Owns() && !g.running && !g.Header.Importing && !g.Header.Deleted && g.QuorumInReach() && !g.Congested():
+	case now >= g.deployAt && !g.following && g.mayFollowDeploy():
+		g.following = true
+		s.soon(g, s.followDeploy)
+	}
+}
+
+func (g *group) mayFollowDeploy() bool {
+	return g.Owns() && g.freeToWrite() && !g.Header.Importing && !g.Header.Deleted && !g.Congested()
+}
+
+// followDeploy raises the group's version, since the new code may give another result.
+func (s *Server) followDeploy(g *group) {
+	if g.following = false; g.mayFollowDeploy() {
 		g.shownBy, g.followed, g.deployAt = s.VersionOf(g.Group), s.VersionOf(g.Group), 0
 		d := g.Draft()
 		d.Header.Version++
@@ -161,27 +210,33 @@ func (s *Server) followDeploy(g *group, now time.Duration) {
 	}
 }
 
-// checkOwnership keeps reads from waiting at an owner that has been deposed unawares. Only a voter that it can't reach may have done that.
-func (s *Server) checkOwnership(g *group) {
-	doubtful := false
+// probeVoters reports whether any is down.
+func (s *Server) probeVoters(g *group) (doubtful bool) {
 	for _, voter := range g.Header.Config.Voters() {
 		s.Health.Probe(voter.Node)
 		doubtful = doubtful || s.Down(voter.Node)
 	}
+	return doubtful
+}
+
+// checkOwnership keeps reads from waiting at an owner that has been deposed unawares. Only a voter that it can't reach may have done that.
+func (s *Server) checkOwnership(g *group) {
 	switch {
-	case !doubtful:
+	case !g.Owns():
 	case g.QuorumInReach():
 		g.ReadLazily(core.Linearizable, func(bool) {}) // a refusal ends its role, and that sends the reads on
 	case g.Header.Level != call.Causal: // whose reads need no majority
-		for _, c := range s.take(g, func(*route.Call) bool { return true }) {
-			s.Router.Answer(c, s.noQuorum(g))
-		}
+		refusal := s.noQuorum(g)
+		s.endWatches(g, everyWatch, func(c *route.Call) { s.Router.Answer(c, new(*refusal)) })
 	}
 }
 
 // share answers a read from the showing's run of its question, and makes that run if there is none that it may have.
 func (s *Server) share(g *group, c *route.Call, job *invoke.Job) {
-	q := question{c.Method, string(c.Argument), job.Version, g.Header.Base}
+	if now := (shownState{g.Header.Base, g.Header.Stamp.Ballot, g.Header.Version}); now != g.showing.state {
+		g.showing.state, g.showing.runs = now, map[question]*sharedRun{}
+	}
+	q := question{c.Method, string(c.Argument), job.Version}
 	run, begun := g.showing.runs[q]
 	if begun && run.slow != nil {
 		run.slow = append(run.slow, c)
@@ -215,17 +270,20 @@ func (s *Server) shareSlowly(g *group, c *route.Call, job *invoke.Job, run *shar
 	g.Pins++
 	s.Invoker.Run(job, g.Draft(), g.Slot, func(outcome function.Outcome) {
 		g.Pins--
-		run.outcome = outcome
-		for i, c := range run.slow {
+		var again []*route.Call
+		waiting := run.slow
+		run.outcome, run.slow = outcome, nil
+		for i, c := range waiting {
 			switch {
 			case !g.Owns() || g.Header.Stamp.Ballot != ballot:
-				s.serveAgain(c)
+				again = append(again, c)
 			case i == 0 || run.shareable():
 				s.concludeRead(g, c, job, outcome, new(a))
 			default:
 				c.Watch = 0 // it has waited for its news
-				s.serveAgain(c)
+				again = append(again, c)
 			}
 		}
+		s.addChore(g, turn.Each(again, s.serveAgain))
 	})
 }

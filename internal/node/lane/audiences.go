@@ -109,13 +109,13 @@ func (l *Lane) readFor(r request, watchers []*watcher) {
 			give = (*passage).finish
 		}
 		give(&first.passage, a)
-		for _, w := range watchers[1:] {
+		l.BeginChore(r.group.Public().Function, turn.Each(watchers[1:], func(w *watcher) {
 			if r.satisfiedBy(&shared) {
 				give(&w.passage, new(shared))
 			} else {
 				l.readFor(r, []*watcher{w})
 			}
-		}
+		}))
 	}
 	if r.past != "" || l.Copies.Has(r.group) {
 		l.audiences.causal = append(l.audiences.causal, h)

@@ -284,11 +284,25 @@ func (r *Router) onAnswer(a *Answer) {
 
 // OnDown sends again, at once, the calls that were waiting for a node.
 func (r *Router) OnDown(node member.ID) {
+	awaits := func(number uint64) bool {
+		e := r.pendingCalls[number]
+		return e != nil && e.target != 0 && (e.target == node || e.route.Owner == node)
+	}
+	var calls, watches []uint64 // those can wait
 	for _, number := range r.inOrder {
-		if e := r.pendingCalls[number]; e != nil && e.target != 0 && (e.target == node || e.route.Owner == node) {
-			e.attempt()
+		switch {
+		case !awaits(number):
+		case r.pendingCalls[number].call.Watch > 0:
+			watches = append(watches, number)
+		default:
+			calls = append(calls, number)
 		}
 	}
+	r.AddChore("", turn.Each(append(calls, watches...), func(number uint64) {
+		if awaits(number) {
+			r.pendingCalls[number].attempt()
+		}
+	}))
 }
 
 // OnGap repeats soon the watches that a node was holding. Its lost frame may have had their answers, and they would wait out their windows.

@@ -26,6 +26,7 @@ type Mover struct {
 	traceBytes int
 	arrivals
 	sampleAt      time.Duration    // of the next takeover to note
+	reviews       int              // left in this tick. While there are any, a chore is under way
 	unplaced      [2][]state.Group // see putOff
 	reviewed      uint64           // Verdicts, as of the last review
 	troubledUntil time.Duration    // until when any call may show that its group needs other seats

@@ -11,6 +11,7 @@ import (
 	"tagalong/internal/node/placement"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
 )
 
 const (
@@ -212,15 +213,26 @@ func (mv *Mover) reviewAfterVerdicts() {
 func (mv *Mover) Tick() {
 	mv.announceOld()
 	mv.reviewAfterVerdicts()
-	left := reviewsPerTick
-	for queue := range mv.unplaced {
-		for ; left > 0 && len(mv.unplaced[queue]) > 0 && !mv.Crowded() && !mv.Planner.Spent(mv.Now()); left-- {
-			r := mv.Table.Resident(mv.unplaced[queue][0])
-			if mv.unplaced[queue] = mv.unplaced[queue][1:]; r != nil {
-				g := mv.owner.Moving(r, true)
-				g.putOff[queue] = false
-				mv.Place(g)
-			}
-		}
+	if len(mv.unplaced[0])+len(mv.unplaced[1]) == 0 {
+		return
 	}
+	if mv.reviews == 0 {
+		mv.AddChore("", mv.reviewNext)
+	}
+	mv.reviews = reviewsPerTick
+}
+
+func (mv *Mover) reviewNext() (more bool) {
+	queue := slices.IndexFunc(mv.unplaced[:], func(groups []state.Group) bool { return len(groups) > 0 })
+	if queue < 0 || mv.Crowded() || mv.Planner.Spent(mv.Now()) {
+		mv.reviews = 0
+		return false
+	}
+	if r := mv.Table.Resident(turn.Shift(&mv.unplaced[queue])); r != nil {
+		g := mv.owner.Moving(r, true)
+		g.putOff[queue] = false
+		mv.Place(g)
+	}
+	mv.reviews--
+	return mv.reviews > 0
 }
