@@ -14,8 +14,8 @@ import (
 	"tagalong/internal/tools/localtest"
 )
 
-func TestARunInPartsOutlastsTheLossOfAMachine(t *testing.T) {
-	t.Parallel()
+// playInParts plays on two machines of edges and three of regionals, and wants the merged run to pass.
+func playInParts(t *testing.T, scenario string, game []string, meanwhile func(machines []*localtest.Process)) played {
 	dir := t.TempDir()
 	path := func(name ...any) string { return filepath.Join(dir, fmt.Sprint(name...)) }
 	kinds := []string{"edge", "edge", "regional", "regional", "regional"}
@@ -29,8 +29,7 @@ func TestARunInPartsOutlastsTheLossOfAMachine(t *testing.T) {
 	for i, kind := range kinds {
 		machines = append(machines, fmt.Sprintf("%s:%d=%s", block.Host, block.Port+i*portsEach, kind))
 	}
-	game := []string{"--players", "2500", "--rate", "200", "--duration", "10s"}
-	loads := localtest.Run(t, append([]string{"replay", "loads", "flaky", "far-6"}, game...)...)
+	loads := localtest.Run(t, append([]string{"replay", "loads", scenario, "far-6"}, game...)...)
 	if r := localtest.Run(t, "secrets", path("secrets")); r.Code != 0 || loads.Code != 0 {
 		t.Fatal(r, loads)
 	}
@@ -45,19 +44,25 @@ func TestARunInPartsOutlastsTheLossOfAMachine(t *testing.T) {
 		if localtest.Await(t, share, path(i)); kinds[i] == "edge" {
 			merge = append(merge, path(i, ".json"), path(i, ".zst"))
 			parts = append(parts, localtest.Start(t, append([]string{
-				"replay", "flaky", "--dir", path(i), "--part", fmt.Sprint(i+1, "/2"), "--by-machine", "--name", "run", "--outside-faults", "--repair-wait", "1s",
+				"replay", scenario, "--dir", path(i), "--part", fmt.Sprint(i+1, "/2"), "--by-machine", "--name", "run", "--outside-faults", "--repair-wait", "1s",
 				"--outage-max", "1s", "--min-answered", "0.5", "--sample", "0.3", "--clock-error", "1ms", "--report", path(i, ".json"), "--history", path(i, ".zst"),
 			}, game...)...))
 		}
 	}
 	parts[0].AwaitOutput("playing")
-	shares[len(shares)-1].Stop(syscall.SIGKILL)
+	meanwhile(shares)
 	for _, part := range parts {
 		if r := part.Wait(); r.Code != 0 {
 			t.Fatal(r)
 		}
 	}
-	whole := wantPass(t, localtest.Run(t, merge...))
+	return wantPass(t, localtest.Run(t, merge...))
+}
+
+func TestARunInPartsOutlastsTheLossOfAMachine(t *testing.T) {
+	t.Parallel()
+	game := []string{"--players", "2500", "--rate", "200", "--duration", "10s"}
+	whole := playInParts(t, "flaky", game, func(machines []*localtest.Process) { machines[len(machines)-1].Stop(syscall.SIGKILL) })
 	for _, event := range []string{"final totals checked", "final neighbourhoods checked", "orders for faults not carried out"} {
 		if whole.Events[event] == 0 {
 			t.Errorf("no %s among %v", event, whole.Events)
@@ -65,6 +70,19 @@ func TestARunInPartsOutlastsTheLossOfAMachine(t *testing.T) {
 	}
 	if whole.All.Calls < 1800 || whole.All.Calls > 2300 || len(whole.Strength) < 10 || whole.Strength[9].Silent == 0 {
 		t.Errorf("%d calls were made, and the nodes were %v", whole.All.Calls, whole.Strength)
+	}
+}
+
+func TestTravellersGoFromPartToPart(t *testing.T) {
+	t.Parallel()
+	game := []string{"--players", "2500", "--rate", "200", "--duration", "15s", "--speedup", "300"}
+	whole := playInParts(t, "commute", game, func([]*localtest.Process) {})
+	handed, taken := whole.Events["travellers handed over"], whole.Events["travellers taken in"]
+	if handed == 0 || taken == 0 || taken > handed || whole.Events["final totals checked"] == 0 {
+		t.Errorf("the events were %v", whole.Events)
+	}
+	if whole.All.Calls < 2700 || whole.All.Calls > 3400 {
+		t.Errorf("%d calls were made, of about 3,000", whole.All.Calls)
 	}
 }
 

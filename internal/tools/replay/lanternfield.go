@@ -41,6 +41,10 @@ type lanternfield struct {
 	players []*player
 	crews   []*crew // by lane
 	raids   *park   // nil in other scenarios
+
+	everyone   []*player       // the players, and then those who may be handed over to this part
+	travellers map[int]*player // by number: those who go from part to part
+	ownSockets atomic.Int64    // players here who have them
 }
 
 // crew is the players of one lane, who trade with no others. The lane's goroutine owns it.
@@ -56,6 +60,7 @@ type crew struct {
 	lastCaller []*player   // by cell: someone to trade with
 	trades     []*trade    // under way, in order of their next call
 	tradeCount int
+	errands    chan func(at time.Duration) // from other goroutines
 }
 
 type player struct {
@@ -71,6 +76,8 @@ type player struct {
 	newcomer  bool                       // it has no groups before the clock starts
 	born      [1 + len(otherGroups)]bool // of a newcomer's groups, those that it has called
 	visit     visit
+	away      atomic.Bool // another part plays it
+	journey
 }
 
 type trade struct {
@@ -89,7 +96,7 @@ func newLanternfield(r *run, movement game.Movement, commuters float64) (*lanter
 	if len(numbers) == 0 {
 		return nil, errors.New("no player starts at this part's machine: use more players, or fewer machines")
 	}
-	l := &lanternfield{run: r, world: world, numbers: numbers}
+	l := &lanternfield{run: r, world: world, numbers: numbers, travellers: map[int]*player{}}
 	for i := range r.lanesNeeded() {
 		if i > 0 {
 			r.addLane()
@@ -172,14 +179,19 @@ func (l *lanternfield) notable() map[string]bool {
 // prepare gives this part's players their phones.
 func (l *lanternfield) prepare() error {
 	numbers := make([][]int, len(l.crews))
-	for i, number := range l.numbers {
+	for i, number := range slices.Concat(l.numbers, l.expected()) {
 		fix, c := l.world.Locate(number, 0), l.crews[i%len(l.crews)]
 		p := &player{phone: c.lane.newPhone(l.world.HomeCell(number)), crew: c, number: number, inventory: l.inventory(number), shownIn: fix.Tile}
 		p.newcomer = l.world.IsNewcomer(number) && l.run.Functions == "" // a studio's inventory is checked against its first stock
 		p.tile.Store(fix.Tile)
-		l.players, c.members, c.byNumber[number], numbers[c.number] = append(l.players, p), append(c.members, p), p, append(numbers[c.number], number)
+		l.everyone, c.members, c.byNumber[number], numbers[c.number] = append(l.everyone, p), append(c.members, p), p, append(numbers[c.number], number)
+		if p.away.Store(i >= len(l.numbers)); l.run.parts != nil && l.world.Travels(number) {
+			l.travellers[number] = p
+		}
 	}
+	l.players = l.everyone[:len(l.numbers)]
 	for _, c := range l.crews {
+		c.errands = make(chan func(time.Duration), len(l.travellers)) // each has one at a time
 		c.traffic = l.world.Traffic(numbers[c.number])
 		c.turns = l.world.Turns(func(number int) bool { return c.byNumber[number] != nil })
 	}
@@ -243,8 +255,7 @@ func (r *run) fill(p *phone, group call.Group) *step {
 // comeOnline opens the game on each phone.
 func (l *lanternfield) comeOnline(yield func(*step) bool) {
 	for _, p := range l.players {
-		score, presence := l.score(l.world.Team(p.number)), l.presence(p.shownIn)
-		if !yield(newStep(p.phone, score, "get", `{}`)) || !yield(l.update(p, l.world.Locate(p.number, 0))) {
+		if !yield(newStep(p.phone, l.score(l.world.Team(p.number)), "get", `{}`)) || !yield(l.update(p, l.world.Locate(p.number, 0))) {
 			return
 		}
 		if p.token != "" && !yield(newStep(p.phone, p.inventory, "list", `{}`)) { // its route is with the server so far
@@ -252,12 +263,16 @@ func (l *lanternfield) comeOnline(yield func(*step) bool) {
 		}
 		p.tradeNames()
 		p.forget(l.run.personal("kv", "traded", p.number))
-		for _, group := range []call.Group{p.inventory, score, presence} {
-			p.follow(group)
-		}
-		for _, kind := range otherGroups {
-			p.follow(l.run.personal("kv", kind, p.number))
-		}
+		l.followAll(p)
+	}
+}
+
+func (l *lanternfield) followAll(p *player) {
+	for _, group := range []call.Group{p.inventory, l.score(l.world.Team(p.number)), l.presence(p.tile.Load())} {
+		p.follow(group)
+	}
+	for _, kind := range otherGroups {
+		p.follow(l.run.personal("kv", kind, p.number))
 	}
 }
 
@@ -270,7 +285,9 @@ func (l *lanternfield) update(p *player, fix game.Fix) *step {
 func (l *lanternfield) play() {
 	var moving sync.WaitGroup
 	defer moving.Wait()
-	moving.Go(l.travel)
+	if moving.Go(l.travel); len(l.travellers) > 0 {
+		moving.Go(l.welcome)
+	}
 	l.offer(l.world.Rate, 0, l.run.Duration)
 }
 
@@ -284,7 +301,14 @@ func (l *lanternfield) offer(rate float64, from, until time.Duration) {
 				if !c.playUntil(a.At) {
 					return
 				}
-				c.act(a.At, c.members[a.Player], a.Action)
+				for len(c.errands) > 0 {
+					(<-c.errands)(a.At)
+				}
+				if p := c.members[a.Player]; p.away.Load() {
+					c.owe(a.At, p, a.Action)
+				} else {
+					c.act(a.At, p, a.Action)
+				}
 			}
 			c.playUntil(until)
 		})
@@ -312,10 +336,12 @@ func (l *lanternfield) travel() {
 		lag := time.Since(l.run.start) - at
 		l.run.ledger.update(func(t *report.Tally) { t.Timing(travelLag).Add(lag) })
 		// A shift's players lie together in memory.
-		turn, all := shift%fixShifts, len(l.players)
-		for _, p := range l.players[turn*all/fixShifts : (turn+1)*all/fixShifts] {
-			if l.world.Online(p.number, at) {
-				l.locate(p, at)
+		turn := shift % fixShifts
+		for _, all := range [][]*player{l.players, l.everyone[len(l.players):]} {
+			for _, p := range all[turn*len(all)/fixShifts : (turn+1)*len(all)/fixShifts] {
+				if !p.away.Load() && l.world.Online(p.number, at) {
+					l.locate(p, at)
+				}
 			}
 		}
 	}
@@ -332,6 +358,9 @@ func (l *lanternfield) locate(p *player, at time.Duration) {
 	}
 	if left != fix.Tile {
 		p.follow(l.presence(fix.Tile))
+	}
+	if l.travellers[p.number] != nil {
+		l.seeOff(p, at)
 	}
 }
 
@@ -368,6 +397,9 @@ func (c *crew) act(at time.Duration, p *player, action game.Action) {
 			left := c.presence(p.shownIn)
 			c.send(at, p, newStep(p.phone, left, "leave", `{"player":"p%d"}`, p.number))
 			p.forget(left)
+			if !slices.Contains(p.tiles, p.shownIn) {
+				p.tiles = append(p.tiles, p.shownIn)
+			}
 			p.shownIn = fix.Tile
 		}
 	case game.ReadPresence:
@@ -471,7 +503,11 @@ func (c *crew) continueTrades(before time.Duration) bool {
 }
 
 // forcedMove sends an inventory to an edge next to its player, where it can still be on time.
-func (l *lanternfield) forcedMove(r *rand.Rand, _ time.Duration) (call.Group, int) {
+func (l *lanternfield) forcedMove(r *rand.Rand, at time.Duration) (call.Group, int) {
 	p := l.players[r.IntN(len(l.players))]
-	return p.inventory, l.run.net.neighbour[p.cell.Load()]
+	cell := p.cell.Load()
+	if p.away.Load() {
+		cell = l.world.Locate(p.number, at).Cell
+	}
+	return p.inventory, l.run.net.neighbour[cell]
 }

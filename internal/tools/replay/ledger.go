@@ -55,12 +55,13 @@ type ledger struct {
 	mu         sync.Mutex // guards accounts and tally against the many goroutines of untimed calls and forced moves
 	accounts   map[call.Group]*account
 	heardWrong bool
+	uplink     string // the network device that leads to other machines
 	first      vitals
 	shown      []vitals // of the last few seconds
 }
 
 func newLedger(r *run, players *lanternfield) *ledger {
-	return &ledger{run: r, tally: report.NewTally(r.describe()), results: make(chan *result, backlog), blame: newBlame(r, players), accounts: map[call.Group]*account{}}
+	return &ledger{run: r, tally: report.NewTally(r.describe()), results: make(chan *result, backlog), uplink: r.uplink(), blame: newBlame(r, players), accounts: map[call.Group]*account{}}
 }
 
 // update changes the tally from any goroutine.
@@ -68,6 +69,13 @@ func (l *ledger) update(change func(*report.Tally)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	change(l.tally)
+}
+
+// afterResults changes the ledger once the calls that have ended are counted. The clock must be running.
+func (l *ledger) afterResults(change func()) {
+	done := make(chan struct{})
+	l.results <- &result{step: &step{then: func(*result) { change(); close(done) }}}
+	<-done
 }
 
 func (l *ledger) problem(format string, args ...any) {
@@ -112,7 +120,7 @@ func (a *account) wroteAt(entry int) {
 // keep counts results, and shows the progress, until the function that it returns is called.
 func (l *ledger) keep() (finish func()) {
 	done := make(chan struct{})
-	l.update(func(t *report.Tally) { l.first = readVitals(t) })
+	l.update(func(*report.Tally) { l.first = l.readVitals() })
 	l.shown = []vitals{l.first}
 	go func() {
 		defer close(done)
@@ -139,7 +147,7 @@ func (l *ledger) keep() (finish func()) {
 
 // noteVitals keeps the tally's account of this generator up to date.
 func (l *ledger) noteVitals() vitals {
-	now := readVitals(l.tally)
+	now := l.readVitals()
 	whole := now.since(l.first)
 	whole.Part = l.run.Part.Index + 1
 	l.tally.Generators = []report.Generator{whole}
@@ -165,6 +173,10 @@ func (l *ledger) show(t *report.Tally) {
 }
 
 func (l *ledger) count(res *result) {
+	if res.phone == nil { // no call, but afterResults
+		res.then(res)
+		return
+	}
 	t, a := l.tally, l.account(res.step)
 	t.Timing(generatorLag).Add(res.lag)
 	switch {
@@ -253,9 +265,13 @@ func (l *ledger) remember(res *result, a *account) {
 	case res.change != 0:
 		l.tally.Total(res.group.String()).Add(res.change, res.err == nil)
 	case a.level == call.Causal:
-		if a.roll == nil {
-			a.roll = roll{}
-		}
-		a.roll.add(res)
+		a.rollOf().add(res)
 	}
+}
+
+func (a *account) rollOf() roll {
+	if a.roll == nil {
+		a.roll = roll{}
+	}
+	return a.roll
 }

@@ -16,7 +16,7 @@ func (r *run) followMinutes() error {
 	var before vitals
 	for at := time.Duration(0); at < r.Duration+time.Minute && r.waitUntil(min(at, r.Duration)); at += time.Minute {
 		var now vitals
-		r.ledger.update(func(t *report.Tally) { now = readVitals(t) })
+		r.ledger.update(func(*report.Tally) { now = r.ledger.readVitals() })
 		minute := report.Usage{Stolen: now.since(before).Stolen}
 		for node, total := range r.usage(min(at+time.Minute, r.Duration+statusTimeout)) {
 			if total != nil {

@@ -77,16 +77,18 @@ func (p *phone) quit() {
 	if a == nil {
 		return
 	}
-	p.run.quitting.Go(func() {
-		for a.calls.Load() > 0 {
-			time.Sleep(pollEvery)
-		}
-		// A write that is still only at a cut-off site spreads from there, and the check holds it to that.
-		_, _ = a.player.Close(), a.server.Close()
-		if a.pool != nil {
-			a.pool.Close()
-		}
-	})
+	p.run.quitting.Go(a.close)
+}
+
+func (a *app) close() {
+	for a.calls.Load() > 0 {
+		time.Sleep(pollEvery)
+	}
+	// A write that is still only at a cut-off site spreads from there, and the check holds it to that.
+	_, _ = a.player.Close(), a.server.Close()
+	if a.pool != nil {
+		a.pool.Close()
+	}
 }
 
 func (p *phone) newClient(pool *client.Pool, d *dialer) *client.Client {

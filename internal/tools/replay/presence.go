@@ -15,8 +15,8 @@ const presenceLasts = 9*time.Minute + 50*time.Second
 type roll map[string][]sighting
 
 type sighting struct {
-	listed         []byte        // the player's entry in the list, which is its update's argument; nil if it left
-	sent, answered time.Duration // unset if the write was never answered
+	Listed         []byte        // the player's entry in the list, which is its update's argument; nil if it left
+	Sent, Answered time.Duration // unset if the write was never answered
 }
 
 // playerIn gives the part of an entry or an argument that names the player.
@@ -24,15 +24,17 @@ func playerIn(entry []byte) string {
 	return string(entry[:max(bytes.IndexAny(entry, ",}"), 0)])
 }
 
+func listedAs(player int) string { return `{"player":"` + playerID(player) + `"` }
+
 // add notes a write that may have been applied. One that was answered replaces those that its player knew to be done.
 func (r roll) add(res *result) {
-	player, now := playerIn(res.argument), sighting{sent: res.at, answered: unset}
+	player, now := playerIn(res.argument), sighting{Sent: res.at, Answered: unset}
 	if res.method == "update" {
-		now.listed = res.argument
+		now.Listed = res.argument
 	}
 	if res.err == nil {
-		now.answered = res.at + res.latency
-		r[player] = slices.DeleteFunc(r[player], func(old sighting) bool { return old.answered <= res.at })
+		now.Answered = res.at + res.latency
+		r[player] = slices.DeleteFunc(r[player], func(old sighting) bool { return old.Answered <= res.at })
 	}
 	r[player] = append(r[player], now)
 }
@@ -49,9 +51,9 @@ func (r roll) check(whole []byte, at time.Duration) error {
 	}
 	for player, writes := range r {
 		got := listed[player]
-		fits := func(s sighting) bool { return bytes.Equal(got, s.listed) || got == nil && at-s.sent > presenceLasts }
-		if slices.ContainsFunc(writes, func(s sighting) bool { return s.answered != unset }) && !slices.ContainsFunc(writes, fits) {
-			return fmt.Errorf("it lists %q, but the last write of %s} left %q", got, player, writes[len(writes)-1].listed)
+		fits := func(s sighting) bool { return bytes.Equal(got, s.Listed) || got == nil && at-s.Sent > presenceLasts }
+		if slices.ContainsFunc(writes, func(s sighting) bool { return s.Answered != unset }) && !slices.ContainsFunc(writes, fits) {
+			return fmt.Errorf("it lists %q, but the last write of %s} left %q", got, player, writes[len(writes)-1].Listed)
 		}
 	}
 	return nil

@@ -51,7 +51,8 @@ type run struct {
 	tls      *tls.Config
 	city     *city.City
 	net      *network
-	cells    []bool // by node: this part plays those who start there; nil if it plays every N-th
+	parts    []int // by edge: the part that plays those who are there; nil if each plays every N-th
+	home     int   // the node through which it talks to the other parts
 	padding  padding
 	pool     *client.Pool    // the game server's sockets, which phones share
 	auditors *client.Pool    // with the admin token, for calls that are no player's

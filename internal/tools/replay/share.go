@@ -9,9 +9,9 @@ import (
 	"tagalong/internal/tools/local"
 )
 
-// findCells notes the edges of this part's machine, if the players are shared out by machine.
+// findCells notes which part plays at each edge, if the players are shared out by machine.
 func (r *run) findCells() error {
-	if !r.ByMachine {
+	if r.home = r.Part.Index % len(r.net.nodes); !r.ByMachine {
 		return nil
 	}
 	var machines []int
@@ -21,18 +21,21 @@ func (r *run) findCells() error {
 	if slices.Sort(machines); len(slices.Compact(slices.Clone(machines))) != r.Part.Of {
 		return fmt.Errorf("%d machines run edges, so --by-machine needs that many parts", len(slices.Compact(machines)))
 	}
-	own := slices.Compact(machines)[r.Part.Index]
-	r.cells = make([]bool, len(r.net.nodes))
+	machines, r.parts = slices.Compact(machines), make([]int, len(r.net.nodes))
 	for _, edge := range r.net.edges {
-		r.cells[edge] = r.cluster.Nodes[edge].Machine == own
+		if r.parts[edge] = slices.Index(machines, r.cluster.Nodes[edge].Machine); r.plays(edge) {
+			r.home = edge
+		}
 	}
 	return nil
 }
 
+func (r *run) plays(cell int) bool { return r.parts[cell] == r.Part.Index }
+
 // share lists this part's players or tiles, of which there are count in all.
 func (r *run) share(count int, cellOf func(number int) int) (numbers []int) {
 	for number := range count {
-		if r.cells == nil && number%r.Part.Of == r.Part.Index || r.cells != nil && r.cells[cellOf(number)] {
+		if r.parts == nil && number%r.Part.Of == r.Part.Index || r.parts != nil && r.plays(cellOf(number)) {
 			numbers = append(numbers, number)
 		}
 	}

@@ -83,6 +83,7 @@ func (l *lanternfield) logIn() error {
 		}
 	}
 	r.ledger.tally.OwnSockets = count
+	l.ownSockets.Store(int64(count))
 	if err := logins.Wait(); err != nil {
 		return fmt.Errorf("mint the players' tokens: %w", err)
 	}

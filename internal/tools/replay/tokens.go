@@ -60,7 +60,7 @@ func (r *run) awaitServerToken() (string, error) {
 
 // callParts calls one of the groups through which the parts of a run talk.
 func (r *run) callParts(group, method, argument string) ([]byte, error) {
-	caller := r.auditors.NewClient(client.Options{Entries: r.net.entries[r.Part.Index%len(r.net.entries)]})
+	caller := r.auditors.NewClient(client.Options{Entries: r.net.entries[r.home]})
 	defer func() { _ = caller.Close() }() // the group is strict, so nothing is unsaved
 	reply, err := caller.Call(r.ctx, client.Request{Function: "kv", Group: r.id + "-parts-" + group, Method: method, Argument: []byte(argument)})
 	return reply.Result, err

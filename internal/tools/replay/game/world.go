@@ -269,6 +269,15 @@ func (w *World) HasLeft(player int, t time.Duration) bool {
 	return dithers && t.Seconds() >= d.leave
 }
 
+// Travels reports whether a player rides or drives somewhere.
+func (w *World) Travels(player int) bool {
+	switch w.players[player].route.(type) {
+	case *trip, *Track:
+		return w.Sessions == nil
+	}
+	return false
+}
+
 // Metro gives a player's place in Metros. It never leaves that one.
 func (w *World) Metro(player int) int { return int(w.players[player].metro) }
 

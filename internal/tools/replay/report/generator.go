@@ -11,12 +11,21 @@ const leftAlone = 0.01
 
 // Generator is how one part of a run fared, and its machine.
 type Generator struct {
-	Part   int     `json:"part"`
-	Calls  int64   `json:"calls"`
-	OnTime int64   `json:"on_time"`
-	Lagged int64   `json:"made_late"`
-	Busy   float64 `json:"machine_busy"` // shares of all its cores' time
-	Stolen float64 `json:"machine_stolen"`
+	Part    int     `json:"part"`
+	Calls   int64   `json:"calls"`
+	OnTime  int64   `json:"on_time"`
+	Lagged  int64   `json:"made_late"`
+	Busy    float64 `json:"machine_busy"` // shares of all its cores' time
+	Stolen  float64 `json:"machine_stolen"`
+	Packets uint64  `json:"machine_packets,omitempty"` // sent to other machines
+}
+
+func packetsPerCall(all []Generator) float64 {
+	var packets, calls float64
+	for _, g := range all {
+		packets, calls = packets+float64(g.Packets), calls+float64(g.Calls)
+	}
+	return packets / max(calls, 1)
 }
 
 func (g Generator) String() string {

@@ -147,6 +147,9 @@ func (r *Report) facts() (facts [][2]string) {
 	if len(r.Generators) > 0 {
 		add("Generator", "%s", describeGenerators(r.Generators))
 	}
+	if packets := packetsPerCall(r.Generators); packets > 0 {
+		add("Packets", "%.2f a call left the edges' machines", packets)
+	}
 	if r.NodeCPUPerCall > 0 {
 		add("CPU", "%.0f µs a call in the nodes (%.1f cores), %.0f µs in the generator", r.NodeCPUPerCall, r.Cluster.CPUSeconds/r.Run.Seconds, r.GeneratorCPUPerCall)
 	}
