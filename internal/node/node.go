@@ -92,7 +92,7 @@ func (n *Node) openLane(view shared.View, prefetcher env.Prefetcher) {
 		View: view, Catalog: n.catalog.NewView(view.Agenda), Locator: n.locator.NewView(view.Agenda),
 		Planner: n.planner, Places: places{n}, Prefetcher: prefetcher,
 		Natives: map[string]invoke.Native{
-			directory.Root.Public().Function: n.catalog.RunRoot, directory.ShardFunction: directory.Admit(n.catalog.Admit).Run, blobFunction: runBlob,
+			directory.Root.Public().Function: n.catalog.RootFunction(), directory.ShardFunction: directory.Admit(n.catalog.Admit).Run, blobFunction: runBlob,
 		},
 	}, n.config.laneLimits())
 	m := n.mesh

@@ -11,6 +11,7 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"tagalong/internal/call"
@@ -142,7 +143,14 @@ func Open(m *mesh.Mesh, send Router, self member.Profile, seeds []member.Profile
 
 func (k *Catalog) add(news []entry) {
 	slices.SortFunc(news, byVersion)
-	k.sorted = slices.Clone(k.sorted) // callers keep the old list
+	if slices.ContainsFunc(news, func(e entry) bool { return strings.HasPrefix(e.Name, memberNames) }) {
+		k.sorted = slices.Clone(k.sorted) // callers keep the old list
+	}
+	kept := k.entries[:0]
+	for _, run := range k.unreplaced(news) {
+		kept = append(kept, run...)
+	}
+	k.entries = kept
 	for i, e := range news {
 		k.versions[e.Name], k.Links.CatalogVersion = e.Version, e.Version
 		switch e.Name[:min(1, len(e.Name))] {
@@ -163,8 +171,26 @@ func (k *Catalog) add(news []entry) {
 			}
 		}
 	}
-	k.entries = slices.DeleteFunc(append(k.entries, news...), func(e entry) bool { return k.versions[e.Name] != e.Version })
+	k.entries = append(k.entries, slices.DeleteFunc(news, func(e entry) bool { return k.versions[e.Name] != e.Version })...)
 	k.findLeastAllowance()
+}
+
+// unreplaced gives, in order, the runs of this copy's entries that some news would leave.
+func (k *Catalog) unreplaced(news []entry) (runs [][]entry) {
+	var replaced []uint64
+	for _, e := range news {
+		if version, known := k.versions[e.Name]; known {
+			replaced = append(replaced, version)
+		}
+	}
+	slices.Sort(replaced)
+	rest := k.entries
+	for _, version := range replaced {
+		if i, found := slices.BinarySearchFunc(rest, entry{Version: version}, byVersion); found {
+			runs, rest = append(runs, rest[:i]), rest[i+1:]
+		}
+	}
+	return append(runs, rest)
 }
 
 func (k *Catalog) addMember(value []byte) {

@@ -36,14 +36,10 @@ func (m *changes) Code(c *wire.Coder) {
 }
 
 // pageOf takes entries in the order of their versions. The first always fits.
-func pageOf(since, head uint64, entries []entry) *changes {
-	return pageBy(since, head, entries, func(e entry) entry { return e })
-}
-
-func pageBy(since, head uint64, entries []entry, whole func(entry) entry) *changes {
+func (k *Catalog) pageOf(since, head uint64, entries []entry) *changes {
 	page := &changes{Since: since, Head: head}
 	for n, bytes := 0, 0; n < len(entries) && bytes < pageBytes; n++ {
-		e := whole(entries[n])
+		e := k.stored(entries[n])
 		page.Entries, bytes = append(page.Entries, e), bytes+len(e.Name)+len(e.Value)
 	}
 	return page
@@ -51,7 +47,7 @@ func pageBy(since, head uint64, entries []entry, whole func(entry) entry) *chang
 
 // stored gives an entry with its value.
 func (k *Catalog) stored(e entry) entry {
-	if strings.HasPrefix(e.Name, functionNames) {
+	if e.Value == nil && strings.HasPrefix(e.Name, functionNames) {
 		value, _ := k.Disk.Get(keyspace.Catalog.Key(e.Name))
 		wire.MustDecode(slices.Clone(value), &e)
 	}
@@ -87,7 +83,7 @@ func (k *Catalog) pullFrom(peer member.ID, _ uint64) {
 // onPull at an edge sends only what its seal can prove: all the news at once.
 func (k *Catalog) onPull(from frames.Sender, p *pull) {
 	news := after(k.entries, p.Since)
-	page := pageBy(p.Since, k.Links.CatalogVersion, news, k.stored)
+	page := k.pageOf(p.Since, k.Links.CatalogVersion, news)
 	if page.Seal = k.seal; k.self.Kind == member.Regional || len(k.seal) > 0 && len(page.Entries) == len(news) {
 		k.Links.Send(from.ID, page)
 	}

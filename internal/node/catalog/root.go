@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
-	"slices"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
@@ -67,12 +66,16 @@ type settingRequest struct {
 	Value []byte
 }
 
-// RunRoot runs a method of the root group.
-func (k *Catalog) RunRoot(inv *function.Invocation) function.Outcome {
-	r := root{inv.State}
+// RootFunction gives the root group's function, for one lane.
+func (k *Catalog) RootFunction() func(*function.Invocation) function.Outcome {
+	recent := new(recentNames)
+	return func(inv *function.Invocation) function.Outcome { return k.runRoot(root{inv.State, recent}, inv) }
+}
+
+func (k *Catalog) runRoot(r root, inv *function.Invocation) function.Outcome {
 	switch inv.Method {
 	case sinceMethod:
-		return with(inv, func(version uint64) function.Outcome { return r.since(version, k.sign) })
+		return with(inv, func(version uint64) function.Outcome { return k.since(r, version) })
 	case joinMethod:
 		return with(inv, r.join)
 	case deployMethod:
@@ -117,7 +120,10 @@ func toJSON(v any) []byte {
 
 func fromJSON(data []byte, v any) bool { return json.Unmarshal(data, v) == nil }
 
-type root struct{ function.State }
+type root struct {
+	function.State
+	recent *recentNames
+}
 
 func (r root) head() uint64 {
 	value, _ := r.Get(headKey)
@@ -126,6 +132,7 @@ func (r root) head() uint64 {
 
 func (r root) put(name string, value []byte) function.Outcome {
 	e := entry{Name: name, Version: r.head() + 1, Value: value}
+	*r.recent.of(e.Version) = name
 	return function.Outcome{Result: value, Effects: []function.Effect{
 		{Op: function.Put, Key: entryKeys + name, Value: wire.Encode(&e)},
 		{Op: function.Put, Key: headKey, Value: binary.LittleEndian.AppendUint64(nil, e.Version)},
@@ -138,29 +145,6 @@ func decodeEntry(stored []byte) (e entry) {
 		return entry{}
 	}
 	return e
-}
-
-func (r root) since(version uint64, sign func([]entry) []byte) function.Outcome {
-	if r.head() <= version {
-		return function.Outcome{Result: wire.Encode(pageOf(version, r.head(), nil))}
-	}
-	var all []entry
-	damaged := false
-	r.Scan(entryKeys, "", func(_, stored []byte) bool {
-		e := decodeEntry(stored)
-		if e.summarize(); e.Version <= version {
-			e.Value = nil
-		}
-		all, damaged = append(all, e), e.Version == 0
-		return !damaged
-	})
-	if damaged {
-		return damagedRoot()
-	}
-	slices.SortFunc(all, byVersion)
-	page := pageOf(version, r.head(), after(all, version))
-	page.Seal = sign(all)
-	return function.Outcome{Result: wire.Encode(page)}
 }
 
 func damagedRoot() function.Outcome {

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bufio"
 	"crypto/sha256"
 	"slices"
 	"time"
@@ -24,16 +25,21 @@ type sealing struct {
 	upToDateAt time.Duration
 }
 
-// digest takes entries in the order of their versions.
-func digest(entries []entry) []byte {
+// digest takes runs of entries, in the order of their versions.
+func digest(runs [][]entry) []byte {
 	hash := sha256.New()
-	for i := range entries {
-		hash.Write(entries[i].sum[:])
+	sums := bufio.NewWriter(hash)
+	for _, run := range runs {
+		for i := range run {
+			_, _ = sums.Write(run[i].sum[:])
+		}
 	}
+	_ = sums.Flush() // a hash never fails
 	return hash.Sum(nil)
 }
 
-func (k *Catalog) sign(entries []entry) []byte { return k.Authority.Sign(digest(entries)) }
+// digestWith is the digest of this copy as some news would leave it.
+func (k *Catalog) digestWith(news []entry) []byte { return digest(append(k.unreplaced(news), news)) }
 
 func (k *Catalog) onChanges(from member.ID, m *changes) {
 	if k.Links.IsRegional(from) || mutant.On("an edge's catalog needs no seal") {
@@ -46,13 +52,10 @@ func (k *Catalog) onChanges(from member.ID, m *changes) {
 	if len(news) == 0 {
 		return
 	}
-	replaced := map[string]bool{}
 	for i := range news {
 		news[i].summarize()
-		replaced[news[i].Name] = true
 	}
-	kept := slices.DeleteFunc(slices.Clone(k.entries), func(e entry) bool { return replaced[e.Name] })
-	if k.Authority.Verify(digest(append(kept, news...)), m.Seal) {
+	if k.Authority.Verify(k.digestWith(news), m.Seal) {
 		k.pullAt = 0
 		k.install(news, m.Seal)
 	} else {
