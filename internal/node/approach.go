@@ -37,5 +37,5 @@ func (p places) Far(group state.Group, route session.Route) bool {
 	return p.planner.Far(route.Owner, route.Seats, p.catalog.Deadline(group.Public().Function))
 }
 
-// A full table has a slot for 5,000 groups and players for each MiB of the budget.
-func (c *Config) locatorBytes() int64 { return int64(c.mebibytes()) << 20 / 50 }
+// A full table has a slot for 8,000 groups and players for each MiB of the budget.
+func (c *Config) locatorBytes() int64 { return int64(c.mebibytes()) << 20 / 32 }

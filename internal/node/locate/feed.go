@@ -17,7 +17,7 @@ const (
 	pageBytes      = 4096 * sightingBytes
 	readPerTick    = 512 // sightings: about half a millisecond
 	mostUnreported = 4 * pageBytes
-	logBytes       = 128 * pageBytes // about a minute of a large metro. An edge that is further behind copies the table
+	logBytes       = 128 * pageBytes // about a minute of a large borough. An edge that is further behind copies the table
 )
 
 // report tells a regional of new owners. One that has it from an edge passes it on to the others.
@@ -112,7 +112,10 @@ func (l *Locator) Tick() {
 
 // chooseSource keeps to a regional for as long as it is up, since another's table must be copied whole.
 func (l *Locator) chooseSource() {
-	regionals := l.regionals.MetroRegionals()
+	if borough := l.regionals.Borough(); borough != l.borough {
+		l.borough, l.follower = borough, follower{}
+	}
+	regionals := l.regionals.BoroughRegionals()
 	if slices.Contains(regionals, l.source) && l.Health.Up(l.source) || l.Health.Isolated() {
 		return
 	}
@@ -140,7 +143,7 @@ func (l *Locator) onReport(_ frames.Sender, r *report) {
 		l.dropped, l.latest = l.end()-logBytes, slices.Clone(l.latest[len(l.latest)-logBytes:])
 	}
 	if r.PassOn {
-		for _, peer := range l.regionals.MetroRegionals() {
+		for _, peer := range l.regionals.BoroughRegionals() {
 			l.Links.Post(peer, &report{Sightings: whole}, true)
 		}
 	}

@@ -1,7 +1,7 @@
 // Package locate finds a group, or all the groups of a player, without leaving the edges.
 //
-// Every node holds a lossy table of the owners in its metro (table.go). Owners report to a regional, which tells the metro's
-// other regionals, and each edge follows the log of one of them (feed.go). All of it is in memory, and only ever a hint.
+// Every node holds a lossy table of the owners in its borough (table.go), which is its metro unless that is very large. Owners report to a regional,
+// which tells the borough's other regionals, and each edge follows the log of one of them (feed.go). All of it is in memory, and only ever a hint.
 package locate
 
 import (
@@ -19,9 +19,11 @@ import (
 
 // Map says which nodes to turn to.
 type Map interface {
-	// MetroRegionals lists the others in this node's metro, in an order of its own.
-	MetroRegionals() []member.ID
-	// ForeignRegionals gives one that is up in each of the nearest other metros.
+	// Borough numbers this node's within its metro.
+	Borough() int
+	// BoroughRegionals lists the others in this node's borough, in an order of its own.
+	BoroughRegionals() []member.ID
+	// ForeignRegionals gives one that is up in each other borough of the nearest metros.
 	ForeignRegionals() []member.ID
 	// StandIn gives a node itself or, while it is down, the successor of most of its groups.
 	StandIn(member.ID) member.ID
@@ -42,6 +44,7 @@ type Locator struct {
 	table      table
 	unreported sightings
 	batchAt    time.Duration
+	borough    int
 	follower
 	log
 }
@@ -59,7 +62,7 @@ func New(m *mesh.Mesh, regionals Map, bytes int64) *Locator {
 	return l
 }
 
-// Owner gives the node of this metro that a group was last seen at, or zero.
+// Owner gives the node of this borough that a group was last seen at, or zero.
 func (l *Locator) Owner(group state.Group) member.ID {
 	var room [placesOfPlayer]member.ID
 	k := groupKey(string(group))
@@ -79,7 +82,7 @@ func Player(group state.Group) string {
 	return player
 }
 
-// Announce tells the metro, soon, that this node owns a group, which may be a player's.
+// Announce tells the borough, soon, that this node owns a group, which may be a player's.
 func (l *Locator) Announce(group state.Group, personal bool) {
 	if len(l.unreported) >= mostUnreported {
 		return

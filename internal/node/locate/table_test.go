@@ -120,14 +120,23 @@ func FuzzAbsorb(f *testing.F) {
 	})
 }
 
-// BenchmarkFullMetro fills a 2 GiB edge's table with one of Lanternfield's metros, and times a sighting.
-func BenchmarkFullMetro(b *testing.B) {
-	const groups, players, samples = 6_700_000, 1_330_000, 1_000_000
-	table, random := newTable(2<<30/50), rand.New(rand.NewPCG(1, 1))
-	node := func() member.ID { return member.ID(1 + random.IntN(400)) }
+// BenchmarkFullBorough fills a 2 GiB edge's table with a borough in which every player has three places, and times a sighting.
+// Lanternfield's have 400 edges, and 500 at ten times its size.
+func BenchmarkFullBorough(b *testing.B) {
+	b.Run("1240", func(b *testing.B) { fillBorough(b, 400) })
+	b.Run("12400", func(b *testing.B) { fillBorough(b, 500) })
+}
+
+const edgeBytes = 2 << 30 / 32
+
+func fillBorough(b *testing.B, edges int) {
+	const samples = 1_000_000
+	groups := edges * 20_000_000 / 1200 // five for each player
+	table, random := newTable(edgeBytes), rand.New(rand.NewPCG(1, 1))
+	node := func() member.ID { return member.ID(1 + random.IntN(edges)) }
 	for i := range groups {
-		if table.put(groupKey(strconv.Itoa(i)), node()); i < 3*players/2 {
-			table.put(playerKey("p"+strconv.Itoa(i%players)), node())
+		if table.put(groupKey(strconv.Itoa(i)), node()); i%5 < 3 {
+			table.put(playerKey("p"+strconv.Itoa(i/5)), node())
 		}
 	}
 	var found, mistaken float64
@@ -146,7 +155,7 @@ func BenchmarkFullMetro(b *testing.B) {
 // BenchmarkCopyOfAMetro times a sighting of a page, as an edge that starts takes them in.
 func BenchmarkCopyOfAMetro(b *testing.B) {
 	const keys = 8_000_000
-	from, random := newTable(2<<30/50), rand.New(rand.NewPCG(1, 1))
+	from, random := newTable(edgeBytes), rand.New(rand.NewPCG(1, 1))
 	for range keys {
 		from.put(key(random.Uint64()>>28), member.ID(1+random.IntN(400)))
 	}
@@ -157,7 +166,7 @@ func BenchmarkCopyOfAMetro(b *testing.B) {
 		all = append(all, p)
 	}
 	for b.Loop() {
-		to := newTable(2 << 30 / 50)
+		to := newTable(edgeBytes)
 		for _, p := range all {
 			to.install(p)
 		}

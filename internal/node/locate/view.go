@@ -16,6 +16,9 @@ type View struct {
 // NewView makes a lane's view.
 func (l *Locator) NewView(lane *turn.Agenda) *View { return &View{l, lane} }
 
+// Borough numbers the one that this node announces its groups to.
+func (v *View) Borough() int { return v.locator.borough }
+
 // Announce is that of Locator.
 func (v *View) Announce(group state.Group, personal bool) {
 	v.lane.Outside(func() { v.locator.Announce(group, personal) })

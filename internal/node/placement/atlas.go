@@ -66,6 +66,7 @@ type atlas struct {
 	metroNumbers, domainNumbers map[string]int
 
 	neighbours, watched []member.ID
+	borough             int // of self, in its metro
 }
 
 type metro struct{ edges, regionals []*node }
@@ -131,6 +132,9 @@ func (a *atlas) resurvey(self member.ID) {
 		for i, n := range m.regionals {
 			n.rank = (float64(i) + 0.5) / float64(len(m.regionals))
 		}
+	}
+	if a.self != nil {
+		a.borough = a.metros[a.self.metro].boroughOf(a.self)
 	}
 }
 

@@ -30,6 +30,7 @@ type arrivals struct {
 	traces      placement.Traces // nil until needed
 	listed      bool             // this run has announced the groups that it began with
 	listFrom    state.Group
+	borough     int // that it lists them to
 	functions   []string
 	functionsAt uint64                      // a version of the catalog
 	hearsayPaid map[member.ID]time.Duration // by entry: when the leaps believed so far will have been
@@ -47,8 +48,11 @@ func (mv *Mover) announce(name state.Group) {
 	}
 }
 
-// announceOld lists the groups that were here before this run, since the whole cluster may have restarted.
+// announceOld lists the groups that were here before this run, since the whole cluster may have restarted. A new borough hears of all too.
 func (mv *Mover) announceOld() {
+	if borough := mv.locator.Borough(); borough != mv.borough {
+		mv.borough, mv.listed, mv.listFrom = borough, false, ""
+	}
 	if mv.listed {
 		return
 	}
