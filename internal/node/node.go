@@ -128,21 +128,29 @@ func (n *Node) onMember(was, is *member.Member) {
 		n.lane.Groups.Repairs.RegionalJoined()
 	}
 	changed := was == nil || was.Incarnation != is.Incarnation || was.Revision != is.Revision || was.Standing != is.Standing
-	switch {
-	case changed && (is.Incarnation > 1 || is.Standing != member.Active):
+	if changed && (is.Incarnation > 1 || is.Standing != member.Active || is.Revision > 0) {
 		n.lapses.diskLeaves()
-		n.lane.Groups.Repairs.Repair()
+		n.lane.Groups.Repairs.DisksLeft(was, is)
+	}
+	switch {
 	case n.lane.Table.Store.Seats == 0 || mutant.On("majority stays in its domain"):
-	case changed && n.bringsDomain(is), was != nil && (was.Domain != is.Domain || was.Metro != is.Metro):
+	case changed && is.Standing == member.Active && n.bringsDomain(is), was != nil && (was.Domain != is.Domain || was.Metro != is.Metro):
 		n.lane.Groups.Repairs.CheckDomains()
 	}
 }
 
-// bringsDomain reports whether a member is the only one of its kind and metro that can take seats in its domain.
+// bringsDomain reports whether a member adds a domain to those of its kind and metro, which were fewer than a group may use.
 func (n *Node) bringsDomain(is *member.Member) bool {
-	return is.Domain == "" || !slices.ContainsFunc(n.catalog.Members(), func(m member.Member) bool {
-		return m.ID != is.ID && m.Standing == member.Active && m.Domain == is.Domain && m.Kind == is.Kind && m.Metro == is.Metro
-	})
+	const enough = 5
+	domains := map[string]bool{}
+	for _, m := range n.catalog.Members() {
+		if m.ID != is.ID && m.Standing == member.Active && m.Kind == is.Kind && m.Metro == is.Metro {
+			if domains[cmp.Or(m.Domain, "\x00"+m.Name)] = true; domains[is.Domain] || len(domains) == enough {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 func (n *Node) condemn(reason string) {

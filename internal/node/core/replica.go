@@ -183,6 +183,7 @@ func (r *Replica) flush() {
 	r.countOwned(r.Promised.Owner == r.table.Self)
 	t := r.table
 	t.resident.shareSeats(&r.Header.Config)
+	t.fellows.add(&r.Header.Config)
 	t.key, t.record = keyspace.Seat.AppendKey(t.key[:0], string(r.Group)), t.coder.Append(t.record[:0], &r.Seat)
 	t.Disk.Set(t.key, t.record)
 	r.rehash(state.Hash(t.key, t.record))

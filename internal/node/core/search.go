@@ -3,6 +3,7 @@ package core
 import (
 	"tagalong/internal/env"
 	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 	"tagalong/internal/wire"
 )
@@ -15,6 +16,7 @@ const seatsPerSearch = 16 << 10
 func (t *Table) Search(from state.Group, limit int, wanted func(*Seat) bool, done func(found []state.Group, next state.Group)) {
 	var found []state.Group
 	var next state.Group
+	var met fellows
 	left := seatsPerSearch
 	t.ReadAside(func(disk env.Reader) {
 		disk.Scan(keyspace.Seat.Key(string(from)), keyspace.Seat.End(), func(key, value []byte) bool {
@@ -23,12 +25,19 @@ func (t *Table) Search(from state.Group, limit int, wanted func(*Seat) bool, don
 				return false
 			}
 			// A damaged record is for the node itself to meet.
-			if seat := new(Seat); wire.Decode(value, seat) != nil || wanted(seat) {
+			seat := new(Seat)
+			if wire.Decode(value, seat) != nil || wanted(seat) {
 				found = append(found, state.Group(key[1:]))
 			}
+			met.add(&seat.Header.Config)
 			return true
 		})
-	}, func() { done(found, next) })
+	}, func() {
+		if !mutant.On("a search notes no fellows") {
+			t.fellows.addAll(&met)
+		}
+		done(found, next)
+	})
 }
 
 // ReadAside has another goroutine read the disk as it is now, and calls done later.

@@ -113,6 +113,8 @@ type Table struct {
 	spareHeaders reuse.Stack[state.Header]
 	spareDrafts  reuse.Stack[state.Draft]
 	spareAcks    reuse.Stack[dueAck]
+
+	fellows fellows
 }
 
 // NewTable opens a node's seats. The caller sets Listener and Copies before the turn ends.

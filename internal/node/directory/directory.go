@@ -199,6 +199,16 @@ func Entries(keys function.State, visit func(state.Group, *Entry)) {
 	})
 }
 
+// EntriesOf is Entries for some of the groups.
+func EntriesOf(keys function.State, groups []state.Group, visit func(state.Group, *Entry)) {
+	for _, group := range groups {
+		var entry Entry
+		if value, ok := keys.Get(entryKeys + string(group)); ok && wire.Decode(value, &entry) == nil && !entry.Deleted() {
+			visit(group, &entry)
+		}
+	}
+}
+
 // lists is true of a damaged entry, so that a backup fails on its group and does not leave it out.
 func (r *Request) lists(stored []byte) bool {
 	var entry Entry

@@ -41,10 +41,17 @@ func (p *Planner) withPartners(first *node) (l layout) {
 			if !n.active || l.has(n) || l.size == 3 {
 				return never
 			}
-			return l.crowding(n, 1) + l.metroCrowding(n) + math.Abs(n.rank-first.rank) + draw(uint64(first.id), n.id)/1e4
+			return l.crowding(n, 1) + l.metroCrowding(n) + ranksApart(first, n) + draw(uint64(first.id), n.id)/1e4
 		})
 	}
 	return l
+}
+
+// ranksApart may go round from the last to the first, or the regionals of middle rank would get more seats than the others.
+func ranksApart(a, b *node) float64 {
+	const tie = 1e-3
+	direct := math.Abs(a.rank - b.rank)
+	return min(direct, 1-direct+tie)
 }
 
 // Spread gives seats in more metros for a system group that this node owns, or nil if there are none to be had.

@@ -50,8 +50,6 @@ func (r *reader) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	r.scanning = false
 }
 
-func (r *reader) Close() { r.keys = nil }
-
 // disk holds all that was written, and how to undo what isn't durable yet.
 type disk struct {
 	reader
@@ -59,6 +57,8 @@ type disk struct {
 	turnEnds []int  // in undo
 	birth    uint64 // the same for a snapshot of the volume, and another for a copy of the folder
 	durable  int    // how many overwrites have left undo
+
+	readsAside int64 // of keys, in snapshots
 }
 
 type overwrite struct {
@@ -95,7 +95,14 @@ func (d *disk) DeleteRange(from, to []byte) {
 	}
 }
 
-func (d *disk) Snapshot() env.Snapshot { return &reader{keys: d.keys.Copy()} }
+func (d *disk) Snapshot() env.Snapshot { return &diskSnapshot{reader{keys: d.keys.Copy()}, d} }
+
+type diskSnapshot struct {
+	reader
+	of *disk
+}
+
+func (s *diskSnapshot) Close() { s.keys, s.of.readsAside = nil, s.of.readsAside+s.reads }
 
 // endTurn gives a mark for all the writes so far.
 func (d *disk) endTurn() (mark int) {

@@ -24,7 +24,12 @@ type metro struct {
 
 func inMetro(t *testing.T, edges int, play func(*metro)) {
 	t.Helper()
-	c, err := city.Sized(city.Far, edges).Generate()
+	inCity(t, city.Sized(city.Far, edges), play)
+}
+
+func inCity(t *testing.T, spec city.Spec, play func(*metro)) {
+	t.Helper()
+	c, err := spec.Generate()
 	if err != nil {
 		t.Fatal(err)
 	}

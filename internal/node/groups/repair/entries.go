@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -17,16 +18,19 @@ import (
 // If the call that bore a group never reached it, it is on no disk but the directory's, and would lose one seat after another unseen.
 // So each repair ends with a search of the directory, which wakes the newborn groups that are misplaced.
 // Every seat of a shard searches it, since shards change hands during a repair.
+// A drain then waits until no entry names its node. Only those that did are read meanwhile, and all once more at its end.
 
 const (
 	afterSystemGroups = "$" + "\xff"
 	strandedNamed     = 8
+	mostFollowed      = 1 << 18 // entries. Of the shards beyond, all are read each time
 )
 
 type entrySearch struct {
 	due, searching bool
 	at, pause      time.Duration
 	last           findings
+	whole          bool // the next search must be
 }
 
 // findings are those of one search.
@@ -34,6 +38,8 @@ type findings struct {
 	vacated  map[member.ID]uint32 // the draining nodes that no entry names, each with its revision
 	awaited  int                  // entries that name the others
 	stranded strandedGroups
+	followed map[state.Group][]state.Group // the suspect entries, by shard
+	suspects int
 }
 
 // strandedGroups can never have a quorum again.
@@ -48,7 +54,7 @@ func (g *strandedGroups) add(name state.Group) {
 	}
 }
 
-func (e *entrySearch) again()        { e.due, e.at, e.pause = true, 0, 0 }
+func (e *entrySearch) again()        { e.due, e.whole, e.at, e.pause = true, true, 0, 0 }
 func (e *entrySearch) pending() bool { return e.due || e.searching }
 
 // Stranded counts the groups in this node's shards, or with seats here, that can never have a quorum again, and names a few.
@@ -72,11 +78,15 @@ func (rp *Repairer) Vacated(node member.ID, revision uint32) bool {
 func (rp *Repairer) tickEntries() {
 	e := &rp.entries
 	// Most entries are of living groups, which need no waking once this node's own repair is over.
-	if !e.due || e.searching || rp.Now() < e.at || (rp.due || rp.passing) && !rp.stalled {
+	if !e.due || e.searching || rp.Now() < e.at || rp.repairing() {
 		return
 	}
-	e.due, e.searching = false, true
-	found := findings{vacated: map[member.ID]uint32{}}
+	followed, suspect := e.last.followed, rp.mayBeMisplaced()
+	if e.whole {
+		followed = nil
+	}
+	e.due, e.whole, e.searching = false, false, true
+	found := findings{vacated: map[member.ID]uint32{}, followed: map[state.Group][]state.Group{}}
 	for _, m := range rp.Catalog.Members() {
 		if m.Standing == member.Draining {
 			found.vacated[m.ID] = m.Revision
@@ -86,7 +96,7 @@ func (rp *Repairer) tickEntries() {
 	rp.sweeper.Begin(&sweep.Pass{
 		AtOnce: 1, Below: afterSystemGroups,
 		Pick: func(name state.Group, _ *core.Seat) bool {
-			return (name == directory.Root || name.Public().Function == directory.ShardFunction) && !mutant.On("repair overlooks unborn groups")
+			return (name == directory.Root || isShard(name)) && !mutant.On("repair overlooks unborn groups")
 		},
 		Start: func(g *core.Replica, done func()) {
 			if !g.Sound() {
@@ -94,7 +104,7 @@ func (rp *Repairer) tickEntries() {
 				rp.Later(done)
 				return
 			}
-			rp.searchShard(g, &found, func(groups []state.Group) {
+			rp.searchShard(g, followed, suspect, &found, func(groups []state.Group) {
 				var due []state.Group
 				if wake = append(wake, groups...); len(wake) >= repairsAtOnce {
 					due, wake = wake, nil
@@ -102,13 +112,21 @@ func (rp *Repairer) tickEntries() {
 				rp.touchEach(due, done)
 			})
 		},
-		End: func() { rp.touchEach(wake, func() { rp.endSearch(found) }) },
+		End: func() { rp.touchEach(wake, func() { rp.endSearch(found, followed == nil) }) },
 	})
 }
 
-func (rp *Repairer) endSearch(found findings) {
+func (rp *Repairer) endSearch(found findings, whole bool) {
 	const leastPause, mostPause = repairPause / 4, 4 * repairPause
 	e := &rp.entries
+	if !whole && !maps.Equal(found.vacated, e.last.vacated) {
+		e.searching = false
+		e.again() // a node that was behind may have named it in other entries since
+		return
+	}
+	if found.awaited == 0 {
+		found.followed = nil
+	}
 	if e.pause = min(max(2*e.pause, leastPause), mostPause); found.awaited < e.last.awaited {
 		e.pause = leastPause
 	}
@@ -117,26 +135,36 @@ func (rp *Repairer) endSearch(found findings) {
 }
 
 // searchShard adds to the findings, and gives the groups to wake.
-func (rp *Repairer) searchShard(shard *core.Replica, found *findings, done func([]state.Group)) {
+func (rp *Repairer) searchShard(shard *core.Replica, followed map[state.Group][]state.Group, suspect func(*state.Config) bool, found *findings, done func([]state.Group)) {
 	type listed struct {
 		name   state.Group
 		config state.Config
 	}
 	var suspects []listed
-	name, slot, suspect := shard.Group, shard.Slot, rp.mayBeMisplaced()
+	name, slot := shard.Group, shard.Slot
+	visit := func(name state.Group, entry *directory.Entry) {
+		if suspect(&entry.Config) {
+			suspects = append(suspects, listed{name, entry.Config})
+		}
+	}
 	rp.Table.ReadAside(func(disk env.Reader) {
-		directory.Entries(state.Values{Keys: slot.In(disk)}, func(name state.Group, entry *directory.Entry) {
-			if suspect(&entry.Config) {
-				suspects = append(suspects, listed{name, entry.Config})
-			}
-		})
+		keys := state.Values{Keys: slot.In(disk)}
+		if some, known := followed[name]; known {
+			directory.EntriesOf(keys, some, visit)
+		} else {
+			directory.Entries(keys, visit)
+		}
 	}, func() {
-		var wake []state.Group
+		var wake, names []state.Group
 		awaited := found.awaited
 		for _, g := range suspects {
+			names = append(names, g.name)
 			if rp.note(found, g.name, &g.config) && g.config.Number == 1 && rp.misplaced(g.name, &g.config, 0) {
 				wake = append(wake, g.name)
 			}
+		}
+		if found.suspects += len(names); found.suspects <= mostFollowed {
+			found.followed[name] = names
 		}
 		if found.awaited > awaited { // this seat of it may be behind
 			wake = append(wake, name)

@@ -50,6 +50,8 @@ func (rp *Repairer) hurryRepair() {
 	rp.passAt, rp.pause = min(rp.passAt, rp.Now()+repairPause), repairPause
 }
 
+func (rp *Repairer) repairing() bool { return (rp.due || rp.passing) && !rp.stalled }
+
 // UnderStrength counts the groups that this node has yet to repair. It is at least one while the node is looking,
 // or knows of a weak group that another should repair: that one may not think so.
 func (rp *Repairer) UnderStrength() int64 {
@@ -111,11 +113,13 @@ func (rp *Repairer) tickRepair() {
 	if !rp.due || rp.passing || rp.Now() < rp.passAt {
 		return
 	}
-	rp.due, rp.passing = false, true
+	rp.due, rp.passing, rp.departed = false, true, nil
+	rp.Table.ForgetFellows()
+	suspect := rp.mayNeedRepair()
 	var found, mine int64
 	var remnants strandedGroups
 	rp.sweeper.Begin(&sweep.Pass{
-		AtOnce: repairsAtOnce, Sieve: rp.mayNeedRepair,
+		AtOnce: repairsAtOnce, Sieve: func() func(*core.Seat) bool { return suspect },
 		Pick: func(name state.Group, seat *core.Seat) bool {
 			if h := &seat.Header; !rp.misplaced(name, &h.Config, seat.Promised.Owner) && !movedUnlisted(h) {
 				return false

@@ -30,6 +30,8 @@ type Repairer struct {
 	spreader
 	entries   entrySearch
 	scrub     scrub
+	sharer    sharer
+	departed  []state.SeatID // disks that have left since the last search began
 	auditing  bool
 	lost      []member.ID // nodes that have been down for long
 	inspectAt time.Duration
@@ -61,9 +63,11 @@ func (rp *Repairer) Tick() {
 			}
 		}
 	}
+	rp.tickDepartures()
 	rp.tickRepair()
 	rp.tickEntries()
 	rp.tickScrub()
+	rp.tickShares()
 	rp.tickSpread()
 }
 

@@ -13,28 +13,37 @@ const (
 	scrubPause = time.Second
 	scrubLasts = 4 * time.Hour // or less, on a node with few seats
 	scrubBurst = 64            // seats that a pass begins with
+	scrubRests = 5             // times as long as a pass took, unless a fellow voter's disk is lost
 )
 
 // scrub slowly asks the directory about each of the node's seats. A needless seat is told so, but that news can be lost
 // with the teller's disk, or with this one's recent past. So a pass follows each start of the node and each lost disk.
 type scrub struct {
-	passed, wantedAgain bool
-	asking              int
-	cursor              state.Group
-	at                  time.Duration
+	passed, wantedAgain     bool
+	asking                  int
+	cursor                  state.Group
+	at, beganAt, restsUntil time.Duration
+	hurried                 bool // the next pass follows no rest
 }
 
 // again asks for a whole pass from now on. The one under way goes on first, or frequent losses would keep it from its end.
-func (c *scrub) again() { c.passed, c.wantedAgain = false, c.cursor != "" || c.asking > 0 }
+func (c *scrub) again() {
+	c.afterRest()
+	c.hurried = true
+}
+
+// afterRest is again for a stranger's disk, which seldom had news for this node.
+func (c *scrub) afterRest() { c.passed, c.wantedAgain = false, c.cursor != "" || c.asking > 0 }
 
 func (rp *Repairer) tickScrub() {
 	c := &rp.scrub
-	if c.passed || c.asking > 0 || rp.Now() < c.at || rp.Health.Isolated() {
+	if c.passed || c.asking > 0 || rp.Now() < c.at || rp.Now() < c.restsUntil && !c.hurried || rp.Health.Isolated() {
 		return
 	}
 	batch := 1 + int(rp.Table.Store.Seats/int64(scrubLasts/scrubPause))
 	if c.cursor == "" {
 		batch = max(batch, scrubBurst)
+		c.beganAt, c.restsUntil, c.hurried = rp.Now(), 0, false
 	}
 	var names []state.Group
 	next, failed := rp.Table.Scan(c.cursor, batch, func(name state.Group, _ *core.Seat) { names = append(names, name) }), false
@@ -44,7 +53,7 @@ func (rp *Repairer) tickScrub() {
 			return
 		}
 		if c.cursor = next; next == "" {
-			*c = scrub{passed: !c.wantedAgain}
+			*c = scrub{passed: !c.wantedAgain, hurried: c.hurried, restsUntil: rp.Now() + scrubRests*(c.at-scrubPause-c.beganAt)}
 		}
 	}
 	c.asking, c.at = len(names)+1, rp.Now()+scrubPause

@@ -3,33 +3,42 @@ package repair
 import (
 	"math"
 	"slices"
+	"sync"
 
 	"tagalong/internal/member"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/state"
 )
 
-// frozen gives a test of seats as it stands now, for another goroutine. The test must fail every disk that has been replaced, and all
-// or none of the others of a node.
-func (rp *Repairer) frozen(fails func(state.SeatID) bool) func(state.SeatID) bool {
-	firstSound := map[member.ID]uint32{} // of each node's incarnations
-	for _, m := range rp.Catalog.Members() {
-		if firstSound[m.ID] = m.Incarnation; fails(state.SeatID{Node: m.ID, Incarnation: m.Incarnation}) {
-			firstSound[m.ID] = math.MaxUint32
-		}
-	}
-	return func(seat state.SeatID) bool { return seat.Incarnation < firstSound[seat.Node] }
+// soundness is what a search needs to know of a node.
+type soundness struct {
+	firstSound uint32 // of its incarnations: the earlier ones are weak
+	domain     string
 }
 
-// mayBeMisplaced gives a test, for another goroutine, that passes every config which is misplaced just now.
-func (rp *Repairer) mayBeMisplaced() func(*state.Config) bool {
-	suspect, domains := rp.frozen(rp.weak), map[member.ID]string{}
-	for _, m := range rp.Catalog.Members() {
-		domains[m.ID] = m.Domain
+func soundnessOf(members []member.Member, lost []string) map[member.ID]soundness {
+	all := make(map[member.ID]soundness, len(members))
+	for _, m := range members {
+		v := soundness{m.Incarnation, m.Domain}
+		if m.Standing != member.Active || slices.Contains(lost, m.Name) {
+			v.firstSound = math.MaxUint32
+		}
+		all[m.ID] = v
 	}
+	return all
+}
+
+// mayBeMisplaced gives a test, for another goroutine, that passes every config which is misplaced just now. That goroutine reads the members too.
+func (rp *Repairer) mayBeMisplaced() func(*state.Config) bool {
+	members := rp.Catalog.Members()
+	lost := slices.DeleteFunc(rp.Health.Down(), func(name string) bool { return !rp.Health.Lost(member.IDOf(name)) })
+	judge := sync.OnceValue(func() map[member.ID]soundness { return soundnessOf(members, lost) })
 	return func(config *state.Config) bool {
+		on := judge()
+		suspect := func(seat state.SeatID) bool { return seat.Incarnation < on[seat.Node].firstSound }
 		crowded := func(seat state.SeatID) bool {
-			return domains[seat.Node] != "" && (&state.Config{Seats: config.Seats}).Quorum(func(other state.SeatID) bool { return domains[other.Node] == domains[seat.Node] })
+			domain := on[seat.Node].domain
+			return domain != "" && (&state.Config{Seats: config.Seats}).Quorum(func(other state.SeatID) bool { return on[other.Node].domain == domain })
 		}
 		// A majority includes one of the first half.
 		return slices.ContainsFunc(config.Seats, suspect) || slices.ContainsFunc(config.Next, suspect) ||

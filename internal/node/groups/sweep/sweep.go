@@ -1,5 +1,5 @@
 // Package sweep passes over a node's seats, a slice at a time, for work on idle groups. No index by peer is kept:
-// it would cost every move several writes on every seat. A lost disk has every node search its seats, and that is done beside its turns.
+// it would cost every move several writes on every seat. A lost disk has its fellow voters search their seats, and that is done beside their turns.
 package sweep
 
 import (
