@@ -6,6 +6,7 @@ import (
 
 	"tagalong/internal/member"
 	"tagalong/internal/node/frames"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -21,21 +22,28 @@ const (
 type appraisal struct {
 	yours, mine uint32 // tardiness, in thousandths
 	diverted    uint8  // percent of the sender's own clients
+	// From version.Second on:
+	stalled uint32 // thousandths of the sender's time
+	asks    bool   // for one in return
 }
 
 func (*appraisal) Kind() wire.Kind { return wire.Appraisal }
 func (a *appraisal) Code(c *wire.Coder) {
 	wire.Uint(c, &a.yours)
 	wire.Uint(c, &a.mine)
-	wire.Uint(c, &a.diverted)
+	if wire.Uint(c, &a.diverted); wire.More(c, a.stalled > 0 || a.asks) {
+		wire.Uint(c, &a.stalled)
+		wire.Flags(c, &a.asks)
+	}
 }
 
 const unappraised = 1001
 
 // appraised is what this node and a peer think of each other.
 type appraised struct {
-	answers, late float32 // each counts half as much a second later
-	toTell        bool
+	answers, late    float32 // each counts half as much a second later
+	judged           uint32  // its tardiness, as last worked out
+	isJudged, toTell bool
 
 	said                       appraisal
 	saidAt                     time.Duration
@@ -56,9 +64,13 @@ func (a *appraised) tardiness() uint32 {
 	return uint32(1000 * a.late / a.answers)
 }
 
+func (a *appraised) hasSaid(now time.Duration) bool {
+	return a.saidAt != 0 && now-a.saidAt <= appraisalLasts
+}
+
 // saying is the peer's last appraisal, unless that is old.
 func (a *appraised) saying(now time.Duration) appraisal {
-	if a.saidAt == 0 || now-a.saidAt > appraisalLasts {
+	if !a.hasSaid(now) {
 		return appraisal{yours: unappraised}
 	}
 	return a.said
@@ -72,6 +84,20 @@ func (d *Detector) onAppraisal(from frames.Sender, a *appraisal) {
 	if p.said, p.saidAt = *a, d.turns.Now(); a.diverted > 0 {
 		p.divertedAt = d.turns.Now()
 	}
+	if a.asks {
+		d.links.Send(p.id, new(d.appraisalOf(p)))
+	}
+}
+
+func (d *Detector) appraisalOf(p *peer) appraisal {
+	a := appraisal{yours: p.judged, mine: uint32(d.tardiness * 1000), diverted: d.measured().Own}
+	if !p.isJudged {
+		a.yours = unappraised
+	}
+	if d.links.Version >= version.Second {
+		a.stalled = uint32(d.stalled * 1000)
+	}
+	return a
 }
 
 // ownTardiness is what the kindest peer says or, if that is more, what most of this node's own peers seem to share.
@@ -109,9 +135,8 @@ func (d *Detector) appraise(now time.Duration) {
 	}
 	d.tardiness = float64(d.ownTardiness(now)) / 1000
 	for p := range d.all {
-		a := appraisal{p.tardiness(), uint32(d.tardiness * 1000), d.measured().Own}
-		if (a.yours != unappraised || p.toTell) && !p.down {
-			d.links.Post(p.id, &a, true)
+		if p.judged, p.isJudged = p.tardiness(), p.tardiness() != unappraised; (p.isJudged || p.toTell) && !p.down {
+			d.links.Post(p.id, new(d.appraisalOf(p)), true)
 		}
 		p.answers, p.late, p.toTell = p.answers/2, p.late/2, false
 	}

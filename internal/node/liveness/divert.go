@@ -14,10 +14,10 @@ const (
 	timesWorse    = 3 // than the neighbours: where all are slow, moving clients only adds work
 	peersCompared = 5
 
-	// A node that stalls is as bad for a few calls as for many, so all its own clients go. Its guests have nowhere better.
-	stallsFrom, stallsUntil = 0.10, 0.02 // tardiness. The standby must be under the second, or the detour gains too little
+	// A node that stalls is as bad for a few calls as for many, so all its clients go.
+	stallsFrom, stallsUntil = 0.10, 0.02 // tardiness. A refuge must be better in the same proportion, or the detour gains too little
 	stallSeconds            = 3          // in a row
-	stallRise, stallFall    = 50, 10     // percent, each second
+	stallFall               = 10         // percent, each second
 
 	// A node whose calls queue needs to lose only some.
 	queueEvery            = 200 * time.Millisecond
@@ -40,6 +40,8 @@ type diversion struct {
 	Unready bool
 
 	tardiness                 float64 // the share of this node's answers that its peers find late
+	stalled                   float64 // the share of its time for which its host has stopped it
+	sampledAt                 time.Duration
 	forStalls, forQueue       float64 // percent
 	tardySeconds, wellSeconds int
 	waited                    time.Duration // the sum of samples
@@ -55,7 +57,8 @@ type diversion struct {
 
 // measured leaves out Unready.
 func (d *diversion) measured() call.Diversion {
-	return call.Diversion{Own: uint8(max(d.forStalls, d.forQueue)), Guests: uint8(d.forQueue)}
+	share := uint8(max(d.forStalls, d.forQueue))
+	return call.Diversion{Own: share, Guests: share}
 }
 
 // Shunned reports whether a node is so slow that it has sent all its own clients away.
@@ -69,7 +72,8 @@ func (d *Detector) Shunned(id member.ID) bool {
 // Diverting reports whether a peer has for some time been sending more of its clients away than this node is, and this one has room.
 func (d *Detector) Diverting(id member.ID) bool {
 	p := d.peers.Peek(id)
-	return p.saying(d.turns.Now()).diverted > max(d.measured().Own, slightDiversion) && d.turns.Now()-p.divertingSince > briefDiversion && d.links.OwnStrain < queueFrom
+	lasts := d.turns.Now()-p.divertingSince > briefDiversion || d.Shunned(id)
+	return p.saying(d.turns.Now()).diverted > max(d.measured().Own, slightDiversion) && lasts && d.links.OwnStrain < queueFrom
 }
 
 // DivertedLately reports whether a node's clients may be leaving it, or coming back.
@@ -94,11 +98,12 @@ func (d *Detector) ConsiderDiverting(wait time.Duration, overloaded bool) {
 		}
 		d.bulkCalls = 0
 		d.judgeQueue(d.waited / time.Duration(d.samples))
+		d.compareStalls()
 		d.queueAt, d.waited, d.samples = now+queueEvery, 0, 0
 	}
 	if now >= d.appraiseAt || d.measured().Own > 0 && d.told.Own == 0 {
 		d.appraiseAt = now + appraiseEvery
-		d.judgeStalls(now)
+		d.judgeTardiness(now)
 		d.appraise(now)
 	}
 	if d.measured().Own > 0 {
@@ -110,7 +115,11 @@ func (d *Detector) ConsiderDiverting(wait time.Duration, overloaded bool) {
 func (d *Detector) NoteBulk() { d.bulkCalls++ }
 
 // Loading reports whether most of the node's calls have lately been a bulk load. That keeps it, and its voters, as busy as they can be.
-func (d *Detector) Loading() bool { return d.bulkAt != 0 && d.turns.Now()-d.bulkAt < loadLingers }
+func (d *Detector) Loading() bool { return d.loadedWithin(loadLingers) }
+
+func (d *Detector) loadedWithin(period time.Duration) bool {
+	return d.bulkAt != 0 && d.turns.Now()-d.bulkAt < period
+}
 
 // servesPlayers is false during a bulk load, whose groups belong where they are sent.
 func (d *Detector) servesPlayers() bool { return d.recentWork >= leastWork && !d.Loading() }
@@ -118,11 +127,15 @@ func (d *Detector) servesPlayers() bool { return d.recentWork >= leastWork && !d
 // alternatives are the nearest edges that are up, the standby first.
 func (d *Detector) alternatives() (near []*peer) {
 	for _, id := range d.Geography.Neighbours() {
-		if len(near) < peersCompared && d.Up(id) && d.RoundTrip(id) < (call.UsualAllowance-entryWork)/2 {
+		if len(near) < peersCompared && d.mayStandIn(id) {
 			near = append(near, d.peer(id))
 		}
 	}
 	return near
+}
+
+func (d *Detector) mayStandIn(id member.ID) bool {
+	return d.Up(id) && d.RoundTrip(id) < (call.UsualAllowance-entryWork)/2
 }
 
 // RecentWait is the mean of the last period's samples. Peers must hear of a queue as soon as this node acts on one.
@@ -148,17 +161,33 @@ func (d *Detector) roomNearby(strain time.Duration) bool {
 	return 2*len(calm) > len(near) && calm[0] == near[0]
 }
 
-func (d *Detector) judgeStalls(now time.Duration) {
-	standby := 1.0
-	if d.tardiness >= stallsUntil && d.roomNearby(queueFrom) {
-		standby = float64(d.alternatives()[0].saying(now).mine) / 1000
+// refuges are the clients' second and third entries, as far as those are up and near.
+func (d *Detector) refuges() (near []*peer) {
+	if watchers := d.Geography.Watchers(d.self); len(watchers) > 0 { // the first is the nearest in another domain
+		near = slices.Compact([]*peer{d.standby(), d.peer(watchers[0])})
 	}
+	return slices.DeleteFunc(near, func(p *peer) bool { return p == nil || !d.mayStandIn(p.id) })
+}
+
+// atBestRefuge is the least share, by some measure in thousandths, at a refuge that has room. It is 1 if none has.
+func (d *Detector) atBestRefuge(measure func(appraisal) uint32) float64 {
+	least := 1.0
+	for _, p := range d.refuges() {
+		if p.hasSaid(d.turns.Now()) && d.links.Strain(p.id) < queueFrom {
+			least = min(least, float64(measure(p.saying(d.turns.Now())))/1000)
+		}
+	}
+	return least
+}
+
+func (d *Detector) judgeTardiness(now time.Duration) {
+	refuge := d.atBestRefuge(func(a appraisal) uint32 { return a.mine })
 	// A node whose turns are full is tardy too, but then its queue says how many must go.
-	stalls := d.tardiness >= stallsFrom && standby < stallsUntil && d.servesPlayers() && (d.fullAt == 0 || now-d.fullAt > appraisalLasts)
-	d.tardySeconds = inARow(d.tardySeconds, stalls)
-	d.wellSeconds = inARow(d.wellSeconds, d.tardiness < max(stallsUntil, standby))
+	tardy := d.tardiness >= stallsFrom*max(1, refuge/stallsUntil) && d.servesPlayers() && (d.fullAt == 0 || now-d.fullAt > appraisalLasts)
+	d.tardySeconds = inARow(d.tardySeconds, tardy)
+	d.wellSeconds = inARow(d.wellSeconds, d.tardiness < max(stallsUntil, refuge) && d.excessStalls() < 0.5)
 	if d.tardySeconds >= stallSeconds {
-		d.forStalls = min(d.forStalls+stallRise, 100)
+		d.forStalls = 100
 	} else if d.wellSeconds >= stallSeconds {
 		d.forStalls = max(d.forStalls-stallFall, 0)
 	}

@@ -339,6 +339,7 @@ func (d *Detector) tickHealth() {
 	if !d.isolated && late <= lateLimit {
 		d.listened += d.tickAt - due
 	}
+	d.sampleStalls(late)
 	d.tickPulse(late)
 	d.watch(now)
 	d.measure()

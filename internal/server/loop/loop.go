@@ -65,6 +65,8 @@ type Loop struct {
 	unpolled bool // the poller has more since it was last polled
 
 	polledAt  time.Duration
+	endedAt   time.Duration // of the last turn
+	overslept time.Duration
 	pacer     pacer
 	load      load
 	deafUntil time.Duration
@@ -159,6 +161,9 @@ func (l *Loop) Backlog() time.Duration {
 	}
 	return Now() - time.Duration(since)
 }
+
+// Overslept is how long the present turn was due while none ran. It is called in a turn.
+func (l *Loop) Overslept() time.Duration { return l.overslept }
 
 // Running reports whether the loop is at work.
 func (l *Loop) Running() bool {
@@ -289,7 +294,7 @@ func (l *Loop) runTurns(now time.Duration) {
 	if len(events) > 0 {
 		dueAt = min(dueAt, l.queuedAt)
 	}
-	l.queue = l.spare
+	l.queue, l.overslept = l.spare, now-max(dueAt, l.endedAt)
 	events = l.timed.takeDue(now, l.delayed.takeDue(now, events))
 	l.pacer.count(now, len(events))
 	l.mu.Unlock()
@@ -319,7 +324,7 @@ func (l *Loop) runTurns(now time.Duration) {
 			}
 		}
 	}
-	l.spare = events[:0]
+	l.spare, l.endedAt = events[:0], ended
 
 	l.mu.Lock()
 	l.wakeAt = wakeAt

@@ -122,12 +122,16 @@ func (d *district) entry(c *cell, lots int) *machine {
 	switch first, second := uint8(lots%100), uint8(lots/7%100); {
 	case !c.out() && first >= d.diverted[c.edge].Own:
 		return c.edge
-	case d.cellOf(c.standby).out() && !c.out():
-		return c.edge
-	case d.cellOf(c.standby).out(), second < d.diverted[c.standby].Guests:
+	case !d.cellOf(c.standby).out() && second >= d.diverted[c.standby].Guests:
+		return c.standby
+	case !d.cellOf(c.third).out() && second >= d.diverted[c.third].Guests:
 		return c.third
+	case !c.out():
+		return c.edge
+	case !d.cellOf(c.standby).out():
+		return c.standby
 	}
-	return c.standby
+	return c.third
 }
 
 func (d *district) cellOf(edge *machine) *cell { return d.cells[slices.Index(d.edges, edge)] }
@@ -333,36 +337,43 @@ func BenchmarkDistrict(b *testing.B) {
 	} {
 		for _, name := range []string{"far-18", "far-18-dense", "far-18-dense-2ms"} {
 			b.Run(fmt.Sprintf("%s/%s", run.name, name), func(b *testing.B) {
-				var mu sync.Mutex
-				var seeds sync.WaitGroup
-				var sum tally
-				scores := map[string]share{}
-				for seed := range uint64(6) {
-					seeds.Go(func() {
-						d := newDistrict(name, 1+seed)
-						if failure := d.try(func() {
-							d.settle(1000)
-							run.hosts(d)
-							score, t := d.playGame(250, 20*time.Second, func() { run.faults(d) })
-							mu.Lock()
-							defer mu.Unlock()
-							for kind, s := range score {
-								scores[kind] = share{scores[kind].calls + s.calls, scores[kind].late + s.late, scores[kind].time + s.time}
-							}
-							sum = tally{sum.calls + t.calls, sum.late + t.late, sum.verdicts + t.verdicts, sum.takeovers + t.takeovers, sum.minus(work{}.minus(t.work))}
-						}); failure != "" {
-							b.Error(failure)
-						}
-					})
-				}
-				seeds.Wait()
-				delete(scores, "all")
-				sum.report(b)
-				for _, kind := range slices.Sorted(maps.Keys(scores)) {
-					s := scores[kind]
-					fmt.Printf("%-24s %7d calls %6d late %6.2f%%  mean %.1f ms\n", kind, s.calls, s.late, 100-s.percent(), s.time.Seconds()*1000/float64(s.calls))
-				}
+				sumOfSeeds(b, name, 6, func(d *district) tally {
+					run.hosts(d)
+					_, t := d.playGame(250, 20*time.Second, func() { run.faults(d) })
+					return t
+				}).report(b)
 			})
 		}
 	}
+}
+
+// sumOfSeeds plays a game in some districts side by side, and prints the share on time of each kind of call.
+func sumOfSeeds(b *testing.B, name string, count uint64, play func(*district) tally) (sum tally) {
+	var mu sync.Mutex
+	var seeds sync.WaitGroup
+	scores := map[string]share{}
+	for seed := range count {
+		seeds.Go(func() {
+			d := newDistrict(name, 1+seed)
+			if failure := d.try(func() {
+				d.settle(1000)
+				t := play(d)
+				mu.Lock()
+				defer mu.Unlock()
+				for kind, s := range d.score {
+					scores[kind] = share{scores[kind].calls + s.calls, scores[kind].late + s.late, scores[kind].time + s.time}
+				}
+				sum = tally{sum.calls + t.calls, sum.late + t.late, sum.verdicts + t.verdicts, sum.takeovers + t.takeovers, sum.minus(work{}.minus(t.work))}
+			}); failure != "" {
+				b.Error(failure)
+			}
+		})
+	}
+	seeds.Wait()
+	delete(scores, "all")
+	for _, kind := range slices.Sorted(maps.Keys(scores)) {
+		s := scores[kind]
+		fmt.Printf("%-24s %7d calls %6d late %6.2f%%  mean %.1f ms\n", kind, s.calls, s.late, 100-s.percent(), s.time.Seconds()*1000/float64(s.calls))
+	}
+	return sum
 }

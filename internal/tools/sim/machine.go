@@ -63,6 +63,7 @@ type process struct {
 	turnDue                 bool // a turn is on the agenda
 	wakeAt                  time.Duration
 	pauses                  int
+	overslept               time.Duration
 	resumedAt               time.Duration
 	whenGone                []func() // its clients notice that their connections broke
 	syncing                 bool
@@ -154,10 +155,11 @@ func (m *machine) pause() (resume func()) {
 	}
 	m.tracef(m.Name, "PAUSES")
 	p.pauses++
+	pausedAt := m.now
 	return func() {
 		m.tracef(m.Name, "RESUMES")
 		p.pauses--
-		p.resumedAt = m.now
+		p.resumedAt, p.overslept = m.now, m.now-pausedAt
 		p.scheduleTurn()
 	}
 }
@@ -219,7 +221,7 @@ func (p *process) turn() {
 	}
 	written := len(p.undo) // seats are stored as a turn ends
 	wakeAt := p.node.EndTurn()
-	if !p.alive() {
+	if p.overslept = 0; !p.alive() {
 		return
 	}
 	if p.paced {
@@ -346,6 +348,9 @@ func (p *process) NoteCallers(peer string, players []call.PlayerHash) {
 		p.onCallers(peer, players)
 	}
 }
+
+// Overslept implements liveness.Sleeper.
+func (p *process) Overslept() time.Duration { return p.overslept }
 
 // Divert implements liveness.Diverter.
 func (p *process) Divert(d call.Diversion) {

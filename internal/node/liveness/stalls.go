@@ -1,0 +1,57 @@
+package liveness
+
+import (
+	"time"
+
+	"tagalong/internal/node/turn"
+	"tagalong/internal/version"
+)
+
+// A node whose host stalls it wakes late. It can measure that with no calls and no peers, and its own long turns don't count,
+// which its clients would only take along. Each tick is a sample (journal/a-slow-box.md).
+const (
+	stallsOver   = 8 * time.Second // the share is a moving average
+	mostForStall = 3               // samples, so that one outage is no slowness
+	stalledFrom  = 0.03            // beyond timesWorse that of a refuge
+	comparedFrom = 0.01
+)
+
+// Sleeper is a Host that knows when it has been kept from running.
+type Sleeper interface {
+	// Overslept is how long the present turn was due while none ran.
+	Overslept() time.Duration
+}
+
+// sampleStalls counts each tick that a stall has swallowed, if a call would have been late for waiting as long.
+func (d *Detector) sampleStalls(late time.Duration) {
+	host, knows := d.turns.Host.(Sleeper)
+	if !knows {
+		return
+	}
+	now := d.turns.Now()
+	d.stalled *= max(1-float64(now-d.sampledAt)/float64(stallsOver), 0)
+	if late = min(late, host.Overslept()) - leastSpare; late > 0 {
+		d.stalled += float64(min(1+late/turn.Tick, mostForStall)*turn.Tick) / float64(stallsOver)
+	}
+	d.sampledAt = now
+}
+
+// compareStalls asks the refuges how they fare, and sends all clients away once one of them is far better off.
+func (d *Detector) compareStalls() {
+	if d.stalled < comparedFrom && d.tardiness < stallsFrom && d.forStalls == 0 || d.links.Version < version.Second {
+		return
+	}
+	for _, p := range d.refuges() {
+		a := d.appraisalOf(p)
+		a.asks = true
+		d.links.Send(p.id, &a)
+	}
+	if d.excessStalls() >= 1 && d.recentWork >= leastWork && !d.loadedWithin(time.Second) {
+		d.forStalls, d.wellSeconds = 100, 0
+	}
+}
+
+// excessStalls is this node's share of stalls, as a multiple of that from which its clients had better go.
+func (d *Detector) excessStalls() float64 {
+	return d.stalled / (stalledFrom + timesWorse*d.atBestRefuge(func(a appraisal) uint32 { return a.stalled }))
+}
