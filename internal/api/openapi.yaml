@@ -642,6 +642,15 @@ components:
             properties: {function: {type: string}, group: {type: string}, failed: {$ref: "#/components/schemas/Count"}}
         next: {type: string, description: Absent on the last page.}
         silent: {$ref: "#/components/schemas/Names"}
+    Backlog:
+      type: object
+      description: Messages that have neither run nor failed. Absent if there are none.
+      required: [messages, oldest_ms, from, to]
+      properties:
+        messages: {$ref: "#/components/schemas/Count"}
+        oldest_ms: {$ref: "#/components/schemas/Count"}
+        from: {type: string, description: The sender of the oldest.}
+        to: {type: string, description: Its receiver.}
     GroupPage:
       type: object
       required: [groups, next]
@@ -661,6 +670,7 @@ components:
         epoch: {$ref: "#/components/schemas/Count"}
         version: {$ref: "#/components/schemas/Count"}
         request_records: {$ref: "#/components/schemas/Count"}
+        waiting: {$ref: "#/components/schemas/Backlog"}
         recent_moves: {$ref: "#/components/schemas/Moves"}
     Moves:
       type: array
@@ -811,6 +821,7 @@ components:
                 copies: {$ref: "#/components/schemas/Count"}
                 under_strength: {$ref: "#/components/schemas/Count"}
                 failed: {$ref: "#/components/schemas/Count"}
+                waiting: {$ref: "#/components/schemas/Backlog"}
                 draining: {type: boolean}
                 streams: {$ref: "#/components/schemas/Count"}
                 holding_up: {type: array, items: {type: string}}

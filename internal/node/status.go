@@ -51,7 +51,7 @@ func (n *Node) Status() service.Status {
 		VerdictsByCause:  maps.Clone(n.mesh.Health.ByCause.Reached), FalseVerdictsByCause: maps.Clone(n.mesh.Health.ByCause.False),
 		MovesByReason: maps.Clone(n.lane.Table.Moved.Owners), ReseatsByReason: maps.Clone(n.lane.Table.Moved.Voters),
 		RecentMoves: slices.Clone(n.lane.Groups.Moves.Recent), Counters: counters, Messages: n.mesh.Links.Messages(),
-		Snapshots: maps.Clone(n.lane.Table.Snapshots),
+		Snapshots: maps.Clone(n.lane.Table.Snapshots), Waiting: n.lane.Groups.WaitingMessages(),
 	}
 }
 

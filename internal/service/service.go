@@ -92,6 +92,7 @@ type GroupInfo struct {
 	Version     uint64     `json:"version"`
 	Records     int64      `json:"request_records"`
 	RecentMoves []Move     `json:"recent_moves"`
+	Waiting     *Backlog   `json:"waiting,omitempty"`
 }
 
 // Move is one change of owner.
@@ -140,6 +141,9 @@ type Status struct {
 	SomeStranded []string `json:"some_stranded,omitempty"`
 	// Remnants counts its Seats and Streams in such groups, which nobody can take over.
 	Remnants int64 `json:"remnants,omitempty"`
+
+	// Waiting are the messages in the groups that it owns.
+	Waiting *Backlog `json:"waiting,omitempty"`
 
 	Unloadable []LoadFailure `json:"unloadable,omitempty"`
 

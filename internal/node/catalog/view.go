@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
+	"tagalong/internal/version"
 )
 
 // contents is the methods of a Catalog that change nothing.
@@ -16,6 +17,7 @@ type contents interface {
 	Members() []member.Member
 	Unformed() bool
 	Durable() bool
+	Version() version.Cluster
 
 	Current(name string) *function.Deployment
 	Versions(name string) []function.Deployment

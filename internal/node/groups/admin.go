@@ -18,6 +18,7 @@ func (s *Server) inspect(g *group, c *route.Call) {
 	info := service.GroupInfo{
 		Consistency: h.Level, Owner: s.Links.Name(s.Self), Moves: uint64(h.Moves), Bytes: h.Bytes,
 		Epoch: h.Epoch, Version: h.Version, Records: int64(h.Requests.Count), RecentMoves: []service.Move{},
+		Waiting: s.outbox.Describe(g.Group, state.WaitingLetters(h, g.Keys())),
 	}
 	voters := h.Config.Voters()
 	if slices.Contains(h.Config.Next, g.ID) {

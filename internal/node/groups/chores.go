@@ -179,6 +179,7 @@ func (s *Server) runDue(g *group) {
 	s.fire(g, timers)
 	if g.Owns() {
 		s.outbox.Deliver(&g.outbox)
+		s.outbox.Count(&g.outbox)
 	}
 	if g.Owns() && !g.running {
 		s.outbox.Tidy(&g.outbox)

@@ -5,6 +5,7 @@ import (
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/groups/moves"
 	"tagalong/internal/node/state"
+	"tagalong/internal/service"
 )
 
 // These are what the packages below this one ask of it, and what it passes on to them.
@@ -19,6 +20,9 @@ func (s *Server) Busy(r *core.Replica) bool { return s.group(r).running }
 
 // WhenIdle implements outbox.Owner.
 func (s *Server) WhenIdle(r *core.Replica, work func()) { s.betweenRuns(s.group(r), work) }
+
+// WaitingMessages sums up those of the groups that this node owns.
+func (s *Server) WaitingMessages() *service.Backlog { return s.outbox.Backlog() }
 
 // Moving implements moves.Owner.
 func (s *Server) Moving(r *core.Replica, anew bool) *moves.Group {

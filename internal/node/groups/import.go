@@ -19,6 +19,9 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 	case part.Level != g.Header.Level:
 		s.Router.Answer(c, route.Refusal(call.Conflict, "%q is %s, and the archive is of a %s group", g.Group, g.Header.Level, part.Level))
 		return
+	case part.Needs() > s.Catalog.Version():
+		s.Router.Answer(c, route.Refusal(call.Conflict, "the archive needs a cluster at version %d: finish the upgrade first", part.Needs()))
+		return
 	case !s.mayWrite(g, c) || s.answerRepeat(g, c, "", nil):
 		return
 	case part.Next == "" && !s.closedFor(g, c):

@@ -155,7 +155,8 @@ func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome func
 	d.Header.Version++
 	d.Header.FunctionVersion = job.Version
 	if c.Op == route.Deliver {
-		outcome.Result = nil // see letterTrigger
+		s.commitLetter(g, c, d)
+		return
 	}
 	if c.ID != "" {
 		d.Forget(now)

@@ -30,6 +30,8 @@ func init() {
 		route.Hold:      withBody((*Server).holdLetters),
 		route.Recall:    withBody((*Server).recall),
 		route.Review:    (*Server).review,
+
+		route.DeliverBatch: withBody((*Server).deliverBatch),
 	}
 }
 

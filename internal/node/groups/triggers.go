@@ -14,7 +14,6 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
-	"tagalong/internal/wire"
 )
 
 // A trigger is what makes a method run. All take the one way through invoke and conclude, and differ only in these steps.
@@ -68,7 +67,7 @@ func (s requestTrigger) fail(g *group, c *route.Call, job *invoke.Job, outcome f
 	}
 }
 
-// letterTrigger is an attempt at another group's message. Its answer's Result is empty if the letter has run, and otherwise a state.Bounce.
+// letterTrigger is an attempt at another group's message. Unless it is in a batch, its answer's Result is empty if it has run, and otherwise a state.Bounce.
 type letterTrigger struct{ *Server }
 
 func (s letterTrigger) ready(g *group, c *route.Call, _ time.Time) bool {
@@ -80,11 +79,9 @@ func (s letterTrigger) ready(g *group, c *route.Call, _ time.Time) bool {
 }
 
 func (s letterTrigger) answerIfSpent(g *group, c *route.Call, job *invoke.Job) bool {
-	if bounce, fixed := state.Outcome(g.Keys(), state.Group(c.Caller.ID), c.Letter.Number, c.Letter.Imported); fixed {
+	if bounce, fixed := fixedOutcome(g.Keys(), c); fixed {
 		a := s.answer(g)
-		if bounce != nil {
-			a.Result = wire.Encode(bounce)
-		}
+		a.Result = outcomeOf(c, bounce)
 		s.replyAfterRead(g, c, core.Committed, a)
 		return true
 	}
@@ -113,7 +110,7 @@ func (s letterTrigger) bounce(g *group, c *route.Call, bounce *state.Bounce) {
 	if !mutant.On("bounce is not recorded") {
 		d.FixBounce(state.Group(c.Caller.ID), c.Letter.Number, bounce, s.Health.Time().UnixMilli())
 	}
-	s.commit(g, c, d, func(a *route.Answer) { a.Result = wire.Encode(bounce) })
+	s.commit(g, c, d, func(a *route.Answer) { a.Result = outcomeOf(c, bounce) })
 }
 
 // timerTrigger is a timer that has fallen due. One that can't run now stays due.

@@ -86,7 +86,7 @@ func (d *door) Serve(c *route.Call) {
 	a := d.newArrival()
 	a.routed = c
 	a.job = intake.Job{
-		Work: a, Source: source, Group: c.Group.Public(), Player: c.Player(), Bytes: waitingCallBytes + len(c.Argument),
+		Work: a, Source: source, Group: c.Group.Public(), Player: c.Player(), Bytes: waitingCallBytes + c.Bytes(),
 		Arrived: c.Arrived, Deadline: c.Arrived + c.Patience,
 	}
 	if l := d.lane; l.Table.Cold(c.Group) {

@@ -55,10 +55,11 @@ type Call struct {
 
 	// These don't travel.
 	Arrived      time.Duration
-	Run          Run   // if it is Timed
-	Held         bool  // the entry has been told to wait
-	SkippedTicks int64 // of a timer
-	Sounded      bool  // of a letter: most of the seats have answered since it came
+	Run          Run    // if it is Timed
+	Held         bool   // the entry has been told to wait
+	SkippedTicks int64  // of a timer
+	Sounded      bool   // of a letter: most of the seats have answered since it came
+	Batch        *Batch // of a letter that came with others
 }
 
 // Kind implements wire.Message.

@@ -28,6 +28,8 @@ const (
 	Hold      Op = 14 // a Holding
 	Recall    Op = 15 // a Recalling
 	Review    Op = 16 // a service.Review, in JSON
+
+	DeliverBatch Op = 17 // some Letters
 )
 
 // ForOperators reports whether only an operator may ask for the op.

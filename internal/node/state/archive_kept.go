@@ -139,11 +139,11 @@ func (d *Draft) catchUp(letters []*Letter, present Keys, sameGroup bool, reach u
 	}
 	// An open attempt may have run, so its number stays with its letter, or is never used again.
 	if !stillOpen {
-		if ch.Used = max(tried, old.Used); reach != UnknownReceipts.horizon {
+		if ch.Used, ch.Through = max(tried, old.Used, ch.Through), 0; reach != UnknownReceipts.horizon {
 			ch.Used = max(ch.Used, reach)
 		}
 	}
-	ch.Sent = max(ch.Sent, old.Sent)
+	ch.Sent = max(ch.Sent, old.Sent, ch.Through)
 	d.set(sentKeys+string(to), wire.Encode(&ch))
 	return unsure
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"tagalong/internal/call"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -21,6 +22,17 @@ func importableMail(ch Change) bool {
 	var letter Letter
 	toSystem := strings.Contains(letterKinds, ch.Key[:1]) && wire.Decode(ch.Value, &letter) == nil && letter.To.System()
 	return strings.Contains(mailKinds, ch.Key[:1]) && !toSystem
+}
+
+// Needs is the least version of a cluster that can store the archive's mail.
+func (a *Archive) Needs() version.Cluster {
+	for _, ch := range a.Keys {
+		var sent channel
+		if strings.HasPrefix(ch.Key, sentKeys) && wire.Decode(ch.Value, &sent) == nil && sent.Through != 0 {
+			return version.Second
+		}
+	}
+	return version.First
 }
 
 // SortOutMail readies a part's mail for a group, unless it is a restore's or the group's own.
@@ -96,7 +108,7 @@ func (d *Draft) importMail(ch Change, now int64) {
 		wire.MustDecode(ch.Value, &theirs)
 		own, exists := channelTo(d, peer)
 		if !exists {
-			own = channel{Sent: l.Floor, Used: max(theirs.Used, l.Floor), Version: theirs.Version, Untaken: true}
+			own = channel{Sent: l.Floor, Used: max(theirs.Used, l.Floor), Version: theirs.Version, Untaken: true, Through: theirs.Through}
 			if firstLetter(d, failedKeys, peer, 0) != nil {
 				own.Held = theirs.Held
 			}
@@ -181,7 +193,7 @@ func (a *Archive) Info() ArchiveInfo {
 			var l Letter
 			wire.MustDecode(ch.Value, &l)
 			if sent, ok := open[l.To]; ok {
-				count(l.To, func(c *Counts) { c.Sent = sent.numberOf(&l) })
+				count(l.To, func(c *Counts) { c.Sent = max(sent.numberOf(&l), sent.Through) })
 				delete(open, l.To)
 			}
 			info.Busy = true
@@ -192,13 +204,17 @@ func (a *Archive) Info() ArchiveInfo {
 	return info
 }
 
-// Took reports whether an attempt had run at a group of which only its Remains are left.
-func (a *Archive) Took(from Group, attempt *Attempt) bool {
+// Took is how many of a batch's attempts had run at a group of which only its Remains are left.
+func (a *Archive) Took(from Group, batch []Attempt) int {
 	for _, ch := range a.Keys {
 		var last receipt
 		if ch.Key == inboxKeys+string(from) && wire.Decode(ch.Value, &last) == nil {
-			return last.Number == attempt.Number && !last.Bounced && (!last.Foreign || attempt.Letter.Imported)
+			at := slices.IndexFunc(batch, func(a Attempt) bool { return last.Number == a.Number && (!last.Foreign || a.Letter.Imported) })
+			if last.Bounced {
+				return max(at, 0)
+			}
+			return at + 1
 		}
 	}
-	return false
+	return 0
 }

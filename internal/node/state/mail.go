@@ -10,12 +10,12 @@ import (
 	"tagalong/internal/wire"
 )
 
-// Letters from one group to another go one at a time, each attempt under a higher number than the last.
+// Letters from one group to another run one at a time, each attempt under a higher number than the last.
 // The receiver gives a number one outcome for good: the letter ran, or it bounced. So a sender that has heard
 // a bounce may send the letter again, keep it or discard it, and no late copy of the attempt can run.
 //
 // The sender's committed state fixes which letter has the next number: the first in its outbox. That changes only with
-// an outcome, or while no attempt can be under way. failed.go has the bounces, and counts.go forgets idle peers.
+// an outcome, or while no attempt can be under way. failed.go has the bounces, mail_batch.go sends many at once, and counts.go forgets idle peers.
 
 // Letter is a message from one group to another.
 type Letter struct {
@@ -46,6 +46,8 @@ const numbersPerMilli = 1000
 
 // queueOf is the prefix of a receiver's letters, among outboxKeys or failedKeys.
 func queueOf(kind string, to Group) string { return kind + bigEndian(uint64(len(to))) + string(to) }
+
+func receiverIn(key []byte) Group { return Group(key[len(outboxKeys)+8 : len(key)-8]) }
 
 func (l *Letter) key(kind string) string {
 	if l.Unsure {
@@ -88,6 +90,8 @@ type channel struct {
 	Taken       bool   // it has heard that one has. An earlier release's count has neither
 	// Era is one more than the group's epoch when the channel began. A restore begins it anew, so within an era a letter leaves only by running or being discarded.
 	Era uint64
+	// Through, unless zero, is the number of the last attempt in the open batch.
+	Through uint64
 }
 
 func (ch *channel) Code(c *wire.Coder) {
@@ -108,7 +112,9 @@ func (ch *channel) Code(c *wire.Coder) {
 			wire.Uint(c, &ch.Young)
 			if wire.Int(c, &ch.Waiting); wire.More(c, ch.Untaken || ch.Taken || ch.Era != 0) {
 				if wire.Flags(c, &ch.Untaken, &ch.Taken); wire.More(c, ch.Era != 0) {
-					wire.Uint(c, &ch.Era)
+					if wire.Uint(c, &ch.Era); wire.More(c, ch.Through != 0) {
+						wire.Uint(c, &ch.Through)
+					}
 				}
 			}
 		}
@@ -146,7 +152,7 @@ func (d *Draft) send(to Group, method string, argument []byte, now int64) {
 // NextReceiver gives the first group after previous for which letters are in the outbox, or "".
 func NextReceiver(keys Keys, previous Group) (to Group) {
 	keys.Scan(after(queueOf(outboxKeys, previous)), after(outboxKeys), func(key, _ []byte) bool {
-		to = Group(key[len(outboxKeys)+8 : len(key)-8])
+		to = receiverIn(key)
 		return false
 	})
 	return to
@@ -209,6 +215,10 @@ func (d *Draft) Conclude(a *Attempt, bounce *Bounce, now int64) (failure *Failur
 		ch.Used = max(ch.Used, bounce.Horizon)
 	default:
 		failure = d.failLetter(&ch, &letter, bounce, now)
+	}
+	if ch.batchGoesOn(d, a, bounce == nil) {
+		d.setChannel(letter.To, &ch)
+		return nil
 	}
 	if ch.Held == 0 && (bounce == nil || failure != nil) {
 		d.continueRound(&ch, a.Letter, failure, now)

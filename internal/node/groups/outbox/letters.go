@@ -8,12 +8,13 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
 const maxLooks = 256 // at receivers, in one search for letters to send
 
-// Deliver sends each receiver the group's next letter for it. It goes round them, so that none can starve the others.
+// Deliver sends each receiver the group's next letters for it. It goes round them, so that none can starve the others.
 func (o *Outbox) Deliver(g *Group) {
 	g.laps = 2 // the rest of this one, and then a whole one
 	o.search(g)
@@ -21,6 +22,9 @@ func (o *Outbox) Deliver(g *Group) {
 
 // Tick lets one group go on that has more receivers than it could look at.
 func (o *Outbox) Tick() {
+	if len(o.waiting) > 0 {
+		o.forgetCounts()
+	}
 	if len(o.searches) == 0 {
 		return
 	}
@@ -54,8 +58,8 @@ func (o *Outbox) search(g *Group) {
 			first = to
 		}
 		if !slices.Contains(g.delivering, to) && o.deliveries.roomAt(to, o.Now()) {
-			if attempt := state.NextAttempt(g.Keys(), to); attempt != nil {
-				o.attempt(g, attempt)
+			if batch := state.NextBatch(g.Keys(), to); batch != nil {
+				o.attempt(g, batch)
 			}
 		}
 	}
@@ -65,24 +69,39 @@ func (o *Outbox) search(g *Group) {
 	}
 }
 
-// attempt posts a letter once it is committed. If no outcome comes, the group's next wake makes the same attempt again.
-func (o *Outbox) attempt(g *Group, a *state.Attempt) {
-	to, epoch, barrier := a.Letter.To, g.Header.Epoch, state.BarrierOf(g.Keys())
-	began := o.Links.CatalogVersion() // before the read, which shows that no restore has held the group since
+// A posting is a batch on its way, or a single attempt.
+type posting struct {
+	from, to state.Group
+	batch    []state.Attempt
+	began    uint64                // the version of the catalog, by which a restore's barrier knows it
+	finish   func(*state.Progress) // with nil if no outcome has come
+}
+
+// bounce ends the posting with that outcome of its first attempt.
+func (p *posting) bounce(b state.Bounce) { p.finish(&state.Progress{Bounce: &b}) }
+
+// attempt posts a batch once it is committed. If no outcome comes, the group's next wake makes the same attempts again.
+func (o *Outbox) attempt(g *Group, batch []state.Attempt) {
+	to, epoch, barrier, bytes := batch[0].Letter.To, g.Header.Epoch, state.BarrierOf(g.Keys()), 0
+	// It begins before the read, which shows that no restore has held the group since.
+	p := &posting{from: g.Group, to: to, batch: batch, began: o.Links.CatalogVersion()}
 	g.delivering = append(g.delivering, to)
 	g.Pins++
-	end := o.deliveries.begin(to, len(a.Letter.Argument), o.Now())
-	finish := func(bounce *state.Bounce, heard bool) {
+	for _, a := range batch {
+		bytes += len(a.Letter.Argument)
+	}
+	end := o.deliveries.begin(to, bytes, o.Now())
+	p.finish = func(progress *state.Progress) {
 		end()
 		o.owner.WhenIdle(g.Replica, func() {
 			g.Pins--
 			g.delivering = slices.DeleteFunc(g.delivering, func(other state.Group) bool { return other == to })
 			switch {
-			case !heard || !g.Owns() || g.Header.Epoch != epoch:
+			case progress == nil || !g.Owns() || g.Header.Epoch != epoch:
 			case state.BarrierOf(g.Keys()) != barrier && !mutant.On("sender drops a letter under a restore's hold"):
 				o.Deliver(g) // that restore may turn the receiver back, and counts on the sender to keep the letter
 			default:
-				o.concludeAttempt(g, a, bounce)
+				o.conclude(g, batch, *progress)
 			}
 		})
 	}
@@ -91,17 +110,17 @@ func (o *Outbox) attempt(g *Group, a *state.Attempt) {
 	deployed := o.Catalog.Current(to.Public().Function) != nil || mutant.On("deposed owner posts to a new function")
 	post := func(ok bool) {
 		if !ok {
-			finish(nil, false)
+			p.finish(nil)
 			return
 		}
 		o.Invoker.Resolve(to.Public(), "", call.Caller{}, call.DefaultTimeout, func(err *call.Error) {
 			switch {
 			case err == nil && deployed:
-				o.post(g.Group, a, began, finish)
+				o.post(p)
 			case err != nil && (err.Code == call.NotFound || err.Code == call.BadRequest || err.Code == call.TooLarge):
-				finish(&state.Bounce{Cause: err.Detail, Version: o.VersionOf(to), Missing: true}, true)
+				p.bounce(state.Bounce{Cause: err.Detail, Version: o.VersionOf(to), Missing: true})
 			default:
-				finish(nil, false)
+				p.finish(nil)
 			}
 		})
 	}
@@ -112,53 +131,85 @@ func (o *Outbox) attempt(g *Group, a *state.Attempt) {
 	}
 }
 
-// post calls a letter's receiver.
-func (o *Outbox) post(from state.Group, a *state.Attempt, began uint64, done func(bounce *state.Bounce, heard bool)) {
-	d := o.Catalog.Current(a.Letter.To.Public().Function)
-	c := &route.Call{
-		Group: a.Letter.To, Op: route.Deliver, Method: a.Letter.Method, Argument: a.Letter.Argument,
-		Caller: call.Caller{Kind: call.FromGroup, ID: string(from)}, FunctionVersion: d.Version, Began: began,
-		Letter: route.Letter{Number: a.Number, Imported: a.Letter.Imported},
+// call gives what is sent to a receiver whose function has a version.
+func (p *posting) call(version uint64) *route.Call {
+	c := &route.Call{Group: p.to, Caller: call.Caller{Kind: call.FromGroup, ID: string(p.from)}, FunctionVersion: version, Began: p.began}
+	passes := p.batch[0].Passes && !mutant.On("letter passes those that a deploy has mended")
+	if passes {
+		c.FunctionVersion = min(p.batch[0].Version, version)
 	}
-	if a.Passes && !mutant.On("letter passes those that a deploy has mended") {
-		c.FunctionVersion, c.Letter.OnlyThatVersion = min(a.Version, d.Version), true
+	letters := make(route.Letters, len(p.batch))
+	for i, a := range p.batch {
+		letters[i] = route.Enclosed{Letter: route.Letter{Number: a.Number, OnlyThatVersion: passes, Imported: a.Letter.Imported}, Method: a.Letter.Method, Argument: a.Letter.Argument}
 	}
-	o.Router.Send(c, route.Options{Create: d.Manifest.Level, AtDefault: true}, func(answer *route.Answer) {
-		o.deliveries.note(a.Letter.To, answer.Err == nil || answer.Deleted || answer.Level != 0, o.Now())
+	if first := letters[0]; len(letters) == 1 {
+		c.Op, c.Letter, c.Method, c.Argument = route.Deliver, first.Letter, first.Method, first.Argument
+	} else {
+		c.Op, c.Argument = route.DeliverBatch, wire.Encode(&letters)
+	}
+	return c
+}
+
+// progressIn reads the Result of that call's answer. It gives nil if it can't.
+func (p *posting) progressIn(result []byte) *state.Progress {
+	var progress state.Progress
+	var err error
+	if len(p.batch) > 1 {
+		err = wire.Decode(result, &progress)
+	} else if len(result) > 0 {
+		progress.Bounce = new(state.Bounce)
+		err = wire.Decode(result, progress.Bounce)
+	}
+	if err != nil || progress.Last >= uint64(len(p.batch)) {
+		return nil
+	}
+	return &progress
+}
+
+// post calls the receiver.
+func (o *Outbox) post(p *posting) {
+	d := o.Catalog.Current(p.to.Public().Function)
+	o.Router.Send(p.call(d.Version), route.Options{Create: d.Manifest.Level, AtDefault: true}, func(answer *route.Answer) {
+		o.deliveries.note(p.to, answer.Err == nil || answer.Deleted || answer.Level != 0, o.Now())
 		switch {
 		case answer.Deleted:
-			o.askRemains(from, a, &state.Bounce{Cause: answer.Err.Detail, Version: d.Version, Missing: true}, done)
-		case answer.Err != nil || len(answer.Result) == 0:
-			done(nil, answer.Err == nil)
+			o.askRemains(p, state.Bounce{Cause: answer.Err.Detail, Version: d.Version, Missing: true})
+		case answer.Err != nil:
+			p.finish(nil)
 		default:
-			bounce := new(state.Bounce)
-			done(bounce, wire.Decode(answer.Result, bounce) == nil)
+			p.finish(p.progressIn(answer.Result))
 		}
 	})
 }
 
 // askRemains bounces an attempt whose receiver has been deleted, unless it had run by then.
-func (o *Outbox) askRemains(from state.Group, a *state.Attempt, bounce *state.Bounce, done func(bounce *state.Bounce, heard bool)) {
-	o.Router.Remains(a.Letter.To, func(data []byte, err *call.Error) {
-		remains, unreadable := state.ParseArchive(data)
+func (o *Outbox) askRemains(p *posting, bounce state.Bounce) {
+	o.Router.Remains(p.to, func(data []byte, err *call.Error) {
+		took := 0
+		if remains, unreadable := state.ParseArchive(data); unreadable == nil && remains != nil {
+			took = remains.Took(p.from, p.batch)
+		}
 		switch {
 		case err != nil && err.Code != call.NotFound:
-			done(nil, false)
-		case unreadable == nil && remains != nil && remains.Took(from, a) && !mutant.On("a deleted receiver forgets what it took"):
-			done(nil, true)
+			p.finish(nil)
+		case took > 0 && !mutant.On("a deleted receiver forgets what it took"):
+			p.finish(&state.Progress{Last: uint64(took - 1)})
 		default:
-			done(bounce, true)
+			p.bounce(bounce)
 		}
 	})
 }
 
-func (o *Outbox) concludeAttempt(g *Group, a *state.Attempt, bounce *state.Bounce) {
-	d, now := g.Draft(), o.Health.Time().UnixMilli()
-	if failure := d.Conclude(a, bounce, now); failure != nil {
-		o.failures.ReportLetter(g.Group, a.Letter, failure)
-		if failure.Version < o.VersionOf(a.Letter.To) { // a deploy has overtaken the answer
+func (o *Outbox) conclude(g *Group, batch []state.Attempt, progress state.Progress) {
+	d, now, last := g.Draft(), o.Health.Time().UnixMilli(), batch[progress.Last].Letter
+	if failure := d.ConcludeBatch(batch, progress, now); failure != nil {
+		o.failures.ReportLetter(g.Group, last, failure)
+		if failure.Version < o.VersionOf(last.To) { // a deploy has overtaken the answer
 			o.failures.Check(g.Group)
 		}
+	}
+	if o.Catalog.Version() >= version.Second {
+		d.Gather(last.To)
 	}
 	o.owner.Change(g.Replica, d, nil)
 	o.Deliver(g)

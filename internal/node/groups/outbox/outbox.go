@@ -20,6 +20,9 @@ type Outbox struct {
 	searches       []*Group      // for letters, that go on in later ticks
 	rootFreshUntil time.Duration // see rootIsFresh
 	readingRoot    bool
+
+	waiting        map[state.Group]count
+	forgetCountsAt time.Duration
 }
 
 // Owner is the way to change a group.
@@ -44,5 +47,5 @@ type Group struct {
 
 // New makes an outbox.
 func New(node *parts.Node, owner Owner, failed *failures.List) *Outbox {
-	return &Outbox{Node: node, owner: owner, failures: failed, deliveries: newDeliveries()}
+	return &Outbox{Node: node, owner: owner, failures: failed, deliveries: newDeliveries(), waiting: map[state.Group]count{}}
 }

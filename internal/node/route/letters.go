@@ -1,0 +1,45 @@
+package route
+
+import (
+	"tagalong/internal/node/state"
+	"tagalong/internal/wire"
+)
+
+// Enclosed is one attempt among Letters.
+type Enclosed struct {
+	Letter
+	Method   string
+	Argument []byte
+}
+
+// Code implements wire.Value.
+func (e *Enclosed) Code(c *wire.Coder) {
+	e.Letter.Code(c)
+	wire.String(c, &e.Method)
+	wire.Bytes(c, &e.Argument)
+}
+
+// Letters is a batch of attempts. Its answer's Result is a state.Progress.
+type Letters []Enclosed
+
+// Code implements wire.Value.
+func (l *Letters) Code(c *wire.Coder) {
+	wire.Slice(c, (*[]Enclosed)(l))
+	c.Require(func() bool { return len(*l) > 0 })
+}
+
+// Batch is an owner's way through some Letters, for each of which it makes a call that never leaves the node.
+type Batch struct {
+	Letters Letters
+	At      uint64       // those before it have run
+	Under   state.Ballot // in whose writes they have
+	Bytes   int
+}
+
+// Bytes is about how much memory a call holds on to, beside itself.
+func (m *Call) Bytes() int {
+	if m.Batch != nil {
+		return m.Batch.Bytes
+	}
+	return len(m.Argument)
+}

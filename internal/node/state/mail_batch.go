@@ -1,0 +1,111 @@
+package state
+
+import (
+	"math"
+	"slices"
+
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/wire"
+)
+
+// A batch is the attempts that would follow each other if every one ran, sent together. Each keeps its own number and outcome.
+//
+// Two rules make an early attempt as good as one made in its turn. The sender commits how far the batch goes, and begins no retry
+// before that or a bounce. The receiver takes a later attempt only from the call whose previous one it has just run.
+// journal/messages-in-batches.md has the reasons.
+const batchLetters, batchBytes = 1024, 256 << 10
+
+// Gather makes a batch of the letters that wait for a receiver, unless one is open. It follows Conclude, in the same write.
+func (d *Draft) Gather(to Group) {
+	ch, _ := channelTo(d, to)
+	if ch.Through != 0 {
+		return
+	}
+	first := NextAttempt(d, to)
+	if first == nil || first.Letter.Failure != nil {
+		return
+	}
+	nextFailed := uint64(math.MaxUint64) // so that all of the batch pass the same ones
+	if l := firstLetter(d, failedKeys, to, first.Letter.Number); l != nil {
+		nextFailed = l.Number
+	}
+	letters, bytes := 1, first.Letter.bytes()
+	scanFollowers(d, first, func(next Attempt) bool {
+		letters, bytes = letters+1, bytes+next.Letter.bytes()
+		fits := letters <= batchLetters && bytes <= batchBytes && next.Letter.Failure == nil && next.Letter.Number < nextFailed
+		if fits {
+			ch.Through = next.Number
+		}
+		return fits
+	})
+	if ch.Through != 0 {
+		d.setChannel(to, &ch)
+	}
+}
+
+// scanFollowers visits the attempts that follow one if all run, until visit returns false.
+func scanFollowers(keys Keys, first *Attempt, visit func(Attempt) bool) {
+	queue, next := queueOf(outboxKeys, first.Letter.To), Attempt{Number: first.Number, Passes: first.Passes, Version: first.Version}
+	keys.Scan(queue+bigEndian(first.Letter.Number+1), after(queue), func(_, value []byte) bool {
+		next.Letter = new(Letter)
+		wire.MustDecode(slices.Clone(value), next.Letter)
+		next.Number = max(next.Letter.Number, next.Number+1)
+		return visit(next)
+	})
+}
+
+// NextBatch gives the attempts that a receiver is to be sent now: none, one, or what is left of the open batch.
+func NextBatch(keys Keys, to Group) []Attempt {
+	first := NextAttempt(keys, to)
+	if first == nil {
+		return nil
+	}
+	batch := []Attempt{*first}
+	if ch, _ := channelTo(keys, to); ch.Through > first.Number {
+		scanFollowers(keys, first, func(next Attempt) bool {
+			if next.Number <= ch.Through {
+				batch = append(batch, next)
+			}
+			return next.Number < ch.Through
+		})
+	}
+	return batch
+}
+
+// Progress says how far a batch has come: the attempts before Last have run, and Bounce is the outcome of that one.
+// Unless it has bounced, the later ones are still open.
+type Progress struct {
+	Last   uint64
+	Bounce *Bounce
+}
+
+// Code implements wire.Value.
+func (p *Progress) Code(c *wire.Coder) {
+	wire.Uint(c, &p.Last)
+	wire.Optional(c, &p.Bounce)
+}
+
+// ConcludeBatch is Conclude for each attempt that has an outcome.
+func (d *Draft) ConcludeBatch(batch []Attempt, p Progress, now int64) *Failure {
+	if to := batch[0].Letter.To; p.Last > 0 {
+		ch, _ := channelTo(d, to)
+		for _, a := range batch[:p.Last] {
+			d.removeLetter(&ch, outboxKeys, a.Letter)
+		}
+		ch.Untaken, ch.Taken = false, true
+		d.setChannel(to, &ch)
+	}
+	return d.Conclude(&batch[p.Last], p.Bounce, now)
+}
+
+// batchGoesOn follows an outcome. It ends the open batch, unless the next letter may have run as part of it.
+func (ch *channel) batchGoesOn(keys Keys, a *Attempt, ran bool) bool {
+	if ran && ch.Through > a.Number && !mutant.On("a retry takes a number from a batch") {
+		if next := firstLetter(keys, outboxKeys, a.Letter.To, a.Letter.Number+1); next != nil && ch.numberOf(next) <= ch.Through {
+			return true
+		}
+		ch.Used = ch.Through // a restore has taken the others back, but not their numbers
+	}
+	ch.Through = 0
+	return false
+}
