@@ -89,7 +89,7 @@ func TestEachLetterOfABatchRunsOnceAndInItsTurn(t *testing.T) {
 				backup, saved = p.sender.archive(), slices.Clone(p.sent)
 			case step == restoreAt && seed%2 == 0: // which keeps the receiver, and fences off the copies
 				p.sender.restoreBeside(t, backup, batchSender, p.receiver, batchReceiver, p.now)
-				p.sent, p.copies = saved, nil
+				p.sent, p.copies, p.now = saved, nil, p.now+1
 			case step == restoreAt: // of both, as they are
 				backup = p.sender.archive()
 				backup.Exact, p.copies = true, nil

@@ -75,7 +75,7 @@ var _ = tell(
 			end()
 		}
 		s.slowCalls = 0
-	}, []string{"a batch that has begun counts as run", "a batch outlives its owner"}},
+	}, []string{"a batch that has begun counts as run"}},
 
 	story{"poison is retried while a slow batch that passes it is sent twice", posting, func(s *stage) {
 		to := s.addReceiver()
@@ -93,6 +93,25 @@ var _ = tell(
 		}
 		s.slowCalls = 0
 	}, []string{"a retry takes a number from a batch"}},
+
+	story{"a receiver loses the first runs of a batch, and is back at its node before a slow one ends", posting, func(s *stage) {
+		to := s.addReceiver()
+		s.deployBusyPost()
+		s.mail(to, argument{})
+		s.awaitGot(to.Group, 1, progressWithin)
+		answer := s.delay(s.c, s.owner, wire.Answer, func() { s.write(s.g.Group, "burst", argument{Key: to.Name, N: 50}) })
+		batch := s.delay(s.owner, s.c, wire.Call, answer)
+		heard := s.drop(s.c, anyone)
+		s.slowCalls, s.slowTime = 0.2, 10*time.Second
+		batch()
+		s.pass(20 * ms)
+		s.slowCalls = 0
+		s.drop(s.owner, anyone, wire.Call)
+		s.countIn(to.Group, "")
+		heard()
+		_ = s.command(s.b, func(n *node.Node, done func(*call.Error)) { n.Move(to.Group, s.c.Name, done) })
+		s.pass(s.slowTime)
+	}, []string{"a batch outlives its owner"}},
 
 	story{"messages wait for a receiver that is out, and their sender's node says so", posting, func(s *stage) {
 		to := s.addReceiver()
