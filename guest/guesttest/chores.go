@@ -20,6 +20,8 @@ type chore struct {
 	at, period int64 // when it was sent, or is due
 	failures   int
 	retryAt    int64
+	ifGone     string
+	http       *httpRequest // if the message is one
 }
 
 func (c *chore) due() int64 { return max(c.at, c.retryAt) }
@@ -43,7 +45,7 @@ func (w *World) Failed() int {
 }
 
 func (w *World) attempt(c *chore) (succeeded bool) {
-	_, err := w.run(c.request)
+	err := w.perform(c)
 	if err != nil {
 		w.t.Logf("%s %s, for %s, failed: %v", c.group, c.method, c.caller.ID, err)
 		c.retryAt = w.now.UnixMilli() + min(int64(firstBackoff)<<min(c.failures, 16), longestBackoff)

@@ -1,6 +1,6 @@
 // Package guesttest runs functions in an ordinary Go test, with no cluster and no WebAssembly.
 //
-// A World keeps the platform's rules for access, atomic calls, expiry, messages and timers. It has one replica of
+// A World keeps the platform's rules for access, atomic calls, expiry, messages, requests and timers. It has one replica of
 // each group, applies no limits, and doesn't reset package variables between calls as the platform does.
 package guesttest
 
@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -27,6 +28,8 @@ type World struct {
 	t         testing.TB
 	functions map[string]*deployment
 	groups    map[string]*group // by FUNCTION/GROUP
+	deleted   map[string]bool
+	endpoints map[string]http.Handler
 	messages  []*chore
 	now       time.Time
 	random    *rand.Rand
@@ -52,7 +55,7 @@ type request struct {
 // New makes a World with each function deployed under its own name.
 func New(t testing.TB, functions ...*guest.Function) *World {
 	w := &World{
-		t: t, functions: map[string]*deployment{}, groups: map[string]*group{},
+		t: t, functions: map[string]*deployment{}, groups: map[string]*group{}, deleted: map[string]bool{}, endpoints: map[string]http.Handler{},
 		now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), random: rand.New(rand.NewPCG(1, 2)),
 	}
 	for _, f := range functions {
@@ -104,6 +107,9 @@ func (w *World) run(r request) ([]byte, error) {
 	d := w.functions[function]
 	if d == nil || name == "" {
 		return nil, fmt.Errorf("%q is not FUNCTION/GROUP for a function of this world", r.group)
+	}
+	if w.deleted[r.group] {
+		return nil, fmt.Errorf("group %q was deleted", r.group)
 	}
 	method, ok := d.Methods[r.method]
 	if !ok || strings.HasPrefix(r.method, "$") {

@@ -19,24 +19,18 @@ func (s *Server) setConditions(x *exchange) *call.Error {
 	if err := x.decode(&change); err != nil {
 		return err
 	}
-	for {
-		stored, failure := s.setting(x, service.ConditionsSetting)
-		if failure != nil {
-			return failure
-		}
-		changed, decoder := service.ReadConditions(stored), json.NewDecoder(bytes.NewReader(change))
+	var changed call.Conditions
+	failure := s.changeSetting(x, service.ConditionsSetting, func(stored []byte) ([]byte, *call.Error) {
+		decoder := json.NewDecoder(bytes.NewReader(change))
 		decoder.DisallowUnknownFields()
+		changed = service.ReadConditions(stored)
 		if err := decoder.Decode(&changed); err != nil {
-			return call.Errorf(call.BadRequest, `the body must give "radio_ms" or "outage_share", as numbers: %v`, err)
+			return nil, call.Errorf(call.BadRequest, `the body must give "radio_ms" or "outage_share", as numbers: %v`, err)
 		}
 		if err := changed.Check(); err != nil {
-			return call.Errorf(call.BadRequest, "%v", err)
+			return nil, call.Errorf(call.BadRequest, "%v", err)
 		}
-		failure = s.Order(x.Context(), func(n service.Node, done func(*call.Error)) {
-			n.SwapSetting(service.ConditionsSetting, stored, mustJSON(changed), done)
-		})
-		if failure == nil || failure.Code != call.Conflict || failure.MaybeApplied {
-			return x.send(changed, failure)
-		}
-	}
+		return mustJSON(changed), nil
+	})
+	return x.send(changed, failure)
 }

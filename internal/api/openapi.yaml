@@ -457,6 +457,50 @@ paths:
       responses:
         "200": {description: All the conditions., content: {application/json: {schema: {$ref: "#/components/schemas/Conditions"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/endpoints:
+    get:
+      operationId: listEndpoints
+      tags: [admin]
+      summary: List the endpoints to which functions may send HTTP requests, without their secrets.
+      responses:
+        "200": {description: The endpoints., content: {application/json: {schema: {$ref: "#/components/schemas/Endpoints"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/endpoints/{endpoint}:
+    parameters:
+      - {name: endpoint, in: path, required: true, schema: {type: string}}
+    put:
+      operationId: setEndpoint
+      tags: [admin]
+      summary: Add an endpoint, or replace its settings. An edge refuses this.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [url]
+              properties:
+                url: {type: string}
+                headers: {type: object, additionalProperties: {type: string}}
+                signing_secrets: {type: array, maxItems: 2, items: {type: string}, description: "With none, it keeps those that it has, or is given one."}
+      responses:
+        "200": {description: "The endpoint, with its signing secrets.", content: {application/json: {schema: {$ref: "#/components/schemas/Endpoint"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: removeEndpoint
+      tags: [admin]
+      summary: Forget an endpoint and its secrets.
+      responses:
+        "200": {description: The endpoints., content: {application/json: {schema: {$ref: "#/components/schemas/Endpoints"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/requests/release:
+    post:
+      operationId: releaseRequests
+      tags: [admin]
+      summary: Let a cluster that has been restored send HTTP requests again.
+      responses:
+        "200": {description: The endpoints., content: {application/json: {schema: {$ref: "#/components/schemas/Endpoints"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/players:
     get:
       operationId: getPlayerSettings
@@ -617,7 +661,7 @@ components:
             required: [id, kind, to, method, argument, cause, version, attempts, since]
             properties:
               id: {type: string}
-              kind: {type: string, enum: [message, timer, write, writes]}
+              kind: {type: string, enum: [message, request, timer, write, writes]}
               to: {type: object, required: [function, group], properties: {function: {type: string}, group: {type: string}}}
               timer: {type: string}
               site: {type: string, description: The node that took a kept write.}
@@ -651,6 +695,21 @@ components:
         oldest_ms: {$ref: "#/components/schemas/Count"}
         from: {type: string, description: The sender of the oldest.}
         to: {type: string, description: Its receiver.}
+    Endpoint:
+      type: object
+      required: [name, origin]
+      properties:
+        name: {type: string}
+        origin: {type: string}
+        headers: {$ref: "#/components/schemas/Names"}
+        signing_secrets: {type: array, items: {type: string}}
+    Endpoints:
+      type: object
+      required: [endpoints, held, at_edge]
+      properties:
+        endpoints: {type: array, items: {$ref: "#/components/schemas/Endpoint"}}
+        held: {type: boolean, description: "No request leaves, since a restore."}
+        at_edge: {type: boolean, description: The node that answers must be sent no secrets.}
     GroupPage:
       type: object
       required: [groups, next]

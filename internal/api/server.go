@@ -21,6 +21,7 @@ import (
 	"tagalong/internal/eager"
 	"tagalong/internal/function"
 	"tagalong/internal/member"
+	"tagalong/internal/outbound/endpoint"
 	"tagalong/internal/service"
 )
 
@@ -75,6 +76,7 @@ type Config struct {
 	Console  http.Handler          // if not nil, served to anyone under /console/
 	Metrics  prometheus.Collector  // the host's own, if not nil
 	Usage    func() function.Usage // if not nil; it is called within a turn
+	Vault    *endpoint.Vault       // nil at an edge
 	// DialRegional, at an edge, opens a connection on which a regional serves one request. Until the context ends, it is closed if that falls silent.
 	DialRegional func(context.Context) (net.Conn, error)
 }

@@ -129,6 +129,7 @@ If some groups can't be restored, it restores the rest, names them, and exits 1.
 		}
 		if !*asJSON {
 			printRestored(cmd, result)
+			_, _ = listEndpoints(cmd, cluster) // for its warning
 		}
 		if err != nil || len(result.Failed) == 0 {
 			return err

@@ -59,6 +59,8 @@ func printFailed(cmd *cobra.Command, all []keptBy) error {
 	for _, f := range all {
 		what, argument := "message to "+f.To.String(), f.Argument
 		switch f.Kind {
+		case "request":
+			what = "request to " + f.To.Name
 		case "timer":
 			what = "timer " + f.Timer
 		case "write":

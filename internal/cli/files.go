@@ -10,6 +10,8 @@ import (
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // standardStream, in place of a file's name, is standard input or output.
@@ -20,6 +22,15 @@ func readInput(cmd *cobra.Command, path string) ([]byte, error) {
 		return io.ReadAll(cmd.InOrStdin())
 	}
 	return os.ReadFile(path)
+}
+
+// readText is readInput for a file that an editor may have saved with a byte order mark, or in UTF-16.
+func readText(cmd *cobra.Command, path string) ([]byte, error) {
+	text, err := readInput(cmd, path)
+	if err == nil {
+		text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text)
+	}
+	return text, err
 }
 
 // saveFile makes a private file that appears only when all of it is written, and that survives a power cut from then on.

@@ -22,6 +22,7 @@ type Env struct {
 	Runner    function.Runner
 	Host      Host
 	Authority Authority
+	Outbound  Outbound   // nil at an edge
 	Rand      *rand.Rand // must differ from run to run
 	Log       *slog.Logger
 	Title     Title // nil where no two processes can have one name

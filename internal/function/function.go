@@ -116,7 +116,7 @@ const (
 	Put         Op = iota + 1 // Key, Kind, Value; with At, the key expires then
 	Delete                    // Key
 	Add                       // Key, N; At is the counter's end, as the call saw it
-	Send                      // To, Method, Value
+	Send                      // To, Method, Value; with Key, that method of the sender takes an endpoint's response, or a message whose receiver is gone
 	SetTimer                  // Key is its name; Method, Value, At; with N, it repeats every N milliseconds
 	CancelTimer               // Key
 	AddFor                    // as Add, and a counter that has no end gets At

@@ -48,7 +48,9 @@ var abi = map[string]hostFunction{
 	"get":           {"ii", "i", form(asBytes).get},
 	"scan":          {"iiiii", "i", form(asBytes).scan},
 	"put":           {"iiiiI", "", (*instance).putBytes},
-	"send":          {"iiiiiiii", "", (*instance).send},
+	"send":          {"iiiiiiii", "", func(in *instance, a []uint64) { in.record(in.message(a)) }},
+	"send_or":       {"iiiiiiiiii", "", (*instance).sendOr},
+	"request":       {"iiiiiiiiiiiiii", "", (*instance).request},
 	"set_timer":     {"iiiiiiII", "", (*instance).setTimer},
 	"cancel_timer":  {"ii", "", (*instance).cancelTimer},
 	"json_decode":   {"iiiii", "i", (*instance).decodeJSON},
@@ -61,7 +63,7 @@ var abi = map[string]hostFunction{
 }
 
 // importsSince has the imports that a cluster of the first version lacks.
-var importsSince = map[string]version.Cluster{"rank_count": version.Second}
+var importsSince = map[string]version.Cluster{"rank_count": version.Second, "send_or": version.Second, "request": version.Second}
 
 func (in *instance) input(a []uint64) {
 	fields := [...]string{in.inv.Code.Export, in.inv.Method, "", in.inv.Group.Function, in.inv.Group.Name, in.inv.Caller.ID}
@@ -97,12 +99,12 @@ func (in *instance) offer(a []uint64) {
 	a[0] = uint64(len(in.pending))
 }
 
-func (in *instance) send(a []uint64) {
+func (in *instance) message(a []uint64) function.Effect {
 	to := call.Group{Function: in.publicName(a[0], a[1], "function"), Name: in.name(a[2], a[3], "group")}
-	in.record(function.Effect{
+	return function.Effect{
 		Op: function.Send, To: to, Method: in.publicName(a[4], a[5], "method"),
 		Value: in.copyOf(a[6], a[7], call.MaxArgumentBytes, "a message"),
-	})
+	}
 }
 
 func (in *instance) setTimer(a []uint64) {

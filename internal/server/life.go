@@ -17,6 +17,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node"
 	"tagalong/internal/node/placement"
+	"tagalong/internal/outbound/endpoint"
 	"tagalong/internal/sandbox"
 	"tagalong/internal/server/loop"
 	"tagalong/internal/server/pki"
@@ -35,11 +36,12 @@ type life struct {
 	failure error         // why; set before that
 	failing sync.Once
 
-	loop    *loop.Loop
-	store   *store.Store
-	network *transport.Network
-	runner  *sandbox.Runner
-	api     *api.Server
+	loop     *loop.Loop
+	store    *store.Store
+	network  *transport.Network
+	runner   *sandbox.Runner
+	api      *api.Server
+	outbound env.Outbound // nil at an edge
 
 	published    atomic.Pointer[pki.Trust]
 	trustChanged chan struct{}
@@ -79,6 +81,10 @@ func (p *process) newLife() (_ *life, err error) {
 	}
 	if p.cfg.Self.Kind == member.Edge {
 		apiConfig.DialRegional = l.dialRegional
+	}
+	if authority := p.keys.get().Authority; authority != nil {
+		apiConfig.Vault = endpoint.NewVault(authority.Key)
+		l.outbound = endpoint.NewSender(l.ctx, apiConfig.Vault, l.loop.Do)
 	}
 	l.api = api.New(apiConfig)
 	if err := l.openStore(shares.store, waits.synced); err != nil {
@@ -177,7 +183,7 @@ func (l *life) env() env.Env {
 	return env.Env{
 		FunctionLog: l.api.FunctionLog,
 		Clock:       loop.Clock{}, Network: l.network, Disk: slowed(l.store, l.loop, l.cfg.SyncTime), Runner: l.runner, Host: l, Title: l, Authority: authority{l},
-		Rand: rand.New(rand.NewChaCha8(seed)), Log: l.cfg.Log, TrustDisk: l.cfg.TrustDisk,
+		Rand: rand.New(rand.NewChaCha8(seed)), Log: l.cfg.Log, TrustDisk: l.cfg.TrustDisk, Outbound: l.outbound,
 	}
 }
 

@@ -49,7 +49,7 @@ type Reviewed struct {
 // Failed is a message or a timer that has failed, or a causal write that is kept.
 type Failed struct {
 	ID             string     `json:"id"`
-	Kind           string     `json:"kind"` // "message", "timer", a kept "write", or "writes" of a causal site that the migration fails on
+	Kind           string     `json:"kind"` // "message", "request", "timer", a kept "write", or "writes" of a causal site that the migration fails on
 	To             call.Group `json:"to"`
 	Timer          string     `json:"timer,omitempty"`
 	Site           string     `json:"site,omitempty"`    // that took a kept write

@@ -31,6 +31,14 @@ func Pair(b []byte) (first string, second, rest []byte) {
 	return Text(b[8:middle]), b[middle:end:end], b[end:]
 }
 
+// Request is guest.Request.
+type Request struct {
+	Endpoint, Method, Path, ContentType string
+	Body                                []byte
+	OnResponse                          string
+	Context                             []byte
+}
+
 // Host serves one call. Times are Unix milliseconds. A method that passes a limit doesn't return.
 type Host interface {
 	Input(field Field) []byte
@@ -51,6 +59,8 @@ type Host interface {
 	Delete(key string)
 	Add(key string, n, expires int64) int64
 	Send(function, group, method string, argument []byte)
+	SendOr(function, group, method string, argument []byte, ifGone string)
+	Request(r Request)
 	SetTimer(name, method string, argument []byte, at, period int64)
 	CancelTimer(name string)
 	Log(line string)

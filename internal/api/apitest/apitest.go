@@ -21,6 +21,7 @@ import (
 	"tagalong/internal/crew"
 	"tagalong/internal/function"
 	"tagalong/internal/member"
+	"tagalong/internal/outbound/endpoint"
 	"tagalong/internal/service"
 	"tagalong/internal/version"
 )
@@ -87,7 +88,7 @@ func Start(t testing.TB, names ...string) *Cluster {
 		n := &Node{Cluster: c, Name: name, HTTP: httptest.NewUnstartedServer(nil)}
 		n.URL = "http://" + n.HTTP.Listener.Addr().String()
 		self := member.Profile{Name: name, Kind: member.Edge, Domain: "hub-" + name, Lat: float64(i), MemoryMiB: 128, URL: n.URL}
-		n.API = api.New(api.Config{Self: self, Host: n, Crew: &n.Crew, Log: slog.New(slog.DiscardHandler), Version: "test"})
+		n.API = api.New(api.Config{Self: self, Host: n, Crew: &n.Crew, Log: slog.New(slog.DiscardHandler), Version: "test", Vault: endpoint.NewVault(nil)})
 		n.HTTP.Config.Handler, n.HTTP.Listener = n.API, api.Listener(n.HTTP.Listener, self, nil)
 		api.Guard(n.HTTP.Config)
 		n.API.Greet(n.HTTP.Listener)

@@ -27,6 +27,7 @@ import (
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
+	"tagalong/internal/outbound"
 	"tagalong/internal/service"
 	"tagalong/internal/wire"
 )
@@ -100,6 +101,7 @@ type Catalog struct {
 	restartVersion  uint64 // of the entry that records this node's last restart
 	seekingKey      bool
 	awaitingKey     []func(*call.Error)
+	endpoints       outbound.Table
 	countsKeptUntil time.Duration
 	era             era
 	mintings        []*minting
@@ -166,6 +168,7 @@ func (k *Catalog) add(news []entry) {
 			k.addRestart(e)
 			k.addEra(e)
 			k.addKeepCounts(e)
+			k.addEndpoints(e)
 			if e.Name[1:] == service.ConditionsSetting {
 				k.conditions = service.ReadConditions(e.Value)
 			}

@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
+	"tagalong/internal/outbound"
 	"tagalong/internal/version"
 )
 
@@ -27,6 +28,9 @@ type contents interface {
 	Deadline(function string) time.Duration
 	Allowance(function string) time.Duration
 	Unloadable(module string) bool
+
+	Endpoints() outbound.Table
+	EndpointsVersion() uint64
 
 	Barrier() uint64
 	MayLackBarrier(above uint64) bool

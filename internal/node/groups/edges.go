@@ -38,6 +38,8 @@ func (s *Server) serveEdge(c *route.Call) {
 
 func (s *Server) edgeMayAsk(c *route.Call) bool {
 	switch {
+	case c.Op == route.Request:
+		return true
 	case c.Op != route.Invoke:
 		return c.Op == route.Touch || mutant.On("an edge sends the root a letter")
 	case c.Group == directory.Root:

@@ -13,7 +13,9 @@ import (
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
+	"tagalong/internal/outbound"
 	"tagalong/internal/service"
+	"tagalong/internal/wire"
 )
 
 // review lists, retries or discards a group's failed letters and timers, and its kept writes.
@@ -115,6 +117,10 @@ func (s *Server) describeFailed(group state.Group, f state.Failed) service.Faile
 	case f.Kept != nil:
 		item.Kind, item.To, item.Method, argument = "write", group.Public(), f.Kept.Run.Method, f.Kept.Argument()
 		item.Site, item.Player, item.Changes = s.Links.Name(f.Kept.Record.Node), f.Kept.Record.Player, describeEffects(f.Kept.Effects)
+	case f.Letter != nil && f.Letter.To.Endpoint():
+		var r outbound.Request
+		_ = wire.Decode(f.Letter.Argument, &r) // or the cause says so
+		item.Kind, item.To, item.Method, argument = "request", f.Letter.To.Public(), strings.TrimSpace(r.Method+" "+r.Path), r.Body
 	case f.Letter != nil:
 		item.Kind, item.To, item.Method, argument = "message", f.Letter.To.Public(), f.Letter.Method, f.Letter.Argument
 	default:

@@ -2,6 +2,7 @@ package route
 
 import (
 	"tagalong/internal/node/state"
+	"tagalong/internal/outbound"
 	"tagalong/internal/wire"
 )
 
@@ -42,4 +43,18 @@ func (m *Call) Bytes() int {
 		return m.Batch.Bytes
 	}
 	return len(m.Argument)
+}
+
+// Errand asks a regional to send a request. Its answer's Result is an outbound.Response.
+type Errand struct {
+	Endpoint string
+	Request  outbound.Request
+	Catalog  uint64 // the least version that the regional must know
+}
+
+// Code implements wire.Value.
+func (e *Errand) Code(c *wire.Coder) {
+	wire.String(c, &e.Endpoint)
+	e.Request.Code(c)
+	wire.Uint(c, &e.Catalog)
 }

@@ -30,6 +30,7 @@ const (
 	Review    Op = 16 // a service.Review, in JSON
 
 	DeliverBatch Op = 17 // some Letters
+	Request      Op = 18 // an Errand, for the node of a shard's owner
 )
 
 // ForOperators reports whether only an operator may ask for the op.

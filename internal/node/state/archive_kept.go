@@ -68,7 +68,7 @@ func (r Receipts) reach(from Group) uint64 {
 	return r.horizon
 }
 
-// waiting gives the letters that the archive's group would send unasked, by receiver.
+// waiting gives the letters that the archive's group would send other groups unasked, by receiver.
 func (a *Archive) waiting() map[Group][]*Letter {
 	letters := map[Group][]*Letter{}
 	for _, ch := range a.Keys {
@@ -76,7 +76,7 @@ func (a *Archive) waiting() map[Group][]*Letter {
 			continue
 		}
 		l := new(Letter)
-		if wire.MustDecode(ch.Value, l); !l.Unsure {
+		if wire.MustDecode(ch.Value, l); !l.Unsure && !l.To.Endpoint() {
 			letters[l.To] = append(letters[l.To], l)
 		}
 	}

@@ -20,7 +20,7 @@ const (
 
 func importableMail(ch Change) bool {
 	var letter Letter
-	toSystem := strings.Contains(letterKinds, ch.Key[:1]) && wire.Decode(ch.Value, &letter) == nil && letter.To.System()
+	toSystem := strings.Contains(letterKinds, ch.Key[:1]) && wire.Decode(ch.Value, &letter) == nil && !letter.To.takesLetters()
 	return strings.Contains(mailKinds, ch.Key[:1]) && !toSystem
 }
 
@@ -28,7 +28,9 @@ func importableMail(ch Change) bool {
 func (a *Archive) Needs() version.Cluster {
 	for _, ch := range a.Keys {
 		var sent channel
-		if strings.HasPrefix(ch.Key, sentKeys) && wire.Decode(ch.Value, &sent) == nil && sent.Through != 0 {
+		var l Letter
+		if strings.HasPrefix(ch.Key, sentKeys) && wire.Decode(ch.Value, &sent) == nil && sent.Through != 0 ||
+			strings.Contains(letterKinds, ch.Key[:1]) && wire.Decode(ch.Value, &l) == nil && (l.Reply != "" || l.To.Endpoint()) {
 			return version.Second
 		}
 	}
@@ -163,6 +165,9 @@ type ArchiveInfo struct {
 func (a *Archive) Info() ArchiveInfo {
 	info := ArchiveInfo{Level: a.Level, Lack: a.Lack()}
 	count := func(peer Group, change func(*Counts)) {
+		if peer.Endpoint() { // which keeps no counts to compare
+			return
+		}
 		if info.Mail == nil {
 			info.Mail = Mail{}
 		}

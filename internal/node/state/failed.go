@@ -123,6 +123,7 @@ func (d *Draft) failLetter(ch *channel, l *Letter, bounce *Bounce, now int64) *F
 	if bounce.Missing && missingForLong(d, l, now) { // so this letter has been bound to fail ever since it was sent
 		wait = min(wait, int64(l.Number/numbersPerMilli)+holdFor-now)
 	}
+	wait = max(wait, min(bounce.Wait, longestBackoff))
 	if wait > 0 && !mutant.On("failed letter holds up nothing") {
 		ch.Held, ch.Young, ch.HeldUntil = l.Number, l.Number, d.planRetry(sentKeys+string(l.To), now, wait)
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/outbound"
 	"tagalong/internal/wire"
 )
 
@@ -27,6 +28,8 @@ type Letter struct {
 	Failure  *Failure
 	Imported bool // it came in an archive, so it may have run where that was made
 	Unsure   bool // a restore has brought it back, and it may have run. See unsure.go
+	// Reply, unless empty, is the sender's method that takes an endpoint's response, or the letter if its receiver is gone.
+	Reply string
 }
 
 // Code implements wire.Value.
@@ -35,12 +38,20 @@ func (l *Letter) Code(c *wire.Coder) {
 	wire.Uint(c, &l.Number)
 	wire.String(c, &l.Method)
 	wire.Bytes(c, &l.Argument)
-	if wire.More(c, l.Failure != nil || l.Imported) {
-		if wire.Optional(c, &l.Failure); wire.More(c, l.Imported || l.Unsure) {
-			wire.Flags(c, &l.Imported, &l.Unsure)
+	if wire.More(c, l.Failure != nil || l.Imported || l.Reply != "") {
+		if wire.Optional(c, &l.Failure); wire.More(c, l.Imported || l.Unsure || l.Reply != "") {
+			if wire.Flags(c, &l.Imported, &l.Unsure); wire.More(c, l.Reply != "") {
+				wire.String(c, &l.Reply)
+			}
 		}
 	}
 }
+
+// Endpoint reports whether a receiver is outside the cluster, so that its letters are HTTP requests.
+func (g Group) Endpoint() bool { return strings.HasPrefix(string(g), outbound.Function+"/") }
+
+// takesLetters is false of the platform's own groups.
+func (g Group) takesLetters() bool { return !g.System() || g.Endpoint() }
 
 const numbersPerMilli = 1000
 
@@ -134,13 +145,15 @@ func (d *Draft) setChannel(to Group, ch *channel) {
 // numberOf is the number of the attempt at the first letter in the outbox.
 func (ch *channel) numberOf(first *Letter) uint64 { return max(first.Number, ch.Used+1) }
 
-func (d *Draft) send(to Group, method string, argument []byte, now int64) {
+// Send puts a letter at the end of the outbox, as a new one.
+func (d *Draft) Send(l Letter, now int64) {
+	to := l.To
 	ch, exists := channelTo(d, to)
 	if !exists {
 		ch.Sent, ch.Untaken = d.addCount(now).floor(), true
 	}
 	ch.Sent = max(ch.Sent+1, uint64(min(max(now, 0), endOfTime))*numbersPerMilli)
-	letter := Letter{To: to, Number: ch.Sent, Method: method, Argument: argument}
+	letter := Letter{To: to, Number: ch.Sent, Method: l.Method, Argument: l.Argument, Reply: l.Reply}
 	if ch.FailedBytes > 0 {
 		ch.Waiting += letter.bytes()
 	}
@@ -192,6 +205,7 @@ type Bounce struct {
 	Horizon uint64 // the receiver takes no number up to this
 	Overran bool   // the run met the limit on its time
 	Missing bool   // the receiver, its function or the method is, so the letter's argument and the receiver's keys had no part in it
+	Wait    int64  // milliseconds for which an endpoint has asked to be left alone. It doesn't travel
 }
 
 // Code implements wire.Value.

@@ -18,7 +18,7 @@ const batchLetters, batchBytes = 1024, 256 << 10
 // Gather makes a batch of the letters that wait for a receiver, unless one is open. It follows Conclude, in the same write.
 func (d *Draft) Gather(to Group) {
 	ch, _ := channelTo(d, to)
-	if ch.Through != 0 {
+	if ch.Through != 0 || to.Endpoint() {
 		return
 	}
 	first := NextAttempt(d, to)

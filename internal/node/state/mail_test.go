@@ -214,7 +214,7 @@ func TestNewLettersTakeTurnsWithALongRoundOfRetries(t *testing.T) {
 func TestALetterThatHasOnlyBouncedStillRunsAfterItsSenderIsTurnedBack(t *testing.T) {
 	const from, to, now = Group("f/sender"), Group("f/receiver"), year2030
 	sender, receiver := newReplica(), newReplica()
-	sender.change(0, func(d *Draft) { d.send(to, "m", nil, now) })
+	sender.change(0, func(d *Draft) { d.Send(Letter{To: to, Method: "m"}, now) })
 	first := NextAttempt(sender.keys, to)
 	receiver.change(0, func(d *Draft) { d.FixBounce(from, first.Number+3, &Bounce{Cause: "not now"}, now) })
 	bounce, fixed := Outcome(receiver.keys, from, first.Number, false)

@@ -123,7 +123,7 @@ func TestEachLetterOfABackupRunsOnceAtAKeptReceiverOrIsListed(t *testing.T) {
 			switch now++; r.IntN(20) {
 			case 0, 1, 2:
 				sent = append(slices.Clip(sent), strconv.Itoa(step))
-				sender.change(age, func(d *Draft) { d.send(to, "m", []byte(strconv.Itoa(step)), now) })
+				sender.change(age, func(d *Draft) { d.Send(Letter{To: to, Method: "m", Argument: []byte(strconv.Itoa(step))}, now) })
 			case 3, 4, 5, 6:
 				now, age = now+r.Int64N(40_000), age+r.Int64N(2*keepUsually)
 				sender.tend(now)

@@ -36,7 +36,7 @@ func (d *Draft) Resend(ids []string, now int64) int {
 	})
 	for _, l := range chosen {
 		d.removeUnsure(l)
-		d.send(l.To, l.Method, l.Argument, now)
+		d.Send(*l, now)
 	}
 	return len(chosen)
 }

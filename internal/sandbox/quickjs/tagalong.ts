@@ -14,6 +14,39 @@ export interface Caller {
   id: string;
 }
 
+export interface HttpRequest {
+  /** POST, unless given. */
+  method?: "GET" | "POST" | "PUT" | "PATCH" | "DELETE";
+  /** Follows the endpoint's URL, and may have a query. Pass any user's text in it through encodeURIComponent. */
+  path?: string;
+  /** application/json, unless given. */
+  contentType?: string;
+  /** A string is sent as it is, and anything else as JSON. */
+  body?: unknown;
+  /** A write("none") of this function. It gets an HttpResponse, exactly once. */
+  onResponse?: string;
+  /** Comes back with the response. The endpoint doesn't see it. */
+  context?: unknown;
+}
+
+export interface HttpResponse<Context = undefined> {
+  status: number;
+  body: string;
+  /** In place of a body that isn't UTF-8. */
+  body_base64?: string;
+  /** The body passed the limit, and this is its beginning. */
+  truncated?: true;
+  context: Context;
+}
+
+/** A message whose receiver is gone. */
+export interface Returned<Argument = unknown> {
+  function: string;
+  group: string;
+  method: string;
+  argument: Argument;
+}
+
 export interface Method {
   write: boolean;
   players: Access;
@@ -148,9 +181,20 @@ export class Call {
     return limit >= 1 ? host.near(text(prefix), Math.round(lat * 1e9), Math.round(lon * 1e9), Math.round(metres * 1e3), +limit) : [];
   }
 
-  /** Has a write of another group called once this call has committed: exactly once, in the order sent, with no reply. */
-  send(fn: string, group: string, method: string, argument?: unknown): void {
-    host.send(text(fn), text(group), text(method), argument);
+  /**
+   * Has a write of another group called once this call has committed: exactly once, in the order sent, with no reply.
+   * If that group has been deleted, ifGone gets the message back, as a Returned. It must be a write("none") of this function.
+   */
+  send(fn: string, group: string, method: string, argument?: unknown, options?: { ifGone: string }): void {
+    host.send(text(fn), text(group), text(method), argument, options === undefined ? undefined : text(options.ifGone));
+  }
+
+  /** Has an HTTP request sent to an endpoint that the admin has named, once this call has committed: at least once, under one Idempotency-Key. */
+  request(endpoint: string, request: HttpRequest = {}): void {
+    const { method = "", path = "", contentType = "", body = "", onResponse = "", context, ...others } = request;
+    const [stray] = Object.keys(others);
+    if (stray) throw new TypeError(`a request has no ${stray}: use method, path, contentType, body, onResponse, context`);
+    host.request(text(endpoint), text(method), text(path), text(contentType), typeof body === "string" ? body : json(body), text(onResponse), context);
   }
 
   /** Sets a durable timer that calls one of this group's writes once. It replaces any timer of the same name. */
@@ -207,7 +251,8 @@ interface Host {
   top(prefix: string, n: number): [string, number][];
   rank(prefix: string, key: string, leastFirst: boolean): number;
   near<Value>(prefix: string, lat: number, lon: number, radius: number, limit: number): [string, Value][];
-  send(fn: string, group: string, method: string, argument: unknown): void;
+  send(fn: string, group: string, method: string, argument: unknown, ifGone: string | undefined): void;
+  request(endpoint: string, method: string, path: string, contentType: string, body: string, onResponse: string, context: unknown): void;
   setTimer(name: string, method: string, argument: unknown, at: number, period: number): void;
   cancelTimer(name: string): void;
   log(line: string): void;

@@ -86,7 +86,7 @@ func (m *machine) boot(found bool) {
 		m.Versions = next
 	}
 	config := node.Config{Self: m.Profile, Seeds: m.seeds, Policy: m.policy, MemoryBytes: m.memoryBytes, LeastIndexed: 1}
-	e := env.Env{Clock: p, Network: p, Disk: p, Runner: &runner{process: p, loaded: map[string]bool{}}, Host: p, Authority: p,
+	e := env.Env{Clock: p, Network: p, Disk: p, Runner: &runner{process: p, loaded: map[string]bool{}}, Host: p, Authority: p, Outbound: p.wayOut(),
 		Rand: rand.New(rand.NewPCG(m.rand.Uint64(), m.rand.Uint64())), Log: slog.New(spy{p}), TrustDisk: m.trustsDisks}
 	p.inTurn = true
 	if found {

@@ -134,6 +134,7 @@ type postOffice struct {
 	refused   map[string]int
 	immune    bool                // to poison
 	discarded map[[2]string]int64 // by sender and receiver
+	outside   outside
 }
 
 func (p *postOffice) woke(group, key string) {

@@ -29,7 +29,7 @@ type List struct {
 	checks      int           // in flight
 	checkAt     time.Duration
 	countedAt   uint64 // the version of the catalog at which deployments was counted
-	deployments int
+	deployments int    // rises with each, and with each change of the endpoints
 
 	searching, searchAgain bool // see searchOrphans
 	probed                 []probedGroup
@@ -110,7 +110,7 @@ func (f *List) Tick() {
 	}
 	deployments := f.deployments
 	if f.countedAt != f.Links.CatalogVersion() {
-		f.countedAt, deployments = f.Links.CatalogVersion(), len(f.Catalog.Functions())
+		f.countedAt, deployments = f.Links.CatalogVersion(), len(f.Catalog.Functions())+int(f.Catalog.EndpointsVersion())
 	}
 	if deployments != f.deployments {
 		f.searchAgain = f.deployments > 0 // or the node has only just started

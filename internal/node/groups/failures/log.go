@@ -13,6 +13,10 @@ func Cause(err *call.Error) string { return cmp.Or(err.Detail, string(err.Code))
 
 // ReportLetter writes to the logs of both functions, since the fault may be in either.
 func (f *List) ReportLetter(from state.Group, l *state.Letter, failure *state.Failure) {
+	if l.To.Endpoint() {
+		f.Report(from, l.Method, fmt.Sprintf("a request to %q", l.To.Public().Name), failure)
+		return
+	}
 	what, here := fmt.Sprintf("a message from %q to %q", from, l.To), from.Public().Function
 	if f.VersionOf(l.To) == 0 || l.To.Public().Function != here {
 		f.Report(from, l.Method, what, failure)

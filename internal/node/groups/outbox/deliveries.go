@@ -21,11 +21,12 @@ const (
 //
 // One at a receiver that is out keeps its place for seconds. So no receiver gets more than a part of the places. One that has
 // left an attempt unanswered is silent until it answers: it gets one attempt at a time, from places that the others don't need.
+// Endpoints may be slow at any time, so they have places of their own too.
 type deliveries struct {
-	usual, toSilent places
-	to              map[state.Group]int
-	silentUntil     map[state.Group]time.Duration
-	tidyAt          time.Duration
+	usual, toSilent, toEndpoints places
+	to                           map[state.Group]int
+	silentUntil                  map[state.Group]time.Duration
+	tidyAt                       time.Duration
 }
 
 // places counts some attempts under way, and their arguments' bytes.
@@ -43,7 +44,7 @@ func (d *deliveries) silent(to state.Group, now time.Duration) bool { return now
 func (d *deliveries) roomFor(delivering []state.Group, now time.Duration) bool {
 	usual := 0
 	for _, to := range delivering {
-		if !d.silent(to, now) {
+		if !d.silent(to, now) && !to.Endpoint() {
 			usual++
 		}
 	}
@@ -57,7 +58,7 @@ func (d *deliveries) roomAt(to state.Group, now time.Duration) bool {
 	if d.silent(to, now) {
 		return d.to[to] == 0 && d.toSilent.below(mostDeliveries)
 	}
-	return d.to[to] < mostToOne
+	return d.to[to] < mostToOne && (!to.Endpoint() || d.toEndpoints.below(mostDeliveries))
 }
 
 // begin takes a place, and gives what frees it.
@@ -65,6 +66,8 @@ func (d *deliveries) begin(to state.Group, bytes int, now time.Duration) (end fu
 	p := &d.usual
 	if d.silent(to, now) {
 		p = &d.toSilent
+	} else if to.Endpoint() {
+		p = &d.toEndpoints
 	}
 	p.taken, p.bytes = p.taken+1, p.bytes+bytes
 	d.to[to]++

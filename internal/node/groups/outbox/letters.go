@@ -3,6 +3,7 @@ package outbox
 import (
 	"slices"
 
+	"tagalong/guest/entry/outward"
 	"tagalong/internal/call"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/mutant"
@@ -74,17 +75,39 @@ type posting struct {
 	from, to state.Group
 	batch    []state.Attempt
 	began    uint64                // the version of the catalog, by which a restore's barrier knows it
+	barrier  state.Barrier         // the sender's
+	replies  []state.Letter        // that the sender sends itself as it takes in the outcome
 	finish   func(*state.Progress) // with nil if no outcome has come
 }
 
 // bounce ends the posting with that outcome of its first attempt.
 func (p *posting) bounce(b state.Bounce) { p.finish(&state.Progress{Bounce: &b}) }
 
+func (p *posting) reply(method string, argument []byte) {
+	p.replies = append(p.replies, state.Letter{To: p.from, Method: method, Argument: argument})
+}
+
+// giveBack ends a posting whose receiver is gone. Its first letters come back if they ask for that, and otherwise the first bounces.
+func (p *posting) giveBack(bounce state.Bounce) {
+	to := p.to.Public()
+	for _, a := range p.batch {
+		if a.Letter.Reply == "" {
+			break
+		}
+		p.reply(a.Letter.Reply, outward.Returned(to.Function, to.Name, a.Letter.Method, a.Letter.Argument))
+	}
+	if len(p.replies) == 0 {
+		p.bounce(bounce)
+	} else {
+		p.finish(&state.Progress{Last: uint64(len(p.replies) - 1)})
+	}
+}
+
 // attempt posts a batch once it is committed. If no outcome comes, the group's next wake makes the same attempts again.
 func (o *Outbox) attempt(g *Group, batch []state.Attempt) {
-	to, epoch, barrier, bytes := batch[0].Letter.To, g.Header.Epoch, state.BarrierOf(g.Keys()), 0
+	to, epoch, bytes := batch[0].Letter.To, g.Header.Epoch, 0
 	// It begins before the read, which shows that no restore has held the group since.
-	p := &posting{from: g.Group, to: to, batch: batch, began: o.Links.CatalogVersion()}
+	p := &posting{from: g.Group, to: to, batch: batch, began: o.Links.CatalogVersion(), barrier: state.BarrierOf(g.Keys())}
 	g.delivering = append(g.delivering, to)
 	g.Pins++
 	for _, a := range batch {
@@ -98,10 +121,10 @@ func (o *Outbox) attempt(g *Group, batch []state.Attempt) {
 			g.delivering = slices.DeleteFunc(g.delivering, func(other state.Group) bool { return other == to })
 			switch {
 			case progress == nil || !g.Owns() || g.Header.Epoch != epoch:
-			case state.BarrierOf(g.Keys()) != barrier && !mutant.On("sender drops a letter under a restore's hold"):
+			case state.BarrierOf(g.Keys()) != p.barrier && !mutant.On("sender drops a letter under a restore's hold"):
 				o.Deliver(g) // that restore may turn the receiver back, and counts on the sender to keep the letter
 			default:
-				o.conclude(g, batch, *progress)
+				o.conclude(g, p, *progress)
 			}
 		})
 	}
@@ -111,6 +134,10 @@ func (o *Outbox) attempt(g *Group, batch []state.Attempt) {
 	post := func(ok bool) {
 		if !ok {
 			p.finish(nil)
+			return
+		}
+		if to.Endpoint() {
+			o.request(p)
 			return
 		}
 		o.Invoker.Resolve(to.Public(), "", call.Caller{}, call.DefaultTimeout, func(err *call.Error) {
@@ -124,7 +151,7 @@ func (o *Outbox) attempt(g *Group, batch []state.Attempt) {
 			}
 		})
 	}
-	if mutant.On("send an uncommitted letter") {
+	if mutant.On("send an uncommitted letter") || to.Endpoint() && mutant.On("a request leaves before its commit") {
 		o.Later(func() { post(true) })
 	} else {
 		g.Read(core.Linearizable, post)
@@ -195,18 +222,21 @@ func (o *Outbox) askRemains(p *posting, bounce state.Bounce) {
 		case took > 0 && !mutant.On("a deleted receiver forgets what it took"):
 			p.finish(&state.Progress{Last: uint64(took - 1)})
 		default:
-			p.bounce(bounce)
+			p.giveBack(bounce)
 		}
 	})
 }
 
-func (o *Outbox) conclude(g *Group, batch []state.Attempt, progress state.Progress) {
-	d, now, last := g.Draft(), o.Health.Time().UnixMilli(), batch[progress.Last].Letter
-	if failure := d.ConcludeBatch(batch, progress, now); failure != nil {
+func (o *Outbox) conclude(g *Group, p *posting, progress state.Progress) {
+	d, now, last := g.Draft(), o.Health.Time().UnixMilli(), p.batch[progress.Last].Letter
+	if failure := d.ConcludeBatch(p.batch, progress, now); failure != nil {
 		o.failures.ReportLetter(g.Group, last, failure)
 		if failure.Version < o.VersionOf(last.To) { // a deploy has overtaken the answer
 			o.failures.Check(g.Group)
 		}
+	}
+	for _, reply := range mutant.Zero("a reply is not sent", p.replies) {
+		d.Send(reply, now)
 	}
 	if o.Catalog.Version() >= version.Second {
 		d.Gather(last.To)

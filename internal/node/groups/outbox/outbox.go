@@ -23,6 +23,7 @@ type Outbox struct {
 
 	waiting        map[state.Group]count
 	forgetCountsAt time.Duration
+	errands        errands
 }
 
 // Owner is the way to change a group.
@@ -47,5 +48,5 @@ type Group struct {
 
 // New makes an outbox.
 func New(node *parts.Node, owner Owner, failed *failures.List) *Outbox {
-	return &Outbox{Node: node, owner: owner, failures: failed, deliveries: newDeliveries(), waiting: map[state.Group]count{}}
+	return &Outbox{Node: node, owner: owner, failures: failed, deliveries: newDeliveries(), waiting: map[state.Group]count{}, errands: errands{}}
 }

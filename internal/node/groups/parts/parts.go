@@ -47,8 +47,11 @@ func (n *Node) Crowded() bool { return n.Table.Changes() >= n.Throttled(MaxChang
 // Down is false of no node at all.
 func (n *Node) Down(node member.ID) bool { return node != 0 && !n.Health.Up(node) }
 
-// VersionOf is the latest version of a group's function that this node knows, or zero.
+// VersionOf is the latest version of a group's function that this node knows, or zero. For an endpoint it is that of the settings.
 func (n *Node) VersionOf(name state.Group) uint64 {
+	if name.Endpoint() {
+		return n.Catalog.EndpointsVersion()
+	}
 	if d := n.Catalog.Current(name.Public().Function); d != nil {
 		return d.Version
 	}

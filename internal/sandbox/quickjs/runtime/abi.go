@@ -49,6 +49,9 @@ func count(key, keyBytes uint32) int64
 //wasm:import tagalong_v1 send
 func send(function, functionBytes, group, groupBytes, method, methodBytes, json, jsonBytes uint32)
 
+//wasm:import tagalong_v1 send_or
+func sendOr(function, functionBytes, group, groupBytes, method, methodBytes, json, jsonBytes, ifGone, ifGoneBytes uint32)
+
 //wasm:import tagalong_v1 set_timer
 func setTimer(name, nameBytes, method, methodBytes, json, jsonBytes uint32, at, period int64)
 

@@ -33,7 +33,8 @@ func newHost() value {
 	offer(host, cString("top"), 2, functionPointer(hostTop))
 	offer(host, cString("rank"), 3, functionPointer(hostRank))
 	offer(host, cString("near"), 5, functionPointer(hostNear))
-	offer(host, cString("send"), 4, functionPointer(hostSend))
+	offer(host, cString("send"), 5, functionPointer(hostSend))
+	offer(host, cString("request"), 7, functionPointer(hostRequest))
 	offer(host, cString("setTimer"), 5, functionPointer(hostSetTimer))
 	offer(host, cString("cancelTimer"), 1, functionPointer(hostCancelTimer))
 	offer(host, cString("collate"), 3, functionPointer(hostCollate))
@@ -205,7 +206,13 @@ func hostSend(_ *realm, _ value, _ uint32, a *values) value {
 	function, functionBytes := borrow(a[0])
 	group, groupBytes := borrow(a[1])
 	method, methodBytes := borrow(a[2])
-	send(function, functionBytes, group, groupBytes, method, methodBytes, outStart, out-outStart)
+	if a[4] == undefined {
+		send(function, functionBytes, group, groupBytes, method, methodBytes, outStart, out-outStart)
+	} else {
+		ifGone, ifGoneBytes := borrow(a[4])
+		sendOr(function, functionBytes, group, groupBytes, method, methodBytes, outStart, out-outStart, ifGone, ifGoneBytes)
+		freeUTF8(js, ifGone)
+	}
 	freeUTF8(js, function)
 	freeUTF8(js, group)
 	freeUTF8(js, method)

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"encoding/json"
+	"net/http"
+	"testing"
+	"time"
+
+	"tagalong/guest"
+	"tagalong/guest/guesttest"
+	"tagalong/guest/typed"
+)
+
+var inventory = guest.Define("inventory", guest.Strict).
+	Write("grant", guest.NoPlayers, typed.Handler(func(c *guest.Call, g Goods) (int64, error) { return c.Add(g.Item, g.N), nil }))
+
+func TestAPurchaseIsPaidOnceThoughTheStoreIsOut(t *testing.T) {
+	world, out, keys := guesttest.New(t, shop, inventory), true, map[string]bool{}
+	world.Endpoint("store", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var claim Claim
+		switch keys[r.Header.Get("Idempotency-Key")] = true; {
+		case out:
+			w.WriteHeader(http.StatusServiceUnavailable)
+		case json.NewDecoder(r.Body).Decode(&claim) != nil || claim != Claim{"r1", "ann"} || r.URL.Path != "/verify":
+			w.WriteHeader(http.StatusNotFound)
+		default:
+			_, _ = w.Write([]byte(`{"item":"lantern","n":5}`))
+		}
+	}))
+	redeem := func(player, want string) {
+		t.Helper()
+		_, err := world.CallAs(player, "shop/r1", "redeem", ``)
+		if got, _ := world.CallAs(player, "shop/r1", "state", ``); got != want || err != nil {
+			t.Fatalf("%s's claim is %s, not %s: %v", player, got, want, err)
+		}
+	}
+	if redeem("ann", `"checking"`); world.Failed() != 1 {
+		t.Error("the request isn't kept")
+	}
+	out = false
+	world.Advance(time.Second)
+	redeem("ann", `"paid"`)
+	redeem("bob", `"refused"`)
+	if world.Want("inventory/ann", "grant", `{"item":"lantern"}`, "5"); len(keys) != 2 {
+		t.Errorf("two requests had %d keys", len(keys))
+	}
+}

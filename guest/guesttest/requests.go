@@ -1,0 +1,95 @@
+package guesttest
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+
+	"tagalong/guest"
+	"tagalong/guest/entry/outward"
+	"tagalong/guest/internal/abi"
+)
+
+const endpoints = "$http" // stands for a function in a request's receiver
+
+// Endpoint has a handler play the endpoint of that name, and tries the failed requests again. No socket is opened, and nothing is signed.
+func (w *World) Endpoint(name string, handler http.Handler) {
+	w.endpoints[name] = handler
+	w.retry(endpoints)
+}
+
+// Delete ends FUNCTION/GROUP for good.
+func (w *World) Delete(group string) {
+	delete(w.groups, group)
+	w.deleted[group] = true
+}
+
+func (h *host) SendOr(function, group, method string, argument []byte, ifGone string) {
+	h.mustTakeReplies(ifGone)
+	h.Send(function, group, method, argument)
+	h.sent[len(h.sent)-1].ifGone = ifGone
+}
+
+func (h *host) Request(r abi.Request) {
+	if r.OnResponse != "" {
+		h.mustTakeReplies(r.OnResponse)
+	}
+	r.Method, r.Body, r.Context = cmp.Or(r.Method, outward.UsualMethod), slices.Clone(r.Body), slices.Clone(r.Context)
+	if err := outward.CheckRequest(r.Method, r.Path, r.ContentType, r.Context); err != nil {
+		h.fail("%w", err)
+	}
+	h.Send(endpoints, r.Endpoint, r.Method, nil)
+	h.sent[len(h.sent)-1].http = &httpRequest{r, fmt.Sprintf("%016x", h.Uint64())}
+}
+
+func (h *host) mustTakeReplies(name string) {
+	if method := h.deployment.Methods[name]; !method.Write || method.Access != guest.NoPlayers {
+		h.fail("%w", outward.BadReplyMethod(name))
+	}
+}
+
+type httpRequest struct {
+	abi.Request
+	key string
+}
+
+func (w *World) perform(c *chore) error {
+	switch {
+	case c.http != nil:
+		return w.exchange(c)
+	case c.ifGone != "" && w.deleted[c.group]:
+		function, name, _ := strings.Cut(c.group, "/")
+		w.reply(c, c.ifGone, outward.Returned(function, name, c.method, c.argument))
+		return nil
+	}
+	_, err := w.run(c.request)
+	return err
+}
+
+func (w *World) exchange(c *chore) error {
+	r, response := c.http, httptest.NewRecorder()
+	handler := w.endpoints[r.Endpoint]
+	if handler == nil {
+		return fmt.Errorf("there is no endpoint %q", r.Endpoint)
+	}
+	sent := httptest.NewRequestWithContext(w.t.Context(), r.Method, "/"+strings.TrimPrefix(r.Path, "/"), bytes.NewReader(r.Body))
+	if sent.Header.Set("Idempotency-Key", r.key); len(r.Body) > 0 {
+		sent.Header.Set("Content-Type", cmp.Or(r.ContentType, outward.UsualContentType))
+	}
+	if handler.ServeHTTP(response, sent); !outward.Final(response.Code, r.OnResponse != "") {
+		return fmt.Errorf("the endpoint answered %d", response.Code)
+	}
+	if r.OnResponse != "" {
+		w.reply(c, r.OnResponse, outward.Response(response.Code, response.Body.Bytes(), false, r.Context))
+	}
+	return nil
+}
+
+// reply has a chore's sender send itself a message.
+func (w *World) reply(to *chore, method string, argument []byte) {
+	w.messages = append(w.messages, &chore{request: request{group: to.caller.ID, method: method, argument: argument, caller: to.caller}, at: w.now.UnixMilli()})
+}

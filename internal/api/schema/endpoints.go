@@ -1,0 +1,24 @@
+package schema
+
+// EndpointSettings say where the requests to an endpoint go, and with what secrets.
+type EndpointSettings struct {
+	URL     string            `json:"url"`
+	Headers map[string]string `json:"headers,omitempty"`
+	// SigningSecrets are one, or two during a rotation. With none, the endpoint keeps those that it has, or is given one.
+	SigningSecrets []string `json:"signing_secrets,omitempty"`
+}
+
+// Endpoint is what may be shown of one.
+type Endpoint struct {
+	Name           string   `json:"name"`
+	Origin         string   `json:"origin"`
+	Headers        []string `json:"headers,omitempty"`         // their names
+	SigningSecrets []string `json:"signing_secrets,omitempty"` // only for whoever has just set it
+}
+
+// Endpoints lists a cluster's.
+type Endpoints struct {
+	Endpoints []Endpoint `json:"endpoints"`
+	Held      bool       `json:"held"`    // no request leaves, since a restore
+	AtEdge    bool       `json:"at_edge"` // the node that answers must be sent no secrets
+}

@@ -1,0 +1,7 @@
+package env
+
+// Outbound is a regional's way out of the cluster.
+type Outbound interface {
+	// Send makes one attempt at an encoded outbound.Request. In a later turn, and within outbound.Timeout, done gets an encoded outbound.Response.
+	Send(sealedEndpoint, request []byte, done func(response []byte))
+}

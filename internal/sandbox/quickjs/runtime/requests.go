@@ -1,0 +1,26 @@
+//go:build subgo
+
+package runtime
+
+//wasm:import tagalong_v1 request
+func request(endpoint, endpointBytes, method, methodBytes, path, pathBytes, contentType, contentTypeBytes, body, bodyBytes, onResponse, onResponseBytes, json, jsonBytes uint32)
+
+func hostRequest(_ *realm, _ value, _ uint32, a *values) value {
+	if !encodeArgument(a[6]) {
+		return exception
+	}
+	endpoint, endpointBytes := borrow(a[0])
+	method, methodBytes := borrow(a[1])
+	path, pathBytes := borrow(a[2])
+	contentType, contentTypeBytes := borrow(a[3])
+	body, bodyBytes := borrow(a[4])
+	onResponse, onResponseBytes := borrow(a[5])
+	request(endpoint, endpointBytes, method, methodBytes, path, pathBytes, contentType, contentTypeBytes, body, bodyBytes, onResponse, onResponseBytes, outStart, out-outStart)
+	freeUTF8(js, endpoint)
+	freeUTF8(js, method)
+	freeUTF8(js, path)
+	freeUTF8(js, contentType)
+	freeUTF8(js, body)
+	freeUTF8(js, onResponse)
+	return undefined
+}
