@@ -101,7 +101,10 @@ var _ = tell(
 		s.post.outside.failing = 0.3
 		for range 8 {
 			s.write(s.g.Group, "ask", argument{})
-			s.begin(s.a, &request{group: s.g, id: s.newID(), method: "ask"})
+			entry := s.a.process
+			entry.post(func() {
+				entry.node.Call(call.Request{Group: s.g.Group, Method: "ask", Argument: []byte("{}")}, func(call.Reply) {})
+			})
 			s.pass(s.upTo(pick(s.rand, 5*ms, 400*ms)))
 			end := s.unsettle(s.g)
 			s.pass(s.upTo(1500 * ms))
@@ -120,6 +123,8 @@ var _ = tell(
 		s.owner.crash()
 		s.write(s.g.Group, "ask", argument{})
 		s.awaitResponses(1, progressWithin)
+		s.owner.start()
+		s.settleOn(s.a, s.b, s.c)
 	}, []string{"a request leaves before its commit"}},
 
 	story{"the regional that sends a group's requests dies with one in flight", posting, func(s *stage) {
