@@ -5,12 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"tagalong/client"
 	"tagalong/internal/api/schema"
@@ -58,7 +55,7 @@ func playersCommand() *cobra.Command {
 	cmd.RunE = targetFlags(cmd).run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
 		ctx := cmd.Context()
 		if len(args) == 1 {
-			update, err := readJSON(args[0])
+			update, err := readJSON(cmd, args[0])
 			if err != nil {
 				return err
 			}
@@ -73,15 +70,12 @@ func playersCommand() *cobra.Command {
 	return cmd
 }
 
-func readJSON(path string) (value json.RawMessage, err error) {
-	text, err := os.ReadFile(path)
+func readJSON(cmd *cobra.Command, path string) (value json.RawMessage, err error) {
+	text, err := readText(cmd, path)
 	if err != nil {
 		return nil, err
 	}
-	if text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text); err == nil {
-		err = json.Unmarshal(text, &value)
-	}
-	if err != nil {
+	if err := json.Unmarshal(text, &value); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return value, nil

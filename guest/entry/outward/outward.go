@@ -3,6 +3,7 @@
 package outward
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -72,8 +73,7 @@ func Response(status int, body []byte, truncated bool, context []byte) []byte {
 	} else {
 		response.BodyBase64 = body
 	}
-	text, _ := json.Marshal(response) // the context has been checked
-	return text
+	return encode(response)
 }
 
 // Returned gives the argument of the method that takes back a message whose receiver is gone.
@@ -90,6 +90,13 @@ func Returned(function, group, method string, argument []byte) []byte {
 	} else {
 		returned.ArgumentBase64 = argument
 	}
-	text, _ := json.Marshal(returned) // has nothing that could fail
-	return text
+	return encode(returned)
+}
+
+func encode(value any) []byte {
+	var text bytes.Buffer
+	encoder := json.NewEncoder(&text)
+	encoder.SetEscapeHTML(false) // which could make a function's own JSON six times as long
+	_ = encoder.Encode(value)    // that JSON has been checked
+	return bytes.TrimSpace(text.Bytes())
 }

@@ -48,7 +48,13 @@ func (s *stage) nameStore(released uint64) {
 	s.demand("name an endpoint", func(n *node.Node, done func(*call.Error)) { n.SetSetting(outbound.Setting, encode(table), done) })
 }
 
+// openStore also finds a group whose gateway is neither its voter nor the root's owner.
 func (s *stage) openStore() {
+	for s.gateway() != s.byName["r2"] {
+		s.g = s.addGroup("post", call.Strict)
+		s.write(s.g.Group, "lease", argument{Key: "k", Lat: 1})
+	}
+	s.settleOn(s.owner, s.a, s.b)
 	s.deployBusyPost()
 	s.nameStore(0)
 }
@@ -114,17 +120,14 @@ var _ = tell(
 		s.awaitResponses(8, 2*progressWithin)
 	}, []string{"a reply is not sent"}},
 
-	story{"an owner that reaches only regionals makes requests that never commit", posting, func(s *stage) {
+	story{"an owner that reaches no other voter makes requests that never commit", posting, func(s *stage) {
 		s.openStore()
-		s.settleOn(s.owner, s.a, s.c)
 		s.drop(s.owner, s.a)
-		s.drop(s.owner, s.c)
+		s.drop(s.owner, s.b)
 		s.callAt(s.owner, call.Request{Group: s.g.Group, Method: "ask", Argument: []byte("{}"), Timeout: 300 * ms})
 		s.owner.crash()
 		s.write(s.g.Group, "ask", argument{})
 		s.awaitResponses(1, progressWithin)
-		s.owner.start()
-		s.settleOn(s.a, s.b, s.c)
 	}, []string{"a request leaves before its commit"}},
 
 	story{"the regional that sends a group's requests dies with one in flight", posting, func(s *stage) {
