@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -43,6 +44,9 @@ func showGroup(cmd *cobra.Command, cluster *operate.Cluster, g call.Group, asJSO
 	}
 	for _, m := range info.RecentMoves {
 		rows = append(rows, []any{"", m.At.Local().Format(time.DateTime) + "  " + m.From + " to " + m.To + ": " + m.Reason})
+	}
+	if w := info.Waiting; w != nil {
+		rows = append(rows, []any{"waiting", fmt.Sprintf("%d messages, the oldest for %d ms, to %s", w.Messages, w.OldestMs, w.To)})
 	}
 	return printTable(cmd, rows)
 }
