@@ -47,6 +47,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} messages, timers or causal writes have failed. `tagalong failed` says why."
+      - alert: MessagesBackUp
+        expr: max(tagalong_oldest_message_seconds) > 10
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A message has waited for {{ $value }} s, and its sender may fill up. `tagalong status` names it."
       - alert: NodeAwaitsPeers
         expr: tagalong_peers_awaited > 0
         for: 10m

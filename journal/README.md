@@ -150,6 +150,8 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 
 - [A failed message stays with its sender](failed-messages.md)
 - [Forgetting a sender safely](message-counts.md)
+- [Messages in batches](messages-in-batches.md)
+- [HTTP requests are letters](outbound-requests.md)
 - [A backup is a list of exports](backup.md)
 - [Backups in bulk](bulk-backups.md)
 - [A list waits for the nodes that may hide a newborn](waiting-lists.md)

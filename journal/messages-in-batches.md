@@ -27,7 +27,12 @@ would have let one poisoned message slow a pair for good. So the channel stores 
 
 ## Figures
 
-FIGURES
+All nodes shared two cores of a busy machine.
+
+| run | before | after |
+| --- | --- | --- |
+| 200 calls a second for 30 s, each sending 4 KB to one receiver | 76 a second arrived, and 1,655 of 6,000 calls were refused | 200 a second, and none refused |
+| `BenchmarkMessagesBetweenAPair` in `e2e`: bursts of 20,000 small messages in `far-6`, three runs | not run | 16,900, 16,700 and 15,500 a second |
 
 ## Backlogs
 
