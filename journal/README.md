@@ -124,6 +124,7 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 - [What a store does in hours, and on a large machine](store-limits.md)
 - [The store's locks, seeks and cache misses](store-misses.md)
 - [What grows in a long run](long-run.md)
+- [A write in passing opens no site](sites-for-passers-by.md)
 - [Slots that come in bulk go straight to the last level](bulk-tables.md)
 - [Request records that are short-lived, and cheap to forget](short-lived-records.md)
 

@@ -28,7 +28,7 @@ The generator does the same work in each minute, so its CPU shows the machine's 
 | 18 | 1.2 | 741 | 351 | 1.03 | 3.6 | 9.3 | 1.3 | 1.5 |
 | 19 | 0.3 | 745 | 365 | 1.00 | not taken | 7.6 | 0.0 | 1.4 |
 
-**From minute 11 the mean is 3.3% above minute 2 when scaled, and 3.2% unscaled. Single minutes miss the aim:** the worst is 7% above, or 16% unscaled.
+**On this slice, from minute 11 the mean is 3.3% above minute 2 when scaled, and 3.2% unscaled. Single minutes miss the aim:** the worst is 7% above, or 16% unscaled.
 
 | suspect | finding |
 | --- | --- |
@@ -38,6 +38,31 @@ The generator does the same work in each minute, so its CPU shows the machine's 
 | The heap | The collector's goal grows by a third, but collecting stays under 1% |
 | Copies and sites | Between about 480 and 650 throughout |
 | Moves, takeovers and placement | 4 to 5% throughout |
+
+## The whole district
+
+**That slice misled us.** It has six edges, so a traveller is never far from any group. The manual's district ran for ten minutes on ef2ef1d6, once on one 32-core machine (seed 32501) and once on seven machines.
+
+| minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| one machine: on time, % | 99.13 | 99.90 | 99.88 | 98.80 | 99.68 | 99.75 | 99.56 | 99.65 | 99.76 | 99.85 |
+| nodes, µs a call | 441 | 471 | 513 | 579 | 600 | 611 | 619 | 636 | 636 | 645 |
+| seven machines: nodes, µs a call | 527 | 503 | 523 | 542 | 561 | 586 | 586 | 573 | 566 | 567 |
+| frames a call | 2.67 | 2.55 | 2.67 | 2.71 | 2.80 | 2.85 | 2.95 | 2.90 | 2.83 | 2.75 |
+| copies and sites, thousands | 4.5 | 4.8 | 5.2 | 5.7 | 5.8 | 6.1 | 6.2 | 6.2 | 6.2 | 5.9 |
+
+The first had 99.595% on time. Its stolen time rose from 0.2 to 3.4%. Of its 40,096 late calls, 26,652 queued, 5,020 were the generator's lag and 4,523 were in a cell that was out.
+It made 6,398 moves a minute and 160,000 evictions, and its largest node took 1,112 MiB. It copied 850 MB: 500 for new sites, and 231 for new seats.
+The second had 95.5% on time, with one machine that lost 29% of its time. Its profiles are of minutes 2 and 9.
+
+| suspect | finding, on seven machines |
+| --- | --- |
+| More sites, and so more frames | CPU follows them. [Nearly all of the new ones were useless](sites-for-passers-by.md) |
+| Compactions | From 0.6 to 1.6% of the profile |
+| Seeks of Pebble | From 1.2 to 1.6% |
+| The collector | From 0.3 to 0.9% |
+| Evictions | They fall, from 0.018 to 0.007 a call |
+| Forgetting records | It begins after the tenth minute |
 
 ## Settings that gained nothing
 

@@ -22,6 +22,7 @@ type passage struct {
 	options   route.Options
 	watch     bool
 	noStandby bool
+	inPassing bool
 	usedID    bool
 	resend    *session.Resend
 	behind    call.Code // why a copy couldn't answer
@@ -30,7 +31,7 @@ type passage struct {
 // answered puts an owner's answer, or the lack of one, in the caller's terms.
 func (p *passage) answered(a *route.Answer) {
 	p.options.Writes = p.options.Writes || a.Saved != 0 // the owner's version of the function decides
-	needsSite := a.Level == call.Causal && (a.Err == nil || a.Err.Code == call.FunctionError)
+	needsSite := a.Level == call.Causal && (a.Err == nil || a.Err.Code == call.FunctionError) && !p.inPassing
 	if needsSite || a.Err == nil && !p.options.Writes && !p.usedID && !p.watch {
 		p.lane.Copies.Consider(p.group, a, false)
 	}
@@ -144,6 +145,7 @@ func (t *trip) ownerAnswered(a *route.Answer) {
 	if a.Outcome == route.Recalled {
 		t.startAgain(a.Err.MaybeApplied)
 	} else {
+		t.inPassing = !t.noStandby && t.lane.Copies.InPassing(&t.call, a)
 		t.answered(a)
 	}
 	if a.Level == call.Causal && a.Saved != 0 && !t.usedID {
