@@ -50,6 +50,7 @@ type Function struct {
 	bound    time.Duration
 	deadline time.Duration
 	local    bool
+	feed     bool
 	methods  []method
 }
 
@@ -99,6 +100,12 @@ func (f *Function) Deadline(within time.Duration) *Function {
 // Without it such a write waits, or fails. Declare it for state that soon replaces itself, such as positions.
 func (f *Function) LocalWrites() *Function {
 	f.local = true
+	return f
+}
+
+// Feed has the platform report every committed write of the function's groups, for `tagalong changes` and other readers.
+func (f *Function) Feed() *Function {
+	f.feed = true
 	return f
 }
 

@@ -11,6 +11,9 @@ func (f *Function) Name() string { return f.name }
 func (f *Function) Manifest() []byte {
 	text := `{"consistency":` + quote(string(f.level)) + `,"bound_ns":` + strconv.FormatInt(int64(f.bound), 10) +
 		`,"local_writes":` + strconv.FormatBool(f.local)
+	if f.feed {
+		text += `,"feed":true`
+	}
 	if f.deadline != 0 {
 		text += `,"deadline_ns":` + strconv.FormatInt(int64(f.deadline), 10)
 	}

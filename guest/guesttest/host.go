@@ -15,7 +15,8 @@ import (
 )
 
 type group struct {
-	version uint64
+	version uint64 // of its function
+	writes  uint64
 	keys    map[string]entry.Entry
 	timers  map[string]*chore
 }
@@ -26,18 +27,20 @@ type host struct {
 	world      *World
 	deployment *deployment
 	draft      group
+	written    []string // keys
 	sent       []*chore
 	err        error
 }
 
 // transact runs a call, and keeps its effects if it succeeds.
 func (w *World) transact(d *deployment, r request) (result []byte, err error) {
-	h := &host{request: r, world: w, deployment: d, draft: group{d.version, map[string]entry.Entry{}, map[string]*chore{}}}
+	h := &host{request: r, world: w, deployment: d, draft: group{version: d.version, keys: map[string]entry.Entry{}, timers: map[string]*chore{}}}
 	if g := w.groups[r.group]; g != nil {
+		w.expire(r.group)
+		h.draft.writes = g.writes
 		maps.Copy(h.draft.keys, g.keys)
 		maps.Copy(h.draft.timers, g.timers)
 	}
-	maps.DeleteFunc(h.draft.keys, func(_ string, e entry.Entry) bool { return e.Ended(h.Now()) })
 	done := make(chan struct{})
 	go func() { // its own goroutine, which fail can end past any recover
 		defer close(done)
@@ -52,6 +55,9 @@ func (w *World) transact(d *deployment, r request) (result []byte, err error) {
 		return nil, h.err
 	}
 	w.groups[r.group], w.messages = &h.draft, append(w.messages, h.sent...)
+	if d.Methods[r.method].Write {
+		w.report(r, h.written)
+	}
 	return result, nil
 }
 
@@ -127,12 +133,15 @@ func (h *host) PutFor(key string, value []byte, lifetime int64) {
 
 func (h *host) store(key string, e entry.Entry) {
 	if h.Delete(key); !e.Ended(h.Now()) {
-		h.draft.keys[key] = e
+		h.draft.keys[key], h.written = e, append(h.written, key)
 	}
 }
 
 func (h *host) Delete(key string) {
 	h.mustWrite()
+	if _, ok := h.draft.keys[key]; ok {
+		h.written = append(h.written, key)
+	}
 	delete(h.draft.keys, key)
 }
 

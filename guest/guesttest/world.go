@@ -31,6 +31,7 @@ type World struct {
 	deleted   map[string]bool
 	endpoints map[string]http.Handler
 	messages  []*chore
+	changes   map[string][]Change // by function
 	now       time.Time
 	random    *rand.Rand
 	modules   string // a folder for those that Cost compiles
@@ -39,6 +40,7 @@ type World struct {
 type deployment struct {
 	function *guest.Function
 	version  uint64
+	Feed     bool
 	Methods  map[string]struct {
 		Write  bool
 		Access guest.Access
@@ -56,7 +58,7 @@ type request struct {
 func New(t testing.TB, functions ...*guest.Function) *World {
 	w := &World{
 		t: t, functions: map[string]*deployment{}, groups: map[string]*group{}, deleted: map[string]bool{}, endpoints: map[string]http.Handler{},
-		now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), random: rand.New(rand.NewPCG(1, 2)),
+		now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), random: rand.New(rand.NewPCG(1, 2)), changes: map[string][]Change{},
 	}
 	for _, f := range functions {
 		w.Deploy(f.Name(), f)

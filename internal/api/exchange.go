@@ -132,8 +132,10 @@ func (x *exchange) body(what string, limit int) ([]byte, *call.Error) {
 }
 
 // decode reads a JSON body. An empty one counts as {}.
-func (x *exchange) decode(into any) *call.Error {
-	data, err := x.body("body", maxJSONBytes)
+func (x *exchange) decode(into any) *call.Error { return x.decodeWithin(maxJSONBytes, into) }
+
+func (x *exchange) decodeWithin(limit int, into any) *call.Error {
+	data, err := x.body("body", limit)
 	if data = bytes.TrimSpace(bytes.TrimPrefix(data, []byte("\uFEFF"))); err != nil || len(data) == 0 {
 		return err
 	}

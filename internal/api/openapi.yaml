@@ -176,6 +176,21 @@ paths:
       responses:
         "200": {description: The archive., content: {application/octet-stream: {schema: {$ref: "#/components/schemas/Bytes"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/groups/{function}/{group}/contents:
+    put:
+      operationId: patchGroup
+      tags: [admin]
+      summary: Give a group just these keys in one ordinary write, and just these timers if they are given.
+      parameters:
+        - $ref: "#/components/parameters/function"
+        - $ref: "#/components/parameters/group"
+        - {name: if_version, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}, description: The answer is 409 unless the group is at this version.}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Contents"}}}}
+      responses:
+        "200":
+          description: The group's new version, and how many keys and timers were set and deleted.
+          content: {application/json: {schema: {type: object, required: [version, set, deleted], properties: {version: {$ref: "#/components/schemas/Count"}, set: {type: integer}, deleted: {type: integer}}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/groups/{function}/{group}/hold:
     put:
       operationId: holdMessages
@@ -370,6 +385,19 @@ paths:
         - {name: follow, in: query, schema: {type: boolean}, description: "Keep the answer open, and add lines as they come."}
       responses:
         "200": {description: "One JSON object a line, with time, node, function, group, method and text.", content: {application/jsonl: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/functions/{function}/changes:
+    get:
+      operationId: readChanges
+      tags: [admin]
+      summary: Give the next page of a function's feed. A change may come again.
+      parameters:
+        - $ref: "#/components/parameters/function"
+        - {name: cursor, in: query, allowEmptyValue: true, schema: {type: string}, description: "That of the page before. With none, the page begins at the oldest change that is kept."}
+        - {name: readers, in: query, schema: {type: integer, minimum: 0, maximum: 16}, description: How many readers share the groups.}
+        - {name: reader, in: query, schema: {type: integer, minimum: 0, maximum: 16}, description: "Which of those this is, from 1."}
+      responses:
+        "200": {description: "A page, which may be empty.", content: {application/json: {schema: {$ref: "#/components/schemas/ChangePage"}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/modules/{hash}:
     get:
@@ -742,6 +770,60 @@ components:
           from: {type: string}
           to: {type: string}
           reason: {type: string}
+    Text:
+      description: A string, or the bytes of one that isn't UTF-8.
+      oneOf: [{type: string}, {type: object, required: [base64], properties: {base64: {type: string, format: byte}}}]
+    Key:
+      type: object
+      required: [key]
+      properties:
+        key: {$ref: "#/components/schemas/Text"}
+        value: {$ref: "#/components/schemas/Text"}
+        count: {type: integer, format: int64}
+        expires: {type: string, format: date-time}
+        deleted: {type: boolean}
+    Contents:
+      type: object
+      required: [keys]
+      properties:
+        consistency: {$ref: "#/components/schemas/Level"}
+        version: {$ref: "#/components/schemas/Count"}
+        function_version: {$ref: "#/components/schemas/Count"}
+        keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
+        timers:
+          type: array
+          items:
+            type: object
+            required: [name, method, at]
+            properties:
+              name: {$ref: "#/components/schemas/Text"}
+              method: {type: string}
+              argument: {$ref: "#/components/schemas/Text"}
+              at: {type: string, format: date-time}
+              every_ms: {$ref: "#/components/schemas/Count"}
+    Change:
+      type: object
+      required: [group, version, time, function_version, keys]
+      properties:
+        group: {type: string}
+        version: {$ref: "#/components/schemas/Count"}
+        time: {type: string, format: date-time}
+        method: {type: string}
+        caller: {type: string, description: "admin, player:ID, group:FUNCTION/GROUP or timer:NAME"}
+        function_version: {$ref: "#/components/schemas/Count"}
+        keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
+        gap: {type: boolean, description: The group's writes before this one were not all reported.}
+        reset: {type: boolean, description: The group has no keys but these.}
+        partial: {type: boolean, description: More of the group's keys follow.}
+    ChangePage:
+      type: object
+      required: [changes, cursor]
+      properties:
+        changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
+        cursor: {type: string}
+        more: {type: boolean, description: The next page can be read at once.}
+        gap: {type: boolean, description: Changes before these are no longer kept.}
+        silent_shards: {type: integer, description: Their changes come in later pages.}
     Deployment:
       type: object
       required: [name, version, code, manifest]
@@ -756,6 +838,7 @@ components:
           properties:
             consistency: {$ref: "#/components/schemas/Level"}
             bound_ns: {$ref: "#/components/schemas/Count"}
+            feed: {type: boolean}
             methods:
               type: object
               additionalProperties:

@@ -65,6 +65,7 @@ func (s *Server) endpoints() []route {
 		always("GET /v1/groups/{function}/{group}/archive", s.groupAtRegional(onGroup(s.sendArchive(service.Node.Export)))),
 		always("GET /v1/groups/{function}/{group}/remains", onGroup(s.sendArchive(service.Node.Remains))),
 		at("PUT /v1/groups/{function}/{group}/archive", adminOnly, s.groupAtRegional(onGroup(s.importGroup))),
+		at("PUT /v1/groups/{function}/{group}/contents", adminOnly, s.groupAtRegional(onGroup(s.patchGroup))),
 		at("PUT /v1/groups/{function}/{group}/hold", adminOnly, s.groupAtRegional(onGroup(s.holdMessages))),
 		always("GET /v1/groups/{function}/{group}/failed", s.groupAtRegional(s.review(service.ListFailed))),
 		at("POST /v1/groups/{function}/{group}/failed/retry", adminOnly, s.groupAtRegional(s.review(service.RetryFailed))),
@@ -83,6 +84,7 @@ func (s *Server) endpoints() []route {
 		at("PUT /v1/functions/{function}", adminOnly, s.atRegional(s.deploy)),
 		at("POST /v1/functions/{function}/rollback", adminOnly, s.atRegional(s.rollBack)),
 		always("GET /v1/functions/{function}/logs", s.streamLogs),
+		at("GET /v1/functions/{function}/changes", adminOnly, s.atRegional(s.readFeed)),
 		at("GET /v1/modules/{hash}", adminOnly, s.module),
 
 		always("GET /v1/members", s.listMembers),

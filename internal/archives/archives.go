@@ -7,6 +7,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/node/state"
+	"tagalong/internal/service"
 )
 
 // What an archive holds, and what it says of its group's messages.
@@ -24,6 +25,11 @@ var UnknownReceipts = state.UnknownReceipts
 
 // Parse checks and decodes an export. Its Bytes are what an import takes.
 func Parse(archive []byte) (*Archive, error) { return state.ParseArchive(archive) }
+
+// EncodePatch checks some contents, and gives the patch that makes them a group's at a version.
+func EncodePatch(c *service.Contents, ifVersion uint64) ([]byte, error) {
+	return state.EncodePatch(c, ifVersion)
+}
 
 // Describe checks an export, and describes it.
 func Describe(archive []byte) (Info, error) {

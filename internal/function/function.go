@@ -45,6 +45,8 @@ type Manifest struct {
 	Methods map[string]Method `json:"methods"`
 	// LocalWrites lets a causal site that is cut off acknowledge writes that only its own disk holds.
 	LocalWrites bool `json:"local_writes,omitempty"`
+	// Feed has the platform report every committed write.
+	Feed bool `json:"feed,omitempty"`
 	// Deadline is how soon a player should have an answer. Zero means call.DefaultDeadline.
 	Deadline time.Duration `json:"deadline_ns,omitempty"`
 }

@@ -137,10 +137,20 @@ func (n *Node) DeployVersion(next function.Deployment, done func(function.Deploy
 		return
 	}
 	next.Manifest.Level = max(next.Manifest.Level, call.Strict)
+	n.openFeed(&next, func(err *call.Error) {
+		if err != nil {
+			done(function.Deployment{}, err)
+		} else {
+			n.deploy(next, done)
+		}
+	})
+}
+
+func (n *Node) deploy(next function.Deployment, done func(function.Deployment, *call.Error)) {
 	n.catalog.Deploy(next, nil, func(deployed function.Deployment, err *call.Error) {
 		if err != nil && err.Code == call.Conflict {
 			n.catalog.Refresh(func(*call.Error) {
-				if next.Version != 0 && next.Version <= uint64(len(n.catalog.Versions(name))) {
+				if next.Version != 0 && next.Version <= uint64(len(n.catalog.Versions(next.Name))) {
 					done(deployed, err)
 				} else {
 					n.changeLevel(next, err, done)

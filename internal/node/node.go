@@ -13,6 +13,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/catalog"
 	"tagalong/internal/node/directory"
+	"tagalong/internal/node/groups/feed"
 	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/lane"
 	"tagalong/internal/node/locate"
@@ -93,6 +94,7 @@ func (n *Node) openLane(view shared.View, prefetcher env.Prefetcher) {
 		Planner: n.planner, Places: places{n}, Prefetcher: prefetcher,
 		Natives: map[string]invoke.Native{
 			directory.Root.Public().Function: n.catalog.RootFunction(), directory.ShardFunction: directory.Admit(n.catalog.Admit).Run, blobFunction: runBlob,
+			feed.Function: feed.Kept.Run,
 		},
 	}, n.config.laneLimits())
 	m := n.mesh

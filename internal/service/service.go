@@ -14,6 +14,7 @@ import (
 type Node interface {
 	Failures
 	Bulk
+	Changes
 	Restores
 	Times
 

@@ -256,8 +256,8 @@ func (r *Replica) setConfig(seats, next []state.SeatID) {
 	header := r.Header
 	header.Config = state.Config{Number: header.Config.Number + 1, Seats: seats, Next: next}
 	for _, seat := range r.Header.Config.Voters() {
-		if !header.Config.Has(seat) && !r.table.Retired(seat) && !slices.Contains(header.Former, seat.Node) {
-			header.Former = append(slices.Clip(header.Former), seat.Node)
+		if !header.Config.Has(seat) && !r.table.Retired(seat) && !slices.Contains(header.FormerNodes(), seat.Node) {
+			header.Former = new(append(slices.Clip(header.FormerNodes()), seat.Node))
 		}
 	}
 	r.Write(header, nil, nil)

@@ -165,7 +165,7 @@ func (t *Table) onPoll(from frames.Sender, p *poll) {
 		// A learner can't win, so no candidate might ever reach its stamp. If it was once a voter, the directory tells what it would:
 		// a dropped voter is among the former ones until then.
 		h := &seat.Header
-		unlisted := slices.Contains(h.Former, t.Self) && !mutant.On("dropped voter passes for a learner")
+		unlisted := slices.Contains(h.FormerNodes(), t.Self) && !mutant.On("dropped voter passes for a learner")
 		learner := h.Exists() && !h.Config.Has(seat.ID) && !unlisted && !mutant.On("learner's stamp is a floor")
 		if reply.Promised = seat.Promised; !learner {
 			reply.Verdict, reply.Stamp = holds, h.Stamp

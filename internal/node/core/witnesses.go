@@ -14,11 +14,11 @@ import (
 
 // witnesses gives a header's config, with any voters that it has lately dropped among the seats.
 func witnesses(h *state.Header) *state.Config {
-	if len(h.Former) == 0 || mutant.On("dropped voter isn't asked") {
+	if h.Former == nil || mutant.On("dropped voter isn't asked") {
 		return &h.Config
 	}
 	all := &state.Config{Number: h.Config.Number, Seats: slices.Clone(h.Config.Seats), Next: h.Config.Next}
-	for _, node := range h.Former {
+	for _, node := range h.FormerNodes() {
 		all.Seats = append(all.Seats, state.SeatID{Node: node, Incarnation: rollback.AnyDisk})
 	}
 	return all

@@ -58,7 +58,7 @@ func (s *Server) delete(g *group, c *route.Call) {
 		return
 	}
 	d := g.Draft()
-	d.Header.Deleted, d.Header.Wake = true, 0
+	d.Header.Deleted, d.Header.Wake, d.Cause.Method = true, 0, state.DeleteMethod
 	s.write(g, d, nil)
 	s.Moves.TellSites(g.Replica, parts.RouteOf(g.Replica))
 	c.Tainted = true

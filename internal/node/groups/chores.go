@@ -172,7 +172,7 @@ func (s *Server) runDue(g *group) {
 	}
 	now, d := s.Health.Time().UnixMilli(), g.Draft()
 	timers := d.Expire(now)
-	if d.Header.Bytes != g.Header.Bytes {
+	if d.Cause.Method = state.ExpireMethod; d.Header.Bytes != g.Header.Bytes {
 		d.Header.Version++
 	}
 	s.write(g, d, promptly)

@@ -7,6 +7,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/catalog"
 	"tagalong/internal/node/directory"
+	"tagalong/internal/node/groups/feed"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/service"
@@ -44,6 +45,8 @@ func (s *Server) edgeMayAsk(c *route.Call) bool {
 		return c.Op == route.Touch || mutant.On("an edge sends the root a letter")
 	case c.Group == directory.Root:
 		return catalog.EdgeMayAsk(c.Edge, c.Method, c.Argument)
+	case c.Group.Public().Function == feed.Function:
+		return feed.EdgeMayAsk(c.Method)
 	case directory.Parent(c.Group) == directory.Root:
 		return directory.EdgeMayAsk(c.Group, c.Method, c.Argument)
 	}

@@ -153,7 +153,7 @@ func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome func
 		g.migrating, g.closing = migrating{}, closing{}
 	}
 	d.Header.Version++
-	d.Header.FunctionVersion = job.Version
+	d.Header.FunctionVersion, d.Cause = job.Version, state.Cause{Method: job.Method, Caller: c.Caller}
 	if c.Op == route.Deliver {
 		s.commitLetter(g, c, d)
 		return

@@ -28,7 +28,7 @@ type merge struct {
 func (s *Server) beginMerge(g *group, id uint64) (m merge, open bool) {
 	m = merge{Draft: g.Draft(), now: s.Health.Time().UnixMilli()}
 	m.stream, open = state.StreamByID(m.Draft, id)
-	m.began = m.stream.Position
+	m.began, m.KeepsSteps = m.stream.Position, s.feeder.Feeds(g.Replica)
 	return m, open
 }
 
@@ -132,7 +132,7 @@ func (s *Server) mergeRerun(g *group, m *merge, w *state.Write, job *invoke.Job,
 
 // asRun gives a site's write as this node has just run it.
 func (s *Server) asRun(g *group, w *state.Write, job *invoke.Job, outcome *function.Outcome) *state.Write {
-	return &state.Write{ID: w.ID, Effects: outcome.Effects, Record: state.Record{
+	return &state.Write{ID: w.ID, Effects: outcome.Effects, Run: state.Run{Method: w.Run.Method, Caller: w.Run.Caller}, Record: state.Record{
 		Digest: w.Record.Digest, Player: w.Record.Player, Node: s.Self, Epoch: g.Header.Epoch, FunctionVersion: job.Version, Result: outcome.Result,
 	}}
 }

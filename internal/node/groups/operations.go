@@ -27,6 +27,7 @@ func init() {
 		route.Delete:    (*Server).delete,
 		route.Export:    withBody((*Server).export),
 		route.Import:    (*Server).importArchive,
+		route.Patch:     withBody((*Server).patch),
 		route.Hold:      withBody((*Server).holdLetters),
 		route.Recall:    withBody((*Server).recall),
 		route.Review:    (*Server).review,

@@ -28,7 +28,7 @@ func (s *Server) publish(g *group, done func(ok bool)) {
 		g.Pins--
 		done(ok)
 	}
-	s.whenCommitted(g, mutant.On("publish an uncommitted config"), func(ok bool) {
+	s.whenPublishable(g, header.Deleted, func(ok bool) {
 		if !ok {
 			finish(false)
 			return
@@ -49,6 +49,17 @@ func (s *Server) publish(g *group, done func(ok bool)) {
 	})
 }
 
+// whenPublishable is whenCommitted, but a deleted group's changes must also have reached its feed, since its seats then go.
+func (s *Server) whenPublishable(g *group, deleted bool, done func(ok bool)) {
+	s.whenCommitted(g, mutant.On("publish an uncommitted config"), func(ok bool) {
+		if ok && deleted {
+			s.feeder.Drain(g.Replica, done)
+		} else {
+			done(ok)
+		}
+	})
+}
+
 // whenCommitted tells done once the group's present state has committed, or may not. Only a mutant is hasty.
 func (s *Server) whenCommitted(g *group, hasty bool, done func(ok bool)) {
 	if hasty {
@@ -60,10 +71,10 @@ func (s *Server) whenCommitted(g *group, hasty bool, done func(ok bool)) {
 
 func (s *Server) published(g *group, header *state.Header, entry *directory.Entry) {
 	if header.Deleted {
-		s.Table.Release(g.Group, entry.Config, append(state.Nodes(header.Config.Voters()), header.Former...))
+		s.Table.Release(g.Group, entry.Config, append(state.Nodes(header.Config.Voters()), header.FormerNodes()...))
 		return
 	}
-	s.Table.Release(g.Group, entry.Config, header.Former)
+	s.Table.Release(g.Group, entry.Config, header.FormerNodes())
 	if !g.Owns() {
 		return
 	}

@@ -193,6 +193,7 @@ func (s *Server) RoleChanged(r *core.Replica) {
 	s.resumeWatches(g)
 	if r.Owns() {
 		s.Router.Learn(r.Group, parts.RouteOf(r))
+		s.feeder.Inherit(r)
 		if s.Moves.Won(&g.moves) {
 			s.greetSites(g)
 		}

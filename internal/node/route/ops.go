@@ -31,12 +31,13 @@ const (
 
 	DeliverBatch Op = 17 // some Letters
 	Request      Op = 18 // an Errand, for the node of a shard's owner
+	Patch        Op = 20 // a state.Patch
 )
 
 // ForOperators reports whether only an operator may ask for the op.
 func (op Op) ForOperators() bool {
 	switch op {
-	case Move, Delete, Export, Import, Hold, Review:
+	case Move, Delete, Export, Import, Hold, Review, Patch:
 		return true
 	default:
 		return false

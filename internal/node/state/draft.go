@@ -4,7 +4,12 @@ import "tagalong/internal/wire"
 
 // Draft is a state plus changes that have not been made yet.
 type Draft struct {
-	Header  Header
+	Header Header
+	Cause  Cause
+	// KeepsSteps has a draft that does nothing but merge sites' writes list each in Steps.
+	KeepsSteps bool
+	Steps      []Step
+
 	base    Keys
 	began   uint64 // the base's Version
 	changes changeSet
@@ -19,6 +24,7 @@ func NewDraft(header Header, base Keys) *Draft {
 // Reset starts again from a state.
 func (d *Draft) Reset(header *Header, base Keys) {
 	d.Header, d.base, d.began, d.changes = *header, base, header.Version, changeSet{}
+	d.Cause, d.KeepsSteps, d.Steps = Cause{}, false, nil
 }
 
 // Fork gives an independent draft with the same changes, over another reader of the same state.

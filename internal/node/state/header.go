@@ -16,8 +16,8 @@ type Header struct {
 	Checksum Checksum // of the keys
 
 	Config    Config
-	Published uint64      // the highest config number that the directory is known to hold
-	Former    []member.ID // nodes that lost their seats since then
+	Published uint64       // the highest config number that the directory is known to hold
+	Former    *[]member.ID // nodes that lost their seats since then, or nil. They are rare, and a slice would fill each replica's memory
 
 	Born      uint64 // random: tells this group from one of the same name in another cluster
 	Level     call.Level
@@ -39,6 +39,7 @@ type Header struct {
 	Time            int64 // the latest that a call has observed, or that work was planned from; see Now
 
 	Requests Requests
+	Backlog  Backlog // of changes, for its function's feed
 }
 
 // Code implements wire.Value.
@@ -58,11 +59,17 @@ func (h *Header) CodeUnder(c *wire.Coder, named *Ballot) {
 func (h *Header) codeAfterStamps(c *wire.Coder) {
 	h.Config.Code(c)
 	wire.Uint(c, &h.Published)
-	wire.Each(c, &h.Former, wire.Fixed32)
+	h.codeFormer(c)
 	wire.Fixed64(c, &h.Born)
 	wire.Uint(c, &h.Level)
 	minted, summed, timed, bulky := h.Requests.MintedHorizon != 0, h.Checksum != NoChecksum, h.Time != 0, h.Requests.Blocks != 0
-	wire.Flags(c, &h.Deleted, &h.Busy, &minted, &h.Importing, &summed, &h.Restored, &h.Failing, &h.Postponed, &timed, &bulky, &h.Unwritten)
+	fed := h.Backlog != Backlog{}
+	wire.Flags(c, &h.Deleted, &h.Busy, &minted, &h.Importing, &summed, &h.Restored, &h.Failing, &h.Postponed, &timed, &bulky, &h.Unwritten, &fed)
+	if fed {
+		h.Backlog.Code(c)
+	} else {
+		h.Backlog = Backlog{}
+	}
 	if bulky {
 		wire.Uint(c, &h.Requests.Blocks)
 	} else {
@@ -92,6 +99,29 @@ func (h *Header) codeAfterStamps(c *wire.Coder) {
 	h.Requests.Code(c)
 }
 
+func (h *Header) codeFormer(c *wire.Coder) {
+	var nodes []member.ID
+	if !c.Reads() {
+		nodes = h.FormerNodes()
+	}
+	for i := range wire.Length(c, &nodes, 4) {
+		wire.Fixed32(c, &nodes[i])
+	}
+	if c.Reads() {
+		if h.Former = nil; len(nodes) > 0 {
+			h.Former = new(nodes)
+		}
+	}
+}
+
+// FormerNodes lists those of Former.
+func (h *Header) FormerNodes() []member.ID {
+	if h.Former == nil {
+		return nil
+	}
+	return *h.Former
+}
+
 // Exists is false of a seat that has yet to receive any state.
 func (h *Header) Exists() bool { return h.Config.Number > 0 }
 
@@ -99,7 +129,7 @@ func (h *Header) Exists() bool { return h.Config.Number > 0 }
 func (h *Header) Settled() bool { return h.Exists() && h.Published == h.Config.Number }
 
 // SnapshotBytes is about how much a copy of the whole state takes.
-func (h *Header) SnapshotBytes() int64 { return h.Bytes + h.Requests.bytes() }
+func (h *Header) SnapshotBytes() int64 { return h.Bytes + h.Requests.bytes() + int64(h.Backlog.Bytes) }
 
 // WakeBy brings Wake forward to at, if it is later.
 func (h *Header) WakeBy(at int64) {

@@ -98,6 +98,7 @@ func (d *Draft) dropStaged() {
 
 // Install does one write's worth of an import, and ends Header.Importing after the last.
 func (d *Draft) Install(now int64) {
+	d.Cause.Method = ImportMethod
 	var progress importProgress
 	load(d, importKey, &progress)
 	if progress.ClearFrom = d.clear(progress.ClearFrom, progress.Exact); progress.ClearFrom == EndOfKeys && !d.installPart(now) {

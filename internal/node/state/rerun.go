@@ -86,6 +86,7 @@ func (d *Draft) MergeRerun(s *Stream, w, rerun *Write, now int64) {
 func (d *Draft) MergeRefusal(s *Stream, w *Write, cause string, now int64) *Failure {
 	d.Header.Version++ // the site's view changes
 	d.noteHidden(w.Effects, d.Header.Version)
+	d.endStep(&Write{Record: Record{FunctionVersion: d.Header.FunctionVersion}})
 	s.Pass(w, false)
 	return d.Keep(s.ID, s.Nonce, w, cause, now)
 }

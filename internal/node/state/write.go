@@ -118,6 +118,7 @@ func (d *Draft) Merge(w *Write, now int64) (applied bool) {
 		d.unkeepApplied(w.ID, &record)
 	}
 	d.Header.FunctionVersion = max(d.Header.FunctionVersion, w.Record.FunctionVersion)
+	d.endStep(w)
 	return true
 }
 

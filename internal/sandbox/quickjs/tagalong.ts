@@ -61,6 +61,8 @@ export interface Definition {
   deadlineMs?: number;
   /** Lets a causal site that is cut off take writes, which then rest on its one disk until it is back. */
   localWrites?: boolean;
+  /** Has the platform report every committed write, for `tagalong changes` and other readers. */
+  feed?: boolean;
   methods: Record<string, Method>;
   /** Runs on a group before its first call under another version of the function. */
   migrate?(call: Call, versions: { from: number; to: number }): void;
@@ -82,7 +84,7 @@ export function write<Argument>(players: Access, handle: (call: Call, argument: 
 /** Declares a function. */
 export function define(name: string, definition: Definition): void {
   if (functions.has(name)) throw new Error(`function ${name} is defined twice`);
-  const settings = ["consistency", "boundMs", "deadlineMs", "localWrites", "methods", "migrate"];
+  const settings = ["consistency", "boundMs", "deadlineMs", "localWrites", "feed", "methods", "migrate"];
   const stray = Object.keys(definition).find((key) => !settings.includes(key));
   if (stray) throw new Error(`function ${name} has the unknown setting ${stray}: use ${settings.join(", ")}`);
   if ("migrate" in definition && typeof definition.migrate !== "function") throw new Error(`${name}'s migrate must be a function`);
@@ -431,6 +433,7 @@ platform.__tagalong_manifest = () => {
       bound_ns: Math.round((definition.boundMs ?? 0) * 1e6),
       deadline_ns: Math.round((definition.deadlineMs ?? 0) * 1e6),
       local_writes: definition.localWrites,
+      feed: definition.feed,
       methods: Object.fromEntries([...methods].map(declare)),
     },
   ]);

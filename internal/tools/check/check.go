@@ -94,10 +94,18 @@ func (c *circumstances) judge(ctx context.Context, records []history.Record, opt
 			g := named(record.Op.Group)
 			g.ops = append(g.ops, record.Op)
 		}
+		if record.Change != nil {
+			g := named(record.Change.Name())
+			g.changes = append(g.changes, record.Change)
+		}
+		if record.Dump != nil {
+			g := named(record.Dump.Name)
+			g.dumps = append(g.dumps, record.Dump)
+		}
 	}
 	var report Report
 	for _, g := range groups {
-		if len(g.ops) > 0 {
+		if len(g.ops)+len(g.changes)+len(g.dumps) > 0 {
 			began := time.Now()
 			limited, cancel := context.WithTimeout(ctx, g.readingTime()+c.patience(cmp.Or(options.GroupTimeout, DefaultGroupTimeout), len(g.ops)))
 			if !g.judge(limited, &report) {
@@ -115,6 +123,8 @@ type group struct {
 	history.Group
 	sample   sample
 	ops      []*history.Op
+	changes  []*history.Change // as they were read
+	dumps    []*history.Dump
 	initial  map[key]cell
 	listings listings
 	room     int  // see Options
@@ -142,6 +152,9 @@ func (g *group) judge(ctx context.Context, report *Report) (passed bool) {
 	}
 	if found == nil {
 		found = g.consistent(ctx, requests)
+	}
+	if found == nil {
+		found = g.fed(requests)
 	}
 	if found != nil {
 		found.Group = strings.Clone(g.Name)

@@ -97,6 +97,10 @@ func deal(ctx context.Context, paths []string, buckets []*bucket) (*circumstance
 					name = []byte(record.Op.Group)
 				case record.Group != nil:
 					name = []byte(record.Group.Name)
+				case record.Change != nil:
+					name = []byte(record.Change.Name())
+				case record.Dump != nil:
+					name = []byte(record.Dump.Name)
 				default:
 					world.note(record)
 					return nil

@@ -28,6 +28,7 @@ const (
 	AppliedNo    Rule = "applied_no"
 	ValidRequest Rule = "valid_request"
 	WellFormed   Rule = "well_formed"
+	Feed         Rule = "feed"
 	// The last two are no broken promise, but no pass either.
 	Answered  Rule = "answered"
 	Undecided Rule = "undecided"

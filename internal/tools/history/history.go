@@ -22,6 +22,8 @@ type Record struct {
 	Group    *Group    `json:"group,omitempty"`
 	Op       *Op       `json:"op,omitempty"`
 	DiskLoss *DiskLoss `json:"disk_loss,omitempty"`
+	Change   *Change   `json:"change,omitempty"`
+	Dump     *Dump     `json:"dump,omitempty"`
 }
 
 // Time counts nanoseconds on a clock that never steps, from an origin that all merged histories share.

@@ -35,7 +35,7 @@ func TestAMoveAfterTwoBootsNeedsNoDirectory(t *testing.T) {
 func (s *stage) endMoveAtTwoSeats() (lift func()) {
 	ended := func(m *machine) bool {
 		seat := m.disk.seatOf(s.g.Group)
-		return seat != nil && len(seat.Header.Former) > 0 && !seat.Header.Config.Joint()
+		return seat != nil && len(seat.Header.FormerNodes()) > 0 && !seat.Header.Config.Joint()
 	}
 	lift = s.once(s.sever(&cut{blocks: func(from, to *machine) bool { return from == s.c && to != s.d && ended(s.c) }}))
 	s.seat(s.g, s.c, s.d, s.b)

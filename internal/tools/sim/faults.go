@@ -363,7 +363,7 @@ func (n *nemesis) remove(m *machine) func() {
 
 func (n *nemesis) deploy(*machine) func() {
 	n.release++
-	n.anywhere("deploy", deployment(pick(n.rand, n.groups...).Function, n.release%3))
+	n.anywhere("deploy", n.deployment(pick(n.rand, n.groups...).Function, n.release%3))
 	return nil
 }
 

@@ -27,6 +27,7 @@ type plan struct {
 	maxSteps    uint64
 	keepsMemory bool // a crash ends only the process, unless the power is cut
 	trustsDisks bool // as the operator says of all nodes, from their next start
+	fed         bool // every function has a feed
 	twoBadDisks bool // at a time, and not one
 	blind       bool // nodes ignore sightings, which would hide a fault in the rules for one old disk
 

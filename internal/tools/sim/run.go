@@ -46,7 +46,9 @@ const (
 func Run(seed uint64, trace io.Writer) Result {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	p := drawPlan(rng)
-	if seed >= TrustedDisksFrom {
+	if seed >= FedFrom {
+		p = p.withFeeds()
+	} else if seed >= TrustedDisksFrom {
 		p = p.withTrustedDisks()
 	} else if seed >= TwoDisksFrom {
 		p = p.withTwoBadDisks(rng)
@@ -69,6 +71,11 @@ func Run(seed uint64, trace io.Writer) Result {
 		if w.twoBadDisks {
 			w.seatOnFive()
 		}
+		var feeds *follower
+		if w.fed {
+			feeds = w.follow()
+			feeds.meddle()
+		}
 		checkTime := w.watchTime()
 		w.nemesis.begin(w)
 		for range w.players {
@@ -81,7 +88,9 @@ func Run(seed uint64, trace io.Writer) Result {
 			w.serveThrough(name, pick(rng, w.machines...))
 		}
 		w.conclude()
-		if seed%lotteryEvery == 0 {
+		if w.fed {
+			feeds.catchUp()
+		} else if seed%lotteryEvery == 0 {
 			w.playLottery(pick(rng, w.machines...), pick(rng, w.machines...))
 		}
 	})
@@ -121,10 +130,14 @@ func (w *world) found() {
 const carefulRelease = 3
 
 func deployment(name string, release int) func(*node.Node, func(*call.Error)) {
+	return new(plan).deployment(name, release)
+}
+
+func (p *plan) deployment(name string, release int) func(*node.Node, func(*call.Error)) {
 	return func(at *node.Node, done func(*call.Error)) {
 		code := function.Code{Module: "release" + strconv.Itoa(release), Export: exportOf(name, release)}
 		manifest := functions[code.Export].manifest()
-		manifest.LocalWrites = release != carefulRelease && release != frozenRelease
+		manifest.LocalWrites, manifest.Feed = release != carefulRelease && release != frozenRelease, p.fed
 		at.Deploy(name, code, manifest, func(_ function.Deployment, err *call.Error) { done(err) })
 	}
 }
@@ -152,7 +165,7 @@ func (w *world) addGroup(function string, level call.Level) *group {
 // addGroupAt is addGroup for a function that begins with the given release. The name is minted if that is wanted and the level allows.
 func (w *world) addGroupAt(release int, minted bool, function string, level call.Level) *group {
 	if len(w.groupsOf(function)) == 0 {
-		w.demand("deploy", deployment(function, release))
+		w.demand("deploy", w.deployment(function, release))
 	}
 	name := "g" + strconv.Itoa(len(w.groups))
 	if minted && level == functions[function].level {

@@ -66,7 +66,7 @@ var _ = tell(
 			s.drop(s.owner, anyone, wire.Call, wire.Consultation)
 			s.putAtOwner()
 			s.seat(s.g, s.owner, far[0], far[1])
-			s.within(3*time.Second, func() bool { return len(s.owner.disk.seatOf(s.g.Group).Header.Former) > 0 })
+			s.within(3*time.Second, func() bool { return len(s.owner.disk.seatOf(s.g.Group).Header.FormerNodes()) > 0 })
 			s.pass(200 * ms)
 			s.drop(s.d, s.owner, wire.Ack)
 			s.seat(s.g, s.owner, far[0], s.d)

@@ -1,0 +1,20 @@
+package apitest
+
+import (
+	"tagalong/internal/call"
+	"tagalong/internal/service"
+)
+
+// ReadFeed implements service.Changes, with one change on every page.
+func (n inner) ReadFeed(_ string, q service.FeedQuery, done func(func() service.ChangePage, *call.Error)) {
+	keys := []service.Key{{Key: "text", Value: new(service.Text("\xff"))}, {Key: "n", Count: new(int64(1)), Expires: n.Time()}, {Key: "gone", Deleted: true}}
+	change := service.Change{Group: "g", Version: 1, Time: n.Time(), Method: "put", Caller: "admin", FunctionVersion: 1, Keys: keys}
+	done(func() service.ChangePage {
+		return service.ChangePage{Changes: []service.Change{change}, Cursor: q.Cursor + "+"}
+	}, nil)
+}
+
+// Patch implements service.Changes.
+func (n inner) Patch(group call.Group, _ []byte, done func(service.Patched, *call.Error)) {
+	done(service.Patched{Version: 2, Set: 1}, n.find(group))
+}

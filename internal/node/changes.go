@@ -1,0 +1,60 @@
+package node
+
+import (
+	"encoding/json"
+	"slices"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/node/groups/feed"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+	"tagalong/internal/service"
+	"tagalong/internal/version"
+)
+
+// needsSecond refuses what a node of an earlier release would not understand.
+func (n *Node) needsSecond(what string) *call.Error {
+	if at := n.mesh.Links.Version; at < version.Second {
+		return call.Errorf(call.Conflict, "%s needs cluster version %d, and this cluster is at %d: see `tagalong upgrade`", what, version.Second, at)
+	}
+	return nil
+}
+
+// openFeed comes before a deploy, so that a function which feeds always has its shards.
+func (n *Node) openFeed(next *function.Deployment, done func(*call.Error)) {
+	if !next.Manifest.Feed || slices.ContainsFunc(n.catalog.Versions(next.Name), func(d function.Deployment) bool { return d.Manifest.Feed }) {
+		done(nil)
+	} else if err := n.needsSecond("a feed"); err != nil {
+		done(err)
+	} else {
+		feed.Send(n.lane.Send).Create(next.Name, done)
+	}
+}
+
+// ReadFeed implements service.Changes.
+func (n *Node) ReadFeed(function string, q service.FeedQuery, done func(func() service.ChangePage, *call.Error)) {
+	n.lane.Invoker.Resolve(call.Group{Function: function, Name: function}, "", call.Caller{}, call.DefaultTimeout, func(err *call.Error) {
+		if err != nil {
+			done(nil, err)
+		} else {
+			feed.Send(n.lane.Send).Read(function, q, done)
+		}
+	})
+}
+
+// Patch implements service.Changes.
+func (n *Node) Patch(group call.Group, patch []byte, done func(service.Patched, *call.Error)) {
+	if err := n.needsSecond("a patch"); err != nil {
+		done(service.Patched{}, err)
+		return
+	}
+	c := &route.Call{Op: route.Patch, Argument: patch, ID: state.NewRequestID(n.Time().UnixMilli(), n.mesh.Rand)}
+	n.manage(group, c, route.Options{Timeout: adminTimeout, Writes: true}, func(a *route.Answer) {
+		var patched service.Patched
+		if a.Err == nil && json.Unmarshal(a.Result, &patched) != nil {
+			a.Err = &call.Error{Code: call.Timeout, Detail: "the owner's answer was unreadable", MaybeApplied: true}
+		}
+		done(patched, a.Err)
+	})
+}

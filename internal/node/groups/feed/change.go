@@ -1,0 +1,116 @@
+package feed
+
+import (
+	"tagalong/guest/entry"
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/node/state"
+	"tagalong/internal/service"
+	"tagalong/internal/wire"
+)
+
+// head begins an encoded change. Its keys follow, to the end.
+type head struct {
+	Version, FunctionVersion uint64
+	Time                     int64
+	state.Cause
+	Gap, Reset, Partial bool
+}
+
+func (h *head) Code(c *wire.Coder) {
+	wire.Uint(c, &h.Version)
+	wire.Uint(c, &h.FunctionVersion)
+	wire.Int(c, &h.Time)
+	wire.String(c, &h.Method)
+	wire.Uint(c, &h.Caller.Kind)
+	wire.String(c, &h.Caller.ID)
+	wire.Flags(c, &h.Gap, &h.Reset, &h.Partial)
+}
+
+type key struct {
+	name string
+	entry.Entry
+	deleted bool
+}
+
+func (k *key) Code(c *wire.Coder) {
+	wire.String(c, &k.name)
+	if wire.Flags(c, &k.deleted); !k.deleted {
+		wire.Uint(c, &k.Kind)
+		wire.Int(c, &k.Expires)
+		wire.Bytes(c, &k.Bytes)
+	}
+}
+
+// keyOf gives the function's key that a write has changed, if it is one.
+func keyOf(ch state.Change) (k key, ok bool) {
+	if k.name, ok = ch.ValueKey(); ok {
+		k.Entry, k.deleted = state.EntryOf(ch.Value, !ch.Deleted), ch.Deleted
+	}
+	return k, ok
+}
+
+// item is one of a batch's changes. Its group is named without the function.
+type item struct {
+	group  string
+	change []byte
+}
+
+func (it *item) Code(c *wire.Coder) {
+	wire.String(c, &it.group)
+	wire.Bytes(c, &it.change)
+}
+
+// appendChanges decodes a batch. A shard takes an edge's batch unread, so it may be malformed.
+func appendChanges(changes []service.Change, batch []byte) (_ []service.Change, sound bool) {
+	c := wire.Reading(batch)
+	for !c.AtEnd() {
+		var it item
+		it.Code(&c)
+		change, ok := it.show()
+		if !ok {
+			return changes, false
+		}
+		changes = append(changes, change)
+	}
+	return changes, c.ReadAll()
+}
+
+func (it *item) show() (_ service.Change, sound bool) {
+	var h head
+	c := wire.Reading(it.change)
+	h.Code(&c)
+	shown := service.Change{
+		Group: it.group, Version: h.Version, Time: state.ShowTime(h.Time), Method: h.Method, Caller: showCaller(h.Cause),
+		FunctionVersion: h.FunctionVersion, Keys: []service.Key{}, Gap: h.Gap, Reset: h.Reset, Partial: h.Partial,
+	}
+	for !c.AtEnd() {
+		var k key
+		switch k.Code(&c); {
+		case k.deleted:
+			shown.Keys = append(shown.Keys, service.Key{Key: service.Text(k.name), Deleted: true})
+		case k.Kind != entry.Plain && len(k.Bytes) != 8:
+			return shown, false
+		default:
+			shown.Keys = append(shown.Keys, state.ShowKey(k.name, k.Entry))
+		}
+	}
+	return shown, c.ReadAll()
+}
+
+func showCaller(c state.Cause) string {
+	switch c.Method {
+	case "", state.CopyMethod, state.ExpireMethod, function.MigrateMethod:
+		return ""
+	}
+	switch c.Caller.Kind {
+	case call.Player:
+		return "player:" + c.Caller.ID
+	case call.FromGroup:
+		return "group:" + c.Caller.ID
+	case call.FromTimer:
+		return "timer:" + c.Caller.ID
+	default:
+		return "admin"
+	}
+}

@@ -1,0 +1,86 @@
+// Package feed reports the committed writes of the functions that ask for it.
+//
+// A write adds its change to its group's backlog, in the same commit (record.go). The owner ships committed changes, those of
+// many groups at once (ship.go), to the function's shards: system groups that each keep a log (shard.go), which readers page through (read.go).
+// See journal/change-feed.md.
+package feed
+
+import (
+	"maps"
+	"time"
+
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/groups/parts"
+	"tagalong/internal/node/state"
+	"tagalong/internal/service"
+	"tagalong/internal/version"
+)
+
+// Feeder serves the groups that one lane owns.
+type Feeder struct {
+	*parts.Node
+	owner Owner
+
+	groups         map[state.Group]*group
+	queues         map[string]*[service.FeedShards]queue // by function
+	occupied       []*queue
+	shipAt, tidyAt time.Duration
+	scratch        []byte
+}
+
+// Owner is the way to change a group.
+type Owner interface {
+	// Change makes a draft the group's next state, by way of Record. Done may be nil.
+	Change(r *core.Replica, d *state.Draft, done func(ok bool))
+	// WhenIdle does work as soon as no slow write is running.
+	WhenIdle(r *core.Replica, work func())
+}
+
+// group is what a Feeder remembers of one that has lately had a backlog. To lose it only repeats changes.
+// It outlasts the replica's eviction, or a node that is short of memory would never learn what it may ship, or drop.
+type group struct {
+	name  state.Group
+	born  uint64
+	queue *queue
+	// Versions up to which the changes have committed, the shard has them, and the backlog lacks them.
+	committed, shipped, dropped uint64
+	waiting                     bool          // in its queue
+	sleepAt, usedAt             time.Duration // when its wake is next put off, and when it was last looked up
+}
+
+// New makes a feeder.
+func New(node *parts.Node, owner Owner) *Feeder {
+	return &Feeder{Node: node, owner: owner, groups: map[state.Group]*group{}, queues: map[string]*[service.FeedShards]queue{}}
+}
+
+// Feeds reports whether a group's writes are to be reported.
+func (f *Feeder) Feeds(r *core.Replica) bool {
+	d := f.Catalog.Current(r.Group.Public().Function)
+	if d == nil || d.Version < r.Header.FunctionVersion { // the last writer knew better
+		return r.Header.Backlog.Whole
+	}
+	return d.Manifest.Feed && f.Links.Version() >= version.Second
+}
+
+func (f *Feeder) group(r *core.Replica) *group {
+	g := f.groups[r.Group]
+	if g == nil || g.born != r.Header.Born {
+		g = &group{name: r.Group, born: r.Header.Born, queue: f.queueOf(r.Group)}
+		f.groups[r.Group] = g
+	}
+	g.usedAt = f.Now()
+	return g
+}
+
+// Tick sends the batches that are due, and forgets the groups that have left or gone quiet.
+func (f *Feeder) Tick() {
+	now := f.Now()
+	if len(f.occupied) > 0 && now >= f.shipAt {
+		f.shipAt = now + shipEvery
+		f.shipAll()
+	}
+	if now >= f.tidyAt {
+		f.tidyAt = now + linger
+		maps.DeleteFunc(f.groups, func(_ state.Group, g *group) bool { return !g.waiting && now-g.usedAt > 2*linger })
+	}
+}

@@ -1,0 +1,151 @@
+package feed
+
+import (
+	"bytes"
+	"time"
+
+	"tagalong/guest/entry"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
+	"tagalong/internal/wire"
+)
+
+const (
+	// A group whose shard is out of reach keeps up to maxBacklog. Its writes then go unreported until half of that has left.
+	maxBacklog = 16 << 20
+	copyBytes  = 256 << 10 // of one part of a copy of a group's values
+	// Shipped changes are dropped by the group's next write. If none comes within linger, it wakes: to drop them, or because its owner has died with them.
+	linger = time.Minute
+)
+
+// Record adds to a draft, which is about to be written, the changes that report it.
+func (f *Feeder) Record(r *core.Replica, d *state.Draft) {
+	b, raised := &d.Header.Backlog, d.Header.Version != r.Header.Version
+	if !raised && d.Cause.Method == "" { // it changes no value, and may be one that must touch no key
+		return
+	}
+	feeds := f.Feeds(r)
+	if !feeds && *b == (state.Backlog{}) {
+		return
+	}
+	g, w := f.group(r), recording{f, d, f.Health.Time().UnixMilli()}
+	// The write that dropped some may have been lost, so a wake always looks.
+	if g.dropped < g.shipped || d.Cause.Method == state.ExpireMethod {
+		d.Dequeue(g.shipped)
+		g.dropped = g.shipped
+	}
+	switch {
+	case feeds && d.Header.Deleted:
+		d.Header.Version++
+		w.add(head{Version: d.Header.Version, FunctionVersion: d.Header.FunctionVersion, Cause: d.Cause, Gap: missed(&r.Header), Reset: true}, nil)
+	case feeds && hasRoom(b):
+		w.report(r)
+	case raised || d.Cause.Method == state.ImportMethod:
+		if feeds && b.Whole {
+			f.Log.Warn("a group's changes can't reach their feed, which will have a gap", "group", string(r.Group))
+		}
+		b.Whole = b.Whole && mutant.On("a gap in the feed goes unmarked")
+		d.SetCopyFrom("")
+	}
+	if b.Empty() {
+		return
+	}
+	if now := f.Now(); !d.Header.Deleted && (now >= g.sleepAt || d.Header.Wake == 0 || d.Header.Wake > w.now+linger.Milliseconds()) && !mutant.On("a backlog wakes no seat") {
+		g.sleepAt = now + linger/4
+		d.SleepUntil(w.now+linger.Milliseconds(), w.now)
+	}
+	g.wait()
+}
+
+// missed reports whether a group has had writes that its feed knows nothing of.
+func missed(h *state.Header) bool { return h.Version > 0 && !h.Backlog.Whole }
+
+func hasRoom(b *state.Backlog) bool { return b.Bytes < maxBacklog/2 || b.Whole && b.Bytes < maxBacklog }
+
+// recording is Record at work on one draft.
+type recording struct {
+	feeder *Feeder
+	*state.Draft
+	now int64
+}
+
+func (w recording) report(r *core.Replica) {
+	was, h := &r.Header, &w.Header
+	own := head{Version: h.Version, FunctionVersion: h.FunctionVersion, Cause: w.Cause}
+	if w.Cause.Method == state.ImportMethod {
+		if h.Backlog.Whole = !missed(was) || !h.Importing; !h.Importing {
+			own.Gap, own.Reset = missed(was), !mutant.On("an import only adds to the feed")
+			w.copyValues(own, w.Draft, "")
+		}
+		return
+	}
+	if h.Backlog.Whole = true; missed(was) {
+		w.copyValues(head{Version: was.Version, FunctionVersion: was.FunctionVersion, Cause: copying, Gap: true, Reset: true}, r.Keys(), "")
+	}
+	for _, step := range w.Steps {
+		w.add(head{Version: step.Version, FunctionVersion: step.FunctionVersion, Cause: step.Cause}, step.Values)
+	}
+	if h.Version != was.Version && !w.KeepsSteps {
+		w.add(own, w.Changes())
+	}
+	// Each further part of a copy takes a version, so that a reader can tell repeats by that alone. No call bears its cost.
+	if was.Backlog.Copying && h.Backlog.Bytes < maxBacklog/2 && (w.Cause == copying || w.Cause.Method == state.ExpireMethod) {
+		h.Version++
+		w.copyValues(head{Version: h.Version, FunctionVersion: h.FunctionVersion, Cause: copying}, w.Draft, state.CopyFrom(w.Draft))
+	}
+}
+
+var copying = state.Cause{Method: state.CopyMethod}
+
+// add reports the values among some changes.
+func (w recording) add(h head, changes []state.Change) {
+	c := wire.Writing(w.feeder.scratch[:0])
+	h.Time = w.now
+	h.Code(&c)
+	for _, ch := range changes {
+		if k, ok := keyOf(ch); ok {
+			k.Code(&c)
+		}
+	}
+	change := c.Written()
+	if len(change) <= copyBytes {
+		w.feeder.scratch, change = change, bytes.Clone(change)
+	}
+	w.Enqueue(change)
+}
+
+// copyValues reports a part of a state's values, and notes where the next begins.
+func (w recording) copyValues(h head, keys state.Keys, from string) {
+	values, next := wire.Writing(nil), ""
+	state.Values{Keys: keys}.Entries("", from, func(name []byte, e entry.Entry) bool {
+		if h.Partial = len(values.Written()) >= copyBytes; h.Partial {
+			next = string(name)
+		} else {
+			(&key{name: string(name), Entry: e}).Code(&values)
+		}
+		return !h.Partial
+	})
+	h.Time = w.now
+	w.Enqueue(append(wire.Encode(&h), values.Written()...))
+	w.SetCopyFrom(next)
+}
+
+func owesCopy(h *state.Header) bool {
+	return (missed(h) || h.Backlog.Copying) && !h.Deleted && !h.Importing
+}
+
+// goOn begins or continues the copy that a group owes its feed. If the owner can't write now, the group's wake does that.
+func (f *Feeder) goOn(name state.Group) {
+	r := f.Table.Get(name)
+	if r == nil {
+		return
+	}
+	f.owner.WhenIdle(r, func() {
+		if r.Owns() && r.QuorumInReach() && owesCopy(&r.Header) && f.Feeds(r) {
+			d := r.Draft()
+			d.Cause = copying
+			f.owner.Change(r, d, nil)
+		}
+	})
+}

@@ -1,0 +1,123 @@
+package feed
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"tagalong/guest/entry"
+	"tagalong/internal/function"
+	"tagalong/internal/node/state"
+	"tagalong/internal/wire"
+)
+
+type noKeys struct{}
+
+func (noKeys) Get(string) ([]byte, bool)                  { return nil, false }
+func (noKeys) Scan(_, _ string, _ func(_, _ []byte) bool) {}
+
+type testShard struct {
+	Retention
+	keys *state.Draft
+	now  time.Time
+}
+
+func newShard(r Retention, now time.Time) *testShard {
+	return &testShard{r, state.NewDraft(state.Header{}, noKeys{}), now}
+}
+
+func (s *testShard) run(method string, argument []byte) []byte {
+	outcome := s.Run(&function.Invocation{Method: method, Argument: argument, Now: s.now, State: state.Values{Keys: s.keys, Now: s.now.UnixMilli()}})
+	s.keys.Apply(outcome.Effects, s.now.UnixMilli())
+	return outcome.Result
+}
+
+func (s *testShard) read(from uint64) (x excerpt) {
+	wire.MustDecode(s.run(readMethod, binary.AppendUvarint(nil, from)), &x)
+	return x
+}
+
+var noon = time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC)
+
+func TestAReaderIsToldOfAGapJustWhenItHasMissedABatch(t *testing.T) {
+	gaps := 0
+	for seed := range uint64(200) {
+		rng, s := rand.New(rand.NewPCG(seed, 0)), newShard(Retention{Bytes: 2000, For: 24 * time.Hour}, noon)
+		var appended, seen, position uint64
+		for range 300 {
+			switch draw := rng.IntN(20); draw {
+			case 0:
+				s.now = s.now.Add(time.Duration(rng.IntN(30)) * time.Hour)
+			case 1:
+				x, first := s.read(position), appended+1
+				if len(x.Batches) > 0 {
+					first = binary.BigEndian.Uint64(x.Batches[0])
+				}
+				if x.Gap != (first != seen+1) || x.More || first+uint64(len(x.Batches)) != appended+1 {
+					t.Fatalf("seed %d: after batch %d of %d come %d from %d on, with gap %v and more %v", seed, seen, appended, len(x.Batches), first, x.Gap, x.More)
+				}
+				if seen, position = appended, x.Next; x.Gap {
+					gaps++
+				}
+			default:
+				appended++
+				s.run(appendMethod, append(binary.BigEndian.AppendUint64(nil, appended), make([]byte, rng.IntN(200))...))
+			}
+			if s.keys.Expire(s.now.UnixMilli()); s.keys.Header.Bytes > 3000 {
+				t.Fatalf("seed %d: the shard holds %d bytes", seed, s.keys.Header.Bytes)
+			}
+		}
+	}
+	if gaps == 0 {
+		t.Error("no reader fell behind")
+	}
+}
+
+func TestAnotherClustersPositionIsAGapAndSkipsNothing(t *testing.T) {
+	earlier, later := newShard(Kept, noon), newShard(Kept, noon.Add(time.Minute))
+	earlier.run(appendMethod, []byte("batch"))
+	if x := later.read(earlier.read(0).Next); !x.Gap || later.read(x.Next).Gap {
+		t.Errorf("an empty shard gives %+v", x)
+	}
+	later.run(appendMethod, []byte("batch"))
+	for _, x := range []excerpt{later.read(earlier.read(0).Next), earlier.read(later.read(0).Next)} {
+		if !x.Gap || len(x.Batches) != 1 {
+			t.Errorf("it gives %+v", x)
+		}
+	}
+}
+
+func TestALongLogComesInExcerpts(t *testing.T) {
+	s := newShard(Kept, noon)
+	for i := range 3 {
+		s.run(appendMethod, bytes.Repeat([]byte{byte(i)}, excerptBytes))
+	}
+	var x excerpt
+	for i := range 3 {
+		if x = s.read(x.Next); x.Gap || x.More != (i < 2) || len(x.Batches) != 1 || x.Batches[0][0] != byte(i) {
+			t.Fatalf("excerpt %d has %d batches, with gap %v and more %v", i, len(x.Batches), x.Gap, x.More)
+		}
+	}
+}
+
+func FuzzBatch(f *testing.F) {
+	change := wire.Append(wire.Encode(&head{Version: 1, Cause: copying}), &key{name: "n", Entry: entry.OfCount(3, 9)})
+	f.Add(wire.Encode(&item{"g", change}))
+	f.Add(wire.Encode(&item{"g", change[:len(change)-1]}))
+	f.Fuzz(func(t *testing.T, batch []byte) {
+		if changes, sound := appendChanges(nil, batch); sound && len(batch) > 0 && len(changes) == 0 {
+			t.Errorf("%q is dropped unmarked", batch)
+		}
+	})
+}
+
+func FuzzCursor(f *testing.F) {
+	f.Add((&cursor{1: 1 << 60}).text("f"))
+	f.Fuzz(func(t *testing.T, text string) {
+		if text != "" && new(cursor).parse("f", text) && new(cursor).parse("g", text) {
+			t.Errorf("%q is a cursor of two functions", text)
+		}
+	})
+}

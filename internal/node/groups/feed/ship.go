@@ -1,0 +1,189 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
+	"tagalong/internal/service"
+	"tagalong/internal/wire"
+)
+
+const (
+	// All of a lane's batches leave in one turn, so that they share frames and syncs.
+	shipEvery = 400 * time.Millisecond
+	// After a full batch the next leaves at once.
+	batchBytes, batchGroups = 512 << 10, 1024
+)
+
+// queue has the groups whose changes a lane has yet to bring to one shard.
+// One batch is under way at a time, and begins each group with the first change that the shard may lack: that keeps their order.
+type queue struct {
+	feeder             *Feeder
+	shard              state.Group
+	waiting            []*group
+	occupied, shipping bool
+	awaiting           []func() // the end of the next batch, which leaves at once
+}
+
+func (f *Feeder) queueOf(group state.Group) *queue {
+	function := group.Public().Function
+	queues := f.queues[function]
+	if queues == nil {
+		queues = new([service.FeedShards]queue)
+		for i := range queues {
+			queues[i] = queue{feeder: f, shard: Shard(function, i)}
+		}
+		f.queues[function] = queues
+	}
+	return &queues[ShardOf(group)]
+}
+
+func (g *group) wait() {
+	q := g.queue
+	if !g.waiting {
+		g.waiting, q.waiting = true, append(q.waiting, g)
+	}
+	if !q.occupied {
+		q.occupied, q.feeder.occupied = true, append(q.feeder.occupied, q)
+	}
+}
+
+// Inherit has a new owner ship the backlog that it finds.
+func (f *Feeder) Inherit(r *core.Replica) {
+	if !r.Header.Backlog.Empty() {
+		f.group(r).wait()
+	}
+}
+
+// Drain ships the backlog of a group whose delete has committed, and tells done whether its seats may go. The caller pins the replica.
+func (f *Feeder) Drain(r *core.Replica, done func(ok bool)) {
+	if f.drained(r) || mutant.On("a delete outruns the feed") {
+		done(true)
+		return
+	}
+	g := f.group(r)
+	g.wait()
+	g.queue.awaiting = append(g.queue.awaiting, func() { done(f.drained(r)) })
+	g.queue.ship()
+}
+
+func (f *Feeder) drained(r *core.Replica) bool {
+	drained := r.Header.Backlog.Empty()
+	r.Header.Backlog.Visit(r.Keys(), func(version uint64, _ []byte) bool {
+		drained = version <= f.group(r).shipped
+		return drained
+	})
+	return drained
+}
+
+func (f *Feeder) shipAll() {
+	turn.Visit(&f.occupied, func(q *queue) bool {
+		q.ship()
+		q.occupied = len(q.waiting) > 0
+		return q.occupied
+	})
+}
+
+// shipment is one group's part of a batch: all its changes up to a version.
+type shipment struct {
+	*group
+	through  uint64
+	more     bool // were left for a later batch
+	owesCopy bool
+}
+
+func (q *queue) ship() {
+	if q.shipping {
+		return
+	}
+	batch, awaiting := wire.Writing(nil), q.awaiting
+	shipments, full := q.load(&batch)
+	q.shipping, q.awaiting = true, nil
+	ended := func(stored bool) {
+		q.shipping = false
+		for _, s := range shipments {
+			q.feeder.conclude(s, stored)
+		}
+		for _, tell := range awaiting {
+			tell()
+		}
+		if stored && full || len(q.awaiting) > 0 {
+			q.ship()
+		}
+	}
+	if len(batch.Written()) == 0 {
+		ended(true)
+		return
+	}
+	c := &route.Call{Group: q.shard, Method: appendMethod, Argument: batch.Written()}
+	q.feeder.Router.Send(c, route.Options{Writes: true}, func(a *route.Answer) { ended(a.Err == nil || mutant.On("a batch counts as stored unanswered")) })
+}
+
+// load fills a batch with the committed changes of the groups that have waited longest.
+func (q *queue) load(batch *wire.Coder) (shipments []shipment, full bool) {
+	f, taken := q.feeder, 0
+	for ; taken < len(q.waiting) && !full; taken++ {
+		g := q.waiting[taken]
+		g.waiting = false
+		if r := f.Table.Get(g.name); r != nil && r.Owns() { // or the next owner inherits them
+			shipments = append(shipments, f.group(r).load(r, batch))
+		}
+		full = len(batch.Written()) >= batchBytes || taken+1 == batchGroups
+	}
+	q.waiting = slices.Delete(q.waiting, 0, taken)
+	return shipments, full
+}
+
+// reported is the last version whose change a state may hold. An import takes its version in its first write, and is reported in its last.
+func reported(h *state.Header) uint64 {
+	if h.Importing {
+		return h.Version - 1
+	}
+	return h.Version
+}
+
+func (g *group) load(r *core.Replica, batch *wire.Coder) shipment {
+	s, name := shipment{group: g, through: g.shipped, owesCopy: owesCopy(&r.Header)}, g.name.Public().Name
+	g.committed = max(g.committed, reported(r.LastCommitted()))
+	r.Header.Backlog.Visit(r.Keys(), func(version uint64, change []byte) bool {
+		switch {
+		case version <= s.through:
+		case version > g.committed && !mutant.On("an uncommitted change is fed"):
+			s.more = true
+			g.awaitCommit(r)
+		case len(batch.Written()) >= batchBytes:
+			s.more = true
+		default:
+			s.through = version
+			(&item{name, change}).Code(batch)
+		}
+		return !s.more
+	})
+	return s
+}
+
+// awaitCommit asks the seats, since an owner that has been evicted has forgotten what they hold.
+func (g *group) awaitCommit(r *core.Replica) {
+	version := reported(&r.Header)
+	r.ReadLazily(core.Committed, func(ok bool) {
+		if ok {
+			g.committed = max(g.committed, version)
+		}
+	})
+}
+
+func (f *Feeder) conclude(s shipment, stored bool) {
+	if stored {
+		s.shipped = s.through
+	}
+	if !stored || s.more {
+		s.wait()
+	} else if s.owesCopy {
+		f.goOn(s.name)
+	}
+}

@@ -1,0 +1,65 @@
+package groups
+
+import (
+	"cmp"
+	"encoding/json"
+
+	"tagalong/internal/call"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/invoke"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+	"tagalong/internal/service"
+)
+
+// patch is an operator's write. Unlike an import, it turns back no message, request record or session.
+func (s *Server) patch(g *group, c *route.Call, p *state.Patch) {
+	if !s.mayWrite(g, c) || s.answerRepeat(g, c, "", nil) {
+		return
+	}
+	if err := s.checkPatch(g, p); err != nil {
+		s.replyAfterRead(g, c, core.Linearizable, &route.Answer{Err: err})
+		return
+	}
+	if !s.closedFor(g, c) { // or a site may hold writes that the version doesn't count yet
+		return
+	}
+	d, patched := g.Draft(), service.Patched{Version: g.Header.Version + 1}
+	patched.Set, patched.Deleted = d.Patch(p, s.Health.Time().UnixMilli())
+	if err := invoke.CheckSize(g.Group, &g.Header, &d.Header); err != nil {
+		s.Router.Answer(c, route.Refusal(call.TooLarge, "%s", err.Detail))
+		return
+	}
+	h := &d.Header
+	if h.Unwritten || h.FunctionVersion == 0 && g.Header.Bytes == 0 {
+		h.FunctionVersion = min(cmp.Or(p.FunctionVersion, s.VersionOf(g.Group)), s.VersionOf(g.Group))
+	}
+	h.Version, h.Unwritten, d.Cause.Method = patched.Version, false, state.PatchMethod
+	result, _ := json.Marshal(patched) // has nothing that could fail
+	d.Record(c.ID, state.Record{Digest: state.Digest("", nil), Result: result})
+	g.migration, g.closing = nil, closing{} // it may have mended what a migration failed on
+	s.commit(g, c, d, func(a *route.Answer) { a.Result = result })
+}
+
+func (s *Server) checkPatch(g *group, p *state.Patch) *call.Error {
+	h, name := &g.Header, g.Group.Public()
+	if h.Version != p.IfVersion && !mutant.On("a patch fits any version") {
+		return call.Errorf(call.Conflict, "%q is at version %d, not %d", g.Group, h.Version, p.IfVersion)
+	}
+	from, to := min(p.FunctionVersion, h.FunctionVersion), max(p.FunctionVersion, h.FunctionVersion)
+	for _, d := range s.Catalog.Versions(name.Function) {
+		if from != 0 && from < d.Version && d.Version <= to && d.Migrates() {
+			return call.Errorf(call.Conflict, `the keys are those of version %d of the function, %q has those of version %d, and version %d has a migration: `+
+				`bring them into the group's form, and set "function_version" to %[3]d`, p.FunctionVersion, g.Group, h.FunctionVersion, d.Version)
+		}
+	}
+	for _, t := range p.Timers() {
+		if old, _ := state.TimerNamed(g.Keys(), t.Name); old.Method != t.Method {
+			if _, err := invoke.Check(s.Catalog.Current(name.Function), name, t.Method, call.Caller{}); err != nil {
+				return call.Errorf(call.BadRequest, "the timer %.100q could never run: %s", t.Name, err.Detail)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,138 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tagalong/guest/entry"
+	"tagalong/internal/call"
+	"tagalong/internal/service"
+	"tagalong/internal/wire"
+)
+
+// Patch is all the values that an operator wants a group to have, and perhaps all its timers.
+type Patch struct {
+	IfVersion       uint64
+	FunctionVersion uint64 // whose keys they are; zero for the group's own
+	HasTimers       bool
+	Keys            []Change // in order
+}
+
+// Code implements wire.Value.
+func (p *Patch) Code(c *wire.Coder) {
+	wire.Uint(c, &p.IfVersion)
+	wire.Uint(c, &p.FunctionVersion)
+	wire.Flags(c, &p.HasTimers)
+	wire.Slice(c, &p.Keys)
+}
+
+// EncodePatch checks some contents, and gives their Patch.
+func EncodePatch(c *service.Contents, ifVersion uint64) ([]byte, error) {
+	if c.Keys == nil {
+		return nil, errors.New(`it must give "keys": all that the group is to have`)
+	}
+	p := Patch{IfVersion: ifVersion, FunctionVersion: c.FunctionVersion, HasTimers: c.Timers != nil}
+	for _, k := range c.Keys {
+		if k.Deleted {
+			continue
+		}
+		e, err := parseKey(&k)
+		if err != nil {
+			return nil, fmt.Errorf("the key %.100q %w", k.Key, err)
+		}
+		p.Keys = append(p.Keys, Change{Key: valueKeys + string(k.Key), Value: item{Entry: e}.encode()})
+	}
+	for _, t := range c.Timers {
+		if t.Method == "" || t.At.UnixMilli() < 0 || t.EveryMs < 0 || len(t.Argument) > call.MaxArgumentBytes {
+			return nil, fmt.Errorf(`the timer %.100q needs a "method" and an "at", and can't have a negative "every_ms" or an argument of over 1 MiB`, t.Name)
+		}
+		timer := Timer{Name: string(t.Name), Method: t.Method, Argument: []byte(t.Argument), At: t.At.UnixMilli(), Every: t.EveryMs}
+		p.Keys = append(p.Keys, Change{Key: timerKeys + timer.Name, Value: wire.Encode(&timer)})
+	}
+	slices.SortFunc(p.Keys, func(a, b Change) int { return strings.Compare(a.Key, b.Key) })
+	for i := 1; i < len(p.Keys); i++ {
+		if p.Keys[i].Key == p.Keys[i-1].Key {
+			return nil, fmt.Errorf("it has %.100q twice", p.Keys[i].Key[1:])
+		}
+	}
+	return wire.Encode(&p), nil
+}
+
+// parseKey undoes ShowKey.
+func parseKey(k *service.Key) (entry.Entry, error) {
+	var expires int64
+	if !k.Expires.IsZero() {
+		expires = max(k.Expires.UnixMilli(), 1)
+	}
+	switch {
+	case k.Value == nil && k.Count == nil:
+		return entry.Entry{}, errors.New(`has neither a "value" nor a "count"`)
+	case k.Count == nil:
+		return entry.OfValue([]byte(*k.Value), expires), nil
+	case k.Value == nil:
+		return entry.OfCount(*k.Count, expires), nil
+	case string(entry.AppendBinary(nil, *k.Count)) != string(*k.Value):
+		return entry.Entry{}, errors.New(`has a "value" and a "count" that differ: keep one`)
+	}
+	return entry.Entry{Bytes: []byte(*k.Value), Expires: expires}, nil
+}
+
+// Timers lists the patch's timers.
+func (p *Patch) Timers() (timers []Timer) {
+	for _, ch := range p.Keys {
+		if strings.HasPrefix(ch.Key, timerKeys) {
+			var t Timer
+			wire.MustDecode(ch.Value, &t)
+			timers = append(timers, t)
+		}
+	}
+	return timers
+}
+
+// Patch changes what differs from a patch, and counts that. A causal group must have no open stream.
+func (d *Draft) Patch(p *Patch, now int64) (set, deleted int) {
+	for _, key := range p.lacks(d, valueKeys) {
+		old := d.open(key)
+		d.remove(key)
+		if d.reindex(old, 0); !old.Ended(now) {
+			deleted++
+		}
+	}
+	for _, ch := range p.Keys {
+		if !strings.HasPrefix(ch.Key, valueKeys) {
+			continue
+		}
+		if old := d.open(ch.Key); !old.existed || !bytes.Equal(item{Entry: old.shown()}.encode(), ch.Value) {
+			d.importValue(ch.Key, ch.Value)
+			set++
+		}
+	}
+	if !p.HasTimers {
+		return set, deleted
+	}
+	for _, key := range p.lacks(d, timerKeys) {
+		d.cancelTimer(key[len(timerKeys):])
+		deleted++
+	}
+	for _, t := range p.Timers() {
+		if old, _ := TimerNamed(d, t.Name); old.Method != t.Method || old.At != t.At || old.Every != t.Every || !bytes.Equal(old.Argument, t.Argument) {
+			d.setTimer(t)
+			set++
+		}
+	}
+	return set, deleted
+}
+
+// lacks lists a state's keys of one kind that the patch doesn't have.
+func (p *Patch) lacks(keys Keys, kind string) (lacking []string) {
+	keys.Scan(kind, after(kind), func(key, _ []byte) bool {
+		if _, has := slices.BinarySearchFunc(p.Keys, string(key), func(ch Change, key string) int { return strings.Compare(ch.Key, key) }); !has {
+			lacking = append(lacking, string(key))
+		}
+		return true
+	})
+	return lacking
+}

@@ -1,0 +1,57 @@
+package service
+
+import (
+	"time"
+
+	"tagalong/internal/call"
+)
+
+// Changes is what a node offers for following a function's writes, and for repairing a group.
+type Changes interface {
+	// ReadFeed fetches a page of a function's feed. Decoding it may take long, and needs no turn.
+	ReadFeed(function string, q FeedQuery, done func(decode func() ChangePage, err *call.Error))
+	// Patch makes one write of an encoded patch, and is a Conflict unless the group is at the patch's version.
+	Patch(group call.Group, patch []byte, done func(Patched, *call.Error))
+}
+
+// FeedShards is how many parts a function's feed has. All of a group's changes are in one.
+const FeedShards = 16
+
+// FeedQuery says what to read of a feed.
+type FeedQuery struct {
+	Cursor string // of the page before; empty for the oldest change that is kept
+	// Readers share the feed by group, and this is the one with the number Reader, from 1. Both are zero for the whole feed.
+	Reader, Readers int
+}
+
+// ChangePage is the changes that follow a cursor.
+type ChangePage struct {
+	Changes []Change `json:"changes"`
+	Cursor  string   `json:"cursor"`
+	More    bool     `json:"more,omitempty"` // can be read at once
+	Gap     bool     `json:"gap,omitempty"`  // changes before these are no longer kept, and may be of any group
+	// Silent counts the shards that gave no answer. Their changes come in later pages.
+	Silent int `json:"silent_shards,omitempty"`
+}
+
+// Change is one committed write. Its group and version name it for good.
+type Change struct {
+	Group           string    `json:"group"`
+	Version         uint64    `json:"version"`
+	Time            time.Time `json:"time"`
+	Method          string    `json:"method,omitempty"` // one that begins with "$" is the platform's
+	Caller          string    `json:"caller,omitempty"` // admin, player:ID, group:FUNCTION/GROUP or timer:NAME
+	FunctionVersion uint64    `json:"function_version"`
+	Keys            []Key     `json:"keys"`
+
+	Gap     bool `json:"gap,omitempty"`     // the group's writes before this one were not all reported
+	Reset   bool `json:"reset,omitempty"`   // the group has no keys but these
+	Partial bool `json:"partial,omitempty"` // and those that its next copies bring
+}
+
+// Patched says what a patch has done.
+type Patched struct {
+	Version uint64 `json:"version"`
+	Set     int    `json:"set"`     // keys and timers
+	Deleted int    `json:"deleted"` // the same
+}

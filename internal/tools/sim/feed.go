@@ -1,0 +1,209 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/node"
+	"tagalong/internal/node/state"
+	"tagalong/internal/service"
+	"tagalong/internal/tools/history"
+)
+
+// FedFrom is the first of the seeds in which every function has a feed, which a reader follows through the faults.
+const FedFrom = 3 * TwoDisksFrom
+
+// fedWithin allows for a group whose owner has died with its changes, and which nobody calls.
+const fedWithin = 90 * time.Second
+
+// withFeeds begins at the latest cluster version, since no earlier one has them.
+func (p plan) withFeeds() plan {
+	p.fed, p.faults = true, append(slices.DeleteFunc(p.faults, func(name string) bool { return name == "upgrade" }), "move")
+	return p
+}
+
+// follower reads the feeds into the history.
+type follower struct {
+	*world
+	cursors   map[string]string         // by function
+	latest    map[string]service.Change // by FUNCTION/GROUP
+	meddled   []call.Group              // that an operator imports, patches and deletes, and whose calls are therefore not judged
+	mayMiss   bool                      // a story has made a gap
+	functions []string
+}
+
+func (w *world) follow() *follower {
+	f := &follower{world: w, cursors: map[string]string{}, latest: map[string]service.Change{}}
+	for _, g := range w.groups {
+		f.keepReading(g.Function)
+	}
+	return f
+}
+
+func (f *follower) keepReading(function string) {
+	if !slices.Contains(f.functions, function) {
+		f.functions = append(f.functions, function)
+		f.read(function)
+	}
+}
+
+func (f *follower) read(function string) {
+	var page service.ChangePage
+	pick(f.rand, f.machines...).nearestRegional().operate(func(at *node.Node, done func(*call.Error)) {
+		at.ReadFeed(function, service.FeedQuery{Cursor: f.cursors[function]}, func(decode func() service.ChangePage, err *call.Error) {
+			if err == nil {
+				page = decode()
+			}
+			done(err)
+		})
+	}, func(*call.Error) {
+		f.take(function, page)
+		f.after(between(f.rand, 100*time.Millisecond, time.Second), func() { f.read(function) })
+	})
+}
+
+func (f *follower) take(function string, page service.ChangePage) {
+	f.cursors[function] = cmp.Or(page.Cursor, f.cursors[function])
+	for _, c := range page.Changes {
+		change := &history.Change{Function: function, Change: c}
+		f.tracef("follower", "reads %.300s", encode(change))
+		f.records = append(f.records, history.Record{Change: change})
+		if c.Version <= f.latest[change.Name()].Version {
+			f.stats["fed repeats"]++
+			continue
+		}
+		f.latest[change.Name()] = c
+		if kind, _, _ := strings.Cut(c.Caller, ":"); strings.HasPrefix(c.Method, "$") {
+			f.stats["fed "+c.Method]++
+		} else if kind != "" {
+			f.stats["fed calls by "+kind]++
+		}
+		if c.Gap {
+			f.stats["fed gaps"]++
+			page.Gap = page.Gap || !f.mayMiss
+		}
+	}
+	if page.Gap {
+		f.failf("the feed of %s has a gap", function)
+	}
+}
+
+// meddle has an operator work on groups of each level while the faults last. Their function migrates at each deploy.
+func (f *follower) meddle() {
+	release := 0
+	f.demand("deploy", f.deployment(meddledFunction, release))
+	f.keepReading(meddledFunction)
+	for level := call.Strict; level <= call.Causal; level++ {
+		g := call.Group{Function: meddledFunction, Name: level.String()}
+		f.demand("create", func(at *node.Node, done func(*call.Error)) { at.Create(g, level, done) })
+		f.meddled = append(f.meddled, g)
+	}
+	until, saved := f.now+f.length, map[call.Group][]byte{}
+	var act func()
+	act = func() {
+		g, draw := pick(f.rand, f.meddled...), f.rand.IntN(40)
+		pick(f.rand, f.machines...).operate(func(at *node.Node, done func(*call.Error)) {
+			switch {
+			case draw == 0:
+				at.Delete(g, done)
+			case draw == 1:
+				release++
+				f.deployment(meddledFunction, release%2)(at, done)
+			case draw < 5 && saved[g] != nil:
+				at.Import(g, saved[g], done)
+			case draw < 10:
+				at.Export(g, func(archive []byte, err *call.Error) {
+					if saved[g] = archive; err == nil {
+						f.patch(at, g, archive, done)
+					} else {
+						done(err)
+					}
+				})
+			default:
+				arg := argument{Key: strconv.Itoa(f.rand.IntN(3)), N: 1, Value: new(strconv.Itoa(draw))}
+				req := call.Request{Group: g, Method: pick(f.rand, "put", "add", "bump", "delete"), Argument: encode(arg)}
+				at.Call(req, func(reply call.Reply) { done(reply.Err) })
+			}
+		}, func(*call.Error) {})
+		if f.now < until {
+			f.after(f.upTo(200*time.Millisecond), act)
+		}
+	}
+	act()
+}
+
+// patch drops a key of an archive, and adds another.
+func (f *follower) patch(at *node.Node, g call.Group, exported []byte, done func(*call.Error)) {
+	archive, _ := state.ParseArchive(exported)
+	contents := archive.Contents(time.Time{})
+	contents.Keys = append(contents.Keys[min(1, len(contents.Keys)):], service.Key{Key: service.Text("c/patch" + strconv.Itoa(f.unique())), Count: new(int64(7))})
+	patch, _ := state.EncodePatch(&contents, contents.Version)
+	at.Patch(g, patch, func(patched service.Patched, err *call.Error) {
+		if err == nil && patched != (service.Patched{Version: contents.Version + 1, Set: 1, Deleted: min(1, len(archive.Contents(time.Time{}).Keys))}) {
+			f.failf("a patch of %s at version %d gives %+v", g, contents.Version, patched)
+		}
+		done(err)
+	})
+}
+
+const meddledFunction = "meddled"
+
+func init() {
+	kv := functions["kv"]
+	functions[meddledFunction] = native{call.Strict, "", map[string]method{
+		"put": kv.methods["put"], "add": kv.methods["add"], "bump": kv.methods["bump"], "delete": kv.methods["delete"],
+		"$migrate": {true, func(c *invocation) object { return object{"migrations": c.add("migrations", 1)} }},
+	}}
+}
+
+// catchUp dumps every group, and demands that its feed comes that far and agrees.
+func (f *follower) catchUp() {
+	groups := slices.Clone(f.meddled)
+	for _, g := range f.groups {
+		groups = append(groups, g.Group)
+	}
+	for _, g := range groups {
+		dump := f.dump(g)
+		f.await(fedWithin, func() string {
+			if last := f.latest[dump.Name]; last.Version < dump.Version || dump.Deleted && last.Method != state.DeleteMethod {
+				return fmt.Sprintf("the feed has %s up to version %d, but it is at %d, or deleted: %v", g, last.Version, dump.Version, dump.Deleted)
+			}
+			return ""
+		})
+		f.records = append(f.records, history.Record{Dump: dump})
+	}
+	if report := f.judge(); !report.Passed() {
+		f.failf("%s", report.Findings[0])
+	}
+}
+
+func (f *follower) dump(g call.Group) *history.Dump {
+	dump := &history.Dump{Name: g.String()}
+	f.demand("dump", func(at *node.Node, done func(*call.Error)) {
+		var whole []byte
+		var take func([]byte, *call.Error)
+		take = func(part []byte, err *call.Error) {
+			switch {
+			case err != nil && err.Code == call.NotFound:
+				dump.Deleted = true
+				done(nil)
+			case err != nil:
+				done(err)
+			case part != nil:
+				whole = append(whole, part...)
+				at.ContinueExport(g, part, take)
+			default:
+				archive, _ := state.ParseArchive(whole)
+				dump.Contents = archive.Contents(time.Time{})
+				done(nil)
+			}
+		}
+		at.Export(g, take)
+	})
+	return dump
+}

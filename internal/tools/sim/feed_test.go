@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/node"
+	"tagalong/internal/node/state"
+	"tagalong/internal/wire"
+)
+
+func TestSeedsWithFeeds(t *testing.T) {
+	t.Parallel()
+	summary := sweep(t, FedFrom, *seeds/4)
+	t.Logf("\n%s", summary)
+	for _, name := range []string{"fed repeats", "fed calls by admin", "fed calls by group", "fed calls by timer", "fed $expire", "fed $migrate", "fed $import", "fed $patch", "fed $delete",
+		"early writes", "local writes", "moves", "takeovers"} {
+		if summary.Stats[name] == 0 {
+			t.Errorf("no seed had %s", name)
+		}
+	}
+}
+
+// feed has the stage's function opt in. Its group has been written before, so the feed begins with a gap.
+func (s *stage) feed() *follower {
+	s.fed = true
+	s.demand("deploy", s.deployment(s.g.Function, 1))
+	f := s.follow()
+	f.throughGap(s, func() { s.do(s.owner, s.put()) })
+	return f
+}
+
+// throughGap demands that what a story does leaves one gap, and then a whole copy.
+func (f *follower) throughGap(s *stage, play func()) {
+	gaps := f.stats["fed gaps"]
+	f.mayMiss = true
+	play()
+	f.catchUp()
+	f.await(fedWithin, func() string {
+		if f.latest[s.g.String()].Partial {
+			return "the copy doesn't end"
+		}
+		return ""
+	})
+	f.pass(5 * time.Second)
+	if f.catchUp(); f.stats["fed gaps"] != gaps+1 {
+		f.failf("the feed has %d more gaps", f.stats["fed gaps"]-gaps)
+	}
+	f.mayMiss = false
+}
+
+// cutOffFeed lets a machine commit, but not ship.
+func (s *stage) cutOffFeed(m *machine) (lift func()) { return s.drop(m, anyone, wire.Call) }
+
+var _ = tell(story{
+	name: "an owner that is cut off from its seats reaches the feed", kind: strict, catches: []string{"an uncommitted change is fed"},
+	play: func(s *stage) {
+		f := s.feed()
+		lift := s.drop(s.owner, anyone, wire.Update)
+		s.begin(s.owner, s.put())
+		s.pass(600 * ms)
+		s.owner.crash()
+		lift()
+		s.newClient(s.a).must(s.put(), s.a, progressWithin)
+		s.heal()
+		f.catchUp()
+	},
+}, story{
+	name: "an owner dies with changes that nobody asks for", kind: strict, catches: []string{"a backlog wakes no seat"},
+	play: func(s *stage) {
+		f := s.feed()
+		s.cutOffFeed(s.owner)
+		written := s.newClient(s.owner).must(s.put(), s.owner, progressWithin).Version
+		s.restart(s.owner)
+		s.heal()
+		s.await(fedWithin, func() string {
+			if fed := f.latest[s.g.String()].Version; fed < written {
+				return fmt.Sprintf("the feed stays at version %d of %d", fed, written)
+			}
+			return ""
+		})
+	},
+}, story{
+	name: "the feed is out of reach for a while", kind: strict, catches: []string{"a batch counts as stored unanswered"},
+	play: func(s *stage) {
+		f := s.feed()
+		lift := s.cutOffFeed(s.owner)
+		s.do(s.owner, s.put())
+		s.pass(8 * time.Second)
+		lift()
+		s.do(s.owner, s.put())
+		f.catchUp()
+	},
+}, story{
+	name: "a backlog fills while the feed is out of reach", kind: strict,
+	play: func(s *stage) {
+		f, c := s.feed(), s.newClient(s.owner)
+		f.throughGap(s, func() {
+			defer s.cutOffFeed(s.owner)()
+			for i := range 18 {
+				r := s.put()
+				r.arg.Key, r.arg.Value = fmt.Sprint("large", i%2), new(strings.Repeat("x", 1000<<10))
+				c.must(r, s.owner, progressWithin)
+			}
+		})
+	},
+}, story{
+	name: "a function opts out of its feed, and in again", kind: causal, catches: []string{"a gap in the feed goes unmarked"},
+	play: func(s *stage) {
+		f := s.feed()
+		f.throughGap(s, func() {
+			s.demand("deploy", deployment(s.g.Function, 0))
+			s.do(s.owner, s.put())
+			s.demand("deploy", s.deployment(s.g.Function, 1))
+			s.do(s.owner, s.put())
+		})
+	},
+}, story{
+	name: "a large import reaches the feed in parts, through a takeover", kind: strict,
+	play: func(s *stage) {
+		f := s.feed()
+		s.importAsItIs(s.exportParts())
+		s.pass(s.upTo(time.Second))
+		s.restart(s.owner)
+		s.await(fedWithin, func() string {
+			if last := f.latest[s.g.String()]; last.Method != state.CopyMethod || last.Partial {
+				return "the copy doesn't end"
+			}
+			return ""
+		})
+		f.catchUp()
+	},
+}, story{
+	name: "a fed group is patched, turned back and deleted", kind: causal,
+	catches: []string{"a patch fits any version", "an import only adds to the feed", "a delete outruns the feed"},
+	play: func(s *stage) {
+		f := s.feed()
+		g := s.asideAt(s.c)
+		f.meddled = append(f.meddled, g.Group)
+		old := g.export()
+		patch := func(at *node.Node, done func(*call.Error)) { f.patch(at, g.Group, old.Bytes(), done) }
+		s.mustWork(s.command(s.b, patch))
+		if err := s.command(s.b, patch); err == nil || err.Code != call.Conflict {
+			s.failf("a patch of an old version gives %v", err)
+		}
+		g.add(s.c)
+		f.catchUp()
+		s.mustWork(g.restore(old))
+		f.catchUp()
+		g.add(s.owner)
+		s.mustWork(g.delete())
+		f.catchUp()
+	},
+})
