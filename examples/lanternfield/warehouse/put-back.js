@@ -1,0 +1,59 @@
+// usage: node put-back.js VERSION
+// Undoes what a version of the inventory wrote, once that is rolled back. It leaves alone a player who has since changed one of those keys.
+
+import { ask, db } from "./connect.js";
+
+const bad = process.argv[2];
+if (!/^\d+$/.test(bad ?? "")) throw new Error("usage: node put-back.js VERSION");
+
+/** @type {(text: string, ...values: unknown[]) => Promise<any[]>} */
+const rows = async (text, ...values) => (await db.query(text, values)).rows;
+
+/** @param {Buffer | null} bytes */
+const text = (bytes) => (bytes ? { base64: bytes.toString("base64") } : undefined);
+
+/** @param {{player: Buffer, first: string, last: string}} touched */
+async function putBack({ player, first, last }) {
+  const [{ version, broken }] = await rows(
+    "select max(version) as version, bool_or(reset) as broken from changes where player = $1 and version >= $2",
+    player,
+    first,
+  );
+  const spoilt = "select key from writes where player = $1 and version between $2 and $3";
+  const since = await rows(
+    `select from writes where player = $1 and version > $3 and key in (${spoilt})`,
+    player,
+    first,
+    last,
+  );
+  if (broken || since.length > 0) return "has changed since";
+
+  const wanted = await rows(
+    `select * from keys_before($1, $2) where key in (${spoilt})
+     union all select * from keys_before($1, $4::bigint + 1) where key not in (${spoilt})`,
+    player,
+    first,
+    last,
+    version,
+  );
+  const keys = wanted.map((k) => ({
+    key: text(k.key),
+    value: text(k.value),
+    count: k.count === null ? undefined : BigInt(k.count),
+    expires: k.expires?.toISOString(),
+  }));
+  // If the warehouse is behind the group, this is refused.
+  const path = `groups/inventory/${encodeURIComponent(player.toString())}/contents?if_version=${version}`;
+  const { status, body } = await ask("PUT", path, { keys });
+  if (status === 200) return "is put back";
+  process.exitCode = 1;
+  return `needs another run: ${body.detail}`;
+}
+
+const touched = await rows(
+  `select player, min(version) as first, max(version) as last from changes
+   where function_version = $1 and (method not like '$%' or method = '$migrate') group by player order by player`,
+  bad,
+);
+for (const each of touched) console.log(JSON.stringify(each.player.toString()), await putBack(each));
+await db.end();
