@@ -14,7 +14,7 @@ type Change struct {
 	Group           string // without the function
 	Version         uint64
 	Time            time.Time
-	Method          string // "$expire" when keys end, and "$migrate" for a migration
+	Method          string // or "$expire", "$migrate" or "$delete"
 	Caller          guest.Caller
 	FunctionVersion uint64
 	Set             map[string]string // the new values, as Get shows them

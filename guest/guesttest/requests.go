@@ -24,6 +24,9 @@ func (w *World) Endpoint(name string, handler http.Handler) {
 
 // Delete ends FUNCTION/GROUP for good.
 func (w *World) Delete(group string) {
+	if w.groups[group] != nil {
+		w.report(request{group: group, method: "$delete"}, nil)
+	}
 	delete(w.groups, group)
 	w.deleted[group] = true
 }

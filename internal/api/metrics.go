@@ -175,6 +175,8 @@ func (s *Server) metrics(x *exchange) *call.Error {
 	counter("moves", "Groups handed to another owner.", c.Moves)
 	counter("move_reversals", "Moves back to the previous owner within a minute.", c.Reversals)
 	counter("takeovers", "Groups taken over from a silent owner.", c.Takeovers)
+	gauge("unfed_groups", "Owned groups whose changes their feed has failed to take.", float64(status.Unfed))
+	counter("feed_gaps", "Groups whose changes overflowed while their feed was out of reach.", c.FeedGaps)
 	counter("repairs", "Lost replicas replaced.", c.Repairs)
 	counter("evictions", "Groups dropped from memory.", c.Evictions)
 	counter("copied_bytes", "Bytes of state copied to other nodes.", c.BytesCopied)

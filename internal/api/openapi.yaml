@@ -966,6 +966,7 @@ components:
                 waiting: {$ref: "#/components/schemas/Backlog"}
                 draining: {type: boolean}
                 streams: {$ref: "#/components/schemas/Count"}
+                unfed: {type: integer}
                 holding_up: {type: array, items: {type: string}}
                 in_flight: {$ref: "#/components/schemas/Count"}
                 sync_us: {$ref: "#/components/schemas/Count"}

@@ -52,6 +52,7 @@ func (n *Node) Status() service.Status {
 		MovesByReason: maps.Clone(n.lane.Table.Moved.Owners), ReseatsByReason: maps.Clone(n.lane.Table.Moved.Voters),
 		RecentMoves: slices.Clone(n.lane.Groups.Moves.Recent), Counters: counters, Messages: n.mesh.Links.Messages(),
 		Snapshots: maps.Clone(n.lane.Table.Snapshots), Waiting: n.lane.Groups.WaitingMessages(),
+		Unfed: n.lane.Groups.Unfed(),
 	}
 }
 

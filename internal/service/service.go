@@ -146,6 +146,8 @@ type Status struct {
 	// Waiting are the messages in the groups that it owns.
 	Waiting *Backlog `json:"waiting,omitempty"`
 
+	Unfed int64 `json:"unfed,omitempty"` // groups whose changes can't reach their feed
+
 	Unloadable []LoadFailure `json:"unloadable,omitempty"`
 
 	Snapshots Snapshots `json:"snapshots,omitempty"`
@@ -175,6 +177,7 @@ type Counters struct {
 	Reversals   uint64 `json:"reversals"` // of those, back to the previous owner within a minute
 	Takeovers   uint64 `json:"takeovers"`
 	Repairs     uint64 `json:"repairs"`
+	FeedGaps    uint64 `json:"feed_gaps,omitempty"`
 	Evictions   uint64 `json:"evictions"`
 	BytesCopied uint64 `json:"bytes_copied"`
 	Syncs       uint64 `json:"syncs"`

@@ -24,6 +24,9 @@ func (s *Server) WhenIdle(r *core.Replica, work func()) { s.betweenRuns(s.group(
 // WaitingMessages sums up those of the groups that this node owns.
 func (s *Server) WaitingMessages() *service.Backlog { return s.outbox.Backlog() }
 
+// Unfed is that of the feed.Feeder.
+func (s *Server) Unfed() int64 { return s.feeder.Unfed() }
+
 // Moving implements moves.Owner.
 func (s *Server) Moving(r *core.Replica, anew bool) *moves.Group {
 	if r.Listener == nil && !anew {

@@ -93,6 +93,5 @@ func (d *Draft) SleepUntil(at, now int64) {
 			return false
 		})
 	}
-	h.Time = max(h.Time, now)
 	h.WakeBy(at)
 }

@@ -15,7 +15,7 @@ func (a *Archive) Contents(now time.Time) service.Contents {
 		switch ch.Key[:1] {
 		case valueKeys:
 			if it, _ := decodeItem(ch.Value); !it.Ended(now.UnixMilli()) {
-				c.Keys = append(c.Keys, ShowKey(ch.Key[1:], it.shown()))
+				c.Keys = append(c.Keys, showKey(ch.Key[1:], it.shown()))
 			}
 		case timerKeys:
 			var t Timer
@@ -26,8 +26,7 @@ func (a *Archive) Contents(now time.Time) service.Contents {
 	return c
 }
 
-// ShowKey gives a key as people read it.
-func ShowKey(key string, e entry.Entry) service.Key {
+func showKey(key string, e entry.Entry) service.Key {
 	shown := service.Key{Key: service.Text(key)}
 	if e.Kind != entry.Counter {
 		shown.Value = new(service.Text(e.Bytes))

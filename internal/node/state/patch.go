@@ -61,7 +61,7 @@ func EncodePatch(c *service.Contents, ifVersion uint64) ([]byte, error) {
 	return wire.Encode(&p), nil
 }
 
-// parseKey undoes ShowKey.
+// parseKey undoes showKey.
 func parseKey(k *service.Key) (entry.Entry, error) {
 	var expires int64
 	if !k.Expires.IsZero() {

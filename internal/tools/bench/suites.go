@@ -42,6 +42,7 @@ func suites() []suite {
 		}},
 		{name: "memory", memoryMiB: 128, cases: []benchCase{{"evicted", evicted}}},
 		{name: "idle", cases: []benchCase{{"resident", resident}, {"restart", restart}}},
+		feedSuite(),
 		studioSuite("go", languages[0], 0),
 		studioSuite("ts", languages[1], 0),
 		studioSuite("small-go", languages[0], 128),

@@ -19,7 +19,7 @@ import (
 const FedFrom = 3 * TwoDisksFrom
 
 // fedWithin allows for a group whose owner has died with its changes, and which nobody calls.
-const fedWithin = 90 * time.Second
+const fedWithin = 6 * time.Minute
 
 // withFeeds begins at the latest cluster version, since no earlier one has them.
 func (p plan) withFeeds() plan {
@@ -48,11 +48,12 @@ func (w *world) follow() *follower {
 func (f *follower) keepReading(function string) {
 	if !slices.Contains(f.functions, function) {
 		f.functions = append(f.functions, function)
-		f.read(function)
+		f.read(function, 0)
 	}
 }
 
-func (f *follower) read(function string) {
+// read asks ever more seldom while it gets nothing.
+func (f *follower) read(function string, idle time.Duration) {
 	var page service.ChangePage
 	pick(f.rand, f.machines...).nearestRegional().operate(func(at *node.Node, done func(*call.Error)) {
 		at.ReadFeed(function, service.FeedQuery{Cursor: f.cursors[function]}, func(decode func() service.ChangePage, err *call.Error) {
@@ -62,8 +63,11 @@ func (f *follower) read(function string) {
 			done(err)
 		})
 	}, func(*call.Error) {
-		f.take(function, page)
-		f.after(between(f.rand, 100*time.Millisecond, time.Second), func() { f.read(function) })
+		if f.take(function, page); len(page.Changes) > 0 {
+			idle = 0
+		}
+		pause := between(f.rand, 100*time.Millisecond, time.Second) + min(idle/8, 20*time.Second)
+		f.after(pause, func() { f.read(function, idle+pause) })
 	})
 }
 

@@ -14,7 +14,7 @@ import (
 
 func TestSeedsWithFeeds(t *testing.T) {
 	t.Parallel()
-	summary := sweep(t, FedFrom, *seeds/4)
+	summary := sweep(t, FedFrom, *seeds/5)
 	t.Logf("\n%s", summary)
 	for _, name := range []string{"fed repeats", "fed calls by admin", "fed calls by group", "fed calls by timer", "fed $expire", "fed $migrate", "fed $import", "fed $patch", "fed $delete",
 		"early writes", "local writes", "moves", "takeovers"} {
@@ -55,6 +55,22 @@ func (f *follower) throughGap(s *stage, play func()) {
 // cutOffFeed lets a machine commit, but not ship.
 func (s *stage) cutOffFeed(m *machine) (lift func()) { return s.drop(m, anyone, wire.Call) }
 
+// strandChange ends an owner that has held a change for a while. Nobody calls the group, and the change must come all the same.
+func (s *stage) strandChange(held time.Duration, end func(*machine), within time.Duration) {
+	f := s.feed()
+	lift := s.cutOffFeed(s.owner)
+	written := s.newClient(s.owner).must(s.put(), s.owner, progressWithin).Version
+	s.pass(held)
+	end(s.owner)
+	lift()
+	s.await(within, func() string {
+		if fed := f.latest[s.g.String()].Version; fed < written {
+			return fmt.Sprintf("the feed stays at version %d of %d", fed, written)
+		}
+		return ""
+	})
+}
+
 var _ = tell(story{
 	name: "an owner that is cut off from its seats reaches the feed", kind: strict, catches: []string{"an uncommitted change is fed"},
 	play: func(s *stage) {
@@ -69,19 +85,18 @@ var _ = tell(story{
 		f.catchUp()
 	},
 }, story{
-	name: "an owner dies with changes that nobody asks for", kind: strict, catches: []string{"a backlog wakes no seat"},
+	name: "an owner restarts with changes for the feed", kind: strict,
+	play: func(s *stage) { s.strandChange(0, s.restart, 10*time.Second) },
+}, story{
+	name: "an owner stays dead with changes for the feed", kind: strict,
+	play: func(s *stage) { s.strandChange(0, (*machine).crash, 80*time.Second) },
+}, story{
+	name: "an owner restarts with changes that the feed has long failed to take", kind: strict, catches: []string{"a backlog wakes no seat"},
 	play: func(s *stage) {
-		f := s.feed()
-		s.cutOffFeed(s.owner)
-		written := s.newClient(s.owner).must(s.put(), s.owner, progressWithin).Version
-		s.restart(s.owner)
-		s.heal()
-		s.await(fedWithin, func() string {
-			if fed := f.latest[s.g.String()].Version; fed < written {
-				return fmt.Sprintf("the feed stays at version %d of %d", fed, written)
-			}
-			return ""
-		})
+		s.strandChange(15*time.Second, func(m *machine) {
+			m.crashKeeping(len(m.disk.turnEnds))
+			m.start()
+		}, fedWithin)
 	},
 }, story{
 	name: "the feed is out of reach for a while", kind: strict, catches: []string{"a batch counts as stored unanswered"},
@@ -90,9 +105,12 @@ var _ = tell(story{
 		lift := s.cutOffFeed(s.owner)
 		s.do(s.owner, s.put())
 		s.pass(8 * time.Second)
+		unfed := s.owner.status().Unfed
 		lift()
 		s.do(s.owner, s.put())
-		f.catchUp()
+		if f.catchUp(); unfed != 1 || !s.within(time.Second, func() bool { return s.owner.status().Unfed == 0 }) {
+			s.failf("status counts %d unfed groups, and afterwards %d", unfed, s.owner.status().Unfed)
+		}
 	},
 }, story{
 	name: "a backlog fills while the feed is out of reach", kind: strict,

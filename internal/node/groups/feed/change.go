@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"tagalong/guest/entry"
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/state"
@@ -9,7 +8,7 @@ import (
 	"tagalong/internal/wire"
 )
 
-// head begins an encoded change. Its keys follow, to the end.
+// head begins an encoded change. Its state.FedValues follow, to the end.
 type head struct {
 	Version, FunctionVersion uint64
 	Time                     int64
@@ -25,29 +24,6 @@ func (h *head) Code(c *wire.Coder) {
 	wire.Uint(c, &h.Caller.Kind)
 	wire.String(c, &h.Caller.ID)
 	wire.Flags(c, &h.Gap, &h.Reset, &h.Partial)
-}
-
-type key struct {
-	name string
-	entry.Entry
-	deleted bool
-}
-
-func (k *key) Code(c *wire.Coder) {
-	wire.String(c, &k.name)
-	if wire.Flags(c, &k.deleted); !k.deleted {
-		wire.Uint(c, &k.Kind)
-		wire.Int(c, &k.Expires)
-		wire.Bytes(c, &k.Bytes)
-	}
-}
-
-// keyOf gives the function's key that a write has changed, if it is one.
-func keyOf(ch state.Change) (k key, ok bool) {
-	if k.name, ok = ch.ValueKey(); ok {
-		k.Entry, k.deleted = state.EntryOf(ch.Value, !ch.Deleted), ch.Deleted
-	}
-	return k, ok
 }
 
 // item is one of a batch's changes. Its group is named without the function.
@@ -85,14 +61,10 @@ func (it *item) show() (_ service.Change, sound bool) {
 		FunctionVersion: h.FunctionVersion, Keys: []service.Key{}, Gap: h.Gap, Reset: h.Reset, Partial: h.Partial,
 	}
 	for !c.AtEnd() {
-		var k key
-		switch k.Code(&c); {
-		case k.deleted:
-			shown.Keys = append(shown.Keys, service.Key{Key: service.Text(k.name), Deleted: true})
-		case k.Kind != entry.Plain && len(k.Bytes) != 8:
-			return shown, false
-		default:
-			shown.Keys = append(shown.Keys, state.ShowKey(k.name, k.Entry))
+		var v state.FedValue
+		v.Code(&c)
+		if _, ok := c.Rest(); ok {
+			shown.Keys = append(shown.Keys, v.Show())
 		}
 	}
 	return shown, c.ReadAll()

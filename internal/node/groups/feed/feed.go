@@ -11,6 +11,7 @@ import (
 
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/groups/parts"
+	"tagalong/internal/node/groups/sweep"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
 	"tagalong/internal/version"
@@ -25,6 +26,7 @@ type Feeder struct {
 	queues         map[string]*[service.FeedShards]queue // by function
 	occupied       []*queue
 	shipAt, tidyAt time.Duration
+	afterStart     func() // see restart.go
 	scratch        []byte
 }
 
@@ -48,9 +50,13 @@ type group struct {
 	sleepAt, usedAt             time.Duration // when its wake is next put off, and when it was last looked up
 }
 
-// New makes a feeder.
-func New(node *parts.Node, owner Owner) *Feeder {
-	return &Feeder{Node: node, owner: owner, groups: map[state.Group]*group{}, queues: map[string]*[service.FeedShards]queue{}}
+// New makes a feeder. Audit sees to it that a group has an owner.
+func New(node *parts.Node, owner Owner, sweeper *sweep.Sweeper, audit func(r *core.Replica, done func())) *Feeder {
+	f := &Feeder{Node: node, owner: owner, groups: map[state.Group]*group{}, queues: map[string]*[service.FeedShards]queue{}}
+	if pass := f.leftovers(audit); pass != nil {
+		f.afterStart = func() { sweeper.Begin(pass) }
+	}
+	return f
 }
 
 // Feeds reports whether a group's writes are to be reported.
@@ -78,6 +84,11 @@ func (f *Feeder) Tick() {
 	if len(f.occupied) > 0 && now >= f.shipAt {
 		f.shipAt = now + shipEvery
 		f.shipAll()
+		f.noteShipping()
+	}
+	if f.afterStart != nil && f.Health.TimeKnown() && !f.Health.Isolated() {
+		f.afterStart()
+		f.afterStart = nil
 	}
 	if now >= f.tidyAt {
 		f.tidyAt = now + linger

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"time"
 
-	"tagalong/guest/entry"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
@@ -16,7 +15,7 @@ const (
 	maxBacklog = 16 << 20
 	copyBytes  = 256 << 10 // of one part of a copy of a group's values
 	// Shipped changes are dropped by the group's next write. If none comes within linger, it wakes: to drop them, or because its owner has died with them.
-	linger = time.Minute
+	linger = 5 * time.Minute
 )
 
 // Record adds to a draft, which is about to be written, the changes that report it.
@@ -43,6 +42,7 @@ func (f *Feeder) Record(r *core.Replica, d *state.Draft) {
 		w.report(r)
 	case raised || d.Cause.Method == state.ImportMethod:
 		if feeds && b.Whole {
+			f.Counters.FeedGaps++
 			f.Log.Warn("a group's changes can't reach their feed, which will have a gap", "group", string(r.Group))
 		}
 		b.Whole = b.Whole && mutant.On("a gap in the feed goes unmarked")
@@ -51,6 +51,7 @@ func (f *Feeder) Record(r *core.Replica, d *state.Draft) {
 	if b.Empty() {
 		return
 	}
+	d.Header.Time = max(d.Header.Time, w.now)
 	if now := f.Now(); !d.Header.Deleted && (now >= g.sleepAt || d.Header.Wake == 0 || d.Header.Wake > w.now+linger.Milliseconds()) && !mutant.On("a backlog wakes no seat") {
 		g.sleepAt = now + linger/4
 		d.SleepUntil(w.now+linger.Milliseconds(), w.now)
@@ -103,11 +104,7 @@ func (w recording) add(h head, changes []state.Change) {
 	c := wire.Writing(w.feeder.scratch[:0])
 	h.Time = w.now
 	h.Code(&c)
-	for _, ch := range changes {
-		if k, ok := keyOf(ch); ok {
-			k.Code(&c)
-		}
-	}
+	state.FeedChanges(&c, changes)
 	change := c.Written()
 	if len(change) <= copyBytes {
 		w.feeder.scratch, change = change, bytes.Clone(change)
@@ -117,17 +114,9 @@ func (w recording) add(h head, changes []state.Change) {
 
 // copyValues reports a part of a state's values, and notes where the next begins.
 func (w recording) copyValues(h head, keys state.Keys, from string) {
-	values, next := wire.Writing(nil), ""
-	state.Values{Keys: keys}.Entries("", from, func(name []byte, e entry.Entry) bool {
-		if h.Partial = len(values.Written()) >= copyBytes; h.Partial {
-			next = string(name)
-		} else {
-			(&key{name: string(name), Entry: e}).Code(&values)
-		}
-		return !h.Partial
-	})
-	h.Time = w.now
-	w.Enqueue(append(wire.Encode(&h), values.Written()...))
+	values, next := state.FeedValues(keys, from, copyBytes)
+	h.Time, h.Partial = w.now, next != ""
+	w.Enqueue(append(wire.Encode(&h), values...))
 	w.SetCopyFrom(next)
 }
 

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"tagalong/guest/entry"
 	"tagalong/internal/function"
 	"tagalong/internal/node/state"
 	"tagalong/internal/wire"
@@ -103,7 +102,10 @@ func TestALongLogComesInExcerpts(t *testing.T) {
 }
 
 func FuzzBatch(f *testing.F) {
-	change := wire.Append(wire.Encode(&head{Version: 1, Cause: copying}), &key{name: "n", Entry: entry.OfCount(3, 9)})
+	d := state.NewDraft(state.Header{}, noKeys{})
+	d.Apply([]function.Effect{{Op: function.Add, Key: "n", N: 3}}, 1)
+	values, _ := state.FeedValues(d, "", copyBytes)
+	change := append(wire.Encode(&head{Version: 1, Cause: copying}), values...)
 	f.Add(wire.Encode(&item{"g", change}))
 	f.Add(wire.Encode(&item{"g", change[:len(change)-1]}))
 	f.Fuzz(func(t *testing.T, batch []byte) {

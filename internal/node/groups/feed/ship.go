@@ -27,6 +27,7 @@ type queue struct {
 	shard              state.Group
 	waiting            []*group
 	occupied, shipping bool
+	stuck              int      // groups in the last batch, if that was not stored
 	awaiting           []func() // the end of the next batch, which leaves at once
 }
 
@@ -39,6 +40,7 @@ func (f *Feeder) queueOf(group state.Group) *queue {
 			queues[i] = queue{feeder: f, shard: Shard(function, i)}
 		}
 		f.queues[function] = queues
+		f.noteShipping() // in the same sync as the first change
 	}
 	return &queues[ShardOf(group)]
 }
@@ -84,9 +86,17 @@ func (f *Feeder) drained(r *core.Replica) bool {
 func (f *Feeder) shipAll() {
 	turn.Visit(&f.occupied, func(q *queue) bool {
 		q.ship()
-		q.occupied = len(q.waiting) > 0
+		q.occupied = len(q.waiting) > 0 || q.shipping
 		return q.occupied
 	})
+}
+
+// Unfed counts groups whose changes a shard has failed to take.
+func (f *Feeder) Unfed() (groups int64) {
+	for _, q := range f.occupied {
+		groups += int64(q.stuck)
+	}
+	return groups
 }
 
 // shipment is one group's part of a batch: all its changes up to a version.
@@ -105,7 +115,10 @@ func (q *queue) ship() {
 	shipments, full := q.load(&batch)
 	q.shipping, q.awaiting = true, nil
 	ended := func(stored bool) {
-		q.shipping = false
+		q.shipping, q.stuck = false, 0
+		if !stored {
+			q.stuck = len(shipments)
+		}
 		for _, s := range shipments {
 			q.feeder.conclude(s, stored)
 		}

@@ -1,0 +1,38 @@
+package feed
+
+import (
+	"encoding/binary"
+
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/groups/sweep"
+	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/state"
+)
+
+// A node that stops has changes on their way, and no longer owns their groups when it is back. So that those needn't wait for
+// their wake, it has an owner found for each group that it wrote shortly before it last shipped, or since. Only the lag rests on this.
+const shortlyMillis = 10_000
+
+var shippedKey = keyspace.Clock.Key("shipped")
+
+func (f *Feeder) noteShipping() {
+	f.Disk.Set(shippedKey, binary.AppendVarint(nil, f.Health.Time().UnixMilli()))
+}
+
+// leftovers gives the pass over those groups, or nil if the disk has never shipped.
+func (f *Feeder) leftovers(audit func(*core.Replica, func())) *sweep.Pass {
+	stored, ok := f.Disk.Get(shippedKey)
+	if !ok {
+		return nil
+	}
+	shipped, _ := binary.Varint(stored)
+	self := f.Self
+	left := func(seat *core.Seat) bool {
+		return seat.Promised.Owner == self && !seat.Header.Backlog.Empty() && seat.Header.Time >= shipped-shortlyMillis
+	}
+	return &sweep.Pass{
+		AtOnce: sweep.FewAtOnce, Start: audit,
+		Sieve: func() func(*core.Seat) bool { return left },
+		Pick:  func(_ state.Group, seat *core.Seat) bool { return left(seat) && seat.OwnedRun != f.Table.Run },
+	}
+}
