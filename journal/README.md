@@ -204,6 +204,7 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 - [What a whole metro showed that a district had hidden](a-crowded-edge.md)
 - [A commute at three sizes, simulated](commute-at-size.md)
 - [Lanternfield's full size, again](full-size.md)
+- [Up the rungs, on many machines](rungs.md)
 - [What the fixes since the second release cost](cost-of-the-fixes.md)
 
 ## Bugs

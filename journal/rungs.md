@@ -5,3 +5,32 @@
 **The question.** The district was 94.5% on time on seven machines, and one slow machine made half of the late calls. Where does it stand now, and what are its late calls?
 How many of the packets between machines are travellers', who stay with the generator that they began at? On one machine CPU a call rose by a third in ten minutes,
 while the host took ever more of its time. Does it rise where the nodes share neither one disk nor one host? One machine has no tunnels and no view from outside, so it can't say.
+
+Two runs of `commute` for ten minutes, seed 41001, on `far-32-dense` with `--network 2ms`: 106,000 players and 16,000 calls/s. Six virtual machines of 8 cores held the edges and their players, and a seventh the regionals. Both passed the check.
+
+We probed the machines and replaced seven that lost over 5% of their time. It did little good: what a host takes changes within minutes, and machines that had lost nothing in the probe later lost 40%.
+
+| minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | all |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **`ef2ef1d6`:** on time, % | 94.1 | 93.9 | 96.6 | 94.9 | 96.4 | 94.7 | 93.5 | 96.2 | 95.8 | 98.7 | 95.5 |
+| stolen from the worst machine, % | 31 | 37 | 30 | 28 | 26 | 29 | 29 | 31 | 32 | 16 | 29 |
+| nodes' CPU a call, µs | 527 | 503 | 523 | 542 | 561 | 586 | 586 | 573 | 566 | 567 | 554 |
+| packets between machines, a call | 1.53 | 1.50 | 1.57 | 1.66 | 1.79 | 1.80 | 1.92 | 1.95 | 1.94 | 1.90 | 1.76 |
+| **with travellers handed over:** on time, % | 92.4 | 97.3 | 97.4 | 99.4 | 99.8 | 99.6 | 94.2 | 81.5 | 80.7 | 90.7 | 93.3 |
+| stolen from the worst machine, % | 36 | 33 | 38 | 18 | 6 | 13 | 21 | 40 | 40 | 36 | 18 |
+| nodes' CPU a call, µs | 470 | 504 | 490 | 460 | 448 | 461 | 519 | 654 | 675 | 684 | 537 |
+| packets between machines, a call | 1.44 | 1.51 | 1.51 | 1.41 | 1.46 | 1.49 | 1.66 | 1.87 | 1.97 | 1.87 | 1.62 |
+
+- The share on time follows the stolen time. In the first run the machine that lost 29% was 75.2% on time and made 57% of the late calls; the one that lost 2% was 99.73% on time.
+- With handovers, packets and CPU stayed level for six minutes, where they had risen by 18 and 11%. Then all six hosts grew busy at once, so the last four minutes say nothing of either. Slow peers are hedged, which is a quarter more frames.
+- So much of the rise of CPU on one machine may have been its host's: here stolen time raised it by half.
+
+## Handing travellers over
+
+| option | verdict |
+| --- | --- |
+| Every part works out every traveller's route, and they change over at set times | Not built. The old part's last write might land after the new part's first, so a player's last write could no longer be checked. It would also open hundreds of apps at one instant |
+| The traveller starts afresh, with nothing passed on | Not built. It would lose its session tokens, and with them its routes and its causal past |
+| **The old part lets its calls end, and posts its tokens and ledger in a group that the new part polls** | Built. 16,609 were handed over and as many taken in, and the run made as many calls as without (9,906,021 and 9,906,000) |
+
+Each part draws the calls of all its metro's travellers, and drops those of the ones who are elsewhere. Those that fall due on the way are made on arrival.
