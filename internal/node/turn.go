@@ -10,6 +10,7 @@ import (
 func (n *Node) Receive(from string, frame []byte) {
 	if !n.condemned {
 		n.mesh.Arrive()
+		n.excuseFrame(len(frame))
 		n.mesh.Links.Receive(from, frame)
 	}
 }

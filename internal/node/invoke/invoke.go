@@ -225,7 +225,7 @@ func (iv *Invoker) Run(job *Job, d *state.Draft, slot state.Slot, done func(func
 		job.reader.Close()
 		iv.ran(job, &outcome)
 		thaw()
-		done(outcome)
+		iv.hand(job, outcome, done)
 	})
 }
 

@@ -50,6 +50,7 @@ type health struct {
 }
 
 type liveness struct {
+	excusedUntil                time.Duration
 	heard, restsUntil           time.Duration
 	probedAt, pingedAt, judgeAt time.Duration
 	pingFrame                   uint64 // the number of the frame with the last ping
@@ -188,7 +189,7 @@ func (p *peer) cautionAt(now time.Duration) time.Duration {
 // leeway is the patience that one peer has earned, by flapping or by saying that it is busy. Its longest turns are several times its mean wait.
 func (d *Detector) leeway(p *peer) time.Duration {
 	const usualStrain = 2 * time.Millisecond
-	return p.cautionAt(d.turns.Now()) + 4*max(d.links.Strain(p.id)-usualStrain, 0)
+	return p.cautionAt(d.turns.Now()) + 4*max(d.links.Strain(p.id)-usualStrain, 0) + max(p.excusedUntil-d.turns.Now(), 0)
 }
 
 // Probe starts to find out whether a peer is up. It bears as long a silence as a watcher would, or any long turn that it met would be an outage.

@@ -18,20 +18,32 @@ const (
 )
 
 type rest struct {
+	excuses
 	calls, syncs     uint64
 	workedAt, wokeAt time.Duration
 	restedAt         time.Duration // when it last said so
 	tickAt           time.Duration
 }
 
-type resting struct{}
+// resting says not to expect beats for a while: from a node without work, or else from one that is busy for so long.
+type resting struct{ busyFor time.Duration }
 
-func (*resting) Kind() wire.Kind  { return wire.Resting }
-func (*resting) Code(*wire.Coder) {}
+func (*resting) Kind() wire.Kind { return wire.Resting }
+func (r *resting) Code(c *wire.Coder) {
+	if wire.More(c, r.busyFor != 0) {
+		wire.Int(c, &r.busyFor)
+	}
+}
 
 func (d *Detector) startRest() {
 	d.workedAt, d.tickAt = d.turns.Now(), d.turns.Now()
-	frames.HandleInPlace(d.links.Inbox, func(from frames.Sender, _ *resting) { d.peer(from.ID).restsUntil = d.turns.Now() + restLasts })
+	frames.HandleInPlace(d.links.Inbox, func(from frames.Sender, r *resting) {
+		if r.busyFor > 0 {
+			d.onExcuse(from.ID, r.busyFor)
+		} else {
+			d.peer(from.ID).restsUntil = d.turns.Now() + restLasts
+		}
+	})
 }
 
 // Resting reports whether the node has had no work for a while.

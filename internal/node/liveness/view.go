@@ -41,6 +41,7 @@ type View struct {
 	opinions
 	detector *Detector
 	pauses   pauses
+	excused  time.Duration
 
 	probed, followed     []member.ID
 	answers              []answerTime
@@ -61,6 +62,10 @@ func (d *Detector) NewView() *View {
 
 // Merge acts on what a lane has found.
 func (d *Detector) Merge(v *View) {
+	if v.excused > 0 {
+		d.Excuse(v.excused)
+		v.excused = 0
+	}
 	for _, id := range v.probed {
 		d.Probe(id)
 	}

@@ -24,6 +24,7 @@ const (
 type chores struct {
 	accounts     []*account // that have chores
 	spent, extra time.Duration
+	announced    func()        // see AddLongChore
 	leftAt       time.Duration // when the last turn ended, if it left any
 }
 
@@ -54,6 +55,15 @@ func (a *Agenda) BeginChore(function string, chore Chore) {
 	}
 }
 
+// AddLongChore is for one item that can't be sliced. It calls announce at the end of a slice, and do at the start of the next.
+func (a *Agenda) AddLongChore(function string, announce, do func()) {
+	a.AddChore(function, func() bool {
+		announce()
+		a.chores.announced = do
+		return false
+	})
+}
+
 // Each makes a chore of a list, and keeps the list.
 func Each[T any](items []T, do func(T)) Chore {
 	return func() bool {
@@ -77,7 +87,9 @@ func (c *chores) neediest() *account {
 	return slices.MinFunc(c.accounts, func(a, b *account) int { return cmp.Compare(a.used, b.used) })
 }
 
-func (c *chores) due() bool { return len(c.accounts) > 0 && c.spent < shortestSlice+c.extra }
+func (c *chores) due() bool {
+	return len(c.accounts) > 0 && c.announced == nil && c.spent < shortestSlice+c.extra
+}
 
 // DoChores uses what is left of the turn's slice, and reports whether it did anything.
 func (a *Agenda) DoChores() bool {
@@ -103,9 +115,13 @@ func (a *Agenda) DoChores() bool {
 // EndSlice ends a turn, and reports whether chores are left for the next.
 func (a *Agenda) EndSlice() (left bool) {
 	c := &a.chores
+	if c.announced != nil {
+		a.Later(c.announced)
+		c.announced, left = nil, true
+	}
 	if len(c.accounts) == 0 {
 		c.spent, c.extra, c.leftAt = 0, 0, 0
-		return false
+		return left
 	}
 	if c.leftAt != 0 {
 		others := a.Now() - c.leftAt - c.spent

@@ -19,6 +19,7 @@ const (
 type cpu struct {
 	slowness float64
 	runs     func(*function.Invocation) time.Duration // if set, what a function takes beyond runCost
+	perByte  time.Duration                            // that is stored
 	freeAt   time.Duration
 	busy     time.Duration // in all
 }
@@ -34,6 +35,12 @@ func (c *cpu) costOf(inv *function.Invocation) time.Duration {
 func (p *process) work(cost time.Duration) {
 	if p.cpu != nil && p.working {
 		p.now += time.Duration(float64(cost) * p.cpu.slowness)
+	}
+}
+
+func (p *process) workToStore(bytes int) {
+	if p.cpu != nil {
+		p.work(time.Duration(bytes) * p.cpu.perByte)
 	}
 }
 

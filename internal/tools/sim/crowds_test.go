@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -27,6 +28,12 @@ func init() {
 		for i := range c.arg.N {
 			ring := encode(argument{Key: "n", N: 1, Value: c.arg.Value})
 			c.emit(function.Effect{Op: function.SetTimer, Key: fmt.Sprint(i), Method: "add", Value: ring, At: c.arg.Lat})
+		}
+		return object{}
+	}}
+	crowd.methods["fill"] = method{true, func(c *invocation) object {
+		for i := range c.arg.N {
+			c.put(fmt.Sprint(i), strings.Repeat("x", 1e6))
 		}
 		return object{}
 	}}
@@ -200,5 +207,42 @@ func TestOneFunctionsLargeTimersLeaveRoomForAnothers(t *testing.T) {
 			c.failf("%d timers are running, and %d groups take no write", begun, held)
 		}
 		c.pass(c.slowTime)
+	})
+}
+
+func (s *stage) verdictsReached() (n uint64) {
+	for _, m := range s.machines {
+		if m.process != nil {
+			n += m.status().Counters.Verdicts
+		}
+	}
+	return n
+}
+
+func TestAWriteOfMegabytesBringsNoVerdict(t *testing.T) {
+	playCrowd(t, func(c *crowd) {
+		hoard := named("crowd", "hoard")
+		c.awaitAll(c.call(hoard, "fill", argument{}))
+		for _, m := range c.machines {
+			m.cpu = &cpu{slowness: 1, perByte: 30}
+		}
+		for at := time.Duration(0); at < 3*time.Second; at += 2 * ms { // so that the owner keeps a pulse
+			c.after(at, func() { c.call(named("other", "busy"), "add", argument{Key: "n", N: 1}) })
+		}
+		c.pass(time.Second)
+		before := c.verdictsReached()
+		c.slowCalls, c.slowTime = 1, ms
+		c.awaitAll(c.call(hoard, "fill", argument{N: 7}))
+		if c.pass(2 * time.Second); c.verdictsReached() > before {
+			c.failf("%d verdicts", c.verdictsReached()-before)
+		}
+		for _, m := range c.machines {
+			m.cpu = nil
+		}
+		c.awaitAll(c.call(hoard, "fill", argument{N: 7}))
+		c.owner.crash()
+		if c.pass(time.Second); !slices.Contains(c.a.status().Down, c.owner.Name) {
+			c.failf("a node that has died while excused is still taken to be up")
+		}
 	})
 }

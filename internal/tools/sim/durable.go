@@ -47,6 +47,7 @@ type noted struct{ tag, mark int }
 func (p *process) Set(key, value []byte) {
 	p.mustBeInTurn()
 	p.disk.Set(key, value)
+	p.workToStore(len(value))
 	if tag := tagIn(value); tag != 0 {
 		p.unsynced = append(p.unsynced, noted{tag, p.durable + len(p.undo)})
 	}
