@@ -9,7 +9,8 @@ import (
 // and then each name and value. All are without the slot's prefix, and each comes after its length.
 type page struct {
 	data []byte
-	used bool // since the last look for pages to evict
+	last int32 // where find last ended, or zero. A large write goes through its keys in order
+	used bool  // since the last look for pages to evict
 }
 
 const (
@@ -57,6 +58,11 @@ func (p *page) open() (from, to, entries []byte) { return nextEntry(p.data) }
 // seek gives the entries from the first whose name is no lower than the given one.
 func (p *page) seek(name []byte) []byte {
 	_, _, entries := p.open()
+	if ahead := p.data[p.last:]; p.last > 0 && len(ahead) > 0 {
+		if first, _ := nextField(ahead); string(first) <= string(name) {
+			entries = ahead
+		}
+	}
 	for len(entries) > 0 {
 		next, _, rest := nextEntry(entries)
 		if string(next) >= string(name) {
@@ -70,7 +76,8 @@ func (p *page) seek(name []byte) []byte {
 // find gives the name's value, or nil, and where in the data its entry is or would be.
 func (p *page) find(name []byte) (value []byte, start, end int) {
 	entries := p.seek(name)
-	if start = len(p.data) - len(entries); len(entries) > 0 {
+	start = len(p.data) - len(entries)
+	if p.last = int32(start); len(entries) > 0 {
 		if found, value, rest := nextEntry(entries); string(found) == string(name) {
 			return value, start, len(p.data) - len(rest)
 		}
