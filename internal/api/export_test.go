@@ -4,8 +4,10 @@ import (
 	"net/http"
 	"runtime"
 	"strings"
+	"sync"
 	"time"
 
+	"tagalong/internal/api/turnstile"
 	"tagalong/internal/call"
 )
 
@@ -75,7 +77,23 @@ func (s *Server) AdmitArrivedAt(token string, arrived time.Time) *call.Error {
 	return s.admit(&t, &who, 0)
 }
 
-const ToldOnSuspicion = toldOnSuspicion
+const ToldOnSuspicion, WatchesPerTurn = toldOnSuspicion, watchesPerTurn
 
 // TellAll returns once every socket has been sent a notice about a node.
 func (s *Server) TellAll(node string) { notify(s.sockets.list(), func(k *socket) { k.tell(node) }) }
+
+// FillTurnstile takes every place for work on connections.
+func FillTurnstile() (free func()) {
+	var passes []turnstile.Pass
+	for range connectionPlaces() {
+		passes = append(passes, connectionWork().Enter())
+	}
+	return sync.OnceFunc(func() {
+		for _, pass := range passes {
+			pass.Leave()
+		}
+	})
+}
+
+// AtTurnstile counts the goroutines that wait for one.
+func AtTurnstile() int { return connectionWork().Waiting() }

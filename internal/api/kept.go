@@ -152,6 +152,7 @@ func (k *keptConn) ended() {
 	if k.forget() && answered && (k.handsBack || k.partial) {
 		k.giveBack(k.home)
 	} else {
+		defer connectionWork().Enter().Leave()
 		_ = k.Close()
 	}
 }

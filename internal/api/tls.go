@@ -5,7 +5,6 @@ import (
 	"io"
 	"runtime"
 	"sync"
-	"syscall"
 	"time"
 
 	"tagalong/internal/api/turnstile"
@@ -18,8 +17,11 @@ const handshakePatience = 8 * time.Second
 // readsPerPass keeps a client that never stops sending from keeping its place.
 const readsPerPass = 8
 
-// connectionWork is the process's, as its cores are. It leaves half of them to calls.
-var connectionWork = sync.OnceValue(func() *turnstile.Turnstile { return turnstile.New(max(runtime.GOMAXPROCS(0)/2, 1)) })
+// connectionWork is the process's, as its cores are.
+var connectionWork = sync.OnceValue(func() *turnstile.Turnstile { return turnstile.New(connectionPlaces()) })
+
+// connectionPlaces leaves a quarter of them to calls.
+func connectionPlaces() int { return max(runtime.GOMAXPROCS(0)*3/4, 1) }
 
 // A pacedConn lies under TLS, and has a handshake compute inside the turnstile and wait for its client outside.
 type pacedConn struct {
@@ -62,7 +64,7 @@ func (c *pacedConn) Read(buffer []byte) (int, error) {
 		c.pass = connectionWork().Enter()
 	default:
 		var admitted bool
-		if c.pass, admitted = connectionWork().Begin(handshakePatience, c.mostWaiting); !admitted || c.abandoned() {
+		if c.pass, admitted = connectionWork().Begin(handshakePatience, c.mostWaiting); !admitted || c.HungUp() {
 			return 0, io.EOF
 		}
 	}
@@ -76,14 +78,4 @@ func (c *pacedConn) Write(data []byte) (int, error) {
 		c.answered = true
 	}
 	return c.Conn.Write(data)
-}
-
-// abandoned reports whether the client has hung up.
-func (c *pacedConn) abandoned() bool {
-	gone := true
-	_ = c.Control(func(fd uintptr) {
-		n, _, err := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK)
-		gone = n <= 0 && err != syscall.EAGAIN
-	})
-	return gone
 }

@@ -29,3 +29,5 @@ func AcceptOnData(uintptr) {}
 func giveUpWhenUnacknowledged(fd uintptr, patience time.Duration) {
 	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(patience.Seconds()))
 }
+
+const pollHangUp = unix.POLLHUP

@@ -62,3 +62,5 @@ func result(n uintptr, errno unix.Errno) (int, error) {
 func giveUpWhenUnacknowledged(fd uintptr, patience time.Duration) {
 	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(patience.Milliseconds()))
 }
+
+const pollHangUp = unix.POLLRDHUP

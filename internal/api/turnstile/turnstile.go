@@ -43,6 +43,13 @@ type Pass struct {
 // New makes a turnstile with so many places.
 func New(places int) *Turnstile { return &Turnstile{free: places} }
 
+// Waiting counts those outside.
+func (t *Turnstile) Waiting() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.inOrder.Len() + t.newcomers.Len()
+}
+
 // Enter waits for a place, in order of arrival.
 func (t *Turnstile) Enter() Pass {
 	pass, _ := t.enter(t.inOrder.PushBack)
