@@ -38,7 +38,7 @@ var layers = []layer{
 	{"formats", "node/state node/keyspace node/directory node/minted", "tokens contracts entries"},
 	{"tokens", "session wire", "contracts"},
 	{"policy", "node/placement", "contracts"},
-	{"contracts", "call env function member service version node/mutant node/intake node/reuse", "entries"},
+	{"contracts", "call env function member service version node/mutant node/intake node/quota node/reuse", "entries"},
 	{"entries", "guest/entry", ""},
 	{"lane", "node/lane node/core node/paxos node/groups node/copies node/invoke", "calls shared index formats tokens policy contracts"},
 	{"calls", "node/route", "shared formats tokens contracts"}, // a lane's too, but the catalog makes calls

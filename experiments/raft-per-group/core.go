@@ -141,7 +141,7 @@ func (c *cores) hop() bool {
 				n.mesh.Links.Flush()
 			}
 			n.mesh.EndLazyDelay()
-			n.mesh.EndTurn(&n.View)
+			n.mesh.EndTurn()
 			if busy = n.synced != nil; busy {
 				n.synced()
 				n.synced = nil

@@ -25,7 +25,8 @@ type Env struct {
 	Outbound  Outbound   // nil at an edge
 	Rand      *rand.Rand // must differ from run to run
 	Log       *slog.Logger
-	Title     Title // nil where no two processes can have one name
+	Threads   Threads // nil gives the node one lane
+	Title     Title   // nil where no two processes can have one name
 	// TrustDisk is the operator's word that the Disk is never put back, and keeps what it has synced.
 	TrustDisk bool
 	// FunctionLog, unless nil, adds a line to those that a function's developer reads.

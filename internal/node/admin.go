@@ -19,11 +19,11 @@ const adminTimeout = 20 * time.Second // for operations that may copy a whole gr
 
 // manage sends an operator's call to a group of a deployed function.
 func (n *Node) manage(group call.Group, c *route.Call, options route.Options, done func(*route.Answer)) {
-	n.lane.Invoker.Resolve(group, "", call.Caller{}, call.DefaultTimeout, func(err *call.Error) {
+	n.anyLane().Invoker.Resolve(group, "", call.Caller{}, call.DefaultTimeout, func(err *call.Error) {
 		if c.Group = state.GroupOf(group); err != nil {
 			done(&route.Answer{Err: err})
 		} else {
-			n.lane.Send(c, options, done)
+			n.send(c, options, done)
 		}
 	})
 }

@@ -12,12 +12,12 @@ import (
 // Approach implements service.Node.
 func (n *Node) Approach(group call.Group, text string, caller call.Caller) {
 	n.mesh.Health.NoteCaller(caller.Player())
-	switch {
-	case n.lane.Busy():
+	switch l := n.laneFor(group); {
+	case l.Busy():
 	case group.Function == "":
 		n.summon(group.Name, caller)
 	default:
-		n.lane.Approach(group, text, caller)
+		l.Approach(group, text, caller)
 	}
 }
 
@@ -31,10 +31,12 @@ func (n *Node) summon(player string, caller call.Caller) {
 	}
 }
 
-func (p places) Owner(group state.Group) member.ID { return p.planner.StandIn(p.locator.Owner(group)) }
+func (p places) Owner(group state.Group) member.ID {
+	return p.planner().StandIn(p.locator.Owner(group))
+}
 
 func (p places) Far(group state.Group, route session.Route) bool {
-	return p.planner.Far(route.Owner, route.Seats, p.catalog.Deadline(group.Public().Function))
+	return p.planner().Far(route.Owner, route.Seats, p.catalog.Deadline(group.Public().Function))
 }
 
 // A full table has a slot for 8,000 groups and players for each MiB of the budget.

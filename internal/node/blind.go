@@ -4,10 +4,14 @@ package node
 func (n *Node) IgnoreSightings() { n.mesh.Guard.Blind = true }
 
 // SkipSurveys lets it show the same of surveys, which are only for a second old disk.
-func (n *Node) SkipSurveys() { n.lane.Table.SkipsSurveys = true }
+func (n *Node) SkipSurveys() {
+	for _, l := range n.lanes {
+		l.Table.SkipsSurveys = true
+	}
+}
 
-// WatchLane lets it check that the shared parts, which this returns, don't change while the lane runs. Around must call run.
-func (n *Node) WatchLane(around func(run func())) (shared []any) {
+// WatchLane lets it check that the shared parts, which this returns, don't change while a lane runs. Around must call run.
+func (n *Node) WatchLane(around func(forked bool, run func())) (shared []any) {
 	n.aroundLane = around
 	return []any{n, n.mesh.Turns, n.mesh.Links, n.mesh.Health, n.mesh.Guard, n.catalog, n.locator}
 }

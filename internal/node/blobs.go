@@ -48,7 +48,7 @@ func (n *Node) PutBlob(name string, data []byte, done func(*call.Error)) {
 	awaited, failure := n.blobReplicas(), (*call.Error)(nil)
 	for replica := range awaited {
 		c := &route.Call{Group: blob(name, replica), Method: blobPut, Argument: data, ID: state.NewRequestID(n.Time().UnixMilli(), n.mesh.Rand)}
-		n.lane.Send(c, route.Options{Timeout: adminTimeout, Create: call.Strict, Writes: true}, func(a *route.Answer) {
+		n.send(c, route.Options{Timeout: adminTimeout, Create: call.Strict, Writes: true}, func(a *route.Answer) {
 			if replica == 0 { // the others only spread the load
 				failure = a.Err
 			}
@@ -65,7 +65,7 @@ func (n *Node) GetBlob(name string, done func([]byte, *call.Error)) {
 }
 
 func (n *Node) getBlob(name string, replica int, done func([]byte, *call.Error)) {
-	n.lane.Send(&route.Call{Group: blob(name, replica)}, route.Options{Timeout: adminTimeout}, func(a *route.Answer) {
+	n.send(&route.Call{Group: blob(name, replica)}, route.Options{Timeout: adminTimeout}, func(a *route.Answer) {
 		if a.Err != nil && replica > 0 { // the cluster may have grown since it was put
 			n.getBlob(name, 0, done)
 		} else {

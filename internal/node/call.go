@@ -18,7 +18,7 @@ func (n *Node) Call(req call.Request, done func(call.Reply)) {
 	if req.Bulk && req.Caller.Player() == "" { // or any player could keep the node from diverting
 		n.mesh.Health.NoteBulk()
 	}
-	n.lane.Call(&req, done)
+	n.laneFor(req.Group).Call(&req, done)
 }
 
 // check also settles the request's Timeout.

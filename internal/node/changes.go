@@ -28,17 +28,17 @@ func (n *Node) openFeed(next *function.Deployment, done func(*call.Error)) {
 	} else if err := n.needsSecond("a feed"); err != nil {
 		done(err)
 	} else {
-		feed.Send(n.lane.Send).Create(next.Name, done)
+		feed.Send(n.send).Create(next.Name, done)
 	}
 }
 
 // ReadFeed implements service.Changes.
 func (n *Node) ReadFeed(function string, q service.FeedQuery, done func(func() service.ChangePage, *call.Error)) {
-	n.lane.Invoker.Resolve(call.Group{Function: function, Name: function}, "", call.Caller{}, call.DefaultTimeout, func(err *call.Error) {
+	n.anyLane().Invoker.Resolve(call.Group{Function: function, Name: function}, "", call.Caller{}, call.DefaultTimeout, func(err *call.Error) {
 		if err != nil {
 			done(nil, err)
 		} else {
-			feed.Send(n.lane.Send).Read(function, q, done)
+			feed.Send(n.send).Read(function, q, done)
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"tagalong/internal/call"
+	"tagalong/internal/node/lane"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
@@ -66,5 +67,9 @@ func (n *Node) review(group call.Group, review service.Review, done func(service
 
 // FailingGroups implements service.Failures.
 func (n *Node) FailingGroups(from string, limit int) []service.FailingGroup {
-	return n.lane.Groups.Failures.Groups(from, limit)
+	groups := gather(n, func(l *lane.Lane) []service.FailingGroup { return l.Groups.Failures.Groups(from, limit) })
+	slices.SortFunc(groups, func(a, b service.FailingGroup) int {
+		return cmp.Compare(state.GroupOf(a.Group), state.GroupOf(b.Group))
+	})
+	return groups[:min(len(groups), limit)]
 }

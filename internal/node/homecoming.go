@@ -40,7 +40,7 @@ func (n *Node) seatsNear(home *state.Home) []state.SeatID {
 	}
 	seats, known := n.homes.seats[*home]
 	if !known {
-		seats = places{n}.seats(n.planner.BirthAt(n.nearest(home)))
+		seats = n.seats(n.planner.BirthAt(n.nearest(home)))
 		n.homes.seats[*home] = seats
 	}
 	return seats
@@ -74,11 +74,11 @@ func (n *Node) seatsInBulk(archive *state.Archive) []state.SeatID {
 	return n.seatsNear(state.HomeAt(drawn.Lat, drawn.Lon))
 }
 
-// seatsForLoad keeps a bulk call's new group at its entry, however busy the load makes that: its players will be there.
+// SeatsForLoad keeps a bulk call's new group at its entry, however busy the load makes that: its players will be there.
 // It gives nil if the entry has no room, or may own nothing.
-func (n *Node) seatsForLoad() []state.SeatID {
-	if n.config.Policy == placement.Regional || n.lane.Table.Store.Seats > n.config.seats() {
+func (p places) SeatsForLoad() []state.SeatID {
+	if p.config.Policy == placement.Regional || p.lane().Table.Store.Seats > p.config.seats() {
 		return nil
 	}
-	return places{n}.seats(n.planner.BirthAt(n.mesh.Self))
+	return p.seats(p.planner().BirthAt(p.mesh.Self))
 }

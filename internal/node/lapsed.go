@@ -24,7 +24,7 @@ type lapses struct {
 }
 
 func (n *Node) survivors(seats []state.SeatID) []state.SeatID {
-	return slices.DeleteFunc(slices.Clone(seats), n.lane.Table.Retired)
+	return slices.DeleteFunc(slices.Clone(seats), n.anyLane().Table.Retired)
 }
 
 // empty reports whether the directory has been told of all that was born on some first seats.
@@ -37,7 +37,7 @@ func (n *Node) empty(function string, first []state.SeatID, done func(bool)) {
 
 // lost is false of a disk that was retired empty: it can hide nothing.
 func (n *Node) lost(seat state.SeatID) bool {
-	return n.lane.Table.Retired(seat) && !n.catalog.Drained(seat)
+	return n.anyLane().Table.Retired(seat) && !n.catalog.Drained(seat)
 }
 
 func (n *Node) mostSurvive(seats []state.SeatID) bool {
@@ -63,7 +63,7 @@ func (n *Node) thinned(first *directory.Entry) bool {
 }
 
 // Missing implements route.Places. A lapsed or thinned name that is unused is born as a chosen one is. Failing that, a thinned one keeps its seats.
-func (p places) Missing(group state.Group) { p.lane.Outside(func() { p.bearLapsed(group) }) }
+func (p places) Missing(group state.Group) { p.lane().Outside(func() { p.bearLapsed(group) }) }
 
 func (p places) bearLapsed(group state.Group) {
 	function := group.Public().Function
@@ -83,9 +83,9 @@ func (p places) bearLapsed(group state.Group) {
 			delete(p.lapses.bearing, group)
 			return
 		}
-		p.lane.Consult(directory.Birth, &directory.Request{Group: group, Entry: *first, AtDefault: true}, 0, func(stored *directory.Entry, _ *call.Error) {
+		p.consult(directory.Birth, &directory.Request{Group: group, Entry: *first, AtDefault: true}, 0, func(stored *directory.Entry, _ *call.Error) {
 			if delete(p.lapses.bearing, group); stored != nil && stored.Born == first.Born && first != own { // whose owner counts it
-				p.lane.Router.Births++
+				p.lane().Router.Births++
 			}
 		})
 	})
@@ -96,7 +96,7 @@ func (l *lapses) diskLeaves() { l.tidyDue, l.routine, l.tidyAt = true, false, 0 
 
 // untidy reports whether this node has yet to drop birthplaces, which one more lost disk could otherwise take with it.
 func (n *Node) untidy() bool {
-	l, root := &n.lapses, n.lane.Table.Resident(directory.Root)
+	l, root := &n.lapses, n.laneOf(directory.Root).Table.Resident(directory.Root)
 	return (l.tidying || l.tidyDue) && !l.routine && n.catalog.Mints() && root != nil && root.Owns() && !mutant.On("birthplace outlasts its disks")
 }
 
@@ -113,7 +113,7 @@ func (n *Node) tidyBirthplaces(now time.Duration) {
 	if !over && !l.tidyDue {
 		return
 	}
-	if root := n.lane.Table.Get(directory.Root); root == nil || !root.Owns() {
+	if root := n.laneOf(directory.Root).Table.Get(directory.Root); root == nil || !root.Owns() {
 		l.tidyDue = true // it may come to own it
 		return
 	}

@@ -2,6 +2,8 @@ package node
 
 import (
 	"time"
+
+	"tagalong/internal/node/lane"
 )
 
 // A step of a clean stop lasts until it is done, within bounds. One client that can't go elsewhere mustn't keep the node for long.
@@ -16,15 +18,20 @@ func (n *Node) Leave() (ready func() bool) {
 	const ms = time.Millisecond
 	m, handing := n.mesh, 0
 	m.Arrive()
-	quiet := func() bool { return n.lane.Router.InFlight() == 0 && m.Guard.RollCalled() }
+	quiet := func() bool {
+		return n.count(func(l *lane.Lane) int { return l.Router.InFlight() }) == 0 && m.Guard.RollCalled()
+	}
+	handOver := func(l *lane.Lane) int { return l.Groups.Moves.HandOver(func() { handing-- }) }
 	steps := []step{
 		// Other voters take its shared groups.
-		{250 * ms, 500 * ms, func() { handing = n.lane.Groups.Moves.HandOver(func() { handing-- }) }, func() bool { return handing == 0 }},
+		{250 * ms, 500 * ms, func() { handing = n.count(handOver) }, func() bool { return handing == 0 }},
 		// Its clients go, each once it has a connection to its next entry.
 		{250 * ms, 250 * ms, func() { m.Health.Unready = true }, quiet},
 		{100 * ms, 400 * ms, func() {
 			n.sendClientsAway()
-			n.lane.Copies.CloseIdleSites()
+			for _, l := range n.lanes {
+				l.Copies.CloseIdleSites()
+			}
 		}, quiet},
 	}
 	if m.Health.Resting() {

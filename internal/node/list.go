@@ -55,7 +55,7 @@ func (n *Node) List(function, after string, deleted bool, done func([]string, st
 			done(names, next.String(), err)
 		})
 	}
-	n.lane.Invoker.Resolve(call.Group{Function: function, Name: function}, "", call.Caller{}, call.DefaultTimeout, func(err *call.Error) {
+	n.anyLane().Invoker.Resolve(call.Group{Function: function, Name: function}, "", call.Caller{}, call.DefaultTimeout, func(err *call.Error) {
 		if err != nil || after != "" || deleted {
 			read(nil, err)
 			return
@@ -83,7 +83,7 @@ func (n *Node) readPage(method, function string, except call.Level, at cursor, d
 	for i := range answers {
 		request := directory.Request{Group: state.Group(function + "/"), From: at.from, Entry: directory.Entry{Level: except}}
 		c := &route.Call{Group: directory.Shard(at.shard + i), Method: method, Argument: wire.Encode(&request)}
-		n.lane.Send(c, options, func(a *route.Answer) {
+		n.send(c, options, func(a *route.Answer) {
 			answers[i] = a
 			if awaited--; awaited == 0 {
 				done(joinPages(at, answers))
@@ -94,7 +94,7 @@ func (n *Node) readPage(method, function string, except call.Level, at cursor, d
 
 // Remains implements service.Node.
 func (n *Node) Remains(group call.Group, done func([]byte, *call.Error)) {
-	n.lane.Router.Remains(state.GroupOf(group), done)
+	n.anyLane().Router.Remains(state.GroupOf(group), done)
 }
 
 // joinPages keeps the names before the first that any shard has left unread, so one name says where they all go on.

@@ -12,14 +12,14 @@ import (
 
 // Campaign has this node's seat stand for a group, as if it had found the owner to be down.
 func (n *Node) Campaign(group call.Group) {
-	if r := n.lane.Table.Get(state.GroupOf(group)); r != nil {
+	if r := n.laneFor(group).Table.Get(state.GroupOf(group)); r != nil {
 		r.Campaign(core.Asked)
 	}
 }
 
 // Suspect has this node's seat take the group over with its next call, as if it had found the owner to be down.
 func (n *Node) Suspect(group call.Group) {
-	if r := n.lane.Table.Get(state.GroupOf(group)); r != nil && !r.Owns() {
+	if r := n.laneFor(group).Table.Get(state.GroupOf(group)); r != nil && !r.Owns() {
 		hint := r.Leader()
 		hint.Hop, hint.Owner = hint.Hop+1, n.mesh.Self
 		r.Hear(hint)
@@ -28,7 +28,7 @@ func (n *Node) Suspect(group call.Group) {
 
 // Reseat moves a group that this node owns to the named nodes, owner first, as if the planner had chosen them.
 func (n *Node) Reseat(group call.Group, names []string) {
-	r := n.lane.Table.Get(state.GroupOf(group))
+	r := n.laneFor(group).Table.Get(state.GroupOf(group))
 	if r == nil || !r.Owns() || r.Reseating() || !r.Header.Config.Has(r.ID) {
 		return
 	}
@@ -49,7 +49,7 @@ func (n *Node) Links() *frames.Links { return n.mesh.Links }
 
 // Inflate has a group that this node owns count so many more writes and request records, which would take the simulator too long to make.
 func (n *Node) Inflate(group call.Group, writes int32) {
-	if r := n.lane.Table.Get(state.GroupOf(group)); r != nil && r.Owns() {
+	if r := n.laneFor(group).Table.Get(state.GroupOf(group)); r != nil && r.Owns() {
 		header := r.Header
 		header.Version, header.Requests.Count = header.Version+uint64(writes), header.Requests.Count+writes
 		r.Write(header, nil, nil)

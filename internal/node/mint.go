@@ -19,7 +19,7 @@ func (n *Node) Mint(function, prefix string, count int, caller call.Caller, done
 	}
 	like := call.Group{Function: function, Name: prefix + "~"}
 	owner := prefix[:strings.Index(prefix, "/")+1] // with no slash, a minted name is no player's own
-	n.lane.Invoker.Resolve(like, "", caller, call.DefaultTimeout, func(err *call.Error) {
+	n.anyLane().Invoker.Resolve(like, "", caller, call.DefaultTimeout, func(err *call.Error) {
 		if err == nil && caller.Kind == call.Player && !n.catalog.Current(function).Manifest.Opens(caller, owner) {
 			err = call.Errorf(call.Forbidden, "this player may call no group of %q whose name begins %q; its own begin %q", function, prefix, caller.ID+"/")
 		}
@@ -28,7 +28,7 @@ func (n *Node) Mint(function, prefix string, count int, caller call.Caller, done
 			return
 		}
 		n.catalog.NeedMintKey(func(err *call.Error) {
-			seats := places{n}.seats(n.planner.Birthplace(n.catalog.Deadline(function)))
+			seats := n.seats(n.planner.Birthplace(n.catalog.Deadline(function)))
 			if err != nil || seats == nil {
 				done(nil, cmp.Or(err, call.Errorf(call.NoQuorum, "a new group needs three regionals in reach")))
 				return

@@ -3,10 +3,14 @@ package node
 import "time"
 
 func (n *Node) feelPressure(now time.Duration) {
-	m, seats := n.mesh, n.lane.Table.Store.Seats
-	wait := m.Host.Backlog() + n.lane.Intake.Wait()
+	m, seats := n.mesh, n.census().Seats
+	wait, overloaded := time.Duration(0), false
+	for _, l := range n.lanes {
+		wait, overloaded = max(wait, l.Intake.Wait()), overloaded || l.Intake.Overloaded()
+	}
+	wait += m.Host.Backlog()
 	if n.planner.Follows() && !m.Health.Regional { // or its clients' calls would only come back by a longer way
-		m.Health.ConsiderDiverting(wait, n.lane.Intake.Overloaded())
+		m.Health.ConsiderDiverting(wait, overloaded)
 	}
 	n.planner.NoteWaits(max(m.SyncTime-m.Health.RecentWait(), 0), m.Pace) // the end of a sync waits in the queue too
 	strain, pressed := n.planner.Feel(wait, m.Stalled(), now)
@@ -17,5 +21,8 @@ func (n *Node) feelPressure(now time.Duration) {
 	if pressed != m.Links.Pressed {
 		m.Log.Info("pressure has changed", "shedding", pressed, "strain", strain, "seats", seats)
 	}
-	m.Links.OwnStrain, m.Links.Pressed, n.lane.Router.Overloaded = max(strain, m.Health.RecentWait()), pressed, n.lane.Intake.Overloaded()
+	m.Links.OwnStrain, m.Links.Pressed = max(strain, m.Health.RecentWait()), pressed
+	for _, l := range n.lanes {
+		l.Router.Overloaded = overloaded
+	}
 }

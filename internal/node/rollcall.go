@@ -10,6 +10,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/catalog"
 	"tagalong/internal/node/directory"
+	"tagalong/internal/node/lane"
 	"tagalong/internal/node/minted"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
@@ -116,13 +117,17 @@ func (n *Node) tickRollCalls() {
 
 func (n *Node) answerRollCall(r *heldRollCall) (done bool) {
 	current := n.mesh.Links.CatalogVersion >= r.Catalog && n.catalog.Durable() || mutant.On("roll call is answered by an old catalog")
-	if !current || !n.lane.Table.MayVoteAmong(r.Seats) && !mutant.On("old disk answers a roll call") {
+	if !current || !n.anyLane().Table.MayVoteAmong(r.Seats) && !mutant.On("old disk answers a roll call") {
 		if done = n.mesh.Now() > r.until; done {
 			r.answer(nil)
 		}
 		return done
 	}
-	n.enter(n.lane.Table.Unlisted(r.Function), func(err *call.Error) {
+	unlisted := gather(n, func(l *lane.Lane) []state.Group { return l.Table.Unlisted(r.Function) })
+	if mutant.On("only the first lane answers a roll call") {
+		unlisted = n.anyLane().Table.Unlisted(r.Function)
+	}
+	n.enter(unlisted, func(err *call.Error) {
 		if err != nil {
 			r.answer(nil)
 		} else {
@@ -149,7 +154,7 @@ func (n *Node) enter(groups []state.Group, done func(*call.Error)) {
 	for _, group := range batch {
 		birth, _ := minted.Parse(group)
 		request := &directory.Request{Group: group, Entry: *birth.Entry(group)}
-		n.lane.Consult(directory.Birth, request, queryTimeout*3/4, func(_ *directory.Entry, err *call.Error) { each(err) })
+		n.consult(directory.Birth, request, queryTimeout*3/4, func(_ *directory.Entry, err *call.Error) { each(err) })
 	}
 }
 

@@ -29,17 +29,17 @@ func (h *holding) Code(c *wire.Coder) {
 
 func (n *Node) answerHolding(group state.Group) []byte {
 	var h holding
-	n.lane.Table.Peek(group, func(seat *core.Seat) { h = holding{seat.ID, seat.Header.Stamp, seat.Header.Config} })
+	n.laneOf(group).Table.Peek(group, func(seat *core.Seat) { h = holding{seat.ID, seat.Header.Stamp, seat.Header.Config} })
 	return wire.Encode(&h)
 }
 
 // Stranded finds out whether a group can never have a quorum again. Without every answer, it is taken to be sound.
 func (p places) Stranded(group state.Group, done func(stranded bool)) {
-	p.lane.Consult(directory.Get, &directory.Request{Group: group}, 0, func(entry *directory.Entry, _ *call.Error) {
+	p.lane().Consult(directory.Get, &directory.Request{Group: group}, 0, func(entry *directory.Entry, _ *call.Error) {
 		switch {
 		case entry == nil || entry.Deleted():
 			done(false)
-		case p.lane.Router.Stranded(&entry.Config):
+		case p.lane().Router.Stranded(&entry.Config):
 			done(true)
 		default:
 			p.askHoldings(group, &entry.Config, func(held []holding, whole bool) {
@@ -52,7 +52,7 @@ func (p places) Stranded(group state.Group, done func(stranded bool)) {
 // mayWin reports whether a seat could be elected: no voter promises to one that is behind it.
 func (n *Node) mayWin(candidate holding, held []holding) bool {
 	return candidate.Config.Quorum(func(voter state.SeatID) bool {
-		return !n.lane.Table.Retired(voter) && !slices.ContainsFunc(held, func(h holding) bool { return h.Seat == voter && candidate.Stamp.Less(h.Stamp) })
+		return !n.anyLane().Table.Retired(voter) && !slices.ContainsFunc(held, func(h holding) bool { return h.Seat == voter && candidate.Stamp.Less(h.Stamp) })
 	})
 }
 

@@ -1,12 +1,13 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"tagalong/internal/node/lane"
 )
 
-// Receive handles a frame from an authenticated peer, and keeps it. Its messages about groups become the lane's input.
+// Receive handles a frame from an authenticated peer, and keeps it. Its messages about groups become the lanes' input.
 func (n *Node) Receive(from string, frame []byte) {
 	if !n.condemned {
 		n.mesh.Arrive()
@@ -15,18 +16,54 @@ func (n *Node) Receive(from string, frame []byte) {
 	}
 }
 
-// Deliver has the lane handle the messages that have come, without waiting for the turn to end.
-func (n *Node) Deliver() { n.run((*lane.Lane).Deliver) }
+// Deliver has the lanes handle the messages that have come, without waiting for the turn to end.
+func (n *Node) Deliver() {
+	n.spread((*lane.Lane).Deliver, func(l *lane.Lane) int { return l.Links.Waiting() })
+}
 
-// run runs the lane, and merges its output.
+// spread runs the lanes at once, if those beside the busiest have enough of a load.
+func (n *Node) spread(step func(*lane.Lane), loadOf func(*lane.Lane) int) {
+	busy, all, most := 0, 0, 0
+	for _, l := range n.lanes {
+		if load := loadOf(l); load > 0 {
+			busy, all, most = busy+1, all+load, max(most, load)
+		}
+	}
+	if n.mesh.BusyLanes = busy; busy > 0 && len(n.lanes) > 1 && n.mesh.Threads.Pays(all-most) {
+		n.fork(step)
+	} else {
+		n.run(step)
+	}
+}
+
+// run runs the lanes one after another, and merges their output.
 func (n *Node) run(step func(*lane.Lane)) {
 	n.mesh.Health.NotePause()
-	if n.aroundLane == nil {
-		step(n.lane)
-	} else {
-		n.aroundLane(func() { step(n.lane) })
+	for _, l := range n.lanes {
+		if n.aroundLane == nil {
+			step(l)
+		} else {
+			n.aroundLane(false, func() { step(l) })
+		}
 	}
-	n.mesh.Merge(&n.lane.View)
+	n.mesh.Merge(n.views...)
+}
+
+// fork runs them at once, and merges their output in the same order.
+func (n *Node) fork(step func(*lane.Lane)) {
+	n.mesh.Health.NotePause()
+	n.planner.Neighbours() // which lanes then only read
+	n.mesh.Fork(func(i int) {
+		if l := n.lanes[i]; n.aroundLane == nil {
+			l.RunForked(step)
+		} else {
+			n.aroundLane(true, func() { l.RunForked(step) })
+		}
+	})
+	for _, l := range n.lanes {
+		l.Join()
+	}
+	n.mesh.Merge(n.views...)
 }
 
 // EndTurn finishes the turn's work, and says when the node next needs one.
@@ -37,15 +74,17 @@ func (n *Node) EndTurn() (wakeAt time.Duration) {
 	if n.condemned {
 		return now + time.Hour
 	}
-	n.settle((*lane.Lane).Settle)
+	n.spread((*lane.Lane).Settle, (*lane.Lane).Load)
+	n.settle()
 	if now >= n.nextTick() {
 		n.tick(now)
 	}
 	verdictAt := n.mesh.Health.Judge()
-	n.settle((*lane.Lane).Attend)
+	n.run((*lane.Lane).Attend)
+	n.settle()
 	n.run((*lane.Lane).EndTurn)
-	n.mesh.EndTurn(&n.lane.View)
-	if n.lane.Unfinished() {
+	n.mesh.EndTurn()
+	if slices.ContainsFunc(n.lanes, (*lane.Lane).Unfinished) {
 		return now
 	}
 	wakeAt = n.nextTick() + n.mesh.Pace // by when a paced node has probably had a turn anyway
@@ -57,23 +96,21 @@ func (n *Node) EndTurn() (wakeAt time.Duration) {
 	return wakeAt
 }
 
-// settle runs the lane and the work outside it in turn, until neither has any. Frames leave last, so that they carry as much as they can.
-func (n *Node) settle(first func(*lane.Lane)) {
-	for step := first; ; step = (*lane.Lane).Settle {
-		if n.run(step); n.mesh.Drain() {
-			continue
-		}
-		if n.condemned {
-			return
-		}
-		if n.mesh.Links.Flush(); !n.mesh.Drain() {
-			return
-		}
+// settle does the work outside the lanes, and runs them again, until neither has any. Frames leave last, so that they carry as much as they can.
+func (n *Node) settle() {
+	for n.mesh.Drain() || !n.condemned && n.flush() {
+		n.run((*lane.Lane).Settle)
 	}
 }
 
+// flush sends the frames that are due, and reports whether any was for the node itself.
+func (n *Node) flush() bool {
+	n.mesh.Links.Flush()
+	return n.mesh.Drain()
+}
+
 func (n *Node) nextTick() time.Duration {
-	return n.mesh.Health.NextTick(n.calls + n.lane.Invoker.Runs - n.lane.Invoker.NativeRuns)
+	return n.mesh.Health.NextTick(n.calls + uint64(n.count(func(l *lane.Lane) int { return int(l.Invoker.Runs - l.Invoker.NativeRuns) })))
 }
 
 func (n *Node) tick(now time.Duration) {
@@ -81,7 +118,10 @@ func (n *Node) tick(now time.Duration) {
 	n.changedMembers = nil
 	n.planner.SetConditions(n.catalog.Conditions())
 	n.mesh.Health.Allowance = n.catalog.LeastAllowance()
-	n.lane.Detour = n.mesh.Health.Detour()
+	detour := n.mesh.Health.Detour()
+	for _, l := range n.lanes {
+		l.Detour = detour
+	}
 	n.feelPressure(now)
 	n.warmUp(now)
 	n.tickTime()

@@ -11,12 +11,12 @@ import (
 func (n *Node) refuseUnused(name call.Group, done func(*call.Error)) {
 	group := state.GroupOf(name)
 	birth, shaped := minted.Parse(group)
-	if !shaped || new(n.lane.Router.Route(group)).Known() {
+	if !shaped || new(n.laneOf(group).Router.Route(group)).Known() {
 		done(nil)
 		return
 	}
 	unlessListed := func(otherwise func()) {
-		n.lane.Consult(directory.Get, &directory.Request{Group: group}, call.DefaultTimeout, func(entry *directory.Entry, err *call.Error) {
+		n.consult(directory.Get, &directory.Request{Group: group}, call.DefaultTimeout, func(entry *directory.Entry, err *call.Error) {
 			if entry == nil && err == nil {
 				otherwise()
 			} else {

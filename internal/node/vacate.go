@@ -7,6 +7,8 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node/catalog"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/lane"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 	"tagalong/internal/wire"
@@ -36,7 +38,8 @@ func (q *vacancyQuestion) Code(c *wire.Coder) {
 }
 
 func (n *Node) answerVacancy(question []byte) []byte {
-	if q := new(vacancyQuestion); wire.Decode(question, q) != nil || !n.lane.Groups.Repairs.Vacated(q.Node, q.Revision) {
+	q := new(vacancyQuestion)
+	if wire.Decode(question, q) != nil || slices.ContainsFunc(n.lanes, func(l *lane.Lane) bool { return !l.Groups.Repairs.Vacated(q.Node, q.Revision) }) {
 		return nil
 	}
 	return question
@@ -55,7 +58,7 @@ func (n *Node) drainAwaits() string {
 
 func (n *Node) tickVacancy(now time.Duration) {
 	v := &n.vacancy
-	if v.asking || now < v.askAt || n.lane.Table.Store.Seats > 0 || n.drainAwaits() == "" {
+	if v.asking || now < v.askAt || n.census().Seats > 0 || n.drainAwaits() == "" {
 		return
 	}
 	self := *n.catalog.Member(n.mesh.Self)
@@ -74,7 +77,7 @@ func (n *Node) tickVacancy(now time.Duration) {
 				finish(err.Detail)
 			case slices.ContainsFunc(places, n.catalog.Endangered):
 				finish("names were minted for it, and not all of their nodes have answered a roll call")
-			case n.lane.Table.Store.Seats > 0:
+			case n.census().Seats > 0:
 				finish("it has been given a seat")
 			case len(places) > 0 || self.Kind == member.Regional:
 				n.catalog.NoteDrained(self, func(err *call.Error) {
@@ -100,7 +103,7 @@ func (n *Node) askRegionals(self member.Member, done func(unsure []member.Member
 	question, vacated := wire.Encode(&vacancyQuestion{self.ID, self.Revision}), map[member.ID]bool{}
 	each := all(len(regionals)+1, func(*call.Error) {
 		excused := func(m member.Member) bool {
-			return !n.mesh.Health.Up(m.ID) && !n.mesh.Health.Isolated() && (!n.lane.Table.HasLeftRoot() || mutant.On("drain leaves an old seat of the root"))
+			return !n.mesh.Health.Up(m.ID) && !n.mesh.Health.Isolated() && (!n.laneOf(directory.Root).Table.HasLeftRoot() || mutant.On("drain leaves an old seat of the root"))
 		}
 		done(slices.DeleteFunc(regionals, func(m member.Member) bool { return vacated[m.ID] || excused(m) }))
 	})

@@ -14,8 +14,16 @@ type Message interface {
 // Bucket is one of 256 parts into which groups fall, so that a frame's messages can be sorted by group before they are decoded.
 type Bucket uint8
 
-// A message that isn't bucketed has the bucket 0.
-type bucketed interface{ Bucket() Bucket }
+// Lane says which of a node's lanes has the bucket.
+func (b Bucket) Lane(lanes int) int { return int(b) % lanes }
+
+// BucketOf gives 0 for a message that is about no one group.
+func BucketOf(m Message) (_ Bucket, bucketed bool) {
+	if b, ok := m.(interface{ Bucket() Bucket }); ok {
+		return b.Bucket(), true
+	}
+	return 0, false
+}
 
 // Envelope is a message that has yet to be decoded.
 type Envelope struct {
@@ -26,10 +34,7 @@ type Envelope struct {
 
 // AppendMessage encodes a message in its envelope after buf.
 func (c *Coder) AppendMessage(buf []byte, m Message) []byte {
-	var bucket Bucket
-	if b, ok := m.(bucketed); ok {
-		bucket = b.Bucket()
-	}
+	bucket, _ := BucketOf(m)
 	buf = append(buf, byte(m.Kind()), byte(bucket), 0)
 	start := len(buf)
 	buf = c.Append(buf, m)

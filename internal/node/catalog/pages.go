@@ -6,6 +6,7 @@ import (
 	"sort"
 	"strings"
 
+	"tagalong/internal/env"
 	"tagalong/internal/member"
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/keyspace"
@@ -36,19 +37,19 @@ func (m *changes) Code(c *wire.Coder) {
 }
 
 // pageOf takes entries in the order of their versions. The first always fits.
-func (k *Catalog) pageOf(since, head uint64, entries []entry) *changes {
+func pageOf(disk env.Reader, since, head uint64, entries []entry) *changes {
 	page := &changes{Since: since, Head: head}
 	for n, bytes := 0, 0; n < len(entries) && bytes < pageBytes; n++ {
-		e := k.stored(entries[n])
+		e := stored(disk, entries[n])
 		page.Entries, bytes = append(page.Entries, e), bytes+len(e.Name)+len(e.Value)
 	}
 	return page
 }
 
 // stored gives an entry with its value.
-func (k *Catalog) stored(e entry) entry {
+func stored(disk env.Reader, e entry) entry {
 	if e.Value == nil && strings.HasPrefix(e.Name, functionNames) {
-		value, _ := k.Disk.Get(keyspace.Catalog.Key(e.Name))
+		value, _ := disk.Get(keyspace.Catalog.Key(e.Name))
 		wire.MustDecode(slices.Clone(value), &e)
 	}
 	return e
@@ -83,7 +84,7 @@ func (k *Catalog) pullFrom(peer member.ID, _ uint64) {
 // onPull at an edge sends only what its seal can prove: all the news at once.
 func (k *Catalog) onPull(from frames.Sender, p *pull) {
 	news := after(k.entries, p.Since)
-	page := k.pageOf(p.Since, k.Links.CatalogVersion, news)
+	page := pageOf(k.Disk, p.Since, k.Links.CatalogVersion, news)
 	if page.Seal = k.seal; k.self.Kind == member.Regional || len(k.seal) > 0 && len(page.Entries) == len(news) {
 		k.Links.Send(from.ID, page)
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"tagalong/internal/call"
+	"tagalong/internal/env"
 	"tagalong/internal/function"
 	"tagalong/internal/member"
 	"tagalong/internal/node/directory"
@@ -67,9 +68,9 @@ type settingRequest struct {
 }
 
 // RootFunction gives the root group's function, for one lane.
-func (k *Catalog) RootFunction() func(*function.Invocation) function.Outcome {
+func (k *Catalog) RootFunction(disk env.Reader) func(*function.Invocation) function.Outcome {
 	recent := new(recentNames)
-	return func(inv *function.Invocation) function.Outcome { return k.runRoot(root{inv.State, recent}, inv) }
+	return func(inv *function.Invocation) function.Outcome { return k.runRoot(root{inv.State, recent, disk}, inv) }
 }
 
 func (k *Catalog) runRoot(r root, inv *function.Invocation) function.Outcome {
@@ -123,6 +124,7 @@ func fromJSON(data []byte, v any) bool { return json.Unmarshal(data, v) == nil }
 type root struct {
 	function.State
 	recent *recentNames
+	disk   env.Reader // the lane's
 }
 
 func (r root) head() uint64 {

@@ -17,10 +17,10 @@ func (n *recentNames) of(version uint64) *string { return &n[version%uint64(len(
 func (k *Catalog) since(r root, version uint64) function.Outcome {
 	head := r.head()
 	if head <= version {
-		return function.Outcome{Result: wire.Encode(k.pageOf(version, head, nil))}
+		return function.Outcome{Result: wire.Encode(pageOf(r.disk, version, head, nil))}
 	}
 	if latest, ok := r.allAfter(k.Links.CatalogVersion); ok {
-		return k.sealedPage(version, head, append(k.unreplaced(latest), latest))
+		return k.sealedPage(r, version, append(k.unreplaced(latest), latest))
 	}
 	var all []entry
 	damaged := false
@@ -36,7 +36,7 @@ func (k *Catalog) since(r root, version uint64) function.Outcome {
 		return damagedRoot()
 	}
 	slices.SortFunc(all, byVersion)
-	return k.sealedPage(version, head, [][]entry{all})
+	return k.sealedPage(r, version, [][]entry{all})
 }
 
 // allAfter gives an entry for each version from one up to the head, if the recent names lead to them all.
@@ -55,12 +55,12 @@ func (r root) allAfter(version uint64) (entries []entry, ok bool) {
 }
 
 // sealedPage takes all the root's entries, in runs.
-func (k *Catalog) sealedPage(since, head uint64, runs [][]entry) function.Outcome {
+func (k *Catalog) sealedPage(r root, since uint64, runs [][]entry) function.Outcome {
 	var news []entry
 	for _, run := range runs {
 		news = append(news, after(run, since)...)
 	}
-	page := k.pageOf(since, head, news)
+	page := pageOf(r.disk, since, r.head(), news)
 	page.Seal = k.Authority.Sign(digest(runs))
 	return function.Outcome{Result: wire.Encode(page)}
 }

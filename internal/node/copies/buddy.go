@@ -148,7 +148,7 @@ func (k *Keeper) onHold(from frames.Sender, h *hold) {
 		return
 	}
 	for _, w := range h.Writes {
-		if (w.Position == sp.last+1 || mutant.On("buddy holds past a gap") && w.Position > sp.last) && k.spoolBytes < k.limits.SpoolBytes {
+		if (w.Position == sp.last+1 || mutant.On("buddy holds past a gap") && w.Position > sp.last) && k.spoolBytes.Total() < k.limits.SpoolBytes {
 			sp.append(w, false)
 		}
 	}

@@ -129,7 +129,7 @@ func (sp *spool) keep(w state.Write) {
 	}
 	sp.writes, sp.last = append(sp.writes, spooled{Write: w, at: sp.keeper.Now(), offset: offset}), w.Position
 	sp.bytes += w.Size()
-	sp.keeper.spoolBytes += w.Size()
+	sp.keeper.spoolBytes.Add(w.Size())
 }
 
 func (sp *spool) append(w state.Write, own bool) {
@@ -148,7 +148,7 @@ func (sp *spool) dropThrough(position uint64) {
 	for ; n < len(sp.writes) && sp.writes[n].Position <= position; n++ {
 		sp.keeper.Disk.Delete(sp.key(sp.writes[n].Position))
 		sp.bytes -= sp.writes[n].Size()
-		sp.keeper.spoolBytes -= sp.writes[n].Size()
+		sp.keeper.spoolBytes.Add(-sp.writes[n].Size())
 	}
 	sp.writes = slices.Delete(sp.writes, 0, n)
 }

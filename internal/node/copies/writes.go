@@ -36,7 +36,7 @@ func (r *replica) check(q *Request) (*state.Record, *call.Error) {
 // hasRoom reports whether the site may spool another write. The last to fit may pass the limit, but not by a result of the given size.
 func (r *replica) hasRoom(result int) bool {
 	k := r.keeper
-	return r.site.spool.bytes <= maxSpoolBytes && (k.spoolBytes == 0 || k.spoolBytes+result <= k.limits.SpoolBytes)
+	return r.site.spool.bytes <= maxSpoolBytes && (k.spoolBytes.Total() == 0 || k.spoolBytes.Total()+result <= k.limits.SpoolBytes)
 }
 
 // write runs a write after all that are pending. A slow one holds back the next.

@@ -14,7 +14,7 @@ import (
 func (t *Table) checkCensus() {
 	var sum uint32
 	for _, space := range []keyspace.Space{keyspace.Seat, keyspace.Tombstone} {
-		t.Disk.Scan(space.Start(), space.End(), func(key, value []byte) bool {
+		t.WholeDisk().Scan(space.Start(), space.End(), func(key, value []byte) bool {
 			sum += state.Hash(key, value)
 			return true
 		})

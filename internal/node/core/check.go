@@ -35,7 +35,9 @@ type check struct {
 }
 
 func (t *Table) openChecks() {
-	t.checkCensus()
+	if t.Lane == 0 {
+		t.checkCensus()
+	}
 	t.checks.rounds.at = t.Now() + roundEvery
 	t.checks.patrolling = t.Store.Seats > 0 && !mutant.On("idle replica isn't checked")
 	frames.Handle(t.Links.Inbox, t.onInquiry)
@@ -141,7 +143,7 @@ func (t *Table) tickChecks() {
 
 // patrol loads only the replicas that it can't pass at a glance, so as to push no others out of memory.
 func (t *Table) patrol() {
-	for seats, bytes := 0, int64(0); seats < patrolPerTick && bytes < checkBytes && t.checks.patrolling; seats++ {
+	for seats, bytes := 0, int64(0); seats < t.Part(patrolPerTick) && bytes < int64(t.Part(checkBytes)) && t.checks.patrolling; seats++ {
 		var name state.Group
 		var stored Mirror
 		t.checks.patrolAt = t.Scan(t.checks.patrolAt, 1, func(group state.Group, seat *Seat) { name, stored = group, seat.Mirror })

@@ -56,7 +56,7 @@ func (w *inFlight) claimsOn(wanted func(member.ID) bool) (claims []rollback.Clai
 // flights is the owner's claims. Each sync stores them afresh, and only a restart hands them to the guard.
 type flights struct {
 	listed []flight
-	stored []inFlight
+	stored []inFlight // of all lanes, in the first
 }
 
 type flight struct {
@@ -72,7 +72,7 @@ const longestFlight = 8 * turn.Tick
 
 func (t *Table) openFloors() {
 	t.floors.open(t.Disk, keyspace.Floors)
-	if value, ok := t.Disk.Get(keyspace.Flights.Start()); ok {
+	if value, ok := t.Disk.Get(keyspace.Flights.Start()); ok && t.Lane == 0 {
 		wire.MustDecode(value, &t.flights)
 	}
 	for _, w := range t.flights.stored {
@@ -93,24 +93,34 @@ func (r *Replica) listFlight() {
 	}
 }
 
-// StoreFlights comes before each sync.
+// StoreFlights stores every lane's, before each sync. It is for the first lane's table.
 func (t *Table) StoreFlights() {
-	f, now, wasEmpty := &t.flights, t.Now(), len(t.flights.stored) == 0
+	f, wasEmpty := &t.flights, len(t.flights.stored) == 0
 	clear(f.stored)
 	f.stored = f.stored[:0]
+	for _, each := range *t.siblings {
+		if each == t || !mutant.On("only the first lane's owners make claims") {
+			f.stored = each.flights.appendTo(f.stored, t.Now())
+		}
+	}
+	if !wasEmpty || len(f.stored) > 0 {
+		t.record = t.coder.Append(t.record[:0], f)
+		t.Disk.Set(keyspace.Flights.Start(), t.record)
+	}
+}
+
+// appendTo forgets the flights that are over.
+func (f *flights) appendTo(stored []inFlight, now time.Duration) []inFlight {
 	f.listed = slices.DeleteFunc(f.listed, func(w flight) bool {
 		r, l := w.replica, w.lead
 		if r.lead != l || l.handed || l.committed.Stamp == r.Header.Stamp || now-max(w.since, l.committedAt) > longestFlight {
 			l.listed = 0
 			return true
 		}
-		f.stored = append(f.stored, inFlight{r.Group, r.Header.Stamp, r.Header.Config.Voters()})
+		stored = append(stored, inFlight{r.Group, r.Header.Stamp, r.Header.Config.Voters()})
 		return false
 	})
-	if !wasEmpty || len(f.stored) > 0 {
-		t.record = t.coder.Append(t.record[:0], f)
-		t.Disk.Set(keyspace.Flights.Start(), t.record)
-	}
+	return stored
 }
 
 // claimOwner is for an update that left before its owner had synced it. A learner makes no claim:
@@ -129,7 +139,7 @@ func (r *Replica) claimOwner(from frames.Sender, u *update) {
 // OnClaims gives the mark that covers the floors that it has set.
 func (t *Table) OnClaims(claimant state.SeatID, claims []rollback.Claim) (written turn.Mark) {
 	for _, claim := range claims {
-		if claimant.Node != 0 && !t.hears(claimant.Node, claim.Group) {
+		if !t.Has(claim.Group.Bucket()) || claimant.Node != 0 && !t.hears(claimant.Node, claim.Group) {
 			continue
 		}
 		r := t.seat(claim.Group, claim.Seat)

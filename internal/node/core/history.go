@@ -109,7 +109,7 @@ func (r *Replica) remember(steps ...step) {
 		r.lastStep = position{}
 		return
 	}
-	t.bytes -= t.history.bytes
+	t.bytes.Add(-int(t.history.bytes))
 	for _, s := range steps {
 		e := entry{step: s, before: r.lastStep}
 		due := steps[0].From.Seq/checkpointWrites != s.To.Seq/checkpointWrites || len(s.Changes) >= checkpointBytes
@@ -118,7 +118,7 @@ func (r *Replica) remember(steps ...step) {
 			t.record = t.coder.Append(t.record[:0], h)
 			e.checkpoint = t.record
 		}
-		r.lastStep = t.history.add(&e, min(maxHistoryBytes, t.budget/4, t.budget/2-t.inTails))
+		r.lastStep = t.history.add(&e, min(maxHistoryBytes, t.budget/4, t.budget/2-t.tailBytes())/int64(t.Lanes))
 	}
-	t.bytes += t.history.bytes
+	t.bytes.Add(int(t.history.bytes))
 }

@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/shared"
 	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
 	"tagalong/internal/version"
 )
 
@@ -46,7 +47,7 @@ func TestTheHistoryKeepsEachGroupsLatestStepsWithinItsRoom(t *testing.T) {
 }
 
 func TestAFullHistoryAllocatesNothingForAStep(t *testing.T) {
-	r := &Replica{table: &Table{budget: 8 << 20}}
+	r := &Replica{table: &Table{budget: 8 << 20, View: shared.View{Agenda: &turn.Agenda{Lanes: 1}}}}
 	r.Header.Bytes = 1 << 20
 	changes := make([]byte, 200)
 	write := func() {
@@ -62,7 +63,7 @@ func TestAFullHistoryAllocatesNothingForAStep(t *testing.T) {
 	if n := testing.AllocsPerRun(100, write); n > 0 {
 		t.Errorf("a hundred steps take %v allocations", n)
 	}
-	if got, want := r.table.bytes, r.table.budget/4; got != want {
+	if got, want := int64(r.table.bytes.Total()), r.table.budget/4; got != want {
 		t.Errorf("eviction counts %d bytes of %d", got, want)
 	}
 }
@@ -83,7 +84,7 @@ func TestASliceEndsOnlyAtAStateThatTheGroupHasPassedThrough(t *testing.T) {
 		{"an earlier config, for a site", site, nil, func(r *Replica) { r.Header.Config.Number++ }, true},
 		{"a site that may not answer a slice", site, nil, func(*Replica) { links.Version = version.First }, false},
 	} {
-		r := &Replica{table: &Table{budget: 8 << 20, View: shared.View{Links: links.NewPort()}}}
+		r := &Replica{table: &Table{budget: 8 << 20, View: shared.View{Agenda: &turn.Agenda{Lanes: 1}, Links: links.NewPort()}}}
 		links.Version = version.Second
 		at := state.Stamp{Seq: checkpointWrites}
 		r.Header = state.Header{Stamp: at, Base: at, Bytes: 1 << 20}

@@ -40,7 +40,7 @@ func (t *Table) outsizedBytes() (bytes int64) {
 
 // copyMustWait reports whether a copy needs a snapshot that may be outsized, while others fill their share of the node.
 func (r *Replica) copyMustWait(k *link) bool {
-	if !r.large() || r.table.outsizedBytes() <= r.table.budget/4 {
+	if !r.large() || r.table.outsizedBytes() <= r.table.budget/4/int64(r.table.Lanes) {
 		return false
 	}
 	_, bySteps := r.stepsBetween(k.base, r.lead.committed.Base)

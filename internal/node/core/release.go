@@ -59,7 +59,7 @@ func (t *Table) tickReleases() {
 			}
 			node, owed = to, append(owed, new(release))
 			wire.MustDecode(value, owed[len(owed)-1])
-			return len(owed) < releasesAtOnce && t.Health.Up(member.ID(node))
+			return len(owed) < t.Part(releasesAtOnce) && t.Health.Up(member.ID(node))
 		})
 		if node == 0 {
 			return

@@ -32,7 +32,7 @@ type change struct {
 }
 
 // Changes counts the changes of seats under way on this node.
-func (t *Table) Changes() int { return t.changes }
+func (t *Table) Changes() int { return t.changes.Total() }
 
 // Reseating reports whether the owner is in the middle of a change of seats.
 func (r *Replica) Reseating() bool { return r.lead.change != nil || r.Header.Config.Joint() }
@@ -52,7 +52,7 @@ func (r *Replica) Reseat(nodes []member.ID, reason string, urgent bool, done fun
 	c.besideOutage = !c.amongVoters && slices.ContainsFunc(witnesses(&r.Header).Seats, t.absent)
 	c.since, c.progressAt = t.ask(), t.Now()
 	r.lead.change = c
-	t.changes++
+	t.changes.Add(1)
 	r.atNextTick()
 	r.enlist()
 	r.nudgeChange()
@@ -281,7 +281,7 @@ func (r *Replica) endChange(l *leadership) {
 		return
 	}
 	l.change = nil
-	r.table.changes--
+	r.table.changes.Add(-1)
 	if c.done != nil {
 		r.table.Later(func() { c.done(false) })
 	}

@@ -39,7 +39,7 @@ func (t *Table) tickRounds() {
 				r.check()
 			}
 		}
-		if *o = (rounds{at: t.Now() + slicePause, next: next}); next == "" {
+		if *o = (rounds{at: t.Now() + slicePause*time.Duration(t.Lanes), next: next}); next == "" {
 			o.at = t.Now() + roundEvery
 		}
 	})

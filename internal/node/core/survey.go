@@ -217,12 +217,12 @@ func (t *Table) tickSurveys() {
 	}
 	var groups []state.Group
 	var seats []*Seat
-	s.next = t.Scan(s.next, scannedPerTick, func(group state.Group, seat *Seat) {
+	s.next = t.Scan(s.next, t.Part(scannedPerTick), func(group state.Group, seat *Seat) {
 		if c := &seat.Header.Config; seat.Confirmed != t.Guard.Breaks() && max(len(c.Seats), len(c.Next)) > 3 && !mutant.On("idle seat isn't surveyed") {
 			groups, seats = append(groups, group), append(seats, seat)
 		}
 	})
-	for i, left := 0, surveysPerTick; i < len(groups); i++ {
+	for i, left := 0, t.Part(surveysPerTick); i < len(groups); i++ {
 		if left == 0 {
 			s.next = groups[i]
 			break

@@ -15,6 +15,7 @@ import (
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/quota"
 	"tagalong/internal/node/reuse"
 	"tagalong/internal/node/shared"
 	"tagalong/internal/node/state"
@@ -67,7 +68,7 @@ type Copies interface {
 // Counters count from the start of the run.
 type Counters struct{ Handoffs, Takeovers, Evictions, BytesCopied uint64 }
 
-// Table is a node's seats. Those in use are resident; the rest cost only disk.
+// Table is a lane's seats. Those in use are resident; the rest cost only disk.
 type Table struct {
 	shared.View
 
@@ -83,8 +84,8 @@ type Table struct {
 
 	resident           residents
 	history            history
-	inTails            int64 // of bytes
-	bytes, budget      int64
+	bytes, inTails     quota.Sum  // the second is part of the first
+	budget             int64      // of all lanes
 	pending            []*Replica // with work for the end of this turn
 	active             []*Replica // with work for the next tick
 	outsized           []outsized
@@ -103,7 +104,8 @@ type Table struct {
 	lastAsk            uint64
 	nextWake, lastWake int64
 	lookahead          []byte // the key in the wake index to go on from
-	changes            int    // of seats, under way
+	siblings           *[]*Table
+	changes            quota.Sum // of seats, under way
 	tickedAt           time.Duration
 
 	// Every write would otherwise allocate these.
@@ -123,6 +125,11 @@ func NewTable(view shared.View, memoryBytes int64) *Table {
 		View:  view,
 		Store: state.OpenStore(view.Disk), skipped: map[member.ID][]state.Group{}, budget: memoryBytes, tickedAt: view.Now(), lastWake: math.MaxInt64,
 	}
+	t.siblings = turn.Siblings(view.Agenda, t)
+	t.Store.Join((*t.siblings)[0].Store, t.Lanes)
+	t.Share("resident groups", &t.bytes)
+	t.Share("tails", &t.inTails)
+	t.Share("changes of seats", &t.changes)
 	t.Snapshots, t.TakenOver = service.Snapshots{}, map[string]uint64{}
 	t.hedges.slow, t.hedges.lagging = map[member.ID]time.Duration{}, map[member.ID]time.Duration{}
 	t.vetted, t.enlisted = map[state.Group]vetting{}, map[state.Group]bool{}
@@ -187,7 +194,7 @@ func (t *Table) newReplica(group state.Group) *Replica {
 func (t *Table) admit(r *Replica) {
 	r.used = t.tickedAt
 	t.resident.add(r)
-	t.bytes += replicaBytes
+	t.bytes.Add(replicaBytes)
 }
 
 func (t *Table) create(group state.Group, serial uint32, mintedUnder uint64) *Replica {
@@ -289,7 +296,7 @@ func (t *Table) Evict() {
 	}
 	for tries := t.resident.count; tries > 0; tries-- {
 		r := t.resident.first
-		if t.bytes <= t.budget && t.Now()-r.used < residence {
+		if !t.OverBudget() && t.Now()-r.used < residence {
 			return
 		}
 		if r.busy() {
@@ -302,15 +309,17 @@ func (t *Table) Evict() {
 	}
 }
 
-// OverBudget reports whether resident groups take more memory than they may.
-func (t *Table) OverBudget() bool { return t.bytes > t.budget }
+// OverBudget reports whether resident groups take more memory than they may, and this lane has over its part of what tails leave.
+func (t *Table) OverBudget() bool {
+	return int64(t.bytes.Total()) > t.budget && int64((t.bytes.Own()-t.inTails.Own())*t.Lanes) > t.budget-t.tailBytes()
+}
 
 func (t *Table) forget(r *Replica) {
 	r.dropTail()
 	r.abandon(t.Store)
 	r.lead = nil
 	t.resident.remove(r)
-	t.bytes -= replicaBytes
+	t.bytes.Add(-replicaBytes)
 }
 
 // Recent visits the n replicas that were used last, latest first. Visit must not use the table.

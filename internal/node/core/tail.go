@@ -81,8 +81,8 @@ func (r *Replica) extendTail(s step) {
 		r.lead.tail.first[0].Changes = nil
 	}
 	r.lead.tail.size += s.size()
-	r.table.bytes += int64(s.size())
-	r.table.inTails += int64(s.size())
+	r.table.bytes.Add(s.size())
+	r.table.inTails.Add(s.size())
 	r.atNextTick()
 }
 
@@ -96,8 +96,8 @@ func (r *Replica) trimTail(n int) {
 	for i := range n {
 		size := r.lead.tail.steps[i].size()
 		r.lead.tail.size -= size
-		r.table.bytes -= int64(size)
-		r.table.inTails -= int64(size)
+		r.table.bytes.Add(-size)
+		r.table.inTails.Add(-size)
 	}
 	if r.lead.tail.steps = slices.Delete(r.lead.tail.steps, 0, n); len(r.lead.tail.steps) == 0 {
 		r.lead.tail = nil
@@ -118,6 +118,8 @@ func (r *Replica) ageTail() {
 	r.trimTail(n)
 }
 
+func (t *Table) tailBytes() int64 { return int64(t.inTails.Total()) }
+
 // tailLimit is the most that a tail may keep of what has committed.
 //
 // Tails outrank idle groups, since a full node is always at its budget and a lost step costs each copy a snapshot.
@@ -127,6 +129,6 @@ func (r *Replica) tailLimit() int {
 	if !r.large() {
 		share = t.budget / 3 // what thousands keep for a silent seat mustn't crowd out those whose snapshots cost most
 	}
-	room := share - t.inTails + int64(r.lead.tail.size)
+	room := share - t.tailBytes() + int64(r.lead.tail.size)
 	return int(min(room, max(tailBytes, min(r.Header.SnapshotBytes()/4, t.budget/8, maxTailBytes))))
 }

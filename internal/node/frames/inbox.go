@@ -3,6 +3,7 @@ package frames
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 
 	"tagalong/internal/member"
@@ -32,10 +33,12 @@ type Inbox struct {
 	// Trace may be nil.
 	Trace func(from member.ID, msg wire.Message)
 
-	port     *Port // takes the kinds that have no handler here. It may be nil
-	handlers [wire.Kinds]func(Sender, []byte) error
-	handled  [wire.Kinds]tally
-	coder    wire.Coder
+	ports      []*Port // take the kinds that have no handler here
+	dispatched uint64  // frames
+	handlers   [wire.Kinds]func(Sender, wire.Envelope) error
+	bucketed   [wire.Kinds]bool
+	handled    [wire.Kinds]tally
+	coder      wire.Coder
 }
 
 type tally struct {
@@ -59,9 +62,13 @@ func HandleInPlace[M any, P Message[M]](in *Inbox, f func(Sender, P)) {
 	msg := P(new(M))
 	kind := msg.Kind()
 	in.handled[kind].of = reflect.TypeFor[M]()
-	in.handlers[kind] = func(from Sender, body []byte) error {
+	_, in.bucketed[kind] = wire.BucketOf(msg)
+	in.handlers[kind] = func(from Sender, e wire.Envelope) error {
 		in.handled[kind].count++
-		err := in.coder.Decode(body, msg)
+		err := in.coder.Decode(e.Body, msg)
+		if bucket, _ := wire.BucketOf(msg); err == nil && bucket != e.Bucket { // or a peer could give a group to the wrong lane
+			err = wire.ErrMalformed
+		}
 		if err == nil && (!kind.Guarded() || in.Admit(from)) {
 			if in.Trace != nil {
 				in.Trace(from.ID, msg)
@@ -74,9 +81,10 @@ func HandleInPlace[M any, P Message[M]](in *Inbox, f func(Sender, P)) {
 	}
 }
 
-// Dispatch handles a frame's messages, up to the first that is malformed: the later ones may rely on it.
+// Dispatch handles a frame's messages, up to the first that is malformed: the later ones may rely on it, unless they are for other lanes.
 func (in *Inbox) Dispatch(from Sender, messages []byte) error {
-	first := true // of those for the port
+	in.dispatched++
+	frame := in.dispatched
 	for len(messages) > 0 {
 		e, rest, err := wire.NextEnvelope(messages)
 		if err != nil {
@@ -85,11 +93,14 @@ func (in *Inbox) Dispatch(from Sender, messages []byte) error {
 		if messages = rest; from.Ahead && !e.Kind.Timeless() {
 			continue
 		}
-		if p := in.port; p != nil && p.handlers[e.Kind] != nil {
-			p.input, first = append(p.input, delivery{from, e, first}), false
-			continue
-		} else if p != nil {
-			if p.Overtaken(); !first && p.spoiled {
+		if len(in.ports) > 0 {
+			if in.ports[0].handlers[e.Kind] != nil {
+				for _, p := range in.portsFor(e) {
+					p.input = append(p.input, delivery{from, e, frame})
+				}
+				continue
+			}
+			if in.ports[0].Overtaken(); slices.ContainsFunc(in.ports, func(p *Port) bool { return p.spoiled == frame }) {
 				return nil // the port has reported it
 			}
 		}
@@ -100,22 +111,32 @@ func (in *Inbox) Dispatch(from Sender, messages []byte) error {
 	return nil
 }
 
+// portsFor gives all for a message that is about no one group.
+func (in *Inbox) portsFor(e wire.Envelope) []*Port {
+	if !in.ports[0].bucketed[e.Kind] {
+		return in.ports
+	}
+	return in.ports[e.Bucket.Lane(len(in.ports)):][:1]
+}
+
 func (in *Inbox) handle(from Sender, e wire.Envelope) error {
 	if in.handlers[e.Kind] == nil {
 		return fmt.Errorf("a message of the unknown kind %d", e.Kind)
 	}
-	if err := in.handlers[e.Kind](from, e.Body); err != nil {
+	if err := in.handlers[e.Kind](from, e); err != nil {
 		return fmt.Errorf("a message of kind %d: %w", e.Kind, err)
 	}
 	return nil
 }
 
-// tallies has the port's too.
+// tallies has the ports' too.
 func (in *Inbox) tallies() [wire.Kinds]tally {
 	all := in.handled
-	for kind := range all {
-		if all[kind].of == nil && in.port != nil {
-			all[kind] = in.port.handled[kind]
+	for _, p := range in.ports {
+		for kind, own := range p.handled {
+			if own.of != nil {
+				all[kind] = tally{own.of, all[kind].count + own.count}
+			}
 		}
 	}
 	return all

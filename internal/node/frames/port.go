@@ -12,12 +12,12 @@ import (
 // A Port is a lane's end of the Links. Messages wait here on their way in and out, and nothing that a lane does with it changes the Links.
 type Port struct {
 	*Inbox
-	// Overtaken must have the input delivered and the output merged: a later message, which may ask for testimony, is about to be handled outside the lane.
+	// Overtaken must have all lanes' input delivered and their output merged: a later message, which may ask for testimony, is about to be handled outside them.
 	Overtaken func()
 
 	links   *Links
 	input   []delivery
-	spoiled bool // the frame last delivered from had a malformed message
+	spoiled uint64 // the last frame that had a malformed message
 	output  []posting
 	encoded []byte // the output's messages
 	rung    []member.ID
@@ -27,7 +27,7 @@ type Port struct {
 type delivery struct {
 	from Sender
 	wire.Envelope
-	first bool // of its frame
+	frame uint64
 }
 
 type posting struct {
@@ -37,18 +37,22 @@ type posting struct {
 	by         time.Duration
 }
 
-// NewPort makes the port of the node's lane. The caller sets Admit and Overtaken.
+// NewPort makes the next lane's port. The caller sets Admit and Overtaken.
 func (l *Links) NewPort() *Port {
-	l.port = &Port{Inbox: new(Inbox), links: l}
-	return l.port
+	p := &Port{Inbox: new(Inbox), links: l}
+	l.ports = append(l.ports, p)
+	return p
 }
+
+// Waiting counts the messages that have come.
+func (p *Port) Waiting() int { return len(p.input) }
 
 // Deliver handles the messages that have come.
 func (p *Port) Deliver() {
 	p.Trace = p.links.Trace
 	for i := range p.input {
-		if d := &p.input[i]; d.first || !p.spoiled {
-			p.spoiled = p.links.malformed(d.from.ID, p.handle(d.from, d.Envelope))
+		if d := &p.input[i]; d.frame != p.spoiled && p.links.malformed(d.from.ID, p.handle(d.from, d.Envelope)) {
+			p.spoiled = d.frame
 		}
 	}
 	clear(p.input)

@@ -16,9 +16,9 @@ func (s *Server) write(g *group, d *state.Draft, done func(ok bool)) {
 	large, posts := largeBytes(state.Size(changes)), state.Posts(changes)
 	var ended func(ok bool)
 	if done != nil || large > 0 || g.watched() && d.Header.Version != g.Header.Version {
-		s.largeWrites += large
+		s.largeWrites.Add(large)
 		ended = func(ok bool) {
-			if s.largeWrites -= large; done != nil {
+			if s.largeWrites.Add(-large); done != nil {
 				done(ok)
 			}
 			if ok && g.Owns() {
@@ -96,7 +96,7 @@ func largeBytes(size int) int {
 // checkRoom refuses a caller's large write while others fill the node. Their runs all began before any had shown its size,
 // and until it commits each is in memory several times: in its answer, its record, the log and its followers' frames.
 func (s *Server) checkRoom(size int) *call.Error {
-	if largeBytes(size) > 0 && s.largeWrites > 0 && s.largeWrites+size > 2*s.maxWaitingBytes {
+	if largeBytes(size) > 0 && s.largeWrites.Total() > 0 && s.largeWrites.Total()+size > 2*s.maxWaitingBytes {
 		return call.Errorf(call.Overloaded, "large writes that have yet to commit fill the %d MiB that %s has for them", 2*s.maxWaitingBytes>>20, s.Links.Name(s.Self))
 	}
 	return nil

@@ -1,7 +1,9 @@
 package groups
 
 import (
+	"cmp"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"tagalong/internal/call"
@@ -13,6 +15,7 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
 )
 
 // timeOf is the time at which a group's next call runs.
@@ -85,6 +88,7 @@ func (s *Server) keepTime(g *group, c *route.Call, job *invoke.Job, observed int
 type rewinder struct {
 	latest    int64 // the clock, at its furthest when a group with work to come was stored
 	rewinding bool
+	siblings  *[]*rewinder
 }
 
 var latestKey = keyspace.Clock.Key("latest")
@@ -92,11 +96,16 @@ var latestKey = keyspace.Clock.Key("latest")
 func (s *Server) openRewinder() {
 	value, _ := s.Disk.Get(latestKey)
 	s.rewinder.latest, _ = binary.Varint(value)
+	s.rewinder.siblings = turn.Siblings(s.Agenda, &s.rewinder)
 }
 
+// setLatest stores the furthest of all lanes'.
 func (s *Server) setLatest(now int64) {
 	s.rewinder.latest = now
-	s.Disk.Set(latestKey, binary.AppendVarint(nil, now))
+	s.Outside(func() {
+		furthest := slices.MaxFunc(*s.rewinder.siblings, func(a, b *rewinder) int { return cmp.Compare(a.latest, b.latest) })
+		s.Disk.Set(latestKey, binary.AppendVarint(nil, furthest.latest))
+	})
 }
 
 // noteTime follows the storing of a seat.

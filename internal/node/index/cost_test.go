@@ -100,8 +100,8 @@ func TestARunThatKeepsAskingStopsScanningEvenAFewKeys(t *testing.T) {
 	for range queries {
 		c.ask(top("n/", 1))
 	}
-	if c.Close(); c.exerted > keys*queries/10 || r.bytes > 0 {
-		t.Errorf("it did the work of %d keys, and %d bytes are kept", c.exerted, r.bytes)
+	if c.Close(); c.exerted > keys*queries/10 || r.bytes.Total() > 0 {
+		t.Errorf("it did the work of %d keys, and %d bytes are kept", c.exerted, r.bytes.Total())
 	}
 }
 
@@ -145,7 +145,7 @@ func TestWritesPayOnlyForAnIndexThatIsRead(t *testing.T) {
 	for range 300 {
 		readsOf(1, "n/1")
 	}
-	if readsOf(1, "n/1") != 0 || r.bytes != 0 {
+	if readsOf(1, "n/1") != 0 || r.bytes.Total() != 0 {
 		t.Error("an index that is only written is still kept")
 	}
 }
@@ -185,8 +185,8 @@ func TestARunMayAskForMoreIndexesThanThereIsRoomFor(t *testing.T) {
 				t.Fatalf("query %d differs from a scan", i)
 			}
 		}
-		if c.Close(); len(r.slots[1]) > mostPerSlot || r.bytes > budget {
-			t.Errorf("%d indexes take %d bytes of %d", len(r.slots[1]), r.bytes, budget)
+		if c.Close(); len(r.slots[1]) > mostPerSlot || int64(r.bytes.Total()) > budget {
+			t.Errorf("%d indexes take %d bytes of %d", len(r.slots[1]), int64(r.bytes.Total()), budget)
 		}
 	}
 }
@@ -203,8 +203,8 @@ func TestTheBudgetCountsWhatAnIndexTakes(t *testing.T) {
 	for _, q := range usualQuestions {
 		r.warm(1, q.question)
 	}
-	if taken := heap() - before; taken > r.bytes*5/4 || taken < r.bytes/2 {
-		t.Errorf("%d bytes are counted as %d", taken, r.bytes)
+	if taken := heap() - before; taken > int64(r.bytes.Total())*5/4 || taken < int64(r.bytes.Total())/2 {
+		t.Errorf("%d bytes are counted as %d", taken, int64(r.bytes.Total()))
 	}
 }
 

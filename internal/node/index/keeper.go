@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/quota"
 	"tagalong/internal/node/state"
 )
 
@@ -36,8 +37,9 @@ type Keeper struct {
 	recent    list.List // of all those, the last used first
 	now       time.Duration
 
-	budget, bytes int64
-	building      int64 // set aside for builders, who have as large a budget again
+	budget, part int64 // of the node, and what this lane may keep of it whatever the others hold
+	bytes        quota.Sum
+	building     quota.Sum // set aside for builders, who have as large a budget again
 }
 
 // kept is an index, or the want of one.
@@ -152,19 +154,26 @@ func (k *Keeper) touch(slot state.Slot, s subject) *kept {
 	return x
 }
 
+// ShareBudget has the keepers of all lanes keep to one budget together.
+func (k *Keeper) ShareBudget(share func(name string, _ *quota.Sum), lanes int) {
+	share("indexes", &k.bytes)
+	share("indexes being built", &k.building)
+	k.part = k.budget / int64(lanes)
+}
+
 func (k *Keeper) weigh(x *kept) {
 	const overhead = 512
-	k.bytes -= x.bytes
+	k.bytes.Add(-int(x.bytes))
 	if x.bytes = overhead + int64(len(x.prefix)) + x.missedBytes; x.tree != nil {
 		x.bytes += x.tree.bytes
 	}
-	k.bytes += x.bytes
+	k.bytes.Add(int(x.bytes))
 }
 
 func (k *Keeper) trim() {
 	for k.recent.Len() > 0 {
 		oldest := k.recent.Back().Value.(*kept)
-		if k.bytes <= k.budget && k.now-oldest.usedAt < keepUnused {
+		if fits := int64(k.bytes.Total()) <= k.budget || int64(k.bytes.Own()) <= k.part; fits && k.now-oldest.usedAt < keepUnused {
 			return
 		}
 		k.drop(oldest)
@@ -173,7 +182,7 @@ func (k *Keeper) trim() {
 
 func (k *Keeper) drop(x *kept) {
 	k.recent.Remove(x.place)
-	k.bytes -= x.bytes
+	k.bytes.Add(-int(x.bytes))
 	x.place, x.tree, x.frozen, x.missed = nil, nil, nil, nil
 	if k.slots[x.slot] = slices.DeleteFunc(k.slots[x.slot], func(each *kept) bool { return each == x }); len(k.slots[x.slot]) == 0 {
 		delete(k.slots, x.slot)

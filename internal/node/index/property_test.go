@@ -164,14 +164,14 @@ func play(t *testing.T, seed uint64) {
 				w.write(slot, w.writes(2*w.keys))
 			}
 		}
-		if w.bytes > w.budget {
-			t.Errorf("the indexes take %d bytes of %d", w.bytes, w.budget)
+		if int64(w.bytes.Total()) > w.budget {
+			t.Errorf("the indexes take %d bytes of %d", int64(w.bytes.Total()), w.budget)
 		}
 	}
 	for _, end := range ends {
 		end()
 	}
-	if w.Tick(keepUnused); w.bytes != 0 || w.building != 0 || len(w.slots) != 0 {
-		t.Errorf("%d bytes are left in %d slots, and %d in builds", w.bytes, len(w.slots), w.building)
+	if w.Tick(keepUnused); w.bytes.Total() != 0 || w.building.Total() != 0 || len(w.slots) != 0 {
+		t.Errorf("%d bytes are left in %d slots, and %d in builds", w.bytes.Total(), len(w.slots), w.building.Total())
 	}
 }

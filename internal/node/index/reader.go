@@ -62,9 +62,9 @@ func (k *Keeper) Beside(values *state.Values, slot state.Slot) Reader {
 // lend has one run at a time build an index that is due.
 func (k *Keeper) lend(x *kept, t *tree) *use {
 	u := &use{subject: x.subject, kept: x, tree: t, earlier: x.demand}
-	if t == nil && x.scans >= scansFirst && x.keys >= k.leastKeys && !x.hasBuilder && k.building+x.treeBytes <= k.budget {
+	if t == nil && x.scans >= scansFirst && x.keys >= k.leastKeys && !x.hasBuilder && int64(k.building.Total())+x.treeBytes <= k.budget {
 		x.hasBuilder, u.granted = true, x.treeBytes
-		k.building += u.granted
+		k.building.Add(int(u.granted))
 	}
 	return u
 }
@@ -178,7 +178,7 @@ func (r *Reader) Close() {
 		return
 	}
 	for _, u := range r.uses {
-		if r.keeper.building -= u.granted; u.asked && (u.kept != nil || u.own.keys >= r.keeper.leastKeys) {
+		if r.keeper.building.Add(-int(u.granted)); u.asked && (u.kept != nil || u.own.keys >= r.keeper.leastKeys) {
 			r.handIn(u, r.keeper.touch(r.slot, u.subject))
 		}
 		if x := u.kept; x != nil && x.place != nil {

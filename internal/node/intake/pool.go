@@ -1,12 +1,15 @@
 package intake
 
-import "tagalong/internal/call"
+import (
+	"tagalong/internal/call"
+	"tagalong/internal/node/quota"
+)
 
 // A Pool bounds what calls hold while they wait, and keeps the last of it for the groups and players that hold little.
 type Pool struct {
 	Limit int
+	Sum   quota.Sum // of the claims
 
-	used    int
 	groups  [buckets]int
 	players [buckets + 1]int // the last is nobody's
 }
@@ -25,7 +28,7 @@ func ClaimOf(group call.Group, player string, size int) Claim {
 // Take reports whether there was room. A player's share is less than a group's, so that one can't shut the others out of a group.
 func (p *Pool) Take(c Claim) bool {
 	greedyGroup, greedyPlayer := p.groups[c.group] > p.Limit/4, c.player != nobody && p.players[c.player] > p.Limit/callerShare
-	if p.used >= p.Limit || greedyGroup && p.used >= p.Limit/4*3 || greedyPlayer && p.used >= p.Limit/2 {
+	if used := p.Used(); used >= p.Limit || greedyGroup && used >= p.Limit/4*3 || greedyPlayer && used >= p.Limit/2 {
 		return false
 	}
 	p.add(c, c.size)
@@ -36,10 +39,10 @@ func (p *Pool) Take(c Claim) bool {
 func (p *Pool) Give(c Claim) { p.add(c, -c.size) }
 
 // Used is the sum of the claims.
-func (p *Pool) Used() int { return p.used }
+func (p *Pool) Used() int { return p.Sum.Total() }
 
 func (p *Pool) add(c Claim, n int) {
-	p.used += n
+	p.Sum.Add(n)
 	p.groups[c.group] += n
 	p.players[c.player] += n
 }

@@ -71,6 +71,9 @@ type Node interface {
 
 // Queue holds the calls that a node has yet to start.
 type Queue struct {
+	// Slice gives this queue's part of some of a turn's time, which other queues may share.
+	Slice func(whole time.Duration) time.Duration
+
 	node     Node
 	name     string
 	maxBytes int
@@ -92,7 +95,7 @@ type Queue struct {
 
 // New makes the queue of the named node.
 func New(node Node, name string, maxBytes int) *Queue {
-	return &Queue{node: node, name: name, maxBytes: maxBytes}
+	return &Queue{node: node, name: name, maxBytes: maxBytes, Slice: func(whole time.Duration) time.Duration { return whole }}
 }
 
 // Add keeps a job until Serve starts it or refuses it.
@@ -111,6 +114,7 @@ func (q *Queue) Serve() bool {
 	if q.pace.congested(q.node.Now(), &q.trend) {
 		slice = shortSlice
 	}
+	slice = q.Slice(slice)
 	q.pace.adjust(q.node, &q.trend)
 	for i := 0; i < len(q.fresh); i++ {
 		if j := q.fresh[i]; q.waiting == 0 && q.spent < slice && !q.blocked(j.Source) {

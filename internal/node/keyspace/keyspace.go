@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 
 	"tagalong/internal/env"
+	"tagalong/internal/wire"
 )
 
 // Space is the first byte of a key.
@@ -58,6 +59,23 @@ func (s Space) AppendNumbered(buf []byte, n uint64, name string) []byte {
 
 // Split takes a Numbered key apart.
 func Split(key []byte) (n uint64, name []byte) { return binary.BigEndian.Uint64(key[1:]), key[9:] }
+
+// GroupOf gives the group that a key is named for, if it is for one. Only that group's lane may use it.
+func GroupOf(key []byte) (group []byte, named bool) {
+	switch Space(key[0]) {
+	case Copy, Floors, Seat, Pledges, Tombstone, Failing:
+		return key[1:], true
+	case Release, Wake:
+		_, group = Split(key)
+		return group, true
+	case Effect:
+		c := wire.Reading(key[1:])
+		wire.Bytes(&c, &group)
+		return group, true
+	default:
+		return nil, false
+	}
+}
 
 // Start is the lowest key of the space.
 func (s Space) Start() []byte { return []byte{byte(s)} }

@@ -9,7 +9,9 @@ import (
 )
 
 // Busy reports whether the lane has no room for work that can be left undone.
-func (l *Lane) Busy() bool { return l.Router.InFlight() >= l.places.Limit/2 || l.Intake.Overloaded() }
+func (l *Lane) Busy() bool {
+	return l.Router.InFlight() >= l.Part(l.places.Limit/2) || l.Intake.Overloaded()
+}
 
 // Approach draws a group toward this node, or fetches a copy of it.
 func (l *Lane) Approach(group call.Group, text string, caller call.Caller) {

@@ -32,8 +32,9 @@ type arrival struct {
 
 func (l *Lane) openDoor(limits Limits) {
 	l.door = &door{Groups: l.Router.Groups, lane: l}
-	l.Intake = intake.New(l.door, l.Links.Name(l.Self), limits.IntakeBytes)
-	l.places.Limit = limits.InFlight
+	l.Intake = intake.New(l.door, l.Links.Name(l.Self), l.Part(limits.IntakeBytes))
+	l.Intake.Slice, l.places.Limit = l.Slice, limits.InFlight
+	l.Share("calls in flight", &l.places.Sum)
 	l.Router.Groups, l.Runner = l.door, chargedRunner{l.Runner, l.Intake}
 }
 
@@ -62,6 +63,7 @@ func (l *Lane) takePlace(group call.Group, player string) (intake.Claim, *call.E
 func (l *Lane) Call(req *call.Request, done func(call.Reply)) {
 	a, arrived := l.door.newArrival(), l.Now()-req.Waited
 	a.request, a.done = *req, done
+	l.arrived++
 	a.job = intake.Job{Work: a, Source: intake.Client, Group: req.Group, Bytes: waitingCallBytes, Arrived: arrived, Deadline: arrived + req.Timeout}
 	a.job.Player = req.Caller.Player()
 	if req.Bulk { // it goes behind players' calls, and a queue of its kind is no overload
@@ -137,16 +139,16 @@ func (a *arrival) reply(reply call.Reply) {
 		reply.Allowance = l.catalog.Allowance(a.request.Group.Function)
 		l.Intake.Answered(a.door.Now() - a.began - (reply.Allowance - call.UsualAllowance)) // the intake judges all by the usual
 	}
-	done := a.done
+	l, done := a.door.lane, a.done
 	a.release()
-	done(reply)
+	l.answer(done, &reply)
 }
 
 // Refuse implements intake.Work.
 func (a *arrival) Refuse(err *call.Error) {
 	switch router := a.door.lane.Router; {
 	case a.routed == nil:
-		a.done(call.Reply{Err: err})
+		a.door.lane.answer(a.done, &call.Reply{Err: err})
 	case err.Code == call.Timeout: // the entry's own clock decides that
 		router.Answer(a.routed, &route.Answer{Outcome: route.Again, Err: err})
 	default:

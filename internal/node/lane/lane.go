@@ -3,8 +3,9 @@
 // A call enters in arrival.go. A copy may answer it (package copies); otherwise package route takes it to the group's owner,
 // where package groups runs it and package core commits it.
 //
-// A lane runs in Deliver, Settle, Tick, Attend and EndTurn. It then only reads what the node shares, through views,
-// and what it would change waits in them as its output. Between runs the node may call any of its parts.
+// A node has one or more lanes, and each has the groups of some buckets. A lane runs in Deliver, Settle, Tick, Attend and EndTurn,
+// perhaps on a thread beside the others. It then only reads what the node shares, through views, and what it would change
+// waits in them as its output. Between runs the node may call any of its parts.
 package lane
 
 import (
@@ -51,7 +52,7 @@ type Node struct {
 	Prefetcher env.Prefetcher // may be nil
 }
 
-// Limits are a lane's share of its node's.
+// Limits are those of all lanes together.
 type Limits struct {
 	Routes, InFlight, LeastIndexed int
 	IntakeBytes, WaitingBytes      int
@@ -81,14 +82,21 @@ type Lane struct {
 	trips      reuse.Stack[trip]
 	rooms      route.Rooms // for approaches
 	nearby     nearby
+	fork       fork
+	arrived    int  // clients' calls, since it last settled
 	unfinished bool // Attend has left work for the next turn
 }
 
 // New opens a lane's groups.
 func New(n Node, limits Limits) *Lane {
-	l := &Lane{View: n.View, catalog: n.Catalog, where: n.Places, Router: route.New(n.View, limits.Routes), Table: core.NewTable(n.View, limits.ResidentBytes)}
+	if n.Lanes > 1 {
+		n.Disk = &ownDisk{ownKeys{n.Disk, n.Agenda}, n.Disk}
+	}
+	l := &Lane{View: n.View, catalog: n.Catalog, where: n.Places, fork: fork{planner: n.Planner}}
+	l.Router, l.Table = route.New(n.View, n.Part(limits.Routes)), core.NewTable(n.View, limits.ResidentBytes)
 	l.Invoker = &invoke.Invoker{View: n.View, Catalog: n.Catalog, Natives: n.Natives, Indexes: index.New(l.Table.Store, limits.LeastIndexed, limits.IndexBytes)}
-	l.Table.Prefetcher = n.Prefetcher
+	l.Invoker.Indexes.ShareBudget(n.Share, n.Lanes)
+	l.Table.Prefetcher, limits.Copies.Copies = n.Prefetcher, n.Part(limits.Copies.Copies)
 	l.Groups = groups.New(l.Table, l.Router, l.Invoker, n.Planner, n.Locator, limits.WaitingBytes)
 	l.Groups.Repairs.AskStranded = n.Places.Stranded
 	l.Copies = copies.New(l.Router, l.Table.Store, l.Invoker, n.Places, limits.Copies)
@@ -102,6 +110,7 @@ func (l *Lane) Deliver() { l.Links.Deliver() }
 
 // Settle takes all of the lane's input, and runs its deferred work until none is left.
 func (l *Lane) Settle() {
+	l.arrived = 0
 	l.Deliver()
 	for l.Drain() || !l.Guard.Condemned() && (l.DoChores() || l.Intake.Serve()) || l.Table.Flush() {
 	}

@@ -24,7 +24,8 @@ import (
 // Node is the real mesh of the node "a". Its peers, "b" and "c", are played by the test.
 type Node struct {
 	Mesh    *mesh.Mesh
-	View    shared.View
+	View    shared.View // the first of Views
+	Views   []*shared.View
 	Planner *placement.Planner
 	// Flush does the parts' work for the end of a turn, and reports whether there was any.
 	Flush func() bool
@@ -41,12 +42,18 @@ func Seat(name string) state.SeatID {
 }
 
 // New starts a node on an empty disk.
-func New(t *testing.T) *Node {
+func New(t *testing.T) *Node { return WithLanes(t, 1) }
+
+// WithLanes is New with so many views.
+func WithLanes(t *testing.T, lanes int) *Node {
 	n := &Node{t: t, Flush: func() bool { return false }, OnFrame: func() {}}
 	w := &world{node: n, now: time.Second, keys: map[string][]byte{}, sent: map[string][]wire.Envelope{}}
 	e := env.Env{Clock: w, Network: w, Disk: w, Host: w, Authority: w, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}
 	m := mesh.New(turn.New(e), "a")
-	n.Mesh, n.View, n.world = m, m.NewView(), w
+	for range lanes {
+		n.Views = append(n.Views, new(m.NewView()))
+	}
+	n.Mesh, n.View, n.world = m, *n.Views[0], w
 	n.Planner = placement.NewPlanner(placement.Static, m.Self, mesh.Network{Links: m.Links, Detector: m.Health})
 	m.Health.Geography, m.Health.OnVerdict = n.Planner, func(member.ID, bool) {}
 	m.Guard.Incarnation, m.Guard.Pledges = 1, func(member.ID) []rollback.Claim { return nil }
@@ -77,9 +84,11 @@ func (n *Node) Feed(from string, messages ...wire.Message) {
 }
 
 func (n *Node) run() {
-	for n.View.Links.Deliver(); n.View.Drain() || n.View.DoChores() || n.Flush(); {
+	for _, v := range n.Views {
+		for v.Links.Deliver(); v.Drain() || v.DoChores() || n.Flush(); {
+		}
 	}
-	n.Mesh.Merge(&n.View)
+	n.Mesh.Merge(n.Views...)
 }
 
 // Turn runs the parts, sends their frames, and starts a sync if they want one.
@@ -89,7 +98,7 @@ func (n *Node) Turn() {
 		n.Mesh.Links.Flush()
 	}
 	n.View.EndSlice()
-	n.Mesh.EndTurn(&n.View)
+	n.Mesh.EndTurn()
 }
 
 // EndSync is a turn in which the sync in flight ends.

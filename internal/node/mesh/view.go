@@ -12,21 +12,23 @@ func (m *Mesh) NewView() shared.View {
 	return v
 }
 
-// Merge takes a lane's output. The guard's comes first, since a frame may leave with any of the rest.
-func (m *Mesh) Merge(v *shared.View) {
+// Merge takes the lanes' output, in their order. The guard's comes first, since a frame may leave with any of the rest.
+func (m *Mesh) Merge(views ...*shared.View) {
 	if !mutant.On("a lane's claims are merged after the sync has started") {
-		m.Guard.Merge(v.Guard)
+		m.Guard.Merge()
 	}
-	m.Health.Merge(v.Health)
-	m.Links.Merge(v.Links)
-	m.Turns.Merge(v.Agenda)
+	for _, v := range views {
+		m.Health.Merge(v.Health)
+		m.Links.Merge(v.Links)
+		m.Turns.Merge(v.Agenda)
+	}
 }
 
-// EndTurn starts the turn's sync, if one is due. The lane's output must have been merged, since its writes rely on that.
-func (m *Mesh) EndTurn(v *shared.View) {
+// EndTurn starts the turn's sync, if one is due. The lanes' output must have been merged, since their writes rely on that.
+func (m *Mesh) EndTurn() {
 	m.Guard.Save()
 	m.Sync()
 	if mutant.On("a lane's claims are merged after the sync has started") {
-		m.Guard.Merge(v.Guard)
+		m.Guard.Merge()
 	}
 }

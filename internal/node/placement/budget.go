@@ -11,7 +11,13 @@ const (
 
 // budget paces moves. It keeps the times at which those made so far will have been paid for,
 // so a group larger than a burst can still move, and the next one waits.
-type budget struct{ moves, bytes time.Duration }
+type budget struct {
+	moves, bytes time.Duration
+	spent        spending
+}
+
+// spending is the time that it takes to pay for some moves.
+type spending struct{ moves, bytes time.Duration }
 
 // Spent reports whether the node's budget is used up for the moment. Decide then plans only repairs,
 // and forgets nothing, so it is worth asking again later.
@@ -20,6 +26,10 @@ func (p *Planner) Spent(now time.Duration) bool {
 }
 
 func (b *budget) spend(bytes int64, now time.Duration) {
-	b.moves = max(b.moves, now) + time.Second/movesPerSecond
-	b.bytes = max(b.bytes, now) + time.Duration(bytes)*time.Second/bytesPerSecond
+	b.pay(spending{time.Second / movesPerSecond, time.Duration(bytes) * time.Second / bytesPerSecond}, now)
+}
+
+func (b *budget) pay(s spending, now time.Duration) {
+	b.moves, b.bytes = max(b.moves, now)+s.moves, max(b.bytes, now)+s.bytes
+	b.spent = spending{b.spent.moves + s.moves, b.spent.bytes + s.bytes}
 }

@@ -45,6 +45,8 @@ type Guard struct {
 	// Pledges gives the claims on a peer that the guard doesn't keep.
 	Pledges func(peer member.ID) []Claim
 
+	views []*View
+
 	turns                *turn.Turns
 	net                  Network
 	self                 member.ID

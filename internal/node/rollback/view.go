@@ -3,6 +3,7 @@ package rollback
 import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/frames"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 )
@@ -23,7 +24,6 @@ type knowledge interface {
 	Breaks() uint32
 	BreaksAt(catalog uint64) (count uint32, known bool)
 	WholeAtStop(confirmed uint32) bool
-	SurveyDue() bool
 	Lineage() uint64
 	LineageInDoubt() bool
 }
@@ -51,10 +51,34 @@ type markedClaim struct {
 }
 
 // NewView makes a lane's view.
-func (g *Guard) NewView() *View { return &View{knowledge: g, guard: g} }
+func (g *Guard) NewView() *View {
+	v := &View{knowledge: g, guard: g}
+	g.views = append(g.views, v)
+	return v
+}
 
-// Merge takes on what a lane relies on.
-func (g *Guard) Merge(v *View) {
+// Merge takes on what the lanes rely on.
+func (g *Guard) Merge() {
+	surveyed := 0
+	for _, v := range g.views {
+		if g.merge(v); v.surveyed {
+			surveyed++
+		}
+	}
+	for _, v := range g.views {
+		for _, from := range v.unheeded { // after all lanes' claims, since it may testify
+			g.heed(from)
+		}
+		if v.unheeded = v.unheeded[:0]; v.condemned != "" {
+			g.OnOldDisk(v.condemned)
+		}
+	}
+	if (surveyed == len(g.views) || surveyed > 0 && mutant.On("one lane ends the survey of all")) && g.SurveyDue() {
+		g.endSurvey()
+	}
+}
+
+func (g *Guard) merge(v *View) {
 	for _, from := range v.witnesses {
 		g.witness(from)
 	}
@@ -70,18 +94,8 @@ func (g *Guard) Merge(v *View) {
 	for _, id := range v.asked {
 		g.VouchedBy(id)
 	}
-	for _, from := range v.unheeded { // last, since it may testify
-		g.heed(from)
-	}
 	v.witnesses, v.claims, v.promises = v.witnesses[:0], v.claims[:0], v.promises[:0]
-	v.met, v.asked, v.unheeded = v.met[:0], v.asked[:0], v.unheeded[:0]
-	if v.surveyed {
-		g.endSurvey()
-	}
-	if v.condemned != "" {
-		g.OnOldDisk(v.condemned)
-	}
-	v.surveyed = false
+	v.met, v.asked = v.met[:0], v.asked[:0]
 }
 
 // Incarnation is this disk's, or zero until the node has joined.
@@ -145,7 +159,10 @@ func (v *View) PromiseEarly(promise Claim, mark turn.Mark) {
 	v.promises = append(v.promises, markedClaim{promise, mark})
 }
 
-// EndSurvey says that all idle seats have been confirmed.
+// SurveyDue reports whether some of the lane's idle seats may have yet to be confirmed.
+func (v *View) SurveyDue() bool { return v.guard.SurveyDue() && !v.surveyed }
+
+// EndSurvey says that all of them have been confirmed.
 func (v *View) EndSurvey() { v.surveyed = true }
 
 // Condemn has the node give up its disk.

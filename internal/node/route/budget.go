@@ -31,5 +31,5 @@ func (e *pendingCall) mayRepeat(now time.Duration) bool {
 	if e.target == 0 || e.hurried || !r.Health.Up(e.target) || !r.Overloaded && max(r.Links.OwnStrain(), r.Links.Strain(e.target)) < busyStrain {
 		return true
 	}
-	return e.attempts == 1 && now > e.began+e.options.Timeout/2 || r.repeats.take(now, r.number)
+	return e.attempts == 1 && now > e.began+e.options.Timeout/2 || r.repeats.take(now/time.Duration(r.Lanes), r.number/uint64(r.Lanes))
 }

@@ -98,7 +98,7 @@ func (r *Router) ConsultLazily(method string, request *directory.Request, timeou
 		r.Consult(method, request, timeout, done)
 		return
 	}
-	r.number++
+	r.nextNumber()
 	a := &asking{Step: directory.Step{Method: method, Request: *request}, done: done, deadline: r.Now() + timeout}
 	r.relay.asked[r.number], r.relay.askOrder = a, append(r.relay.askOrder, r.number)
 	r.ask(r.number, a)
@@ -179,7 +179,7 @@ func (r *Router) passBack(c *consulted) {
 
 // Resume goes on with some of the work that the directory has answered, and reports whether more is left for the next turn.
 func (r *Router) Resume() (more bool) {
-	due := r.relay.answered[:min(len(r.relay.answered), resumedPerTurn)]
+	due := r.relay.answered[:min(len(r.relay.answered), r.Part(resumedPerTurn))]
 	if r.relay.answered = r.relay.answered[len(due):]; len(due) == 0 {
 		r.relay.answered = nil
 	}

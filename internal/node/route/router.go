@@ -60,6 +60,7 @@ type Router struct {
 	// Overloaded says that the node is refusing calls, so that work which can wait should.
 	Overloaded bool
 
+	siblings     *[]*Router
 	pendingCalls map[uint64]*pendingCall
 	inOrder      []uint64 // numbers, some of which have ended
 	lookups      int
@@ -100,6 +101,7 @@ func New(view shared.View, routes int) *Router {
 	})
 	frames.Handle(view.Links.Inbox, r.onHint)
 	frames.Handle(view.Links.Inbox, r.onOffer)
+	r.siblings = turn.Siblings(view.Agenda, r)
 	r.openRelay()
 	return r
 }
@@ -143,7 +145,11 @@ func (r *Router) SendIn(room *Room, c *Call, options Options, done func(*Answer)
 	if options.Timeout <= 0 {
 		options.Timeout = call.DefaultTimeout
 	}
-	r.number++
+	if !r.Has(c.Group.Bucket()) {
+		r.sendAcross(*c, options, done)
+		return
+	}
+	r.nextNumber()
 	e := &room.pendingCall
 	if e.deliver == nil {
 		e.deliver = func() { e.answered(&e.answer) }

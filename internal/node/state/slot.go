@@ -44,33 +44,15 @@ func (k *slotKeys) Scan(from, to string, visit func(key, value []byte) bool) {
 	})
 }
 
-// Census counts what a disk holds, so that a start needs no scan.
-type Census struct {
-	Slots        uint64
-	Seats, Owned int64
-	// Records is the sum of the hashes of all seat records and tombstones. Each seat's header has the checksum of its keys,
-	// so this one number stands for all that the disk has voted for. Disk format 2 lacks it.
-	Records uint32
-	Summed  bool
-}
-
-// Code implements wire.Value.
-func (n *Census) Code(c *wire.Coder) {
-	wire.Uint(c, &n.Slots)
-	wire.Int(c, &n.Seats)
-	wire.Int(c, &n.Owned)
-	if n.Summed = !c.AtEnd(); n.Summed {
-		wire.Fixed32(c, &n.Records)
-	}
-}
-
-// Store hands out a disk's slots.
+// Store is one lane's way to a disk's slots.
 type Store struct {
 	Observer Observer // may be nil
 
-	Census
-	disk  env.Disk
-	saved Census
+	Census      // of the whole disk as of the last Save, with this lane's changes since
+	disk        env.Disk
+	saved       Census
+	stored      *storedCensus
+	lane, lanes uint64
 
 	key, end, record []byte                       // scratch
 	visit            func(key, value []byte) bool // of the Scan under way
@@ -90,6 +72,7 @@ func OpenStore(disk env.Disk) *Store {
 		wire.MustDecode(value, &s.Census)
 	}
 	s.saved, s.inherited = s.Census, Slot(s.Slots)
+	s.stored, s.lanes = &storedCensus{Census: s.Census}, 1
 	var partial []Slot
 	disk.Scan(keyspace.Partial.Start(), keyspace.Partial.End(), func(key, _ []byte) bool {
 		slot, _ := keyspace.Split(key)
@@ -101,17 +84,6 @@ func OpenStore(disk env.Disk) *Store {
 		s.SetPartial(slot, false)
 	}
 	return s
-}
-
-// Save stores the census. It ends each turn.
-func (s *Store) Save() {
-	if s.saved != s.Census {
-		s.saved = s.Census
-		c := wire.Writing(s.record[:0])
-		s.Code(&c)
-		s.key, s.record = keyspace.Census.AppendKey(s.key[:0], ""), c.Written()
-		s.disk.Set(s.key, s.record)
-	}
 }
 
 // Keys is slot.In for the store's own disk.
@@ -130,12 +102,6 @@ func (s *Store) Scan(slot Slot, from, to string, visit func(key, value []byte) b
 		s.disk.Scan(s.key, s.end, s.visitName)
 		s.visit = nil
 	}
-}
-
-// NewSlot gives an empty slot.
-func (s *Store) NewSlot() Slot {
-	s.Slots++
-	return Slot(s.Slots)
 }
 
 // Checked reports whether this run has filled the slot, or has found it to be sound.

@@ -26,6 +26,12 @@ func (g Group) Public() call.Group {
 	return call.Group{Function: function, Name: name}
 }
 
+// BucketOf is GroupOf(public).Bucket(), without making the name.
+func BucketOf(public call.Group) wire.Bucket {
+	var room [128]byte
+	return wire.Bucket(xxhash.Sum64(append(append(append(room[:0], public.Function...), '/'), public.Name...)) >> 56)
+}
+
 // Bucket is where the messages about the group belong.
 func (g Group) Bucket() wire.Bucket { return wire.Bucket(xxhash.Sum64String(string(g)) >> 56) }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tagalong/internal/env"
+	"tagalong/internal/node/quota"
 )
 
 // An Agenda is what one lane, or the rest of the node, has put off, and what it wants of the next sync. It only reads the marks.
@@ -12,6 +13,8 @@ type Agenda struct {
 	Run   uint64 // random, and never zero
 	Fresh bool   // the disk had never been used
 
+	Lane, Lanes int // which of how many
+
 	turns         *Turns
 	reading       *reading
 	later         []task
@@ -19,6 +22,9 @@ type Agenda struct {
 	next, current []func() // awaiting the sync to come, and the one in flight
 	chores        chores
 	wishes
+
+	own     reading   // while Forked
+	written quota.Sum // bytes of values, in this run
 }
 
 // reading is the last of the clock.
@@ -40,13 +46,6 @@ type wishes struct {
 type task struct {
 	run     func()
 	succeed func(ok bool)
-}
-
-// NewAgenda makes a lane's agenda.
-func (t *Turns) NewAgenda() *Agenda {
-	a := &Agenda{Env: t.Env, Run: t.Run, Fresh: t.Fresh, turns: t, reading: t.reading}
-	t.agendas = append(t.agendas, a)
-	return a
 }
 
 // Merge takes on a lane's wishes, and the work that it has left for outside.
@@ -79,7 +78,7 @@ func (a *Agenda) UsualSync() time.Duration { return a.turns.SyncTime }
 // Swamped reports whether new writes should wait for the disk, and if so asks for a sync.
 // A write is in memory several times over on its way there.
 func (a *Agenda) Swamped() bool {
-	swamped := a.turns.MaxUnsynced > 0 && a.turns.bytes.written-a.turns.bytes.synced > a.turns.MaxUnsynced
+	swamped := a.turns.MaxUnsynced > 0 && int64(a.written.Total()-a.turns.bytes.synced) > a.turns.MaxUnsynced
 	a.wanted = a.wanted || swamped
 	return swamped
 }
@@ -100,6 +99,9 @@ func (a *Agenda) Succeed(done func(ok bool)) { a.later = append(a.later, task{su
 
 // Later runs f in this turn, once the present work has returned.
 func (a *Agenda) Later(f func()) { a.later = append(a.later, task{run: f}) }
+
+// Deferred counts what Later has queued, and the functions that have chores.
+func (a *Agenda) Deferred() int { return len(a.later) + len(a.chores.accounts) }
 
 // Drain runs what Later has queued, and reports whether there was any.
 func (a *Agenda) Drain() bool {

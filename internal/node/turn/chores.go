@@ -87,17 +87,18 @@ func (c *chores) neediest() *account {
 	return slices.MinFunc(c.accounts, func(a, b *account) int { return cmp.Compare(a.used, b.used) })
 }
 
-func (c *chores) due() bool {
-	return len(c.accounts) > 0 && c.announced == nil && c.spent < shortestSlice+c.extra
+func (a *Agenda) choresDue() bool {
+	c := &a.chores
+	return len(c.accounts) > 0 && c.announced == nil && c.spent < a.Slice(shortestSlice+c.extra)
 }
 
 // DoChores uses what is left of the turn's slice, and reports whether it did anything.
 func (a *Agenda) DoChores() bool {
 	c := &a.chores
-	if !c.due() {
+	if !a.choresDue() {
 		return false
 	}
-	for a.Arrive(); c.due(); {
+	for a.Arrive(); a.choresDue(); {
 		began, next := a.Now(), c.neediest()
 		if chore := next.queue.PopFront(); chore() {
 			next.queue.PushBack(chore)

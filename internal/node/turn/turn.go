@@ -3,10 +3,12 @@ package turn
 
 import (
 	"encoding/binary"
+	"reflect"
 	"time"
 
 	"tagalong/internal/env"
 	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/quota"
 )
 
 // Tick is the period of nearly all timed work, so that an idle node wakes rarely and a busy one seldom for a deadline.
@@ -28,6 +30,8 @@ type Turns struct {
 	Pace time.Duration
 	// MaxUnsynced is how many bytes may wait for a sync before the node is Swamped. Zero is no limit.
 	MaxUnsynced int64
+	// BusyLanes is how many lanes have work in this turn.
+	BusyLanes int
 	// BeforeSync may write what each sync must hold.
 	BeforeSync []func()
 	// AfterSync is called before anything relies on a sync. It may be nil.
@@ -35,8 +39,10 @@ type Turns struct {
 
 	slowDisk       slowDisk
 	agendas        []*Agenda
+	sums           quota.Sums
+	siblings       map[reflect.Type]any
 	issued, synced Mark
-	bytes          struct{ written, issued, synced int64 } // of values, in this run
+	bytes          struct{ issued, synced int } // of those written
 	issuedAt       time.Duration
 	syncedAt       time.Duration
 	reservedUntil  time.Duration // before which the next sync doesn't start, or zero
@@ -52,24 +58,28 @@ type Turns struct {
 
 // New starts a run.
 func New(e env.Env) *Turns {
-	t := &Turns{Agenda: Agenda{Env: &e, Run: e.Rand.Uint64() | 1, Fresh: true, reading: new(reading)}}
+	t := &Turns{Agenda: Agenda{Env: &e, Run: e.Rand.Uint64() | 1, Fresh: true, Lanes: 1, reading: new(reading)}}
+	if t.siblings = map[reflect.Type]any{}; e.Threads != nil {
+		t.Lanes = e.Threads.Lanes()
+	}
 	t.turns, t.agendas, t.wanted = t, []*Agenda{&t.Agenda}, true
 	e.Disk.Scan(keyspace.Run.Start(), keyspace.Run.End(), func(_, value []byte) bool {
 		t.issued, t.Fresh = max(t.issued, Mark(binary.BigEndian.Uint64(value))), false
 		return true
 	})
-	t.synced, t.Disk = t.issued, countedDisk{e.Disk, &t.bytes.written}
+	t.Share("bytes written", &t.written)
+	t.synced, t.Disk = t.issued, countedDisk{e.Disk, &t.written}
 	t.runKey, t.onDurable = keyspace.Run.Numbered(t.Run, ""), t.durable
 	return t
 }
 
 type countedDisk struct {
 	env.Disk
-	bytes *int64
+	bytes *quota.Sum
 }
 
 func (d countedDisk) Set(key, value []byte) {
-	*d.bytes += int64(len(value))
+	d.bytes.Add(len(value))
 	d.Disk.Set(key, value)
 }
 
@@ -114,7 +124,7 @@ func (t *Turns) Sync() {
 	}
 	t.issued++
 	t.Syncs++
-	t.bytes.issued, t.reservedUntil = t.bytes.written, 0
+	t.bytes.issued, t.reservedUntil = t.written.Total(), 0
 	t.wanted, t.owed, t.inFlight, t.issuedAt, t.wantedAt = false, false, true, t.Now(), 0
 	for _, a := range t.agendas {
 		a.current, a.next = a.next, a.current

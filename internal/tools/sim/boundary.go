@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 	"math"
 	"reflect"
+	"regexp"
 
 	"tagalong/internal/node"
 )
@@ -13,34 +14,36 @@ const watchedEvery = 7
 
 // notShared are the types and fields that a lane may change, though the shared parts lead to them.
 var notShared = map[string]bool{
-	"lane.Lane": true, "frames.Port": true, "turn.Turns.agendas": true,
-	// A second lane will need its own of these (journal/lane-boundary.md).
-	"env.Env": true, "turn.reading": true, "turn.Turns.bytes": true, "placement.Planner": true,
+	"lane.Lane": true, "frames.Port": true, "turn.Turns.agendas": true, "node.Node.views": true, "rollback.Guard.views": true, "quota.Sums.all": true,
+	"env.Env": true,
 }
+
+// sharedOnlyInForks may be changed by a lane that runs alone.
+var sharedOnlyInForks = regexp.MustCompile(`^(placement\.|turn\.reading\.|quota\.|turn\.Turns\.Agenda$|turn\.Agenda\.written$)`)
 
 // watchLane fails the run if a node's shared state changes while its lane runs. A look costs as much as hundreds of runs, so it takes only some.
 func (m *machine) watchLane(n *node.Node) {
-	const every = 97 // a prime, so that each of a turn's runs is seen
+	const every = 211 // a prime, so that each run of each lane is seen
 	var shared []any
 	runs := 0
-	shared = n.WatchLane(func(run func()) {
+	shared = n.WatchLane(func(forked bool, run func()) {
 		if runs++; runs%every != 0 {
 			run()
 			return
 		}
 		m.stats["lane runs watched"]++
-		if field := changedBy(run, shared...); field != "" {
+		if field := changedBy(run, forked, shared...); field != "" {
 			m.failf("%s: %s changed while the lane ran", m.Name, field)
 		}
 	})
 }
 
 // changedBy names a field that run changes among all that some values lead to, or gives "".
-func changedBy(run func(), values ...any) (changed string) {
+func changedBy(run func(), forked bool, values ...any) (changed string) {
 	before := fingerprintOf(values)
 	run()
 	for field, sum := range fingerprintOf(values) {
-		if sum != before[field] {
+		if sum != before[field] && (forked || !sharedOnlyInForks.MatchString(field)) {
 			changed = max(changed, field)
 		}
 	}

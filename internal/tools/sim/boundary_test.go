@@ -32,10 +32,10 @@ func TestTheWatchOnALaneSeesAHiddenWrite(t *testing.T) {
 	story{kind: strict, play: func(s *stage) {
 		n := s.a.process.node
 		shared, stranger := n.WatchLane(nil), member.IDOf("stranger")
-		if field := changedBy(func() { n.Links().Strain(stranger) }, shared...); field != "" {
+		if field := changedBy(func() { n.Links().Strain(stranger) }, true, shared...); field != "" {
 			s.failf("a lane's read changes %s", field)
 		}
-		if changedBy(func() { n.Links().SpokenAt(stranger) }, shared...) == "" {
+		if changedBy(func() { n.Links().SpokenAt(stranger) }, true, shared...) == "" {
 			s.failf("a read that makes a peer's record goes unseen")
 		}
 	}}.takeAll(t)

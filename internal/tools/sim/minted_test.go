@@ -153,7 +153,7 @@ var _ = tell(story{"a minted name is called where the directory has yet to hear 
 		if names, err := s.list(s.c); !slices.Contains(names, s.g.Name) {
 			s.failf("the list is %q: %v", names, err)
 		}
-	}, []string{"list has no roll call"}},
+	}, []string{"list has no roll call", "only the first lane answers a roll call"}},
 
 	story{"a first seat forgets a minted group that has left it, and no witness is left", strict, func(s *stage) {
 		forgetEveryWitness(s, false)

@@ -17,6 +17,7 @@ type plan struct {
 	city        *city.City
 	policy      placement.Policy
 	memoryBytes int64
+	lanes       int           // that a node has at most
 	turnLag     time.Duration // the longest that an event waits for its turn, while others join it
 	paced       bool          // edges are told that they doze, and so cork their frames and ring each other
 	syncTime    time.Duration

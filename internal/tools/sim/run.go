@@ -43,7 +43,9 @@ const (
 )
 
 // Run plays one seed. If trace isn't nil, it gets a line for all that happens.
-func Run(seed uint64, trace io.Writer) Result {
+func Run(seed uint64, trace io.Writer) Result { return runOn(seed, trace, false) }
+
+func runOn(seed uint64, trace io.Writer, goroutines bool) Result {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	p := drawPlan(rng)
 	if seed >= FedFrom {
@@ -53,8 +55,9 @@ func Run(seed uint64, trace io.Writer) Result {
 	} else if seed >= TwoDisksFrom {
 		p = p.withTwoBadDisks(rng)
 	}
+	p.lanes = lanesOf(seed)
 	w := newWorld(p, rng, trace)
-	w.watchesLanes = seed%watchedEvery == 0
+	w.onGoroutines, w.watchesLanes = goroutines, seed%watchedEvery == 0 && !goroutines
 	w.tracef("world", "plan: %+v", w.plan)
 	failure := w.try(func() {
 		w.found()

@@ -41,8 +41,12 @@ func (r *runner) Load(module string, done func(error)) {
 }
 
 func (r *runner) Try(inv *function.Invocation) (function.Outcome, bool) {
+	return r.try(inv, r.chance(r.slowCalls))
+}
+
+func (r *runner) try(inv *function.Invocation, slow bool) (function.Outcome, bool) {
 	r.mustBeInTurn()
-	if r.chance(r.slowCalls) {
+	if slow {
 		if inv.MayStepAside && inv.Seed%2 == 0 {
 			inv.Aside = r.slowTime
 		}

@@ -24,6 +24,8 @@ func (s spy) WithAttrs([]slog.Attr) slog.Handler     { return s }
 func (s spy) WithGroup(string) slog.Handler          { return s }
 
 func (s spy) Handle(_ context.Context, record slog.Record) error {
+	s.forkMu.Lock()
+	defer s.forkMu.Unlock()
 	var peer string
 	var message wire.Message
 	if record.Level == frames.LevelTrace {

@@ -48,6 +48,7 @@ func traceOf(take uint64) io.Writer {
 func (s story) take(seed uint64) (failure string) {
 	p := calm(smallCity(city.Near, 1, 3, 4, 1))
 	p.policy, p.blind, p.keepsMemory = placement.Static, seed%2 == 1, seed%4 >= 2
+	p.lanes = lanesOf(seed)
 	w := newWorld(p, rand.New(rand.NewPCG(seed, 1)), traceOf(seed))
 	st := &stage{world: w, owner: w.byName["e4"], a: w.byName["e3"], b: w.byName["r3"], c: w.byName["e1"], d: w.byName["e2"]}
 	return w.try(func() {

@@ -511,7 +511,7 @@ var stories = []story{
 		s.a.start()
 		s.pass(200 * ms)
 		loseOwner(s)
-	}, []string{"owner makes no claim", "claims lapse without testimony", "candidate below its floor counts itself"}},
+	}, []string{"owner makes no claim", "only the first lane's owners make claims", "claims lapse without testimony", "candidate below its floor counts itself"}},
 
 	{"a write that has waited long is acknowledged, the owner crashes, and the voter's disk goes back", strict, func(s *stage) {
 		copied := s.a.disk.afterCrash(0)
@@ -546,7 +546,7 @@ var stories = []story{
 		s.b.campaign(s.g)
 		s.pass(500 * ms)
 		s.do(s.b, s.dump())
-	}, []string{"follower makes no claim", "seat promises below its floor"}},
+	}, []string{"follower makes no claim", "only the first lane honours claims", "seat promises below its floor"}},
 
 	{"a far entry counts a vote that the owner never hears of, and the voter's disk goes back", strict, func(s *stage) {
 		copied := s.a.disk.afterCrash(0)
@@ -562,7 +562,7 @@ var stories = []story{
 		s.a.start()
 		s.pass(200 * ms)
 		loseOwner(s)
-	}, []string{"owner makes no pledge", "pledge isn't stored"}},
+	}, []string{"owner makes no pledge", "only the first lane's pledges are told", "pledge isn't stored"}},
 
 	{"a read's vote is cast after a later write, the voter's disk goes back, and the read is repeated", strict, func(s *stage) {
 		far, copied := s.byName["r1"], s.a.disk.afterCrash(0)

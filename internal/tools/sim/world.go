@@ -12,6 +12,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"tagalong/internal/member"
@@ -24,7 +25,9 @@ var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // world is a cluster and all around it.
 type world struct {
-	watchesLanes bool // see boundary.go
+	watchesLanes bool       // see boundary.go
+	onGoroutines bool       // forked lanes really run at once
+	forkMu       sync.Mutex // for what they then do to the world
 
 	plan
 	rand        *rand.Rand

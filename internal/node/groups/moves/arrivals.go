@@ -56,7 +56,7 @@ func (mv *Mover) announceOld() {
 	if mv.listed {
 		return
 	}
-	mv.listFrom = mv.Table.Scan(mv.listFrom, listedPerTick, func(name state.Group, seat *core.Seat) {
+	mv.listFrom = mv.Table.Scan(mv.listFrom, mv.Part(listedPerTick), func(name state.Group, seat *core.Seat) {
 		if seat.Promised.Owner == mv.Self && !seat.Header.Deleted {
 			mv.announce(name)
 		}
@@ -84,7 +84,7 @@ func (mv *Mover) believeLeap(g *Group, c *route.Call) bool {
 	if c.Op != route.Invoke || g.Header.Level != call.Strict || g.Group.System() || entry == nil || entry.Kind != member.Edge {
 		return false
 	}
-	personal, own, paid := mv.personal(g.Group), byOwnPlayer(c), max(mv.hearsayPaid[c.Entry], now)+hearsayEvery
+	personal, own, paid := mv.personal(g.Group), byOwnPlayer(c), max(mv.hearsayPaid[c.Entry], now)+hearsayEvery*time.Duration(mv.Lanes)
 	doubted := !c.MayWrite || g.tally.Attended(now) || paid > now+hearsayBurst*hearsayEvery
 	if !own && doubted || !g.tally.TurnUp(c.Entry, personal, now) {
 		return false

@@ -86,7 +86,7 @@ func (mv *Mover) sampleTakeover(g *Group, move state.Move) {
 
 func (mv *Mover) noteMove(g *Group, move state.Move) {
 	if !g.Group.System() {
-		kept := mv.Recent[max(0, len(mv.Recent)+1-recentMovesKept):]
+		kept := mv.Recent[max(0, len(mv.Recent)+1-RecentKept):]
 		mv.Recent = append(kept, mv.Describe(g.Group, move))
 	}
 }

@@ -16,9 +16,9 @@ const leavingReason = "its owner is stopping"
 // its next call wins it by a bid, as quickly as any write. But a crowd's calls would bid against each other, and the other kinds have no bids.
 func (mv *Mover) HandOver(done func()) (groups int) {
 	var shared []*Group
-	mv.Table.Recent(reviewedSeats, func(r *core.Replica) {
+	mv.Table.Recent(mv.Part(reviewedSeats), func(r *core.Replica) {
 		g := mv.owner.Moving(r, false)
-		if g != nil && r.Owns() && len(shared) < parts.MaxChanges*2 && (r.Group.System() || r.Header.Level != call.Strict || g.tally.Busy(mv.Now()) && !mv.personal(r.Group)) {
+		if g != nil && r.Owns() && len(shared) < mv.Part(parts.MaxChanges*2) && (r.Group.System() || r.Header.Level != call.Strict || g.tally.Busy(mv.Now()) && !mv.personal(r.Group)) {
 			shared = append(shared, g)
 		}
 	})

@@ -55,7 +55,7 @@ type Group struct {
 
 // New makes a mover that may use so much memory to remember the callers of groups that aren't resident.
 func New(node *parts.Node, owner Owner, locator *locate.View, traceBytes int) *Mover {
-	m := &Mover{Node: node, owner: owner, traceBytes: min(traceBytes, mostTraceBytes)}
+	m := &Mover{Node: node, owner: owner, traceBytes: node.Part(min(traceBytes, mostTraceBytes))}
 	m.arrivals = arrivals{locator: locator, listed: node.Table.Store.Seats == 0, hearsayPaid: map[member.ID]time.Duration{}}
 	return m
 }

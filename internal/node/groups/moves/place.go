@@ -15,16 +15,17 @@ import (
 )
 
 const (
-	planEvery       = 100 * time.Millisecond
-	reversalWithin  = time.Minute
-	recentMovesKept = 32
-	sampleEvery     = 50 * time.Millisecond
-	troubleLasts    = time.Minute // after a verdict
-	maxPutOff       = 1 << 16     // groups in each queue
-	reviewedSeats   = 1 << 15     // the most lately used
-	mostTraceBytes  = 8 << 20
-	reviewsPerTick  = 256
-	hurriedMark     = 1 // begins a handoff's note
+	planEvery      = 100 * time.Millisecond
+	reversalWithin = time.Minute
+	// RecentKept is how many moves a status shows.
+	RecentKept     = 32
+	sampleEvery    = 50 * time.Millisecond
+	troubleLasts   = time.Minute // after a verdict
+	maxPutOff      = 1 << 16     // groups in each queue
+	reviewedSeats  = 1 << 15     // the most lately used
+	mostTraceBytes = 8 << 20
+	reviewsPerTick = 256
+	hurriedMark    = 1 // begins a handoff's note
 )
 
 // NoteCall counts a call toward where the group should be.
@@ -200,7 +201,7 @@ func (mv *Mover) reviewAfterVerdicts() {
 	if len(mv.Health.Down()) < 2 {
 		return
 	}
-	mv.Table.Recent(reviewedSeats, func(r *core.Replica) {
+	mv.Table.Recent(mv.Part(reviewedSeats), func(r *core.Replica) {
 		if g := mv.owner.Moving(r, false); g != nil && r.Owns() && g.tally.Busy(mv.Now()) {
 			if down := slices.DeleteFunc(state.Nodes(r.Header.Config.Seats), mv.Health.Up); len(down) >= 2 {
 				mv.putOff(g)
@@ -219,7 +220,7 @@ func (mv *Mover) Tick() {
 	if mv.reviews == 0 {
 		mv.AddChore("", mv.reviewNext)
 	}
-	mv.reviews = reviewsPerTick
+	mv.reviews = mv.Part(reviewsPerTick)
 }
 
 func (mv *Mover) reviewNext() (more bool) {

@@ -23,6 +23,7 @@ const (
 // left an attempt unanswered is silent until it answers: it gets one attempt at a time, from places that the others don't need.
 // Endpoints may be slow at any time, so they have places of their own too.
 type deliveries struct {
+	weight                       int // of an attempt: each lane has a part of the places
 	usual, toSilent, toEndpoints places
 	to                           map[state.Group]int
 	silentUntil                  map[state.Group]time.Duration
@@ -34,8 +35,8 @@ type places struct{ taken, bytes int }
 
 func (p places) below(most int) bool { return p.taken < most && p.bytes < mostLetterBytes }
 
-func newDeliveries() deliveries {
-	return deliveries{to: map[state.Group]int{}, silentUntil: map[state.Group]time.Duration{}}
+func newDeliveries(lanes int) deliveries {
+	return deliveries{weight: lanes, to: map[state.Group]int{}, silentUntil: map[state.Group]time.Duration{}}
 }
 
 func (d *deliveries) silent(to state.Group, now time.Duration) bool { return now < d.silentUntil[to] }
@@ -69,11 +70,11 @@ func (d *deliveries) begin(to state.Group, bytes int, now time.Duration) (end fu
 	} else if to.Endpoint() {
 		p = &d.toEndpoints
 	}
-	p.taken, p.bytes = p.taken+1, p.bytes+bytes
-	d.to[to]++
+	p.taken, p.bytes = p.taken+d.weight, p.bytes+bytes*d.weight
+	d.to[to] += d.weight
 	return func() {
-		p.taken, p.bytes = p.taken-1, p.bytes-bytes
-		if d.to[to]--; d.to[to] == 0 {
+		p.taken, p.bytes = p.taken-d.weight, p.bytes-bytes*d.weight
+		if d.to[to] -= d.weight; d.to[to] == 0 {
 			delete(d.to, to)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 func TestLettersUnderWayAreBoundedByTheirBytes(t *testing.T) {
 	const letter = 1 << 20
 	for _, silent := range []bool{false, true} {
-		d, begun := newDeliveries(), 0
+		d, begun := newDeliveries(1), 0
 		for i := range mostDeliveries {
 			to := state.Group("f/" + strconv.Itoa(i))
 			if d.note(to, !silent, time.Second); d.roomFor(nil, time.Second) && d.roomAt(to, time.Second) {

@@ -41,7 +41,7 @@ func (o *Outbox) runErrand(c *route.Call, e *route.Errand, to outbound.Endpoint)
 	}
 	inFlight, key := o.errands[e.Endpoint], e.Request.Key
 	repeats := inFlight[key] != nil
-	if !repeats && len(inFlight) >= mostToEndpoint {
+	if !repeats && len(inFlight) >= o.Part(mostToEndpoint) {
 		o.Router.Answer(c, route.Refusal(call.Overloaded, "too many requests to %q are under way", e.Endpoint))
 		return
 	}
@@ -49,9 +49,11 @@ func (o *Outbox) runErrand(c *route.Call, e *route.Errand, to outbound.Endpoint)
 	if inFlight[key] = c; repeats { // it may be a new owner's, so it gets the answer
 		return
 	}
-	o.Outbound.Send(to.Sealed, wire.Encode(&e.Request), func(response []byte) {
-		o.Router.Answer(inFlight[key], &route.Answer{Result: response})
-		delete(inFlight, key)
+	o.Outside(func() {
+		o.Outbound.Send(to.Sealed, wire.Encode(&e.Request), func(response []byte) {
+			o.Router.Answer(inFlight[key], &route.Answer{Result: response})
+			delete(inFlight, key)
+		})
 	})
 }
 

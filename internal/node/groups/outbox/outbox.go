@@ -48,5 +48,5 @@ type Group struct {
 
 // New makes an outbox.
 func New(node *parts.Node, owner Owner, failed *failures.List) *Outbox {
-	return &Outbox{Node: node, owner: owner, failures: failed, deliveries: newDeliveries(), waiting: map[state.Group]count{}, errands: errands{}}
+	return &Outbox{Node: node, owner: owner, failures: failed, deliveries: newDeliveries(node.Lanes), waiting: map[state.Group]count{}, errands: errands{}}
 }

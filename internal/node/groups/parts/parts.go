@@ -33,7 +33,10 @@ type Node struct {
 const MaxChanges = 256
 
 // Throttled scales background work down as nodes grow late, so that it never turns a busy moment into an outage.
-func (n *Node) Throttled(amount int) int {
+// It gives this lane's part.
+func (n *Node) Throttled(amount int) int { return n.Part(n.throttled(amount)) }
+
+func (n *Node) throttled(amount int) int {
 	const tolerated = 20 * time.Millisecond
 	if n.Router.Overloaded && !n.Links.Pressed() {
 		amount /= 16
@@ -42,7 +45,7 @@ func (n *Node) Throttled(amount int) int {
 }
 
 // Crowded reports whether no more changes of seats should begin.
-func (n *Node) Crowded() bool { return n.Table.Changes() >= n.Throttled(MaxChanges) }
+func (n *Node) Crowded() bool { return n.Table.Changes() >= n.throttled(MaxChanges) }
 
 // Down is false of no node at all.
 func (n *Node) Down(node member.ID) bool { return node != 0 && !n.Health.Up(node) }

@@ -57,13 +57,17 @@ func (g *strandedGroups) add(name state.Group) {
 func (e *entrySearch) again()        { e.due, e.whole, e.at, e.pause = true, true, 0, 0 }
 func (e *entrySearch) pending() bool { return e.due || e.searching }
 
-// Stranded counts the groups in this node's shards, or with seats here, that can never have a quorum again, and names a few.
-func (rp *Repairer) Stranded() (count int, some []string) {
-	listed := rp.entries.last.stranded
-	all := slices.Concat(listed.named, rp.remnants.named)
-	slices.Sort(all)
-	some = slices.Compact(all)
-	return len(some) + max(listed.count-len(listed.named), rp.remnants.count-len(rp.remnants.named)), some
+// Stranded counts the groups in some lanes' shards, or with seats there, that can never have a quorum again, and names a few.
+func Stranded(lanes ...*Repairer) (count int, some []string) {
+	var listed, remnants int // of those that aren't named
+	for _, rp := range lanes {
+		found := rp.entries.last.stranded
+		some = slices.Concat(some, found.named, rp.remnants.named)
+		listed, remnants = listed+found.count-len(found.named), remnants+rp.remnants.count-len(rp.remnants.named)
+	}
+	slices.Sort(some)
+	some = slices.Compact(some)
+	return len(some) + max(listed, remnants), some[:min(len(some), 2*strandedNamed)]
 }
 
 // Vacated reports whether a draining node is named neither by this node's shards nor by its seat of the root.

@@ -54,11 +54,14 @@ func (rp *Repairer) repairing() bool { return (rp.due || rp.passing) && !rp.stal
 
 // UnderStrength counts the groups that this node has yet to repair. It is at least one while the node is looking,
 // or knows of a weak group that another should repair: that one may not think so.
-func (rp *Repairer) UnderStrength() int64 {
-	if rp.mine == 0 && (rp.due || rp.passing || rp.entries.pending() || rp.narrow || rp.RootIsShort() || rp.Table.Damaged()) {
-		return 1
+func UnderStrength(lanes ...*Repairer) int64 {
+	var mine, least int64
+	for _, rp := range lanes {
+		if mine += rp.mine; rp.due || rp.passing || rp.entries.pending() || rp.narrow || rp.RootIsShort() || rp.Table.Damaged() {
+			least = 1
+		}
 	}
-	return rp.mine
+	return max(mine, least)
 }
 
 // Remnants counts this node's seats in groups that can never have a quorum again.
@@ -98,7 +101,7 @@ func (rp *Repairer) recheckStranded() {
 		return
 	}
 	rp.recheckAt = rp.Now() + recheckEvery
-	_, named := rp.Stranded()
+	_, named := Stranded(rp)
 	for _, name := range named {
 		rp.AskStranded(state.Group(name), func(stranded bool) {
 			if !stranded {

@@ -46,7 +46,7 @@ func (rp *Repairer) tickScrub() {
 		c.beganAt, c.restsUntil, c.hurried = rp.Now(), 0, false
 	}
 	var names []state.Group
-	next, failed := rp.Table.Scan(c.cursor, batch, func(name state.Group, _ *core.Seat) { names = append(names, name) }), false
+	next, failed := rp.Table.Scan(c.cursor, rp.Part(batch), func(name state.Group, _ *core.Seat) { names = append(names, name) }), false
 	finish := func(ok bool) {
 		failed = failed || !ok
 		if c.asking--; c.asking > 0 || failed {

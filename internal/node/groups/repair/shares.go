@@ -45,7 +45,7 @@ func (rp *Repairer) tickShares() {
 		s.due, s.cursor = false, firstShard
 	}
 	var chosen state.Group
-	s.cursor = rp.Table.Scan(s.cursor, sharesPerSlice, func(name state.Group, seat *core.Seat) {
+	s.cursor = rp.Table.Scan(s.cursor, rp.Part(sharesPerSlice), func(name state.Group, seat *core.Seat) {
 		if chosen != "" || !isShard(name) || !seat.Header.Exists() {
 			return
 		}
@@ -87,7 +87,7 @@ func (rp *Repairer) sendHome(shard state.Group) {
 		home = rp.awayFrom(shard, &r.Header.Config)
 	}
 	if s.moving = home != nil && rp.mayShare(home); s.moving {
-		pause := shareEvery + time.Duration(r.Header.Bytes)*sharePerByte
+		pause := (shareEvery + time.Duration(r.Header.Bytes)*sharePerByte) * time.Duration(rp.Lanes)
 		r.Reseat(home, moves.ReasonReturned, false, func(bool) { s.moving, s.at = false, rp.Now()+pause })
 	}
 }

@@ -42,13 +42,13 @@ func (rp *Repairer) tickSpread() {
 	}
 	rp.spread, rp.spreadAt = true, rp.Now()+spreadEvery
 	var narrow []state.Group
-	rp.Table.Scan("$", mostSystemGroups, func(name state.Group, seat *core.Seat) {
+	rp.Table.Scan("$", rp.Part(mostSystemGroups), func(name state.Group, seat *core.Seat) {
 		if !name.System() || !seat.Header.Exists() {
 			return
 		}
 		if wider := rp.Planner.Spread(state.Nodes(seat.Header.Config.Seats)); wider != nil {
 			// The others keep looking too, in case the owner changes first.
-			if rp.spread = false; rp.responsible(seat) && !slices.ContainsFunc(wider, rp.Down) && len(narrow) < spreadsAtOnce {
+			if rp.spread = false; rp.responsible(seat) && !slices.ContainsFunc(wider, rp.Down) && len(narrow) < rp.Part(spreadsAtOnce) {
 				narrow = append(narrow, name)
 			}
 		}
@@ -76,7 +76,7 @@ func (rp *Repairer) widen(name state.Group) {
 // so a few outages would otherwise leave some regionals with three times their share of the births, and others with none.
 func (rp *Repairer) returnShards() {
 	rp.returnAt = rp.Now() + spreadEvery
-	for n, left := 0, returnsAtOnce; n < directory.Shards && left > 0; n++ {
+	for n, left := 0, rp.Part(returnsAtOnce); n < directory.Shards && left > 0; n++ {
 		r := rp.Table.Resident(directory.Shard(n))
 		if r == nil || !r.Owns() || r.Reseating() || !r.Header.Config.Has(r.ID) {
 			continue

@@ -26,12 +26,12 @@ func (rp *Repairer) stepAside() {
 	}
 	rp.stepAsideAt = rp.Now() + stepAsideEvery
 	var owned []state.Group
-	rp.Table.Scan("$", mostSystemGroups, func(name state.Group, seat *core.Seat) {
+	rp.Table.Scan("$", rp.Part(mostSystemGroups), func(name state.Group, seat *core.Seat) {
 		if name.System() && seat.Header.Exists() && seat.Promised.Owner == rp.Self && rp.mover.Successor(&seat.Header.Config) >= 0 {
 			owned = append(owned, name)
 		}
 	})
-	for _, name := range owned[:min(len(owned), parts.MaxChanges)] {
+	for _, name := range owned[:min(len(owned), rp.Part(parts.MaxChanges))] {
 		r := rp.Table.Get(name)
 		switch {
 		case r == nil:

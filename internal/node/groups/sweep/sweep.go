@@ -54,7 +54,7 @@ func (s *Sweeper) Sweep() (more bool) {
 		room := func() bool {
 			return w.running < s.Throttled(w.AtOnce) && s.Table.Changes() < parts.MaxChanges/2
 		}
-		for n := 0; n < StartsPerSlice && len(w.queue) > 0 && room(); n++ {
+		for n := 0; n < s.Part(StartsPerSlice) && len(w.queue) > 0 && room(); n++ {
 			if r := s.Table.Get(w.queue[0]); r != nil {
 				w.running++
 				w.Start(r, func() { w.running-- })
@@ -81,7 +81,7 @@ func (s *Sweeper) scanSlice(w *Pass) {
 	}
 	advance := func(next state.Group) { w.cursor, w.scanned = next, next == "" || w.Below != "" && next >= w.Below }
 	if w.Sieve == nil {
-		advance(s.Table.Scan(w.cursor, seatsPerSlice, offer))
+		advance(s.Table.Scan(w.cursor, s.Part(seatsPerSlice), offer))
 		return
 	}
 	w.searching = true

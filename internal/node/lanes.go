@@ -1,0 +1,117 @@
+package node
+
+import (
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/env"
+	"tagalong/internal/member"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/groups/feed"
+	"tagalong/internal/node/invoke"
+	"tagalong/internal/node/lane"
+	"tagalong/internal/node/locate"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/rollback"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
+)
+
+// openLanes also says where the shared parts call into the lanes, which they do between runs.
+func (n *Node) openLanes(e env.Env) {
+	for i, view := range n.views {
+		if view.Lanes > 1 {
+			e.Disk = e.Threads.Disk(i)
+		}
+		prefetcher, _ := e.Disk.(env.Prefetcher)
+		n.lanes = append(n.lanes, lane.New(lane.Node{
+			View: *view, Catalog: n.catalog.NewView(view.Agenda), Locator: n.locator.NewView(view.Agenda),
+			Planner: n.planner, Places: places{n, i}, Prefetcher: prefetcher,
+			Natives: map[string]invoke.Native{
+				directory.Root.Public().Function: n.catalog.RootFunction(view.Disk), directory.ShardFunction: directory.Admit(n.catalog.Admit).Run, blobFunction: runBlob,
+				feed.Function: feed.Kept.Run,
+			},
+		}, n.config.laneLimits()))
+		view.Links.Overtaken = n.Deliver
+	}
+	m := n.mesh
+	m.Health.OnVerdict, m.Links.OnGap, n.locator.OnSummons = n.onVerdict, n.onGap, n.onSummons
+	m.Guard.OnClaims, m.Guard.Pledges, m.BeforeSync = n.onClaims, n.pledgesOn, append(m.BeforeSync, n.lanes[0].Table.StoreFlights)
+	m.Merge(n.views...)
+}
+
+func (n *Node) laneOf(group state.Group) *lane.Lane {
+	return n.lanes[group.Bucket().Lane(len(n.lanes))]
+}
+
+// laneFor is laneOf for a client's name.
+func (n *Node) laneFor(group call.Group) *lane.Lane {
+	return n.lanes[state.BucketOf(group).Lane(len(n.lanes))]
+}
+
+// anyLane is for what all lanes would answer alike.
+func (n *Node) anyLane() *lane.Lane { return n.lanes[0] }
+
+func (n *Node) census() state.Census { return n.anyLane().Table.Store.Total() }
+
+// send gets an answer to one of the node's own calls.
+func (n *Node) send(c *route.Call, options route.Options, done func(*route.Answer)) {
+	n.laneOf(c.Group).Send(c, options, done)
+}
+
+// consult runs a directory method for a group.
+func (n *Node) consult(method string, request *directory.Request, timeout time.Duration, done func(*directory.Entry, *call.Error)) {
+	n.laneOf(directory.Parent(request.Group)).Consult(method, request, timeout, done)
+}
+
+// gather joins what each lane lists.
+func gather[T any](n *Node, list func(*lane.Lane) []T) (all []T) {
+	for _, l := range n.lanes {
+		all = append(all, list(l)...)
+	}
+	return all
+}
+
+// count adds up what each lane counts.
+func (n *Node) count(each func(*lane.Lane) int) (sum int) {
+	for _, l := range n.lanes {
+		sum += each(l)
+	}
+	return sum
+}
+
+func (n *Node) onVerdict(peer member.ID, up bool) {
+	for _, l := range n.lanes {
+		l.OnVerdict(peer, up)
+	}
+}
+
+func (n *Node) onGap(peer member.ID) {
+	for _, l := range n.lanes {
+		l.Router.OnGap(peer)
+	}
+}
+
+func (n *Node) onSummons(summons *locate.Summons) (found bool) {
+	for _, l := range n.lanes {
+		found = l.Groups.Moves.OnSummons(summons) || found
+	}
+	return found
+}
+
+func (n *Node) onClaims(claimant state.SeatID, claims []rollback.Claim) (written turn.Mark) {
+	for _, l := range n.lanes {
+		if written = max(written, l.Table.OnClaims(claimant, claims)); mutant.On("only the first lane honours claims") {
+			break
+		}
+	}
+	return written
+}
+
+func (n *Node) pledgesOn(peer member.ID) []rollback.Claim {
+	if mutant.On("only the first lane's pledges are told") {
+		return n.anyLane().Table.PledgesOn(peer)
+	}
+	return gather(n, func(l *lane.Lane) []rollback.Claim { return l.Table.PledgesOn(peer) })
+}

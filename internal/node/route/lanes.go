@@ -1,0 +1,23 @@
+package route
+
+import (
+	"cmp"
+
+	"tagalong/internal/wire"
+)
+
+// nextNumber passes over the numbers whose answers would go to another lane.
+func (r *Router) nextNumber() {
+	for r.number++; !r.Has(wire.Bucket(r.number)); {
+		r.number++
+	}
+}
+
+// sendAcross leaves a call to its group's lane, which has the seat and the routes. No lane runs while either calls the other.
+func (r *Router) sendAcross(c Call, options Options, done func(*Answer)) {
+	c.Began = cmp.Or(c.Began, r.Links.CatalogVersion())
+	other := (*r.siblings)[c.Group.Bucket().Lane(r.Lanes)]
+	r.Outside(func() {
+		other.Send(&c, options, func(a *Answer) { other.Outside(func() { done(a) }) })
+	})
+}

@@ -1,0 +1,40 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"tagalong/internal/wire"
+)
+
+var threadedSeeds = flag.Uint64("sim.threaded", 12, "how many seeds are also played with their lanes on threads")
+
+var _ = tell(story{"five voters' machines crash, their surveys are held up, and one goes out once all looks well", strict, func(s *stage) {
+	s.settleOn(s.owner, s.a, s.d, s.c, s.b)
+	for _, m := range s.machines {
+		s.restart(m)
+	}
+	s.after(10*time.Second, s.drop(s.owner, anyone, wire.Polled))
+	s.await(progressWithin, s.weakness)
+	s.isolate(s.owner)
+	s.mustWriteAt(s.c, failOverWithin)
+}, []string{"one lane ends the survey of all"}})
+
+// With -race this also shows that lanes share nothing that they change.
+func TestLanesOnThreadsSendWhatTheyDoOnOne(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= *threadedSeeds; seed++ {
+		if lanesOf(seed) == 1 {
+			continue
+		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			one, many := runOn(seed, nil, false), runOn(seed, nil, true)
+			if one.Failure != "" || many.Failure != "" || one.Digest != many.Digest || many.Stats["forks"] == 0 {
+				t.Errorf("on one thread: %x %s; on several: %x %s, after %d forks", one.Digest, one.Failure, many.Digest, many.Failure, many.Stats["forks"])
+			}
+		})
+	}
+}
