@@ -58,8 +58,9 @@ func (r Result) String() string {
 // A suite's cases share a cluster.
 type suite struct {
 	name      string
-	edges     int // beside three regionals
-	memoryMiB int // of each node; zero means the default
+	edges     int  // beside three regionals
+	memoryMiB int  // of each node; zero means the default
+	dedicated bool // its first edge is the only entry, and has the nodes' cores to itself
 	cases     []benchCase
 }
 

@@ -22,18 +22,19 @@ const (
 
 // studioSuite times ordinary functions at one edge.
 func studioSuite(name string, l language, memoryMiB int) suite {
-	s := &studio{language: l}
-	on := func(run func(*studio, context.Context) ([]Figure, error)) func(context.Context, *rig) ([]Figure, error) {
-		return func(ctx context.Context, r *rig) ([]Figure, error) {
-			s.rig = r
-			return run(s, ctx)
-		}
-	}
+	on := (&studio{language: l}).on
 	return suite{name: name, edges: 1, memoryMiB: memoryMiB, cases: []benchCase{
 		{"one", on((*studio).one)}, {"beside-large", on((*studio).besideLarge)}, {"beside-long", on((*studio).besideLong)},
 		{"beside-medium", on((*studio).besideMedium)}, {"long", on((*studio).long)}, {"deploy", on((*studio).redeploy)},
 		{"many", on((*studio).many)}, {"restart", on((*studio).restart)}, {"empty-cache", on((*studio).emptyCache)},
 	}}
+}
+
+func (s *studio) on(run func(*studio, context.Context) ([]Figure, error)) func(context.Context, *rig) ([]Figure, error) {
+	return func(ctx context.Context, r *rig) ([]Figure, error) {
+		s.rig = r
+		return run(s, ctx)
+	}
 }
 
 func (s *studio) manyFunctions() int { return max(2, s.Groups/500) }
@@ -66,9 +67,31 @@ func (s *studio) long(ctx context.Context) ([]Figure, error) {
 	if err := s.deploy(ctx, 1); err != nil {
 		return nil, err
 	}
+	return s.flatOut(ctx, 16, s.spin("long", "spin", 10))
+}
+
+// peak is the ordinary load, as fast as it is answered.
+func (s *studio) peak(ctx context.Context) ([]Figure, error) {
+	lists, writes, err := s.players(ctx, s.Groups/minGroups, 1, 20)
+	if err != nil {
+		return nil, err
+	}
+	return s.flatOut(ctx, s.Callers, slices.Concat(lists, writes)...)
+}
+
+// hot has every caller list one inventory.
+func (s *studio) hot(ctx context.Context) ([]Figure, error) {
+	lists, _, err := s.players(ctx, 1, 1, 100)
+	if err != nil {
+		return nil, err
+	}
+	return s.flatOut(ctx, s.Callers, lists...)
+}
+
+func (s *studio) flatOut(ctx context.Context, callers int, deeds ...deed) ([]Figure, error) {
 	before, errBefore := s.usage(ctx)
 	began := time.Now()
-	o, err := s.play(ctx, stream{load{}, 16, []deed{s.spin("long", "spin", 10)}}, s.Duration)
+	o, err := s.play(ctx, stream{load{}, callers, deeds}, s.Duration)
 	took := time.Since(began).Seconds()
 	after, errAfter := s.usage(ctx)
 	return []Figure{{float64(len(o.took)) / took, "calls/s"}, {(after.cpu - before.cpu).Seconds() / took, "cores"}, {float64(o.failed), "failed"}},

@@ -18,6 +18,7 @@ import (
 type rig struct {
 	Options
 	cores      cores
+	dedicated  bool // as in suite
 	dir        string
 	supervisor *local.Supervisor
 	token      string
@@ -37,7 +38,7 @@ func startRig(ctx context.Context, s suite, o Options, cores cores) (_ *rig, err
 	for i := range c.Nodes {
 		c.Nodes[i].Cores, c.Nodes[i].MemoryMiB = o.Cores, cmp.Or(s.memoryMiB, c.Nodes[i].MemoryMiB)
 	}
-	r := &rig{Options: o, cores: cores, made: map[shape]*counters{}}
+	r := &rig{Options: o, cores: cores, dedicated: s.dedicated, made: map[shape]*counters{}}
 	if r.dir, err = os.MkdirTemp(o.Dir, "tagalong-bench-"); err != nil {
 		return nil, err
 	}
@@ -46,7 +47,7 @@ func startRig(ctx context.Context, s suite, o Options, cores cores) (_ *rig, err
 	}
 	cluster := r.supervisor.Cluster()
 	for _, n := range cluster.Nodes {
-		if s.edges == 0 || n.Kind == member.Edge {
+		if s.edges == 0 || n.Kind == member.Edge && (!s.dedicated || r.entries == nil) {
 			r.entries = append(r.entries, n)
 		}
 	}
@@ -60,7 +61,9 @@ func startRig(ctx context.Context, s suite, o Options, cores cores) (_ *rig, err
 
 func (r *rig) confineNodes() (err error) {
 	for _, n := range r.supervisor.Cluster().Nodes {
-		err = errors.Join(err, r.cores.confine(n.PID))
+		if !r.dedicated || n.Name == r.entries[0].Name {
+			err = errors.Join(err, r.cores.confine(n.PID))
+		}
 	}
 	return err
 }

@@ -42,6 +42,18 @@ func overSocket(ctx context.Context, entry local.Node, token string, n int) (cal
 	return callers, nil
 }
 
+// overOwnSockets gives each caller a WebSocket, as each phone has.
+func overOwnSockets(ctx context.Context, entry local.Node, token string, n int) (callers []caller, _ error) {
+	for range n {
+		one, err := overSocket(ctx, entry, token, 1)
+		if err != nil {
+			return nil, err
+		}
+		callers = append(callers, one...)
+	}
+	return callers, nil
+}
+
 type socket struct {
 	ws      *websocket.Conn
 	fail    func(error)

@@ -28,10 +28,14 @@ func suites() []suite {
 	for level := call.Strict; level <= call.Causal; level++ {
 		levels.everyWay(level.String(), load{}, some(level))
 	}
-	socket := load{via: overSocket}
+	socket, inGo := load{via: overSocket}, &studio{language: languages[0]}
 	return []suite{
 		counter,
 		levels,
+		{name: "edge", edges: 3, dedicated: true, cases: []benchCase{
+			{"uniform", socket.on(many)}, {"skewed", load{via: overSocket, skewed: true}.on(many)}, {"hot", socket.on(one)},
+			{"own-sockets", load{via: overOwnSockets}.on(many)}, {"go", inGo.on((*studio).peak)}, {"go-hot", inGo.on((*studio).hot)},
+		}},
 		{name: "size", cases: []benchCase{
 			{"100B", socket.on(sized(100))}, {"8KB", socket.on(sized(8_000))}, {"1MB", socket.on(sized(1_000_000))},
 			{"one-key", socket.on(one)}, {"many-keys", socket.on(wide)},
