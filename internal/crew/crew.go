@@ -110,18 +110,22 @@ func (c *Crew) Help() {
 	if !c.queued.Load() {
 		return
 	}
-	for began := time.Now(); time.Since(began) < patience; {
-		c.mu.Lock()
-		var run func()
-		if c.tasks.Len() > 0 && began.Sub(c.tasks.Front().since) > patience {
-			run = c.take()
-		}
-		c.mu.Unlock()
-		if run == nil {
-			return
-		}
-		run()
+	began := time.Now()
+	for time.Since(began) < patience && c.helpWith(func(next task) bool { return began.Sub(next.since) > patience }) {
 	}
+}
+
+// helpWith runs the next task if it passes a test, and reports whether it did.
+func (c *Crew) helpWith(wanted func(task) bool) bool {
+	c.mu.Lock()
+	if c.tasks.Len() == 0 || !wanted(c.tasks.Front()) {
+		c.mu.Unlock()
+		return false
+	}
+	run := c.take()
+	c.mu.Unlock()
+	run()
+	return true
 }
 
 func (c *Crew) recruit() {

@@ -90,7 +90,7 @@ func (r *Runner) EndTurn() {
 		defer r.background.Done()
 		for i := range batch {
 			c, began := &batch[i], monotonic()
-			c.report = c.image.tryAside(c.inv)
+			c.report = c.image.trySpare(c.inv, tryFuel)
 			c.took = monotonic() - began
 			r.aside.behind.Add(-int64(c.inv.Aside))
 		}
@@ -100,15 +100,6 @@ func (r *Runner) EndTurn() {
 			}
 		})
 	})
-}
-
-func (im *image) tryAside(inv *function.Invocation) report {
-	spares := &im.shelf.spares
-	done, in := im.attempt(spares.take(im, false), run{inv: inv, turnFuel: tryFuel}, min(keptInlineBytes, spares.room))
-	if in != nil {
-		spares.give(im, in, false)
-	}
-	return done
 }
 
 func (r *Runner) cameBack(c *asideCall) {

@@ -56,10 +56,11 @@ type sharedEngine struct {
 // image is an open image.
 type image struct {
 	meta
-	shelf    *shelf
-	engine   *engine
-	snapshot *memory.Snapshot
-	inline   inlineInstances
+	shelf       *shelf
+	engine      *engine
+	snapshot    *memory.Snapshot
+	inline      inlineInstances
+	inlineTaken sync.Mutex // by one lane
 }
 
 // open takes its own copy of an image, so that nothing which happens to the cache afterwards can reach a call.

@@ -28,6 +28,10 @@ const (
 
 // try makes an attempt at a call within a turn.
 func (im *image) try(inv *function.Invocation, fuel int64) (done report) {
+	if !im.inlineTaken.TryLock() {
+		return im.trySpare(inv, fuel)
+	}
+	defer im.inlineTaken.Unlock()
 	all, keep := &im.inline, keptInlineBytes
 	place := &all.common
 	for i := range all.own {
@@ -41,6 +45,16 @@ func (im *image) try(inv *function.Invocation, fuel int64) (done report) {
 	room := len(all.own) < min(maxOwnInstances, maxOwnBytes/im.instanceBytes())
 	if place == &all.common && all.common != nil && all.common.memory.Tracked() && all.common.memory.Held() > commonBytes && room {
 		all.own, all.common = append(all.own, ownInstance{strings.Clone(inv.Code.Export), strings.Clone(inv.Method), all.common}), nil
+	}
+	return done
+}
+
+// trySpare is for while another lane runs the same module.
+func (im *image) trySpare(inv *function.Invocation, fuel int64) report {
+	spares := &im.shelf.spares
+	done, in := im.attempt(spares.take(im, false), run{inv: inv, turnFuel: fuel}, min(keptInlineBytes, spares.room))
+	if in != nil {
+		spares.give(im, in, false)
 	}
 	return done
 }

@@ -69,6 +69,8 @@ func (r *Runner) SetDeployed(deployments []function.Deployment) {
 // Loaded reports whether the module can run at once. One that was put out can: Run opens it again in a few milliseconds.
 // So can an old version that is still in the cache.
 func (r *Runner) Loaded(hash string) bool {
+	r.lanes.Lock()
+	defer r.lanes.Unlock()
 	m := r.modules[hash]
 	if r.superseded[hash] && (m == nil || m.loads == 0) {
 		if _, err := os.Stat(cache(r.cfg.CacheDir).dir(hash)); err == nil {

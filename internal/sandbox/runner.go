@@ -51,8 +51,10 @@ type LogLine struct {
 	Text   string
 }
 
-// Runner implements function.Runner. Like the node, it is used only within turns, so its fields need no lock.
+// Runner implements function.Runner. Like the node, it is used only within turns. Lanes may use Loaded, Try and Run at once.
 type Runner struct {
+	lanes sync.Mutex // held by those three, but not while a guest runs
+
 	cfg        Config
 	deployed   map[string]function.Deployment
 	modules    map[string]*module
@@ -122,6 +124,8 @@ func (r *Runner) Close() {
 
 // Try runs a call within the turn, unless it is expected to be too heavy for that, or proves so.
 func (r *Runner) Try(inv *function.Invocation) (function.Outcome, bool) {
+	r.lanes.Lock()
+	defer r.lanes.Unlock()
 	module := r.use(inv.Code.Module)
 	if module == nil {
 		return function.Outcome{}, false
@@ -145,7 +149,7 @@ func (r *Runner) Try(inv *function.Invocation) (function.Outcome, bool) {
 		defer runtime.UnlockOSThread()
 		clock, began = threadTime, threadTime()
 	}
-	done := module.image.try(inv, fuel)
+	done := r.tryUnlocked(module.image, inv, fuel)
 	took := clock() - began
 	if m.CPU += took; took > limit {
 		m.overran(start, took)
@@ -162,6 +166,12 @@ func (r *Runner) Try(inv *function.Invocation) (function.Outcome, bool) {
 	return done.Outcome, true
 }
 
+func (r *Runner) tryUnlocked(im *image, inv *function.Invocation, fuel int64) report {
+	r.lanes.Unlock()
+	defer r.lanes.Lock()
+	return im.try(inv, fuel)
+}
+
 // conclude learns from a run that has an outcome.
 func (r *Runner) conclude(m *method, inv *function.Invocation, done report, took time.Duration) {
 	m.Runs++
@@ -173,6 +183,8 @@ func (r *Runner) conclude(m *method, inv *function.Invocation, done report, took
 
 // Run queues a call for a worker.
 func (r *Runner) Run(inv *function.Invocation, done func(function.Outcome)) {
+	r.lanes.Lock()
+	defer r.lanes.Unlock()
 	if inv.Aside > 0 {
 		r.runAside(inv, done)
 		return

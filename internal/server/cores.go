@@ -19,7 +19,7 @@ func (l *life) followCores() {
 		return cpuUse{idle, crew.Worked(), limits.CPU()}, known
 	}
 	for {
-		crew.SetCores(limits.CPU().WholeCores(min(runtime.GOMAXPROCS(0), allowedCores())) - 1)
+		crew.SetCores(l.cores() - 1)
 		select {
 		case <-l.ctx.Done():
 			return
@@ -32,6 +32,10 @@ func (l *life) followCores() {
 			}
 		}
 	}
+}
+
+func (l *life) cores() int {
+	return l.cfg.governor.limits.CPU().WholeCores(min(runtime.GOMAXPROCS(0), allowedCores()))
 }
 
 // cpuUse is a reading of some running totals.

@@ -190,7 +190,9 @@ func (l *life) env() env.Env {
 // start makes the node, and opens it to peers and clients.
 func (l *life) start(seeds []member.Profile) error {
 	return l.besideStore(func() (err error) {
-		if l.node, err = node.New(l.nodeConfig(seeds), l.env()); err != nil {
+		e := l.env()
+		e.Threads = l.newThreads()
+		if l.node, err = node.New(l.nodeConfig(seeds), e); err != nil {
 			return err
 		}
 		if err := l.checkTitle(); err != nil {

@@ -150,6 +150,14 @@ func (l *Loop) Wake() {
 	}
 }
 
+// Fork is that of the Crew, for a turn. A step's panic counts as the turn's.
+func (l *Loop) Fork(steps int, step func(int)) {
+	l.Crew.Fork(steps, func(i int) {
+		defer l.crashOnPanic()
+		step(i)
+	})
+}
+
 // Busy gives a receiver word every 50 ms or so, while the loop is busy.
 func (l *Loop) Busy() <-chan struct{} { return l.busy }
 

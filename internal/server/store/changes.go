@@ -24,7 +24,9 @@ func appendField(b, field []byte) []byte {
 	return append(binary.AppendUvarint(b, uint64(len(field))), field...)
 }
 
-func (c changes) applyTo(l *layer) error {
+func (c changes) applyTo(l *layer) error { return c.each(l.apply) }
+
+func (c changes) each(apply func(op op, key, value []byte)) error {
 	for len(c) > 0 {
 		op := op(c[0])
 		key, rest, keyOK := cutField(c[1:])
@@ -32,7 +34,7 @@ func (c changes) applyTo(l *layer) error {
 		if !keyOK || !valueOK || isReserved(key) || op < opSet || op > opDeleteRange || op == opDeleteRange && string(key) >= string(value) {
 			return fmt.Errorf("%w: a record of its log makes no sense", ErrDamaged)
 		}
-		l.apply(op, key, value)
+		apply(op, key, value)
 		c = rest
 	}
 	return nil

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -85,7 +86,7 @@ func inMemory(t *testing.T, folder map[string][]byte, victim string, harm damage
 		}
 		file, failure := files.Create("store/"+name, vfs.WriteCategoryUnspecified)
 		if failure == nil {
-			_, failure = file.Write(content)
+			_, failure = file.Write(bytes.Clone(content)) // a file may spoil what it is given
 			failure = errors.Join(failure, file.Close())
 		}
 		err = errors.Join(err, failure)

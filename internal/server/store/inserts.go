@@ -67,10 +67,17 @@ func (l *layer) warm(writes []insert) {
 // current reads a store below its cache.
 type current struct{ store *Store }
 
-func (c current) Get(key []byte) ([]byte, bool) { return c.store.upToDate().Get(key) }
+func (c current) view() *view {
+	if c.store.forked {
+		panic("store: only its lanes may use it in a fork")
+	}
+	return c.store.upToDate()
+}
+
+func (c current) Get(key []byte) ([]byte, bool) { return c.view().Get(key) }
 
 func (c current) Scan(from, to []byte, visit func(key, value []byte) bool) {
-	c.store.upToDate().Scan(from, to, visit)
+	c.view().Scan(from, to, visit)
 }
 
 func (s *Store) upToDate() *view {

@@ -38,6 +38,9 @@ type Store struct {
 	snapshots  sync.Map
 	prefetches prefetches
 
+	forked bool
+	mu     sync.Mutex // see Lane
+
 	log      *log
 	unlogged changes
 	wanted   func() // the Sync that no write covers yet
@@ -99,15 +102,18 @@ func (s *Store) DeleteRange(from, to []byte) {
 	}
 }
 
-func (s *Store) change(op op, key, value []byte) {
+func (s *Store) change(op op, key, value []byte) { s.cache.apply(op, key, s.record(op, key, value)) }
+
+// record gives a copy of the value, since the caller's may be part of a page, or of the layer.
+func (s *Store) record(op op, key, value []byte) []byte {
 	if isReserved(key) {
 		panic("store: a key must start with a byte other than zero")
 	}
 	s.unlogged = s.unlogged.add(op, key, value)
 	s.written += len(key) + len(value)
-	value = s.unlogged[len(s.unlogged)-len(value):] // the caller's may be part of a page, or of the layer
+	value = s.unlogged[len(s.unlogged)-len(value):]
 	s.inserts.add(s.layers[0].layer, op, key, value)
-	s.cache.apply(op, key, value)
+	return value
 }
 
 // Sync has done called once all writes up to the end of this turn are durable.

@@ -41,11 +41,12 @@ var watching = sync.OnceValue(func() *loop.Loop {
 })
 
 func tryRig(files vfs.FS, dir string) (*rig, error) {
-	r := &rig{posted: make(chan func(), 1<<16), failed: make(chan error, 1)}
+	posted, failed := make(chan func(), 1<<16), make(chan error, 1)
+	r := &rig{posted: posted, failed: failed}
 	err := r.try(func() (err error) {
 		r.Store, err = Open(Options{
 			Dir: dir, FS: files, MemoryBytes: 4 << 20, Log: slog.New(slog.DiscardHandler),
-			Watch: watching().Watch, Post: func(f func()) { r.posted <- f }, Fail: func(err error) { r.failed <- err },
+			Watch: watching().Watch, Post: func(f func()) { posted <- f }, Fail: func(err error) { failed <- err },
 		})
 		return err
 	})

@@ -136,7 +136,7 @@ func (n *Network) Close() { n.cancel() }
 func (n *Network) Learn(name, address string) { n.peer(name).address = address }
 
 // Regional reports whether a peer's frames come under a regional's certificate.
-func (n *Network) Regional(name string) bool { return n.peer(name).regional }
+func (n *Network) Regional(name string) bool { return n.peers[name] != nil && n.peers[name].regional }
 
 // Send queues a frame for the end of the turn.
 func (n *Network) Send(name string, lane env.Lane, frame []byte) {
@@ -183,7 +183,7 @@ func (n *Network) hasRoom(l *link, behind, bytes int) bool {
 
 // HasRoom reports whether a large Prompt frame to a peer would be queued now, behind so many bytes that it has yet to be given.
 func (n *Network) HasRoom(name string, behind int) bool {
-	return n.hasRoom(&n.peer(name).links[env.Prompt], behind, env.MaxFrameBytes)
+	return n.peers[name] == nil || n.hasRoom(&n.peers[name].links[env.Prompt], behind, env.MaxFrameBytes)
 }
 
 // EndTurn sends the turn's frames.

@@ -1,0 +1,48 @@
+package server
+
+import (
+	"tagalong/internal/crew"
+	"tagalong/internal/env"
+	"tagalong/internal/function"
+	"tagalong/internal/server/store"
+)
+
+// journal/lanes-on-threads.md has the figures behind these.
+const (
+	mostLanes = 4
+	// mebibytesPerLane keeps a small node's shares of memory whole.
+	mebibytesPerLane = 512
+	// leastForked calls and messages take several times as long as a wake-up.
+	leastForked = 16
+)
+
+// threads is a node's env.Threads: the loop's crew.
+type threads struct {
+	*life
+	disks []*store.Lane
+}
+
+// newThreads gives a lane to each core, or nil for one.
+func (l *life) newThreads() env.Threads {
+	lanes := min(mostLanes, l.cores(), l.cfg.Self.MemoryMiB/mebibytesPerLane)
+	if lanes <= 1 {
+		return nil
+	}
+	return threads{l, l.store.Lanes(lanes)}
+}
+
+func (t threads) Lanes() int                 { return len(t.disks) }
+func (t threads) Disk(lane int) env.Disk     { return t.disks[lane] }
+func (t threads) Runner(int) function.Runner { return t.runner }
+func (t threads) Pays(events int) bool {
+	return events >= leastForked && t.loop.Crew.Needed(crew.Pressed)
+}
+
+func (t threads) Fork(step func(lane int)) {
+	t.store.Fork()
+	t.loop.Fork(len(t.disks), func(lane int) {
+		step(lane)
+		t.disks[lane].Flush()
+	})
+	t.store.Join()
+}
