@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"sync/atomic"
 	"time"
 
@@ -27,7 +26,6 @@ type watch struct {
 	socket *socket
 	tag    uint64
 	share  atomic.Int64
-	last   *[sha256.Size]byte // of the result last pushed
 
 	needs     int // the bytes of a result that found no room
 	starvedAt time.Time
@@ -88,7 +86,7 @@ func (k *socket) dropWatch(tag uint64) {
 func (w *watch) read(n service.Node) {
 	req := w.Request
 	w.needs = 0
-	if req.Watch, req.Timeout = w.last != nil, call.DefaultTimeout; req.Watch {
+	if req.Watch, req.Timeout = w.Shown != "", call.DefaultTimeout; req.Watch {
 		req.Timeout = watchTimeout
 	}
 	n.Call(req, func(reply call.Reply) {
@@ -107,15 +105,15 @@ func (w *watch) read(n service.Node) {
 // push sends a result on, unless it is the one that the client has, or a lagging copy's.
 // If the result finds no room the watch is starved, and stays where it was.
 func (w *watch) push(reply call.Reply) (starved bool) {
-	if w.last != nil && reply.Level == call.Bounded && reply.Version < w.After {
+	if w.Shown != "" && reply.Level == call.Bounded && reply.Version < w.After {
 		return false
 	}
-	if digest := w.socket.server.watches.digestOf(reply.Result); w.last == nil || digest != *w.last {
+	if digest := w.socket.server.watches.digestOf(reply.Result); digest != w.Shown {
 		if w.offer(reply) != nil {
 			w.needs, w.starvedAt = len(reply.Result), time.Now()
 			return true
 		}
-		w.last = &digest
+		w.Shown = digest
 	}
 	w.After, w.Resumed = reply.Version, false
 	if reply.Session != "" {
@@ -139,12 +137,12 @@ func (w *watch) offer(reply call.Reply) (noRoom *call.Error) {
 type restingWatches struct {
 	starved, fed []*watch // the starved go first, or the same watchers would take the room each time
 	result       []byte   // the last to be digested, which watchers that shared a read all have
-	digest       [sha256.Size]byte
+	digest       call.Digest
 }
 
-func (r *restingWatches) digestOf(result []byte) [sha256.Size]byte {
+func (r *restingWatches) digestOf(result []byte) call.Digest {
 	if len(result) == 0 || len(result) != len(r.result) || &result[0] != &r.result[0] {
-		r.result, r.digest = result, sha256.Sum256(result)
+		r.result, r.digest = result, call.DigestOf(result)
 	}
 	return r.digest
 }

@@ -106,6 +106,8 @@ type Request struct {
 	// Watch holds a read back until Reply.Version would exceed After, or for WatchWindow at most.
 	Watch bool
 	After uint64
+	// Shown is the result that the watcher has. A version that would only give it again may be passed over.
+	Shown Digest
 	// Resumed makes a bounded read linearizable: its caller may have seen more than a copy, or a deposed owner, holds.
 	Resumed bool
 	Order   Order

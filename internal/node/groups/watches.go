@@ -63,13 +63,15 @@ type question struct {
 
 type sharedRun struct {
 	outcome function.Outcome
+	stamp   state.Stamp   // that it saw
+	digest  call.Digest   // of its result, once needed
 	slow    []*route.Call // those that wait for it, while it runs beside the node. It is the first one's
 }
 
 // serveWatch runs a watching read if its turn has come, and otherwise keeps it.
 func (s *Server) serveWatch(g *group, c *route.Call, job *invoke.Job) {
 	switch {
-	case g.Header.Version <= c.After:
+	case g.Header.Version <= c.After, g.Header.Stamp == c.SameAt:
 		s.watch(g, c)
 	case g.showing == nil || g.showing.current != c:
 		s.watch(g, c)
@@ -244,7 +246,7 @@ func (s *Server) share(g *group, c *route.Call, job *invoke.Job) {
 	}
 	if !begun || !run.shareable() {
 		outcome, finished := s.try(g, job)
-		if run = (&sharedRun{outcome: outcome}); !begun {
+		if run = (&sharedRun{outcome: outcome, stamp: g.Header.Stamp}); !begun {
 			g.showing.runs[q] = run
 		}
 		if !finished {
@@ -252,11 +254,34 @@ func (s *Server) share(g *group, c *route.Call, job *invoke.Job) {
 			return
 		}
 	}
-	if c.Entry != s.Self {
-		g.showing.sent[c.Entry] += len(run.outcome.Result)
+	if !s.holdIfSame(g, c, job, run) {
+		if c.Entry != s.Self {
+			g.showing.sent[c.Entry] += len(run.outcome.Result)
+		}
+		s.conclude(g, c, job, run.outcome)
 	}
-	s.conclude(g, c, job, run.outcome)
 	s.Invoker.Release(job)
+}
+
+// holdIfSame keeps a read whose watchers have a run's result already, and reports whether it did. Each would only ask again.
+// Its After stays as it is: the run may have seen writes that never commit, whose versions another owner gives out again.
+func (s *Server) holdIfSame(g *group, c *route.Call, job *invoke.Job, run *sharedRun) bool {
+	// The read may stand for many callers, whose access only its entry can judge by new code.
+	forAll := run.shareable() && job.Version == c.FunctionVersion || mutant.On("one watcher's result stands for all")
+	if c.Shown == "" || !forAll || run.outcome.Err != nil || g.Header.Level == call.Causal { // whose site would answer in the owner's place
+		return false
+	}
+	if run.digest == "" {
+		run.digest = call.DigestOf(run.outcome.Result)
+	}
+	if run.digest != c.Shown {
+		return false
+	}
+	c.SameAt = run.stamp
+	if s.watch(g, c); g.Header.Stamp != run.stamp && !mutant.On("a write during a watch's run goes unshown") {
+		s.stirWatches(g)
+	}
+	return true
 }
 
 func (r *sharedRun) shareable() bool {
@@ -277,6 +302,7 @@ func (s *Server) shareSlowly(g *group, c *route.Call, job *invoke.Job, run *shar
 			switch {
 			case !g.Owns() || g.Header.Stamp.Ballot != ballot:
 				again = append(again, c)
+			case s.holdIfSame(g, c, job, run):
 			case i == 0 || run.shareable():
 				s.concludeRead(g, c, job, outcome, new(a))
 			default:

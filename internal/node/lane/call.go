@@ -87,7 +87,7 @@ func (l *Lane) dispatch(req *call.Request, token session.Token, resend *session.
 	}
 	readOnly := req.Watch || req.ReadOnly
 	if req.Watch {
-		c.Watch, c.After = min(call.WatchWindow, req.Timeout*3/4), req.After
+		c.Watch, c.After, c.Shown = min(call.WatchWindow, req.Timeout*3/4), req.After, req.Shown
 	}
 	p := passage{
 		lane: l, group: c.Group, done: done, deadline: began + req.Timeout, watch: req.Watch, noStandby: req.NoStandby, resend: resend,

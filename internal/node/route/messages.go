@@ -25,6 +25,7 @@ type Call struct {
 	Order           state.Order
 	Watch           time.Duration  // how long a read may still be held back
 	After           uint64         // the version that it waits to be passed
+	Shown           call.Digest    // the result that its watchers have
 	Sent            int64          // of a read: Unix milliseconds that some clock had reached when it was made
 	UsedID          bool           // an earlier attempt, or another call, may have had its ID
 	Latest          bool           // of a read: its caller may have seen or made a later owner's write, so no bounded answer will do
@@ -55,11 +56,12 @@ type Call struct {
 
 	// These don't travel.
 	Arrived      time.Duration
-	Run          Run    // if it is Timed
-	Held         bool   // the entry has been told to wait
-	SkippedTicks int64  // of a timer
-	Sounded      bool   // of a letter: most of the seats have answered since it came
-	Batch        *Batch // of a letter that came with others
+	Run          Run         // if it is Timed
+	Held         bool        // the entry has been told to wait
+	SameAt       state.Stamp // the last state that was found to give Shown
+	SkippedTicks int64       // of a timer
+	Sounded      bool        // of a letter: most of the seats have answered since it came
+	Batch        *Batch      // of a letter that came with others
 }
 
 // Kind implements wire.Message.
@@ -99,6 +101,9 @@ func (m *Call) Code(c *wire.Coder) {
 	wire.Flags(c, &m.Lazy, &m.MayWrite, &m.Elect, &m.Tainted, &m.Presumed, &m.Latest, &m.Restores, &m.Onlooker, &m.UsedID, &m.Timed)
 	wire.Uint(c, &m.Began)
 	wire.Uint(c, &m.Path)
+	if wire.More(c, m.Shown != "") {
+		wire.String(c, &m.Shown)
+	}
 }
 
 // Player is the ID of the player who makes the call, if one does.

@@ -242,7 +242,9 @@ func (r *Router) Forward(c *Call, to member.ID) {
 }
 
 func (r *Router) post(to member.ID, c *Call) {
-	c.Timed = c.Timed && r.Links.Version() >= version.Second
+	if r.Links.Version() < version.Second {
+		c.Timed, c.Shown = false, ""
+	}
 	r.Links.Post(to, c, c.Lazy)
 }
 

@@ -19,6 +19,7 @@ func init() {
 	greeting := functions["kv"]
 	greeting.methods = maps.Clone(greeting.methods)
 	greeting.methods["greet"] = method{run: func(c *invocation) object { return object{"hello": c.caller().ID} }}
+	greeting.methods["mine"] = method{run: func(c *invocation) object { return object{"value": c.text("v/" + c.caller().ID)} }}
 	functions[greetingExport] = greeting
 }
 
@@ -129,8 +130,12 @@ func (s *stage) openTo(access function.Access) {
 
 // watchAs begins a watch, a moment after the last, and gives the place where its reply will be.
 func (s *stage) watchAs(caller call.Caller, entry *machine, method string, after uint64, session string) *call.Reply {
+	return s.beginWatch(entry, call.Request{Method: method, Argument: []byte("{}"), Caller: caller, Session: session, After: after})
+}
+
+func (s *stage) beginWatch(entry *machine, req call.Request) *call.Reply {
 	reply := new(call.Reply)
-	req := call.Request{Group: s.g.Group, Method: method, Argument: []byte("{}"), Caller: caller, Session: session, Watch: true, After: after, Timeout: 15 * time.Second}
+	req.Group, req.Watch, req.Timeout = s.g.Group, true, 15*time.Second
 	entry.process.post(func() { entry.process.node.Call(req, func(r call.Reply) { *reply = r }) })
 	s.pass(10 * time.Microsecond)
 	return reply
