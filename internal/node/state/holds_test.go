@@ -72,3 +72,17 @@ func TestLettersToAMissingMethodShareOneHold(t *testing.T) {
 	}
 	t.Error("the good letter still waits")
 }
+
+func TestARequestWaitsAsLongAsItsEndpointAsksUpToTheLongestBackoff(t *testing.T) {
+	const to = Group("$http/store")
+	for asked, wait := range map[int64]int64{-5: firstBackoff, 60_000: 60_000, 1 << 40: longestBackoff} {
+		sender := newReplica()
+		sender.apply(year2030, sending(to, "request"))
+		sender.change(0, func(d *Draft) { d.Conclude(NextAttempt(d, to), &Bounce{Cause: "429", Wait: asked}, year2030) })
+		for _, after := range []int64{wait - 1, wait} {
+			if sender.tend(year2030 + after); (NextAttempt(sender.keys, to) != nil) != (after == wait) {
+				t.Errorf("asked to wait %d ms, it is not sent again after just %d", asked, wait)
+			}
+		}
+	}
+}

@@ -124,3 +124,15 @@ func TestEachLetterOfABatchRunsOnceAndInItsTurn(t *testing.T) {
 		t.Error("no batch ever passed a failed letter")
 	}
 }
+
+func TestTheRemainsOfAReceiverSayHowMuchOfABatchItTook(t *testing.T) {
+	batch := []Attempt{{Letter: new(Letter), Number: 10}, {Letter: new(Letter), Number: 11}, {Letter: new(Letter), Number: 20}}
+	for last, want := range map[receipt]int{{Number: 9}: 0, {Number: 10, Bounced: true}: 0, {Number: 11}: 2, {Number: 11, Bounced: true}: 1, {Number: 20}: 3} {
+		receiver := newReplica()
+		receiver.header.Level = call.Strict
+		receiver.change(0, func(d *Draft) { d.FixOutcome(batchSender, last.Number, last.Bounced, year2030) })
+		if took := receiver.archive().Took(batchSender, batch); took != want {
+			t.Errorf("after %+v it took %d, not %d", last, took, want)
+		}
+	}
+}
