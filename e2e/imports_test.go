@@ -23,26 +23,28 @@ var layers = []layer{
 	{"tests", "audit e2e tools/localtest tools/webtest", ""},
 	{"tools", "tools/operate tools/replay tools/bench tools/bulk examples clients", "launcher client archives build model guest sockets contracts"},
 	{"launcher", "tools/local", "process client model guest policy contracts"},
-	{"simulator", "tools/sim cmd/simulate", "model node lane calls shared formats tokens policy sandbox guest contracts entries"},
+	{"simulator", "tools/sim cmd/simulate", "model node lane calls shared formats tokens policy sandbox guest contracts entries requests"},
 	{"process", "server server/store server/transport server/loop server/pki", "api node shared policy sandbox guest sockets crew contracts"},
-	{"api", "api api/console", "client archives sockets crew contracts"},
+	{"api", "api api/console outbound/endpoint", "client archives sockets crew contracts requests outward"},
 	{"sockets", "eager", ""},
 	{"crew", "crew", ""},
 	{"client", "client api/schema api/record", "tokens contracts"},
 	{"archives", "archives", "formats contracts"},
 	{"model", "tools/city tools/trace tools/history tools/check", "contracts"},
 	{"build", "tools/project samples/internal/recipe samples/internal/generate", "sandbox guest"},
-	{"sandbox", "sandbox sandbox/wasm sandbox/quickjs", "crew contracts entries"},
-	{"guest", "guest samples", "entries"},
+	{"sandbox", "sandbox sandbox/wasm sandbox/quickjs", "crew contracts entries requests outward"},
+	{"guest", "guest samples", "entries outward"},
 	{"index", "node/index", "formats contracts entries"},
-	{"formats", "node/state node/keyspace node/directory node/minted", "tokens contracts entries"},
+	{"formats", "node/state node/keyspace node/directory node/minted", "tokens contracts entries requests"},
+	{"requests", "outbound", "tokens outward"},
+	{"outward", "guest/entry/outward", ""},
 	{"tokens", "session wire", "contracts"},
 	{"policy", "node/placement", "contracts"},
 	{"contracts", "call env function member service version node/mutant node/intake node/quota node/reuse", "entries"},
 	{"entries", "guest/entry", ""},
-	{"lane", "node/lane node/core node/paxos node/groups node/copies node/invoke", "calls shared index formats tokens policy contracts"},
-	{"calls", "node/route", "shared formats tokens contracts"}, // a lane's too, but the catalog makes calls
-	{"shared", "node/shared node/frames node/liveness node/rollback node/turn node/mesh node/catalog node/locate", "calls formats tokens contracts"},
+	{"lane", "node/lane node/core node/paxos node/groups node/copies node/invoke", "calls shared index formats tokens policy contracts requests outward"},
+	{"calls", "node/route", "shared formats tokens contracts requests"}, // a lane's too, but the catalog makes calls
+	{"shared", "node/shared node/frames node/liveness node/rollback node/turn node/mesh node/catalog node/locate", "calls formats tokens contracts requests"},
 	{"node", "", "lane calls shared index formats tokens policy contracts"},
 }
 
@@ -78,7 +80,7 @@ func TestImportsGoOneWay(t *testing.T) {
 				if to := layerOf(own); to != from && !slices.Contains(strings.Fields(from.uses), to.name) {
 					t.Errorf("%s, of the %s layer, imports %s, of the %s layer", path, from.name, own, to.name)
 				}
-			} else if slices.Contains([]string{"node", "lane", "calls", "shared", "index", "formats", "tokens", "policy"}, from.name) && (slices.Contains(worldly, imported) || slices.Contains(worldly, filepath.Dir(imported))) {
+			} else if slices.Contains([]string{"node", "lane", "calls", "shared", "index", "formats", "requests", "tokens", "policy"}, from.name) && (slices.Contains(worldly, imported) || slices.Contains(worldly, filepath.Dir(imported))) {
 				t.Errorf("%s must be deterministic, but imports %s", path, imported)
 			}
 		}

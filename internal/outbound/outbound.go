@@ -44,6 +44,9 @@ func (r *Request) Check() error {
 	return outward.CheckRequest(r.Method, r.Path, r.ContentType, r.Context)
 }
 
+// Bytes encodes it.
+func (r *Request) Bytes() []byte { return wire.Encode(r) }
+
 // Code implements wire.Value.
 func (r *Request) Code(c *wire.Coder) {
 	wire.String(c, &r.Key)

@@ -11,7 +11,6 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/outbound"
-	"tagalong/internal/wire"
 )
 
 func (in *instance) sendOr(a []uint64) {
@@ -33,7 +32,7 @@ func (in *instance) request(a []uint64) {
 	if err := cmp.Or(outbound.CheckName(endpoint), r.Check()); err != nil {
 		in.fail("%v", err)
 	}
-	effect := function.Effect{Op: function.Send, To: call.Group{Function: outbound.Function, Name: endpoint}, Method: r.Method, Value: wire.Encode(&r)}
+	effect := function.Effect{Op: function.Send, To: call.Group{Function: outbound.Function, Name: endpoint}, Method: r.Method, Value: r.Bytes()}
 	if uint32(a[11]) != 0 {
 		effect.Key = in.replyMethod(a[10], a[11])
 	}
