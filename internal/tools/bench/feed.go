@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tagalong/client"
 	"tagalong/internal/tools/project"
 )
@@ -81,33 +83,51 @@ func (s *fedStudio) follow(ctx context.Context, changes int) (lags timings, _ er
 	return lags, nil
 }
 
-// compare has the two take turns. The fed one's CPU includes serving a reader that follows it.
+// compare has three loads take turns: one with no feed, one whose feed is read afterwards, and one with a reader that follows it.
 func (s *fedStudio) compare(ctx context.Context, rate int) ([]Figure, error) {
-	const rounds = 3
+	const rounds = 8
 	if s.fed == nil {
 		if err := s.prepare(ctx); err != nil {
 			return nil, err
 		}
 	}
-	var cpu [2]time.Duration
+	var plain, fed, followed time.Duration
 	var lags timings
 	writes := int(s.Duration.Seconds() * float64(rate))
-	for turn := range 2 * rounds {
-		followed, fed := make(chan error), turn%2
-		before, errBefore := s.usage(ctx)
-		go func() {
-			some, err := s.follow(ctx, fed*writes)
-			lags = append(lags, some...)
-			followed <- err
-		}()
-		o, err := s.play(ctx, stream{load{rate: rate}, s.Callers, [][]deed{s.plain, s.fed}[fed]}, s.Duration)
-		errFollowing := <-followed
-		after, errAfter := s.usage(ctx)
-		if err := errors.Join(errBefore, err, errFollowing, errAfter); err != nil || o.failed > 0 {
-			return nil, errors.Join(fmt.Errorf("%d writes failed", o.failed), err)
+	follow := func() error {
+		some, err := s.follow(ctx, writes)
+		lags = append(lags, some...)
+		return err
+	}
+	for range rounds {
+		err := errors.Join(s.spend(ctx, &plain, rate, s.plain), s.spend(ctx, &followed, rate, s.fed, follow), s.spend(ctx, &fed, rate, s.fed))
+		if err == nil {
+			_, err = s.follow(ctx, writes)
 		}
-		cpu[fed] += after.cpu - before.cpu
+		if err != nil {
+			return nil, err
+		}
 	}
 	perWrite := func(d time.Duration) float64 { return float64(d.Microseconds()) / float64(max(rounds*writes, 1)) }
-	return []Figure{{perWrite(cpu[0]), "µs of CPU a write"}, {perWrite(cpu[1]), "µs with a feed"}, {lags.ms(50), "ms lag p50"}, {lags.ms(99), "ms lag p99"}}, nil
+	return []Figure{
+		{perWrite(plain), "µs of CPU a write"}, {perWrite(fed), "µs with a feed"}, {perWrite(followed), "µs with a reader too"},
+		{lags.ms(50), "ms lag p50"}, {lags.ms(99), "ms lag p99"},
+	}, nil
+}
+
+// spend adds up the nodes' CPU for some writes, and for the work beside them, until their last changes have been shipped.
+func (s *fedStudio) spend(ctx context.Context, cpu *time.Duration, rate int, writes []deed, beside ...func() error) error {
+	var others errgroup.Group
+	before, errBefore := s.usage(ctx)
+	for _, work := range beside {
+		others.Go(work)
+	}
+	o, err := s.play(ctx, stream{load{rate: rate}, s.Callers, writes}, s.Duration)
+	if time.Sleep(600 * time.Millisecond); o.failed > 0 {
+		err = errors.Join(err, fmt.Errorf("%d writes failed", o.failed))
+	}
+	errBeside := others.Wait()
+	after, errAfter := s.usage(ctx)
+	*cpu += after.cpu - before.cpu
+	return errors.Join(errBefore, err, errBeside, errAfter)
 }
