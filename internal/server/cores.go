@@ -26,7 +26,7 @@ func (l *life) followCores() {
 		case <-l.loop.Busy():
 		}
 		began := time.Now()
-		if before, known := look(); known && sleep(l.ctx, sparePeriod) {
+		if before, known := look(); known && !racing && sleep(l.ctx, sparePeriod) {
 			if after, known := look(); known {
 				crew.SetSpare(after.spareSince(before, time.Since(began)))
 			}

@@ -35,7 +35,7 @@ func (t threads) Lanes() int                 { return len(t.disks) }
 func (t threads) Disk(lane int) env.Disk     { return t.disks[lane] }
 func (t threads) Runner(int) function.Runner { return t.runner }
 func (t threads) Pays(events int) bool {
-	return events >= leastForked && t.loop.Crew.Needed(crew.Pressed)
+	return racing && events > 0 || events >= leastForked && t.loop.Crew.Needed(crew.Pressed)
 }
 
 func (t threads) Fork(step func(lane int)) {
