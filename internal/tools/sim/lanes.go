@@ -20,7 +20,6 @@ type threads struct {
 	forked    bool
 	running   *laneWorld // in a fork on one goroutine
 	slowReads bool       // in this fork
-	diskMu    sync.Mutex
 }
 
 // laneWorld is a lane's disk and runner. What would draw on the world's chance in a fork waits for the fork's end.

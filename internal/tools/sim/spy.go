@@ -40,6 +40,8 @@ func (s spy) Handle(_ context.Context, record slog.Record) error {
 			overhear(message)
 		}
 		s.work(messageCost)
+		s.diskMu.Lock()
+		defer s.diskMu.Unlock()
 		s.noteMessage(record.Message, peer, message)
 	}
 	if s.trace != nil && (message == nil || message.Kind() != wire.Ping && message.Kind() != wire.Pong) {

@@ -28,6 +28,7 @@ type world struct {
 	watchesLanes bool       // see boundary.go
 	onGoroutines bool       // forked lanes really run at once
 	forkMu       sync.Mutex // for what they then do to the world
+	diskMu       sync.Mutex // and to a disk. It is taken second
 
 	plan
 	rand        *rand.Rand
