@@ -33,6 +33,7 @@ type lifeline struct {
 	unheard   int           // bytes sent since the entry last spoke
 	backlog   int           // bytes from before then that may be ahead of the ping too
 	probing   bool
+	dozing    bool // its timer is set for when the silence can be borne no longer
 }
 
 // noteSent lets small records behind the ping excuse only as much as may be ahead of it. Else a stream of them would excuse any silence.
@@ -47,6 +48,9 @@ func (line *lifeline) noteSent(bytes int) {
 // expectAnswers needs the link's lock.
 func (l *link) expectAnswers() {
 	switch line := &l.lifeline; {
+	case line.dozing:
+		line.dozing = false
+		line.timer.Reset(soundEvery)
 	case !line.since.IsZero():
 	case line.timer == nil:
 		line.since, line.timer = time.Now(), time.AfterFunc(soundEvery, l.sound)
@@ -69,22 +73,24 @@ func (l *link) noteHeard() {
 func (l *link) sound() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	line, c := &l.lifeline, l.news.connection
-	if len(l.pending) == 0 && line.asked.IsZero() || l.news.failure != nil {
+	line, c, next := &l.lifeline, l.news.connection, soundEvery
+	if line.dozing = false; len(l.pending) == 0 && line.asked.IsZero() || l.news.failure != nil {
 		line.since = time.Time{}
 		return
 	}
 	switch {
 	case c == nil || line.probing:
 	case line.asked.IsZero():
-		if min(time.Since(l.heard), time.Since(line.since)) >= l.silenceBorne() {
+		if left := l.silenceBorne() - min(time.Since(l.heard), time.Since(line.since)); left <= 0 {
 			l.ask()
+		} else if left > soundEvery {
+			next, line.dozing = left, true
 		}
 	case l.pongIsLate():
 		line.probing = true
 		go l.probe(c, line.asked)
 	}
-	line.timer.Reset(soundEvery)
+	line.timer.Reset(next)
 }
 
 // pongIsLate needs the link's lock.

@@ -97,7 +97,7 @@ func (l *link) publish(about string, change func(*news)) {
 	l.news = &next
 	clients := slices.Collect(maps.Keys(l.clients))
 	l.mu.Unlock()
-	if about == "" {
+	if about == "" || len(clients) <= 1 {
 		for _, c := range clients {
 			c.offer(l, &next, about)
 		}
