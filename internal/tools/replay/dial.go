@@ -17,6 +17,7 @@ var errNoFile = errors.New("the generator has no open file to spare")
 // so a reply's time doesn't depend on how soon the generator gets to it.
 type dialer struct {
 	run       *run
+	phone     *phone   // nil if many share the Pool
 	mostFiles int64    // it opens none while all dialers together hold so many
 	arrivals  sync.Map // of *arrival, by node
 }
@@ -52,7 +53,7 @@ func (d *dialer) dial(ctx context.Context, network, address string) (net.Conn, e
 		return conn, nil
 	}
 	last, _ := d.arrivals.LoadOrStore(node, new(arrival))
-	s := &socket{Conn: conn, metronome: r.metronome, last: last.(*arrival), readable: make(chan time.Time, 1)}
+	s := &socket{Conn: conn, metronome: r.metronome, phone: d.phone, last: last.(*arrival), readable: make(chan time.Time, 1)}
 	conn.StampArrivals()
 	conn.Open(eager.Options{Direct: true, Unsent: func(int64) {}}) // the client bounds its calls under way
 	conn.Expect(false)
@@ -79,6 +80,7 @@ func (d *dialer) waited(node int, now time.Time) time.Duration {
 type socket struct {
 	*eager.Conn
 	metronome *metronome
+	phone     *phone         // nil if many share it
 	readable  chan time.Time // gives the next emptyAt
 	emptyAt   time.Time      // when it was last known to have nothing to read
 	ending    atomic.Bool
@@ -91,8 +93,21 @@ func (s *socket) Readable(toEnd bool) {
 	if toEnd {
 		s.ending.Store(true)
 	}
+	if emptyAt := *s.metronome.polled.Load(); s.awaited() {
+		s.wake(emptyAt)
+	} else {
+		s.metronome.unread.add(s, emptyAt)
+	}
+}
+
+// awaited reports whether a call may be waiting for what has come.
+func (s *socket) awaited() bool {
+	return s.phone == nil || s.phone.busy.Load() > 0 || s.phone.lane.air.Load() == nil
+}
+
+func (s *socket) wake(emptyAt time.Time) {
 	select {
-	case s.readable <- *s.metronome.polled.Load():
+	case s.readable <- emptyAt:
 	default:
 	}
 }

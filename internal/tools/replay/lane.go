@@ -69,6 +69,7 @@ func (r *run) send(at time.Duration, s *step) {
 	p.radio.Store(int64(res.radio))
 	l.inFlight.Add(1)
 	l.sent++
+	p.called.Store(int64(at))
 	p.calling.Store(res)
 	p.actAt(at, func() {
 		caller.Go(s.request(), func(reply client.Reply, err error) {

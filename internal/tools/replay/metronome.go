@@ -28,6 +28,7 @@ type metronome struct {
 	sockets *eager.Poller             // nil on a system that has none, where each socket wakes its reader
 	polled  atomic.Pointer[time.Time] // the sockets have been told of all that came before this
 	airs    atomic.Pointer[[]*air]
+	unread  unread
 }
 
 func newMetronome(radio time.Duration) (*metronome, error) {
@@ -78,6 +79,7 @@ func (m *metronome) keepTime() {
 		for _, socket := range ready {
 			socket.Tell()
 		}
+		m.unread.wakeSome()
 		m.polled.Store(new(now))
 		for _, a := range airs {
 			ring(a.bell)

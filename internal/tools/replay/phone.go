@@ -25,6 +25,7 @@ type phone struct {
 	busy    atomic.Int32           // with so many calls
 	inbox   []*message             // what came while it had none; under its air's lock
 	last    []lastSent             // by way; under its air's lock
+	called  atomic.Int64           // when it last made one
 	acting  atomic.Int64           // one more than the time as of which it is acting, or zero
 	calling atomic.Pointer[result] // the call that it is starting
 }
@@ -45,6 +46,7 @@ func (r *run) newPhone(cell int) *phone {
 
 func (l *lane) newPhone(cell int) *phone {
 	p := &phone{run: l.run, lane: l}
+	p.called.Store(math.MinInt64)
 	p.cell.Store(int32(cell))
 	l.run.phones = append(l.run.phones, p)
 	return p
@@ -65,6 +67,7 @@ func (p *phone) newApp(token string) *app {
 	a := &app{server: p.newClient(p.run.pool, p.run.dialer)}
 	if a.player = a.server; token != "" {
 		own := p.run.phonesDialer()
+		own.phone = p
 		a.pool = client.NewPool(p.run.access(token, own))
 		a.player = p.newClient(a.pool, own)
 	}
@@ -149,7 +152,8 @@ func (p *phone) carry(d *dialer, w way, arrive func()) {
 	}
 	m := &message{due: (cmp.Or(time.Duration(p.radio.Load()), r.Radio) + hop) / 2, phone: p, way: w, arrive: arrive}
 	if w.toEntry {
-		m.due, m.call = m.due+p.now(air), p.calling.Load()
+		// News that it has taken in late must not send a call again from before that was made.
+		m.due, m.call = m.due+max(p.now(air), time.Duration(p.called.Load())), p.calling.Load()
 	} else {
 		now := time.Now()
 		m.due += now.Sub(air.start) - d.waited(w.entry, now)
