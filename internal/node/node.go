@@ -122,7 +122,8 @@ func (n *Node) onMember(was, is *member.Member) {
 	}
 	switch {
 	case n.census().Seats == 0 || mutant.On("majority stays in its domain"):
-	case changed && is.Standing == member.Active && n.bringsDomain(is), was != nil && (was.Domain != is.Domain || was.Metro != is.Metro):
+	case (was == nil || was.Standing != member.Active) && is.Standing == member.Active && n.bringsDomain(is),
+		was != nil && (was.Kind != is.Kind || was.Domain != is.Domain || was.Metro != is.Metro):
 		n.tellRepairers((*repair.Repairer).CheckDomains)
 	}
 }

@@ -163,7 +163,7 @@ var _ = tell(
 
 	story{"a disk is lost after its idle group's other voters have restarted", strict, func(s *stage) {
 		s.pass(2 * time.Second)
-		for _, m := range []*machine{s.owner, s.a, s.byName["r1"]} {
+		for _, m := range []*machine{s.owner, s.a, s.b} {
 			s.restartCleanly(m)
 			s.pass(3 * time.Second)
 		}
