@@ -11,7 +11,6 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"tagalong/internal/call"
@@ -64,7 +63,7 @@ type Catalog struct {
 	Health *liveness.Detector
 	Guard  *rollback.Guard
 
-	// OnMember is told of each change to a member, with what was known before.
+	// OnMember is told of each change to a member, with what was known before. Members lists it only afterwards.
 	OnMember func(was, is *member.Member)
 
 	// OnBirthplace is told of each set of first seats that this node will mint for.
@@ -145,9 +144,7 @@ func Open(m *mesh.Mesh, send Router, self member.Profile, seeds []member.Profile
 
 func (k *Catalog) add(news []entry) {
 	slices.SortFunc(news, byVersion)
-	if slices.ContainsFunc(news, func(e entry) bool { return strings.HasPrefix(e.Name, memberNames) }) {
-		k.sorted = slices.Clone(k.sorted) // callers keep the old list
-	}
+	var changed []*member.Member
 	kept := k.entries[:0]
 	for _, run := range k.unreplaced(news) {
 		kept = append(kept, run...)
@@ -157,7 +154,10 @@ func (k *Catalog) add(news []entry) {
 		k.versions[e.Name], k.Links.CatalogVersion = e.Version, e.Version
 		switch e.Name[:min(1, len(e.Name))] {
 		case memberNames:
-			k.addMember(e.Value)
+			if m := new(member.Member); fromJSON(e.Value, m) {
+				k.addMember(m)
+				changed = append(changed, m)
+			}
 		case versionEntry:
 			k.rootVersion = versionIn(e)
 		case functionNames:
@@ -175,6 +175,7 @@ func (k *Catalog) add(news []entry) {
 		}
 	}
 	k.entries = append(k.entries, slices.DeleteFunc(news, func(e entry) bool { return k.versions[e.Name] != e.Version })...)
+	k.list(changed)
 	k.findLeastAllowance()
 }
 
@@ -196,14 +197,9 @@ func (k *Catalog) unreplaced(news []entry) (runs [][]entry) {
 	return append(runs, rest)
 }
 
-func (k *Catalog) addMember(value []byte) {
-	m := new(member.Member)
-	if json.Unmarshal(value, m) != nil {
-		return
-	}
+func (k *Catalog) addMember(m *member.Member) {
 	was := k.members[m.ID]
 	k.members[m.ID] = m
-	k.list(m)
 	k.Guard.Retire(m.ID, m.Incarnation)
 	k.Guard.SetDiskless(m.ID, m.DiskID == 0 || m.Standing == member.Removed)
 	if m.ID != k.Self && !slices.ContainsFunc(k.seeds, func(seed member.Profile) bool { return seed.Name == m.Name && was == nil }) {
@@ -320,12 +316,18 @@ func (k *Catalog) Member(id member.ID) *member.Member { return k.members[id] }
 // Members lists the members by name.
 func (k *Catalog) Members() []member.Member { return k.sorted }
 
-func (k *Catalog) list(m *member.Member) {
-	i, known := slices.BinarySearchFunc(k.sorted, m.Name, func(m member.Member, name string) int { return cmp.Compare(m.Name, name) })
-	if known {
-		k.sorted[i] = *m
-	} else {
-		k.sorted = slices.Insert(k.sorted, i, *m)
+// list goes by name, so that at a start each member is put last.
+func (k *Catalog) list(changed []*member.Member) {
+	if len(changed) > 0 {
+		k.sorted = slices.Clone(k.sorted) // callers keep the old list
+	}
+	slices.SortStableFunc(changed, func(a, b *member.Member) int { return cmp.Compare(a.Name, b.Name) })
+	for _, m := range changed {
+		if i, known := slices.BinarySearchFunc(k.sorted, m.Name, func(m member.Member, name string) int { return cmp.Compare(m.Name, name) }); known {
+			k.sorted[i] = *m
+		} else {
+			k.sorted = slices.Insert(k.sorted, i, *m)
+		}
 	}
 }
 
