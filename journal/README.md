@@ -52,6 +52,8 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 - [Checking a replica against its stamp](checksums.md)
 - [A slow scrub for seats that were never told](needless-seats.md)
 - [Repair at full size](repair-at-size.md)
+- [Costs that grew with the cluster](ten-times-the-size.md)
+- [Added regionals take their share of the directory](sharing-the-directory.md)
 
 ## Bounded and causal groups
 
