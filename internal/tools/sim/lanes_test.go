@@ -11,15 +11,16 @@ import (
 
 var threadedSeeds = flag.Uint64("sim.threaded", 12, "how many seeds are also played with their lanes on threads")
 
-var _ = tell(story{"five voters' machines crash, their surveys are held up, and one goes out once all looks well", strict, func(s *stage) {
+var _ = tell(story{"a voter's machine crashes, and the survey of one of its seats is held up", strict, func(s *stage) {
 	s.settleOn(s.owner, s.a, s.d, s.c, s.b)
-	for _, m := range s.machines {
-		s.restart(m)
+	s.blind, s.keepsMemory = false, false
+	s.drop(s.owner, s.c, wire.Polled)
+	s.drop(s.a, s.c, wire.Polled)
+	s.pass(2 * time.Second)
+	s.restart(s.c)
+	if s.pass(10 * time.Second); s.c.status().UnderStrength == 0 {
+		s.failf("the node says that all is well")
 	}
-	s.after(10*time.Second, s.drop(s.owner, anyone, wire.Polled))
-	s.await(progressWithin, s.weakness)
-	s.isolate(s.owner)
-	s.mustWriteAt(s.c, failOverWithin)
 }, []string{"one lane ends the survey of all"}})
 
 // With -race this also shows that lanes share nothing that they change.

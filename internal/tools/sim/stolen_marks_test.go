@@ -9,6 +9,7 @@ import (
 
 	"tagalong/internal/member"
 	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/state"
 	"tagalong/internal/wire"
 )
 
@@ -20,6 +21,23 @@ type lie struct {
 
 func (l *lie) Kind() wire.Kind    { return l.kind }
 func (l *lie) Code(c *wire.Coder) { l.code(c) }
+
+// Bucket is the right one, or the lie would get no hearing.
+func (l *lie) Bucket() wire.Bucket {
+	c := wire.Reading(wire.Encode(l))
+	switch l.kind {
+	case wire.Vouch, wire.Changes:
+		return 0
+	case wire.Consultation:
+		return liesNumber
+	default:
+		var group state.Group
+		wire.String(&c, &group)
+		return group.Bucket()
+	}
+}
+
+const liesNumber = 1
 
 // say has a stolen edge send a message, and lets it take effect.
 func (s *stage) say(thief, to *machine, msg wire.Message) {

@@ -215,7 +215,7 @@ var _ = tell(story{"a stolen edge asks the root for changes", strict, func(s *st
 		&lie{wire.Consultation, func(c *wire.Coder) {
 			wire.Fixed32(c, new(s.c.id()))
 			wire.Uint(c, new(uint32(0)))
-			wire.Fixed64(c, new(uint64(1)))
+			wire.Fixed64(c, new(uint64(liesNumber)))
 			wire.Flags(c, new(true))
 			step.Code(c)
 		}},
