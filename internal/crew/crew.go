@@ -1,4 +1,4 @@
-// Package crew runs, on a node's other cores, the work that its loop needn't do itself: reading and writing sockets, with their TLS and coding.
+// Package crew runs, on a node's other cores, the work that its loop needn't do itself: sockets, with their TLS and coding, and the node's other lanes.
 //
 // A hand-over costs a wake-up, which is more than a quiet node's whole turn spends on such work. So a crew is Needed only while
 // the loop is busy, and otherwise has no goroutine. journal/all-cores.md has the figures, and the designs that lost.
@@ -53,7 +53,7 @@ type Load int32
 const (
 	Calm    Load = iota // only many connections at once
 	Busy                // a few writes to sockets, which no call has to come back from
-	Pressed             // guests too
+	Pressed             // lanes and guests too
 )
 
 // SetLoad tells the crew of its loop's.

@@ -38,7 +38,7 @@ func (n *Node) Status() service.Status {
 		DiskHung: m.Health.DiskStall() > 0, Unloadable: n.catalog.LoadFailures(), ClockAheadMs: m.Health.ClockAhead().Milliseconds(),
 		SyncMicros: max(m.SyncTime, m.SlowSync(), m.Health.DiskStall()).Microseconds(), Narrow: n.narrow(),
 		VerdictsByCause: maps.Clone(m.Health.ByCause.Reached), FalseVerdictsByCause: maps.Clone(m.Health.ByCause.False),
-		Counters: service.Counters{Calls: n.calls, Syncs: m.Syncs, Verdicts: m.Health.Verdicts, Frames: m.Links.Frames}, Messages: m.Links.Messages(),
+		Counters: service.Counters{Calls: n.calls, Syncs: m.Syncs, Forks: m.Forks, Verdicts: m.Health.Verdicts, Frames: m.Links.Frames}, Messages: m.Links.Messages(),
 		TakeoversByCause: map[string]uint64{}, MovesByReason: map[string]uint64{}, ReseatsByReason: map[string]uint64{}, Snapshots: service.Snapshots{},
 	}
 	var repairers []*repair.Repairer

@@ -22,8 +22,8 @@ type Mark uint64
 
 // Turns is one run of a node.
 type Turns struct {
-	Agenda // of all but the lanes
-	Syncs  uint64
+	Agenda       // of all but the lanes
+	Syncs, Forks uint64
 	// SyncTime is about the median of the last few dozen syncs.
 	SyncTime time.Duration
 	// Pace is how long a frame may lie unread at a busy node, so that it shares a turn with others.

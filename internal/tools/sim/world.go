@@ -2,6 +2,7 @@
 //
 // Everything happens on one goroutine and all chance comes from one seed, so a seed replays exactly.
 // A world is machines (machine.go) with disks (disk.go) and function runners (runner.go), joined by a network (network.go).
+// Each run of a node draws its number of lanes (lanes.go).
 // A seed draws a plan (plan.go) for clients (client.go) and faults (faults.go), and Run plays it (run.go).
 package sim
 
