@@ -14,7 +14,7 @@ import (
 // A replica is checked again when it is copied. Until a check has passed the replica neither leads nor votes, so its keys hold still.
 
 const (
-	checkBytes    = pieceBytes // in one turn, so that a large group keeps no other waiting
+	checkBytes    = pieceBytes // at a time, so that a large group keeps no other waiting
 	patrolPerTick = 16
 )
 
@@ -73,14 +73,16 @@ func (r *Replica) check(askers ...member.ID) {
 	}
 	r.retire()
 	r.Pins++
-	r.table.checks.running = append(r.table.checks.running, c)
+	if r.table.checks.running = append(r.table.checks.running, c); len(r.table.checks.running) == 1 {
+		r.table.AddChore("", r.table.checkNext)
+	}
 }
 
 // Recheck is for whoever has found a state of this replica not to match its checksum.
 func (r *Replica) Recheck() { r.check() }
 
-// Check reads a slice of one large replica, and reports whether any has more to read.
-func (t *Table) Check() (more bool) {
+// checkNext reads a slice of one large replica, and reports whether any has more to read.
+func (t *Table) checkNext() (more bool) {
 	running := &t.checks.running
 	if len(*running) == 0 {
 		return false

@@ -84,7 +84,7 @@ type Lane struct {
 	nearby     nearby
 	fork       fork
 	arrived    int  // clients' calls, since it last settled
-	unfinished bool // Attend has left work for the next turn
+	unfinished bool // calls or chores are left for the next turn
 }
 
 // New opens a lane's groups.
@@ -127,12 +127,11 @@ func (l *Lane) Tick() {
 	l.Invoker.Indexes.Tick(now)
 }
 
-// Attend is Settle, after what can't wait for a tick: hedges, and a slice of each long job.
+// Attend is Settle, after what can't wait for a tick: hedges, and passes that can go on.
 func (l *Lane) Attend() {
 	l.Table.Hedge()
 	l.Copies.Hedge()
-	sweeping, checking, resuming := l.Groups.Sweep(), l.Table.Check(), l.Router.Resume()
-	l.unfinished = sweeping || checking || resuming
+	l.Groups.Sweep()
 	l.Settle()
 }
 
@@ -142,7 +141,7 @@ func (l *Lane) EndTurn() {
 		l.Table.Evict()
 	}
 	l.Table.Store.Save()
-	l.unfinished = l.Intake.EndTurn() || l.unfinished
+	l.unfinished = l.Intake.EndTurn()
 	l.unfinished = l.EndSlice() || l.unfinished
 }
 

@@ -63,7 +63,13 @@ func (l *Lane) tickHeldReads(now time.Duration) {
 		case h.behindSince == 0:
 			h.behindSince = now
 		case now-h.behindSince >= ownersLead:
-			l.askSite(h, now)
+			h.asking = true
+			l.AddChore(h.call.Group.Public().Function, func() bool {
+				if h.done != nil {
+					l.askSite(h, l.Now())
+				}
+				return false
+			})
 		}
 		return true
 	})
@@ -71,7 +77,7 @@ func (l *Lane) tickHeldReads(now time.Duration) {
 
 func (l *Lane) askSite(h *heldRead, now time.Duration) {
 	c := h.call
-	c.Watch, c.Patience, h.asking = 0, max(h.first.deadline-now, 1), true
+	c.Watch, c.Patience = 0, max(h.first.deadline-now, 1)
 	decline := func() { h.asking, h.behindSince = false, 0 }
 	l.Copies.Serve(&copies.Request{
 		Call: &c, UsedID: h.first.usedID, Timeout: c.Patience, Forward: func(call.Code) { decline() },

@@ -16,9 +16,6 @@ import (
 // Each hop is lazy, so a regional's frames grow with its peers and not with the requests. The owner gathers a shard's requests into
 // one write (gather.go). Only the asker keeps a request until it is answered, and every method can be repeated, so any of it may be lost.
 
-// resumedPerTurn is few enough to keep no beat waiting: each answer may start a birth, and a frame may bring a thousand.
-const resumedPerTurn = 32
-
 // consultation is a request on its way.
 type consultation struct {
 	Asker, Via member.ID
@@ -173,20 +170,17 @@ func (r *Router) passBack(c *consulted) {
 		a.retryAt = 0
 	} else if a != nil {
 		delete(r.relay.asked, c.Number)
-		a.entry, r.relay.answered = entryIn(c.Entry), append(r.relay.answered, a)
+		if a.entry, r.relay.answered = entryIn(c.Entry), append(r.relay.answered, a); len(r.relay.answered) == 1 {
+			r.AddChore("", r.resumeNext)
+		}
 	}
 }
 
-// Resume goes on with some of the work that the directory has answered, and reports whether more is left for the next turn.
-func (r *Router) Resume() (more bool) {
-	due := r.relay.answered[:min(len(r.relay.answered), r.Part(resumedPerTurn))]
-	if r.relay.answered = r.relay.answered[len(due):]; len(due) == 0 {
-		r.relay.answered = nil
-	}
-	for i, a := range due {
-		due[i] = nil
-		a.done(a.entry, nil)
-	}
+// resumeNext goes on with work that the directory has answered. Each answer may start a birth, and a frame may bring a thousand.
+func (r *Router) resumeNext() (more bool) {
+	a := r.relay.answered[0]
+	a.done(a.entry, nil)
+	turn.Shift(&r.relay.answered)
 	return len(r.relay.answered) > 0
 }
 

@@ -10,10 +10,8 @@ import (
 )
 
 const (
-	seatsPerSlice = 1024
+	seatsPerSlice = 256
 	foundPerSlice = 256
-	// StartsPerSlice bounds the work that one turn begins.
-	StartsPerSlice = 32
 	// FewAtOnce suits a pass that is in no hurry.
 	FewAtOnce = 16
 )
@@ -31,10 +29,13 @@ type Pass struct {
 	queue              []state.Group
 	cursor             state.Group
 	scanned, searching bool
+	stepping, ended    bool
 	running            int
 }
 
 func (w *Pass) mayScan() bool { return !w.scanned && !w.searching && len(w.queue) < w.AtOnce }
+
+func (w *Pass) done() bool { return w.scanned && len(w.queue) == 0 && w.running == 0 }
 
 // Sweeper runs a node's passes side by side.
 type Sweeper struct {
@@ -45,32 +46,39 @@ type Sweeper struct {
 // Begin adds a pass.
 func (s *Sweeper) Begin(w *Pass) { s.passes = append(s.passes, w) }
 
-// Sweep does a slice of each pass, and reports whether more could be done at once.
-func (s *Sweeper) Sweep() (more bool) {
+// Sweep goes on, as a chore, with each pass that can.
+func (s *Sweeper) Sweep() {
 	turn.Visit(&s.passes, func(w *Pass) bool {
-		if w.mayScan() {
-			s.scanSlice(w)
+		if !w.stepping && !w.ended && s.canStep(w) {
+			w.stepping = true
+			s.AddChore("", func() bool { return s.step(w) })
 		}
-		room := func() bool {
-			return w.running < s.Throttled(w.AtOnce) && s.Table.Changes() < parts.MaxChanges/2
-		}
-		for n := 0; n < s.Part(StartsPerSlice) && len(w.queue) > 0 && room(); n++ {
-			if r := s.Table.Get(w.queue[0]); r != nil {
-				w.running++
-				w.Start(r, func() { w.running-- })
-			}
-			w.queue = w.queue[1:]
-		}
-		if w.scanned && len(w.queue) == 0 && w.running == 0 {
-			if w.End != nil {
-				w.End()
-			}
-			return false
-		}
-		more = more || len(w.queue) > 0 && room() || w.mayScan()
-		return true
+		return !w.ended
 	})
-	return more
+}
+
+func (s *Sweeper) canStep(w *Pass) bool { return w.mayScan() || s.mayStart(w) || w.done() }
+
+func (s *Sweeper) mayStart(w *Pass) bool {
+	return len(w.queue) > 0 && w.running < s.Throttled(w.AtOnce) && s.Table.Changes() < parts.MaxChanges/2
+}
+
+func (s *Sweeper) step(w *Pass) (more bool) {
+	switch {
+	case w.mayScan():
+		s.scanSlice(w)
+	case s.mayStart(w):
+		if r := s.Table.Get(turn.Shift(&w.queue)); r != nil {
+			w.running++
+			w.Start(r, func() { w.running-- })
+		}
+	case w.done():
+		if w.ended = true; w.End != nil {
+			w.End()
+		}
+	}
+	w.stepping = !w.ended && s.canStep(w)
+	return w.stepping
 }
 
 func (s *Sweeper) scanSlice(w *Pass) {
