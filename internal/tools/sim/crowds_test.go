@@ -10,6 +10,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
+	"tagalong/internal/knownbug"
 	"tagalong/internal/node"
 )
 
@@ -244,5 +245,26 @@ func TestAWriteOfMegabytesBringsNoVerdict(t *testing.T) {
 		if c.pass(time.Second); !slices.Contains(c.a.status().Down, c.owner.Name) {
 			c.failf("a node that has died while excused is still taken to be up")
 		}
+	})
+}
+
+func TestAWriteOfMegabytesKeepsNoOtherCallWaiting(t *testing.T) {
+	playCrowd(t, func(c *crowd) {
+		add := func() { c.awaitAll(c.call(named("other", "bystander"), "add", argument{Key: "n", N: 1})) }
+		c.awaitAll(c.call(named("crowd", "hoard"), "fill", argument{}))
+		add()
+		c.owner.cpu, c.slowCalls, c.slowTime = &cpu{slowness: 1, perByte: 15}, 1, ms
+		var longest time.Duration
+		for large := c.call(named("crowd", "hoard"), "fill", argument{N: 7}); large.Result == nil && large.Err == nil; {
+			worked := c.owner.cpu.busy
+			add()
+			longest = max(longest, c.owner.cpu.busy-worked)
+		}
+		knownbug.Shows(t, "large-write-stalls-node", func() error {
+			if longest > 30*ms {
+				return fmt.Errorf("a call has waited for %v of work", longest)
+			}
+			return nil
+		})
 	})
 }
