@@ -42,6 +42,7 @@ type Node struct {
 	changedMembers []member.Member // since the last tick
 	calls          uint64
 	startedAt      time.Duration
+	unexcusedBytes int // of this turn's frames
 	condemned      bool
 
 	clocksJumped, acceptingClocks bool

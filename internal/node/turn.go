@@ -68,6 +68,7 @@ func (n *Node) fork(step func(*lane.Lane)) {
 
 // EndTurn finishes the turn's work, and says when the node next needs one.
 func (n *Node) EndTurn() (wakeAt time.Duration) {
+	n.unexcusedBytes = 0
 	n.mesh.Arrive()
 	defer n.mesh.Arrive()
 	now := n.mesh.Now()

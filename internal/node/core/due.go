@@ -13,6 +13,8 @@ import (
 const (
 	maxListed    = 1 << 15
 	listedAtOnce = 128
+	// changesPerWake count as one more. Followers take updates as they come, so their owner must leave them time for others.
+	changesPerWake = 32
 )
 
 // dueSeats have been read from the index of wakes, and have yet to be woken. The index is in the order of time,
@@ -21,6 +23,7 @@ type dueSeats struct {
 	listed        map[state.Group]bool
 	lines         []*dueLine
 	listing, full bool
+	changes       int // that have been written since the last wake began
 }
 
 type dueLine struct {
@@ -95,12 +98,15 @@ func (t *Table) wakeListed(limit int, visit func(*Replica)) {
 			t.AddChore(l.function, func() bool {
 				group := turn.Shift(&l.groups)
 				delete(d.listed, group)
+				d.changes = 0
 				t.wake(group, visit)
-				l.allowance--
+				if l.allowance = max(l.allowance-1-d.changes/changesPerWake, 0); len(l.groups) == 0 {
+					l.allowance = 0
+				}
 				return l.allowance > 0
 			})
 		}
-		l.allowance = min(limit, len(l.groups))
+		l.allowance = limit
 	}
 }
 

@@ -38,6 +38,12 @@ func init() {
 		}
 		return object{}
 	}}
+	crowd.methods["lease"] = method{true, func(c *invocation) object {
+		for i := range c.arg.N {
+			c.emit(function.Effect{Op: function.Put, Key: fmt.Sprint(i), Value: []byte("x"), At: c.arg.Lat})
+		}
+		return object{}
+	}}
 	functions[crowdExport] = crowd
 }
 
@@ -121,6 +127,29 @@ func TestTimersThatFallDueTogetherShareTheNode(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKeysThatEndTogetherAreRemovedOverSeveralTicks(t *testing.T) {
+	playCrowd(t, func(c *crowd) {
+		const groups = 64
+		due := c.now + 10*time.Second
+		for i := range groups {
+			c.awaitAll(c.call(named("crowd", fmt.Sprint(i)), "lease", argument{N: 250, Lat: epoch.Add(due).UnixMilli()}))
+		}
+		c.pass(due - 100*ms - c.now)
+		for emptied := 0; emptied < groups; c.pass(10 * ms) {
+			before := emptied
+			emptied = 0
+			for i := range groups {
+				if c.owner.disk.seatOf(named("crowd", fmt.Sprint(i))).Header.Bytes == 0 {
+					emptied++
+				}
+			}
+			if emptied-before > groups/3 || c.now > due+time.Second {
+				c.failf("%d groups are empty after %v, and %d were a moment ago", emptied, c.now-due, before)
+			}
+		}
+	})
 }
 
 func TestWatchersWithTheirOwnArgumentsShareTheNode(t *testing.T) {
