@@ -94,6 +94,8 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 - [A collapse, and who kept it going](collapse.md)
 - [When a node refuses calls](refusing-calls.md)
 - [When a node is only just short](near-saturation.md)
+- [Work that a crowd multiplies](chores.md)
+- [A crowd that reconnects at once](reconnect-storm.md)
 
 ## The cost of a call
 
@@ -225,9 +227,11 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A command sent to an edge waited for ever on a paused regional](edge-waits-for-paused-regional.md)
 - [A backup held old settings](backup-has-old-player-settings.md)
 - [A backup that exited 0 lacked saved causal writes](backup-lacks-saved-causal-writes.md)
+- [A full owner forgot the copies of a group that was in use](full-owner-forgets-copies.md)
 - [A kept write counted as saved once a deploy had made its method a read](kept-write-counts-as-saved-when-read.md)
 - [A kept write hid a restore from its Go client](kept-write-hides-a-restore.md)
 - [Large answers from many owners took their entry past its memory](large-answers-from-many-owners-pass-memory.md)
+- [One write of megabytes holds up its nodes](large-write-stalls-node.md)
 - [Beside one lost group, a restore made every function's backups partial](lost-group-spoils-backups-after-restore.md)
 - [`own` allowed more than the scaffolds said](own-allows-more-than-scaffold-says.md)
 - [A backup of a half-restored cluster passed for whole](partial-backup-hides-mendable-restore.md)

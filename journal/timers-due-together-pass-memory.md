@@ -10,10 +10,11 @@ A heap profile showed 501 of 519 MiB in arguments that waited for a worker.
 **Fix.** A timer with an argument of over 16 KiB that needs a worker waits in line without the argument, and reads it again once there is room. The room is a sixty-fourth of the spare memory, and at least 4 MiB.
 Smaller timers, and those that finish within the turn, go as before. The edges now peak no higher than while the timers were being set.
 
-The first version let a timer wait without end, and its group's writes with it. It now gives way after 5 s, as it would in the workers' queue, and is still due.
+The first version let a timer wait without end, and its group's writes with it. The second gave way after 5 s, but had one line for all functions, so one function's timers held up another's writes for that long.
+A timer that waits now holds up no write, and is tried again at each wake. The last quarter of the room is for functions that have none of it.
 The first test counted its own set-up as timers that had run, and so passed without that limit.
 
-**Test.** `TestLargeTimersThatFallDueTogetherTakeTurns`. It fails without the bound on bytes, and without the one on time.
+**Test.** `TestLargeTimersThatFallDueTogetherTakeTurns`. It fails without the bound on bytes. `TestOneFunctionsLargeTimersLeaveRoomForAnothers`.
 
-**Cost.** A large argument is read once more. All functions share one line, so long runs of one's large timers delay another's.
+**Cost.** A large argument is read once more.
 Arguments of up to 16 KiB are still bounded only by the queue: 16 MiB for a function, and about 64 MiB in all.
