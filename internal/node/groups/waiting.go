@@ -86,7 +86,7 @@ func (s *Server) tickQueue(g *group) {
 	}
 	switch late := s.waitedTooLong(g.waiting[0].Call); {
 	case g.running && !late:
-	case g.releasing: // which new writes may keep up for good
+	case g.releasing && !g.waiting[0].reason.stopsAllWrites(): // new writes may keep that up for good
 		g.released, g.waiting = append(g.released, g.waiting...), nil
 	case s.release(g):
 		s.addChore(g, func() bool { return s.serveReleased(g) })
@@ -107,10 +107,13 @@ func (s *Server) release(g *group) (begin bool) {
 // serveReleased serves one call. Once one runs beside the node, the writes after it keep their places.
 func (s *Server) serveReleased(g *group) (more bool) {
 	if s.keepPlaces(g); len(g.released) > 0 {
-		c, outer := turn.Shift(&g.released).Call, s.resumed
-		s.giveRoom(c)
-		s.resumed = c
-		s.serveAgain(c)
+		w, outer := turn.Shift(&g.released), s.resumed
+		s.giveRoom(w.Call)
+		if s.resumed = w.Call; w.reason == forEarlierCalls && s.waitedTooLong(w.Call) {
+			s.wait(g, w.Call, w.reason) // which refuses it
+		} else {
+			s.serveAgain(w.Call)
+		}
 		s.resumed = outer
 		s.keepPlaces(g)
 	}
