@@ -35,10 +35,8 @@ Some loops had limits by count, such as 256 wakes in a tick, which say nothing o
 | 10,000 letters | 0, 0.2% | 10, 30 | 0, 0 |
 | 10,000 watches that share a read | 0.3%, 0.3% | 42, 40 | 0, 0 |
 | a deploy over 3,000 watched groups | 0, 0 | 24, 26 | 0, 0 |
-| 6,000 new tokens ([the turnstile](reconnect-storm.md)) | 0.4%, 1.2% | 33, 47 | 0, 0 |
-| 6,000 sockets that close | 0, 0 | 22, 18 | 0, 0 |
 
-The last five stalled nothing at these sizes, and gained nothing. Letters already pass the intake, and were left alone.
+The last three stalled nothing at these sizes, and gained nothing. With one processor for each node, the shared watches went from 68 ms and 5 false verdicts to 7 ms and none. Letters already pass the intake, and were left alone.
 One group with 1,000 writes in flight took 15,100 and 16,400 a second before, and 15,200 and 17,700 after.
 
 **A wrong guess.** Slicing at the owner was not enough for keys that end. Its followers take updates as they come, and it was they who fell silent.

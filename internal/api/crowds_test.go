@@ -52,22 +52,20 @@ func TestNoHandshakeIsSignedForAClientThatHasGone(t *testing.T) {
 	}
 }
 
-func TestNewTokensAndClosesWaitAtTheTurnstileAndCallsDoNot(t *testing.T) {
+func TestClosesWaitAtTheTurnstileAndCallsDoNot(t *testing.T) {
 	n := apitest.Start(t, "a").Nodes[0]
 	n.Script(func(_ call.Request, done func(call.Reply)) { done(call.Reply{}) })
-	alice, bob := mint(t, n, "alice"), mint(t, n, "bob")
-	leaving := login(t, n, alice)
+	leaving, staying := login(t, n, apitest.AdminToken), login(t, n, apitest.AdminToken)
+	_, both := n.API.BytesHeld()
 	free := api.FillTurnstile()
 	defer free()
 
-	newcomer := dial(t, n, record.Record{Type: record.Auth, Token: bob})
 	_ = leaving.ws.CloseNow()
-	apitest.Await(t, "a token and a close wait", func() bool { return api.AtTurnstile() >= 2 })
-	known := login(t, n, alice)
-	known.send(onGroup(record.Call, 1, "alice", "get"))
-	known.next(record.Result)
+	apitest.Await(t, "the close waits", func() bool { return api.AtTurnstile() > 0 })
+	staying.send(onGroup(record.Call, 1, "g", "get"))
+	staying.next(record.Result)
 	free()
-	newcomer.next(record.Welcome)
+	apitest.Await(t, "the socket has ended", func() bool { _, left := n.API.BytesHeld(); return left == both/2 })
 }
 
 func TestRestedWatchesReadAgainInSeveralTurns(t *testing.T) {

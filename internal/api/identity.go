@@ -62,14 +62,6 @@ func (s *Server) recognize(token string) (grant, error) {
 	return g, nil
 }
 
-// recognizePaced is recognize for a caller that can wait while others' signatures are checked.
-func (s *Server) recognizePaced(token string) (grant, error) {
-	if strings.Contains(token, ".") && !s.rules().login.Remembers(token) {
-		defer connectionWork().Enter().Leave()
-	}
-	return s.recognize(token)
-}
-
 // identify checks a bearer token. It may block until the deadline, since it refuses none that could be news to this node before it has caught up.
 func (s *Server) identify(token string, deadline time.Time) (identity, *call.Error) {
 	if token == "" {
@@ -80,7 +72,7 @@ func (s *Server) identify(token string, deadline time.Time) (identity, *call.Err
 			return identity{}, err
 		}
 	}
-	g, err := s.recognizePaced(token)
+	g, err := s.recognize(token)
 	if err != nil {
 		if g, err = s.reconsider(token, err, deadline); err != nil {
 			return identity{}, refusalOf(err)
@@ -107,13 +99,13 @@ func (s *Server) reconsider(token string, refusal error, deadline time.Time) (g 
 	fetchKeys := func() {
 		if keys := s.rules().keys; keys != asked && (errors.Is(err, players.ErrUnknownKey) || errors.Is(err, players.ErrNoKeys)) {
 			asked, unfetched = keys, keys.Refresh(deadline)
-			g, err = s.recognizePaced(token)
+			g, err = s.recognize(token)
 		}
 	}
 	err = refusal
 	if fetchKeys(); mayBeNews(err) {
 		unread = s.catchUp.Refresh(deadline)
-		g, err = s.recognizePaced(token)
+		g, err = s.recognize(token)
 		fetchKeys() // if the settings now name others
 	}
 	switch {

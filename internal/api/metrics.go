@@ -159,7 +159,7 @@ func (s *Server) metrics(x *exchange) *call.Error {
 	gauge("oldest_message_seconds", "How long the oldest of those has waited.", float64(waiting.OldestMs)/1000)
 	gauge("copies", "Non-voting copies and causal sites held.", float64(status.Copies))
 	gauge("calls_in_flight", "Calls that entered here and are not answered yet.", float64(status.InFlight))
-	gauge("connections_waiting", "Connections that wait for a handshake, the check of a token or their close.", float64(connectionWork().Waiting()))
+	gauge("connections_waiting", "Connections that wait for their handshake or their close.", float64(connectionWork().Waiting()))
 	gauge("sockets", "Open WebSockets.", float64(s.sockets.count()))
 	for name, b := range s.requestBudgets() { // any one of them may be full
 		labelled("request_bytes", "Memory held by requests in flight.", prometheus.Labels{"budget": name}, float64(b.used.Load()))

@@ -70,12 +70,6 @@ func NewLogin(settings schema.Players, devKey []byte, keys *Keys) *Login {
 	return &Login{settings: settings, devKey: devKey, keys: keys, verified: verified}
 }
 
-// Remembers reports whether a token's signature has been found good under the present keys.
-func (l *Login) Remembers(token string) bool {
-	p, ok := l.verified.Peek(sha256.Sum256([]byte(token)))
-	return ok && p.keys == l.keys.current.Load()
-}
-
 // Verify checks a token by the keys at hand. It never blocks.
 // A token ends by the cluster's time, now. It may begin by the node's clock too, so that players can log in while that time is behind.
 func (l *Login) Verify(token string, now, clock time.Time) (Pass, error) {

@@ -1,4 +1,4 @@
-// Package turnstile limits the work that a crowd of connections brings beside a node's loop: handshakes, checks of tokens, closes.
+// Package turnstile limits the work that a crowd of connections brings beside a node's loop: handshakes and closes.
 //
 // Go has no priorities, and reads the network only from an idle processor. Thousands of goroutines that can all run
 // would keep the loop waiting, and would each finish only after their clients had given up. See journal/reconnect-storm.md.
