@@ -55,6 +55,7 @@ func (*node) Set(_, _ []byte)                                {}
 func (*node) Delete([]byte)                                  {}
 func (n *node) Sync(done func())                             { n.synced = done }
 func (*node) RoundTrip(_, _ member.ID) time.Duration         { return time.Millisecond }
+func (*node) Abroad(member.ID) bool                          { return true }
 func (*node) RoleChanged(*core.Replica)                      {}
 func (*node) Reseated(*core.Replica)                         {}
 func (*node) Parting(*core.Replica, member.ID) []byte        { return nil }

@@ -77,6 +77,7 @@ type peer struct {
 	queued, urgent bool
 	flushAt        time.Duration // see PostBy
 	spokenAt       time.Duration
+	urgedAt        time.Duration
 	framesSent     uint64
 	run            uint64 // as of its last frame
 	loss           lossRate
@@ -135,8 +136,8 @@ func (l *Links) Known() []member.ID { return l.known }
 // SpokenAt is when a peer was last sent a prompt frame.
 func (l *Links) SpokenAt(id member.ID) time.Duration { return l.peer(id).spokenAt }
 
-// FramesSent counts the prompt frames of this run to a peer.
-func (l *Links) FramesSent(id member.ID) uint64 { return l.peer(id).framesSent }
+// UrgedAt is when a peer was last sent work that couldn't wait.
+func (l *Links) UrgedAt(id member.ID) time.Duration { return l.peer(id).urgedAt }
 
 // SaysPressed reports whether a peer's last frame said that it is under pressure.
 func (l *Links) SaysPressed(id member.ID) bool { return l.peers.Peek(id).pressed }

@@ -37,10 +37,18 @@ func (l *Links) post(p *peer, message []byte, lazy bool) {
 	}
 	p.outbox = append(p.outbox, message...)
 	l.enqueue(p, !lazy || to == l.Self)
+	if !lazy && !watchful(kind) {
+		p.urgedAt = l.turns.Now()
+	}
 	p.rings = p.rings || !lazy && rings(kind)
 	if len(p.outbox) > frameBytes {
 		l.flush(p)
 	}
+}
+
+// watchful is true of the messages by which nodes judge each other.
+func watchful(kind wire.Kind) bool {
+	return kind == wire.Ping || kind == wire.Pong || kind == wire.Suspect || kind == wire.Appraisal
 }
 
 // SendBulk sends a large message in a frame of its own, which yields to all others.

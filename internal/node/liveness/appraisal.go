@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -84,13 +85,16 @@ func (d *Detector) onAppraisal(from frames.Sender, a *appraisal) {
 	if p.said, p.saidAt = *a, d.turns.Now(); a.diverted > 0 {
 		p.divertedAt = d.turns.Now()
 	}
+	if a.diverted == 100 {
+		d.shunningUntil = d.turns.Now() + appraisalLasts
+	}
 	if a.asks {
 		d.links.Send(p.id, new(d.appraisalOf(p)))
 	}
 }
 
 func (d *Detector) appraisalOf(p *peer) appraisal {
-	a := appraisal{yours: p.judged, mine: uint32(d.tardiness * 1000), diverted: d.measured().Own}
+	a := appraisal{yours: p.judged, mine: max(uint32(d.tardiness*1000), d.bestLinkBut(p)), diverted: d.measured().Own}
 	if !p.isJudged {
 		a.yours = unappraised
 	}
@@ -98,6 +102,32 @@ func (d *Detector) appraisalOf(p *peer) appraisal {
 		a.stalled = uint32(d.stalled * 1000)
 	}
 	return a
+}
+
+// A gradedLink has the lesser of a pair's tardiness to each other.
+type gradedLink struct {
+	with      *peer
+	tardiness uint32
+}
+
+// bestLinkBut keeps a node that can't tell who is to blame from passing for well, if all its other peers and it are late to each other.
+func (d *Detector) bestLinkBut(asker *peer) uint32 {
+	for _, link := range d.bestLinks {
+		if link.with != asker {
+			return link.tardiness
+		}
+	}
+	return 0
+}
+
+func (d *Detector) gradeLinks(now time.Duration) {
+	d.bestLinks = d.bestLinks[:0]
+	for p := range d.all {
+		if least := min(p.saying(now).yours, p.tardiness()); least != unappraised {
+			d.bestLinks = append(d.bestLinks, gradedLink{p, least})
+		}
+	}
+	slices.SortStableFunc(d.bestLinks, func(a, b gradedLink) int { return cmp.Compare(a.tardiness, b.tardiness) })
 }
 
 // ownTardiness is what the kindest peer says or, if that is more, what most of this node's own peers seem to share.
@@ -108,7 +138,7 @@ func (d *Detector) ownTardiness(now time.Duration) uint32 {
 		if a := p.saying(now); a.yours > timesWorse*a.mine || a.yours < 1000*stallsUntil {
 			said = min(said, a.yours)
 		}
-		if p.tardiness() != unappraised {
+		if p.tardiness() != unappraised && !d.ownsUp(p) {
 			seen = append(seen, p.tardiness())
 		}
 	}
@@ -133,6 +163,7 @@ func (d *Detector) appraise(now time.Duration) {
 	for _, id := range told {
 		d.peer(id).toTell = true
 	}
+	d.gradeLinks(now)
 	d.tardiness = float64(d.ownTardiness(now)) / 1000
 	for p := range d.all {
 		if p.judged, p.isJudged = p.tardiness(), p.tardiness() != unappraised; (p.isJudged || p.toTell) && !p.down {

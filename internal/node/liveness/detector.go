@@ -17,6 +17,7 @@ type Geography interface {
 	RoundTrip(a, b member.ID) time.Duration
 	Neighbours() []member.ID
 	Regionals() []member.ID
+	Abroad(member.ID) bool
 	Watchers(of member.ID) []member.ID
 	Watched() []member.ID
 	Audience(of member.ID) []member.ID
@@ -45,6 +46,7 @@ type Detector struct {
 type peer struct {
 	id              member.ID
 	trip, tripUntil time.Duration
+	abroad          bool
 	liveness
 	following
 }
@@ -72,7 +74,10 @@ func (d *Detector) HeardFrom(id member.ID, promise uint8) {
 	p := d.peer(id)
 	p.met = true
 	if now := d.turns.Now(); now >= p.tripUntil {
-		p.trip, p.tripUntil = d.Geography.RoundTrip(d.self, id), now+turn.Tick
+		p.trip, p.abroad, p.tripUntil = d.Geography.RoundTrip(d.self, id), d.Geography.Abroad(id), now+turn.Tick
+	}
+	if p.abroad {
+		d.heardAbroad = d.turns.Now()
 	}
 	d.heardFrom(p)
 	d.notePromise(p, promise)

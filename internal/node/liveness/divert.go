@@ -17,6 +17,7 @@ const (
 	// A node that stalls is as bad for a few calls as for many, so all its clients go.
 	stallsFrom, stallsUntil = 0.10, 0.02 // tardiness. A refuge must be better in the same proportion, or the detour gains too little
 	stallSeconds            = 3          // in a row
+	longestProbation        = 60         // seconds
 	stallFall               = 10         // percent, each second
 
 	// A node whose calls queue needs to lose only some.
@@ -39,11 +40,13 @@ type diversion struct {
 	// Unready sends every client away, as before a stop or after a start. The node still serves those that come.
 	Unready bool
 
-	tardiness                 float64 // the share of this node's answers that its peers find late
-	stalled                   float64 // the share of its time for which its host has stopped it
+	tardiness                 float64      // the share of this node's answers that its peers find late
+	stalled                   float64      // the share of its time for which its host has stopped it
+	bestLinks                 []gradedLink // the best first
 	sampledAt                 time.Duration
 	forStalls, forQueue       float64 // percent
 	tardySeconds, wellSeconds int
+	probation                 int           // the wellSeconds after which its clients begin to come back
 	waited                    time.Duration // the sum of samples
 	fullWork                  uint64        // recentWork, when calls last queued
 	samples                   int
@@ -52,6 +55,7 @@ type diversion struct {
 	bulkCalls                 uint64 // in this period
 	bulkAt, fullAt            time.Duration
 	divertedAt                time.Duration
+	shunningUntil             time.Duration
 	told                      call.Diversion
 }
 
@@ -68,6 +72,9 @@ func (d *Detector) Shunned(id member.ID) bool {
 	}
 	return d.peers.Peek(id).saying(d.turns.Now()).diverted == 100
 }
+
+// AnyShunned reports whether a peer has just been so.
+func (d *Detector) AnyShunned() bool { return d.turns.Now() < d.shunningUntil }
 
 // Diverting reports whether a peer has for some time been sending more of its clients away than this node is, and this one has room.
 func (d *Detector) Diverting(id member.ID) bool {
@@ -169,28 +176,39 @@ func (d *Detector) refuges() (near []*peer) {
 	return slices.DeleteFunc(near, func(p *peer) bool { return p == nil || !d.mayStandIn(p.id) })
 }
 
-// atBestRefuge is the least share, by some measure in thousandths, at a refuge that has room. It is 1 if none has.
-func (d *Detector) atBestRefuge(measure func(appraisal) uint32) float64 {
+// atBestRefuge is the least of some share at a refuge that has room. It is 1 if none has.
+func (d *Detector) atBestRefuge(share func(*peer) float64) float64 {
 	least := 1.0
 	for _, p := range d.refuges() {
 		if p.hasSaid(d.turns.Now()) && d.links.Strain(p.id) < queueFrom {
-			least = min(least, float64(measure(p.saying(d.turns.Now())))/1000)
+			least = min(least, share(p))
 		}
 	}
 	return least
 }
 
 func (d *Detector) judgeTardiness(now time.Duration) {
-	refuge := d.atBestRefuge(func(a appraisal) uint32 { return a.mine })
+	refuge := d.atBestRefuge(func(p *peer) float64 { return float64(max(p.said.mine, p.said.stalled)) / 1000 })
 	// A node whose turns are full is tardy too, but then its queue says how many must go.
 	tardy := d.tardiness >= stallsFrom*max(1, refuge/stallsUntil) && d.servesPlayers() && (d.fullAt == 0 || now-d.fullAt > appraisalLasts)
 	d.tardySeconds = inARow(d.tardySeconds, tardy)
-	d.wellSeconds = inARow(d.wellSeconds, d.tardiness < max(stallsUntil, refuge) && d.excessStalls() < 0.5)
+	d.wellSeconds = inARow(d.wellSeconds, d.announced && d.tardiness < max(stallsUntil, refuge) && d.excessStalls() < 0.5)
 	if d.tardySeconds >= stallSeconds {
-		d.forStalls = 100
-	} else if d.wellSeconds >= stallSeconds {
+		d.divertAll()
+	} else if d.wellSeconds >= d.probation {
 		d.forStalls = max(d.forStalls-stallFall, 0)
 	}
+}
+
+// divertAll lengthens the probation after a relapse: an edge that has lost its work may only have looked well.
+func (d *Detector) divertAll() {
+	if d.forStalls < 100 {
+		if !d.DivertedLately(d.self) {
+			d.probation = 0
+		}
+		d.probation = min(max(4*d.probation, stallSeconds), longestProbation)
+	}
+	d.forStalls, d.wellSeconds = 100, 0
 }
 
 func inARow(before int, again bool) int {
@@ -208,7 +226,7 @@ func (d *Detector) tellDiversion() {
 	}
 	if host, can := d.turns.Host.(Diverter); can && shares != d.told {
 		if shares.Own == 0 || d.told.Own == 0 {
-			d.turns.Log.Info("the diverting of clients has changed", "percent", shares.Own, "tardiness", d.tardiness)
+			d.turns.Log.Info("the diverting of clients has changed", "percent", shares.Own, "tardiness", d.tardiness, "stalled", d.stalled)
 		}
 		d.told = shares
 		host.Divert(shares)

@@ -30,10 +30,12 @@ type health struct {
 	diversion
 	notices
 	// Cold keeps a node that has just started down at the peers that have found it so, until it could serve a call at once.
-	Cold       bool
-	lastHeard  time.Duration
-	isolatedAt time.Duration
-	lastLate   struct {
+	Cold        bool
+	lastHeard   time.Duration
+	heardAbroad time.Duration // from beyond the edges of its own domain
+	isolatedAt  time.Duration
+	strandedAt  time.Duration // when it was last found so
+	lastLate    struct {
 		peer member.ID
 		by   time.Duration
 	}
@@ -53,7 +55,6 @@ type liveness struct {
 	excusedUntil                time.Duration
 	heard, restsUntil           time.Duration
 	probedAt, pingedAt, judgeAt time.Duration
-	pingFrame                   uint64 // the number of the frame with the last ping
 	suspectFrom                 time.Duration
 	changedAt, settledAt        time.Duration
 	downAt                      time.Duration // by listened
@@ -68,7 +69,6 @@ type liveness struct {
 	denounced                  bool // this node has warned the neighbours, and owes them its verdict
 	suspected                  bool // clients have been told so
 	promised                   bool // its last frame did another
-	unhurried                  bool // this node has been warned of it, as a bystander
 	met, watched, warned       bool
 	troubled, pulsing, checked bool // it is in the list of that name
 }
@@ -235,6 +235,9 @@ func (d *Detector) Judge() time.Duration {
 	d.wakeAt = turn.Sooner(d.keepPulse(now), d.feelPulses(now))
 	turn.Visit(&d.checked, func(p *peer) bool {
 		if d.voiceSuspicion(p); p.answer.missed(now) {
+			if p.probed && d.bystander(p) {
+				return true // until it has business there, or the probe's own time is up
+			}
 			if p.answer, p.judgeAt = (deadline{}), now; p.probed {
 				d.judge(p, now)
 			}
@@ -246,13 +249,13 @@ func (d *Detector) Judge() time.Duration {
 }
 
 func (d *Detector) ping(p *peer) {
-	p.pingedAt, p.pingFrame = d.turns.Now(), d.links.FramesSent(p.id)+1
+	p.pingedAt = d.turns.Now()
 	d.links.Send(p.id, &ping{p.pingedAt})
 }
 
 func (d *Detector) heardFrom(p *peer) {
 	now := d.turns.Now()
-	p.heard, p.warned, p.unhurried, p.answer, d.lastHeard = now, false, false, deadline{}, now
+	p.heard, p.warned, p.answer, d.lastHeard = now, false, deadline{}, now
 	if d.isolated {
 		d.isolated = false
 		d.cameBack(now)
@@ -304,7 +307,7 @@ func (d *Detector) noteLateness(id member.ID, late time.Duration) {
 
 // cameBack discounts the silence that this node itself caused, and tells its neighbours.
 func (d *Detector) cameBack(now time.Duration) {
-	d.backAt, d.lastHeard = now, now
+	d.backAt, d.lastHeard, d.heardAbroad = now, now, now
 	for p := range d.all {
 		p.heard, p.warned, p.probedAt, p.judgeAt = now, false, now, now+d.Patience(d.self)+lateLimit/4
 		p.nextFrame, p.answer = deadline{}, deadline{}
@@ -332,7 +335,7 @@ func (d *Detector) tickHealth() {
 	d.caution -= d.caution / 256
 	d.ticks++
 	if !d.isolated && now-d.backAt >= settling {
-		d.announce(true)
+		d.announce(!d.stranded(now))
 	}
 	if d.tickRest(now); !d.Resting() {
 		d.beat(now)
@@ -384,9 +387,6 @@ func (d *Detector) judge(p *peer, now time.Duration) {
 			d.ping(p)
 		}
 	case p.probed && now < p.judgeAt:
-		if p.unhurried && d.links.FramesSent(p.id) > p.pingFrame {
-			d.check(p, warning) // this node was a bystander, and now has business there
-		}
 		if now-p.pingedAt > (now-p.probedAt)/4 {
 			d.ping(p)
 		}

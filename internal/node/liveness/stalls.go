@@ -47,11 +47,22 @@ func (d *Detector) compareStalls() {
 		d.links.Send(p.id, &a)
 	}
 	if d.excessStalls() >= 1 && d.recentWork >= leastWork && !d.loadedWithin(time.Second) {
-		d.forStalls, d.wellSeconds = 100, 0
+		d.divertAll()
 	}
 }
 
 // excessStalls is this node's share of stalls, as a multiple of that from which its clients had better go.
 func (d *Detector) excessStalls() float64 {
-	return d.stalled / (stalledFrom + timesWorse*d.atBestRefuge(func(a appraisal) uint32 { return a.stalled }))
+	return d.stalled / d.atBestRefuge(func(p *peer) float64 {
+		bar := stalledFrom + timesWorse*float64(p.said.stalled)/1000
+		if p.abroad { // the way is longer, and first calls there still need a voter here
+			bar += stalledFrom
+		}
+		return bar
+	})
+}
+
+// ownsUp reports whether a peer's own word explains its late answers.
+func (d *Detector) ownsUp(p *peer) bool {
+	return d.Shunned(p.id) || float64(p.saying(d.turns.Now()).stalled)/1000 > comparedFrom+timesWorse*d.stalled
 }

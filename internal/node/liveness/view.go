@@ -31,6 +31,7 @@ type opinions interface {
 	Diverting(member.ID) bool
 	DivertedLately(member.ID) bool
 	Shunned(member.ID) bool
+	AnyShunned() bool
 
 	TimeKnown() bool
 	AwaitsTime() bool

@@ -25,7 +25,7 @@ func (s *suspect) Code(c *wire.Coder) {
 func (d *Detector) beat(now time.Duration) {
 	for i, id := range d.Geography.Watchers(d.self) {
 		p := d.peer(id)
-		if now-d.lastHeard > silence+d.caution {
+		if now-d.heardAbroad > silence+d.caution {
 			d.Probe(id)
 		}
 		if (d.ticks+uint64(i))%2 == 0 && now-d.links.SpokenAt(p.id) > turn.Tick/2 && !d.isolated && d.turns.Stalled() < diskStall {
@@ -66,26 +66,21 @@ func (d *Detector) onSuspect(from frames.Sender, s *suspect) {
 	d.stir()
 	p, now := d.peer(s.node), d.turns.Now()
 	// The sender's calls follow its verdict, and mustn't be passed on to the silent node. What counts is the first ping: a tick may just have repeated it.
-	if s.down && p.probed && p.answer.at != 0 && now-p.probedAt > d.RoundTrip(p.id)+time.Millisecond {
+	if s.down && p.probed && p.answer.at != 0 && now-p.probedAt > d.RoundTrip(p.id)+time.Millisecond && !d.bystander(p) {
 		d.findDown(p, now)
 	}
 	if s.down {
 		return
 	}
-	if p.unhurried = p.unhurried || d.bystander(p); p.unhurried {
-		d.Probe(p.id)
-	} else {
-		d.check(p, warning)
-	}
+	d.check(p, warning)
 	p.seconded = true
 	d.links.Beat(from.ID) // shows the watcher that it isn't the one cut off
 }
 
 // bystander reports whether nothing here waits on a peer, so that its verdict can outwait a stall. Most of a node's audience are such.
 func (d *Detector) bystander(p *peer) bool {
-	const quiet = 250 * time.Millisecond
-	now := d.turns.Now()
-	return now-d.links.SpokenAt(p.id) > quiet && now > p.followAt && len(p.followers) == 0 && !d.isClose(p)
+	owed := d.links.UrgedAt(p.id) > min(p.heard, p.probedAt-2*turn.Tick) // its last frame may not have answered all
+	return p.cause == warning && !p.denounced && !owed && d.turns.Now() > p.followAt && len(p.followers) == 0 && !d.isClose(p)
 }
 
 // measure probes neighbours and partners in rotation: quickly at first, then four a second whatever the cluster's size.

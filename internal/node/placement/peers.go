@@ -42,6 +42,12 @@ func (p *Planner) Neighbours() []member.ID {
 // Regionals lists those of all metros.
 func (p *Planner) Regionals() []member.ID { return idsOf(p.atlas().regionals) }
 
+// Abroad is false only for the other edges of an edge's own domain, with which alone it can commit nothing.
+func (p *Planner) Abroad(id member.ID) bool {
+	self, n := p.atlas().self, p.atlas().byID[id]
+	return self == nil || n == nil || !self.edge || !n.edge || n.domain != self.domain
+}
+
 // regionalOrder spreads a metro's nodes evenly over its regionals, in [0, 1).
 func regionalOrder(from, regional *node) float64 { return draw(uint64(from.id), regional.id) }
 

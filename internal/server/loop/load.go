@@ -39,3 +39,11 @@ func (l *load) judge(now, handedOver time.Duration) crew.Load {
 	}
 	return crew.Calm
 }
+
+// Overslept is how long the present turn was due while none ran. It is zero for a busy loop, whose own crew and collector may have kept it waiting.
+func (l *Loop) Overslept() time.Duration {
+	if l.load.share > busyShare {
+		return 0
+	}
+	return l.overslept
+}

@@ -170,9 +170,6 @@ func (l *Loop) Backlog() time.Duration {
 	return Now() - time.Duration(since)
 }
 
-// Overslept is how long the present turn was due while none ran. It is called in a turn.
-func (l *Loop) Overslept() time.Duration { return l.overslept }
-
 // Running reports whether the loop is at work.
 func (l *Loop) Running() bool {
 	l.mu.Lock()

@@ -182,6 +182,7 @@ func TestACutOffSiteThatLacksADeploysModuleGoesOnServing(t *testing.T) {
 	shows(t, "cut-off-site-lacks-new-module", func(s *stage) error {
 		g := s.asideAt(s.c)
 		s.deployBesideFullDisks(s.c)
+		defer func() { s.c.cantLoad = false }() // the checks that end a story need every node well
 		s.isolate(s.c)
 		s.pass(3 * time.Second)
 		return refused("a read", g.callWith("", s.c, "count", `{"key":"n"}`, ""))

@@ -39,3 +39,39 @@ func TestAStallBringsVerdictsOnlyFromThoseWhoWaitOnTheNode(t *testing.T) {
 		}
 	})
 }
+
+// Every neighbour has called at the edge a moment ago, and has had its answer.
+func TestAStallBringsNoVerdictsFromThoseWhoHaveHadTheirAnswers(t *testing.T) {
+	t.Parallel()
+	d := newDistrict("far-18-dense", 1)
+	d.must(t, func() {
+		c := d.only(d.cells[0])
+		_, got := d.playGame(500, time.Second, func() {
+			for _, m := range d.edges {
+				d.call(&player{group: c.teams[0].group}, m, "get", func(time.Duration) {})
+			}
+			d.pass(150 * ms)
+			d.after(60*ms, c.edge.pause())
+		})
+		if got.verdicts == 0 || got.verdicts > 10 {
+			d.failf("%d of the other 20 nodes gave a verdict", got.verdicts)
+		}
+	})
+}
+
+func TestABystandersFirstCallToAnEdgeThatIsOutWaitsForNoCheck(t *testing.T) {
+	t.Parallel()
+	d := newDistrict("far-18-dense", 1)
+	d.must(t, func() {
+		c, far := d.only(d.cells[0]), d.cells[17]
+		far.busy = 1
+		var took time.Duration
+		d.playGame(500, 300*ms, func() {
+			cutOff(d.town, c.edge)
+			d.after(50*ms, func() { d.call(c.personal[99], far.edge, "add", func(after time.Duration) { took = after }) })
+		})
+		if took == 0 || took > 25*ms {
+			d.failf("it took %v", took)
+		}
+	})
+}

@@ -87,6 +87,20 @@ func TestNobodyIsDivertedWhereAllStallAlike(t *testing.T) {
 	}
 }
 
+// A quiet edge times too few peers to judge itself by them.
+func TestAQuietEdgeDoesNotPassForWellWhereAllAreSlow(t *testing.T) {
+	t.Parallel()
+	d := newDistrict("far-9-dense", 4)
+	d.must(t, func() {
+		for _, c := range d.cells {
+			c.edge.diskLag, c.busy = 7*ms, pick(d.hosts, 0.05, 0.2, 1.0)
+		}
+		if d.playGame(150, 8*time.Second, func() {}); len(d.diverted) > 1 { // whose standby has no other peer
+			d.failf("%d edges have diverted", len(d.diverted))
+		}
+	})
+}
+
 func TestAnOutageIsNoSlowness(t *testing.T) {
 	t.Parallel()
 	d := newDistrict("far-6-dense", 1)
@@ -94,6 +108,70 @@ func TestAnOutageIsNoSlowness(t *testing.T) {
 		c := d.only(d.cells[1])
 		if d.playGame(100, 6*time.Second, func() { d.after(3*time.Second, c.edge.pause()) }); len(d.diverted) > 0 {
 			d.failf("one pause has made an edge divert")
+		}
+	})
+}
+
+func TestGroupsLeaveTwoVotersThatStall(t *testing.T) {
+	t.Parallel()
+	d := newDistrict("far-9-dense", 1)
+	d.must(t, func() {
+		c := d.cells[0]
+		slowVoters := func() []*machine {
+			info, _ := d.inspect(c.edge, &group{Group: c.personal[0].group})
+			return slices.DeleteFunc(slices.Clone(d.edges), func(m *machine) bool { return m.Domain != c.third.Domain || !slices.Contains(info.Replicas, m.Name) })
+		}
+		if len(slowVoters()) != 2 {
+			d.failf("the scene needs two voters in the next domain")
+		}
+		for _, m := range slowVoters() {
+			d.stall(m, 0.3, 2*ms, 20*ms) // too short for verdicts
+		}
+		if d.playGame(60, 8*time.Second, func() {}); len(slowVoters()) == 2 {
+			d.failf("a busy group's commits still need one of them")
+		}
+	})
+}
+
+func TestAnEdgeWithASlowDiskIsNotTakenForWellWhileItIsOut(t *testing.T) {
+	t.Parallel()
+	d := newDistrict("far-6-dense", 1)
+	d.must(t, func() {
+		c := d.only(d.cells[1])
+		c.edge.diskLag, d.cellOf(c.standby).busy = 15*ms, 1
+		var back func()
+		d.playGame(200, 10*time.Second, func() { d.after(2*time.Second, func() { back = cutOff(d.town, c.edge) }) })
+		if back(); d.diverted[c.edge].Own != 100 {
+			d.failf("it diverts %+v", d.diverted[c.edge])
+		}
+	})
+}
+
+func TestAnEdgeThatRelapsesMustBeWellForLonger(t *testing.T) {
+	t.Parallel()
+	d := newDistrict("far-6-dense", 1)
+	d.must(t, func() {
+		c := d.only(d.cells[1])
+		d.cellOf(c.standby).busy = 1
+		var took []time.Duration
+		until := func(done func(own uint8) bool) time.Duration {
+			began := d.now
+			for ; !done(d.diverted[c.edge].Own); d.pass(10 * ms) {
+				if d.makeCall(c); d.now-began > time.Minute {
+					d.failf("it diverts %+v", d.diverted[c.edge])
+				}
+				d.makeCall(d.cellOf(c.standby))
+			}
+			return d.now - began
+		}
+		for range 2 {
+			c.edge.diskLag = 15 * ms
+			until(func(own uint8) bool { return own == 100 })
+			c.edge.diskLag = 0
+			took = append(took, until(func(own uint8) bool { return own < 100 }))
+		}
+		if took[1] < took[0]+5*time.Second {
+			d.failf("its clients began to come back after %v", took)
 		}
 	})
 }
@@ -111,6 +189,7 @@ func BenchmarkSlowBoxes(b *testing.B) {
 		{"one-disk", func(d *district) { d.edges[3].diskLag = 12 * ms }},
 		{"two-30", stalling(3, 5, 0.3, 5*ms, 100*ms)},
 		{"five-30", stalling(3, 8, 0.3, 5*ms, 100*ms)},
+		{"five-50-tiny", stalling(3, 8, 0.5, ms/2, 8*ms)},
 		{"all-2", stalling(0, 12, 0.02, 5*ms, 100*ms)},
 		{"all-10", stalling(0, 12, 0.1, 5*ms, 100*ms)},
 	} {

@@ -10,7 +10,7 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// Groups follow the clients that a slow edge diverts (mesh/divert.go), and come back with them. The planner would leave them,
+// Groups follow the clients that a slow edge diverts (liveness/divert.go), and come back with them. The planner would leave them,
 // since the hop is short: it is the slow node that their calls must avoid.
 const (
 	divertedReason = "diverted"
