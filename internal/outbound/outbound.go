@@ -47,6 +47,13 @@ func (r *Request) Check() error {
 // Bytes encodes it.
 func (r *Request) Bytes() []byte { return wire.Encode(r) }
 
+// RequestIn undoes Bytes.
+func RequestIn(encoded []byte) *Request {
+	r := new(Request)
+	wire.MustDecode(encoded, r)
+	return r
+}
+
 // Code implements wire.Value.
 func (r *Request) Code(c *wire.Coder) {
 	wire.String(c, &r.Key)
@@ -68,6 +75,9 @@ type Response struct {
 	Truncated  bool
 	RetryAfter time.Duration
 }
+
+// Bytes encodes it.
+func (r *Response) Bytes() []byte { return wire.Encode(r) }
 
 // Code implements wire.Value.
 func (r *Response) Code(c *wire.Coder) {

@@ -20,7 +20,6 @@ import (
 	"tagalong/guest/entry/outward"
 	"tagalong/internal/api/schema"
 	"tagalong/internal/outbound"
-	"tagalong/internal/wire"
 )
 
 const keyHeader, idHeader, timeHeader, signatureHeader = "Idempotency-Key", "Webhook-Id", "Webhook-Timestamp", "Webhook-Signature"
@@ -46,21 +45,19 @@ func NewSender(ctx context.Context, vault *Vault, post func(func())) *Sender {
 func (s *Sender) Send(sealed, request []byte, done func(response []byte)) {
 	go func() {
 		if response := s.exchange(sealed, request); s.ctx.Err() == nil {
-			s.post(func() { done(wire.Encode(&response)) })
+			s.post(func() { done(response.Bytes()) })
 		}
 	}()
 }
 
 func (s *Sender) exchange(sealed, encoded []byte) outbound.Response {
-	var r outbound.Request
-	wire.MustDecode(encoded, &r)
 	settings, err := s.vault.Open(sealed)
 	if err != nil {
 		return outbound.Response{Failure: err.Error()}
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, outbound.Timeout)
 	defer cancel()
-	request, err := compose(ctx, settings, &r, time.Now())
+	request, err := compose(ctx, settings, outbound.RequestIn(encoded), time.Now())
 	if err != nil {
 		return outbound.Response{Failure: "the request's path doesn't fit its endpoint's URL"}
 	}
