@@ -6,6 +6,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node"
+	"tagalong/internal/wire"
 )
 
 func init() {
@@ -53,6 +54,7 @@ var _ = tell(
 		look := invoking(call.Group{Function: "room", Name: "empty"}, "look", `{}`, "")
 		for range 5 {
 			s.callAt(s.d, look)
+			s.callAt(s.c, look)
 			s.pass(200 * ms)
 		}
 		until := s.now + 6*time.Second
@@ -65,7 +67,10 @@ var _ = tell(
 		}
 		watch(call.Reply{})
 		s.pass(time.Second)
+		lift := s.hold(s.c, s.d, wire.Call, wire.Holding) // so that a stream is still open when the version rises
 		s.deployAs("room", "room migrating", function.AnyPlayer)
+		s.pass(time.Second)
+		lift()
 		s.pass(8 * time.Second)
 		if s.callAt(s.d, look); s.stats["rooms migrated"] > 0 {
 			s.failf("the group has been migrated")
