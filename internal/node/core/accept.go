@@ -122,7 +122,7 @@ func (t *Table) updateCopy(from frames.Sender, u *update) {
 	}
 	due := t.newAck()
 	due.ack, due.to, due.lazy = reply, from.ID, false
-	if reply.Verdict == tookPiece && t.Swamped() {
+	if reply.Verdict == tookPiece && (from.ID == t.Self || t.Swamped()) {
 		// The next piece waits for the disk, or an owner would copy whole groups to its own node within one turn.
 		t.Await(t.Unsynced(), due.post)
 	} else {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -52,4 +53,30 @@ func TestOneWriteInPassingOpensNoSite(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A standby takes a cell's neighbourhoods over, and opens its sites of them, just when its calls have no time to spare.
+func TestAnOwnerFillsItsOwnSiteAPieceATurn(t *testing.T) {
+	t.Parallel()
+	playOnce(t, causal, func(s *stage) {
+		const values, valueBytes = 100, 10_000
+		for range values {
+			large := s.put()
+			large.arg.Value = new(strings.Repeat("x", valueBytes))
+			s.do(s.owner, large)
+		}
+		s.settleOn(s.d, s.owner, s.b)
+		copied := func() uint64 { return s.d.status().Counters.BytesCopied }
+		first := copied()
+		s.begin(s.d, s.put())
+		for range 2000 {
+			before := copied()
+			if s.pass(ms / 20); copied()-before > 200_000 {
+				s.failf("%d bytes were copied at once", copied()-before)
+			}
+		}
+		if copied()-first < values*valueBytes {
+			s.failf("the site has got only %d bytes", copied()-first)
+		}
+	})
 }
