@@ -21,9 +21,6 @@ func (r *Replica) feed(all bool) {
 		return
 	}
 	needed := len(config.Seats) / 2
-	if len(l.pendingCalls) > 0 {
-		needed++ // the seats that are nearest to a far entry may be others
-	}
 	urgent := l.urgent()
 	all = all || config.Joint() || l.change != nil || !config.Has(r.ID)
 	header := r.sendable()
@@ -44,7 +41,7 @@ func (r *Replica) feed(all bool) {
 			r.sendPiece(k)
 			continue
 		}
-		chosen := all || asks.wants(t, k)
+		chosen := all || asks.wants(t, k) || r.mayVoteInTime(k, needed) && asks.oneMore().wants(t, k)
 		prompt := urgent && (chosen || k.seat.Node == successor) // which can take over only if it lacks nothing
 		asked := asking && chosen && k.asked < l.wantAsk || l.change.mustAsk(k)
 		dawdling := urgent && chosen && k.lazy && k.owes() && header.Stamp == r.Header.Stamp

@@ -34,6 +34,11 @@ func (q *quorumAsked) wants(t *Table, k *link) bool {
 	return q.able < q.needed || q.answering < q.needed && t.Health.Timely(k.seat.Node) || q.quick < q.needed && t.Health.Spare(k.seat.Node)
 }
 
+// oneMore is the same count, for a quorum that is a seat larger.
+func (q *quorumAsked) oneMore() *quorumAsked {
+	return &quorumAsked{q.needed + 1, q.able, q.answering, q.quick}
+}
+
 // count leaves out a seat that is catching up.
 func (q *quorumAsked) count(t *Table, k *link) {
 	if k.transfer != nil || k.resends != 0 {

@@ -91,6 +91,14 @@ func (r *Replica) Shortcut(e PendingCall) *Shortcut {
 	return cut
 }
 
+// mayVoteInTime reports whether a seat is worth asking beside the owner's nearest quorum: it is near, or may be nearer to a far entry than those are.
+func (r *Replica) mayVoteInTime(k *link, needed int) bool {
+	health := r.table.Health
+	return slices.ContainsFunc(r.lead.pendingCalls, func(e PendingCall) bool {
+		return health.Timely(k.seat.Node) || health.RoundTrip(k.seat.Node) < r.quorumTrip(needed)+health.RoundTrip(e.Entry)
+	})
+}
+
 // quorumTrip is the round trip to the farthest of the nearest seats that are needed.
 func (r *Replica) quorumTrip(needed int) (trip time.Duration) {
 	for _, k := range r.lead.links {
