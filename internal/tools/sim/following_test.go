@@ -97,8 +97,7 @@ func TestAFirstCallGoesToTheSuccessorOfAnOwnerThatIsOut(t *testing.T) {
 	t.Parallel()
 	inMetro(t, 96, func(w *metro) {
 		var plain, announced row
-		for i := range 20 {
-			home := pick(w.rand, w.edges...)
+		for i, home := range w.edges {
 			to := w.nearest(home)[8]
 			first, second := named("inventory", fmt.Sprint("a", i)), named("inventory", fmt.Sprint("b", i))
 			w.newApp().write(home, first, nil)
