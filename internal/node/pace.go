@@ -28,6 +28,14 @@ func (n *Node) ClientGap() time.Duration {
 	return n.Gap()
 }
 
+// Unread is how much older than it seems a call may be, beyond what an entry always allows for. Beside a quick disk it waits out whole gaps.
+func (n *Node) Unread() time.Duration {
+	if !n.mesh.SyncsQuickly() {
+		return 0
+	}
+	return turn.Gap * 3 / 2
+}
+
 // SkipsGap reports whether the next gap should be left out.
 func (n *Node) SkipsGap() bool {
 	defer n.mesh.Arrive()

@@ -10,7 +10,7 @@ import (
 func (l *life) pace() {
 	until := loop.Now()
 	if !l.node.SkipsGap() {
-		until += l.api.TimeToSpare(l.node.Allowance())
+		until += l.api.TimeToSpare(l.node.Allowance() - l.node.Unread())
 	}
 	l.node.SetPace(l.loop.Pace(l.node.Gap(), l.node.ClientGap(), until))
 }

@@ -20,9 +20,10 @@ func (t *Turns) syncDue() bool {
 }
 
 // QuickSyncDue reports whether this turn will start a sync that should end well within a gap, and no sync has ended in it.
-func (t *Turns) QuickSyncDue() bool { return t.syncsQuickly() && !t.justSynced && t.syncDue() }
+func (t *Turns) QuickSyncDue() bool { return t.SyncsQuickly() && !t.justSynced && t.syncDue() }
 
-func (t *Turns) syncsQuickly() bool { return t.SyncTime < Gap/2 }
+// SyncsQuickly reports whether a sync usually ends well within a gap.
+func (t *Turns) SyncsQuickly() bool { return t.SyncTime < Gap/2 }
 
 // SkipGaps has the node leave no gap for a while.
 func (a *Agenda) SkipGaps(d time.Duration) { a.gaplessUntil = max(a.gaplessUntil, a.Now()+d) }
@@ -32,5 +33,5 @@ func (t *Turns) SkipsGap() bool { return t.Now() < t.gaplessUntil }
 
 // SyncsSetPace reports whether syncs take about a gap, and follow each other closely.
 func (t *Turns) SyncsSetPace() bool {
-	return !t.syncsQuickly() && (t.inFlight || t.Now() < t.syncedAt+2*Gap)
+	return !t.SyncsQuickly() && (t.inFlight || t.Now() < t.syncedAt+2*Gap)
 }

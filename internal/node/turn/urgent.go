@@ -8,7 +8,7 @@ const (
 	longestReservation = 4 * time.Millisecond   // a one-way trip between edges
 )
 
-// Alert says that such calls are passing through this node.
+// Alert says that such calls are entering at this node.
 func (a *Agenda) Alert() { a.alert = true }
 
 // Alerted reports whether one has lately, so that frames shouldn't be left to gather.

@@ -6,6 +6,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/node"
+	"tagalong/internal/node/turn"
 )
 
 func TestOnlyACallWithNoTimeToSpareRingsItsOwner(t *testing.T) {
@@ -86,6 +87,35 @@ func TestABirthRingsItsSeatsAndALaterWriteDoesNot(t *testing.T) {
 				l.failf("birth: %v; the owner was alert: %v, and rang: %v", birth, alert, rang)
 			}
 			l.pass(time.Second)
+		}
+	})
+}
+
+func TestAnEntryWhoseClientsWaitOutGapsHurriesSooner(t *testing.T) {
+	t.Parallel()
+	for name, waitOut := range map[string]bool{"far-6": true, "far-6-2ms": false} {
+		l := newLoaded(name, 1)
+		l.must(t, func() {
+			if unread := ask(l.edges[2].process, (*node.Node).Unread); unread >= turn.Gap != waitOut {
+				l.failf("in %s, calls are taken to have lain unread for %v", name, unread)
+			}
+		})
+	}
+}
+
+func TestAfterABidOnlyItsCandidateGoesOnUnpaced(t *testing.T) {
+	t.Parallel()
+	l := newLoaded("far-12-dense", 1)
+	l.must(t, func() {
+		cell := l.edges[len(l.edges)-1]
+		defer cell.pause()()
+		l.pass(2 * time.Second)
+		l.call(l.players[cell][0], l.standby(cell), "add", func(time.Duration) {})
+		l.pass(50 * ms)
+		for _, m := range l.edges[:len(l.edges)-1] {
+			if unpaced := ask(m.process, (*node.Node).Gap) == 0; unpaced != (m == l.standby(cell)) {
+				l.failf("%s is unpaced: %v", m.Name, unpaced)
+			}
 		}
 	})
 }
