@@ -18,9 +18,10 @@ Two more pairs with 7e58a44a had 6 to 46% stolen. The release was then at most 2
 
 **CPU was traded back for time.** 7e58a44a always paced, and took 0.58 of the release's CPU, but was no more often on time: pacing had added 2 ms to each write, and a third of births were late.
 Shorter dozes for clients, none after a bid, and the short cut for more writes won that back. With those and the lane boundary, the ratio is 0.68 in the one pair whose hosts were alike, and frames a call rose from 2.7 to 3.1.
-Which of those changes costs most at this size has not been measured.
+[The short dozes cost most](what-pacing-buys.md).
 
-Two things got worse, and are not traced. New causal sites now take 37 to 42 MB, which is most of what is copied. And 21,000 to 73,000 replicas were evicted in the minute, against 5,000 to 13,000.
+Two things got worse. New causal sites took 37 to 42 MB, which was most of what was copied, and [has been mended](sites-for-passers-by.md). And 21,000 to 73,000 replicas were evicted in the minute, against 5,000 to 13,000,
+probably because the history now takes a quarter of their budget. That [costs no CPU to speak of](long-run.md#the-whole-district).
 
 One caller of `bench counter/skewed/socket` got 1,837 to 1,939 calls/s before those runs, against the release's 1,427 to 1,753. On a disk that others used it had seemed slower, with a write's p99 of 4 to 6 ms.
 A bisection led to a commit of the changelog: by then the release had that p99 too.

@@ -41,7 +41,7 @@ The generator does the same work in each minute, so its CPU shows the machine's 
 
 ## The whole district
 
-**That slice misled us.** It has six edges, so a traveller is never far from any group. The manual's district ran for ten minutes on ef2ef1d6, once on one 32-core machine (seed 32501) and once on seven machines.
+**That slice hid a part.** It has six edges, so a traveller is never far from any group. The manual's district ran for ten minutes on ef2ef1d6, once on one 32-core machine (seed 32501) and once on seven machines.
 
 | minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -57,12 +57,18 @@ The second had 95.5% on time, with one machine that lost 29% of its time. Its pr
 
 | suspect | finding, on seven machines |
 | --- | --- |
-| More sites, and so more frames | CPU follows them. [Nearly all of the new ones were useless](sites-for-passers-by.md) |
+| More sites, and so more frames | Updates a call rise by 9%, and calls between nodes by a fifth. [Most new sites were useless](sites-for-passers-by.md) |
 | Compactions | From 0.6 to 1.6% of the profile |
 | Seeks of Pebble | From 1.2 to 1.6% |
 | The collector | From 0.3 to 0.9% |
 | Evictions | They fall, from 0.018 to 0.007 a call |
-| Forgetting records | It begins after the tenth minute |
+| Forgetting records | Few are old enough |
+
+The load itself isn't level: nobody travels at first, and the commuters end far from their teams.
+
+**Much of the rise on one machine was probably its host's.** In [a second run on seven machines](rungs.md), CPU followed the stolen time, and was level for six minutes.
+We also played the whole commute in 105 s, on 24 edges. With under 1% stolen and 3.1 to 3.4 frames a call, its eighths took 478 to 622 µs a call in the nodes, and 152 to 214 in the generator. The ratio stayed within 2.9 and 3.2.
+So the report now gives the generator's CPU for each minute too. The ten minutes have yet to be run again.
 
 ## Settings that gained nothing
 

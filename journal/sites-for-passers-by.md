@@ -29,3 +29,10 @@ So does a read, a group's own lone writer, and plain HTTP, to which a site is pr
 **What it costs.** If the entry is cut off just after such a write, that caller's next call finds no site there, and has only its standby.
 
 **Test.** `TestOneWriteInPassingOpensNoSite`.
+
+## An owner's own site
+
+Most other new sites are a standby's, of the neighbourhoods of a cell that is out. The standby has often just taken those over. Its messages to itself take no time, so it copied a whole group within one turn,
+with up to 23,000 records in the run on seven machines, while its calls had least time to spare. Each piece now waits for a sync. The gain was not timed on real nodes.
+
+**Test.** `TestAnOwnerFillsItsOwnSiteAPieceATurn`.

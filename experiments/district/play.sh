@@ -5,6 +5,7 @@ set -u
 nodes=$1 generator=$2 city=$3
 shift 3
 
+sync # or the kernel writes the builds back during the run, and stalls every node's disk
 work=$(mktemp -d)
 "$nodes" up --city "$city" --dir "$work/city" >"$work/up.log" 2>&1 &
 up=$!
