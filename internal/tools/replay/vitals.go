@@ -3,6 +3,7 @@ package replay
 import (
 	"net"
 	"net/url"
+	"time"
 
 	"github.com/prometheus/procfs"
 
@@ -14,11 +15,12 @@ type vitals struct {
 	calls, onTime, lagged int64
 	all, idle, stolen     float64 // zero where the system doesn't say
 	packets               uint64  // sent to other machines
+	cpu                   time.Duration
 }
 
 func (l *ledger) readVitals() vitals {
 	all := l.tally.Rows[report.All]
-	v := vitals{calls: all.Calls, onTime: all.OnTime(), lagged: all.Misses[report.GeneratorLag]}
+	v := vitals{calls: all.Calls, onTime: all.OnTime(), lagged: all.Misses[report.GeneratorLag], cpu: processCPU()}
 	if system, err := procfs.NewDefaultFS(); err == nil {
 		stat, _ := system.Stat()
 		c := stat.CPUTotal

@@ -10,6 +10,8 @@ type Usage struct {
 	CPUSeconds float64 `json:"cpu_seconds"`
 	Frames     uint64  `json:"frames"`
 	Stolen     float64 `json:"machine_stolen"` // a share of the time of the first generator's machine
+	// The generator's work is the same in each minute, so this shows a slow host even where no time is stolen.
+	GeneratorCPUSeconds float64 `json:"generator_cpu_seconds"`
 }
 
 // AddSince adds the difference between two totals of a node. If they have fallen, it has been restarted.
@@ -25,9 +27,10 @@ func (u *Usage) AddSince(then, now Usage) {
 type Minute struct {
 	Row
 	// One part of a run doesn't know these, and leaves them zero.
-	NodeCPUPerCall float64 `json:"node_cpu_us_per_call"`
-	FramesPerCall  float64 `json:"frames_per_call"`
-	Stolen         float64 `json:"machine_stolen"`
+	NodeCPUPerCall      float64 `json:"node_cpu_us_per_call"`
+	FramesPerCall       float64 `json:"frames_per_call"`
+	Stolen              float64 `json:"machine_stolen"`
+	GeneratorCPUPerCall float64 `json:"generator_cpu_us_per_call"`
 }
 
 func (t *Tally) minutes() (all []Minute) {
@@ -39,6 +42,7 @@ func (t *Tally) minutes() (all []Minute) {
 		if len(all) < len(t.Minutes) && t.Run.Part == 0 && m.Calls > 0 {
 			used, calls := t.Minutes[len(all)], float64(m.Calls)
 			m.NodeCPUPerCall, m.FramesPerCall, m.Stolen = used.CPUSeconds*1e6/calls, float64(used.Frames)/calls, used.Stolen
+			m.GeneratorCPUPerCall = used.GeneratorCPUSeconds * 1e6 / calls
 		}
 		all = append(all, m)
 	}
@@ -46,13 +50,14 @@ func (t *Tally) minutes() (all []Minute) {
 }
 
 func minuteTable(minutes []Minute) table {
-	t := table{Title: "By minute", Head: []string{"calls", "on time", "p99 ms", "nodes' µs a call", "frames a call", "stolen"}}
+	t := table{Title: "By minute", Head: []string{"calls", "on time", "p99 ms", "nodes' µs a call", "frames a call", "stolen", "generator's µs a call"}}
 	for _, m := range minutes {
-		cpu, frames, stolen := "-", "-", "-"
+		cpu, frames, stolen, generator := "-", "-", "-", "-"
 		if m.NodeCPUPerCall > 0 {
 			cpu, frames, stolen = fmt.Sprintf("%.0f", m.NodeCPUPerCall), fmt.Sprintf("%.2f", m.FramesPerCall), fmt.Sprintf("%.1f%%", 100*m.Stolen)
+			generator = fmt.Sprintf("%.0f", m.GeneratorCPUPerCall)
 		}
-		t.add(m.Name, m.Calls, percent(m.OnTime), m.AtPlayer.P99, cpu, frames, stolen)
+		t.add(m.Name, m.Calls, percent(m.OnTime), m.AtPlayer.P99, cpu, frames, stolen, generator)
 	}
 	return t
 }

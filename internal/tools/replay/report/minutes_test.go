@@ -16,7 +16,7 @@ func TestALongRunIsGivenMinuteByMinute(t *testing.T) {
 		}
 		tally.Add(o)
 	}
-	second := Usage{Stolen: 0.025}
+	second := Usage{Stolen: 0.025, GeneratorCPUSeconds: 0.006}
 	second.AddSince(Usage{CPUSeconds: 1, Frames: 100}, Usage{CPUSeconds: 1.02, Frames: 200})
 	second.AddSince(Usage{CPUSeconds: 7, Frames: 900}, Usage{CPUSeconds: 0.004, Frames: 50}) // it was restarted
 	tally.Minutes = []Usage{{CPUSeconds: 0.03, Frames: 180}, second}
@@ -27,7 +27,7 @@ func TestALongRunIsGivenMinuteByMinute(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, form := range []string{r.String(), strings.NewReplacer("<td>", " ", "</td>", " ").Replace(page.String())} {
-		for _, want := range []string{"minute 1 60 100.000% 20.0 500 3.00 0.0%", "minute 2 30 90.000% 20.0 800 5.00 2.5%"} {
+		for _, want := range []string{"minute 1 60 100.000% 20.0 500 3.00 0.0%", "minute 2 30 90.000% 20.0 800 5.00 2.5% 200"} {
 			if !strings.Contains(strings.Join(strings.Fields(form), " "), want) {
 				t.Errorf("no row %q in:\n%s", want, form)
 			}
