@@ -200,6 +200,7 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 - [Keeping the generator's timers out of the latency](replay-timing.md)
 - [Waking the generator once a beat](generator-on-a-beat.md)
 - [The district, beside the third release](cheaper-and-sooner.md)
+- [What each rule of pacing costs, and buys](what-pacing-buys.md)
 - [Phones took the file with which a fault is ordered](generator-open-files.md)
 - [A park, and how a test city serves TLS](park.md)
 - [Where the town's late calls come from](town-accounting.md)
