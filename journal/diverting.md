@@ -64,4 +64,4 @@ A machine that lost 45% of its time was 29 to 30% on time either way.
 
 ## What is left
 
-Plain HTTP callers hear no notice. A generator that shares a starved machine with its edge is still late. A starved edge keeps its seats, though it gets no new ones, and a spare is asked beside it.
+Plain HTTP callers hear no notice. A generator that shares a starved machine with its edge is still late. A starved edge keeps most of its seats, though it gets no new ones, and a spare is asked beside it. It is [now left sooner](a-slow-box.md).
