@@ -26,6 +26,8 @@ Sites went from 1,400 to 3,100. Records were 84% of the bytes.
 Only one kind of call waits: a write, over the WebSocket, that is on time through the owner, from a session that has missed eight or more of the group's writes. A client that still follows the group has announced it, which opens the site as before.
 So does a read, a group's own lone writer, and plain HTTP, to which a site is promised.
 
+Beside ef2ef1d6, in a commute of 110 s on only twelve edges, new sites took 7.8 MB in place of 14.1, and were 138 in place of 232. The district has not been run again.
+
 **What it costs.** If the entry is cut off just after such a write, that caller's next call finds no site there, and has only its standby.
 
 **Test.** `TestOneWriteInPassingOpensNoSite`.

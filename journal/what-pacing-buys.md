@@ -26,6 +26,8 @@ On `far-18-dense-2ms`, those two with fewer short cuts for reads and a waiting s
 The regionals' turns fell by a quarter, and the edges' by 7%. The two were not timed alone; we put them at 2%. **So the aim of 0.55 is missed.**
 To hurry 2 ms sooner, in place of clients ending a doze, saved only 2% more, with 0.07 late and 0.31 close.
 
+Other work of the same day, lanes among it, cost more than that. Side by side in 100 s of `steady` on `far-7-dense-2ms`, a build with all of it took 701 µs a call and ef2ef1d6 took 666, with 3.19 frames against 3.30.
+
 The profile has little else. A third is the kernel's sends, sleeps and syncs, a tenth has no symbols and is probably the guests, and no function of the node has over 1.2%. All of placement is 2%.
 
 ## The sparse city
