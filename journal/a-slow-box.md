@@ -39,10 +39,11 @@ Real processes, one run each, of 30 or 40 s, with the stalls begun before the ga
 
 | | before | after |
 | --- | --- | --- |
-| one edge, 30% in stalls of 5 to 100 ms | 97.7% | 99.94% with step 1 alone; 99.69% as it is now |
+| one edge, 30% in stalls of 5 to 100 ms | 97.7% | 99.94% with step 1 alone; 99.69 and 98.5% as it is now, on other seeds |
 | five neighbours, 30% in stalls of 1 to 20 ms | 94.6% | 97.0% |
 
 In the run of 99.69%, reads were over 99.9% on time and writes 99.4%, so we suspect the disk that all nodes shared. A sound edge also diverted for 19 s there, having lost 3.3% of its time while seeding filled the cores.
+In the run of 98.5% the host took 5.4% of all time, and the slow edge was shunned from the start. The same seed with no stalls, just after it and with 2.5% taken, was 99.76%. So **the goal of 99.8% was met in one run of three**, and needs a quiet machine to settle.
 
 ## Wrong guesses
 
