@@ -49,6 +49,7 @@ type Function struct {
 	level    Level
 	bound    time.Duration
 	deadline time.Duration
+	lifespan time.Duration
 	local    bool
 	feed     bool
 	methods  []method
@@ -93,6 +94,13 @@ func (f *Function) Bound(lag time.Duration) *Function {
 // Deadline says how soon a player should have an answer. The default is 30 ms. It guides where groups are kept, and fails no call.
 func (f *Function) Deadline(within time.Duration) *Function {
 	f.deadline = within
+	return f
+}
+
+// Lifespan has each group deleted for good, so long after its first write. A group stays for as long as it has
+// a message or a request to send, a failure that is kept, or a timer that rings once.
+func (f *Function) Lifespan(span time.Duration) *Function {
+	f.lifespan = span
 	return f
 }
 

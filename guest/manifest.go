@@ -17,6 +17,9 @@ func (f *Function) Manifest() []byte {
 	if f.deadline != 0 {
 		text += `,"deadline_ns":` + strconv.FormatInt(int64(f.deadline), 10)
 	}
+	if f.lifespan != 0 {
+		text += `,"lifespan_ns":` + strconv.FormatInt(int64(f.lifespan), 10)
+	}
 	text += `,"methods":{`
 	for i, m := range f.methods {
 		if i > 0 {

@@ -99,7 +99,7 @@ func (w *World) Advance(by time.Duration) {
 			w.fire(timers[0])
 			continue
 		}
-		if now >= next {
+		if next = min(next, w.endGroups()); now >= next {
 			w.now = end
 			return
 		}

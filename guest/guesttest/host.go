@@ -57,6 +57,9 @@ func (w *World) transact(d *deployment, r request) (result []byte, err error) {
 	w.groups[r.group], w.messages = &h.draft, append(w.messages, h.sent...)
 	if d.Methods[r.method].Write {
 		w.report(r, h.written)
+		if d.Lifespan != 0 && w.began[r.group] == 0 {
+			w.began[r.group] = w.now.UnixMilli()
+		}
 	}
 	return result, nil
 }

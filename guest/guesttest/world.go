@@ -29,6 +29,7 @@ type World struct {
 	functions map[string]*deployment
 	groups    map[string]*group // by FUNCTION/GROUP
 	deleted   map[string]bool
+	began     map[string]int64 // the life spans of groups, in Unix milliseconds
 	endpoints map[string]http.Handler
 	messages  []*chore
 	changes   map[string][]Change // by function
@@ -41,6 +42,7 @@ type deployment struct {
 	function *guest.Function
 	version  uint64
 	Feed     bool
+	Lifespan time.Duration `json:"lifespan_ns"`
 	Methods  map[string]struct {
 		Write  bool
 		Access guest.Access
@@ -58,7 +60,7 @@ type request struct {
 func New(t testing.TB, functions ...*guest.Function) *World {
 	w := &World{
 		t: t, functions: map[string]*deployment{}, groups: map[string]*group{}, deleted: map[string]bool{}, endpoints: map[string]http.Handler{},
-		now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), random: rand.New(rand.NewPCG(1, 2)), changes: map[string][]Change{},
+		now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), random: rand.New(rand.NewPCG(1, 2)), changes: map[string][]Change{}, began: map[string]int64{},
 	}
 	for _, f := range functions {
 		w.Deploy(f.Name(), f)

@@ -839,6 +839,7 @@ components:
             consistency: {$ref: "#/components/schemas/Level"}
             bound_ns: {$ref: "#/components/schemas/Count"}
             feed: {type: boolean}
+            lifespan_ns: {type: integer}
             methods:
               type: object
               additionalProperties:

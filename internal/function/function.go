@@ -49,6 +49,8 @@ type Manifest struct {
 	Feed bool `json:"feed,omitempty"`
 	// Deadline is how soon a player should have an answer. Zero means call.DefaultDeadline.
 	Deadline time.Duration `json:"deadline_ns,omitempty"`
+	// Lifespan, unless zero, is how long after its first write a group is deleted.
+	Lifespan time.Duration `json:"lifespan_ns,omitempty"`
 }
 
 // Code locates a function's code. One module may hold several functions.

@@ -132,6 +132,9 @@ func (n *Node) DeployVersion(next function.Deployment, done func(function.Deploy
 	if err == nil && (strings.HasPrefix(name, "$") || strings.Contains(name, "/")) {
 		err = call.Errorf(call.BadRequest, "a function's name can't begin with $ or hold a slash: %q", name)
 	}
+	if err == nil && next.Manifest.Lifespan != 0 {
+		err = n.needsSecond("a life span")
+	}
 	if err != nil {
 		done(function.Deployment{}, err)
 		return

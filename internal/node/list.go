@@ -10,6 +10,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node/directory"
+	"tagalong/internal/node/minted"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
@@ -94,7 +95,12 @@ func (n *Node) readPage(method, function string, except call.Level, at cursor, d
 
 // Remains implements service.Node.
 func (n *Node) Remains(group call.Group, done func([]byte, *call.Error)) {
-	n.anyLane().Router.Remains(state.GroupOf(group), done)
+	n.anyLane().Router.Remains(state.GroupOf(group), func(archive []byte, err *call.Error) {
+		if birth, shaped := minted.Parse(state.GroupOf(group)); shaped && err != nil && err.Code == call.RequestExpired {
+			archive, err = (&state.Archive{Level: birth.Level}).Bytes(), nil
+		}
+		done(archive, err)
+	})
 }
 
 // joinPages keeps the names before the first that any shard has left unread, so one name says where they all go on.

@@ -153,7 +153,7 @@ func (n *Node) enter(groups []state.Group, done func(*call.Error)) {
 	})
 	for _, group := range batch {
 		birth, _ := minted.Parse(group)
-		request := &directory.Request{Group: group, Entry: *birth.Entry(group)}
+		request := &directory.Request{Group: group, Entry: *directory.MintedEntry(group, birth)}
 		n.consult(directory.Birth, request, queryTimeout*3/4, func(_ *directory.Entry, err *call.Error) { each(err) })
 	}
 }

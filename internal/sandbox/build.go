@@ -136,6 +136,7 @@ func parseManifests(text []byte) (functions map[string]function.Manifest, err er
 
 func checkManifest(m function.Manifest) error {
 	const minBound, maxBound = 100 * time.Millisecond, time.Hour
+	const maxLifespan = 3650 * 24 * time.Hour
 	switch {
 	case m.Level < call.Strict:
 		return errors.New("it declares no consistency")
@@ -143,6 +144,8 @@ func checkManifest(m function.Manifest) error {
 		return fmt.Errorf("its bound must be from %v to %v", minBound, maxBound)
 	case m.Deadline != 0 && (m.Deadline < call.MinDeadline || m.Deadline > call.MaxDeadline):
 		return fmt.Errorf("its deadline must be from %v to %v", call.MinDeadline, call.MaxDeadline)
+	case m.Lifespan != 0 && (m.Lifespan < time.Second || m.Lifespan > maxLifespan):
+		return errors.New("its life span must be from a second to 3,650 days")
 	case len(m.Methods) == 0:
 		return errors.New("it has no methods")
 	}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/node/minted"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 )
@@ -18,8 +20,9 @@ const (
 )
 
 type era struct {
-	Floor uint64 // the era before this
-	Began int64  // Unix seconds. A wrong clock only makes some births slower
+	Floor uint64         // the era before this
+	Began int64          // Unix seconds. A wrong clock only makes some births slower
+	Spent minted.Horizon `json:",omitzero"`
 }
 
 func (k *Catalog) eraNumber() uint64 { return k.versions[settingNames+eraSetting] }
@@ -46,7 +49,30 @@ func (k *Catalog) EraIsOver() bool {
 
 // BeginEra ends the one that this copy knows, unless another node has.
 func (k *Catalog) BeginEra(done func(*call.Error)) {
-	k.SwapSetting(eraSetting, k.settings[eraSetting], toJSON(era{k.eraNumber(), k.Health.Time().Unix()}), done)
+	last, next := k.settings[eraSetting], era{k.eraNumber(), k.Health.Time().Unix(), k.era.Spent}
+	if !k.hasHadLifespans() {
+		k.SwapSetting(eraSetting, last, toJSON(next), done)
+		return
+	}
+	// A name is spent only once the root has dropped its birthplace, and so the directory has heard of its group.
+	spent := minted.Horizon{Time: next.Began, Catalog: k.era.Floor}
+	k.findBirthplaces(birthplaceRequest{Birthplace: Birthplace{Era: spent.Catalog}}, func(left []Birthplace, err *call.Error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		for _, place := range left {
+			spent.Catalog = min(spent.Catalog, place.Era)
+		}
+		next.Spent = next.Spent.Join(spent)
+		k.SwapSetting(eraSetting, last, toJSON(next), done)
+	})
+}
+
+func (k *Catalog) hasHadLifespans() bool {
+	return slices.ContainsFunc(k.Functions(), func(f function.Deployment) bool {
+		return slices.ContainsFunc(k.Versions(f.Name), func(d function.Deployment) bool { return d.Manifest.Lifespan != 0 })
+	})
 }
 
 // minting is a birthplace of this node's, for one function.

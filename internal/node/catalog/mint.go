@@ -59,6 +59,9 @@ func (k *Catalog) lacksMintKey() *call.Error {
 // Mint gives a name whose group will be born on the seats, at its function's level. The copy must have the key and the function.
 func (k *Catalog) Mint(function, prefix string, seats []state.SeatID) state.Group {
 	b := minted.Birth{Nonce: k.Rand.Uint64(), Level: k.Current(function).Manifest.Level, Seats: seats, Catalog: k.Links.CatalogVersion, At: k.Health.Time().Unix()}
+	if span := k.Current(function).Manifest.Lifespan; span != 0 {
+		b.Ends = k.Health.Time().Add(span).Unix() + 1
+	}
 	return b.Name(k.settings[mintKeySetting], function, prefix)
 }
 
@@ -78,7 +81,7 @@ func (k *Catalog) FirstEntry(group state.Group) (first *directory.Entry, at int6
 	if k.lapsed(group.Public().Function, b) {
 		return nil, 0, call.Errorf(call.NoQuorum, "%q can't be born where it was minted for, and too few of those nodes have said that it is unused", group)
 	}
-	return b.Entry(group), b.At, nil
+	return directory.MintedEntry(group, b), b.At, nil
 }
 
 // lapsed reports whether a name's group must not be born on its first seats, or at its level.
@@ -137,12 +140,36 @@ func (k *Catalog) stays(seat state.SeatID) bool {
 	return !k.Guard.Retired(seat.Node, seat.Incarnation) && (m == nil || m.Standing == member.Active || mutant.On("minted name is born on drained nodes"))
 }
 
-// MintedBeforeThisRun reports whether a name may have been minted before the node last started on a disk with a past.
+// MintedBeforeThisRun reports whether a name may have been minted before the node last started on a disk with a past, or is Spent.
 // If not, the node has forgotten nothing of the group, whatever its disk is.
 func (k *Catalog) MintedBeforeThisRun(group state.Group) bool {
+	if k.Spent(group) && !mutant.On("a spent name's seats begin again") {
+		return true
+	}
 	if k.Fresh {
 		return false
 	}
 	b, shaped := minted.Parse(group)
 	return shaped && (!k.restartKnown || b.Catalog < k.restartVersion)
+}
+
+// MintedHere implements directory.Names.
+func (k *Catalog) MintedHere(group state.Group) (bool, *call.Error) {
+	return k.Mints() && minted.Signed(k.settings[mintKeySetting], group), k.lacksMintKey()
+}
+
+// Horizon covers the spent names. It only rises.
+func (k *Catalog) Horizon() minted.Horizon { return k.era.Spent }
+
+// Spent reports whether a name's group may have ended, and left nothing behind.
+func (k *Catalog) Spent(group state.Group) bool {
+	return k.era.Spent.Covers(group) && minted.Signed(k.settings[mintKeySetting], group)
+}
+
+// Forgettable implements directory.Names. A backup or a restore needs the message counts of deleted groups.
+func (k *Catalog) Forgettable() minted.Horizon {
+	if k.KeepsCounts() {
+		return minted.Horizon{}
+	}
+	return k.era.Spent
 }

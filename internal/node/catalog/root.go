@@ -96,7 +96,7 @@ func (k *Catalog) runRoot(r root, inv *function.Invocation) function.Outcome {
 	case settingMethod:
 		return with(inv, r.set)
 	}
-	return directory.Admit(r.admit).Run(inv)
+	return directory.Rules{Admit: r.admit}.Run(inv)
 }
 
 func with[T any](inv *function.Invocation, method func(T) function.Outcome) function.Outcome {

@@ -6,6 +6,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/member"
+	"tagalong/internal/node/minted"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/outbound"
@@ -37,6 +38,8 @@ type contents interface {
 	KeepsCounts() bool
 	MayBearUnlisted(state.Group) bool
 	MintedBeforeThisRun(state.Group) bool
+	Horizon() minted.Horizon
+	Spent(state.Group) bool
 }
 
 // A View is a lane's access to the Catalog. What would change that is done outside the lane, and so are the callbacks.

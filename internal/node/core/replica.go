@@ -252,6 +252,7 @@ func (r *Replica) drop(config state.Config) {
 	r.dropped = true
 	r.redeem()
 	delete(t.enlisted, r.Group)
+	delete(t.vetted, r.Group)
 	delete(t.surveys.of, r.Group)
 	r.shedFloors()
 	r.setWake(0)

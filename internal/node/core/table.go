@@ -97,6 +97,7 @@ type Table struct {
 	hedges             hedges
 	surveys            surveys
 	checks             checks
+	clearing           clearing
 	prefetches         prefetches
 	flights            flights
 	pledges            notes[inFlight, *inFlight]

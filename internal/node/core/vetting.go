@@ -35,7 +35,7 @@ func (r *Replica) mayJoin(config *state.Config) bool {
 }
 
 func (r *Replica) needsVetting(shown *state.Config) bool {
-	return !r.table.Fresh && (r.mayBeReborn() || r.lacksWitness(shown) || r.table.surveyHasGap(r.Group))
+	return r.mayBeReborn() || !r.table.Fresh && (r.lacksWitness(shown) || r.table.surveyHasGap(r.Group))
 }
 
 func (r *Replica) mayBeReborn() bool {

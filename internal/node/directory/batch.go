@@ -34,14 +34,14 @@ type Results [][]byte
 // Code implements wire.Value.
 func (r *Results) Code(c *wire.Coder) { wire.Each(c, (*[][]byte)(r), wire.Bytes) }
 
-func (admit Admit) runBatch(inv *function.Invocation) (outcome function.Outcome) {
+func (r Rules) runBatch(inv *function.Invocation) (outcome function.Outcome) {
 	var steps Steps
 	if err := wire.Decode(inv.Argument, &steps); err != nil {
 		return function.Outcome{Err: call.Errorf(call.BadRequest, "directory batch: %v", err)}
 	}
 	results, keys := make(Results, len(steps)), overlay{inv.State, make(map[string][]byte, len(steps))}
 	for i := range steps {
-		step := admit.run(keys, steps[i].Method, &steps[i].Request)
+		step := r.run(keys, steps[i].Method, &steps[i].Request, inv.Now)
 		if step.Err != nil {
 			return step
 		}

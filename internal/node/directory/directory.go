@@ -6,12 +6,14 @@ package directory
 import (
 	"math"
 	"strconv"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/member"
+	"tagalong/internal/node/minted"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 	"tagalong/internal/wire"
@@ -63,6 +65,11 @@ func EntryOf(h *state.Header) Entry {
 		return Entry{h.Born, h.Level, state.Config{Number: math.MaxUint64}}
 	}
 	return Entry{h.Born, h.Level, h.Config}
+}
+
+// MintedEntry gives the first entry for the group of a minted name.
+func MintedEntry(group state.Group, b *minted.Birth) *Entry {
+	return &Entry{Born: state.MintedBorn(group, b.Nonce), Level: b.Level, Config: state.Config{Number: 1, Seats: b.Seats}}
 }
 
 // Deleted reports whether the group has ended.
@@ -129,22 +136,29 @@ const (
 	pageSize    = 256 // of one shard; a list reads 64 at once
 )
 
-// Admit reports whether a group may be born just now, and may correct its level.
-type Admit func(birth *Request) bool
+// Rules is what the directory asks of its node.
+type Rules struct {
+	// Admit reports whether a group may be born just now, and may correct its level.
+	Admit func(birth *Request) bool
+	Names Names // nil in the root
+}
 
 // Run runs a method. All of them can be repeated.
-func (admit Admit) Run(inv *function.Invocation) function.Outcome {
+func (r Rules) Run(inv *function.Invocation) function.Outcome {
 	if inv.Method == Batch {
-		return admit.runBatch(inv)
+		return r.runBatch(inv)
+	}
+	if inv.Method == forgetMethod && r.Names != nil {
+		return r.forget(inv.State, inv.Now)
 	}
 	var req Request
 	if err := wire.Decode(inv.Argument, &req); err != nil {
 		return function.Outcome{Err: call.Errorf(call.BadRequest, "directory request: %v", err)}
 	}
-	return admit.run(inv.State, inv.Method, &req)
+	return r.run(inv.State, inv.Method, &req, inv.Now)
 }
 
-func (admit Admit) run(keys function.State, method string, req *Request) function.Outcome {
+func (r Rules) run(keys function.State, method string, req *Request, now time.Time) function.Outcome {
 	key := entryKeys + string(req.Group)
 	switch method {
 	case List:
@@ -157,10 +171,15 @@ func (admit Admit) run(keys function.State, method string, req *Request) functio
 	if exists && wire.Decode(stored, &entry) != nil {
 		return function.Outcome{Err: call.Errorf(call.FunctionError, "the directory's entry for %q is damaged", req.Group)}
 	}
+	if !exists {
+		if outcome, answered := r.answerIfForgotten(keys, method, req); answered {
+			return outcome
+		}
+	}
 	if method == Remains && exists {
 		return remains(keys, req.Group, &entry)
 	}
-	if method == Birth && !exists && !admit(req) {
+	if method == Birth && !exists && !r.Admit(req) {
 		return function.Outcome{}
 	}
 	if method == Publish && exists && entry.Born != req.Entry.Born { // another group has the name
@@ -172,6 +191,9 @@ func (admit Admit) run(keys function.State, method string, req *Request) functio
 		effects := []function.Effect{{Op: function.Put, Key: key, Value: value}}
 		if len(req.Remains) > 0 {
 			effects = append(effects, function.Effect{Op: function.Put, Key: remainsKeys + string(req.Group), Value: req.Remains})
+		}
+		if req.Entry.Deleted() {
+			effects = append(effects, planToForget(keys, req.Group, now)...)
 		}
 		return function.Outcome{Result: value, Effects: effects}
 	}

@@ -57,12 +57,16 @@ func (s *Server) delete(g *group, c *route.Call) {
 	if !s.closedFor(g, c) {
 		return
 	}
+	s.markDeleted(g)
+	c.Tainted = true
+	s.publish(g, func(ok bool) { s.settle(g, c, ok, route.Ended(c.Group)) })
+}
+
+func (s *Server) markDeleted(g *group) {
 	d := g.Draft()
 	d.Header.Deleted, d.Header.Wake, d.Cause.Method = true, 0, state.DeleteMethod
 	s.write(g, d, nil)
 	s.Moves.TellSites(g.Replica, parts.RouteOf(g.Replica))
-	c.Tainted = true
-	s.publish(g, func(ok bool) { s.settle(g, c, ok, route.Ended(c.Group)) })
 }
 
 func (s *Server) holdLetters(g *group, c *route.Call, hold *route.Holding) {

@@ -184,6 +184,7 @@ func (s *Server) runDue(g *group) {
 	if g.Owns() && !g.running {
 		s.outbox.Tidy(&g.outbox)
 	}
+	s.endIfDue(g)
 }
 
 func (s *Server) approach(g *group, c *route.Call) {

@@ -11,6 +11,7 @@ import (
 //
 // Done is told whether the write has committed. With none, the write is lazy unless watchers wait for it.
 func (s *Server) write(g *group, d *state.Draft, done func(ok bool)) {
+	s.planEnd(g, d)
 	s.feeder.Record(g.Replica, d)
 	changes := d.Changes()
 	large, posts := largeBytes(state.Size(changes)), state.Posts(changes)

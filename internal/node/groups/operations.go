@@ -25,6 +25,7 @@ func init() {
 		route.Inspect:   (*Server).inspect,
 		route.Move:      withBody((*Server).move),
 		route.Delete:    (*Server).delete,
+		route.End:       (*Server).end,
 		route.Export:    withBody((*Server).export),
 		route.Import:    (*Server).importArchive,
 		route.Patch:     withBody((*Server).patch),

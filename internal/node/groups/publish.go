@@ -10,7 +10,7 @@ import (
 
 // publish tells the directory of a committed config, and then releases the seats that it leaves out. Done may be nil.
 func (s *Server) publish(g *group, done func(ok bool)) {
-	header := g.Header
+	header, awaited := g.Header, done != nil
 	if done == nil {
 		news := header.Deleted || !header.Settled() && !header.Config.Joint()
 		if !news || g.publishing || s.publications >= s.Throttled(maxPublications) {
@@ -34,7 +34,7 @@ func (s *Server) publish(g *group, done func(ok bool)) {
 			return
 		}
 		consult := s.Router.ConsultLazily
-		if header.Deleted { // which an operator waits for
+		if header.Deleted && awaited { // by an operator
 			consult = s.Router.Consult
 		}
 		consult(directory.Publish, &directory.Request{Group: g.Group, Entry: entry, Remains: remains}, 0, func(stored *directory.Entry, _ *call.Error) {

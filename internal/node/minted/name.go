@@ -11,7 +11,6 @@ import (
 	"strings"
 
 	"tagalong/internal/call"
-	"tagalong/internal/node/directory"
 	"tagalong/internal/node/state"
 	"tagalong/internal/wire"
 )
@@ -35,6 +34,7 @@ type Birth struct {
 	Seats   []state.SeatID // the first leads
 	Catalog uint64         // the version that the minting node had
 	At      int64          // Unix seconds; only a hint of where to look first
+	Ends    int64          // the same, plus its function's life span if that has one. Unless it is zero, the name may be refused from then on
 }
 
 // Code implements wire.Value.
@@ -46,6 +46,9 @@ func (b *Birth) Code(c *wire.Coder) {
 	wire.Uint(c, &b.Catalog)
 	wire.Int(c, &b.At)
 	wire.Slice(c, &b.Seats)
+	if wire.More(c, b.Ends != 0) {
+		wire.Int(c, &b.Ends)
+	}
 	c.Require(func() bool { return version == format && len(b.Seats) > 0 })
 }
 
@@ -76,9 +79,4 @@ func sign(key []byte, unsigned state.Group) string {
 	mac := hmac.New(sha256.New, key)
 	mac.Write([]byte(unsigned))
 	return alphabet.EncodeToString(mac.Sum(nil)[:signatureBytes])
-}
-
-// Entry gives the directory's first entry for the group of that name.
-func (b *Birth) Entry(group state.Group) *directory.Entry {
-	return &directory.Entry{Born: state.MintedBorn(group, b.Nonce), Level: b.Level, Config: state.Config{Number: 1, Seats: b.Seats}}
 }

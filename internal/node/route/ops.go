@@ -32,6 +32,7 @@ const (
 	DeliverBatch Op = 17 // some Letters
 	Request      Op = 18 // an Errand, for the node of a shard's owner
 	Patch        Op = 20 // a state.Patch
+	End          Op = 21 // nothing: delete the group if its life is over
 )
 
 // ForOperators reports whether only an operator may ask for the op.

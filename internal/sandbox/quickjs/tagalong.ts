@@ -63,6 +63,8 @@ export interface Definition {
   localWrites?: boolean;
   /** Has the platform report every committed write, for `tagalong changes` and other readers. */
   feed?: boolean;
+  /** Has each group deleted for good, so long after its first write. Unsent messages, kept failures and timers that ring once put that off. */
+  lifespanMs?: number;
   methods: Record<string, Method>;
   /** Runs on a group before its first call under another version of the function. */
   migrate?(call: Call, versions: { from: number; to: number }): void;
@@ -84,9 +86,10 @@ export function write<Argument>(players: Access, handle: (call: Call, argument: 
 /** Declares a function. */
 export function define(name: string, definition: Definition): void {
   if (functions.has(name)) throw new Error(`function ${name} is defined twice`);
-  const settings = ["consistency", "boundMs", "deadlineMs", "localWrites", "feed", "methods", "migrate"];
+  const settings = ["consistency", "boundMs", "deadlineMs", "localWrites", "feed", "lifespanMs", "methods", "migrate"];
   const stray = Object.keys(definition).find((key) => !settings.includes(key));
   if (stray) throw new Error(`function ${name} has the unknown setting ${stray}: use ${settings.join(", ")}`);
+  if (definition.lifespanMs !== undefined && !Number.isFinite(definition.lifespanMs)) throw new Error(`${name}'s lifespanMs must be a number`);
   if ("migrate" in definition && typeof definition.migrate !== "function") throw new Error(`${name}'s migrate must be a function`);
   const methods = new Map(Object.entries(definition.methods));
   if (definition.migrate) methods.set("$migrate", write("none", definition.migrate));
@@ -434,6 +437,7 @@ platform.__tagalong_manifest = () => {
       deadline_ns: Math.round((definition.deadlineMs ?? 0) * 1e6),
       local_writes: definition.localWrites,
       feed: definition.feed,
+      lifespan_ns: Math.round((definition.lifespanMs ?? 0) * 1e6),
       methods: Object.fromEntries([...methods].map(declare)),
     },
   ]);

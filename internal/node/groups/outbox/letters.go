@@ -217,6 +217,9 @@ func (o *Outbox) askRemains(p *posting, bounce state.Bounce) {
 			took = remains.Took(p.from, p.batch)
 		}
 		switch {
+		case err != nil && err.Code == call.RequestExpired: // so it must not come back
+			bounce.Cause = "it may have run: " + err.Detail
+			p.bounce(bounce)
 		case err != nil && err.Code != call.NotFound:
 			p.finish(nil)
 		case took > 0 && !mutant.On("a deleted receiver forgets what it took"):

@@ -10,7 +10,7 @@ import (
 	"tagalong/guest/typed"
 )
 
-var _ = guest.Define("trade", guest.Strict).
+var _ = guest.Define("trade", guest.Strict).Lifespan(time.Hour).
 	Write("offer", guest.AnyPlayer, typed.Handler(offer)).
 	Write("accept", guest.AnyPlayer, typed.Handler(accept)).
 	Write("staked", guest.NoPlayers, typed.Handler(staked)).
@@ -66,7 +66,6 @@ func accept(c *guest.Call, _ typed.None) (Trade, error) {
 	if t.State != "offered" || !speaksFor(c, t.Want.Player) {
 		return t, errors.New("there is no such offer")
 	}
-	c.CancelTimer("lapse")
 	tell(c, t.Give.Player, "escrow", t.Give)
 	return enter(c, t, "collecting")
 }
@@ -89,7 +88,13 @@ func staked(c *guest.Call, verdict Verdict) (Trade, error) {
 
 func lapse(c *guest.Call, _ typed.None) (Trade, error) {
 	t, _ := typed.Get[Trade](c, "trade")
-	return enter(c, t, "lapsed")
+	switch t.State {
+	case "offered":
+		return enter(c, t, "lapsed")
+	case "collecting", "paying": // a stake is on its way, and a timer keeps the trade from ending
+		c.After("lapse", 5*time.Minute, "lapse", nil)
+	}
+	return t, nil
 }
 
 func main() {}

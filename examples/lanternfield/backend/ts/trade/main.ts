@@ -26,6 +26,7 @@ const whole = ({ n }: Stake) => Number.isInteger(n) && n >= 1;
 
 define("trade", {
   consistency: "strict",
+  lifespanMs: 3_600_000,
   methods: {
     offer: write("any", (call, trade: Trade) => {
       if (call.get("trade") || !speaksFor(call, trade.give.player) || !whole(trade.give) || !whole(trade.want)) {
@@ -37,7 +38,6 @@ define("trade", {
     accept: write("any", (call) => {
       const trade = load(call);
       if (trade.state !== "offered" || !speaksFor(call, trade.want.player)) throw new Refusal("there is no such offer");
-      call.cancelTimer("lapse");
       tell(call, trade.give.player, "escrow", trade.give);
       return enter(call, trade, "collecting");
     }),
@@ -53,7 +53,12 @@ define("trade", {
       }
       return enter(call, trade, ok ? "done" : "refused");
     }),
-    lapse: write("none", (call) => enter(call, load(call), "lapsed")),
+    lapse: write("none", (call) => {
+      const trade = load(call);
+      // While a stake is on its way, a timer keeps the trade from ending.
+      if (trade.state === "collecting" || trade.state === "paying") call.after("lapse", 300_000, "lapse");
+      return trade.state === "offered" ? enter(call, trade, "lapsed") : trade;
+    }),
     get: read("any", load),
   },
 });

@@ -1,0 +1,224 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/node"
+	"tagalong/internal/node/keyspace"
+	"tagalong/internal/wire"
+)
+
+var mortalSeeds = flag.Uint64("sim.mortal", 12, "how many seeds end groups under faults")
+
+// deployBrief deploys one of the simulator's functions under the name "brief".
+func (s *stage) deployBrief(export string, level call.Level, span time.Duration) {
+	manifest := functions[export].manifest()
+	manifest.Level, manifest.Lifespan, manifest.Feed, manifest.LocalWrites = level, span, s.fed, true
+	s.demand("deploy", func(at *node.Node, done func(*call.Error)) {
+		at.Deploy("brief", function.Code{Module: "brief" + span.String(), Export: export}, manifest, func(_ function.Deployment, err *call.Error) { done(err) })
+	})
+	s.pass(time.Second)
+}
+
+func (s *stage) mintBrief(at *machine) call.Group { return named("brief", s.mint(at, "brief")) }
+
+func firstAdd(g call.Group) call.Request { return invoking(g, "add", `{"key":"n","n":1}`, "first") }
+
+func (s *stage) seated(g call.Group) bool {
+	return slices.ContainsFunc(s.machines, func(m *machine) bool { return m.disk.seatOf(g) != nil })
+}
+
+func (s *stage) mustEnd(g call.Group) {
+	s.await(2*repairWithin, func() string {
+		if s.seated(g) {
+			return fmt.Sprint(g, " keeps a seat")
+		}
+		return ""
+	})
+	s.mustRefuse(firstAdd(g))
+}
+
+func (s *stage) mustRefuse(req call.Request) {
+	for _, m := range s.machines {
+		s.await(progressWithin, func() string {
+			switch reply := s.callAt(m, req); {
+			case reply.Err == nil && reply.Saved != call.SavedLocal:
+				s.failf("%s of %s, which has ended, gives %s at %s", req.Method, req.Group, reply.Result, m.Name)
+			case reply.Err == nil || reply.Err.Code != call.NotFound:
+				return fmt.Sprintf("%s, which has ended, gives %v at %s", req.Group, reply.Err, m.Name)
+			}
+			return ""
+		})
+	}
+}
+
+// traceOfName looks for a group's name in all that the disks hold, but for the last claims about each peer, which later ones replace.
+func (s *stage) traceOfName(g call.Group) (found string) {
+	for _, m := range s.machines {
+		m.disk.keys.Scan(func(key string, value []byte) bool {
+			if keyspace.Space(key[0]) != keyspace.Claims && strings.Contains(key+string(value), g.Name) {
+				found = fmt.Sprintf("%s still has %s, at %q", m.Name, g, key)
+			}
+			return found == ""
+		})
+	}
+	return found
+}
+
+// outlive lets eras pass until nothing is left of some groups.
+func (s *stage) outlive(groups ...call.Group) {
+	const eras = 8
+	for era := 0; len(groups) > 0; era++ {
+		if era == eras {
+			s.failf("%s", s.traceOfName(groups[0]))
+		}
+		s.sleep(61 * time.Minute)
+		s.pass(10 * time.Second)
+		groups = slices.DeleteFunc(slices.Clone(groups), func(g call.Group) bool { return s.traceOfName(g) == "" })
+	}
+}
+
+var _ = tell(
+	story{"a request is repeated after its group has left nothing behind", strict, func(s *stage) {
+		s.deployBrief("kv", pick(s.rand, call.Strict, call.Bounded, call.Causal), 3*time.Second)
+		g := s.mintBrief(s.owner)
+		s.expect(s.owner.Name, firstAdd(g), `{"count":1}`)
+		s.demand("move", func(at *node.Node, done func(*call.Error)) { at.Move(g, s.c.Name, done) })
+		s.mustEnd(g)
+		s.outlive(g)
+		s.mustRefuse(firstAdd(g))
+		s.restart(s.owner) // which checks its census
+		s.outlive(g)
+	}, []string{"a forgotten name is born again"}},
+
+	story{"a birth's messages come after its group has left nothing behind", strict, func(s *stage) {
+		s.deployBrief("kv", call.Strict, 3*time.Second)
+		g := s.mintBrief(s.owner)
+		s.jump(20 * time.Minute) // so the birth has the directory's word
+		entry := s.byName["r1"]
+		var late []func()
+		for _, m := range []*machine{s.owner, s.a, s.c, s.d} {
+			late = append(late, s.hold(entry, m, wire.Call))
+		}
+		s.send(entry, firstAdd(g), func(call.Reply) {})
+		s.pass(time.Second)
+		s.expect(s.owner.Name, firstAdd(g), `{"count":1}`)
+		for hours := time.Duration(1); hours < 8 && s.traceOfName(g) != ""; hours++ {
+			s.pass(10 * time.Second)
+			s.jump(hours * 90 * time.Minute)
+		}
+		for _, deliver := range late {
+			deliver()
+		}
+		if s.within(5*time.Second, func() bool {
+			return slices.ContainsFunc(s.machines, func(m *machine) bool { seat := m.disk.seatOf(g); return seat != nil && seat.Header.Version > 0 })
+		}) {
+			s.failf("a request has run again")
+		}
+		s.mustEnd(g)
+	}, []string{"a spent name's seats begin again"}},
+
+	story{"a life span is over before a timer and a message", posting, func(s *stage) {
+		s.deployBrief("post", call.Strict, time.Second)
+		timed, sending := s.mintBrief(s.owner), named("brief", "chosen")
+		s.expect(s.owner.Name, invoking(timed, "arm", `{"key":"t","n":1,"lat":8000}`, ""), `{}`)
+		s.expect(s.owner.Name, invoking(timed, "beat", `{"lat":500}`, ""), `{}`)
+		s.expect(s.owner.Name, invoking(sending, "send", `{"key":"g","player":"later"}`, ""), `{}`)
+		if s.pass(6 * time.Second); !s.seated(timed) || !s.seated(sending) {
+			s.failf("a group has ended with work left")
+		}
+		s.demand("deploy", func(at *node.Node, done func(*call.Error)) {
+			at.Deploy("later", function.Code{Module: "release0", Export: "post"}, functions["post"].manifest(), func(_ function.Deployment, err *call.Error) { done(err) })
+		})
+		s.mustEnd(timed)
+		s.mustEnd(sending)
+		if got := s.callAt(s.a, invoking(named("later", "g"), "audit", `{}`, "")); !strings.Contains(string(got.Result), `"got/brief/chosen":1`) {
+			s.failf("the receiver has %s, %v", got.Result, got.Err)
+		}
+	}, []string{"a group ends with work left"}},
+
+	story{"deploys lengthen a life span, and take it away", strict, func(s *stage) {
+		s.deployBrief("kv", call.Strict, 5*time.Second)
+		first, second := named("brief", "first"), s.mintBrief(s.owner)
+		s.expect(s.a.Name, firstAdd(first), `{"count":1}`)
+		s.deployBrief("kv", call.Strict, 15*time.Second)
+		s.pass(8 * time.Second)
+		s.expect(s.a.Name, firstAdd(first), `{"count":1}`)
+		s.expect(s.a.Name, firstAdd(second), `{"count":1}`)
+		s.mustEnd(first)
+		s.deployBrief("kv", call.Strict, 0)
+		for range 5 {
+			s.sleep(61 * time.Minute)
+			s.pass(10 * time.Second)
+		}
+		s.expect(s.c.Name, invoking(second, "add", `{"key":"n","n":1}`, "second"), `{"count":2}`)
+	}, nil},
+)
+
+func TestGroupsEndUnderFaultsAndLeaveNothing(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= *mortalSeeds; seed++ {
+		rng := rand.New(rand.NewPCG(seed, 2))
+		p := drawPlan(rng)
+		p.lanes, p.wrongClocks, p.maxSteps = lanesOf(seed), false, 2e7
+		p.faults = append(slices.DeleteFunc(p.faults, func(name string) bool {
+			return slices.Contains([]string{"upgrade", "step clock", "long night", "remove"}, name)
+		}), "crash")
+		s := &stage{world: newWorld(p, rng, traceOf(seed))}
+		if failure := s.try(s.endGroupsUnderFaults); failure != "" {
+			t.Errorf("seed %d: %s", seed, failure)
+		}
+	}
+}
+
+// Each group gets one request, over and over.
+func (s *stage) endGroupsUnderFaults() {
+	s.found()
+	s.addGroup("kv", call.Strict)
+	span := between(s.rand, time.Second, 4*time.Second)
+	s.deployBrief("kv", pick(s.rand, call.Strict, call.Strict, call.Bounded, call.Causal), span)
+	var groups []call.Group
+	for range 12 {
+		groups = append(groups, s.mintBrief(pick(s.rand, s.machines...)))
+	}
+	s.nemesis.begin(s.world)
+	for _, g := range groups {
+		began, ended := s.now+s.upTo(s.length), false
+		for range 12 {
+			s.after(began-s.now+s.upTo(3*span), func() {
+				entry, late := pick(s.rand, s.machines...), ended
+				s.send(entry, firstAdd(g), func(reply call.Reply) {
+					gone := reply.Err != nil && strings.Contains(reply.Err.Detail, "was deleted")
+					ran := reply.Err == nil && reply.Saved != call.SavedLocal
+					if ended = ended || gone; gone && s.now < began+span-time.Second/2 || ran && (late || !strings.Contains(string(reply.Result), `"count":1`)) {
+						s.failf("%s gives %s, %v after %v of its %v", g, reply.Result, reply.Err, s.now-began, span)
+					}
+				})
+				if s.chance(0.2) {
+					s.nemesis.anywhere("move", func(at *node.Node, done func(*call.Error)) { at.Move(g, entry.Name, done) })
+				}
+			})
+		}
+	}
+	s.pass(s.length)
+	s.nemesis.heal()
+	s.pass(3*span + call.DefaultTimeout)
+	for _, g := range groups {
+		s.callAt(s.byName["r1"], firstAdd(g)) // in case none has reached it
+	}
+	for _, g := range groups {
+		s.mustEnd(g)
+	}
+	s.outlive(groups...)
+	for _, g := range groups {
+		s.mustRefuse(firstAdd(g))
+	}
+}
