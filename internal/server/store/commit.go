@@ -95,12 +95,18 @@ func (p *pouring) deleteBefore(key []byte) {
 }
 
 func (p *pouring) lookInto(g gap) {
-	p.stored.Scan(g.from, g.to, func(key, _ []byte) bool {
+	var freed uint64
+	p.stored.Scan(g.from, g.to, func(key, value []byte) bool {
+		freed += uint64(len(key) + len(value))
 		p.hidden = append(p.hidden, bytes.Clone(key))
 		return len(p.hidden) <= fewKeys
 	})
 	if len(p.hidden) > fewKeys {
 		p.hidden = nil
 		p.note(p.to.DeleteRange(g.from, g.to))
+		inTables, err := p.stored.db.EstimateDiskUsage(g.from, g.to)
+		p.note(err)
+		freed = max(freed, inTables)
 	}
+	p.stored.reclaimer.freed.Add(freed)
 }

@@ -48,6 +48,8 @@ type engine struct {
 	files   *files
 	fail    func(error)
 	logger  *slog.Logger
+
+	reclaimer reclaimer
 }
 
 // openEngine also gives the format that it found, or zero for a new store.

@@ -9,6 +9,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"time"
@@ -77,6 +78,7 @@ func Open(opts Options) (*Store, error) {
 	}
 	s.view, s.next = e.newView(newLayer().live()), newLayer()
 	s.ceilings, s.seeks, s.prefetches.places = ceilings{}, new(seeks), make(chan struct{}, prefetchers)
+	s.reclaimer.open, s.reclaimer.close = context.WithCancel(context.Background())
 	s.setPace()
 	return s, nil
 }
@@ -110,7 +112,9 @@ func (s *Store) record(op op, key, value []byte) []byte {
 		panic("store: a key must start with a byte other than zero")
 	}
 	s.unlogged = s.unlogged.add(op, key, value)
-	s.written += len(key) + len(value)
+	if s.written += len(key) + len(value); op == opDelete {
+		s.reclaimer.erased += len(key)
+	}
 	value = s.unlogged[len(s.unlogged)-len(value):]
 	s.inserts.add(s.layers[0].layer, op, key, value)
 	return value
@@ -138,21 +142,26 @@ func (s *Store) EndTurn() {
 	var quiet, full bool
 	if s.retired == nil { // one layer retires at a time
 		quiet = s.hasGoneQuiet()
-		full = quiet || newest.bytes > s.layerBytes || s.log.isFull(len(s.unlogged))
+		full = quiet || newest.bytes > s.layerBytes || s.log.isFull(len(s.unlogged)) || s.dropsHaveWaited()
 	}
 	due := s.wanted != nil || full || len(s.unlogged) >= maxUnloggedBytes
 	if s.writing || !due {
 		return
 	}
 	s.startWrite()
+	if quiet {
+		s.reclaimer.countErased()
+	}
 	if full {
-		s.retire(quiet)
+		s.retire(quiet && s.holdsMuch())
 	}
 }
 
-// hasGoneQuiet reports whether much has been written, and now little is. Retiring the layer frees memory, and shortens a restart.
+func (s *Store) holdsMuch() bool { return s.layers[0].bytes+s.unflushed >= largeLayerBytes }
+
+// hasGoneQuiet reports whether much has been written or deleted, and now little is. Retiring the layer frees memory, and shortens a restart.
 func (s *Store) hasGoneQuiet() bool {
-	if s.layers[0].bytes+s.unflushed < largeLayerBytes || time.Since(s.lookedAt) < quietAfter {
+	if !s.holdsMuch() && !s.mayFreeMuch() || time.Since(s.lookedAt) < quietAfter {
 		return false
 	}
 	if s.written < quietBytes {
@@ -210,6 +219,7 @@ func (s *Store) retire(flush bool) {
 			s.next = newLayerFor(old.keys, len(old.families))
 		}
 		s.setPace()
+		s.reclaim()
 		if tooSmall {
 			s.check(file.grow(s.limits.log))
 		}
@@ -243,6 +253,7 @@ func (s *Store) Close() error {
 	s.endRetirement(true)
 	s.prefetches.running.Wait()
 	s.files.hurried.Store(true)
+	s.reclaimer.stop()
 	for open := range s.snapshots.Range {
 		open.(*snapshot).Close()
 	}
