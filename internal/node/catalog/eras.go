@@ -61,7 +61,7 @@ func (k *Catalog) BeginEra(done func(*call.Error)) {
 			done(err)
 			return
 		}
-		for _, place := range left {
+		for _, place := range mutant.Zero("the horizon passes an unlisted group", left) {
 			spent.Catalog = min(spent.Catalog, place.Era)
 		}
 		next.Spent = next.Spent.Join(spent)

@@ -12,7 +12,10 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node"
+	"tagalong/internal/node/directory"
 	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/state"
+	"tagalong/internal/service"
 	"tagalong/internal/wire"
 )
 
@@ -73,6 +76,13 @@ func (s *stage) traceOfName(g call.Group) (found string) {
 	return found
 }
 
+func (s *stage) passEras(n int) {
+	for range n {
+		s.sleep(61 * time.Minute)
+		s.pass(10 * time.Second)
+	}
+}
+
 // outlive lets eras pass until nothing is left of some groups.
 func (s *stage) outlive(groups ...call.Group) {
 	const eras = 8
@@ -80,8 +90,7 @@ func (s *stage) outlive(groups ...call.Group) {
 		if era == eras {
 			s.failf("%s", s.traceOfName(groups[0]))
 		}
-		s.sleep(61 * time.Minute)
-		s.pass(10 * time.Second)
+		s.passEras(1)
 		groups = slices.DeleteFunc(slices.Clone(groups), func(g call.Group) bool { return s.traceOfName(g) == "" })
 	}
 }
@@ -145,6 +154,58 @@ var _ = tell(
 		}
 	}, []string{"a group ends with work left"}},
 
+	story{"a voter is out for hours beyond a life span", strict, func(s *stage) {
+		s.deployBrief("kv", call.Strict, 3*time.Second)
+		g := s.mintBrief(s.owner)
+		s.expect(s.owner.Name, firstAdd(g), `{"count":1}`)
+		s.pass(s.upTo(time.Second))
+		out := pick(s.rand, s.owner, s.a)
+		out.crash()
+		s.pass(10 * time.Second)
+		s.passEras(4)
+		out.start()
+		s.mustEnd(g)
+		s.outlive(g)
+	}, nil},
+
+	story{"the directory hears of a group only hours beyond its life span", posting, func(s *stage) {
+		s.deployBrief("post", call.Strict, time.Second)
+		byShard := map[uint32]call.Group{}
+		var ended, hidden call.Group
+		for ended.Name == "" {
+			hidden = s.mintBrief(s.owner)
+			shard := directory.ShardOf(state.GroupOf(hidden))
+			ended, byShard[shard] = byShard[shard], hidden
+		}
+		s.expect(s.owner.Name, invoking(ended, "lease", `{"key":"k"}`, ""), `{}`)
+		s.mustEnd(ended)
+		back := s.isolate(s.owner, s.a, s.c, s.d)
+		s.expect(s.owner.Name, invoking(hidden, "arm", `{"key":"t","n":1,"lat":86400000}`, ""), `{}`)
+		s.passEras(5)
+		back()
+		s.pass(10 * time.Second)
+		s.outlive(ended)
+		s.expect(s.b.Name, invoking(hidden, "audit", `{}`, ""), `{"counts":{"due/t":1}}`)
+	}, []string{"the horizon passes an unlisted group"}},
+
+	story{"a message goes to a group that has left nothing behind", posting, func(s *stage) {
+		s.deployBrief("post", call.Strict, time.Second)
+		g := s.mintBrief(s.owner)
+		s.expect(s.owner.Name, invoking(g, "lease", `{"key":"k"}`, ""), `{}`)
+		s.mustEnd(g)
+		s.outlive(g)
+		sender := named("brief", "sender")
+		s.expect(s.owner.Name, invoking(sender, "send", `{"key":"`+g.Name+`","player":"brief"}`, ""), `{}`)
+		if s.pass(5 * time.Second); s.traceOfName(named("", "it may have run")) == "" || !s.seated(sender) {
+			s.failf("the message isn't kept as one that may have run")
+		}
+		own := s.g
+		s.g = &group{Group: sender}
+		s.review(service.Review{Action: service.DiscardFailed, IDs: s.awaitFailed(1)})
+		s.g = own
+		s.mustEnd(sender)
+	}, nil},
+
 	story{"deploys lengthen a life span, and take it away", strict, func(s *stage) {
 		s.deployBrief("kv", call.Strict, 5*time.Second)
 		first, second := named("brief", "first"), s.mintBrief(s.owner)
@@ -155,10 +216,7 @@ var _ = tell(
 		s.expect(s.a.Name, firstAdd(second), `{"count":1}`)
 		s.mustEnd(first)
 		s.deployBrief("kv", call.Strict, 0)
-		for range 5 {
-			s.sleep(61 * time.Minute)
-			s.pass(10 * time.Second)
-		}
+		s.passEras(5)
 		s.expect(s.c.Name, invoking(second, "add", `{"key":"n","n":1}`, "second"), `{"count":2}`)
 	}, nil},
 )
