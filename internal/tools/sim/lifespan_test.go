@@ -201,7 +201,9 @@ var _ = tell(
 		}
 		own := s.g
 		s.g = &group{Group: sender}
-		s.review(service.Review{Action: service.DiscardFailed, IDs: s.awaitFailed(1)})
+		if _, err := s.review(service.Review{Action: service.DiscardFailed, IDs: s.awaitFailed(1)}); err != nil {
+			s.failf("discard: %v", err)
+		}
 		s.g = own
 		s.mustEnd(sender)
 	}, nil},
