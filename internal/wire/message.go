@@ -17,9 +17,12 @@ type Bucket uint8
 // Lane says which of a node's lanes has the bucket.
 func (b Bucket) Lane(lanes int) int { return int(b) % lanes }
 
+// Bucketed is a message about one group.
+type Bucketed interface{ Bucket() Bucket }
+
 // BucketOf gives 0 for a message that is about no one group.
 func BucketOf(m Message) (_ Bucket, bucketed bool) {
-	if b, ok := m.(interface{ Bucket() Bucket }); ok {
+	if b, ok := m.(Bucketed); ok {
 		return b.Bucket(), true
 	}
 	return 0, false

@@ -62,11 +62,16 @@ func HandleInPlace[M any, P Message[M]](in *Inbox, f func(Sender, P)) {
 	msg := P(new(M))
 	kind := msg.Kind()
 	in.handled[kind].of = reflect.TypeFor[M]()
-	_, in.bucketed[kind] = wire.BucketOf(msg)
+	about, bucketed := any(msg).(wire.Bucketed)
+	in.bucketed[kind] = bucketed
 	in.handlers[kind] = func(from Sender, e wire.Envelope) error {
 		in.handled[kind].count++
 		err := in.coder.Decode(e.Body, msg)
-		if bucket, _ := wire.BucketOf(msg); err == nil && bucket != e.Bucket { // or a peer could give a group to the wrong lane
+		var bucket wire.Bucket
+		if bucketed {
+			bucket = about.Bucket()
+		}
+		if err == nil && bucket != e.Bucket { // or a peer could give a group to the wrong lane
 			err = wire.ErrMalformed
 		}
 		if err == nil && (!kind.Guarded() || in.Admit(from)) {
