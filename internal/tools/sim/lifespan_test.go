@@ -181,11 +181,17 @@ var _ = tell(
 		s.mustEnd(ended)
 		back := s.isolate(s.owner, s.a, s.c, s.d)
 		s.expect(s.owner.Name, invoking(hidden, "arm", `{"key":"t","n":1,"lat":86400000}`, ""), `{}`)
-		s.passEras(5)
+		for range 5 {
+			s.passEras(1)
+			s.pass(time.Minute) // in which the root gives up on the silent seats
+		}
 		back()
 		s.pass(10 * time.Second)
 		s.outlive(ended)
 		s.expect(s.b.Name, invoking(hidden, "audit", `{}`, ""), `{"counts":{"due/t":1}}`)
+		if names, err := (&stage{world: s.world, g: &group{Group: hidden}}).list(s.b); !slices.Equal(names, []string{hidden.Name}) {
+			s.failf("the directory lists %v, %v, though %s lives", names, err, hidden)
+		}
 	}, []string{"the horizon passes an unlisted group"}},
 
 	story{"a message goes to a group that has left nothing behind", posting, func(s *stage) {
