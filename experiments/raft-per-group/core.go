@@ -142,7 +142,7 @@ func (c *cores) hop() bool {
 				n.mesh.Links.Flush()
 			}
 			n.mesh.EndLazyDelay()
-			n.mesh.EndTurn()
+			n.mesh.EndTurn(&n.View)
 			if busy = n.synced != nil; busy {
 				n.synced()
 				n.synced = nil

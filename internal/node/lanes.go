@@ -16,6 +16,7 @@ import (
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
+	"tagalong/internal/wire"
 )
 
 // openLanes also says where the shared parts call into the lanes, which they do between runs.
@@ -41,19 +42,31 @@ func (n *Node) openLanes(e env.Env) {
 	m.Merge(n.views...)
 }
 
+// laneAt and allLanes stir those that they give, since the caller may leave them work.
+func (n *Node) laneAt(bucket wire.Bucket) *lane.Lane {
+	l := n.lanes[bucket.Lane(len(n.lanes))]
+	l.Stir()
+	return l
+}
+
+func (n *Node) allLanes() []*lane.Lane {
+	n.mesh.StirLanes()
+	return n.lanes
+}
+
 func (n *Node) laneOf(group state.Group) *lane.Lane {
-	return n.lanes[group.Bucket().Lane(len(n.lanes))]
+	return n.laneAt(group.Bucket())
 }
 
 // laneFor is laneOf for a client's name.
 func (n *Node) laneFor(group call.Group) *lane.Lane {
-	return n.lanes[state.BucketOf(group).Lane(len(n.lanes))]
+	return n.laneAt(state.BucketOf(group))
 }
 
 // anyLane is for what all lanes would answer alike.
-func (n *Node) anyLane() *lane.Lane { return n.lanes[0] }
+func (n *Node) anyLane() *lane.Lane { return n.laneAt(0) }
 
-func (n *Node) census() state.Census { return n.anyLane().Table.Store.Total() }
+func (n *Node) census() state.Census { return n.lanes[0].Table.Store.Total() }
 
 // send gets an answer to one of the node's own calls.
 func (n *Node) send(c *route.Call, options route.Options, done func(*route.Answer)) {
@@ -67,7 +80,7 @@ func (n *Node) consult(method string, request *directory.Request, timeout time.D
 
 // gather joins what each lane lists.
 func gather[T any](n *Node, list func(*lane.Lane) []T) (all []T) {
-	for _, l := range n.lanes {
+	for _, l := range n.allLanes() {
 		all = append(all, list(l)...)
 	}
 	return all
@@ -82,26 +95,26 @@ func (n *Node) count(each func(*lane.Lane) int) (sum int) {
 }
 
 func (n *Node) onVerdict(peer member.ID, up bool) {
-	for _, l := range n.lanes {
+	for _, l := range n.allLanes() {
 		l.OnVerdict(peer, up)
 	}
 }
 
 func (n *Node) onGap(peer member.ID) {
-	for _, l := range n.lanes {
+	for _, l := range n.allLanes() {
 		l.Router.OnGap(peer)
 	}
 }
 
 func (n *Node) onSummons(summons *locate.Summons) (found bool) {
-	for _, l := range n.lanes {
+	for _, l := range n.allLanes() {
 		found = l.Groups.Moves.OnSummons(summons) || found
 	}
 	return found
 }
 
 func (n *Node) onClaims(claimant state.SeatID, claims []rollback.Claim) (written turn.Mark) {
-	for _, l := range n.lanes {
+	for _, l := range n.allLanes() {
 		if written = max(written, l.Table.OnClaims(claimant, claims)); mutant.On("only the first lane honours claims") {
 			break
 		}

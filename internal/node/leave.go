@@ -29,7 +29,7 @@ func (n *Node) Leave() (ready func() bool) {
 		{250 * ms, 250 * ms, func() { m.Health.Unready = true }, quiet},
 		{100 * ms, 400 * ms, func() {
 			n.sendClientsAway()
-			for _, l := range n.lanes {
+			for _, l := range n.allLanes() {
 				l.Copies.CloseIdleSites()
 			}
 		}, quiet},

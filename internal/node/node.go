@@ -32,6 +32,7 @@ type Node struct {
 	planner *placement.Planner
 	lanes   []*lane.Lane
 	views   []*shared.View // theirs
+	ran     []*shared.View // of those that the last run didn't pass by
 	locator *locate.Locator
 	catalog *catalog.Catalog
 	queries queries
@@ -40,7 +41,7 @@ type Node struct {
 
 	homes          homes
 	changedMembers []member.Member // since the last tick
-	calls          uint64
+	calls, runs    uint64
 	startedAt      time.Duration
 	unexcusedBytes int // of this turn's frames
 	condemned      bool
@@ -130,7 +131,7 @@ func (n *Node) onMember(was, is *member.Member) {
 }
 
 func (n *Node) tellRepairers(news func(*repair.Repairer)) {
-	for _, l := range n.lanes {
+	for _, l := range n.allLanes() {
 		news(l.Groups.Repairs)
 	}
 }

@@ -43,7 +43,7 @@ func (n *Node) SkipsGap() bool {
 }
 
 // Allowance is how long the most urgent function's calls may take here.
-func (n *Node) Allowance() time.Duration { return n.catalog.LeastAllowance() - n.anyLane().Detour }
+func (n *Node) Allowance() time.Duration { return n.catalog.LeastAllowance() - n.lanes[0].Detour }
 
 // SetPace tells the node whether its host leaves gaps, as it then takes its peers to do, and whether most of them last.
 func (n *Node) SetPace(paced, dozes bool) {

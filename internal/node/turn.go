@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"time"
 
 	"tagalong/internal/node/lane"
@@ -21,10 +20,19 @@ func (n *Node) Deliver() {
 	n.spread((*lane.Lane).Deliver, func(l *lane.Lane) int { return l.Links.Waiting() })
 }
 
+// stirred yields the lanes that don't rest.
+func (n *Node) stirred(yield func(*lane.Lane) bool) {
+	for i, l := range n.lanes {
+		if !n.mesh.Rests(i) && !yield(l) {
+			return
+		}
+	}
+}
+
 // spread runs the lanes at once, if those beside the busiest have enough of a load.
 func (n *Node) spread(step func(*lane.Lane), loadOf func(*lane.Lane) int) {
 	busy, all, most := 0, 0, 0
-	for _, l := range n.lanes {
+	for l := range n.stirred {
 		if load := loadOf(l); load > 0 {
 			busy, all, most = busy+1, all+load, max(most, load)
 		}
@@ -39,14 +47,15 @@ func (n *Node) spread(step func(*lane.Lane), loadOf func(*lane.Lane) int) {
 // run runs the lanes one after another, and merges their output.
 func (n *Node) run(step func(*lane.Lane)) {
 	n.mesh.Health.NotePause()
-	for _, l := range n.lanes {
-		if n.aroundLane == nil {
+	n.ran = n.ran[:0]
+	for l := range n.stirred {
+		if n.ran = append(n.ran, &l.View); n.aroundLane == nil {
 			step(l)
 		} else {
 			n.aroundLane(false, func() { step(l) })
 		}
 	}
-	n.mesh.Merge(n.views...)
+	n.mesh.Merge(n.ran...)
 }
 
 // fork runs them at once, and merges their output in the same order.
@@ -81,12 +90,19 @@ func (n *Node) EndTurn() (wakeAt time.Duration) {
 		n.tick(now)
 	}
 	verdictAt := n.mesh.Health.Judge()
+	for i, l := range n.lanes {
+		if n.mesh.Rests(i) && n.mesh.MayHedge(i) {
+			l.Hedge()
+		}
+	}
 	n.run((*lane.Lane).Attend)
 	n.settle()
 	n.run((*lane.Lane).EndTurn)
-	n.mesh.EndTurn()
-	if slices.ContainsFunc(n.lanes, (*lane.Lane).Unfinished) {
-		return now
+	n.mesh.EndTurn(n.views...)
+	for l := range n.stirred {
+		if l.Unfinished() {
+			return now
+		}
 	}
 	wakeAt = n.nextTick() + n.mesh.Pace // by when a paced node has probably had a turn anyway
 	for _, at := range [...]time.Duration{verdictAt, n.mesh.SyncAt(), n.mesh.Links.FlushAt()} {
@@ -111,7 +127,10 @@ func (n *Node) flush() bool {
 }
 
 func (n *Node) nextTick() time.Duration {
-	return n.mesh.Health.NextTick(n.calls + uint64(n.count(func(l *lane.Lane) int { return int(l.Invoker.Runs - l.Invoker.NativeRuns) })))
+	for l := range n.stirred {
+		n.runs += l.NewRuns()
+	}
+	return n.mesh.Health.NextTick(n.calls + n.runs)
 }
 
 func (n *Node) tick(now time.Duration) {
@@ -120,7 +139,7 @@ func (n *Node) tick(now time.Duration) {
 	n.planner.SetConditions(n.catalog.Conditions())
 	n.mesh.Health.Allowance = n.catalog.LeastAllowance()
 	detour := n.mesh.Health.Detour()
-	for _, l := range n.lanes {
+	for _, l := range n.allLanes() {
 		l.Detour = detour
 	}
 	n.feelPressure(now)

@@ -57,6 +57,12 @@ func (v *View) Refresh(done func(*call.Error)) { v.RefreshWithin(call.DefaultTim
 
 // RefreshWithin is that of Catalog.
 func (v *View) RefreshWithin(timeout time.Duration, done func(*call.Error)) {
+	if tell := done; tell != nil {
+		done = func(err *call.Error) {
+			v.lane.Stir()
+			tell(err)
+		}
+	}
 	v.lane.Outside(func() { v.catalog.RefreshWithin(timeout, done) })
 }
 

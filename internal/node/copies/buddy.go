@@ -45,6 +45,9 @@ func (r *replica) sendToBuddy() {
 	}
 }
 
+// MayHedge reports whether any write waits for a buddy.
+func (k *Keeper) MayHedge() bool { return len(k.silentSince) > 0 }
+
 // Hedge takes the writes whose buddy has fallen overdue to the next, without waiting for a tick.
 func (k *Keeper) Hedge() {
 	if len(k.silentSince) == 0 || k.Now() < k.hedgeAt {

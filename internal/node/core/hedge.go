@@ -64,6 +64,9 @@ func (r *Replica) mayHedge() {
 	}
 }
 
+// MayHedge reports whether any call waits for a seat.
+func (t *Table) MayHedge() bool { return len(t.hedges.waiting) > 0 }
+
 // Hedge asks every seat for the calls that one has kept waiting.
 func (t *Table) Hedge() {
 	h, now := &t.hedges, t.Now()

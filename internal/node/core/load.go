@@ -46,6 +46,7 @@ func (t *Table) Prefetch(group state.Group, then func()) {
 		delete(p.waiters, group)
 		p.waiting -= len(waiters)
 		t.Arrive()
+		t.Stir()
 		for _, then := range waiters {
 			then()
 		}

@@ -155,6 +155,7 @@ func (r *Replica) save() {
 func (r *Replica) atEndOfTurn() {
 	if !r.pending {
 		r.pending = true
+		r.table.Stir()
 		r.table.pending = append(r.table.pending, r)
 	}
 }

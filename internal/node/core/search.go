@@ -45,6 +45,7 @@ func (t *Table) ReadAside(read func(env.Reader), done func()) {
 	snapshot := t.Disk.Snapshot()
 	finish := func() {
 		snapshot.Close()
+		t.Stir()
 		done()
 	}
 	if t.Prefetcher == nil {

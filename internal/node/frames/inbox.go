@@ -101,6 +101,7 @@ func (in *Inbox) Dispatch(from Sender, messages []byte) error {
 		if len(in.ports) > 0 {
 			if in.ports[0].handlers[e.Kind] != nil {
 				for _, p := range in.portsFor(e) {
+					p.stir()
 					p.input = append(p.input, delivery{from, e, frame})
 				}
 				continue

@@ -16,6 +16,7 @@ type Port struct {
 	Overtaken func()
 
 	links   *Links
+	lane    int
 	input   []delivery
 	spoiled uint64 // the last frame that had a malformed message
 	output  []posting
@@ -39,10 +40,12 @@ type posting struct {
 
 // NewPort makes the next lane's port. The caller sets Admit and Overtaken.
 func (l *Links) NewPort() *Port {
-	p := &Port{Inbox: new(Inbox), links: l}
+	p := &Port{Inbox: new(Inbox), links: l, lane: len(l.ports)}
 	l.ports = append(l.ports, p)
 	return p
 }
+
+func (p *Port) stir() { p.links.turns.StirLane(p.lane) }
 
 // Waiting counts the messages that have come.
 func (p *Port) Waiting() int { return len(p.input) }
@@ -79,6 +82,7 @@ func (p *Port) SendBulk(to member.ID, msg wire.Message) { p.add(posting{to: to, 
 func (p *Port) Ring(to member.ID) { p.rung = append(p.rung, to) }
 
 func (p *Port) add(o posting, msg wire.Message) {
+	p.stir()
 	way := "->"
 	if o.bulk {
 		way = "=>"

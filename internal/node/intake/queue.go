@@ -174,6 +174,9 @@ func (q *Queue) ChargeLongRun(j *Job) {
 // Answered tells how long after its start a client's call ended, unless it was meant to wait.
 func (q *Queue) Answered(took time.Duration) { q.pace.end(took) }
 
+// Empty reports whether no job waits.
+func (q *Queue) Empty() bool { return len(q.fresh)+q.waiting == 0 }
+
 // Overloaded reports whether the queue is refusing calls, or has been a moment ago.
 func (q *Queue) Overloaded() bool { return q.trend.overloaded(q.node.Now()) }
 

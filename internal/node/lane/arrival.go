@@ -35,7 +35,7 @@ func (l *Lane) openDoor(limits Limits) {
 	l.Intake = intake.New(l.door, l.Links.Name(l.Self), l.Part(limits.IntakeBytes))
 	l.Intake.Slice, l.places.Limit = l.Slice, limits.InFlight
 	l.Share("calls in flight", &l.places.Sum)
-	l.Router.Groups, l.Runner = l.door, chargedRunner{l.Runner, l.Intake}
+	l.Router.Groups, l.Runner = l.door, chargedRunner{l.Runner, l}
 }
 
 // Now implements intake.Node.

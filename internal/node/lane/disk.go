@@ -46,7 +46,8 @@ type ownDisk struct {
 	disk env.Disk
 }
 
-func (d *ownDisk) mustOwn(key []byte) {
+func (d *ownDisk) beforeWrite(key []byte) {
+	d.lane.Stir()
 	own, named := d.owns(key)
 	if space := keyspace.Space(key[0]); !own || !named && space != keyspace.Data && space != keyspace.Partial && d.lane.Forked() {
 		panic(fmt.Sprintf("lane %d may not write the key %q", d.lane.Lane, key))
@@ -54,17 +55,17 @@ func (d *ownDisk) mustOwn(key []byte) {
 }
 
 func (d *ownDisk) Set(key, value []byte) {
-	d.mustOwn(key)
+	d.beforeWrite(key)
 	d.disk.Set(key, value)
 }
 
 func (d *ownDisk) Delete(key []byte) {
-	d.mustOwn(key)
+	d.beforeWrite(key)
 	d.disk.Delete(key)
 }
 
 func (d *ownDisk) DeleteRange(from, to []byte) {
-	d.mustOwn(from)
+	d.beforeWrite(from)
 	d.disk.DeleteRange(from, to)
 }
 

@@ -83,6 +83,7 @@ type Lane struct {
 	rooms      route.Rooms // for approaches
 	nearby     nearby
 	fork       fork
+	runsTold   uint64
 	arrived    int  // clients' calls, since it last settled
 	unfinished bool // calls or chores are left for the next turn
 }
@@ -129,10 +130,22 @@ func (l *Lane) Tick() {
 
 // Attend is Settle, after what can't wait for a tick: hedges, and passes that can go on.
 func (l *Lane) Attend() {
-	l.Table.Hedge()
-	l.Copies.Hedge()
+	l.Hedge()
 	l.Groups.Sweep()
 	l.Settle()
+}
+
+// Hedge asks more nodes for the calls that one has kept waiting. It may be called while the lane rests.
+func (l *Lane) Hedge() {
+	l.Table.Hedge()
+	l.Copies.Hedge()
+}
+
+// NewRuns counts those of guests since it was last asked.
+func (l *Lane) NewRuns() (runs uint64) {
+	all := l.Invoker.Runs - l.Invoker.NativeRuns
+	runs, l.runsTold = all-l.runsTold, all
+	return runs
 }
 
 // EndTurn makes the turn's last writes.
@@ -143,6 +156,9 @@ func (l *Lane) EndTurn() {
 	l.Table.Store.Save()
 	l.unfinished = l.Intake.EndTurn()
 	l.unfinished = l.EndSlice() || l.unfinished
+	if l.Lanes > 1 && l.Load() == 0 && l.Intake.Empty() {
+		l.Rest(l.Table.MayHedge() || l.Copies.MayHedge())
+	}
 }
 
 // Unfinished reports whether the lane needs another turn at once.

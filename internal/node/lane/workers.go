@@ -9,7 +9,7 @@ import (
 // chargedRunner tells the intake of the calls that run beside the node. They take little of a turn, and would otherwise look modest.
 type chargedRunner struct {
 	function.Runner
-	intake *intake.Queue
+	lane *Lane
 }
 
 func (r chargedRunner) Run(inv *function.Invocation, done func(function.Outcome)) {
@@ -18,7 +18,10 @@ func (r chargedRunner) Run(inv *function.Invocation, done func(function.Outcome)
 		job.Player = inv.Caller.ID
 	}
 	if inv.Aside == 0 {
-		r.intake.ChargeLongRun(&job)
+		r.lane.Intake.ChargeLongRun(&job)
 	}
-	r.Runner.Run(inv, done)
+	r.Runner.Run(inv, func(outcome function.Outcome) {
+		r.lane.Stir()
+		done(outcome)
+	})
 }

@@ -98,7 +98,7 @@ func (n *Node) Turn() {
 		n.Mesh.Links.Flush()
 	}
 	n.View.EndSlice()
-	n.Mesh.EndTurn()
+	n.Mesh.EndTurn(n.Views...)
 }
 
 // EndSync is a turn in which the sync in flight ends.

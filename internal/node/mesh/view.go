@@ -15,7 +15,7 @@ func (m *Mesh) NewView() shared.View {
 // Merge takes the lanes' output, in their order. The guard's comes first, since a frame may leave with any of the rest.
 func (m *Mesh) Merge(views ...*shared.View) {
 	if !mutant.On("a lane's claims are merged after the sync has started") {
-		m.Guard.Merge()
+		m.mergeGuards(views)
 	}
 	for _, v := range views {
 		m.Health.Merge(v.Health)
@@ -24,11 +24,20 @@ func (m *Mesh) Merge(views ...*shared.View) {
 	}
 }
 
+func (m *Mesh) mergeGuards(views []*shared.View) {
+	for _, v := range views {
+		m.Guard.Merge(v.Guard)
+	}
+	for _, v := range views {
+		m.Guard.Conclude(v.Guard)
+	}
+}
+
 // EndTurn starts the turn's sync, if one is due. The lanes' output must have been merged, since their writes rely on that.
-func (m *Mesh) EndTurn() {
+func (m *Mesh) EndTurn(views ...*shared.View) {
 	m.Guard.Save()
 	m.Sync()
 	if mutant.On("a lane's claims are merged after the sync has started") {
-		m.Guard.Merge()
+		m.mergeGuards(views)
 	}
 }

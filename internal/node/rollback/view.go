@@ -1,6 +1,8 @@
 package rollback
 
 import (
+	"slices"
+
 	"tagalong/internal/member"
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
@@ -57,28 +59,8 @@ func (g *Guard) NewView() *View {
 	return v
 }
 
-// Merge takes on what the lanes rely on.
-func (g *Guard) Merge() {
-	surveyed := 0
-	for _, v := range g.views {
-		if g.merge(v); v.surveyed {
-			surveyed++
-		}
-	}
-	for _, v := range g.views {
-		for _, from := range v.unheeded { // after all lanes' claims, since it may testify
-			g.heed(from)
-		}
-		if v.unheeded = v.unheeded[:0]; v.condemned != "" {
-			g.OnOldDisk(v.condemned)
-		}
-	}
-	if (surveyed == len(g.views) || surveyed > 0 && mutant.On("one lane ends the survey of all")) && g.SurveyDue() {
-		g.endSurvey()
-	}
-}
-
-func (g *Guard) merge(v *View) {
+// Merge takes on what a lane relies on.
+func (g *Guard) Merge(v *View) {
 	for _, from := range v.witnesses {
 		g.witness(from)
 	}
@@ -96,6 +78,21 @@ func (g *Guard) merge(v *View) {
 	}
 	v.witnesses, v.claims, v.promises = v.witnesses[:0], v.claims[:0], v.promises[:0]
 	v.met, v.asked = v.met[:0], v.asked[:0]
+}
+
+// Conclude acts on what a lane has found. It follows the Merge of every lane, since it may testify.
+func (g *Guard) Conclude(v *View) {
+	for _, from := range v.unheeded {
+		g.heed(from)
+	}
+	if v.unheeded = v.unheeded[:0]; v.surveyed && g.SurveyDue() {
+		if !slices.ContainsFunc(g.views, (*View).SurveyDue) || mutant.On("one lane ends the survey of all") {
+			g.endSurvey()
+		}
+	}
+	if v.condemned != "" {
+		g.OnOldDisk(v.condemned)
+	}
 }
 
 // Incarnation is this disk's, or zero until the node has joined.

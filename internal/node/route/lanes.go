@@ -18,6 +18,8 @@ func (r *Router) sendAcross(c Call, options Options, done func(*Answer)) {
 	c.Began = cmp.Or(c.Began, r.Links.CatalogVersion())
 	other := (*r.siblings)[c.Group.Bucket().Lane(r.Lanes)]
 	r.Outside(func() {
-		other.Send(&c, options, func(a *Answer) { other.Outside(func() { done(a) }) })
+		other.Send(&c, options, func(a *Answer) {
+			other.Outside(func() { r.Later(func() { done(a) }) })
+		})
 	})
 }

@@ -67,7 +67,10 @@ func (t *Turns) merge(a *Agenda) {
 }
 
 // Outside runs f in this turn, while no lane runs, so that it may change what lanes share.
-func (a *Agenda) Outside(f func()) { a.outside = append(a.outside, task{run: f}) }
+func (a *Agenda) Outside(f func()) {
+	a.Stir()
+	a.outside = append(a.outside, task{run: f})
+}
 
 // CurrentPace is the node's Pace.
 func (a *Agenda) CurrentPace() time.Duration { return a.turns.Pace }
@@ -95,10 +98,15 @@ func (a *Agenda) Now() time.Duration {
 func (a *Agenda) Arrive() { a.reading.timed = false }
 
 // Succeed is Later for done(true).
-func (a *Agenda) Succeed(done func(ok bool)) { a.later = append(a.later, task{succeed: done}) }
+func (a *Agenda) Succeed(done func(ok bool)) { a.putOff(task{succeed: done}) }
 
 // Later runs f in this turn, once the present work has returned.
-func (a *Agenda) Later(f func()) { a.later = append(a.later, task{run: f}) }
+func (a *Agenda) Later(f func()) { a.putOff(task{run: f}) }
+
+func (a *Agenda) putOff(t task) {
+	a.Stir()
+	a.later = append(a.later, t)
+}
 
 // Deferred counts what Later has queued, and the functions that have chores.
 func (a *Agenda) Deferred() int { return len(a.later) + len(a.chores.accounts) }

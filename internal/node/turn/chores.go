@@ -36,6 +36,7 @@ type account struct {
 
 // AddChore queues a chore of a function, or of the node itself under "". It begins in this turn if the slice allows.
 func (a *Agenda) AddChore(function string, chore Chore) {
+	a.Stir()
 	c := &a.chores
 	at := slices.IndexFunc(c.accounts, func(each *account) bool { return each.function == function })
 	if at < 0 {

@@ -48,6 +48,7 @@ func (a *Agenda) Forked() bool { return a.turns.sums.Forked() }
 // Fork runs a step of each lane at once. Meanwhile each reads the clock for itself, and the shared parts' time stands still.
 func (t *Turns) Fork(step func(lane int)) {
 	t.Forks++
+	t.StirLanes()
 	t.Arrive()
 	t.Now()
 	lanes := t.agendas[1:]

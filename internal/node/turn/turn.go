@@ -37,18 +37,19 @@ type Turns struct {
 	// AfterSync is called before anything relies on a sync. It may be nil.
 	AfterSync func()
 
-	slowDisk       slowDisk
-	agendas        []*Agenda
-	sums           quota.Sums
-	siblings       map[reflect.Type]any
-	issued, synced Mark
-	bytes          struct{ issued, synced int } // of those written
-	issuedAt       time.Duration
-	syncedAt       time.Duration
-	reservedUntil  time.Duration // before which the next sync doesn't start, or zero
-	alertUntil     time.Duration
-	inFlight       bool
-	justSynced     bool // in this turn
+	slowDisk         slowDisk
+	agendas          []*Agenda
+	sums             quota.Sums
+	resting, hedging uint64 // a bit for each lane
+	siblings         map[reflect.Type]any
+	issued, synced   Mark
+	bytes            struct{ issued, synced int } // of those written
+	issuedAt         time.Duration
+	syncedAt         time.Duration
+	reservedUntil    time.Duration // before which the next sync doesn't start, or zero
+	alertUntil       time.Duration
+	inFlight         bool
+	justSynced       bool // in this turn
 
 	// So that a sync allocates nothing.
 	runKey    []byte

@@ -14,12 +14,12 @@ const watchedEvery = 7
 
 // notShared are the types and fields that a lane may change, though the shared parts lead to them.
 var notShared = map[string]bool{
-	"lane.Lane": true, "frames.Port": true, "turn.Turns.agendas": true, "node.Node.views": true, "rollback.Guard.views": true, "quota.Sums.all": true,
+	"lane.Lane": true, "frames.Port": true, "turn.Turns.agendas": true, "node.Node.views": true, "node.Node.ran": true, "rollback.Guard.views": true, "quota.Sums.all": true,
 	"env.Env": true,
 }
 
 // sharedOnlyInForks may be changed by a lane that runs alone.
-var sharedOnlyInForks = regexp.MustCompile(`^(placement\.|turn\.reading\.|quota\.|turn\.Turns\.Agenda$|turn\.Agenda\.written$)`)
+var sharedOnlyInForks = regexp.MustCompile(`^(placement\.|turn\.reading\.|quota\.|turn\.Turns\.(Agenda|resting|hedging)$|turn\.Agenda\.written$)`)
 
 // watchLane fails the run if a node's shared state changes while its lane runs. A look costs as much as hundreds of runs, so it takes only some.
 func (m *machine) watchLane(n *node.Node) {
