@@ -12,8 +12,8 @@ const (
 	mostLanes = 4
 	// mebibytesPerLane keeps a small node's shares of memory whole.
 	mebibytesPerLane = 512
-	// leastForked calls and messages take several times as long as a wake-up.
-	leastForked = 16
+	// leastForked calls and messages take about half a millisecond, which a worker may wait for a core on a busy machine.
+	leastForked = 96
 )
 
 // threads is a node's env.Threads: the loop's crew.
@@ -22,9 +22,9 @@ type threads struct {
 	disks []*store.Lane
 }
 
-// newThreads gives a lane to each core, or nil for one.
+// newThreads gives a lane to each core but one, which sockets fill, or nil for one lane.
 func (l *life) newThreads() env.Threads {
-	lanes := min(mostLanes, l.cores(), l.cfg.Self.MemoryMiB/mebibytesPerLane)
+	lanes := min(mostLanes, l.cores()-1, l.cfg.Self.MemoryMiB/mebibytesPerLane)
 	if lanes <= 1 {
 		return nil
 	}

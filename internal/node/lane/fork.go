@@ -18,7 +18,7 @@ type reply struct {
 }
 
 // backlog stands for the work that a turn has left over, in calls and messages.
-const backlog = 64
+const backlog = 128
 
 // Load is about how many calls and messages the lane has to handle.
 func (l *Lane) Load() int {
