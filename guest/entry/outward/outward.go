@@ -68,12 +68,26 @@ func Response(status int, body []byte, truncated bool, context []byte) []byte {
 		Truncated  bool            `json:"truncated,omitempty"`
 		Context    json.RawMessage `json:"context,omitempty"`
 	}{Status: status, Truncated: truncated, Context: context}
-	if utf8.Valid(body) {
-		response.Body = string(body)
+	text := body
+	if truncated {
+		text = wholeCharacters(body)
+	}
+	if utf8.Valid(text) {
+		response.Body = string(text)
 	} else {
 		response.BodyBase64 = body
 	}
 	return encode(response)
+}
+
+// wholeCharacters drops a last one that a cut has split.
+func wholeCharacters(text []byte) []byte {
+	for i := max(len(text)-utf8.UTFMax, 0); i < len(text); i++ {
+		if !utf8.FullRune(text[i:]) {
+			return text[:i]
+		}
+	}
+	return text
 }
 
 // Returned gives the argument of the method that takes back a message whose receiver is gone.

@@ -32,3 +32,12 @@ func TestBytesThatJSONCannotHoldComeInBase64(t *testing.T) {
 		}
 	}
 }
+
+func TestATextThatIsCutInsideACharacterStaysText(t *testing.T) {
+	const text, want = "é🏮", `{"status":200,"body":"é","truncated":true}`
+	for cut := len("é"); cut < len(text); cut++ {
+		if got := string(Response(200, []byte(text[:cut]), true, nil)); got != want {
+			t.Errorf("%d bytes give %s", cut, got)
+		}
+	}
+}
