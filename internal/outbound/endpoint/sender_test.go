@@ -120,3 +120,9 @@ func FuzzARequestStaysBelowItsEndpoint(f *testing.F) {
 		}
 	})
 }
+
+func TestAHeaderInTwoSpellingsIsRefused(t *testing.T) {
+	if checkHeaders(map[string]string{"Authorization": "old", "authorization": "new"}) == nil {
+		t.Error("each request would carry one or the other")
+	}
+}

@@ -63,12 +63,15 @@ var (
 )
 
 func checkHeaders(headers map[string]string) error {
+	given := http.Header{}
 	for name, value := range headers {
-		switch {
+		switch given.Add(name, value); {
 		case !headerName.MatchString(name):
 			return errors.New("a header's name is empty, or holds a space or another character that HTTP forbids there")
 		case slices.Contains(ownHeaders, http.CanonicalHeaderKey(name)):
 			return fmt.Errorf("the header %s is the platform's to set", name)
+		case len(given.Values(name)) > 1:
+			return fmt.Errorf("the header %s is given twice", http.CanonicalHeaderKey(name))
 		case strings.ContainsFunc(value, unicode.IsControl):
 			return fmt.Errorf("the value of %s holds a control character", name)
 		}
