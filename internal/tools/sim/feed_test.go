@@ -3,11 +3,13 @@ package sim
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/member"
 	"tagalong/internal/node"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
@@ -210,3 +212,27 @@ var _ = tell(story{
 		}
 	},
 })
+
+// If it stored each attempt, what has yet to commit would soon fit no frame.
+func TestAShardWithNoQuorumStoresNoBatch(t *testing.T) {
+	t.Parallel()
+	playOnce(t, strict, func(s *stage) {
+		f, regionals := s.feed(), s.allOf(member.Regional)
+		for _, left := range regionals {
+			others := slices.DeleteFunc(slices.Clone(regionals), func(m *machine) bool { return m == left })
+			for _, m := range others {
+				m.crashKeeping(len(m.disk.turnEnds))
+			}
+			s.pass(5 * time.Second)
+			s.do(s.owner, s.putLarge())
+			s.pass(time.Minute)
+			for _, m := range others {
+				m.start()
+			}
+			s.await(progressWithin, s.weakness)
+			if f.catchUp(); f.stats["fed repeats"] > 20 {
+				s.failf("the feed has %d repeats", f.stats["fed repeats"])
+			}
+		}
+	})
+}
