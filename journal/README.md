@@ -664,3 +664,4 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A damaged seat of an idle group with a minted name was never copied again](emptied-birth-seat-stays-empty.md)
 - [Wrong clocks on most regionals removed keys for good](wrong-clocks-end-keys.md)
 - [A feed's shard with no quorum filled up, and wedged its regional](feed-shard-fills-without-quorum.md)
+- [A function that an old regional had deployed never got its feed](old-regional-drops-feed.md)

@@ -67,6 +67,13 @@ func TestNothingOfTheThirdReleasesImagesIsUsed(t *testing.T) {
 	r.want(r.invocation(r.load(module), "f.m", ""), "7")
 }
 
+// The release of cluster version 5 left out of an image the declarations that it didn't know.
+func TestNoManifestComesFromAnImageOfVersionFive(t *testing.T) {
+	if isCurrentImage("v11-" + hashOf(numbered(1))) {
+		t.Error("its images are still used")
+	}
+}
+
 func TestADamagedImageIsRebuilt(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()

@@ -257,7 +257,8 @@ func (r root) deploy(req deployRequest) function.Outcome {
 		return damagedRoot()
 	}
 	current := last.Deployment
-	if stored != nil && current.Code == next.Code {
+	// An earlier release may have stored the same code without the declarations that it didn't know.
+	if stored != nil && current.Code == next.Code && bytes.Equal(toJSON(current.Manifest), toJSON(next.Manifest)) {
 		return function.Outcome{Result: toJSON(current)}
 	}
 	if next.Version != 0 && next.Version != current.Version+1 {

@@ -127,7 +127,7 @@ func TestMissingVersions(t *testing.T) {
 		}
 		return versions
 	}
-	for _, test := range [][3]string{{"", "a b", "a b"}, {"a", "a b migrating", "b migrating"}, {"x", "a b", "b"}, {"a b", "a", "a"}, {"a migrating b", "a migrating", "migrating"}} {
+	for _, test := range [][3]string{{"a migrating", "a a migrating b", "b"}, {"", "a b", "a b"}, {"a", "a b migrating", "b migrating"}, {"x", "a b", "b"}, {"a b", "a", "a"}, {"a migrating b", "a migrating", "migrating"}} {
 		if got, err := missingVersions(history(test[0]), history(test[1])); err != nil || !reflect.DeepEqual(got, history(test[2])) {
 			t.Errorf("%q: got %v, %v", test, got, err)
 		}

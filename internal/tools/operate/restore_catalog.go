@@ -64,6 +64,7 @@ func versionsOf(all []client.Deployment, name string) []client.Deployment {
 // numbers if it can. A function that migrates its state goes by those numbers, so for it nothing less will do.
 func missingVersions(have, want []client.Deployment) ([]client.Deployment, error) {
 	sameCode := func(a, b client.Deployment) bool { return a.Code == b.Code }
+	have, want = slices.CompactFunc(have, sameCode), slices.CompactFunc(want, sameCode) // one release makes one version of those
 	if len(have) <= len(want) && slices.EqualFunc(have, want[:len(have)], sameCode) {
 		return want[len(have):], nil
 	}

@@ -236,3 +236,11 @@ func TestAShardWithNoQuorumStoresNoBatch(t *testing.T) {
 		}
 	})
 }
+
+func TestCodeThatWasStoredWithoutItsFeedGetsItWhenDeployedAgain(t *testing.T) {
+	t.Parallel()
+	playOnce(t, strict, func(s *stage) {
+		s.demand("deploy", deployment(s.g.Function, 1)) // as a release with no feeds reads the manifest
+		s.feed()
+	})
+}
