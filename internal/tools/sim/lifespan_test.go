@@ -250,7 +250,8 @@ func (s *stage) endGroupsUnderFaults() {
 	s.found()
 	s.addGroup("kv", call.Strict)
 	span := between(s.rand, time.Second, 4*time.Second)
-	s.deployBrief("kv", pick(s.rand, call.Strict, call.Strict, call.Bounded, call.Causal), span)
+	level := pick(s.rand, call.Strict, call.Strict, call.Bounded, call.Causal)
+	s.deployBrief("kv", level, span)
 	var groups []call.Group
 	for range 12 {
 		groups = append(groups, s.mintBrief(pick(s.rand, s.machines...)))
@@ -258,11 +259,18 @@ func (s *stage) endGroupsUnderFaults() {
 	s.nemesis.begin(s.world)
 	for _, g := range groups {
 		began, ended := s.now+s.upTo(s.length), false
+		sites := map[*machine]bool{} // that it had at its end. One that has yet to hear of that answers a repeat from its record
 		for range 12 {
 			s.after(began-s.now+s.upTo(3*span), func() {
-				entry, late := pick(s.rand, s.machines...), ended
+				entry := pick(s.rand, s.machines...)
+				late := ended && !sites[entry]
 				s.send(entry, firstAdd(g), func(reply call.Reply) {
 					gone := reply.Err != nil && strings.Contains(reply.Err.Detail, "was deleted")
+					for _, m := range s.machines {
+						if gone && !ended && level == call.Causal {
+							_, sites[m] = m.disk.Get(keyspace.Copy.Key(g.String()))
+						}
+					}
 					ran := reply.Err == nil && reply.Saved != call.SavedLocal
 					if ended = ended || gone; gone && s.now < began+span-time.Second/2 || ran && (late || !strings.Contains(string(reply.Result), `"count":1`)) {
 						s.failf("%s gives %s, %v after %v of its %v", g, reply.Result, reply.Err, s.now-began, span)
