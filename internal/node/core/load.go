@@ -61,17 +61,28 @@ func readSeat(disk env.Reader, group state.Group) {
 	}
 }
 
-// receiveUpdate is onUpdate, after a prefetch if the seat is cold.
 func (t *Table) receiveUpdate(from frames.Sender, u *update) {
+	if !t.putsOff(from, u) {
+		t.takeUpdate(from, u)
+	}
+}
+
+// takeUpdate is onUpdate, after a prefetch if the seat is cold.
+func (t *Table) takeUpdate(from frames.Sender, u *update) {
 	if u.Seat.Serial == copySerial || !t.Cold(u.Group) {
 		t.onUpdate(from, u)
-		return
+	} else {
+		t.Prefetch(u.Group, t.keepUpdate(from, u, t.onUpdate))
 	}
-	kept, sender := *u, from
+}
+
+// keepUpdate gives the work of handling an update in a later turn.
+func (t *Table) keepUpdate(from frames.Sender, u *update, handle func(frames.Sender, *update)) func() {
+	kept := *u
 	kept.Steps, kept.Header.Config.Seats = slices.Clone(u.Steps), slices.Clone(u.Header.Config.Seats)
-	t.Prefetch(u.Group, func() {
-		if t.Guard.Admits(sender) { // it may have restarted meanwhile
-			t.onUpdate(sender, &kept)
+	return func() {
+		if t.Guard.Admits(from) { // it may have restarted meanwhile
+			handle(from, &kept)
 		}
-	})
+	}
 }

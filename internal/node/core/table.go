@@ -98,6 +98,7 @@ type Table struct {
 	surveys            surveys
 	checks             checks
 	clearing           clearing
+	arrears            arrears
 	prefetches         prefetches
 	flights            flights
 	pledges            notes[inFlight, *inFlight]
@@ -137,6 +138,7 @@ func NewTable(view shared.View, memoryBytes int64) *Table {
 	t.surveys.of = map[state.Group]*survey{}
 	frames.Handle(view.Links.Inbox, heard(t, t.onPoll))
 	frames.Handle(view.Links.Inbox, heard(t, t.onPolled))
+	t.arrears.of = map[state.Group][]func(){}
 	t.openChecks()
 	t.openFloors()
 	t.openPledges()
