@@ -6,6 +6,9 @@ func (n *Node) feelPressure(now time.Duration) {
 	m, seats := n.mesh, n.census().Seats
 	wait, overloaded := time.Duration(0), false
 	for _, l := range n.lanes {
+		if m.Health.Upset() && !l.Intake.Overloaded() {
+			l.Intake.Excuse()
+		}
 		wait, overloaded = max(wait, l.Intake.Wait()), overloaded || l.Intake.Overloaded()
 	}
 	wait += m.Host.Backlog()

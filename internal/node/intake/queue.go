@@ -177,6 +177,9 @@ func (q *Queue) Answered(took time.Duration) { q.pace.end(took) }
 // Empty reports whether no job waits.
 func (q *Queue) Empty() bool { return len(q.fresh)+q.waiting == 0 }
 
+// Excuse says that the queue may be growing for a cause that will pass, so that for a moment its growth proves nothing.
+func (q *Queue) Excuse() { q.trend.excusedUntil = max(q.trend.excusedUntil, q.node.Now()+interval) }
+
 // Overloaded reports whether the queue is refusing calls, or has been a moment ago.
 func (q *Queue) Overloaded() bool { return q.trend.overloaded(q.node.Now()) }
 

@@ -22,3 +22,11 @@ func (d *Detector) Detour() (trip time.Duration) {
 	}
 	return trip
 }
+
+// upsetFor outlasts most of the takeovers and the catching up that follow a verdict.
+const upsetFor = 3 * time.Second
+
+// Upset reports whether a close neighbour has just gone out. The queue that this makes passes sooner than any remedy would pay.
+func (d *Detector) Upset() bool {
+	return slices.ContainsFunc(d.troubled, func(p *peer) bool { return p.down && d.turns.Now()-p.changedAt < upsetFor && d.isClose(p) })
+}
