@@ -107,6 +107,8 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 - [What a call costs inside the nodes](call-budget.md)
 - [Where a saturated cluster's time goes](saturation.md)
 - [One loop, and a crew for the other cores](all-cores.md)
+- [The lane boundary](lane-boundary.md)
+- [Lanes on threads](lanes-on-threads.md)
 - [One wake-up for each event](wake-ups.md)
 - [What a wake-up costs, and how to wait](one-poller.md)
 - [No goroutine for a client's connection](idle-sockets.md)

@@ -49,6 +49,8 @@ The simulator can't kill a process in the middle of a merge, so it can't show an
 
 ## What several lanes still need
 
+They have since been [built](lanes-on-threads.md).
+
 1. **Sorting.** `Inbox.port` is one port. Choose among several by the envelope's bucket, and give `Audit` to all. Call and consultation numbers must end in a bucket of their lane. `Node.Call` and `Approach` choose by the group's name. `Overtaken` runs every lane, and a malformed message must stop its frame in all.
 2. **Calls between lanes.** A router serves a group of its own node, asks `Where` and `ReadAck`, and answers its own entry by plain calls. For another lane's group (the directory, the root, a letter's receiver) these must be messages to the node itself.
 3. **The store.** `state.Store` has the census and the next slot, and `keyspace.Flights` is one key. Opening and scanning (seats, wakes, releases, floors, pledges, copies, spools, failures) must skip other lanes' groups. `EndSurvey` counts once every lane has said it.
