@@ -20,7 +20,7 @@ const (
 
 	forgetMethod = "forget" // and the name of the timer that calls it
 	forgetEvery  = 10 * time.Minute
-	forgetBatch  = 256
+	forgetBatch  = 768 // keys
 	// keptFor gives a sender time to learn whether its last message ran.
 	keptFor = time.Hour
 )
@@ -71,33 +71,25 @@ func planToForget(keys function.State, group state.Group, now time.Time) (effect
 // forget drops a batch of entries, in the write that raises the horizon over them.
 func (r Rules) forget(keys function.State, now time.Time) (outcome function.Outcome) {
 	horizon := r.Names.Forgettable()
-	var due []string
+	var due []string // keys
 	var next time.Time
-	groupIn := func(key string) state.Group { return state.Group(key[len(endedKeys)+8:]) }
 	keys.Scan(endedKeys, "", func(key, _ []byte) bool {
-		switch {
-		case int64(binary.BigEndian.Uint64(key[len(endedKeys):])) > now.Unix() || !horizon.Covers(groupIn(string(key))):
+		at, group := int64(binary.BigEndian.Uint64(key[len(endedKeys):])), state.Group(key[len(endedKeys)+8:])
+		switch own, err := r.Names.MintedHere(group); {
+		case at > now.Unix() || err != nil || own && !horizon.Covers(group):
 			next = now.Add(forgetEvery)
-		case len(due) == forgetBatch:
+		case len(due) >= forgetBatch:
 			next = now.Add(time.Second)
-		default:
+		case own:
+			due = append(due, string(key), entryKeys+string(group), remainsKeys+string(group))
+		default: // another cluster's name keeps its entry, and the horizon may never reach it
 			due = append(due, string(key))
 		}
 		return next.IsZero()
 	})
-	drop := func(key string) {
+	for _, key := range due {
 		if _, exists := keys.Get(key); exists {
 			outcome.Effects = append(outcome.Effects, function.Effect{Op: function.Delete, Key: key})
-		}
-	}
-	for _, key := range due {
-		own, err := r.Names.MintedHere(groupIn(key))
-		if err != nil {
-			return function.Outcome{Effects: []function.Effect{forgetAt(now.Add(forgetEvery))}}
-		}
-		if drop(key); own {
-			drop(entryKeys + string(groupIn(key)))
-			drop(remainsKeys + string(groupIn(key)))
 		}
 	}
 	if len(due) > 0 && !mutant.On("a forgotten name is born again") {
