@@ -162,6 +162,7 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 - [A failed message stays with its sender](failed-messages.md)
 - [Forgetting a sender safely](message-counts.md)
 - [Groups that end, and leave nothing behind](life-spans.md)
+- [Groups that ended early, late or never](life-spans-meet-other-features.md)
 - [A change feed: a backlog in each group, and logs on the regionals](change-feed.md)
 - [Messages in batches](messages-in-batches.md)
 - [HTTP requests are letters](outbound-requests.md)

@@ -11,8 +11,8 @@ import (
 //
 // Done is told whether the write has committed. With none, the write is lazy unless watchers wait for it.
 func (s *Server) write(g *group, d *state.Draft, done func(ok bool)) {
-	s.planEnd(g, d)
 	s.feeder.Record(g.Replica, d)
+	s.planEnd(g, d) // last, since the feeder may put the wake off
 	changes := d.Changes()
 	large, posts := largeBytes(state.Size(changes)), state.Posts(changes)
 	var ended func(ok bool)

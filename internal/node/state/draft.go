@@ -14,6 +14,7 @@ type Draft struct {
 	began   uint64 // the base's Version
 	changes changeSet
 	counted []counted // see OriginOf
+	applied bool      // a run's effects
 }
 
 // NewDraft starts from a state.
@@ -24,7 +25,7 @@ func NewDraft(header Header, base Keys) *Draft {
 // Reset starts again from a state.
 func (d *Draft) Reset(header *Header, base Keys) {
 	d.Header, d.base, d.began, d.changes = *header, base, header.Version, changeSet{}
-	d.Cause, d.KeepsSteps, d.Steps = Cause{}, false, nil
+	d.Cause, d.KeepsSteps, d.Steps, d.applied = Cause{}, false, nil, false
 }
 
 // Fork gives an independent draft with the same changes, over another reader of the same state.

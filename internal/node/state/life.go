@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"tagalong/internal/function"
 	"tagalong/internal/wire"
 )
 
@@ -17,7 +18,12 @@ func LifeBegan(keys Keys) (at int64, known bool) {
 	return at, known
 }
 
-// BeginLife has the group's life span count from now.
+// BeginsLife reports whether a life span may count from this draft. The platform's own writes don't show that a group is in use.
+func (d *Draft) BeginsLife() bool {
+	return d.applied && d.Cause.Method != function.MigrateMethod || d.Cause.Method == ImportMethod || d.Cause.Method == PatchMethod
+}
+
+// BeginLife has the group's life span count from now, which is zero if the time is not known.
 func (d *Draft) BeginLife(now int64) { d.set(lifeKey, binary.AppendVarint(nil, now)) }
 
 // HasWork reports whether anything would be lost with a group besides its keys and its repeating timers, or whether a backup, a restore or an import is at it.

@@ -223,7 +223,7 @@ func counts(e entry.Entry) bool {
 // Apply adds a call's effects to the draft. It never fails, since a causal group's merge may not: callers check the size afterwards.
 // Now is zero in a site's view of its own writes.
 func (d *Draft) Apply(effects []function.Effect, now int64) {
-	d.counted, d.Header.Unwritten = d.counted[:0], false
+	d.counted, d.Header.Unwritten, d.applied = d.counted[:0], false, true
 	for i := range effects {
 		switch e := &effects[i]; e.Op {
 		case function.Put, function.Delete:

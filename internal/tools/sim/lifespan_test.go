@@ -14,6 +14,7 @@ import (
 	"tagalong/internal/node"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/minted"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
 	"tagalong/internal/wire"
@@ -212,6 +213,59 @@ var _ = tell(
 		}
 		s.g = own
 		s.mustEnd(sender)
+	}, nil},
+
+	story{"a deploy takes a life span away while the voters are cut off", strict, func(s *stage) {
+		s.deployBrief("kv", call.Strict, 20*time.Second)
+		g := s.mintBrief(s.owner)
+		s.expect(s.owner.Name, firstAdd(g), `{"count":1}`)
+		back := s.isolate(s.owner, s.a, s.c, s.d)
+		s.deployBrief("kv", call.Strict, 0)
+		s.pass(30 * time.Second)
+		back()
+		s.pass(10 * time.Second)
+		s.expect(s.owner.Name, invoking(g, "add", `{"key":"n","n":1}`, "second"), `{"count":2}`)
+	}, []string{"a group ends by an old catalog"}},
+
+	story{"a group ends under a name that an older cluster minted", strict, func(s *stage) {
+		s.deployBrief("kv", call.Strict, time.Second)
+		own := s.mintBrief(s.owner)
+		birth, _ := minted.Parse(state.GroupOf(own))
+		birth.Catalog += 1e6
+		var foreign state.Group
+		for ; foreign == "" || directory.ShardOf(foreign) != directory.ShardOf(state.GroupOf(own)); birth.Nonce++ {
+			foreign = birth.Name([]byte("another key"), "brief", "")
+		}
+		for _, g := range []call.Group{foreign.Public(), own} {
+			s.expect(s.owner.Name, firstAdd(g), `{"count":1}`)
+			s.mustEnd(g)
+		}
+		s.outlive(own)
+		s.mustRefuse(firstAdd(foreign.Public()))
+	}, nil},
+
+	story{"a group with a feed is written once in its life span", strict, func(s *stage) {
+		s.fed = true
+		s.deployBrief("kv", call.Strict, 3*time.Second)
+		g := named("brief", "fed")
+		s.expect(s.owner.Name, firstAdd(g), `{"count":1}`)
+		s.pass(6 * time.Second)
+		s.mustRefuse(firstAdd(g))
+	}, nil},
+
+	story{"groups are read and moved for a life span before their first write", strict, func(s *stage) {
+		s.deployBrief("kv", pick(s.rand, call.Strict, call.Causal), 3*time.Second)
+		chosen, late, unused := named("brief", "chosen"), s.mintBrief(s.owner), s.mintBrief(s.owner)
+		for _, g := range []call.Group{chosen, late, unused} {
+			s.callAt(s.owner, invoking(g, "dump", `{}`, ""))
+			s.demand("move", func(at *node.Node, done func(*call.Error)) { at.Move(g, s.c.Name, done) })
+		}
+		s.pass(10 * time.Second)
+		for _, g := range []call.Group{chosen, late} {
+			s.expect(s.owner.Name, firstAdd(g), `{"count":1}`)
+			s.mustEnd(g)
+		}
+		s.outlive(late, unused)
 	}, nil},
 
 	story{"deploys lengthen a life span, and take it away", strict, func(s *stage) {
