@@ -25,6 +25,11 @@ We probed the machines and replaced seven that lost over 5% of their time. It di
 - With handovers, packets and CPU stayed level for six minutes, where they had risen by 18 and 11%. Then all six hosts grew busy at once, so the last four minutes say nothing of either. Slow peers are hedged, which is a quarter more frames.
 - So much of the rise of CPU on one machine may have been its host's: here stolen time raised it by half.
 
+## A metro of 400 edges
+
+**The question.** The district is over 99% on time on its sound machines, and its misses follow the hosts. In a district a slow machine is a sixth of all edges, so it can't show what happens where a dozen are slow at once:
+do verdicts, diverting and takeovers feed on each other, as they did in the last metro? Does the game go on when a regional loses its power at the peak, beside 20,000 forced moves a minute? And are the machines under half busy, so that the full size is worth playing?
+
 ## Handing travellers over
 
 | option | verdict |
