@@ -17,7 +17,7 @@ func (r *run) followMinutes() error {
 	for at := time.Duration(0); at < r.Duration+time.Minute && r.waitUntil(min(at, r.Duration)); at += time.Minute {
 		var now vitals
 		r.ledger.update(func(*report.Tally) { now = r.ledger.readVitals() })
-		minute := report.Usage{Stolen: now.since(before).Stolen, GeneratorCPUSeconds: (now.cpu - before.cpu).Seconds()}
+		minute := report.Usage{Stolen: now.since(before).Stolen, GeneratorCPUPerCall: float64((now.cpu - before.cpu).Microseconds()) / float64(max(now.calls-before.calls, 1))}
 		for node, total := range r.usage(min(at+time.Minute, r.Duration+statusTimeout)) {
 			if total != nil {
 				minute.AddSince(used[node], *total)

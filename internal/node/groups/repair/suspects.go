@@ -3,7 +3,6 @@ package repair
 import (
 	"math"
 	"slices"
-	"sync"
 
 	"tagalong/internal/member"
 	"tagalong/internal/node/core"
@@ -32,9 +31,11 @@ func soundnessOf(members []member.Member, lost []string) map[member.ID]soundness
 func (rp *Repairer) mayBeMisplaced() func(*state.Config) bool {
 	members := rp.Catalog.Members()
 	lost := slices.DeleteFunc(rp.Health.Down(), func(name string) bool { return !rp.Health.Lost(member.IDOf(name)) })
-	judge := sync.OnceValue(func() map[member.ID]soundness { return soundnessOf(members, lost) })
+	var on map[member.ID]soundness
 	return func(config *state.Config) bool {
-		on := judge()
+		if on == nil {
+			on = soundnessOf(members, lost)
+		}
 		suspect := func(seat state.SeatID) bool { return seat.Incarnation < on[seat.Node].firstSound }
 		crowded := func(seat state.SeatID) bool {
 			domain := on[seat.Node].domain

@@ -11,7 +11,7 @@ type Usage struct {
 	Frames     uint64  `json:"frames"`
 	Stolen     float64 `json:"machine_stolen"` // a share of the time of the first generator's machine
 	// The generator's work is the same in each minute, so this shows a slow host even where no time is stolen.
-	GeneratorCPUSeconds float64 `json:"generator_cpu_seconds"`
+	GeneratorCPUPerCall float64 `json:"generator_cpu_us_per_call"`
 }
 
 // AddSince adds the difference between two totals of a node. If they have fallen, it has been restarted.
@@ -42,7 +42,7 @@ func (t *Tally) minutes() (all []Minute) {
 		if len(all) < len(t.Minutes) && t.Run.Part == 0 && m.Calls > 0 {
 			used, calls := t.Minutes[len(all)], float64(m.Calls)
 			m.NodeCPUPerCall, m.FramesPerCall, m.Stolen = used.CPUSeconds*1e6/calls, float64(used.Frames)/calls, used.Stolen
-			m.GeneratorCPUPerCall = used.GeneratorCPUSeconds * 1e6 / calls
+			m.GeneratorCPUPerCall = used.GeneratorCPUPerCall
 		}
 		all = append(all, m)
 	}

@@ -16,7 +16,7 @@ func TestALongRunIsGivenMinuteByMinute(t *testing.T) {
 		}
 		tally.Add(o)
 	}
-	second := Usage{Stolen: 0.025, GeneratorCPUSeconds: 0.006}
+	second := Usage{Stolen: 0.025, GeneratorCPUPerCall: 200}
 	second.AddSince(Usage{CPUSeconds: 1, Frames: 100}, Usage{CPUSeconds: 1.02, Frames: 200})
 	second.AddSince(Usage{CPUSeconds: 7, Frames: 900}, Usage{CPUSeconds: 0.004, Frames: 50}) // it was restarted
 	tally.Minutes = []Usage{{CPUSeconds: 0.03, Frames: 180}, second}
