@@ -53,10 +53,12 @@ The simulator draws one to four lanes for each run of a node, so a restart chang
 
 Thousand calls/s, with the clusters taking turns of 1.5 s: the mean, and the range of the turns.
 
-| | `303564ee` | one lane | four lanes | times |
+| | `303564ee` | one lane | several | times each |
 | --- | --- | --- | --- | --- |
-| nine turns | 22 (20-25) | 35 (30-40) | 61 (51-81) | 2.8; 1.76 |
-| seven turns, later | 21 (20-22) | 29 (25-32) | 48 (42-55) | 2.3; 1.66 |
+| four lanes, nine turns | 22 (20-25) | 35 (30-40) | 61 (51-81) | 2.8; 1.76 |
+| three lanes, in the same run | | | 57 (43-78) | 2.6; 1.63 |
+| four lanes, seven turns | 21 (20-22) | 29 (25-32) | 48 (42-55) | 2.3; 1.66 |
+| **three lanes as kept, at `6209f59c`, five turns** | 28 (23-33) | 38 (31-45) | 64 (43-78) | 2.3; 1.69 |
 
 `tagalong bench edge --groups 10000 --duration 2s` checks its answers. It gains 1.4 to 1.7 times; its peers and load shared eight cores.
 
@@ -89,8 +91,7 @@ CPU a call on four edges and three regionals, over that with one lane. A run is 
 
 The first form missed the rule. In profiles, about two points were colder caches: each lane has its own pools and buffers, and a turn touches two or three. About one was the walk over idle lanes, half was ticks,
 and one the huge pages of a heap that grew differently at the start. So an idle lane now rests (`turn/rest.go`), and a node has one lane less than it has cores, up to four.
-Resting's own gain is known only from those profiles, since it is smaller than the spread of the runs. In the nine turns above, three lanes gave 57 thousand calls/s: 2.6 times `303564ee`, and 1.63 times one lane.
-That was with a mark of 16 events, and no resting.
+Resting's own gain is known only from those profiles, since it is smaller than the spread of the runs.
 
 Lanes don't fork on a machine with no idle core, even if its other work has a low priority. Three then gave 23 thousand, and one 25.
 
