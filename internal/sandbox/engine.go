@@ -3,6 +3,7 @@ package sandbox
 import (
 	"context"
 	"errors"
+	"sync"
 
 	"github.com/tetratelabs/wazero"
 	"github.com/tetratelabs/wazero/api"
@@ -25,8 +26,12 @@ type engine struct {
 	functions int
 }
 
+// learnVersion has wazero look up its version, which it keeps in a variable with no lock, and names its folders by.
+var learnVersion = sync.OnceFunc(func() { _ = wazero.NewRuntime(context.Background()).Close(context.Background()) })
+
 // newEngine compiles a module. Given a folder, it keeps the result there, or finds it there.
 func newEngine(ctx context.Context, dir string, module []byte) (_ *engine, err error) {
+	learnVersion()
 	e := &engine{cache: wazero.NewCompilationCache()}
 	if dir != "" {
 		if e.cache, err = wazero.NewCompilationCacheWithDir(dir); err != nil {
