@@ -8,7 +8,8 @@
 The owner stored each attempt, failed it, and got it again. What had yet to commit soon fitted no frame. Another group would have sent a snapshot, but a log's snapshot is never smaller than its steps.
 The first guesses were that the lanes' messages had been joined into one frame, and that the bound on uncommitted bytes leaks.
 
-**Fix.** Such a call is also a write if its sender says that it may write. To give each batch an ID would cost a record for each.
+**Fix.** The owner holds a batch to the checks of a write. To give each an ID would cost a record for each.
+A first fix took the sender's word that a call may write. A story showed that a stolen edge could then make the root commit.
 
 **Test.** `TestAShardWithNoQuorumStoresNoBatch`. In the tester's run the feed now caught up within ten seconds.
 

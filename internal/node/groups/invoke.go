@@ -6,6 +6,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/core"
+	"tagalong/internal/node/groups/feed"
 	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
@@ -37,7 +38,7 @@ func (s *Server) invoke(g *group, c *route.Call) {
 		// A site may have run it under the earlier code, and have yet to bring it.
 		refusal.Err.MaybeApplied = job.Write && g.Header.Level == call.Causal && !c.ID.Minted() && len(state.Streams(g.Keys())) > 0
 	}
-	reads := !job.Write && c.Op == route.Invoke && !g.Header.Requests.Taken(g.Keys(), c.ID)
+	reads := !job.Write && c.Op == route.Invoke && !g.Header.Requests.Taken(g.Keys(), c.ID) && !feed.Appends(c.Group, c.Method)
 	switch {
 	case !reads && (!s.mayWrite(g, c) || by.answerIfSpent(g, c, job)):
 	case refusal != nil:

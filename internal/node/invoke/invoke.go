@@ -96,7 +96,7 @@ func (iv *Invoker) Prepare(c *route.Call, header *state.Header) (*Job, *route.An
 		job.timed = &c.Run
 	}
 	if c.Group.System() {
-		if job.native, job.Write = iv.Natives[job.Group.Function], c.ID != "" || c.MayWrite; job.native == nil {
+		if job.native, job.Write = iv.Natives[job.Group.Function], c.ID != ""; job.native == nil {
 			return nil, route.Refusal(call.NotFound, "there is no function %q", job.Group.Function)
 		}
 		return job, nil

@@ -38,6 +38,11 @@ func ShardOf(group state.Group) int { return int(group.Bucket()) % service.FeedS
 // EdgeMayAsk reports whether a shard runs a method for an edge, which has no need to read.
 func EdgeMayAsk(method string) bool { return method == appendMethod }
 
+// Appends reports whether a call brings a shard a batch. That is a write, though it has no request ID.
+func Appends(to state.Group, method string) bool {
+	return method == appendMethod && to.Public().Function == Function
+}
+
 // Retention says how much a shard keeps.
 type Retention struct {
 	Bytes uint64
