@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"tagalong/internal/call"
 	"tagalong/internal/member"
+	"tagalong/internal/node"
 	"tagalong/internal/wire"
 )
 
@@ -185,6 +188,32 @@ var _ = tell(story{"a minted group loses one of its two disks, and the other is 
 	s.pass(untilWoken() - s.upTo(50*ms))
 	news()
 	s.pass(2 * time.Second)
+}, nil})
+
+// A seat that has just been borne, like one that has just been woken, is out of the index of wakes until its lane has settled.
+var _ = tell(story{"a node takes its seat of a minted group, and hears a roll call in the same turn", strict, func(s *stage) {
+	s.spareOnThree()
+	s.pass(time.Second)
+	s.hush(s.owner)
+	s.drop(s.owner, s.b, wire.Update)
+	outcome(s.world, func(done func(*call.Error)) {
+		question := s.delay(s.c, s.a, wire.Query, func() {
+			s.c.operate(func(n *node.Node, done func(*call.Error)) {
+				n.List(s.g.Function, "", false, func(_ []string, _ string, err *call.Error) { done(err) })
+			}, done)
+		})
+		s.pass(50 * ms) // in which all others answer
+		birth := s.delay(s.owner, s.a, wire.Update, func() { s.begin(s.owner, s.put()) })
+		resume := s.a.pause()
+		for _, next := range []func(){birth, question, resume} {
+			next()
+			s.pass(5 * ms)
+		}
+	})
+	s.isolate(s.owner, s.a) // so that only the directory can tell of the group
+	if listed, _ := s.list(s.c); !slices.Contains(listed, s.g.Name) {
+		s.failf("%s answered the roll call without entering its seat: %q", s.a.Name, listed)
+	}
 }, []string{"roll call overlooks a seat that is being woken"}})
 
 var _ = tell(
