@@ -1,6 +1,6 @@
 # Groups that ended early, late or never
 
-Four faults showed on real nodes, where [life spans](life-spans.md) meet other features. Each has a story in the simulator's `lifespan_test.go`.
+Five faults showed on real nodes, where [life spans](life-spans.md) meet other features. Each has a story in the simulator's `lifespan_test.go`.
 
 ## An end by an old catalog
 Three edges were cut off from the regionals. A deploy then took their function's life span away, 11 s before the end. The edges deleted all ten of their groups: they had a quorum, and their catalog still had the span.
@@ -22,6 +22,10 @@ That alone would keep for good a minted group whose only calls are reads or refu
 ## The feed dropped the wake
 A write set the wake for the end, and the feeder then worked the wake out afresh, for five minutes later. Ten of ten groups that were written once outlived a span of 2 s. A second write hid it, so only 2 of 524 showed it under faults.
 The end is now planned after the feeder.
+
+## A tick that sends a message
+A group looked at its end only at a wake. With a period of a second or less, every wake was a tick, whose message then put the end off: an abandoned match that reports its score would live for good.
+It now also looks when its letters have gone. One that always has a message in flight still doesn't end.
 
 ## Another cluster's name stopped a shard
 A shard forgets names in order, and waited at the first that the horizon didn't cover. A name from another cluster, as after a restore, holds that one's version of the catalog, which this one may never reach.

@@ -12,7 +12,9 @@ import (
 
 // Change implements outbox.Owner.
 func (s *Server) Change(r *core.Replica, d *state.Draft, done func(ok bool)) {
-	s.write(s.group(r), d, done)
+	g := s.group(r)
+	s.write(g, d, done)
+	s.endIfDue(g) // its last letter may have gone, and each wake may send another
 }
 
 // Busy implements outbox.Owner.

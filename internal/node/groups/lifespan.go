@@ -79,7 +79,7 @@ func (s *Server) mayEnd(g *group) bool {
 // endIfDue makes a call of it, since it may have to wait for a slow write or for causal sites.
 // It reads the root first: a deploy that this node has missed may have lengthened the life span, and an end can't be undone.
 func (s *Server) endIfDue(g *group) {
-	if g.ending || !g.Owns() || !s.mayEnd(g) {
+	if g.ending || g.Header.Deleted || !g.Owns() || !s.mayEnd(g) {
 		return
 	}
 	g.ending = true

@@ -22,6 +22,19 @@ import (
 
 var mortalSeeds = flag.Uint64("sim.mortal", 12, "how many seeds end groups under faults")
 
+func init() {
+	functions["reporter"] = native{level: call.Strict, methods: map[string]method{
+		"add": {true, func(c *invocation) object {
+			c.emit(function.Effect{Op: function.SetTimer, Key: "report", Method: "report", Value: c.Argument, At: c.now() + 500, N: 500})
+			return object{}
+		}},
+		"report": {true, func(c *invocation) object {
+			c.emit(function.Effect{Op: function.Send, To: named("kv", "reports"), Method: "add", Value: c.Argument})
+			return object{}
+		}},
+	}}
+}
+
 // deployBrief deploys one of the simulator's functions under the name "brief".
 func (s *stage) deployBrief(export string, level call.Level, span time.Duration) {
 	manifest := functions[export].manifest()
@@ -266,6 +279,13 @@ var _ = tell(
 			s.mustEnd(g)
 		}
 		s.outlive(late, unused)
+	}, nil},
+
+	story{"a repeating timer sends messages beyond a life span", strict, func(s *stage) {
+		s.deployBrief("reporter", call.Strict, 3*time.Second)
+		g := s.mintBrief(s.owner)
+		s.expect(s.owner.Name, firstAdd(g), `{}`)
+		s.mustEnd(g)
 	}, nil},
 
 	story{"deploys lengthen a life span, and take it away", strict, func(s *stage) {
