@@ -30,6 +30,32 @@ We probed the machines and replaced seven that lost over 5% of their time. It di
 **The question.** The district is over 99% on time on its sound machines, and its misses follow the hosts. In a district a slow machine is a sixth of all edges, so it can't show what happens where a dozen are slow at once:
 do verdicts, diverting and takeovers feed on each other, as they did in the last metro? Does the game go on when a regional loses its power at the peak, beside 20,000 forced moves a minute? And are the machines under half busy, so that the full size is worth playing?
 
+Two runs of `commute` for five minutes, seed 41002, on `far-400-dense` with `--network 2ms`: 1,333,000 players and 200,000 calls/s. They shared 75 machines of 8 cores for the edges, and 13 of 4 for the regionals. Both passed the check.
+Eleven edges' machines and five regionals' lost over 5% in the probe. We replaced none, after what the district had shown; under load, two thirds of the edges' lost that much.
+
+The first run is `f5567773`. The second leaves out that build's rule that groups leave voters which have sent their clients away. It also has 20,000 forced moves a minute, and a regional without power from second 212 to 257.
+
+| | first | second |
+| --- | --- | --- |
+| on time, % | 89.4 | 89.9 |
+| by minute | 94.5, 91.8, 92.3, 83.2, 85.2 | 92.0, 93.3, 90.8, 89.2, 84.2 |
+| on machines that lost under 5%; 5 to 15%; more | 95.3; 88.7; 79.9 | 93.9; 93.4; 71.3 |
+| stolen: mean, worst machine, % | 9.2, 44 | 10.1, 48 |
+| answered, % | 99.988 | 99.999 |
+| frames a call, first and last minute | 3.35, 4.39 | 3.34, 4.34 |
+| packets between machines, a call | 3.77 | 3.52 |
+| nodes' CPU a call, µs | 671 | 657 |
+| changes of voters for an outage | 1,294,000 | 48,000 |
+| copied, GB | 16.8 | 7.6 |
+| verdicts, for 305 outages; takeovers | 36,600; 1,067,000 | 41,200; 1,016,000 |
+
+- **The rung is missed**, and a machine's own stolen time doesn't explain it all: sound machines have slow neighbours, and were over 40% busy from inside.
+- **One cure did feed on the disease.** The rule had gained in the simulator, where a few edges are slow. Here it more than doubled the bytes copied, and gained nothing.
+- **The share still falls over time**, as frames a call rise by 30%. Handing travellers over didn't end that.
+- **The power cut** lost nothing, and all but 592 of the run's calls were answered. The share on time was 88 to 89% for its first 20 s, as just before. It fell to 80% once 247,000 repairs had begun, 35 s in. All groups were at full strength 45 s after the run.
+- **Forced moves** took 205 ms at the median and 3.4 s at p99, and 1.3% were refused.
+- **The full size needs more machines than it can have.** Seen from outside, the median machine was 61% busy in the first run's third minute, at 2,750 calls/s. Under half busy, the full size would take about 2,300 cores.
+
 ## Handing travellers over
 
 | option | verdict |
