@@ -17,15 +17,15 @@ const (
 	frequentRead = 4 * time.Second
 	// keepRead is how long a copy outlasts its last read, wherever its owner is.
 	keepRead = 10 * time.Second
-	// maxUnread bounds the copies that are kept only because their owners are far, and so the renewals that no read pays for.
+	// maxUnread bounds a node's copies that are kept only because their owners are far, and so the renewals that no read pays for.
 	maxUnread = 128
 )
 
 // roomForFar reports whether a copy is worth having for its owner's distance alone, and counts it if so.
 func (k *Keeper) roomForFar(owner member.ID) bool {
-	room := k.unread < maxUnread && owner != 0 && k.Health.RoundTrip(owner) > farRoundTrip
+	room := k.unread.Total() < maxUnread && owner != 0 && k.Health.RoundTrip(owner) > farRoundTrip
 	if room {
-		k.unread++
+		k.unread.Add(1)
 	}
 	return room
 }

@@ -122,8 +122,10 @@ func TestFarGroupsThatAreSeldomReadGetABoundedNumberOfCopies(t *testing.T) {
 		}
 		s.mustServeLocally(s.groups[len(s.groups)-1], far) // frequent reads earn one all the same
 	}}
-	if failure := s.take(1); failure != "" {
-		t.Fatal(failure)
+	for seed := uint64(1); seed <= 4; seed++ {
+		if failure := s.take(seed); failure != "" {
+			t.Errorf("with up to %d lanes: %s", lanesOf(seed), failure)
+		}
 	}
 }
 
