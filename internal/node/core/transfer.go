@@ -13,6 +13,7 @@ import (
 const (
 	pieceBytes      = 128 << 10
 	transferTimeout = 30 * time.Second
+	loggedBytes     = 4 << 20 // a smaller group is copied too often, and too quickly, to be news
 	// blink is how long a transfer waits for a node that is found to be down, before it would have to begin again.
 	blink = 3 * time.Second
 )
@@ -75,7 +76,7 @@ func (r *Replica) nextPiece(k *link) {
 
 func (r *Replica) cutPiece(k *link, p *piece) {
 	tr, first := k.transfer, k.transfer.cursor == ""
-	if r.large() && first {
+	if first && r.Header.SnapshotBytes() > loggedBytes {
 		r.table.Log.Info("copying a large group", "group", string(r.Group), "to", r.table.Links.Name(k.seat.Node), "copy", k.isCopy(),
 			"bytes", r.Header.Bytes, "records", r.Header.Requests.Count)
 	}
