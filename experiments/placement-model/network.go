@@ -83,7 +83,6 @@ func (n *network) state(node int, at time.Duration) (out, known bool) {
 func (n *network) out(node int) bool              { out, _ := n.state(node, n.now); return out }
 func (n *network) knownOut(node int) bool         { _, known := n.state(node, n.now); return known }
 func (n *network) Up(id member.ID) bool           { return !n.knownOut(n.index[id]) }
-func (n *network) Shunned(member.ID) bool         { return false }
 func (n *network) Lost(member.ID) bool            { return false }
 func (n *network) Full(member.ID) bool            { return false }
 func (n *network) Strain(member.ID) time.Duration { return 0 }

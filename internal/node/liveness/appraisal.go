@@ -85,9 +85,6 @@ func (d *Detector) onAppraisal(from frames.Sender, a *appraisal) {
 	if p.said, p.saidAt = *a, d.turns.Now(); a.diverted > 0 {
 		p.divertedAt = d.turns.Now()
 	}
-	if a.diverted == 100 {
-		d.shunningUntil = d.turns.Now() + appraisalLasts
-	}
 	if a.asks {
 		d.links.Send(p.id, new(d.appraisalOf(p)))
 	}

@@ -55,7 +55,6 @@ type diversion struct {
 	bulkCalls                 uint64 // in this period
 	bulkAt, fullAt            time.Duration
 	divertedAt                time.Duration
-	shunningUntil             time.Duration
 	told                      call.Diversion
 }
 
@@ -72,9 +71,6 @@ func (d *Detector) Shunned(id member.ID) bool {
 	}
 	return d.peers.Peek(id).saying(d.turns.Now()).diverted == 100
 }
-
-// AnyShunned reports whether a peer has just been so.
-func (d *Detector) AnyShunned() bool { return d.turns.Now() < d.shunningUntil }
 
 // Diverting reports whether a peer has for some time been sending more of its clients away than this node is, and this one has room.
 func (d *Detector) Diverting(id member.ID) bool {

@@ -31,7 +31,6 @@ type opinions interface {
 	Diverting(member.ID) bool
 	DivertedLately(member.ID) bool
 	Shunned(member.ID) bool
-	AnyShunned() bool
 
 	TimeKnown() bool
 	AwaitsTime() bool

@@ -43,7 +43,6 @@ type Health interface {
 	Up(member.ID) bool              // not believed down just now
 	Lost(member.ID) bool            // down so long that its seats should be replaced
 	Full(member.ID) bool            // under CPU, memory or disk pressure
-	Shunned(member.ID) bool         // so slow that it has sent all its clients away
 	Strain(member.ID) time.Duration // as the node last told of it; see Planner.Feel
 }
 

@@ -290,7 +290,6 @@ type allWell struct{}
 func (allWell) Up(member.ID) bool              { return true }
 func (allWell) Lost(member.ID) bool            { return false }
 func (allWell) Full(member.ID) bool            { return false }
-func (allWell) Shunned(member.ID) bool         { return false }
 func (allWell) Strain(member.ID) time.Duration { return 0 }
 
 func (s *search) idealFor(entry *node) ideal {

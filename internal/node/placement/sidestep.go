@@ -1,8 +1,6 @@
 package placement
 
 import (
-	"slices"
-
 	"tagalong/internal/call"
 )
 
@@ -12,24 +10,20 @@ const outageMargin = 1.0
 // bytesPerLateCall is how much may be copied to keep one call on time. A copy takes turns that other groups' calls wait for.
 const bytesPerLateCall = 128 << 10
 
-// slowSeatsHeat is more than two calls. Slow seats make only some calls late, and most groups get no next one soon.
-const slowSeatsHeat = 2.5
-
-// sidestep replaces seats that are down or shunned, without waiting for them to be lost, if calls are late meanwhile.
+// sidestep replaces seats that are down, without waiting for them to be lost, if calls are late meanwhile.
 // That happens when a commit needs a far regional, or when callers come by way of a standby.
 func (s *search) sidestep(t *Tally, level call.Level) layout {
 	whole, live := s.held, layout{}
 	for _, n := range whole.nodes() {
-		if s.prompt(n) {
+		if s.up(n) {
 			live.add(n)
 		}
 	}
-	if s.policy != Follow || s.pressure.usual > pressedStrain || live.size == whole.size || !s.sound(&whole) {
+	if s.policy != Follow || s.pressure.usual > pressedStrain || live.size == whole.size || live.size <= whole.size/2 {
 		return layout{}
 	}
 	r := t.read(level)
-	onlySlow := !slices.ContainsFunc(whole.nodes(), func(n *node) bool { return !s.up(n) })
-	if r.samples > 0 && r.calls == 0 || onlySlow && t.heat < slowSeatsHeat {
+	if r.samples > 0 && r.calls == 0 {
 		return layout{}
 	}
 	s.expect(t, r)
@@ -52,15 +46,12 @@ func (s *search) sidestep(t *Tally, level call.Level) layout {
 	return to.layout
 }
 
-// prompt reports whether a call can count on a seat.
-func (s *search) prompt(n *node) bool { return n.id == s.selfID || s.up(n) && !s.health.Shunned(n.id) }
-
 // delayNow is the mean time of a call to l without its seats that are down. Calls that enter at the standby of one
 // of the group's seats that is down are taken to have come from that seat's cell.
 func (s *search) delayNow(seats, l *layout) (mean float64) {
 	q := s.quorumOf(l, 0, nobody)
 	for i, n := range l.nodes() {
-		if !s.prompt(n) {
+		if !s.up(n) {
 			q.trips[i] = downCost
 		}
 	}
@@ -68,7 +59,7 @@ func (s *search) delayNow(seats, l *layout) (mean float64) {
 		from := s.tripsFrom(c.entry, l)
 		ms := q.delay(&from)
 		for _, n := range seats.nodes() {
-			if n.edge && !s.prompt(n) && (n == c.entry || s.atlas().standbyOf(n) == c.entry) {
+			if n.edge && !s.up(n) && (n == c.entry || s.atlas().standbyOf(n) == c.entry) {
 				ms = s.detour(n, l, &q)
 			}
 		}

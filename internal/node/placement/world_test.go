@@ -26,7 +26,6 @@ type world struct {
 }
 
 func (w *world) Up(id member.ID) bool           { return !w.down[id] && !w.lost[id] }
-func (w *world) Shunned(member.ID) bool         { return false }
 func (w *world) Lost(id member.ID) bool         { return w.lost[id] }
 func (w *world) Full(id member.ID) bool         { return w.full[id] }
 func (w *world) Strain(member.ID) time.Duration { return w.strain }

@@ -112,7 +112,8 @@ func TestAnOutageIsNoSlowness(t *testing.T) {
 	})
 }
 
-func TestGroupsLeaveTwoVotersThatStall(t *testing.T) {
+// New voters would cost more than they gain, on machines that are busy (journal/a-noisy-metro.md).
+func TestGroupsKeepTwoVotersThatStall(t *testing.T) {
 	t.Parallel()
 	d := newDistrict("far-9-dense", 1)
 	d.must(t, func() {
@@ -127,8 +128,13 @@ func TestGroupsLeaveTwoVotersThatStall(t *testing.T) {
 		for _, m := range slowVoters() {
 			d.stall(m, 0.3, 2*ms, 20*ms) // too short for verdicts
 		}
-		if d.playGame(60, 8*time.Second, func() {}); len(slowVoters()) == 2 {
-			d.failf("a busy group's commits still need one of them")
+		if d.playGame(60, 8*time.Second, func() {}); len(slowVoters()) != 2 {
+			d.failf("a busy group has replaced a voter that is up")
+		}
+		for _, m := range slowVoters() {
+			if d.diverted[m].Own != 100 {
+				d.failf("the scene needs %s to be shunned", m.Name)
+			}
 		}
 	})
 }

@@ -51,7 +51,7 @@ func (mv *Mover) NoteCall(g *Group, c *route.Call) {
 	}
 	mv.followDiverted(g, c)
 	mv.fetchOthers(g, c)
-	news := mv.Links.Pressed() && mv.Planner.Sheds(&g.tally, now) || now < mv.troubledUntil || mv.Health.AnyShunned() || c.Entry != mv.Self && (c.Entry != g.lastEntry || g.Header.Level == call.Causal)
+	news := mv.Links.Pressed() && mv.Planner.Sheds(&g.tally, now) || now < mv.troubledUntil || c.Entry != mv.Self && (c.Entry != g.lastEntry || g.Header.Level == call.Causal)
 	if g.lastEntry = c.Entry; now >= g.planAt && (news || mv.Planner.HasNews(&g.tally, g.Header.Level, now)) {
 		if g.Header.Level != call.Causal || c.Op != route.Invoke || !g.Owns() {
 			mv.placeFor(g, turnedUp)
