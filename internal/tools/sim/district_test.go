@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/tools/city"
 )
 
 // district plays the game's mix of calls, with phones that turn to their standby when they are told to.
@@ -49,8 +50,10 @@ func (s share) percent() float64 { return 100 - 100*float64(s.late)/float64(max(
 // The simulator's own radio takes 1 ms of a real one's 12.
 const restOfRadio = 11 * ms
 
-func newDistrict(name string, seed uint64) *district {
-	return &district{loaded: newLoaded(name, seed), callers: rand.New(rand.NewPCG(seed, 3)), hosts: rand.New(rand.NewPCG(seed, 4)), score: map[string]*share{}, diverted: map[*machine]call.Diversion{}}
+const warmUp = 5 * time.Second
+
+func newDistrict(name string, seed uint64, changes ...func(*city.City)) *district {
+	return &district{loaded: newLoaded(name, seed, changes...), callers: rand.New(rand.NewPCG(seed, 3)), hosts: rand.New(rand.NewPCG(seed, 4)), score: map[string]*share{}, diverted: map[*machine]call.Diversion{}}
 }
 
 func (d *district) settle(groups int) {
@@ -171,6 +174,10 @@ func (d *district) draw(c *cell) (kind string, p *player, method string) {
 
 func (d *district) makeCall(c *cell) {
 	kind, p, method := d.draw(c)
+	d.callFrom(c, kind, p, method)
+}
+
+func (d *district) callFrom(c *cell, kind string, p *player, method string) {
 	serial, began, kinds := d.unique(), d.now, []string{"all", kind}
 	if c.outSince != 0 {
 		if kinds = []string{"all", "out", "out-blind"}; d.now-c.outSince > 100*ms {
@@ -213,7 +220,7 @@ func (d *district) makeCall(c *cell) {
 
 // playGame gives the shares on time, and the work done, after some seconds of the same calls.
 func (d *district) playGame(perSecond float64, length time.Duration, faults func()) (score map[string]*share, t tally) {
-	until := d.now + 5*time.Second + length
+	until := d.now + warmUp + length
 	for _, c := range d.cells {
 		var next func()
 		next = func() {
@@ -224,7 +231,11 @@ func (d *district) playGame(perSecond float64, length time.Duration, faults func
 		}
 		next()
 	}
-	d.pass(5 * time.Second)
+	return d.keepScore(length, faults)
+}
+
+func (d *district) keepScore(length time.Duration, faults func()) (score map[string]*share, t tally) {
+	d.pass(warmUp)
 	before := d.counts()
 	d.score = map[string]*share{}
 	faults()
@@ -351,7 +362,7 @@ func BenchmarkDistrict(b *testing.B) {
 func sumOfSeeds(b *testing.B, name string, count uint64, play func(*district) tally) (sum tally) {
 	var mu sync.Mutex
 	var seeds sync.WaitGroup
-	scores := map[string]share{}
+	scores := map[string]*share{}
 	for seed := range count {
 		seeds.Go(func() {
 			d := newDistrict(name, 1+seed)
@@ -361,7 +372,8 @@ func sumOfSeeds(b *testing.B, name string, count uint64, play func(*district) ta
 				mu.Lock()
 				defer mu.Unlock()
 				for kind, s := range d.score {
-					scores[kind] = share{scores[kind].calls + s.calls, scores[kind].late + s.late, scores[kind].time + s.time}
+					before := cmp.Or(scores[kind], &share{})
+					scores[kind] = &share{before.calls + s.calls, before.late + s.late, before.time + s.time}
 				}
 				sum = tally{sum.calls + t.calls, sum.late + t.late, sum.verdicts + t.verdicts, sum.takeovers + t.takeovers, sum.minus(work{}.minus(t.work))}
 			}); failure != "" {
@@ -370,10 +382,14 @@ func sumOfSeeds(b *testing.B, name string, count uint64, play func(*district) ta
 		})
 	}
 	seeds.Wait()
+	printScores(scores)
+	return sum
+}
+
+func printScores(scores map[string]*share) {
 	delete(scores, "all")
 	for _, kind := range slices.Sorted(maps.Keys(scores)) {
 		s := scores[kind]
 		fmt.Printf("%-24s %7d calls %6d late %6.2f%%  mean %.1f ms\n", kind, s.calls, s.late, 100-s.percent(), s.time.Seconds()*1000/float64(s.calls))
 	}
-	return sum
 }

@@ -21,10 +21,13 @@ type loaded struct {
 	away    map[*machine]*machine // the entry of a cell that is out
 }
 
-func newLoaded(name string, seed uint64) *loaded {
+func newLoaded(name string, seed uint64, changes ...func(*city.City)) *loaded {
 	c, err := city.Load(name)
 	if err != nil {
 		panic(err)
+	}
+	for _, change := range changes {
+		change(c)
 	}
 	p := calm(c)
 	p.maxSteps = 1e9
