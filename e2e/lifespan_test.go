@@ -27,17 +27,18 @@ func TestGroupsEndAfterTheirLifeSpan(t *testing.T) {
 	c.MustCall("e1", "match/held", "stay", "")
 	c.MustCall("e1", "match/chosen", "poke", "")
 	c.MustCall("e1", minted, "poke", "")
-	awaitEnd := func(group string) {
-		t.Helper()
-		for deadline := time.Now().Add(time.Minute); !strings.Contains(c.Do("e2", "GET", "/v1/groups/"+group, "").Body, "was deleted"); time.Sleep(100 * time.Millisecond) {
-			if time.Now().After(deadline) {
-				t.Fatalf("%s doesn't end", group)
-			}
-		}
-		wantFailure(t, c.Run("call", group, "poke"), "was deleted")
-	}
-	awaitEnd("match/chosen")
-	awaitEnd(minted)
+	awaitEnd(t, c, "match/chosen")
+	awaitEnd(t, c, minted)
 	c.MustCall("e2", "match/held", "leave", "")
-	awaitEnd("match/held")
+	awaitEnd(t, c, "match/held")
+}
+
+func awaitEnd(t *testing.T, c *localtest.Cluster, group string) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !strings.Contains(c.Do("e2", "GET", "/v1/groups/"+group, "").Body, "was deleted"); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("%s doesn't end", group)
+		}
+	}
+	wantFailure(t, c.Run("call", group, "poke"), "was deleted")
 }

@@ -94,6 +94,7 @@ Groups of functions that the backup lacks are kept, unless messages link them to
 but if an earlier restore has kept their function, it stops and asks for --linked.
 
 --overwrite also finishes a restore that was interrupted. A group that has been deleted since the backup stays deleted.
+If its function has a life span, the restore stops before it changes anything, unless given --skip-ended.
 
 If some groups can't be restored, it restores the rest, names them, and exits 1.`,
 		Args: operands(1, 1),
@@ -101,6 +102,7 @@ If some groups can't be restored, it restores the rest, names them, and exits 1.
 	asJSON := jsonFlag(cmd)
 	var options operate.RestoreOptions
 	cmd.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace the groups that the cluster has, and empty the newer ones")
+	cmd.Flags().BoolVar(&options.SkipEnded, "skip-ended", false, "go on without the groups that have ended since the backup, and lose what they held")
 	cmd.Flags().Func("linked", "with --overwrite, `keep|empty` other functions' groups that messages link to the backup's", func(text string) error {
 		if options.Linked = operate.Linked(text); options.Linked != operate.KeepLinked && options.Linked != operate.EmptyLinked {
 			return errors.New("give keep or empty")
@@ -117,6 +119,9 @@ If some groups can't be restored, it restores the rest, names them, and exits 1.
 		options.Unsure = *unsure
 		result, err := cluster.Restore(cmd.Context(), file, options)
 		if question, ok := errors.AsType[*operate.UnsureError](err); ok && *asJSON {
+			return errors.Join(err, printJSON(cmd, question))
+		}
+		if question, ok := errors.AsType[*operate.EndedError](err); ok && *asJSON {
 			return errors.Join(err, printJSON(cmd, question))
 		}
 		if err != nil {

@@ -40,6 +40,7 @@ type Restored struct {
 // RestoreOptions are the operator's answers.
 type RestoreOptions struct {
 	Overwrite bool // or else a cluster that has groups of the backup's functions is refused
+	SkipEnded bool // or else one is refused in which some of the backup's groups have ended
 	Unsure    Unsure
 	Linked    Linked
 }
@@ -60,7 +61,8 @@ func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, options Resto
 	r := &restore{
 		failures: failures{cluster: c},
 		Cluster:  c, RestoreOptions: options, name: rand.Text(), backup: backup,
-		held: map[call.Group]bool{}, emptied: map[call.Group]bool{}, undeployed: map[string]error{}, result: Restored{Summary: backup.summary},
+		held: map[call.Group]bool{}, emptied: map[call.Group]bool{}, undeployed: map[string]error{}, mortal: map[string]bool{},
+		result: Restored{Summary: backup.summary},
 	}
 	if options.Unsure == Migrate {
 		r.result.MayMigrateAgain = inDoubt
@@ -113,13 +115,14 @@ type restore struct {
 	held       map[call.Group]bool
 	emptied    map[call.Group]bool // or it has tried to
 	undeployed map[string]error    // functions that can't be turned back
+	mortal     map[string]bool     // functions whose groups may end, and mustn't be left out unasked
 	// dropsTraces says that a group which has forgotten its peers may be linked and is not emptied, so the counts that an import drops are needed.
 	dropsTraces bool
 	resultLock  sync.Mutex // during the imports
 	result      Restored
 }
 
-// plan says why the restore can't begin. It changes nothing.
+// plan says why the restore can't begin. It changes nothing, but for brief holds.
 func (r *restore) plan(ctx context.Context) (err error) {
 	if err = r.readProgress(ctx); err != nil {
 		return err
@@ -136,7 +139,15 @@ func (r *restore) plan(ctx context.Context) (err error) {
 	if err := r.askAboutUnfinished(ctx); err != nil {
 		return err
 	}
-	return r.askAboutLinked(ctx)
+	if err := r.askAboutLinked(ctx); err != nil {
+		return err
+	}
+	return r.askAboutEnded(ctx)
+}
+
+// look gives a restore for a plan's reads, whose failures don't count.
+func (r *restore) look() *restore {
+	return &restore{Cluster: r.Cluster, failures: failures{cluster: r.Cluster}, backup: r.backup, regionals: r.regionals}
 }
 
 func (r *restore) run(ctx context.Context, file io.Reader) error {
@@ -258,16 +269,19 @@ func (r *restore) inBulk(ctx context.Context, job bulkJob) *batches {
 
 // holdEach holds the groups' messages for a time, or releases them.
 func (r *restore) holdEach(ctx context.Context, groups []call.Group, d time.Duration) error {
+	return r.holdInBulk(ctx, groups, d, func(ctx context.Context, a *client.Admin, g call.Group) error {
+		return unlessGone(a.HoldMessages(ctx, g.Function, g.Name, d))
+	})
+}
+
+// holdInBulk takes a step for each group that its batch fails to hold.
+func (r *restore) holdInBulk(ctx context.Context, groups []call.Group, d time.Duration, singly step) error {
 	return r.batch(ctx, func(ctx context.Context, start func(call.Group, step)) error {
 		holds := r.inBulk(ctx, bulkJob{
 			request: func(a *client.Admin, ctx context.Context, items []client.BulkItem) ([]client.BulkItem, error) {
 				return a.BulkHold(ctx, items, d)
 			},
-			single: func(item client.BulkItem) {
-				start(item.Group, func(ctx context.Context, a *client.Admin, g call.Group) error {
-					return unlessGone(a.HoldMessages(ctx, g.Function, g.Name, d))
-				})
-			},
+			single: func(item client.BulkItem) { start(item.Group, singly) },
 		})
 		for i := 0; i < len(groups) && holds.add(client.BulkItem{Group: groups[i]}) == nil; i++ {
 		}

@@ -48,7 +48,7 @@ func (r *restore) askAboutLinked(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	look := &restore{Cluster: r.Cluster, failures: failures{cluster: r.Cluster}, backup: r.backup, regionals: r.regionals} // its failures don't count
+	look := r.look()
 	links, err := look.readLinks(ctx, groups)
 	if err != nil {
 		return err

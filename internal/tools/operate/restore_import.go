@@ -96,6 +96,9 @@ func (im *importer) singly(item client.BulkItem, take step) {
 		switch code := client.CodeOf(err); {
 		case code != client.NotFound && code != client.Conflict: // a deleted group refuses an import with one, and its creation with the other
 		case im.staysDeleted(ctx, g):
+			if im.mortal[g.Function] && im.backup.groups[g] != 0 {
+				return errEnded
+			}
 			return nil
 		case canNeverTake(ctx, a, item):
 			return beyondMending{err}
