@@ -14,7 +14,7 @@ import (
 const (
 	narrowSegment = 1200 // fits IPv6's least MTU
 	stuckAfter    = 300 * time.Millisecond
-	// A peer that was only slow lets either win. So full size is tried again: soon, and then seldom.
+	// A peer that is only slow may let either win, and a path may be mended. So full size is tried again: soon, and then seldom.
 	firstRetry, laterRetry = 2 * time.Second, time.Minute
 )
 
@@ -38,7 +38,7 @@ func (n *Network) reach(l *link, address string) attempt {
 	race := time.AfterFunc(stuckAfter, func() {
 		c := n.reachNarrowly(ctx, l, address)
 		if narrow <- c; c != nil {
-			cancel()
+			time.AfterFunc(stuckAfter, cancel) // a peer that was paused answers both, in any order
 		}
 	})
 	wide, err := n.shake(ctx, tcp, l)

@@ -10,8 +10,8 @@ import (
 	"time"
 )
 
-// narrowPath stands for a path that drops full-size packets: it connects anyone, but carries only small segments.
-func narrowPath(t *testing.T, to string) (address string) {
+// unevenPath connects anyone, and carries small segments at once. A connection in full-size ones first meets an obstacle.
+func unevenPath(t *testing.T, to string, obstacle func(net.Conn)) (address string) {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	t.Cleanup(func() { _ = listener.Close() })
 	go func() {
@@ -23,10 +23,9 @@ func narrowPath(t *testing.T, to string) (address string) {
 			far := io.ReadWriteCloser(must(net.Dial("tcp", to)))
 			go func() {
 				if segment > 1400 {
-					_, _ = io.Copy(io.Discard, near)
-				} else {
-					_, _ = io.Copy(far, near)
+					obstacle(near)
 				}
+				_, _ = io.Copy(far, near)
 				_ = far.Close()
 			}()
 			go func() { _, _ = io.Copy(near, far); _ = near.Close() }()
@@ -38,7 +37,8 @@ func narrowPath(t *testing.T, to string) (address string) {
 func TestAPathThatDropsFullSizePacketsIsUsedAndNamed(t *testing.T) {
 	t.Parallel()
 	a, b := newStation(t, "a"), newStation(t, "b")
-	a.inTurn(func() { a.Learn("b", narrowPath(t, b.address)) })
+	drop := func(c net.Conn) { _, _ = io.Copy(io.Discard, c) }
+	a.inTurn(func() { a.Learn("b", unevenPath(t, b.address, drop)) })
 	long := strings.Repeat("x", 5000)
 	var named []string
 	for until := time.Now().Add(patience); !slices.Equal(named, []string{"b"}); time.Sleep(100 * time.Millisecond) {
@@ -50,5 +50,19 @@ func TestAPathThatDropsFullSizePacketsIsUsedAndNamed(t *testing.T) {
 		b.say("a", long)
 		a.expect("b", long)
 		a.inTurn(func() { named = a.Narrow() })
+	}
+}
+
+// A paused peer's kernel accepts both connections, and the peer then answers them in any order.
+func TestAPeerThatWasPausedIsReachedInFullSize(t *testing.T) {
+	t.Parallel()
+	a, b := newStation(t, "a"), newStation(t, "b")
+	path := unevenPath(t, b.address, func(net.Conn) { time.Sleep(stuckAfter + 50*time.Millisecond) })
+	got := a.reach(&link{peer: &peer{name: "b"}}, path)
+	if got.err != nil {
+		t.Fatal(got.err)
+	}
+	if got.conn.socket.Abort(); got.narrow {
+		t.Error("the path is taken to drop full-size packets")
 	}
 }
