@@ -139,6 +139,7 @@ func Diagnose(status client.ClusterStatus, remedy Remedy) Health {
 	h.notePostponedMigrations()
 	h.noteSlowDisks()
 	h.noteNarrowPaths()
+	h.noteBacklog()
 	h.noteFeeds()
 	h.noteCertificates()
 	h.noteClocks()
