@@ -202,7 +202,7 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 
 ## Measuring
 
-- [What the fixes for wrong answers cost the main job](cost-of-right-answers.md)
+- [What the fixes for wrong answers cost the game](cost-of-right-answers.md)
 - [The baseline](baseline.md)
 - [Making the generator no kinder than life](true-measure.md)
 - [Keeping the generator's timers out of the latency](replay-timing.md)
@@ -669,4 +669,5 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A damaged seat of an idle group with a minted name was never copied again](emptied-birth-seat-stays-empty.md)
 - [Wrong clocks on most regionals removed keys for good](wrong-clocks-end-keys.md)
 - [A feed's shard with no quorum filled up, and wedged its regional](feed-shard-fills-without-quorum.md)
+- [A restore in place lost what ended groups had held](restore-drops-ended-groups.md)
 - [A function that an old regional had deployed never got its feed](old-regional-drops-feed.md)

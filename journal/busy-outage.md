@@ -50,7 +50,7 @@ A bid goes from the successor to one voter, on to the other, and back. The plann
 | that, with no domain used twice and the standby in another | 99.404 | 99.393 | 99.937 | 99.920 |
 | that price, with five edges and no regional | 99.949 | 99.833 | 99.978 | 99.946 |
 
-The triangle puts the two other voters in one domain. It cuts the late calls of cells that are out by two fifths in the district, and **makes whole domains worse**. We took it because single outages are the main job.
+The triangle puts the two other voters in one domain. It cuts the late calls of cells that are out by two fifths in the district, and **makes whole domains worse**. We took it because single outages are what the game must bear.
 
 **The goal of 99.8% with domains is missed.** With two of four edges in the owner's domain, its loss leaves a quorum only with the regional. Every set of four edges that avoids this is worse for single outages.
 Only five edges reach both goals. We left them out because every copy would then be on one metro's small boxes. The way there is a regional that keeps a copy and doesn't vote, which the core doesn't have.

@@ -1,4 +1,4 @@
-# What the fixes for wrong answers cost the main job
+# What the fixes for wrong answers cost the game
 
 Causal writes now run at their owner, every frame has a tag, every message a length and a bucket, and the sandbox rewrites some operators. The question was whether the game pays for that.
 

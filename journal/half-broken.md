@@ -27,7 +27,9 @@ TCP connects, and then sticks at its first long write, with every small frame be
 | Read the kernel's count of retransmissions | A cut link looks the same |
 | **Race a handshake that sticks for 300 ms with one in small segments** | Chosen. The size is announced in the SYN, so it holds both ways |
 
-A peer that was only paused lets either win. So full size is tried again after 2 s, and `status` names the path only if that loses too. It is then tried each minute, which is how the warning ends.
+A peer that was only paused answers both at once. At first the earlier answer won, so a regional that was paused twice within seconds could be blamed on the MTU for a minute.
+The full-size handshake now gets 300 ms more once the small one has ended (`TestAPeerThatWasPausedIsReachedInFullSize`). A narrow path takes as much longer to connect.
+Full size is also tried again after 2 s, and `status` names the path only if that loses too. It is then tried each minute, which is how the warning ends.
 
 A connection that was open when the fault began still sticks once, for 3 s, and its peer is taken for down meanwhile.
 We had the kernel drop every packet over 1,400 bytes of a running cluster (`tc qdisc add dev lo root tbf rate 100mbit burst 1400 limit 10000000`, in a network namespace), and put 5 KB at an edge.

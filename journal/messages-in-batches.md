@@ -37,6 +37,7 @@ All nodes shared two cores of a busy machine.
 ## Backlogs
 
 A count in the header would have cost every write some bytes. A group with letters wakes every second in any case, so its owner counts them then, up to 10,000, and about one group a tick when there are many.
+At first `status` still said nothing: only a test called the code that words the problem. A search for unused code found that, and the test now runs the whole diagnosis.
 
 ## A receiver that is gone
 

@@ -36,4 +36,4 @@ We tried a flat price for two voters that share a domain other than the owner's 
 | 2 | 99.983% | 99.629% |
 | 20 | 99.980% | 99.630% |
 
-That looks free. But in `BenchmarkDistrict/outages/far-18-dense-2ms` the calls of a cell that is out took 0.2 ms longer on average, and 411 were late in place of 385. Those have the least time to spare in the main job, so we left it out.
+That looks free. But in `BenchmarkDistrict/outages/far-18-dense-2ms` the calls of a cell that is out took 0.2 ms longer on average, and 411 were late in place of 385. Those have the least time to spare in the game, so we left it out.
