@@ -364,6 +364,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A node that started with a wrong clock believed it too readily](guesses-of-the-time-end-keys.md)
 - [A handshake's answer raced the opening of its socket](handshake-answer-races-detach.md)
 - [A restarted node's first two modules raced inside the engine](first-engines-race.md)
+- [A drain and a clean stop each had a data race](races-in-a-drain-and-a-stop.md)
 - [Half of the regionals' clocks took the date back](half-the-clocks-take-the-date-back.md)
 - [Held reads kept no causal site](held-reads-keep-no-causal-site.md)
 - [Some HTTP errors were plain text](http-errors-in-plain-text.md)

@@ -21,7 +21,9 @@ func (n *Node) Leave() (ready func() bool) {
 	quiet := func() bool {
 		return n.count(func(l *lane.Lane) int { return l.Router.InFlight() }) == 0 && m.Guard.RollCalled()
 	}
-	handOver := func(l *lane.Lane) int { return l.Groups.Moves.HandOver(func() { handing-- }) }
+	handOver := func(l *lane.Lane) int {
+		return l.Groups.Moves.HandOver(func() { l.Outside(func() { handing-- }) })
+	}
 	steps := []step{
 		// Other voters take its shared groups.
 		{250 * ms, 500 * ms, func() { handing = n.count(handOver) }, func() bool { return handing == 0 }},

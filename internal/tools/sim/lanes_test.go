@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tagalong/internal/call"
 	"tagalong/internal/wire"
 )
 
@@ -37,5 +38,31 @@ func TestLanesOnThreadsSendWhatTheyDoOnOne(t *testing.T) {
 				t.Errorf("on one thread: %x %s; on several: %x %s, after %d forks", one.Digest, one.Failure, many.Digest, many.Failure, many.Stats["forks"])
 			}
 		})
+	}
+}
+
+// For -race: the few seeds above may never search two shards, or hand over groups of two lanes, at once.
+func TestLanesOnThreadsDrainAndStop(t *testing.T) {
+	t.Parallel()
+	both := story{kind: strict, play: func(s *stage) {
+		for range 12 {
+			s.seat(s.addGroup("kv", call.Bounded), s.owner, s.a, s.b)
+		}
+		s.onGoroutines = true
+		if !s.drain(s.c, 30*time.Second) {
+			s.failf("the drain doesn't end")
+		}
+		s.owner.stop(func() {})
+		if s.pass(3 * time.Second); s.owner.process != nil {
+			s.failf("the node doesn't stop")
+		}
+	}}
+	for seed := uint64(1); seed <= *threadedSeeds; seed++ {
+		if lanesOf(seed) == 1 {
+			continue
+		}
+		if failure := both.take(seed); failure != "" {
+			t.Errorf("take %d: %s", seed, failure)
+		}
 	}
 }

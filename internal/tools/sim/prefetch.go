@@ -1,6 +1,10 @@
 package sim
 
-import "tagalong/internal/env"
+import (
+	"sync"
+
+	"tagalong/internal/env"
+)
 
 // Slow is part of env.Prefetcher.
 func (p *process) Slow() bool { return p.readTime > 0 && p.chance(0.8) }
@@ -9,6 +13,14 @@ func (p *process) Slow() bool { return p.readTime > 0 && p.chance(0.8) }
 func (p *process) Prefetch(read func(env.Reader), done func()) {
 	p.mustBeInTurn()
 	p.stats["prefetches"]++
-	read(p.Snapshot())
-	p.after(p.upTo(p.readTime), func() { p.post(done) })
+	var reading sync.WaitGroup
+	if snapshot := p.Snapshot(); p.onGoroutines {
+		reading.Go(func() { read(snapshot) })
+	} else {
+		read(snapshot)
+	}
+	p.after(p.upTo(p.readTime), func() {
+		reading.Wait()
+		p.post(done)
+	})
 }

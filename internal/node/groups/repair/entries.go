@@ -85,7 +85,7 @@ func (rp *Repairer) tickEntries() {
 	if !e.due || e.searching || rp.Now() < e.at || rp.repairing() {
 		return
 	}
-	followed, suspect := e.last.followed, rp.mayBeMisplaced()
+	followed, members := e.last.followed, rp.roster()
 	if e.whole {
 		followed = nil
 	}
@@ -108,7 +108,7 @@ func (rp *Repairer) tickEntries() {
 				rp.Later(done)
 				return
 			}
-			rp.searchShard(g, followed, suspect, &found, func(groups []state.Group) {
+			rp.searchShard(g, followed, members, &found, func(groups []state.Group) {
 				var due []state.Group
 				if wake = append(wake, groups...); len(wake) >= repairsAtOnce {
 					due, wake = wake, nil
@@ -139,13 +139,13 @@ func (rp *Repairer) endSearch(found findings, whole bool) {
 }
 
 // searchShard adds to the findings, and gives the groups to wake.
-func (rp *Repairer) searchShard(shard *core.Replica, followed map[state.Group][]state.Group, suspect func(*state.Config) bool, found *findings, done func([]state.Group)) {
+func (rp *Repairer) searchShard(shard *core.Replica, followed map[state.Group][]state.Group, members roster, found *findings, done func([]state.Group)) {
 	type listed struct {
 		name   state.Group
 		config state.Config
 	}
 	var suspects []listed
-	name, slot := shard.Group, shard.Slot
+	name, slot, suspect := shard.Group, shard.Slot, members.mayBeMisplaced()
 	visit := func(name state.Group, entry *directory.Entry) {
 		if suspect(&entry.Config) {
 			suspects = append(suspects, listed{name, entry.Config})

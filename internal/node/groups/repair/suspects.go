@@ -15,11 +15,21 @@ type soundness struct {
 	domain     string
 }
 
-func soundnessOf(members []member.Member, lost []string) map[member.ID]soundness {
-	all := make(map[member.ID]soundness, len(members))
-	for _, m := range members {
+// A roster is the members as a pass found them. It never changes, so all of the pass's searches may read it at once.
+type roster struct {
+	members []member.Member
+	lost    []string
+}
+
+func (rp *Repairer) roster() roster {
+	return roster{rp.Catalog.Members(), slices.DeleteFunc(rp.Health.Down(), func(name string) bool { return !rp.Health.Lost(member.IDOf(name)) })}
+}
+
+func (r roster) soundness() map[member.ID]soundness {
+	all := make(map[member.ID]soundness, len(r.members))
+	for _, m := range r.members {
 		v := soundness{m.Incarnation, m.Domain}
-		if m.Standing != member.Active || slices.Contains(lost, m.Name) {
+		if m.Standing != member.Active || slices.Contains(r.lost, m.Name) {
 			v.firstSound = math.MaxUint32
 		}
 		all[m.ID] = v
@@ -27,14 +37,12 @@ func soundnessOf(members []member.Member, lost []string) map[member.ID]soundness
 	return all
 }
 
-// mayBeMisplaced gives a test, for another goroutine, that passes every config which is misplaced just now. That goroutine reads the members too.
-func (rp *Repairer) mayBeMisplaced() func(*state.Config) bool {
-	members := rp.Catalog.Members()
-	lost := slices.DeleteFunc(rp.Health.Down(), func(name string) bool { return !rp.Health.Lost(member.IDOf(name)) })
+// mayBeMisplaced gives a test, for one search at a time, that passes every misplaced config. The search's goroutine reads the members too.
+func (r roster) mayBeMisplaced() func(*state.Config) bool {
 	var on map[member.ID]soundness
 	return func(config *state.Config) bool {
 		if on == nil {
-			on = soundnessOf(members, lost)
+			on = r.soundness()
 		}
 		suspect := func(seat state.SeatID) bool { return seat.Incarnation < on[seat.Node].firstSound }
 		crowded := func(seat state.SeatID) bool {
@@ -49,7 +57,7 @@ func (rp *Repairer) mayBeMisplaced() func(*state.Config) bool {
 
 // mayNeedRepair gives a test for core.Search that passes every seat which repair would pick just now.
 func (rp *Repairer) mayNeedRepair() func(*core.Seat) bool {
-	suspect := rp.mayBeMisplaced()
+	suspect := rp.roster().mayBeMisplaced()
 	return func(seat *core.Seat) bool { return suspect(&seat.Header.Config) || movedUnlisted(&seat.Header) }
 }
 
