@@ -8,8 +8,6 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"tagalong/client"
 	"tagalong/internal/api/schema"
@@ -90,7 +88,7 @@ The same goes for timers, unless the file has no "timers" at all. It runs no cod
 	}
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = targetFlags(cmd).onGroup(func(cmd *cobra.Command, cluster *operate.Cluster, g call.Group, rest []string) error {
-		text, err := readInput(cmd, append(rest, standardStream)[0])
+		text, err := readText(cmd, append(rest, standardStream)[0])
 		if err != nil {
 			return err
 		}
@@ -113,10 +111,7 @@ The same goes for timers, unless the file has no "timers" at all. It runs no cod
 	return cmd
 }
 
-func parseContents(text []byte) (contents client.Contents, err error) {
-	if text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text); err != nil {
-		return contents, err
-	}
+func parseContents(text []byte) (contents client.Contents, _ error) {
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
 	switch err := decoder.Decode(&contents); {
