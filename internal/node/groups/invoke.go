@@ -100,16 +100,21 @@ func (s *Server) concludeRead(g *group, c *route.Call, job *invoke.Job, outcome 
 	if !job.Write && a.Err != nil {
 		a.Err = g.Header.Requests.Excuse(g.Keys(), c.ID, a.Err)
 	}
-	freshness := core.Linearizable
-	if g.Header.Level == call.Causal || g.ConfirmedBy(&c.ReadAck) || mutant.On("bounded owner reads unconfirmed") && g.Header.Level == call.Bounded && !job.Write {
-		freshness = core.Committed
-	} else if g.Header.Level == call.Bounded && !job.Write && !job.MeetsEnds && (!c.Latest || mutant.On("a deposed owner refuses a repeat")) {
-		freshness = core.Freshness(s.Health.MaxAge(job.Bound, c.Sent))
-	}
-	s.replyAfterRead(g, c, freshness, a)
+	s.replyAfterRead(g, c, s.freshnessFor(g, c, job), a)
 	if outcome.Err == nil {
 		s.Moves.NoteCall(&g.moves, c)
 	}
+}
+
+func (s *Server) freshnessFor(g *group, c *route.Call, job *invoke.Job) core.Freshness {
+	boundedRead := g.Header.Level == call.Bounded && !job.Write
+	switch {
+	case g.Header.Level == call.Causal || g.ConfirmedBy(&c.ReadAck) || boundedRead && mutant.On("bounded owner reads unconfirmed"):
+		return core.Committed
+	case boundedRead && !job.MeetsEnds && (!c.Latest || mutant.On("a deposed owner refuses a repeat")):
+		return core.Freshness(s.Health.MaxAge(job.Bound, c.Sent))
+	}
+	return core.Linearizable
 }
 
 // conclude commits a run's effects, or answers without.

@@ -10,6 +10,7 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
 )
 
 // runSlowly runs a call beside the node, on a snapshot. A write holds back the group's other writes.
@@ -20,7 +21,7 @@ func (s *Server) runSlowly(g *group, c *route.Call, job *invoke.Job) {
 	}
 	writes := job.Write || c.Op != route.Invoke
 	began, a := g.Header, s.answer(g)
-	run := &slowRead{[]*route.Call{c}, began.Base}
+	run := &slowRead{attempts: []*route.Call{c}, base: began.Base}
 	if writes {
 		g.running, g.runningAt = true, job.Now
 	} else {
@@ -29,6 +30,9 @@ func (s *Server) runSlowly(g *group, c *route.Call, job *invoke.Job) {
 	g.Pins++
 	if job.Aside == 0 { // or it is back before its entry would ask again
 		s.hold(c, min(c.Patience, call.DefaultTimeout))
+	}
+	if !writes && job.Aside == 0 && !job.MeetsEnds {
+		s.confirmMeanwhile(g, run, job)
 	}
 	void := func() bool {
 		deposed := !g.Owns() || g.Header.Stamp.Ballot != began.Stamp.Ballot
@@ -40,6 +44,7 @@ func (s *Server) runSlowly(g *group, c *route.Call, job *invoke.Job) {
 		g.Pins--
 		g.running = g.running && !writes
 		g.slowReads = slices.DeleteFunc(g.slowReads, func(r *slowRead) bool { return r == run })
+		s.answerAsOfStart(g, run, job, outcome, a)
 		switch {
 		case mutant.On("slow write outlives its ballot") && writes && g.Owns():
 			s.conclude(g, c, job, outcome)
@@ -77,6 +82,38 @@ func (s *Server) runSlowly(g *group, c *route.Call, job *invoke.Job) {
 type slowRead struct {
 	attempts []*route.Call
 	base     state.Stamp // of the state that it reads
+
+	confirming, confirmed bool          // that state, for the first attempt
+	reply                 func(ok bool) // nil until the run has ended
+}
+
+// confirmMeanwhile begins the wait that would follow a run within the turn. It so overlaps the run, and may ride on a bid.
+func (s *Server) confirmMeanwhile(g *group, r *slowRead, job *invoke.Job) {
+	r.confirming = true
+	g.Read(s.freshnessFor(g, r.attempts[0], job), func(ok bool) {
+		if r.confirming, r.confirmed = false, ok; r.reply != nil {
+			r.reply(ok)
+		}
+	})
+}
+
+// answerAsOfStart takes the first attempt off a read that has run, if that wait is all that it needs.
+// Its answer is that of a run within the turn, only delayed, and so stands whoever owns the group by now.
+func (s *Server) answerAsOfStart(g *group, r *slowRead, job *invoke.Job, outcome function.Outcome, atStart *route.Answer) {
+	if !r.confirming && !r.confirmed || outcome.Err != nil || outcome.Observed != 0 {
+		return
+	}
+	c, a := turn.Shift(&r.attempts), new(*atStart)
+	a.Result, a.Shareable, a.FunctionVersion = outcome.Result, outcome.Shareable, job.Version
+	r.reply = func(ok bool) {
+		if g.Owns() {
+			s.Moves.NoteCall(&g.moves, c)
+		}
+		s.settle(g, c, ok || mutant.On("a slow read needs no confirmation"), a)
+	}
+	if r.confirmed {
+		s.Succeed(r.reply)
+	}
 }
 
 // joinRead has a call wait for the run of an earlier attempt at it, and reports whether there is one.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"tagalong/internal/call"
@@ -18,6 +19,33 @@ var _ = tell(
 			s.failf("a read that began after a write got %+v", second)
 		}
 	}, []string{"a later read joins an earlier one with its ID"}},
+	story{"a slow read is confirmed while it runs", strict, func(s *stage) {
+		s.do(s.owner, s.put())
+		s.slowCalls, s.slowTime = 1, 8*time.Second
+		var replies []*call.Reply
+		for range 30 { // half of them step aside, and so count as short
+			replies = append(replies, s.start(s.owner, s.reading(s.g, 20*time.Second)))
+		}
+		s.pass(200 * ms)
+		s.isolate(s.owner)
+		s.slowCalls = 0
+		if s.pass(10 * time.Second); !slices.ContainsFunc(replies, func(r *call.Reply) bool { return r.Err == nil && r.Version > 0 }) {
+			s.failf("the quorum was asked only after the run")
+		}
+	}, nil},
+	story{"a slow read rides on a bid", strict, func(s *stage) {
+		s.do(s.owner, s.put())
+		s.setUpBid()
+		before := s.a.status().Counters.Runs
+		s.slowCalls, s.slowTime = 1, ms/4
+		if reply := s.replyTo(s.a, s.dump()); reply.Node != s.a.Name || s.a.status().Counters.Runs != before+1 {
+			s.failf("%d runs gave %+v", s.a.status().Counters.Runs-before, reply)
+		}
+	}, nil},
+	story{"a candidate that is behind bids with a slow read", strict, func(s *stage) {
+		s.slowCalls, s.slowTime = 1, ms/4
+		s.bidFromBehind(s.dump())
+	}, []string{"a slow read needs no confirmation"}},
 )
 
 // readTwice sends a slow read to two entries under one ID, perhaps with a write between. It counts the read's runs.
