@@ -9,19 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-
-	"tagalong/internal/sandbox/hostjson"
 )
-
-// patchedReleases are those with which the patches are tested. Any other keeps its library as it is, which is only slower.
-var patchedReleases = []string{"go1.24", "go1.25", "go1.26"}
-
-// lateCollector is added to package runtime. A call's memory is thrown away anyway, and one collection costs it some 50 million fuel.
-// Past this size the collector keeps its usual pace, so that garbage can't fill a call's memory.
-const lateCollector = `package runtime
-
-func init() { gcController.heapMinimum = 12 << 20 }
-`
 
 // overlayLibrary has a build see a patched standard library, whose files it writes to a scratch folder.
 func overlayLibrary(ctx context.Context, build *exec.Cmd, scratch string) error {
@@ -29,8 +17,7 @@ func overlayLibrary(ctx context.Context, build *exec.Cmd, scratch string) error 
 	query.Dir, query.Env = build.Dir, build.Env
 	answer, _ := query.Output() // the build will say what is wrong
 	var env struct{ GOROOT, GOMODCACHE, GOVERSION, GOEXPERIMENT, GOFLAGS string }
-	if json.Unmarshal(answer, &env) != nil || !slices.Contains(patchedReleases, version.Lang(env.GOVERSION)) ||
-		env.GOEXPERIMENT != "" || strings.Contains(env.GOFLAGS, "-overlay") {
+	if json.Unmarshal(answer, &env) != nil || env.GOEXPERIMENT != "" || strings.Contains(env.GOFLAGS, "-overlay") {
 		return nil
 	}
 	if strings.HasPrefix(env.GOROOT, env.GOMODCACHE+string(filepath.Separator)) {
@@ -43,14 +30,11 @@ func overlayLibrary(ctx context.Context, build *exec.Cmd, scratch string) error 
 		build.Env = append(build.Env, "GOROOT="+link, "GOTOOLCHAIN=local")
 	}
 	library := filepath.Join(env.GOROOT, "src")
-	patched, err := hostjson.Patch(os.DirFS(filepath.Join(library, "encoding", "json")))
+	files, err := patchLibrary(os.DirFS(library), version.Lang(env.GOVERSION))
 	if err != nil {
 		return err
 	}
-	files, replace := scaffold{"runtime/tagalong.go": []byte(lateCollector)}, map[string]string{}
-	for name, text := range patched {
-		files["encoding/json/"+name] = text
-	}
+	replace := map[string]string{}
 	for name := range files {
 		replace[filepath.Join(library, name)] = filepath.Join(scratch, name)
 	}
