@@ -51,7 +51,7 @@ const (
 
 // longTime is what a call that is more than light may usually take in a turn. A longer one holds up the votes of others,
 // and with cold caches often passes tryTime, and so runs twice.
-const longTime = 600 * time.Microsecond
+const longTime = 300 * time.Microsecond
 
 // Prices in fuel of the host's work, besides one unit for each byte copied.
 const (
