@@ -59,3 +59,7 @@ A worker's reset now skips the kernel's page map unless the call took a fault, a
 
 ## What is left
 The excess of a dear method is refused only once calls have waited half a second, as [closed loops require](refusing-calls.md). Nodes that share a machine don't leave each other cores.
+
+On twelve cores of a shared machine, one run each:
+- `far-12-dense-2ms` at 6,000 calls/s had the others 98.97% on time beside Go's unbounded read. The samples had 99.38% with no dear method. Nearly half of the misses of both were in a cell that was out.
+- `overload --capacity 6000` on `far-6-dense-2ms` had the quiet players at 100, 98.8 and 99.3% beside a noisy group, function and player, and at 99.4 to 99.8% in between. That city can take five times as much. The turn's limit was still 0.6 ms.

@@ -56,3 +56,15 @@ A group of 0.2 ms writes took 2,315 to 2,337 a second in three runs of `beside-m
 Old and new by turns, on a much busier machine, were level in four pairs, at 1,170 to 1,570. So the larger share gained nothing that I can show.
 
 With the change, three seeds on a quiet machine gave Go 99.44, 99.57 and 99.62% at `8df51d8`, against 97.31, 98.64 and 98.79% at `0ae75c0`. Its CPU a call rose by 9 to 17%, which we have not traced. TypeScript's stayed as it was.
+
+## A quicker list came back into the turn
+With [a cheaper allocator](bump-allocator.md) a Go list took about 0.6 ms, and two in five ran within the turn again. Variants took turns of 0.2 s within one `commute` on `far-12-dense-2ms` at 6,000 calls/s.
+These are the shares of writes that took 30 to 60 ms. Later ones came mostly in one stall of the whole machine.
+
+| Go | % | TypeScript | % |
+| --- | --- | --- | --- |
+| a limit of 0.6 ms | 1.70 | a limit of 0.6 ms | 0.92 |
+| lists in the turn while the ration lasts | 0.93 | lists read a snapshot, so the turn copies nothing | 0.83 |
+| **lists on workers** | 0.60 | **methods of over 0.25 ms on workers**, which adds the nearest 50 | 0.65 |
+
+So the limit is now 0.3 ms. Its price in CPU wasn't measured by itself. TypeScript's other reads took 0.5 ms longer at the median.
