@@ -149,11 +149,13 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 - [The meter, wazero's code, and other engines](guest-engines.md)
 - [A compiler of our own, and why it isn't shipped](own-compiler.md)
 - [A Go guest's JSON is done by the host](host-json.md)
+- [A Go guest's first allocations are bumped](bump-allocator.md)
 - [Making ordinary TypeScript fast](script-runtime.md)
 - [A hundred modules on one edge](many-modules.md)
 - [Sharing the turns and the workers](long-calls.md)
 - [A dear method beside cheap ones](dear-methods.md)
 - [Why Go's calls were later than TypeScript's](late-lists.md)
+- [A slow read is confirmed while it runs](slow-reads-confirmed-meanwhile.md)
 - [The same limits on every node](same-limits.md)
 - [Ranking and searching in the host](ranked-reads.md)
 
