@@ -68,3 +68,5 @@ These are the shares of writes that took 30 to 60 ms. Later ones came mostly in 
 | **lists on workers** | 0.60 | **methods of over 0.25 ms on workers**, which adds the nearest 50 | 0.65 |
 
 So the limit is now 0.3 ms. Its price in CPU wasn't measured by itself. TypeScript's other reads took 0.5 ms longer at the median.
+
+With it, one run of Go was 99.14% on time at 817 µs a call, on a machine that was 79% busy. The samples had 99.38% at 540 µs when it was 54% busy, and the earlier Go 99.08% at 786 µs when it was 36% busy. So whole runs don't yet show a gain.

@@ -24,7 +24,8 @@ A read on a worker loses that short cut to a far entry, which had needed a resul
 | --- | --- | --- | --- |
 | Go, before | 441 | 138 | 3.2 |
 | Go | 261 | 338 | 0.8 |
+| Go, with its lists on workers | 132 | 163 | 0.8 |
 | TypeScript | 185 | 235 | 0.8 |
 | the samples | 132 | 141 | 0.9 |
 
-The machine was busier for the later runs, and Go's lists then [held up the turns](late-lists.md#a-quicker-list-came-back-into-the-turn), so only the ratio says much.
+The machine was busier for the later runs, and in the second Go's lists [held up the turns](late-lists.md#a-quicker-list-came-back-into-the-turn), so only the ratio says much.
