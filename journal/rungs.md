@@ -56,6 +56,11 @@ The first run is `f5567773`. The second leaves out that build's rule that groups
 - **Forced moves** took 205 ms at the median and 3.4 s at p99, and 1.3% were refused.
 - **The full size needs more machines than it can have.** Seen from outside, the median machine was 61% busy in the first run's third minute, at 2,750 calls/s. Under half busy, the full size would take about 2,300 cores.
 
+## The metro again
+
+**The question.** Those runs showed two faults: that rule, and that each lane of a node kept as many far copies as the whole node should. With both mended, do frames a call stay level, and are the machines under half busy?
+Neither fault showed in a district.
+
 ## Handing travellers over
 
 | option | verdict |
