@@ -61,6 +61,21 @@ The first run is `f5567773`. The second leaves out that build's rule that groups
 **The question.** Those runs showed two faults: that rule, and that each lane of a node kept as many far copies as the whole node should. With both mended, do frames a call stay level, and are the machines under half busy?
 Neither fault showed in a district.
 
+The first run again, at `31515bca`, on as many new machines. Their hosts took 10.7% on average, and 42% from the worst. It passed the check.
+
+| | before | now |
+| --- | --- | --- |
+| on time, % | 89.4 | 90.7 |
+| by minute | 94.5, 91.8, 92.3, 83.2, 85.2 | 89.7, 91.6, 89.8, 92.0, 90.3 |
+| on machines that lost under 5%; 5 to 15%; more | 95.3; 88.7; 79.9 | 96.6; 92.3; 78.0 |
+| frames a call, first and last minute | 3.35, 4.39 | 3.37, 3.97 |
+| calls between nodes, for each of a player | 1.04 | 0.98 |
+| nodes' CPU a call, first and last minute, µs | 606, 726 | 600, 637 |
+| copied, GB | 16.8 | 6.1 |
+| the median machine from outside, % busy | 61 | 59 |
+
+No, and no. The share no longer fell, but one run on other hosts can't show that the fixes did that. A metro's call still takes 3.7 frames where a district's takes 2.6, and a bounded write's median is 12 ms of the 18 that it has.
+
 ## Handing travellers over
 
 | option | verdict |
