@@ -13,7 +13,7 @@ import (
 
 // A copy costs a renewal every second. It pays where reads are frequent, or where a trip to the owner would be late.
 const (
-	farRoundTrip = 7500 * time.Microsecond
+	farRoundTrip = 9500 * time.Microsecond
 	frequentRead = 4 * time.Second
 	// keepRead is how long a copy outlasts its last read, wherever its owner is.
 	keepRead = 10 * time.Second

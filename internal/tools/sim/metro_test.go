@@ -35,6 +35,9 @@ func firstMetro(c *city.City) {
 	c.Nodes = slices.DeleteFunc(c.Nodes, func(n member.Profile) bool { return n.Metro != first })
 }
 
+// slowTunnels gives edges as many far owners as real ones had copies for.
+func slowTunnels(c *city.City) { c.RoundTrips.EdgeToEdge += 2 }
+
 func (d *district) inhabit(length time.Duration) *gameCity {
 	world, err := game.NewWorld(game.Config{
 		Seed: d.callers.Uint64(), Players: playersPerEdge * len(d.edges), Rate: float64(callsPerEdge * len(d.edges)),
@@ -116,7 +119,7 @@ func (d *district) sharedHosts() {
 func BenchmarkMetro(b *testing.B) {
 	for name, hosts := range map[string]func(*district){"calm": func(*district) {}, "noisy": (*district).sharedHosts} {
 		b.Run(name, func(b *testing.B) {
-			d := newDistrict("far-400-dense", 1, firstMetro)
+			d := newDistrict("far-400-dense", 1, firstMetro, slowTunnels)
 			d.lanes = 4
 			d.must(b, func() {
 				m := d.inhabit(10 * time.Second)
@@ -124,6 +127,20 @@ func BenchmarkMetro(b *testing.B) {
 				m.play(func() {}).report(b)
 				printScores(d.score)
 			})
+		})
+	}
+}
+
+func TestOneReadEarnsACopyOnlyIfItsOwnerIsTooFarForTheNext(t *testing.T) {
+	t.Parallel()
+	for roundTrip, want := range map[float64]int64{8: 0, 11: 1} {
+		d := newDistrict("far-6-dense", 1, func(c *city.City) { c.RoundTrips.EdgeToEdge, c.RoundTrips.PerKm = roundTrip, 0 })
+		d.must(t, func() {
+			c := d.cells[0]
+			d.call(c.teams[0], c.third, "get", func(time.Duration) {})
+			if d.pass(time.Second); c.third.status().Copies != want {
+				d.failf("%v ms from the owner there are %d copies", roundTrip, c.third.status().Copies)
+			}
 		})
 	}
 }
