@@ -15,7 +15,7 @@ const (
 	peersCompared = 5
 
 	// A node that stalls is as bad for a few calls as for many, so all its clients go.
-	stallsFrom, stallsUntil = 0.10, 0.02 // tardiness. A refuge must be better in the same proportion, or the detour gains too little
+	stallsFrom, stallsUntil = 0.10, 0.02 // tardiness
 	stallSeconds            = 3          // in a row
 	longestProbation        = 60         // seconds
 	stallFall               = 10         // percent, each second
@@ -186,7 +186,7 @@ func (d *Detector) atBestRefuge(share func(*peer) float64) float64 {
 func (d *Detector) judgeTardiness(now time.Duration) {
 	refuge := d.atBestRefuge(func(p *peer) float64 { return float64(max(p.said.mine, p.said.stalled)) / 1000 })
 	// A node whose turns are full is tardy too, but then its queue says how many must go.
-	tardy := d.tardiness >= stallsFrom*max(1, refuge/stallsUntil) && d.servesPlayers() && (d.fullAt == 0 || now-d.fullAt > appraisalLasts)
+	tardy := worthLeaving(d.tardiness, refuge) && d.servesPlayers() && (d.fullAt == 0 || now-d.fullAt > appraisalLasts)
 	d.tardySeconds = inARow(d.tardySeconds, tardy)
 	d.wellSeconds = inARow(d.wellSeconds, d.announced && d.tardiness < max(stallsUntil, refuge) && d.excessStalls() < 0.5)
 	if d.tardySeconds >= stallSeconds {
@@ -195,6 +195,9 @@ func (d *Detector) judgeTardiness(now time.Duration) {
 		d.forStalls = max(d.forStalls-stallFall, 0)
 	}
 }
+
+// worthLeaving compares a node's tardiness with its refuge's. The detour makes each of the refuge's stalls count several times.
+func worthLeaving(own, refuge float64) bool { return own >= stallsFrom*(1+refuge/stallsUntil) }
 
 // divertAll lengthens the probation after a relapse: an edge that has lost its work may only have looked well.
 func (d *Detector) divertAll() {
