@@ -42,6 +42,7 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 - [A spare beside a slow peer](slow-peers.md)
 - [A slow edge sends its clients next door](diverting.md)
 - [A slow box is left in a second or two](a-slow-box.md)
+- [What a metro on noisy hosts spends](a-noisy-metro.md)
 - [A whole domain goes out](stranded-domain.md)
 - [A bystander holds its verdict until it needs one](bystanders.md)
 - [Both lanes, while packets are being lost](lost-packets.md)

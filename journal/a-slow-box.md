@@ -55,4 +55,4 @@ In the run of 98.5% the host took 5.4% of all time, and the slow edge was shunne
 
 ## What is left
 
-Five slow neighbours are not hidden: a quiet group's voters are mostly among them. None of this has run on machines whose hosts take the time.
+Five slow neighbours are not hidden: a quiet group's voters are mostly among them. On a metro of real machines, replacing slow voters only added work, so [it was taken out](a-noisy-metro.md#what-we-removed), and the figures above for two and five are now worse.

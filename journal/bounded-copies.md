@@ -18,7 +18,7 @@ How far is far? One metro, `replay commute --size town --players 33000 --rate 30
 | 3 ms | 2,435 and 2,426 | 1,371 and 1,408 µs | 99.05% and 98.66% |
 
 Twice the copies cost 2.5% more CPU, and any gain is lost in the machine's noise. Within one run, though, reads that went to the owner missed
-about twenty times as often as local ones. So 7.5 ms stays.
+about twenty times as often as local ones. So 7.5 ms stayed, until [a metro](a-noisy-metro.md) raised it to 9.5.
 
 One proof for all of a peer's groups was not built. At full size an edge's teams have so many owners that few would share one, and each follower would have
 to account for every promise that it has made since the last proof.
