@@ -60,7 +60,19 @@ Each by itself, with only the teams' calls played, which are 22% of all. Counts 
 | noisy | from 7.5 ms | 212 | 13.8 | 7.02 | 2.7% |
 | | from 9.5 | 153 | 12.1 | 6.88 | 3.0% |
 
-In the last pair 19.7% of writes were late, for 21.3. Neither change has run on real machines.
+In the last pair 19.7% of writes were late, for 21.3.
+
+**On real machines the shared limit gained far less than the model said.** A third run had it, and not the rule, nor yet 9.5 ms. It was on other hosts:
+
+| | first run | second | third |
+| --- | --- | --- | --- |
+| on time | 89.4% | 89.9% | 90.7% |
+| calls between nodes, a call | 1.04 | 1.05 | 0.98 |
+| frames a call: in all, and in minute 5 | 3.96, 4.39 | 3.78, 4.34 | 3.73, 3.97 |
+| nodes' CPU a call, µs | 671 | 657 | 620 |
+| copies at 27 edges: mean, and most | 292, 699 | 321, 984 | 284, 759 |
+
+So we were wrong to put most of the real copies down to distance, as the model's added 2 ms does. Over half are sites, or are read often; the metric doesn't tell them apart.
 
 **A line in the log.** A busy neighbourhood's request records make it a large group, so 40,000 copies were logged. That now takes 4 MiB.
 
@@ -100,5 +112,5 @@ So among noisy hosts it gains nothing that these runs can show. We chose the sum
 
 ## What is left
 
-Real frames rose from 3.3 to 4.3 in five minutes, in both runs. We suspect commuters, who get ever farther from their teams, but the model plays only one moment.
+Real frames still rise, from 3.4 to 4.0 in five minutes. We suspect commuters, who get ever farther from their teams, but the model plays only one moment.
 Real edges took the short cut for 7% of their calls, at four messages or more each, as the district did while its hosts were busy. In its quiet minutes that was 2%. We haven't tried fewer.
