@@ -196,7 +196,7 @@ var _ = tell(story{"a node takes its seat of a minted group, and hears a roll ca
 	s.pass(time.Second)
 	s.hush(s.owner)
 	s.drop(s.owner, s.b, wire.Update)
-	outcome(s.world, func(done func(*call.Error)) {
+	_ = outcome(s.world, func(done func(*call.Error)) {
 		question := s.delay(s.c, s.a, wire.Query, func() {
 			s.c.operate(func(n *node.Node, done func(*call.Error)) {
 				n.List(s.g.Function, "", false, func(_ []string, _ string, err *call.Error) { done(err) })
