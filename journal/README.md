@@ -613,6 +613,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A successor sometimes passed a call on to the owner that was out](successor-ignores-verdict.md)
 - [A write in flight made a takeover miss 50 ms](write-in-flight-slows-takeover.md)
 - [A takeover was reported to have stalled for 28.7 s](takeover-stall-counts-own-pause.md)
+- [A move was reported to have stalled for 2.5 s](move-stall-counts-session-wait.md)
 - [A test took it for granted that a group is born on three regionals](test-assumed-three-regionals.md)
 - [One large write that timed out blocked all later writes to its group](timed-out-large-write-blocks-group.md)
 - [A timer or a retry slept after a clock that was ahead](timer-sleeps-after-wrong-clock.md)

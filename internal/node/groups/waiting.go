@@ -1,6 +1,7 @@
 package groups
 
 import (
+	"slices"
 	"time"
 
 	"tagalong/internal/call"
@@ -48,6 +49,11 @@ type queue struct {
 type waiter struct {
 	*route.Call
 	reason *reason
+}
+
+// countsAsStalled is false for a call that waits for another site's writes, as it would under any owner.
+func (w waiter) countsAsStalled() bool {
+	return w.Op == route.Invoke && w.reason.code != call.SessionBehind
 }
 
 // wait keeps a call until the group's situation changes, and at most for a while.
@@ -178,14 +184,12 @@ func (s *Server) attend(g *group) {
 // RoleChanged implements core.Listener.
 func (s *Server) RoleChanged(r *core.Replica) {
 	g := s.group(r)
-	if len(g.waiting) > 0 {
+	if first := slices.IndexFunc(g.waiting, waiter.countsAsStalled); first >= 0 {
 		stall := &s.Counters.MoveStall
-		if g.waiting[0].Path&call.Failover != 0 {
+		if g.waiting[first].Path&call.Failover != 0 {
 			stall = &s.Counters.FailoverStall
 		}
-		if g.waiting[0].Op == route.Invoke {
-			s.noteStall(stall, g.waiting[0].Arrived)
-		}
+		s.noteStall(stall, g.waiting[first].Arrived)
 	}
 	// After a failed takeover, calls that have nowhere else to go wait for the next tick rather than start another at once.
 	next := r.Leader()
