@@ -37,7 +37,47 @@ To get past the noise, one run changed its rules every half second. These are th
 | alert for 12 ms after a bid, in place of 200 | 30% |
 
 In an outage bids keep every edge unpaced. Its loop then fills its time with short turns, counts as pressed, and hands over work that it had time for. Each call waits for several more wake-ups,
-which are slow on a busy machine. On a quiet one the harm may be less.
+which are slow on a busy machine. With idle cores that doesn't hold, as the next section shows.
+
+## On 32 cores
+
+We listed every call again, at about `ad5d082f`, in runs of 24 s with the machine a third busy. Timing every call adds some work.
+Three such machines differed more than any two rules did: seed 42001 was 62% on time on one, 73% on another, and 36 to 40% on one that lost 7% of its time.
+On the second, seed 42002 was 89%, seed 42003 98%, and `park` over TLS, compressed into 30 s, 44%. Only the 62 and the 98% are without the switches below.
+
+**The margin is small.** A call has 18 ms beside its radio. These are the mean milliseconds of a strict write from the cell that is out, run at its standby, from two seconds into the outage. Calls of over 40 ms are left out of the means.
+
+| | to the standby and back | queue and run | commit | late |
+| --- | --- | --- | --- | --- |
+| seed 42003, a middling cell out | 2.6 | 1.5 | 10.9 | 8% |
+| seed 42002 | 2.7 | 2.3 | 10.8 | 16% |
+| seed 42001, mostly a busy cell out, beside another | 3.0 | 3.1 | 13.1 | 52% |
+
+A commit is a round trip of about 4 ms and a sync of 2. The rest is the sync in flight, and a wait for a turn at each step.
+With two busy cells the standby's loop took 0.9 of a core in a profile on twelve cores, where no one item stood out.
+Of all late calls in the first run, 39% were in an outage's first two seconds. Half the others were forwarded, as a quarter of all calls were.
+
+Each rule below was switched every half second. The figures are the late calls in percent, without it and with it, leaving out those first seconds. Each pair is one run.
+
+| rule | 32 cores | 32 cores, with 3 to 21% stolen | twelve busy cores |
+| --- | --- | --- | --- |
+| no guests aside | 25, 29; 28, 27 | | 20, 24; 4.7, 5.4 |
+| the crew is never needed | 25, 39; 28, 35 | | 20, 11 |
+| paced even when alert | 25, 24; 28, 26 | | |
+| a fork from 12 events, not 96 | 25, 24; 5.5, 2.4; 0.8, 1.1; `park` 49, 42 | 83, 78; 74, 57; 61, 59 | 4.7, 6.6; 2.1, 1.7 |
+| slices of 250 µs while under 8 calls wait | 25, 19; 5.5, 3.4; 0.8, 1.7; `park` 49, 51 | 84, 82; 56, 59; 54, 52 | 4.7, 2.4; 2.1, 2.6 |
+| a worker spins for 1 ms before it ends | | 78, 78; 57, 54; 59, 56 | 4.7, 14 |
+| a busy loop hands over every write | | 78, 84; 54, 56; 56, 54 | |
+
+So our guess was wrong: hand-overs and unpaced loops are not the cause. With idle cores the crew pays, and without them it costs.
+An earlier fork seems the same trade, and the crew's measure of spare cores doesn't tell those two machines apart. The time that its tasks wait to start might.
+We kept none of these (`experiments/overload/switches.patch`).
+
+If the standby has itself just come back, clients use their third entry for two seconds. Their busy groups are taken over there, and stay when the clients go on to the standby.
+Two fifths of that cell's calls were then forwarded for the whole outage. We tried handing strict groups on, only on the machine that lost time, so it had no fair run.
+It can gain little: those writes took a mean of 15.6 ms against 14.6 at the standby, which would get their work too.
+
+The moves that seemed to stall for seconds [were miscounted](move-stall-counts-session-wait.md).
 
 ## What failed
 
@@ -48,6 +88,9 @@ which are slow on a busy machine. On a quiet one the harm may be less.
 
 ## What remains
 
+- Seed 42001 has up to 842 `session_behind` refusals in a slow run, and under ten in a quick one. Some such calls waited at an edge that was out, for writes that their session had seen elsewhere.
+  We guess that a client stays tied to that site after another has answered it too, but didn't trace it.
+- Two syncs in flight were [tried](sync-steps.md) only where a request took 0.3 ms. With syncs of 2 ms they might save a millisecond of each commit.
 - At this size `park` fills all twelve cores. A third of its calls enter at another node than their owner, since a group that is on time doesn't move.
 - With nine nodes on one core, `overload` had 93% of its peak in time at twice the capacity, and 16% at five times. Edges with no queue of their own refuse nothing, and take the core.
   That run had 16 false verdicts and 308 takeovers.
