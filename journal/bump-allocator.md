@@ -21,7 +21,7 @@ On a studio's Go functions the nodes took 2.5 times the samples' CPU a call. In 
 I expected the huge pages to gain most, since a module has 14 MB of code and the machine is virtual.
 
 ## How it works
-`deploy` adds a file to Go's runtime, and calls it from four places. From the collection that precedes the snapshot, the first 512 KiB of allocations come from an array outside the heap. The rest are Go's own.
+`deploy` adds a file to Go's runtime, and calls it from five places. From the collection that precedes the snapshot, the first 512 KiB of allocations come from an array outside the heap. The rest are Go's own.
 It is all inside the guest, so a fault in it can hurt only that call. A module that is already deployed stays as it is.
 
 A large call does collect, which is why this was [turned down before](guest-cost.md).
@@ -53,6 +53,24 @@ The runs' own figures were 786 and 765 µs a call, as the machine was busier for
 ## Do the tests tell?
 `TestAGoGuestsFirstAllocationsAreCheapAndAreTraced` collects among graphs that span both kinds of memory, and writes over what was freed. Its methods also passed under Go 1.24.0 and 1.25.0.
 They caught a weak pointer's target that wasn't kept. They missed marking beside running goroutines, until one swapped two texts between a slice that is traced first and one that is traced last.
+
+## Collections came too often
+A call that held 6 MB of small objects and made 90 MiB of garbage ran out of fuel, though it had passed with Go's own allocator.
+Go lets a program allocate while it marks, and counts all that as live, which puts the next collection off. A guest that waits instead collects more often.
+So it now makes twice the usual garbage between collections, until its heap reaches 36 MiB. The test's method `crowd` fails without that.
+
+The most garbage that a call can make, in MiB of objects of 1 KiB, beside live objects of 128 bytes. Found by bisection on a node.
+
+| live objects | Go's allocator | bumped | and spaced |
+| --- | --- | --- | --- |
+| 10,000 in a slice | 216 | 272 | 272 |
+| 45,000 in a slice | 100 | 76 | 128 |
+| 45,000 in a map | 108 | 80 | 128 |
+| 90,000 in a list | 44 | 40 | 84 |
+| 150,000 in a list | 36 | 20 | 28 |
+
+Of 24 such cases only the last is still worse: with Go's allocator that call ended in the middle of a collection, with its memory nearly full.
+Of 108 with garbage of 1 to 27 MiB apiece, one now runs out of memory that didn't, and one the other way round.
 
 ## What is left
 Beyond the samples' cost, a Go game spends about a tenth of the nodes' CPU on the host's JSON, and 8% on loading large groups from the store. TypeScript's guest code is a quarter, and is unchanged.

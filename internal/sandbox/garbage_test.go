@@ -17,7 +17,7 @@ func TestAGoGuestsFirstAllocationsAreCheapAndAreTraced(t *testing.T) {
 	for seed := range 4 {
 		r.want(r.invocation(both.deployed, "garbage.graph", strconv.Itoa(seed)), "true")
 	}
-	for _, method := range []string{"queue", "juggle", "holders"} {
+	for _, method := range []string{"queue", "juggle", "holders", "crowd"} {
 		r.want(r.invocation(both.deployed, "garbage."+method, ``), "true")
 	}
 }

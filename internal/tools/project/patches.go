@@ -48,6 +48,7 @@ func patches() []patch {
 			after("malloc.go", "\nfunc mallocgc(size uintptr, typ *_type, needzero bool) unsafe.Pointer {", "if mayBump(size) { return bumpAlloc(size, typ) }"),
 			after("mbitmap.go", "\nfunc findObject(p, refBase, refOff uintptr) (base uintptr, s *mspan, objIndex uintptr) {", "if inBumpSpace(p) && gcphase == _GCmark { markBumped(p) }"),
 			after("mheap.go", "\nfunc getOrAddWeakHandle(p unsafe.Pointer) *atomic.Uintptr {", "keepBumped(p)"),
+			{"mgcpacer.go", ".Store(gcPercentHeapGoal)", ".Store(max(gcPercentHeapGoal, c.spacedGoal()))"},
 		}},
 	}
 }

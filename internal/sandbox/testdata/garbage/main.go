@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"unique"
 	"unsafe"
@@ -23,6 +24,7 @@ var _ = guest.Define("garbage", guest.Strict).
 	Read("graph", guest.NoPlayers, typed.Handler(graph)).
 	Read("queue", guest.NoPlayers, typed.Handler(queue)).
 	Read("juggle", guest.NoPlayers, typed.Handler(juggle)).
+	Read("crowd", guest.NoPlayers, typed.Handler(crowd)).
 	Read("holders", guest.NoPlayers, typed.Handler(holders))
 
 var sink any
@@ -182,6 +184,22 @@ func holders(*guest.Call, int) (bool, error) {
 		return false, errors.New("one text has two handles")
 	}
 	return true, nil
+}
+
+// crowd makes 90 MiB of garbage beside 6 MB of small objects, which each collection must trace.
+func crowd(*guest.Call, int) (bool, error) {
+	type player struct {
+		name   string
+		scores [14]int
+	}
+	players := make([]*player, 45_000)
+	for i := range players {
+		players[i] = &player{name: strconv.Itoa(i), scores: [14]int{i}}
+	}
+	for range 90 << 10 {
+		litter = make([]byte, 1<<10)
+	}
+	return players[len(players)-1].name == "44999", nil
 }
 
 func main() {}

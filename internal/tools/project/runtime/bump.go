@@ -37,6 +37,14 @@ func openBump() {
 	}
 }
 
+// spacedGoal doubles the garbage between collections while memory is ample. A collector that stops the guest lacks
+// what Go's would let it allocate while marking, and at the usual pace would run more often, and use up its fuel.
+func (c *gcControllerState) spacedGoal() uint64 {
+	const ample = 36 << 20
+	usualGarbage := c.heapMarked * uint64(max(c.gcPercent.Load(), 0)) / 100
+	return min(c.heapMarked+2*usualGarbage, ample)
+}
+
 // mayBump is false while marking, when only the collector allocates.
 func mayBump(size uintptr) bool {
 	return size-1 < bump.left && size+recordBytes <= bump.left && gcphase == _GCoff
