@@ -74,8 +74,18 @@ func (r *rig) counters(ctx context.Context, s shape) (*counters, error) {
 
 // call adds to a counter or reads it. An answer that breaks the level's promise is kept for verify.
 func (c *counters) call(send caller, i int, write bool) error {
+	least := c.begin(i, write)
+	count, err := c.count(send(c.request(i, write)))
+	if err == nil {
+		c.check(i, write, least, count)
+	}
+	return err
+}
+
+// begin gives the least count that a call may be answered with.
+func (c *counters) begin(i int, write bool) (least int64) {
 	t := &c.tallies[i]
-	least := t.highest.Load()
+	least = t.highest.Load()
 	if c.level == call.Causal || c.level == call.Bounded && !write {
 		least = 0
 	}
@@ -83,10 +93,11 @@ func (c *counters) call(send caller, i int, write bool) error {
 		least++
 		t.sent.Add(1)
 	}
-	count, err := c.send(send, i, write)
-	if err != nil {
-		return err
-	}
+	return least
+}
+
+func (c *counters) check(i int, write bool, least, count int64) {
+	t := &c.tallies[i]
 	if most := t.sent.Load(); count < least || count > most {
 		c.wrong.CompareAndSwap(nil, new(fmt.Errorf("wrong answer: %s counted %d, and only %d to %d are possible", c.groupNames[i/c.keys], count, least, most)))
 	}
@@ -97,21 +108,23 @@ func (c *counters) call(send caller, i int, write bool) error {
 		t.acknowledged.Add(1)
 		t.sum.Add(count)
 	}
-	return nil
 }
 
-func (c *counters) send(send caller, i int, write bool) (count int64, _ error) {
+func (c *counters) request(i int, write bool) *call.Request {
 	req := &call.Request{Group: c.groupNames[i/c.keys], Method: "count", Argument: c.gets[i%c.keys]}
 	if write {
 		req.Method, req.Argument, req.ID = "add", c.adds[i%c.keys], uuid.Must(uuid.NewV7()).String()
 	}
-	result, err := send(req)
+	return req
+}
+
+func (c *counters) count(result []byte, err error) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	count, err = strconv.ParseInt(string(bytes.TrimSuffix(bytes.TrimPrefix(result, []byte(`{"count":`)), []byte("}"))), 10, 64)
+	count, err := strconv.ParseInt(string(bytes.TrimSuffix(bytes.TrimPrefix(result, []byte(`{"count":`)), []byte("}"))), 10, 64)
 	if err != nil {
-		c.wrong.CompareAndSwap(nil, new(fmt.Errorf("wrong answer: %s gave %q for a count", req.Group, result)))
+		c.wrong.CompareAndSwap(nil, new(fmt.Errorf("wrong answer: %q is no count", result)))
 	}
 	return count, err
 }
@@ -131,7 +144,7 @@ func (c *counters) verify(ctx context.Context, r *rig) error {
 
 func (c *counters) readBack(send caller, i int) error {
 	t := &c.tallies[i]
-	count, err := c.send(send, i, false)
+	count, err := c.count(send(c.request(i, false)))
 	switch sent, acknowledged := t.sent.Load(), t.acknowledged.Load(); {
 	case err != nil:
 		return err

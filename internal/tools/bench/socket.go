@@ -14,25 +14,27 @@ import (
 
 // overSocket lets all callers share one WebSocket. A call's tag is its caller's number.
 func overSocket(ctx context.Context, entry local.Node, token string, n int) (callers []caller, _ error) {
-	ws, _, err := websocket.Dial(ctx, entry.URL+record.Path, &websocket.DialOptions{Subprotocols: []string{record.Subprotocol}})
+	replies := make([]chan call.Reply, n+1)
+	for tag := range replies {
+		replies[tag] = make(chan call.Reply, 1)
+	}
+	s, err := dial(ctx, entry, token)
 	if err != nil {
 		return nil, err
 	}
-	ws.SetReadLimit(-1)
-	ctx, fail := context.WithCancelCause(ctx)
-	context.AfterFunc(ctx, func() { _ = ws.CloseNow() })
-	s := &socket{ws: ws, fail: fail, replies: make([]chan call.Reply, n+1)}
-	for tag := range s.replies {
-		s.replies[tag] = make(chan call.Reply, 1)
-	}
-	go s.read()
-	s.send(&record.Record{Type: record.Auth, Token: token})
+	var failure error
+	go func() {
+		failure = s.read(func(r *record.Record) { replies[r.Tag] <- r.Reply })
+		for _, reply := range replies {
+			close(reply)
+		}
+	}()
 	for tag := 1; tag <= n; tag++ {
 		callers = append(callers, func(req *call.Request) ([]byte, error) {
 			s.send(&record.Record{Type: record.Call, Tag: uint64(tag), Request: *req})
-			reply, open := <-s.replies[tag]
+			reply, open := <-replies[tag]
 			if !open {
-				return nil, context.Cause(ctx)
+				return nil, failure
 			} else if reply.Err != nil {
 				return nil, reply.Err
 			}
@@ -55,13 +57,31 @@ func overOwnSockets(ctx context.Context, entry local.Node, token string, n int) 
 }
 
 type socket struct {
-	ws      *websocket.Conn
-	fail    func(error)
-	replies []chan call.Reply // by tag
+	ws *websocket.Conn
 
 	mu      sync.Mutex
 	unsent  []byte
 	writing bool
+}
+
+// dial opens a socket, which lasts as long as ctx.
+func dial(ctx context.Context, entry local.Node, token string) (*socket, error) {
+	ws, _, err := websocket.Dial(ctx, entry.URL+record.Path, &websocket.DialOptions{Subprotocols: []string{record.Subprotocol}})
+	if err != nil {
+		return nil, err
+	}
+	ws.SetReadLimit(-1)
+	context.AfterFunc(ctx, func() { _ = ws.CloseNow() })
+	s := &socket{ws: ws}
+	s.send(&record.Record{Type: record.Auth, Token: token})
+	return s, nil
+}
+
+// write leaves a failure for read to report.
+func (s *socket) write(message []byte) {
+	if s.ws.Write(context.Background(), websocket.MessageBinary, message) != nil {
+		_ = s.ws.CloseNow()
+	}
 }
 
 // send adds a record to the next message. The first to find no writer becomes one, after letting those who are ready join it.
@@ -78,26 +98,21 @@ func (s *socket) send(r *record.Record) {
 		message := s.unsent
 		s.unsent = nil
 		s.mu.Unlock()
-		if err := s.ws.Write(context.Background(), websocket.MessageBinary, message); err != nil {
-			s.fail(err)
-		}
+		s.write(message)
 	}
 	s.writing = false
 }
 
-func (s *socket) read() {
+// read passes on each answer, until the socket fails.
+func (s *socket) read(answered func(*record.Record)) (err error) {
 	var message []byte
 	var r record.Record
-	var err error
 	for err == nil {
 		if len(message) == 0 {
 			_, message, err = s.ws.Read(context.Background())
 		} else if message, err = r.Parse(message); err == nil && (r.Type == record.Result || r.Type == record.Error) {
-			s.replies[r.Tag] <- r.Reply
+			answered(&r)
 		}
 	}
-	s.fail(err)
-	for _, replies := range s.replies {
-		close(replies)
-	}
+	return err
 }
