@@ -98,6 +98,7 @@ Each entry records a [bug](#bugs), or one design decision: the problem, the opti
 - [A collapse, and who kept it going](collapse.md)
 - [When a node refuses calls](refusing-calls.md)
 - [When a node is only just short](near-saturation.md)
+- [One edge at twice its capacity](excess-at-one-edge.md)
 - [Work that a crowd multiplies](chores.md)
 - [A crowd in an outage](crowd-in-an-outage.md)
 - [A crowd that reconnects at once](reconnect-storm.md)

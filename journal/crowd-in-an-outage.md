@@ -94,4 +94,4 @@ The moves that seemed to stall for seconds [were miscounted](move-stall-counts-s
 - At this size `park` fills all twelve cores. A third of its calls enter at another node than their owner, since a group that is on time doesn't move.
 - With nine nodes on one core, `overload` had 93% of its peak in time at twice the capacity, and 16% at five times. Edges with no queue of their own refuse nothing, and take the core.
   That run had 16 false verdicts and 308 takeovers.
-- One edge alone could not be timed at twice its capacity. Pinned to a core under `hotspot`, it sent all its clients away, with 9,655 takeovers and no fault. We did not trace why.
+- One edge alone was [timed later](excess-at-one-edge.md) at twice its capacity. Pinned to a core under `hotspot`, it sent all its clients away, with 9,655 takeovers and no fault. We did not trace why.

@@ -1,10 +1,19 @@
 package node
 
-import "time"
+import (
+	"time"
+
+	"tagalong/internal/node/intake"
+)
 
 func (n *Node) feelPressure(now time.Duration) {
 	m, seats := n.mesh, n.census().Seats
 	wait, overloaded := time.Duration(0), false
+	queues := make([]*intake.Queue, 0, 4)
+	for _, l := range n.lanes {
+		queues = append(queues, l.Intake)
+	}
+	intake.Agree(queues)
 	for _, l := range n.lanes {
 		if m.Health.Upset() && !l.Intake.Overloaded() {
 			l.Intake.Excuse()

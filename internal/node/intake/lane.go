@@ -44,7 +44,7 @@ func (l *lane) stands(now time.Duration) bool {
 
 func (l *lane) next(now time.Duration, t *trend) *Job {
 	l.started++
-	if !l.inOrder && (t.overloaded(now) || (t.pressed(now) || l.wait(now) > hopeless) && l.started%oldestEvery != 0) {
+	if !l.inOrder && (t.swamped(now) || (t.pressed(now) || l.wait(now) > hopeless) && l.started%oldestEvery != 0) {
 		return l.jobs.PopBack()
 	}
 	return l.jobs.PopFront()

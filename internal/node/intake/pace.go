@@ -8,6 +8,8 @@ import (
 const (
 	// inTime is how long a call may take here, if it is to reach its player within 30 ms.
 	inTime = 15 * time.Millisecond
+	// While no more than fewSlow of the calls take longer than brisk, they have time to spare for fuller turns.
+	brisk, fewSlow = 10 * time.Millisecond, 0.1
 	// Shares of calls that are late, beyond the usual: pacing begins at the first, and slackens at the second.
 	mostlyLate, oftenLate = 0.5, 0.25
 	// lateToPace is how many samples in a row must be mostly late. A stall spoils one or two.
@@ -30,18 +32,19 @@ type pace struct {
 	rate, mean, fastest float64 // calls a second
 	tokens              float64
 	filledAt            time.Duration
-	usualLate           float64 // a share, which is high where calls go far
+	usualLate           float64       // a share, which is high where calls go far
+	extra               time.Duration // that a congested turn has, beside its shortSlice
 
 	// The sample:
-	since                     time.Duration
-	started, ended, endedLate int
+	since                                time.Duration
+	started, ended, endedSlow, endedLate int
 }
 
 func (p *pace) on(now time.Duration) bool { return now < p.until }
 
 // congested reports whether the node has shown that it can't have all of its calls in time.
 func (p *pace) congested(now time.Duration, t *trend) bool {
-	return t.overloaded(now) || p.rate > 0 && t.pressed(now)
+	return t.swamped(now) || p.rate > 0 && t.pressed(now)
 }
 
 func (p *pace) allows(now time.Duration) bool {
@@ -59,6 +62,21 @@ func (p *pace) end(took time.Duration) {
 	if p.ended++; took > inTime {
 		p.endedLate++
 	}
+	if took > brisk {
+		p.endedSlow++
+	}
+}
+
+// stretch fits the slice to the sample. However few calls a turn starts, it pays for a fork, frames and a sync, and for all that it refuses.
+func (p *pace) stretch(congested bool) {
+	switch {
+	case !congested:
+		p.extra = 0
+	case float64(p.endedSlow) <= fewSlow*float64(p.ended):
+		p.extra = min(p.extra+shortSlice/4, slice-shortSlice)
+	default:
+		p.extra -= p.extra * time.Duration(p.endedSlow) / time.Duration(p.ended)
+	}
 }
 
 func (p *pace) adjust(node Node, t *trend) {
@@ -67,7 +85,8 @@ func (p *pace) adjust(node Node, t *trend) {
 		return
 	}
 	excess, rate := float64(p.endedLate)/float64(p.ended)-p.usualLate, float64(p.started)/(now-p.since).Seconds()
-	p.since, p.started, p.ended, p.endedLate = now, 0, 0, 0
+	p.stretch(p.congested(now, t))
+	p.since, p.started, p.ended, p.endedSlow, p.endedLate = now, 0, 0, 0, 0
 	if p.lateInARow++; excess <= mostlyLate {
 		p.lateInARow = 0
 	}

@@ -112,7 +112,7 @@ func (q *Queue) Serve() bool {
 	q.node.Settle()
 	worked, slice := len(q.fresh) > 0, slice
 	if q.pace.congested(q.node.Now(), &q.trend) {
-		slice = shortSlice
+		slice = shortSlice + q.pace.extra
 	}
 	slice = q.Slice(slice)
 	q.pace.adjust(q.node, &q.trend)
@@ -171,7 +171,7 @@ func (q *Queue) ChargeLongRun(j *Job) {
 	q.shares.charge(accountsOf(j), 2*dearCall)
 }
 
-// Answered tells how long after its start a client's call ended, unless it was meant to wait.
+// Answered tells how long a client's call took at the node, less its wait in the queue, unless it was meant to wait.
 func (q *Queue) Answered(took time.Duration) { q.pace.end(took) }
 
 // Empty reports whether no job waits.

@@ -49,8 +49,7 @@ func (t *trend) note(now time.Duration, waiting int, long bool) {
 		t.pressedUntil = now + pressureLasts
 	}
 	// When refusals end, those who were being refused fill the queue again. Only growth that outlasts that is fresh proof.
-	refilling := t.provenUntil > 0 && now >= t.provenUntil && now < t.provenUntil+overloadLasts
-	if long && (t.rises >= risesAfterRefusals || t.rises >= risesToOverload && !refilling) {
+	if long && (t.rises >= risesAfterRefusals || t.rises >= risesToOverload && !t.refilling(now)) {
 		t.overloadedUntil, t.provenUntil = now+overloadLasts, now+proofLasts
 	}
 	t.quickest = t.rate(now) * 7 / 8
@@ -79,5 +78,14 @@ func (t *trend) noteRefusal(now time.Duration) {
 func (t *trend) pressed(now time.Duration) bool { return now < t.pressedUntil }
 
 func (t *trend) overloaded(now time.Duration) bool { return now < t.overloadedUntil }
+
+// swamped also covers the time in which an overload proves itself again. The queue grows then, and the newest calls can still be in time.
+func (t *trend) swamped(now time.Duration) bool {
+	return t.overloaded(now) || t.pressed(now) && t.refilling(now)
+}
+
+func (t *trend) refilling(now time.Duration) bool {
+	return t.provenUntil > 0 && now >= t.provenUntil && now < t.provenUntil+overloadLasts
+}
 
 func (t *trend) strained(now time.Duration) bool { return t.pressed(now) || t.overloaded(now) }

@@ -137,7 +137,7 @@ func (a *arrival) Start() {
 func (a *arrival) reply(reply call.Reply) {
 	if l := a.door.lane; !a.request.Watch && !a.request.Bulk {
 		reply.Allowance = l.catalog.Allowance(a.request.Group.Function)
-		l.Intake.Answered(a.door.Now() - a.began - (reply.Allowance - call.UsualAllowance)) // the intake judges all by the usual
+		l.Intake.Answered(a.request.Waited + a.door.Now() - a.began - (reply.Allowance - call.UsualAllowance)) // the intake judges all by the usual
 	}
 	l, done := a.door.lane, a.done
 	a.release()

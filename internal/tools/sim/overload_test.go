@@ -21,8 +21,9 @@ type crush struct {
 	edges   []*machine
 	callers []*caller
 	manners manners
-	faulty  bool // so that a call may have had another attempt
-	others  int  // one call in this many enters at another edge
+	faulty  bool          // so that a call may have had another attempt
+	others  int           // one call in this many enters at another edge
+	unread  time.Duration // how long each call lies in its socket
 }
 
 // manners are what a caller does about a refusal.
@@ -139,7 +140,7 @@ func (c *crush) place(t *toll, who *caller, method string, then func()) {
 		entry = pick(c.rand, c.edges...)
 	}
 	c.serial++
-	req := call.Request{Group: who.group, Method: method, Argument: []byte(`{"key":"n","n":1}`), ID: "crush" + strconv.Itoa(c.serial), FreshID: true}
+	req := call.Request{Group: who.group, Method: method, Argument: []byte(`{"key":"n","n":1}`), ID: "crush" + strconv.Itoa(c.serial), FreshID: true, Waited: c.unread}
 	var attempt func(failures int)
 	attempt = func(failures int) {
 		t.attempts++
@@ -262,6 +263,23 @@ func TestOverloadIsShedAndPasses(t *testing.T) {
 				c.wantCalm(verdicts, takeovers)
 			})
 		})
+	}
+}
+
+// A node that starts too many calls falls behind in reading its sockets, which it must count as lateness too.
+func TestAnOverloadedNodeHoldsBackWhenCallsAreReadLate(t *testing.T) {
+	t.Parallel()
+	answered := func(unread time.Duration) (calls int) {
+		newCrush(t, 1, 8, 0, func(c *crush) {
+			c.manners = heedless
+			c.play(3*slowCapacity, 2500*ms)
+			c.unread = unread
+			calls = c.play(3*slowCapacity, time.Second).answered
+		})
+		return calls
+	}
+	if prompt, late := answered(0), answered(20*ms); late > prompt*9/10 {
+		t.Errorf("%d calls were answered when they were read at once, and %d when late", prompt, late)
 	}
 }
 
