@@ -93,7 +93,7 @@ func (s *Server) watch(g *group, c *route.Call) {
 		return
 	}
 	if !c.Held && c.Path&call.Retried != 0 { // its entry has stopped waiting for the earlier attempt
-		for _, old := range g.take(func(old *route.Call) bool { return old.Entry == c.Entry && old.Number == c.Number }) {
+		for _, old := range g.take(func(old *route.Call) bool { return s.replaces(c, old) }) {
 			s.giveRoom(old)
 		}
 	}
@@ -107,6 +107,13 @@ func (s *Server) watch(g *group, c *route.Call) {
 	}
 	g.watching, g.heldUntil = append(g.watching, c), s.Now()+c.Watch+time.Second
 	s.attend(g)
+}
+
+// replaces reports whether an attempt at a read takes the place of a held one.
+// A relayed attempt may have been overtaken, and its entry then relies on the one that is answered directly.
+func (s *Server) replaces(c, old *route.Call) bool {
+	return old.Entry == c.Entry && old.Number == c.Number &&
+		(!c.RelayedFrom(s.Self) || old.RelayedFrom(s.Self) || mutant.On("a relayed read displaces a direct one"))
 }
 
 func (w *watches) watched() bool { return len(w.watching) > 0 || w.showing != nil }

@@ -42,6 +42,7 @@ func (r *Router) receiveAnswer(from member.ID, a *Answer) {
 	}
 	e := r.pendingCalls[a.Number]
 	if e != nil && (!e.call.Group.System() || r.Links.IsRegional(from) && !a.ByEdge || mutant.On("an edge answers for the root")) {
+		a.Relayed = from != a.Node
 		e.onAnswer(a)
 	}
 }

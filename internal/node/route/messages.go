@@ -106,6 +106,11 @@ func (m *Call) Code(c *wire.Coder) {
 	}
 }
 
+// RelayedFrom reports whether a node's answers to the call go through a third.
+func (m *Call) RelayedFrom(node member.ID) bool {
+	return m.Entry != node && m.Via != 0 && m.Via != node && m.Via != m.Entry
+}
+
 // Player is the ID of the player who makes the call, if one does.
 func (m *Call) Player() string { return m.Caller.Player() }
 
@@ -148,6 +153,7 @@ type Answer struct {
 	Timing  call.Timing
 
 	Created, MayHaveCreated, Absent bool // set by the entry
+	Relayed                         bool // likewise: it has not come straight from Node
 }
 
 // Kind implements wire.Message.

@@ -20,6 +20,8 @@ const (
 	leastRepeat = 200 * time.Millisecond
 	// An entry hears this often from an owner that holds its watches, since only a later frame shows that an answer was lost.
 	heldProbePace = 2 * time.Second
+	// It repeats a watch this often while the owner's answers come through another node. Each repeat tries the next seat, and so soon the owner itself.
+	relayedWatchPace = time.Second
 	// settleWithin is how long a refusal waits for a write's other attempts. They may lie in an overloaded node's queue, or be lost.
 	settleWithin = 2 * time.Second
 )
@@ -159,6 +161,10 @@ func (e *pendingCall) onAnswer(a *Answer) {
 		e.retryAt, e.heldBy = max(e.retryAt, r.Now()+a.Wait+r.Health.Patience(a.Node)), a.Node
 		e.hearAt = nextHeldProbe(r.Now())
 		e.route.Owner = a.Node // which a seat may have passed the call to
+		// Neither a verdict on the holder nor a gap in its frames would show that an answer was lost at a third node.
+		if a.Relayed && e.call.Watch > 0 && !mutant.On("an entry trusts a held read's way back") {
+			e.retryAt = min(e.retryAt, r.Now()+relayedWatchPace)
+		}
 		return
 	}
 	if e.unanswered--; e.refusal != nil && a.Outcome != Final {
