@@ -656,6 +656,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [The upgrade migrated groups that the first release had restored](upgrade-migrates-restored-groups.md)
 - [Messages that waited for a migration starved other senders](waiting-messages-starve-a-sound-receiver.md)
 - [A TypeScript write that waited in vain reported another call's refusal](waiting-write-gets-anothers-refusal.md)
+- [A watch froze after the stop of a node that was neither its entry nor its owner](watch-answered-through-stopped-node.md)
 - [A watch froze while its entry's domain was cut off](watch-freezes-when-domain-is-cut-off.md)
 - [A causal watch went on giving results without its client's own write](watch-lacks-own-writes.md)
 - [A watch showed nothing for 9 s at a deposed owner](watch-lags-behind-deposed-owner.md)

@@ -19,4 +19,6 @@ A trace of two lags on real nodes showed one more step. A stopping node passed a
 
 **Test.** Five stories in `passedwatch_test.go`, and the mutants "an entry trusts a held read's way back" and "a relayed read displaces a direct one".
 
+**On real nodes.** Two clusters shared three cores. Before the fix, 4 watches lagged in 34 stops, and took up to 8.2 s to settle. After it none was 3 s behind in 77 stops: all settled within 1.1 s after 75 of them, and within 2.7 s after the other two, which were not traced.
+
 **Cost.** Up to one repeat a second for each read whose entry can't reach its owner, each of which may also ask the directory. Other watches pay nothing.
