@@ -71,10 +71,10 @@ func TestMediumCallsLeaveTheTurnsToOthersOnceTheirShareIsSpent(t *testing.T) {
 	hash := r.load(looper())
 	busy := r.loop(hash, "busy", 2*lightFuel)
 	for range 3 {
-		r.calmly(busy)
-	}
-	if r.medium == 0 && r.method(busy).Queued < 2 {
-		t.Fatal("a medium call within a turn was not charged")
+		// On a busy machine one may take so long that the next goes to a worker.
+		if cost := r.calmly(busy); cost.Queued == 0 && r.medium == 0 {
+			t.Fatal("a medium call within a turn was not charged")
+		}
 	}
 	r.medium.spend(monotonic(), time.Hour)
 	r.method(busy).overruns = 0
