@@ -30,3 +30,19 @@ A bisection led to a commit of the changelog: by then the release had that p99 t
 
 At 769a5155, the Go and the TypeScript city of the manual ran at once on ten cores each, beside other runs on the same disk. Go was 85.0, 95.2 and 89.8% on time, and TypeScript 74.7, 84.8 and 79.3%, with 5, 0.4 and 2.8% stolen.
 Go with `--unbounded` followed on twenty cores, and had 96.0, 95.5 and 97.0% with nothing stolen, although it costs half as much again. So the cores or the disk were probably the limit, and not the functions. That was not traced.
+
+## With lanes
+
+A minute of the district on new seeds, `303564ee` and `507b91b4` in turn on one machine. Each cell gives them in that order.
+
+| seed | 43101 | 43102 | 43103 |
+| --- | --- | --- | --- |
+| stolen, % | 9.3, 1.3 | 1.9, 0.2 | 0.3, 0.0 |
+| on time, % | 96.64, 98.15 | 99.41, 99.87 | 98.87, 99.34 |
+| nodes' CPU a call, µs | 853, 639 | 810, 560 | 767, 531 |
+| generator's, µs | 332, 235 | 322, 191 | 313, 177 |
+| copied, MB | 101, 57 | 68, 36 | 94, 46 |
+| moves | 9,332, 6,964 | 8,236, 3,537 | 13,027, 4,280 |
+| verdicts | 521, 979 | 281, 204 | 516, 306 |
+
+CPU is 0.69 to 0.75 of the release's, so no less than before lanes. The third seed puts a busy cell out, which made half of its late calls. The first seed's 979 verdicts are not traced.
