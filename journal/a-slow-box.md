@@ -56,3 +56,7 @@ In the run of 98.5% the host took 5.4% of all time, and the slow edge was shunne
 ## What is left
 
 Five slow neighbours are not hidden: a quiet group's voters are mostly among them. On a metro of real machines, replacing slow voters only added work, so [it was taken out](a-noisy-metro.md#what-we-removed), and the figures above for two and five are now worse.
+
+## On a quiet machine
+
+At `507b91b4`, which [no longer moves groups off slow voters](a-noisy-metro.md), one edge of twelve stalled for 30% of its time left 99.88 and 99.95% of calls on time (seeds 43102 and 43103, 40 s, nothing stolen).

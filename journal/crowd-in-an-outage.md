@@ -95,3 +95,17 @@ The moves that seemed to stall for seconds [were miscounted](move-stall-counts-s
 - With nine nodes on one core, `overload` had 93% of its peak in time at twice the capacity, and 16% at five times. Edges with no queue of their own refuse nothing, and take the core.
   That run had 16 false verdicts and 308 takeovers.
 - One edge alone was [timed later](excess-at-one-edge.md) at twice its capacity. Pinned to a core under `hotspot`, it sent all its clients away, with 9,655 takeovers and no fault. We did not trace why.
+
+## Against the build before lanes
+
+`ef2ef1d6` and `75208feb` in turn on 32 cores, with new seeds. Each cell gives the share on time, and in brackets the share of time stolen.
+
+| seed | `steady`, before | now | `flaky`, before | now |
+| --- | --- | --- | --- | --- |
+| 43301 | 3.7 (36) | 3.7 (37) | timed out | 8.8 (26) |
+| 43302 | 63.3 (16) | 67.4 (13) | 18.6 (26) | 79.3 (0) |
+| 43303 | 99.07 (0) | 98.05 (0) | 96.0 (0) | 95.2 (0) |
+
+Only the last pair can be compared, and there **today's build is a point worse** in both, with a median 0.4 ms later. So lanes and the changes above have not been shown to help a crowd.
+In the first pair it also refused more: 23% of `steady`'s calls, against 6%. In the second, `steady` had 6,906 takeovers with no fault, against 144, so a crowd on a slow host still sets them off.
+At `507b91b4`, seed 43103 gave 99.34% in `steady`, with 0.1% stolen.
